@@ -1,0 +1,202 @@
+package cert
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// CheckpointName is the name whose version k is checkpoint k, in each shard.
+var CheckpointName = record.HashName("@checkpoint")
+
+// A Checkpoint sums up one shard. Checkpoint 0 is the import at genesis, or else empty: zero in all but Shard.
+type Checkpoint struct {
+	Shard   int
+	Number  uint64
+	Prev    record.Digest // of the checkpoint before
+	Listed  record.Digest // ListDigest of the slots added since then
+	Names   uint64
+	Root    record.Digest // of the tree of names
+	Pages   uint64
+	LogRoot record.Digest // of the pages that hold every version of every name
+}
+
+// Code is the binary layout.
+func (k *Checkpoint) Code(c *codec.Codec) {
+	codec.Uint(c, &k.Shard, roster.MaxShards-1)
+	c.Uint64(&k.Number)
+	k.Prev.Code(c)
+	k.Listed.Code(c)
+	c.Uint64(&k.Names)
+	k.Root.Code(c)
+	c.Uint64(&k.Pages)
+	k.LogRoot.Code(c)
+}
+
+// Digest is what operators vote for.
+func (k *Checkpoint) Digest() record.Digest {
+	return sha256.Sum256(codec.Append([]byte("ark/checkpoint\x00"), k))
+}
+
+// Slot is where operators decide it.
+func (k *Checkpoint) Slot() record.Slot { return record.Slot{Name: CheckpointName, Version: k.Number} }
+
+// ListDigest hashes the slots that a checkpoint adds, in the order of Slot.Compare.
+func ListDigest(slots []record.Slot) record.Digest {
+	buf := append(make([]byte, 0, 16+34*len(slots)), "ark/listed\x00"...)
+	for i := range slots {
+		buf = binary.AppendUvarint(append(buf, slots[i].Name[:]...), slots[i].Version)
+	}
+	return sha256.Sum256(buf)
+}
+
+// A CertifiedCheckpoint is a checkpoint with its certificate. Checkpoint 0 has none: the genesis file vouches for it.
+type CertifiedCheckpoint struct {
+	Checkpoint
+	Certificate *Quorum
+}
+
+// Code is the binary layout.
+func (k *CertifiedCheckpoint) Code(c *codec.Codec) {
+	k.Checkpoint.Code(c)
+	codec.Optional(&k.Certificate, c)
+}
+
+// Checkpoint checks that k is a certified checkpoint of shard.
+func (v *Verifier) Checkpoint(k *CertifiedCheckpoint, shard int) error {
+	switch {
+	case k == nil || k.Shard != shard || shard >= v.Shards():
+		return fmt.Errorf("%w: no checkpoint of shard %d", ErrInvalid, shard)
+	case k.Number > 0:
+		return v.certificate(k.Certificate, shard, k.Slot(), k.Digest())
+	case k.Certificate != nil || k.Digest() != Start(v.genesis, shard):
+		return fmt.Errorf("%w: checkpoint 0 is not the one in the genesis file", ErrInvalid)
+	}
+	return nil
+}
+
+// Start returns the digest of a shard's checkpoint 0.
+func Start(genesis *roster.Genesis, shard int) record.Digest {
+	if len(genesis.Imported) > 0 {
+		return genesis.Imported[shard]
+	}
+	return (&Checkpoint{Shard: shard}).Digest()
+}
+
+// A Leaf is a name's newest record, in the tree of names.
+//
+// The tree branches on the bits of the name hash, most significant first. A subtree with no names hashes to zero, one
+// with a single name to that leaf's hash, and any other to SHA-256(0x01, left, right). Its shape therefore depends only
+// on its contents.
+type Leaf struct {
+	Slot   record.Slot
+	Digest record.Digest
+}
+
+// Hash is SHA-256(0x02, name hash, version, record digest).
+func (l *Leaf) Hash() record.Digest {
+	var buf [80]byte
+	b := binary.AppendUvarint(append(append(buf[:0], 2), l.Slot.Name[:]...), l.Slot.Version)
+	return sha256.Sum256(append(b, l.Digest[:]...))
+}
+
+// Code is the binary layout.
+func (l *Leaf) Code(c *codec.Codec) {
+	l.Slot.Code(c)
+	l.Digest.Code(c)
+}
+
+// A Path follows a name's hash down the tree of names, to the first subtree with fewer than two names. It proves
+// presence if it ends at that name's leaf, and absence if it ends at another leaf or at nothing.
+type Path struct {
+	Siblings []byte // 32 bytes each, from the root down
+	End      *Leaf
+}
+
+// Code is the binary layout.
+func (p *Path) Code(c *codec.Codec) {
+	c.Bytes(&p.Siblings, 256*32)
+	codec.Optional(&p.End, c)
+}
+
+// Check returns the leaf of name under root, or the zero Leaf if the name is proven absent.
+func (p *Path) Check(root record.Digest, name record.NameHash) (Leaf, error) {
+	if len(p.Siblings)%32 != 0 || len(p.Siblings) > 256*32 {
+		return Leaf{}, fmt.Errorf("%w: a path of %d bytes", ErrInvalid, len(p.Siblings))
+	}
+	var hash record.Digest
+	if p.End != nil {
+		hash = p.End.Hash()
+	}
+	for depth := len(p.Siblings)/32 - 1; depth >= 0; depth-- {
+		sibling := (*record.Digest)(p.Siblings[32*depth:])
+		if name[depth/8]>>(7-depth%8)&1 == 0 {
+			hash = merkle.Parent(&hash, sibling)
+		} else {
+			hash = merkle.Parent(sibling, &hash)
+		}
+	}
+	switch {
+	case hash != root:
+		return Leaf{}, fmt.Errorf("%w: the path does not lead to the checkpoint's root", ErrInvalid)
+	case p.End == nil || p.End.Slot.Name != name:
+		return Leaf{}, nil
+	}
+	return *p.End, nil
+}
+
+// A Certified is a record with what proves it to be the one record of its slot: its own certificate, or else a path to a
+// certified checkpoint. It is what a write returns, and what a certificate file holds.
+type Certified struct {
+	Record      *record.Record
+	Certificate *Quorum
+	Checkpoint  *CertifiedCheckpoint // if there is no Certificate
+	Path        Path
+	// Later links an old version to the one that Certificate or Path is about. It holds the versions after Record.
+	Later []*record.Record
+}
+
+// Code is the binary layout.
+func (r *Certified) Code(c *codec.Codec) {
+	codec.Pointer(&r.Record, c)
+	codec.Pointers(c, &r.Later, 1<<20)
+	if codec.Optional(&r.Certificate, c); r.Certificate == nil {
+		codec.Pointer(&r.Checkpoint, c)
+		r.Path.Code(c)
+	}
+}
+
+// MarshalBinary returns the encoding.
+func (r *Certified) MarshalBinary() ([]byte, error) { return codec.Append(nil, r), nil }
+
+// UnmarshalBinary decodes data, and keeps it. It verifies nothing.
+func (r *Certified) UnmarshalBinary(data []byte) error { return codec.Decode(data, r) }
+
+// Certified checks that the record is authentic. That does not show it to be the newest: see Answer.
+func (v *Verifier) Certified(r *Certified) error {
+	newest := r.Record
+	for _, next := range r.Later {
+		if err := next.Follows(newest); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		newest = next
+	}
+	slot := newest.Slot()
+	shard := slot.Name.Shard(v.Shards())
+	if r.Certificate != nil {
+		return v.certificate(r.Certificate, shard, slot, newest.Digest())
+	}
+	if err := v.Checkpoint(r.Checkpoint, shard); err != nil {
+		return err
+	}
+	leaf, err := r.Path.Check(r.Checkpoint.Root, slot.Name)
+	if err == nil && leaf != (Leaf{slot, newest.Digest()}) {
+		return fmt.Errorf("%w: the checkpoint does not hold this record", ErrInvalid)
+	}
+	return err
+}

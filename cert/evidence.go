@@ -1,0 +1,66 @@
+package cert
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/ark-registry/ark/internal/codec"
+)
+
+// Evidence shows that an operator said two things where it may say one: two batches under one number, or two digests for
+// one slot, round and kind. Both are of one incarnation, so an operator that lost its memory and said so is not accused.
+type Evidence struct {
+	A, B Signed
+	// Entries is set if the entries clash. Otherwise the headers do, and A and B hold nothing else.
+	Entries bool
+}
+
+// Seat is the accused.
+func (e *Evidence) Seat() int { return e.A.Header.Seat }
+
+// Code is the binary layout.
+func (e *Evidence) Code(c *codec.Codec) {
+	c.Bool(&e.Entries)
+	for _, s := range []*Signed{&e.A, &e.B} {
+		if e.Entries {
+			s.Code(c)
+		} else {
+			codec.Pointer(&s.Header, c)
+		}
+	}
+}
+
+// MarshalBinary returns the encoding.
+func (e *Evidence) MarshalBinary() ([]byte, error) { return codec.Append(nil, e), nil }
+
+// UnmarshalBinary decodes data, and keeps it. It verifies nothing.
+func (e *Evidence) UnmarshalBinary(data []byte) error { return codec.Decode(data, e) }
+
+// String says what the operator did.
+func (e *Evidence) String() string {
+	if e.Entries {
+		return fmt.Sprintf("operator %d signed two %vs for slot %v in round %d", e.Seat(), e.A.Kind, e.A.Slot, e.A.Round)
+	}
+	return fmt.Sprintf("operator %d signed two batches numbered %d", e.Seat(), e.A.Header.Number)
+}
+
+// Evidence checks that e proves a lie.
+func (v *Verifier) Evidence(e *Evidence) error {
+	for _, s := range []*Signed{&e.A, &e.B} {
+		if e.Entries && !s.InBatch() {
+			return fmt.Errorf("%w: the entry is not in the batch", ErrInvalid)
+		}
+		if err := v.Header(s.Header); err != nil {
+			return err
+		}
+	}
+	a, b := e.A.Header, e.B.Header
+	clash := a.Number == b.Number && a.Number > 0 && !bytes.Equal(a.Message(v.ID()), b.Message(v.ID()))
+	if e.Entries {
+		clash = e.A.Kind == e.B.Kind && e.A.Slot == e.B.Slot && e.A.Round == e.B.Round && e.A.Digest != e.B.Digest
+	}
+	if !clash || a.Seat != b.Seat || v.Key(a) != v.Key(b) || a.Shard != b.Shard || a.Incarnation() != b.Incarnation() {
+		return fmt.Errorf("%w: an honest operator could have signed both", ErrInvalid)
+	}
+	return nil
+}

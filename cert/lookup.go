@@ -1,0 +1,268 @@
+package cert
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// MaxQuestion bounds the names in a question, and so in an ask.
+const MaxQuestion = 4096
+
+// ErrNotFresh means that an answer is authentic, but too few operators vouch that it is the newest.
+var ErrNotFresh = errors.New("not proven fresh")
+
+// An Ask is one reader's lookups in one shard. The nonce must be random, and drawn after those lookups began.
+type Ask struct {
+	Nonce [16]byte
+	Names []record.NameHash
+}
+
+// Code is the binary layout.
+func (a *Ask) Code(c *codec.Codec) {
+	c.Fixed(a.Nonce[:])
+	codec.List(c, &a.Names, MaxQuestion, (*record.NameHash).Code)
+}
+
+func (a *Ask) leaf() record.Digest {
+	return sha256.Sum256(codec.Append(append(make([]byte, 0, 20+32*len(a.Names)), merkle.LeafPrefix), a))
+}
+
+// A Question is the asks that a mirror has gathered, put to every operator at once.
+type Question struct {
+	Checkpoint uint64 // the mirror's; operators answer relative to it, if they remember that far back
+	Asks       []Ask
+}
+
+// Code is the binary layout.
+func (q *Question) Code(c *codec.Codec) {
+	c.Uint64(&q.Checkpoint)
+	codec.List(c, &q.Asks, MaxQuestion, (*Ask).Code)
+	if c.Reading() && q.Names() > MaxQuestion {
+		c.Fail(errors.New("too many names in one question"))
+	}
+}
+
+// Names counts the names asked.
+func (q *Question) Names() (n int) {
+	for i := range q.Asks {
+		n += len(q.Asks[i].Names)
+	}
+	return n
+}
+
+// Tree returns the Merkle tree over the asks.
+func (q *Question) Tree() merkle.Tree {
+	leaves := make([]record.Digest, len(q.Asks))
+	for i := range q.Asks {
+		leaves[i] = q.Asks[i].leaf()
+	}
+	return merkle.New(leaves)
+}
+
+// An Exception says that the name at Position in ask number Ask has been endorsed at Version, beyond the checkpoint.
+type Exception struct {
+	Ask, Position int
+	Version       uint64
+}
+
+func (e Exception) compare(f Exception) int {
+	return cmp.Or(cmp.Compare(e.Ask, f.Ask), cmp.Compare(e.Position, f.Position))
+}
+
+// Code is the binary layout.
+func (e *Exception) Code(c *codec.Codec) {
+	codec.Uint(c, &e.Ask, MaxQuestion-1)
+	codec.Uint(c, &e.Position, MaxQuestion-1)
+	c.Uint64(&e.Version)
+}
+
+// A Statement is one operator's word on a question: "of these names I have endorsed nothing that is not in this
+// checkpoint, but for these exceptions".
+type Statement struct {
+	Shard      int
+	Roster     uint64 // version
+	Seat       int
+	Asks       int           // how many the question has
+	Question   record.Digest // their root
+	Checkpoint uint64
+	Exceptions []Exception // by ask and position, ascending
+	Signature  record.Signature
+}
+
+func (s *Statement) signed(c *codec.Codec) {
+	codec.Uint(c, &s.Shard, roster.MaxShards-1)
+	c.Uint64(&s.Roster)
+	codec.Uint(c, &s.Seat, roster.MaxSeats-1)
+	codec.Uint(c, &s.Asks, MaxQuestion)
+	s.Question.Code(c)
+	c.Uint64(&s.Checkpoint)
+	codec.List(c, &s.Exceptions, MaxQuestion, (*Exception).Code)
+}
+
+// Code is the binary layout.
+func (s *Statement) Code(c *codec.Codec) {
+	s.signed(c)
+	c.Fixed(s.Signature[:])
+}
+
+// Message returns the bytes that the operator signs.
+func (s *Statement) Message(registry record.Digest) []byte {
+	return codec.Append(record.Tagged("ark/statement", registry, 64+5*len(s.Exceptions)), codec.Func(s.signed))
+}
+
+// Exception returns the version that s demands for one name, or 0.
+func (s *Statement) Exception(ask, position int) uint64 {
+	if i, ok := slices.BinarySearchFunc(s.Exceptions, Exception{Ask: ask, Position: position}, Exception.compare); ok {
+		return s.Exceptions[i].Version
+	}
+	return 0
+}
+
+// Statement checks an operator's signature on s.
+func (v *Verifier) Statement(s *Statement) error {
+	for i := 1; i < len(s.Exceptions); i++ {
+		if s.Exceptions[i-1].compare(s.Exceptions[i]) >= 0 {
+			return fmt.Errorf("%w: exceptions out of order", ErrInvalid)
+		}
+	}
+	return v.signature(s.Roster, s.Seat, s.Message(v.ID()), &s.Signature)
+}
+
+// An Answer settles some of the names of an ask. A name that has to wait for a write comes in a later Answer.
+type Answer struct {
+	Index      int             // of the ask in the question
+	Path       []record.Digest // from the ask to the question's root
+	Statements []*Statement    // of one roster version; none in an answer that makes no claim to be fresh
+	Checkpoint *CertifiedCheckpoint
+	Items      []Item
+}
+
+// An Item answers for one name.
+type Item struct {
+	Position    int            // of the name in the ask
+	Path        Path           // to the checkpoint's root
+	Record      *record.Record // nil if the name has never been claimed
+	Certificate *Quorum        // if Record is newer than the checkpoint
+}
+
+// Code is the binary layout.
+func (it *Item) Code(c *codec.Codec) {
+	codec.Uint(c, &it.Position, MaxQuestion-1)
+	it.Path.Code(c)
+	codec.Optional(&it.Record, c)
+	codec.Optional(&it.Certificate, c)
+}
+
+// Version is the record's, or 0 if there is none.
+func (it *Item) Version() uint64 {
+	if it.Record == nil {
+		return 0
+	}
+	return it.Record.Version
+}
+
+// Code is the binary layout.
+func (a *Answer) Code(c *codec.Codec) {
+	codec.Uint(c, &a.Index, MaxQuestion-1)
+	codec.List(c, &a.Path, maxPath, (*record.Digest).Code)
+	codec.Pointers(c, &a.Statements, roster.MaxSeats)
+	codec.Pointer(&a.Checkpoint, c)
+	codec.List(c, &a.Items, MaxQuestion, (*Item).Code)
+}
+
+// MarshalBinary returns the encoding.
+func (a *Answer) MarshalBinary() ([]byte, error) { return codec.Append(nil, a), nil }
+
+// UnmarshalBinary decodes data, and keeps it. It verifies nothing.
+func (a *Answer) UnmarshalBinary(data []byte) error { return codec.Decode(data, a) }
+
+// Vouchers returns the operators whose statements are satisfied by this version of the name at position.
+//
+// This is the reader's rule. A write that was certified before the read began was endorsed by 5 honest operators, and
+// any 9 vouchers include one of them, whose statement no older version satisfies.
+func (a *Answer) Vouchers(position int, version uint64) (seats roster.Set) {
+	for _, s := range a.Statements {
+		if s.Checkpoint <= a.Checkpoint.Number && s.Exception(a.Index, position) <= version {
+			seats = seats.With(s.Seat)
+		}
+	}
+	return seats
+}
+
+// A Reading is an answer whose shared parts, the checkpoint and the statements, have been verified.
+type Reading struct {
+	verifier *Verifier
+	ask      *Ask
+	answer   *Answer
+}
+
+// Answer checks what the items of an answer share. Each must then pass Fresh, or at least Authentic.
+func (v *Verifier) Answer(ask *Ask, a *Answer) (Reading, error) {
+	if a.Checkpoint == nil {
+		return Reading{}, fmt.Errorf("%w: no checkpoint", ErrInvalid)
+	}
+	if err := v.Checkpoint(a.Checkpoint, a.Checkpoint.Shard); err != nil {
+		return Reading{}, err
+	}
+	leaf := ask.leaf()
+	for _, s := range a.Statements {
+		if s.Shard != a.Checkpoint.Shard || s.Roster != a.Statements[0].Roster || !merkle.Check(s.Question, leaf, a.Index, s.Asks, a.Path) {
+			return Reading{}, fmt.Errorf("%w: operator %d's statement answers another question", ErrInvalid, s.Seat)
+		}
+		if err := v.Statement(s); err != nil {
+			return Reading{}, err
+		}
+		// Keys retired one by one could add up to a quorum of an old roster.
+		if s.Roster < v.Roster().Version() {
+			return Reading{}, fmt.Errorf("%w: roster %d has been replaced", ErrNotFresh, s.Roster)
+		}
+	}
+	return Reading{v, ask, a}, nil
+}
+
+// Authentic checks that the item's record is certified, or that the name was absent at the checkpoint.
+func (r Reading) Authentic(it *Item) error {
+	if it.Position < 0 || it.Position >= len(r.ask.Names) {
+		return fmt.Errorf("%w: no name was asked at position %d", ErrInvalid, it.Position)
+	}
+	name, checkpoint := r.ask.Names[it.Position], r.answer.Checkpoint
+	if name.Shard(r.verifier.Shards()) != checkpoint.Shard {
+		return fmt.Errorf("%w: the name is in another shard", ErrInvalid)
+	}
+	leaf, err := it.Path.Check(checkpoint.Root, name)
+	if err != nil {
+		return err
+	}
+	var shown Leaf
+	if it.Record != nil {
+		shown = Leaf{it.Record.Slot(), it.Record.Digest()}
+	}
+	switch {
+	case it.Certificate == nil && shown == leaf:
+		return nil
+	case it.Certificate == nil || shown.Slot.Name != name || shown.Slot.Version <= leaf.Slot.Version:
+		return fmt.Errorf("%w: the record is neither the checkpoint's nor a later one", ErrInvalid)
+	}
+	return r.verifier.certificate(it.Certificate, checkpoint.Shard, shown.Slot, shown.Digest)
+}
+
+// Fresh checks that the item is authentic, and at least as new as any write certified before the ask's nonce was drawn.
+// It returns the operators that vouch for that.
+func (r Reading) Fresh(it *Item) (roster.Set, error) {
+	if err := r.Authentic(it); err != nil {
+		return 0, err
+	}
+	vouchers := r.answer.Vouchers(it.Position, it.Version())
+	if need := r.verifier.Size().Quorum(); vouchers.Len() < need {
+		return 0, fmt.Errorf("%w: %d of the %d operators needed vouch for it", ErrNotFresh, vouchers.Len(), need)
+	}
+	return vouchers, nil
+}

@@ -1,0 +1,154 @@
+// Package cert defines what operators sign, and checks it. With packages record and roster, it is all that a reader has
+// to trust. It does no I/O and reads no clock.
+//
+// An operator says everything in batches of entries, signing only the header, which holds their Merkle root. Nine votes
+// for one record in one round are a proof, and nine endorsements are a certificate; both are a [Quorum]. A [Checkpoint] is
+// certified in the same way and holds the root of a tree of all names, so a [Path] can stand in for a record's own
+// certificate, or show that there is no record. Nine [Statement]s, signed after a reader's nonce was drawn, show that an
+// [Answer] is fresh. docs/protocol.md gives every byte.
+package cert
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+var (
+	// ErrInvalid is wrapped by the error for anything that does not prove what it claims to.
+	ErrInvalid = errors.New("does not verify")
+	// ErrUnknownRoster means that something was signed under a roster newer than the Verifier has been shown.
+	ErrUnknownRoster = errors.New("signed under an unknown roster")
+)
+
+// A Verifier checks what the operators of one registry sign. It starts from the genesis file and follows the roster's
+// certified changes. It is safe for concurrent use.
+type Verifier struct {
+	genesis *roster.Genesis
+	chain   atomic.Pointer[[]link] // chain[i] is roster version i+1
+
+	mu           sync.Mutex
+	good, before map[record.Digest]struct{} // signatures that passed, in two generations
+}
+
+type link struct {
+	roster *roster.Roster
+	change *Certified // nil at genesis
+	verify []func([]byte, *record.Signature) bool
+}
+
+func newLink(r *roster.Roster, change *Certified) link {
+	l := link{roster: r, change: change}
+	for _, o := range r.Operators {
+		l.verify = append(l.verify, o.Key.Verifier())
+	}
+	return l
+}
+
+// NewVerifier returns a Verifier that knows only the first roster.
+func NewVerifier(genesis *roster.Genesis) *Verifier {
+	v := &Verifier{genesis: genesis, good: map[record.Digest]struct{}{}}
+	v.chain.Store(&[]link{newLink(genesis.Roster, nil)})
+	return v
+}
+
+// Genesis returns what the Verifier started from.
+func (v *Verifier) Genesis() *roster.Genesis { return v.genesis }
+
+// ID returns the registry's id.
+func (v *Verifier) ID() record.Digest { return v.genesis.ID() }
+
+// Size returns the number of operators.
+func (v *Verifier) Size() roster.Size { return v.genesis.Roster.Size() }
+
+// Shards returns the number of shards.
+func (v *Verifier) Shards() int { return v.genesis.Roster.Shards() }
+
+// Roster returns the newest roster known.
+func (v *Verifier) Roster() *roster.Roster {
+	chain := *v.chain.Load()
+	return chain[len(chain)-1].roster
+}
+
+// RosterAt returns one version of the roster, or nil if it is not known.
+func (v *Verifier) RosterAt(version uint64) *roster.Roster {
+	if chain := *v.chain.Load(); version >= 1 && version <= uint64(len(chain)) {
+		return chain[version-1].roster
+	}
+	return nil
+}
+
+// Key returns the key that signed a verified header.
+func (v *Verifier) Key(h *Header) record.PublicKey { return v.RosterAt(h.Roster).Operators[h.Seat].Key }
+
+// Changes returns the certified roster records after the given version, oldest first.
+func (v *Verifier) Changes(after uint64) (changes []*Certified) {
+	for _, l := range *v.chain.Load() {
+		if l.change != nil && l.roster.Version() > after {
+			changes = append(changes, l.change)
+		}
+	}
+	return changes
+}
+
+// Follow moves on through certified changes to the roster, oldest first, skipping those already known.
+func (v *Verifier) Follow(changes ...*Certified) error {
+	for _, change := range changes {
+		chain := v.chain.Load()
+		current := (*chain)[len(*chain)-1].roster
+		if change.Record.Version <= current.Version() {
+			continue
+		}
+		next, err := current.Successor(change.Record)
+		if err == nil {
+			err = errors.Join(change.Record.Verify(v.ID(), current.Record), v.Certified(change))
+		}
+		if err != nil {
+			return fmt.Errorf("roster %d: %w", change.Record.Version, err)
+		}
+		// If this loses a race, the winner has added the same version: only one is ever certified.
+		longer := append(slices.Clip(*chain), newLink(next, change))
+		v.chain.CompareAndSwap(chain, &longer)
+	}
+	return nil
+}
+
+// generation is how many good signatures are remembered at least: some ten seconds' worth, at full load.
+const generation = 1 << 14
+
+// signature verifies an operator's signature. The message must itself name the roster version and the seat.
+func (v *Verifier) signature(version uint64, seat int, message []byte, sig *record.Signature) error {
+	chain := *v.chain.Load()
+	if version > uint64(len(chain)) {
+		return fmt.Errorf("%w: version %d", ErrUnknownRoster, version)
+	}
+	if version == 0 || seat < 0 || seat >= int(v.Size()) {
+		return fmt.Errorf("%w: roster %d has no seat %d", ErrInvalid, version, seat)
+	}
+	id := sha256.Sum256(append(message, sig[:]...))
+	v.mu.Lock()
+	_, known := v.good[id]
+	if !known {
+		_, known = v.before[id]
+	}
+	v.mu.Unlock()
+	if known {
+		return nil
+	}
+	if !chain[version-1].verify[seat](message, sig) {
+		return fmt.Errorf("%w: bad signature of operator %d", ErrInvalid, seat)
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.good) >= generation {
+		v.good, v.before = map[record.Digest]struct{}{}, v.good
+	}
+	v.good[id] = struct{}{}
+	return nil
+}

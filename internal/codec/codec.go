@@ -1,0 +1,184 @@
+// Package codec is the one binary encoding used on the wire, on disk and under signatures.
+//
+// A type describes its layout once, in a Code method that both writes and reads, so the two cannot drift apart.
+// Integers are minimal LEB128, and byte strings and lists start with their length. Every value therefore has exactly one
+// encoding. Decoded byte strings alias the input.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// ErrMalformed is wrapped by every decoding error.
+var ErrMalformed = errors.New("malformed")
+
+// A Value knows its own layout.
+type Value interface{ Code(*Codec) }
+
+// A Codec either appends values to a buffer or consumes them from it. The first error sticks.
+type Codec struct {
+	buf     []byte
+	reading bool
+	err     error
+}
+
+// Append appends the encoding of v to buf.
+func Append(buf []byte, v Value) []byte {
+	c := Codec{buf: buf}
+	v.Code(&c)
+	return c.buf
+}
+
+// Decode fills v from buf, which must hold nothing else.
+func Decode(buf []byte, v Value) error {
+	c := Codec{buf: buf, reading: true}
+	v.Code(&c)
+	if len(c.buf) > 0 {
+		c.Fail(errors.New("trailing bytes"))
+	}
+	return c.err
+}
+
+// Func makes a Value of a function.
+type Func func(*Codec)
+
+// Code calls f.
+func (f Func) Code(c *Codec) { f(c) }
+
+// Reading reports whether c decodes.
+func (c *Codec) Reading() bool { return c.reading }
+
+// Fail ends decoding with err, unless err is nil.
+func (c *Codec) Fail(err error) {
+	if err != nil && c.reading && c.err == nil {
+		c.buf, c.err = nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+}
+
+var (
+	errShort   = errors.New("cut short")
+	errInteger = errors.New("integer is out of range or not minimal")
+)
+
+func (c *Codec) take(n int) []byte {
+	if n > len(c.buf) {
+		c.Fail(errShort)
+		return nil
+	}
+	taken := c.buf[:n:n]
+	c.buf = c.buf[n:]
+	return taken
+}
+
+// Fixed codes exactly len(b) bytes.
+func (c *Codec) Fixed(b []byte) {
+	if c.reading {
+		copy(b, c.take(len(b)))
+	} else {
+		c.buf = append(c.buf, b...)
+	}
+}
+
+// Uint codes an integer from 0 to limit.
+func Uint[T ~int | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v *T, limit T) {
+	if !c.reading {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	x, n := binary.Uvarint(c.buf)
+	if n <= 0 || n > 1 && c.buf[n-1] == 0 || x > uint64(limit) {
+		c.Fail(errInteger)
+		return
+	}
+	*v, c.buf = T(x), c.buf[n:]
+}
+
+// MaxUint64 keeps counters exact in JavaScript, and far from overflow.
+const MaxUint64 = 1<<53 - 1
+
+// Uint64 codes an integer up to MaxUint64.
+func (c *Codec) Uint64(v *uint64) { Uint(c, v, MaxUint64) }
+
+// Int codes an integer from 0 to 2³¹-1.
+func (c *Codec) Int(v *int) { Uint(c, v, math.MaxInt32) }
+
+// Bool codes one byte, 0 or 1.
+func (c *Codec) Bool(v *bool) {
+	var b uint8
+	if *v {
+		b = 1
+	}
+	if Uint(c, &b, 1); c.reading {
+		*v = b == 1
+	}
+}
+
+// Bytes codes up to limit bytes.
+func (c *Codec) Bytes(b *[]byte, limit int) {
+	n := len(*b)
+	if Uint(c, &n, limit); c.reading {
+		*b = c.take(n)
+	} else {
+		c.buf = append(c.buf, *b...)
+	}
+}
+
+// String codes up to limit bytes.
+func (c *Codec) String(s *string, limit int) {
+	n := len(*s)
+	if Uint(c, &n, limit); c.reading {
+		*s = string(c.take(n))
+	} else {
+		c.buf = append(c.buf, *s...)
+	}
+}
+
+// List codes up to limit elements. Memory is taken as elements really arrive, not as the length promises.
+func List[T any](c *Codec, list *[]T, limit int, each func(*T, *Codec)) {
+	n := len(*list)
+	Uint(c, &n, limit)
+	if !c.reading {
+		for i := range *list {
+			each(&(*list)[i], c)
+		}
+		return
+	}
+	*list = nil
+	if n > 0 && c.err == nil {
+		*list = make([]T, 0, min(n, 1+len(c.buf)/32))
+	}
+	for i := 0; i < n && c.err == nil; i++ {
+		var zero T
+		*list = append(*list, zero)
+		each(&(*list)[i], c)
+	}
+}
+
+type pointer[T any] interface {
+	*T
+	Value
+}
+
+// Pointer codes a value that is always present.
+func Pointer[T any, P pointer[T]](p *P, c *Codec) {
+	if c.reading {
+		*p = new(T)
+	}
+	(*p).Code(c)
+}
+
+// Optional codes a flag, then the value if there is one.
+func Optional[T any, P pointer[T]](p *P, c *Codec) {
+	present := *p != nil
+	if c.Bool(&present); present {
+		Pointer(p, c)
+	}
+}
+
+// Pointers codes a list of values held by pointer.
+func Pointers[T any, P pointer[T]](c *Codec, list *[]P, limit int) {
+	List(c, list, limit, Pointer[T, P])
+}

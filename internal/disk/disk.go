@@ -1,0 +1,151 @@
+// Package disk is the little that storage asks of a file system: one flat directory of files that grow at the end.
+// Tests and the lab put faults behind these interfaces.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+)
+
+// An FS is a directory. Creating, renaming and removing are durable when they return.
+type FS interface {
+	// Open opens a file, creating it if need be.
+	Open(name string) (File, error)
+	// List returns the names, sorted.
+	List() ([]string, error)
+	Rename(from, to string) error
+	Remove(name string) error
+}
+
+// A File may be read from many goroutines while one writes.
+type File interface {
+	io.ReaderAt
+	io.Closer
+	Size() int64
+	// Append adds to the end. The bytes can be read at once, but are durable only when Sync has returned nil.
+	Append(data []byte) error
+	Sync() error
+	// Truncate is durable when it returns.
+	Truncate(size int64) error
+}
+
+// ReadFile returns a file's contents, or nil if there is no such file.
+func ReadFile(dir FS, name string) ([]byte, error) {
+	if names, err := dir.List(); err != nil || !slices.Contains(names, name) {
+		return nil, err
+	}
+	f, err := dir.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data := make([]byte, f.Size())
+	_, err = io.ReadFull(io.NewSectionReader(f, 0, f.Size()), data)
+	return data, err
+}
+
+// WriteFile replaces a file's contents, durably and all or nothing.
+func WriteFile(dir FS, name string, data []byte) error {
+	f, err := dir.Open(name + ".new")
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(f.Truncate(0), f.Append(data), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return dir.Rename(name+".new", name)
+}
+
+// A Dir is a real directory, locked against other processes until it is closed.
+type Dir struct{ dir *os.File }
+
+// OpenDir opens a directory, creating it if need be.
+func OpenDir(path string) (*Dir, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	if parent, err := os.Open(filepath.Dir(path)); err == nil {
+		if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+			return nil, err
+		}
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	// Two operators on one directory would contradict each other.
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		dir.Close()
+		return nil, fmt.Errorf("%s is in use by another process: %w", path, err)
+	}
+	return &Dir{dir}, nil
+}
+
+// Close unlocks the directory.
+func (d *Dir) Close() error { return d.dir.Close() }
+
+func (d *Dir) path(name string) string { return filepath.Join(d.dir.Name(), name) }
+
+func (d *Dir) Open(name string) (File, error) {
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err == nil {
+		// What a killed process left unsynced must not be relied on until it is durable.
+		err = errors.Join(f.Sync(), d.dir.Sync())
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	opened := &file{File: f}
+	opened.size.Store(info.Size())
+	return opened, nil
+}
+
+func (d *Dir) List() ([]string, error) {
+	entries, err := os.ReadDir(d.dir.Name())
+	var names []string
+	for _, entry := range entries {
+		if entry.Type()&fs.ModeDir == 0 {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (d *Dir) Rename(from, to string) error {
+	return errors.Join(os.Rename(d.path(from), d.path(to)), d.dir.Sync())
+}
+
+func (d *Dir) Remove(name string) error { return errors.Join(os.Remove(d.path(name)), d.dir.Sync()) }
+
+type file struct {
+	*os.File
+	size atomic.Int64
+}
+
+func (f *file) Size() int64 { return f.size.Load() }
+
+func (f *file) Append(data []byte) error {
+	n, err := f.Write(data)
+	f.size.Add(int64(n))
+	return err
+}
+
+func (f *file) Truncate(size int64) error {
+	if err := f.File.Truncate(size); err != nil {
+		return err
+	}
+	f.size.Store(size)
+	return f.Sync()
+}

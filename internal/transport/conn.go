@@ -1,0 +1,185 @@
+// Package transport carries messages over TLS 1.3, pinned to the roster's keys.
+//
+// Each message is four bytes of length, big-endian, and then its encoding. Sending never blocks: a peer that does not
+// read loses its connection, and whoever still needs something asks again.
+package transport
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Conn is a connection that carries messages.
+type Conn interface {
+	// Send queues m. It is safe for concurrent use, and does nothing once the connection has failed.
+	Send(m wire.Message)
+	// Recv waits for the next message. Only one goroutine may call it.
+	Recv() (wire.Message, error)
+	Close() error
+	Remote() Remote
+}
+
+// Remote describes the other end of a connection.
+type Remote struct {
+	Addr  net.Addr
+	Shard int
+	Key   record.PublicKey // proved in the handshake; zero for an anonymous client
+}
+
+// Limits bound what one connection can make a process hold.
+type Limits struct {
+	Message int           // bytes in one message received
+	Queue   int           // bytes waiting to be sent
+	Idle    time.Duration // how long a message may take to come, or 0 for no limit
+}
+
+// Generous suits a connection that this process chose to make, and one from an operator.
+var Generous = Limits{Message: 32 << 20, Queue: 64 << 20}
+
+const (
+	writeTimeout = 20 * time.Second
+	// step is the most that is allocated on the strength of a length alone.
+	step = 256 << 10
+)
+
+type conn struct {
+	raw    net.Conn
+	out    *corked
+	tls    *tls.Conn
+	in     *bufio.Reader
+	remote Remote
+	limits Limits
+
+	mu      sync.Mutex
+	queue   []byte
+	spare   []byte
+	writing bool
+	closed  bool
+}
+
+// corked gathers the TLS records of one write, 16 KiB each, into one system call.
+type corked struct {
+	net.Conn
+	mu   sync.Mutex
+	on   bool
+	held []byte
+}
+
+func (c *corked) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.on {
+		return c.Conn.Write(p)
+	}
+	c.held = append(c.held, p...)
+	return len(p), nil
+}
+
+func (c *corked) cork(on bool) (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.on = on; len(c.held) > 0 {
+		_, err = c.Conn.Write(c.held)
+		c.held = c.held[:0]
+	}
+	return err
+}
+
+func (c *conn) Remote() Remote { return c.remote }
+
+func (c *conn) Send(m wire.Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return
+	}
+	if len(c.queue) > c.limits.Queue {
+		c.shut()
+		return
+	}
+	start := len(c.queue)
+	c.queue = wire.Append(append(c.queue, 0, 0, 0, 0), m)
+	binary.BigEndian.PutUint32(c.queue[start:], uint32(len(c.queue)-start-4))
+	if !c.writing {
+		c.writing = true
+		go c.drain()
+	}
+}
+
+// drain writes until the queue is empty. What is sent meanwhile leaves together in the next write.
+func (c *conn) drain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.queue) > 0 {
+		out := c.queue
+		c.queue, c.spare = c.spare[:0], nil
+		c.mu.Unlock()
+		err := c.write(out)
+		c.mu.Lock()
+		if err != nil {
+			c.shut()
+		} else if cap(out) <= c.limits.Queue/16 {
+			c.spare = out
+		}
+	}
+	c.writing = false
+}
+
+func (c *conn) write(out []byte) error {
+	for part := range slices.Chunk(out, step) {
+		c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
+		c.out.cork(true)
+		if _, err := c.tls.Write(part); err != nil {
+			return err
+		}
+		if err := c.out.cork(false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *conn) Recv() (wire.Message, error) {
+	if c.limits.Idle > 0 {
+		c.raw.SetReadDeadline(time.Now().Add(c.limits.Idle))
+	}
+	prefix, err := c.in.Peek(4)
+	if err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint32(prefix))
+	if size < 0 || size > c.limits.Message {
+		return nil, fmt.Errorf("%w: a message of %d bytes", record.ErrTooLarge, size)
+	}
+	c.in.Discard(4)
+	var buf []byte
+	for have := 0; have < size; have = len(buf) {
+		buf = append(buf, make([]byte, min(size-have, max(step, 4*have)))...)
+		if _, err := io.ReadFull(c.in, buf[have:]); err != nil {
+			return nil, err
+		}
+	}
+	return wire.Decode(buf)
+}
+
+func (c *conn) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.shut()
+}
+
+// shut closes the socket without TLS's goodbye, which could block on a peer that does not read.
+func (c *conn) shut() error {
+	c.closed, c.queue = true, nil
+	return c.raw.Close()
+}

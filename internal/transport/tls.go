@@ -1,0 +1,161 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ark-registry/ark/record"
+)
+
+const handshakeTimeout = 5 * time.Second
+
+var (
+	// ErrOtherRegistry means that the server is of another registry, or does not serve this shard.
+	ErrOtherRegistry = errors.New("the server is of another registry or shard")
+	// ErrWrongKey means that the server does not hold the key that the roster gives for it.
+	ErrWrongKey = errors.New("the server's key is not the roster's")
+)
+
+// A DialFunc makes a TCP connection. Proxies and network emulators plug in here.
+type DialFunc func(ctx context.Context, addr string) (net.Conn, error)
+
+// protocol names a shard of a registry in ALPN, so that a misdirected connection fails in the handshake.
+func protocol(registry record.Digest, shard int) string {
+	return fmt.Sprintf("ark/1/%x/%d", registry[:8], shard)
+}
+
+// config holds what both ends share. Keys are pinned, so a certificate is only an envelope and nobody checks its chain.
+func config(key *record.PrivateKey, protocols ...string) *tls.Config {
+	cfg := &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  protocols,
+		InsecureSkipVerify:          true,
+		ClientAuth:                  tls.RequestClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+	if key != nil {
+		seed := key.Seed()
+		private := ed25519.NewKeyFromSeed(seed[:])
+		template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+		der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+		if err != nil {
+			panic(err) // nothing above depends on input
+		}
+		cfg.Certificates = []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}
+	}
+	return cfg
+}
+
+func handshake(ctx context.Context, raw net.Conn, cfg *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	c := &conn{raw: raw, out: &corked{Conn: raw}, remote: Remote{Addr: raw.RemoteAddr()}, limits: Generous}
+	c.tls = side(c.out, cfg)
+	err := c.tls.HandshakeContext(ctx)
+	state := c.tls.ConnectionState()
+	c.remote.Shard = slices.Index(cfg.NextProtos, state.NegotiatedProtocol)
+	if err == nil && c.remote.Shard < 0 || err != nil && strings.Contains(err.Error(), "no application protocol") {
+		err = ErrOtherRegistry
+	}
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	if len(state.PeerCertificates) > 0 {
+		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
+			c.remote.Key = record.PublicKey(key)
+		}
+	}
+	c.in = bufio.NewReader(c.tls)
+	return c, nil
+}
+
+// A Dialer connects to the servers of one registry.
+type Dialer struct {
+	Registry record.Digest
+	Key      *record.PrivateKey // an operator's, to be known by its peers; nil to stay anonymous
+	TCP      DialFunc           // nil for the system's
+}
+
+// Dial connects to one shard at addr. The server must hold the key pin; the zero key, for a mirror, accepts any.
+func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.PublicKey) (Conn, error) {
+	tcp := d.TCP
+	if tcp == nil {
+		tcp = func(ctx context.Context, addr string) (net.Conn, error) {
+			return (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
+		}
+	}
+	raw, err := tcp(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	c, err := handshake(ctx, raw, config(d.Key, protocol(d.Registry, shard)), tls.Client)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", addr, err)
+	}
+	if pin != (record.PublicKey{}) && c.remote.Key != pin {
+		c.Close()
+		return nil, fmt.Errorf("%s: %w", addr, ErrWrongKey)
+	}
+	c.remote.Shard = shard
+	return c, nil
+}
+
+// An Acceptor is the server's side of the handshake.
+type Acceptor struct {
+	config *tls.Config
+	shards []int
+	limits func(Remote) Limits
+}
+
+// NewAcceptor serves the given shards under key. It asks limits what each connection is allowed.
+func NewAcceptor(registry record.Digest, key record.PrivateKey, shards []int, limits func(Remote) Limits) *Acceptor {
+	var protocols []string
+	for _, shard := range shards {
+		protocols = append(protocols, protocol(registry, shard))
+	}
+	return &Acceptor{config(&key, protocols...), shards, limits}
+}
+
+// Accept shakes hands on a new TCP connection, which it closes on failure.
+func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, error) {
+	c, err := handshake(ctx, raw, a.config, tls.Server)
+	if err != nil {
+		return nil, err
+	}
+	c.remote.Shard = a.shards[c.remote.Shard]
+	c.limits = a.limits(c.remote)
+	return c, nil
+}
+
+// Redial keeps a connection up until ctx ends. It hands each one to use, and closes it when use returns.
+func Redial(ctx context.Context, dial func(context.Context) (Conn, error), use func(Conn)) {
+	const shortest, longest = 25 * time.Millisecond, 500 * time.Millisecond
+	for pause := shortest; ctx.Err() == nil; pause = min(2*pause, longest) {
+		if c, err := dial(ctx); err == nil {
+			began, stop := time.Now(), context.AfterFunc(ctx, func() { c.Close() })
+			use(c)
+			stop()
+			c.Close()
+			if time.Since(began) > longest {
+				pause = shortest
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package wire
+
+import (
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/record"
+)
+
+// Follow requests the server's newest Checkpoint, now and each time it changes.
+type Follow struct{}
+
+func (m *Follow) Code(*codec.Codec) {}
+
+// Checkpoint announces a checkpoint whose pages the sender can serve.
+type Checkpoint struct{ Certified *cert.CertifiedCheckpoint }
+
+func (m *Checkpoint) Code(c *codec.Codec) { codec.Pointer(&m.Certified, c) }
+
+// GetPages requests up to Count pages from First on, proven against the log as it was when it had Size pages.
+type GetPages struct{ ID, First, Count, Size uint64 }
+
+func (m *GetPages) Code(c *codec.Codec) {
+	c.Uint64(&m.ID)
+	c.Uint64(&m.First)
+	c.Uint64(&m.Count)
+	c.Uint64(&m.Size)
+}
+
+// Pages replies to GetPages.
+type Pages struct {
+	ID    uint64
+	Pages [][]byte
+	Proof []record.Digest
+}
+
+func (m *Pages) Code(c *codec.Codec) {
+	c.Uint64(&m.ID)
+	codec.List(c, &m.Pages, 1<<16, func(page *[]byte, c *codec.Codec) { c.Bytes(page, 2<<20) })
+	codec.List(c, &m.Proof, 128, (*record.Digest).Code)
+}

@@ -1,0 +1,91 @@
+package wire
+
+import (
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Operators also send each other Rosters, Evidence and Checkpoint.
+
+// A Batch goes from its signer to every other operator.
+type Batch struct{ *cert.Batch }
+
+func (m *Batch) Code(c *codec.Codec) { codec.Pointer(&m.Batch, c) }
+
+// A Pulse goes to every peer several times a second. Its headers tell a restarted operator whether its disk is current,
+// and expose an operator that shows different batches to different peers.
+type Pulse struct {
+	Remembers  bool // the sender has not lost its memory, as far as it knows
+	Roster     uint64
+	Checkpoint uint64
+	Headers    []*cert.Header // the newest that the sender has seen of each operator
+}
+
+func (m *Pulse) Code(c *codec.Codec) {
+	c.Bool(&m.Remembers)
+	c.Uint64(&m.Roster)
+	c.Uint64(&m.Checkpoint)
+	codec.Pointers(c, &m.Headers, roster.MaxSeats)
+}
+
+// MaxListed bounds the slots that one checkpoint adds.
+const MaxListed = 1 << 17
+
+// A Draft is a proposed checkpoint, with the slots that it adds.
+type Draft struct {
+	Checkpoint cert.Checkpoint
+	Slots      []record.Slot
+}
+
+func (d *Draft) Code(c *codec.Codec) {
+	d.Checkpoint.Code(c)
+	codec.List(c, &d.Slots, MaxListed, (*record.Slot).Code)
+}
+
+// A Dossier passes on part of what the sender knows about one slot.
+type Dossier struct {
+	Slot    record.Slot
+	Records []*record.Record
+	Draft   *Draft
+	Entries []cert.Signed  // the sender's own
+	Quorums []*cert.Quorum // a proof, or the certificate
+	Grounds []cert.Signed  // round-0 votes that make the sender's proposal eligible
+}
+
+func (m *Dossier) Code(c *codec.Codec) {
+	m.Slot.Code(c)
+	codec.Pointers(c, &m.Records, 4)
+	codec.Optional(&m.Draft, c)
+	codec.List(c, &m.Entries, 8, (*cert.Signed).Code)
+	codec.Pointers(c, &m.Quorums, 2)
+	codec.List(c, &m.Grounds, roster.MaxSeats, (*cert.Signed).Code)
+}
+
+// Want requests a Dossier with the slot's certificate, if it is decided, or else with the body that has Digest. For a
+// checkpoint that is already in the peer's ledger, the reply is its newest Checkpoint.
+type Want struct {
+	Slot   record.Slot
+	Digest record.Digest
+}
+
+func (m *Want) Code(c *codec.Codec) { m.Slot.Code(c); m.Digest.Code(c) }
+
+// Rejoin announces the new incarnation of an operator that has lost its memory.
+type Rejoin struct{ Header *cert.Header }
+
+func (m *Rejoin) Code(c *codec.Codec) { codec.Pointer(&m.Header, c) }
+
+// Cleared replies to Rejoin, once every slot that the sender had voted in before it stored that incarnation is in Checkpoint.
+type Cleared struct {
+	Incarnation uint64
+	Checkpoint  *cert.CertifiedCheckpoint
+	Headers     []*cert.Header // as in a Pulse
+}
+
+func (m *Cleared) Code(c *codec.Codec) {
+	c.Uint64(&m.Incarnation)
+	codec.Pointer(&m.Checkpoint, c)
+	codec.Pointers(c, &m.Headers, roster.MaxSeats)
+}

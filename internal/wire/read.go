@@ -1,0 +1,142 @@
+package wire
+
+import (
+	"math"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Ask requests fresh lookups from a mirror, which replies with Answers until each name has one, or with a Refusal.
+type Ask struct {
+	ID uint64
+	cert.Ask
+}
+
+func (m *Ask) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Ask.Code(c) }
+
+// Peek requests the newest certified record that the server has, at once, in an Answer without statements.
+type Peek struct {
+	ID   uint64
+	Name record.NameHash
+}
+
+func (m *Peek) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Name.Code(c) }
+
+// An Answer replies to an Ask or a Peek.
+type Answer struct {
+	ID uint64
+	cert.Answer
+}
+
+func (m *Answer) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Answer.Code(c) }
+
+// A Question requests a Statement from an operator.
+type Question struct {
+	ID uint64
+	cert.Question
+}
+
+func (m *Question) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Question.Code(c) }
+
+// A Statement replies to a Question.
+type Statement struct {
+	ID uint64
+	cert.Statement
+}
+
+func (m *Statement) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Statement.Code(c) }
+
+// MaxHistory bounds the records in a History.
+const MaxHistory = 256
+
+// GetHistory requests versions of a name, from Slot's downwards.
+type GetHistory struct {
+	ID   uint64
+	Slot record.Slot
+}
+
+func (m *GetHistory) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Slot.Code(c) }
+
+// History replies to GetHistory, newest first. It is empty if that version is not in the server's checkpoint yet.
+type History struct {
+	ID      uint64
+	Records []*record.Record
+}
+
+func (m *History) Code(c *codec.Codec) { c.Uint64(&m.ID); codec.Pointers(c, &m.Records, MaxHistory) }
+
+// GetStatus requests a Status. It also serves to measure the round trip.
+type GetStatus struct{ ID uint64 }
+
+func (m *GetStatus) Code(c *codec.Codec) { c.Uint64(&m.ID) }
+
+// A State is how far a server is from serving.
+type State uint8
+
+// The states of an operator. A mirror is Recovering while it catches up.
+const (
+	Starting   State = iota // asking its peers whether its disk is current
+	Recovering              // it was not, or there was none
+	Live
+	Retired // its seat has gone to another key
+)
+
+func (s State) String() string { return [...]string{"starting", "recovering", "live", "retired"}[s] }
+
+// Status is a server's own account of itself. Only the checkpoint can be verified.
+type Status struct {
+	ID          uint64
+	State       State
+	Roster      uint64                    // version
+	Checkpoint  *cert.CertifiedCheckpoint // nil until it has one
+	Incarnation uint64
+	OpenSlots   int
+	Panel       roster.Set // the operators that it waits for
+	Convicted   roster.Set // those that it holds evidence against
+	// Progress of the current or last catch-up, in pages, and all that catching up has downloaded since the start.
+	PagesHave, PagesWant, BytesFetched uint64
+}
+
+func (m *Status) Code(c *codec.Codec) {
+	c.Uint64(&m.ID)
+	codec.Uint(c, &m.State, Retired)
+	c.Uint64(&m.Roster)
+	codec.Optional(&m.Checkpoint, c)
+	c.Uint64(&m.Incarnation)
+	c.Int(&m.OpenSlots)
+	codec.Uint(c, &m.Panel, math.MaxUint16)
+	codec.Uint(c, &m.Convicted, math.MaxUint16)
+	c.Uint64(&m.PagesHave)
+	c.Uint64(&m.PagesWant)
+	c.Uint64(&m.BytesFetched)
+}
+
+// GetRosters requests the changes to the roster after a version.
+type GetRosters struct{ ID, After uint64 }
+
+func (m *GetRosters) Code(c *codec.Codec) { c.Uint64(&m.ID); c.Uint64(&m.After) }
+
+// Rosters holds certified changes to the roster, oldest first. Anyone may send it to an operator unasked, and an operator
+// sends it to everyone connected, with ID 0, before it signs anything under a new roster.
+type Rosters struct {
+	ID      uint64
+	Changes []*cert.Certified
+}
+
+func (m *Rosters) Code(c *codec.Codec) { c.Uint64(&m.ID); codec.Pointers(c, &m.Changes, 4096) }
+
+// GetEvidence requests what an operator holds against the others.
+type GetEvidence struct{ ID uint64 }
+
+func (m *GetEvidence) Code(c *codec.Codec) { c.Uint64(&m.ID) }
+
+// Evidence replies to GetEvidence, and passes between operators.
+type Evidence struct {
+	ID    uint64
+	Cases []*cert.Evidence
+}
+
+func (m *Evidence) Code(c *codec.Codec) { c.Uint64(&m.ID); codec.Pointers(c, &m.Cases, 1024) }

@@ -1,0 +1,89 @@
+package record
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/ark-registry/ark/internal/codec"
+)
+
+// zip215 is the one signature rule. Under it, batch and single verification accept exactly the same signatures.
+var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+// A Signature is an Ed25519 signature.
+type Signature [64]byte
+
+// A PrivateKey is an Ed25519 key of an owner or an operator.
+type PrivateKey struct{ key ed25519.PrivateKey }
+
+// GenerateKey makes a new key.
+func GenerateKey() PrivateKey {
+	var seed [32]byte
+	rand.Read(seed[:])
+	return KeyFromSeed(seed)
+}
+
+// KeyFromSeed derives a key from the secret that Seed returns.
+func KeyFromSeed(seed [32]byte) PrivateKey { return PrivateKey{ed25519.NewKeyFromSeed(seed[:])} }
+
+// Seed returns the secret.
+func (k PrivateKey) Seed() [32]byte { return [32]byte(k.key) }
+
+// Public returns the public half.
+func (k PrivateKey) Public() PublicKey { return PublicKey(k.key[32:]) }
+
+// Sign signs a message that starts as Tagged says.
+func (k PrivateKey) Sign(message []byte) Signature { return Signature(ed25519.Sign(k.key, message)) }
+
+// A PublicKey is an Ed25519 public key.
+type PublicKey [32]byte
+
+// Verify reports whether sig is k's signature of message, under ZIP-215.
+func (k PublicKey) Verify(message []byte, sig *Signature) bool {
+	return ed25519.VerifyWithOptions(k[:], message, sig[:], zip215)
+}
+
+// Verifier returns Verify with the work that depends only on the key done in advance.
+func (k PublicKey) Verifier() func(message []byte, sig *Signature) bool {
+	expanded, err := ed25519.NewExpandedPublicKey(k[:])
+	return func(message []byte, sig *Signature) bool {
+		return err == nil && ed25519.VerifyExpandedWithOptions(expanded, message, sig[:], zip215)
+	}
+}
+
+// SmallOrder reports whether anyone at all can sign for k.
+func (k PublicKey) SmallOrder() bool {
+	k[31] &= 0x7f // the sign of x makes no difference
+	return smallOrder[k]
+}
+
+// smallOrder holds the y coordinates of the eight points of order 1, 2, 4 and 8, and the two non-canonical spellings.
+var smallOrder = func() map[PublicKey]bool {
+	set := map[PublicKey]bool{}
+	for _, y := range []string{
+		"0000000000000000000000000000000000000000000000000000000000000000",
+		"0100000000000000000000000000000000000000000000000000000000000000",
+		"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+		"c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+		"ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+		"edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+		"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+	} {
+		b, _ := hex.DecodeString(y)
+		set[PublicKey(b)] = true
+	}
+	return set
+}()
+
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText returns k in hexadecimal.
+func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText reads 64 hexadecimal digits.
+func (k *PublicKey) UnmarshalText(text []byte) error { return unhex(k[:], text) }
+
+// Code is the binary layout.
+func (k *PublicKey) Code(c *codec.Codec) { c.Fixed(k[:]) }

@@ -1,0 +1,116 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/net/idna"
+
+	"github.com/ark-registry/ark/internal/codec"
+)
+
+const (
+	// Suffix ends every name that an owner can hold.
+	Suffix = ".ark"
+	// RosterName is the name whose records list the operators.
+	RosterName = "@roster"
+
+	maxLabel = 63
+)
+
+// ErrBadName is wrapped by the error for a name that cannot be registered.
+var ErrBadName = errors.New("bad name")
+
+// Canonical turns what a person typed ("Bücher", "example.ark.") into the one form that records carry.
+func Canonical(name string) (string, error) {
+	if name == RosterName {
+		return name, nil
+	}
+	if CheckName(name) == nil {
+		return name, nil
+	}
+	ascii, err := idna.Lookup.ToASCII(strings.TrimSuffix(name, "."))
+	if err != nil {
+		return "", fmt.Errorf("%w %q: use letters, digits and inner hyphens, or a valid international name", ErrBadName, name)
+	}
+	ascii = strings.TrimSuffix(ascii, Suffix) + Suffix
+	return ascii, CheckName(ascii)
+}
+
+// CheckName returns an error unless name is canonical: one lower-case LDH label or IDNA A-label, then ".ark".
+func CheckName(name string) error {
+	if why := nameProblem(name); why != "" {
+		return fmt.Errorf("%w %q: %s", ErrBadName, name, why)
+	}
+	return nil
+}
+
+func nameProblem(name string) string {
+	label, ok := strings.CutSuffix(name, Suffix)
+	switch {
+	case !ok || strings.Contains(label, "."):
+		return "must be one label under " + Suffix
+	case label == "" || len(label) > maxLabel:
+		return "the label must have 1 to 63 characters"
+	case strings.ContainsFunc(label, func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') && r != '-' }):
+		return "use lower-case letters, digits and hyphens"
+	case label[0] == '-' || label[len(label)-1] == '-':
+		return "a hyphen cannot come first or last"
+	case len(label) >= 4 && label[2:4] == "--" && !isALabel(label):
+		return `"--" in third place is only for a valid international name`
+	}
+	return ""
+}
+
+func isALabel(label string) bool {
+	unicode, err := idna.Registration.ToUnicode(label)
+	if err != nil || unicode == label {
+		return false
+	}
+	again, err := idna.Registration.ToASCII(unicode)
+	return err == nil && again == label
+}
+
+// A NameHash stands for a name in votes, trees and questions.
+type NameHash [32]byte
+
+// HashName hashes a canonical name.
+func HashName(name string) NameHash {
+	var buf [96]byte
+	return sha256.Sum256(append(append(buf[:0], "ark/name\x00"...), name...))
+}
+
+// Shard returns the shard that holds the name. It reads the last bytes, since the tree of names branches on the first.
+func (h NameHash) Shard(shards int) int {
+	return int(binary.BigEndian.Uint32(h[28:]) % uint32(shards))
+}
+
+// Code is the binary layout.
+func (h *NameHash) Code(c *codec.Codec) { c.Fixed(h[:]) }
+
+// A Slot is one version of one name: the unit that operators agree on.
+type Slot struct {
+	Name    NameHash
+	Version uint64
+}
+
+// Compare orders slots by name hash, then version.
+func (s Slot) Compare(t Slot) int {
+	if order := bytes.Compare(s.Name[:], t.Name[:]); order != 0 {
+		return order
+	}
+	return cmp.Compare(s.Version, t.Version)
+}
+
+func (s Slot) String() string { return fmt.Sprintf("%x/%d", s.Name[:6], s.Version) }
+
+// Code is the binary layout.
+func (s *Slot) Code(c *codec.Codec) {
+	s.Name.Code(c)
+	c.Uint64(&s.Version)
+}

@@ -1,0 +1,223 @@
+// Package record defines what an owner signs: one version of one name.
+//
+// The records of a name form a chain. Version 1 is a claim, signed by the owner that it names. Every later version
+// carries the digest of the one before and is signed by the owner named there. A record with no owner releases the name,
+// and the version after it is a claim again.
+//
+// This package says whether a record is well formed and rightly signed. Whether it is the one record of its slot is for
+// a certificate to say: see package cert.
+package record
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ark-registry/ark/internal/codec"
+)
+
+const (
+	// MaxData bounds a name's data.
+	MaxData = 4096
+	// MaxKeys bounds the keys of a name's owner.
+	MaxKeys = 8
+	// MaxRosterKeys bounds the keys that own the roster, and so the number of operators.
+	MaxRosterKeys = 16
+	// MaxSize bounds any encoded record. Only the roster comes near it.
+	MaxSize = 64 << 10
+)
+
+// The ways in which a record can be wrong, besides ErrBadName.
+var (
+	ErrMalformed    = codec.ErrMalformed
+	ErrTooLarge     = errors.New("record too large")
+	ErrBadOwner     = errors.New("bad owner")
+	ErrWrongParent  = errors.New("record does not follow the name's previous version")
+	ErrBadSignature = errors.New("not signed by the owner, for this registry")
+)
+
+// An Owner is any Threshold of Keys. The zero Owner is nobody.
+type Owner struct {
+	Threshold int         `json:"threshold"`
+	Keys      []PublicKey `json:"keys"`
+}
+
+// Sole returns the owner that is just one key.
+func Sole(key PublicKey) Owner { return Owner{1, []PublicKey{key}} }
+
+// IsNobody reports whether the name is free to claim.
+func (o Owner) IsNobody() bool { return len(o.Keys) == 0 }
+
+// Equal reports whether the two have the same threshold and the same keys in the same order.
+func (o Owner) Equal(p Owner) bool { return o.Threshold == p.Threshold && slices.Equal(o.Keys, p.Keys) }
+
+func (o Owner) check(maxKeys int) error {
+	if len(o.Keys) > maxKeys || o.Threshold > len(o.Keys) || o.Threshold < min(1, len(o.Keys)) {
+		return fmt.Errorf("%w: %d of %d keys (at most %d)", ErrBadOwner, o.Threshold, len(o.Keys), maxKeys)
+	}
+	for i, key := range o.Keys {
+		if key.SmallOrder() || slices.Contains(o.Keys[:i], key) {
+			return fmt.Errorf("%w: key %v is repeated or of small order", ErrBadOwner, key)
+		}
+	}
+	return nil
+}
+
+// Content is the part of a record that is signed.
+type Content struct {
+	Name    string
+	Version uint64
+	Prev    Digest // of the version before; zero for version 1
+	Owner   Owner  // who may sign the next version
+	Data    []byte // by convention, zone-file text
+}
+
+// Code is the binary layout.
+func (t *Content) Code(c *codec.Codec) {
+	c.String(&t.Name, 255)
+	c.Uint64(&t.Version)
+	if t.Version > 1 {
+		t.Prev.Code(c)
+	}
+	c.Int(&t.Owner.Threshold)
+	codec.List(c, &t.Owner.Keys, 255, (*PublicKey).Code)
+	c.Bytes(&t.Data, MaxSize)
+}
+
+func (t *Content) check() error {
+	maxKeys, maxData := MaxRosterKeys, MaxSize
+	if t.Name != RosterName {
+		maxKeys, maxData = MaxKeys, MaxData
+		if err := CheckName(t.Name); err != nil {
+			return err
+		}
+	}
+	switch {
+	case t.Version == 0:
+		return fmt.Errorf("%w: versions start at 1", ErrMalformed)
+	case len(t.Data) > maxData:
+		return fmt.Errorf("%w: %d bytes of data (at most %d)", ErrTooLarge, len(t.Data), maxData)
+	case t.Owner.IsNobody() && (t.Version == 1 || len(t.Data) > 0):
+		return fmt.Errorf("%w: only a release names no owner, and it has no data", ErrBadOwner)
+	}
+	return t.Owner.check(maxKeys)
+}
+
+// Message returns the bytes that the owner signs.
+func (t *Content) Message(registry Digest) []byte {
+	return codec.Append(Tagged("ark/record", registry, 160+len(t.Data)), t)
+}
+
+// Signer returns the owner that must sign t, given the record before it (nil for version 1).
+func (t *Content) Signer(prev *Record) Owner {
+	if prev == nil || prev.Owner.IsNobody() {
+		return t.Owner
+	}
+	return prev.Owner
+}
+
+// Sign makes the record, using as many of keys as the owner's threshold asks for.
+func (t Content) Sign(registry Digest, prev *Record, keys ...PrivateKey) (*Record, error) {
+	if err := t.check(); err != nil {
+		return nil, err
+	}
+	signer, message := t.Signer(prev), t.Message(registry)
+	var shares []Share
+	for i, public := range signer.Keys {
+		at := slices.IndexFunc(keys, func(k PrivateKey) bool { return k.Public() == public })
+		if at >= 0 && len(shares) < signer.Threshold {
+			shares = append(shares, Share{i, keys[at].Sign(message)})
+		}
+	}
+	if len(shares) < signer.Threshold || signer.IsNobody() {
+		return nil, fmt.Errorf("%w: have %d of the %d keys needed", ErrBadSignature, len(shares), signer.Threshold)
+	}
+	return t.With(shares)
+}
+
+// With makes the record from signatures gathered separately, in the order of the owner's keys. It does not verify them.
+func (t Content) With(shares []Share) (*Record, error) {
+	r := Record{Content: t, Shares: shares}
+	return Parse(codec.Append(make([]byte, 0, 224+len(t.Data)), codec.Func(r.layout)))
+}
+
+// A Share is the signature of one of the signing owner's keys.
+type Share struct {
+	Key       int // index into the signing owner's keys
+	Signature Signature
+}
+
+// Code is the binary layout.
+func (s *Share) Code(c *codec.Codec) {
+	codec.Uint(c, &s.Key, MaxRosterKeys-1)
+	c.Fixed(s.Signature[:])
+}
+
+// A Record is a well-formed, signed version of a name. It comes from Sign, With or Parse, and must not be modified.
+type Record struct {
+	Content
+	Shares []Share
+
+	raw    []byte
+	digest Digest
+	name   NameHash
+}
+
+func (r *Record) layout(c *codec.Codec) {
+	r.Content.Code(c)
+	codec.List(c, &r.Shares, MaxRosterKeys, (*Share).Code)
+}
+
+// Parse decodes a record and checks its form, but not its signatures. The record keeps raw.
+func Parse(raw []byte) (*Record, error) {
+	r := new(Record)
+	if err := r.parse(raw); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Record) parse(raw []byte) error {
+	if len(raw) > MaxSize {
+		return ErrTooLarge
+	}
+	if err := codec.Decode(raw, codec.Func(r.layout)); err != nil {
+		return err
+	}
+	for i := 1; i < len(r.Shares); i++ {
+		if r.Shares[i].Key <= r.Shares[i-1].Key {
+			return fmt.Errorf("%w: signatures out of order", ErrMalformed)
+		}
+	}
+	r.raw, r.digest, r.name = raw, Sum(raw), HashName(r.Name)
+	return r.check()
+}
+
+// Sum returns the digest of an encoded record.
+func Sum(raw []byte) Digest {
+	var buf [512]byte
+	return sha256.Sum256(append(append(buf[:0], "ark/digest\x00"...), raw...))
+}
+
+// Code is the layout of a record inside another value: its length, then its bytes.
+func (r *Record) Code(c *codec.Codec) {
+	raw := r.raw
+	if c.Bytes(&raw, MaxSize); c.Reading() {
+		c.Fail(r.parse(raw))
+	}
+}
+
+// Bytes returns the encoding.
+func (r *Record) Bytes() []byte { return r.raw }
+
+// Digest identifies the record, signatures included.
+func (r *Record) Digest() Digest { return r.digest }
+
+// Slot returns the slot that the record competes for.
+func (r *Record) Slot() Slot { return Slot{r.name, r.Version} }
+
+// Next starts the version after r, with the same owner and data.
+func (r *Record) Next() Content {
+	return Content{Name: r.Name, Version: r.Version + 1, Prev: r.digest, Owner: r.Owner, Data: r.Data}
+}

@@ -1,0 +1,144 @@
+// Package roster says who the operators are, and how many of them make a quorum.
+//
+// The roster is the name "@roster", owned by a quorum of the operators' offline keys. Its first version is in the genesis
+// file, and that record's digest is the registry's id.
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/record"
+)
+
+// MaxShards bounds the number of shards.
+const MaxShards = 64
+
+// ErrBadRoster is wrapped by the error for a roster that is not usable, or not a lawful successor.
+var ErrBadRoster = errors.New("bad roster")
+
+// An Operator holds one seat.
+type Operator struct {
+	Name       string           `json:"name"`
+	Country    string           `json:"country"`     // ISO 3166 code
+	Key        record.PublicKey `json:"key"`         // signs batches, statements and TLS handshakes
+	OfflineKey record.PublicKey `json:"offline_key"` // signs changes to the roster
+	Addrs      []string         `json:"addrs"`       // host:port, one for each shard
+}
+
+// Code is the layout in the roster's data. The offline keys are the record's owner.
+func (o *Operator) Code(c *codec.Codec) {
+	c.String(&o.Name, 64)
+	c.String(&o.Country, 8)
+	o.Key.Code(c)
+	codec.List(c, &o.Addrs, MaxShards, func(addr *string, c *codec.Codec) { c.String(addr, 255) })
+}
+
+// A Roster is one version of the list of operators. It must not be modified.
+type Roster struct {
+	Label     string     // tells registries with the same operators apart
+	Operators []Operator // by seat
+	Record    *record.Record
+}
+
+func (r *Roster) layout(c *codec.Codec) {
+	c.String(&r.Label, 255)
+	codec.List(c, &r.Operators, MaxSeats, (*Operator).Code)
+}
+
+// Version is 1 at genesis, and grows with each change.
+func (r *Roster) Version() uint64 { return r.Record.Version }
+
+// Size is the number of seats, which never changes.
+func (r *Roster) Size() Size { return Size(len(r.Operators)) }
+
+// Shards is the number of shards, which never changes.
+func (r *Roster) Shards() int { return len(r.Operators[0].Addrs) }
+
+// Seat finds the operator that signs with key.
+func (r *Roster) Seat(key record.PublicKey) (seat int, ok bool) {
+	seat = slices.IndexFunc(r.Operators, func(o Operator) bool { return o.Key == key })
+	return seat, seat >= 0
+}
+
+func (r *Roster) content() record.Content {
+	owner := record.Owner{Threshold: r.Size().Quorum()}
+	for _, o := range r.Operators {
+		owner.Keys = append(owner.Keys, o.OfflineKey)
+	}
+	return record.Content{Name: record.RosterName, Version: 1, Owner: owner, Data: codec.Append(nil, codec.Func(r.layout))}
+}
+
+// New returns the first roster of a registry.
+func New(label string, operators []Operator) (*Roster, error) {
+	rec, err := (&Roster{Label: label, Operators: operators}).content().With(nil)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(rec)
+}
+
+// Parse reads the roster in a record, and checks its form.
+func Parse(rec *record.Record) (*Roster, error) {
+	r := &Roster{Record: rec}
+	if err := codec.Decode(rec.Data, codec.Func(r.layout)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadRoster, err)
+	}
+	if rec.Name != record.RosterName || r.Size() < 4 || len(rec.Owner.Keys) != len(r.Operators) || rec.Owner.Threshold != r.Size().Quorum() {
+		return nil, fmt.Errorf("%w: needs 4 to %d operators, and a quorum of their offline keys as its owner", ErrBadRoster, MaxSeats)
+	}
+	for seat := range r.Operators {
+		o := &r.Operators[seat]
+		o.OfflineKey = rec.Owner.Keys[seat]
+		if first, _ := r.Seat(o.Key); first != seat || o.Key.SmallOrder() {
+			return nil, fmt.Errorf("%w: the key of seat %d is repeated or of small order", ErrBadRoster, seat)
+		}
+		if len(o.Addrs) == 0 || len(o.Addrs) != r.Shards() {
+			return nil, fmt.Errorf("%w: seat %d needs one address for each shard", ErrBadRoster, seat)
+		}
+	}
+	return r, nil
+}
+
+// Replace returns the content of the next roster, in which newcomer holds seat, for the offline keys to sign.
+func (r *Roster) Replace(seat int, newcomer Operator) (record.Content, error) {
+	if seat < 0 || seat >= len(r.Operators) {
+		return record.Content{}, fmt.Errorf("%w: there is no seat %d", ErrBadRoster, seat)
+	}
+	next := Roster{Label: r.Label, Operators: slices.Clone(r.Operators)}
+	next.Operators[seat] = newcomer
+	content := next.content()
+	content.Version, content.Prev = r.Version()+1, r.Record.Digest()
+	unsigned, err := content.With(nil)
+	if err == nil {
+		_, err = r.Successor(unsigned)
+	}
+	return content, err
+}
+
+// Successor reads the roster in rec and checks that it may follow r: one seat changes, at most. It does not verify the
+// record's signatures.
+func (r *Roster) Successor(rec *record.Record) (*Roster, error) {
+	if err := rec.Follows(r.Record); err != nil {
+		return nil, err
+	}
+	next, err := Parse(rec)
+	if err != nil {
+		return nil, err
+	}
+	if next.Label != r.Label || next.Size() != r.Size() || next.Shards() != r.Shards() {
+		return nil, fmt.Errorf("%w: the label, seats and shards are fixed at genesis", ErrBadRoster)
+	}
+	changed := 0
+	for seat, o := range r.Operators {
+		if p := next.Operators[seat]; p.Key != o.Key || p.OfflineKey != o.OfflineKey {
+			changed++
+		}
+	}
+	if changed > 1 {
+		return nil, fmt.Errorf("%w: seats change hands one at a time", ErrBadRoster)
+	}
+	return next, nil
+}
