@@ -1,0 +1,75 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/ark-registry/ark/internal/wire"
+)
+
+var (
+	// ErrOutcomeUnknown matches the error for a write that may have been saved, or may yet be. It is safe to run it again.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+	// ErrNotClaimed means that a name has no owner: it was never claimed, or it has been released.
+	ErrNotClaimed = errors.New("the name has no owner")
+	// ErrClosed means that the Client has been closed.
+	ErrClosed = errors.New("the client is closed")
+
+	// ErrOverloaded means that the servers, or this Client, have too much to do. See RetryAfter.
+	ErrOverloaded = wire.Overloaded.Err()
+	// ErrUnavailable means that too few operators could be reached, or were ready, in time.
+	ErrUnavailable = errors.New("too few operators are available")
+	// ErrFutureVersion means that the operators know of no certified version before the one submitted.
+	ErrFutureVersion = wire.FutureVersion.Err()
+)
+
+// A RefusedError means that a lookup has no answer, or that a write changed nothing and never will unless it is
+// submitted again. Reason is ErrOverloaded, ErrUnavailable, ErrClosed, or what is wrong with the record, such as
+// record.ErrBadSignature.
+type RefusedError struct {
+	Reason     error
+	RetryAfter time.Duration // 0 if trying again is of no use
+}
+
+func (e *RefusedError) Error() string {
+	return "refused: " + e.Reason.Error() + retryHint(e.RetryAfter)
+}
+
+func (e *RefusedError) Unwrap() error { return e.Reason }
+
+// An UnknownError means that a record was sent and no certificate came back. One operator's vote can carry a write
+// through, so it may be saved even though others turned it away. It matches ErrOutcomeUnknown, and each of Reasons.
+type UnknownError struct {
+	Reasons    []error       // why the wait ended, and what operators said; none of it is proven
+	RetryAfter time.Duration // 0 if no operator named a time
+}
+
+func (e *UnknownError) Error() string {
+	reasons := make([]string, len(e.Reasons))
+	for i, reason := range e.Reasons {
+		reasons[i] = reason.Error()
+	}
+	return fmt.Sprintf("%v (%s): the record may still be saved%s", ErrOutcomeUnknown, strings.Join(reasons, "; "), retryHint(e.RetryAfter))
+}
+
+func (e *UnknownError) Unwrap() []error { return append([]error{ErrOutcomeUnknown}, e.Reasons...) }
+
+func retryHint(after time.Duration) string {
+	if after == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; try again in %v", after)
+}
+
+// RetryAfter returns how long to wait before repeating the request that failed with err, or 0 if no time was named.
+func RetryAfter(err error) time.Duration {
+	if refused, ok := errors.AsType[*RefusedError](err); ok {
+		return refused.RetryAfter
+	}
+	if unknown, ok := errors.AsType[*UnknownError](err); ok {
+		return unknown.RetryAfter
+	}
+	return 0
+}
