@@ -1,0 +1,101 @@
+// Package faultfs holds file systems that lose what real ones may lose, for tests and the lab.
+package faultfs
+
+import (
+	"io"
+	"sync"
+
+	"github.com/ark-registry/ark/internal/disk"
+)
+
+// Volatile holds appends in this process's memory until they are synced, so that killing the process is like cutting the
+// machine's power. Closing a file drops them too. A file must not be open twice for writing.
+func Volatile(fs disk.FS) disk.FS { return volatileFS{fs} }
+
+type volatileFS struct{ disk.FS }
+
+func (v volatileFS) Open(name string) (disk.File, error) {
+	f, err := v.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return &volatileFile{File: f}, nil
+}
+
+type volatileFile struct {
+	disk.File
+
+	writing sync.Mutex // held through a write to the disk, which readers do not wait for
+
+	mu   sync.RWMutex
+	base int64 // where held starts, unless it is empty
+	held []byte
+}
+
+func (f *volatileFile) view() (base int64, held []byte) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if len(f.held) == 0 {
+		return f.File.Size(), nil
+	}
+	return f.base, f.held
+}
+
+func (f *volatileFile) set(base int64, held []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.base, f.held = base, held
+}
+
+func (f *volatileFile) Size() int64 {
+	base, held := f.view()
+	return base + int64(len(held))
+}
+
+func (f *volatileFile) ReadAt(p []byte, off int64) (n int, err error) {
+	base, held := f.view()
+	if off < base {
+		if n, err = f.File.ReadAt(p[:min(int64(len(p)), base-off)], off); err != nil {
+			return n, err
+		}
+	}
+	if from := max(0, off-base); from < int64(len(held)) {
+		n += copy(p[n:], held[from:])
+	}
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *volatileFile) Append(data []byte) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	base, held := f.view()
+	f.set(base, append(held, data...))
+	return nil
+}
+
+func (f *volatileFile) Sync() error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	return f.sync()
+}
+
+func (f *volatileFile) sync() error {
+	defer f.set(0, nil)
+	_, held := f.view()
+	if err := f.File.Append(held); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
+
+func (f *volatileFile) Truncate(size int64) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	if err := f.sync(); err != nil {
+		return err
+	}
+	return f.File.Truncate(size)
+}
