@@ -175,6 +175,8 @@ func Optional[T any, P pointer[T]](p *P, c *Codec) {
 	present := *p != nil
 	if c.Bool(&present); present {
 		Pointer(p, c)
+	} else if c.reading {
+		*p = nil
 	}
 }
 
