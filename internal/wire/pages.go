@@ -26,7 +26,11 @@ func (m *GetPages) Code(c *codec.Codec) {
 	c.Uint64(&m.Size)
 }
 
-// Pages replies to GetPages.
+// MaxPages bounds the pages in one reply.
+const MaxPages = 4096
+
+// Pages replies to GetPages with the first of the pages requested, or with none if the server's log is not that long.
+// Proof holds the roots of the largest subtrees to either side of them, from left to right.
 type Pages struct {
 	ID    uint64
 	Pages [][]byte
@@ -35,6 +39,6 @@ type Pages struct {
 
 func (m *Pages) Code(c *codec.Codec) {
 	c.Uint64(&m.ID)
-	codec.List(c, &m.Pages, 1<<16, func(page *[]byte, c *codec.Codec) { c.Bytes(page, 2<<20) })
+	codec.List(c, &m.Pages, MaxPages, func(page *[]byte, c *codec.Codec) { c.Bytes(page, 256<<10) })
 	codec.List(c, &m.Proof, 128, (*record.Digest).Code)
 }
