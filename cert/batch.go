@@ -195,8 +195,17 @@ func (v *Verifier) Header(h *Header) error {
 	if h.Seat >= len(h.Incarnations) || len(h.Incarnations) != int(v.Size()) {
 		return fmt.Errorf("%w: a header must list %d incarnations", ErrInvalid, v.Size())
 	}
-	return v.signature(h.Roster, h.Seat, h.Message(v.ID()), &h.Signature)
+	if err := v.signature(h.Roster, h.Seat, h.Message(v.ID()), &h.Signature); err != nil {
+		return err
+	}
+	if v.Retired(h) {
+		return ErrRetired
+	}
+	return nil
 }
+
+// Retired reports whether the key that signed a verified header has since left the roster.
+func (v *Verifier) Retired(h *Header) bool { return v.Key(h) != v.Roster().Operators[h.Seat].Key }
 
 // Batch checks that the header is signed and covers exactly these entries.
 func (v *Verifier) Batch(b *Batch) error {

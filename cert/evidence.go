@@ -2,6 +2,7 @@ package cert
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/ark-registry/ark/internal/codec"
@@ -50,7 +51,7 @@ func (v *Verifier) Evidence(e *Evidence) error {
 		if e.Entries && !s.InBatch() {
 			return fmt.Errorf("%w: the entry is not in the batch", ErrInvalid)
 		}
-		if err := v.Header(s.Header); err != nil {
+		if err := v.Header(s.Header); err != nil && !errors.Is(err, ErrRetired) {
 			return err
 		}
 	}

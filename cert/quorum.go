@@ -1,6 +1,7 @@
 package cert
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/ark-registry/ark/internal/codec"
@@ -64,11 +65,14 @@ func (v *Verifier) Quorum(q *Quorum, shard int) error {
 		return fmt.Errorf("%w: needs %d operators and a record, has %d", ErrInvalid, v.Size().Quorum(), len(q.Members))
 	}
 	leaf := q.leaf()
+	var retired error // reported last, so that it vouches for all the rest
 	for i, m := range q.Members {
 		if m.Header.Shard != shard || !m.holds(leaf) {
 			return fmt.Errorf("%w: operator %d did not say that, in this shard", ErrInvalid, m.Header.Seat)
 		}
-		if err := v.Header(m.Header); err != nil {
+		if err := v.Header(m.Header); errors.Is(err, ErrRetired) {
+			retired = err
+		} else if err != nil {
 			return err
 		}
 		for _, earlier := range q.Members[:i] {
@@ -77,7 +81,7 @@ func (v *Verifier) Quorum(q *Quorum, shard int) error {
 			}
 		}
 	}
-	return nil
+	return retired
 }
 
 // certificate checks that q certifies digest for slot.

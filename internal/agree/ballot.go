@@ -1,0 +1,129 @@
+package agree
+
+import (
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Source is where verified entries came from: a whole batch, or one entry passed on with its path.
+type Source struct {
+	header *cert.Header
+	batch  *cert.Batch
+	single *cert.Signed
+}
+
+// FromBatch returns the source of all of b's entries.
+func FromBatch(b *cert.Batch) *Source { return &Source{header: b.Header, batch: b} }
+
+func (s *Source) signed(index int) cert.Signed {
+	if s.single != nil {
+		return *s.single
+	}
+	return s.batch.Signed(index)
+}
+
+// A tally is the operators that named one digest.
+type tally struct {
+	digest record.Digest
+	seats  roster.Set
+}
+
+// A ballot holds the entries of one kind in one round: the first from each operator. Paths are made only on demand.
+type ballot struct {
+	heard   roster.Set
+	tallies []tally
+	inline  [1]tally // room for the usual case, in which all agree
+	index   [roster.MaxSeats]uint16
+	source  [roster.MaxSeats]*Source
+}
+
+// add counts an entry, and returns its tally.
+func (b *ballot) add(digest record.Digest, from *Source, index int) *tally {
+	seat := from.header.Seat
+	if b.heard.Has(seat) {
+		for i := range b.tallies {
+			b.tallies[i].seats = b.tallies[i].seats.Without(seat)
+		}
+	}
+	b.heard, b.source[seat], b.index[seat] = b.heard.With(seat), from, uint16(index)
+	t := b.find(digest)
+	if t == nil {
+		if b.tallies == nil {
+			b.tallies = b.inline[:0]
+		}
+		b.tallies = append(b.tallies, tally{digest: digest})
+		t = &b.tallies[len(b.tallies)-1]
+	}
+	t.seats = t.seats.With(seat)
+	return t
+}
+
+func (b *ballot) find(digest record.Digest) *tally {
+	for i := range b.tallies {
+		if b.tallies[i].digest == digest {
+			return &b.tallies[i]
+		}
+	}
+	return nil
+}
+
+// of returns what seat named, or zero.
+func (b *ballot) of(seat int) record.Digest {
+	if i := slices.IndexFunc(b.tallies, func(t tally) bool { return t.seats.Has(seat) }); i >= 0 {
+		return b.tallies[i].digest
+	}
+	return record.Digest{}
+}
+
+// leader returns the record that most of among have named, and how many did.
+func (b *ballot) leader(among roster.Set) (digest record.Digest, count int) {
+	for i := range b.tallies {
+		if t := &b.tallies[i]; (t.seats&among).Len() > count && !t.digest.IsZero() {
+			digest, count = t.digest, (t.seats & among).Len()
+		}
+	}
+	return digest, count
+}
+
+func (b *ballot) signed(seat int) cert.Signed { return b.source[seat].signed(int(b.index[seat])) }
+
+// quorum returns the quorum among a tally's operators, or nil.
+func (b *ballot) quorum(size roster.Size, e *cert.Entry, t *tally) *quorum {
+	if t.seats.Len() < size.Quorum() || t.digest.IsZero() {
+		return nil
+	}
+	var headers [roster.MaxSeats]*cert.Header
+	for seat := range t.seats.Seats() {
+		headers[seat] = b.source[seat].header
+	}
+	seats := cert.Assemble(size, t.seats, &headers)
+	if seats == 0 {
+		return nil
+	}
+	return &quorum{Entry: *e, seats: seats, index: b.index, source: b.source}
+}
+
+// A quorum is a proof or a certificate, which is put into its portable form only if someone needs that.
+type quorum struct {
+	cert.Entry
+	seats    roster.Set
+	index    [roster.MaxSeats]uint16
+	source   [roster.MaxSeats]*Source
+	portable *cert.Quorum
+}
+
+func (q *quorum) export() *cert.Quorum {
+	if q == nil {
+		return nil
+	}
+	if q.portable == nil {
+		q.portable = &cert.Quorum{Entry: q.Entry, Members: make([]cert.Member, 0, q.seats.Len())}
+		for seat := range q.seats.Seats() {
+			q.portable.Members = append(q.portable.Members, q.source[seat].signed(int(q.index[seat])).Member)
+		}
+	}
+	return q.portable
+}
