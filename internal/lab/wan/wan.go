@@ -1,0 +1,174 @@
+// Package wan makes loopback behave like a wide-area network. The side that dials delays both directions, so a server
+// needs nothing, and no proxy stands in between.
+package wan
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/roster"
+)
+
+const dialTimeout = 5 * time.Second
+
+// A Matrix holds the round trips between cities. City i is operator i's. A nil Matrix delays nothing.
+type Matrix struct {
+	Sites     []string    `json:"sites"`
+	ClientRTT float64     `json:"client_rtt_ms"`
+	RTT       [][]float64 `json:"rtt_ms"`
+}
+
+// Read reads a matrix of at least so many cities. For an empty path it returns nil.
+func Read(path string, cities int) (*Matrix, error) {
+	if path == "" {
+		return nil, nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	m := new(Matrix)
+	if err := json.Unmarshal(data, m); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(m.RTT) < cities || slices.ContainsFunc(m.RTT, func(row []float64) bool { return len(row) < cities }) {
+		return nil, fmt.Errorf("%s: rtt_ms needs %d rows of %d numbers", path, cities, cities)
+	}
+	return m, nil
+}
+
+// RoundTrip is the time from a server in one city, or from a client near it, to a server in another and back.
+func (m *Matrix) RoundTrip(from, to int, client bool) time.Duration {
+	if m == nil {
+		return 0
+	}
+	ms := m.RTT[from][to]
+	if client {
+		ms += m.ClientRTT
+	}
+	return time.Duration(ms * float64(time.Millisecond))
+}
+
+// MirrorCity spreads a registry's mirrors evenly over its operators' cities.
+func MirrorCity(genesis *roster.Genesis, mirror int) int {
+	return mirror * int(genesis.Roster.Size()) / len(genesis.Mirrors)
+}
+
+// A Network is one process's view of the links to a registry's servers.
+type Network struct {
+	matrix *Matrix
+	cities map[string]int // by address
+	bytes  atomic.Uint64
+
+	mu  sync.Mutex
+	cut atomic.Pointer[cut]
+}
+
+type cut struct {
+	cities roster.Set
+	over   chan struct{}
+}
+
+// New places the operators and mirrors of genesis in their cities.
+func New(matrix *Matrix, genesis *roster.Genesis) *Network {
+	n := &Network{matrix: matrix, cities: map[string]int{}}
+	for i, addr := range genesis.Mirrors {
+		n.cities[addr] = MirrorCity(genesis, i)
+	}
+	for seat, o := range genesis.Roster.Operators {
+		for _, addr := range o.Addrs {
+			n.cities[addr] = seat
+		}
+	}
+	n.cut.Store(&cut{over: make(chan struct{})})
+	return n
+}
+
+// Cut makes these cities, and no others, unreachable. As on a real network, their connections stall and do not fail, and
+// what was sent meanwhile arrives when the cut ends.
+func (n *Network) Cut(cities roster.Set) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	close(n.cut.Swap(&cut{cities, make(chan struct{})}).over)
+}
+
+// await waits until city is reachable, or returns false if stop comes first.
+func (n *Network) await(city int, stop <-chan struct{}) bool {
+	for c := n.cut.Load(); c.cities.Has(city); c = n.cut.Load() {
+		select {
+		case <-c.over:
+		case <-stop:
+			return false
+		}
+	}
+	return true
+}
+
+// Bytes counts what has crossed the connections that this process dialled, both ways, TLS included.
+func (n *Network) Bytes() uint64 { return n.bytes.Load() }
+
+// Dialer returns the dial function of a server in a city, or of a client near it. A server that is not in the genesis file
+// counts as being in the same city.
+func (n *Network) Dialer(from int, client bool) func(ctx context.Context, addr string) (net.Conn, error) {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		to, known := n.cities[addr]
+		if !known {
+			to = from
+		}
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		roundTrip := n.matrix.RoundTrip(from, to, client)
+		select {
+		case <-time.After(roundTrip): // TCP's handshake
+		case <-ctx.Done():
+		}
+		n.await(to, ctx.Done())
+		raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		if err != nil {
+			return nil, err
+		}
+		l := &link{Conn: raw, network: n, city: to, closed: make(chan struct{})}
+		if roundTrip == 0 {
+			return l, nil
+		}
+		return delay(l, roundTrip/2), nil
+	}
+}
+
+// A link is a connection that counts its bytes, and stalls while its far end is cut off.
+type link struct {
+	net.Conn
+	network *Network
+	city    int
+	once    sync.Once
+	closed  chan struct{}
+}
+
+func (l *link) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	if !l.network.await(l.city, l.closed) {
+		return 0, net.ErrClosed
+	}
+	l.network.bytes.Add(uint64(n))
+	return n, err
+}
+
+func (l *link) Write(p []byte) (int, error) {
+	if !l.network.await(l.city, l.closed) {
+		return 0, net.ErrClosed
+	}
+	l.network.bytes.Add(uint64(len(p)))
+	return l.Conn.Write(p)
+}
+
+func (l *link) Close() error {
+	l.once.Do(func() { close(l.closed) })
+	return l.Conn.Close()
+}

@@ -1,0 +1,186 @@
+// Package workload reads workload files, and derives from a seed the names, keys and records that a run uses.
+// docs/benchmark.md describes the format.
+package workload
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Operators is the size of every lab cluster.
+const Operators roster.Size = 13
+
+// Behaviours are the ways in which an operator may be told to lie.
+var Behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow"}
+
+// The things that a Fault can do.
+const (
+	Kill      = "kill"
+	Restart   = "restart"
+	Pause     = "pause"
+	Resume    = "resume"
+	Wipe      = "wipe"
+	Snapshot  = "snapshot-disk"
+	Rollback  = "rollback-disk"
+	Partition = "partition"
+	Heal      = "heal"
+)
+
+// Seconds is a time in a workload file.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// A Workload is the load, the liars and the faults of one run.
+type Workload struct {
+	Name         string `json:"name"`
+	Seed         int64  `json:"seed"`
+	PreloadNames int    `json:"preload_names"`
+	RecordBytes  struct {
+		Min int `json:"min"`
+		Max int `json:"max"`
+	} `json:"record_bytes"`
+	Phases []Phase `json:"phases"`
+	Liars  []Liar  `json:"liars"`
+	Faults []Fault `json:"faults"`
+}
+
+// A Phase offers load at constant rates.
+type Phase struct {
+	Seconds          Seconds `json:"seconds"`
+	Lookups          float64 `json:"lookups_per_s"`
+	AbsentShare      float64 `json:"absent_share"`
+	LookupZipf       float64 `json:"lookup_zipf"`
+	FreshClaims      float64 `json:"fresh_claims_per_s"`
+	ContestedClaims  float64 `json:"contested_claims_per_s"`
+	ClaimantsPerName int     `json:"claimants_per_name"`
+	Updates          float64 `json:"updates_per_s"`
+	Transfers        float64 `json:"transfers_per_s"`
+	WriteZipf        float64 `json:"write_zipf"`
+	DoubleSignShare  float64 `json:"owner_double_sign_share"`
+	AbandonShare     float64 `json:"abandon_share"`
+	GarbageShare     float64 `json:"garbage_share"`
+}
+
+// A Liar is an operator that is honest until From.
+type Liar struct {
+	Operator   int      `json:"operator"`
+	Behaviours []string `json:"behaviours"`
+	From       Seconds  `json:"from_s"`
+}
+
+// A Fault is something done to operators' processes, disks or links.
+type Fault struct {
+	At        Seconds `json:"at_s"`
+	Do        string  `json:"do"`
+	Operators []int   `json:"operators"`
+	// Bridges still reach both sides of a partition.
+	Bridges []int `json:"bridges,omitempty"`
+}
+
+// Read reads and checks a workload file.
+func Read(path string) (*Workload, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse decodes and checks a workload, and puts its faults in the order of time.
+func Parse(data []byte) (*Workload, error) {
+	w := new(Workload)
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(w); err != nil {
+		return nil, err
+	}
+	if decoder.More() {
+		return nil, errors.New("there is more after the workload")
+	}
+	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	return w, w.Check()
+}
+
+// Check returns what is wrong with w, if anything.
+func (w *Workload) Check() error {
+	var errs []error
+	require := func(ok bool, format string, args ...any) {
+		if !ok {
+			errs = append(errs, fmt.Errorf(format, args...))
+		}
+	}
+	seated := func(seats ...int) {
+		for _, seat := range seats {
+			require(seat >= 0 && seat < int(Operators), "there is no operator %d: they are 0 to %d", seat, Operators-1)
+		}
+	}
+	require(w.PreloadNames >= 0, "preload_names is negative")
+	require(0 <= w.RecordBytes.Min && w.RecordBytes.Min <= w.RecordBytes.Max && w.RecordBytes.Max <= record.MaxData,
+		"record_bytes must have 0 <= min <= max <= %d", record.MaxData)
+	for i, p := range w.Phases {
+		require(min(float64(p.Seconds), p.Lookups, p.AbsentShare, p.LookupZipf, p.FreshClaims, p.ContestedClaims, float64(p.ClaimantsPerName),
+			p.Updates, p.Transfers, p.WriteZipf, p.DoubleSignShare, p.AbandonShare, p.GarbageShare) >= 0, "phase %d has a negative number", i+1)
+		require(p.AbsentShare <= 1 && p.DoubleSignShare+p.AbandonShare+p.GarbageShare <= 1+1e-9, "the shares of phase %d exceed 1", i+1)
+	}
+	for _, l := range w.Liars {
+		seated(l.Operator)
+		for _, b := range l.Behaviours {
+			require(slices.Contains(Behaviours, b), "unknown behaviour %q: choose from %v", b, Behaviours)
+		}
+		require(len(slices.DeleteFunc(slices.Clone(w.Liars), func(m Liar) bool { return m.Operator != l.Operator })) == 1,
+			"operator %d is listed as a liar twice", l.Operator)
+	}
+	faults, copied := []string{Kill, Restart, Pause, Resume, Wipe, Snapshot, Rollback, Partition, Heal}, map[int]bool{}
+	for _, f := range w.Faults {
+		require(slices.Contains(faults, f.Do), "unknown fault %q: choose from %v", f.Do, faults)
+		seated(slices.Concat(f.Operators, f.Bridges)...)
+		for _, seat := range f.Operators {
+			copied[seat] = copied[seat] || f.Do == Snapshot
+			require(f.Do != Rollback || copied[seat], "operator %d is rolled back before any %s", seat, Snapshot)
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// Scale multiplies the rates and the preload.
+func (w *Workload) Scale(by float64) {
+	w.PreloadNames = int(math.Round(float64(w.PreloadNames) * by))
+	for i := range w.Phases {
+		p := &w.Phases[i]
+		for _, rate := range []*float64{&p.Lookups, &p.FreshClaims, &p.ContestedClaims, &p.Updates, &p.Transfers} {
+			*rate *= by
+		}
+	}
+}
+
+// Duration is the length of all the phases.
+func (w *Workload) Duration() (total time.Duration) {
+	for _, p := range w.Phases {
+		total += p.Seconds.Duration()
+	}
+	return total
+}
+
+// Liar returns the role of the operator in a seat, or nil if it is honest.
+func (w *Workload) Liar(seat int) *Liar {
+	if i := slices.IndexFunc(w.Liars, func(l Liar) bool { return l.Operator == seat }); i >= 0 {
+		return &w.Liars[i]
+	}
+	return nil
+}
