@@ -1,0 +1,145 @@
+package liar
+
+import (
+	"reflect"
+	"sync"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	maxKept  = 8 // messages of each type
+	maxNames = 1 << 12
+)
+
+// An archive is what a liar remembers in order to lie with it later.
+type archive struct {
+	sync.Mutex
+	messages    map[reflect.Type][]wire.Message
+	names       map[record.NameHash]past
+	checkpoints [roster.MaxShards]*cert.CertifiedCheckpoint
+	drafts      [4]struct{ honest, forged record.Digest }
+}
+
+// A past is a name's record as it once was, with its proof.
+type past struct {
+	checkpoint *cert.CertifiedCheckpoint
+	item       cert.Item
+}
+
+// keep stores a message for replaying. It seldom replaces one, so most are old.
+func (a *archive) keep(l *Liar, m wire.Message) {
+	if l.does&replay == 0 {
+		return
+	}
+	a.Lock()
+	defer a.Unlock()
+	if a.messages == nil {
+		a.messages = map[reflect.Type][]wire.Message{}
+	}
+	kind := reflect.TypeOf(m)
+	if kept := a.messages[kind]; len(kept) < maxKept {
+		a.messages[kind] = append(kept, m)
+	} else if i := l.intN(256 * maxKept); i < maxKept {
+		kept[i] = m
+	}
+}
+
+// old returns an earlier message of m's type, or nil.
+func (a *archive) old(l *Liar, m wire.Message) wire.Message {
+	if !l.will(replay) {
+		return nil
+	}
+	a.Lock()
+	defer a.Unlock()
+	if kept := a.messages[reflect.TypeOf(m)]; len(kept) > 0 {
+		return kept[l.intN(len(kept))]
+	}
+	return nil
+}
+
+var gossip = []wire.Message{&wire.Batch{}, &wire.Dossier{}, &wire.Pulse{}, &wire.Rejoin{}, &wire.Cleared{}, &wire.Checkpoint{}, &wire.Submit{}}
+
+// oldGossip returns something that an operator was once sent, by the liar or by anyone else, or nil.
+func (a *archive) oldGossip(l *Liar) wire.Message { return a.old(l, gossip[l.intN(len(gossip))]) }
+
+// oldEntry returns something said long ago, to be signed again in b.
+func (a *archive) oldEntry(l *Liar, b *cert.Batch) (cert.Entry, bool) {
+	if old, ok := a.old(l, &wire.Batch{}).(*wire.Batch); ok && old.Batch != b && len(old.Entries) > 0 && b.Header.Number%8 == 0 {
+		return old.Entries[0], true
+	}
+	return cert.Entry{}, false
+}
+
+// replayInstead replies to half of all requests with the reply to an earlier one.
+func (c *conn) replayInstead(m wire.Message) bool {
+	l := c.liar
+	if !l.will(replay) || l.intN(2) == 0 {
+		return false
+	}
+	switch old := l.archive.old(l, m).(type) {
+	case *wire.Statement:
+		c.emit(&wire.Statement{ID: m.(*wire.Statement).ID, Statement: old.Statement}, replay)
+	case *wire.Answer:
+		c.emit(&wire.Answer{ID: m.(*wire.Answer).ID, Answer: old.Answer}, replay)
+	case *wire.Pages:
+		c.emit(&wire.Pages{ID: m.(*wire.Pages).ID, Pages: old.Pages, Proof: old.Proof}, replay)
+	case *wire.Outcome:
+		c.emit(&wire.Outcome{Slot: m.(*wire.Outcome).Slot, Certified: old.Certified}, replay)
+	case *wire.Receipt:
+		c.emit(old, replay)
+	default:
+		return false
+	}
+	return true
+}
+
+// before returns an older version of r, if it has seen one. Otherwise it remembers this one, while there is room: the
+// popular names come first, and change most.
+func (a *archive) before(r *record.Record, now past) (past, bool) {
+	a.Lock()
+	defer a.Unlock()
+	if a.names == nil {
+		a.names = map[record.NameHash]past{}
+	}
+	old, ok := a.names[r.Slot().Name]
+	if !ok && len(a.names) < maxNames {
+		a.names[r.Slot().Name] = now
+	}
+	return old, ok && old.item.Version() < r.Version
+}
+
+func (a *archive) firstCheckpoint(k *cert.CertifiedCheckpoint) *cert.CertifiedCheckpoint {
+	a.Lock()
+	defer a.Unlock()
+	if a.checkpoints[k.Shard] == nil {
+		a.checkpoints[k.Shard] = k
+	}
+	return a.checkpoints[k.Shard]
+}
+
+// falsify returns d with another root, and remembers that its digest is to stand for d's.
+func (a *archive) falsify(d *wire.Draft, root record.Digest) *wire.Draft {
+	draft := *d
+	draft.Checkpoint.Root = root
+	a.Lock()
+	defer a.Unlock()
+	pair := &a.drafts[d.Checkpoint.Number%uint64(len(a.drafts))]
+	pair.honest, pair.forged = d.Checkpoint.Digest(), draft.Checkpoint.Digest()
+	return &draft
+}
+
+// falseDraft returns the digest that stands for a checkpoint's. If the liar did not propose it, that is one of nothing.
+func (a *archive) falseDraft(honest record.Digest) record.Digest {
+	a.Lock()
+	defer a.Unlock()
+	for _, pair := range a.drafts {
+		if pair.honest == honest {
+			return pair.forged
+		}
+	}
+	return record.Sum(honest[:])
+}

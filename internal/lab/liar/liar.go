@@ -1,0 +1,191 @@
+// Package liar turns an honest operator or mirror into one of a gang of liars, by standing between it and its
+// connections. The honest code inside never knows: the liar rewrites and signs again what it says, drops and delays it,
+// invents more, and hides from it whatever would show it the forgeries.
+//
+// The liars need no channel of their own to collude. Each holds the keys of the whole gang, and all divide the honest
+// operators into the same two audiences and sign the same rival claims. Among themselves they tell the truth.
+package liar
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Behaviours names the ways to lie.
+var Behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow"}
+
+// A behaviour is a set of Behaviours, one bit each.
+type behaviour uint8
+
+const (
+	equivocate behaviour = 1 << iota
+	forge
+	withhold
+	replay
+	stale
+	erase
+	censor
+	slow
+
+	truth behaviour = 0
+)
+
+// Config describes one liar.
+type Config struct {
+	Genesis    *roster.Genesis
+	Seat       int // -1 for a standalone mirror, which needs no Shard or Key
+	Shard      int
+	Key        record.PrivateKey
+	Gang       map[int]record.PrivateKey // the keys of all the liars, by seat
+	Behaviours []string
+	Seed       int64
+	// OnClaim is called with each validly signed record, before the liar submits it. It may be nil.
+	OnClaim func(*record.Record)
+}
+
+// OwnerKey returns the key that owns the names which the liars win in a registry.
+func OwnerKey(genesis *roster.Genesis) record.PrivateKey {
+	return record.KeyFromSeed(sha256.Sum256(record.Tagged("ark/lab/liars", genesis.ID(), 0)))
+}
+
+// A Liar wraps the connections of one process. It is safe for concurrent use.
+type Liar struct {
+	cfg      Config
+	does     behaviour
+	verifier *cert.Verifier // only to follow the roster
+	gang     roster.Set
+	owner    record.PrivateKey
+
+	started atomic.Pointer[time.Time]
+	lies    [8]atomic.Uint64
+	conns   atomic.Uint64
+	links   [roster.MaxSeats]atomic.Pointer[conn] // on which the operator inside speaks to its peers
+	header  atomic.Pointer[cert.Header]           // its newest
+	heard   [roster.MaxSeats]atomic.Pointer[cert.Header]
+
+	// Budgets keep a liar's work near an honest operator's, whatever the load.
+	thefts, forgeries *rate.Limiter
+
+	mu     sync.Mutex
+	random *rand.Rand
+
+	faces   faces
+	plots   plots
+	archive archive
+}
+
+// New returns a liar that is honest until Start.
+func New(cfg Config) (*Liar, error) {
+	l := &Liar{
+		cfg:       cfg,
+		verifier:  cert.NewVerifier(cfg.Genesis),
+		owner:     OwnerKey(cfg.Genesis),
+		thefts:    rate.NewLimiter(20, 20),
+		forgeries: rate.NewLimiter(200, 50),
+		random:    rand.New(rand.NewPCG(uint64(cfg.Seed), uint64(cfg.Seat))),
+	}
+	for _, name := range cfg.Behaviours {
+		bit := slices.Index(Behaviours, name)
+		if bit < 0 {
+			return nil, fmt.Errorf("unknown behaviour %q: choose from %v", name, Behaviours)
+		}
+		l.does |= 1 << bit
+	}
+	l.cfg.Gang = map[int]record.PrivateKey{}
+	maps.Copy(l.cfg.Gang, cfg.Gang)
+	if cfg.Seat >= 0 {
+		l.cfg.Gang[cfg.Seat] = cfg.Key
+	}
+	for seat := range l.cfg.Gang {
+		if seat < 0 || seat >= int(l.verifier.Size()) {
+			return nil, fmt.Errorf("there is no operator %d", seat)
+		}
+		l.gang = l.gang.With(seat)
+	}
+	return l, nil
+}
+
+// Start ends the liar's honesty.
+func (l *Liar) Start() {
+	now := time.Now()
+	l.started.CompareAndSwap(nil, &now)
+}
+
+// Lies counts, for each of the liar's behaviours, the messages that it has falsified, invented, delayed or kept back.
+func (l *Liar) Lies() map[string]uint64 {
+	lies := map[string]uint64{}
+	for bit, name := range Behaviours {
+		if l.does>>bit&1 == 1 {
+			lies[name] = l.lies[bit].Load()
+		}
+	}
+	return lies
+}
+
+func (l *Liar) count(lies behaviour) {
+	for bit := range l.lies {
+		if lies>>bit&1 == 1 {
+			l.lies[bit].Add(1)
+		}
+	}
+}
+
+// will reports whether the liar has started, and has any of these behaviours.
+func (l *Liar) will(b behaviour) bool { return l.does&b != 0 && l.started.Load() != nil }
+
+func (l *Liar) intN(n int) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.random.IntN(n)
+}
+
+// choose picks one of the liar's behaviours among those that could apply to a message, or else truth.
+func (l *Liar) choose(among behaviour) behaviour {
+	if !l.will(among) {
+		return truth
+	}
+	for {
+		if b := behaviour(1) << l.intN(len(Behaviours)); b&among&l.does != 0 {
+			return b
+		}
+	}
+}
+
+func (l *Liar) honest() roster.Set { return l.verifier.Size().All() &^ l.gang }
+
+// overwhelming reports whether the gang is larger than the protocol tolerates.
+func (l *Liar) overwhelming() bool { return l.gang.Len() > l.verifier.Size().Liars() }
+
+// audiences divides the honest operators in two: along a partition, if their headers betray one, or else in halves.
+func (l *Liar) audiences() [2]roster.Set {
+	honest := l.honest()
+	seats := slices.Collect(honest.Seats())
+	var second roster.Set
+	if len(seats) > 0 {
+		if h := l.heard[seats[0]].Load(); h != nil {
+			second = h.Suspects & honest
+		}
+	}
+	if second.Len() < len(seats)/2 {
+		second = 0
+		for _, seat := range seats[(len(seats)+1)/2:] {
+			second = second.With(seat)
+		}
+	}
+	return [2]roster.Set{honest &^ second, second}
+}
+
+// censored is the quarter of all names that a censor ignores.
+func censored(name record.NameHash) bool { return name[16]%4 == 0 && name != cert.CheckpointName }
