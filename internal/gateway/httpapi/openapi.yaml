@@ -76,7 +76,7 @@ paths:
   /v1/status:
     get:
       operationId: status
-      summary: Every operator's account of itself, at most a second old
+      summary: Every operator's account of itself, gathered at most once a second
       responses:
         "200":
           description: One entry for each seat in each shard.
@@ -85,7 +85,7 @@ paths:
   /v1/evidence:
     get:
       operationId: evidence
-      summary: Evidence against operators that have lied, at most a second old
+      summary: Evidence against operators that have lied, gathered at most once a second
       responses:
         "200":
           description: The cases that the operators hold.

@@ -1,0 +1,135 @@
+package dns
+
+import (
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+)
+
+const maxCNAMEs = 8
+
+// A holding is what is proven about one registered name.
+type holding struct {
+	name  string
+	owned bool // not absent, and not released
+	data  []byte
+}
+
+// apex returns the records of "ark." itself.
+func (s *server) apex() zone.Records {
+	key := s.Key.public
+	key.Hdr.Ttl = s.ttl
+	return append(zone.Top(1, s.ttl), &key, &dns.NSEC3PARAM{Hdr: header(zone.Apex, dns.TypeNSEC3PARAM, s.ttl), Hash: dns.SHA1})
+}
+
+// answer adds what q.holding says about q.name to the reply, as in RFC 1034, section 4.3.2. It returns false if it has
+// moved q.name along a CNAME.
+func (s *server) answer(q *query) (done bool) {
+	q.reply.Authoritative = true
+	if q.name == zone.Apex {
+		return s.answerFrom(q, s.apex(), zone.Apex)
+	}
+	top := q.holding.name + "."
+	if !q.holding.owned {
+		s.noSuchName(q, s.apex(), top)
+		return true
+	}
+	records, _ := zone.Parse(q.holding.name, q.holding.data)
+	if cut := records.Cut(q.name); cut != "" && (cut != q.name || q.qtype != dns.TypeDS) {
+		if len(q.passed) == 0 {
+			s.refer(q, records, cut)
+		}
+		return true
+	}
+	// An owned name exists even with no records.
+	encloser, missing := q.name, ""
+	for encloser != top && !records.Exists(encloser) {
+		encloser, missing = zone.Parent(encloser), encloser
+	}
+	switch {
+	case missing == "":
+		return s.answerFrom(q, records, q.name)
+	case records.Exists("*." + encloser):
+		return s.answerFrom(q, records, "*."+encloser)
+	}
+	s.noSuchName(q, records, missing)
+	return true
+}
+
+// answerFrom answers with the records of source. If that is a wildcard they are signed as q.name's own, which needs no
+// proof that nothing closer exists.
+func (s *server) answerFrom(q *query, records zone.Records, source string) (done bool) {
+	types, rrtype := records.Types(source), q.qtype
+	if len(types) > 0 && (rrtype == dns.TypeANY || types[0] == dns.TypeCNAME) {
+		rrtype = types[0] // for ANY, one RRset will do (RFC 8482)
+	}
+	set := records.Set(source, rrtype)
+	if len(set) == 0 {
+		s.deny(q, matching(q.name, types, s.ttl))
+		return true
+	}
+	for _, rr := range set {
+		rr.Header().Name = q.name
+	}
+	q.reply.Answer = append(q.reply.Answer, s.signed(q, set...)...)
+	alias, ok := set[0].(*dns.CNAME)
+	if !ok || q.qtype == dns.TypeCNAME || q.qtype == dns.TypeANY {
+		return true
+	}
+	q.name, q.passed = alias.Target, append(q.passed, q.name)
+	return !zone.Within(q.name, zone.Apex) || len(q.passed) == maxCNAMEs || slices.Contains(q.passed, q.name)
+}
+
+// noSuchName denies missing, whose parent exists in records and has no wildcard, and so all that is under it.
+func (s *server) noSuchName(q *query, records zone.Records, missing string) {
+	q.reply.Rcode = dns.RcodeNameError
+	encloser := zone.Parent(missing)
+	denials := []dns.RR{matching(encloser, records.Types(encloser), s.ttl), covering(missing, s.ttl)}
+	if wildcard := "*." + encloser; wildcard != missing {
+		denials = append(denials, covering(wildcard, s.ttl))
+	}
+	s.deny(q, denials...)
+}
+
+func (s *server) deny(q *query, denials ...dns.RR) {
+	q.reply.Ns = s.signed(q, zone.Top(1, s.ttl).Set(zone.Apex, dns.TypeSOA)...)
+	if q.wantsDNSSEC() {
+		for _, denial := range denials {
+			q.reply.Ns = append(q.reply.Ns, s.signed(q, denial)...)
+		}
+	}
+}
+
+// refer sends the resolver to the owner's own servers. Glue comes only from the same owner's data.
+func (s *server) refer(q *query, records zone.Records, cut string) {
+	q.reply.Authoritative = false
+	q.reply.Ns = s.capped(records.Set(cut, dns.TypeNS))
+	for _, ns := range q.reply.Ns {
+		q.reply.Extra = append(q.reply.Extra, s.capped(records.Addresses(ns.(*dns.NS).Ns))...)
+	}
+	if q.wantsDNSSEC() {
+		security := records.Set(cut, dns.TypeDS)
+		if len(security) == 0 {
+			security = []dns.RR{matching(cut, []uint16{dns.TypeNS}, s.ttl)}
+		}
+		q.reply.Ns = append(q.reply.Ns, s.signed(q, security...)...)
+	}
+}
+
+func (s *server) capped(set []dns.RR) []dns.RR {
+	for _, rr := range set {
+		rr.Header().Ttl = min(rr.Header().Ttl, s.ttl)
+	}
+	return set
+}
+
+// signed returns an RRset ready to send.
+func (s *server) signed(q *query, set ...dns.RR) []dns.RR {
+	if set = s.capped(set); q.wantsDNSSEC() {
+		return append(set, s.signer.sign(set, time.Now()))
+	}
+	return set
+}

@@ -1,0 +1,127 @@
+package dns
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/rand"
+	"crypto/sha1"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+)
+
+const (
+	// Within one period the same records get the same signature, which is made once.
+	signingPeriod = 10 * time.Minute
+	// clockSkew is how far a validator's clock may be from ours. It adds to the time in which an answer can be replayed.
+	clockSkew = 20 * time.Minute
+
+	maxSignatures = 1 << 18
+)
+
+// A signer signs RRsets as they are sent. What it remembers is found by the hash of what is signed, so it is never stale.
+type signer struct {
+	key  *Key
+	made memo[[sha256.Size]byte, string]
+}
+
+// sign returns the RRSIG of an RRset whose names are in lower case. RRSIG.Sign would not show us the hash, and takes any
+// name that starts with an asterisk for a wildcard.
+func (s *signer) sign(set []dns.RR, now time.Time) *dns.RRSIG {
+	h, period := set[0].Header(), now.Truncate(signingPeriod)
+	sig := &dns.RRSIG{
+		Hdr: header(h.Name, dns.TypeRRSIG, h.Ttl), TypeCovered: h.Rrtype, OrigTtl: h.Ttl,
+		Labels:    uint8(dns.CountLabel(strings.TrimPrefix(h.Name, "*."))),
+		Inception: uint32(period.Add(-clockSkew).Unix()), Expiration: uint32(period.Add(signingPeriod+clockSkew).Unix()) + h.Ttl,
+		Algorithm: s.key.public.Algorithm, KeyTag: s.key.tag, SignerName: zone.Apex,
+	}
+	digest := sha256.Sum256(appendCanonical(zone.Rdata(sig), set))
+	var ok bool
+	if sig.Signature, ok = s.made.get(digest); !ok {
+		sig.Signature = s.key.sign(digest[:])
+		s.made.put(digest, sig.Signature)
+	}
+	return sig
+}
+
+func (k *Key) sign(digest []byte) string {
+	r, s, err := ecdsa.Sign(rand.Reader, k.private, digest)
+	if err != nil {
+		panic(err) // the key was checked when it was loaded
+	}
+	var both [64]byte
+	r.FillBytes(both[:32])
+	s.FillBytes(both[32:])
+	return base64.StdEncoding.EncodeToString(both[:])
+}
+
+// appendCanonical encodes an RRset as RFC 4034, section 6, says.
+func appendCanonical(buf []byte, set []dns.RR) []byte {
+	h := set[0].Header()
+	prefix := binary.BigEndian.AppendUint16(wireName(h.Name), h.Rrtype)
+	prefix = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(prefix, h.Class), h.Ttl)
+	rdatas := make([][]byte, len(set))
+	for i, rr := range set {
+		rdatas[i] = zone.Rdata(rr)
+	}
+	slices.SortFunc(rdatas, bytes.Compare)
+	for _, rdata := range rdatas {
+		buf = append(binary.BigEndian.AppendUint16(append(buf, prefix...), uint16(len(rdata))), rdata...)
+	}
+	return buf
+}
+
+func wireName(name string) []byte {
+	wire := make([]byte, len(name)+1, len(name)+9)
+	n, _ := dns.PackDomainName(name, wire, 0, nil, false)
+	return wire[:n]
+}
+
+// Denials are NSEC3 records made to measure (RFC 7129, appendix B). Each spans one hash and no more, so a resolver cannot
+// use the proof about one name to deny another, of which the gateway has proven nothing.
+
+// matching says that name exists, with just these types.
+func matching(name string, types []uint16, ttl uint32) dns.RR {
+	unsignedCut := name != zone.Apex && slices.Contains(types, dns.TypeNS) && !slices.Contains(types, dns.TypeDS)
+	if len(types) > 0 && !unsignedCut {
+		types = append(slices.Clip(types), dns.TypeRRSIG)
+		slices.Sort(types)
+	}
+	hash := sha1.Sum(wireName(name))
+	return nsec3(hash, neighbour(hash, +1), types, ttl)
+}
+
+// covering says that name does not exist.
+func covering(name string, ttl uint32) dns.RR {
+	hash := sha1.Sum(wireName(name))
+	return nsec3(neighbour(hash, -1), neighbour(hash, +1), nil, ttl)
+}
+
+func nsec3(from, to [sha1.Size]byte, types []uint16, ttl uint32) dns.RR {
+	owner := strings.ToLower(base32.HexEncoding.EncodeToString(from[:])) + "." + zone.Apex
+	return &dns.NSEC3{
+		Hdr:  header(owner, dns.TypeNSEC3, ttl),
+		Hash: dns.SHA1, HashLength: sha1.Size, NextDomain: base32.HexEncoding.EncodeToString(to[:]), TypeBitMap: types,
+	}
+}
+
+// neighbour adds step, which is 1 or -1, to a big-endian number.
+func neighbour(hash [sha1.Size]byte, step int) [sha1.Size]byte {
+	for i := len(hash) - 1; i >= 0 && step != 0; i-- {
+		sum := int(hash[i]) + step
+		hash[i], step = byte(sum), sum>>8
+	}
+	return hash
+}
+
+func header(name string, rrtype uint16, ttl uint32) dns.RR_Header {
+	return dns.RR_Header{Name: name, Rrtype: rrtype, Class: dns.ClassINET, Ttl: ttl}
+}

@@ -1,0 +1,108 @@
+package dns
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"time"
+
+	"github.com/miekg/dns"
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
+
+	"github.com/ark-registry/ark/internal/admit"
+)
+
+const (
+	// tcpPatience is how long a connection may take over one message, either way, or stay idle.
+	tcpPatience = 10 * time.Second
+	// maxPipelined bounds one connection's queries in hand.
+	maxPipelined = 32
+)
+
+// listen opens one port for both protocols. A port that was free for TCP may be taken for UDP, so port 0 takes some tries.
+func listen(addr string) (udp *net.UDPConn, tcp net.Listener, err error) {
+	for range 10 {
+		if tcp, err = net.Listen("tcp", addr); err != nil {
+			return nil, nil, err
+		}
+		if udp, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(tcp.Addr().(*net.TCPAddr).AddrPort())); err == nil {
+			return udp, tcp, nil
+		}
+		tcp.Close()
+	}
+	return nil, nil, err
+}
+
+func (s *server) serveUDP(ctx context.Context, conn *net.UDPConn) {
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	conn.SetReadBuffer(8 << 20)
+	if conn.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() {
+		// A reply must come from the address that was asked. One of these fails if the socket has only the other family.
+		ipv4.NewPacketConn(conn).SetControlMessage(ipv4.FlagDst, true)
+		ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
+	}
+	buf := make([]byte, maxQuery+1)
+	for ctx.Err() == nil {
+		if n, session, err := dns.ReadFromSessionUDP(conn, buf); err == nil && isQuery(buf[:n]) {
+			s.accept(bytes.Clone(buf[:n]), false, func(reply []byte) { dns.WriteToSessionUDP(conn, reply, session) })
+		}
+	}
+}
+
+func (s *server) serveTCP(ctx context.Context, listener net.Listener) {
+	gate := admit.NewGate(admit.Limits{Connections: 1024, ConnectionsPerSource: 128, Requests: 100_000})
+	gate.Serve(ctx, listener, func(conn net.Conn, _ *admit.Source) { s.serveConn(ctx, conn) })
+}
+
+// serveConn replies to pipelined queries in whatever order they finish (RFC 7766). A peer that stops reading holds up
+// only this goroutine.
+func (s *server) serveConn(ctx context.Context, conn net.Conn) {
+	owed, replies := make(chan struct{}, maxPipelined-1), make(chan []byte, maxPipelined)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		defer close(owed)
+		for reader := bufio.NewReader(conn); ; {
+			packet, err := readMessage(conn, reader)
+			if err != nil || !isQuery(packet) {
+				return
+			}
+			select {
+			case owed <- struct{}{}:
+				s.accept(packet, true, func(reply []byte) { replies <- reply })
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	for range owed {
+		select {
+		case reply := <-replies:
+			conn.SetWriteDeadline(time.Now().Add(tcpPatience))
+			if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply...)); err != nil {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// readMessage keeps only enough of an oversized message to tell that it is.
+func readMessage(conn net.Conn, reader *bufio.Reader) ([]byte, error) {
+	conn.SetReadDeadline(time.Now().Add(tcpPatience))
+	var size uint16
+	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	packet := make([]byte, min(size, maxQuery+1))
+	if _, err := io.ReadFull(reader, packet); err != nil {
+		return nil, err
+	}
+	_, err := reader.Discard(int(size) - len(packet))
+	return packet, err
+}

@@ -1,0 +1,147 @@
+package dns
+
+import (
+	"encoding/binary"
+	"strings"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+)
+
+const (
+	headerSize = 12
+	// maxUDP avoids fragments on nearly every path.
+	maxUDP = 1232
+	// maxQuery is far more than any honest query needs.
+	maxQuery = 4096
+)
+
+// A query is one request on its way to a reply. One goroutine has it at a time.
+type query struct {
+	packet   []byte
+	tcp      bool
+	deadline time.Time
+	send     func(reply []byte) // called once, and does not block
+
+	reply  dns.Msg
+	opt    *dns.OPT // the reply's, if the request had one
+	room   int      // for the reply
+	name   string   // in lower case; it moves along a chain of CNAMEs
+	qtype  uint16
+	passed []string // the CNAMEs followed
+	// What the registry said last. If err is nil, that is proven.
+	holding holding
+	err     error
+}
+
+// isQuery reports whether a packet deserves any reply. Replying to a reply could start a loop.
+func isQuery(packet []byte) bool { return len(packet) >= headerSize && packet[2]&0x80 == 0 }
+
+// open reads the request. If it returns false, the reply is already complete.
+func (q *query) open() bool {
+	var request dns.Msg
+	wellFormed := unpack(&request, q.packet)
+	q.packet, q.room = nil, dns.MinMsgSize
+	q.reply.SetReply(&request)
+	q.reply.Compress = true
+	if !wellFormed {
+		q.reply.Question, request.Extra = nil, nil
+	}
+	opt := request.IsEdns0()
+	if opt != nil {
+		q.opt = &dns.OPT{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeOPT, Class: maxUDP}}
+		q.opt.SetDo(opt.Do())
+		q.room = min(max(int(opt.UDPSize()), dns.MinMsgSize), maxUDP)
+	}
+	if q.tcp {
+		q.room = dns.MaxMsgSize
+	}
+	switch {
+	case request.Opcode != dns.OpcodeQuery:
+		q.reply.Rcode = dns.RcodeNotImplemented
+	case !wellFormed:
+		q.reply.Rcode = dns.RcodeFormatError
+	case opt != nil && opt.Version() != 0:
+		q.reply.Rcode = dns.RcodeBadVers
+	case len(request.Question) != 1:
+		q.reply.Rcode = dns.RcodeFormatError
+	default:
+		q.admit(request.Question[0])
+	}
+	return q.reply.Rcode == dns.RcodeSuccess
+}
+
+// unpack is stricter than Msg.Unpack, which forgives a message that ends early. It always fills in the header.
+func unpack(m *dns.Msg, packet []byte) bool {
+	count := func(section int) int { return int(binary.BigEndian.Uint16(packet[4+2*section:])) }
+	if len(packet) > maxQuery || count(0) > 1 || count(1) > 0 || count(2) > 1 || count(3) > 2 {
+		m.Unpack(packet[:headerSize])
+		return false
+	}
+	if m.Unpack(packet) != nil || len(m.Question) != count(0) || len(m.Ns) != count(2) || len(m.Extra) != count(3) {
+		return false
+	}
+	opts := 0
+	for _, rr := range m.Extra {
+		if h := rr.Header(); h.Rrtype == dns.TypeOPT {
+			if opts++; opts > 1 || h.Name != "." {
+				return false
+			}
+		}
+	}
+	return len(m.Question) == 0 || m.Question[0].Qclass != 0
+}
+
+func (q *query) admit(question dns.Question) {
+	q.name, q.qtype = strings.ToLower(question.Name), question.Qtype
+	switch {
+	case q.qtype == dns.TypeOPT || q.qtype == dns.TypeTSIG:
+		q.reply.Rcode = dns.RcodeFormatError
+	case question.Qclass != dns.ClassINET || !zone.Within(q.name, zone.Apex):
+		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotAuthoritative, "this server answers for .ark only")
+	case q.qtype == dns.TypeAXFR || q.qtype == dns.TypeIXFR:
+		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotSupported, "use ark zone to export the zone")
+	case q.qtype == dns.TypeRRSIG:
+		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotSupported, "signatures come with the records: set the DO bit")
+	case q.qtype >= 128 && q.qtype < dns.TypeANY:
+		q.fail(dns.RcodeNotImplemented, dns.ExtendedErrorCodeNotSupported, "")
+	}
+}
+
+// fail replaces the reply with an error, explained as in RFC 8914.
+func (q *query) fail(rcode int, extended uint16, text string) {
+	q.clear()
+	q.reply.Rcode, q.reply.Authoritative = rcode, false
+	if q.opt != nil {
+		q.opt.Option = []dns.EDNS0{&dns.EDNS0_EDE{InfoCode: extended, ExtraText: strings.ToValidUTF8(text[:min(len(text), 200)], "")}}
+	}
+}
+
+func (q *query) clear() { q.reply.Answer, q.reply.Ns, q.reply.Extra = nil, nil, nil }
+
+func (q *query) wantsDNSSEC() bool { return q.opt != nil && q.opt.Do() }
+
+// pack encodes the reply. Nothing in it is optional, glue included, so one that does not fit is sent empty and truncated.
+func (q *query) pack() []byte {
+	packet, err := q.packOnce()
+	switch {
+	case err != nil || q.tcp && len(packet) > q.room:
+		q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "the answer does not fit in a message")
+	case len(packet) > q.room:
+		q.clear()
+		q.reply.Truncated = true
+	default:
+		return packet
+	}
+	packet, _ = q.packOnce()
+	return packet
+}
+
+func (q *query) packOnce() ([]byte, error) {
+	if q.opt != nil {
+		q.reply.Extra = append(q.reply.Extra, q.opt)
+	}
+	return q.reply.Pack()
+}

@@ -1,0 +1,204 @@
+// Package dns is a gateway from DNS to the registry. It answers for "ark." as an authoritative server does, from lookups
+// that it has verified itself, and signs the answers with a key of its own. Its users trust it in place of the proofs,
+// so it is for running on one's own machine or network. docs/dns.md tells how.
+//
+// A query holds no goroutine while its lookup is out: a fixed set of workers takes it up before and after.
+package dns
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+	"golang.org/x/time/rate"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+// What a zero in Config stands for.
+const (
+	DefaultMaxTTL     = time.Minute
+	DefaultTimeout    = 2 * time.Second
+	DefaultCacheNames = 100_000
+)
+
+const (
+	// maxPending bounds the queries in hand: 100,000 a second, with lookups that take a third of a second.
+	maxPending = 1 << 15
+	// maxAge bounds Config.MaxTTL and Config.CacheFor.
+	maxAge = time.Hour
+)
+
+// A Registry makes verified lookups. It is a *client.Client.
+type Registry interface {
+	LookupAsync(name string, deadline time.Time, done func(*client.Result, error))
+}
+
+// Config describes a gateway.
+type Config struct {
+	Client Registry
+	Addr   string // host:port, for UDP and TCP alike; port 0 picks a free one
+	Key    *Key
+	// MaxTTL caps every TTL, those of denials too: it is how long a resolver may go on using an answer.
+	MaxTTL time.Duration
+	// Timeout is how long a query waits for proof before SERVFAIL.
+	Timeout time.Duration
+	// CacheFor, if set, lets a proof be used again for so long, for at most CacheNames names. Answers may then be that
+	// much out of date.
+	CacheFor   time.Duration
+	CacheNames int
+
+	Log   *slog.Logger      // may be nil
+	Ready func(addr string) // may be nil; called once the gateway is listening
+}
+
+type server struct {
+	Config
+	ttl     uint32
+	signer  signer
+	cache   memo[string, cached]
+	pending chan struct{} // one for each query in hand
+	work    chan *query   // has room for them all
+	warn    rate.Sometimes
+}
+
+type cached struct {
+	holding
+	expires time.Time
+}
+
+// Serve runs a gateway until ctx ends.
+func Serve(ctx context.Context, cfg Config) error {
+	s, err := newServer(cfg)
+	if err != nil {
+		return err
+	}
+	udp, tcp, err := listen(cfg.Addr)
+	if err != nil {
+		return err
+	}
+	defer udp.Close()
+	var running sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		running.Go(func() { s.runWorker(ctx) })
+	}
+	running.Go(func() { s.serveUDP(ctx, udp) })
+	running.Go(func() { s.serveTCP(ctx, tcp) })
+	if cfg.Ready != nil {
+		cfg.Ready(udp.LocalAddr().(*net.UDPAddr).String())
+	}
+	running.Wait()
+	return nil
+}
+
+func newServer(cfg Config) (*server, error) {
+	cfg.MaxTTL, cfg.Timeout = cmp.Or(cfg.MaxTTL, DefaultMaxTTL), cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.CacheNames, cfg.Log = cmp.Or(cfg.CacheNames, DefaultCacheNames), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	switch {
+	case cfg.Client == nil || cfg.Key == nil:
+		return nil, errors.New("a DNS gateway needs a client and a key")
+	case min(cfg.MaxTTL, cfg.CacheFor) < 0 || max(cfg.MaxTTL, cfg.CacheFor) > maxAge:
+		return nil, fmt.Errorf("the TTL cap and the time to cache must be between 0 and %v", maxAge)
+	case cfg.Timeout < 0 || cfg.CacheNames < 2:
+		return nil, errors.New("the timeout must be positive, and a cache must hold at least 2 names")
+	}
+	s := &server{
+		Config: cfg, ttl: uint32(cfg.MaxTTL / time.Second), warn: rate.Sometimes{Interval: 10 * time.Second},
+		pending: make(chan struct{}, maxPending), work: make(chan *query, maxPending),
+	}
+	s.signer.key, s.signer.made.limit, s.cache.limit = cfg.Key, maxSignatures, cfg.CacheNames
+	return s, nil
+}
+
+// accept takes a packet that passed isQuery. It does not block.
+func (s *server) accept(packet []byte, tcp bool, send func([]byte)) {
+	q := &query{packet: packet, tcp: tcp, send: send, deadline: time.Now().Add(s.Timeout)}
+	select {
+	case s.pending <- struct{}{}:
+		s.work <- q
+	default:
+		if q.open() {
+			q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "the gateway is overloaded")
+		}
+		send(q.pack())
+	}
+}
+
+func (s *server) runWorker(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case q := <-s.work:
+			if s.advance(q) {
+				q.send(q.pack())
+				<-s.pending
+			}
+		}
+	}
+}
+
+// advance takes q as far as it can go. If it returns false, q will be back in s.work when its lookup ends.
+func (s *server) advance(q *query) (done bool) {
+	if q.packet != nil && !q.open() {
+		return true
+	}
+	if q.err != nil {
+		s.warn.Do(func() { s.Log.Warn("answering SERVFAIL: no fresh proof", "name", q.name, "err", q.err) })
+		q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNoReachableAuthority, "no fresh proof: "+q.err.Error())
+		return true
+	}
+	for q.name == zone.Apex || s.hold(q, zone.Registered(q.name)) {
+		if s.answer(q) {
+			return true
+		}
+	}
+	return false
+}
+
+// hold makes q.holding that of name. If it returns false it has started a lookup, and q is no longer the caller's.
+func (s *server) hold(q *query, name string) bool {
+	if q.holding.name == name {
+		return true
+	}
+	if record.CheckName(name) != nil {
+		q.holding = holding{name: name} // no record can ever have it
+		return true
+	}
+	began := time.Now()
+	if known, ok := s.cache.get(name); ok && began.Before(known.expires) {
+		q.holding = known.holding
+		return true
+	}
+	s.Client.LookupAsync(name, q.deadline, func(result *client.Result, err error) {
+		if q.holding, q.err = proven(name, result, err); q.err == nil && s.CacheFor > 0 {
+			q.holding.data = bytes.Clone(q.holding.data) // lets go of the rest of the mirror's message
+			s.cache.put(name, cached{q.holding, began.Add(s.CacheFor)})
+		}
+		s.work <- q
+	})
+	return false
+}
+
+func proven(name string, result *client.Result, err error) (holding, error) {
+	switch {
+	case err != nil:
+		return holding{}, err
+	case !result.Fresh:
+		return holding{}, cert.ErrNotFresh
+	case result.Record == nil:
+		return holding{name: name}, nil
+	}
+	return holding{name, !result.Record.Owner.IsNobody(), result.Record.Data}, nil
+}

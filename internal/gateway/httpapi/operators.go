@@ -1,0 +1,104 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/record"
+)
+
+// A shared is an answer that takes a request to every operator, so all callers within a second get the same one.
+type shared struct {
+	mu      sync.Mutex
+	expires time.Time
+	body    any
+	err     error
+}
+
+func (s *shared) endpoint(gather func(context.Context) (any, error)) endpoint {
+	return func(*http.Request) (any, error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if time.Now().After(s.expires) {
+			ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second) // not one caller's, who may hang up
+			defer cancel()
+			s.body, s.err = gather(ctx)
+			s.expires = time.Now().Add(time.Second)
+		}
+		return s.body, s.err
+	}
+}
+
+type seatView struct {
+	Shard   int    `json:"shard"`
+	Seat    int    `json:"seat"`
+	Name    string `json:"name"`
+	Country string `json:"country"`
+}
+
+type operatorView struct {
+	seatView
+	State       string          `json:"state"`
+	Error       string          `json:"error,omitempty"`
+	RoundTripMS float64         `json:"round_trip_ms"`
+	Roster      uint64          `json:"roster"`
+	Incarnation uint64          `json:"incarnation"`
+	OpenSlots   int             `json:"open_slots"`
+	Panel       []int           `json:"panel"`
+	Convicted   []int           `json:"convicted"`
+	Checkpoint  *checkpointView `json:"checkpoint,omitempty"`
+}
+
+type checkpointView struct {
+	Number    uint64        `json:"number"`
+	Names     uint64        `json:"names"`
+	Root      record.Digest `json:"root"`
+	Certified []byte        `json:"certified"`
+}
+
+func viewOperator(s client.Status) operatorView {
+	view := operatorView{
+		seatView: seatView{s.Shard, s.Seat, s.Operator.Name, s.Operator.Country},
+		State:    s.State, RoundTripMS: float64(s.RoundTrip.Microseconds()) / 1000, Roster: s.Roster, Incarnation: s.Incarnation,
+		OpenSlots: s.OpenSlots, Panel: seats(s.Panel), Convicted: seats(s.Convicted),
+	}
+	if s.Err != nil {
+		view.State, view.Error = "unreachable", s.Err.Error()
+	}
+	if k := s.Checkpoint; k != nil {
+		view.Checkpoint = &checkpointView{k.Number, k.Names, k.Root, codec.Append(nil, k)}
+	}
+	return view
+}
+
+func (a *api) gatherStatus(ctx context.Context) (any, error) {
+	operators := []operatorView{}
+	for _, s := range a.client.Status(ctx) {
+		operators = append(operators, viewOperator(s))
+	}
+	return map[string]any{"registry": a.client.Verifier().ID(), "operators": operators, "roster_changes": a.rosterChanges()}, nil
+}
+
+type caseView struct {
+	seatView
+	Summary  string `json:"summary"`
+	Evidence []byte `json:"evidence"`
+}
+
+func (a *api) gatherEvidence(ctx context.Context) (any, error) {
+	evidence, err := a.client.Evidence(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cases := []caseView{}
+	for _, e := range evidence {
+		h := e.A.Header
+		accused := a.client.Verifier().RosterAt(h.Roster).Operators[h.Seat] // who held the seat then
+		cases = append(cases, caseView{seatView{h.Shard, h.Seat, accused.Name, accused.Country}, e.String(), codec.Append(nil, e)})
+	}
+	return map[string]any{"cases": cases, "roster_changes": a.rosterChanges()}, nil
+}

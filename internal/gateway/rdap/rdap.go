@@ -1,0 +1,159 @@
+// Package rdap answers RDAP (RFC 9082 and 9083) from fresh, verified lookups. The registry knows no people and trusts no
+// clock, so an answer has keys in place of contacts, and no dates. It links to its proof.
+package rdap
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/lookalike"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+const mediaType = "application/rdap+json"
+
+type object = map[string]any
+
+// A Registry makes verified lookups. It is a *client.Client.
+type Registry interface {
+	Lookup(ctx context.Context, name string) (*client.Result, error)
+}
+
+// New serves the paths under /rdap/.
+func New(registry Registry) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet && r.Method != http.MethodHead {
+			w.Header().Set("Allow", "GET, HEAD")
+			Error(w, http.StatusMethodNotAllowed, "RDAP only reads")
+			return
+		}
+		switch kind, name, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/rdap/"), "/"); kind {
+		case "domain":
+			serveDomain(w, r, registry, name)
+		case "help":
+			write(w, http.StatusOK, object{"notices": []object{remark("The .ark registry",
+				"Ask for /rdap/domain/NAME. Owners are keys; the registry holds no contacts and no dates.",
+				"An RDAP answer is this mirror's word. Its related link leads to a proof that you can check.")}})
+		case "entity", "nameserver", "ip", "autnum", "domains", "nameservers", "entities":
+			Error(w, http.StatusNotImplemented, "only domains can be looked up")
+		default:
+			Error(w, http.StatusBadRequest, "not an RDAP query; try /rdap/help")
+		}
+	})
+}
+
+func serveDomain(w http.ResponseWriter, r *http.Request, registry Registry, typed string) {
+	name, err := record.Canonical(typed)
+	if err == nil {
+		err = record.CheckName(name) // the roster is no domain
+	}
+	if err != nil {
+		Error(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	switch result, err := registry.Lookup(r.Context(), name); {
+	case err != nil:
+		Error(w, http.StatusServiceUnavailable, "no fresh proof: "+err.Error())
+	case result.Record == nil || result.Record.Owner.IsNobody():
+		Error(w, http.StatusNotFound, name+" is proven to have no owner")
+	default:
+		write(w, http.StatusOK, domain(result, origin(r)))
+	}
+}
+
+func origin(r *http.Request) string {
+	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
+		return "https://" + r.Host
+	}
+	return "http://" + r.Host
+}
+
+func domain(result *client.Result, origin string) object {
+	rec := result.Record
+	records, _ := zone.Parse(rec.Name, rec.Data)
+	self, status := origin+"/rdap/domain/"+rec.Name, "active"
+	if len(records) == 0 {
+		status = "inactive"
+	}
+	remarks := []object{remark("Record",
+		fmt.Sprintf("Version %d, digest %v.", rec.Version, rec.Digest()),
+		fmt.Sprintf("%d operators vouch that it is the newest.", result.Vouchers.Len()))}
+	if warning := lookalike.Warning(rec.Name); warning != "" {
+		remarks = append(remarks, remark("Look-alike name", warning))
+	}
+	return object{
+		"objectClassName": "domain", "handle": rec.Name, "ldhName": rec.Name, "unicodeName": lookalike.Unicode(rec.Name),
+		"status": []string{status}, "remarks": remarks, "entities": []object{registrant(rec.Owner)},
+		"nameservers": nameservers(records, rec.Name+"."), "secureDNS": secureDNS(records, rec.Name+"."),
+		"links": []object{
+			{"rel": "self", "value": self, "href": self, "type": mediaType},
+			{"rel": "related", "value": self, "href": origin + "/v1/names/" + rec.Name, "type": "application/json", "title": "Proof"},
+		},
+	}
+}
+
+func registrant(owner record.Owner) object {
+	var keys []object
+	for _, key := range owner.Keys {
+		keys = append(keys, object{"type": "Ed25519 public key", "identifier": key})
+	}
+	return object{
+		"objectClassName": "entity", "roles": []string{"registrant"}, "publicIds": keys,
+		"remarks": []object{remark("Owner", fmt.Sprintf("A change needs %d of these %d keys.", owner.Threshold, len(keys)))},
+	}
+}
+
+func nameservers(records zone.Records, top string) []object {
+	servers := []object{}
+	for _, rr := range records.Set(top, dns.TypeNS) {
+		host, glue := rr.(*dns.NS).Ns, map[string][]string{}
+		for _, address := range records.Addresses(host) {
+			family := "v4"
+			if address.Header().Rrtype == dns.TypeAAAA {
+				family = "v6"
+			}
+			glue[family] = append(glue[family], dns.Field(address, 1))
+		}
+		server := object{"objectClassName": "nameserver", "ldhName": strings.TrimSuffix(host, ".")}
+		if len(glue) > 0 {
+			server["ipAddresses"] = glue
+		}
+		servers = append(servers, server)
+	}
+	return servers
+}
+
+func secureDNS(records zone.Records, top string) object {
+	var data []object
+	for _, rr := range records.Set(top, dns.TypeDS) {
+		ds := rr.(*dns.DS)
+		data = append(data, object{"keyTag": ds.KeyTag, "algorithm": ds.Algorithm, "digestType": ds.DigestType, "digest": strings.ToUpper(ds.Digest)})
+	}
+	if data == nil {
+		return object{"delegationSigned": false}
+	}
+	return object{"delegationSigned": true, "dsData": data}
+}
+
+func remark(title string, description ...string) object {
+	return object{"title": title, "description": description}
+}
+
+// Error writes an RDAP error response.
+func Error(w http.ResponseWriter, status int, detail string) {
+	write(w, status, object{"errorCode": status, "title": http.StatusText(status), "description": []string{detail}})
+}
+
+func write(w http.ResponseWriter, status int, body object) {
+	body["rdapConformance"] = []string{"rdap_level_0"}
+	w.Header().Set("Content-Type", mediaType)
+	w.WriteHeader(status)
+	json.NewEncoder(w).Encode(body)
+}

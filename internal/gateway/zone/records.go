@@ -1,0 +1,138 @@
+package zone
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+)
+
+// Records are those of one registered name and its subdomains. There are few, so they are searched in turn. Names given
+// to the methods must be absolute and in lower case.
+type Records []dns.RR
+
+// Within reports whether name is ancestor or lies under it.
+func Within(name, ancestor string) bool {
+	for len(name) > len(ancestor) {
+		name = Parent(name)
+	}
+	return name == ancestor
+}
+
+// Parent returns name without its first label. The parent of a top-level domain is "".
+func Parent(name string) string {
+	if next, end := dns.NextLabel(name, 0); !end {
+		return name[next:]
+	}
+	return ""
+}
+
+// Set returns one RRset.
+func (rs Records) Set(name string, rrtype uint16) (set []dns.RR) {
+	for _, rr := range rs {
+		if h := rr.Header(); h.Rrtype == rrtype && h.Name == name {
+			set = append(set, rr)
+		}
+	}
+	return set
+}
+
+// Types returns those that name has, ascending.
+func (rs Records) Types(name string) (types []uint16) {
+	for _, rr := range rs {
+		if h := rr.Header(); h.Name == name {
+			types = append(types, h.Rrtype)
+		}
+	}
+	slices.Sort(types)
+	return slices.Compact(types)
+}
+
+// Exists reports whether there are records at name or under it.
+func (rs Records) Exists(name string) bool {
+	return slices.ContainsFunc(rs, func(rr dns.RR) bool { return Within(rr.Header().Name, name) })
+}
+
+// Cut returns the highest delegation at or above name, or "".
+func (rs Records) Cut(name string) (cut string) {
+	for _, rr := range rs {
+		if h := rr.Header(); h.Rrtype == dns.TypeNS && (cut == "" || len(h.Name) < len(cut)) && Within(name, h.Name) {
+			cut = h.Name
+		}
+	}
+	return cut
+}
+
+// Addresses returns a host's A and AAAA records.
+func (rs Records) Addresses(host string) []dns.RR {
+	return append(rs.Set(host, dns.TypeA), rs.Set(host, dns.TypeAAAA)...)
+}
+
+// add keeps the rules between records of one name: the earlier line wins.
+func (rs *Records) add(rr dns.RR) error {
+	h := rr.Header()
+	for _, earlier := range *rs {
+		e := earlier.Header()
+		switch {
+		case e.Name != h.Name:
+			continue
+		case e.Rrtype == h.Rrtype && bytes.Equal(Rdata(earlier), Rdata(rr)):
+			return nil
+		case e.Rrtype == dns.TypeCNAME || h.Rrtype == dns.TypeCNAME:
+			return fmt.Errorf("%s cannot have both a CNAME and another record", h.Name)
+		case e.Rrtype == h.Rrtype:
+			h.Ttl = e.Ttl
+		}
+	}
+	*rs = append(*rs, rr)
+	return nil
+}
+
+// Rdata returns the uncompressed encoding of a valid record's data.
+func Rdata(rr dns.RR) []byte {
+	wire := make([]byte, dns.Len(rr)+1)
+	end, _ := dns.PackRR(rr, wire, 0, nil, false)
+	return wire[end-int(rr.Header().Rdlength) : end]
+}
+
+// visible leaves out what a delegation hides, and a DS that has no delegation.
+func (rs Records) visible() (kept Records, problems []error) {
+	for _, rr := range rs {
+		h := rr.Header()
+		switch cut := rs.Cut(h.Name); {
+		case cut == "" && h.Rrtype == dns.TypeDS:
+			problems = append(problems, fmt.Errorf("%s has a DS record but no NS record", h.Name))
+		case cut == "", cut == h.Name && (h.Rrtype == dns.TypeNS || h.Rrtype == dns.TypeDS), rs.isGlue(h):
+			kept = append(kept, rr)
+		default:
+			problems = append(problems, fmt.Errorf("the %v record of %s is hidden by the NS records of %s", dns.Type(h.Rrtype), h.Name, cut))
+		}
+	}
+	return kept, problems
+}
+
+func (rs Records) isGlue(h *dns.RR_Header) bool {
+	return (h.Rrtype == dns.TypeA || h.Rrtype == dns.TypeAAAA) && slices.ContainsFunc(rs, func(rr dns.RR) bool {
+		ns, ok := rr.(*dns.NS)
+		return ok && ns.Ns == h.Name && rs.Cut(ns.Hdr.Name) == ns.Hdr.Name
+	})
+}
+
+// Top returns the apex's own records. Whoever serves the zone is its only server, so they name no host, as in RFC 6303.
+func Top(serial, ttl uint32) Records {
+	header := func(rrtype uint16) dns.RR_Header {
+		return dns.RR_Header{Name: Apex, Rrtype: rrtype, Class: dns.ClassINET, Ttl: ttl}
+	}
+	return Records{
+		&dns.SOA{Hdr: header(dns.TypeSOA), Ns: "localhost.", Mbox: "nobody.invalid.", Serial: serial, Refresh: 3600, Retry: 1200, Expire: 604800, Minttl: ttl},
+		&dns.NS{Hdr: header(dns.TypeNS), Ns: "localhost."},
+	}
+}
+
+// Registered returns the name in the registry that a name under the apex belongs to: "a.ark" for "www.a.ark.".
+func Registered(name string) string {
+	start, _ := dns.PrevLabel(name, 2)
+	return strings.TrimSuffix(name[start:], ".")
+}

@@ -1,0 +1,105 @@
+package zone
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+)
+
+// The rules here are as strict as BIND's, or more, so that no owner can make an exported zone unloadable.
+
+var (
+	caaTag   = regexp.MustCompile(`^[a-zA-Z0-9]{1,15}$`)
+	caaValue = regexp.MustCompile(`^[ !#-\[\]-~]{0,255}$`) // printable, with nothing to escape
+	alpn     = regexp.MustCompile(`^[a-z0-9/.-]+(,[a-z0-9/.-]+)*$`)
+
+	// Hexadecimal digits, by digest type.
+	dsDigits    = map[uint8]int{dns.SHA1: 40, dns.SHA256: 64, dns.SHA384: 96}
+	sshfpDigits = map[uint8]int{1: 40, 2: 64}
+)
+
+// normalize checks one record, and puts it in the form that DNSSEC signs.
+func normalize(rr dns.RR) error {
+	h, ok := rr.Header(), true
+	switch rr := rr.(type) {
+	case *dns.A:
+		ok = rr.A != nil
+	case *dns.AAAA:
+		ok = rr.AAAA != nil
+	case *dns.CNAME:
+		ok = target(&rr.Target)
+	case *dns.MX:
+		ok = target(&rr.Mx)
+	case *dns.SRV:
+		ok = target(&rr.Target)
+	case *dns.PTR:
+		ok = target(&rr.Ptr)
+	case *dns.NS:
+		ok = target(&rr.Ns) && rr.Ns != "." && !strings.HasPrefix(h.Name, "*.")
+	case *dns.TXT:
+		ok = len(rr.Txt) > 0
+	case *dns.TLSA:
+		ok = rr.Certificate != ""
+	case *dns.CAA:
+		ok = caaTag.MatchString(rr.Tag) && caaValue.MatchString(rr.Value)
+	case *dns.DS:
+		ok = rr.Digest != "" && len(rr.Digest) == dsDigits[rr.DigestType]
+	case *dns.SSHFP:
+		ok = rr.FingerPrint != "" && len(rr.FingerPrint) == sshfpDigits[rr.Type]
+	case *dns.HTTPS:
+		ok = target(&rr.Target) && (rr.Priority > 0 || len(rr.Value) == 0) && !slices.ContainsFunc(rr.Value, unusualParameter)
+	default:
+		return fmt.Errorf("type %v is not served", dns.Type(h.Rrtype))
+	}
+	switch {
+	case h.Class != dns.ClassINET:
+		return errors.New("the class must be IN")
+	case h.Ttl > math.MaxInt32:
+		return errors.New("the TTL is too large")
+	case !ok || !throughWire(rr):
+		return fmt.Errorf("not a valid %v record", dns.Type(h.Rrtype))
+	}
+	return nil
+}
+
+// throughWire reports whether rr can be encoded, and decoded again.
+func throughWire(rr dns.RR) bool {
+	wire := make([]byte, dns.Len(rr)+1)
+	n, err := dns.PackRR(rr, wire, 0, nil, false)
+	if err == nil {
+		_, _, err = dns.UnpackRR(wire[:n], 0)
+	}
+	return err == nil
+}
+
+func unusualParameter(p dns.SVCBKeyValue) bool {
+	switch p.Key() {
+	case dns.SVCB_ALPN:
+		return !alpn.MatchString(p.String())
+	case dns.SVCB_PORT, dns.SVCB_IPV4HINT, dns.SVCB_IPV6HINT, dns.SVCB_ECHCONFIG:
+		return p.String() == ""
+	}
+	return true
+}
+
+func target(name *string) bool {
+	*name = strings.ToLower(*name)
+	return *name == "." || plain(*name)
+}
+
+// plain reports whether name is absolute, fits in a message, and has only characters that need no escape.
+func plain(name string) bool {
+	name, absolute := strings.CutSuffix(name, ".")
+	for label := range strings.SplitSeq(strings.TrimPrefix(name, "*."), ".") {
+		odd := func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') && r != '-' && r != '_' }
+		if label == "" || len(label) > 63 || strings.ContainsFunc(label, odd) {
+			return false
+		}
+	}
+	return absolute && len(name) <= 253
+}
