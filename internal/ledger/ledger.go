@@ -111,7 +111,9 @@ func (l *Ledger) restore(k *cert.CertifiedCheckpoint) error {
 }
 
 // matches checks a tree, or a change to one, against a checkpoint.
-func matches(t interface{ Root() (record.Digest, uint64) }, k *cert.CertifiedCheckpoint) error {
+func matches(t interface {
+	Root() (record.Digest, uint64)
+}, k *cert.CertifiedCheckpoint) error {
 	if root, names := t.Root(); root != k.Root || names != k.Names {
 		return fmt.Errorf("%w: the pages of checkpoint %d do not give its tree of names", cert.ErrInvalid, k.Number)
 	}

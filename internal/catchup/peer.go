@@ -1,0 +1,95 @@
+package catchup
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+)
+
+const (
+	// maxWindow ranges a peer keep 16 MiB/s flowing from it over a round trip of 250 ms.
+	maxWindow = 4
+
+	// A request is late after thrice the usual time, within these bounds. Its range then goes to another peer as well.
+	leastPatience, firstPatience, mostPatience = 250 * time.Millisecond, time.Second, 20 * time.Second
+	// giveUp is when a connection with an unanswered request is closed.
+	giveUp = 30 * time.Second
+
+	// A peer that fails rests, twice as long each time in a row.
+	leastRest, mostRest = 20 * time.Millisecond, 2 * time.Second
+	// liarRest is long, but ends: the seat may change hands.
+	liarRest = time.Minute
+)
+
+// A peer is what the Fetcher knows of one operator.
+type peer struct {
+	seat    int
+	link    *link      // nil when there is none
+	pending []*request // oldest first
+	window  int        // how many may be
+	took    time.Duration
+	rest    time.Duration
+	resting time.Time // until
+}
+
+// free reports whether p may be sent a request.
+func (p *peer) free(now time.Time, patience time.Duration) bool {
+	return !now.Before(p.resting) && len(p.pending) < p.window && (len(p.pending) == 0 || now.Sub(p.pending[0].sent) < patience)
+}
+
+// wait guesses how long p would take over one more request. A peer not yet tried comes first.
+func (p *peer) wait() time.Duration {
+	return (p.took + p.rest + 1) * time.Duration(1+len(p.pending))
+}
+
+// note learns from a reply on p's link.
+func (p *peer) note(r reply, patience time.Duration) {
+	p.pending = slices.DeleteFunc(p.pending, func(q *request) bool { return q == r.request })
+	switch {
+	case r.request == nil:
+		p.hangUp(r.at)
+		if errors.Is(r.err, cert.ErrInvalid) {
+			p.resting = r.at.Add(liarRest)
+		}
+	case r.err != nil:
+		p.fail(r.at, r.retry)
+	default:
+		p.took, p.rest, p.window = r.at.Sub(r.request.sent), 0, min(p.window+1, maxWindow)
+		if p.took > patience { // its range has probably been fetched twice
+			p.window, p.resting = 1, r.at.Add(min(4*p.took, liarRest))
+		}
+	}
+}
+
+func (p *peer) fail(now time.Time, advised time.Duration) {
+	if !now.Before(p.resting) { // failures of one window count once
+		p.rest = min(max(2*p.rest, leastRest), mostRest)
+		p.window, p.resting = max(1, p.window/2), now.Add(max(p.rest, min(advised, mostRest)))
+	}
+}
+
+func (p *peer) hangUp(now time.Time) {
+	if len(p.pending) > 0 {
+		p.took = max(p.took, now.Sub(p.pending[0].sent))
+		p.fail(now, 0)
+	}
+	p.link.close()
+	p.link, p.pending = nil, nil
+}
+
+// patience returns how long a request may take. The median is beyond the reach of a few slow liars.
+func patience(peers []*peer) time.Duration {
+	var times []time.Duration
+	for _, p := range peers {
+		if p.took > 0 && p.rest == 0 {
+			times = append(times, p.took)
+		}
+	}
+	if len(times) == 0 {
+		return firstPatience
+	}
+	slices.Sort(times)
+	return min(max(3*times[(len(times)-1)/2], leastPatience), mostPatience)
+}
