@@ -39,7 +39,7 @@ type reply struct {
 	retry   time.Duration // as a refusal advises
 }
 
-var errRefused = errors.New("refused, or has no such pages")
+var errRefused = errors.New("refused, or lacks some of the pages")
 
 func (f *Fetcher) connect(p *peer) *link {
 	ctx, cancel := context.WithCancel(f.ctx)
@@ -87,6 +87,9 @@ func (f *Fetcher) serve(ctx context.Context, l *link) error {
 			if len(m.Pages) > 0 {
 				if r.pages, r.err = ledger.Verify(r.request.target, r.request.First, m); r.err != nil {
 					return r.err
+				}
+				if uint64(len(m.Pages)) < r.request.Count && !r.pages.Full() {
+					r.err = errRefused // or a peer could slow everything down, one true page at a time
 				}
 			}
 		}

@@ -54,6 +54,7 @@ func (p *peer) note(r reply, patience time.Duration) {
 			p.resting = r.at.Add(liarRest)
 		}
 	case r.err != nil:
+		p.took = max(p.took, r.at.Sub(r.request.sent))
 		p.fail(r.at, r.retry)
 	default:
 		p.took, p.rest, p.window = r.at.Sub(r.request.sent), 0, min(p.window+1, maxWindow)

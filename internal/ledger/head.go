@@ -32,26 +32,27 @@ func writeHead(fs disk.FS, h head) error {
 	return disk.WriteFile(fs, headFile, slices.Concat(sum[:], body))
 }
 
-// readHead returns the stored checkpoint. If there is none, it returns the empty checkpoint 0, or nil if the registry
-// started with an import.
-func readHead(fs disk.FS, v *cert.Verifier, shard int) (*cert.CertifiedCheckpoint, error) {
+// readHead returns the stored checkpoint, or nil if there is none.
+func readHead(fs disk.FS, v *cert.Verifier) (*cert.CertifiedCheckpoint, error) {
 	data, err := disk.ReadFile(fs, headFile)
-	if err != nil {
+	if data == nil || err != nil {
 		return nil, err
-	}
-	if data == nil {
-		if empty := (&cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Shard: shard}}); v.Checkpoint(empty, shard) == nil {
-			return empty, nil
-		}
-		return nil, nil
 	}
 	var h head
 	if len(data) < 32 || sha256.Sum256(data[32:]) != [32]byte(data) || codec.Decode(data[32:], &h) != nil {
 		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrCorrupt, headFile)
 	}
 	k := h.checkpoint
-	if k.Shard != shard || k.Number > 0 && h.registry != v.ID() || k.Number == 0 && v.Checkpoint(k, shard) != nil {
+	if k.Number > 0 && h.registry != v.ID() || k.Number == 0 && v.Checkpoint(k, k.Shard) != nil {
 		return nil, ErrForeign
 	}
 	return k, nil
+}
+
+// firstCheckpoint returns the empty checkpoint 0, or nil if the shard started with an import.
+func firstCheckpoint(v *cert.Verifier, shard int) *cert.CertifiedCheckpoint {
+	if empty := (&cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Shard: shard}}); v.Checkpoint(empty, shard) == nil {
+		return empty
+	}
+	return nil
 }

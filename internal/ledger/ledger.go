@@ -66,9 +66,14 @@ type state struct {
 
 // Open reads the ledger in fs, checking every page. It drops all from the first damaged one on, to be fetched again.
 func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
-	k, damage := readHead(fs, v, shard)
-	if damage != nil && !errors.Is(damage, ErrCorrupt) {
+	k, damage := readHead(fs, v)
+	switch {
+	case damage != nil && !errors.Is(damage, ErrCorrupt):
 		return nil, damage
+	case k != nil && k.Shard != shard:
+		return nil, ErrForeign
+	case k == nil && damage == nil:
+		k = firstCheckpoint(v, shard)
 	}
 	log, err := openLog(fs)
 	if err != nil {
@@ -110,10 +115,12 @@ func (l *Ledger) restore(k *cert.CertifiedCheckpoint) error {
 	return l.log.truncate(good)
 }
 
-// matches checks a tree, or a change to one, against a checkpoint.
-func matches(t interface {
-	Root() (record.Digest, uint64)
-}, k *cert.CertifiedCheckpoint) error {
+// rooted is a tree, or a change to one.
+type rooted interface {
+	Root() (root record.Digest, names uint64)
+}
+
+func matches(t rooted, k *cert.CertifiedCheckpoint) error {
 	if root, names := t.Root(); root != k.Root || names != k.Names {
 		return fmt.Errorf("%w: the pages of checkpoint %d do not give its tree of names", cert.ErrInvalid, k.Number)
 	}

@@ -46,8 +46,11 @@ type Range struct {
 // End returns the number of the page after the last.
 func (r Range) End() uint64 { return r.first + uint64(len(r.pages)) }
 
-// Bytes returns the size of the pages.
+// Bytes returns the size of the pages, as MaxRange counts it.
 func (r Range) Bytes() int { return r.bytes }
+
+// Full reports whether one more page might not have fitted in the reply.
+func (r Range) Full() bool { return r.bytes+headerSize+MaxPage > MaxRange }
 
 // Verify checks, by hashing alone, that a reply holds pages of a certified checkpoint, from first on.
 func Verify(target *cert.Checkpoint, first uint64, reply *wire.Pages) (Range, error) {
@@ -56,7 +59,7 @@ func Verify(target *cert.Checkpoint, first uint64, reply *wire.Pages) (Range, er
 		return Range{}, fmt.Errorf("%w: %d pages from %d on, of %d", cert.ErrInvalid, len(reply.Pages), first, target.Pages)
 	}
 	for _, rows := range reply.Pages {
-		if r.bytes += len(rows); r.bytes > MaxRange {
+		if r.bytes += headerSize + len(rows); r.bytes > MaxRange {
 			return Range{}, fmt.Errorf("%w: the range is too large", cert.ErrInvalid)
 		}
 		r.pages = append(r.pages, newPage(rows))
