@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -72,4 +73,24 @@ func RetryAfter(err error) time.Duration {
 		return unknown.RetryAfter
 	}
 	return 0
+}
+
+// retrySoon is the time to retry that the Client names when the refusal is its own.
+const retrySoon = 250 * time.Millisecond
+
+var (
+	errClosed = &RefusedError{Reason: ErrClosed}
+	errFull   = &RefusedError{ErrOverloaded, retrySoon}
+)
+
+// unavailable is the refusal for a request that ran out of time, or whose caller gave up.
+func unavailable(cause error) *RefusedError {
+	if cause == ErrClosed || cause == context.Canceled {
+		return &RefusedError{Reason: cause}
+	}
+	return &RefusedError{fmt.Errorf("%w (%w)", ErrUnavailable, cause), time.Second}
+}
+
+func retryTime(m *wire.Refusal) time.Duration {
+	return max(time.Duration(m.RetryMS)*time.Millisecond, 50*time.Millisecond)
 }

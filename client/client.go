@@ -1,0 +1,196 @@
+// Package client writes to and reads from a .ark registry, and verifies every answer against the genesis file.
+//
+// A write goes to all operators at once and ends with a certificate: of the record submitted, or of the rival that won
+// its slot. A lookup goes to one mirror, which is trusted for nothing, and ends with the word of 9 operators that the
+// record is the newest. A server that lies, drags or stays silent is left for another. Shards and changes to the roster
+// are handled here and do not show.
+//
+// Errors say what may have happened. After a [RefusedError] nothing has changed. After [ErrOutcomeUnknown] the record may
+// be saved, now or later, and the same call can safely be made again.
+//
+// One Client should be shared by a whole program: requests made at about the same time share messages and signatures.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/transport"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Config says which registry to use, and how to reach it.
+type Config struct {
+	Genesis *roster.Genesis
+	// Mirrors are addresses to try for lookups, besides those in Genesis and the operators themselves.
+	Mirrors []string
+	// RosterChanges are those remembered from an earlier Verifier().Changes(0). Enough retired keys can fool a client
+	// that knows only the first roster.
+	RosterChanges []*cert.Certified
+	// Dial makes a TCP connection. If nil, the system's dialer is used.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// MaxPending bounds the lookups, and separately the writes, under way in one shard. The default is 65,536.
+	MaxPending int
+}
+
+// A Client is safe for concurrent use.
+type Client struct {
+	verifier   *cert.Verifier
+	dialer     transport.Dialer
+	maxPending int
+	shards     []*shard
+	lastID     atomic.Uint64
+
+	mu      sync.Mutex // orders spawn and Close
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+// A shard is the connections to one shard's servers, and what is pending on them.
+type shard struct {
+	*Client
+	number    int
+	servers   []*server // the operators by seat, then the mirrors
+	operators []*server
+	reads     *reads
+	writes    *writes
+	start     func()
+}
+
+// Dial returns a Client. It does not wait for connections: a shard's are made when it is first used, and then kept up.
+func Dial(ctx context.Context, cfg Config) (*Client, error) {
+	if cfg.Genesis == nil {
+		return nil, errors.New("client: a genesis file is needed")
+	}
+	c := &Client{
+		verifier:   cert.NewVerifier(cfg.Genesis),
+		dialer:     transport.Dialer{Registry: cfg.Genesis.ID(), TCP: cfg.Dial},
+		maxPending: cmp.Or(cfg.MaxPending, 1<<16),
+	}
+	if err := c.verifier.Follow(cfg.RosterChanges...); err != nil {
+		return nil, err
+	}
+	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	mirrors := slices.Compact(slices.Sorted(slices.Values(slices.Concat(cfg.Mirrors, cfg.Genesis.Mirrors))))
+	for number := range c.verifier.Shards() {
+		c.shards = append(c.shards, c.newShard(number, mirrors))
+	}
+	return c, nil
+}
+
+func (c *Client) newShard(number int, mirrors []string) *shard {
+	sh := &shard{Client: c, number: number}
+	for seat := range c.verifier.Size().All().Seats() {
+		sh.servers = append(sh.servers, newServer(sh, seat, ""))
+	}
+	sh.operators = sh.servers
+	for _, addr := range mirrors {
+		sh.servers = append(sh.servers, newServer(sh, noSeat, addr))
+	}
+	sh.reads, sh.writes = newReads(sh), newWrites(sh)
+	sh.start = sync.OnceFunc(func() {
+		for _, s := range sh.servers {
+			c.spawn(s.run)
+		}
+		c.spawn(sh.reads.run)
+		c.spawn(sh.writes.run)
+	})
+	return sh
+}
+
+// shardOf returns the shard that holds a name, with its connections started.
+func (c *Client) shardOf(name record.NameHash) *shard {
+	sh := c.shards[name.Shard(len(c.shards))]
+	sh.start()
+	return sh
+}
+
+func (c *Client) spawn(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() == nil {
+		c.running.Go(f)
+	}
+}
+
+// Connect opens the connections of every shard ahead of use, and waits until each is ready for writes.
+func (c *Client) Connect(ctx context.Context) error {
+	for _, sh := range c.shards {
+		sh.start()
+	}
+	for _, sh := range c.shards {
+		for !sh.writes.ready() {
+			if err := c.sleep(ctx, 5*time.Millisecond); err != nil {
+				return unavailable(err)
+			}
+		}
+	}
+	return nil
+}
+
+// Close fails what is pending, and closes the connections. It must not be called from a done function.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	c.cancel()
+	c.mu.Unlock()
+	c.running.Wait()
+	return nil
+}
+
+// Verifier holds the registry's id and the newest roster seen.
+func (c *Client) Verifier() *cert.Verifier { return c.verifier }
+
+// follow takes certified changes to the roster, and hangs up on whoever has lost a seat.
+func (c *Client) follow(changes ...*cert.Certified) error {
+	err := c.verifier.Follow(changes...)
+	for _, sh := range c.shards {
+		for _, s := range sh.operators {
+			s.checkSeat()
+		}
+	}
+	return err
+}
+
+func (c *Client) sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-c.ctx.Done():
+		return ErrClosed
+	}
+}
+
+// wait turns an asynchronous call into a synchronous one. If ctx ends first, giveUp must see to it that done is called.
+func wait[T any](ctx context.Context, begin func(done func(T, error)) (giveUp func(error))) (T, error) {
+	var result T
+	ended := make(chan error, 1)
+	giveUp := begin(func(value T, err error) {
+		result = value
+		ended <- err
+	})
+	defer context.AfterFunc(ctx, func() { giveUp(ctx.Err()) })()
+	err := <-ended
+	return result, err
+}
+
+// after holds what has to wait until a lock is released: the calls to done functions.
+type after []func()
+
+func (a *after) add(f func()) { *a = append(*a, f) }
+
+func (a *after) run() {
+	for _, f := range *a {
+		f()
+	}
+}

@@ -1,0 +1,185 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// roundsKept bounds the endorsements of one operator that a contest holds.
+const roundsKept = 4
+
+var rosterName = record.HashName(record.RosterName)
+
+// A contest is a slot that writes of this Client are waiting on, and what the operators have endorsed in it.
+type contest struct {
+	slot   record.Slot
+	writes []*write // never empty
+	heard  []endorsement
+
+	resendAt time.Time
+	pause    time.Duration
+	// Operators that had not yet seen the version before are offered the record once more, without waiting for resendAt.
+	behind, nudged roster.Set
+	walking        bool // the name has moved on, and its history is being fetched
+}
+
+// An endorsement is verified. It has the record's body if the operator sent that along.
+type endorsement struct {
+	*cert.Signed
+	body *record.Record
+}
+
+func (c *contest) hear(e endorsement) {
+	oldest, held := -1, 0
+	for i, h := range c.heard {
+		if h.Header.Seat != e.Header.Seat {
+			continue
+		}
+		if held++; oldest < 0 {
+			oldest = i
+		}
+	}
+	if held == roundsKept {
+		c.heard = slices.Delete(c.heard, oldest, oldest+1)
+	}
+	if c.heard == nil {
+		c.heard = make([]endorsement, 0, roster.MaxSeats)
+	}
+	c.heard = append(c.heard, e)
+}
+
+// certify returns the certified record, if a quorum has said entry and its body is at hand.
+func (c *contest) certify(entry *cert.Entry, size roster.Size) *cert.Certified {
+	if len(c.heard) < size.Quorum() {
+		return nil
+	}
+	var seats roster.Set
+	var headers [roster.MaxSeats]*cert.Header
+	var members [roster.MaxSeats]*cert.Member
+	for _, h := range c.heard {
+		if seat := h.Header.Seat; h.Entry == *entry {
+			seats, headers[seat], members[seat] = seats.With(seat), h.Header, &h.Member
+		}
+	}
+	if seats = cert.Assemble(size, seats, &headers); seats == 0 {
+		return nil
+	}
+	body := c.body(entry.Digest)
+	if body == nil {
+		return nil
+	}
+	certificate := &cert.Quorum{Entry: *entry, Members: make([]cert.Member, 0, seats.Len())}
+	for seat := range seats.Seats() {
+		certificate.Members = append(certificate.Members, *members[seat])
+	}
+	return &cert.Certified{Record: body, Certificate: certificate}
+}
+
+func (c *contest) body(digest record.Digest) *record.Record {
+	for _, w := range c.writes {
+		if w.record.Digest() == digest {
+			return w.record
+		}
+	}
+	for _, h := range c.heard {
+		if h.body != nil && h.body.Digest() == digest && h.body.Slot() == c.slot {
+			return h.body
+		}
+	}
+	return nil
+}
+
+// receipt verifies, outside the lock, the endorsements that are still waited for, and settles what they complete.
+func (ws *writes) receipt(s *server, m *wire.Receipt) error {
+	if m.Header.Seat != s.seat || m.Header.Shard != ws.number {
+		return fmt.Errorf("%w: another's receipt", cert.ErrInvalid)
+	}
+	wanted := make([]*cert.Signed, 0, len(m.Endorsements))
+	ws.mu.Lock()
+	for i := range m.Endorsements {
+		if e := &m.Endorsements[i]; e.Kind == cert.Endorsement && ws.contests[e.Slot] != nil {
+			wanted = append(wanted, e)
+		}
+	}
+	ws.mu.Unlock()
+	if len(wanted) == 0 {
+		return nil
+	}
+	if err := ws.verifier.Header(m.Header); err != nil {
+		return err
+	}
+	wanted = slices.DeleteFunc(wanted, func(e *cert.Signed) bool { return !e.InBatch() })
+	bodies := make(map[record.Digest]*record.Record, len(m.Records))
+	for _, r := range m.Records {
+		bodies[r.Digest()] = r
+	}
+	ws.locked(func(then *after) {
+		for _, e := range wanted {
+			if c := ws.contests[e.Slot]; c != nil {
+				c.hear(endorsement{e, bodies[e.Digest]})
+				if certified := c.certify(&e.Entry, ws.verifier.Size()); certified != nil && !ws.expired(certified) {
+					ws.settle(certified, true, then)
+				}
+			}
+		}
+	})
+	return nil
+}
+
+// expired reports whether a certificate is from before the last change to the roster. A retired key could have completed
+// it for a record that lost, so the write waits for a checkpoint to say. The roster's own records have no other proof.
+func (ws *writes) expired(r *cert.Certified) bool {
+	return r.Certificate != nil && r.Certificate.Slot.Name != rosterName &&
+		r.Certificate.Members[0].Header.Roster < ws.verifier.Roster().Version()
+}
+
+func (ws *writes) outcome(m *wire.Outcome) error {
+	ws.mu.Lock()
+	c := ws.contests[m.Slot]
+	ws.mu.Unlock()
+	shown := m.Certified.Record.Slot()
+	if c == nil || shown.Name != m.Slot.Name || shown.Version < m.Slot.Version {
+		return nil
+	}
+	if err := ws.verifier.Certified(m.Certified); err != nil || ws.expired(m.Certified) {
+		return err
+	}
+	ws.locked(func(then *after) {
+		if shown == m.Slot {
+			ws.settle(m.Certified, false, then)
+		} else if !c.walking {
+			c.walking = true
+			ws.spawn(func() { ws.walk(c, *m.Certified) })
+		}
+	})
+	return nil
+}
+
+// walk follows the hash links back from a later version to the record of the contest's own slot.
+func (ws *writes) walk(c *contest, later cert.Certified) {
+	chain, err := ws.versions(ws.ctx, c.slot.Version, later.Record)
+	ws.locked(func(then *after) {
+		if c.walking = false; err == nil {
+			later.Record, later.Later = chain[0], append(chain[1:], later.Later...)
+			ws.settle(&later, false, then)
+		}
+	})
+}
+
+// settle ends every write that waits on the certified record's slot.
+func (ws *writes) settle(certified *cert.Certified, witnessed bool, then *after) {
+	c := ws.contests[certified.Record.Slot()]
+	if c == nil {
+		return
+	}
+	ws.prune(c, func(w *write) bool {
+		ws.end(w, &Outcome{w.record.Digest() == certified.Record.Digest(), certified, witnessed}, nil, then)
+		return true
+	})
+}

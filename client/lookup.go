@@ -1,0 +1,210 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// stragglerGrace is how long a request to all servers waits for the rest, once enough have replied.
+const stragglerGrace = 500 * time.Millisecond
+
+// A Result is a verified answer to a lookup. It keeps the whole message that it came in alive, so a cache should hold a
+// copy: record.Parse(bytes.Clone(r.Record.Bytes())).
+type Result struct {
+	Name     string         // canonical
+	Record   *record.Record // nil if the name has never been claimed; a released name has a record with no owner
+	Fresh    bool           // at least as new as any write saved before the lookup began
+	Vouchers roster.Set     // the operators who vouch for that
+
+	ask    *cert.Ask
+	answer *cert.Answer
+	item   *cert.Item
+}
+
+// Proof returns the ask and a one-item answer, which anyone can check with cert.Verifier.Answer. The ask holds the hashes
+// of the other names that this Client looked up at that moment, unless it came from LookupWithNonce or LookupStale.
+func (r *Result) Proof() (*cert.Ask, *cert.Answer) {
+	answer := *r.answer
+	answer.Items = []cert.Item{*r.item}
+	return r.ask, &answer
+}
+
+// Certified returns the record with the proof that it is authentic, or nil if there is no record.
+func (r *Result) Certified() *cert.Certified {
+	switch {
+	case r.Record == nil:
+		return nil
+	case r.item.Certificate != nil:
+		return &cert.Certified{Record: r.Record, Certificate: r.item.Certificate}
+	}
+	return &cert.Certified{Record: r.Record, Checkpoint: r.answer.Checkpoint, Path: r.item.Path}
+}
+
+// Lookup returns a name's newest record, proven fresh, or else a *RefusedError within about five seconds.
+func (c *Client) Lookup(ctx context.Context, name string) (*Result, error) {
+	return c.lookup(ctx, &lookup{name: name})
+}
+
+// LookupWithNonce is Lookup in an ask of its own, with a nonce that somebody else drew, so that the Proof convinces them.
+// The Result is only as fresh as the nonce.
+func (c *Client) LookupWithNonce(ctx context.Context, name string, nonce [16]byte) (*Result, error) {
+	return c.lookup(ctx, &lookup{name: name, nonce: &nonce})
+}
+
+// LookupAsync is Lookup without the wait. It calls done once, perhaps before it returns; done must not block.
+func (c *Client) LookupAsync(name string, deadline time.Time, done func(*Result, error)) {
+	c.beginLookup(&lookup{name: name, deadline: deadline, done: done})
+}
+
+func (c *Client) lookup(ctx context.Context, l *lookup) (*Result, error) {
+	return wait(ctx, func(done func(*Result, error)) func(error) {
+		l.done = done
+		r := c.beginLookup(l)
+		return func(cause error) {
+			if r != nil {
+				r.locked(func(then *after) { r.fail(l, unavailable(cause), then) })
+			}
+		}
+	})
+}
+
+func (c *Client) beginLookup(l *lookup) *reads {
+	name, err := record.Canonical(l.name)
+	if err != nil {
+		l.done(nil, &RefusedError{Reason: err})
+		return nil
+	}
+	l.name, l.hash = name, record.HashName(name)
+	r := c.shardOf(l.hash).reads
+	r.begin(l)
+	return r
+}
+
+// LookupStale returns the newest authentic record that any reachable server has. It is not proven fresh.
+func (c *Client) LookupStale(ctx context.Context, name string) (*Result, error) {
+	name, err := record.Canonical(name)
+	if err != nil {
+		return nil, &RefusedError{Reason: err}
+	}
+	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
+	results, err := poll(ctx, c.shardOf(ask.Names[0]).servers, 1, stragglerGrace, func(ctx context.Context, s *server) (*Result, error) {
+		return s.peek(ctx, name, ask)
+	})
+	if len(results) == 0 {
+		return nil, unavailable(err)
+	}
+	return slices.MaxFunc(results, func(a, b *Result) int {
+		return cmp.Or(cmp.Compare(a.item.Version(), b.item.Version()), cmp.Compare(a.answer.Checkpoint.Number, b.answer.Checkpoint.Number))
+	}), nil
+}
+
+func (s *server) peek(ctx context.Context, name string, ask *cert.Ask) (*Result, error) {
+	m, err := call[*wire.Answer](ctx, s, func(id uint64) wire.Message { return &wire.Peek{ID: id, Name: ask.Names[0]} })
+	if err != nil {
+		return nil, err
+	}
+	if len(m.Items) != 1 {
+		return nil, fmt.Errorf("%w: %d items for one name", cert.ErrInvalid, len(m.Items))
+	}
+	item := &m.Items[0]
+	return &Result{Name: name, Record: item.Record, ask: ask, answer: &m.Answer, item: item}, s.verify(ctx, func() error {
+		reading, err := s.shard.verifier.Answer(ask, &m.Answer)
+		if err != nil {
+			return err
+		}
+		return reading.Authentic(item)
+	})
+}
+
+// History returns every version of a name, oldest first, up to a fresh one. It is empty if the name was never claimed.
+func (c *Client) History(ctx context.Context, name string) ([]*record.Record, error) {
+	result, err := c.Lookup(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if result.Name == record.RosterName {
+		return c.rosterHistory(ctx, result.Record)
+	}
+	if result.Record == nil {
+		return nil, nil
+	}
+	return c.versions(ctx, 1, result.Record)
+}
+
+// rosterHistory puts the first roster, which is only in the genesis file, before the others.
+func (c *Client) rosterHistory(ctx context.Context, newest *record.Record) ([]*record.Record, error) {
+	first := []*record.Record{c.verifier.Genesis().Roster.Record}
+	if newest == nil {
+		return first, nil
+	}
+	rest, err := c.versions(ctx, 2, newest)
+	if err != nil {
+		return nil, err
+	}
+	return append(first, rest...), nil
+}
+
+// versions returns a name's records from version oldest up to newest, which is trusted: the hash links prove the rest.
+func (c *Client) versions(ctx context.Context, oldest uint64, newest *record.Record) ([]*record.Record, error) {
+	sh, chain := c.shardOf(newest.Slot().Name), []*record.Record{newest}
+	for progress := time.Now(); chain[len(chain)-1].Version > oldest; {
+		if older := sh.older(ctx, chain[len(chain)-1]); len(older) > 0 {
+			chain, progress = append(chain, older...), time.Now()
+			continue
+		}
+		// Servers have history only as far as their checkpoint, which is about a second behind.
+		if err := c.sleep(ctx, 200*time.Millisecond); err != nil {
+			return nil, unavailable(err)
+		}
+		if time.Since(progress) > lookupTimeout {
+			return nil, errLookupTimeout
+		}
+	}
+	chain = chain[:newest.Version-oldest+1]
+	slices.Reverse(chain)
+	return chain, nil
+}
+
+// older returns some of the versions before r, newest first. It asks the nearest servers first, a few at a time.
+func (sh *shard) older(ctx context.Context, r *record.Record) []*record.Record {
+	var servers []*server
+	sh.reads.locked(func(*after) {
+		for _, c := range candidates(sh.servers, time.Now()) {
+			servers = append(servers, c.server)
+		}
+	})
+	for few := range slices.Chunk(servers, racers) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		found, _ := poll(ctx, few, 1, 0, func(ctx context.Context, s *server) ([]*record.Record, error) { return s.older(ctx, r) })
+		if cancel(); len(found) > 0 {
+			return found[0]
+		}
+	}
+	return nil
+}
+
+func (s *server) older(ctx context.Context, r *record.Record) ([]*record.Record, error) {
+	from := record.Slot{Name: r.Slot().Name, Version: r.Version - 1}
+	m, err := call[*wire.History](ctx, s, func(id uint64) wire.Message { return &wire.GetHistory{ID: id, Slot: from} })
+	if err != nil {
+		return nil, err
+	}
+	if len(m.Records) == 0 {
+		return nil, ErrUnavailable
+	}
+	for _, older := range m.Records {
+		if err := r.Follows(older); err != nil {
+			return nil, err
+		}
+		r = older
+	}
+	return m.Records, nil
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Status is one operator's own account of one shard. Only the checkpoint is verified.
+type Status struct {
+	Shard, Seat int
+	Operator    roster.Operator
+	Err         error // why there is no account; the fields below are then zero
+	RoundTrip   time.Duration
+
+	State       string                    // "starting", "recovering", "live" or "retired"
+	Roster      uint64                    // version
+	Checkpoint  *cert.CertifiedCheckpoint // nil until it has one
+	Incarnation uint64
+	OpenSlots   int
+	Panel       roster.Set // the operators that it waits for
+	Convicted   roster.Set // those that it holds evidence against
+	// Progress of the current or last catch-up, in pages, and all that catching up has downloaded.
+	PagesHave, PagesWant, BytesFetched uint64
+}
+
+// allOperators returns the operators of every shard, by shard and then seat, with their connections started.
+func (c *Client) allOperators() (servers []*server) {
+	for _, sh := range c.shards {
+		sh.start()
+		servers = append(servers, sh.operators...)
+	}
+	return servers
+}
+
+// Status asks every operator of every shard, and returns their accounts by shard, then seat.
+func (c *Client) Status(ctx context.Context) []Status {
+	servers, before := c.allOperators(), c.verifier.Roster()
+	accounts := make([]Status, len(servers))
+	var calls sync.WaitGroup
+	for i, s := range servers {
+		calls.Go(func() {
+			accounts[i] = s.status(ctx)
+			accounts[i].Shard, accounts[i].Seat, accounts[i].Operator = s.shard.number, s.seat, before.Operators[s.seat]
+		})
+	}
+	if calls.Wait(); c.verifier.Roster() != before {
+		_ = c.sleep(ctx, stragglerGrace) // for the newcomer to be dialled
+		return c.Status(ctx)
+	}
+	return accounts
+}
+
+func (s *server) status(ctx context.Context) Status {
+	m, err := call[*wire.Status](ctx, s, func(id uint64) wire.Message { return &wire.GetStatus{ID: id} })
+	if err == nil && m.Roster > s.shard.verifier.Roster().Version() {
+		_, err = s.getRosters(ctx, s.shard.verifier.Roster().Version())
+	}
+	if err == nil && m.Checkpoint != nil {
+		err = s.verify(ctx, func() error { return s.shard.verifier.Checkpoint(m.Checkpoint, s.shard.number) })
+	}
+	if err != nil {
+		return Status{Err: err}
+	}
+	roundTrip, _ := s.distance()
+	return Status{
+		RoundTrip: roundTrip, State: m.State.String(), Roster: m.Roster, Checkpoint: m.Checkpoint, Incarnation: m.Incarnation,
+		OpenSlots: m.OpenSlots, Panel: m.Panel, Convicted: m.Convicted,
+		PagesHave: m.PagesHave, PagesWant: m.PagesWant, BytesFetched: m.BytesFetched,
+	}
+}
+
+// Evidence gathers what the operators hold against each other, and returns each case that verifies, once, by seat.
+func (c *Client) Evidence(ctx context.Context) ([]*cert.Evidence, error) {
+	servers := c.allOperators()
+	enough := len(servers) - c.verifier.Size().Liars()
+	lists, err := poll(ctx, servers, enough, stragglerGrace, func(ctx context.Context, s *server) ([]*cert.Evidence, error) {
+		m, err := call[*wire.Evidence](ctx, s, func(id uint64) wire.Message { return &wire.GetEvidence{ID: id} })
+		if err != nil {
+			return nil, err
+		}
+		return slices.DeleteFunc(m.Cases, func(e *cert.Evidence) bool {
+			return s.verify(ctx, func() error { return c.verifier.Evidence(e) }) != nil
+		}), nil
+	})
+	if len(lists) == 0 {
+		return nil, unavailable(err)
+	}
+	seen := map[string]bool{}
+	cases := slices.DeleteFunc(slices.Concat(lists...), func(e *cert.Evidence) bool {
+		what := fmt.Sprint(e.A.Header.Shard, e.A.Header.Roster, e.A.Header.Incarnation(), e)
+		repeated := seen[what]
+		seen[what] = true
+		return repeated
+	})
+	slices.SortStableFunc(cases, func(a, b *cert.Evidence) int { return a.Seat() - b.Seat() })
+	return cases, nil
+}
+
+// ChangeRoster submits the next roster, signed by the offline keys, and hands the certified change to every shard. If a
+// shard cannot be told, the error matches ErrOutcomeUnknown, and the call should be made again.
+func (c *Client) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, error) {
+	if r.Name != record.RosterName {
+		return nil, &RefusedError{Reason: roster.ErrBadRoster}
+	}
+	c.allOperators()
+	outcome, err := c.Submit(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	if c.verifier.Roster().Version()+1 < r.Version {
+		c.Status(ctx) // learns the versions between
+	}
+	if err := c.follow(outcome.Certified); err != nil {
+		return nil, &UnknownError{Reasons: []error{err}}
+	}
+	for _, sh := range c.shards {
+		if err := sh.announce(ctx, r.Version); err != nil {
+			return nil, &UnknownError{Reasons: []error{fmt.Errorf("roster %d is certified, but shard %d has not taken it: %w", r.Version, sh.number, err)}}
+		}
+	}
+	return outcome, nil
+}
+
+// announce hands the roster's changes to the shard's operators, until an honest one has this version to pass on.
+func (sh *shard) announce(ctx context.Context, version uint64) error {
+	enough := sh.verifier.Size().OneHonest()
+	for {
+		told, _ := poll(ctx, sh.operators, enough, 0, func(ctx context.Context, s *server) (*server, error) {
+			s.send(&wire.Rosters{Changes: sh.verifier.Changes(0)})
+			m, err := call[*wire.Status](ctx, s, func(id uint64) wire.Message { return &wire.GetStatus{ID: id} })
+			if err == nil && m.Roster < version {
+				err = ErrUnavailable
+			}
+			return s, err
+		})
+		if len(told) >= enough {
+			return nil
+		}
+		if err := sh.sleep(ctx, 100*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,444 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/pace"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	// lookupTimeout is when a lookup is refused, whatever its deadline.
+	lookupTimeout = 5 * time.Second
+	maxAsk        = 1024
+
+	// Asking twice is paid for from an allowance, which holds enough to leave a dead server and is refilled by a tenth of
+	// what is asked. So when everything is slow, the Client does not make it slower.
+	maxAllowance = 1 << 15
+	refillShare  = 10
+)
+
+// A lookup is one caller's wait.
+type lookup struct {
+	name     string
+	hash     record.NameHash
+	nonce    *[16]byte // if the caller chose it
+	deadline time.Time
+	done     func(*Result, error)
+
+	// The rest is guarded by the lock of reads.
+	ended bool
+	next  *lookup // for the same name, in the same query
+}
+
+// A query is the lookups of one name that had begun when it was first asked for. Later ones never join, since the nonce
+// has to be drawn after they began.
+type query struct {
+	first      *lookup
+	answeredAt time.Time
+	asked      []*server
+}
+
+func (q *query) waiting() bool {
+	for l := q.first; l != nil; l = l.next {
+		if !l.ended {
+			return true
+		}
+	}
+	return false
+}
+
+// A cohort is the queries made in one step. It stands in for a timer on each.
+type cohort struct {
+	queries  []*query
+	deadline time.Time // the earliest
+}
+
+// An ask is a wire.Ask that a server has not answered in full.
+type ask struct {
+	wire.Ask
+	to       candidate
+	queries  []*query // by position; nil once this server has answered
+	open     int
+	sent     time.Time
+	patience time.Duration
+	race     bool // others were asked at the same moment
+	heard    bool // most of it has been answered
+	backedUp bool // others have been asked, or soon will be, for all that is open
+}
+
+// reads carries the lookups of one shard.
+type reads struct {
+	*shard
+	loop pace.Loop
+
+	mu        sync.Mutex
+	closed    bool
+	pending   int
+	fresh     []*lookup // not in a query yet
+	waiting   []*query  // to be asked for, perhaps again
+	cohorts   []*cohort
+	asks      map[uint64]*ask
+	byName    map[record.NameHash]*query // scratch
+	allowance int
+	lastRace  time.Time
+}
+
+func newReads(sh *shard) *reads {
+	return &reads{shard: sh, loop: pace.New(), asks: map[uint64]*ask{}, byName: map[record.NameHash]*query{}, allowance: maxAllowance}
+}
+
+func (r *reads) begin(l *lookup) {
+	var err error
+	r.mu.Lock()
+	switch {
+	case r.closed || r.ctx.Err() != nil:
+		err = errClosed
+	case r.pending >= r.maxPending:
+		err = errFull
+	default:
+		r.pending++
+		if r.fresh = append(r.fresh, l); len(r.fresh) == 1 {
+			r.loop.Wake()
+		}
+	}
+	l.ended = err != nil
+	r.mu.Unlock()
+	if err != nil {
+		l.done(nil, err)
+	}
+}
+
+func (r *reads) locked(f func(then *after)) {
+	var then after
+	r.mu.Lock()
+	f(&then)
+	r.mu.Unlock()
+	then.run()
+}
+
+func (r *reads) fail(l *lookup, err error, then *after) {
+	if !l.ended {
+		l.ended = true
+		r.pending--
+		then.add(func() { l.done(nil, err) })
+	}
+}
+
+func (r *reads) failAll(queries []*query, err error, then *after) {
+	for _, q := range queries {
+		for l := q.first; l != nil; l = l.next {
+			r.fail(l, err, then)
+		}
+	}
+}
+
+func (r *reads) run() {
+	r.loop.Run(r.ctx, func(now time.Time) (sent int, again bool) {
+		r.locked(func(then *after) {
+			sent = len(r.fresh)
+			r.gather(now)
+			r.expire(now, then)
+			r.supervise(now)
+			r.dispatch(now, then)
+			again = len(r.cohorts)+len(r.asks) > 0
+		})
+		return sent, again
+	})
+	r.locked(func(then *after) {
+		r.closed = true
+		r.gather(time.Now())
+		for _, c := range r.cohorts {
+			r.failAll(c.queries, errClosed, then)
+		}
+	})
+}
+
+// gather turns the new lookups into queries, one for each name.
+func (r *reads) gather(now time.Time) {
+	if len(r.fresh) == 0 {
+		return
+	}
+	queries, limit := make([]query, 0, len(r.fresh)), now.Add(lookupTimeout)
+	c := &cohort{queries: make([]*query, 0, len(r.fresh)), deadline: limit}
+	for _, l := range r.fresh {
+		if l.deadline.IsZero() || l.deadline.After(limit) {
+			l.deadline = limit
+		} else if l.deadline.Before(c.deadline) {
+			c.deadline = l.deadline
+		}
+		if q := r.byName[l.hash]; q != nil && l.nonce == nil {
+			l.next, q.first = q.first, l
+			continue
+		}
+		queries = append(queries, query{first: l})
+		q := &queries[len(queries)-1]
+		if c.queries = append(c.queries, q); l.nonce == nil {
+			r.byName[l.hash] = q
+		}
+	}
+	clear(r.byName)
+	clear(r.fresh)
+	r.fresh, r.cohorts, r.waiting = r.fresh[:0], append(r.cohorts, c), append(r.waiting, c.queries...)
+	r.allowance = min(r.allowance+1+len(queries)/refillShare, maxAllowance)
+}
+
+// expire fails the lookups whose time is up, and forgets the cohorts that have ended.
+func (r *reads) expire(now time.Time, then *after) {
+	r.cohorts = slices.DeleteFunc(r.cohorts, func(c *cohort) bool {
+		if now.After(c.deadline) {
+			for _, q := range c.queries {
+				for l := q.first; l != nil; l = l.next {
+					if now.After(l.deadline) {
+						r.fail(l, errLookupTimeout, then)
+					}
+				}
+			}
+		}
+		for len(c.queries) > 0 && !c.queries[0].waiting() {
+			c.queries = c.queries[1:]
+		}
+		return len(c.queries) == 0
+	})
+}
+
+var errLookupTimeout = unavailable(context.DeadlineExceeded)
+
+// supervise turns to other servers for what is overdue, and bans a server that others have left far behind.
+func (r *reads) supervise(now time.Time) {
+	for _, a := range r.asks {
+		age := now.Sub(a.sent)
+		switch {
+		case (a.race || a.backedUp) && a.outrun(now):
+			a.to.standing.strike(now, firstBan)
+			r.abandon(a.to.server)
+		case age > lookupTimeout:
+			delete(r.asks, a.ID)
+		case age > a.patience && !a.backedUp && a.open <= r.allowance:
+			if !a.heard {
+				a.to.standing.raced, r.lastRace = 0, time.Time{}
+			}
+			r.allowance -= r.backUp(a)
+		}
+	}
+}
+
+// outrun reports whether a name is still open here that another server answered long ago. That catches the silent, the
+// slow and the censor alike, and spares a server that waits for an undecided write, since the others wait too.
+func (a *ask) outrun(now time.Time) bool {
+	return slices.ContainsFunc(a.queries, func(q *query) bool {
+		return q != nil && !q.answeredAt.IsZero() &&
+			now.Sub(a.sent) > q.answeredAt.Sub(a.sent)*3/2+a.to.roundTrip+100*time.Millisecond
+	})
+}
+
+// backUp queues what is open in a to be asked of another server, and returns how much that is.
+func (r *reads) backUp(a *ask) (n int) {
+	if a.backedUp {
+		return 0
+	}
+	a.backedUp = true
+	for _, q := range a.queries {
+		// A query that a later ask has taken over is that one's to look after.
+		if q != nil && q.waiting() && q.asked[len(q.asked)-1] == a.to.server {
+			r.waiting = append(r.waiting, q)
+			n++
+		}
+	}
+	r.loop.Wake()
+	return n
+}
+
+// abandon gives up on everything that s was asked.
+func (r *reads) abandon(s *server) {
+	for id, a := range r.asks {
+		if a.to.server == s {
+			r.backUp(a)
+			delete(r.asks, id)
+		}
+	}
+}
+
+func (r *reads) lost(s *server) {
+	r.locked(func(*after) {
+		s.standing.raced = 0
+		r.abandon(s)
+	})
+}
+
+// dispatch sends each waiting query to the best server that it has not been to yet.
+func (r *reads) dispatch(now time.Time, then *after) {
+	if r.waiting = slices.DeleteFunc(r.waiting, func(q *query) bool { return !q.waiting() }); len(r.waiting) == 0 {
+		return
+	}
+	list := candidates(r.servers, now)
+	if len(list) == 0 {
+		if slices.ContainsFunc(r.servers, func(s *server) bool { return s.standing.overloaded && now.Before(s.standing.busyUntil) }) {
+			r.failAll(r.waiting, errFull, then)
+		}
+		return
+	}
+	favourite(list)
+	shares := make([][]*query, len(list))
+	for _, q := range r.waiting {
+		i := slices.IndexFunc(list, func(c candidate) bool { return !slices.Contains(q.asked, c.server) })
+		if i < 0 {
+			i, q.asked = 0, nil
+		}
+		if q.first.nonce != nil {
+			r.place(list[i:], []*query{q}, now)
+		} else {
+			shares[i] = append(shares[i], q)
+		}
+	}
+	for i, share := range shares {
+		for part := range slices.Chunk(share, maxAsk) {
+			r.place(list[i:], part, now)
+		}
+	}
+	r.waiting = nil
+}
+
+// place asks list[0] for queries, and its nearest rivals too if a race is due.
+func (r *reads) place(list []candidate, queries []*query, now time.Time) {
+	rivals, shared := list[1:min(racers, len(list))], queries[:0]
+	if cost := len(rivals) * len(queries); list[0].standing.raced == 0 && cost <= r.allowance {
+		shared = queries
+		r.allowance -= cost
+	} else if now.Sub(r.lastRace) > raceEvery {
+		shared = queries[:1]
+	}
+	if len(shared) > 0 {
+		r.lastRace = now
+		for _, rival := range rivals {
+			r.send(rival, shared, now, true)
+		}
+	}
+	r.send(list[0], queries, now, len(shared) > 0)
+}
+
+func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) {
+	a := &ask{to: to, queries: slices.Clone(queries), open: len(queries), sent: now, patience: to.patience(), race: race}
+	a.ID, a.Names = r.lastID.Add(1), make([]record.NameHash, len(queries))
+	only := []*server{to.server}
+	for i, q := range queries {
+		if a.Names[i] = q.first.hash; q.asked == nil {
+			q.asked = only // shared, and full: appending copies it
+		} else {
+			q.asked = append(q.asked, to.server)
+		}
+	}
+	if nonce := queries[0].first.nonce; nonce != nil {
+		a.Nonce = *nonce
+	} else {
+		rand.Read(a.Nonce[:])
+	}
+	r.asks[a.ID] = a
+	to.send(&a.Ask)
+}
+
+func (r *reads) refused(s *server, m *wire.Refusal) {
+	r.locked(func(then *after) {
+		a := r.asks[m.ID]
+		if a == nil || a.to.server != s {
+			return
+		}
+		delete(r.asks, m.ID)
+		s.standing.busyUntil, s.standing.overloaded = time.Now().Add(min(retryTime(m), time.Second)), m.Reason == wire.Overloaded
+		if !s.standing.overloaded {
+			s.standing.raced = 0
+			r.backUp(a)
+		} else if a.open <= r.allowance || a.backedUp {
+			r.allowance -= r.backUp(a)
+		} else {
+			r.failAll(slices.DeleteFunc(a.queries, func(q *query) bool { return q == nil }), &RefusedError{ErrOverloaded, retryTime(m)}, then)
+		}
+	})
+}
+
+// answered verifies an answer, outside the lock, and ends the lookups that it settles.
+func (r *reads) answered(s *server, m *wire.Answer) error {
+	arrived := time.Now()
+	r.mu.Lock()
+	a := r.asks[m.ID]
+	r.mu.Unlock()
+	if a == nil || a.to.server != s {
+		return nil
+	}
+	vouchers, err := r.verifyAnswer(&a.Ask.Ask, &m.Answer)
+	switch {
+	case err == nil:
+		r.deliver(a, m, vouchers, arrived)
+	case errors.Is(err, cert.ErrUnknownRoster):
+	case len(m.Statements) > 0 && m.Statements[0].Roster < r.verifier.Roster().Version():
+		// An honest answer can be overtaken by a change to the roster.
+		r.refused(s, &wire.Refusal{ID: m.ID, Reason: wire.NotReady})
+	default:
+		r.locked(func(*after) {
+			s.standing.strike(arrived, 16*firstBan)
+			r.abandon(s)
+		})
+	}
+	return err
+}
+
+func (r *reads) verifyAnswer(ask *cert.Ask, answer *cert.Answer) ([]roster.Set, error) {
+	reading, err := r.verifier.Answer(ask, answer)
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.Items) == 0 {
+		return nil, fmt.Errorf("%w: an empty answer", cert.ErrInvalid)
+	}
+	vouchers := make([]roster.Set, len(answer.Items))
+	for i := range answer.Items {
+		if vouchers[i], err = reading.Fresh(&answer.Items[i]); err != nil {
+			return nil, err
+		}
+	}
+	return vouchers, nil
+}
+
+func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived time.Time) {
+	results, ended := make([]Result, 0, len(m.Items)*5/4), make([]*lookup, 0, len(m.Items)*5/4)
+	r.mu.Lock()
+	for i := range m.Items {
+		item := &m.Items[i]
+		q := a.queries[item.Position]
+		if q == nil {
+			continue
+		}
+		a.queries[item.Position] = nil
+		if a.open--; q.answeredAt.IsZero() {
+			q.answeredAt = arrived
+		}
+		for l := q.first; l != nil; l = l.next {
+			if !l.ended {
+				l.ended, ended = true, append(ended, l)
+				results = append(results, Result{l.name, item.Record, true, vouchers[i], &a.Ask.Ask, &m.Answer, item})
+			}
+		}
+	}
+	r.pending -= len(ended)
+	// The time that counts is when most has been answered: one quick name must not excuse the rest.
+	if !a.heard && 2*a.open < len(a.queries) {
+		a.heard = true
+		a.to.standing.observe(arrived.Sub(a.sent), a.race)
+	}
+	if a.open == 0 {
+		delete(r.asks, a.ID)
+	}
+	r.mu.Unlock()
+	for i, l := range ended {
+		l.done(&results[i], nil)
+	}
+}

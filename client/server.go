@@ -1,0 +1,278 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/transport"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+const (
+	noSeat = -1
+	// pingEvery also keeps a connection from being closed as idle.
+	pingEvery   = 10 * time.Second
+	callTimeout = 3 * time.Second
+	// maxParked bounds the messages that wait for the roster that they were signed under.
+	maxParked = 64
+)
+
+var errHungUp = errors.New("the connection was lost")
+
+// A server is the connection to one operator or mirror, in one shard.
+type server struct {
+	shard *shard
+	seat  int    // noSeat for a mirror
+	addr  string // a mirror's; an operator's is in the roster
+
+	mu        sync.Mutex
+	conn      transport.Conn // nil while there is none
+	dialErr   error          // why there is none; nil until the first attempt has ended
+	roundTrip time.Duration  // the shortest seen on this connection
+	pingID    uint64
+	pinged    time.Time
+	calls     map[uint64]chan wire.Message
+
+	parked   []wire.Message // only the reading goroutine uses it
+	standing standing       // guarded by the lock of shard.reads
+}
+
+func newServer(sh *shard, seat int, addr string) *server {
+	return &server{shard: sh, seat: seat, addr: addr, calls: map[uint64]chan wire.Message{}}
+}
+
+func (s *server) run() { transport.Redial(s.shard.ctx, s.dial, s.use) }
+
+func (s *server) dial(ctx context.Context) (transport.Conn, error) {
+	addr, pin := s.addr, record.PublicKey{}
+	if s.seat != noSeat {
+		o := s.shard.verifier.Roster().Operators[s.seat]
+		addr, pin = o.Addrs[s.shard.number], o.Key
+	}
+	began := time.Now()
+	conn, err := s.shard.dialer.Dial(ctx, addr, s.shard.number, pin)
+	s.mu.Lock()
+	s.conn, s.dialErr, s.roundTrip = conn, err, time.Since(began)
+	s.mu.Unlock()
+	return conn, err
+}
+
+func (s *server) use(conn transport.Conn) {
+	s.checkSeat()
+	hungUp := make(chan struct{})
+	defer close(hungUp)
+	go s.ping(conn, hungUp)
+	s.shard.reads.loop.Wake()
+	s.shard.writes.connected(s)
+	for {
+		m, err := conn.Recv()
+		if err != nil {
+			break
+		}
+		s.receive(m)
+	}
+	s.mu.Lock()
+	s.conn, s.dialErr, s.parked = nil, errHungUp, nil
+	for id, reply := range s.calls {
+		close(reply)
+		delete(s.calls, id)
+	}
+	s.mu.Unlock()
+	s.shard.reads.lost(s)
+}
+
+// checkSeat hangs up if the seat has gone to another key. The next attempt reaches the newcomer.
+func (s *server) checkSeat() {
+	if conn, _ := s.state(); conn != nil && s.seat != noSeat && conn.Remote().Key != s.shard.verifier.Roster().Operators[s.seat].Key {
+		conn.Close()
+	}
+}
+
+// state returns the connection, or why there is none. Both are nil during the first attempt.
+func (s *server) state() (transport.Conn, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.conn, s.dialErr
+}
+
+func (s *server) distance() (roundTrip time.Duration, connected bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.roundTrip, s.conn != nil
+}
+
+func (s *server) send(m wire.Message) {
+	if conn, _ := s.state(); conn != nil {
+		conn.Send(m)
+	}
+}
+
+func (s *server) ping(conn transport.Conn, hungUp <-chan struct{}) {
+	for {
+		id := s.shard.lastID.Add(1)
+		s.mu.Lock()
+		s.pingID, s.pinged = id, time.Now()
+		s.mu.Unlock()
+		conn.Send(&wire.GetStatus{ID: id})
+		select {
+		case <-hungUp:
+			return
+		case <-time.After(pingEvery):
+		}
+	}
+}
+
+func (s *server) pong(m *wire.Status) {
+	s.mu.Lock()
+	if m.ID == s.pingID {
+		s.roundTrip = min(s.roundTrip, time.Since(s.pinged))
+	}
+	s.mu.Unlock()
+	if m.Roster > s.shard.verifier.Roster().Version() {
+		s.askRosters()
+	}
+}
+
+func (s *server) askRosters() {
+	s.send(&wire.GetRosters{ID: s.shard.lastID.Add(1), After: s.shard.verifier.Roster().Version()})
+}
+
+// receive runs in the connection's own goroutine, so the servers' messages are verified side by side.
+func (s *server) receive(m wire.Message) {
+	var err error
+	switch m := m.(type) {
+	case *wire.Answer:
+		if !s.reply(m.ID, m) {
+			err = s.shard.reads.answered(s, m)
+		}
+	case *wire.Receipt:
+		err = s.shard.writes.receipt(s, m)
+	case *wire.Outcome:
+		err = s.shard.writes.outcome(m)
+	case *wire.Refusal:
+		if !m.Record.IsZero() {
+			s.shard.writes.refused(s, m)
+		} else if !s.reply(m.ID, m) {
+			s.shard.reads.refused(s, m)
+		}
+	case *wire.Status:
+		s.pong(m)
+		s.reply(m.ID, m)
+	case *wire.History:
+		s.reply(m.ID, m)
+	case *wire.Evidence:
+		s.reply(m.ID, m)
+	case *wire.Rosters:
+		s.rosters(m)
+	}
+	if errors.Is(err, cert.ErrUnknownRoster) && len(s.parked) < maxParked {
+		s.parked = append(s.parked, m)
+		s.askRosters()
+	}
+}
+
+func (s *server) rosters(m *wire.Rosters) {
+	_ = s.shard.follow(m.Changes...) // a forged change is not followed, and needs no other answer
+	s.reply(m.ID, m)
+	parked := s.parked
+	s.parked = make([]wire.Message, maxParked) // full, so that nothing is parked twice
+	for _, m := range parked {
+		s.receive(m)
+	}
+	s.parked = nil
+}
+
+// reply hands m to the call that waits for it, if there is one.
+func (s *server) reply(id uint64, m wire.Message) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reply, ok := s.calls[id]
+	if ok {
+		reply <- m
+		delete(s.calls, id)
+	}
+	return ok
+}
+
+// await waits for the first attempt to connect to end.
+func (s *server) await(ctx context.Context) error {
+	for {
+		conn, err := s.state()
+		if conn != nil || err != nil {
+			return err
+		}
+		if err := s.shard.sleep(ctx, 2*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// call sends one request and waits for its one reply, which it does not verify.
+func call[Reply wire.Message](ctx context.Context, s *server, request func(id uint64) wire.Message) (none Reply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := s.await(ctx); err != nil {
+		return none, err
+	}
+	id, replies := s.shard.lastID.Add(1), make(chan wire.Message, 1)
+	s.mu.Lock()
+	s.calls[id] = replies
+	s.mu.Unlock()
+	defer s.reply(id, nil)
+	s.send(request(id))
+	select {
+	case <-ctx.Done():
+		return none, fmt.Errorf("no reply: %w", ctx.Err())
+	case m := <-replies:
+		switch m := m.(type) {
+		case Reply:
+			return m, nil
+		case *wire.Refusal:
+			return none, m.Reason.Err()
+		}
+		return none, errHungUp
+	}
+}
+
+// verify runs check, and once more after fetching the newer rosters if it needs them.
+func (s *server) verify(ctx context.Context, check func() error) error {
+	if err := check(); !errors.Is(err, cert.ErrUnknownRoster) {
+		return err
+	}
+	if _, err := s.getRosters(ctx, s.shard.verifier.Roster().Version()); err != nil {
+		return err
+	}
+	return check()
+}
+
+func (s *server) getRosters(ctx context.Context, after uint64) (*wire.Rosters, error) {
+	return call[*wire.Rosters](ctx, s, func(id uint64) wire.Message { return &wire.GetRosters{ID: id, After: after} })
+}
+
+// poll puts one request to all of servers at once. It returns the results of those that succeed, without waiting longer
+// than grace after the enough-th of them.
+func poll[T any](ctx context.Context, servers []*server, enough int, grace time.Duration, request func(context.Context, *server) (T, error)) (results []T, lastErr error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, s := range servers {
+		calls.Go(func() {
+			result, err := request(ctx, s)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				lastErr = err
+			} else if results = append(results, result); len(results) == enough {
+				time.AfterFunc(grace, cancel)
+			}
+		})
+	}
+	calls.Wait()
+	return results, lastErr
+}

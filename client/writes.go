@@ -1,0 +1,318 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/internal/pace"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	// connectGrace is how long a first write waits for the other operators once a quorum is connected. Whoever hears of a
+	// name early can race for it, so it should reach all of them together.
+	connectGrace = 400 * time.Millisecond
+	// connectTimeout is when a write that could not be sent is refused, whatever its deadline.
+	connectTimeout = 5 * time.Second
+
+	firstResend, longestResend = time.Second, 4 * time.Second
+	sweepEvery                 = 50 * time.Millisecond
+	// longestHoldOff bounds how long new writes are kept back after the operators said that they are overloaded.
+	longestHoldOff = 100 * time.Millisecond
+	// maxSubmitBytes keeps a message well within what an operator takes from a client.
+	maxSubmitBytes = 128 << 10
+)
+
+// A write is one caller's wait.
+type write struct {
+	record   *record.Record
+	deadline time.Time // zero for none
+	done     func(*Outcome, error)
+
+	// The rest is guarded by the lock of writes.
+	began       time.Time
+	sent, ended bool
+	refusals    map[int]*wire.Refusal // the latest of each seat
+}
+
+// kind is 0 for a first claim and 1 for anything else. Operators turn claims away first.
+func (w *write) kind() int { return int(min(w.record.Version-1, 1)) }
+
+// writes carries the writes of one shard.
+type writes struct {
+	*shard
+	loop pace.Loop
+
+	mu          sync.Mutex
+	closed      bool
+	pending     int
+	unsent      []*write
+	contests    map[record.Slot]*contest
+	byDigest    map[record.Digest]*contest // of the records sent
+	quorumSince time.Time
+	swept       time.Time
+	holdOff     [2]time.Time // by kind
+}
+
+func newWrites(sh *shard) *writes {
+	return &writes{shard: sh, loop: pace.New(), contests: map[record.Slot]*contest{}, byDigest: map[record.Digest]*contest{}}
+}
+
+func (ws *writes) locked(f func(then *after)) {
+	var then after
+	ws.mu.Lock()
+	f(&then)
+	ws.mu.Unlock()
+	then.run()
+}
+
+func (ws *writes) begin(w *write) {
+	var err error
+	w.began = time.Now()
+	ws.mu.Lock()
+	switch {
+	case ws.closed || ws.ctx.Err() != nil:
+		err = errClosed
+	case ws.pending >= ws.maxPending || w.began.Before(ws.holdOff[w.kind()]):
+		err = errFull
+	default:
+		ws.pending++
+		if ws.unsent = append(ws.unsent, w); len(ws.unsent) == 1 {
+			ws.loop.Wake()
+		}
+	}
+	w.ended = err != nil
+	ws.mu.Unlock()
+	if err != nil {
+		w.done(nil, err)
+	}
+}
+
+func (ws *writes) end(w *write, outcome *Outcome, err error, then *after) {
+	if !w.ended {
+		w.ended = true
+		ws.pending--
+		then.add(func() { w.done(outcome, err) })
+	}
+}
+
+// giveUp ends a write without an outcome. It counts as refused only if the record never left: one operator that has it,
+// even one that said it had turned it away, can have it certified at any time.
+func (ws *writes) giveUp(w *write, cause error, then *after) {
+	if !w.sent {
+		ws.end(w, nil, unavailable(cause), then)
+		return
+	}
+	err := &UnknownError{Reasons: []error{cause}}
+	for _, m := range w.refusals {
+		// Liars alone must not be able to tell an owner that a good record is bad.
+		if !m.Reason.Temporary() {
+			continue
+		}
+		if reason := m.Reason.Err(); !slices.Contains(err.Reasons, reason) {
+			err.Reasons = append(err.Reasons, reason)
+		}
+		if err.RetryAfter == 0 || retryTime(m) < err.RetryAfter {
+			err.RetryAfter = retryTime(m)
+		}
+	}
+	ws.end(w, nil, err, then)
+}
+
+func (ws *writes) run() {
+	ws.loop.Run(ws.ctx, func(now time.Time) (sent int, again bool) {
+		ready := ws.ready()
+		var out outbox
+		ws.locked(func(then *after) {
+			if now.Sub(ws.swept) >= sweepEvery {
+				ws.swept = now
+				ws.sweep(now, &out, then)
+			}
+			if ready {
+				sent = ws.reveal(now, &out)
+			}
+			again = len(ws.unsent)+len(ws.contests) > 0
+		})
+		for _, s := range ws.operators {
+			s.submit(slices.Concat(out.all, out.only[s.seat]))
+		}
+		return sent, again
+	})
+	ws.locked(func(then *after) {
+		ws.closed = true
+		for _, w := range ws.unsent {
+			ws.giveUp(w, ErrClosed, then)
+		}
+		for _, c := range ws.contests {
+			for _, w := range c.writes {
+				ws.giveUp(w, ErrClosed, then)
+			}
+		}
+	})
+}
+
+// An outbox holds encoded records for all operators, and for single ones.
+type outbox struct {
+	all  [][]byte
+	only [roster.MaxSeats][][]byte
+}
+
+func (s *server) submit(records [][]byte) {
+	for len(records) > 0 {
+		n := 0
+		for size := 0; n < min(len(records), wire.MaxSubmit) && size < maxSubmitBytes; n++ {
+			size += len(records[n])
+		}
+		s.send(&wire.Submit{Records: records[:n]})
+		records = records[n:]
+	}
+}
+
+// ready reports whether a quorum is connected, and the other operators have had their chance.
+func (ws *writes) ready() bool {
+	var connected, connecting int
+	for _, s := range ws.operators {
+		if conn, err := s.state(); conn != nil {
+			connected++
+		} else if err == nil {
+			connecting++
+		}
+	}
+	if connected < ws.verifier.Size().Quorum() {
+		return false
+	}
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.quorumSince.IsZero() {
+		ws.quorumSince = time.Now()
+	}
+	return connecting == 0 || time.Since(ws.quorumSince) > connectGrace
+}
+
+// reveal sends the new writes, and returns how many there were.
+func (ws *writes) reveal(now time.Time, out *outbox) int {
+	for _, w := range ws.unsent {
+		if w.ended {
+			continue
+		}
+		c := ws.contests[w.record.Slot()]
+		if c == nil {
+			c = &contest{slot: w.record.Slot(), pause: firstResend, resendAt: now.Add(firstResend)}
+			ws.contests[c.slot] = c
+		}
+		w.sent, c.writes, ws.byDigest[w.record.Digest()] = true, append(c.writes, w), c
+		out.all = append(out.all, w.record.Bytes())
+	}
+	n := len(ws.unsent)
+	clear(ws.unsent)
+	ws.unsent = ws.unsent[:0]
+	return n
+}
+
+// sweep ends the writes whose time is up, and submits again where an outcome is overdue.
+func (ws *writes) sweep(now time.Time, out *outbox, then *after) {
+	over := func(w *write) bool {
+		if !w.ended && (!w.deadline.IsZero() && now.After(w.deadline) || !w.sent && now.Sub(w.began) > connectTimeout) {
+			ws.giveUp(w, context.DeadlineExceeded, then)
+		}
+		return w.ended
+	}
+	ws.unsent = slices.DeleteFunc(ws.unsent, over)
+	for _, c := range ws.contests {
+		ws.prune(c, over)
+		if len(c.writes) == 0 {
+			continue
+		}
+		// One record draws the slot's outcome for all who wait on it.
+		w := c.writes[0]
+		if now.After(c.resendAt) {
+			c.pause = min(2*c.pause, longestResend)
+			c.resendAt, c.behind, c.nudged = now.Add(c.pause), 0, 0
+			out.all = append(out.all, w.record.Bytes())
+		}
+		for seat := range (c.behind &^ c.nudged).Seats() {
+			out.only[seat] = append(out.only[seat], w.record.Bytes())
+		}
+		c.nudged |= c.behind
+	}
+}
+
+// prune drops the writes that are over, and the contest with the last of them.
+func (ws *writes) prune(c *contest, over func(*write) bool) {
+	before := len(c.writes)
+	c.writes = slices.DeleteFunc(c.writes, func(w *write) bool {
+		if !over(w) {
+			return false
+		}
+		delete(ws.byDigest, w.record.Digest())
+		return true
+	})
+	if len(c.writes) == 0 {
+		delete(ws.contests, c.slot)
+	} else if len(c.writes) < before {
+		for _, w := range c.writes { // the same record may have been submitted twice
+			ws.byDigest[w.record.Digest()] = c
+		}
+	}
+}
+
+// connected tells an operator that has come back what is still open.
+func (ws *writes) connected(s *server) {
+	if s.seat == noSeat {
+		return
+	}
+	var records [][]byte
+	ws.locked(func(*after) {
+		for _, c := range ws.contests {
+			records = append(records, c.writes[0].record.Bytes())
+		}
+	})
+	s.submit(records)
+	ws.loop.Wake()
+}
+
+func (ws *writes) refused(s *server, m *wire.Refusal) {
+	ws.locked(func(then *after) {
+		c := ws.byDigest[m.Record]
+		if c == nil || s.seat == noSeat {
+			return
+		}
+		if m.Reason == wire.FutureVersion {
+			c.behind = c.behind.With(s.seat)
+		}
+		for _, w := range c.writes {
+			if w.record.Digest() == m.Record && !w.ended {
+				ws.weigh(c, w, s.seat, m, then)
+			}
+		}
+	})
+}
+
+// weigh ends a write once so many have refused it for one reason that an honest operator is among them.
+func (ws *writes) weigh(c *contest, w *write, seat int, m *wire.Refusal, then *after) {
+	if w.refusals == nil {
+		w.refusals = map[int]*wire.Refusal{}
+	}
+	w.refusals[seat] = m
+	agreeing, size := 0, ws.verifier.Size()
+	for _, other := range w.refusals {
+		if other.Reason == m.Reason {
+			agreeing++
+		}
+	}
+	switch {
+	case agreeing < size.OneHonest():
+	case !m.Reason.Temporary():
+		// What one honest operator finds invalid all do, so it can never be certified.
+		ws.end(w, nil, &RefusedError{Reason: m.Reason.Err()}, then)
+	case m.Reason == wire.Overloaded:
+		ws.holdOff[w.kind()] = time.Now().Add(min(retryTime(m), longestHoldOff))
+		ws.giveUp(w, ErrOverloaded, then)
+	case m.Reason == wire.FutureVersion && agreeing >= size.Quorum() && c.pause == longestResend:
+		ws.giveUp(w, ErrFutureVersion, then)
+	}
+}

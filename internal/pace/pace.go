@@ -1,0 +1,49 @@
+// Package pace turns a stream of requests into batches: one that comes alone leaves at once, and under load they gather.
+package pace
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// The pause after a batch grows with its size, so above 500 requests a second it settles at the longest.
+	pausePerRequest = 2 * time.Millisecond
+	longestPause    = 10 * time.Millisecond
+	// tick is how often a step runs while it has timeouts to watch.
+	tick = 20 * time.Millisecond
+)
+
+// A Loop runs one step over and over, as long as there is work.
+type Loop chan struct{}
+
+// New returns an idle Loop.
+func New() Loop { return make(Loop, 1) }
+
+// Wake asks for a step. It never blocks.
+func (l Loop) Wake() {
+	select {
+	case l <- struct{}{}:
+	default:
+	}
+}
+
+// Run calls step until ctx ends. A step returns how many requests it sent, and whether it needs to run again unasked.
+func (l Loop) Run(ctx context.Context, step func(now time.Time) (sent int, again bool)) {
+	timer := time.NewTimer(tick)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l:
+		case <-timer.C:
+		}
+		now := time.Now()
+		sent, again := step(now)
+		time.Sleep(min(time.Duration(sent)*pausePerRequest, longestPause) - time.Since(now))
+		if timer.Stop(); again {
+			timer.Reset(tick)
+		}
+	}
+}
