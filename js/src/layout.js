@@ -1,0 +1,80 @@
+// The structures of sections 4 to 7 of docs/protocol.md. Decoding checks form and bounds; it verifies nothing.
+
+import { hash, tag, wellFormed } from './codec.js';
+import { parseRecord } from './record.js';
+
+const digests = (r) => r.list(32, () => r.digest());
+
+const record = (r) => parseRecord(r.bytes(65536));
+
+const slotAndDigest = (r) => ({ nameHash: r.digest(), version: r.int(), digest: r.digest() });
+
+const entry = (r) => r.keeping(() => ({ kind: r.int(2), round: r.int(2 ** 20), ...slotAndDigest(r) }));
+
+const withSignature = (r, fields) => ({ ...r.keeping(fields), signature: r.fixed(64) });
+
+const origin = (r) => ({ shard: r.int(63), roster: r.int(), seat: r.int(15) });
+
+function header(r) {
+  const h = withSignature(r, () => ({
+    ...origin(r),
+    number: r.int(),
+    incarnations: r.list(16, () => r.int()),
+    suspects: r.int(65535),
+    count: r.int(16384),
+    root: r.digest(),
+  }));
+  wellFormed(h.seat < h.incarnations.length, 'a header has no incarnation for its own seat');
+  return h;
+}
+
+const member = (r) => ({ header: header(r), index: r.int(16383), path: digests(r) });
+
+const quorum = (r) => ({ entry: entry(r), members: r.list(16, member) });
+
+export function checkpoint(r) {
+  const k = r.keeping(() => ({
+    shard: r.int(63),
+    number: r.int(),
+    prev: r.digest(),
+    listed: r.digest(),
+    names: r.int(),
+    root: r.digest(),
+    pages: r.int(),
+    logRoot: r.digest(),
+  }));
+  return { ...k, digest: hash(tag('ark/checkpoint'), k.raw), certificate: r.option(quorum) };
+}
+
+const path = (r) => ({ siblings: r.bytes(8192), end: r.option(() => r.keeping(slotAndDigest)) });
+
+export function certified(r) {
+  const c = { record: record(r), later: r.list(2 ** 20, record), certificate: r.option(quorum) };
+  return c.certificate ? c : { ...c, checkpoint: checkpoint(r), path: path(r) };
+}
+
+export const ask = (r) => r.keeping(() => ({ nonce: r.fixed(16), names: r.list(4096, () => r.digest()) }));
+
+const statement = (r) =>
+  withSignature(r, () => ({
+    ...origin(r),
+    asks: r.int(4096),
+    question: r.digest(),
+    checkpoint: r.int(),
+    exceptions: r.list(4096, () => ({ ask: r.int(4095), position: r.int(4095), version: r.int() })),
+  }));
+
+const item = (r) => ({ position: r.int(4095), path: path(r), record: r.option(record), certificate: r.option(quorum) });
+
+export const answer = (r) => ({
+  index: r.int(4095),
+  path: digests(r),
+  statements: r.list(16, statement),
+  checkpoint: checkpoint(r),
+  items: r.list(4096, item),
+});
+
+export function evidence(r) {
+  const side = r.int(1) ? () => ({ entry: entry(r), ...member(r) }) : () => ({ entry: null, header: header(r) });
+  return [side(), side()];
+}

@@ -1,0 +1,76 @@
+// Section 2 of docs/protocol.md: names and records.
+
+import { decode, hash, hex, need, tag, tagged, unhex, utf8, verifySignature, wellFormed } from './codec.js';
+
+export const ROSTER = '@roster';
+
+const NAME = /^(?!-|(?!xn)..--)[a-z0-9-]{1,63}(?<!-)\.ark$/;
+
+const SMALL_ORDER = new Set([
+  '0000000000000000000000000000000000000000000000000000000000000000',
+  '0100000000000000000000000000000000000000000000000000000000000000',
+  '26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05',
+  'c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a',
+  'ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f',
+  'edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f',
+  'eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f',
+]);
+
+function smallOrder(key) {
+  const y = unhex(key);
+  y[31] &= 0x7f;
+  return SMALL_ORDER.has(hex(y));
+}
+
+export const soundKeys = (keys) => new Set(keys).size === keys.length && !keys.some(smallOrder);
+
+/** Turns what a person typed into the form that records carry, or null if it is not a name. */
+export function canonical(typed) {
+  const label = typed.replace(/\.$/, '').replace(/\.ark$/i, '');
+  // The URL parser applies UTS #46. It would also find a host inside other text, so ASCII punctuation is kept from it.
+  const url = `http://${label}.ark`;
+  if (!/^(?:[a-zA-Z0-9-]|\P{ASCII})+$/u.test(label) || !URL.canParse(url)) return null;
+  const name = new URL(url).hostname;
+  return NAME.test(name) ? name : null;
+}
+
+export const hashName = (name) => hash(tag('ark/name'), utf8(name));
+
+export const shardOf = (nameHash, shards) => parseInt(nameHash.slice(-8), 16) % shards;
+
+function content(r) {
+  const name = r.text(255);
+  const version = r.int();
+  const prev = version > 1 ? r.digest() : null;
+  const owner = { threshold: r.int(2 ** 31 - 1), keys: r.list(255, () => r.digest()) };
+  return { name, version, prev, owner, data: r.bytes(65536) };
+}
+
+/** Decodes a record and checks its form, but not its signatures. */
+export function parseRecord(bytes) {
+  const record = decode(bytes, (r) => ({
+    ...r.keeping(content),
+    shares: r.list(16, () => ({ key: r.int(15), signature: r.fixed(64) })),
+  }));
+  const { name, version, data, shares, owner: { threshold, keys } } = record;
+  wellFormed(bytes.length <= 65536 && version >= 1, 'a record is too large, or has version 0');
+  wellFormed(name === ROSTER || NAME.test(name), 'a record has a bad name');
+  wellFormed(name === ROSTER ? keys.length <= 16 : keys.length <= 8 && data.length <= 4096, 'a record has too many keys or too much data');
+  const release = keys.length === 0 && threshold === 0 && data.length === 0 && version > 1;
+  wellFormed(release || (threshold >= 1 && threshold <= keys.length && soundKeys(keys)), 'a record has a bad owner');
+  wellFormed(shares.every((share, i) => i === 0 || shares[i - 1].key < share.key), 'signatures are out of order');
+  return { ...record, nameHash: hashName(name), digest: hash(tag('ark/digest'), bytes) };
+}
+
+/** Reports whether record is the version after prev (null for version 1), by its hash link alone. */
+export const follows = (record, prev) =>
+  prev ? record.name === prev.name && record.version === prev.version + 1 && record.prev === prev.digest : record.version === 1;
+
+/** Checks that record follows prev (null for version 1) and is signed by the right owner. */
+export function verifyRecord(registry, record, prev) {
+  need(follows(record, prev), `version ${record.version} does not follow the version before`);
+  const { threshold, keys } = prev?.owner.keys.length ? prev.owner : record.owner;
+  const message = tagged('ark/record', registry, record.raw);
+  const good = ({ key, signature }) => key < keys.length && verifySignature(keys[key], message, signature);
+  need(threshold > 0 && record.shares.length === threshold && record.shares.every(good), `version ${record.version} is not signed by the owner`);
+}
