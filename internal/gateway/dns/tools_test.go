@@ -1,0 +1,154 @@
+package dns
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+)
+
+// proofs lists questions that a validator must find secure, each with its code and a part of its answer.
+var proofs = [][3]string{
+	{"example.ark A", "NOERROR", "192.0.2.1"},
+	{"example.ark AAAA", "NOERROR", "2001:db8::1"},
+	{"example.ark MX", "NOERROR", "10 mail.example.ark."},
+	{"example.ark TXT", "NOERROR", `"v=spf1 -all" "a;b"`},
+	{"example.ark CAA", "NOERROR", `0 issue "ca.example"`},
+	{"mail.example.ark A", "NOERROR", "192.0.2.2"},
+	{"_sip._tcp.example.ark SRV", "NOERROR", "1 2 5060 mail.example.ark."},
+	{"_443._tcp.example.ark TLSA", "NOERROR", "3 1 1 2BB183"},
+	{"big.example.ark TXT", "NOERROR", "xxxxxxxx"},
+	{"www.example.ark A", "NOERROR", "192.0.2.1"},
+	{"away.example.ark A", "NOERROR", "192.0.2.9"},
+	{"a.alias.example.ark A", "NOERROR", "192.0.2.1"},
+	{"a.b.wild.example.ark A", "NOERROR", "192.0.2.4"},
+	{"*.wild.example.ark A", "NOERROR", "192.0.2.4"},
+	{"*x.wild.example.ark A", "NOERROR", "192.0.2.4"},
+	{"hostile.ark A", "NOERROR", "192.0.2.7"},
+	{"delegated.ark DS", "NOERROR", "1 13 2 2BB183"},
+	{"ark SOA", "NOERROR", "nobody.invalid."},
+	{"ark A", "NOERROR", ""},
+	{"example.ark SRV", "NOERROR", ""},
+	{"example.ark DS", "NOERROR", ""},
+	{"sub.example.ark DS", "NOERROR", ""},
+	{"_tcp.example.ark A", "NOERROR", ""},
+	{"a.wild.example.ark TXT", "NOERROR", ""},
+	{"empty.ark A", "NOERROR", ""},
+	{"absent.ark A", "NXDOMAIN", ""},
+	{"a.b.absent.ark A", "NXDOMAIN", ""},
+	{"released.ark A", "NXDOMAIN", ""},
+	{"*.ark A", "NXDOMAIN", ""},
+	{"nothing.example.ark A", "NXDOMAIN", ""},
+	{"z.y.wild.example.ark A", "NXDOMAIN", ""},
+	{"dangling.example.ark A", "NXDOMAIN", "absent.ark."},
+}
+
+func need(t *testing.T, tool string) string {
+	for _, path := range []string{tool, "/usr/sbin/" + tool} {
+		if path, err := exec.LookPath(path); err == nil {
+			return path
+		}
+	}
+	t.Skipf("%s is not installed", tool)
+	return ""
+}
+
+// expect runs dig or delv against addr, and looks for each of wanted in what it prints.
+func expect(t *testing.T, tool, addr, args string, wanted ...string) {
+	t.Helper()
+	host, port, _ := net.SplitHostPort(addr)
+	out, _ := exec.Command(need(t, tool), append([]string{"@" + host, "-p", port}, strings.Fields(args)...)...).CombinedOutput()
+	for _, want := range wanted {
+		if !strings.Contains(string(out), want) {
+			t.Errorf("%s %s: want %q in:\n%s", tool, args, want, out)
+		}
+	}
+}
+
+func tempFile(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// unbound runs a validating resolver in front of a gateway, set up as docs/dns.md says.
+func unbound(t *testing.T, gateway string, key *Key) string {
+	udp, tcp, err := listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	udp.Close()
+	tcp.Close()
+	addr, at := tcp.Addr().String(), strings.NewReplacer(":", "@")
+	cmd := exec.CommandContext(t.Context(), need(t, "unbound"), "-d", "-p", "-c", tempFile(t, fmt.Sprintf(`
+server:
+	interface: %s
+	username: ""
+	chroot: ""
+	directory: ""
+	use-syslog: no
+	val-log-level: 2
+	do-not-query-localhost: no
+	trust-anchor: %q
+stub-zone:
+	name: ark
+	stub-addr: %s
+`, at.Replace(addr), key.Anchor(), at.Replace(gateway))))
+	cmd.Stderr = t.Output()
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { cmd.Wait() })
+	for range 200 {
+		if _, err := dns.Exchange(request("localhost.", dns.TypeA), addr); err == nil {
+			return addr
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	t.Fatal("unbound did not start")
+	return ""
+}
+
+func testTools(t *testing.T, addr string, key *Key) {
+	t.Run("dig", func(t *testing.T) {
+		for _, p := range proofs {
+			expect(t, "dig", addr, p[0], "status: "+p[1], " aa ", p[2])
+		}
+		expect(t, "dig", addr, "+tcp +noedns www.delegated.ark", "NS\tns.delegated.ark.", "192.0.2.54")
+		expect(t, "dig", addr, "+dnssec www.delegated.ark", "DS\t1 13 2", "RRSIG\tDS")
+		expect(t, "dig", addr, "+dnssec a.sub.example.ark", "NSEC3", "192.0.2.53")
+		expect(t, "dig", addr, "big.example.ark TXT", "Truncated, retrying in TCP mode")
+		expect(t, "dig", addr, "+edns=1 +noednsnegotiation example.ark", "status: BADVERS")
+	})
+	t.Run("delv", func(t *testing.T) {
+		anchor := "-a " + tempFile(t, key.BINDAnchor()) + " +root=ark "
+		for _, p := range proofs {
+			if p[2] == "" {
+				expect(t, "delv", addr, anchor+p[0], "; negative response, fully validated")
+			} else {
+				expect(t, "delv", addr, anchor+p[0], "; fully validated", p[2])
+			}
+		}
+		expect(t, "delv", addr, "-a "+tempFile(t, newKey(t).BINDAnchor())+" +root=ark example.ark", "resolution failed")
+	})
+	t.Run("unbound", func(t *testing.T) {
+		resolver := unbound(t, addr, key)
+		for _, p := range proofs {
+			expect(t, "dig", resolver, p[0], "status: "+p[1], " ad;", p[2])
+		}
+		expect(t, "dig", unbound(t, addr, newKey(t)), "example.ark", "status: SERVFAIL")
+	})
+}
+
+func TestToolsFake(t *testing.T) {
+	key := newKey(t)
+	testTools(t, start(t, Config{Client: new(fake), Key: key}), key)
+}
