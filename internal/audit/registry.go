@@ -34,10 +34,23 @@ func Registry(ctx context.Context, v *cert.Verifier, shard int, tcp transport.Di
 	if shard < 0 || shard >= v.Shards() {
 		return Report{}, fmt.Errorf("there is no shard %d", shard)
 	}
-	return running(ctx, v, shard, progress, func(ctx context.Context, seat int) (transport.Conn, error) {
+	return running(ctx, v, shard, progress, dialer(v, shard, tcp))
+}
+
+// Fetch downloads into dir what Registry would audit, for a caller that wants the records too. Directory then audits it.
+func Fetch(ctx context.Context, dir disk.FS, v *cert.Verifier, shard int, tcp transport.DialFunc, progress Progress) (*cert.CertifiedCheckpoint, error) {
+	k, err := newest(ctx, v, shard, dialer(v, shard, tcp))
+	if err != nil {
+		return nil, err
+	}
+	return k, download(ctx, dir, v, k, dialer(v, shard, tcp), progress)
+}
+
+func dialer(v *cert.Verifier, shard int, tcp transport.DialFunc) dialFunc {
+	return func(ctx context.Context, seat int) (transport.Conn, error) {
 		o := v.Roster().Operators[seat]
 		return transport.Dialer{Registry: v.ID(), TCP: tcp}.Dial(ctx, o.Addrs[shard], shard, o.Key)
-	})
+	}
 }
 
 func running(ctx context.Context, v *cert.Verifier, shard int, progress Progress, dial dialFunc) (Report, error) {
