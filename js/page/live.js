@@ -1,0 +1,87 @@
+// The live view of the operators, and of the evidence against them.
+
+import { $, h, seat, update } from './dom.js';
+import { get, unbase64 } from './registry.js';
+import { count, country, short } from './text.js';
+
+const POLL_MS = 2000;
+// Operators are asked at slightly different moments, so a checkpoint or two between them means nothing.
+const IN_STEP = 2;
+
+export async function watch(registry) {
+  const convictions = new Map(); // by key, and kept: a mirror cannot take evidence back
+  for (; ; await new Promise((wake) => setTimeout(wake, POLL_MS))) {
+    if (document.hidden) continue;
+    const [status, evidence] = await Promise.all(['status', 'evidence'].map((path) => get(path).catch(() => null)));
+    attempt(() => registry.follow(status.roster_changes));
+    showEvidence(registry.verifier, evidence?.cases, convictions);
+    showOperators(registry.verifier, status?.operators, convictions);
+  }
+}
+
+function attempt(check) {
+  try {
+    return check();
+  } catch {
+    return null;
+  }
+}
+
+const listed = (value) => (Array.isArray(value) ? value.filter(Boolean) : []);
+
+function say(id, tone, text) {
+  Object.assign($(id), { className: tone, textContent: text });
+}
+
+function showEvidence(verifier, cases, convictions) {
+  let unfounded = 0;
+  for (const { evidence } of listed(cases)) {
+    const found = attempt(() => verifier.evidence(unbase64(evidence)));
+    if (!found) unfounded++;
+    else if (!convictions.has(found.operator.key)) convictions.set(found.operator.key, { ...found, evidence });
+  }
+  const cards = [...convictions.values()].sort((a, b) => a.seat - b.seat).map(({ operator, lie, digests, evidence }) => {
+    const save = Object.assign(h('a.button', 'Save'), { href: `data:application/octet-stream;base64,${evidence}`, download: `evidence-${operator.key.slice(0, 8)}.bin` });
+    return h('li.card', seat(operator, 'bad'), h('div', h('b', operator.name), ` ${lie}`, h('code', digests.map(short).join(' ≠ '))), save);
+  });
+  update($('evidence'), cards);
+  if (unfounded > 0) say('convictions', 'bad', `The mirror sent ${count(unfounded, 'accusation')} that did not verify.`);
+  else if (cards.length > 0) say('convictions', '', `${count(cards.length, 'operator')} caught lying, by their own signatures. Names are safe with up to ${verifier.liars}.`);
+  else say('convictions', '', cases ? 'The mirror knows of none.' : 'The mirror did not say.');
+}
+
+function showOperators(verifier, statuses, convictions) {
+  const reports = listed(statuses).map((status) => ({ ...status, verified: attempt(() => verifier.checkpoint(unbase64(status.checkpoint.certified))) }));
+  const checkpoints = reports.map((report) => report.verified).filter(Boolean);
+  const newest = Array.from({ length: verifier.shards }, (_, shard) =>
+    checkpoints.filter((k) => k.shard === shard).reduce((a, b) => (b.number >= a.number ? b : a), { number: 0, names: 0 }));
+
+  let agreeing = 0;
+  const cards = verifier.roster.operators.map((operator, i) => {
+    const states = newest.map((k, shard) => standing(reports.find((r) => r.seat === i && r.shard === shard), k));
+    const trouble = states.find(([tone]) => tone !== 'good');
+    if (!trouble) agreeing++;
+    const [tone, state] = convictions.has(operator.key) ? ['bad', 'caught lying'] : (trouble ?? states[0]);
+    return h(`li.card.${tone}`, seat(operator, tone), h('div', h('b', operator.name), h('small', country(operator)), h('small.state', state)));
+  });
+  update($('operators'), cards);
+
+  const names = count(newest.reduce((sum, k) => sum + k.names, 0), 'name');
+  if (checkpoints.some((a) => checkpoints.some((b) => a.shard === b.shard && a.number === b.number && a.digest !== b.digest))) {
+    say('agreement', 'bad', `Two different checkpoints are certified under one number: more than ${verifier.liars} operators have lied.`);
+  } else if (!statuses) {
+    say('agreement', 'warn', 'The mirror is not answering.');
+  } else {
+    const where = verifier.shards > 1 ? `in ${verifier.shards} shards` : `at checkpoint ${newest[0].number}`;
+    say('agreement', agreeing < verifier.quorum ? 'warn' : '', `${agreeing} of ${verifier.seats} in step${checkpoints.length > 0 ? `, on ${names} ${where}` : ''}.`);
+  }
+}
+
+/** Returns the tone and the words for one operator in one shard. */
+function standing(report, newest) {
+  if (report?.checkpoint && (!report.verified || report.verified.shard !== report.shard)) return ['bad', 'false checkpoint'];
+  if (['starting', 'recovering', 'retired'].includes(report?.state)) return ['warn', report.state];
+  if (report?.state !== 'live' || !report.verified) return ['idle', 'unreachable'];
+  const { number, root } = report.verified;
+  return newest.number - number > IN_STEP ? ['warn', `${count(newest.number - number, 'checkpoint')} behind`] : ['good', `#${number} · root ${root.slice(0, 6)}`];
+}

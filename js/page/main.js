@@ -1,0 +1,60 @@
+import { $, h } from './dom.js';
+import { watch } from './live.js';
+import { lookUp, showProblem } from './lookup.js';
+import { openRegistry, pin, unpin } from './registry.js';
+import { short } from './text.js';
+
+function showTrust({ verifier, pinned, differs }) {
+  const whose = pinned ? `Page from ${location.host} · your pinned genesis file` : `Page and genesis file from ${location.host}`;
+  $('trusting').textContent = differs ? 'This mirror’s genesis file is not the one that you pinned' : `${whose} · ${short(verifier.id)}`;
+  $('trusting').classList.toggle('bad', differs);
+  $('genesis').textContent = pinned
+    ? `Proofs are checked against the copy that you pinned in this browser. The mirror’s copy ${differs ? 'is different' : 'is the same'}.`
+    : `It lists the operators, so whoever supplies it chooses whom you believe. This copy came from ${location.host}: compare it with one that you had elsewhere.`;
+  const rows = [['Id', verifier.id], ...verifier.imported.map((digest, shard) => [`Import ${shard}`, digest])];
+  $('fingerprint').replaceChildren(...rows.flatMap(([label, digest]) => [h('dt', label), h('dd', h('code', digest))]));
+  $('unpin').hidden = !pinned;
+}
+
+$('origin').textContent = location.host;
+
+$('pin').onchange = async ({ target }) => {
+  try {
+    pin(await target.files[0].text());
+    location.reload();
+  } catch (error) {
+    $('pin-problem').textContent = `Not pinned: ${error.message}.`;
+  }
+};
+
+$('unpin').onclick = () => {
+  unpin();
+  location.reload();
+};
+
+const opening = openRegistry();
+
+opening.then(
+  (registry) => {
+    showTrust(registry);
+    watch(registry);
+  },
+  (error) => showProblem('No genesis file', `Nothing can be checked without it: ${error.message}.`),
+);
+
+// The name is kept in the address, as #/example.ark, so that a lookup can be linked to.
+async function lookUpAddress() {
+  if (!location.hash.startsWith('#/')) return;
+  $('name').value = new URLSearchParams(`name=${location.hash.slice(2)}`).get('name');
+  await lookUp(await opening, $('name').value);
+}
+
+$('search').onsubmit = (event) => {
+  event.preventDefault();
+  const address = `#/${encodeURIComponent($('name').value.trim())}`;
+  if (address !== location.hash) history.pushState(null, '', address);
+  lookUpAddress();
+};
+
+addEventListener('hashchange', lookUpAddress);
+lookUpAddress();

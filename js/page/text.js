@@ -1,0 +1,48 @@
+// Showing text that strangers chose.
+
+import { toUnicode } from 'punycode/punycode.es6.js';
+
+export function unicode(name) {
+  try {
+    return toUnicode(name);
+  } catch {
+    return name;
+  }
+}
+
+/** Spells out the characters that could hide or reorder what is around them. */
+export const visible = (text) => text.replace(/(?![\n\t])[\p{Cc}\p{Cf}]/gu, (c) => `\\u{${c.codePointAt(0).toString(16)}}`);
+
+const SCRIPTS = 'Latin Cyrillic Greek Armenian Georgian Cherokee Hebrew Arabic Devanagari Bengali Tamil Thai Han Hiragana Katakana Bopomofo Hangul'
+  .split(' ')
+  .map((script) => [script, new RegExp(`\\p{Script=${script}}`, 'u')]);
+
+// The mixtures in which Japanese, Chinese and Korean are written: UTS #39's "highly restrictive" level.
+const CUSTOMARY = [['Latin', 'Han', 'Hiragana', 'Katakana'], ['Latin', 'Han', 'Bopomofo'], ['Latin', 'Han', 'Hangul']];
+
+// The commonest imitations of ASCII letters, from Cyrillic, Greek, Armenian and extended Latin.
+const IMITATIONS = 'асԁеһіјӏорԛѕԝхуαικνορυօոսɑɡıɩ';
+const ORIGINALS = 'acdehijlopqswxyaikvopuonuagii';
+
+/** Says why a canonical name may deceive, or returns ''. The page works this out itself, since a mirror could keep quiet. */
+export function lookalike(name) {
+  const letters = [...unicode(name).replace(/\.ark$/, '')];
+  const scripts = new Set(
+    letters.filter((c) => !/[\p{Script=Common}\p{Script=Inherited}]/u.test(c)).map((c) => SCRIPTS.find(([, has]) => has.test(c))?.[0] ?? 'other'),
+  );
+  const reasons = [];
+  if (scripts.size > 1 && !CUSTOMARY.some((allowed) => [...scripts].every((script) => allowed.includes(script)))) {
+    reasons.push(`mixes ${[...scripts].join(' and ')} letters`);
+  }
+  const twin = letters.map((c) => ORIGINALS[IMITATIONS.indexOf(c)] ?? c).join('');
+  if (twin !== letters.join('') && /^[a-z0-9-]+$/.test(twin)) reasons.push(`looks like ${twin}.ark, which is a different name`);
+  return reasons.length > 0 ? `This name ${reasons.join(', and ')}.` : '';
+}
+
+const regions = new Intl.DisplayNames('en', { type: 'region' });
+
+export const country = (operator) => (/^[A-Za-z]{2}$/.test(operator.country) ? regions.of(operator.country.toUpperCase()) : operator.name);
+
+export const count = (n, noun) => `${n.toLocaleString('en')} ${noun}${n === 1 ? '' : 's'}`;
+
+export const short = (digest) => `${digest.slice(0, 10)}…`;
