@@ -33,12 +33,27 @@ type block struct {
 	tree    merkle.Tree
 }
 
+func (b *block) holds(txs [][]byte) bool {
+	return b != nil && slices.EqualFunc(b.txs, txs, bytes.Equal)
+}
+
 func parseBlock(txs [][]byte) (*block, error) {
 	b := &block{txs: txs}
 	if len(txs) != 2 {
 		return nil, errors.New("a block has two transactions")
 	}
-	if err := codec.Decode(txs[1], &b.records); err != nil {
+	var raws [][]byte
+	err := codec.Decode(txs[1], codec.Func(func(c *codec.Codec) {
+		codec.List(c, &raws, maxRecords, func(raw *[]byte, c *codec.Codec) { c.Bytes(raw, record.MaxSize) })
+	}))
+	b.records = make(bundle, len(raws))
+	errs := make([]error, len(raws))
+	spread(len(raws), 512, func(from, to int) {
+		for i := from; i < to; i++ {
+			b.records[i], errs[i] = record.Parse(raws[i])
+		}
+	})
+	if err := errors.Join(append(errs, err)...); err != nil {
 		return nil, err
 	}
 	if b.tree = b.records.tree(); !bytes.Equal(txs[0], codec.Append(nil, summarize(b.tree))) {
@@ -52,7 +67,7 @@ func parseBlock(txs [][]byte) (*block, error) {
 type app struct {
 	abci.BaseApplication
 	applied  func(height int64, b *block) // called once the block's slots are decided
-	proposal *block                       // the last one accepted; only consensus touches it
+	proposal *block                       // the last one made or accepted at this height; only consensus touches it
 
 	mu      sync.RWMutex
 	decided map[record.Slot]place
@@ -108,17 +123,21 @@ func (a *app) admit(records bundle) (again bundle) {
 	return append(again, slices.DeleteFunc(rivals, func(r *record.Record) bool { return taken[r.Slot()] })...)
 }
 
-// verifyAll spreads record.VerifyAll over the cores.
 func verifyAll(records, prevs bundle) []error {
-	const share = 192
 	errs := make([]error, len(records))
+	spread(len(records), 192, func(from, to int) {
+		copy(errs[from:], record.VerifyAll(registry, records[from:to], prevs[from:to]))
+	})
+	return errs
+}
+
+// spread does n items of work on all cores, a share at a time.
+func spread(n, share int, work func(from, to int)) {
 	var wg sync.WaitGroup
-	for from := 0; from < len(records); from += share {
-		to := min(from+share, len(records))
-		wg.Go(func() { copy(errs[from:], record.VerifyAll(registry, records[from:to], prevs[from:to])) })
+	for from := 0; from < n; from += share {
+		wg.Go(func() { work(from, min(from+share, n)) })
 	}
 	wg.Wait()
-	return errs
 }
 
 func (a *app) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
@@ -133,15 +152,18 @@ func (a *app) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*a
 	a.mu.RUnlock()
 	b.tree = b.records.tree()
 	b.txs = [][]byte{codec.Append(nil, summarize(b.tree)), codec.Append(make([]byte, 0, size+3*len(b.records)+3), &b.records)}
+	a.proposal = b
 	return &abci.ResponsePrepareProposal{Txs: b.txs}, nil
 }
 
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	b, err := parseBlock(req.Txs)
-	if err != nil || !a.allWin(b.records) {
-		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	if !a.proposal.holds(req.Txs) {
+		b, err := parseBlock(req.Txs)
+		if err != nil || !a.allWin(b.records) {
+			return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+		}
+		a.proposal = b
 	}
-	a.proposal = b
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 
@@ -166,7 +188,7 @@ func (a *app) allWin(records bundle) bool {
 
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (_ *abci.ResponseFinalizeBlock, err error) {
 	b := a.proposal
-	if b == nil || !slices.EqualFunc(b.txs, req.Txs, bytes.Equal) {
+	if a.proposal = nil; !b.holds(req.Txs) {
 		if b, err = parseBlock(req.Txs); err != nil {
 			return nil, err
 		}

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -101,25 +99,21 @@ func (l *load) schedule(index int, start, scale float64) {
 }
 
 func (l *load) signClaims() {
-	all, workers := slices.Concat(l.preload, l.steps), runtime.GOMAXPROCS(0)
-	var wg sync.WaitGroup
-	for first := range workers {
-		wg.Go(func() {
-			for i := first; i < len(all); i += workers {
-				if all[i].name == "" {
-					continue
-				}
-				var seed [32]byte
-				binary.BigEndian.PutUint64(seed[:], uint64(i))
-				key := record.KeyFromSeed(seed)
-				claim := record.Content{Name: all[i].name, Version: 1, Owner: record.Sole(key.Public()), Data: l.data()}
-				if all[i].record = must(claim.Sign(registry, nil, key)); i < len(l.owners) {
-					l.owners[i].key, l.owners[i].last = key, all[i].record
-				}
+	all := slices.Concat(l.preload, l.steps)
+	spread(len(all), 4096, func(from, to int) {
+		for i := from; i < to; i++ {
+			if all[i].name == "" {
+				continue
 			}
-		})
-	}
-	wg.Wait()
+			var seed [32]byte
+			binary.BigEndian.PutUint64(seed[:], uint64(i))
+			key := record.KeyFromSeed(seed)
+			claim := record.Content{Name: all[i].name, Version: 1, Owner: record.Sole(key.Public()), Data: l.data()}
+			if all[i].record = must(claim.Sign(registry, nil, key)); i < len(l.owners) {
+				l.owners[i].key, l.owners[i].last = key, all[i].record
+			}
+		}
+	})
 }
 
 func (l *load) data() []byte {

@@ -80,7 +80,7 @@ func parseOptions(workload string, args []string) *options {
 	f.DurationVar(&o.Prevote, "timeout-prevote", 100*time.Millisecond, "CometBFT's timeout_prevote")
 	f.DurationVar(&o.Precommit, "timeout-precommit", time.Millisecond, "CometBFT's timeout_precommit")
 	f.DurationVar(&o.Commit, "timeout-commit", 0, "CometBFT's timeout_commit")
-	f.DurationVar(&o.Gossip, "gossip", time.Second, "CometBFT's peer_gossip_sleep_duration")
+	f.DurationVar(&o.Gossip, "gossip", 3*time.Second, "CometBFT's peer_gossip_sleep_duration")
 	f.DurationVar(&o.Flush, "flush", time.Millisecond, "CometBFT's flush_throttle_timeout")
 	f.Parse(args)
 	return o

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/node"
@@ -14,6 +15,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/types"
+	"github.com/syndtr/goleveldb/leveldb/opt"
 )
 
 // startOperator runs an unmodified CometBFT node with the application in the same process.
@@ -26,7 +28,7 @@ func startOperator(p *plan, seat int) error {
 	}
 	a, push := newApp(), newPusher()
 	n, err := node.NewNode(c, privval.LoadFilePV(c.PrivValidatorKeyFile(), c.PrivValidatorStateFile()),
-		&p2p.NodeKey{PrivKey: keys[seat]}, proxy.NewConnSyncLocalClientCreator(a), p.genesis, config.DefaultDBProvider,
+		&p2p.NodeKey{PrivKey: keys[seat]}, proxy.NewConnSyncLocalClientCreator(a), p.genesis, openDB,
 		node.DefaultMetricsProvider(c.Instrumentation), log.NewFilter(log.NewTMLogger(os.Stderr), log.AllowError()),
 		node.CustomReactors(map[string]p2p.Reactor{"PUSH": push}))
 	if err != nil {
@@ -50,6 +52,13 @@ func startOperator(p *plan, seat int) error {
 		}
 	}
 	return n.Start()
+}
+
+// openDB tunes LevelDB for blocks of megabytes: its default 4 MB buffer would be flushed and compacted every other block.
+func openDB(c *config.DBContext) (dbm.DB, error) {
+	return dbm.NewGoLevelDBWithOpts(c.ID, c.Config.DBDir(), &opt.Options{
+		WriteBuffer: 64 << 20, Compression: opt.NoCompression, CompactionTableSize: 64 << 20,
+		CompactionL0Trigger: 16, WriteL0SlowdownTrigger: 32, WriteL0PauseTrigger: 48})
 }
 
 func (p *plan) genesis() (*types.GenesisDoc, error) {
