@@ -1,6 +1,7 @@
 package dns
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -9,13 +10,32 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
-const maxCNAMEs = 8
+const (
+	maxCNAMEs = 8
+	maxParsed = 1 << 13
+)
 
 // A holding is what is proven about one registered name.
 type holding struct {
 	name  string
 	owned bool // not absent, and not released
 	data  []byte
+}
+
+// parse returns records that other queries share. They are found by the data itself, so they are never out of date.
+func (s *server) parse(h holding) zone.Records {
+	key := parseKey{h.name, sha256.Sum256(h.data)}
+	records, ok := s.parsed.get(key)
+	if !ok {
+		records, _ = zone.Parse(h.name, h.data)
+		s.parsed.put(key, records)
+	}
+	return records
+}
+
+type parseKey struct {
+	name string
+	data [sha256.Size]byte
 }
 
 // apex returns the records of "ark." itself.
@@ -37,7 +57,7 @@ func (s *server) answer(q *query) (done bool) {
 		s.noSuchName(q, s.apex(), top)
 		return true
 	}
-	records, _ := zone.Parse(q.holding.name, q.holding.data)
+	records := s.parse(q.holding)
 	if cut := records.Cut(q.name); cut != "" && (cut != q.name || q.qtype != dns.TypeDS) {
 		if len(q.passed) == 0 {
 			s.refer(q, records, cut)
@@ -66,7 +86,7 @@ func (s *server) answerFrom(q *query, records zone.Records, source string) (done
 	if len(types) > 0 && (rrtype == dns.TypeANY || types[0] == dns.TypeCNAME) {
 		rrtype = types[0] // for ANY, one RRset will do (RFC 8482)
 	}
-	set := records.Set(source, rrtype)
+	set := s.capped(records.Set(source, rrtype))
 	if len(set) == 0 {
 		s.deny(q, matching(q.name, types, s.ttl))
 		return true
@@ -111,7 +131,7 @@ func (s *server) refer(q *query, records zone.Records, cut string) {
 		q.reply.Extra = append(q.reply.Extra, s.capped(records.Addresses(ns.(*dns.NS).Ns))...)
 	}
 	if q.wantsDNSSEC() {
-		security := records.Set(cut, dns.TypeDS)
+		security := s.capped(records.Set(cut, dns.TypeDS))
 		if len(security) == 0 {
 			security = []dns.RR{matching(cut, []uint16{dns.TypeNS}, s.ttl)}
 		}
@@ -119,16 +139,18 @@ func (s *server) refer(q *query, records zone.Records, cut string) {
 	}
 }
 
+// capped replaces an owner's records with copies that have the TTL to send.
 func (s *server) capped(set []dns.RR) []dns.RR {
-	for _, rr := range set {
-		rr.Header().Ttl = min(rr.Header().Ttl, s.ttl)
+	for i, rr := range set {
+		set[i] = dns.Copy(rr)
+		set[i].Header().Ttl = min(rr.Header().Ttl, s.ttl)
 	}
 	return set
 }
 
-// signed returns an RRset ready to send.
+// signed adds its signature to an RRset, if the query wants one.
 func (s *server) signed(q *query, set ...dns.RR) []dns.RR {
-	if set = s.capped(set); q.wantsDNSSEC() {
+	if q.wantsDNSSEC() {
 		return append(set, s.signer.sign(set, time.Now()))
 	}
 	return set

@@ -38,7 +38,7 @@ func LoadKey(path string) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := parseKey(text)
+	key, err := decodeKey(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w; remove it to get a new key, and with it a new trust anchor", path, err)
 	}
@@ -74,7 +74,7 @@ func createKey(path string) error {
 	return errors.Join(os.Link(f.Name(), path), dir.Sync())
 }
 
-func parseKey(text []byte) (*Key, error) {
+func decodeKey(text []byte) (*Key, error) {
 	block, _ := pem.Decode(text)
 	if block == nil {
 		return nil, errors.New("not a PEM file")

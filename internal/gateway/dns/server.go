@@ -67,6 +67,7 @@ type server struct {
 	Config
 	ttl     uint32
 	signer  signer
+	parsed  memo[parseKey, zone.Records]
 	cache   memo[string, cached]
 	pending chan struct{} // one for each query in hand
 	work    chan *query   // has room for them all
@@ -117,7 +118,8 @@ func newServer(cfg Config) (*server, error) {
 		Config: cfg, ttl: uint32(cfg.MaxTTL / time.Second), warn: rate.Sometimes{Interval: 10 * time.Second},
 		pending: make(chan struct{}, maxPending), work: make(chan *query, maxPending),
 	}
-	s.signer.key, s.signer.made.limit, s.cache.limit = cfg.Key, maxSignatures, cfg.CacheNames
+	s.signer.key = cfg.Key
+	s.signer.made.limit, s.parsed.limit, s.cache.limit = maxSignatures, maxParsed, cfg.CacheNames
 	return s, nil
 }
 
