@@ -110,12 +110,12 @@ function proof(lookup) {
     element.style.setProperty('--turn', `${i / operators.length}turn`);
     return element;
   });
-  const countries = new Intl.ListFormat('en').format(operators.filter((_, i) => vouchers.includes(i)).map(country));
+  const countries = new Intl.ListFormat('en').format(new Set(operators.filter((_, i) => vouchers.includes(i)).map(country)));
   return h(
     'div.proof',
     h('h3', 'The proof, step by step'),
     h('ol.steps', steps),
     h(`div.ring.${tone}`, seats, h('b', `${vouchers.length}/${operators.length}`), h('small', `vouch; ${verifier.quorum} needed`)),
-    countries && h('p.note', `Vouched for from ${countries}. A mirror need not wait for the rest.`),
+    countries && h('p.note', `Operators in ${countries} vouched. A mirror need not wait for the rest.`),
   );
 }
