@@ -63,7 +63,7 @@ func (f *Fetcher) download(ctx context.Context, target *cert.Checkpoint) error {
 func (d *download) assign(now time.Time) {
 	patience := patience(d.peers)
 	for _, p := range d.peers {
-		if len(p.pending) > 0 && now.Sub(p.pending[0].sent) > giveUp {
+		if p.silence(now) > p.timeout(patience) {
 			d.release(p.pending...)
 			p.hangUp(now)
 		}

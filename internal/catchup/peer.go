@@ -11,11 +11,13 @@ import (
 const (
 	// maxWindow ranges a peer keep 16 MiB/s flowing from it over a round trip of 250 ms.
 	maxWindow = 4
+	// congested is a reply time at which more requests would only queue.
+	congested = 2 * time.Second
 
 	// A request is late after thrice the usual time, within these bounds. Its range then goes to another peer as well.
 	leastPatience, firstPatience, mostPatience = 250 * time.Millisecond, time.Second, 20 * time.Second
-	// giveUp is when a connection with an unanswered request is closed.
-	giveUp = 30 * time.Second
+	// A connection with an unanswered request is closed after some time within these bounds.
+	leastTimeout, mostTimeout = 5 * time.Second, 2 * time.Minute
 
 	// A peer that fails rests, twice as long each time in a row.
 	leastRest, mostRest = 20 * time.Millisecond, 2 * time.Second
@@ -26,17 +28,32 @@ const (
 // A peer is what the Fetcher knows of one operator.
 type peer struct {
 	seat    int
-	link    *link      // nil when there is none
-	pending []*request // oldest first
-	window  int        // how many may be
-	took    time.Duration
+	link    *link         // nil when there is none
+	pending []*request    // oldest first
+	window  int           // how many may be
+	took    time.Duration // over its last request
+	replied time.Time
 	rest    time.Duration
 	resting time.Time // until
 }
 
 // free reports whether p may be sent a request.
 func (p *peer) free(now time.Time, patience time.Duration) bool {
-	return !now.Before(p.resting) && len(p.pending) < p.window && (len(p.pending) == 0 || now.Sub(p.pending[0].sent) < patience)
+	slow := p.took > patience && now.Sub(p.replied) < 4*p.took // its ranges would be fetched twice
+	return !slow && !now.Before(p.resting) && len(p.pending) < p.window && p.silence(now) < patience
+}
+
+// silence returns the age of p's oldest unanswered request.
+func (p *peer) silence(now time.Time) time.Duration {
+	if len(p.pending) == 0 {
+		return 0
+	}
+	return now.Sub(p.pending[0].sent)
+}
+
+// timeout doubles each time it passes, so that a narrow link gets a range through in the end.
+func (p *peer) timeout(patience time.Duration) time.Duration {
+	return min(max(leastTimeout, 2*p.took, 2*patience), mostTimeout)
 }
 
 // wait guesses how long p would take over one more request. A peer not yet tried comes first.
@@ -57,9 +74,9 @@ func (p *peer) note(r reply, patience time.Duration) {
 		p.took = max(p.took, r.at.Sub(r.request.sent))
 		p.fail(r.at, r.retry)
 	default:
-		p.took, p.rest, p.window = r.at.Sub(r.request.sent), 0, min(p.window+1, maxWindow)
-		if p.took > patience { // its range has probably been fetched twice
-			p.window, p.resting = 1, r.at.Add(min(4*p.took, liarRest))
+		p.took, p.replied, p.rest, p.window = r.at.Sub(r.request.sent), r.at, 0, min(p.window+1, maxWindow)
+		if p.took > min(patience, congested) {
+			p.window = 1
 		}
 	}
 }
@@ -73,7 +90,7 @@ func (p *peer) fail(now time.Time, advised time.Duration) {
 
 func (p *peer) hangUp(now time.Time) {
 	if len(p.pending) > 0 {
-		p.took = max(p.took, now.Sub(p.pending[0].sent))
+		p.took = max(p.took, p.silence(now))
 		p.fail(now, 0)
 	}
 	p.link.close()
