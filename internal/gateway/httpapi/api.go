@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/rdap"
@@ -56,7 +57,13 @@ func New(c *client.Client) http.Handler {
 	mux.Handle("/v1/", public)
 	mux.Handle("/rdap/", public)
 	mux.Handle("/", web.Handler())
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !utf8.ValidString(r.URL.Path) { // a file server would call that its own fault
+			fail(w, r, badRequest("the path is not UTF-8"))
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
 }
 
 // open lets any origin call, which is safe where there are no cookies, and bounds the wait.

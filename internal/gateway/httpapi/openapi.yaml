@@ -167,7 +167,7 @@ components:
         unicode: { type: string, description: The name as people write it. }
         warning: { type: string, description: Present if the name could be taken for another. }
         nonce: { $ref: "#/components/schemas/Nonce" }
-        answer: { type: string, format: byte, description: An encoded `Answer` with one item, to the ask of this nonce and this one name. }
+        answer: { type: string, format: byte, description: "An encoded `Answer` with one item, to the ask of this nonce and this one name." }
         roster_changes: { $ref: "#/components/schemas/RosterChanges" }
         state: { type: string, enum: [owned, released, absent] }
         fresh: { type: boolean }
@@ -187,7 +187,7 @@ components:
       required: [saved, certified, roster_changes, record]
       properties:
         saved: { type: boolean }
-        certified: { type: string, format: byte, description: An encoded `Certified`, as in a certificate file. }
+        certified: { type: string, format: byte, description: "An encoded `Certified`, as in a certificate file." }
         roster_changes: { $ref: "#/components/schemas/RosterChanges" }
         record: { $ref: "#/components/schemas/Record" }
     Status:

@@ -1,0 +1,200 @@
+package httpapi
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers/legacy"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// serve runs handler until the test ends, and returns its address.
+func serve(t *testing.T, handler http.Handler, limits admit.Limits) string {
+	listener, stopped := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
+	go func() { stopped <- Serve(t.Context(), listener, handler, limits) }()
+	t.Cleanup(func() {
+		if err := <-stopped; err != nil {
+			t.Error(err)
+		}
+	})
+	return listener.Addr().String()
+}
+
+// call makes a request, checks the response against openapi.yaml, and decodes it into reply.
+func call(t *testing.T, addr, request, body string, status int, reply any) {
+	t.Helper()
+	method, path, _ := strings.Cut(request, " ")
+	r := must(http.NewRequest(method, "http://"+addr+path, strings.NewReader(body)))
+	response := must(http.DefaultClient.Do(r))
+	defer response.Body.Close()
+	text := must(io.ReadAll(response.Body))
+	if response.StatusCode != status {
+		t.Fatalf("%s: want %d, got %s: %s", request, status, response.Status, text)
+	}
+	router := must(legacy.NewRouter(must(openapi3.NewLoader().LoadFromData(description)))) // validates the description too
+	if route, params, err := router.FindRoute(r); err == nil {
+		if err := openapi3filter.ValidateResponse(t.Context(), &openapi3filter.ResponseValidationInput{
+			RequestValidationInput: &openapi3filter.RequestValidationInput{Request: r, Route: route, PathParams: params},
+			Status:                 status, Header: response.Header, Body: io.NopCloser(bytes.NewReader(text)),
+		}); err != nil {
+			t.Errorf("%s: %v", request, err)
+		}
+	} else if status == http.StatusOK {
+		t.Errorf("%s is not described: %v", request, err)
+	}
+	if err := json.Unmarshal(text, reply); err != nil {
+		t.Fatalf("%s: %v", request, err)
+	}
+}
+
+func submission(raw []byte) string {
+	return fmt.Sprintf(`{"record": %q}`, base64.StdEncoding.EncodeToString(raw))
+}
+
+// cutOff returns a client that can reach nobody.
+func cutOff() *client.Client {
+	var operators []roster.Operator
+	for range 4 {
+		operators = append(operators, roster.Operator{Key: record.GenerateKey().Public(), OfflineKey: record.GenerateKey().Public(), Addrs: []string{"127.0.0.1:1"}})
+	}
+	c := must(client.Dial(context.Background(), client.Config{Genesis: &roster.Genesis{Roster: must(roster.New("test", operators))}}))
+	c.Close()
+	return c
+}
+
+var badRequests = []struct {
+	request, body string
+	status        int
+}{
+	{"GET /v1/names/a.b.ark", "", 400},
+	{"GET /v1/names/%00%ff", "", 400},
+	{"GET /v1/names/" + strings.Repeat("é", 1000), "", 400},
+	{"GET /v1/names/a?nonce=", "", 400},
+	{"GET /v1/names/a?nonce=00", "", 400},
+	{"GET /v1/names/a?nonce=%zz", "", 400},
+	{"GET /v1/names/a/history?nonce=" + strings.Repeat("g", 32), "", 400},
+	{"GET /v1/names/a?stale=perhaps", "", 400},
+	{"GET /page%b4", "", 400},
+	{"GET /v1/names/", "", 404},
+	{"DELETE /v1/names/a", "", 405},
+	{"GET /v1/records", "", 405},
+	{"POST /v1/records", "", 400},
+	{"POST /v1/records", "null", 400},
+	{"POST /v1/records", `{"record": "!"}`, 400},
+	{"POST /v1/records", strings.Repeat("[", 100_000), 400},
+	{"POST /v1/records", submission([]byte("nonsense")), 400},
+	{"POST /v1/records", submission(make([]byte, record.MaxSize+1)), 413},
+	{"POST /v1/records", strings.Repeat(" ", maxBody+1), 413},
+	{"GET /rdap/domain/a.b.ark", "", 400},
+	{"GET /rdap/domain/@roster", "", 400},
+	{"GET /rdap/nonsense", "", 400},
+	{"POST /rdap/domain/a.ark", "", 405},
+	{"GET /rdap/entity/x", "", 501},
+	// With no proof to be had, a name is not reported absent.
+	{"GET /v1/names/a", "", 503},
+	{"GET /v1/names/a/history", "", 503},
+	{"GET /rdap/domain/a.ark", "", 503},
+}
+
+func TestErrors(t *testing.T) {
+	addr := serve(t, New(cutOff()), admit.Default())
+	for _, bad := range badRequests {
+		var reply struct{ Status, ErrorCode int }
+		if call(t, addr, bad.request, bad.body, bad.status, &reply); reply.Status+reply.ErrorCode != bad.status {
+			t.Errorf("%s: the body says %+v", bad.request, reply)
+		}
+	}
+}
+
+func TestBrokenHTTP(t *testing.T) {
+	addr := serve(t, New(cutOff()), admit.Default())
+	for raw, want := range map[string]int{
+		"\x16\x03\x01 nonsense\r\n\r\n": 400,
+		"GET /%zz HTTP/1.1\r\n\r\n":     400,
+		"GET / HTTP/1.1\r\nHost: a\r\nX: " + strings.Repeat("x", 24<<10) + "\r\n\r\n":      431,
+		"POST /v1/records HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n": 400,
+	} {
+		conn := must(net.Dial("tcp", addr))
+		io.WriteString(conn, raw)
+		if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || response.StatusCode != want {
+			t.Errorf("%.40q: want %d, got %v, %v", raw, want, response, err)
+		}
+		conn.Close()
+	}
+}
+
+func TestOneSourceIsHeldToItsShare(t *testing.T) {
+	limits := admit.Default()
+	limits.ConnectionsPerSource, limits.Requests = 2, 100
+	addr := serve(t, New(cutOff()), limits)
+	stalled := must(net.Dial("tcp", addr))
+	defer stalled.Close()
+	io.WriteString(stalled, "GET / HT")
+	for n := 0; ; n++ {
+		response := must(http.Get("http://" + addr + "/v1/genesis"))
+		io.Copy(io.Discard, response.Body)
+		if response.Body.Close(); response.StatusCode == http.StatusTooManyRequests && response.Header.Get("Retry-After") != "" {
+			break
+		} else if n == 1000 {
+			t.Fatal("never refused")
+		}
+	}
+	third := must(net.Dial("tcp", addr))
+	defer third.Close()
+	io.WriteString(third, "GET /v1/genesis HTTP/1.0\r\n\r\n")
+	if reply, _ := io.ReadAll(third); len(reply) > 0 {
+		t.Errorf("a third connection was served: %s", reply)
+	}
+	stalled.SetDeadline(time.Now().Add(time.Minute))
+	if _, err := io.ReadAll(stalled); err != nil {
+		t.Errorf("the stalled connection was kept: %v", err)
+	}
+}
+
+// FuzzRequest demands that whatever net/http lets through is answered in JSON, and never as the server's own fault.
+func FuzzRequest(f *testing.F) {
+	key := record.GenerateKey()
+	claim := must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(key.Public())}.Sign(record.Digest{}, nil, key))
+	f.Add("POST /v1/records", submission(claim.Bytes()))
+	for _, bad := range badRequests {
+		f.Add(bad.request, bad.body[:min(len(bad.body), 100)])
+	}
+	handler := New(cutOff())
+	f.Fuzz(func(t *testing.T, request, body string) {
+		r, err := http.ReadRequest(bufio.NewReader(strings.NewReader(request + " HTTP/1.1\r\nHost: a\r\n\r\n")))
+		if err != nil {
+			return
+		}
+		r.Body = io.NopCloser(strings.NewReader(body))
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, r)
+		ours := w.Header().Get("Access-Control-Allow-Origin") != ""
+		if w.Code == http.StatusInternalServerError || ours && w.Code >= 400 && !json.Valid(w.Body.Bytes()) {
+			t.Fatalf("%d: %s", w.Code, w.Body)
+		}
+	})
+}
