@@ -1,0 +1,44 @@
+# Most tests start a registry of their own, so only a few packages run at once.
+CORES    := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+PACKAGES := $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 4 )))
+GOTEST   := go test -p $(PACKAGES) -timeout 20m
+export PATH := $(PATH):/usr/sbin
+
+# The race detector slows signatures tenfold, so it is kept for the packages that share memory between goroutines.
+RACE := ./client/... ./internal/admit/... ./internal/transport/... ./internal/wal/... ./internal/catchup/... \
+	./internal/mirror/... ./internal/gateway/dns/...
+
+.PHONY: build test deps lint model test-go test-race test-js
+.NOTPARALLEL:
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+test: deps lint model test-go test-race test-js
+
+deps: js/node_modules/.package-lock.json
+	go mod download
+
+js/node_modules/.package-lock.json: js/package-lock.json | tools
+	cd js && npm ci --no-audit --no-fund
+
+.PHONY: tools
+tools:
+	.ci/install
+
+lint:
+	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...)); test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }
+	go vet ./...
+	go tool staticcheck ./...
+
+model:
+	spec/check
+
+test-go:
+	$(GOTEST) ./...
+
+test-race:
+	$(GOTEST) -race -short $(RACE)
+
+test-js:
+	cd js && npm test

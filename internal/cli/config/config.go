@@ -1,0 +1,122 @@
+// Package config reads the TOML files of operators and mirrors. deploy/operator.toml explains each setting.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/ark-registry/ark/internal/admit"
+)
+
+// Operator configures one shard of one operator.
+type Operator struct {
+	Genesis string       `toml:"genesis"`
+	Key     string       `toml:"key"`
+	Data    string       `toml:"data"`
+	Shard   int          `toml:"shard"`
+	Listen  string       `toml:"listen"`
+	Admin   string       `toml:"admin"`
+	Log     Log          `toml:"log"`
+	Limits  admit.Limits `toml:"limits"`
+}
+
+// Log says what is logged, and how.
+type Log struct {
+	Level  slog.Level `toml:"level"`
+	Format string     `toml:"format"`
+}
+
+// Default holds the settings that a file may leave out.
+func Default() Operator { return Operator{Log: Log{Format: "text"}, Limits: admit.Default()} }
+
+// ReadOperator reads and checks an operator's file. Paths in it are relative to the file, and may use $VARIABLES.
+func ReadOperator(path string) (Operator, error) {
+	c := Default()
+	if err := decode(path, &c); err != nil {
+		return c, err
+	}
+	p := problems{path: path}
+	for _, s := range []setting[*string]{{"genesis", &c.Genesis}, {"key", &c.Key}, {"data", &c.Data}} {
+		p.require(*s.value != "", "%s is missing: give its path", s.name)
+		if *s.value = os.ExpandEnv(*s.value); !filepath.IsAbs(*s.value) {
+			*s.value = filepath.Join(filepath.Dir(path), *s.value)
+		}
+	}
+	p.require(c.Shard >= 0, "shard cannot be negative")
+	p.require(isAddr(c.Listen), `listen is %q: give host:port, such as ":7400"`, c.Listen)
+	p.require(c.Admin == "" || isAddr(c.Admin), `admin is %q: give host:port, such as "127.0.0.1:9400"`, c.Admin)
+	p.require(c.Log.Format == "text" || c.Log.Format == "json", `log.format is %q: use "text" or "json"`, c.Log.Format)
+	p.limits(c.Limits)
+	return c, errors.Join(p.found...)
+}
+
+// ReadLimits reads a file that holds only a [limits] table.
+func ReadLimits(path string) (admit.Limits, error) {
+	file := struct {
+		Limits admit.Limits `toml:"limits"`
+	}{admit.Default()}
+	if err := decode(path, &file); err != nil {
+		return file.Limits, err
+	}
+	p := problems{path: path}
+	p.limits(file.Limits)
+	return file.Limits, errors.Join(p.found...)
+}
+
+func decode(path string, into any) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	err = toml.NewDecoder(f).DisallowUnknownFields().Decode(into)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return fmt.Errorf("%s: unknown setting\n%s", path, unknown.String())
+	}
+	if wrong, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := wrong.Position()
+		return fmt.Errorf("%s:%d: cannot read this\n%s", path, line, wrong.String())
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func isAddr(addr string) bool {
+	_, port, err := net.SplitHostPort(addr)
+	return err == nil && port != ""
+}
+
+type setting[T any] struct {
+	name  string
+	value T
+}
+
+// problems gathers all that is wrong with a file, so that it can be mended in one go.
+type problems struct {
+	path  string
+	found []error
+}
+
+func (p *problems) require(ok bool, format string, args ...any) {
+	if !ok {
+		p.found = append(p.found, fmt.Errorf("%s: %s", p.path, fmt.Sprintf(format, args...)))
+	}
+}
+
+func (p *problems) limits(l admit.Limits) {
+	for _, s := range []setting[float64]{
+		{"connections", float64(l.Connections)}, {"connections_per_source", float64(l.ConnectionsPerSource)},
+		{"claims_per_source", l.Claims}, {"updates_per_source", l.Updates}, {"lookups_per_source", l.Lookups},
+		{"requests_per_source", l.Requests}, {"catch_up_bytes", l.CatchUpBytes}, {"open_slots", float64(l.OpenSlots)},
+	} {
+		p.require(s.value >= 1, "limits.%s must be at least 1; leave it out for the default", s.name)
+	}
+}
