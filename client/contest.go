@@ -55,7 +55,8 @@ func (c *contest) hear(e endorsement) {
 }
 
 // certify returns the certified record, if a quorum has said entry and its body is at hand.
-func (c *contest) certify(entry *cert.Entry, size roster.Size) *cert.Certified {
+func (c *contest) certify(entry *cert.Entry, v *cert.Verifier) *cert.Certified {
+	size := v.Size()
 	if len(c.heard) < size.Quorum() {
 		return nil
 	}
@@ -63,7 +64,7 @@ func (c *contest) certify(entry *cert.Entry, size roster.Size) *cert.Certified {
 	var headers [roster.MaxSeats]*cert.Header
 	var members [roster.MaxSeats]*cert.Member
 	for _, h := range c.heard {
-		if seat := h.Header.Seat; h.Entry == *entry {
+		if seat := h.Header.Seat; h.Entry == *entry && !v.Retired(h.Header) {
 			seats, headers[seat], members[seat] = seats.With(seat), h.Header, &h.Member
 		}
 	}
@@ -123,20 +124,13 @@ func (ws *writes) receipt(s *server, m *wire.Receipt) error {
 		for _, e := range wanted {
 			if c := ws.contests[e.Slot]; c != nil {
 				c.hear(endorsement{e, bodies[e.Digest]})
-				if certified := c.certify(&e.Entry, ws.verifier.Size()); certified != nil && !ws.expired(certified) {
+				if certified := c.certify(&e.Entry, ws.verifier); certified != nil {
 					ws.settle(certified, true, then)
 				}
 			}
 		}
 	})
 	return nil
-}
-
-// expired reports whether a certificate is from before the last change to the roster. A retired key could have completed
-// it for a record that lost, so the write waits for a checkpoint to say. The roster's own records have no other proof.
-func (ws *writes) expired(r *cert.Certified) bool {
-	return r.Certificate != nil && r.Certificate.Slot.Name != rosterName &&
-		r.Certificate.Members[0].Header.Roster < ws.verifier.Roster().Version()
 }
 
 func (ws *writes) outcome(m *wire.Outcome) error {
@@ -147,7 +141,7 @@ func (ws *writes) outcome(m *wire.Outcome) error {
 	if c == nil || shown.Name != m.Slot.Name || shown.Version < m.Slot.Version {
 		return nil
 	}
-	if err := ws.verifier.Certified(m.Certified); err != nil || ws.expired(m.Certified) {
+	if err := ws.verifier.Certified(m.Certified); err != nil {
 		return err
 	}
 	ws.locked(func(then *after) {

@@ -379,7 +379,7 @@ func (r *reads) answered(s *server, m *wire.Answer) error {
 	case err == nil:
 		r.deliver(a, m, vouchers, arrived)
 	case errors.Is(err, cert.ErrUnknownRoster):
-	case len(m.Statements) > 0 && m.Statements[0].Roster < r.verifier.Roster().Version():
+	case errors.Is(err, cert.ErrRetired) || len(m.Statements) > 0 && m.Statements[0].Roster < r.verifier.Roster().Version():
 		// An honest answer can be overtaken by a change to the roster.
 		r.refused(s, &wire.Refusal{ID: m.ID, Reason: wire.NotReady})
 	default:

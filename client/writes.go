@@ -223,6 +223,12 @@ func (ws *writes) sweep(now time.Time, out *outbox, then *after) {
 	}
 	ws.unsent = slices.DeleteFunc(ws.unsent, over)
 	for _, c := range ws.contests {
+		// The roster's own slots need no reply, and their certificates may hold the very key that they retire.
+		if c.slot.Name == rosterName && c.slot.Version > 1 {
+			if changes := ws.verifier.Changes(c.slot.Version - 1); len(changes) > 0 {
+				ws.settle(changes[0], false, then)
+			}
+		}
 		ws.prune(c, over)
 		if len(c.writes) == 0 {
 			continue
