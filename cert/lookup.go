@@ -260,9 +260,6 @@ func (r Reading) Fresh(it *Item) (roster.Set, error) {
 	if err := r.Authentic(it); err != nil {
 		return 0, err
 	}
-	if r.verifier.superseded(r.answer.Checkpoint.Certificate) || r.verifier.superseded(it.Certificate) {
-		return 0, fmt.Errorf("%w: it rests on a certificate that retired keys could have made", ErrNotFresh)
-	}
 	vouchers := r.answer.Vouchers(it.Position, it.Version())
 	if need := r.verifier.Size().Quorum(); vouchers.Len() < need {
 		return 0, fmt.Errorf("%w: %d of the %d operators needed vouch for it", ErrNotFresh, vouchers.Len(), need)

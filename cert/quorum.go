@@ -91,18 +91,3 @@ func (v *Verifier) certificate(q *Quorum, shard int, slot record.Slot, digest re
 	}
 	return v.Quorum(q, shard)
 }
-
-// superseded reports whether so many of a verified quorum's keys have been retired that none of the rest need be honest.
-// Statements only set a floor, so without this check stolen old keys could invent a "newer" record that satisfies them all.
-func (v *Verifier) superseded(q *Quorum) bool {
-	if q == nil {
-		return false
-	}
-	current, seated := v.Roster(), 0
-	for _, m := range q.Members {
-		if v.Key(m.Header) == current.Operators[m.Header.Seat].Key {
-			seated++
-		}
-	}
-	return seated < v.Size().OneHonest()
-}

@@ -55,11 +55,14 @@ type Budget struct{ limiter *rate.Limiter }
 func (b Budget) Take(n int) bool { return b.limiter == nil || b.limiter.AllowN(time.Now(), n) }
 
 // Wait blocks until one more is allowed.
-func (b Budget) Wait(ctx context.Context) error {
+func (b Budget) Wait(ctx context.Context) error { return b.WaitFor(ctx, 1) }
+
+// WaitFor blocks until n more are allowed.
+func (b Budget) WaitFor(ctx context.Context, n int) error {
 	if b.limiter == nil {
 		return nil
 	}
-	return b.limiter.Wait(ctx)
+	return b.limiter.WaitN(ctx, n)
 }
 
 // NewBudget returns a budget of perSecond, with a burst of one second.

@@ -1,0 +1,308 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/ledger"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+const (
+	// checkpointPause, and about as long again to agree, makes a checkpoint a second.
+	checkpointPause = 400 * time.Millisecond
+	// An operator that has been behind its peers for this long fetches pages instead of waiting for its own decision.
+	maxLag = 600 * time.Millisecond
+	// Of a draft's slots, those still undecided after draftPatience are asked for, so many at a time.
+	draftPatience = 250 * time.Millisecond
+	draftRetry    = 25 * time.Millisecond
+	draftWants    = 128
+)
+
+type checkpoints struct {
+	reached  uint64 // the checkpoint whose slots have been retired
+	due      time.Duration
+	unlisted int // slots decided since
+
+	target     *cert.CertifiedCheckpoint // the newest that peers have shown
+	behindFrom time.Duration
+	writing    int // commits and catch-ups under way
+
+	drafting bool
+	own      *offer
+}
+
+// A draft is a proposed checkpoint, on its way to being validated.
+type draft struct {
+	*wire.Draft
+	arrived time.Duration
+	records []*record.Record // of the listed slots, as far as they are decided
+	asked   int              // how many of the slots have been considered for fetching
+	askedAt time.Duration
+	update  *ledger.Update
+}
+
+func (n *Node) checkpointNumber() uint64 {
+	if k := n.cfg.Ledger.Checkpoint(); k != nil {
+		return k.Number
+	}
+	return 0
+}
+
+func (n *Node) nextCheckpoint() record.Slot {
+	return record.Slot{Name: cert.CheckpointName, Version: n.checkpointNumber() + 1}
+}
+
+// unlessBusy drops the errors of a ledger that has moved on or is catching up, and leaves those of the disk.
+func unlessBusy(err error) error {
+	if errors.Is(err, ledger.ErrStale) || errors.Is(err, ledger.ErrNotReady) {
+		return nil
+	}
+	return err
+}
+
+// reviewCheckpoint catches up with the peers, and starts on the next checkpoint when there is a reason for one.
+func (n *Node) reviewCheckpoint() {
+	n.reviewLag()
+	if !n.live() || n.now < n.checkpoints.due {
+		return
+	}
+	id := n.nextCheckpoint()
+	if n.checkpoints.unlisted > 0 || n.slots[id] != nil || !n.standing(n.cfg.Ledger.Checkpoint().Certificate) {
+		if s := n.slot(id, bySelf); s != nil {
+			s.Begin(s, record.Digest{})
+			n.step(s)
+		}
+	}
+}
+
+// Draft implements agree.Host. It lists the slots decided so far.
+func (s *slot) Draft() record.Digest {
+	n, c := s.n, &s.n.checkpoints
+	if !s.isCheckpoint() || s.ID != n.nextCheckpoint() || c.drafting {
+		return record.Digest{}
+	}
+	if c.own != nil && s.find(c.own.digest) != nil {
+		return c.own.digest
+	}
+	records := make([]*record.Record, 0, c.unlisted)
+	for _, t := range n.all {
+		if t.winner != nil && !t.isCheckpoint() && len(records) < wire.MaxListed {
+			records = append(records, t.winner.record)
+		}
+	}
+	d := &draft{Draft: new(wire.Draft)}
+	c.drafting = true
+	n.background(func() (err error) {
+		d.Slots, records = n.listable(records)
+		d.update, err = n.cfg.Ledger.Prepare(records)
+		return n.preparing(s.ID, err)
+	}, func() {
+		if c.drafting = false; d.update != nil && d.update.Checkpoint.Slot() == s.ID && !s.gone && s.winner == nil {
+			d.Checkpoint = d.update.Checkpoint
+			c.own = n.offer(s, &offer{digest: d.Checkpoint.Digest(), draft: d, seat: n.self})
+			c.own.state, c.own.draft = valid, d
+			n.step(s)
+		}
+	})
+	return record.Digest{}
+}
+
+// listable sorts decided records, and leaves out any whose predecessor is missing. It runs beside the Node.
+func (n *Node) listable(decided []*record.Record) (slots []record.Slot, records []*record.Record) {
+	slices.SortFunc(decided, func(a, b *record.Record) int { return a.Slot().Compare(b.Slot()) })
+	for _, r := range decided {
+		before := record.Slot{Name: r.Slot().Name, Version: r.Version - 1}
+		if before.Version == 0 || len(slots) > 0 && slots[len(slots)-1] == before || n.settled(before) {
+			slots, records = append(slots, r.Slot()), append(records, r)
+		}
+	}
+	return slots, records
+}
+
+// preparing sorts the errors of Prepare: only damage to the disk is this operator's problem.
+func (n *Node) preparing(id record.Slot, err error) error {
+	if errors.Is(err, ledger.ErrCorrupt) {
+		return err
+	}
+	if unlessBusy(err) != nil {
+		n.cfg.Log.Debug("unusable draft", "checkpoint", id.Version, "err", err)
+	}
+	return nil
+}
+
+// checkDraft validates a draft: this operator must have decided every slot listed, and arrive at the same checkpoint.
+func (n *Node) checkDraft(s *slot, o *offer) {
+	d := o.draft
+	if s.ID != n.nextCheckpoint() {
+		return // it is stepped again when the ledger moves
+	}
+	for len(d.records) < len(d.Slots) {
+		listed := n.slots[d.Slots[len(d.records)]]
+		if listed == nil || listed.winner == nil || listed.isCheckpoint() {
+			n.wantListed(s, o)
+			if s.timer == 0 || s.wake > n.now+draftRetry {
+				n.setTimer(s, n.now+draftRetry)
+			}
+			return
+		}
+		d.records = append(d.records, listed.winner.record)
+	}
+	o.state = checking
+	var update *ledger.Update
+	var busy bool
+	n.background(func() (err error) {
+		update, err = n.cfg.Ledger.Prepare(d.records)
+		busy = err != nil && unlessBusy(err) == nil
+		return n.preparing(s.ID, err)
+	}, func() {
+		switch {
+		case o.state == valid: // this operator has since drafted the very same
+		case busy:
+			o.state = unchecked
+			return
+		case update == nil || update.Checkpoint != d.Checkpoint:
+			o.state = invalid
+		default:
+			o.state, d.update = valid, update
+		}
+		n.step(s)
+	})
+}
+
+// wantListed asks for the certificates of some more of the slots that a draft lists and this operator has not decided.
+func (n *Node) wantListed(s *slot, o *offer) {
+	d := o.draft
+	if n.now < d.arrived+draftPatience || n.now < d.askedAt+draftRetry {
+		return
+	}
+	if d.asked == len(d.Slots) && n.now > d.askedAt+firstNudge/2 {
+		d.asked = 0
+	}
+	backers := s.Backers(o.digest).With(o.seat).Without(n.self)
+	if backers == 0 {
+		backers = n.present().Without(n.self)
+	}
+	d.asked = max(d.asked, len(d.records))
+	for wants := 0; wants < draftWants && d.asked < len(d.Slots) && backers != 0; d.asked++ {
+		if listed := n.slots[d.Slots[d.asked]]; listed == nil || listed.winner == nil {
+			n.send(n.pick(backers), &wire.Want{Slot: d.Slots[d.asked]})
+			wants++
+		}
+		d.askedAt = n.now
+	}
+}
+
+func (n *Node) commit(update *ledger.Update, certificate *cert.Quorum) {
+	n.checkpoints.writing++
+	n.background(func() error { return unlessBusy(n.cfg.Ledger.Commit(update, certificate)) }, n.wrote)
+}
+
+// wrote follows a commit or a catch-up.
+func (n *Node) wrote() {
+	if n.checkpoints.writing--; n.checkpoints.writing == 0 {
+		n.retire()
+		n.catchUp()
+	}
+}
+
+// retire forgets the slots that are now in the ledger. The ledger must be at rest, or it may show what is not yet durable.
+func (n *Node) retire() {
+	c, number := &n.checkpoints, n.checkpointNumber()
+	if number <= c.reached {
+		return
+	}
+	// After a single step, the list says which slots are settled. After a leap, only the ledger does.
+	last := n.slots[record.Slot{Name: cert.CheckpointName, Version: number}]
+	stepped := number == c.reached+1 && last != nil && last.winner != nil
+	if stepped {
+		for _, id := range last.winner.draft.Slots {
+			n.slots[id].listed = true
+		}
+	}
+	c.reached, c.due, c.own, c.behindFrom = number, n.now+checkpointPause, nil, 0
+	var landed []record.Slot
+	var waiting []*slot
+	n.all = slices.DeleteFunc(n.all, func(s *slot) bool {
+		switch {
+		case s.gone:
+		case s.listed || (!stepped || s.isCheckpoint()) && n.settled(s.ID):
+			landed = append(landed, s.ID)
+			n.drop(s)
+		case !stepped && s.winner == nil && len(s.offers) > 0 || s.isCheckpoint():
+			waiting = append(waiting, s)
+		}
+		return s.gone
+	})
+	// An endorsement that is still to be sent, of a slot that is already settled, is of no use to anyone.
+	n.journal.entries = slices.DeleteFunc(n.journal.entries, func(e cert.Entry) bool { return n.slots[e.Slot] == nil })
+	n.witness.land(number, landed)
+	n.journal.dirty, n.journal.trim = true, true
+	for _, s := range waiting {
+		n.step(s)
+	}
+}
+
+// drop forgets a slot that is in the ledger.
+func (n *Node) drop(s *slot) {
+	if s.winner == nil {
+		for _, w := range s.waiters {
+			n.sendOutcome(w.client, s.ID)
+		}
+	} else if !s.isCheckpoint() {
+		n.checkpoints.unlisted--
+	}
+	n.forget(s)
+}
+
+// reviewLag asks a peer that says it is ahead to prove it.
+func (n *Node) reviewLag() {
+	c, have := &n.checkpoints, n.cfg.Ledger.Checkpoint()
+	number := n.checkpointNumber()
+	if c.target != nil {
+		number = max(number, c.target.Number)
+	}
+	ahead := n.present().Without(n.self)
+	for seat := range ahead.Seats() {
+		if n.peers[seat].checkpoint <= number && (have != nil || c.target != nil) {
+			ahead = ahead.Without(seat)
+		}
+	}
+	switch {
+	case ahead == 0:
+		c.behindFrom = 0
+	case n.state != wire.Live || c.behindFrom != 0 && n.now > c.behindFrom+maxLag:
+		n.send(n.pick(ahead), &wire.Want{Slot: record.Slot{Name: cert.CheckpointName}})
+	case c.behindFrom == 0:
+		c.behindFrom = n.now
+	}
+}
+
+func (n *Node) hearCheckpoint(k *cert.CertifiedCheckpoint) {
+	if k.Certificate != nil && !n.honours(k.Certificate) {
+		return
+	}
+	if s := n.slots[k.Slot()]; s != nil {
+		// The sender may be a liar that will not serve the pages, so this operator may have to be the first that can.
+		s.HearQuorum(k.Certificate)
+		if n.step(s); s.winner != nil {
+			return
+		}
+	}
+	if c := &n.checkpoints; c.target == nil || k.Number > c.target.Number {
+		c.target = k
+		n.catchUp()
+	}
+}
+
+func (n *Node) catchUp() {
+	c := &n.checkpoints
+	if c.target == nil || c.writing > 0 || n.cfg.Ledger.Checkpoint() != nil && c.target.Number <= n.checkpointNumber() {
+		return
+	}
+	c.writing++
+	n.env.CatchUp(c.target, func(err error) { n.resume(err, n.wrote) })
+}

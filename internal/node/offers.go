@@ -1,0 +1,295 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/agree"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	maxOffers     = 512 // in one slot, besides those that it has asked for
+	maxOfferBytes = 128 << 20
+
+	prefetchAfter = 40 * time.Millisecond
+	refetchAfter  = 250 * time.Millisecond
+	maxFetches    = 2 * roster.MaxSeats
+	fetchTries    = 3
+
+	// Owners' signatures are verified in batches, which are worth waiting a moment for.
+	gatherChecks = 3 * time.Millisecond
+	fullChecks   = 128
+	maxChecking  = 6 // batches at once
+)
+
+var rosterName = record.HashName(record.RosterName)
+
+type offerState uint8
+
+const (
+	unchecked offerState = iota
+	checking
+	valid
+	invalid
+)
+
+// An offer is a body that contends for a slot. It is checked only if it comes first, or a round turns to it: most of a
+// crowd of claimants cost one hash each.
+type offer struct {
+	digest record.Digest
+	record *record.Record // or
+	draft  *draft
+	state  offerState
+	reason wire.Reason // if invalid
+	stored bool        // in the journal
+
+	client  Client // who sent it, or else
+	seat    int
+	suspect bool // its sender has sent bad signatures, so it must not spoil a batch of good ones
+}
+
+func (o *offer) size() int {
+	if o.record == nil {
+		return 0
+	}
+	return 400 + len(o.record.Bytes())
+}
+
+func (s *slot) find(digest record.Digest) *offer {
+	if s.winner != nil && s.winner.digest == digest {
+		return s.winner
+	}
+	for _, o := range s.offers {
+		if o.digest == digest {
+			return o
+		}
+	}
+	return nil
+}
+
+// offer adds a body to an undecided slot. It returns the slot's offer with that digest, or nil if there is no room.
+func (n *Node) offer(s *slot, o *offer) *offer {
+	if known := s.find(o.digest); known != nil {
+		return known
+	}
+	if asked := slices.IndexFunc(s.fetches, func(f fetch) bool { return f.digest == o.digest }); asked >= 0 {
+		s.fetches = slices.Delete(s.fetches, asked, asked+1)
+	} else if o.draft != nil {
+		// A peer's new draft takes the place of its last, unless that is in use.
+		s.offers = slices.DeleteFunc(s.offers, func(old *offer) bool {
+			return old.seat == o.seat && (old.state == unchecked || old.state == invalid)
+		})
+	} else if len(s.offers) >= maxOffers || n.load.offerBytes > maxOfferBytes && (s.Active() || len(s.offers) > 0) {
+		return nil
+	}
+	n.load.offerBytes += o.size()
+	s.offers = append(s.offers, o)
+	return o
+}
+
+// begin casts the round-0 vote for the first valid record, or sets about finding which that is.
+func (n *Node) begin(s *slot) {
+	if s.isCheckpoint() || s.checking > 0 {
+		return
+	}
+	for _, o := range s.offers {
+		switch {
+		case o.state == valid && s.checking == 0:
+			s.Begin(s, o.digest)
+			return
+		case o.state == unchecked:
+			// After one bad record check all the rest at once, or garbage could hold up a name for as long as it lasts.
+			if n.check(s, o); !s.garbage {
+				return
+			}
+		}
+	}
+}
+
+// Holds implements agree.Host.
+func (s *slot) Holds(digest record.Digest) bool {
+	switch o := s.find(digest); {
+	case o == nil:
+		s.n.want(s, digest, s.n.now)
+	case o.state == unchecked && o.draft != nil:
+		s.n.checkDraft(s, o)
+	case o.state == unchecked:
+		s.n.check(s, o)
+	default:
+		return o.state == valid
+	}
+	return false
+}
+
+// A fetch is a body that is missing.
+type fetch struct {
+	digest record.Digest
+	at     time.Duration // when to ask for it next
+	tries  int
+}
+
+func (n *Node) want(s *slot, digest record.Digest, at time.Duration) {
+	i := slices.IndexFunc(s.fetches, func(f fetch) bool { return f.digest == digest })
+	switch {
+	case i >= 0 && s.fetches[i].tries == 0:
+		s.fetches[i].at = min(s.fetches[i].at, at)
+	case i < 0 && !digest.IsZero() && s.find(digest) == nil && (len(s.fetches) < maxFetches || at == n.now):
+		s.fetches = append(s.fetches, fetch{digest: digest, at: at})
+	}
+}
+
+func (n *Node) sendFetches(s *slot) {
+	kept := s.fetches[:0]
+	for _, f := range s.fetches {
+		if f.at <= n.now {
+			if f.tries++; f.tries > fetchTries {
+				continue // if it is still needed, Holds will ask again
+			}
+			f.at = n.now + refetchAfter*time.Duration(f.tries)
+			backers := s.Backers(f.digest).Without(n.self)
+			if trusted := backers & n.view.Awaited; trusted != 0 && f.tries < fetchTries {
+				backers = trusted
+			}
+			for range min(f.tries, backers.Len()) {
+				n.send(n.pick(backers), &wire.Want{Slot: s.ID, Digest: f.digest})
+			}
+		}
+		kept = append(kept, f)
+	}
+	s.fetches = kept
+}
+
+// predecessor finds the record that a slot's must follow. It is nil for a claim, and also if it must be read from the ledger.
+func (n *Node) predecessor(id record.Slot) (prev *record.Record, known bool) {
+	if id.Version--; id.Version == 0 {
+		return nil, true
+	}
+	if id.Name == rosterName {
+		if r := n.cfg.Verifier.RosterAt(id.Version); r != nil {
+			return r.Record, true
+		}
+		return nil, false
+	}
+	if s := n.slots[id]; s != nil && s.winner != nil {
+		return s.winner.record, true
+	}
+	return nil, n.settled(id)
+}
+
+// wantPredecessor asks an operator that has got as far as this slot for the certificate of the one before.
+func (n *Node) wantPredecessor(s *slot) {
+	if _, known := n.predecessor(s.ID); known || s.isCheckpoint() {
+		return
+	}
+	ahead, _ := s.Voters()
+	if decided := s.Decided(); decided != nil {
+		ahead = s.Backers(decided.Digest)
+	}
+	if ahead = ahead.Without(n.self); ahead != 0 {
+		n.send(n.pick(ahead), &wire.Want{Slot: record.Slot{Name: s.ID.Name, Version: s.ID.Version - 1}})
+	}
+}
+
+// checks is the records that wait to be verified.
+type checks struct {
+	queues  [2][]check // from senders in good standing, and from suspects
+	running [2]int
+	last    time.Duration
+}
+
+type check struct {
+	slot  *slot
+	offer *offer
+	prev  *record.Record
+}
+
+func (n *Node) check(s *slot, o *offer) {
+	prev, known := n.predecessor(s.ID)
+	if !known {
+		return // the slot is stepped again when that is decided
+	}
+	lane := 0
+	if o.suspect {
+		lane = 1
+	}
+	o.state = checking
+	s.checking++
+	n.checks.queues[lane] = append(n.checks.queues[lane], check{s, o, prev})
+}
+
+func (n *Node) dispatchChecks() (wake time.Duration) {
+	c := &n.checks
+	for lane, workers := range [2]int{maxChecking, 1} {
+		for len(c.queues[lane]) > 0 && c.running[lane] < workers {
+			if lane == 0 && len(c.queues[lane]) < fullChecks && n.now < c.last+gatherChecks {
+				wake = c.last + gatherChecks
+				break
+			}
+			size := min(len(c.queues[lane]), fullChecks)
+			batch := c.queues[lane][:size:size]
+			if c.queues[lane] = c.queues[lane][size:]; len(c.queues[lane]) == 0 {
+				c.queues[lane] = nil
+			}
+			if c.running[lane]++; lane == 0 {
+				c.last = n.now
+			}
+			var errs []error
+			n.background(func() (err error) { errs, err = n.verifyRecords(batch); return err }, func() {
+				c.running[lane]--
+				n.checked(batch, errs)
+			})
+		}
+	}
+	if wake == 0 {
+		return agree.Never
+	}
+	return wake
+}
+
+// verifyRecords runs beside the Node.
+func (n *Node) verifyRecords(batch []check) ([]error, error) {
+	records, prevs := make([]*record.Record, len(batch)), make([]*record.Record, len(batch))
+	for i, c := range batch {
+		records[i], prevs[i] = c.offer.record, c.prev
+		if before := records[i].Slot(); c.prev == nil && before.Version > 1 {
+			before.Version--
+			history, err := n.cfg.Ledger.History(before, 1)
+			if err = unlessBusy(err); err != nil {
+				return nil, err
+			}
+			if len(history) == 1 {
+				prevs[i] = history[0]
+			}
+		}
+	}
+	errs := record.VerifyAll(n.cfg.Verifier.ID(), records, prevs)
+	for i, r := range records {
+		if prevs[i] == nil && r.Version > 1 {
+			errs[i] = wire.NotReady.Err()
+		} else if errs[i] == nil && r.Name == record.RosterName {
+			_, errs[i] = n.cfg.Verifier.RosterAt(r.Version - 1).Successor(r)
+		}
+	}
+	return errs, nil
+}
+
+func (n *Node) checked(batch []check, errs []error) {
+	for i, c := range batch {
+		c.slot.checking--
+		switch o := c.offer; errs[i] {
+		case nil:
+			o.state = valid
+		case wire.NotReady.Err():
+			o.state = unchecked
+			n.setTimer(c.slot, n.now+pulseEvery)
+			continue
+		default:
+			o.state, o.reason = invalid, wire.ReasonFor(errs[i])
+			n.reject(c.slot, o)
+		}
+		n.step(c.slot)
+	}
+}

@@ -1,0 +1,131 @@
+package node
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/internal/agree"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Round 1 has no proposer, so it works only if the honest operators base it on the same votes. A liar spoils that by
+// showing its vote to some, or just too late for some. So each header carries its signer's complaints, and everyone works
+// out the same panel from those: as many operators as have no complaint about each other. A liar that is late, silent or
+// two-faced towards anyone draws a complaint, and from then on nobody waits for it or ranks it.
+
+const (
+	silentAfter      = 5 * pulseEvery
+	blameLasts       = 10 * time.Second
+	complaintLingers = 2 * time.Second // after it is withdrawn, so that a liar cannot make the panel flicker
+	probeEvery       = 20 * time.Millisecond
+)
+
+// Blame implements agree.Host.
+func (s *slot) Blame(seats roster.Set) {
+	n := s.n
+	for seat := range seats.Without(n.self).Seats() {
+		n.panelStale = n.panelStale || n.peers[seat].blamedUntil <= n.now
+		n.peers[seat].blamedUntil = n.now + blameLasts
+	}
+}
+
+// planProbe says when to see who has not voted in a slot. Sampling uncontested slots finds a slow peer before a race does.
+func (n *Node) planProbe(quorate time.Duration, contested bool) time.Duration {
+	if n.now < n.nextProbe && !contested {
+		return agree.Never
+	}
+	n.nextProbe = n.now + probeEvery
+	return quorate + grace
+}
+
+// present returns this operator and the peers that it has heard from lately.
+func (n *Node) present() (seats roster.Set) {
+	for seat := range int(n.size) {
+		if heard := n.peers[seat].heardAt; seat == n.self || heard != 0 && n.now < heard+silentAfter {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+func (n *Node) suspects() roster.Set {
+	seats := n.convicted() | n.size.All()&^n.present()
+	for seat := range int(n.size) {
+		if n.now < n.peers[seat].blamedUntil {
+			seats = seats.With(seat)
+		}
+	}
+	return seats.Without(n.self)
+}
+
+// pick returns one of a set of peers that is not empty, a different one each time.
+func (n *Node) pick(among roster.Set) int {
+	if others := among.Without(n.self); others != 0 {
+		among = others
+	}
+	for {
+		if n.picked = (n.picked + 1) % int(n.size); among.Has(n.picked) {
+			return n.picked
+		}
+	}
+}
+
+func (n *Node) reviewPeers() {
+	n.panelStale = true
+	if n.headersUnsaved && n.now > n.journal.wroteAt+5*pulseEvery {
+		n.headersUnsaved, n.journal.dirty = false, true // a peer will need its newest to tell whether its disk is current
+	}
+}
+
+func (n *Node) choosePanel() {
+	n.panelStale = false
+	suspects := n.suspects()
+	if own := n.peers[n.self].newest; own != nil && own.Suspects != suspects {
+		n.journal.speak = true
+	}
+	disputes := disputes{excluded: n.convicted()}
+	for seat := range int(n.size) {
+		p := &n.peers[seat]
+		for other := range int(n.size) {
+			if other != seat && (p.newest != nil && p.newest.Suspects.Has(other) || n.now < p.complaints[other]) {
+				disputes.with[seat], disputes.with[other] = disputes.with[seat].With(other), disputes.with[other].With(seat)
+			}
+		}
+	}
+	if disputes != n.disputes || n.view.Panel == 0 {
+		n.disputes, n.view.Panel = disputes, disputes.panel(n.size)
+	}
+	n.view.Awaited = n.view.Panel | n.size.All()&^suspects
+	n.checkpointView = n.view
+	n.checkpointView.Grace = checkpointGrace
+}
+
+// disputes says between whom there is a complaint, either way: nobody else can tell which of the two is at fault.
+type disputes struct {
+	with     [roster.MaxSeats]roster.Set
+	excluded roster.Set
+}
+
+// panel returns the largest of the sets, of a quorum or more, that have the fewest disputes inside.
+func (d *disputes) panel(size roster.Size) roster.Set {
+	pool := size.All() &^ d.excluded
+	if pool.Len() < size.Quorum() {
+		pool = size.All()
+	}
+	best, fewest := pool, d.within(pool)
+	for set := pool; set != 0 && (fewest > 0 || best != pool); set = (set - 1) & pool {
+		if set.Len() < size.Quorum() {
+			continue
+		}
+		if count := d.within(set); count < fewest || count == fewest && set.Len() > best.Len() {
+			best, fewest = set, count
+		}
+	}
+	return best
+}
+
+func (d *disputes) within(set roster.Set) (count int) {
+	for seat := range set.Seats() {
+		count += (d.with[seat] & set).Len()
+	}
+	return count
+}

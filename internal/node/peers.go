@@ -1,0 +1,186 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	// recentHeaders is how many of a peer's headers are kept, to compare with those that others were shown.
+	recentHeaders = 128
+	// sunset is for how many checkpoints after a change of roster a quorum with the retired key is still honoured.
+	sunset = 16
+)
+
+type peer struct {
+	newest     *cert.Header
+	recent     [recentHeaders]*cert.Header
+	heardAt    time.Duration
+	checkpoint uint64 // as it claims
+
+	blamedUntil time.Duration
+	complaints  [roster.MaxSeats]time.Duration // until when its complaint about each of the others stands
+
+	barrier   barrier
+	rejoining bool // it waits to be cleared
+
+	nextDraft, nextRosters time.Duration
+}
+
+func (p *peer) incarnation() uint64 {
+	if p.newest == nil {
+		return 0
+	}
+	return p.newest.Incarnation()
+}
+
+// headers returns the newest header seen of each operator.
+func (n *Node) headers() []*cert.Header {
+	headers := make([]*cert.Header, 0, n.size)
+	for i := range n.peers {
+		if h := n.peers[i].newest; h != nil {
+			headers = append(headers, h)
+		}
+	}
+	return headers
+}
+
+func (n *Node) pulse() *wire.Pulse {
+	return &wire.Pulse{Remembers: !n.recovery.lost, Roster: n.roster, Checkpoint: n.checkpointNumber(), Headers: n.headers()}
+}
+
+func (n *Node) hearPulse(seat int, m *wire.Pulse) {
+	for _, h := range m.Headers {
+		n.hearHeader(h)
+	}
+	p := &n.peers[seat]
+	p.checkpoint = m.Checkpoint
+	if m.Roster < n.roster && n.now >= p.nextRosters {
+		p.nextRosters = n.now + time.Second
+		n.sendRosters(seat, m.Roster)
+	}
+	// Under a roster that this operator has yet to learn, some of the headers could not be read.
+	if m.Remembers && m.Roster <= n.roster && n.state == wire.Starting {
+		n.recovery.answered = n.recovery.answered.With(seat)
+	}
+}
+
+// hearHeader takes a verified header, from its signer or from anyone else.
+func (n *Node) hearHeader(h *cert.Header) {
+	p := &n.peers[h.Seat]
+	switch seen := p.recent[h.Number%recentHeaders]; {
+	case h.Roster > n.roster || n.cfg.Verifier.Retired(h):
+	case h.Seat == n.self:
+		n.hearOwnHeader(h)
+	case seen != nil && seen.Compare(h) == 0:
+		if seen.Signature != h.Signature {
+			var e cert.Evidence
+			e.A.Header, e.B.Header = seen, h
+			n.accuse(&e)
+		}
+	default:
+		if seen == nil || seen.Compare(h) < 0 {
+			p.recent[h.Number%recentHeaders] = h
+		}
+		if p.newest == nil || p.newest.Compare(h) < 0 {
+			n.journal.speak = n.journal.speak || h.Incarnation() > p.incarnation()
+			n.adoptHeader(h)
+			n.headersUnsaved = true
+		}
+	}
+}
+
+func (n *Node) adoptHeader(h *cert.Header) {
+	p := &n.peers[h.Seat]
+	if p.newest == nil || p.newest.Suspects != h.Suspects {
+		if n.panelStale = true; p.newest != nil {
+			for seat := range p.newest.Suspects.Seats() {
+				p.complaints[seat] = n.now + complaintLingers
+			}
+		}
+	}
+	p.newest = h
+}
+
+// accuse convicts an operator if what looks like a clash really is one.
+func (n *Node) accuse(e *cert.Evidence) {
+	if e != nil && !n.convicted().Has(e.Seat()) && n.cfg.Verifier.Evidence(e) == nil {
+		n.convict(e)
+	}
+}
+
+// convict keeps verified evidence and passes it on, unless there is some against that key already.
+func (n *Node) convict(e *cert.Evidence) {
+	v := n.cfg.Verifier
+	if slices.ContainsFunc(n.evidence, func(held *cert.Evidence) bool { return v.Key(held.A.Header) == v.Key(e.A.Header) }) {
+		return
+	}
+	n.cfg.Log.Warn("evidence of lying", "evidence", e.String())
+	n.evidence = append(slices.Clip(n.evidence), e)
+	n.journal.dirty, n.panelStale = true, true
+	n.broadcast(&wire.Evidence{Cases: []*cert.Evidence{e}})
+}
+
+func (n *Node) convicted() (seats roster.Set) {
+	for _, e := range n.evidence {
+		if !n.cfg.Verifier.Retired(e.A.Header) {
+			seats = seats.With(e.Seat())
+		}
+	}
+	return seats
+}
+
+func (n *Node) sendRosters(seat int, after uint64) {
+	if changes := n.cfg.Verifier.Changes(after); len(changes) > 0 {
+		n.send(seat, &wire.Rosters{Changes: changes})
+	}
+}
+
+// followRoster moves on to the newest roster that the Verifier knows, from whomever it learned it. Locks and rounds stay.
+func (n *Node) followRoster() {
+	v := n.cfg.Verifier
+	newest := v.Roster()
+	if n.roster == newest.Version() {
+		return
+	}
+	for seat := range int(n.size) {
+		n.sendRosters(seat, n.roster)
+	}
+	lost := false
+	for ; n.roster < newest.Version(); n.roster++ {
+		for seat, o := range v.RosterAt(n.roster + 1).Operators {
+			if o.Key != v.RosterAt(n.roster).Operators[seat].Key {
+				n.peers[seat] = peer{}
+				lost = lost || seat == n.self // the seat's votes so far are another's
+			}
+		}
+	}
+	n.cfg.Log.Info("following a new roster", "version", n.roster)
+	n.sunsetAt = n.checkpointNumber() + sunset
+	n.journal.speak, n.journal.dirty, n.panelStale = true, true, true
+	if lost {
+		n.loseMemory()
+	}
+	n.checkSeat()
+}
+
+func (n *Node) checkSeat() {
+	if n.cfg.Verifier.RosterAt(n.roster).Operators[n.self].Key != n.cfg.Key.Public() {
+		n.state = wire.Retired
+	}
+}
+
+// standing reports whether all of a verified quorum's keys are still in the roster.
+func (n *Node) standing(q *cert.Quorum) bool {
+	return q == nil || !slices.ContainsFunc(q.Members, func(m cert.Member) bool { return n.cfg.Verifier.Retired(m.Header) })
+}
+
+// honours reports whether a verified quorum counts. One with a retired key must, while slots that were open at the change
+// are being settled. Later it must not: nobody guards retired keys, and enough of them could sign anything.
+func (n *Node) honours(q *cert.Quorum) bool {
+	return n.standing(q) || n.state == wire.Live && q.Members[0].Header.Roster+1 == n.roster && n.checkpointNumber() < n.sunsetAt
+}

@@ -1,0 +1,105 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/record"
+)
+
+// checkpointsRemembered is how far a mirror may lag, and still be answered relative to its own checkpoint.
+const checkpointsRemembered = 4
+
+// witness is what the operator tells readers: the names for which it has endorsed something since the floor.
+type witness struct {
+	mu       sync.RWMutex
+	roster   uint64 // 0 while it may not answer
+	floor    uint64 // everything else that it has endorsed is in this checkpoint
+	newest   uint64 // its own checkpoint
+	endorsed map[record.NameHash]endorsed
+	landings []landing // oldest first
+}
+
+type endorsed struct {
+	version uint64
+	landed  uint64 // a checkpoint that holds it, or 0
+}
+
+type landing struct {
+	checkpoint uint64
+	names      []record.NameHash
+}
+
+// Statement signs the operator's word on a question, or returns nil if it may not. It is safe for concurrent use.
+func (n *Node) Statement(q *cert.Question) *cert.Statement {
+	s := &cert.Statement{Shard: n.cfg.Shard, Seat: n.self, Asks: len(q.Asks), Question: q.Tree().Root()}
+	if !n.witness.fill(s, q) {
+		return nil
+	}
+	s.Signature = n.cfg.Key.Sign(s.Message(n.cfg.Verifier.ID()))
+	return s
+}
+
+func (w *witness) fill(s *cert.Statement, q *cert.Question) bool {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	s.Roster, s.Checkpoint = w.roster, min(max(q.Checkpoint, w.floor), w.newest)
+	for ask := range q.Asks {
+		for position, name := range q.Asks[ask].Names {
+			if e, ok := w.endorsed[name]; ok && (e.landed == 0 || e.landed > s.Checkpoint) {
+				s.Exceptions = append(s.Exceptions, cert.Exception{Ask: ask, Position: position, Version: e.version})
+			}
+		}
+	}
+	return w.roster != 0
+}
+
+// reset starts from a checkpoint that holds all that the operator has endorsed, but for what it will now note.
+func (w *witness) reset(checkpoint uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.roster, w.floor, w.newest = 0, checkpoint, checkpoint
+	w.endorsed, w.landings = map[record.NameHash]endorsed{}, nil
+}
+
+// open lets the operator answer under a version of the roster.
+func (w *witness) open(roster uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.roster = roster
+}
+
+func (w *witness) close() { w.open(0) }
+
+// note must see every endorsement before it is sent.
+func (w *witness) note(entries []cert.Entry) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i := range entries {
+		if id := entries[i].Slot; entries[i].Kind == cert.Endorsement && id.Name != cert.CheckpointName && id.Version > w.endorsed[id.Name].version {
+			w.endorsed[id.Name] = endorsed{version: id.Version}
+		}
+	}
+}
+
+// land notes that the operator has reached a checkpoint, which holds these slots.
+func (w *witness) land(checkpoint uint64, slots []record.Slot) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	names := make([]record.NameHash, 0, len(slots))
+	for _, id := range slots {
+		if e, ok := w.endorsed[id.Name]; ok && e.version == id.Version {
+			w.endorsed[id.Name], names = endorsed{e.version, checkpoint}, append(names, id.Name)
+		}
+	}
+	w.newest, w.landings = checkpoint, append(w.landings, landing{checkpoint, names})
+	if len(w.landings) > checkpointsRemembered {
+		oldest := w.landings[0]
+		w.floor, w.landings[0], w.landings = oldest.checkpoint, landing{}, w.landings[1:]
+		for _, name := range oldest.names {
+			if w.endorsed[name].landed == oldest.checkpoint {
+				delete(w.endorsed, name)
+			}
+		}
+	}
+}
