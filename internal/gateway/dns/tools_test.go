@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
 )
 
 // proofs lists questions that a validator must find secure, each with its code and a part of its answer.
@@ -117,7 +120,16 @@ stub-zone:
 	return ""
 }
 
-func testTools(t *testing.T, addr string, key *Key) {
+func TestRealToolsAgainstARealCluster(t *testing.T) {
+	cluster := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 1})
+	c, owner, key := cluster.Client(), record.GenerateKey(), newKey(t)
+	for name, data := range zones {
+		must(c.Claim(t.Context(), name, record.Sole(owner.Public()), []byte(data), owner))
+	}
+	must(c.Claim(t.Context(), "released.ark", record.Sole(owner.Public()), []byte("@ A 192.0.2.66"), owner))
+	must(c.Release(t.Context(), "released.ark", owner))
+	addr := start(t, Config{Client: cluster.Client(), Key: key})
+
 	t.Run("dig", func(t *testing.T) {
 		for _, p := range proofs {
 			expect(t, "dig", addr, p[0], "status: "+p[1], " aa ", p[2])
@@ -146,9 +158,16 @@ func testTools(t *testing.T, addr string, key *Key) {
 		}
 		expect(t, "dig", unbound(t, addr, newKey(t)), "example.ark", "status: SERVFAIL")
 	})
-}
-
-func TestToolsFake(t *testing.T) {
-	key := newKey(t)
-	testTools(t, start(t, Config{Client: new(fake), Key: key}), key)
+	t.Run("a saved write shows at once", func(t *testing.T) {
+		for i := range 10 {
+			address := fmt.Sprint("192.0.2.", 100+i)
+			must(c.Set(t.Context(), "other.ark", []byte("@ A "+address), owner))
+			expect(t, "dig", addr, "+dnssec other.ark", address)
+		}
+	})
+	t.Run("no quorum, no answer", func(t *testing.T) {
+		cluster.Stop(0, 1)
+		expect(t, "dig", addr, "example.ark", "status: SERVFAIL", "EDE: 22", "no fresh proof")
+		expect(t, "dig", addr, "absent.ark", "status: SERVFAIL", "EDE: 22")
+	})
 }

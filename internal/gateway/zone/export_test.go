@@ -11,7 +11,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -57,4 +61,40 @@ func TestBINDLoadsWhateverOwnersWrite(t *testing.T) {
 		writeName(&zone, fmt.Sprintf("n%d.ark", i), data)
 	}
 	checkZone(t, zone.Bytes(), "-i", "local") // "full" would look up the owners' hosts on the Internet
+}
+
+func TestExport(t *testing.T) {
+	cluster := inproc.Start(t, inproc.Options{Shards: 2})
+	export := func() string {
+		var zone bytes.Buffer
+		if err := Export(t.Context(), &zone, cert.NewVerifier(cluster.Genesis), nil); err != nil {
+			t.Fatal(err)
+		}
+		checkZone(t, zone.Bytes())
+		return zone.String()
+	}
+	export() // an empty registry is a zone too
+
+	c, key := cluster.Client(), record.GenerateKey()
+	saved := func(outcome *client.Outcome, err error) {
+		if err != nil || !outcome.Saved {
+			t.Fatal(outcome, err)
+		}
+	}
+	names := []string{"a", "b", "c", "d", "e", "f", "g", "h"}
+	for _, name := range append(names, "released") {
+		saved(c.Claim(t.Context(), name, record.Sole(key.Public()), []byte("@ TXT outdated"), key))
+	}
+	saved(c.Release(t.Context(), "released", key))
+	for _, name := range names {
+		saved(c.Set(t.Context(), name, []byte("@ NS ns\nns A 192.0.2.1\nvictim.ark. A 192.0.2.2\n$INCLUDE victim"), key))
+	}
+	cluster.Stop(3)
+	var zone string
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) { // for a checkpoint
+		if zone = export(); strings.Count(zone, "192.0.2.1") == len(names) && !strings.Contains(zone, "outdated") && !strings.Contains(zone, "victim") {
+			return
+		}
+	}
+	t.Errorf("got:\n%s", zone)
 }

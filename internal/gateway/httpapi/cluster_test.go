@@ -1,0 +1,124 @@
+package httpapi
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"testing"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// fresh checks a lookup as a caller would who trusts nothing but the genesis file.
+func fresh(genesis *roster.Genesis, name string, nonce [16]byte, view lookupView) (*record.Record, error) {
+	v := cert.NewVerifier(genesis)
+	for _, encoded := range view.RosterChanges {
+		change := new(cert.Certified)
+		if err := change.UnmarshalBinary(encoded); err != nil {
+			return nil, err
+		}
+		if err := v.Follow(change); err != nil {
+			return nil, err
+		}
+	}
+	var answer cert.Answer
+	if err := answer.UnmarshalBinary(view.Answer); err != nil {
+		return nil, err
+	}
+	reading, err := v.Answer(&cert.Ask{Nonce: nonce, Names: []record.NameHash{record.HashName(name)}}, &answer)
+	if err == nil {
+		_, err = reading.Fresh(&answer.Items[0])
+	}
+	return answer.Items[0].Record, err
+}
+
+func TestAnswersCarryTheirProofs(t *testing.T) {
+	cluster := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 1})
+	addr, v := serve(t, New(cluster.Client()), admit.Default()), cert.NewVerifier(cluster.Genesis)
+	const name = "xn--pypal-4ve.ark"
+	lookup := func(state string, want *record.Record) {
+		t.Helper()
+		var nonce [16]byte
+		var view lookupView
+		rand.Read(nonce[:])
+		call(t, addr, fmt.Sprintf("GET /v1/names/pаypal?nonce=%x", nonce), "", 200, &view)
+		got, err := fresh(cluster.Genesis, name, nonce, view)
+		if err != nil || view.State != state || !view.Fresh || view.Warning == "" || (got == nil) != (want == nil) || got != nil && got.Digest() != want.Digest() {
+			t.Fatalf("want %s, got %+v, %v", state, view, err)
+		}
+		if _, err := fresh(cluster.Genesis, name, [16]byte{}, view); err == nil {
+			t.Error("the proof is good for another nonce")
+		}
+	}
+	submit := func(r *record.Record, status int, winner *record.Record) {
+		t.Helper()
+		var view outcomeView
+		var certified cert.Certified
+		call(t, addr, "POST /v1/records", submission(r.Bytes()), status, &view)
+		if err := cmp.Or(certified.UnmarshalBinary(view.Certified), v.Certified(&certified)); err != nil || certified.Record.Digest() != winner.Digest() {
+			t.Fatalf("got %+v, %v", view, err)
+		}
+	}
+	key, rival := record.GenerateKey(), record.GenerateKey()
+	claim := must(record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public()), Data: []byte("\xff")}.Sign(v.ID(), nil, key))
+	release := must(record.Content{Name: name, Version: 2, Prev: claim.Digest()}.Sign(v.ID(), claim, key))
+
+	lookup("absent", nil)
+	submit(claim, 200, claim)
+	submit(claim, 200, claim)
+	submit(must(record.Content{Name: name, Version: 1, Owner: record.Sole(rival.Public())}.Sign(v.ID(), nil, rival)), 409, claim)
+	call(t, addr, "POST /v1/records", submission(must(release.With([]record.Share{{}})).Bytes()), 422, new(any))
+	lookup("owned", claim)
+	submit(release, 200, release)
+	lookup("released", release)
+
+	var history historyView
+	if call(t, addr, "GET /v1/names/"+name+"/history", "", 200, &history); len(history.Records) != 2 || history.Records[0].Prev != history.Records[1].Digest {
+		t.Errorf("got %+v", history)
+	}
+	var genesis roster.Genesis
+	if call(t, addr, "GET /v1/genesis", "", 200, &genesis); genesis.ID() != v.ID() {
+		t.Error("another genesis file")
+	}
+	var evidence struct{ Cases []caseView }
+	if call(t, addr, "GET /v1/evidence", "", 200, &evidence); len(evidence.Cases) != 0 {
+		t.Errorf("honest operators stand accused: %+v", evidence)
+	}
+
+	// After a change to the roster, the genesis file must still be enough.
+	moved := v.Roster().Operators[0]
+	moved.Name = "renamed"
+	must(cluster.Client().ChangeRoster(t.Context(), must(must(v.Roster().Replace(0, moved)).Sign(v.ID(), v.Roster().Record, cluster.OfflineKeys...))))
+	lookup("released", release)
+
+	cluster.Stop(0, 1)
+	var stale lookupView
+	if call(t, addr, "GET /v1/names/"+name+"?stale=true", "", 200, &stale); stale.Fresh {
+		t.Error("fresh, with no quorum")
+	}
+	call(t, addr, "GET /v1/names/"+name, "", 503, new(any))
+}
+
+func TestStatus(t *testing.T) {
+	cluster := inproc.Start(t, inproc.Options{Shards: 2})
+	cluster.Stop(2)
+	var status struct{ Operators []operatorView }
+	if call(t, serve(t, New(cluster.Client()), admit.Default()), "GET /v1/status", "", 200, &status); len(status.Operators) != 8 {
+		t.Fatalf("got %+v", status)
+	}
+	for _, o := range status.Operators {
+		var k cert.CertifiedCheckpoint
+		if o.Seat == 2 {
+			if o.State != "unreachable" {
+				t.Errorf("got %+v", o)
+			}
+		} else if err := cmp.Or(codec.Decode(o.Checkpoint.Certified, &k), cert.NewVerifier(cluster.Genesis).Checkpoint(&k, o.Shard)); err != nil || o.State != "live" {
+			t.Errorf("got %+v, %v", o, err)
+		}
+	}
+}
