@@ -1,0 +1,124 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+)
+
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"ark": main}) }
+
+// TestScripts runs testdata/*.txtar against real processes.
+func TestScripts(t *testing.T) { runScripts(t, "testdata") }
+
+// runScripts gives each script a home, the repository as $REPO, and ports of its own: $PORT and the 89 after it, $HTTP and $DNS.
+func runScripts(t *testing.T, dir string) {
+	repo, err := filepath.Abs("../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	testscript.Run(t, testscript.Params{
+		Dir: dir,
+		Setup: func(env *testscript.Env) error {
+			port, err := freePorts()
+			env.Setenv("HOME", filepath.Join(env.WorkDir, "home"))
+			env.Setenv("REPO", repo)
+			env.Setenv("PORT", strconv.Itoa(port))
+			env.Setenv("ADMIN", strconv.Itoa(port+1)) // of the first operator of "ark dev"
+			env.Setenv("MIRROR_ADMIN", strconv.Itoa(port+27))
+			env.Setenv("HTTP", strconv.Itoa(port+90))
+			env.Setenv("DNS", strconv.Itoa(port+91))
+			return err
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "eventually": eventually, "get": get},
+	})
+}
+
+// Blocks of ports come from below the range that the kernel hands out, starting anywhere, so that runs seldom meet.
+const blockSize, blocks, firstPort = 100, 100, 10_000
+
+var nextBlock atomic.Int64
+
+func init() { nextBlock.Store(rand.Int64N(blocks)) }
+
+func freePorts() (int, error) {
+search:
+	for range blocks {
+		first := firstPort + blockSize*int(nextBlock.Add(1)%blocks)
+		for port := first; port < first+blockSize; port++ {
+			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+			if err != nil {
+				continue search
+			}
+			listener.Close()
+		}
+		return first, nil
+	}
+	return 0, errors.New("no block of ports is free")
+}
+
+// exits CODE COMMAND... runs a command that must end with that exit code.
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	code, err := 0, ts.Exec(args[1], args[2:]...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		code, err = exit.ExitCode(), nil
+	}
+	ts.Check(err)
+	if strconv.Itoa(code) != args[0] {
+		ts.Fatalf("exit code %d, want %s", code, args[0])
+	}
+}
+
+// eventually SHELL-COMMAND repeats a command until it succeeds. It is for what takes time by design, such as starting.
+func eventually(ts *testscript.TestScript, _ bool, args []string) {
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
+		err := ts.Exec("bash", "-o", "pipefail", "-c", strings.Join(args, " "))
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			ts.Fatalf("never succeeded: %v", err)
+		}
+	}
+}
+
+// get URL prints the status code and the body.
+func get(ts *testscript.TestScript, _ bool, args []string) {
+	response, err := http.Get(args[0])
+	ts.Check(err)
+	defer response.Body.Close()
+	fmt.Fprintln(ts.Stdout(), response.StatusCode)
+	_, err = io.Copy(ts.Stdout(), response.Body)
+	ts.Check(err)
+}
+
+// TestImports checks that ark builds without cgo, and holds none of the lab's liars.
+func TestImports(t *testing.T) {
+	build := exec.Command("go", "build", "-o", os.DevNull, ".")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Errorf("without cgo: %v\n%s", err, out)
+	}
+	imports, err := exec.Command("go", "list", "-deps", ".").Output()
+	if err != nil || !strings.Contains(string(imports), "/ark/internal/cli\n") {
+		t.Fatalf("go list: %v\n%s", err, imports)
+	}
+	for path := range strings.Lines(string(imports)) {
+		if strings.Contains(path, "/ark/internal/lab") {
+			t.Errorf("ark imports %s", path)
+		}
+	}
+}

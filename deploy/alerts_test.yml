@@ -1,0 +1,32 @@
+# promtool test rules deploy/alerts_test.yml
+# Each operator here has one thing wrong with it, or only seems to.
+rule_files: [alerts.yml]
+tests:
+  - input_series:
+      - {series: 'ark_operator_state{instance="waiting", state="recovering"}', values: 1x20}
+      - {series: 'ark_operator_catch_up_bytes_total{instance="waiting"}', values: 0x20}
+      - {series: 'ark_operator_state{instance="fetching", state="recovering"}', values: 1x20}
+      - {series: 'ark_operator_catch_up_bytes_total{instance="fetching"}', values: 0+1000x20}
+
+      - {series: 'ark_operator_open_slots{instance="cut-off"}', values: 3x20}
+      - {series: 'ark_operator_decided_total{instance="cut-off", round="0"}', values: 7x20}
+      - {series: 'ark_operator_open_slots{instance="idle"}', values: 0x20}
+      - {series: 'ark_operator_decided_total{instance="idle", round="0"}', values: 7x20}
+      - {series: 'ark_operator_checkpoint{instance="idle"}', values: 7x20}
+      - {series: 'ark_operator_open_slots{instance="stuck"}', values: 3x20}
+      - {series: 'ark_operator_decided_total{instance="stuck", round="0"}', values: 0+60x20}
+      - {series: 'ark_operator_checkpoint{instance="stuck"}', values: 7x20}
+
+      - {series: 'ark_operator_state{instance="lonely", state="live"}', values: 1x20}
+      - {series: 'ark_operator_panel_size{instance="lonely"}', values: 9x20}
+      - {series: 'ark_operator_decided_total{instance="flooded", round="0"}', values: 0+60x20}
+      - {series: 'ark_operator_refused_total{instance="flooded"}', values: 0+6000x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ArkOperatorNotLive", instance="waiting"}', value: 1}
+          - {labels: '{alertname="ArkWritesStalled", instance="cut-off"}', value: 1}
+          - {labels: '{alertname="ArkCheckpointsStalled", instance="stuck"}', value: 1}
+          - {labels: '{alertname="ArkLittleMargin", instance="lonely"}', value: 1}
+          - {labels: '{alertname="ArkOperatorRefusing", instance="flooded"}', value: 1}

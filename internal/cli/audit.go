@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/audit"
+	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/record"
+)
+
+func (a *app) auditCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "audit [DATA-DIRECTORY]",
+		Short: "Re-verify every name, in the registry or on a disk",
+		Long: `Take nobody's word for anything: check every name's chain, every owner's signature, the roots,
+and the checkpoint's certificate.
+
+Without an argument, it downloads every shard of the running registry. With one, it reads the
+data directory of a stopped operator, or one shard's directory of a mirror or an import.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			v, err := a.verifier()
+			if err != nil {
+				return err
+			}
+			defer a.rememberRoster(v)
+			if len(args) == 1 {
+				return a.auditDirectory(cmd.Context(), v, args[0])
+			}
+			var reports []audit.Report
+			for shard := range v.Shards() {
+				report, err := audit.Registry(cmd.Context(), v, shard, nil, a.progress())
+				if err != nil {
+					return auditError(err)
+				}
+				reports = append(reports, report)
+			}
+			a.reportAudit(reports...)
+			return nil
+		},
+	}
+}
+
+func (a *app) auditDirectory(ctx context.Context, v *cert.Verifier, path string) error {
+	if _, err := os.Stat(path); err != nil {
+		return err
+	}
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return fail(exitError, "%w\nStop that process, or audit the running registry with \"ark audit\".", err)
+	}
+	defer dir.Close()
+	report, err := audit.Directory(ctx, dir, v, a.progress())
+	if errors.Is(err, cert.ErrUnknownRoster) {
+		a.notef("the roster has changed; asking the operators for it")
+		err = a.briefly(ctx, func(ctx context.Context, c *client.Client) error {
+			v = c.Verifier()
+			_, err := newestRoster(ctx, c)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		report, err = audit.Directory(ctx, dir, v, a.progress())
+	}
+	if err != nil {
+		return auditError(err)
+	}
+	a.reportAudit(report)
+	return nil
+}
+
+func auditError(err error) error {
+	_, local := errors.AsType[*fs.PathError](err)
+	switch {
+	case errors.Is(err, audit.ErrUnreachable):
+		return fail(exitUnavailable, "%w\nSee \"ark status\".", err)
+	case errors.Is(err, cert.ErrRetired):
+		return failure{err, exitRetired}
+	case local || errors.Is(err, context.Canceled):
+		return err
+	}
+	return fail(exitInvalid, "the audit failed: %w", err)
+}
+
+// progress notes how far a long job is, every few seconds.
+func (a *app) progress() audit.Progress {
+	last := time.Now()
+	return func(stage audit.Stage, done, total uint64) {
+		if time.Since(last) > 2*time.Second {
+			last = time.Now()
+			a.notef("%s: %d of %d pages", stage, done, total)
+		}
+	}
+}
+
+func (a *app) reportAudit(reports ...audit.Report) {
+	type view struct {
+		Shard      int           `json:"shard"`
+		Checkpoint uint64        `json:"checkpoint"`
+		Root       record.Digest `json:"root"`
+		Names      uint64        `json:"names"`
+		Records    uint64        `json:"records"`
+		Signatures uint64        `json:"signatures"`
+	}
+	var shards []view
+	for _, r := range reports {
+		shards = append(shards, view{r.Checkpoint.Shard, r.Checkpoint.Number, r.Checkpoint.Root, r.Checkpoint.Names, r.Records, r.Signatures})
+	}
+	a.report(map[string]any{"valid": true, "shards": shards}, func() {
+		for _, s := range shards {
+			a.printf("Shard %d is sound at checkpoint %d: %d names, %d records, %d signatures, root %.12s.",
+				s.Shard, s.Checkpoint, s.Names, s.Records, s.Signatures, s.Root)
+		}
+	})
+}

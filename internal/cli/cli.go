@@ -1,0 +1,160 @@
+// Package cli is the ark command. It reaches the registry only through the public client package.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// An app is one run of the command: its global flags and its output.
+type app struct {
+	home, genesisPath string
+	mirrors           []string
+	timeout           time.Duration
+	json              bool
+
+	stdout, stderr io.Writer
+	began          bool // the command line was understood
+	reported       bool
+}
+
+// Main runs the command, and returns its exit code.
+func Main(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+
+	a := &app{stdout: os.Stdout, stderr: os.Stderr}
+	root := a.root()
+	root.SetArgs(args)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if !a.began {
+		err = fail(exitUsage, "%w\nSee \"%s --help\".", err, cmd.CommandPath())
+	}
+	code := exitCode(err)
+	fmt.Fprintln(a.stderr, "ark:", err)
+	if a.json && !a.reported {
+		a.report(map[string]any{"error": err.Error(), "kind": exits[code].kind, "exit": code}, nil)
+	}
+	return int(code)
+}
+
+func (a *app) root() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "ark",
+		Short: "Own, read and serve names in the .ark registry",
+		Long: `Own, read and serve names in the .ark registry. Thirteen independent operators run it,
+and every answer is checked against the genesis file, so that four of them may lie.
+
+To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside it.
+
+` + exitHelp(),
+		SilenceUsage: true, SilenceErrors: true,
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		root.Version = info.Main.Version
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.home, "home", defaultHome(), "`directory` for keys, certificates and the dev registry; also $ARK_HOME")
+	flags.StringVar(&a.genesisPath, "genesis", os.Getenv("ARK_GENESIS"), "genesis `file`; also $ARK_GENESIS (default: genesis.json in --home, or else the dev registry's)")
+	flags.StringSliceVar(&a.mirrors, "mirror", nil, "`address` of a mirror to try, besides those in the genesis file")
+	flags.DurationVar(&a.timeout, "timeout", 15*time.Second, "how long to wait for the registry")
+	flags.BoolVar(&a.json, "json", false, "write results, errors and logs as JSON")
+
+	add := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
+	}
+	add("Try it:", a.devCommand())
+	add("Own a name:", a.keygenCommand(), a.claimCommand(), a.setCommand(), a.transferCommand(), a.releaseCommand(), a.signCommand(), a.submitCommand())
+	add("Read and check:", a.lookupCommand(), a.historyCommand(), a.verifyCommand(), a.statusCommand(), a.evidenceCommand(), a.auditCommand(), a.zoneCommand())
+	add("Serve:", a.dnsCommand(), a.mirrorCommand(), a.operatorCommand())
+	add("Govern:", a.genesisCommand(), a.rosterCommand())
+	a.markBeginnings(root)
+	return root
+}
+
+// markBeginnings lets Main tell cobra's complaints about the command line from a command's own errors.
+func (a *app) markBeginnings(cmd *cobra.Command) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			a.began = true
+			return run(cmd, args)
+		}
+	}
+	for _, child := range cmd.Commands() {
+		a.markBeginnings(child)
+	}
+}
+
+// group returns a command that only holds others.
+func group(use, short, long string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: use, Short: short, Long: long, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// required insists on flags that cmd has.
+func required(cmd *cobra.Command, flags ...string) *cobra.Command {
+	for _, name := range flags {
+		if err := cmd.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+	return cmd
+}
+
+// report writes a command's result: value under --json, or else whatever text prints.
+func (a *app) report(value any, text func()) {
+	a.reported = true
+	if !a.json {
+		text()
+		return
+	}
+	encoder := json.NewEncoder(a.stdout)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	encoder.Encode(value)
+}
+
+func (a *app) printf(format string, args ...any) { fmt.Fprintf(a.stdout, format+"\n", args...) }
+
+// field prints a labelled value, which may have several lines.
+func (a *app) field(label string, value any) {
+	for line := range strings.Lines(printable(fmt.Sprint(value))) {
+		a.printf("  %-12s %s", label, strings.TrimSuffix(line, "\n"))
+		label = ""
+	}
+}
+
+// notef says something that is not part of the result.
+func (a *app) notef(format string, args ...any) { fmt.Fprintf(a.stderr, "ark: "+format+"\n", args...) }
+
+// taken explains the error of a write that would have replaced a file.
+func taken(err error) error {
+	if errors.Is(err, os.ErrExist) {
+		return fail(exitUsage, "%w, and is never overwritten; choose another name", err)
+	}
+	return err
+}

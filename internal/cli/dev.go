@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/internal/cli/dev"
+	"github.com/ark-registry/ark/roster"
+)
+
+// devStartLimit is generous, for many shards on few cores.
+const devStartLimit = 3 * time.Minute
+
+func (a *app) devCommand() *cobra.Command {
+	var o dev.Options
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a whole registry on this machine",
+		Long: `Run a whole registry on this machine until Ctrl-C: 13 operator processes for each shard, a mirror
+with the web page, HTTP API and RDAP, and a DNS gateway. The other commands find it without flags.
+
+It lives in dev/ under --home, with each process's log, configuration and .pid file, and keeps
+its names from one run to the next. Remove that directory to start over.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if o.Shards < 0 || o.Shards > roster.MaxShards || o.Mirrors < 1 || o.Mirrors > dev.MaxMirrors {
+				return fail(exitUsage, "use 1 to %d shards, and 1 to %d mirrors", roster.MaxShards, dev.MaxMirrors)
+			}
+			if o.Dir, err = filepath.Abs(a.devDir()); err != nil {
+				return err
+			}
+			return a.dev(cmd.Context(), o)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&o.Shards, "shards", 0, "how many shards a new registry has (default 1)")
+	flags.IntVar(&o.Mirrors, "mirrors", 1, "how many mirrors to run")
+	flags.IntVar(&o.Port, "port", 7400, "a new registry takes two ports for each process, from this one up")
+	flags.StringVar(&o.HTTP, "http", "127.0.0.1:8300", "`address` for the web page, HTTP API and RDAP")
+	flags.StringVar(&o.DNS, "dns", "127.0.0.1:5300", "`address` for DNS")
+	return cmd
+}
+
+func (a *app) dev(ctx context.Context, o dev.Options) error {
+	cluster, err := dev.Open(o)
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	a.notef("starting %d operator processes in %s", cluster.Shards*int(cluster.Genesis.Roster.Size()), o.Dir)
+	starting, cancel := context.WithTimeout(ctx, devStartLimit)
+	defer cancel()
+	if err := cluster.Start(starting, func(err error) { a.notef("%v", err) }); err != nil && ctx.Err() == nil {
+		return err
+	} else if err == nil {
+		a.reportDev(cluster)
+	}
+	<-ctx.Done()
+	a.notef("stopping; the names are kept")
+	return nil
+}
+
+func (a *app) reportDev(c *dev.Cluster) {
+	genesis := dev.GenesisPath(c.Dir)
+	a.report(map[string]any{
+		"ready": true, "registry": c.Genesis.ID(), "genesis": genesis, "shards": c.Shards,
+		"mirrors": c.Genesis.Mirrors, "http": c.HTTP, "dns": c.DNS, "anchor": c.AnchorPath(),
+	}, func() {
+		a.printf("Ready: registry %.16s is running.", c.Genesis.ID())
+		a.field("genesis", genesis)
+		a.field("mirrors", strings.Join(c.Genesis.Mirrors, ", "))
+		a.field("web page", "http://"+c.HTTP+"/")
+		a.field("HTTP API", "http://"+c.HTTP+"/v1/")
+		a.field("RDAP", "http://"+c.HTTP+"/rdap/")
+		a.field("DNS", c.DNS+", signed under the trust anchor in "+c.AnchorPath())
+		a.printf("\nIn another terminal:\n")
+		ark := a.invocation(genesis)
+		if _, err := os.Stat(a.defaultKey()); err != nil {
+			a.printf("  %s keygen", ark)
+		}
+		host, port, _ := net.SplitHostPort(c.DNS)
+		a.printf("  %s claim example '@ A 192.0.2.1'\n  %[1]s lookup example\n  dig @%s -p %s example.ark\n  %[1]s status", ark, host, port)
+		a.printf("\nCtrl-C stops it all.")
+	})
+}
+
+// invocation is what to type to run this binary against the dev registry.
+func (a *app) invocation(genesis string) string {
+	ark := os.Args[0]
+	if strings.Contains(ark, "go-build") {
+		ark = "go run ./cmd/ark"
+	}
+	if user, _ := os.UserHomeDir(); a.home != filepath.Join(user, ".ark") {
+		ark += " --home " + a.home
+	}
+	if _, err := os.Stat(filepath.Join(a.home, "genesis.json")); err == nil || a.genesisPath != "" {
+		ark += " --genesis " + genesis
+	}
+	return ark
+}

@@ -1,0 +1,227 @@
+// Package dev runs a whole registry on one machine, as separate processes of the ark binary, with the same commands and
+// files that real operators use.
+package dev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/internal/operator"
+	"github.com/ark-registry/ark/roster"
+)
+
+// The seats of a development registry.
+var seats = [...]struct{ name, country string }{
+	{"australia", "AU"}, {"brazil", "BR"}, {"canada", "CA"}, {"chile", "CL"}, {"germany", "DE"}, {"iceland", "IS"},
+	{"india", "IN"}, {"japan", "JP"}, {"kenya", "KE"}, {"singapore", "SG"}, {"south-africa", "ZA"}, {"switzerland", "CH"},
+	{"united-states", "US"},
+}
+
+// MaxMirrors bounds Options.Mirrors.
+const MaxMirrors = 16
+
+// Options describe a cluster.
+type Options struct {
+	Dir       string
+	Shards    int // 0 for as many as the registry in Dir has, or else 1
+	Mirrors   int
+	Port      int // the first of those that a new registry takes
+	HTTP, DNS string
+}
+
+// A Cluster is a registry's directory, locked, and the processes that serve it.
+type Cluster struct {
+	Options
+	Genesis *roster.Genesis
+
+	lock      *disk.Dir
+	processes []*process
+}
+
+// GenesisPath is where the cluster in dir keeps its genesis file.
+func GenesisPath(dir string) string { return filepath.Join(dir, "genesis.json") }
+
+// Open finds the registry in o.Dir, or creates one.
+func Open(o Options) (*Cluster, error) {
+	lock, err := disk.OpenDir(o.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("is \"ark dev\" running already? %w", err)
+	}
+	c := &Cluster{Options: o, Genesis: new(roster.Genesis), lock: lock}
+	if err := c.open(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) open() error {
+	err := files.ReadJSON(GenesisPath(c.Dir), c.Genesis)
+	if errors.Is(err, os.ErrNotExist) {
+		err = c.create()
+	}
+	if err != nil {
+		return err
+	}
+	if have := c.Genesis.Roster.Shards(); c.Shards != 0 && c.Shards != have {
+		return fmt.Errorf("the registry in %s was made with --shards %d, which is fixed at genesis; remove it to start over, or use another --home", c.Dir, have)
+	}
+	c.Shards = c.Genesis.Roster.Shards()
+	first, err := netip.ParseAddrPort(c.Genesis.Roster.Operators[0].Addrs[0])
+	if err != nil {
+		return err
+	}
+	c.Port = int(first.Port())
+	c.Genesis.Mirrors = nil
+	for i := range c.Mirrors {
+		listen, _ := c.addrs(c.operators() + i)
+		c.Genesis.Mirrors = append(c.Genesis.Mirrors, listen)
+	}
+	if err := c.checkAddrs(); err != nil {
+		return err
+	}
+	// This file comes last: until it exists, nothing has been signed and the directory can be made afresh.
+	return files.WriteJSON(files.Replace, GenesisPath(c.Dir), c.Genesis)
+}
+
+func (c *Cluster) operators() int { return len(seats) * c.Shards }
+
+// addrs gives each process two ports: operators first, then mirrors, then the DNS gateway.
+func (c *Cluster) addrs(process int) (listen, admin string) {
+	port := c.Port + 2*process
+	return "127.0.0.1:" + strconv.Itoa(port), "127.0.0.1:" + strconv.Itoa(port+1)
+}
+
+func (c *Cluster) checkAddrs() error {
+	wanted := []string{c.HTTP, c.DNS}
+	for i := range c.operators() + c.Mirrors + 1 {
+		listen, admin := c.addrs(i)
+		wanted = append(wanted, listen, admin)
+	}
+	for _, addr := range wanted {
+		listener, err := net.Listen("tcp", addr)
+		if err != nil {
+			return fmt.Errorf("%w; stop what uses it, or choose others with --http, --dns and, for a new registry, --port", err)
+		}
+		listener.Close()
+	}
+	return nil
+}
+
+func (c *Cluster) create() (err error) {
+	c.Shards = max(c.Shards, 1)
+	operators := make([]roster.Operator, len(seats))
+	for seat := range seats {
+		if operators[seat], err = c.createOperator(seat); err != nil {
+			return err
+		}
+	}
+	c.Genesis.Roster, err = roster.New("development", operators)
+	return err
+}
+
+func (c *Cluster) createOperator(seat int) (roster.Operator, error) {
+	o := roster.Operator{Name: seats[seat].name, Country: seats[seat].country}
+	dir := filepath.Join(c.Dir, o.Name)
+	if _, err := os.Stat(filepath.Join(dir, "shard-0.log")); err == nil {
+		return o, fmt.Errorf("%s has lost its genesis file; remove it to start over", c.Dir)
+	}
+	removeErr := os.RemoveAll(dir)
+	key, keyErr := keyfile.Generate(filepath.Join(dir, "operator.key"))
+	offline, offlineErr := keyfile.Generate(filepath.Join(dir, "offline.key"))
+	if err := errors.Join(removeErr, keyErr, offlineErr); err != nil {
+		return o, err
+	}
+	o.Key, o.OfflineKey = key.Public(), offline.Public()
+	for shard := range c.Shards {
+		settings := config.Default()
+		settings.Genesis, settings.Key, settings.Data, settings.Shard = "../genesis.json", "operator.key", shardName(shard), shard
+		settings.Listen, settings.Admin = c.addrs(seat*c.Shards + shard)
+		settings.Limits.Trusted = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")} // everyone shares one address here
+		if err := initShard(filepath.Join(dir, shardName(shard)), settings); err != nil {
+			return o, err
+		}
+		o.Addrs = append(o.Addrs, settings.Listen)
+	}
+	return o, nil
+}
+
+func shardName(shard int) string { return "shard-" + strconv.Itoa(shard) }
+
+func initShard(path string, settings config.Operator) error {
+	text, err := toml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	data, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(files.Create(path+".toml", text, 0o644), operator.Init(data), data.Close())
+}
+
+// Start starts every process and returns when all are ready. It tells died of each one that ends before Stop.
+func (c *Cluster) Start(ctx context.Context, died func(error)) error {
+	var operators, mirrors []*process
+	for seat, s := range seats {
+		for shard := range c.Shards {
+			path := filepath.Join(c.Dir, s.name, shardName(shard))
+			_, admin := c.addrs(seat*c.Shards + shard)
+			operators = append(operators, &process{path: path, admin: admin, args: []string{"operator", "run", "--config", path + ".toml"}})
+		}
+	}
+	for i := range c.Mirrors {
+		path := filepath.Join(c.Dir, "mirror-"+strconv.Itoa(i))
+		listen, admin := c.addrs(c.operators() + i)
+		web := ""
+		if i == 0 {
+			web = c.HTTP
+		}
+		mirrors = append(mirrors, &process{path: path, admin: admin, args: c.command("mirror", admin, "--listen", listen, "--data", path, "--http="+web)})
+	}
+	_, admin := c.addrs(c.operators() + c.Mirrors)
+	path := filepath.Join(c.Dir, "dns")
+	gateway := &process{path: path, admin: admin, args: c.command("dns", admin, "--listen", c.DNS, "--dnssec-key", path+".key", "--anchor", c.AnchorPath())}
+
+	for _, stage := range [][]*process{operators, mirrors, {gateway}} {
+		for _, p := range stage {
+			if err := p.start(died); err != nil {
+				return err
+			}
+			c.processes = append(c.processes, p)
+		}
+		if err := awaitReady(ctx, stage); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) command(name, admin string, flags ...string) []string {
+	return append([]string{name, "--home", filepath.Dir(c.Dir), "--genesis", GenesisPath(c.Dir), "--admin", admin}, flags...)
+}
+
+// AnchorPath is where the DNS gateway writes its trust anchor.
+func (c *Cluster) AnchorPath() string { return filepath.Join(c.Dir, "dns.anchor") }
+
+// Stop ends every process, and unlocks the directory.
+func (c *Cluster) Stop() {
+	for _, p := range c.processes {
+		p.stop()
+	}
+	for _, p := range c.processes {
+		<-p.ended
+	}
+	c.lock.Close()
+}

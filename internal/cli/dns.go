@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/gateway/dns"
+)
+
+type dnsFlags struct {
+	dns.Config
+	key, anchor, admin string
+}
+
+func (a *app) dnsCommand() *cobra.Command {
+	var f dnsFlags
+	cmd := &cobra.Command{
+		Use:   "dns",
+		Short: "Run a DNS gateway for yourself or your network",
+		Long: `Answer DNS queries for .ark, over UDP and TCP, from lookups that are proven fresh.
+
+The gateway signs its answers with a DNSSEC key of its own, and prints the trust anchor. Its users
+trust it in place of the proofs, so run your own. docs/dns.md shows how to point a resolver at it.`,
+		Example: "  ark dns --listen 127.0.0.1:5300\n  dig @127.0.0.1 -p 5300 example.ark",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("timeout") {
+				f.Timeout = a.timeout
+			}
+			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.dns(ctx, c, f) })
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.Addr, "listen", "127.0.0.1:5300", "`address` for UDP and TCP")
+	flags.StringVar(&f.key, "dnssec-key", "", "the gateway's key `file`, made if need be (default: in --home)")
+	flags.StringVar(&f.anchor, "anchor", "", "write the trust anchor to this `file` as a DS record, and to file.bind for BIND and delv")
+	flags.DurationVar(&f.MaxTTL, "max-ttl", dns.DefaultMaxTTL, "the cap on every TTL")
+	flags.DurationVar(&f.CacheFor, "cache", 0, "use each proof again for this long; answers may then be that much out of date")
+	flags.IntVar(&f.CacheNames, "cache-names", dns.DefaultCacheNames, "how many names --cache may hold")
+	registerAdmin(cmd, &f.admin)
+	return cmd
+}
+
+func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error) {
+	if f.key == "" {
+		f.key = a.registryPath(c.Verifier(), "dnssec.key")
+	}
+	if err := files.MakeDir(filepath.Dir(f.key)); err != nil {
+		return err
+	}
+	if f.Key, err = dns.LoadKey(f.key); err != nil {
+		return err
+	}
+	if f.anchor != "" {
+		err := errors.Join(
+			files.Replace(f.anchor, fmt.Appendln(nil, f.Key.Anchor()), 0o644),
+			files.Replace(f.anchor+".bind", fmt.Appendln(nil, f.Key.BINDAnchor()), 0o644))
+		if err != nil {
+			return err
+		}
+	}
+	var listening atomic.Bool
+	f.Ready = func(addr string) {
+		a.report(map[string]any{"dns": addr, "anchor": f.Key.Anchor()}, func() {
+			a.printf("Answering for .ark on %s. The trust anchor is:\n%s", addr, f.Key.Anchor())
+		})
+		listening.Store(true)
+	}
+	return a.serve(ctx, config.Log{}, func(s *service) error {
+		f.Client, f.Log = c, s.log
+		s.tasks.Go(func() error { return dns.Serve(s.ctx, f.Config) })
+		return s.serveAdmin(f.admin, readyWhen(&listening, "starting"))
+	})
+}

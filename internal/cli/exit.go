@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// An exit is an exit code. Scripts depend on the numbers.
+type exit int
+
+const (
+	exitOK exit = iota
+	exitError
+	exitUsage
+	exitLost
+	exitNoOwner
+	exitRefused
+	exitUnavailable
+	exitUnknown
+	exitInvalid
+	exitRetired
+)
+
+var exits = [...]struct{ kind, meaning string }{
+	exitOK:          {"ok", "done"},
+	exitError:       {"error", "a local problem, such as a file that cannot be read"},
+	exitUsage:       {"usage", "a bad command line, name, record or configuration"},
+	exitLost:        {"lost", "another record holds that name or version; its certificate is shown"},
+	exitNoOwner:     {"no-owner", "the name is proven to have no owner"},
+	exitRefused:     {"refused", "the write is not allowed, such as for lack of the owner's key"},
+	exitUnavailable: {"unavailable", "too few operators answered; nothing was changed"},
+	exitUnknown:     {"unknown", "the write may or may not be saved; run the same command again"},
+	exitInvalid:     {"invalid", "something does not verify"},
+	exitRetired:     {"retired", "a proof is in order, but a key that signed it has since left the roster"},
+}
+
+func exitHelp() string {
+	lines := []string{"Exit codes:"}
+	for code, e := range exits {
+		lines = append(lines, fmt.Sprintf("  %d  %-12s %s", code, e.kind, e.meaning))
+	}
+	return strings.Join(lines, "\n")
+}
+
+// A failure is an error with its exit code.
+type failure struct {
+	error
+	code exit
+}
+
+func (f failure) Unwrap() error { return f.error }
+
+func fail(code exit, format string, args ...any) error {
+	return failure{fmt.Errorf(format, args...), code}
+}
+
+func exitCode(err error) exit {
+	if f, ok := errors.AsType[failure](err); ok {
+		return f.code
+	}
+	switch {
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return exitUnknown
+	case isAny(err, client.ErrUnavailable, client.ErrOverloaded, context.DeadlineExceeded):
+		return exitUnavailable
+	case isAny(err, cert.ErrInvalid, cert.ErrUnknownRoster):
+		return exitInvalid
+	case isAny(err, record.ErrBadName, record.ErrBadOwner, record.ErrTooLarge, roster.ErrBadRoster):
+		return exitUsage
+	}
+	return exitError
+}
+
+func isAny(err error, targets ...error) bool {
+	for _, target := range targets {
+		if errors.Is(err, target) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,199 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"net"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+func (a *app) genesisCommand() *cobra.Command {
+	return group("genesis", "Found a registry", `Found a registry. The parties exchange only public files, and need trust no organiser:
+
+  1. Each makes its keys with "ark keygen", and publishes the file from "ark operator seat".
+  2. Each runs "create" on those files. All get the same genesis file.
+  3. If there are names to bring along, their owners run "enrol", and each party runs "import".
+  4. The parties compare the fingerprint from "show", by a channel that they trust.
+
+docs/operating.md has the whole procedure.`,
+		a.genesisCreateCommand(), a.genesisEnrolCommand(), a.genesisImportCommand(), a.genesisShowCommand())
+}
+
+func (a *app) operatorSeatCommand() *cobra.Command {
+	var o roster.Operator
+	var key, offlineKey, out string
+	cmd := &cobra.Command{
+		Use:   "seat",
+		Short: "Write the public file that describes you as an operator",
+		Long: `Write the public file that a genesis ceremony, or a change to the roster, needs from an operator.
+It takes only the public halves of two keys: one that the server signs with, and one that is
+kept offline and signs changes to the roster.`,
+		Example: `  ark operator seat --name norway --country NO --addr ark.example.no:7400 \
+    --key operator.pub --offline-key offline.pub --out norway.json`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) (err error) {
+			if o.Key, err = keyfile.Public(key); err != nil {
+				return err
+			}
+			if o.OfflineKey, err = keyfile.Public(offlineKey); err != nil {
+				return err
+			}
+			if err := checkSeat(o); err != nil {
+				return err
+			}
+			if err := files.WriteJSON(files.Create, out, o); err != nil {
+				return taken(err)
+			}
+			a.report(o, func() { a.printf("Wrote %s. It holds nothing secret: send it to the other parties.", out) })
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Name, "name", "", "a short `name` for the operator")
+	flags.StringVar(&o.Country, "country", "", "its two-letter country `code`")
+	flags.StringSliceVar(&o.Addrs, "addr", nil, "its public `host:port`; repeat for each shard, in order")
+	flags.StringVar(&key, "key", "", "the server's public `key`, or its .pub file")
+	flags.StringVar(&offlineKey, "offline-key", "", "the offline public `key`, or its .pub file")
+	flags.StringVarP(&out, "out", "o", "", "the `file` to write")
+	return required(cmd, "name", "country", "addr", "key", "offline-key", "out")
+}
+
+var countryCode = regexp.MustCompile(`^[A-Z]{2}$`)
+
+func checkSeat(o roster.Operator) error {
+	switch {
+	case o.Name == "" || len(o.Name) > 64 || o.Name != oneLine(o.Name):
+		return fail(exitUsage, "the name must be one line of 1 to 64 bytes")
+	case !countryCode.MatchString(o.Country):
+		return fail(exitUsage, "the country must be two capital letters, such as NO")
+	case o.Key == o.OfflineKey:
+		return fail(exitUsage, "the offline key must differ from the server's")
+	}
+	for _, addr := range o.Addrs {
+		if host, port, _ := net.SplitHostPort(addr); host == "" || port == "" {
+			return fail(exitUsage, "the address %q must be host:port", addr)
+		}
+	}
+	return nil
+}
+
+func readSeat(path string) (o roster.Operator, err error) {
+	if err := files.ReadJSON(path, &o); err != nil {
+		return o, err
+	}
+	if err := checkSeat(o); err != nil {
+		return o, fmt.Errorf("%s: %w", path, err)
+	}
+	return o, nil
+}
+
+func (a *app) genesisCreateCommand() *cobra.Command {
+	var label, out string
+	cmd := &cobra.Command{
+		Use:     "create SEAT-FILE...",
+		Short:   "Make the genesis file from the operators' public files",
+		Long:    "Make the genesis file. The same files and label give the same registry, in any order.\nAddresses given with --mirror are written into it, as hints for clients.",
+		Example: "  ark genesis create seats/*.json --label ark-2027 --out genesis.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			first, err := firstRoster(label, args)
+			if err != nil {
+				return err
+			}
+			return a.writeGenesis(out, &roster.Genesis{Roster: first, Mirrors: a.mirrors})
+		},
+	}
+	cmd.Flags().StringVar(&label, "label", "", "`text` that tells this registry from others with the same operators")
+	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write")
+	return required(cmd, "label", "out")
+}
+
+func firstRoster(label string, seatFiles []string) (*roster.Roster, error) {
+	var operators []roster.Operator
+	for _, path := range seatFiles {
+		o, err := readSeat(path)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(operators, func(p roster.Operator) bool { return p.Name == o.Name }) {
+			return nil, fail(exitUsage, "%s: there is already an operator called %q", path, o.Name)
+		}
+		operators = append(operators, o)
+	}
+	slices.SortFunc(operators, func(o, p roster.Operator) int { return cmp.Compare(o.Name, p.Name) })
+	return roster.New(label, operators)
+}
+
+func (a *app) writeGenesis(path string, genesis *roster.Genesis) error {
+	if err := files.WriteJSON(files.Create, path, genesis); err != nil {
+		return taken(err)
+	}
+	a.reportGenesis(genesis, false)
+	return nil
+}
+
+// fingerprint covers all that is trusted in a genesis file. The id alone leaves out the import.
+func fingerprint(genesis *roster.Genesis) record.Digest {
+	text := record.Tagged("ark/fingerprint", genesis.ID(), 0)
+	for _, imported := range genesis.Imported {
+		text = append(text, imported[:]...)
+	}
+	return sha256.Sum256(text)
+}
+
+func (a *app) reportGenesis(genesis *roster.Genesis, seats bool) {
+	first := genesis.Roster
+	a.report(map[string]any{"fingerprint": fingerprint(genesis), "genesis": genesis}, func() {
+		a.printf("Registry %v (%s)", genesis.ID(), oneLine(first.Label))
+		a.field("operators", fmt.Sprintf("%d; a quorum is %d, and %d may lie", first.Size(), first.Size().Quorum(), first.Size().Liars()))
+		a.field("shards", first.Shards())
+		for _, imported := range genesis.Imported {
+			a.field("imported", imported)
+		}
+		a.field("mirrors", strings.Join(genesis.Mirrors, ", "))
+		if seats {
+			a.printRecord(viewRecord(first.Record))
+		}
+		a.field("fingerprint", fingerprint(genesis))
+	})
+}
+
+func (a *app) genesisShowCommand() *cobra.Command {
+	var seatFile string
+	cmd := &cobra.Command{
+		Use:     "show",
+		Short:   "Show the genesis file and its fingerprint",
+		Example: "  ark genesis show --genesis genesis.json --seat norway.json",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			genesis, err := a.genesis()
+			if err != nil {
+				return err
+			}
+			if seatFile != "" {
+				mine, err := readSeat(seatFile)
+				if err != nil {
+					return err
+				}
+				if !slices.ContainsFunc(genesis.Roster.Operators, func(o roster.Operator) bool { return reflect.DeepEqual(o, mine) }) {
+					return fail(exitInvalid, "the genesis file does not list the seat in %s as it was written. Do not accept it.", seatFile)
+				}
+			}
+			a.reportGenesis(genesis, true)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&seatFile, "seat", "", "check that the seat in this `file` is listed, unaltered")
+	return cmd
+}

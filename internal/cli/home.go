@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/dev"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// The home directory holds:
+//
+//	genesis.json          the registry to use; without it, the one in dev/
+//	owner.key, owner.pub  the key to sign with when none is named
+//	dev/                  the registry of "ark dev"
+//	ID/rosters            the certified changes to that registry's roster, as far as they have been seen
+//	ID/NAME/N.cert        the certificate of version N of a name
+//	ID/NAME/pending       a signed record whose outcome is not known yet
+
+func defaultHome() string {
+	if home := os.Getenv("ARK_HOME"); home != "" {
+		return home
+	}
+	user, _ := os.UserHomeDir()
+	return filepath.Join(user, ".ark")
+}
+
+func (a *app) devDir() string     { return filepath.Join(a.home, "dev") }
+func (a *app) defaultKey() string { return filepath.Join(a.home, "owner.key") }
+
+// registryPath names a file that belongs to one registry.
+func (a *app) registryPath(v *cert.Verifier, parts ...string) string {
+	return filepath.Join(a.home, v.ID().String()[:16], filepath.Join(parts...))
+}
+
+func (a *app) genesis() (*roster.Genesis, error) {
+	genesis := new(roster.Genesis)
+	if a.genesisPath != "" {
+		return genesis, files.ReadJSON(a.genesisPath, genesis)
+	}
+	for _, path := range []string{filepath.Join(a.home, "genesis.json"), dev.GenesisPath(a.devDir())} {
+		if err := files.ReadJSON(path, genesis); !errors.Is(err, os.ErrNotExist) {
+			return genesis, err
+		}
+	}
+	return nil, fail(exitUsage, "there is no registry in %s.\nStart one with \"ark dev\", or name a genesis file with --genesis.", a.home)
+}
+
+// verifier starts from the genesis file and the newest roster ever seen, so that retired keys cannot fool it.
+func (a *app) verifier() (*cert.Verifier, error) {
+	genesis, err := a.genesis()
+	if err != nil {
+		return nil, err
+	}
+	v := cert.NewVerifier(genesis)
+	if _, err := readProofs(v, a.registryPath(v, "rosters")); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return v, nil
+}
+
+func (a *app) rememberRoster(v *cert.Verifier) {
+	if v.Roster().Version() == 1 {
+		return
+	}
+	// Another command may have seen a newer one meanwhile.
+	if known, err := a.verifier(); err == nil && known.Roster().Version() >= v.Roster().Version() {
+		return
+	}
+	if err := files.Replace(a.registryPath(v, "rosters"), encodeProofs(v, ""), 0o644); err != nil {
+		a.notef("warning: cannot remember roster %d: %v", v.Roster().Version(), err)
+	}
+}
+
+// connected runs use with a client, for as long as ctx lasts.
+func (a *app) connected(ctx context.Context, use func(context.Context, *client.Client) error) error {
+	v, err := a.verifier()
+	if err != nil {
+		return err
+	}
+	c, err := client.Dial(ctx, client.Config{Genesis: v.Genesis(), Mirrors: a.mirrors, RosterChanges: v.Changes(0)})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	defer a.rememberRoster(c.Verifier())
+	return use(ctx, c)
+}
+
+// briefly is connected, for no longer than --timeout.
+func (a *app) briefly(ctx context.Context, use func(context.Context, *client.Client) error) error {
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	return a.connected(ctx, use)
+}
+
+// keys reads private keys, or the default one if none is named.
+func (a *app) keys(paths []string) (keys []record.PrivateKey, err error) {
+	if len(paths) == 0 {
+		paths = []string{a.defaultKey()}
+	}
+	for _, path := range paths {
+		key, err := keyfile.Read(path)
+		if errors.Is(err, os.ErrNotExist) {
+			return nil, fail(exitUsage, "there is no key at %s.\nMake one with \"ark keygen\", or name yours with --key.", path)
+		} else if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}

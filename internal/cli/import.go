@@ -1,0 +1,227 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/internal/ledger"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+func (a *app) genesisEnrolCommand() *cobra.Command {
+	var f claimFlags
+	cmd := &cobra.Command{
+		Use:   "enrol NAME [LINE...]",
+		Short: "Sign a claim for the import at genesis, offline",
+		Long: `Sign a claim for a registry that has not started yet, and print it as one line for "ark genesis
+import". It is the same as "ark claim", but needs only the genesis file from "ark genesis create".`,
+		Example: "  ark genesis enrol example '@ A 192.0.2.1' --genesis genesis.json >> claims.txt",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    func(_ *cobra.Command, args []string) error { return a.enrol(&f, args) },
+	}
+	f.registerSigning(cmd)
+	f.register(cmd)
+	return cmd
+}
+
+func (a *app) enrol(f *claimFlags, args []string) error {
+	ch, err := a.claimChange(f, args)
+	if err != nil {
+		return err
+	}
+	keys, err := a.signers(&f.writeFlags)
+	if err != nil {
+		return err
+	}
+	v, err := a.verifier()
+	if err != nil {
+		return err
+	}
+	first, _ := ch.after(nil)
+	if f.propose != "" {
+		return a.propose(v, f.propose, first, nil, keys)
+	}
+	signed, err := sign(v, first, nil, keys)
+	if err != nil {
+		return err
+	}
+	line := base64.StdEncoding.EncodeToString(signed.Bytes())
+	a.report(map[string]any{"record": viewRecord(signed), "line": line}, func() { a.printf("%s", line) })
+	return nil
+}
+
+func (a *app) genesisImportCommand() *cobra.Command {
+	var dir, out string
+	cmd := &cobra.Command{
+		Use:   "import FILE...",
+		Short: "Start the registry with names that their owners have signed for",
+		Long: `Verify owners' claims, store them as each shard's checkpoint 0, and write the final genesis file,
+which commits to them. Each FILE holds lines from "ark genesis enrol", or one signed draft.
+The same files in the same order give the same fingerprint.
+
+Give the --ledger directory to "ark operator init --import".`,
+		Example: "  ark genesis import claims.txt --genesis genesis.json --ledger imported --out final.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			genesis, err := a.genesis()
+			if err != nil {
+				return err
+			}
+			if _, err := os.Lstat(out); err == nil {
+				return taken(fmt.Errorf("%s: %w", out, os.ErrExist))
+			}
+			im := importer{genesis: genesis}
+			if genesis.Imported, err = im.run(cmd.Context(), dir, args); err != nil {
+				return err
+			}
+			a.notef("imported %d names into %s", im.names, dir)
+			return a.writeGenesis(out, genesis)
+		},
+	}
+	cmd.Flags().StringVar(&dir, "ledger", "", "a new `directory` for the imported names")
+	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the final genesis to")
+	return required(cmd, "ledger", "out")
+}
+
+func shardDir(dir string, shard int) string { return filepath.Join(dir, "shard-"+strconv.Itoa(shard)) }
+
+// An importer verifies claims in bulk and sorts them into shards.
+type importer struct {
+	genesis *roster.Genesis
+	shards  []*ledger.Import
+	waiting []*record.Record
+	names   int
+}
+
+const (
+	importChunk  = 1024             // records verified in one batch
+	importWindow = 64 * importChunk // records held at once
+)
+
+// run returns the digest of each shard's checkpoint 0.
+func (im *importer) run(ctx context.Context, dir string, paths []string) (digests []record.Digest, err error) {
+	for shard := range im.genesis.Roster.Shards() {
+		fs, err := disk.OpenDir(shardDir(dir, shard))
+		if err != nil {
+			return nil, err
+		}
+		defer fs.Close()
+		im.shards = append(im.shards, ledger.NewImport(fs, shard))
+	}
+	for _, path := range paths {
+		if err := im.read(ctx, path); err != nil {
+			return nil, err
+		}
+		if err := im.flush(); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	for _, shard := range im.shards {
+		checkpoint, err := shard.Finish()
+		if err != nil {
+			return nil, err
+		}
+		digests = append(digests, checkpoint.Digest())
+	}
+	return digests, nil
+}
+
+func (im *importer) read(ctx context.Context, path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	lines := bufio.NewScanner(f)
+	for number := 1; lines.Scan() && ctx.Err() == nil; number++ {
+		line := bytes.TrimSpace(lines.Bytes())
+		if number == 1 && bytes.HasPrefix(line, []byte("{")) {
+			return im.readDraft(path)
+		}
+		if err := im.addLine(line); err != nil {
+			return fmt.Errorf("%s, by line %d: %w", path, number, err)
+		}
+	}
+	return cmp.Or(lines.Err(), ctx.Err())
+}
+
+func (im *importer) readDraft(path string) error {
+	d, err := readDrafts(im.genesis.ID(), path)
+	if err != nil {
+		return err
+	}
+	signed, err := d.signed()
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return im.add(signed)
+}
+
+func (im *importer) addLine(line []byte) error {
+	if len(line) == 0 {
+		return nil
+	}
+	raw, decodeErr := base64.StdEncoding.AppendDecode(nil, line)
+	signed, err := record.Parse(raw)
+	if err := cmp.Or(decodeErr, err); err != nil {
+		return fail(exitInvalid, "not a line from \"ark genesis enrol\": %w", err)
+	}
+	return im.add(signed)
+}
+
+func (im *importer) add(r *record.Record) error {
+	if r.Name == record.RosterName || r.Version != 1 {
+		return fail(exitInvalid, "%s version %d is not a claim", r.Name, r.Version)
+	}
+	if im.waiting = append(im.waiting, r); len(im.waiting) < importWindow {
+		return nil
+	}
+	return im.flush()
+}
+
+func (im *importer) flush() error {
+	var verifiers errgroup.Group
+	verifiers.SetLimit(runtime.GOMAXPROCS(0))
+	for chunk := range slices.Chunk(im.waiting, importChunk) {
+		verifiers.Go(func() error {
+			for i, err := range record.VerifyAll(im.genesis.ID(), chunk, make([]*record.Record, len(chunk))) {
+				if err != nil {
+					return fail(exitInvalid, "%s: %w", chunk[i].Name, err)
+				}
+			}
+			return nil
+		})
+	}
+	if err := verifiers.Wait(); err != nil {
+		return err
+	}
+	byShard := make([][]*record.Record, len(im.shards))
+	for _, r := range im.waiting {
+		shard := r.Slot().Name.Shard(len(im.shards))
+		byShard[shard] = append(byShard[shard], r)
+	}
+	for shard, records := range byShard {
+		if err := im.shards[shard].Add(records...); errors.Is(err, record.ErrWrongParent) {
+			return fail(exitInvalid, "a name is claimed twice; decide whose it is, and remove the other claim: %w", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	im.names, im.waiting = im.names+len(im.waiting), nil
+	return nil
+}

@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/internal/gateway/httpapi"
+	"github.com/ark-registry/ark/internal/headroom"
+	"github.com/ark-registry/ark/internal/mirror"
+)
+
+type mirrorFlags struct {
+	listen, http, admin, data, limits string
+	shards                            []int
+}
+
+func (a *app) mirrorCommand() *cobra.Command {
+	var f mirrorFlags
+	cmd := &cobra.Command{
+		Use:   "mirror",
+		Short: "Run a mirror, with the web page, HTTP API and RDAP",
+		Long: `Run a mirror: it fetches every name, follows the operators, and answers lookups with proofs.
+It needs no key and nobody's permission, since clients trust it for nothing.`,
+		Example: "  ark mirror --genesis genesis.json --data /var/lib/ark-mirror --listen :7300 --http :8300",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return a.mirror(cmd.Context(), f) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.data, "data", "", "`directory` for its copy of the names (default: in --home)")
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:7300", "`address` for clients")
+	flags.StringVar(&f.http, "http", "127.0.0.1:8300", "`address` for the web page, HTTP API and RDAP; empty for none")
+	flags.StringVar(&f.limits, "limits", "", "a TOML `file` with a [limits] table, as in an operator's configuration")
+	flags.IntSliceVar(&f.shards, "shard", nil, "serve only these shards")
+	registerAdmin(cmd, &f.admin)
+	return cmd
+}
+
+func registerAdmin(cmd *cobra.Command, addr *string) {
+	cmd.Flags().StringVar(addr, "admin", "", "`address` for /metrics, /healthz and /readyz")
+}
+
+func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
+	v, err := a.verifier()
+	if err != nil {
+		return err
+	}
+	settings := mirror.Config{Genesis: v.Genesis(), Shards: f.shards, Limits: admit.Default()}
+	if f.limits != "" {
+		if settings.Limits, err = config.ReadLimits(f.limits); err != nil {
+			return fail(exitUsage, "%w", err)
+		}
+	}
+	if slices.ContainsFunc(f.shards, func(shard int) bool { return shard < 0 || shard >= v.Shards() }) {
+		return fail(exitUsage, "the registry's shards are 0 to %d", v.Shards()-1)
+	}
+	if f.data == "" {
+		f.data = a.registryPath(v, "mirror")
+	}
+	dirs := make([]*disk.Dir, v.Shards())
+	for shard := range dirs {
+		if dirs[shard], err = disk.OpenDir(shardDir(f.data, shard)); err != nil {
+			return err
+		}
+		defer dirs[shard].Close()
+	}
+	if settings.Listener, err = net.Listen("tcp", f.listen); err != nil {
+		return err
+	}
+	defer settings.Listener.Close()
+
+	// The HTTP API is a client like any other, of this mirror first, and asks for all of its users from one address.
+	self := ownAddr(settings.Listener)
+	a.mirrors = append([]string{self.String()}, a.mirrors...)
+	settings.Limits.Trusted = append(settings.Limits.Trusted, netip.PrefixFrom(self.Addr(), self.Addr().BitLen()))
+
+	headroom.Tune()
+	var ready atomic.Bool
+	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
+		return a.serve(ctx, config.Log{}, func(s *service) error {
+			s.log.Info("starting", "registry", v.ID(), "addr", settings.Listener.Addr().String(), "data", f.data)
+			settings.FS = func(shard int) disk.FS { return dirs[shard] }
+			settings.Log, settings.Metrics, settings.Ready = s.log, s.metrics, func() { ready.Store(true) }
+			s.tasks.Go(func() error { return mirror.Run(s.ctx, settings) })
+			if err := s.serveHTTP("web page, API and RDAP", f.http, httpapi.New(c), settings.Limits); err != nil {
+				return err
+			}
+			return s.serveAdmin(f.admin, readyWhen(&ready, "catching up"))
+		})
+	})
+}
+
+// ownAddr is where this process can reach its own listener.
+func ownAddr(listener net.Listener) netip.AddrPort {
+	addr := listener.Addr().(*net.TCPAddr).AddrPort()
+	if addr.Addr().IsUnspecified() {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), addr.Port())
+	}
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}

@@ -1,0 +1,202 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/internal/headroom"
+	"github.com/ark-registry/ark/internal/ledger"
+	"github.com/ark-registry/ark/internal/operator"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+func (a *app) operatorCommand() *cobra.Command {
+	var imported string
+	initialise := configured(&cobra.Command{
+		Use:   "init",
+		Short: "Prepare the data directory, once, before the registry's first start",
+		Long: `Prepare the data directory, and so declare that this key has never signed anything.
+
+Never use it after losing a disk, or to join a running registry: just use "run", which finds the
+directory empty and recovers safely from the other operators.`,
+	}, func(_ context.Context, s *operatorSetup) error { return a.initOperator(s, imported) })
+	initialise.Flags().StringVar(&imported, "import", "", "the --ledger `directory` of \"ark genesis import\"")
+
+	return group("operator", "Run one of the operators", "Run one shard of one operator. deploy/operator.toml explains the configuration file, and\ndocs/operating.md everything else.",
+		a.operatorSeatCommand(),
+		configured(&cobra.Command{Use: "check", Short: "Check the configuration file, the key and the genesis file"}, a.checkOperator),
+		initialise,
+		configured(&cobra.Command{Use: "run", Short: "Serve until interrupted"}, a.runOperator))
+}
+
+// An operatorSetup is a configuration file, and the files that it names.
+type operatorSetup struct {
+	config.Operator
+	genesis *roster.Genesis
+	key     record.PrivateKey
+}
+
+func configured(cmd *cobra.Command, run func(context.Context, *operatorSetup) error) *cobra.Command {
+	path := cmd.Flags().StringP("config", "c", "", "the configuration `file`")
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		setup, err := readOperatorSetup(*path)
+		if err != nil {
+			return fail(exitUsage, "%w", err)
+		}
+		return run(cmd.Context(), setup)
+	}
+	return required(cmd, "config")
+}
+
+func readOperatorSetup(path string) (s *operatorSetup, err error) {
+	s = &operatorSetup{genesis: new(roster.Genesis)}
+	if s.Operator, err = config.ReadOperator(path); err != nil {
+		return nil, err
+	}
+	if err := files.ReadJSON(s.Genesis, s.genesis); err != nil {
+		return nil, fmt.Errorf("%s: genesis: %w", path, err)
+	}
+	if s.key, err = keyfile.Read(s.Key); err != nil {
+		return nil, fmt.Errorf("%s: key: %w", path, err)
+	}
+	if last := s.genesis.Roster.Shards() - 1; s.Shard > last {
+		return nil, fmt.Errorf("%s: shard is %d, but the registry's last is %d", path, s.Shard, last)
+	}
+	return s, nil
+}
+
+func (a *app) checkOperator(_ context.Context, s *operatorSetup) error {
+	seat, founder := s.genesis.Roster.Seat(s.key.Public())
+	a.report(map[string]any{"registry": s.genesis.ID(), "key": s.key.Public(), "shard": s.Shard, "in_genesis": founder}, func() {
+		a.printf("The configuration is good, for shard %d of registry %.16s.", s.Shard, s.genesis.ID())
+		if founder {
+			a.field(fmt.Sprint("seat ", seat), describeOperator(s.genesis.Roster.Operators[seat]))
+		} else {
+			a.printf("The key is not in the genesis file, so \"run\" will wait for a roster that lists it.")
+		}
+	})
+	return nil
+}
+
+func (a *app) initOperator(s *operatorSetup, imported string) error {
+	if _, founder := s.genesis.Roster.Seat(s.key.Public()); !founder {
+		return fail(exitUsage, "the key in %s is not in the genesis file. A newcomer needs no init: use \"ark operator run\".", s.Key)
+	}
+	data, err := disk.OpenDir(s.Data)
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	if names, err := data.List(); err != nil {
+		return err
+	} else if len(names) > 0 {
+		return fail(exitUsage, "%s is not empty. If it is this operator's data, use \"ark operator run\".", s.Data)
+	}
+	if imported != "" {
+		if err := checkImport(s, shardDir(imported, s.Shard)); err != nil {
+			return err
+		}
+	} else if len(s.genesis.Imported) > 0 {
+		a.notef("no --import: the imported names will be fetched from the operators that have them")
+	}
+	if err := operator.Init(data); err != nil {
+		return err
+	}
+	if imported != "" {
+		if err := copyDir(shardDir(imported, s.Shard), s.Data); err != nil {
+			return err
+		}
+	}
+	a.report(map[string]any{"data": s.Data}, func() { a.printf("Prepared %s. Next: ark operator run", s.Data) })
+	return nil
+}
+
+// checkImport makes sure that dir holds the checkpoint 0 of the genesis file.
+func checkImport(s *operatorSetup, dir string) error {
+	wrong := fail(exitUsage, "%s does not hold this registry's import. Use the ledger and the genesis file that one run of \"ark genesis import\" wrote.", dir)
+	if _, err := os.Stat(dir); err != nil || len(s.genesis.Imported) == 0 {
+		return wrong
+	}
+	fs, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	defer fs.Close()
+	l, err := ledger.Open(fs, cert.NewVerifier(s.genesis), s.Shard)
+	if err != nil {
+		return errors.Join(wrong, err)
+	}
+	defer l.Close()
+	if l.Checkpoint() == nil {
+		return wrong
+	}
+	return nil
+}
+
+func copyDir(from, to string) error {
+	entries, err := os.ReadDir(from)
+	for _, entry := range entries {
+		err = errors.Join(err, copyFile(filepath.Join(from, entry.Name()), filepath.Join(to, entry.Name())))
+	}
+	return err
+}
+
+func copyFile(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(target, source)
+	return errors.Join(err, target.Sync(), target.Close())
+}
+
+func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
+	data, err := disk.OpenDir(setup.Data)
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	listener, err := net.Listen("tcp", setup.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	headroom.Tune()
+	return a.serve(ctx, setup.Log, func(s *service) error {
+		s.log.Info("starting", "registry", setup.genesis.ID(), "key", setup.key.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
+		o, err := operator.New(operator.Config{
+			Genesis: setup.genesis, Key: setup.key, Shard: setup.Shard, FS: data, Listener: listener,
+			Limits: setup.Limits, Log: s.log, Metrics: s.metrics,
+		})
+		if err != nil {
+			return err
+		}
+		s.tasks.Go(func() error { return o.Run(s.ctx) })
+		return s.serveAdmin(setup.Admin, func() error {
+			if state := o.Status().State; state != wire.Live {
+				return errors.New(state.String())
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,252 @@
+package cli
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+func (a *app) keygenCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "keygen [FILE]",
+		Short: "Make a key",
+		Long: `Make a private key that only you can read, and write its public half beside it as a .pub file.
+Without FILE it is owner.key in --home, which the other commands use when given no --key.
+
+A lost key loses its names, and nobody can give them back. Keep a copy, or give each name a
+second key: see "ark claim --help".`,
+		Example: "  ark keygen\n  ark keygen recovery.key",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			path := append(args, a.defaultKey())[0]
+			key, err := keyfile.Generate(path)
+			if err != nil {
+				return taken(err)
+			}
+			a.report(map[string]any{"public_key": key.Public(), "private_file": path, "public_file": keyfile.PublicPath(path)}, func() {
+				a.printf("Made the key %v.", key.Public())
+				a.field("private", path+" (keep a copy: a lost key loses its names)")
+				a.field("public", keyfile.PublicPath(path))
+			})
+			return nil
+		},
+	}
+}
+
+// ownerFlags name an owner.
+type ownerFlags struct {
+	keys      []string
+	threshold int
+}
+
+func (f *ownerFlags) register(cmd *cobra.Command, flag, usage string) {
+	cmd.Flags().StringSliceVar(&f.keys, flag, nil, usage+": a public `key`, or its .pub file; repeat for up to 8")
+	cmd.Flags().IntVar(&f.threshold, "threshold", 0, "how many of those keys must sign each change")
+}
+
+// owner returns the keys named, or else the signing keys.
+func (f *ownerFlags) owner(signers []record.PrivateKey) (record.Owner, error) {
+	owner := record.Owner{Threshold: f.threshold}
+	for _, arg := range f.keys {
+		key, err := keyfile.Public(arg)
+		if err != nil {
+			return owner, fail(exitUsage, "%w", err)
+		}
+		owner.Keys = append(owner.Keys, key)
+	}
+	if len(f.keys) == 0 {
+		for _, key := range signers {
+			owner.Keys = append(owner.Keys, key.Public())
+		}
+	}
+	// The same keys make the same owner, in whatever order they were typed.
+	slices.SortFunc(owner.Keys, func(j, k record.PublicKey) int { return bytes.Compare(j[:], k[:]) })
+	if owner.Threshold == 0 && len(owner.Keys) != 1 {
+		return owner, fail(exitUsage, "say with --threshold how many of the %d keys must sign", len(owner.Keys))
+	} else if owner.Threshold == 0 {
+		owner.Threshold = 1
+	}
+	return owner, nil
+}
+
+// dataFlags give a name's data.
+type dataFlags struct {
+	file string
+	raw  bool
+}
+
+func (f *dataFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVarP(&f.file, "file", "f", "", "read the data from a zone `file`, or - for standard input")
+	cmd.Flags().BoolVar(&f.raw, "raw", false, "do not check that the data is zone-file text")
+}
+
+// data returns the file's contents, and then the lines.
+func (f *dataFlags) data(name string, lines []string) (data []byte, err error) {
+	switch f.file {
+	case "":
+	case "-":
+		data, err = io.ReadAll(io.LimitReader(os.Stdin, record.MaxSize))
+	default:
+		data, err = os.ReadFile(f.file)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(lines) > 0 {
+		if len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
+			data = append(data, '\n')
+		}
+		data = append(data, strings.Join(lines, "\n")+"\n"...)
+	}
+	if f.raw {
+		return data, nil
+	}
+	if err := zone.Check(name, data); err != nil {
+		return nil, fail(exitUsage, "%w\nWrite zone-file lines, such as '@ A 192.0.2.1' or 'www CNAME @'. Free text goes after a ';'.", err)
+	}
+	return data, nil
+}
+
+// ownedName is name, for a command that cannot be used on the roster.
+func (a *app) ownedName(typed string) (string, error) {
+	if typed == record.RosterName {
+		return "", fail(exitUsage, "the roster is changed with \"ark roster\"")
+	}
+	return a.name(typed)
+}
+
+// claimFlags describe a first record.
+type claimFlags struct {
+	writeFlags
+	ownerFlags
+	dataFlags
+}
+
+func (f *claimFlags) register(cmd *cobra.Command) {
+	f.ownerFlags.register(cmd, "owner", "the owner, if not just the signing key")
+	f.dataFlags.register(cmd)
+}
+
+func (a *app) claimChange(f *claimFlags, args []string) (ch change, err error) {
+	ch.Verb = claim
+	if ch.Name, err = a.ownedName(args[0]); err != nil {
+		return ch, err
+	}
+	if ch.Data, err = f.data(ch.Name, args[1:]); err != nil {
+		return ch, err
+	}
+	signers, err := a.signers(&f.writeFlags)
+	if err != nil {
+		return ch, err
+	}
+	ch.Owner, err = f.owner(signers)
+	return ch, err
+}
+
+const rerunHelp = `
+
+The write is saved once 9 operators have certified it, and the certificate is kept in --home.
+If the command is interrupted, or the outcome is unknown, run it again: it sends the same signed
+record, and never applies a change twice. If the keys needed are on several machines, use --propose.`
+
+func (a *app) claimCommand() *cobra.Command {
+	var f claimFlags
+	cmd := &cobra.Command{
+		Use:   "claim NAME [LINE...]",
+		Short: "Register a name",
+		Long:  "Register a name that has no owner. Each LINE is a line of its zone file." + rerunHelp,
+		Example: `  ark claim example '@ A 192.0.2.1' 'www CNAME @'
+  ark claim example --key me.key --owner me.pub --owner recovery.pub --threshold 1`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ch, err := a.claimChange(&f, args)
+			if err != nil {
+				return err
+			}
+			return a.write(cmd.Context(), &f.writeFlags, ch)
+		},
+	}
+	f.writeFlags.register(cmd)
+	f.register(cmd)
+	return cmd
+}
+
+func (a *app) setCommand() *cobra.Command {
+	var f writeFlags
+	var data dataFlags
+	cmd := &cobra.Command{
+		Use:     "set NAME [LINE...]",
+		Short:   "Replace a name's DNS records and text",
+		Long:    "Replace all of a name's data. Each LINE is a line of its zone file; free text goes after a ';'." + rerunHelp,
+		Example: "  ark set example '@ A 192.0.2.2' '@ MX 10 mail' '; write to us at ...'\n  ark set example --file example.zone",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if len(args) == 1 && data.file == "" {
+				return fail(exitUsage, "give the new data as lines, or with --file. To remove it all, use --file /dev/null.")
+			}
+			ch := change{Verb: set}
+			if ch.Name, err = a.ownedName(args[0]); err != nil {
+				return err
+			}
+			if ch.Data, err = data.data(ch.Name, args[1:]); err != nil {
+				return err
+			}
+			return a.write(cmd.Context(), &f, ch)
+		},
+	}
+	f.register(cmd)
+	data.register(cmd)
+	return cmd
+}
+
+func (a *app) transferCommand() *cobra.Command {
+	var f writeFlags
+	var to ownerFlags
+	cmd := &cobra.Command{
+		Use:     "transfer NAME --to KEY",
+		Short:   "Hand a name to a new owner, or change its keys",
+		Long:    "Hand a name, with its data, to a new owner. Only the new owner can hand it back." + rerunHelp,
+		Example: "  ark transfer example --to bob.pub\n  ark transfer example --to a.pub --to b.pub --to c.pub --threshold 2",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			ch := change{Verb: transfer}
+			if ch.Name, err = a.ownedName(args[0]); err != nil {
+				return err
+			}
+			if ch.Owner, err = to.owner(nil); err != nil {
+				return err
+			}
+			return a.write(cmd.Context(), &f, ch)
+		},
+	}
+	f.register(cmd)
+	to.register(cmd, "to", "the new owner")
+	return required(cmd, "to")
+}
+
+func (a *app) releaseCommand() *cobra.Command {
+	var f writeFlags
+	cmd := &cobra.Command{
+		Use:   "release NAME",
+		Short: "Give a name up, for anyone to claim",
+		Long:  "Give a name up. Its data is removed, its history stays, and anyone may claim it." + rerunHelp,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := a.ownedName(args[0])
+			if err != nil {
+				return err
+			}
+			return a.write(cmd.Context(), &f, change{Verb: release, Name: name})
+		},
+	}
+	f.register(cmd)
+	return cmd
+}

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/lookalike"
+	"github.com/ark-registry/ark/record"
+)
+
+func (a *app) lookupCommand() *cobra.Command {
+	var allowStale bool
+	var out string
+	cmd := &cobra.Command{
+		Use:   "lookup NAME",
+		Short: "Show a name's owner and data, proven fresh",
+		Long: `Show a name's newest record, with proof from 9 operators that nothing newer was saved before the
+lookup began. That a name has no owner is proven in the same way.`,
+		Example: "  ark lookup example\n  ark lookup example --json | jq -r .record.data",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := a.name(args[0])
+			if err != nil {
+				return err
+			}
+			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+				result, err := a.lookup(ctx, c, name, allowStale)
+				if err != nil {
+					return err
+				}
+				if out != "" && result.Record != nil {
+					if err := writeProofs(out, encodeProofs(c.Verifier(), certificateBlock, result.Certified())); err != nil {
+						return err
+					}
+				}
+				return a.reportLookup(c, result)
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&allowStale, "allow-stale", false, "if freshness cannot be proven, accept a certified record that may be out of date")
+	cmd.Flags().StringVarP(&out, "out", "o", "", "write the record's certificate to this `file`")
+	return cmd
+}
+
+func (a *app) lookup(ctx context.Context, c *client.Client, name string, allowStale bool) (*client.Result, error) {
+	try := func(lookup func(context.Context, string) (*client.Result, error)) (*client.Result, error) {
+		ctx, cancel := context.WithTimeout(ctx, a.timeout)
+		defer cancel()
+		return lookup(ctx, name)
+	}
+	result, err := try(c.Lookup)
+	if err == nil {
+		return result, nil
+	}
+	if !allowStale {
+		return nil, fail(exitUnavailable, "no answer for %s can be proven fresh: %w\nSee \"ark status\", or use --allow-stale for a record that may be out of date.", name, err)
+	}
+	if result, err = try(c.LookupStale); err != nil {
+		return nil, fail(exitUnavailable, "no operator or mirror answers for %s: %w\nSee \"ark status\".", name, err)
+	}
+	return result, nil
+}
+
+func (a *app) reportLookup(c *client.Client, result *client.Result) error {
+	view := struct {
+		Name     string      `json:"name"`
+		Record   *recordView `json:"record"` // null if never claimed
+		Fresh    bool        `json:"fresh"`
+		Vouchers []string    `json:"vouchers"`
+		Warning  string      `json:"warning,omitempty"`
+	}{Name: result.Name, Fresh: result.Fresh, Vouchers: operatorNames(c.Verifier().Roster(), result.Vouchers), Warning: lookalike.Warning(result.Name)}
+	if result.Record != nil {
+		view.Record = viewRecord(result.Record)
+	}
+	a.report(view, func() {
+		if !view.Fresh {
+			a.printf("NOT PROVEN FRESH: this was true once, but may have changed since.")
+		}
+		if view.Record == nil {
+			a.printf("%s has never been claimed.", view.Name)
+		} else {
+			a.printf("%s version %d", view.Name, view.Record.Version)
+			a.printRecord(view.Record)
+		}
+		if view.Fresh {
+			a.field("fresh", fmt.Sprintf("say %d operators: %s", len(view.Vouchers), strings.Join(view.Vouchers, ", ")))
+		}
+	})
+	switch {
+	case view.Record != nil && view.Record.Owner != nil:
+		return nil
+	case !view.Fresh:
+		return fail(exitUnavailable, "%s had no owner, but may have one now", view.Name)
+	}
+	return fail(exitNoOwner, "%s has no owner", view.Name)
+}
+
+func (a *app) historyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "history NAME",
+		Short: "Show every version of a name",
+		Long:  "Show every version of a name, oldest first. The newest is proven fresh, and each links to the one before.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := a.name(args[0])
+			if err != nil {
+				return err
+			}
+			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+				records, err := c.History(ctx, name)
+				if err != nil {
+					return fail(exitUnavailable, "cannot read the history of %s: %w\nSee \"ark status\".", name, err)
+				}
+				return a.reportHistory(name, records)
+			})
+		},
+	}
+}
+
+func (a *app) reportHistory(name string, records []*record.Record) error {
+	if len(records) == 0 {
+		return fail(exitNoOwner, "%s has never been claimed", name)
+	}
+	var versions []*recordView
+	for _, r := range records {
+		versions = append(versions, viewRecord(r))
+	}
+	a.report(map[string]any{"name": name, "versions": versions}, func() {
+		var previous record.Owner
+		for i, r := range records {
+			a.printf("%s version %d: %s", name, r.Version, event(previous, r))
+			a.printRecord(versions[i])
+			previous = r.Owner
+		}
+	})
+	return nil
+}
+
+func event(previous record.Owner, r *record.Record) string {
+	switch {
+	case r.Name == record.RosterName:
+		return "the operators"
+	case previous.IsNobody():
+		return "claimed"
+	case r.Owner.IsNobody():
+		return "released"
+	case !r.Owner.Equal(previous):
+		return "transferred"
+	}
+	return "data set"
+}

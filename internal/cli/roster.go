@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+func (a *app) rosterCommand() *cobra.Command {
+	sign := a.signCommand()
+	sign.Example = "  ark roster sign change.json --review\n  ark roster sign change.json --key offline.key"
+	return group("roster", "Show the operators, or replace one", `The roster lists the operators. It changes one seat at a time, with the signatures of 9 of their
+offline keys: one party proposes, each signer works separately and offline, and anyone submits.
+docs/operating.md has the whole procedure.`,
+		a.rosterShowCommand(), a.rosterProposeCommand(), sign, a.submitCommand())
+}
+
+// newestRoster returns the roster, proven fresh.
+func newestRoster(ctx context.Context, c *client.Client) (*roster.Roster, error) {
+	result, err := c.Lookup(ctx, record.RosterName)
+	if err != nil {
+		return nil, fail(exitUnavailable, "cannot read the roster: %w\nSee \"ark status\".", err)
+	}
+	if result.Record == nil {
+		return c.Verifier().Genesis().Roster, nil
+	}
+	return roster.Parse(result.Record)
+}
+
+func (a *app) rosterShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show",
+		Short: "Show the newest roster",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+				newest, err := newestRoster(ctx, c)
+				if err != nil {
+					return err
+				}
+				view := viewRecord(newest.Record)
+				a.report(view, func() {
+					a.printf("Roster %d", view.Version)
+					a.printRecord(view)
+				})
+				return nil
+			})
+		},
+	}
+}
+
+func (a *app) rosterProposeCommand() *cobra.Command {
+	var replace, out string
+	cmd := &cobra.Command{
+		Use:   "propose SEAT-FILE --replace OPERATOR --out DRAFT",
+		Short: "Draft the next roster",
+		Long: `Draft the next roster, in which one seat goes to the party in SEAT-FILE (see "ark operator seat").
+The same serves for an operator's new key or new address.`,
+		Example: "  ark roster propose norway.json --replace iceland --out change.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			newcomer, err := readSeat(args[0])
+			if err != nil {
+				return err
+			}
+			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+				newest, err := newestRoster(ctx, c)
+				if err != nil {
+					return err
+				}
+				seat, err := findSeat(newest, replace)
+				if err != nil {
+					return err
+				}
+				next, err := newest.Replace(seat, newcomer)
+				if err != nil {
+					return err
+				}
+				return a.propose(c.Verifier(), out, next, newest.Record, nil)
+			})
+		},
+	}
+	cmd.Flags().StringVar(&replace, "replace", "", "the `operator` that leaves: its name, or its seat's number")
+	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the draft to")
+	return required(cmd, "replace", "out")
+}
+
+func findSeat(r *roster.Roster, operator string) (int, error) {
+	if seat, err := strconv.Atoi(operator); err == nil {
+		return seat, nil
+	}
+	seat := slices.IndexFunc(r.Operators, func(o roster.Operator) bool { return o.Name == operator })
+	if seat < 0 {
+		return 0, fail(exitUsage, "no operator is called %q. See \"ark roster show\".", operator)
+	}
+	return seat, nil
+}
+
+// printRosterChange shows every seat that differs at all: names and addresses may change in several at once.
+func (a *app) printRosterChange(before, after *roster.Roster) {
+	for seat, was := range before.Operators {
+		if now := after.Operators[seat]; fmt.Sprintf("%q", was) != fmt.Sprintf("%q", now) {
+			a.field(fmt.Sprint("seat ", seat, " was"), describeOperator(was))
+			a.field("becomes", describeOperator(now))
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/gateway/httpapi"
+)
+
+// A service is what the long-running commands share: a log, metrics, and tasks that end together.
+type service struct {
+	ctx     context.Context
+	log     *slog.Logger
+	metrics *prometheus.Registry
+	tasks   *errgroup.Group
+}
+
+// serve calls start, and then waits until a signal comes or a task fails, and for every task to end.
+func (a *app) serve(ctx context.Context, settings config.Log, start func(*service) error) error {
+	options := &slog.HandlerOptions{Level: settings.Level}
+	s := &service{log: slog.New(slog.NewTextHandler(a.stderr, options)), metrics: prometheus.NewRegistry()}
+	if a.json || settings.Format == "json" {
+		s.log = slog.New(slog.NewJSONHandler(a.stderr, options))
+	}
+	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.tasks, s.ctx = errgroup.WithContext(ctx)
+	s.tasks.Go(func() error { return start(s) })
+	if err := s.tasks.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	s.log.Info("stopped")
+	return nil
+}
+
+// serveAdmin serves metrics and health at addr, if there is one. ready says why the service should get no traffic.
+func (s *service) serveAdmin(addr string, ready func() error) error {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	return s.serveHTTP("admin", addr, mux, admit.Default())
+}
+
+func readyWhen(flag *atomic.Bool, otherwise string) func() error {
+	return func() error {
+		if !flag.Load() {
+			return errors.New(otherwise)
+		}
+		return nil
+	}
+}
+
+// serveHTTP serves handler at addr, if there is one.
+func (s *service) serveHTTP(what, addr string, handler http.Handler, limits admit.Limits) error {
+	if addr == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	s.log.Info("serving HTTP", "for", what, "addr", listener.Addr().String())
+	s.tasks.Go(func() error { return httpapi.Serve(s.ctx, listener, handler, limits) })
+	return nil
+}

@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/gateway/lookalike"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Views are what --json writes, and what the text is printed from.
+
+type recordView struct {
+	Name      string            `json:"name"`
+	Version   uint64            `json:"version"`
+	Digest    record.Digest     `json:"digest,omitzero"`
+	Owner     *record.Owner     `json:"owner"` // null once released
+	Data      string            `json:"data"`
+	Binary    []byte            `json:"binary,omitempty"`    // instead of Data, if it is not text
+	Operators []roster.Operator `json:"operators,omitempty"` // instead of Data, for the roster
+}
+
+func viewRecord(r *record.Record) *recordView {
+	view := &recordView{Name: r.Name, Version: r.Version, Digest: r.Digest()}
+	if !r.Owner.IsNobody() {
+		view.Owner = &r.Owner
+	}
+	if list, err := roster.Parse(r); err == nil {
+		view.Operators = list.Operators
+	} else if utf8.Valid(r.Data) {
+		view.Data = string(r.Data)
+	} else {
+		view.Binary = r.Data
+	}
+	return view
+}
+
+func (a *app) printRecord(r *recordView) {
+	if r.Operators == nil {
+		a.field("owner", describeOwner(r.Owner))
+	}
+	a.field("data", r.Data)
+	if r.Binary != nil {
+		a.field("data", fmt.Sprintf("%q", r.Binary))
+	}
+	for seat, o := range r.Operators {
+		a.field(fmt.Sprint("seat ", seat), describeOperator(o))
+	}
+}
+
+func describeOwner(o *record.Owner) string {
+	switch {
+	case o == nil:
+		return "nobody: the name is free to claim"
+	case len(o.Keys) == 1:
+		return o.Keys[0].String()
+	}
+	text := fmt.Sprintf("any %d of these %d keys:", o.Threshold, len(o.Keys))
+	for _, key := range o.Keys {
+		text += "\n" + key.String()
+	}
+	return text
+}
+
+func describeOperator(o roster.Operator) string {
+	return fmt.Sprintf("%s (%s) at %s\n  key     %v\n  offline %v", oneLine(o.Name), oneLine(o.Country), oneLine(strings.Join(o.Addrs, ", ")), o.Key, o.OfflineKey)
+}
+
+type certificateView struct {
+	Record     *recordView `json:"record"`
+	Signers    []string    `json:"signers"`              // none for a name imported at genesis
+	Checkpoint *uint64     `json:"checkpoint,omitempty"` // if the signers certified a checkpoint that holds the record
+	File       string      `json:"file,omitempty"`
+}
+
+func viewCertificate(v *cert.Verifier, c *cert.Certified, path string) certificateView {
+	view := certificateView{Record: viewRecord(c.Record), File: path}
+	quorum := c.Certificate
+	if quorum == nil {
+		quorum, view.Checkpoint = c.Checkpoint.Certificate, &c.Checkpoint.Number
+	}
+	if quorum != nil {
+		view.Signers = operatorNames(v.RosterAt(quorum.Members[0].Header.Roster), quorum.Signers())
+	}
+	return view
+}
+
+func (a *app) printCertificate(c certificateView) {
+	a.printRecord(c.Record)
+	signers := fmt.Sprintf("by %d operators: %s", len(c.Signers), strings.Join(c.Signers, ", "))
+	switch {
+	case c.Checkpoint == nil:
+		a.field("certified", signers)
+	case *c.Checkpoint == 0:
+		a.field("certified", "by the genesis file, as an imported name")
+	default:
+		a.field("certified", fmt.Sprintf("in checkpoint %d, %s", *c.Checkpoint, signers))
+	}
+	a.field("certificate", c.File)
+}
+
+func operatorNames(r *roster.Roster, seats roster.Set) []string {
+	names := []string{}
+	for seat := range (seats & r.Size().All()).Seats() {
+		names = append(names, r.Operators[seat].Name)
+	}
+	return names
+}
+
+// printable disarms text that a stranger wrote, so that it cannot drive the terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r == '\n' || r == '\t' || unicode.IsGraphic(r) {
+			return r
+		}
+		return utf8.RuneError
+	}, text)
+}
+
+func oneLine(text string) string { return strings.Join(strings.Fields(printable(text)), " ") }
+
+// name makes what was typed canonical, and warns if it could be taken for another name.
+func (a *app) name(typed string) (string, error) {
+	name, err := record.Canonical(typed)
+	if err != nil {
+		return "", err
+	}
+	if warning := lookalike.Warning(name); warning != "" {
+		a.notef("warning: look-alike name: %s is written %s. %s", name, lookalike.Unicode(name), warning)
+	}
+	return name, nil
+}
