@@ -24,9 +24,7 @@ type contest struct {
 
 	resendAt time.Time
 	pause    time.Duration
-	// Operators that had not yet seen the version before are offered the record once more, without waiting for resendAt.
-	behind, nudged roster.Set
-	walking        bool // the name has moved on, and its history is being fetched
+	walking  bool // the name has moved on, and its history is being fetched
 }
 
 // An endorsement is verified. It has the record's body if the operator sent that along.

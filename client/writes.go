@@ -9,7 +9,6 @@ import (
 	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/internal/wire"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
 const (
@@ -126,19 +125,19 @@ func (ws *writes) giveUp(w *write, cause error, then *after) {
 func (ws *writes) run() {
 	ws.loop.Run(ws.ctx, func(now time.Time) (sent int, again bool) {
 		ready := ws.ready()
-		var out outbox
+		var records [][]byte
 		ws.locked(func(then *after) {
 			if now.Sub(ws.swept) >= sweepEvery {
 				ws.swept = now
-				ws.sweep(now, &out, then)
+				records = ws.sweep(now, then)
 			}
 			if ready {
-				sent = ws.reveal(now, &out)
+				sent, records = len(ws.unsent), append(records, ws.reveal(now)...)
 			}
 			again = len(ws.unsent)+len(ws.contests) > 0
 		})
 		for _, s := range ws.operators {
-			s.submit(slices.Concat(out.all, out.only[s.seat]))
+			s.submit(records)
 		}
 		return sent, again
 	})
@@ -153,12 +152,6 @@ func (ws *writes) run() {
 			}
 		}
 	})
-}
-
-// An outbox holds encoded records for all operators, and for single ones.
-type outbox struct {
-	all  [][]byte
-	only [roster.MaxSeats][][]byte
 }
 
 func (s *server) submit(records [][]byte) {
@@ -193,8 +186,8 @@ func (ws *writes) ready() bool {
 	return connecting == 0 || time.Since(ws.quorumSince) > connectGrace
 }
 
-// reveal sends the new writes, and returns how many there were.
-func (ws *writes) reveal(now time.Time, out *outbox) int {
+// reveal opens contests for the new writes, and returns their records, which must then be sent.
+func (ws *writes) reveal(now time.Time) (records [][]byte) {
 	for _, w := range ws.unsent {
 		if w.ended {
 			continue
@@ -205,16 +198,15 @@ func (ws *writes) reveal(now time.Time, out *outbox) int {
 			ws.contests[c.slot] = c
 		}
 		w.sent, c.writes, ws.byDigest[w.record.Digest()] = true, append(c.writes, w), c
-		out.all = append(out.all, w.record.Bytes())
+		records = append(records, w.record.Bytes())
 	}
-	n := len(ws.unsent)
 	clear(ws.unsent)
 	ws.unsent = ws.unsent[:0]
-	return n
+	return records
 }
 
-// sweep ends the writes whose time is up, and submits again where an outcome is overdue.
-func (ws *writes) sweep(now time.Time, out *outbox, then *after) {
+// sweep ends the writes whose time is up, and returns the records to submit again because an outcome is overdue.
+func (ws *writes) sweep(now time.Time, then *after) (records [][]byte) {
 	over := func(w *write) bool {
 		if !w.ended && (!w.deadline.IsZero() && now.After(w.deadline) || !w.sent && now.Sub(w.began) > connectTimeout) {
 			ws.giveUp(w, context.DeadlineExceeded, then)
@@ -230,21 +222,13 @@ func (ws *writes) sweep(now time.Time, out *outbox, then *after) {
 			}
 		}
 		ws.prune(c, over)
-		if len(c.writes) == 0 {
-			continue
-		}
-		// One record draws the slot's outcome for all who wait on it.
-		w := c.writes[0]
-		if now.After(c.resendAt) {
+		if len(c.writes) > 0 && now.After(c.resendAt) {
 			c.pause = min(2*c.pause, longestResend)
-			c.resendAt, c.behind, c.nudged = now.Add(c.pause), 0, 0
-			out.all = append(out.all, w.record.Bytes())
+			c.resendAt = now.Add(c.pause)
+			records = append(records, c.writes[0].record.Bytes()) // one draws the outcome for all
 		}
-		for seat := range (c.behind &^ c.nudged).Seats() {
-			out.only[seat] = append(out.only[seat], w.record.Bytes())
-		}
-		c.nudged |= c.behind
 	}
+	return records
 }
 
 // prune drops the writes that are over, and the contest with the last of them.
@@ -287,19 +271,16 @@ func (ws *writes) refused(s *server, m *wire.Refusal) {
 		if c == nil || s.seat == noSeat {
 			return
 		}
-		if m.Reason == wire.FutureVersion {
-			c.behind = c.behind.With(s.seat)
-		}
 		for _, w := range c.writes {
 			if w.record.Digest() == m.Record && !w.ended {
-				ws.weigh(c, w, s.seat, m, then)
+				ws.weigh(w, s.seat, m, then)
 			}
 		}
 	})
 }
 
 // weigh ends a write once so many have refused it for one reason that an honest operator is among them.
-func (ws *writes) weigh(c *contest, w *write, seat int, m *wire.Refusal, then *after) {
+func (ws *writes) weigh(w *write, seat int, m *wire.Refusal, then *after) {
 	if w.refusals == nil {
 		w.refusals = map[int]*wire.Refusal{}
 	}
@@ -318,7 +299,7 @@ func (ws *writes) weigh(c *contest, w *write, seat int, m *wire.Refusal, then *a
 	case m.Reason == wire.Overloaded:
 		ws.holdOff[w.kind()] = time.Now().Add(min(retryTime(m), longestHoldOff))
 		ws.giveUp(w, ErrOverloaded, then)
-	case m.Reason == wire.FutureVersion && agreeing >= size.Quorum() && c.pause == longestResend:
+	case m.Reason == wire.FutureVersion && agreeing >= size.Quorum():
 		ws.giveUp(w, ErrFutureVersion, then)
 	}
 }

@@ -1,0 +1,423 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/transport"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+var alice, bob = record.GenerateKey(), record.GenerateKey()
+
+func sole(key record.PrivateKey) record.Owner { return record.Sole(key.Public()) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func start(t *testing.T, options inproc.Options) (context.Context, *inproc.Cluster, *client.Client) {
+	t.Parallel()
+	cluster := inproc.Start(t, options)
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	t.Cleanup(cancel)
+	return ctx, cluster, cluster.Client()
+}
+
+func claim(cluster *inproc.Cluster, name string, key record.PrivateKey) *record.Record {
+	return must(record.Content{Name: name, Version: 1, Owner: sole(key)}.Sign(cluster.Genesis.ID(), nil, key))
+}
+
+// expect returns a check of a write's outcome, whose certificate must convince a stranger.
+func expect(t *testing.T, cluster *inproc.Cluster, saved bool, version uint64) func(*client.Outcome, error) *client.Outcome {
+	return func(o *client.Outcome, err error) *client.Outcome {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if o.Saved != saved || o.Certified.Record.Version != version {
+			t.Fatalf("saved %t at version %d, want %t at %d", o.Saved, o.Certified.Record.Version, saved, version)
+		}
+		if err := cert.NewVerifier(cluster.Genesis).Certified(o.Certified); err != nil {
+			t.Fatal(err)
+		}
+		return o
+	}
+}
+
+func wantRefused(t *testing.T, err, reason error) {
+	t.Helper()
+	if _, refused := errors.AsType[*client.RefusedError](err); !refused || !errors.Is(err, reason) || errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("got %v, want a refusal for %v", err, reason)
+	}
+}
+
+// A tap lets a test see, change or drop (by returning nil) what a server sends and receives.
+type tap struct {
+	transport.Conn
+	out, in func(transport.Conn, wire.Message) wire.Message
+}
+
+func (c *tap) Send(m wire.Message) {
+	if c.out != nil {
+		m = c.out(c.Conn, m)
+	}
+	if m != nil {
+		c.Conn.Send(m)
+	}
+}
+
+func (c *tap) Recv() (m wire.Message, err error) {
+	for m == nil && err == nil {
+		if m, err = c.Conn.Recv(); err == nil && c.in != nil {
+			m = c.in(c.Conn, m)
+		}
+	}
+	return m, err
+}
+
+func tapped(choose func(inproc.Server) tap) func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+	return func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		chosen := choose(s)
+		return func(conn transport.Conn) transport.Conn { return &tap{conn, chosen.out, chosen.in} }
+	}
+}
+
+func TestEveryStepOfANamesLifeCanBeRunTwice(t *testing.T) {
+	ctx, cluster, c := start(t, inproc.Options{Shards: 2, Mirrors: 1})
+	for _, name := range []string{"one.ark", "two.ark", "three.ark"} {
+		for i, step := range []func() (*client.Outcome, error){
+			func() (*client.Outcome, error) { return c.Claim(ctx, name, sole(alice), []byte("a"), alice) },
+			func() (*client.Outcome, error) { return c.Set(ctx, name, []byte("b"), alice) },
+			func() (*client.Outcome, error) { return c.Transfer(ctx, name, sole(bob), alice) },
+			func() (*client.Outcome, error) { return c.Release(ctx, name, bob) },
+			// The same bytes as version 1, whose old certificate must not pass for this claim's.
+			func() (*client.Outcome, error) { return c.Claim(ctx, name, sole(alice), []byte("a"), alice) },
+		} {
+			expect(t, cluster, true, uint64(i+1))(step())
+			expect(t, cluster, true, uint64(i+1))(step())
+		}
+		expect(t, cluster, false, 5)(c.Claim(ctx, name, sole(bob), nil, bob))
+		_, err := c.Set(ctx, name, []byte("a"), bob)
+		wantRefused(t, err, record.ErrBadSignature)
+		if history := must(c.History(ctx, name)); len(history) != 5 || history[0].Version != 1 {
+			t.Fatalf("%d versions", len(history))
+		}
+		// A slot that the name has left behind still has its own outcome.
+		if late := expect(t, cluster, false, 1)(c.Submit(ctx, claim(cluster, name, bob))); !late.Certified.Record.Owner.Equal(sole(alice)) {
+			t.Fatal("version 1 has another owner now")
+		}
+	}
+	_, err := c.Set(ctx, "unclaimed.ark", nil, alice)
+	wantRefused(t, err, client.ErrNotClaimed)
+}
+
+func TestClaimantsAllSeeOneWinner(t *testing.T) {
+	ctx, cluster, c := start(t, inproc.Options{})
+	clients, outcomes := []*client.Client{c, cluster.Client(), cluster.Client()}, make([]*client.Outcome, 90)
+	var claims sync.WaitGroup
+	for i := range outcomes {
+		claims.Go(func() {
+			outcomes[i] = must(clients[i%3].Submit(ctx, claim(cluster, "prize.ark", record.GenerateKey())))
+		})
+	}
+	claims.Wait()
+	winner, saved := must(c.Lookup(ctx, "prize.ark")).Record.Digest(), 0
+	for _, o := range outcomes {
+		if expect(t, cluster, o.Saved, 1)(o, nil).Saved {
+			saved++
+		}
+		if o.Certified.Record.Digest() != winner {
+			t.Fatal("two winners")
+		}
+	}
+	if saved != 1 {
+		t.Fatalf("%d were told that they won", saved)
+	}
+}
+
+func TestALookupSeesEveryWriteSavedBeforeItBegan(t *testing.T) {
+	ctx, cluster, writer := start(t, inproc.Options{Mirrors: 1})
+	reader, last := cluster.Client(), claim(cluster, "busy.ark", alice)
+	var saved atomic.Uint64
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	const versions = 40
+	for range 8 {
+		readers.Go(func() {
+			for floor := uint64(0); floor < versions && ctx.Err() == nil; {
+				floor = saved.Load()
+				if r, err := reader.Lookup(ctx, "busy.ark"); err != nil || floor > 0 && (r.Record == nil || r.Record.Version < floor) {
+					t.Errorf("after version %d was saved: %+v, %v", floor, r, err)
+					return
+				}
+			}
+		})
+	}
+	for range versions {
+		expect(t, cluster, true, last.Version)(writer.Submit(ctx, last))
+		saved.Store(last.Version)
+		last = must(last.Next().Sign(cluster.Genesis.ID(), last, alice))
+	}
+}
+
+func TestAProofConvincesWhoeverDrewTheNonce(t *testing.T) {
+	ctx, cluster, c := start(t, inproc.Options{})
+	must(c.Submit(ctx, claim(cluster, "a.ark", alice)))
+	nonce := [16]byte{1, 2, 3}
+	_, answer := must(c.LookupWithNonce(ctx, "a.ark", nonce)).Proof()
+	ask := &cert.Ask{Nonce: nonce, Names: []record.NameHash{record.HashName("a.ark")}}
+	must(must(cert.NewVerifier(cluster.Genesis).Answer(ask, answer)).Fresh(&answer.Items[0]))
+}
+
+func TestAWriteIsRefusedOnlyIfItCanNeverBeSaved(t *testing.T) {
+	var refusers atomic.Int32
+	var reason atomic.Uint32
+	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
+		return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+			submit, ok := m.(*wire.Submit)
+			if !ok || s.Seat >= int(refusers.Load()) {
+				return m
+			}
+			for _, raw := range submit.Records {
+				conn.Send(&wire.Refusal{Record: record.Sum(raw), Reason: wire.Reason(reason.Load()), RetryMS: 700})
+			}
+			return nil
+		}}
+	})})
+	_, err := c.Submit(ctx, must(record.Content{Name: "foreign.ark", Version: 1, Owner: sole(alice)}.Sign(record.Digest{1}, nil, alice)))
+	wantRefused(t, err, record.ErrBadSignature)
+
+	refusers.Store(1)
+	reason.Store(uint32(wire.BadSignature))
+	expect(t, cluster, true, 1)(c.Submit(ctx, claim(cluster, "slandered.ark", alice)))
+
+	// Two of four say that they are overloaded, and the other two carry the write through all the same.
+	refusers.Store(2)
+	reason.Store(uint32(wire.Overloaded))
+	_, err = c.Submit(ctx, claim(cluster, "crowded.ark", alice))
+	if !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, client.ErrOverloaded) || client.RetryAfter(err) != 700*time.Millisecond {
+		t.Fatal(err)
+	}
+	for must(c.Lookup(ctx, "crowded.ark")).Record == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func TestLostReceiptsAreMadeUpFor(t *testing.T) {
+	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+		return tap{out: func(_ transport.Conn, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Receipt); ok {
+				return nil
+			}
+			return m
+		}}
+	})})
+	expect(t, cluster, true, 1)(c.Submit(ctx, claim(cluster, "a.ark", alice)))
+}
+
+func TestForgedReceiptsAndOutcomesSaveNothing(t *testing.T) {
+	ctx, cluster, c := start(t, inproc.Options{Wrap: func(cluster *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		// Each operator signs something for the record, but only one signs an endorsement in its own name.
+		return tapped(func(inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+				submit, ok := m.(*wire.Submit)
+				if !ok {
+					return m
+				}
+				r := must(record.Parse(submit.Records[0]))
+				say := func(kind cert.Kind, seat int, key record.PrivateKey) cert.Signed {
+					header := cert.Header{Roster: 1, Seat: seat, Number: 1 << 30, Incarnations: make([]uint64, 4)}
+					return cert.NewBatch(cluster.Genesis.ID(), key, header, []cert.Entry{{Kind: kind, Slot: r.Slot(), Digest: r.Digest()}}).Signed(0)
+				}
+				vote, unsigned, borrowed := say(cert.Vote, s.Seat, cluster.Keys[s.Seat]), say(cert.Endorsement, s.Seat, bob), say(cert.Endorsement, 0, cluster.Keys[0])
+				relabelled := vote
+				relabelled.Kind = cert.Endorsement
+				for _, e := range []cert.Signed{vote, unsigned, borrowed, relabelled} {
+					conn.Send(&wire.Receipt{Header: e.Header, Endorsements: []cert.Signed{e}})
+				}
+				thrice := &cert.Quorum{Entry: borrowed.Entry, Members: slices.Repeat([]cert.Member{borrowed.Member}, 3)}
+				conn.Send(&wire.Outcome{Slot: r.Slot(), Certified: &cert.Certified{Record: r, Certificate: thrice}})
+				return nil
+			}}
+		})(cluster, s)
+	}})
+	check(t, c.Connect(ctx))
+	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+	defer cancel()
+	if o, err := c.Submit(ctx, claim(cluster, "a.ark", alice)); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatal(o, err)
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
+	var revealed atomic.Int32
+	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+		return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
+			if submit, ok := m.(*wire.Submit); ok && must(record.Parse(submit.Records[0])).Name == "secret.ark" {
+				revealed.Add(1)
+			}
+			return m
+		}}
+	})})
+	must(c.Submit(ctx, claim(cluster, "a.ark", alice)))
+	cluster.Stop(0, 1)
+	c = cluster.Client()
+	if r := must(c.LookupStale(ctx, "a.ark")); r.Fresh || r.Record == nil {
+		t.Fatalf("%+v", r)
+	}
+	if r := must(c.LookupStale(ctx, "b.ark")); r.Fresh || r.Record != nil {
+		t.Fatalf("%+v", r)
+	}
+	written := make(chan error)
+	c.SubmitAsync(claim(cluster, "secret.ark", alice), time.Time{}, func(_ *client.Outcome, err error) { go func() { written <- err }() })
+	_, err := c.Lookup(ctx, "a.ark")
+	wantRefused(t, err, client.ErrUnavailable)
+	if wantRefused(t, <-written, client.ErrUnavailable); revealed.Load() > 0 {
+		t.Fatal("the name was revealed to a minority")
+	}
+	cluster.Restart(0, 1)
+	check(t, cluster.AwaitLive(ctx))
+	expect(t, cluster, true, 2)(c.Set(ctx, "a.ark", []byte("back"), alice))
+}
+
+func TestABadMirrorIsLeft(t *testing.T) {
+	t.Parallel()
+	censored := record.HashName("censored.ark")
+	for name, misbehave := range map[string]func(transport.Conn, wire.Answer){
+		"silent": func(transport.Conn, wire.Answer) {},
+		"refusing": func(conn transport.Conn, a wire.Answer) {
+			conn.Send(&wire.Refusal{ID: a.ID, Reason: wire.NotReady, RetryMS: 1000})
+		},
+		"slow": func(conn transport.Conn, a wire.Answer) { time.AfterFunc(3*time.Second, func() { conn.Send(&a) }) },
+		"erasing": func(conn transport.Conn, a wire.Answer) {
+			a.Items = []cert.Item{{Position: a.Items[0].Position}}
+			conn.Send(&a)
+		},
+		"unvouched": func(conn transport.Conn, a wire.Answer) { a.Statements = a.Statements[1:]; conn.Send(&a) },
+		"censoring": func(conn transport.Conn, a wire.Answer) {
+			a.Items = slices.DeleteFunc(slices.Clone(a.Items), func(it cert.Item) bool { return it.Record != nil && it.Record.Slot().Name == censored })
+			if len(a.Items) > 0 {
+				conn.Send(&a)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var bad atomic.Bool
+			var asked atomic.Int64
+			ctx, cluster, c := start(t, inproc.Options{Mirrors: 1, Wrap: tapped(func(s inproc.Server) tap {
+				return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
+					a, ok := m.(*wire.Answer)
+					if !ok {
+						return m
+					}
+					if s.Mirror < 0 { // so that the mirror is the favourite while it behaves
+						time.AfterFunc(40*time.Millisecond, func() { conn.Send(m) })
+						return nil
+					}
+					if asked.Add(int64(len(a.Items))); !bad.Load() {
+						return m
+					}
+					misbehave(conn, *a)
+					return nil
+				}}
+			})})
+			must(c.Submit(ctx, claim(cluster, "censored.ark", alice)))
+			// round looks up 20 names, and reports whether most of them went to the mirror.
+			round := func() bool {
+				before := asked.Load()
+				var lookups sync.WaitGroup
+				for i := range 20 {
+					name := fmt.Sprint("free-", i)
+					if i == 10 {
+						name = "censored.ark"
+					}
+					lookups.Add(1)
+					c.LookupAsync(name, time.Time{}, func(r *client.Result, err error) {
+						defer lookups.Done()
+						if err != nil || !r.Fresh || (r.Record != nil) != (i == 10) {
+							t.Errorf("%s: %+v, %v", name, r, err)
+						}
+					})
+				}
+				lookups.Wait()
+				return asked.Load()-before > 10
+			}
+			for _, used := range []bool{true, false} {
+				for streak := 0; streak < 5 && !t.Failed(); streak++ {
+					if round() != used {
+						streak = -1
+					}
+					if ctx.Err() != nil {
+						t.Fatalf("the mirror's being used never became %t", used)
+					}
+				}
+				bad.Store(true)
+			}
+		})
+	}
+}
+
+func TestClientsAndMirrorsFollowTheRoster(t *testing.T) {
+	ctx, cluster, c := start(t, inproc.Options{Shards: 2, Mirrors: 1})
+	bystander, names := cluster.Client(), []string{"one.ark", "two.ark", "three.ark", "four.ark"}
+	for _, name := range names {
+		must(bystander.Submit(ctx, claim(cluster, name, alice)))
+	}
+	first, signers := cluster.Genesis.Roster, slices.Clone(cluster.OfflineKeys)
+	change := must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, signers...))
+	for range 2 {
+		if o := must(c.ChangeRoster(ctx, change)); !o.Saved {
+			t.Fatal("the change lost")
+		}
+	}
+	cluster.Restart(3)
+	check(t, cluster.AwaitLive(ctx))
+	cluster.Stop(0) // from here on nothing works without the newcomer
+	for i, c := range []*client.Client{bystander, cluster.Client()} {
+		for _, name := range names {
+			if o := must(c.Set(ctx, name, []byte{byte(i)}, alice)); !o.Saved || c.Verifier().Roster().Version() != 2 {
+				t.Fatalf("%+v", o)
+			}
+		}
+	}
+	if history := must(c.History(ctx, record.RosterName)); len(history) != 2 {
+		t.Fatalf("%d rosters", len(history))
+	}
+}
+
+func TestWhatIsPendingIsBoundedAndEndsWithClose(t *testing.T) {
+	ctx, cluster, _ := start(t, inproc.Options{})
+	cluster.Stop(0, 1, 2, 3)
+	c, errs := must(client.Dial(ctx, client.Config{Genesis: cluster.Genesis, MaxPending: 2})), make(chan error, 6)
+	for range 3 {
+		c.LookupAsync("a.ark", time.Time{}, func(_ *client.Result, err error) { errs <- err })
+		c.SubmitAsync(claim(cluster, "a.ark", alice), time.Time{}, func(_ *client.Outcome, err error) { errs <- err })
+	}
+	c.Close()
+	for _, reason := range []error{client.ErrOverloaded, client.ErrOverloaded, client.ErrClosed, client.ErrClosed, client.ErrClosed, client.ErrClosed} {
+		wantRefused(t, <-errs, reason)
+	}
+	_, err := c.Lookup(ctx, "a.ark")
+	wantRefused(t, err, client.ErrClosed)
+}

@@ -1,0 +1,314 @@
+// Package inproc runs a whole registry inside a test: real operators and mirrors, over TLS on loopback, with disks in
+// memory.
+package inproc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/mirror"
+	"github.com/ark-registry/ark/internal/operator"
+	"github.com/ark-registry/ark/internal/transport"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Options describe a cluster. The zero value is 4 operators, one shard and no mirror. Set ARK_TEST_LOG to see the logs.
+type Options struct {
+	Operators, Shards, Mirrors int
+	// Limits is the servers' policy. If nil, it is the default with loopback trusted.
+	Limits *admit.Limits
+	// Wrap is called as each server starts, and may return a wrapper for its connections.
+	Wrap func(c *Cluster, s Server) func(transport.Conn) transport.Conn
+	// Dial is called as each server starts, and may return its way to make connections.
+	Dial func(c *Cluster, s Server) transport.DialFunc
+}
+
+// A Server is one shard of an operator, or else a mirror.
+type Server struct {
+	Seat, Shard int // Seat is -1 for a mirror
+	Mirror      int // is -1 for an operator
+}
+
+// A Cluster is a running registry. Its methods are for one goroutine, and panic if the test's own setup fails.
+type Cluster struct {
+	Genesis           *roster.Genesis
+	Keys, OfflineKeys []record.PrivateKey // by seat
+	Disks             [][]*faultfs.Memory // by seat, then shard; replace one while its operator is stopped
+
+	options Options
+	ports   [][]*port // by seat, then shard
+	mirrors []*port
+	stops   []func() // by seat; nil while stopped
+	closers []func()
+}
+
+// Start returns a cluster whose operators are live. It is closed when the test ends.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c, err := New(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+// New is Start for those who have no test, and call Close themselves.
+func New(options Options) (*Cluster, error) {
+	options.Operators, options.Shards = max(options.Operators, 4), max(options.Shards, 1)
+	if options.Limits == nil {
+		limits := admit.Default()
+		limits.Trusted, options.Limits = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, &limits
+	}
+	n := options.Operators
+	c := &Cluster{
+		options: options, Keys: make([]record.PrivateKey, n), OfflineKeys: make([]record.PrivateKey, n),
+		Disks: make([][]*faultfs.Memory, n), ports: make([][]*port, n), stops: make([]func(), n),
+	}
+	operators := make([]roster.Operator, n)
+	for seat := range n {
+		operators[seat] = c.Newcomer(seat)
+		for _, fs := range c.Disks[seat] {
+			check(operator.Init(fs))
+		}
+	}
+	c.Genesis = &roster.Genesis{Roster: must(roster.New("test", operators))}
+	for range options.Mirrors {
+		p := c.listen()
+		c.mirrors, c.Genesis.Mirrors = append(c.mirrors, p), append(c.Genesis.Mirrors, p.Addr().String())
+	}
+	for seat := range n {
+		c.Restart(seat)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	err := c.AwaitLive(ctx)
+	for i := range c.mirrors {
+		err = errors.Join(err, c.startMirror(ctx, i))
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Newcomer stops the operator in a seat, and puts new keys, addresses and empty disks in its place, for Restart to run
+// once the roster lists them.
+func (c *Cluster) Newcomer(seat int) roster.Operator {
+	c.Stop(seat)
+	c.Keys[seat], c.OfflineKeys[seat], c.ports[seat] = record.GenerateKey(), record.GenerateKey(), nil
+	o := roster.Operator{Name: fmt.Sprint("operator-", seat), Country: "ZZ", Key: c.Keys[seat].Public(), OfflineKey: c.OfflineKeys[seat].Public()}
+	for range c.options.Shards {
+		p := c.listen()
+		c.ports[seat], o.Addrs = append(c.ports[seat], p), append(o.Addrs, p.Addr().String())
+	}
+	c.Wipe(seat)
+	return o
+}
+
+// Stop cuts the power of operators.
+func (c *Cluster) Stop(seats ...int) {
+	for _, seat := range seats {
+		if stop := c.stops[seat]; stop != nil {
+			stop()
+			c.stops[seat] = nil
+			for _, fs := range c.Disks[seat] {
+				fs.Crash(nil)
+			}
+		}
+	}
+}
+
+// Wipe stops an operator and empties its disks.
+func (c *Cluster) Wipe(seat int) {
+	c.Stop(seat)
+	c.Disks[seat] = nil
+	for range c.options.Shards {
+		c.Disks[seat] = append(c.Disks[seat], faultfs.NewMemory())
+	}
+}
+
+// Restart runs operators from their disks. It does not wait for them: see AwaitLive.
+func (c *Cluster) Restart(seats ...int) {
+	c.Stop(seats...)
+	for _, seat := range seats {
+		var runs []func(context.Context) error
+		for shard, p := range c.ports[seat] {
+			s := Server{seat, shard, -1}
+			runs = append(runs, must(operator.New(operator.Config{
+				Genesis: c.Genesis, Key: c.Keys[seat], Shard: shard, FS: c.Disks[seat][shard], Listener: p.open(),
+				Dial: c.dial(s), Wrap: c.wrap(s), Limits: *c.options.Limits, Log: logger("seat", seat),
+			})).Run)
+		}
+		c.stops[seat] = launch(runs...)
+	}
+}
+
+func (c *Cluster) startMirror(ctx context.Context, i int) error {
+	s, ready := Server{-1, 0, i}, make(chan struct{})
+	cfg := mirror.Config{
+		Genesis: c.Genesis, FS: func(int) disk.FS { return faultfs.NewMemory() }, Listener: c.mirrors[i].open(), Limits: *c.options.Limits,
+		Dial: c.dial(s), Wrap: c.wrap(s), Log: logger("mirror", i), Ready: func() { close(ready) },
+	}
+	c.closers = append(c.closers, launch(func(ctx context.Context) error { return mirror.Run(ctx, cfg) }))
+	select {
+	case <-ready:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("mirror %d is not ready: %w", i, ctx.Err())
+	}
+}
+
+// AwaitLive waits until every operator that is running says that it is live.
+func (c *Cluster) AwaitLive(ctx context.Context) error {
+	observer := must(client.Dial(ctx, client.Config{Genesis: c.Genesis}))
+	defer observer.Close()
+	for {
+		var waitingFor error
+		for _, s := range observer.Status(ctx) {
+			if c.stops[s.Seat] != nil && s.State != "live" {
+				waitingFor = fmt.Errorf("operator %d, shard %d is not live: state %q, error %v", s.Seat, s.Shard, s.State, s.Err)
+			}
+		}
+		if waitingFor == nil {
+			return nil
+		}
+		if time.Sleep(20 * time.Millisecond); ctx.Err() != nil {
+			return waitingFor
+		}
+	}
+}
+
+// Client returns a new client, which is closed with the cluster.
+func (c *Cluster) Client() *client.Client {
+	made := must(client.Dial(context.Background(), client.Config{Genesis: c.Genesis}))
+	c.closers = append(c.closers, func() { made.Close() })
+	return made
+}
+
+// Close stops everything.
+func (c *Cluster) Close() {
+	for seat := range c.stops {
+		c.Stop(seat)
+	}
+	for _, closer := range c.closers {
+		closer()
+	}
+	c.closers = nil
+}
+
+func (c *Cluster) wrap(s Server) func(transport.Conn) transport.Conn {
+	if c.options.Wrap == nil {
+		return nil
+	}
+	return c.options.Wrap(c, s)
+}
+
+func (c *Cluster) dial(s Server) transport.DialFunc {
+	if c.options.Dial == nil {
+		return nil
+	}
+	return c.options.Dial(c, s)
+}
+
+func launch(runs ...func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	for _, run := range runs {
+		running.Go(func() {
+			if err := run(ctx); err != nil && ctx.Err() == nil {
+				slog.Error("a server has stopped", "err", err)
+			}
+		})
+	}
+	return func() { cancel(); running.Wait() }
+}
+
+func logger(role string, number int) *slog.Logger {
+	if os.Getenv("ARK_TEST_LOG") == "" {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With(role, number)
+}
+
+// A port stays bound while its server is stopped, so that nothing else on the machine can take it. Meanwhile it hangs up
+// on whoever calls.
+type port struct {
+	net.Listener
+	mu      sync.Mutex
+	current *listener
+}
+
+type listener struct {
+	addr   net.Addr
+	conns  chan net.Conn
+	closed chan struct{}
+	once   sync.Once
+}
+
+func (c *Cluster) listen() *port {
+	p := &port{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+	p.open().Close()
+	c.closers = append(c.closers, func() { p.Close() })
+	go func() {
+		for conn, err := p.Accept(); err == nil; conn, err = p.Accept() {
+			p.mu.Lock()
+			l := p.current
+			p.mu.Unlock()
+			select {
+			case l.conns <- conn:
+			case <-l.closed:
+				conn.Close()
+			}
+		}
+	}()
+	return p
+}
+
+func (p *port) open() net.Listener {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.current = &listener{addr: p.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
+	return p.current
+}
+
+func (l *listener) Addr() net.Addr { return l.addr }
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error {
+	l.once.Do(func() { close(l.closed) })
+	return nil
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
