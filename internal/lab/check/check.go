@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,7 +53,7 @@ type Checker struct {
 
 	mu       sync.Mutex
 	kinds    map[string]int
-	examples []string
+	examples map[string][]string
 }
 
 type part struct {
@@ -81,7 +82,7 @@ type Slot struct {
 
 // New returns a Checker that has seen nothing.
 func New(config Config) *Checker {
-	c := &Checker{config: config, seed: maphash.MakeSeed(), kinds: map[string]int{}}
+	c := &Checker{config: config, seed: maphash.MakeSeed(), kinds: map[string]int{}, examples: map[string][]string{}}
 	for i := range c.parts {
 		c.parts[i].names = map[string]*chain{}
 	}
@@ -93,18 +94,21 @@ func (c *Checker) Violate(kind, format string, args ...any) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.kinds[kind]++; c.kinds[kind] <= examplesOfEach {
-		c.examples = append(c.examples, kind+": "+fmt.Sprintf(format, args...))
+		c.examples[kind] = append(c.examples[kind], kind+": "+fmt.Sprintf(format, args...))
 	}
 }
 
-// Violations returns how many there have been, and some of each kind.
-func (c *Checker) Violations() (count int, examples []string) {
+// Violations returns how many there have been of these kinds, or else of all, and some examples of each kind.
+func (c *Checker) Violations(kinds ...string) (count int, examples []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, n := range c.kinds {
-		count += n
+	if len(kinds) == 0 {
+		kinds = slices.Sorted(maps.Keys(c.kinds))
 	}
-	return count, slices.Clone(c.examples)
+	for _, kind := range kinds {
+		count, examples = count+c.kinds[kind], append(examples, c.examples[kind]...)
+	}
+	return count, examples
 }
 
 func (c *Checker) lock(name string) *part {

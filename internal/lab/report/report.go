@@ -114,6 +114,11 @@ func (r ByRole) plus(s ByRole) ByRole {
 	return ByRole{r.Operators + s.Operators, r.Mirrors + s.Mirrors, r.Load + s.Load}
 }
 
+// Minus returns what has been added since before.
+func (r ByRole) Minus(before ByRole) ByRole {
+	return ByRole{r.Operators - before.Operators, r.Mirrors - before.Mirrors, r.Load - before.Load}
+}
+
 // Largest holds the figure of the worst process of each kind.
 type Largest struct {
 	Operator float64 `json:"operator"`

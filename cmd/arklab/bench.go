@@ -1,0 +1,156 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/internal/lab/bench"
+	"github.com/ark-registry/ark/internal/lab/cluster"
+	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/roster"
+)
+
+type benchFlags struct {
+	bench.Config
+	workload              workloadFlags
+	report, genesis, part string
+	startAt               float64
+}
+
+func benchCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench WORKLOAD.json",
+		Short: "Run a workload, verify every answer and check the promises",
+		Long: `Start a cluster of real processes on loopback, run the workload through the public client library, verify every
+answer, check the promises, and stop the cluster. The exit status is not 0 if there was any violation.`,
+		Example: "  arklab bench workloads/smoke.json --wan wan.json --report report.json",
+		Args:    cobra.ExactArgs(1),
+		RunE:    f.run,
+	}
+	f.workload.register(cmd)
+	clusterFlags(cmd, &f.Cluster)
+	flags := cmd.Flags()
+	flags.StringVar(&f.report, "report", "", "write the report to `FILE`")
+	flags.StringVar(&f.HistoryPath, "history", "", "write the history to `FILE`")
+	flags.Float64Var(&f.HistoryShare, "history-share", 1, "the share of the names that the history covers")
+	flags.StringVar(&f.ProfileDir, "profile", "", "write profiles of the load, an honest operator and a mirror to `DIR`")
+	flags.StringVar(&f.genesis, "genesis", "", "drive the running cluster of this genesis `FILE`")
+	flags.StringVar(&f.part, "part", "0/1", "with --genesis, offer only part `I/N` of the load, I from 0")
+	flags.Float64Var(&f.startAt, "start-at", 0, "begin the first phase at this `UNIXTIME`, as the other parts do")
+	return cmd
+}
+
+func (f *benchFlags) complete(args []string) (err error) {
+	if f.Cluster.Workload, err = f.workload.read(args); err != nil {
+		return err
+	}
+	if _, err := fmt.Sscanf(f.part, "%d/%d", &f.Part.Index, &f.Part.Count); err != nil || f.Part.Index < 0 || f.Part.Index >= f.Part.Count {
+		return fmt.Errorf("--part %s: write it as in 0/4, up to 3/4", f.part)
+	}
+	if f.Part.Count > 1 && (f.genesis == "" || f.startAt == 0) {
+		return errors.New("--part needs --genesis and --start-at, the same for every part")
+	}
+	f.Scale, f.StartAt, f.Tag = f.workload.scale, unixTime(f.startAt), "0"
+	if f.genesis == "" {
+		return nil
+	}
+	// Each run against one registry needs names of its own, and its parts the same ones.
+	if f.Tag = strconv.FormatInt(time.Now().UnixMilli(), 36); f.startAt != 0 {
+		f.Tag = strconv.FormatInt(f.StartAt.UnixMilli(), 36)
+	}
+	f.Genesis, err = cluster.ReadGenesis(f.genesis)
+	return err
+}
+
+func (f *benchFlags) run(cmd *cobra.Command, args []string) (err error) {
+	if err := f.complete(args); err != nil {
+		return err
+	}
+	cleanUp, err := scratch(&f.Cluster)
+	if err != nil {
+		return err
+	}
+	defer func() { cleanUp(err != nil && cmd.Context().Err() == nil) }()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400) // the load's garbage is short-lived, and its cores are the operators' too
+	}
+	f.Progress = cmd.ErrOrStderr()
+	result, err := bench.Run(cmd.Context(), f.Config)
+	if err != nil {
+		return err
+	}
+	return conclude(cmd, result, f.report)
+}
+
+func conclude(cmd *cobra.Command, r *report.Report, path string) (err error) {
+	if r.Summary(cmd.OutOrStdout()); path != "" {
+		err = r.Write(path)
+	}
+	return errors.Join(err, r.Err())
+}
+
+func mergeCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "merge REPORT.json...",
+		Short: "Merge the reports of one run's parts",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			whole := report.New()
+			for _, path := range paths {
+				part, err := report.Read(path)
+				if err != nil {
+					return err
+				}
+				if err := whole.Merge(part); err != nil {
+					return err
+				}
+			}
+			return conclude(cmd, whole, out)
+		},
+	}
+	cmd.Flags().StringVar(&out, "report", "", "write the merged report to `FILE`")
+	return cmd
+}
+
+func checkCommand() *cobra.Command {
+	var genesisPath string
+	var partial bool
+	cmd := &cobra.Command{
+		Use:   "check HISTORY.jsonl...",
+		Short: "Check the histories of a run against the promises",
+		Long: `Check the histories of a run's parts against the promises. With --genesis, also look up every name that they
+wrote: each certificate that a client was given must still be honoured.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) (err error) {
+			var genesis *roster.Genesis
+			if genesisPath != "" {
+				if genesis, err = cluster.ReadGenesis(genesisPath); err != nil {
+					return err
+				}
+			}
+			v, err := bench.Recheck(cmd.Context(), paths, partial || genesis != nil, genesis)
+			if err != nil {
+				return err
+			}
+			for _, example := range v.Examples {
+				fmt.Fprintln(cmd.OutOrStdout(), "VIOLATION:", example)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%d operations checked, %d names looked up again\nviolations: %d\n", v.Operations, v.LookedUp, v.Violations)
+			if v.Violations > 0 {
+				return errors.New("the promises were not kept")
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&genesisPath, "genesis", "", "look the names up again in the running cluster of this genesis `FILE`")
+	cmd.Flags().BoolVar(&partial, "partial", false, "the histories come from bench --genesis, so they lack what others submitted")
+	return cmd
+}

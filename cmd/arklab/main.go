@@ -1,0 +1,113 @@
+// Command arklab runs .ark registries with liars and faults, loads them, and checks their promises. See docs/benchmark.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/internal/lab/cluster"
+	"github.com/ark-registry/ark/internal/lab/workload"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second Ctrl-C does not wait
+	if err := root().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "arklab:", err)
+		os.Exit(1)
+	}
+}
+
+func root() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:               "arklab",
+		Short:             "Run .ark registries with liars and faults, load them, and check their promises",
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
+	}
+	cmd.AddCommand(benchCommand(), upCommand(), checkCommand(), mergeCommand(), genesisCommand(), nodeCommand(), mirrorCommand())
+	return cmd
+}
+
+// workloadFlags change a workload file.
+type workloadFlags struct {
+	scale float64
+	liars []string
+}
+
+func (f *workloadFlags) register(cmd *cobra.Command) {
+	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply the rates and the preload")
+	cmd.Flags().StringArrayVar(&f.liars, "liar", nil, "`SEAT=BEHAVIOUR,...` in place of the workload's liars, or none; repeat for each (behaviours: "+strings.Join(workload.Behaviours, ", ")+")")
+}
+
+// read returns the workload that args name, or an empty one if they name none.
+func (f *workloadFlags) read(args []string) (w *workload.Workload, err error) {
+	if w = (&workload.Workload{Name: "up", Seed: time.Now().UnixNano()}); len(args) > 0 {
+		if w, err = workload.Read(args[0]); err != nil {
+			return nil, err
+		}
+	}
+	if !(f.scale >= 0) {
+		return nil, errors.New("--scale must not be negative")
+	}
+	if w.Scale(f.scale); len(f.liars) > 0 {
+		w.Liars = nil
+	}
+	for _, flag := range f.liars {
+		seat, behaviours, ok := strings.Cut(flag, "=")
+		if n, err := strconv.Atoi(seat); ok && err == nil {
+			w.Liars = append(w.Liars, workload.Liar{Operator: n, Behaviours: strings.Split(behaviours, ",")})
+		} else if flag != "none" {
+			return nil, fmt.Errorf("--liar %s: write it as in 3=equivocate,forge", flag)
+		}
+	}
+	return w, w.Check()
+}
+
+func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.WANPath, "wan", "", "delay every link by the round trips in `FILE`")
+	flags.IntVar(&cfg.Shards, "shards", 1, "split the names over this many groups of 13 processes")
+	flags.IntVar(&cfg.Mirrors, "mirrors", 0, "standalone mirrors, besides the one in each operator")
+	flags.StringVar(&cfg.Dir, "dir", "", "keep data and logs in this empty `DIR` (default: a temporary one)")
+	flags.StringVar(&cfg.PreloadCache, "preload-cache", "", "keep signed preloads in `DIR` for later runs")
+	flags.IntVar(&cfg.Procs, "procs", 0, "GOMAXPROCS of each server (default: a share of the machine)")
+}
+
+// scratch gives a cluster a temporary directory, unless it has one. The clean-up keeps the logs of a failure.
+func scratch(cfg *cluster.Config) (cleanUp func(failed bool), err error) {
+	if cfg.Dir != "" {
+		return func(bool) {}, nil
+	}
+	cfg.Dir, err = os.MkdirTemp("", "arklab-")
+	dir := cfg.Dir
+	return func(failed bool) {
+		entries, _ := os.ReadDir(dir)
+		for _, entry := range entries {
+			if path := dir + string(os.PathSeparator) + entry.Name(); failed && entry.Name() == "logs" {
+				fmt.Fprintln(os.Stderr, "the servers' logs are in", path)
+			} else {
+				os.RemoveAll(path)
+			}
+		}
+		os.Remove(dir)
+	}, err
+}
+
+// unixTime returns the zero time for 0.
+func unixTime(seconds float64) time.Time {
+	if seconds == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(int64(seconds * 1e6))
+}

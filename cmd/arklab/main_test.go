@@ -1,0 +1,91 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/lab/check"
+	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/workload"
+)
+
+// TestMain lets the test binary stand in for arklab when a cluster starts its processes.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && (os.Args[1] == "node" || os.Args[1] == "mirror") {
+		main()
+		return
+	}
+	m.Run()
+}
+
+func arklab(t *testing.T, args ...string) (string, error) {
+	var out bytes.Buffer
+	cmd := root()
+	cmd.SetArgs(args)
+	cmd.SetOut(&out)
+	cmd.SetErr(t.Output())
+	err := cmd.ExecuteContext(t.Context())
+	t.Log(out.String())
+	return out.String(), err
+}
+
+// runBench returns the report, the history's path, and the command's verdict.
+func runBench(t *testing.T, args ...string) (*report.Report, string, error) {
+	dir := t.TempDir()
+	path, history := filepath.Join(dir, "report.json"), filepath.Join(dir, "history.jsonl")
+	_, verdict := arklab(t, append([]string{"bench", "--report", path, "--history", history}, args...)...)
+	r, err := report.Read(path)
+	if err != nil {
+		t.Fatal(verdict, err)
+	}
+	return r, history, verdict
+}
+
+func TestSmoke(t *testing.T) {
+	const smoke = "../../workloads/smoke.json"
+	w, err := workload.Read(smoke)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for title, flags := range map[string][]string{"loopback": nil, "wan": {"--wan", "../../wan.json", "--mirrors", "2"}} {
+		t.Run(title, func(t *testing.T) {
+			r, history, verdict := runBench(t, append(flags, smoke, "--scale", "0.25")...)
+			if verdict != nil {
+				t.Error(verdict)
+			}
+			for class := report.Lookup; class <= report.Update; class++ {
+				// The liars may win every race, but some claims must have lost.
+				if s := r.Phases[0].Of(class); s.Completed != s.Offered || s.Offered == 0 && class != report.ClaimWon {
+					t.Errorf("%v: %d offered, %d refused, %d unresolved", class, s.Offered, s.Refused, s.Unresolved)
+				}
+			}
+			for _, liar := range w.Liars {
+				for _, behaviour := range liar.Behaviours {
+					if r.Lies[behaviour] == 0 {
+						t.Errorf("no lie was counted for %s", behaviour)
+					}
+				}
+			}
+			if r.DecidingRound["0"] == 0 || len(r.DecidingRound) < 2 {
+				t.Errorf("deciding rounds: %v", r.DecidingRound)
+			}
+			if _, err := arklab(t, "check", history); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// One liar more than the protocol tolerates must be enough to break it, or the liars and the checker prove nothing.
+func TestFiveLiarsMakeTwoCertificates(t *testing.T) {
+	r, history, verdict := runBench(t, "testdata/five-liars.json")
+	if verdict == nil || !strings.Contains(strings.Join(r.Examples, "\n"), check.TwoCertificates) {
+		t.Errorf("the run found %q", r.Examples)
+	}
+	if out, err := arklab(t, "check", history); err == nil || !strings.Contains(out, check.TwoCertificates) {
+		t.Error("the history does not show two certificates")
+	}
+}

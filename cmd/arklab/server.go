@@ -1,0 +1,199 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/internal/lab/cluster"
+	"github.com/ark-registry/ark/internal/lab/wan"
+	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+type genesisFlags struct {
+	workload                     workloadFlags
+	hosts, mirrorHosts, imported []string
+	shards, port                 int
+	out, cache                   string
+}
+
+func genesisCommand() *cobra.Command {
+	var f genesisFlags
+	cmd := &cobra.Command{
+		Use:   "genesis WORKLOAD.json --hosts H0,H1,...",
+		Short: "Derive the genesis file of a cluster on separate machines",
+		Long: `Derive a genesis file from the workload's seed and the hosts. The same arguments give the same file on every machine.
+
+Shard k of seat s runs on host number (13k + s) modulo the number of hosts, at port PORT + 13k + s.`,
+		Args: cobra.ExactArgs(1),
+		RunE: f.run,
+	}
+	f.workload.register(cmd)
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.hosts, "hosts", nil, "where the operators run")
+	flags.StringSliceVar(&f.mirrorHosts, "mirror-hosts", nil, "one host for each standalone mirror")
+	flags.IntVar(&f.shards, "shards", 1, "split the names over this many groups of 13 processes")
+	flags.IntVar(&f.port, "port", 7300, "the first port")
+	flags.StringVar(&f.out, "out", "genesis.json", "write to `FILE`")
+	flags.StringVar(&f.cache, "preload-cache", "", "keep the signed preload in `DIR`, for node and mirror to copy")
+	flags.StringSliceVar(&f.imported, "imported", nil, "the `DIGESTS` that this command printed elsewhere, to spare building the preload")
+	cmd.MarkFlagRequired("hosts")
+	return cmd
+}
+
+func (f *genesisFlags) addresses() (operators [][]string, mirrors []string) {
+	seats := int(workload.Operators)
+	operators = make([][]string, seats)
+	for i := range seats * f.shards {
+		operators[i%seats] = append(operators[i%seats], net.JoinHostPort(f.hosts[i%len(f.hosts)], strconv.Itoa(f.port+i)))
+	}
+	for i, host := range f.mirrorHosts {
+		mirrors = append(mirrors, net.JoinHostPort(host, strconv.Itoa(f.port+seats*f.shards+i)))
+	}
+	return operators, mirrors
+}
+
+func (f *genesisFlags) run(cmd *cobra.Command, args []string) error {
+	w, err := f.workload.read(args)
+	if err != nil {
+		return err
+	}
+	if len(f.hosts) == 0 || f.shards < 1 || f.shards > roster.MaxShards || len(f.imported) > 0 && len(f.imported) != f.shards {
+		return fmt.Errorf("give some --hosts, 1 to %d --shards, and one --imported digest for each shard or none", roster.MaxShards)
+	}
+	operators, mirrors := f.addresses()
+	genesis, err := cluster.NewGenesis(w, operators, mirrors)
+	if err != nil {
+		return err
+	}
+	for _, text := range f.imported {
+		var digest record.Digest
+		err = errors.Join(err, digest.UnmarshalText([]byte(text)))
+		genesis.Imported = append(genesis.Imported, digest)
+	}
+	if len(f.imported) == 0 {
+		if f.cache == "" {
+			if f.cache, err = os.MkdirTemp(filepath.Dir(f.out), "preload-"); err != nil {
+				return err
+			}
+			defer os.RemoveAll(f.cache)
+		}
+		err = cluster.Imports{Workload: w, Genesis: genesis, Dir: f.cache}.BuildAll(cmd.Context())
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "id %v\n", genesis.ID())
+	if len(genesis.Imported) > 0 {
+		separator := "imported "
+		for _, digest := range genesis.Imported {
+			fmt.Fprint(cmd.OutOrStdout(), separator, digest)
+			separator = ","
+		}
+		fmt.Fprintln(cmd.OutOrStdout())
+	}
+	return cluster.WriteJSON(f.out, genesis)
+}
+
+type serverFlags struct {
+	cluster.Server
+	workload                workloadFlags
+	genesis, wan, cache     string
+	trusted                 []string
+	first, supervised, only bool
+	startAt                 float64
+}
+
+func nodeCommand() *cobra.Command {
+	f := &serverFlags{}
+	f.Mirror = -1
+	cmd := f.command("node WORKLOAD.json --genesis FILE --seat N --dir DIR", "Run one shard of one operator, honest or lying as the workload says")
+	cmd.Flags().IntVar(&f.Seat, "seat", 0, "the operator's seat, from 0")
+	cmd.Flags().IntVar(&f.Shard, "shard", 0, "the shard, from 0")
+	cmd.MarkFlagRequired("seat")
+	return cmd
+}
+
+func mirrorCommand() *cobra.Command {
+	f := &serverFlags{}
+	cmd := f.command("mirror WORKLOAD.json --genesis FILE --index N --dir DIR", "Run a standalone mirror, which lies if the operator of its city does")
+	cmd.Flags().IntVar(&f.Mirror, "index", 0, "the mirror's place in the genesis file, from 0")
+	return cmd
+}
+
+func (f *serverFlags) command(use, short string) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Long: short + ".\nIt prints its state and its costs each second, as a line of JSON.", Args: cobra.ExactArgs(1), RunE: f.run}
+	f.workload.register(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.genesis, "genesis", "genesis.json", "the genesis `FILE`")
+	flags.StringVar(&f.Dir, "dir", "", "the data `DIR`")
+	flags.BoolVar(&f.first, "init", false, "this is the first start; without it, an empty directory means lost memory")
+	flags.BoolVar(&f.only, "init-only", false, "make the data directory as --init does, and exit")
+	flags.StringVar(&f.cache, "preload-cache", "", "with --init, copy the preload from `DIR`, building it there if need be (default: fetch it from peers)")
+	flags.StringVar(&f.wan, "wan", "", "delay the links that it dials by the round trips in `FILE`")
+	flags.StringVar(&f.Listen, "listen", "", "listen at `ADDR` (default: as in the genesis file)")
+	flags.StringSliceVar(&f.trusted, "trusted", []string{"127.0.0.0/8", "::1/128"}, "`NETWORKS` with no limits for each source")
+	flags.Float64Var(&f.startAt, "start-at", 0, "a liar's from_s counts from this `UNIXTIME` (default: now)")
+	flags.StringVar(&f.First.Profile, "profile", "", "on exit, leave profiles at `PREFIX`.cpu.pprof and .heap.pprof")
+	flags.BoolVar(&f.supervised, "supervised", false, "take orders on standard input, and exit when it closes")
+	flags.MarkHidden("supervised")
+	cmd.MarkFlagRequired("dir")
+	return cmd
+}
+
+func (f *serverFlags) complete(args []string) (err error) {
+	if f.Workload, err = f.workload.read(args); err != nil {
+		return err
+	}
+	if f.Genesis, err = cluster.ReadGenesis(f.genesis); err != nil {
+		return err
+	}
+	if r := f.Genesis.Roster; f.Seat < 0 || f.Seat >= int(r.Size()) || f.Shard < 0 || f.Shard >= r.Shards() || f.Mirror >= len(f.Genesis.Mirrors) {
+		return fmt.Errorf("%s has %d seats, %d shards and %d mirrors, each numbered from 0", f.genesis, r.Size(), r.Shards(), len(f.Genesis.Mirrors))
+	}
+	if f.Genesis.Roster.Operators[0].Key != cluster.OperatorKey(f.Workload, 0).Public() {
+		return fmt.Errorf("%s was not derived from this workload's seed", f.genesis)
+	}
+	for _, text := range f.trusted {
+		prefix, err := netip.ParsePrefix(text)
+		if err != nil {
+			return err
+		}
+		f.Trusted = append(f.Trusted, prefix)
+	}
+	if f.Start = unixTime(f.startAt); f.Start.IsZero() {
+		f.Start = time.Now()
+	}
+	f.WAN, err = wan.Read(f.wan, int(workload.Operators))
+	return err
+}
+
+func (f *serverFlags) run(cmd *cobra.Command, args []string) error {
+	if err := f.complete(args); err != nil {
+		return err
+	}
+	f.Log, f.Events = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), cmd.OutOrStdout()
+	if f.supervised {
+		f.Orders = cmd.InOrStdin()
+	}
+	if f.first || f.only {
+		var imports *cluster.Imports
+		if f.cache != "" {
+			imports = &cluster.Imports{Workload: f.Workload, Genesis: f.Genesis, Dir: f.cache}
+		}
+		if err := f.Init(cmd.Context(), imports); err != nil || f.only {
+			return err
+		}
+	}
+	return f.Run(cmd.Context())
+}

@@ -1,0 +1,268 @@
+// Package bench runs a workload from start to verdict: it starts a cluster or joins one, offers the load, does the faults, and
+// checks the promises. docs/benchmark.md is its manual.
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/internal/lab/check"
+	"github.com/ark-registry/ark/internal/lab/cluster"
+	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/lab/load"
+	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/wan"
+	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	connectTimeout = time.Minute
+	// lead is the time for signing the first claims, and for the farthest operators' connections to open.
+	lead = time.Second
+	// Progress tells of the second that ended this long ago, most of whose operations have ended too.
+	progressLag = 2 * time.Second
+)
+
+// Config describes a run.
+type Config struct {
+	Cluster cluster.Config // its Workload is already scaled; the rest is for a cluster of the run's own
+	Scale   float64
+
+	// Genesis, if set, is a registry that is already running.
+	Genesis *roster.Genesis
+	Part    load.Part
+	StartAt time.Time // zero for as soon as possible
+	Tag     string
+
+	HistoryPath  string
+	HistoryShare float64
+	ProfileDir   string
+	Progress     io.Writer
+}
+
+type run struct {
+	Config
+	workload *workload.Workload
+	cluster  *cluster.Cluster // nil if the registry is not the run's own
+	checker  *check.Checker
+	history  *check.History
+	load     *load.Load
+	report   *report.Report
+	start    time.Time
+	started  chan struct{} // closed once the above are set
+}
+
+func (r *run) tell(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }
+
+// problem notes that the run itself went wrong.
+func (r *run) problem(err error) {
+	if err != nil {
+		r.report.Errors = append(r.report.Errors, err.Error())
+	}
+}
+
+// Run runs a workload. It fails only if there is nothing to report: a broken promise is in the report.
+func Run(ctx context.Context, cfg Config) (*report.Report, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &run{Config: cfg, workload: cfg.Cluster.Workload, report: report.New(), started: make(chan struct{})}
+	matrix, err := wan.Read(cfg.Cluster.WANPath, int(workload.Operators))
+	if err != nil {
+		return nil, err
+	}
+	if r.history, err = check.CreateHistory(cfg.HistoryPath, cfg.HistoryShare); err != nil {
+		return nil, err
+	}
+	if cfg.Genesis == nil {
+		r.tell("starting %d operators with %d names in %s", workload.Operators, r.workload.PreloadNames, cfg.Cluster.Dir)
+		cfg.Cluster.OnClaim = r.liarsClaim
+		if r.cluster, err = cluster.Start(ctx, cfg.Cluster); err != nil {
+			return nil, err
+		}
+		defer r.cluster.Stop()
+		r.Genesis = r.cluster.Genesis
+	} else if len(r.workload.Faults) > 0 {
+		r.report.Notes = append(r.report.Notes, "the workload's faults were not done: the cluster is not this run's own")
+	}
+	if err := r.connect(ctx, matrix); err != nil {
+		return nil, err
+	}
+	r.offer(ctx)
+	r.conclude(ctx)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	r.describe()
+	return r.report, nil
+}
+
+// connect does all that comes before the first phase, and sets its time.
+func (r *run) connect(ctx context.Context, matrix *wan.Matrix) (err error) {
+	id, shared := r.Genesis.ID(), r.cluster == nil
+	r.checker = check.New(check.Config{Registry: id, Partial: shared, Preloaded: func(name string) *record.Record {
+		if !r.workload.IsPreloaded(name) {
+			return nil
+		}
+		return r.workload.Claim(id, name, 0)
+	}})
+	if r.history != nil {
+		err := r.workload.Preload(ctx, id, r.history.Covers, func(records ...*record.Record) error {
+			for _, rec := range records {
+				r.history.Add(check.Imported(rec))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	r.load, err = load.New(ctx, load.Config{
+		Workload: r.workload, Genesis: r.Genesis, WAN: matrix, Part: r.Part, Tag: r.Tag, Shared: shared, Checker: r.checker, History: r.history,
+	})
+	if err != nil {
+		return err
+	}
+	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if err := r.load.Connect(connecting); err != nil {
+		return fmt.Errorf("connecting to the operators: %w", err)
+	}
+	wait := lead
+	if !r.StartAt.IsZero() {
+		if wait = time.Until(r.StartAt); wait < 0 {
+			return fmt.Errorf("ready %v after the time to start: choose a later one", -wait.Round(time.Millisecond))
+		}
+	}
+	r.start = time.Now().Add(wait)
+	close(r.started)
+	return nil
+}
+
+// liarsClaim puts a record that a liar submits in the history. The liar tells nobody how it ended.
+func (r *run) liarsClaim(claim cluster.Claim, when time.Time) {
+	<-r.started
+	at := max(1, when.Sub(r.start))
+	op := &check.Op{Op: check.Write, Name: claim.Name, Start: at, End: at, Sent: check.Digest(claim.Digest), Outcome: check.Unknown}
+	r.checker.Add(op)
+	r.history.Add(op)
+}
+
+// offer runs the phases, with their liars and faults, and measures what they cost.
+func (r *run) offer(ctx context.Context) {
+	phases, cancel := context.WithDeadline(ctx, r.start.Add(r.workload.Duration()+100*time.Millisecond))
+	defer cancel()
+	var tasks sync.WaitGroup
+	var faults error
+	tasks.Go(func() { r.load.Run(ctx, r.start) })
+	tasks.Go(func() { r.progress(phases) })
+	if r.cluster != nil {
+		tasks.Go(func() {
+			faults = r.cluster.Play(phases, r.start, func(what string) { r.tell("%5.1f s  %s", time.Since(r.start).Seconds(), what) })
+		})
+	}
+	sleep(ctx, r.start)
+	stopProfiles := r.profile()
+	cpu, bytes := r.usage()
+	sleep(ctx, r.start.Add(r.workload.Duration()))
+	cpuAfter, bytesAfter := r.usage()
+	r.report.CPU, r.report.Wire = cpuAfter.Minus(cpu), bytesAfter.Minus(bytes)
+	stopProfiles()
+	tasks.Wait()
+	r.problem(faults)
+}
+
+func sleep(ctx context.Context, until time.Time) bool {
+	select {
+	case <-time.After(time.Until(until)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (r *run) progress(ctx context.Context) {
+	for at := time.Duration(0); sleep(ctx, r.start.Add(at+time.Second+progressLag)); at += time.Second {
+		r.tell("%3.0f+1 s%s", at.Seconds(), r.load.Recorder.Progress(at))
+	}
+}
+
+func (r *run) usage() (cpu, bytes report.ByRole) {
+	if r.cluster != nil {
+		cpu, bytes = r.cluster.Usage()
+	}
+	cpu.Load, bytes.Load = report.CPUSeconds(), float64(r.load.Network.Bytes())
+	return cpu, bytes
+}
+
+func (r *run) profile() (stop func()) {
+	if r.ProfileDir == "" {
+		return func() {}
+	}
+	r.problem(os.MkdirAll(r.ProfileDir, 0o755))
+	stopLoad, err := report.Profile(filepath.Join(r.ProfileDir, "load"))
+	if r.problem(err); err != nil {
+		return func() {}
+	}
+	if r.cluster == nil {
+		return stopLoad
+	}
+	stopCluster := r.cluster.Profile(r.ProfileDir)
+	return func() { stopCluster(); stopLoad(); time.Sleep(time.Second) /* for the others to write theirs */ }
+}
+
+// conclude mends the cluster, lets what is in flight end, and makes the checks that end a run.
+func (r *run) conclude(ctx context.Context) {
+	if r.cluster != nil && ctx.Err() == nil {
+		r.problem(r.cluster.Mend())
+	}
+	r.tell("waiting for the last outcomes")
+	r.problem(r.load.Drain(ctx))
+	r.report.AddPeriods(r.load.Recorder.Periods())
+	r.report.PeakRSS.Load = report.PeakRSS()
+	r.tell("comparing roots, and looking up every name that was written")
+	if r.cluster != nil {
+		r.compareRoots(r.cluster.Converge(ctx))
+	} else {
+		r.compareRoots(r.askRoots(ctx))
+	}
+	r.load.Sweep(ctx)
+	r.examineEvidence(ctx)
+	if r.cluster != nil {
+		r.cluster.Stop() // so that every liar's claim is in
+		r.cluster.Report(r.report)
+		r.problem(r.cluster.Crashes())
+	}
+	r.checker.Finish()
+	r.problem(r.history.Close())
+}
+
+// describe completes the report.
+func (r *run) describe() {
+	out := r.report
+	out.Workload, out.Scale, out.WAN, out.Seconds = r.workload.Name, r.Scale, r.Cluster.WANPath != "", r.workload.Duration().Seconds()
+	out.Shards, out.Mirrors, out.Hardware = r.Genesis.Roster.Shards(), len(r.Genesis.Mirrors), []string{report.Hardware()}
+	out.Violations, out.Examples = r.checker.Violations()
+	out.Counts.Add(r.load.Counts())
+	liars := liar.OwnerKey(r.Genesis).Public()
+	for name, slot := range r.checker.Slots() {
+		if slot.Imported || !r.load.Tallies(name) {
+			continue
+		}
+		if slot.Round >= 0 {
+			out.DecidingRound[strconv.Itoa(slot.Round)]++
+		} else {
+			out.Counts["slots_seen_without_a_round"]++
+		}
+		if slot.Owner == liars {
+			out.WonByLiars++
+		}
+	}
+}

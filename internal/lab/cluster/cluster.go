@@ -1,0 +1,239 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Config describes a cluster on loopback.
+type Config struct {
+	Workload        *workload.Workload
+	WANPath         string
+	Shards, Mirrors int
+	Dir             string // must be empty
+	PreloadCache    string // where imports are kept; if "", they are built afresh
+	Procs           int    // GOMAXPROCS of each process; 0 for a share of the machine
+	// OnClaim hears of each record that a liar submits, and when.
+	OnClaim func(Claim, time.Time)
+}
+
+// A Cluster is 13 operators, a process for each shard, and some standalone mirrors.
+type Cluster struct {
+	Config
+	Genesis *roster.Genesis
+
+	locks     []io.Closer
+	processes []*process // operators by seat and shard, then mirrors
+
+	mu         sync.Mutex
+	began      time.Time
+	crashes    []error
+	disks      [workload.Operators]string // what has been done to each since it last ran
+	recovering [workload.Operators]*report.Recovery
+	recoveries []*report.Recovery
+}
+
+// GenesisPath is where clients find the genesis file.
+func (c *Cluster) GenesisPath() string { return filepath.Join(c.Dir, "genesis.json") }
+
+func (c *Cluster) workloadPath() string { return filepath.Join(c.Dir, "workload.json") }
+
+// Start creates a registry with the workload's preload, and returns once all its servers are live. Liars are honest so far.
+func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	if cfg.Shards < 1 || cfg.Shards > roster.MaxShards || cfg.Mirrors < 0 {
+		return nil, fmt.Errorf("a cluster has 1 to %d shards, and 0 or more mirrors", roster.MaxShards)
+	}
+	// Room for a burst, but not so many threads that they spend the machine looking for work.
+	cfg.Procs = cmp.Or(cfg.Procs, max(2, runtime.NumCPU()/(4*cfg.Shards)))
+	c := &Cluster{Config: cfg}
+	err := c.create(ctx)
+	for _, p := range c.processes {
+		if err == nil {
+			err = c.start(p)
+		}
+	}
+	if err == nil {
+		err = c.await(ctx, func() bool { return !slices.ContainsFunc(c.processes, func(p *process) bool { return !p.live() }) })
+	}
+	if err != nil {
+		c.Stop()
+		return nil, fmt.Errorf("starting the cluster: %w", err)
+	}
+	return c, nil
+}
+
+func (c *Cluster) create(ctx context.Context) error {
+	if entries, _ := os.ReadDir(c.Dir); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty: remove it, or choose another directory", c.Dir)
+	}
+	operators := int(workload.Operators) * c.Shards
+	addrs, locks, err := reserve(operators + c.Mirrors)
+	if c.locks = locks; err != nil {
+		return err
+	}
+	if c.Genesis, err = NewGenesis(c.Workload, slices.Collect(slices.Chunk(addrs[:operators], c.Shards)), addrs[operators:]); err != nil {
+		return err
+	}
+	imports := &Imports{c.Workload, c.Genesis, c.PreloadCache}
+	if imports.Dir == "" {
+		imports.Dir = filepath.Join(c.Dir, "import")
+		defer os.RemoveAll(imports.Dir)
+	}
+	if err := errors.Join(os.MkdirAll(filepath.Join(c.Dir, "logs"), 0o755), imports.BuildAll(ctx)); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for i := range addrs {
+		s := &Server{Workload: c.Workload, Genesis: c.Genesis, Seat: i / c.Shards, Shard: i % c.Shards, Mirror: max(i-operators, -1)}
+		name := fmt.Sprintf("operator-%d-%d", s.Seat, s.Shard)
+		if s.Mirror >= 0 {
+			name = fmt.Sprint("mirror-", s.Mirror)
+		}
+		s.Dir = filepath.Join(c.Dir, name)
+		c.processes = append(c.processes, &process{Server: s, name: name})
+		group.Go(func() error { return s.Init(ctx, imports) })
+	}
+	return errors.Join(group.Wait(), WriteJSON(c.GenesisPath(), c.Genesis), WriteJSON(c.workloadPath(), c.Workload))
+}
+
+var errTimeout = errors.New("timed out")
+
+// await polls a condition, under the lock, for as long as loading or fetching the preload could take.
+func (c *Cluster) await(ctx context.Context, done func() bool) error {
+	limit := time.Now().Add(time.Minute + time.Duration(c.Workload.PreloadNames)*20*time.Microsecond)
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		c.mu.Lock()
+		ok := done()
+		crashed := slices.ContainsFunc(c.processes, func(p *process) bool { return p.life == nil })
+		c.mu.Unlock()
+		switch {
+		case ok:
+			return nil
+		case crashed:
+			return c.Crashes()
+		case time.Now().After(limit):
+			return errTimeout
+		}
+	}
+	return ctx.Err()
+}
+
+// Crashes tells of the processes that stopped by themselves.
+func (c *Cluster) Crashes() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return errors.Join(c.crashes...)
+}
+
+// Stop ends every process. The directory stays.
+func (c *Cluster) Stop() {
+	c.kill(c.processes)
+	for _, lock := range c.locks {
+		lock.Close()
+	}
+	c.locks = nil
+}
+
+// seat returns the processes of some operators.
+func (c *Cluster) seat(seats ...int) (processes []*process) {
+	for _, seat := range seats {
+		processes = append(processes, c.processes[seat*c.Shards:][:c.Shards]...)
+	}
+	return processes
+}
+
+func (c *Cluster) honest(p *process) bool { return c.Workload.Liar(p.Server.city()) == nil }
+
+// Profile starts profiles, in dir, of one honest operator that no fault is aimed at and one honest mirror.
+func (c *Cluster) Profile(dir string) (stop func()) {
+	aimedAt := func(p *process) (faults int) {
+		for _, f := range c.Workload.Faults {
+			if p.isOperator() && slices.Contains(f.Operators, p.Server.Seat) {
+				faults++
+			}
+		}
+		return faults
+	}
+	var chosen []*process
+	for _, kind := range []string{"operator", "mirror"} {
+		fit := slices.DeleteFunc(slices.Clone(c.processes), func(p *process) bool { return !c.honest(p) || p.isOperator() != (kind == "operator") })
+		if len(fit) > 0 {
+			p := slices.MinFunc(fit, func(a, b *process) int { return aimedAt(a) - aimedAt(b) })
+			c.order(p, func(o *Orders) { o.Profile = filepath.Join(dir, kind) })
+			chosen = append(chosen, p)
+		}
+	}
+	return func() {
+		for _, p := range chosen {
+			c.order(p, func(o *Orders) { o.Profile = "" })
+		}
+	}
+}
+
+// Usage returns the processor time and the bytes on the wire so far.
+func (c *Cluster) Usage() (cpu, bytes report.ByRole) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.processes {
+		if t := p.total(); p.isOperator() {
+			cpu.Operators, bytes.Operators = cpu.Operators+t.CPU, bytes.Operators+float64(t.Wire)
+		} else {
+			cpu.Mirrors, bytes.Mirrors = cpu.Mirrors+t.CPU, bytes.Mirrors+float64(t.Wire)
+		}
+	}
+	return cpu, bytes
+}
+
+// Report adds the lies, the recoveries, and the memory and disk of the largest honest operator, all shards together, and mirror.
+func (c *Cluster) Report(r *report.Report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var memory, stored [workload.Operators]float64
+	for _, p := range c.processes {
+		t, size := p.total(), float64(diskBytes(p.Server.Dir))
+		r.Lies.Add(t.Lies)
+		if seat := p.Server.Seat; !p.isOperator() {
+			r.PeakRSS.Mirror, r.Disk.Mirror = max(r.PeakRSS.Mirror, t.PeakRSS), max(r.Disk.Mirror, size)
+		} else if c.honest(p) {
+			memory[seat], stored[seat] = memory[seat]+t.PeakRSS, stored[seat]+size
+		}
+	}
+	r.PeakRSS.Operator, r.Disk.Operator = slices.Max(memory[:]), slices.Max(stored[:])
+	for _, recovery := range c.recoveries {
+		r.Recoveries = append(r.Recoveries, *recovery)
+	}
+}
+
+// Converge waits until, in each shard, every honest operator is live at one checkpoint. It returns the last word of each
+// operator process, by seat and shard, with nil for a liar's.
+func (c *Cluster) Converge(ctx context.Context) (seats [][]*Stats) {
+	c.await(ctx, func() bool {
+		seats = make([][]*Stats, workload.Operators)
+		same, first := true, map[int]*Stats{}
+		for _, p := range c.processes {
+			if p.isOperator() && c.honest(p) {
+				stats := p.stats
+				seats[p.Server.Seat] = append(seats[p.Server.Seat], &stats)
+				first[p.Server.Shard] = cmp.Or(first[p.Server.Shard], &stats)
+				same = same && p.live() && stats.Digest == first[p.Server.Shard].Digest
+			}
+		}
+		return same
+	})
+	return seats
+}

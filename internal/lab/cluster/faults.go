@@ -1,0 +1,177 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Play starts the workload's liars and does its faults, each at its time after start. It tells of each as it comes.
+func (c *Cluster) Play(ctx context.Context, start time.Time, tell func(string)) error {
+	c.mu.Lock()
+	c.began = start
+	c.mu.Unlock()
+	reach := func(at workload.Seconds) bool {
+		select {
+		case <-time.After(time.Until(start.Add(at.Duration()))):
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	var liars sync.WaitGroup
+	defer liars.Wait()
+	for _, p := range c.processes {
+		if role := c.Workload.Liar(p.Server.city()); role != nil {
+			liars.Go(func() {
+				if reach(role.From) {
+					c.order(p, func(o *Orders) { o.Lie = true })
+				}
+			})
+		}
+	}
+	for _, f := range c.Workload.Faults {
+		if !reach(f.At) {
+			break
+		}
+		tell(fmt.Sprint(f.Do, " ", f.Operators))
+		if err := c.do(f); err != nil {
+			return fmt.Errorf("%s at %g s: %w", f.Do, f.At, err)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) do(f workload.Fault) error {
+	processes := c.seat(f.Operators...)
+	switch f.Do {
+	case workload.Pause:
+		c.signal(processes, syscall.SIGSTOP)
+	case workload.Resume:
+		c.signal(processes, syscall.SIGCONT)
+	case workload.Partition:
+		c.partition(setOf(f.Operators), setOf(f.Bridges))
+	case workload.Heal:
+		c.partition(0, 0)
+	case workload.Snapshot:
+		return each(processes, c.snapshot)
+	case workload.Kill:
+		c.crash(f.Operators, "")
+	case workload.Restart:
+		c.crash(f.Operators, "")
+		return c.restart(f.Operators)
+	case workload.Wipe:
+		running := slices.DeleteFunc(slices.Clone(f.Operators), c.dead)
+		c.crash(f.Operators, "wiped")
+		return errors.Join(each(processes, func(p *process) error { return empty(p.Server.Dir) }), c.restart(running))
+	case workload.Rollback:
+		c.crash(f.Operators, "rolled back")
+		return errors.Join(each(processes, rollBack), c.restart(f.Operators))
+	}
+	return nil
+}
+
+func each(processes []*process, do func(*process) error) (err error) {
+	for _, p := range processes {
+		err = errors.Join(err, do(p))
+	}
+	return err
+}
+
+func setOf(seats []int) (set roster.Set) {
+	for _, seat := range seats {
+		set = set.With(seat)
+	}
+	return set
+}
+
+func (c *Cluster) dead(seat int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.seat(seat)[0].life == nil
+}
+
+// crash kills operators, and notes what is about to be done to their disks.
+func (c *Cluster) crash(seats []int, disk string) {
+	c.kill(c.seat(seats...))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, seat := range seats {
+		c.recovering[seat], c.disks[seat] = nil, cmp.Or(disk, c.disks[seat])
+	}
+}
+
+func (c *Cluster) restart(seats []int) error {
+	c.mu.Lock()
+	for _, seat := range seats {
+		r := &report.Recovery{Operator: seat, At: time.Since(c.began).Seconds(), Disk: cmp.Or(c.disks[seat], "intact")}
+		c.recovering[seat], c.recoveries, c.disks[seat] = r, append(c.recoveries, r), ""
+	}
+	c.mu.Unlock()
+	return each(c.seat(seats...), c.start)
+}
+
+// partition cuts the operators of one side from the rest. Clients and standalone mirrors still reach all.
+func (c *Cluster) partition(side, bridges roster.Set) {
+	for _, p := range c.processes {
+		cut := side
+		if seat := p.Server.Seat; !p.isOperator() || bridges.Has(seat) {
+			cut = 0
+		} else if side.Has(seat) {
+			cut = workload.Operators.All() &^ side
+		}
+		c.order(p, func(o *Orders) { o.Cut = cut &^ bridges })
+	}
+}
+
+func snapshotDir(p *process) string { return p.Server.Dir + ".snapshot" }
+
+// snapshot copies a disk as it is at one moment. The process stands still only while its files are opened.
+func (c *Cluster) snapshot(p *process) error {
+	c.mu.Lock()
+	running := p.life != nil && !p.life.paused
+	c.mu.Unlock()
+	c.signal([]*process{p}, syscall.SIGSTOP)
+	time.Sleep(2 * time.Millisecond) // for all its threads to stop
+	image, err := openImage(p.Server.Dir)
+	if running {
+		c.signal([]*process{p}, syscall.SIGCONT)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(snapshotDir(p)), image.copyTo(snapshotDir(p)))
+}
+
+func rollBack(p *process) error {
+	image, err := openImage(snapshotDir(p))
+	if err != nil {
+		return err
+	}
+	return errors.Join(empty(p.Server.Dir), image.copyTo(p.Server.Dir))
+}
+
+// Mend ends what the faults left: it heals the network, resumes the paused and restarts the dead.
+func (c *Cluster) Mend() (err error) {
+	c.partition(0, 0)
+	c.signal(c.processes, syscall.SIGCONT)
+	for _, p := range c.processes {
+		c.mu.Lock()
+		dead := p.life == nil
+		c.mu.Unlock()
+		if dead {
+			err = errors.Join(err, c.start(p))
+		}
+	}
+	return err
+}

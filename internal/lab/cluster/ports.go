@@ -1,0 +1,35 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+)
+
+// Ports come from below the range that the system hands to outgoing connections, so one is still free when a killed process
+// comes back. They come in blocks, and listening on a block's first port keeps other clusters out of it.
+const firstPort, lastPort, portBlock = 21000, 32000, 32
+
+func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
+// reserve returns n free addresses on loopback, which are the caller's until it closes the locks.
+func reserve(n int) (addrs []string, locks []io.Closer, err error) {
+	for block := firstPort; block < lastPort && len(addrs) < n; block += portBlock {
+		lock, err := net.Listen("tcp", loopback(block))
+		if err != nil {
+			continue
+		}
+		locks = append(locks, lock)
+		for port := block + 1; port < block+portBlock && len(addrs) < n; port++ {
+			if probe, err := net.Listen("tcp", loopback(port)); err == nil {
+				probe.Close()
+				addrs = append(addrs, loopback(port))
+			}
+		}
+	}
+	if len(addrs) < n {
+		err = errors.New("too few ports are free on loopback")
+	}
+	return addrs, locks, err
+}

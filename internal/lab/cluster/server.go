@@ -1,0 +1,296 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/wan"
+	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/internal/mirror"
+	"github.com/ark-registry/ark/internal/operator"
+	"github.com/ark-registry/ark/internal/transport"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Orders say how a process should be from now on.
+type Orders struct {
+	Lie     bool       `json:"lie"`
+	Cut     roster.Set `json:"cut"`     // the operators that it cannot reach
+	Profile string     `json:"profile"` // where its profiles go, or "" to finish them
+}
+
+// Stats are a process's account of itself.
+type Stats struct {
+	State      string        `json:"state"`
+	Checkpoint uint64        `json:"checkpoint"`
+	Digest     record.Digest `json:"digest,omitzero"` // of the checkpoint, and so of its roots
+	Names      uint64        `json:"names"`
+	OpenSlots  int           `json:"open_slots"`
+	Convicted  roster.Set    `json:"convicted"`
+	Fetched    uint64        `json:"fetched_bytes"`
+	Wire       uint64        `json:"wire_bytes"`
+	CPU        float64       `json:"cpu_s"`
+	PeakRSS    float64       `json:"peak_rss_mb"`
+	Lies       report.Counts `json:"lies,omitempty"`
+}
+
+// A Claim is a validly signed record that a liar is about to submit.
+type Claim struct {
+	Name   string        `json:"name"`
+	Digest record.Digest `json:"digest"`
+}
+
+// An event is one line of a process's output.
+type event struct {
+	Time  time.Time `json:"time"`
+	Stats *Stats    `json:"stats,omitempty"`
+	Claim *Claim    `json:"claim,omitempty"`
+}
+
+// A Server is one process: an operator's shard, or a standalone mirror of all shards.
+type Server struct {
+	Workload *workload.Workload // gives the keys and the liars
+	Genesis  *roster.Genesis
+	WAN      *wan.Matrix
+	Dir      string
+	Listen   string // if not the address in the genesis file
+	Trusted  []netip.Prefix
+	Log      *slog.Logger
+
+	Seat, Shard int
+	Mirror      int // its place in the genesis file, or -1 for an operator
+
+	// Orders, if not nil, come from a supervisor, and the process ends when they do. Otherwise it follows First, and a liar
+	// starts its own from_s after Start.
+	Orders io.Reader
+	First  Orders
+	Start  time.Time
+	Events io.Writer
+
+	mu          sync.Mutex
+	network     *wan.Network
+	liar        *liar.Liar
+	stopProfile func()
+}
+
+func shardDir(dir string, shard int) string { return filepath.Join(dir, fmt.Sprint("shard-", shard)) }
+
+// Init makes the data directory of a first start. Without imports, the server gets the preload from its peers.
+func (s *Server) Init(ctx context.Context, imports *Imports) error {
+	if entries, _ := os.ReadDir(s.Dir); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty, so this is no first start", s.Dir)
+	}
+	if s.Mirror >= 0 {
+		for shard := 0; imports != nil && shard < s.Genesis.Roster.Shards(); shard++ {
+			if err := imports.CopyTo(ctx, shard, shardDir(s.Dir, shard)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if imports != nil {
+		if err := imports.CopyTo(ctx, s.Shard, s.Dir); err != nil {
+			return err
+		}
+	}
+	dir, err := disk.OpenDir(s.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(operator.Init(dir), dir.Close())
+}
+
+// city is also the seat of the operator who runs the server.
+func (s *Server) city() int {
+	if s.Mirror >= 0 {
+		return wan.MirrorCity(s.Genesis, s.Mirror)
+	}
+	return s.Seat
+}
+
+func (s *Server) listen() (net.Listener, error) {
+	switch {
+	case s.Listen != "":
+		return net.Listen("tcp", s.Listen)
+	case s.Mirror >= 0:
+		return listenAt(s.Genesis.Mirrors[s.Mirror])
+	}
+	return listenAt(s.Genesis.Roster.Operators[s.Seat].Addrs[s.Shard])
+}
+
+// listenAt takes every interface for a host name, which the host itself may resolve to loopback.
+func listenAt(addr string) (net.Listener, error) {
+	if host, port, err := net.SplitHostPort(addr); err == nil && host != "localhost" && net.ParseIP(host) == nil {
+		addr = ":" + port
+	}
+	return net.Listen("tcp", addr)
+}
+
+// Run serves until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.network = wan.New(s.WAN, s.Genesis)
+	wrap, err := s.recruit()
+	if err != nil {
+		return err
+	}
+	if err := s.takeOrders(cancel); err != nil {
+		return err
+	}
+	defer s.obey(Orders{})
+	listener, err := s.listen()
+	if err != nil {
+		return err
+	}
+	limits := admit.Default()
+	limits.Trusted = s.Trusted
+	if s.Mirror >= 0 {
+		return s.runMirror(ctx, listener, wrap, limits)
+	}
+	dir, err := disk.OpenDir(s.Dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	op, err := operator.New(operator.Config{
+		Genesis: s.Genesis, Key: OperatorKey(s.Workload, s.Seat), Shard: s.Shard, FS: faultfs.Volatile(dir),
+		Listener: listener, Dial: s.network.Dialer(s.Seat, false), Wrap: wrap, Limits: limits, Log: s.Log,
+	})
+	if err != nil {
+		return err
+	}
+	go s.report(ctx, op.Status)
+	return op.Run(ctx)
+}
+
+func (s *Server) runMirror(ctx context.Context, listener net.Listener, wrap func(transport.Conn) transport.Conn, limits admit.Limits) error {
+	var dirs []disk.FS
+	for shard := range s.Genesis.Roster.Shards() {
+		dir, err := disk.OpenDir(shardDir(s.Dir, shard))
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		dirs = append(dirs, faultfs.Volatile(dir))
+	}
+	var ready atomic.Bool
+	go s.report(ctx, func() wire.Status {
+		if ready.Load() {
+			return wire.Status{State: wire.Live}
+		}
+		return wire.Status{State: wire.Recovering}
+	})
+	return mirror.Run(ctx, mirror.Config{
+		Genesis: s.Genesis, FS: func(shard int) disk.FS { return dirs[shard] }, Listener: listener,
+		Dial: s.network.Dialer(s.city(), false), Wrap: wrap, Limits: limits, Log: s.Log, Ready: func() { ready.Store(true) },
+	})
+}
+
+// recruit returns what stands between the server and its connections: nothing, unless a liar runs it.
+func (s *Server) recruit() (wrap func(transport.Conn) transport.Conn, err error) {
+	role := s.Workload.Liar(s.city())
+	if role == nil {
+		return nil, nil
+	}
+	cfg := liar.Config{Genesis: s.Genesis, Seat: -1, Gang: map[int]record.PrivateKey{}, Behaviours: role.Behaviours, Seed: s.Workload.Seed}
+	if s.Mirror < 0 {
+		cfg.Seat, cfg.Shard, cfg.Key = s.Seat, s.Shard, OperatorKey(s.Workload, s.Seat)
+	}
+	for _, l := range s.Workload.Liars {
+		cfg.Gang[l.Operator] = OperatorKey(s.Workload, l.Operator)
+	}
+	cfg.OnClaim = func(r *record.Record) { s.emit(event{Claim: &Claim{r.Name, r.Digest()}}) }
+	if s.liar, err = liar.New(cfg); err != nil {
+		return nil, err
+	}
+	if s.Orders == nil {
+		time.AfterFunc(time.Until(s.Start.Add(role.From.Duration())), s.liar.Start)
+	}
+	return s.liar.Wrap, nil
+}
+
+// takeOrders obeys the first orders before it returns, so that a process restarted inside a partition stays inside it.
+func (s *Server) takeOrders(quit func()) error {
+	if s.Orders == nil {
+		s.obey(s.First)
+		return nil
+	}
+	var orders Orders
+	decoder := json.NewDecoder(s.Orders)
+	if err := decoder.Decode(&orders); err != nil {
+		return err
+	}
+	s.obey(orders)
+	go func() {
+		defer quit()
+		for decoder.Decode(&orders) == nil {
+			s.obey(orders)
+		}
+	}()
+	return nil
+}
+
+func (s *Server) obey(orders Orders) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.network.Cut(orders.Cut)
+	if orders.Lie && s.liar != nil {
+		s.liar.Start()
+	}
+	if orders.Profile == "" && s.stopProfile != nil {
+		s.stopProfile()
+		s.stopProfile = nil
+	} else if orders.Profile != "" && s.stopProfile == nil {
+		var err error
+		if s.stopProfile, err = report.Profile(orders.Profile); err != nil {
+			s.Log.Error("no profile", "err", err)
+		}
+	}
+}
+
+// emit writes a line in one call, so that lines do not mix.
+func (s *Server) emit(e event) {
+	e.Time = time.Now()
+	line, _ := json.Marshal(e)
+	s.Events.Write(append(line, '\n'))
+}
+
+func (s *Server) report(ctx context.Context, status func() wire.Status) {
+	every := time.Second
+	if s.Orders != nil {
+		every = 100 * time.Millisecond
+	}
+	for ; ctx.Err() == nil; time.Sleep(every) {
+		st := status()
+		stats := &Stats{
+			State: st.State.String(), OpenSlots: st.OpenSlots, Convicted: st.Convicted, Fetched: st.BytesFetched,
+			Wire: s.network.Bytes(), CPU: report.CPUSeconds(), PeakRSS: report.PeakRSS(),
+		}
+		if k := st.Checkpoint; k != nil {
+			stats.Checkpoint, stats.Digest, stats.Names = k.Number, k.Digest(), k.Names
+		}
+		if s.liar != nil {
+			stats.Lies = s.liar.Lies()
+		}
+		s.emit(event{Stats: stats})
+	}
+}

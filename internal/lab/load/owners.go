@@ -1,0 +1,191 @@
+package load
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/ark-registry/ark/internal/lab/check"
+	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/record"
+)
+
+// draws is how many popular names, and then how many at random, a write tries before it gives up finding an idle owner.
+const draws = 8
+
+// An owner is what the holder of a name remembers. A transfer hands the name to the next holder's key.
+type owner struct {
+	name    string
+	version uint64 // 0 until it is first needed, for a preloaded name
+	digest  record.Digest
+	holder  uint64
+	unsure  bool // it must look its name up before it writes
+
+	busy bool
+	next *change // waits for the write in flight to settle
+}
+
+// A change is an update or a transfer that has been drawn.
+type change struct {
+	client   int
+	manner   manner
+	transfer bool
+}
+
+// names is the popularity ranking: the preloaded names, then those won during the run.
+type names struct {
+	mu      sync.RWMutex
+	claimed []*owner
+	owners  map[int]*owner // of the preloaded names written so far, by rank
+	count   atomic.Int64
+}
+
+func (n *names) add(o owner) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.claimed = append(n.claimed, &o)
+	n.count.Add(1)
+}
+
+func (n *names) claimedCount() int { return int(n.count.Load()) }
+
+func (l *Load) nameAt(rank int) string {
+	if rank < l.Workload.PreloadNames {
+		return workload.PreloadName(rank)
+	}
+	l.names.mu.RLock()
+	defer l.names.mu.RUnlock()
+	return l.names.claimed[rank-l.Workload.PreloadNames].name
+}
+
+// rank draws from the ranking, which must not be empty.
+func (s *sender) rank(exponent float64) int {
+	if n := s.Workload.PreloadNames + s.names.claimedCount(); n != s.zipf.Len() {
+		s.zipf = workload.NewZipf(n, exponent)
+	}
+	return s.zipf.Draw(s.random)
+}
+
+func (s *sender) update(int)   { s.change(false) }
+func (s *sender) transfer(int) { s.change(true) }
+
+// change gives a write to a name's owner. One write may wait behind the owner's last; a further one goes to another name,
+// so that a steep ranking does not lower the rate.
+func (s *sender) change(transfer bool) {
+	s.wait()
+	c := &change{s.anyClient(), s.manner(), transfer}
+	for try := 0; try < 2*draws && s.Workload.PreloadNames+s.names.claimedCount() > 0; try++ {
+		rank := s.rank(s.rates.WriteZipf)
+		if try >= draws {
+			rank = s.random.IntN(s.zipf.Len())
+		}
+		if o, taken := s.hand(rank, c); o != nil {
+			s.write(o, c, s.ticket(report.Update))
+			return
+		} else if taken {
+			return
+		}
+	}
+	s.count("updates_without_an_idle_owner")
+}
+
+// hand offers c to this part's owner nearest to rank. It returns the owner if the write is to start now.
+func (l *Load) hand(rank int, c *change) (idle *owner, taken bool) {
+	l.names.mu.Lock()
+	defer l.names.mu.Unlock()
+	var o *owner
+	if preloaded := l.Workload.PreloadNames; rank >= preloaded {
+		o = l.names.claimed[rank-preloaded]
+	} else if rank += l.Part.Index - rank%l.Part.Count; rank >= preloaded {
+		return nil, false
+	} else if o = l.names.owners[rank]; o == nil {
+		o = &owner{name: workload.PreloadName(rank), unsure: l.Shared}
+		l.names.owners[rank] = o
+	}
+	switch {
+	case !o.busy:
+		o.busy = true
+		return o, true
+	case o.next == nil:
+		o.next = c
+		return nil, true
+	}
+	return nil, false
+}
+
+// write starts the change of an owner that is marked busy.
+func (l *Load) write(o *owner, c *change, ticket report.Ticket) {
+	if o.unsure {
+		l.consult(c.client, o.name, func(op check.Op) {
+			if l.Checker.Add(&op); op.Record != nil && l.adopt(o, op.Record) {
+				l.later(o, c)
+				return
+			}
+			if c.manner <= doubleSigning {
+				l.Recorder.Offer(ticket)
+				l.Recorder.Refuse(ticket)
+			}
+			l.count("updates_whose_owner_could_not_look_up")
+			l.release(o)
+		})
+		return
+	}
+	if o.version == 0 {
+		o.version, o.digest = 1, l.Workload.Claim(l.id, o.name, 0).Digest()
+	}
+	key := l.Workload.Key(o.name, o.holder)
+	heir := key
+	if c.transfer {
+		heir = l.Workload.Key(o.name, o.holder+1)
+	}
+	content := record.Content{Name: o.name, Version: o.version + 1, Prev: o.digest, Owner: record.Sole(heir.Public())}
+	content.Data = l.Workload.AppendData(nil, o.name, content.Version)
+	l.prepare(c.client, c.manner, content, key, func(won *record.Record) {
+		switch {
+		case won != nil && won.Owner.Equal(content.Owner):
+			if o.version, o.digest = won.Version, won.Digest(); c.transfer {
+				o.holder++
+			}
+		case c.manner != garbling:
+			o.unsure = true
+		}
+		l.release(o)
+	}).begin(ticket)
+}
+
+// adopt brings an owner up to date with its name's record, and reports whether it has the key.
+func (l *Load) adopt(o *owner, r *record.Record) bool {
+	for holder := o.holder; r.Version >= o.version && holder <= o.holder+r.Version-o.version; holder++ {
+		if r.Owner.Equal(record.Sole(l.Workload.Key(o.name, holder).Public())) {
+			o.version, o.digest, o.holder, o.unsure = r.Version, r.Digest(), holder, false
+			return true
+		}
+	}
+	return false
+}
+
+// release lets the owner's next write go.
+func (l *Load) release(o *owner) {
+	l.names.mu.Lock()
+	next := o.next
+	o.next, o.busy = nil, next != nil
+	l.names.mu.Unlock()
+	if next != nil {
+		l.later(o, next)
+	}
+}
+
+// later schedules, as of now, a write that had to wait. It signs in a goroutine of its own, as the caller must not block.
+func (l *Load) later(o *owner, c *change) {
+	ticket := report.Ticket{Class: report.Update, Due: l.now()}
+	for rest := ticket.Due; ticket.Phase < len(l.Workload.Phases)-1; ticket.Phase++ {
+		if rest -= l.Workload.Phases[ticket.Phase].Seconds.Duration(); rest < 0 {
+			break
+		}
+	}
+	l.inFlight.Add(1)
+	go func() {
+		defer l.inFlight.Add(-1)
+		l.write(o, c, ticket)
+	}()
+}

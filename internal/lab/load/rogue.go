@@ -1,0 +1,106 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/internal/transport"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// maxDying bounds the connections that are open only to be dropped.
+const maxDying = 256
+
+// A rogue sends what the client library will not: garbage, and records for only some operators. It reads no replies.
+type rogue struct {
+	ctx    context.Context
+	roster *roster.Roster
+	dialer transport.Dialer
+	conns  [][roster.MaxSeats]atomic.Pointer[transport.Conn] // by shard and seat
+	dying  chan struct{}
+}
+
+func newRogue(ctx context.Context, genesis *roster.Genesis, tcp transport.DialFunc) *rogue {
+	r := &rogue{ctx: ctx, roster: genesis.Roster, dialer: transport.Dialer{Registry: genesis.ID(), TCP: tcp}, dying: make(chan struct{}, maxDying)}
+	r.conns = make([][roster.MaxSeats]atomic.Pointer[transport.Conn], r.roster.Shards())
+	for shard := range r.conns {
+		for seat := range r.roster.Operators {
+			go transport.Redial(ctx, func(context.Context) (transport.Conn, error) { return r.dial(shard, seat) }, func(conn transport.Conn) {
+				r.conns[shard][seat].Store(&conn)
+				for {
+					if _, err := conn.Recv(); err != nil {
+						return
+					}
+				}
+			})
+		}
+	}
+	return r
+}
+
+func (r *rogue) dial(shard, seat int) (transport.Conn, error) {
+	o := r.roster.Operators[seat]
+	return r.dialer.Dial(r.ctx, o.Addrs[shard], shard, o.Key)
+}
+
+func (r *rogue) shard(rec *record.Record) int { return rec.Slot().Name.Shard(r.roster.Shards()) }
+
+func (r *rogue) send(shard, seat int, raw []byte) {
+	if conn := r.conns[shard][seat].Load(); conn != nil {
+		(*conn).Send(&wire.Submit{Records: [][]byte{raw}})
+	}
+}
+
+// split sends each of two records to half of the operators.
+func (r *rogue) split(a, b *record.Record) {
+	for i, seat := range rand.Perm(len(r.roster.Operators)) {
+		r.send(r.shard(a), seat, [...]*record.Record{a, b}[i%2].Bytes())
+	}
+}
+
+// abandon connects to fewer operators than a quorum, sends the record, and hangs up.
+func (r *rogue) abandon(rec *record.Record) {
+	for _, seat := range rand.Perm(len(r.roster.Operators))[:1+rand.IntN(r.roster.Size().Quorum()-1)] {
+		select {
+		case r.dying <- struct{}{}:
+			go r.sendAndDie(seat, rec)
+		default:
+			r.send(r.shard(rec), seat, rec.Bytes())
+		}
+	}
+}
+
+func (r *rogue) sendAndDie(seat int, rec *record.Record) {
+	defer func() { <-r.dying }()
+	if conn, err := r.dial(r.shard(rec), seat); err == nil {
+		conn.Send(&wire.Submit{Records: [][]byte{rec.Bytes()}})
+		time.Sleep(20 * time.Millisecond) // Send only queues
+		conn.Close()
+	}
+}
+
+// garble spoils a good record and sends it to every operator.
+func (r *rogue) garble(rec *record.Record) {
+	raw := slices.Clone(rec.Bytes())
+	switch rand.IntN(5) {
+	case 0:
+		raw = raw[:rand.IntN(len(raw))]
+	case 1:
+		raw = append(raw, 0)
+	case 2:
+		raw[1] = '_' // the name's first letter
+	case 3:
+		raw[len(raw)-1-rand.IntN(len(record.Signature{}))] ^= 1
+	case 4:
+		signature := record.GenerateKey().Sign(rec.Message(r.dialer.Registry))
+		copy(raw[len(raw)-len(signature):], signature[:])
+	}
+	for seat := range r.roster.Operators {
+		r.send(r.shard(rec), seat, raw)
+	}
+}
