@@ -76,6 +76,7 @@ func parseOptions(workload string, args []string) *options {
 	})
 	f.BoolVar(&o.Push, "push", true, "send proposals and votes straight to every peer")
 	f.BoolVar(&o.Skip, "skip", true, "do not wait for a proposer that has been silent (needs --push)")
+	f.BoolVar(&o.BigBuffers, "big-buffers", false, "give LevelDB 64 MB buffers and no compression")
 	f.DurationVar(&o.Propose, "timeout-propose", 700*time.Millisecond, "CometBFT's timeout_propose")
 	f.DurationVar(&o.Prevote, "timeout-prevote", 100*time.Millisecond, "CometBFT's timeout_prevote")
 	f.DurationVar(&o.Precommit, "timeout-precommit", time.Millisecond, "CometBFT's timeout_precommit")

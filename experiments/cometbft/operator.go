@@ -13,10 +13,24 @@ import (
 	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/types"
 	"github.com/syndtr/goleveldb/leveldb/opt"
 )
+
+const proposeDelta = 100 * time.Millisecond
+
+// A voter announces the next round whenever it votes in one.
+type voter struct {
+	types.PrivValidator
+	expect func(height int64, round int32)
+}
+
+func (v voter) SignVote(chain string, vote *cmtproto.Vote) error {
+	v.expect(vote.Height, vote.Round+1)
+	return v.PrivValidator.SignVote(chain, vote)
+}
 
 // startOperator runs an unmodified CometBFT node with the application in the same process.
 func startOperator(p *plan, seat int) error {
@@ -27,8 +41,16 @@ func startOperator(p *plan, seat int) error {
 		signer.Save()
 	}
 	a, push := newApp(), newPusher()
-	n, err := node.NewNode(c, privval.LoadFilePV(c.PrivValidatorKeyFile(), c.PrivValidatorStateFile()),
-		&p2p.NodeKey{PrivKey: keys[seat]}, proxy.NewConnSyncLocalClientCreator(a), p.genesis, openDB,
+	// expect sets the wait for a round's proposal. Only consensus calls it, and reads its timeouts afresh for each round.
+	expect := func(height int64, round int32) {
+		wait := p.Propose + time.Duration(round)*proposeDelta
+		if proposer := int((height - 1 + int64(round)) % seats); p.Push && p.Skip && proposer != seat && push.silent(proposer) {
+			wait = 0
+		}
+		c.Consensus.TimeoutPropose, c.Consensus.TimeoutProposeDelta = wait, 0
+	}
+	n, err := node.NewNode(c, voter{privval.LoadFilePV(c.PrivValidatorKeyFile(), c.PrivValidatorStateFile()), expect},
+		&p2p.NodeKey{PrivKey: keys[seat]}, proxy.NewConnSyncLocalClientCreator(a), p.genesis, p.openDB,
 		node.DefaultMetricsProvider(c.Instrumentation), log.NewFilter(log.NewTMLogger(os.Stderr), log.AllowError()),
 		node.CustomReactors(map[string]p2p.Reactor{"PUSH": push}))
 	if err != nil {
@@ -45,17 +67,16 @@ func startOperator(p *plan, seat int) error {
 	}
 	a.applied = func(height int64, b *block) {
 		d.publish(height, b)
-		// Consensus is the caller, and reads its timeouts afresh for each round. Round 1 then gets the delta.
-		c.Consensus.TimeoutPropose = p.Propose
-		if next := int(height % seats); p.Push && p.Skip && next != seat && push.silent(next) {
-			c.Consensus.TimeoutPropose = 0
-		}
+		expect(height+1, 0)
 	}
 	return n.Start()
 }
 
-// openDB tunes LevelDB for blocks of megabytes: its default 4 MB buffer would be flushed and compacted every other block.
-func openDB(c *config.DBContext) (dbm.DB, error) {
+// openDB can tune LevelDB for blocks of megabytes, which fill its default 4 MB buffer every other block.
+func (p *plan) openDB(c *config.DBContext) (dbm.DB, error) {
+	if !p.BigBuffers {
+		return config.DefaultDBProvider(c)
+	}
 	return dbm.NewGoLevelDBWithOpts(c.ID, c.Config.DBDir(), &opt.Options{
 		WriteBuffer: 64 << 20, Compression: opt.NoCompression, CompactionTableSize: 64 << 20,
 		CompactionL0Trigger: 16, WriteL0SlowdownTrigger: 32, WriteL0PauseTrigger: 48})
@@ -88,9 +109,9 @@ func (p *plan) config(seat int) *config.Config {
 	c.P2P.SendRate, c.P2P.RecvRate, c.P2P.MaxPacketMsgPayloadSize = 1<<30, 1<<30, 64<<10
 	c.P2P.FlushThrottleTimeout = p.Flush
 
-	c.Consensus.TimeoutPropose, c.Consensus.TimeoutProposeDelta = p.Propose, p.Propose
+	c.Consensus.TimeoutPropose, c.Consensus.TimeoutProposeDelta = p.Propose, proposeDelta
 	c.Consensus.TimeoutPrevote, c.Consensus.TimeoutPrevoteDelta = p.Prevote, 100*time.Millisecond
-	c.Consensus.TimeoutPrecommit, c.Consensus.TimeoutPrecommitDelta = p.Precommit, 100*time.Millisecond
+	c.Consensus.TimeoutPrecommit, c.Consensus.TimeoutPrecommitDelta = p.Precommit, 10*time.Millisecond
 	c.Consensus.TimeoutCommit, c.Consensus.PeerGossipSleepDuration = p.Commit, p.Gossip
 	return c
 }

@@ -54,7 +54,7 @@ type plan struct {
 }
 
 type tuning struct {
-	Push, Skip                                         bool
+	Push, Skip, BigBuffers                             bool
 	Propose, Prevote, Precommit, Commit, Gossip, Flush time.Duration
 }
 

@@ -1,0 +1,80 @@
+# The other design: an ordered log
+
+We agree on each slot separately. The serious rival puts every write through one BFT log. To learn what our design buys,
+`experiments/cometbft` builds the same writes on CometBFT v0.40.1, unforked, and tunes it as hard as we could.
+(SmartBFT, relab/hotstuff and Mir were not available, so a pipelined or stable-leader log is **not** measured.)
+
+    cd experiments/cometbft
+    go run . bench ../../workloads/landrush.json --wan ../../wan.json [--scale 0.1] [--silent 1,4,7,10] [--report r.json]
+
+## What it is
+
+- 13 processes, and a relay process that delays every peer and client link by `wan.json`.
+- No mempool. A city's client sends its records to every operator, every 5 ms, since any of them may propose next.
+- An operator batch-verifies the first record it sees for each slot, on arrival, off the consensus path. Later claimants
+  cost a parse and a map lookup: no signature check, no room in a block. If the proposer chose another, that is verified too.
+- **A block holds only winners**, and operators refuse to vote for any other block. So the block's own commit proves the
+  outcome. The usual way, the application hash in the next header, would cost one more block (about 240 ms).
+- The client checks 9 of 13 precommits, the header, and a Merkle path to the winner of its slot: its own record or a rival's.
+  Latency runs from the scheduled send to that point.
+- The synced block store is the durable state, with CometBFT's synced log and signing state. The index is in memory and
+  is replayed from the blocks.
+
+## Tuning
+
+32 vCPUs of an Intel Xeon (model 207), 128 GiB, shared with other work (load average 4 to 8). Single runs of 15 s:
+`--scale 0.05 --phase 0 --seconds 15`. Uncontested claims, the worst of the claim classes, p50 / p99 in ms.
+Every write completed in every run. Steps 1 to 3, 5 and 7 ran on f766c5d, the others on bdbd0d2.
+
+| Step | Flags | None silent | 1, 4, 7, 10 silent |
+|---|---|---|---|
+| 1. CometBFT's default timeouts and gossip | `--push=false --gossip 100ms --flush 10ms --timeout-propose 3s`, other timeouts 1s | 1200 / 1943 | 1901 / 6600 |
+| 2. Timeouts: propose 700, prevote 100, precommit 1, commit 0 | `--push=false --gossip 100ms --flush 10ms` | 805 / 1107 | 1240 / 2495 |
+| 3. Gossip every 5 ms, flush after 1 | `--push=false --gossip 5ms` | 546 / 767 | 928 / 1946 |
+| 4. Propose timeout 400: **the best by settings alone** | the same, `--timeout-propose 400ms` | 539 / 752 | 874 / 1664 |
+| 5. Push, with gossip every second | `--skip=false --gossip 1s` | 450 / 639 | 780 / 1781 |
+| 6. The same with propose timeout 400 | and `--timeout-propose 400ms` | 452 / 640 | 715 / 1479 |
+| 7. Skip silent proposers | `--gossip 1s` | 450 / 646 | 657 / 1090 |
+| 8. Gossip every 3 s: **kept** | | 450 / 634 | 654 / 1087 |
+| 9. No flush delay: no gain, more CPU | `--flush 0s` | 449 / 631 | 650 / 1078 |
+
+**Push** (`push.go`) is a reactor of ours. CometBFT's gossip polls, sends a peer nothing until it hears that the peer has
+reached the round, and relays each block over every link. Pushing proposals and votes directly, to be held until their
+round, took a block from 300 to 240 ms and the operators from 6.3 to 4.1 cores.
+
+**Skip** sets the propose timeout to zero for a proposer unheard for 2 s. Its round still costs two all-to-all steps of nil
+votes. Taking its voting power away would save those, but the commit would no longer be 9 of 13. At first only round 0
+was skipped, and four silent *neighbours* (`--silent 0,1,2,3`) gave 1783 / 6699; skipping in every round gives 760 / 2006.
+
+What remains is the network: a write waits for the next proposal, then takes three wide-area steps, and blocks do not overlap.
+
+## Results
+
+All of `landrush.json`'s writes at `--scale 0.1`; the worst p99 of the claim classes in each phase, in ms.
+
+| Run | None silent | 1, 4, 7, 10 silent |
+|---|---|---|
+| bdbd0d2, load average 16 rising to 31 | 650, 663, 674 | 1106, 1139, 1154 |
+| The commit after it, load average rising to 123 | 793, 945, 844 | 1133, 1571, 1354 |
+
+At full scale, 8 s of 20,000 fresh claims/s with none silent (`--phase 1 --seconds 8`), all 160,000 completed both times,
+on 16 cores for the operators (800 µs a write over all 13), 2 for the relay and under 1 for the load:
+
+| Run | p50 / p99 / max | Load average afterwards |
+|---|---|---|
+| f766c5d | 715 / 1089 / 1214 | 11 |
+| bdbd0d2: parallel parsing, no re-check of one's own proposal, 3 s gossip, 64 MB LevelDB buffers | 862 / 1764 / 1886 | 16 |
+
+We expected the second to be faster. It was slower, and one run on a busy machine cannot say whether noise or a change
+is to blame. The buffers tripled memory at scale 0.1 for no measured gain, so they are now off (`--big-buffers`).
+
+## Where the comparison flatters the log
+
+- Writes only. It serves no lookups and keeps no tree over names, so it can prove neither absence nor freshness.
+- At most 50,000 names are preloaded (`--preload`, times the scale), and updates go only to those. An update that draws a
+  name with a write in flight draws again. Claims are signed before the run. Client links have no TLS and no rate limits.
+- No liars; the workload's liars, faults, garbage, abandoned and double-signed writes are ignored. Silent operators never
+  start, and clients know it: each asks only its nearest live operator for outcomes. A proposer that votes but proposes
+  late or never defeats the skip (compare steps 5 and 6), and any proposer picks the winners of its block's races.
+- With gossip this slow, an operator that misses pushed messages recovers slowly. Restarts were not tested.
+- Proposers take turns in the order of the seats, which is a tour of the globe.
