@@ -5,11 +5,14 @@ import (
 	"crypto/rand"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/admit"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/transport"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -119,6 +122,34 @@ func TestStatus(t *testing.T) {
 			}
 		} else if err := cmp.Or(codec.Decode(o.Checkpoint.Certified, &k), cert.NewVerifier(cluster.Genesis).Checkpoint(&k, o.Shard)); err != nil || o.State != "live" {
 			t.Errorf("got %+v, %v", o, err)
+		}
+	}
+}
+
+func TestEvidence(t *testing.T) {
+	var l *liar.Liar
+	cluster := inproc.Start(t, inproc.Options{Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		if s.Seat != 3 {
+			return nil
+		}
+		l = must(liar.New(liar.Config{Genesis: c.Genesis, Seat: 3, Key: c.Keys[3], Gang: map[int]record.PrivateKey{3: c.Keys[3]}, Behaviours: []string{"equivocate"}}))
+		return l.Wrap
+	}})
+	l.Start()
+	c, key := cluster.Client(), record.GenerateKey()
+	addr := serve(t, New(c), admit.Default())
+	var reply struct{ Cases []caseView }
+	for i := 0; len(reply.Cases) == 0; i++ {
+		if time.Sleep(100 * time.Millisecond); i == 300 {
+			t.Fatal("no evidence")
+		}
+		must(c.Claim(t.Context(), fmt.Sprint("name", i), record.Sole(key.Public()), nil, key))
+		call(t, addr, "GET /v1/evidence", "", 200, &reply)
+	}
+	for _, shown := range reply.Cases {
+		var e cert.Evidence
+		if err := e.UnmarshalBinary(shown.Evidence); err != nil || cert.NewVerifier(cluster.Genesis).Evidence(&e) != nil || e.Seat() != 3 || shown.Name != "operator-3" {
+			t.Errorf("got %+v, %v", shown, err)
 		}
 	}
 }
