@@ -178,13 +178,18 @@ func (w *world) certifiedVectors() (vectors []vector) {
 	add("a certificate", ok, 0, w.certified(r, 1))
 	add("in the other shard", ok, 0, w.certified(w.claim(elsewhere, "bob"), 1))
 	add("with a member that has recovered", ok, 0, w.certified(r, 1, wiped))
-	add("under an earlier roster", ok, 1, w.certified(r, 1))
+	add("under an earlier roster, by keys that are all still seated", ok, 1, edited(func(q *Quorum) {
+		q.Members = append(q.Members[1:], w.say(1, 9, q.Entry).Member)
+	}))
 	add("under a later roster", ok, 1, w.certified(r, 2))
 	add("a path to a checkpoint", ok, 0, byPath(w.chain[1], 5, w.names))
 	add("an old version, by its hash links", ok, 0, byPath(r, 5, w.names, w.chain[1]))
 	add("an imported name", ok, 0, byPath(w.imported, 0, w.start))
 
 	add("under a roster not yet followed", unknownRoster, 0, w.certified(r, 2))
+	add("with a key that has since been retired", retired, 1, w.certified(r, 1))
+	add("a path to a checkpoint with a retired key", retired, 1, byPath(w.chain[1], 5, w.names))
+	add("a rival under a checkpoint with a retired key", invalid, 1, byPath(rival, 5, w.names))
 	add("a quorum of 8", invalid, 0, edited(func(q *Quorum) { q.Members = q.Members[:8] }))
 	add("a quorum of 10", invalid, 0, edited(func(q *Quorum) { q.Members = append(q.Members, w.say(1, 9, q.Entry).Member) }))
 	add("a repeated seat", invalid, 0, last(w.say(1, 7, endorsement(r), func(h *Header) { h.Number++ })))
@@ -258,7 +263,6 @@ func (w *world) answerVectors() (vectors []vector) {
 	add("exceptions for other names", ok, claimed, 0, except(Exception{0, 0, 9}, Exception{2, 1, 9}), nil)
 	add("a statement about an older checkpoint", ok, claimed, 0, one(func(s *Statement) { s.Checkpoint-- }), nil)
 	add("after a roster change", ok, claimed, 1, nil, nil)
-	add("a checkpoint with 5 signers still seated", ok, unclaimed, 4, nil, from(w.names, 5, 1))
 
 	add("8 statements", notFresh, claimed, 0, nil, func(_ *Ask, a *Answer, _ *Item) { a.Statements = a.Statements[1:] })
 	add("no statements", notFresh, claimed, 0, nil, func(_ *Ask, a *Answer, _ *Item) { a.Statements = nil })
@@ -268,9 +272,9 @@ func (w *world) answerVectors() (vectors []vector) {
 	add("a statement about a newer checkpoint", notFresh, claimed, 0, one(func(s *Statement) { s.Checkpoint++ }), nil)
 	add("absent from an old checkpoint", notFresh, claimed, 0, nil, from(w.start, 0, 1))
 	add("statements under a replaced roster", notFresh, claimed, 1, func(s *Statement) { s.Roster = 1 }, nil)
-	add("a checkpoint invented by 5 retired keys and 4 liars", notFresh, claimed, 5, nil, from(nil, 6, 1))
-	add("a version invented by 5 retired keys and 4 liars", notFresh, claimed, 5, nil, show(w.chain[2], 1))
 
+	add("a checkpoint invented by 5 retired keys and 4 liars", retired, claimed, 5, nil, from(nil, 6, 1))
+	add("a version invented by 5 retired keys and 4 liars", retired, claimed, 5, nil, show(w.chain[2], 1))
 	add("statements under a roster not yet followed", unknownRoster, claimed, 0, func(s *Statement) { s.Roster = 2 }, nil)
 	add("statements under mixed rosters", invalid, claimed, 1, one(func(s *Statement) { s.Roster = 1 }), nil)
 	add("another nonce", invalid, claimed, 0, nil, func(ask *Ask, _ *Answer, _ *Item) { ask.Nonce[0]++ })
@@ -341,6 +345,7 @@ func (w *world) evidenceVectors() (vectors []vector) {
 
 	add("two endorsements in one round", ok, true, a, w.say(1, 4, other, next))
 	add("one key, under two rosters", ok, true, a, w.say(2, 4, other, next))
+	add("by a key that has since been retired", ok, true, w.say(1, 0, one), w.say(1, 0, other, next))
 	add("two batches under one number", ok, false, a, w.say(1, 4, nextSlot))
 	add("the same thing twice", invalid, true, a, w.say(1, 4, one, next))
 	add("a change of mind in a later round", invalid, true, a, w.say(1, 4, later, next))

@@ -1,8 +1,10 @@
 package cert
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/ark-registry/ark/internal/codec"
@@ -191,12 +193,13 @@ func (v *Verifier) Certified(r *Certified) error {
 	if r.Certificate != nil {
 		return v.certificate(r.Certificate, shard, slot, newest.Digest())
 	}
-	if err := v.Checkpoint(r.Checkpoint, shard); err != nil {
-		return err
+	standing := v.Checkpoint(r.Checkpoint, shard)
+	if standing != nil && !errors.Is(standing, ErrRetired) {
+		return standing
 	}
 	leaf, err := r.Path.Check(r.Checkpoint.Root, slot.Name)
 	if err == nil && leaf != (Leaf{slot, newest.Digest()}) {
 		return fmt.Errorf("%w: the checkpoint does not hold this record", ErrInvalid)
 	}
-	return err
+	return cmp.Or(err, standing)
 }

@@ -54,6 +54,7 @@ const (
 	invalid       = "invalid"
 	notFresh      = "not-fresh"
 	unknownRoster = "unknown-roster"
+	retired       = "retired"
 )
 
 // decode returns the value in the vector's bytes, or nil if they are malformed.
@@ -106,6 +107,8 @@ func (vec *vector) judge(v *Verifier) (verdict string, value uint64) {
 		return notFresh, 0
 	case errors.Is(err, ErrUnknownRoster):
 		return unknownRoster, 0
+	case errors.Is(err, ErrRetired):
+		return retired, 0
 	}
 	return invalid, 0
 }

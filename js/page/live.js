@@ -51,7 +51,7 @@ function showEvidence(verifier, cases, convictions) {
 }
 
 function showOperators(verifier, statuses, convictions) {
-  const reports = listed(statuses).map((status) => ({ ...status, verified: attempt(() => verifier.checkpoint(unbase64(status.checkpoint.certified))) }));
+  const reports = listed(statuses).map((status) => ({ ...status, ...checked(verifier, status.checkpoint) }));
   const checkpoints = reports.map((report) => report.verified).filter(Boolean);
   const newest = Array.from({ length: verifier.shards }, (_, shard) =>
     checkpoints.filter((k) => k.shard === shard).reduce((a, b) => (b.number >= a.number ? b : a), { number: 0, names: 0 }));
@@ -77,10 +77,19 @@ function showOperators(verifier, statuses, convictions) {
   }
 }
 
+function checked(verifier, checkpoint) {
+  try {
+    return { verified: checkpoint && verifier.checkpoint(unbase64(checkpoint.certified)), verdict: null };
+  } catch (error) {
+    return { verified: null, verdict: error.verdict ?? 'malformed' };
+  }
+}
+
 /** Returns the tone and the words for one operator in one shard. */
 function standing(report, newest) {
-  if (report?.checkpoint && (!report.verified || report.verified.shard !== report.shard)) return ['bad', 'false checkpoint'];
   if (['starting', 'recovering', 'retired'].includes(report?.state)) return ['warn', report.state];
+  if (report?.verdict === 'retired') return ['warn', 'on an old roster'];
+  if (report?.verdict || (report?.verified && report.verified.shard !== report.shard)) return ['bad', 'false checkpoint'];
   if (report?.state !== 'live' || !report.verified) return ['idle', 'unreachable'];
   const { number, root } = report.verified;
   return newest.number - number > IN_STEP ? ['warn', `${count(newest.number - number, 'checkpoint')} behind`] : ['good', `#${number} · root ${root.slice(0, 6)}`];

@@ -52,7 +52,7 @@ function check(registry, name, ask, reply) {
     lookup.found.roster = lookup.verifier.roster;
     lookup.verifier.answer(ask.bytes, unbase64(reply.answer), (step, findings) => (lookup.found[step] = findings));
   } catch (error) {
-    Object.assign(lookup, { error, tone: error.verdict === 'not-fresh' ? 'warn' : 'bad' });
+    Object.assign(lookup, { error, tone: ['not-fresh', 'retired'].includes(error.verdict) ? 'warn' : 'bad' });
   }
   return { ...lookup, ms: Math.ceil(performance.now() - began) };
 }
@@ -65,6 +65,7 @@ const verdict = (tone, title, detail, action) => h(`div.verdict.${tone}`, mark(t
 
 function summary(lookup) {
   const { tone, error, found, verifier, ms, tampered } = lookup;
+  if (error?.verdict === 'retired') return verdict(tone, 'Out of date', 'The proof relies on an operator that has been replaced. Try again in a moment.');
   if (tone === 'warn') return verdict(tone, 'Not proven fresh', 'This was true once, but too few operators vouch that it still is.');
   if (tone === 'bad') {
     return verdict(tone, 'Forged', `${tampered ? 'With one bit changed, the' : 'The mirror’s'} answer does not verify: ${error.message}.`);
@@ -85,7 +86,7 @@ function tamper({ registry, name, ask, reply, found }) {
 function facts({ verifier, name, tone, found }) {
   const warning = lookalike(name);
   const title = [h('h2', h('bdi', unicode(name))), unicode(name) !== name && h('code', name), warning && h('p.lookalike.warn', warning)];
-  if (tone === 'bad') return h('div.facts', title, h('p', 'Nothing in this answer is shown, since none of it can be believed.'));
+  if (tone === 'bad' || !found.record) return h('div.facts', title, h('p', 'Nothing in this answer is shown, since none of it can be believed.'));
   const { record } = found.record;
   if (!record) return h('div.facts', title, h('p', tone === 'good' ? 'Nobody has ever claimed this name.' : `Nobody had claimed this name by checkpoint ${found.checkpoint.number}.`));
   const history = Object.assign(h('div'), { id: 'history' });

@@ -74,9 +74,9 @@ export class Verifier {
       return record;
     }
     need(checkpoint.shard === shard, 'the name is in another shard');
-    this.#checkpoint(checkpoint);
     const leaf = leafOf(path, checkpoint.root, newest.nameHash);
     need(leaf && same(leaf, newest), 'the checkpoint does not hold this record');
+    this.#checkpoint(checkpoint);
     return record;
   }
 
@@ -174,6 +174,8 @@ export class Verifier {
       need(a.roster === headers[0].roster, 'a certificate mixes rosters');
       need(headers.every((b) => b.incarnations[a.seat] <= a.incarnations[a.seat]), `operator ${a.seat} has since lost its memory`);
     });
+    const seated = (h) => this.#signer(h).key === this.roster.operators[h.seat].key;
+    need(headers.every(seated), 'signed by a key that has left the roster', 'retired');
   }
 
   #checkpoint(k) {
@@ -195,13 +197,9 @@ export class Verifier {
     this.#signature('ark/statement', s);
   }
 
-  #vouchers({ index, statements, checkpoint }, { position, record, certificate }) {
+  #vouchers({ index, statements, checkpoint }, { position, record }) {
     const fresh = (condition, message) => need(condition, message, 'not-fresh');
     fresh(statements.every((s) => s.roster === this.roster.version), 'the statements are of a roster that has been replaced');
-    const seated = ({ header }) => this.#signer(header).key === this.roster.operators[header.seat].key;
-    for (const quorum of [checkpoint.certificate, certificate]) {
-      fresh(!quorum || quorum.members.filter(seated).length > this.liars, 'it rests on a certificate that retired keys could have made');
-    }
     const unmet = (e) => e.ask === index && e.position === position && e.version > (record?.version ?? 0);
     const vouchers = new Set(statements.filter((s) => s.checkpoint <= checkpoint.number && !s.exceptions.some(unmet)).map((s) => s.seat));
     fresh(vouchers.size >= this.quorum, `${vouchers.size} of the ${this.quorum} operators needed vouch for it`);
