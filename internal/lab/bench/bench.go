@@ -228,7 +228,9 @@ func (r *run) conclude(ctx context.Context) {
 	r.report.AddPeriods(r.load.Recorder.Periods())
 	r.report.PeakRSS.Load = report.PeakRSS()
 	r.tell("comparing roots, and looking up every name that was written")
-	if r.cluster != nil {
+	if forks, _ := r.checker.Violations(check.TwoCertificates); forks > 0 {
+		r.report.Notes = append(r.report.Notes, "roots were not compared: after two certificates for a slot they cannot be expected to meet")
+	} else if r.cluster != nil {
 		r.compareRoots(r.cluster.Converge(ctx))
 	} else {
 		r.compareRoots(r.askRoots(ctx))

@@ -76,8 +76,9 @@ type Slot struct {
 	Round        int              // of its certificate, or -1 if it was only seen in a checkpoint
 	Imported     bool
 
-	seen  time.Duration // when the first operation that showed it ended
-	saved bool          // a writer holds its certificate
+	seen   time.Duration // when the first operation that showed it ended
+	saved  bool          // a writer holds its certificate
+	forked bool
 }
 
 // New returns a Checker that has seen nothing.
@@ -183,7 +184,10 @@ func (c *Checker) certified(ch *chain, op *Op) {
 	}
 	s := &ch.slots[i]
 	if s.Digest != op.Digest || s.Prev != op.Prev {
-		c.Violate(TwoCertificates, "%s version %d is both %v and %v", op.Name, op.Version, s.Digest, op.Digest)
+		if !s.forked {
+			c.Violate(TwoCertificates, "%s version %d is both %v and %v", op.Name, op.Version, s.Digest, op.Digest)
+		}
+		s.forked = true
 		return
 	}
 	s.seen, s.saved = min(s.seen, op.End), s.saved || op.Op == Write
