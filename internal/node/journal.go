@@ -16,8 +16,12 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// batchEvery is the least time between batches. Each costs every peer and every client a signature to verify.
-const batchEvery = 8 * time.Millisecond
+// Each batch costs every peer and every client a signature to verify, so a busy operator signs one each batchEvery. One
+// that has been idle may sign batchBurst at once: enough for a lone write never to wait.
+const (
+	batchEvery = 16 * time.Millisecond
+	batchBurst = 3
+)
 
 // A frame is one write to the log. The newest alone tells where the operator stands.
 type frame struct {
@@ -62,13 +66,19 @@ type journal struct {
 	speak   bool         // sign a batch even if it has no entries, since the header has changed
 	trim    bool
 
-	writing bool
-	wroteAt time.Duration
-	durable uint64 // the last frame written
-	buffer  []byte
+	writing      bool
+	wroteAt, due time.Duration
+	durable      uint64 // the last frame written
+	buffer       []byte
+	sent         []sentBatch // those that the log still needs
 
 	savedRoster   uint64
 	savedEvidence int
+}
+
+type sentBatch struct {
+	frame uint64
+	batch *cert.Batch
 }
 
 // Init records that an operator is starting for the first time. Without it, an empty directory means lost memory.
@@ -157,9 +167,10 @@ func (n *Node) flush() (wake time.Duration) {
 	if j.writing || !speaks && !j.dirty {
 		return agree.Never
 	}
-	if due := j.wroteAt + batchEvery; n.now < due {
-		return due
+	if n.now < j.due {
+		return j.due
 	}
+	j.due = max(j.due, n.now-(batchBurst-1)*batchEvery) + batchEvery
 	f := j.next
 	j.next = frame{Number: f.Number + 1}
 	f.Lost, f.Incarnation, f.Roster, f.Checkpoint = n.recovery.lost, j.incarnation, n.roster, n.checkpoints.reached
@@ -215,6 +226,7 @@ func (n *Node) flushed(f *frame) {
 		n.adoptHeader(b.Header)
 		n.broadcast(&wire.Batch{Batch: b})
 		if n.live() && f.Incarnation == j.incarnation {
+			j.sent = append(j.sent, sentBatch{f.Number, b})
 			n.witness.open(f.Roster)
 			n.sendReceipts(b)
 			from := agree.FromBatch(b)
@@ -229,7 +241,7 @@ func (n *Node) flushed(f *frame) {
 	// The frames of retired slots may go once a frame has recorded the checkpoint that retired them.
 	if j.trim && f.Checkpoint == n.checkpoints.reached && f.Lost == n.recovery.lost {
 		floor := n.floor()
-		j.trim = false
+		j.trim, j.sent = false, slices.DeleteFunc(j.sent, func(s sentBatch) bool { return s.frame < floor })
 		n.background(func() error { return j.log.Trim(floor) }, nil)
 	}
 }
@@ -269,6 +281,7 @@ func (n *Node) replay(frames []frame) {
 		if f.Batch == nil {
 			continue
 		}
+		n.journal.sent = append(n.journal.sent, sentBatch{f.Number, f.Batch})
 		from := agree.FromBatch(f.Batch)
 		for i := range f.Batch.Entries {
 			e := &f.Batch.Entries[i]
@@ -284,7 +297,6 @@ func (n *Node) replay(frames []frame) {
 	for _, s := range n.all {
 		if s.Active() {
 			n.takePart(s)
-			s.nudgeAt = n.now + firstNudge/4
 		}
 	}
 	for _, s := range n.all {

@@ -92,7 +92,7 @@ type Node struct {
 	picked               int
 	sunsetAt             uint64
 
-	nextPulse, nextProbe, nextHurry time.Duration
+	nextPulse, nextProbe time.Duration
 
 	journal     journal
 	checkpoints checkpoints

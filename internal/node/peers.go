@@ -12,15 +12,19 @@ import (
 const (
 	// recentHeaders is how many of a peer's headers are kept, to compare with those that others were shown.
 	recentHeaders = 128
+	maxEchoLag    = 1500 * time.Millisecond
 	// sunset is for how many checkpoints after a change of roster a quorum with the retired key is still honoured.
 	sunset = 16
 )
 
 type peer struct {
-	newest     *cert.Header
-	recent     [recentHeaders]*cert.Header
-	heardAt    time.Duration
-	checkpoint uint64 // as it claims
+	newest      *cert.Header
+	recent      [recentHeaders]*cert.Header
+	heardAt     time.Duration
+	checkpoint  uint64 // as it claims
+	live        bool
+	current     bool   // it has been sent every batch that still matters
+	stamp, echo uint64 // the last of its own, and of this operator's, in its pulses
 
 	blamedUntil time.Duration
 	complaints  [roster.MaxSeats]time.Duration // until when its complaint about each of the others stands
@@ -28,7 +32,7 @@ type peer struct {
 	barrier   barrier
 	rejoining bool // it waits to be cleared
 
-	nextDraft, nextRosters time.Duration
+	nextDraft, nextRosters, nextResend time.Duration
 }
 
 func (p *peer) incarnation() uint64 {
@@ -50,7 +54,15 @@ func (n *Node) headers() []*cert.Header {
 }
 
 func (n *Node) pulse() *wire.Pulse {
-	return &wire.Pulse{Remembers: !n.recovery.lost, Roster: n.roster, Checkpoint: n.checkpointNumber(), Headers: n.headers()}
+	m := &wire.Pulse{
+		Remembers: !n.recovery.lost, Live: n.state == wire.Live, Roster: n.roster, Checkpoint: n.checkpointNumber(),
+		Headers: n.headers(), Stamps: make([]uint64, n.size),
+	}
+	for seat := range m.Stamps {
+		m.Stamps[seat] = n.peers[seat].stamp
+	}
+	m.Stamps[n.self] = uint64(n.now.Milliseconds())
+	return m
 }
 
 func (n *Node) hearPulse(seat int, m *wire.Pulse) {
@@ -58,7 +70,14 @@ func (n *Node) hearPulse(seat int, m *wire.Pulse) {
 		n.hearHeader(h)
 	}
 	p := &n.peers[seat]
-	p.checkpoint = m.Checkpoint
+	p.checkpoint, p.live = m.Checkpoint, m.Live
+	if len(m.Stamps) == int(n.size) {
+		p.stamp, p.echo = m.Stamps[seat], m.Stamps[n.self]
+	}
+	if p.current = p.current && m.Live; m.Live && !p.current && n.live() && n.now >= p.nextResend {
+		p.current, p.nextResend = true, n.now+time.Second
+		n.resend(seat)
+	}
 	if m.Roster < n.roster && n.now >= p.nextRosters {
 		p.nextRosters = n.now + time.Second
 		n.sendRosters(seat, m.Roster)
@@ -67,6 +86,17 @@ func (n *Node) hearPulse(seat int, m *wire.Pulse) {
 	if m.Remembers && m.Roster <= n.roster && n.state == wire.Starting {
 		n.recovery.answered = n.recovery.answered.With(seat)
 	}
+}
+
+// keepingUp returns the peers that take part, and have read what was sent to them a moment ago. Saying things again to
+// the others would only put them further behind.
+func (n *Node) keepingUp() (seats roster.Set) {
+	for seat := range n.present().Without(n.self).Seats() {
+		if p := &n.peers[seat]; p.live && int64(p.echo) > (n.now-maxEchoLag).Milliseconds() {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
 }
 
 // hearHeader takes a verified header, from its signer or from anyone else.

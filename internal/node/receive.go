@@ -146,5 +146,5 @@ func (n *Node) Connected(seat int) {
 	if len(n.evidence) > 0 {
 		n.send(seat, &wire.Evidence{Cases: n.evidence})
 	}
-	n.hurry()
+	n.peers[seat].current = false
 }

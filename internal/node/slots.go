@@ -16,8 +16,8 @@ const (
 	// A slot that others speak of, but for which no valid body turns up, is forgotten after rumourLife.
 	rumourLife = 4 * time.Second
 	// A slot that has stalled is told to the peers again, after a pause that grows from the first to the last.
-	firstNudge, lastNudge = time.Second, 8 * time.Second
-	nudgesPerPulse        = 400
+	firstNudge, lastNudge = 1500 * time.Millisecond, 6 * time.Second
+	nudgesPerPulse        = 64
 )
 
 // Slots are opened by a peer, which is a seat, or by one of these.
@@ -320,9 +320,9 @@ func (s *slot) certified() *cert.Certified {
 
 // reviewSlots forgets old rumours, and repairs what lost messages have stalled.
 func (n *Node) reviewSlots() {
-	nudges := nudgesPerPulse
-	if n.present().Len() < n.size.Quorum() {
-		nudges = 0 // nothing could come of it
+	nudges, audience := nudgesPerPulse, n.keepingUp()
+	if audience == 0 {
+		nudges = 0
 	}
 	forgot := false
 	n.open = slices.DeleteFunc(n.open, func(s *slot) bool {
@@ -331,7 +331,7 @@ func (n *Node) reviewSlots() {
 			return true
 		case s.counted && s.nudgeAt <= n.now && nudges > 0:
 			nudges--
-			n.nudge(s)
+			n.nudge(s, audience)
 		case s.Active() || s.since != 0 || age < 2*pulseEvery:
 		case age > rumourLife && s.checking == 0 && s.Decided() == nil:
 			n.dismiss(s)
@@ -351,7 +351,7 @@ func (n *Node) reviewSlots() {
 }
 
 // nudge tells the peers again where this operator stands, and asks a few whether the slot has been decided.
-func (n *Node) nudge(s *slot) {
+func (n *Node) nudge(s *slot, audience roster.Set) {
 	s.nudgePause = min(2*s.nudgePause, lastNudge)
 	s.nudgeAt = n.now + s.nudgePause
 	d := &wire.Dossier{Slot: s.ID}
@@ -370,25 +370,31 @@ func (n *Node) nudge(s *slot) {
 	if proof := s.Proof(); proof != nil && (proof.Round > 0 || s.nudgePause > 2*firstNudge) {
 		d.Quorums = []*cert.Quorum{proof}
 	}
-	n.broadcast(d)
-	asked := 3
+	for seat := range audience.Seats() {
+		n.send(seat, d)
+	}
+	asked := min(3, audience.Len())
 	if s.nudgePause == lastNudge {
-		asked = int(n.size)
+		asked = audience.Len()
 	}
 	for range asked {
-		n.send(n.pick(n.present()), &wire.Want{Slot: s.ID})
+		n.send(n.pick(audience), &wire.Want{Slot: s.ID})
 	}
 	n.step(s)
 }
 
-// hurry brings forward the nudges of stalled slots, since a peer has come back.
-func (n *Node) hurry() {
-	if n.now < n.nextHurry {
-		return
-	}
-	n.nextHurry = n.now + firstNudge/2
+// resend repeats this operator's batches to a peer that may have missed some, from the oldest that is still undecided.
+func (n *Node) resend(seat int) {
+	from := n.journal.next.Number
 	for _, s := range n.open {
-		s.nudgeAt, s.nudgePause = min(s.nudgeAt, n.now+firstNudge/2), firstNudge/2
+		if s.counted {
+			from = min(from, s.since)
+		}
+	}
+	for _, sent := range n.journal.sent {
+		if sent.frame >= from {
+			n.send(seat, &wire.Batch{Batch: sent.batch})
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -61,8 +62,8 @@ type conn struct {
 	limits Limits
 
 	mu      sync.Mutex
-	queue   []byte
-	spare   []byte
+	queue   []*[]byte
+	queued  int // bytes
 	writing bool
 	closed  bool
 }
@@ -71,27 +72,31 @@ type conn struct {
 type corked struct {
 	net.Conn
 	mu   sync.Mutex
-	on   bool
-	held []byte
+	held *[]byte // nil unless corked
 }
 
 func (c *corked) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.on {
+	if c.held == nil {
 		return c.Conn.Write(p)
 	}
-	c.held = append(c.held, p...)
+	*c.held = append(*c.held, p...)
 	return len(p), nil
 }
 
-func (c *corked) cork(on bool) (err error) {
+func (c *corked) cork() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.on = on; len(c.held) > 0 {
-		_, err = c.Conn.Write(c.held)
-		c.held = c.held[:0]
-	}
+	c.held = buffers.Get().(*[]byte)
+}
+
+func (c *corked) uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, err := c.Conn.Write(*c.held)
+	recycle(c.held)
+	c.held = nil
 	return err
 }
 
@@ -103,14 +108,18 @@ func (c *conn) Send(m wire.Message) {
 	if c.closed {
 		return
 	}
-	if len(c.queue) > c.limits.Queue {
+	if c.queued > c.limits.Queue {
 		c.shut()
 		return
 	}
-	start := len(c.queue)
-	c.queue = wire.Append(append(c.queue, 0, 0, 0, 0), m)
-	binary.BigEndian.PutUint32(c.queue[start:], uint32(len(c.queue)-start-4))
-	if !c.writing {
+	if len(c.queue) == 0 || len(*c.queue[len(c.queue)-1]) >= step/4 {
+		c.queue = append(c.queue, buffers.Get().(*[]byte))
+	}
+	buf := c.queue[len(c.queue)-1]
+	start := len(*buf)
+	*buf = wire.Append(append(*buf, 0, 0, 0, 0), m)
+	binary.BigEndian.PutUint32((*buf)[start:], uint32(len(*buf)-start-4))
+	if c.queued += len(*buf) - start; !c.writing {
 		c.writing = true
 		go c.drain()
 	}
@@ -121,28 +130,33 @@ func (c *conn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.queue) > 0 {
-		out := c.queue
-		c.queue, c.spare = c.spare[:0], nil
+		buf := c.queue[0]
+		c.queue, c.queued = slices.Delete(c.queue, 0, 1), c.queued-len(*buf)
 		c.mu.Unlock()
-		err := c.write(out)
-		c.mu.Lock()
-		if err != nil {
+		err := c.write(*buf)
+		recycle(buf)
+		if c.mu.Lock(); err != nil {
 			c.shut()
-		} else if cap(out) <= c.limits.Queue/16 {
-			c.spare = out
 		}
 	}
 	c.writing = false
 }
 
+// buffers are shared, so that an idle connection holds none.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycle(buf *[]byte) {
+	if *buf = (*buf)[:0]; cap(*buf) <= 4*step {
+		buffers.Put(buf)
+	}
+}
+
 func (c *conn) write(out []byte) error {
 	for part := range slices.Chunk(out, step) {
 		c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
-		c.out.cork(true)
-		if _, err := c.tls.Write(part); err != nil {
-			return err
-		}
-		if err := c.out.cork(false); err != nil {
+		c.out.cork()
+		_, err := c.tls.Write(part)
+		if err = errors.Join(err, c.out.uncork()); err != nil {
 			return err
 		}
 	}

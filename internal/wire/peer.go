@@ -18,16 +18,22 @@ func (m *Batch) Code(c *codec.Codec) { codec.Pointer(&m.Batch, c) }
 // and expose an operator that shows different batches to different peers.
 type Pulse struct {
 	Remembers  bool // the sender has not lost its memory, as far as it knows
+	Live       bool // it takes part; until then it ignores batches
 	Roster     uint64
 	Checkpoint uint64
 	Headers    []*cert.Header // the newest that the sender has seen of each operator
+	// Stamps holds, by seat, the sender's own clock in milliseconds and the last stamp that it has had from each peer. From
+	// that echo a peer can tell how far behind the sender is with its messages.
+	Stamps []uint64
 }
 
 func (m *Pulse) Code(c *codec.Codec) {
 	c.Bool(&m.Remembers)
+	c.Bool(&m.Live)
 	c.Uint64(&m.Roster)
 	c.Uint64(&m.Checkpoint)
 	codec.Pointers(c, &m.Headers, roster.MaxSeats)
+	codec.List(c, &m.Stamps, roster.MaxSeats, func(stamp *uint64, c *codec.Codec) { c.Uint64(stamp) })
 }
 
 // MaxListed bounds the slots that one checkpoint adds.

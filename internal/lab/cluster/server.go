@@ -17,6 +17,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/admit"
 	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/lab/report"
@@ -146,6 +147,7 @@ func listenAt(addr string) (net.Listener, error) {
 
 // Run serves until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
+	headroom.Tune()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.network = wan.New(s.WAN, s.Genesis)
