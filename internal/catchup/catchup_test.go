@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/disk"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/ledger"
 	"github.com/ark-registry/ark/internal/ledger/ledgertest"
@@ -278,4 +279,25 @@ func TestReachEndsWithTheDiskOrOnClose(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// BenchmarkReach runs in real time, into a real directory, with three liars. The peers share its cores; there is no TLS.
+func BenchmarkReach(b *testing.B) {
+	const names = 2_000_000
+	g, fs := ledgertest.New(b, 1), faultfs.NewMemory()
+	g.Import(fs, names)
+	n := &network{source: g.Open(fs), bytesPerS: 125e6}
+	lie := lies(n.source)
+	n.liars = []behaviour{lie["forge"], lie["drip"], lie["omit"]}
+	var fetched uint64
+	for b.Loop() {
+		dir, err := disk.OpenDir(b.TempDir())
+		g.Must(err)
+		f := New(g.Open(dir), n.dial, seats, seats-1, nil)
+		g.Must(f.Reach(b.Context(), n.source.Checkpoint()))
+		f.Close()
+		fetched += f.bytes.Load()
+	}
+	b.ReportMetric(float64(b.N*names)/b.Elapsed().Seconds(), "names/s")
+	b.ReportMetric(float64(fetched)/float64(b.N)/float64(fs.Used()), "states")
 }

@@ -40,8 +40,10 @@ func NewImport(fs disk.FS, shard int) *Import {
 // Add takes names in any order, and each name's versions from 1 up. It checks their hash links. Their signatures, and
 // that they belong to the shard, are for the caller to check, and for an audit.
 func (im *Import) Add(records ...*record.Record) error {
-	for i := 0; i < len(records) && im.err == nil; i++ {
-		im.err = im.add(records[i])
+	for i := range im.tree.Warming(len(records), nameOf(records)) {
+		if im.err == nil {
+			im.err = im.add(records[i])
+		}
 	}
 	return im.err
 }

@@ -64,8 +64,8 @@ func (l *Ledger) paths(names []record.NameHash, items []cert.Item, ends []tree.E
 	if l.rebuilding {
 		return nil, ErrNotReady
 	}
-	for i, name := range names {
-		buf, ends[i] = l.tree.Path(buf[len(buf):], name)
+	for i := range l.tree.Warming(len(names), func(i int) record.NameHash { return names[i] }) {
+		buf, ends[i] = l.tree.Path(buf[len(buf):], names[i])
 		items[i].Path.Siblings = buf[:len(buf):len(buf)]
 	}
 	return l.current.Load(), nil

@@ -33,7 +33,8 @@ func (l *Ledger) Prepare(records []*record.Record) (*Update, error) {
 	base := l.Checkpoint()
 	pages := binder{start: l.log.start(base.Pages)}
 	entries, slots := make([]tree.Entry, len(records)), make([]record.Slot, len(records))
-	for i, r := range records {
+	for i := range l.tree.Warming(len(records), nameOf(records)) {
+		r := records[i]
 		if slots[i] = r.Slot(); i > 0 && slots[i-1].Compare(slots[i]) >= 0 {
 			return nil, errors.New("records out of order")
 		}
@@ -61,6 +62,10 @@ func (l *Ledger) Prepare(records []*record.Record) (*Update, error) {
 	}
 	u.Checkpoint.Root, u.Checkpoint.Names = u.change.Root()
 	return u, nil
+}
+
+func nameOf(records []*record.Record) func(int) record.NameHash {
+	return func(i int) record.NameHash { return records[i].Slot().Name }
 }
 
 // newestIn is t.Get, but knows that the first roster is in the genesis file and not in the ledger.

@@ -247,17 +247,6 @@ func merge(buf, older, newer []Entry) []Entry {
 	return append(append(buf, older...), newer...)
 }
 
-func (p *part) apply(c *partChange) {
-	for i := range c.entries {
-		p.put(&c.entries[i])
-	}
-	next := 0
-	p.refresh(&p.root, partBits, func(ref, int) record.Digest {
-		next++
-		return c.hashes[next-1]
-	})
-}
-
 // chunkSize makes the chunks of both arenas whole pages of the allocator.
 const chunkSize = 2048
 

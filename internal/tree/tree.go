@@ -88,18 +88,25 @@ func (t *Tree) Path(buf []byte, name record.NameHash) ([]byte, Entry) {
 // Prepare must not be used again before Rehash.
 func (t *Tree) Load(entries ...Entry) {
 	if len(entries) < manyEntries {
-		for i := range entries {
-			t.parts[partOf(&entries[i].Slot.Name)].put(&entries[i])
-		}
+		t.put(len(entries), func(i int) *Entry { return &entries[i] })
 		return
 	}
+	var byPart [parts][]int32
+	for i := range entries {
+		p := partOf(&entries[i].Slot.Name)
+		byPart[p] = append(byPart[p], int32(i))
+	}
 	parallel.For(parts, true, func(p int) {
-		for i := range entries {
-			if partOf(&entries[i].Slot.Name) == p {
-				t.parts[p].put(&entries[i])
-			}
-		}
+		t.put(len(byPart[p]), func(i int) *Entry { return &entries[byPart[p][i]] })
 	})
+}
+
+// put stores n entries, and touches no other parts than theirs.
+func (t *Tree) put(n int, entry func(i int) *Entry) {
+	for i := range t.Warming(n, func(i int) record.NameHash { return entry(i).Slot.Name }) {
+		e := entry(i)
+		t.parts[partOf(&e.Slot.Name)].put(e)
+	}
 }
 
 // Rehash computes the hashes that Load has put off.
@@ -146,7 +153,14 @@ func (t *Tree) Prepare(entries []Entry) *Change {
 
 // Apply makes a change, without hashing. The tree must be as it was when the change was prepared.
 func (t *Tree) Apply(c *Change) {
-	parallel.For(parts, c.entries >= manyEntries, func(i int) { t.parts[i].apply(&c.parts[i]) })
+	parallel.For(parts, c.entries >= manyEntries, func(i int) {
+		p, change, next := &t.parts[i], &c.parts[i], 0
+		t.put(len(change.entries), func(i int) *Entry { return &change.entries[i] })
+		p.refresh(&p.root, partBits, func(ref, int) record.Digest {
+			next++
+			return change.hashes[next-1]
+		})
+	})
 	t.top = c.top
 }
 

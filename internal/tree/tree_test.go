@@ -64,7 +64,7 @@ func (m model) check(t rapid.TB, tree *Tree, others []record.NameHash) {
 // crowded names repeat, and share prefixes of up to 255 bits, as if they had been ground to.
 var crowded = rapid.Custom(func(t *rapid.T) (name record.NameHash) {
 	name[0] = rapid.SampledFrom([]byte{0, 0, 0, 1, 0x08, 0x10, 0x80, 0xff}).Draw(t, "first")
-	name[rapid.SampledFrom([]int{0, 1, 9, 31}).Draw(t, "at")] ^= rapid.Byte().Draw(t, "byte")
+	name[rapid.SampledFrom([]int{0, 0, 0, 1, 1, 1, 2, 2, 3, 31}).Draw(t, "at")] ^= rapid.Byte().Draw(t, "byte")
 	return name
 })
 

@@ -1,0 +1,27 @@
+package headroom
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"testing"
+	"time"
+)
+
+func TestFollowsTheLiveHeap(t *testing.T) {
+	t.Setenv("GOGC", "")
+	Tune()
+	for _, c := range []struct{ liveMiB, least, most uint64 }{{0, 3000, 6400}, {128, 180, 200}, {1200, 25, 25}} {
+		live, percent := make([]byte, c.liveMiB<<20), []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		for try := 0; ; try++ {
+			runtime.GC()
+			time.Sleep(10 * time.Millisecond) // the adjustment runs some time after
+			metrics.Read(percent)
+			if p := percent[0].Value.Uint64(); p >= c.least && p <= c.most {
+				break
+			} else if try == 500 {
+				t.Fatalf("%d%% with %d MiB live", p, c.liveMiB)
+			}
+		}
+		runtime.KeepAlive(live)
+	}
+}
