@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/gateway/dns"
+	"github.com/ark-registry/ark/internal/headroom"
 )
 
 type dnsFlags struct {
@@ -67,6 +68,7 @@ func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 			return err
 		}
 	}
+	headroom.Tune()
 	var listening atomic.Bool
 	f.Ready = func(addr string) {
 		a.report(map[string]any{"dns": addr, "anchor": f.Key.Anchor()}, func() {

@@ -89,6 +89,7 @@ func newKey(t testing.TB) *Key { return must(LoadKey(filepath.Join(t.TempDir(), 
 func start(t *testing.T, cfg Config) string {
 	ready, stopped := make(chan string), make(chan error)
 	cfg.Addr, cfg.Ready = "127.0.0.1:0", func(addr string) { ready <- addr }
+	cfg.MaxTTL = DefaultMaxTTL
 	if cfg.Key == nil {
 		cfg.Key = newKey(t)
 	}

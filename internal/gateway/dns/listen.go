@@ -21,6 +21,8 @@ const (
 	tcpPatience = 10 * time.Second
 	// maxPipelined bounds one connection's queries in hand.
 	maxPipelined = 32
+	// udpSenders is how many descriptors send on the one UDP socket, since Go lets only one goroutine write to each.
+	udpSenders = 4
 )
 
 // listen opens one port for both protocols. A port that was free for TCP may be taken for UDP, so port 0 takes some tries.
@@ -45,12 +47,33 @@ func (s *server) serveUDP(ctx context.Context, conn *net.UDPConn) {
 		ipv4.NewPacketConn(conn).SetControlMessage(ipv4.FlagDst, true)
 		ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
 	}
-	buf := make([]byte, maxQuery+1)
-	for ctx.Err() == nil {
-		if n, session, err := dns.ReadFromSessionUDP(conn, buf); err == nil && isQuery(buf[:n]) {
-			s.accept(bytes.Clone(buf[:n]), false, func(reply []byte) { dns.WriteToSessionUDP(conn, reply, session) })
+	senders := []*net.UDPConn{conn}
+	for range udpSenders - 1 {
+		if another, err := duplicate(conn); err == nil {
+			defer another.Close()
+			senders = append(senders, another)
 		}
 	}
+	buf := make([]byte, maxQuery+1)
+	for turn := 0; ctx.Err() == nil; turn++ {
+		sender := senders[turn%len(senders)]
+		if n, session, err := dns.ReadFromSessionUDP(conn, buf); err == nil && isQuery(buf[:n]) {
+			s.accept(bytes.Clone(buf[:n]), false, func(reply []byte) { dns.WriteToSessionUDP(sender, reply, session) })
+		}
+	}
+}
+
+func duplicate(conn *net.UDPConn) (*net.UDPConn, error) {
+	file, err := conn.File()
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	another, err := net.FilePacketConn(file)
+	if err != nil {
+		return nil, err
+	}
+	return another.(*net.UDPConn), nil
 }
 
 func (s *server) serveTCP(ctx context.Context, listener net.Listener) {

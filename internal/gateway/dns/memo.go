@@ -1,29 +1,48 @@
 package dns
 
-import "sync"
+import (
+	"hash/maphash"
+	"sync"
+)
 
-// A memo remembers at most limit values. When its newer half is full, it forgets the older.
+// A memo remembers a bounded number of values. It is split, since behind one lock the workers mostly waited for each other.
 type memo[K comparable, V any] struct {
-	limit int
+	seed  maphash.Seed
+	half  int // of what one part may hold
+	parts []part[K, V]
+}
 
-	mu           sync.RWMutex
+// A part forgets its older half when the newer is full.
+type part[K comparable, V any] struct {
+	sync.Mutex
 	newer, older map[K]V
 }
 
+func newMemo[K comparable, V any](limit int) memo[K, V] {
+	parts := min(1+limit/128, 256)
+	return memo[K, V]{maphash.MakeSeed(), limit / parts / 2, make([]part[K, V], parts)}
+}
+
+func (m *memo[K, V]) lock(key K) *part[K, V] {
+	p := &m.parts[maphash.Comparable(m.seed, key)%uint64(len(m.parts))]
+	p.Lock()
+	return p
+}
+
 func (m *memo[K, V]) get(key K) (value V, ok bool) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	if value, ok = m.newer[key]; !ok {
-		value, ok = m.older[key]
+	p := m.lock(key)
+	defer p.Unlock()
+	if value, ok = p.newer[key]; !ok {
+		value, ok = p.older[key]
 	}
 	return value, ok
 }
 
 func (m *memo[K, V]) put(key K, value V) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.newer == nil || len(m.newer) >= m.limit/2 {
-		m.newer, m.older = map[K]V{}, m.newer
+	p := m.lock(key)
+	defer p.Unlock()
+	if p.newer == nil || len(p.newer) >= m.half {
+		p.newer, p.older = map[K]V{}, p.newer
 	}
-	m.newer[key] = value
+	p.newer[key] = value
 }

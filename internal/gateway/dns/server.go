@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,7 +27,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// What a zero in Config stands for.
+// Defaults for Config. A zero there stands for these, except in MaxTTL, where it forbids resolvers to cache.
 const (
 	DefaultMaxTTL     = time.Minute
 	DefaultTimeout    = 2 * time.Second
@@ -104,7 +105,7 @@ func Serve(ctx context.Context, cfg Config) error {
 }
 
 func newServer(cfg Config) (*server, error) {
-	cfg.MaxTTL, cfg.Timeout = cmp.Or(cfg.MaxTTL, DefaultMaxTTL), cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.CacheNames, cfg.Log = cmp.Or(cfg.CacheNames, DefaultCacheNames), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	switch {
 	case cfg.Client == nil || cfg.Key == nil:
@@ -114,13 +115,12 @@ func newServer(cfg Config) (*server, error) {
 	case cfg.Timeout < 0 || cfg.CacheNames < 2:
 		return nil, errors.New("the timeout must be positive, and a cache must hold at least 2 names")
 	}
-	s := &server{
+	return &server{
 		Config: cfg, ttl: uint32(cfg.MaxTTL / time.Second), warn: rate.Sometimes{Interval: 10 * time.Second},
+		signer: signer{cfg.Key, newMemo[[sha256.Size]byte, string](maxSignatures)},
+		parsed: newMemo[parseKey, zone.Records](maxParsed), cache: newMemo[string, cached](cfg.CacheNames),
 		pending: make(chan struct{}, maxPending), work: make(chan *query, maxPending),
-	}
-	s.signer.key = cfg.Key
-	s.signer.made.limit, s.parsed.limit, s.cache.limit = maxSignatures, maxParsed, cfg.CacheNames
-	return s, nil
+	}, nil
 }
 
 // accept takes a packet that passed isQuery. It does not block.
@@ -179,9 +179,11 @@ func (s *server) hold(q *query, name string) bool {
 		return true
 	}
 	began := time.Now()
-	if known, ok := s.cache.get(name); ok && began.Before(known.expires) {
-		q.holding = known.holding
-		return true
+	if s.CacheFor > 0 {
+		if known, ok := s.cache.get(name); ok && began.Before(known.expires) {
+			q.holding = known.holding
+			return true
+		}
 	}
 	s.Client.LookupAsync(name, q.deadline, func(result *client.Result, err error) {
 		if q.holding, q.err = proven(name, result, err); q.err == nil && s.CacheFor > 0 {
