@@ -1,0 +1,59 @@
+# The DNS gateway
+
+**The problem.** Answer ordinary resolvers 50,000 times a second, each time from a fresh proof, with data that owners
+write and nobody has checked.
+
+## Result
+
+`DURATION=6 internal/gateway/dns/bench.sh`: dnsperf over UDP with 2,000 queries outstanding, no cache. Thirteen operators,
+a mirror, the gateway and dnsperf all ran on one machine (32 vCPUs, Intel Xeon model 207), shared with other work, with
+1,000 names, no liars and no network delay. No query was lost in any run.
+
+| Answers a second | First version (029ae7e), load average 53 to 144 | Now (fd132ef), two runs, load average 54 to 76 |
+|---|---|---|
+| owned names | 41,652 | 80,896 and 87,630 |
+| owned names, DO bit | 36,963 | 88,995 and 95,784 |
+| absent names | 39,654 | 79,813 and 87,427 |
+| absent names, DO bit | 14,054 | 52,937 and 56,082 |
+
+The columns ran under different load, so they do not measure the changes; the pairs below do. The last row takes a new
+signature for every answer, and has little to spare: with the machine 90% busy it gave 34,591 and 43,155. The second row
+signs each of its 1,000 names once; over millions of names it would be nearer the last. TCP, measured once on the busy
+machine with the DO bit, gave 18,855. Across real distances a lookup takes a quarter of a second, so 50,000 a second means
+12,500 waiting; the gateway has room for 32,768, but that has not been measured.
+
+## What was slow
+
+Each pair ran alternately against one cluster.
+
+- **Parsing the owner's text for every query** (b00366c). I guessed that it would not matter. For a name with 21 records
+  a query cost 119 to 144 µs; remembering the parse by the data's hash made it 6 to 11 µs (`BenchmarkQuery`).
+- **One descriptor for UDP** (029ae7e). Go lets one goroutine write to it at a time, and `sendmsg` took 11 µs. Four
+  descriptors on the same socket took owned names from 60,044 and 53,525 to 91,733 and 81,662.
+- **One lock on the signatures** (029ae7e) was 63% of all waiting in the mutex profile. I first blamed the garbage
+  collector, but `GOGC=1000` showed no clear gain (17,750 and 36,141). With the lock split, four descriptors and more
+  headroom together, signed denials went from 29,340 and 31,092 to 34,591 and 43,155 on the busy machine.
+
+The library's own server starts a goroutine for each query, with no bound, so the gateway uses only its messages. That
+was decided by reading, not by measuring.
+
+## Denials
+
+| | Signatures that cannot be reused | NXDOMAIN survives | |
+|---|---|---|---|
+| A chain over the whole zone | none | yes | Needs every name, and denies a range that no lookup proved empty. |
+| Compact denial (RFC 9824) | 1 | no: NOERROR for validators | Smallest. |
+| NSEC3 made to measure | 1 | yes | Chosen. Four signatures in the reply, three of them remembered. |
+
+Only the third was built. Its cost is a reply that no longer fits in 512 bytes. The key is P-256 because every validator
+must support it, and one that does not know an algorithm treats the zone as unsigned. It costs about 60 µs a signature.
+
+## Owners' data
+
+Giving the whole text to the library's parser would stop at the first bad line, and obey `$GENERATE`. So the text is split
+into entries first, and each stands or falls alone. The types are a fixed list with BIND's stricter checks, because one
+owner's record that BIND refuses would make the whole exported zone unloadable; a test gives `named-checkzone` 30,000
+names with mangled data.
+
+Fuzzing found nothing in DNS queries (506,000 inputs) or owners' text (220,000). In HTTP it found that a path which is
+not UTF-8 got status 500 from the file server; it now gets 400 (468,000 inputs after that).
