@@ -1,0 +1,327 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/agree"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// grace is the operators' first timer, at whose edge the adversary aims.
+const grace = 200 * ms
+
+type mood uint8
+
+const (
+	silent  mood = iota
+	helpful      // the liars second whatever each operator says, at once
+	hostile
+)
+
+// The adversary is all the liars and the network, as one mind. It has no honest code inside: it hears every message as
+// it is sent, signs what it likes, and reaches any operator at the moment it chooses.
+type adversary struct {
+	*world
+	seats roster.Set
+	mood  mood
+
+	twoFaced bool    // it does not mind being convicted
+	ambushes float64 // the chance that it strikes at an operator that has just spoken
+	plans    map[cert.Entry]plan
+
+	minted       map[mint]*cert.Batch
+	numbered     uint64
+	incarnations [roster.MaxSeats]uint64
+	bodies       map[record.Digest]*wire.Dossier
+	overheard    []wire.Message
+}
+
+// A plan is how the liars vote in one round of one slot.
+type plan struct {
+	tactic  tactic
+	digest  record.Digest // for a bloc
+	targets roster.Set    // those who hear the votes
+}
+
+type tactic uint8
+
+const (
+	echo    tactic = iota // each operator is told its own vote
+	bloc                  // all are told one
+	scatter               // each is told anything
+)
+
+// scheme draws the adversary's character for a storm.
+func (a *adversary) scheme(length time.Duration) {
+	a.mood, a.twoFaced, a.ambushes = hostile, a.chance(0.7), oneOf(a.world, 0, 0, 0.05, 0.2)
+	if a.chance(0.08) || a.seats == 0 {
+		a.mood = silent
+		return
+	}
+	for _, attack := range []func(){a.flood, a.replay, a.replay, a.slander, a.reincarnate, a.proposeCheckpoint} {
+		for range oneOf(a.world, 0, 0, 1, 3) {
+			a.after(a.upTo(length), attack)
+		}
+	}
+}
+
+// seatsIn returns the seats that the liars hold in a version of the roster.
+func (a *adversary) seatsIn(r *roster.Roster) (seats roster.Set) {
+	for seat := range a.seats.Seats() {
+		if r.Operators[seat].Key == a.cast.keys[seat].Public() {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+// tell has a liar send a message that arrives after delay, unless the adversary's mood has changed by then.
+func (a *adversary) tell(o *operator, liar int, delay time.Duration, m wire.Message) {
+	mood := a.mood
+	m = a.network.carry(m)
+	o.turn(delay, func() {
+		if a.mood == mood && mood != silent {
+			if d, ok := m.(*wire.Dossier); ok && a.trace != nil {
+				a.logDossier(o, d)
+			}
+			o.receive(liar, a.cast.keys[liar].Public(), m)
+		}
+	})
+}
+
+func (a *adversary) logDossier(o *operator, d *wire.Dossier) {
+	if len(d.Entries) > 0 {
+		e := d.Entries[0]
+		a.log("    liars to %v: %v %v round %d %x", o, e.Kind, e.Slot, e.Round, e.Digest[:3])
+	}
+	for _, q := range d.Quorums {
+		a.log("    liars to %v: quorum of %v %v round %d %x", o, q.Kind, q.Slot, q.Round, q.Digest[:3])
+	}
+}
+
+// anyLiar returns a liar that an operator still takes for a peer, if there is one.
+func (a *adversary) anyLiar(o *operator) (int, bool) {
+	if o.node == nil {
+		return 0, false
+	}
+	seats := slices.Collect(a.seatsIn(o.verifier.Roster()).Seats())
+	if len(seats) == 0 {
+		return 0, false
+	}
+	return oneOf(a.world, seats...), true
+}
+
+func (a *adversary) whisper(o *operator, delay time.Duration, m wire.Message) {
+	if liar, ok := a.anyLiar(o); ok {
+		a.tell(o, liar, delay, m)
+	}
+}
+
+// moment is when a message does the most harm: at once, around the end of a timer, or long after.
+func (a *adversary) moment() time.Duration {
+	switch a.IntN(8) {
+	case 0, 1:
+		return grace - 10*ms + a.upTo(20*ms+2*a.network.latency)
+	case 2:
+		return a.upTo(4 * grace)
+	case 3:
+		return a.upTo(10 * grace)
+	}
+	return a.upTo(a.network.latency)
+}
+
+// pulse keeps the liars present. They show nobody's headers, so that an operator with an old disk learns nothing.
+func (a *adversary) pulse() {
+	a.after(300*ms, a.pulse)
+	if a.mood == silent {
+		return
+	}
+	pulse := &wire.Pulse{Remembers: true, Live: true, Roster: 1, Stamps: slices.Repeat([]uint64{uint64(a.now / ms)}, int(a.size))}
+	if a.mood == hostile && a.twoFaced {
+		pulse.Checkpoint = 1 << 30
+	}
+	for _, o := range a.operators {
+		for liar := range a.seats.Seats() {
+			a.tell(o, liar, 0, pulse)
+		}
+		if a.mood == helpful && o.node != nil {
+			a.secondAgain(o)
+		}
+	}
+}
+
+// secondAgain makes up for what an operator lost in a crash, or was never told in the storm.
+func (a *adversary) secondAgain(o *operator) {
+	for _, s := range a.referee.order {
+		if o.holds(s.id) {
+			continue
+		}
+		for _, u := range s.said {
+			if u.by == o {
+				a.second(o, u.Entry)
+			}
+		}
+	}
+}
+
+// overhear takes every message that an honest operator sends.
+func (a *adversary) overhear(from *operator, to int, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Pulse:
+		if !a.chance(0.02) {
+			return
+		}
+	case *wire.Dossier:
+		if m.Draft != nil {
+			a.learnDraft(m.Draft)
+		}
+	case *wire.Rejoin:
+		if a.seats.Has(to) {
+			a.clear(from, to, m.Header)
+		}
+	case *wire.Want:
+		if body := a.body(m.Slot, m.Digest); a.seats.Has(to) && a.mood == hostile && a.chance(0.7) {
+			a.tell(from, to, a.moment(), body)
+		}
+		return
+	case *wire.Batch:
+		return
+	}
+	if a.mood == hostile {
+		a.overheard = append(a.overheard, m)
+	}
+}
+
+// second has every liar tell an operator what it has just said itself.
+func (a *adversary) second(o *operator, e cert.Entry) {
+	if e.Kind != cert.Proposal {
+		a.whisper(o, ms, a.chorus(o, e))
+	}
+}
+
+// react takes each entry that an honest operator issues.
+func (a *adversary) react(s *history, u utterance) {
+	if a.stormy && u.Kind != cert.Proposal && a.chance(a.ambushes) {
+		a.ambush(u.by)
+	}
+	switch {
+	case a.mood == helpful:
+		a.second(u.by, u.Entry)
+	case a.mood != hostile:
+	case u.Kind == cert.Vote:
+		a.vote(s, u)
+	case u.Kind == cert.Endorsement && a.chance(0.4):
+		a.whisper(u.by, a.moment(), a.chorus(u.by, u.Entry))
+	}
+}
+
+// ambush keeps what an operator is about to send from the other honest operators, and perhaps from its own future.
+func (a *adversary) ambush(o *operator) {
+	a.network.hold(o, a.size.All()&^a.someOf(a.someOf(a.size.All())), a.upTo(2*time.Second))
+	switch a.IntN(4) {
+	case 0:
+		o.later(a.moment(), func() { o.crash(a.upTo(grace)) })
+	case 1:
+		o.later(a.moment(), o.wipe)
+	}
+}
+
+// vote answers an operator's vote with the liars', and gets their proposals for the next round in first.
+func (a *adversary) vote(s *history, u utterance) {
+	key := cert.Entry{Round: u.Round, Slot: u.Slot}
+	p, ok := a.plans[key]
+	if !ok {
+		p = plan{bloc, a.anyDigest(s), oneOf(a.world, a.size.All(), a.size.All(), a.someOf(a.size.All()))}
+		if a.twoFaced {
+			p.tactic = oneOf(a.world, echo, echo, bloc, scatter)
+		} else if a.chance(0.5) {
+			p.digest = u.Digest
+		}
+		if a.plans[key] = p; u.Round+1 >= agree.FirstCoordinated && a.chance(0.6) {
+			a.propose(s, u.Round+1)
+		}
+	}
+	e := u.Entry
+	switch p.tactic {
+	case bloc:
+		e.Digest = p.digest
+	case scatter:
+		e.Digest = a.anyDigest(s)
+	}
+	if p.targets.Has(u.by.seat) {
+		a.whisper(u.by, a.moment(), a.chorus(u.by, e))
+	}
+}
+
+func (a *adversary) anyDigest(s *history) record.Digest {
+	if len(s.bodies) == 0 || a.chance(0.15) {
+		return oneOf(a.world, record.Digest{}, record.Digest{1})
+	}
+	return oneOf(a.world, s.bodies...)
+}
+
+// propose has every liar propose, in case it is the coordinator, with the best grounds that there are and an old proof.
+func (a *adversary) propose(s *history, round uint32) {
+	e := cert.Entry{Kind: cert.Proposal, Round: round, Slot: s.id, Digest: a.anyDigest(s)}
+	for _, o := range a.operators {
+		if a.twoFaced && a.chance(0.5) {
+			e.Digest = a.anyDigest(s)
+		}
+		d := a.chorus(o, e)
+		if s.id.Name != cert.CheckpointName && a.twoFaced {
+			d.Grounds = a.grounds(o, s, e.Digest)
+		}
+		if len(s.proofs) > 0 && a.chance(0.5) {
+			d.Quorums = []*cert.Quorum{a.assemble(s, oneOf(a.world, s.proofs...))}
+		}
+		a.whisper(o, a.upTo(a.network.latency), d)
+	}
+}
+
+// grounds returns the honest operators' round-0 votes, forgotten ones too, with the liars' for digest.
+func (a *adversary) grounds(o *operator, s *history, digest record.Digest) []cert.Signed {
+	votes := a.chorus(o, cert.Entry{Kind: cert.Vote, Slot: s.id, Digest: digest}).Entries
+	for _, u := range s.said {
+		if u.Kind == cert.Vote && u.Round == 0 && len(votes) < roster.MaxSeats {
+			votes = append(votes, u.batch.Signed(u.index))
+		}
+	}
+	return votes
+}
+
+// reveal takes a proof or a certificate that only the adversary knows to exist, and shows it late, to some.
+func (a *adversary) reveal(s *history, e cert.Entry) {
+	if a.mood != hostile || a.chance(0.4) {
+		return
+	}
+	d := a.body(e.Slot, e.Digest)
+	d.Quorums = []*cert.Quorum{a.assemble(s, e)}
+	var m wire.Message = d
+	if e.Kind == cert.Endorsement && d.Draft != nil && a.chance(0.5) {
+		m = &wire.Checkpoint{Certified: &cert.CertifiedCheckpoint{Checkpoint: d.Draft.Checkpoint, Certificate: d.Quorums[0]}}
+	}
+	for _, o := range a.operators {
+		if a.chance(0.5) {
+			a.whisper(o, a.moment(), m)
+		}
+	}
+}
+
+// frontRun answers a client's record with one of the liars' own: a valid rival if they can sign one, or else a forgery.
+func (a *adversary) frontRun(r, prev *record.Record) {
+	if a.mood != hostile || a.chance(0.5) {
+		return
+	}
+	rival := oneOf(a.world, a.sign, a.sign, a.forge)(r.Name, prev)
+	a.learn(rival.Digest(), &wire.Dossier{Records: []*record.Record{rival}})
+	delay := oneOf(a.world, 0, 25*ms, grace)
+	for _, o := range a.operators {
+		if a.chance(0.7) {
+			a.whisper(o, a.upTo(delay), a.chorus(o, cert.Entry{Kind: cert.Vote, Slot: r.Slot(), Digest: rival.Digest()}))
+		}
+	}
+}

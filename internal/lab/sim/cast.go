@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A cast is the keys of a registry of one size. Runs share it, since making keys costs as much as signing.
+type cast struct {
+	genesis       *roster.Genesis
+	keys, offline []record.PrivateKey // by seat, and then a newcomer's
+	owners        []record.PrivateKey
+}
+
+var casts sync.Map
+
+func castOf(size roster.Size) *cast {
+	if c, ok := casts.Load(size); ok {
+		return c.(*cast)
+	}
+	c := new(cast)
+	for i := range 4 {
+		c.owners = append(c.owners, record.KeyFromSeed([32]byte{0, byte(i)}))
+	}
+	var operators []roster.Operator
+	for i := range int(size) + 1 {
+		c.keys = append(c.keys, record.KeyFromSeed([32]byte{1, byte(i)}))
+		c.offline = append(c.offline, record.KeyFromSeed([32]byte{2, byte(i)}))
+		operators = append(operators, c.operator(i))
+	}
+	c.genesis = &roster.Genesis{Roster: must(roster.New("simulated", operators[:size]))}
+	casts.Store(size, c)
+	return c
+}
+
+func (c *cast) operator(i int) roster.Operator {
+	return roster.Operator{Name: fmt.Sprint(i), Key: c.keys[i].Public(), OfflineKey: c.offline[i].Public(), Addrs: []string{""}}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,290 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/agree"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/ledger"
+	"github.com/ark-registry/ark/internal/node"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// openSlots is small, so that a small flood meets the limit.
+const openSlots = 32
+
+// An operator is an honest operator's machine. It is its node's Env.
+type operator struct {
+	*world
+	seat int
+	key  record.PrivateKey
+	disk *faultfs.Memory
+
+	node     *node.Node // nil while it is down
+	ledger   *ledger.Ledger
+	verifier *cert.Verifier
+	links    [roster.MaxSeats]*link
+
+	life                int // counts its starts and crashes; what was scheduled in another life does not happen
+	wakeAt, pausedUntil time.Duration
+	roster              uint64
+	checkpoint          *cert.CertifiedCheckpoint
+
+	lost      bool         // its disk has been tampered with, and it has not been seen to get over that
+	lastBatch *cert.Header // the newest that it has ever signed
+	forgotten *cert.Header // that, while its disk does not have it
+	onDisk    *cert.Header // the newest that it found there
+	reminded  bool         // a peer has shown it a newer one
+}
+
+func newOperator(w *world, seat int, key record.PrivateKey) *operator {
+	return &operator{world: w, seat: seat, key: key, disk: faultfs.NewMemory()}
+}
+
+func (o *operator) isNewcomer() bool { return o.key.Public() != o.cast.keys[o.seat].Public() }
+
+func (o *operator) String() string {
+	if o.isNewcomer() {
+		return fmt.Sprintf("newcomer %d", o.seat)
+	}
+	return fmt.Sprintf("operator %d", o.seat)
+}
+
+func (o *operator) init() {
+	if err := node.Init(o.disk); err != nil {
+		panic(err)
+	}
+}
+
+func (o *operator) start() {
+	o.life++
+	o.wakeAt, o.checkpoint = agree.Never, nil
+	switch err := o.open(); {
+	case errors.Is(err, faultfs.ErrInjected) || errors.Is(err, node.ErrNoSeat):
+		o.crash(200 * ms)
+		return
+	case err != nil:
+		o.violate("%v cannot start: %v", o, err)
+	}
+	o.roster = o.verifier.Roster().Version()
+	for seat := range o.size.All().Without(o.seat).Seats() {
+		o.links[seat] = &link{from: o, seat: seat}
+		o.links[seat].redial(10 * ms)
+	}
+	o.tick()
+}
+
+func (o *operator) open() (err error) {
+	// A batch may have become durable without being sent. From now on it can be.
+	batches, _ := node.Batches(o.disk.Clone())
+	o.onDisk, o.forgotten, o.reminded = nil, nil, false
+	for _, b := range batches {
+		o.referee.issue(o, b)
+		o.onDisk = b.Header
+	}
+	if o.lastBatch != nil && (o.onDisk == nil || o.onDisk.Compare(o.lastBatch) < 0) {
+		if o.forgotten = o.lastBatch; !o.lost {
+			o.violate("%v sent batch %d before it was durable", o, o.lastBatch.Number)
+		}
+	}
+	if o.verifier = o.world.verifier; o.verifier == nil {
+		o.verifier = cert.NewVerifier(o.cast.genesis)
+	}
+	if err := node.LoadRosters(o.disk, o.verifier); err != nil {
+		return err
+	}
+	if peer := o.anyone(); o.isNewcomer() && peer.node != nil {
+		o.verifier.Follow(peer.verifier.Changes(1)...)
+	}
+	if o.ledger, err = ledger.Open(o.disk, o.verifier, 0); err != nil {
+		return err
+	}
+	cfg := node.Config{Verifier: o.verifier, Key: o.key, FS: o.disk, Ledger: o.ledger, OpenSlots: openSlots, Log: o.logger()}
+	if !o.clockless {
+		cfg.Epoch = uint64(o.now / time.Second)
+	}
+	o.node, err = node.Open(cfg, o)
+	return err
+}
+
+func (o *operator) logger() *slog.Logger {
+	if o.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(o.trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.Duration(a.Key, o.now)
+		}
+		return a
+	}})).With("seat", o.seat)
+}
+
+// holds reports whether a slot is in the operator's ledger.
+func (o *operator) holds(id record.Slot) bool {
+	if id.Name == cert.CheckpointName {
+		return o.checkpoint != nil && id.Version <= o.checkpoint.Number
+	}
+	return id.Version <= o.ledger.Newest(id.Name).Slot.Version
+}
+
+// crash cuts the power, and brings it back later.
+func (o *operator) crash(downtime time.Duration) {
+	if o.node != nil {
+		o.note("crash", o)
+	}
+	o.life++
+	o.node, o.pausedUntil = nil, 0
+	o.disk.Crash(o.Rand)
+	o.network.cut(func(l *link) bool { return l.from == o || l.to == o })
+	o.later(downtime, o.start)
+}
+
+func (o *operator) wipe() { o.replaceDisk("wipe", faultfs.NewMemory()) }
+
+func (o *operator) replaceDisk(why string, disk *faultfs.Memory) {
+	if o.stormy && (o.lost || o.amnesiacs() < o.size.Liars()) {
+		o.note(why, o)
+		o.disk, o.lost = disk, true
+		o.crash(o.upTo(300 * ms))
+	}
+}
+
+// relieve ends the troubles that the storm has left pending.
+func (o *operator) relieve() {
+	o.disk.FailStep(0, faultfs.Lost)
+	o.pausedUntil = 0
+}
+
+// later schedules something within this life of the process, and after any pause.
+func (o *operator) later(delay time.Duration, do func()) {
+	life := o.life
+	o.after(delay, func() {
+		switch {
+		case o.life != life:
+		case o.now < o.pausedUntil:
+			o.later(o.pausedUntil-o.now, do)
+		default:
+			do()
+		}
+	})
+}
+
+// turn schedules something in the node's turn.
+func (o *operator) turn(delay time.Duration, do func()) {
+	if o.node == nil {
+		return
+	}
+	o.later(delay, func() {
+		do()
+		o.tick()
+	})
+}
+
+func (o *operator) tick() {
+	wake := o.node.Tick()
+	if err := o.node.Err(); errors.Is(err, faultfs.ErrInjected) {
+		o.note("disk failure", o)
+		o.crash(o.upTo(300 * ms))
+		return
+	} else if err != nil {
+		o.violate("%v stopped: %v", o, err)
+	}
+	o.referee.inspect(o)
+	if version := o.verifier.Roster().Version(); version > o.roster {
+		o.roster = version
+		o.network.cut(func(l *link) bool { return (l.from == o || l.to == o) && (l.stranger || l.to != l.callee()) })
+	}
+	if wake < o.wakeAt {
+		o.wakeAt = wake
+		o.later(wake-o.now, func() {
+			if o.wakeAt == wake {
+				o.wakeAt = agree.Never
+				o.tick()
+			}
+		})
+	}
+}
+
+// receive is what package operator does with a peer's message.
+func (o *operator) receive(seat int, key record.PublicKey, m wire.Message) error {
+	if rosters, ok := m.(*wire.Rosters); ok {
+		return o.verifier.Follow(rosters.Changes...)
+	}
+	if o.verifier.Roster().Operators[seat].Key != key {
+		return nil
+	}
+	verified, err := o.node.Verify(seat, m)
+	if verified == nil || err != nil {
+		return err
+	}
+	if pulse, ok := verified.(*wire.Pulse); ok && o.forgotten != nil {
+		for _, h := range pulse.Headers {
+			o.reminded = o.reminded || o.verifier.Key(h) == o.key.Public() && (o.onDisk == nil || h.Compare(o.onDisk) > 0)
+		}
+	}
+	o.node.Receive(seat, verified)
+	return nil
+}
+
+// Now implements node.Env.
+func (o *operator) Now() time.Duration { return o.now }
+
+// Send implements node.Env. The adversary hears everything, whether or not it arrives.
+func (o *operator) Send(seat int, m wire.Message) {
+	if b, ok := m.(*wire.Batch); ok && b.Header != o.lastBatch {
+		o.referee.issue(o, b.Batch)
+	}
+	o.adversary.overhear(o, seat, m)
+	if l := o.links[seat]; l != nil && l.from.node != nil {
+		l.send(m)
+	}
+}
+
+// Go implements node.Env. A crash may come before the work, or between it and the node's hearing of it.
+func (o *operator) Go(work func() (then func())) {
+	o.later(o.workTime(), func() { o.turn(o.workTime(), work()) })
+}
+
+func (o *operator) workTime() time.Duration {
+	if o.chance(o.network.spikes) {
+		return o.upTo(300 * ms)
+	}
+	return o.upTo(2 * ms)
+}
+
+// CatchUp implements node.Env, a page or two at a time from anyone, liars included.
+func (o *operator) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
+	o.later(o.network.delay()+5*ms, func() {
+		err := o.ledger.Advance(target)
+		if errors.Is(err, ledger.ErrIncomplete) {
+			if err = o.fetch(&target.Checkpoint); err == nil {
+				o.CatchUp(target, then)
+				return
+			}
+		}
+		o.note("catch-up", o, target.Number)
+		o.turn(o.workTime(), func() { then(err) })
+	})
+}
+
+func (o *operator) fetch(target *cert.Checkpoint) error {
+	peer, first := o.anyone(), o.ledger.Held()
+	if peer.node == nil || o.network.blocked[peer.seat].Has(o.seat) {
+		return nil
+	}
+	reply := peer.ledger.Pages(&wire.GetPages{First: first, Count: uint64(1 + o.IntN(2)), Size: target.Pages})
+	forged := o.adversary.forgePages(reply)
+	pages, err := ledger.Verify(target, first, reply)
+	if err != nil {
+		return nil
+	} else if forged {
+		o.violate("%v took forged pages", o)
+	}
+	return o.ledger.Extend(pages)
+}

@@ -1,0 +1,328 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/agree"
+	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// The referee knows all that the honest operators have signed, and assumes that the liars sign whatever does most harm.
+type referee struct {
+	*world
+	rosters []*roster.Roster
+	batches map[batchID]record.Signature
+	slots   map[record.Slot]*history
+	order   []*history
+	records map[record.Digest]*record.Record // the valid ones
+	past    []past                           // each checkpoint that a ledger has been seen at, in order
+}
+
+type batchID struct {
+	*operator
+	incarnation, number uint64
+}
+
+// A history is all that has been said about a slot.
+type history struct {
+	id      record.Slot
+	bodies  []record.Digest // valid or not
+	said    []utterance
+	proofs  []cert.Entry // those that could be assembled
+	decided *cert.Entry  // the first certificate that could be
+}
+
+type utterance struct {
+	cert.Entry
+	by    *operator
+	batch *cert.Batch
+	index int
+}
+
+// A past is what a mirror could have kept of a checkpoint.
+type past struct {
+	checkpoint *cert.CertifiedCheckpoint
+	items      []cert.Item // for names
+}
+
+func newReferee(w *world) referee {
+	return referee{
+		world: w, rosters: []*roster.Roster{w.cast.genesis.Roster},
+		batches: map[batchID]record.Signature{}, slots: map[record.Slot]*history{}, records: map[record.Digest]*record.Record{},
+	}
+}
+
+func (r *referee) roster() *roster.Roster { return r.rosters[len(r.rosters)-1] }
+
+func (r *referee) slot(id record.Slot) *history {
+	if r.slots[id] == nil {
+		r.slots[id] = &history{id: id}
+		r.order = append(r.order, r.slots[id])
+	}
+	return r.slots[id]
+}
+
+// meet notes a record that someone has made.
+func (r *referee) meet(body *record.Record, valid bool) {
+	h := r.slot(body.Slot())
+	if h.bodies = append(h.bodies, body.Digest()); valid {
+		r.records[body.Digest()] = body
+	}
+}
+
+// winner returns the record for which a certificate could be made, or nil.
+func (r *referee) winner(id record.Slot) *record.Record {
+	if h := r.slots[id]; h != nil && h.decided != nil {
+		return r.records[h.decided.Digest]
+	}
+	return nil
+}
+
+// newest returns the last winner of a name, or nil.
+func (r *referee) newest(name string) (newest *record.Record) {
+	id := record.Slot{Name: record.HashName(name), Version: 1}
+	if name == record.RosterName {
+		id.Version++
+	}
+	for ; r.winner(id) != nil; id.Version++ {
+		newest = r.winner(id)
+	}
+	return newest
+}
+
+// issue takes a batch that an honest operator has let out.
+func (r *referee) issue(o *operator, b *cert.Batch) {
+	h := b.Header
+	if o.lastBatch == nil || o.lastBatch.Compare(h) <= 0 {
+		o.lastBatch = h
+	}
+	id := batchID{o, h.Incarnation(), h.Number}
+	if known, ok := r.batches[id]; ok {
+		if known != h.Signature && h.Number > 0 {
+			r.violate("%v signed two batches numbered %d", o, h.Number)
+		}
+		return
+	}
+	r.batches[id] = h.Signature
+	r.mix(binary.LittleEndian.Uint64(h.Signature[:]))
+	r.result.Counts["batches"]++
+	if o.node != nil && o.node.Status().State == wire.Live && h.Number > 0 && o.forgotten == nil {
+		o.lost = false
+	}
+	for i, e := range b.Entries {
+		if r.trace != nil {
+			r.log("%v (roster %d, %v): %v %v round %d %x", o, h.Roster, h.Incarnations, e.Kind, e.Slot, e.Round, e.Digest[:3])
+		}
+		u, s := utterance{e, o, b, i}, r.slot(e.Slot)
+		r.checkRules(s, u)
+		s.said = append(s.said, u)
+		if e.Kind != cert.Proposal && !e.Digest.IsZero() && r.assemble(s, e) != nil {
+			r.quorum(s, e)
+		}
+		r.adversary.react(s, u)
+	}
+}
+
+// checkRules holds an operator to the rules of package agree, which shows a broken rule long before it does harm.
+func (r *referee) checkRules(s *history, u utterance) {
+	proven := func(after func(uint32) bool) bool {
+		return slices.ContainsFunc(s.proofs, func(p cert.Entry) bool { return p.Digest == u.Digest && after(p.Round) })
+	}
+	if !u.Digest.IsZero() && u.Slot.Name != cert.CheckpointName && r.records[u.Digest] == nil {
+		r.violate("%v stands for an invalid record in %v", u.by, u.Slot)
+	}
+	if u.Kind == cert.Endorsement && !proven(func(round uint32) bool { return round == u.Round }) {
+		r.violate("%v endorses without a proof in %v", u.by, u.Slot)
+	}
+	for _, before := range s.said {
+		switch {
+		case before.by != u.by || before.batch.Header.Incarnation() != u.batch.Header.Incarnation():
+		case before.Kind == u.Kind && before.Round == u.Round && before.Digest != u.Digest:
+			r.violate("%v contradicts its own %v in %v", u.by, u.Kind, u.Slot)
+		case u.Kind == cert.Endorsement && before.Round > u.Round:
+			r.violate("%v endorses in a round of %v that it has left", u.by, u.Slot)
+		case u.Kind == cert.Vote && before.Kind == cert.Endorsement && !u.Digest.IsZero() && u.Digest != before.Digest &&
+			!proven(func(round uint32) bool { return round > before.Round }):
+			r.violate("%v votes against its lock in %v", u.by, u.Slot)
+		}
+	}
+}
+
+// An assembly is a quorum that could be made: what some honest operators said, and the liars that would join them.
+type assembly struct {
+	honest []utterance
+	liars  roster.Set
+	roster uint64
+}
+
+// assemble looks for a quorum that the production verifier would accept.
+func (r *referee) assemble(s *history, e cert.Entry) *assembly {
+	for _, version := range r.rosters {
+		liars := r.adversary.seatsIn(version)
+		for _, latest := range []bool{false, true} { // an operator may have said it in two incarnations
+			var said [roster.MaxSeats]utterance
+			var headers [roster.MaxSeats]*cert.Header
+			candidates := liars
+			for _, u := range s.said {
+				if h := u.batch.Header; u.Entry == e && h.Roster == version.Version() && (latest || !candidates.Has(h.Seat)) {
+					candidates, said[h.Seat], headers[h.Seat] = candidates.With(h.Seat), u, h
+				}
+			}
+			if candidates.Len() < r.size.Quorum() {
+				break
+			}
+			for seat := range liars.Seats() {
+				headers[seat] = r.adversary.header(seat, version.Version())
+			}
+			if seats := cert.Assemble(r.size, candidates, &headers); seats != 0 {
+				a := &assembly{liars: seats & liars, roster: version.Version()}
+				for seat := range (seats &^ liars).Seats() {
+					a.honest = append(a.honest, said[seat])
+				}
+				return a
+			}
+		}
+	}
+	return nil
+}
+
+// quorum takes an entry of which a proof or a certificate could now be made.
+func (r *referee) quorum(s *history, e cert.Entry) {
+	if e.Kind == cert.Vote {
+		if i := slices.IndexFunc(s.proofs, func(p cert.Entry) bool { return p.Round == e.Round }); i < 0 {
+			s.proofs = append(s.proofs, e)
+			r.adversary.reveal(s, e)
+		} else if s.proofs[i] != e {
+			r.violate("two proofs in round %d of %v", e.Round, e.Slot)
+		}
+		return
+	}
+	if s.decided != nil {
+		if s.decided.Digest != e.Digest {
+			r.violate("two certificates for %v, in rounds %d and %d", e.Slot, s.decided.Round, e.Round)
+		}
+		return
+	}
+	s.decided = &e
+	if e.Slot.Name == cert.CheckpointName {
+		r.note("checkpoints", e.Slot.Version)
+	} else {
+		r.note(fmt.Sprint("decided in round ", []string{"0", "1", "2", "3+"}[min(e.Round, agree.FirstCoordinated+1)]), e.Slot)
+		r.checkWinner(s)
+	}
+	r.adversary.reveal(s, e)
+}
+
+func (r *referee) checkWinner(s *history) {
+	winner := r.winner(s.id)
+	if winner.Name == record.RosterName {
+		r.rosters = append(r.rosters, must(r.roster().Successor(winner)))
+	} else if prev := r.winner(record.Slot{Name: s.id.Name, Version: s.id.Version - 1}); winner.Follows(prev) != nil {
+		r.violate("%v does not follow the version before", s.id)
+	} else {
+		r.read(winner.Name)
+	}
+}
+
+// checkFirstClaim holds that a record wins if the honest operators all voted for it, and for nothing else, in round 0.
+func (r *referee) checkFirstClaim(s *history) {
+	var voters roster.Set
+	for _, u := range s.said {
+		if u.Kind == cert.Vote && u.Round == 0 {
+			if u.Digest == s.decided.Digest {
+				return
+			}
+			if u.Digest != s.said[0].Digest {
+				return
+			}
+			voters = voters.With(u.by.seat)
+		}
+	}
+	if voters|r.adversary.seats == r.size.All() {
+		r.violate("%v went to a record that no honest operator saw first, though all saw the same one", s.id)
+	}
+}
+
+// inspect looks an operator over after each of its turns.
+func (r *referee) inspect(o *operator) {
+	status := o.node.Status()
+	if o.forgotten != nil && status.State == wire.Live {
+		switch {
+		case status.Incarnation > o.forgotten.Incarnation() || o.forgotten.Number == 0 && o.node.Counters().Recoveries > 0:
+			r.note("recoveries", o)
+		case o.reminded || o.onDisk == nil && o.node.Counters().Recoveries > 0:
+			r.violate("%v takes part again in incarnation %d, which it has forgotten", o, status.Incarnation)
+		default:
+			r.note("rollbacks that no peer could see") // which the threat model counts as one liar more
+			panic(violation{})
+		}
+		o.forgotten = nil
+	}
+	for _, e := range o.node.Evidence() {
+		if seat := e.Seat(); !r.adversary.seats.Has(seat) || o.verifier.Key(e.A.Header) != r.cast.keys[seat].Public() {
+			r.violate("%v holds evidence against an honest operator: %v", o, e)
+		}
+	}
+	if limit := r.adversary.seats.Len()*openSlots + len(r.order) + 2; o.node.Slots() > limit {
+		r.violate("%v holds %d slots, over the bound of %d", o, o.node.Slots(), limit)
+	}
+	if k := status.Checkpoint; k != o.checkpoint && k != nil {
+		r.checkLedger(o, k)
+		o.checkpoint = k
+	}
+}
+
+func (r *referee) checkLedger(o *operator, k *cert.CertifiedCheckpoint) {
+	if s := r.slots[k.Slot()]; k.Number > 0 && (s == nil || s.decided == nil || s.decided.Digest != k.Digest()) {
+		r.violate("%v is at a checkpoint %d that is not certified", o, k.Number)
+	}
+	if len(r.past) > 0 && r.past[len(r.past)-1].checkpoint.Number >= k.Number {
+		return
+	}
+	hashes := make([]record.NameHash, len(names))
+	for i, name := range names {
+		hashes[i] = record.HashName(name)
+	}
+	_, items, err := o.ledger.Prove(hashes)
+	if err != nil {
+		return // it is in the middle of catching up
+	}
+	for i, item := range items {
+		if item.Record != nil && r.winner(item.Record.Slot()).Digest() != item.Record.Digest() {
+			r.violate("checkpoint %d holds a record of %s that is not certified", k.Number, names[i])
+		}
+		if len(r.past) > 0 && item.Version() < r.past[len(r.past)-1].items[i].Version() {
+			r.violate("checkpoint %d rolls %s back", k.Number, names[i])
+		}
+	}
+	r.past = append(r.past, past{k, items})
+}
+
+// outstanding names a write that must be in every ledger and is not: one that could be certified, or one that an
+// operator remembers voting on.
+func (r *referee) outstanding() string {
+	serving := r.serving()
+	remembered := func(u utterance) bool {
+		return slices.Contains(serving, u.by) && u.batch.Header.Incarnation() == u.by.lastBatch.Incarnation()
+	}
+	for _, s := range r.order {
+		if s.id.Name == cert.CheckpointName || s.decided == nil && !slices.ContainsFunc(s.said, remembered) {
+			continue
+		}
+		if s.decided == nil {
+			return fmt.Sprintf("%v is undecided", s.id)
+		}
+		r.checkFirstClaim(s)
+		for _, o := range serving {
+			if o.node == nil || !o.holds(s.id) {
+				return fmt.Sprintf("%v is not in the ledger of %v", s.id, o)
+			}
+		}
+	}
+	return ""
+}

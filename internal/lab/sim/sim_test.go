@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"maps"
+	"os"
+	"reflect"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seeds = flag.Uint64("seeds", 3000, "how many seeds to run")
+	from  = flag.Uint64("from", 1, "the first of them")
+	seed  = flag.Uint64("seed", 0, "run only this seed, and print all that happens")
+)
+
+// maxFailures ends a run early: more would only repeat them.
+const maxFailures = 10
+
+func TestSeeds(t *testing.T) {
+	if *seed != 0 {
+		if err := Run(*seed, os.Stdout).Err; err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(1600)) // the heap is tiny
+	count := *seeds
+	if testing.Short() {
+		count /= 10
+	}
+	var (
+		next, failures atomic.Uint64
+		workers        sync.WaitGroup
+		mu             sync.Mutex
+		counts         = map[string]int{}
+		calms          []time.Duration
+		slowest        = map[time.Duration]uint64{}
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < count && failures.Load() < maxFailures; i = next.Add(1) - 1 {
+				result := Run(*from+i, nil)
+				if result.Err != nil {
+					failures.Add(1)
+					t.Errorf("-seed %d (%d operators) %v", *from+i, result.Size, result.Err)
+				}
+				mu.Lock()
+				for what, n := range result.Counts {
+					counts[what] += n
+				}
+				calms = append(calms, result.Calm)
+				slowest[result.Calm] = cmp.Or(slowest[result.Calm], *from+i)
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	slices.Sort(calms)
+	worst := calms[len(calms)-1]
+	t.Logf("%d seeds; all settled after the liars fell silent in: median %v, p99 %v, worst %v (seed %d)",
+		len(calms), calms[len(calms)/2], calms[len(calms)*99/100], worst, slowest[worst])
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%10d %s", counts[what], what)
+	}
+	// A simulator that has stopped reaching the hard cases would pass for ever.
+	for _, what := range []string{"decided in round 1", "decided in round 3+", "recoveries", "roster change", "forged ranges", "stale answers offered"} {
+		if counts[what] == 0 && len(calms) >= 300 {
+			t.Errorf("no run had %s", what)
+		}
+	}
+}
+
+func TestSeedsReplayExactly(t *testing.T) {
+	for seed := uint64(1); seed <= 100; seed++ {
+		if first, again := Run(seed, nil), Run(seed, nil); first.Err == nil && !reflect.DeepEqual(first, again) {
+			t.Errorf("seed %d ran as %+v, and then as %+v", seed, first, again)
+		}
+	}
+}
