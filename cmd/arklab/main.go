@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/lab/cluster"
+	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/lab/workload"
 )
 
@@ -47,7 +49,7 @@ type workloadFlags struct {
 
 func (f *workloadFlags) register(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply the rates and the preload")
-	cmd.Flags().StringArrayVar(&f.liars, "liar", nil, "`SEAT=BEHAVIOUR,...` in place of the workload's liars, or none; repeat for each (behaviours: "+strings.Join(workload.Behaviours, ", ")+")")
+	cmd.Flags().StringArrayVar(&f.liars, "liar", nil, "`SEAT=BEHAVIOUR,...` in place of the workload's liars, or none; repeat for each (behaviours: "+strings.Join(liar.Behaviours, ", ")+")")
 }
 
 // read returns the workload that args name, or an empty one if they name none.
@@ -94,7 +96,7 @@ func scratch(cfg *cluster.Config) (cleanUp func(failed bool), err error) {
 	return func(failed bool) {
 		entries, _ := os.ReadDir(dir)
 		for _, entry := range entries {
-			if path := dir + string(os.PathSeparator) + entry.Name(); failed && entry.Name() == "logs" {
+			if path := filepath.Join(dir, entry.Name()); failed && entry.Name() == "logs" {
 				fmt.Fprintln(os.Stderr, "the servers' logs are in", path)
 			} else {
 				os.RemoveAll(path)

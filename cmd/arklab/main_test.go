@@ -36,7 +36,7 @@ func arklab(t *testing.T, args ...string) (string, error) {
 func runBench(t *testing.T, args ...string) (*report.Report, string, error) {
 	dir := t.TempDir()
 	path, history := filepath.Join(dir, "report.json"), filepath.Join(dir, "history.jsonl")
-	_, verdict := arklab(t, append([]string{"bench", "--report", path, "--history", history}, args...)...)
+	_, verdict := arklab(t, append([]string{"bench", "--report", path, "--history", history, "--dir", filepath.Join(dir, "cluster")}, args...)...)
 	r, err := report.Read(path)
 	if err != nil {
 		t.Fatal(verdict, err)

@@ -185,6 +185,7 @@ func (f *serverFlags) run(cmd *cobra.Command, args []string) error {
 	f.Log, f.Events = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), cmd.OutOrStdout()
 	if f.supervised {
 		f.Orders = cmd.InOrStdin()
+		os.WriteFile("/proc/self/comm", []byte("arklab "+cmd.Name()), 0) // or top would call it "exe"
 	}
 	if f.first || f.only {
 		var imports *cluster.Imports

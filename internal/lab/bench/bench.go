@@ -92,6 +92,9 @@ func Run(ctx context.Context, cfg Config) (*report.Report, error) {
 	} else if len(r.workload.Faults) > 0 {
 		r.report.Notes = append(r.report.Notes, "the workload's faults were not done: the cluster is not this run's own")
 	}
+	if faults := r.workload.Faults; len(faults) > 0 && faults[len(faults)-1].At.Duration() > r.workload.Duration() {
+		r.report.Notes = append(r.report.Notes, "the faults after the last phase were not done")
+	}
 	if err := r.connect(ctx, matrix); err != nil {
 		return nil, err
 	}

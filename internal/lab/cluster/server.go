@@ -41,9 +41,9 @@ type Orders struct {
 // Stats are a process's account of itself.
 type Stats struct {
 	State      string        `json:"state"`
-	Checkpoint uint64        `json:"checkpoint"`
+	Checkpoint uint64        `json:"checkpoint,omitzero"`
 	Digest     record.Digest `json:"digest,omitzero"` // of the checkpoint, and so of its roots
-	Names      uint64        `json:"names"`
+	Names      uint64        `json:"names,omitzero"`
 	OpenSlots  int           `json:"open_slots"`
 	Convicted  roster.Set    `json:"convicted"`
 	Fetched    uint64        `json:"fetched_bytes"`

@@ -35,6 +35,8 @@ const (
 	maxInFlight = 1 << 21
 	// tick is the shortest sleep. What falls due meanwhile goes out together, and its latency includes the wait.
 	tick = time.Millisecond
+	// An operation sent this late is counted, to show when the generator is itself the bottleneck.
+	late = 50 * time.Millisecond
 )
 
 // A Part is one of several load generators that share a workload.
@@ -70,6 +72,7 @@ type Load struct {
 	start   time.Time
 
 	inFlight atomic.Int64
+	late     atomic.Uint64
 	mu       sync.Mutex
 	counts   report.Counts
 }
@@ -145,6 +148,7 @@ func (l *Load) Counts() (counts report.Counts) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	counts.Add(l.counts)
+	counts["sent_50_ms_late"] = l.late.Load()
 	return counts
 }
 
@@ -152,6 +156,7 @@ func (l *Load) Counts() (counts report.Counts) {
 type sender struct {
 	*Load
 	ctx    context.Context
+	index  int // among the stream's senders
 	phase  int
 	rates  *workload.Phase
 	random *rand.Rand
@@ -161,8 +166,12 @@ type sender struct {
 
 // wait returns when the operation at hand is due. What comes before it is done ahead of time.
 func (s *sender) wait() {
-	for early := s.due - time.Since(s.start); early > 0 && s.ctx.Err() == nil; early = s.due - time.Since(s.start) {
+	early := s.due - time.Since(s.start)
+	for ; early > 0 && s.ctx.Err() == nil; early = s.due - time.Since(s.start) {
 		time.Sleep(min(max(early, tick), 100*tick))
+	}
+	if early < -late {
+		s.late.Add(1)
 	}
 }
 
@@ -188,25 +197,26 @@ func (l *Load) Run(ctx context.Context, start time.Time) {
 	some := min(max(runtime.GOMAXPROCS(0)/4, 2), 6)
 	var senders sync.WaitGroup
 	for kind, st := range []stream{
-		{some, func(p *workload.Phase) int { return during(p, p.Lookups) }, (*sender).lookup, false},
+		// A sender of lookups keeps to one client, so that a client that is busy holds up no other city.
+		{len(l.clients) * (1 + some/(len(l.clients)+1)), func(p *workload.Phase) int { return during(p, p.Lookups) }, (*sender).lookup, false},
 		{some, func(p *workload.Phase) int { return during(p, p.FreshClaims) }, (*sender).claim, false},
 		{2 * some, races, (*sender).race, true},
 		{1, func(p *workload.Phase) int { return during(p, p.Updates) }, (*sender).update, false},
 		{1, func(p *workload.Phase) int { return during(p, p.Transfers) }, (*sender).transfer, false},
 	} {
 		for index := range st.senders {
-			seed := rand.NewPCG(uint64(l.Workload.Seed), uint64(l.Part.Index<<16|kind<<8|index))
-			senders.Go(func() { (&sender{Load: l, ctx: ctx, random: rand.New(seed)}).run(st, index) })
+			seed := rand.NewPCG(uint64(l.Workload.Seed), uint64(l.Part.Index<<16|kind<<12|index))
+			senders.Go(func() { (&sender{Load: l, ctx: ctx, index: index, random: rand.New(seed)}).run(st) })
 		}
 	}
 	senders.Wait()
 	(&sender{Load: l, ctx: ctx, due: l.Workload.Duration()}).wait()
 }
 
-func (s *sender) run(st stream, index int) {
-	first, step := index*s.Part.Count+s.Part.Index, st.senders*s.Part.Count
+func (s *sender) run(st stream) {
+	first, step := s.index*s.Part.Count+s.Part.Index, st.senders*s.Part.Count
 	if st.shared {
-		first, step = index, st.senders
+		first, step = s.index, st.senders
 	}
 	var began time.Duration
 	for s.phase = range s.Workload.Phases {

@@ -37,7 +37,7 @@ type read struct {
 
 func (s *sender) lookup(int) {
 	s.wait()
-	r := &read{Load: s.Load, client: s.clients[s.anyClient()], name: s.nameToRead(), ticket: s.ticket(report.Lookup)}
+	r := &read{Load: s.Load, client: s.clients[s.index%len(s.clients)], name: s.nameToRead(), ticket: s.ticket(report.Lookup)}
 	if s.Recorder.Offer(r.ticket); s.admit() {
 		r.began = s.now()
 		r.send()
@@ -102,8 +102,8 @@ func (l *Load) untouched(name string, r *record.Record) bool {
 	return r.Version == 1 && r.Name == name && l.Workload.IsPreloaded(name) && bytes.Equal(r.Data, l.Workload.AppendData(buf[:0], name, 0))
 }
 
-// Sweep ends a run with a fresh lookup of every name that was written. A refusal is tried again until the registry has
-// answered nothing at all for a while.
+// Sweep ends a run with a fresh lookup of every name that was written. Refusals get two more rounds, and a round is
+// cut short if the registry has answered nothing at all for a while.
 func (l *Load) Sweep(ctx context.Context) {
 	const rounds = 3
 	names := l.Checker.Written()

@@ -13,15 +13,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
 // Operators is the size of every lab cluster.
 const Operators roster.Size = 13
-
-// Behaviours are the ways in which an operator may be told to lie.
-var Behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow"}
 
 // The things that a Fault can do.
 const (
@@ -141,7 +139,7 @@ func (w *Workload) Check() error {
 	for _, l := range w.Liars {
 		seated(l.Operator)
 		for _, b := range l.Behaviours {
-			require(slices.Contains(Behaviours, b), "unknown behaviour %q: choose from %v", b, Behaviours)
+			require(slices.Contains(liar.Behaviours, b), "unknown behaviour %q: choose from %v", b, liar.Behaviours)
 		}
 		require(len(slices.DeleteFunc(slices.Clone(w.Liars), func(m Liar) bool { return m.Operator != l.Operator })) == 1,
 			"operator %d is listed as a liar twice", l.Operator)
