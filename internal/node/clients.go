@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
@@ -60,7 +59,7 @@ func (n *Node) Submit(c Client, r *record.Record) {
 		if _, known := n.predecessor(id); !known {
 			opener = byEarlyClient
 		}
-		if n.admits(id) {
+		if n.admits(id) && n.checkpoints.unlisted < maxUnlisted*n.cfg.OpenSlots {
 			s = n.slot(id, opener)
 		}
 	}
@@ -86,25 +85,6 @@ func (n *Node) Submit(c Client, r *record.Record) {
 		}
 	}
 	n.step(s)
-}
-
-// admits decides whether there is room for a new write. One vote makes all the operators work on a write, so under
-// overload they must turn away the same ones: each draws the same lot for it, and they are about equally loaded.
-func (n *Node) admits(id record.Slot) bool {
-	busy := max(n.load.undecided, len(n.checks.queues[0]), n.checkpoints.unlisted/8)
-	full := n.cfg.OpenSlots
-	if id.Version == 1 {
-		full = full * 3 / 4 // owners' updates go ahead of new claims
-	}
-	if busy <= full*2/3 {
-		return true
-	}
-	var salt record.Digest // so that a retry is a new draw, and no name can be chosen to win
-	if k := n.cfg.Ledger.Checkpoint(); k != nil {
-		salt = k.Root
-	}
-	lot := binary.BigEndian.Uint16(id.Name[16:]) + binary.BigEndian.Uint16(salt[:])
-	return int(lot)*(full-full*2/3) < (full-busy)<<16
 }
 
 // await adds a waiter, if there is room.

@@ -76,12 +76,13 @@ type Node struct {
 	roster   uint64 // the version that it signs under
 	counters Counters
 
-	slots  map[record.Slot]*slot
-	all    []*slot // the same, oldest first: maps have no order that a simulation could replay
-	open   []*slot // those of them that may be undecided
-	timers timers
-	load   load
-	checks checks
+	slots     map[record.Slot]*slot
+	all       []*slot // the same, oldest first: maps have no order that a simulation could replay
+	open      []*slot // those of them that may be undecided
+	timers    timers
+	load      load
+	checks    checks
+	admission admission
 
 	view, checkpointView agree.View
 	peers                [roster.MaxSeats]peer
@@ -176,6 +177,7 @@ func (n *Node) Tick() (wake time.Duration) {
 		n.reviewRecovery()
 		n.reviewCheckpoint()
 		n.reviewSlots()
+		n.reviewLoad()
 		n.broadcast(n.pulse())
 	}
 	if n.panelStale {

@@ -34,7 +34,7 @@ func (n *Node) planProbe(quorate time.Duration, contested bool) time.Duration {
 		return agree.Never
 	}
 	n.nextProbe = n.now + probeEvery
-	return quorate + grace
+	return quorate + n.view.Grace
 }
 
 // present returns this operator and the peers that it has heard from lately.
@@ -96,7 +96,7 @@ func (n *Node) choosePanel() {
 	}
 	n.view.Awaited = n.view.Panel | n.size.All()&^suspects
 	n.checkpointView = n.view
-	n.checkpointView.Grace = checkpointGrace
+	n.view.Grace, n.checkpointView.Grace = grace+n.slack(), checkpointGrace+n.slack()
 }
 
 // disputes says between whom there is a complaint, either way: nobody else can tell which of the two is at fault.

@@ -22,6 +22,7 @@ type peer struct {
 	recent      [recentHeaders]*cert.Header
 	heardAt     time.Duration
 	checkpoint  uint64 // as it claims
+	shed        int
 	live        bool
 	current     bool   // it has been sent every batch that still matters
 	stamp, echo uint64 // the last of its own, and of this operator's, in its pulses
@@ -56,7 +57,7 @@ func (n *Node) headers() []*cert.Header {
 func (n *Node) pulse() *wire.Pulse {
 	m := &wire.Pulse{
 		Remembers: !n.recovery.lost, Live: n.state == wire.Live, Roster: n.roster, Checkpoint: n.checkpointNumber(),
-		Headers: n.headers(), Stamps: make([]uint64, n.size),
+		Headers: n.headers(), Stamps: make([]uint64, n.size), Shed: n.admission.own,
 	}
 	for seat := range m.Stamps {
 		m.Stamps[seat] = n.peers[seat].stamp
@@ -70,7 +71,7 @@ func (n *Node) hearPulse(seat int, m *wire.Pulse) {
 		n.hearHeader(h)
 	}
 	p := &n.peers[seat]
-	p.checkpoint, p.live = m.Checkpoint, m.Live
+	p.checkpoint, p.live, p.shed = m.Checkpoint, m.Live, m.Shed
 	if len(m.Stamps) == int(n.size) {
 		p.stamp, p.echo = m.Stamps[seat], m.Stamps[n.self]
 	}

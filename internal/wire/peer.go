@@ -14,6 +14,9 @@ type Batch struct{ *cert.Batch }
 
 func (m *Batch) Code(c *codec.Codec) { codec.Pointer(&m.Batch, c) }
 
+// ShedAll is the whole, for Pulse.Shed.
+const ShedAll = 1024
+
 // A Pulse goes to every peer several times a second. Its headers tell a restarted operator whether its disk is current,
 // and expose an operator that shows different batches to different peers.
 type Pulse struct {
@@ -25,6 +28,7 @@ type Pulse struct {
 	// Stamps holds, by seat, the sender's own clock in milliseconds and the last stamp that it has had from each peer. From
 	// that echo a peer can tell how far behind the sender is with its messages.
 	Stamps []uint64
+	Shed   int // the share of new writes that the sender would turn away, out of ShedAll
 }
 
 func (m *Pulse) Code(c *codec.Codec) {
@@ -34,6 +38,7 @@ func (m *Pulse) Code(c *codec.Codec) {
 	c.Uint64(&m.Checkpoint)
 	codec.Pointers(c, &m.Headers, roster.MaxSeats)
 	codec.List(c, &m.Stamps, roster.MaxSeats, func(stamp *uint64, c *codec.Codec) { c.Uint64(stamp) })
+	codec.Uint(c, &m.Shed, ShedAll)
 }
 
 // MaxListed bounds the slots that one checkpoint adds.
