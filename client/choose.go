@@ -62,7 +62,7 @@ type candidate struct {
 // patience is how long an answer may take before another server is asked too.
 func (c candidate) patience() time.Duration {
 	if usual := c.standing.usual; usual > 0 {
-		return usual + max(usual/2, 100*time.Millisecond)
+		return usual + max(usual/2, slack)
 	}
 	return c.roundTrip + firstPatience
 }

@@ -309,6 +309,9 @@ func TestABadMirrorIsLeft(t *testing.T) {
 		"refusing": func(conn transport.Conn, a wire.Answer) {
 			conn.Send(&wire.Refusal{ID: a.ID, Reason: wire.NotReady, RetryMS: 1000})
 		},
+		"refusing late": func(conn transport.Conn, a wire.Answer) {
+			time.AfterFunc(150*time.Millisecond, func() { conn.Send(&wire.Refusal{ID: a.ID, Reason: wire.Overloaded}) })
+		},
 		"slow": func(conn transport.Conn, a wire.Answer) { time.AfterFunc(3*time.Second, func() { conn.Send(&a) }) },
 		"erasing": func(conn transport.Conn, a wire.Answer) {
 			a.Items = []cert.Item{{Position: a.Items[0].Position}}
@@ -375,6 +378,25 @@ func TestABadMirrorIsLeft(t *testing.T) {
 				bad.Store(true)
 			}
 		})
+	}
+}
+
+func TestOverloadedServersAreNotPressed(t *testing.T) {
+	var asks atomic.Int32
+	ctx, _, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+		return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+			ask, ok := m.(*wire.Ask)
+			if !ok {
+				return m
+			}
+			asks.Add(1)
+			conn.Send(&wire.Refusal{ID: ask.ID, Reason: wire.Overloaded, RetryMS: 900})
+			return nil
+		}}
+	})})
+	_, err := c.Lookup(ctx, "a.ark")
+	if wantRefused(t, err, client.ErrOverloaded); client.RetryAfter(err) == 0 || asks.Load() > 4 {
+		t.Fatalf("%v, after %d asks", err, asks.Load())
 	}
 }
 

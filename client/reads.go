@@ -20,6 +20,8 @@ const (
 	// lookupTimeout is when a lookup is refused, whatever its deadline.
 	lookupTimeout = 5 * time.Second
 	maxAsk        = 1024
+	// slack is the delay that an honest server is forgiven.
+	slack = 100 * time.Millisecond
 
 	// Asking twice is paid for from an allowance, which holds enough to leave a dead server and is refilled by a tenth of
 	// what is asked. So when everything is slow, the Client does not make it slower.
@@ -46,6 +48,7 @@ type query struct {
 	first      *lookup
 	answeredAt time.Time
 	asked      []*server
+	turnedAway int // by overloaded servers
 }
 
 func (q *query) waiting() bool {
@@ -73,6 +76,7 @@ type ask struct {
 	patience time.Duration
 	race     bool // others were asked at the same moment
 	heard    bool // most of it has been answered
+	refused  bool
 	backedUp bool // others have been asked, or soon will be, for all that is open
 }
 
@@ -237,7 +241,7 @@ func (r *reads) supervise(now time.Time) {
 func (a *ask) outrun(now time.Time) bool {
 	return slices.ContainsFunc(a.queries, func(q *query) bool {
 		return q != nil && !q.answeredAt.IsZero() &&
-			now.Sub(a.sent) > q.answeredAt.Sub(a.sent)*3/2+a.to.roundTrip+100*time.Millisecond
+			now.Sub(a.sent) > q.answeredAt.Sub(a.sent)*3/2+a.to.roundTrip+slack
 	})
 }
 
@@ -346,23 +350,37 @@ func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) {
 	to.send(&a.Ask)
 }
 
+// refused turns to another server, which costs no allowance since this one did no work.
 func (r *reads) refused(s *server, m *wire.Refusal) {
 	r.locked(func(then *after) {
-		a := r.asks[m.ID]
-		if a == nil || a.to.server != s {
+		a, now := r.asks[m.ID], time.Now()
+		if a == nil || a.to.server != s || a.refused {
 			return
 		}
-		delete(r.asks, m.ID)
-		s.standing.busyUntil, s.standing.overloaded = time.Now().Add(min(retryTime(m), time.Second)), m.Reason == wire.Overloaded
-		if !s.standing.overloaded {
-			s.standing.raced = 0
-			r.backUp(a)
-		} else if a.open <= r.allowance || a.backedUp {
-			r.allowance -= r.backUp(a)
-		} else {
-			r.failAll(slices.DeleteFunc(a.queries, func(q *query) bool { return q == nil }), &RefusedError{ErrOverloaded, retryTime(m)}, then)
+		// One that took its time to refuse is still held to the ask, so it is banned if another can answer.
+		if a.refused = true; now.Sub(a.sent) < a.to.roundTrip+slack {
+			delete(r.asks, m.ID)
 		}
+		s.standing.busyUntil, s.standing.overloaded = now.Add(min(retryTime(m), time.Second)), m.Reason == wire.Overloaded
+		if s.standing.overloaded {
+			r.shed(a, &RefusedError{ErrOverloaded, retryTime(m)}, then)
+		} else {
+			s.standing.raced = 0
+		}
+		r.backUp(a)
 	})
+}
+
+// shed fails the queries that more servers have turned away than can be lying.
+func (r *reads) shed(a *ask, err error, then *after) {
+	for i, q := range a.queries {
+		if q == nil {
+			continue
+		}
+		if q.turnedAway++; q.turnedAway >= r.verifier.Size().OneHonest() {
+			r.failAll(a.queries[i:i+1], err, then)
+		}
+	}
 }
 
 // answered verifies an answer, outside the lock, and ends the lookups that it settles.
