@@ -24,7 +24,7 @@ const (
 	slack = 100 * time.Millisecond
 
 	// Asking twice is paid for from an allowance, which holds enough to leave a dead server and is refilled by a tenth of
-	// what is asked. So when everything is slow, the Client does not make it slower.
+	// what is asked. So when everything is slow, the Client does not make it slower. Races may spend only the upper half.
 	maxAllowance = 1 << 15
 	refillShare  = 10
 )
@@ -76,6 +76,7 @@ type ask struct {
 	patience time.Duration
 	race     bool // others were asked at the same moment
 	heard    bool // most of it has been answered
+	overdue  bool
 	refused  bool
 	backedUp bool // others have been asked, or soon will be, for all that is open
 }
@@ -227,11 +228,13 @@ func (r *reads) supervise(now time.Time) {
 			r.abandon(a.to.server)
 		case age > lookupTimeout:
 			delete(r.asks, a.ID)
-		case age > a.patience && !a.backedUp && a.open <= r.allowance:
-			if !a.heard {
+		case age > a.patience:
+			if !a.heard && !a.overdue {
 				a.to.standing.raced, r.lastRace = 0, time.Time{}
 			}
-			r.allowance -= r.backUp(a)
+			if a.overdue = true; a.open <= r.allowance {
+				r.allowance -= r.backUp(a)
+			}
 		}
 	}
 }
@@ -315,7 +318,7 @@ func (r *reads) dispatch(now time.Time, then *after) {
 // place asks list[0] for queries, and its nearest rivals too if a race is due.
 func (r *reads) place(list []candidate, queries []*query, now time.Time) {
 	rivals, shared := list[1:min(racers, len(list))], queries[:0]
-	if cost := len(rivals) * len(queries); list[0].standing.raced == 0 && cost <= r.allowance {
+	if cost := len(rivals) * len(queries); list[0].standing.raced == 0 && r.allowance-cost >= maxAllowance/2 {
 		shared = queries
 		r.allowance -= cost
 	} else if now.Sub(r.lastRace) > raceEvery {
