@@ -1,0 +1,57 @@
+# Catch-up: ranges of a log that never changes
+
+## The problem
+
+A wiped operator must fetch 200,000 names a second from peers 100 to 250 ms away, of whom 4 may lie, downloading at most
+1.3 times the state. It must finish even if that takes thousands of checkpoints.
+
+## Options
+
+**Ranges of the tree of names** was the first design. We did not build it: peers would have to keep an old tree alive for
+each one who is catching up, or the fetcher would have to repair what changed meanwhile; history would need a second
+mechanism; and a server would read each record from another spot on its disk.
+
+**Ranges of the log** is what we built. A checkpoint certifies the RFC 6962 root of all pages, and a range comes with the
+roots of the subtrees to either side of it. A page is the same under every later checkpoint, so nothing fetched goes
+stale, a crash loses only what was not synced (32 MiB at most), an old disk fetches only the end, and a mirror follows by the same
+code. The price is that old versions cannot be skipped.
+
+Pages are stored first and indexed afterwards, by the code that runs at every start. That forgoes some overlap (indexing
+2M names takes 1.3 to 1.8 s), but readers keep the old checkpoint throughout the download. They are turned away only while
+more than 64 MiB, of more than one checkpoint, is being indexed.
+
+## Who is asked for what
+
+- A range is up to 1 MiB. A peer starts with one at a time and earns up to four. Requests run 96 ranges ahead.
+- A request is late after three times the median peer's reply time, which a few liars cannot stretch. Its range goes to
+  another peer too, and the late one gets no more for a while.
+- False or unrequested pages close the connection, and the peer is left alone for a minute.
+- A refusal, an empty reply, or one that is shorter than it had to be, earns a rest that doubles, up to 2 s. An honest peer that is
+  one checkpoint behind looks the same, so this is no accusation.
+
+## Measurements
+
+In simulated time (`TestLiarsCostLittle`), so scheduling alone: 600,000 names, 151 MB, a link of 1 Gbit/s, connections
+not yet made, and the four *nearest* of 13 peers lying.
+
+| the liars | seconds | downloaded / state |
+|---|---|---|
+| none | 1.69 | 1.05 |
+| forge, omit, serve an old state, or send what was not asked | 1.86 | 1.02 to 1.03 |
+| are silent, or take 1.8 s | 1.86 | 1.00 |
+| refuse | 1.96 | 1.00 |
+| send one true page at a time | 1.97 | 1.04 |
+| serve well, then fall silent half way | 2.02 | 1.05 |
+| none, on a link of 1 MB/s | 151 | 1.00 |
+
+In real time (`BenchmarkReach`): 2M names into a real directory, indexed and synced, with 3 liars, over the same emulated
+links and **without TLS**. Three runs gave 339,000 to 343,000 names/s and 1.01 times the state. The peers ran in the same
+process, on 4 threads of a 32-vCPU Intel Xeon (model 207) that was shared with other work, at a load average near 80.
+
+## What failed
+
+The first version rested a late peer for four times its delay, and let every window grow. On the narrow link all peers
+were late at first, so all were rested and the link stood idle: 222 s where 151 would do. Now a peer is passed over only while
+it is slow *compared with the others*, and its window closes when replies take over 2 s. The time after which a silent
+connection is closed was fixed at 30 s, in which 13 ranges sharing a very narrow link might never finish; now it starts at
+5 s and doubles.
