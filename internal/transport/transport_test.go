@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,13 +93,13 @@ func TestBorrowedCertificate(t *testing.T) {
 
 func TestMessagesArriveInOrder(t *testing.T) {
 	client, server := pair(t, Generous)
-	size := func(id uint64) int { return int(id * id * id) } // up to several steps
+	page := make([]byte, 10_000) // so that the last messages take several steps
 	for id := range uint64(100) {
-		client.Send(&wire.Pages{ID: id, Pages: [][]byte{make([]byte, size(id))}})
+		client.Send(&wire.Pages{ID: id, Pages: slices.Repeat([][]byte{page}, int(id))})
 	}
 	for id := range uint64(100) {
 		m, err := server.Recv()
-		if pages, ok := m.(*wire.Pages); !ok || pages.ID != id || len(pages.Pages[0]) != size(id) {
+		if pages, ok := m.(*wire.Pages); !ok || pages.ID != id || len(pages.Pages) != int(id) {
 			t.Fatalf("message %d: %T, %v", id, m, err)
 		}
 	}

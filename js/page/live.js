@@ -14,7 +14,7 @@ export async function watch(registry) {
     if (document.hidden) continue;
     const [status, evidence] = await Promise.all(['status', 'evidence'].map((path) => get(path).catch(() => null)));
     attempt(() => registry.follow(status.roster_changes));
-    showEvidence(registry.verifier, evidence?.cases, convictions);
+    showEvidence(registry, evidence?.cases, convictions);
     showOperators(registry.verifier, status?.operators, convictions);
   }
 }
@@ -33,7 +33,9 @@ function say(id, tone, text) {
   Object.assign($(id), { className: tone, textContent: text });
 }
 
-function showEvidence(verifier, cases, convictions) {
+const pem = (kind, base64) => `-----BEGIN ARK ${kind}-----\n${base64.replace(/.{1,64}/g, '$&\n')}-----END ARK ${kind}-----\n`;
+
+function showEvidence({ verifier, changes }, cases, convictions) {
   let unfounded = 0;
   for (const { evidence } of listed(cases)) {
     const found = attempt(() => verifier.evidence(unbase64(evidence)));
@@ -41,7 +43,12 @@ function showEvidence(verifier, cases, convictions) {
     else if (!convictions.has(found.operator.key)) convictions.set(found.operator.key, { ...found, evidence });
   }
   const cards = [...convictions.values()].sort((a, b) => a.seat - b.seat).map(({ operator, lie, digests, evidence }) => {
-    const save = Object.assign(h('a.button', 'Save'), { href: `data:application/octet-stream;base64,${evidence}`, download: `evidence-${operator.key.slice(0, 8)}.bin` });
+    const file = changes.map((change) => pem('ROSTER', change)).join('') + pem('EVIDENCE', evidence);
+    const save = Object.assign(h('a.button', 'Save'), {
+      href: `data:text/plain,${encodeURIComponent(file)}`,
+      download: `${operator.key.slice(0, 8)}.evidence`,
+      title: 'For ark verify',
+    });
     return h('li.card', seat(operator, 'bad'), h('div', h('b', operator.name), ` ${lie}`, h('code', digests.map(short).join(' ≠ '))), save);
   });
   update($('evidence'), cards);

@@ -51,5 +51,5 @@ export async function openRegistry() {
   }
   follow(stored(key));
 
-  return { verifier, follow, pinned: pinned !== null, differs: fingerprint(served) !== fingerprint(verifier) };
+  return { verifier, follow, changes: known, pinned: pinned !== null, differs: fingerprint(served) !== fingerprint(verifier) };
 }

@@ -1,0 +1,295 @@
+package web_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/httpapi"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/transport"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+var liars = []int{2, 5, 8, 11}
+
+// TestPage drives the page in Chromium, against 13 operators of which 4 lie, through a mirror that can be made to lie too.
+func TestPage(t *testing.T) {
+	b := openBrowser(t)
+	cluster := startCluster(t)
+	owner := cluster.Client()
+	m := &mirror{honest: httpapi.New(cluster.Client())}
+	server := httptest.NewServer(m)
+	defer server.Close()
+
+	const hostile = `; <img src=x onerror="document.title='injected'"></pre><script>document.title='injected'</script>`
+	alice, bob := record.GenerateKey(), record.GenerateKey()
+	first := saved(t)(owner.Claim(t.Context(), "alice.ark", record.Sole(alice.Public()), []byte("@ A 192.0.2.1"), alice))
+	saved(t)(owner.Set(t.Context(), "alice.ark", []byte("@ A 192.0.2.2\n"+hostile), alice))
+	saved(t)(owner.Transfer(t.Context(), "alice.ark", record.Sole(bob.Public()), alice))
+	first.Owner = record.Sole(bob.Public())
+	forged := must(first.Content.Sign(cluster.Genesis.ID(), nil, bob))
+
+	b.run(chromedp.Navigate(server.URL))
+	b.expect("#trusting", "Page and genesis file from "+server.Listener.Addr().String())
+	b.expect("#fingerprint", cluster.Genesis.ID().String())
+
+	t.Log("honest answers")
+	b.lookUp("Alice", ".verdict.good", "Verified")
+	b.expect(".facts", bob.Public().String())
+	b.expect(".facts pre", hostile)
+	b.match("#history", "(?s)v3.*Transferred.*v2.*Updated.*v1.*Claimed.*Every hash link")
+	b.match(".ring", "(9|1[0-3])/13")
+	b.holds(`document.querySelectorAll('.ring .seat.good').length >= 9 && !document.querySelector('#result img, #result script')`)
+	b.run(chromedp.Click(chromedp.ID("forge")))
+	b.expect(".verdict.bad", "With one bit changed")
+	b.lookUp("p\u0430ypal", ".verdict.good", "Verified")
+	b.expect(".facts", "Nobody has ever claimed")
+	b.expect(".lookalike", "looks like paypal.ark")
+	b.lookUp("<b>", ".verdict.warn", "Not a name")
+
+	t.Log("the live view")
+	provoke(t, owner)
+	b.match("#agreement", "(9|1[0-3]) of 13 in step")
+	b.expect("#convictions", "4 operators caught lying")
+	b.holds(fmt.Sprintf(`[...document.querySelectorAll('#evidence b')].every(b => %s.some(seat => b.textContent == 'operator-' + seat))`, must(json.Marshal(liars))))
+
+	t.Log("a mirror that lies")
+	replayed := m.ask("/v1/names/alice.ark")["answer"]
+	for _, lie := range []struct {
+		edit         func(body)
+		tone, reason string
+	}{
+		{func(reply body) { reply["answer"] = replayed }, "bad", "answers another question"},
+		{inAnswer(func(a *cert.Answer) { a.Items[0].Record, a.Items[0].Certificate = forged, nil }), "bad", "not the one in the checkpoint"},
+		{inAnswer(func(a *cert.Answer) { a.Items[0] = cert.Item{} }), "bad", "does not lead to the checkpoint's root"},
+		{func(reply body) { reply["answer"] = quote("not base64!") }, "bad", "Forged"},
+		{inAnswer(func(a *cert.Answer) { a.Statements = a.Statements[:8] }), "warn", "Not proven fresh"},
+	} {
+		m.lie("names/alice.ark", lie.edit)
+		b.lookUp("alice.ark", ".verdict."+lie.tone, lie.reason)
+		b.holds(fmt.Sprintf(`!document.querySelector('.ring .seat.good') && !!document.querySelector('.facts pre') == %v`, lie.tone == "warn"))
+	}
+	m.lie("names/alice.ark/history", func(reply body) { reply["records"] = quote([]any{map[string]any{"encoded": forged.Bytes()}}) })
+	b.lookUp("alice.ark", "#history .bad", "history is forged")
+	m.lie("evidence", func(reply body) { reply["cases"] = quote([]any{map[string]any{"evidence": forged.Bytes(), "seat": 0}}) })
+	b.expect("#convictions.bad", "did not verify")
+	m.fraud.Store(nil)
+
+	t.Log("a pinned genesis file")
+	other := &roster.Genesis{Roster: must(roster.New("another", cluster.Genesis.Roster.Operators))}
+	b.pin(other)
+	b.expect("#trusting.bad", "not the one that you pinned")
+	b.lookUp("alice.ark", ".verdict.bad", "bad signature")
+	b.pin(cluster.Genesis)
+	b.expect("#trusting", "your pinned genesis file")
+	b.lookUp("alice.ark", ".verdict.good", "Verified")
+
+	t.Log("a change to the roster, which the page remembers when the mirror hides it")
+	current := cluster.Genesis.Roster
+	next := must(current.Replace(liars[0], roster.Operator{
+		Name: "newcomer", Key: record.GenerateKey().Public(), OfflineKey: record.GenerateKey().Public(), Addrs: current.Operators[liars[0]].Addrs,
+	}))
+	saved(t)(owner.ChangeRoster(t.Context(), must(next.Sign(cluster.Genesis.ID(), current.Record, cluster.OfflineKeys...))))
+	b.expect("#operators", "newcomer")
+	m.lie(".*", func(reply body) { delete(reply, "roster_changes") })
+	b.run(chromedp.Reload())
+	b.expect(".steps", "version 2, with 13 operators")
+
+	t.Log("too few operators")
+	cluster.Stop(0, 1, 3, 4, 6)
+	b.lookUp("alice.ark", ".verdict.warn", "Not proven fresh")
+	b.expect("#operators li", "unreachable")
+}
+
+// startCluster returns a registry whose liars are at work.
+func startCluster(t *testing.T) *inproc.Cluster {
+	var gang []*liar.Liar
+	cluster := inproc.Start(t, inproc.Options{Operators: 13, Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		keys := map[int]record.PrivateKey{}
+		for _, seat := range liars {
+			keys[seat] = c.Keys[seat]
+		}
+		if _, lies := keys[s.Seat]; !lies {
+			return nil
+		}
+		l := must(liar.New(liar.Config{Genesis: c.Genesis, Seat: s.Seat, Key: keys[s.Seat], Gang: keys, Behaviours: []string{"equivocate", "forge", "stale"}}))
+		gang = append(gang, l)
+		return l.Wrap
+	}})
+	for _, l := range gang {
+		l.Start()
+	}
+	return cluster
+}
+
+// provoke gives the liars writes to lie about until all have been caught: operators need not notice every lie.
+func provoke(t *testing.T, c *client.Client) {
+	key := record.GenerateKey()
+	for i := range 100 {
+		caught := roster.Set(0)
+		for _, e := range must(c.Evidence(t.Context())) {
+			caught = caught.With(e.Seat())
+		}
+		if caught.Len() >= len(liars) {
+			return
+		}
+		must(c.Claim(t.Context(), fmt.Sprint("bait", i), record.Sole(key.Public()), nil, key))
+		time.Sleep(200 * time.Millisecond)
+	}
+	t.Fatal("the liars are never caught")
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func saved(t *testing.T) func(*client.Outcome, error) record.Record {
+	return func(outcome *client.Outcome, err error) record.Record {
+		t.Helper()
+		if err != nil || !outcome.Saved {
+			t.Fatal("not saved:", err)
+		}
+		return *outcome.Certified.Record
+	}
+}
+
+// A mirror is the real HTTP API, but for the paths whose replies it edits.
+type mirror struct {
+	honest http.Handler
+	fraud  atomic.Pointer[fraud]
+}
+
+type fraud struct {
+	paths *regexp.Regexp
+	edit  func(body)
+}
+
+type body map[string]json.RawMessage
+
+func quote(value any) json.RawMessage { return must(json.Marshal(value)) }
+
+func (m *mirror) lie(paths string, edit func(body)) {
+	m.fraud.Store(&fraud{regexp.MustCompile("^/v1/" + paths + "$"), edit})
+}
+
+func (m *mirror) ask(url string) (reply body) {
+	w := httptest.NewRecorder()
+	m.honest.ServeHTTP(w, httptest.NewRequest(http.MethodGet, url, nil))
+	must(0, json.Unmarshal(w.Body.Bytes(), &reply))
+	return reply
+}
+
+func (m *mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if f := m.fraud.Load(); f != nil && f.paths.MatchString(r.URL.Path) {
+		if reply := m.ask(r.URL.String()); reply["status"] == nil {
+			f.edit(reply)
+			w.Write(quote(reply))
+			return
+		}
+	}
+	m.honest.ServeHTTP(w, r)
+}
+
+func inAnswer(edit func(*cert.Answer)) func(body) {
+	return func(reply body) {
+		var raw []byte
+		var answer cert.Answer
+		must(0, json.Unmarshal(reply["answer"], &raw))
+		must(0, answer.UnmarshalBinary(raw))
+		edit(&answer)
+		reply["answer"] = quote(must(answer.MarshalBinary()))
+	}
+}
+
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// openBrowser fails the test on any uncaught exception, and on any breach of the page's security policy.
+func openBrowser(t *testing.T) *browser {
+	path, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("needs chromium")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.Flag("no-sandbox", os.Getuid() == 0), chromedp.WindowSize(1280, 900))
+	ctx, cancel := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewContext(ctx)
+	var listening sync.WaitGroup
+	t.Cleanup(func() { cancel(); listening.Wait() })
+	messages := chromedp.Console(ctx)
+	listening.Go(func() {
+		for m, err := range messages {
+			if err == nil && (m.Type == chromedp.ConsoleException || m.Source == "security") {
+				t.Error(m.Text)
+			}
+		}
+	})
+	return &browser{t, ctx}
+}
+
+func (b *browser) run(actions ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	if err := chromedp.Do(b.ctx, actions...); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// expect waits for the first element that selector finds to hold some text.
+func (b *browser) expect(selector, text string) {
+	b.t.Helper()
+	b.match(selector, regexp.QuoteMeta(text))
+}
+
+func (b *browser) match(selector, pattern string) {
+	b.t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](fmt.Sprintf(`document.querySelector(%q).textContent`, selector)))
+		if err == nil && regexp.MustCompile(pattern).MatchString(text) {
+			return
+		}
+	}
+	text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string](`document.body.innerText`))
+	b.t.Fatalf("%s never matched %q. The page says:\n%s", selector, pattern, text)
+}
+
+func (b *browser) holds(condition string) {
+	b.t.Helper()
+	if holds, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](condition)); !holds {
+		b.t.Fatal("false:", condition, err)
+	}
+}
+
+func (b *browser) lookUp(name, selector, text string) {
+	b.t.Helper()
+	b.run(chromedp.Evaluate[chromedp.Void](`document.getElementById('result').replaceChildren(); document.getElementById('name').value = ''`),
+		chromedp.SendKeys(chromedp.ID("name"), name+"\r"))
+	b.expect(selector, text)
+}
+
+func (b *browser) pin(genesis *roster.Genesis) {
+	path := filepath.Join(b.t.TempDir(), "genesis.json")
+	must(0, os.WriteFile(path, quote(genesis), 0o600))
+	b.run(chromedp.SetUploadFiles(chromedp.ID("pin"), []string{path}))
+}
