@@ -67,6 +67,7 @@ func unlessBusy(err error) error {
 // reviewCheckpoint catches up with the peers, and starts on the next checkpoint when there is a reason for one.
 func (n *Node) reviewCheckpoint() {
 	n.reviewLag()
+	n.reviewTarget()
 	if !n.live() || n.now < n.checkpoints.due {
 		return
 	}
@@ -281,6 +282,30 @@ func (n *Node) reviewLag() {
 	}
 }
 
+// served reports whether some honest peer has the target's pages. Liars can complete a certificate that no honest operator
+// has seen, and then a catch-up cannot end until one of the endorsers is shown it.
+func (n *Node) served() bool {
+	holders := 0
+	for seat := range n.present().Seats() {
+		if n.peers[seat].checkpoint >= n.checkpoints.target.Number {
+			holders++
+		}
+	}
+	return holders >= n.size.OneHonest()
+}
+
+// reviewTarget shows a certificate that has yet to lead anywhere to this operator's own slot, and to the peers'.
+func (n *Node) reviewTarget() {
+	target := n.checkpoints.target
+	if target == nil || target.Number <= n.checkpointNumber() {
+		return
+	}
+	n.hearCheckpoint(target)
+	if n.catchUp(); !n.served() {
+		n.send(n.pick(n.present()), &wire.Checkpoint{Certified: target})
+	}
+}
+
 func (n *Node) hearCheckpoint(k *cert.CertifiedCheckpoint) {
 	if k.Certificate != nil && !n.honours(k.Certificate) {
 		return
@@ -302,6 +327,9 @@ func (n *Node) catchUp() {
 	c := &n.checkpoints
 	if c.target == nil || c.writing > 0 || n.cfg.Ledger.Checkpoint() != nil && c.target.Number <= n.checkpointNumber() {
 		return
+	}
+	if n.state == wire.Starting && !n.recovery.lost && n.ledgerReady(c.reached) && !n.served() {
+		return // going live would have to wait for it, and it may be waiting for this operator
 	}
 	c.writing++
 	n.env.CatchUp(c.target, func(err error) { n.resume(err, n.wrote) })
