@@ -162,7 +162,7 @@ func patience(m wire.Message) time.Duration {
 	case *wire.Answer, *wire.History:
 		return 450 * time.Millisecond
 	case *wire.Pages:
-		return 1800 * time.Millisecond
+		return 4500 * time.Millisecond
 	}
 	return 180 * time.Millisecond
 }

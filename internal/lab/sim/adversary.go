@@ -165,6 +165,12 @@ func (a *adversary) secondAgain(o *operator) {
 				a.second(o, u.Entry)
 			}
 		}
+		if len(s.proofs) > 0 { // which may rest on a vote that only the liars remember
+			newest := slices.MaxFunc(s.proofs, func(p, q cert.Entry) int { return int(p.Round) - int(q.Round) })
+			d := a.body(s.id, newest.Digest)
+			d.Quorums = []*cert.Quorum{a.assemble(s, newest)}
+			a.whisper(o, ms, d)
+		}
 	}
 }
 
@@ -224,7 +230,11 @@ func (a *adversary) ambush(o *operator) {
 	a.network.hold(o, a.size.All()&^a.someOf(a.someOf(a.size.All())), a.upTo(2*time.Second))
 	switch a.IntN(4) {
 	case 0:
-		o.later(a.moment(), func() { o.crash(a.upTo(grace)) })
+		o.later(a.moment(), func() {
+			if a.stormy {
+				o.crash(a.upTo(grace))
+			}
+		})
 	case 1:
 		o.later(a.moment(), o.wipe)
 	}

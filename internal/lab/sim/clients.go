@@ -68,12 +68,16 @@ type client struct {
 // submit sends a record to some seats, each within spread.
 func (w *world) submit(r *record.Record, to roster.Set, spread time.Duration) *client {
 	c := &client{world: w, record: r, receipts: map[cert.Entry]*[roster.MaxSeats]*cert.Header{}}
-	for _, o := range w.operators {
+	c.send(to, spread)
+	return c
+}
+
+func (c *client) send(to roster.Set, spread time.Duration) {
+	for _, o := range c.operators {
 		if to.Has(o.seat) {
-			o.turn(w.upTo(spread), func() { o.node.Submit(c, r) })
+			o.turn(c.upTo(spread), func() { o.node.Submit(c, c.record) })
 		}
 	}
-	return c
 }
 
 func (c *client) Forged()       {}

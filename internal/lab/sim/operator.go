@@ -33,6 +33,7 @@ type operator struct {
 
 	life                int // counts its starts and crashes; what was scheduled in another life does not happen
 	wakeAt, pausedUntil time.Duration
+	failAt              int // the step at which its disk fails, or 0
 	roster              uint64
 	checkpoint          *cert.CertifiedCheckpoint
 
@@ -139,7 +140,7 @@ func (o *operator) crash(downtime time.Duration) {
 		o.note("crash", o)
 	}
 	o.life++
-	o.node, o.pausedUntil = nil, 0
+	o.node, o.pausedUntil, o.failAt = nil, 0, 0
 	o.disk.Crash(o.Rand)
 	o.network.cut(func(l *link) bool { return l.from == o || l.to == o })
 	o.later(downtime, o.start)
@@ -155,10 +156,12 @@ func (o *operator) replaceDisk(why string, disk *faultfs.Memory) {
 	}
 }
 
-// relieve ends the troubles that the storm has left pending.
+// relieve ends a failure of the disk that the storm has left pending, or that the node has yet to hear of.
 func (o *operator) relieve() {
+	if o.failAt != 0 && o.disk.Steps() >= o.failAt {
+		o.crash(0)
+	}
 	o.disk.FailStep(0, faultfs.Lost)
-	o.pausedUntil = 0
 }
 
 // later schedules something within this life of the process, and after any pause.

@@ -159,7 +159,10 @@ func (w *world) pause() {
 // failDisk fails one of an operator's next writes, which stops it in the middle of whatever it was storing.
 func (w *world) failDisk() {
 	o := w.anyone()
-	o.disk.FailStep(1+w.IntN(8), faultfs.Failure(w.chance(0.5)))
+	if step := 1 + w.IntN(8); o.failAt == 0 {
+		o.failAt = o.disk.Steps() + step
+		o.disk.FailStep(step, faultfs.Failure(w.chance(0.5)))
+	}
 }
 
 func (w *world) wipe() { w.anyone().wipe() }
