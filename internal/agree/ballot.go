@@ -47,6 +47,8 @@ func (b *ballot) add(digest record.Digest, from *Source, index int) *tally {
 		for i := range b.tallies {
 			b.tallies[i].seats = b.tallies[i].seats.Without(seat)
 		}
+		// Or a liar could add a tally with each new incarnation that it claims.
+		b.tallies = slices.DeleteFunc(b.tallies, func(t tally) bool { return t.seats == 0 })
 	}
 	b.heard, b.source[seat], b.index[seat] = b.heard.With(seat), from, uint16(index)
 	t := b.find(digest)

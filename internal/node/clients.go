@@ -201,9 +201,10 @@ func (n *Node) sendReceipts(b *cert.Batch) {
 }
 
 // announce sends the whole certificate to those who cannot put one together from receipts: to watchers, and to everyone
-// if this operator had no part in it.
+// if this operator had no part in it. One that endorsed in two rounds must too: liars can complete a certificate in each,
+// and leave the client short of honest receipts for either.
 func (n *Node) announce(s *slot) {
-	endorsed := s.Lock() == *s.Decided()
+	endorsed := s.Lock() == *s.Decided() && s.endorsements == 1
 	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
 		if endorsed && !w.digest.IsZero() {
 			return false

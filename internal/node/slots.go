@@ -48,6 +48,8 @@ type slot struct {
 	winner  *offer          // set once the slot is decided and its body is valid
 	outcome *cert.Certified // the winner's, if anyone has asked
 
+	endorsements int // made since the operator started
+
 	opener   int
 	counted  bool // in load.undecided
 	checking int  // offers being verified
@@ -266,6 +268,9 @@ func (s *slot) Say(e cert.Entry) {
 	}
 	n.journal.remember(s, s.find(e.Digest))
 	n.journal.entries = append(n.journal.entries, e)
+	if e.Kind == cert.Endorsement {
+		s.endorsements++
+	}
 	switch {
 	case e.Kind == cert.Endorsement && e.Round > 0:
 		// Only this proof can free an operator that is locked from an earlier round. Round 0 has none before it.
