@@ -232,19 +232,17 @@ func (r *referee) checkWinner(s *history) {
 // checkFirstClaim holds that a record wins if the honest operators all voted for it, and for nothing else, in round 0.
 func (r *referee) checkFirstClaim(s *history) {
 	var voters roster.Set
+	var first record.Digest
 	for _, u := range s.said {
 		if u.Kind == cert.Vote && u.Round == 0 {
-			if u.Digest == s.decided.Digest {
+			if voters != 0 && u.Digest != first {
 				return
 			}
-			if u.Digest != s.said[0].Digest {
-				return
-			}
-			voters = voters.With(u.by.seat)
+			voters, first = voters.With(u.by.seat), u.Digest
 		}
 	}
-	if voters|r.adversary.seats == r.size.All() {
-		r.violate("%v went to a record that no honest operator saw first, though all saw the same one", s.id)
+	if voters|r.adversary.seats == r.size.All() && s.decided.Digest != first {
+		r.violate("%v did not go to the record that every honest operator saw first", s.id)
 	}
 }
 

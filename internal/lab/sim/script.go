@@ -88,8 +88,10 @@ func (w *world) calm() {
 			return ""
 		})
 	}
-	w.note("silence")
-	w.adversary.mood = silent
+	if w.adversary.mood = silent; w.chance(0.2) {
+		w.note("calms with hostile liars")
+		w.adversary.mood = hostile
+	}
 	began := w.now
 	w.await(w.notLive)
 	w.settle(w.submit(w.sign("calm.ark", nil), w.size.All(), 0))

@@ -6,8 +6,8 @@
 // only by those that someone did make.
 //
 // A run has two parts. In the storm anything may happen, and only safety is demanded. In the calm the network heals, the
-// liars fall silent and no client retries; every write that an honest operator has voted on must then be decided and
-// reach every ledger, and a new write and a fresh read must succeed.
+// liars fall silent (or, in some runs, fight on) and no client retries; every write that an honest operator has voted on
+// must then be decided and reach every ledger, and a new write and a fresh read must succeed.
 package sim
 
 import (
@@ -31,7 +31,7 @@ type Result struct {
 	Err         error  // the first violation
 	Fingerprint uint64 // of every event and signature
 	Counts      map[string]int
-	Calm        time.Duration // how long the operators took to settle everything, once the liars were silent
+	Calm        time.Duration // how long the operators took to settle everything in the calm
 }
 
 // Run simulates one seed. If trace is not nil, it is told what happens.

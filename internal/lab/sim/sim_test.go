@@ -19,10 +19,9 @@ var (
 	seeds = flag.Uint64("seeds", 3000, "how many seeds to run")
 	from  = flag.Uint64("from", 1, "the first of them")
 	seed  = flag.Uint64("seed", 0, "run only this seed, and print all that happens")
-)
 
-// maxFailures ends a run early: more would only repeat them.
-const maxFailures = 10
+	maxFailures = flag.Uint64("failures", 10, "stop after this many seeds have failed")
+)
 
 func TestSeeds(t *testing.T) {
 	if *seed != 0 {
@@ -46,7 +45,7 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < count && failures.Load() < maxFailures; i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < count && failures.Load() < *maxFailures; i = next.Add(1) - 1 {
 				result := Run(*from+i, nil)
 				if result.Err != nil {
 					failures.Add(1)
@@ -65,7 +64,7 @@ func TestSeeds(t *testing.T) {
 	workers.Wait()
 	slices.Sort(calms)
 	worst := calms[len(calms)-1]
-	t.Logf("%d seeds; all settled after the liars fell silent in: median %v, p99 %v, worst %v (seed %d)",
+	t.Logf("%d seeds; the calm settled everything in: median %v, p99 %v, worst %v (seed %d)",
 		len(calms), calms[len(calms)/2], calms[len(calms)*99/100], worst, slowest[worst])
 	for _, what := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d %s", counts[what], what)

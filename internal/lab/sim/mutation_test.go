@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var mutate = flag.Bool("mutate", false, "build the simulator with each mutation, and demand that it fails (some minutes)")
+
+// A mutation breaks the production code on purpose. Its edits are pairs: some text in the file, and what replaces it.
+type mutation struct {
+	name, file string
+	edits      []string
+}
+
+const rules = "internal/agree/slot.go"
+
+var mutations = []mutation{
+	{"voting twice", rules, []string{"s.active, s.current = true, max(s.current, e.Round)\n\ts.note(e)",
+		"s.active, s.current = true, max(s.current, e.Round)\n\tif e.Kind != cert.Vote {\n\t\ts.note(e)\n\t}"}},
+	{"endorsing without a proof", rules, []string{"func (s *Slot) endorse(h Host) {",
+		"func (s *Slot) endorse(h Host) {\n\tif r := s.round(s.current); !r.endorsed && r.votes.heard.Len() >= s.view.Size.Quorum() {\n" +
+			"\t\tif d, _ := r.votes.leader(r.votes.heard); !d.IsZero() && h.Holds(d) {\n\t\t\ts.say(h, cert.Endorsement, d)\n\t\t}\n\t}"}},
+	{"ignoring the lock", rules, []string{" && s.mayVote(digest)", ""}},
+	{"unlocking on an old proof", rules, []string{" && s.proof.Round > s.lock.Round", ""}},
+	{"endorsing a round already left", rules, []string{
+		"s.proof.Round == s.current && !s.round(s.current).endorsed", "!s.round(s.proof.Round).endorsed",
+		"s.say(h, cert.Endorsement, s.proof.Digest)",
+		"e := cert.Entry{Kind: cert.Endorsement, Round: s.proof.Round, Slot: s.ID, Digest: s.proof.Digest}\n\t\ts.note(&e)\n\t\th.Say(e)"}},
+	{"keeping the old lock round", rules, []string{"r.endorsed, s.lock = true, *e",
+		"if r.endorsed = true; s.lock.Digest.IsZero() {\n\t\t\ts.lock = *e\n\t\t}\n\t\ts.lock.Digest = e.Digest"}},
+	{"forgetting the lock in a restart", rules, []string{"max(s.current, e.Round)\n\ts.note(e)", "max(s.current, e.Round)\n\ts.note(e)\n\ts.lock = cert.Entry{}"}},
+	{"dropping eligibility", "internal/agree/progress.go", []string{"return e.any || slices", "return true || slices"}},
+	{"recovery without the incarnation lists", "cert/quorum.go", []string{" && !a.Outdates(b) && !b.Outdates(a)", ""}},
+	{"recovery without the barrier", "internal/node/recovery.go", []string{" && n.floor() >= p.barrier.frame", ""}},
+	{"recovery without the checkpoint", "internal/node/recovery.go", []string{"n.ledgerReady(c.checkpoint)", "n.ledgerReady(0)"}},
+	{"trusting an old disk", "internal/node/peers.go", []string{"n.hearOwnHeader(h)", ""}},
+	{"no fsync before signing", "internal/wal/wal.go", []string{"err := l.file.Sync()", "err := error(nil)"}},
+	{"a quorum of 8", "roster/quorum.go", []string{"return int(n) - n.Liars()", "return int(n) - n.Liars() - 1"}},
+	{"a read from 8 statements", "cert/lookup.go", []string{"vouchers.Len() < need", "vouchers.Len() < need-1"}},
+	{"a read from an old checkpoint", "cert/lookup.go", []string{"s.Checkpoint <= a.Checkpoint.Number && ", ""}},
+	{"statements that forget in a restart", "internal/node/journal.go", []string{"n.witness.note(f.Batch.Entries[i : i+1])", ""}},
+	{"an unchecked owner signature", "record/verify.go", []string{"return ErrBadSignature\n", "continue\n"}},
+	{"an unchecked draft", "internal/node/checkpoint.go", []string{" || update.Checkpoint != d.Checkpoint", ""}},
+	{"an unchecked catch-up range", "internal/ledger/transfer.go", []string{"!ok || root != target.LogRoot", "!ok && root != target.LogRoot"}},
+}
+
+var firstFailure = regexp.MustCompile(`-seed (\d+) .*`)
+
+// Without -mutate this only checks that each mutation still fits the code.
+func TestMutationsAreCaught(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			overlay := m.overlay(t)
+			if !*mutate {
+				return
+			}
+			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", ".", "-seeds", "20000", "-failures", "1").CombinedOutput()
+			failure := firstFailure.FindSubmatch(out)
+			if failure == nil {
+				t.Fatalf("not caught:\n%s", out)
+			}
+			if err := Run(must(strconv.ParseUint(string(failure[1]), 10, 64)), nil).Err; err != nil {
+				t.Fatalf("seed %s fails without the mutation too: %v", failure[1], err)
+			}
+			t.Logf("%s", failure[0])
+		})
+	}
+}
+
+// overlay writes the mutated file, and returns a file that has the go command use it in place of the real one.
+func (m mutation) overlay(t *testing.T) string {
+	path := must(filepath.Abs(filepath.Join("..", "..", "..", m.file)))
+	source := string(must(os.ReadFile(path)))
+	for i := 0; i < len(m.edits); i += 2 {
+		if count := strings.Count(source, m.edits[i]); count != 1 {
+			t.Fatalf("%s has %q %d times: bring the mutation up to date", m.file, m.edits[i], count)
+		}
+		source = strings.Replace(source, m.edits[i], m.edits[i+1], 1)
+	}
+	dir := t.TempDir()
+	mutated, overlay := filepath.Join(dir, "mutated.go"), filepath.Join(dir, "overlay.json")
+	replace := fmt.Appendf(nil, `{"Replace": %s}`, must(json.Marshal(map[string]string{path: mutated})))
+	for name, data := range map[string][]byte{mutated: []byte(source), overlay: replace} {
+		if err := os.WriteFile(name, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlay
+}
