@@ -2,7 +2,8 @@
 # Each operator here has one thing wrong with it, or only seems to.
 rule_files: [alerts.yml]
 tests:
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'ark_operator_state{instance="waiting", state="recovering"}', values: 1x20}
       - {series: 'ark_operator_catch_up_bytes_total{instance="waiting"}', values: 0x20}
       - {series: 'ark_operator_state{instance="fetching", state="recovering"}', values: 1x20}

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -21,30 +22,48 @@ func TestReadme(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	script := startDev
+	dir := t.TempDir()
+	if out, err := exec.Command("go", "build", "-o", dir, "../arklab").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	script := "env PATH=$PATH:" + quote(dir) + "\n" + startDev
 	for _, block := range consoleBlock.FindAllStringSubmatch(string(readme), -1) {
 		for _, step := range strings.Split("\n"+strings.TrimSpace(block[1]), "\n$ ")[1:] {
-			script += scriptStep(strings.Split(step, "\n"))
+			lines := strings.Split(step, "\n")
+			script += scriptStep(lines[0], lines[1:])
 		}
 	}
 	if !strings.Contains(script, "ark transfer") {
 		t.Fatal("the walk-through is missing")
 	}
-	dir := t.TempDir()
 	if err := os.WriteFile(filepath.Join(dir, "readme.txtar"), []byte(script), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	runScripts(t, dir)
 }
 
-func scriptStep(lines []string) string {
-	command, shown := strings.ReplaceAll(lines[0], "-p 5300", "-p $DNS"), lines[1:]
+// scriptStep turns a command, and the lines shown after it, into testscript.
+func scriptStep(command string, shown []string) string {
+	var patterns []string
+	for _, line := range shown {
+		patterns = append(patterns, quote("^"+strings.ReplaceAll(regexp.QuoteMeta(line), "…", ".*")+"$"))
+	}
+	command = strings.ReplaceAll(command, "-p 5300", "-p $DNS")
+	if variables, ok := strings.CutPrefix(command, "export "); ok {
+		return "env " + variables + "\n"
+	}
+	if server, ok := strings.CutSuffix(command, " &"); ok {
+		return fmt.Sprintf("exec bash -c %s &\neventually grep %s server.out\n", quote("exec "+server+" >server.out"), quote(patterns[0]))
+	}
 	script := fmt.Sprintf("exec bash -c %s\n", quote(command+" 2>&1"))
-	if len(shown) > 0 && (strings.HasPrefix(shown[0], "ark: ") || strings.HasPrefix(shown[0], "Lost: ")) {
+	switch {
+	case command == "ark evidence": // it takes a moment to go round, which a person typing allows
+		script = fmt.Sprintf("eventually ark evidence | grep %s\n", quote(patterns[0]))
+	case len(shown) > 0 && (strings.HasPrefix(shown[0], "ark: ") || strings.HasPrefix(shown[0], "Lost: ")):
 		script = "! " + script
 	}
-	for _, line := range shown {
-		script += fmt.Sprintf("stdout %s\n", quote("^"+strings.ReplaceAll(regexp.QuoteMeta(line), "…", ".*")+"$"))
+	for _, pattern := range patterns {
+		script += "stdout " + pattern + "\n"
 	}
 	return script
 }
