@@ -35,8 +35,8 @@ func (n *Node) reviewLoad() {
 	var total time.Duration
 	waiting := 0
 	for _, s := range n.open {
-		if _, quorate := s.Voters(); quorate == 0 && s.Round() == 0 && (s.counted || s.checking > 0) {
-			waiting, total = waiting+1, total+min(n.now-s.openedAt, 4*tolerableWait)
+		if _, quorate := s.Voters(); quorate == 0 && s.Round() == 0 && s.takenAt != 0 && (s.counted || s.checking > 0) {
+			waiting, total = waiting+1, total+min(n.now-s.takenAt, 4*tolerableWait)
 		}
 	}
 	a := &n.admission
@@ -56,7 +56,7 @@ func (n *Node) reviewLoad() {
 		}
 	}
 	slices.Sort(shares)
-	a.agreed = shares[len(shares)/2]
+	a.agreed = shares[max(0, min(len(shares)/2, len(shares)-n.size.OneHonest()))] // never the liars' word alone
 }
 
 // admits reports whether a new write is taken on.

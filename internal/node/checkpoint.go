@@ -190,7 +190,7 @@ func (n *Node) wantListed(s *slot, o *offer) {
 	d.asked = max(d.asked, len(d.records))
 	for wants := 0; wants < draftWants && d.asked < len(d.Slots) && backers != 0; d.asked++ {
 		if listed := n.slots[d.Slots[d.asked]]; listed == nil || listed.winner == nil {
-			n.send(n.pick(backers), &wire.Want{Slot: d.Slots[d.asked]})
+			n.sendToSome(1, backers, &wire.Want{Slot: d.Slots[d.asked]})
 			wants++
 		}
 		d.askedAt = n.now
@@ -276,7 +276,7 @@ func (n *Node) reviewLag() {
 	case ahead == 0:
 		c.behindFrom = 0
 	case n.state != wire.Live || c.behindFrom != 0 && n.now > c.behindFrom+maxLag:
-		n.send(n.pick(ahead), &wire.Want{Slot: record.Slot{Name: cert.CheckpointName}})
+		n.sendToSome(1, ahead, &wire.Want{Slot: record.Slot{Name: cert.CheckpointName}})
 	case c.behindFrom == 0:
 		c.behindFrom = n.now
 	}
@@ -302,7 +302,7 @@ func (n *Node) reviewTarget() {
 	}
 	n.hearCheckpoint(target)
 	if n.catchUp(); !n.served() {
-		n.send(n.pick(n.present()), &wire.Checkpoint{Certified: target})
+		n.sendToSome(1, n.present(), &wire.Checkpoint{Certified: target})
 	}
 }
 

@@ -50,18 +50,12 @@ func (n *Node) Submit(c Client, r *record.Record) {
 		return
 	}
 	s := n.slots[id]
-	if s == nil {
-		if n.settled(id) {
-			n.sendOutcome(c, id)
-			return
-		}
-		opener := byClient
-		if _, known := n.predecessor(id); !known {
-			opener = byEarlyClient
-		}
-		if n.admits(id) && n.checkpoints.unlisted < maxUnlisted*n.cfg.OpenSlots {
-			s = n.slot(id, opener)
-		}
+	if s == nil && n.settled(id) {
+		n.sendOutcome(c, id)
+		return
+	}
+	if s == nil || s.onlyWatched() {
+		s = n.admit(c, id)
 	}
 	if s != nil && s.winner != nil {
 		c.Send(&wire.Outcome{Slot: id, Certified: s.certified()})
@@ -85,6 +79,26 @@ func (n *Node) Submit(c Client, r *record.Record) {
 		}
 	}
 	n.step(s)
+}
+
+// onlyWatched reports whether nobody has put anything into the slot. Watching it first must not be a way past admission.
+func (s *slot) onlyWatched() bool {
+	voters, _ := s.Voters()
+	return s.opener == byWatcher && len(s.offers) == 0 && voters == 0
+}
+
+// admit returns the slot for a new write, or nil if the write is turned away.
+func (n *Node) admit(c Client, id record.Slot) *slot {
+	if !n.admits(id) || n.checkpoints.unlisted >= maxUnlisted*n.cfg.OpenSlots {
+		return nil
+	}
+	if c.Suspect() {
+		return n.slot(id, bySuspect)
+	}
+	if _, known := n.predecessor(id); !known {
+		return n.slot(id, byEarlyClient)
+	}
+	return n.slot(id, byClient)
 }
 
 // await adds a waiter, if there is room.
@@ -225,7 +239,7 @@ func (n *Node) reject(s *slot, o *offer) {
 		s.Blame(roster.Set(0).With(o.seat))
 	}
 	// Garbage must not keep a slot, or its place in one.
-	if !s.Active() && !s.gone && s.Backers(o.digest) == 0 {
+	if !s.Active() && !s.gone && s.winner == nil && s.Backers(o.digest) == 0 {
 		s.offers = slices.DeleteFunc(s.offers, func(p *offer) bool { return p == o })
 		n.load.offerBytes -= o.size()
 		if voters, _ := s.Voters(); len(s.offers) == 0 && voters == 0 && s.opener >= byClient && s.Decided() == nil &&

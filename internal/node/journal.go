@@ -23,6 +23,9 @@ const (
 	batchBurst = 3
 )
 
+// trimEvery so many frames, the log is trimmed without a new checkpoint: a liar can keep an idle operator writing headers.
+const trimEvery = 256
+
 // A frame is one write to the log. The newest alone tells where the operator stands.
 type frame struct {
 	Number      uint64
@@ -163,7 +166,7 @@ func (n *Node) floor() uint64 {
 // flush writes the next frame, if one is due and none is being written.
 func (n *Node) flush() (wake time.Duration) {
 	j := &n.journal
-	speaks := len(j.entries) > 0 || j.speak && (n.state == wire.Live || n.recovery.announcing)
+	speaks := (len(j.entries) > 0 || j.speak) && (n.state == wire.Live || n.state == wire.Recovering && n.recovery.announcing)
 	if j.writing || !speaks && !j.dirty {
 		return agree.Never
 	}
@@ -239,6 +242,7 @@ func (n *Node) flushed(f *frame) {
 		}
 	}
 	// The frames of retired slots may go once a frame has recorded the checkpoint that retired them.
+	j.trim = j.trim || f.Number%trimEvery == 0
 	if j.trim && f.Checkpoint == n.checkpoints.reached && f.Lost == n.recovery.lost {
 		floor := n.floor()
 		j.trim, j.sent = false, slices.DeleteFunc(j.sent, func(s sentBatch) bool { return s.frame < floor })

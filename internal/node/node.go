@@ -9,9 +9,11 @@ package node
 
 import (
 	"container/heap"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -90,7 +92,7 @@ type Node struct {
 	disputes             disputes
 	panelStale           bool
 	headersUnsaved       bool
-	picked               int
+	lots                 *rand.Rand
 	sunsetAt             uint64
 
 	nextPulse, nextProbe time.Duration
@@ -113,6 +115,7 @@ func Open(cfg Config, env Env) (*Node, error) {
 	if n.self < 0 {
 		return nil, ErrNoSeat
 	}
+	n.lots = rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "ark/lots", cfg.Key.Seed(), cfg.Epoch)))) // secret, yet replayable
 	n.view = agree.View{Size: n.size, Self: n.self, Grace: grace}
 	if err := errors.Join(n.openJournal(), n.loadEvidence()); err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 
 const (
 	maxOffers     = 512 // in one slot, besides those that it has asked for
+	fewOffers     = 8
 	maxOfferBytes = 128 << 20
 
 	prefetchAfter = 40 * time.Millisecond
@@ -82,12 +83,21 @@ func (n *Node) offer(s *slot, o *offer) *offer {
 		s.offers = slices.DeleteFunc(s.offers, func(old *offer) bool {
 			return old.seat == o.seat && (old.state == unchecked || old.state == invalid)
 		})
-	} else if len(s.offers) >= maxOffers || n.load.offerBytes > maxOfferBytes && (s.Active() || len(s.offers) > 0) {
+	} else if n.crowded(s, o) || n.load.offerBytes > maxOfferBytes && (s.Active() || len(s.offers) > 0) {
 		return nil
 	}
 	n.load.offerBytes += o.size()
 	s.offers = append(s.offers, o)
 	return o
+}
+
+// crowded reports whether a slot has no room for o. What may wait long to be checked must leave room for the owner.
+func (n *Node) crowded(s *slot, o *offer) bool {
+	if len(s.offers) < fewOffers {
+		return false
+	}
+	_, known := n.predecessor(s.ID)
+	return o.suspect || !known || len(s.offers) >= maxOffers
 }
 
 // begin casts the round-0 vote for the first valid record, or sets about finding which that is.
@@ -153,9 +163,7 @@ func (n *Node) sendFetches(s *slot) {
 			if trusted := backers & n.view.Awaited; trusted != 0 && f.tries < fetchTries {
 				backers = trusted
 			}
-			for range min(f.tries, backers.Len()) {
-				n.send(n.pick(backers), &wire.Want{Slot: s.ID, Digest: f.digest})
-			}
+			n.sendToSome(f.tries, backers, &wire.Want{Slot: s.ID, Digest: f.digest})
 		}
 		kept = append(kept, f)
 	}
@@ -188,9 +196,7 @@ func (n *Node) wantPredecessor(s *slot) {
 	if decided := s.Decided(); decided != nil {
 		ahead = s.Backers(decided.Digest)
 	}
-	if ahead = ahead.Without(n.self); ahead != 0 {
-		n.send(n.pick(ahead), &wire.Want{Slot: record.Slot{Name: s.ID.Name, Version: s.ID.Version - 1}})
-	}
+	n.sendToSome(1, ahead, &wire.Want{Slot: record.Slot{Name: s.ID.Name, Version: s.ID.Version - 1}})
 }
 
 // checks is the records that wait to be verified.
@@ -214,6 +220,12 @@ func (n *Node) check(s *slot, o *offer) {
 	lane := 0
 	if o.suspect {
 		lane = 1
+	}
+	// Not from when the slot was opened, which anyone can do ahead of time; and the suspects' queue holds up nobody else.
+	if !s.Active() && s.checking == 0 {
+		if s.takenAt = 0; !o.suspect {
+			s.takenAt = n.now
+		}
 	}
 	o.state = checking
 	s.checking++

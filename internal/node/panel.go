@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/agree"
+	"github.com/ark-registry/ark/internal/wire"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -57,15 +58,17 @@ func (n *Node) suspects() roster.Set {
 	return seats.Without(n.self)
 }
 
-// pick returns one of a set of peers that is not empty, a different one each time.
-func (n *Node) pick(among roster.Set) int {
-	if others := among.Without(n.self); others != 0 {
-		among = others
-	}
-	for {
-		if n.picked = (n.picked + 1) % int(n.size); among.Has(n.picked) {
-			return n.picked
+// sendToSome sends m to so many peers out of a set. It draws lots: if they took turns, liars could see to it that whoever
+// needs help always asks one of them.
+func (n *Node) sendToSome(count int, among roster.Set, m wire.Message) {
+	among = among.Without(n.self)
+	left := among.Len()
+	for seat := range among.Seats() {
+		if n.lots.IntN(left) < count {
+			n.send(seat, m)
+			count--
 		}
+		left--
 	}
 }
 

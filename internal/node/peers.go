@@ -202,6 +202,7 @@ func (n *Node) followRoster() {
 func (n *Node) checkSeat() {
 	if n.cfg.Verifier.RosterAt(n.roster).Operators[n.self].Key != n.cfg.Key.Public() {
 		n.state = wire.Retired
+		n.witness.close()
 	}
 }
 

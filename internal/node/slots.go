@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 	"time"
@@ -24,6 +25,7 @@ const (
 const (
 	byClient      = roster.MaxSeats + iota
 	byEarlyClient // with a version whose predecessor is not known yet
+	bySuspect     // a client that has sent bad signatures
 	byWatcher
 	bySelf
 	openers
@@ -59,6 +61,7 @@ type slot struct {
 	since    uint64 // the first frame of the journal that holds something of it; 0 for none
 
 	openedAt, nudgeAt, nudgePause time.Duration
+	takenAt                       time.Duration // since when it has been a load on the operator; 0 if it is not
 	probeAt                       time.Duration // when to see who has not voted; 0 if that is yet to be settled
 	wake                          time.Duration
 	timer                         int // its place in timers, counted from 1
@@ -80,11 +83,14 @@ func (n *Node) slot(id record.Slot, opener int) *slot {
 		return s
 	}
 	limit := n.cfg.OpenSlots
-	if opener == byEarlyClient {
+	if opener == byEarlyClient || opener == bySuspect {
 		limit = limit/8 + 1
 	}
 	if opener != bySelf && n.load.opened[opener] >= limit || n.settled(id) {
 		return nil
+	}
+	if id.Name == rosterName && id.Version > n.roster+2 && opener != bySelf {
+		return nil // these records are 16 times the size of any other
 	}
 	s := &slot{n: n, opener: opener, openedAt: n.now}
 	if id.Name != cert.CheckpointName {
@@ -165,14 +171,11 @@ func (n *Node) hearDossier(seat int, d *wire.Dossier) {
 			n.heard(s, &e.Entry, e.Header.Seat, first, clash)
 		}
 	}
-	if len(d.Grounds) > 0 {
-		s.HearGrounds(d.Grounds)
-		for i := range d.Grounds {
-			if e := &d.Grounds[i]; !n.cfg.Verifier.Retired(e.Header) {
-				_, clash := s.HearSigned(e)
-				n.heard(s, &e.Entry, e.Header.Seat, false, clash)
-			}
-		}
+	grounds := slices.DeleteFunc(slices.Clone(d.Grounds), func(e cert.Signed) bool { return n.cfg.Verifier.Retired(e.Header) })
+	s.HearGrounds(grounds)
+	for i := range grounds {
+		_, clash := s.HearSigned(&grounds[i])
+		n.heard(s, &grounds[i].Entry, grounds[i].Header.Seat, false, clash)
 	}
 	for _, r := range d.Records {
 		if r.Slot().Name.Shard(n.cfg.Verifier.Shards()) == n.cfg.Shard {
@@ -291,6 +294,7 @@ func (s *slot) Say(e cert.Entry) {
 
 func (n *Node) takePart(s *slot) {
 	s.counted, s.nudgePause, s.nudgeAt = true, firstNudge, n.now+firstNudge
+	s.takenAt = cmp.Or(s.takenAt, n.now)
 	n.load.undecided++
 }
 
@@ -333,6 +337,7 @@ func (n *Node) reviewSlots() {
 	n.open = slices.DeleteFunc(n.open, func(s *slot) bool {
 		switch age := n.now - s.openedAt; {
 		case s.gone || s.winner != nil:
+			forgot = forgot || s.gone
 			return true
 		case s.counted && s.nudgeAt <= n.now && nudges > 0:
 			nudges--
@@ -378,13 +383,11 @@ func (n *Node) nudge(s *slot, audience roster.Set) {
 	for seat := range audience.Seats() {
 		n.send(seat, d)
 	}
-	asked := min(3, audience.Len())
+	asked := 3
 	if s.nudgePause == lastNudge {
 		asked = audience.Len()
 	}
-	for range asked {
-		n.send(n.pick(audience), &wire.Want{Slot: s.ID})
-	}
+	n.sendToSome(asked, audience, &wire.Want{Slot: s.ID})
 	n.step(s)
 }
 

@@ -16,7 +16,11 @@ import (
 const (
 	peerMessages = 50_000
 	peerEntries  = 500_000
+	peerLookups  = 1_000_000
 )
+
+// watchCost is how many lookups a watched slot counts as: it takes the node's own time, and may take a read from disk.
+const watchCost = 8
 
 // A session is an accepted connection.
 type session struct {
@@ -25,7 +29,11 @@ type session struct {
 	seat int // if it is from an operator, or -1
 }
 
-type peerBudget struct{ messages, entries admit.Budget }
+// A peerBudget is a seat's, however many connections it makes. A liar is held to it as any client is.
+type peerBudget struct {
+	source  *admit.Source
+	entries admit.Budget
+}
 
 func (o *Operator) serve() {
 	acceptor := transport.NewAcceptor(o.verifier.ID(), o.cfg.Key, []int{o.cfg.Shard}, func(r transport.Remote) transport.Limits {
@@ -36,7 +44,10 @@ func (o *Operator) serve() {
 	})
 	budgets := make([]peerBudget, o.verifier.Size())
 	for seat := range budgets {
-		budgets[seat] = peerBudget{admit.NewBudget(peerMessages), admit.NewBudget(peerEntries)}
+		budgets[seat] = peerBudget{&admit.Source{
+			Requests: admit.NewBudget(peerMessages), Lookups: admit.NewBudget(peerLookups),
+			Claims: admit.NewBudget(o.cfg.Limits.Claims), Updates: admit.NewBudget(o.cfg.Limits.Updates),
+		}, admit.NewBudget(peerEntries)}
 	}
 	admit.NewGate(o.cfg.Limits).Serve(o.ctx, o.cfg.Listener, func(raw net.Conn, source *admit.Source) {
 		conn, err := acceptor.Accept(o.ctx, raw)
@@ -49,7 +60,7 @@ func (o *Operator) serve() {
 		defer o.accepted.Delete(s)
 		defer o.reads.Forget(s.Conn)
 		if s.seat, _ = o.verifier.Roster().Seat(conn.Remote().Key); s.seat >= 0 {
-			s.Source = &admit.Source{Requests: budgets[s.seat].messages}
+			s.Source = budgets[s.seat].source
 		} else if changes := o.verifier.Changes(1); len(changes) > 0 {
 			s.Send(&wire.Rosters{Changes: changes})
 		}
@@ -75,7 +86,7 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 	case *wire.Submit:
 		o.submit(s, m)
 	case *wire.Watch:
-		if s.Lookups.Take(len(m.Slots)) {
+		if s.Lookups.Take(watchCost * len(m.Slots)) {
 			o.post(o.requests, func() {
 				for _, id := range m.Slots {
 					o.node.Watch(s, id)
