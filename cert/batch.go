@@ -117,7 +117,7 @@ type Batch struct {
 	Header  *Header
 	Entries []Entry
 
-	build sync.Once // most batches of peers are never asked for a path
+	build sync.Once
 	tree  merkle.Tree
 }
 
@@ -130,15 +130,13 @@ func NewBatch(registry record.Digest, key record.PrivateKey, header Header, entr
 	return b
 }
 
-func (b *Batch) leaves() []record.Digest {
+func (b *Batch) buildTree() {
 	leaves := make([]record.Digest, len(b.Entries))
 	for i := range b.Entries {
 		leaves[i] = b.Entries[i].leaf()
 	}
-	return leaves
+	b.tree = merkle.New(leaves)
 }
-
-func (b *Batch) buildTree() { b.tree = merkle.New(b.leaves()) }
 
 // Signed extracts one entry with all that is needed to verify it alone.
 func (b *Batch) Signed(index int) Signed {
@@ -209,7 +207,7 @@ func (v *Verifier) Retired(h *Header) bool { return v.Key(h) != v.Roster().Opera
 
 // Batch checks that the header is signed and covers exactly these entries.
 func (v *Verifier) Batch(b *Batch) error {
-	if len(b.Entries) != b.Header.Count || merkle.Root(b.leaves()) != b.Header.Root {
+	if b.build.Do(b.buildTree); len(b.Entries) != b.Header.Count || b.tree.Root() != b.Header.Root {
 		return fmt.Errorf("%w: the entries do not match the header", ErrInvalid)
 	}
 	return v.Header(b.Header)

@@ -3,13 +3,12 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
-	"runtime/debug"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/lab/bench"
 	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/report"
@@ -78,9 +77,7 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) (err error) {
 		return err
 	}
 	defer func() { cleanUp(err != nil && cmd.Context().Err() == nil) }()
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400) // the load's garbage is short-lived, and its cores are the operators' too
-	}
+	headroom.TuneFor(1 << 30) // the load's garbage is short-lived, and its cores are the operators' too
 	f.Progress = cmd.ErrOrStderr()
 	result, err := bench.Run(cmd.Context(), f.Config)
 	if err != nil {

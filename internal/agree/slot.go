@@ -48,17 +48,17 @@ type round struct {
 type Slot struct {
 	ID record.Slot
 
-	view    *View
-	active  bool
-	current uint32
-	zero    round
-	later   map[uint32]*round
-	reached [roster.MaxSeats]uint32 // the latest round in which each operator has been heard
-
-	lock        cert.Entry // the latest endorsement; its digest is zero if there is none
-	proof       *quorum    // the newest
+	view        *View
+	active      bool
+	current     uint32
+	proof       *quorum // the newest
 	certificate *quorum
-	grounds     eligibility // what coordinators have shown of round 0
+	later       map[uint32]*round
+	zero        round
+	reached     [roster.MaxSeats]uint32 // the latest round in which each operator has been heard
+
+	lock    cert.Entry  // the latest endorsement; its digest is zero if there is none
+	grounds eligibility // what coordinators have shown of round 0
 }
 
 // Init readies a Slot. One that is coordinated has no contenders of its own, and starts with a coordinator's round.
@@ -101,7 +101,9 @@ func (r *round) ballot(kind cert.Kind) *ballot {
 // clash with what the same operator said before.
 func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (first bool, clash *cert.Evidence) {
 	seat := from.header.Seat
-	s.reached[seat] = max(s.reached[seat], e.Round)
+	if e.Round > 0 {
+		s.reached[seat] = max(s.reached[seat], e.Round)
+	}
 	if e.Round > s.current+roundsAhead {
 		return false, nil
 	}
@@ -122,6 +124,12 @@ func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (first bool, clash *
 		}
 	}
 	return t.seats.Len() == 1, nil
+}
+
+// Unmoved reports that Step has nothing to do about an entry just heard. That is so for most entries of most slots.
+func (s *Slot) Unmoved(e *cert.Entry) bool {
+	return s.active && s.later == nil && s.certificate == nil && e.Round == 0 &&
+		(e.Kind == cert.Endorsement || s.zero.votes.heard.Len() < s.view.Size.Quorum())
 }
 
 // HearSigned is Hear for an entry that came alone.

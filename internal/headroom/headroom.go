@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	leastBytes   = 256 << 20
 	leastPercent = 25
 	// smallestHeap is the heap that the runtime assumes at least, when it applies the percentage.
 	smallestHeap = 4 << 20
@@ -21,17 +20,21 @@ const (
 
 var once sync.Once
 
-// Tune keeps the headroom at 256 MiB or a quarter of the live heap, whichever is more. It does nothing if GOGC is set.
-func Tune() {
+// Tune keeps the headroom at 256 MiB or a quarter of the live heap, whichever is more, and asks for huge pages. It does
+// nothing if GOGC is set.
+func Tune() { TuneFor(256 << 20) }
+
+// TuneFor is Tune with another least headroom. Only a process's first call counts.
+func TuneFor(leastBytes uint64) {
 	if os.Getenv("GOGC") == "" {
-		once.Do(adjust)
+		once.Do(func() { adviseHugePages(); adjust(leastBytes) })
 	}
 }
 
 // adjust runs again after each collection.
-func adjust() {
+func adjust(leastBytes uint64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	debug.SetGCPercent(max(leastPercent, int(100*leastBytes/max(live[0].Value.Uint64(), smallestHeap))))
-	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust() }, struct{}{})
+	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust(leastBytes) }, struct{}{})
 }

@@ -145,9 +145,7 @@ func (n *Node) checkDraft(s *slot, o *offer) {
 		listed := n.slots[d.Slots[len(d.records)]]
 		if listed == nil || listed.winner == nil || listed.isCheckpoint() {
 			n.wantListed(s, o)
-			if s.timer == 0 || s.wake > n.now+draftRetry {
-				n.setTimer(s, n.now+draftRetry)
-			}
+			n.setTimer(s, n.now+draftRetry)
 			return
 		}
 		d.records = append(d.records, listed.winner.record)
@@ -227,16 +225,14 @@ func (n *Node) retire() {
 	c.reached, c.due, c.own, c.behindFrom = number, n.now+checkpointPause, nil, 0
 	var landed []record.Slot
 	var waiting []*slot
-	n.all = slices.DeleteFunc(n.all, func(s *slot) bool {
+	n.compact(func(s *slot) {
 		switch {
-		case s.gone:
 		case s.listed || (!stepped || s.isCheckpoint()) && n.settled(s.ID):
 			landed = append(landed, s.ID)
 			n.drop(s)
 		case !stepped && s.winner == nil && len(s.offers) > 0 || s.isCheckpoint():
 			waiting = append(waiting, s)
 		}
-		return s.gone
 	})
 	// An endorsement that is still to be sent, of a slot that is already settled, is of no use to anyone.
 	n.journal.entries = slices.DeleteFunc(n.journal.entries, func(e cert.Entry) bool { return n.slots[e.Slot] == nil })

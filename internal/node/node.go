@@ -8,7 +8,6 @@
 package node
 
 import (
-	"container/heap"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -81,6 +80,7 @@ type Node struct {
 	slots     map[record.Slot]*slot
 	all       []*slot // the same, oldest first: maps have no order that a simulation could replay
 	open      []*slot // those of them that may be undecided
+	resolved  []*slot // scratch
 	timers    timers
 	load      load
 	checks    checks
@@ -171,9 +171,7 @@ func (n *Node) Tick() (wake time.Duration) {
 		return agree.Never
 	}
 	n.followRoster()
-	for len(n.timers) > 0 && n.timers[0].wake <= n.now {
-		n.expire(heap.Pop(&n.timers).(*slot))
-	}
+	n.runTimers()
 	if n.now >= n.nextPulse {
 		n.nextPulse = n.now + pulseEvery
 		n.reviewPeers()
@@ -188,7 +186,7 @@ func (n *Node) Tick() (wake time.Duration) {
 	}
 	wake = min(n.nextPulse, n.dispatchChecks(), n.flush())
 	if len(n.timers) > 0 {
-		wake = min(wake, n.timers[0].wake)
+		wake = min(wake, n.timers[0].at)
 	}
 	return wake
 }

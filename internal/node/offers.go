@@ -21,8 +21,8 @@ const (
 	fetchTries    = 3
 
 	// Owners' signatures are verified in batches, which are worth waiting a moment for.
-	gatherChecks = 3 * time.Millisecond
-	fullChecks   = 128
+	gatherChecks = 8 * time.Millisecond
+	fullChecks   = 256
 	maxChecking  = 6 // batches at once
 )
 

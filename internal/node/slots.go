@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"container/heap"
 	"slices"
 	"time"
 
@@ -41,30 +40,31 @@ type load struct {
 
 // A slot stays in memory from when it is first heard of until it is in the ledger.
 type slot struct {
+	// These few are read for every entry heard, so they share the first cache line with the slot's id.
+	winner *offer // set once the slot is decided and its body is valid
+	place  int    // in Node.all
+	gone   bool
 	agree.Slot
 	n *Node
 
 	offers  []*offer // in order of arrival
 	fetches []fetch
 	waiters []waiter
-	winner  *offer          // set once the slot is decided and its body is valid
 	outcome *cert.Certified // the winner's, if anyone has asked
 
 	endorsements int // made since the operator started
 
 	opener   int
-	counted  bool // in load.undecided
-	checking int  // offers being verified
-	garbage  bool // an offer has proved invalid
-	listed   bool // in the checkpoint being retired
-	gone     bool
+	counted  bool   // in load.undecided
+	checking int    // offers being verified
+	garbage  bool   // an offer has proved invalid
+	listed   bool   // in the checkpoint being retired
 	since    uint64 // the first frame of the journal that holds something of it; 0 for none
 
 	openedAt, nudgeAt, nudgePause time.Duration
 	takenAt                       time.Duration // since when it has been a load on the operator; 0 if it is not
 	probeAt                       time.Duration // when to see who has not voted; 0 if that is yet to be settled
-	wake                          time.Duration
-	timer                         int // its place in timers, counted from 1
+	wake                          time.Duration // of its earliest timer
 }
 
 func (s *slot) isCheckpoint() bool { return s.ID.Name == cert.CheckpointName }
@@ -92,7 +92,7 @@ func (n *Node) slot(id record.Slot, opener int) *slot {
 	if id.Name == rosterName && id.Version > n.roster+2 && opener != bySelf {
 		return nil // these records are 16 times the size of any other
 	}
-	s := &slot{n: n, opener: opener, openedAt: n.now}
+	s := &slot{n: n, place: len(n.all), opener: opener, openedAt: n.now, wake: agree.Never}
 	if id.Name != cert.CheckpointName {
 		s.Init(id, &n.view, false)
 	} else if id.Version <= n.checkpointNumber()+2 || opener == bySelf {
@@ -126,7 +126,6 @@ func (n *Node) forget(s *slot) {
 	n.unload(s)
 	s.gone = true
 	delete(n.slots, s.ID)
-	n.setTimer(s, agree.Never)
 }
 
 func (n *Node) hearBatch(b *cert.Batch) {
@@ -134,14 +133,51 @@ func (n *Node) hearBatch(b *cert.Batch) {
 		return
 	}
 	from := agree.FromBatch(b)
-	for i := range b.Entries {
+	for i, s := range n.resolve(b.Entries) {
 		e := &b.Entries[i]
-		if s := n.slot(e.Slot, b.Header.Seat); s != nil {
-			first, clash := s.Hear(e, from, i)
-			n.heard(s, e, b.Header.Seat, first, clash)
+		if s == nil || s.gone {
+			s = n.slot(e.Slot, b.Header.Seat)
+		}
+		if s == nil || s.winner != nil && (e.Kind != cert.Vote || s.probeAt == agree.Never) {
+			continue
+		}
+		first, clash := s.Hear(e, from, i)
+		if n.heard(s, e, b.Header.Seat, first, clash); first || !s.Unmoved(e) {
 			n.step(s)
 		}
 	}
+}
+
+// resolve finds the open slots of entries, in a slice that is reused. Doing so ahead of the rest lets the cache misses
+// overlap. And as operators hear of writes in the runs in which clients sent them, the next slot is mostly the guess.
+func (n *Node) resolve(entries []cert.Entry) []*slot {
+	n.resolved = n.resolved[:0]
+	guess := 0
+	for i := range entries {
+		var s *slot
+		if guess < len(n.all) && n.all[guess].ID == entries[i].Slot {
+			s, guess = n.all[guess], guess+1
+		} else if s = n.slots[entries[i].Slot]; s != nil {
+			guess = s.place + 1
+		}
+		n.resolved = append(n.resolved, s)
+	}
+	return n.resolved
+}
+
+// compact removes from Node.all the slots that are gone, after visiting each.
+func (n *Node) compact(visit func(*slot)) {
+	kept := n.all[:0]
+	for _, s := range n.all {
+		if !s.gone {
+			visit(s)
+		}
+		if !s.gone {
+			s.place, kept = len(kept), append(kept, s)
+		}
+	}
+	clear(n.all[len(kept):])
+	n.all = kept
 }
 
 func (n *Node) heard(s *slot, e *cert.Entry, seat int, first bool, clash *cert.Evidence) {
@@ -245,9 +281,7 @@ func (n *Node) step(s *slot) {
 	if s.probeAt != 0 {
 		wake = min(wake, s.probeAt)
 	}
-	if s.timer == 0 || wake < s.wake { // waking early does no harm, and costs less than moving the timer
-		n.setTimer(s, wake)
-	}
+	n.setTimer(s, wake)
 }
 
 func (n *Node) expire(s *slot) {
@@ -356,7 +390,7 @@ func (n *Node) reviewSlots() {
 		return false
 	})
 	if forgot {
-		n.all = slices.DeleteFunc(n.all, func(s *slot) bool { return s.gone })
+		n.compact(func(*slot) {})
 	}
 }
 
@@ -403,30 +437,5 @@ func (n *Node) resend(seat int) {
 		if sent.frame >= from {
 			n.send(seat, &wire.Batch{Batch: sent.batch})
 		}
-	}
-}
-
-// timers is a heap of slots, by when they must wake.
-type timers []*slot
-
-func (t timers) Len() int           { return len(t) }
-func (t timers) Less(i, j int) bool { return t[i].wake < t[j].wake }
-func (t timers) Swap(i, j int)      { t[i], t[j] = t[j], t[i]; t[i].timer, t[j].timer = i+1, j+1 }
-func (t *timers) Push(x any)        { *t = append(*t, x.(*slot)); x.(*slot).timer = len(*t) }
-func (t *timers) Pop() any {
-	last := len(*t) - 1
-	s := (*t)[last]
-	(*t)[last], *t, s.timer = nil, (*t)[:last], 0
-	return s
-}
-
-func (n *Node) setTimer(s *slot, wake time.Duration) {
-	switch s.wake = max(wake, n.now+1); {
-	case s.timer == 0 && wake != agree.Never:
-		heap.Push(&n.timers, s)
-	case s.timer != 0 && wake != agree.Never:
-		heap.Fix(&n.timers, s.timer-1)
-	case s.timer != 0:
-		heap.Remove(&n.timers, s.timer-1)
 	}
 }

@@ -9,7 +9,7 @@ import (
 const (
 	// The pause after a batch grows with its size, so above 500 requests a second it settles at the longest.
 	pausePerRequest = 2 * time.Millisecond
-	longestPause    = 20 * time.Millisecond
+	longestPause    = 25 * time.Millisecond
 	// tick is how often a step runs while it has timeouts to watch.
 	tick = 20 * time.Millisecond
 )
