@@ -1,0 +1,44 @@
+package proof
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"testing"
+)
+
+// The published vectors test the protocol document too, since this package was written from it alone.
+func TestCertifiedVectors(t *testing.T) {
+	var file struct {
+		Genesis json.RawMessage
+		Vectors []struct {
+			Name, Type, Bytes, Verdict string
+			Follow                     int
+		}
+	}
+	text, err := os.ReadFile("../../../../docs/vectors.json")
+	if err == nil {
+		err = json.Unmarshal(text, &file)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	registry, err := NewRegistry(file.Genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	verdicts := map[bool]int{}
+	for _, v := range file.Vectors {
+		if v.Type != "certified" || v.Follow != 0 {
+			continue
+		}
+		raw, _ := hex.DecodeString(v.Bytes)
+		_, err := registry.Certified(raw)
+		if verdicts[err == nil]++; (err == nil) != (v.Verdict == "ok") {
+			t.Errorf("%s: got %v, want %s", v.Name, err, v.Verdict)
+		}
+	}
+	if t.Log(verdicts); len(verdicts) != 2 {
+		t.Error("want vectors that pass and vectors that fail")
+	}
+}

@@ -1,0 +1,175 @@
+// Package proof checks records and certificates as docs/protocol.md describes them, with the standard library alone, so
+// that a mistake in the registry's own verifier cannot hide itself. It knows only the first roster, and its signature
+// rule is crypto/ed25519's, which accepts a subset of ZIP-215.
+package proof
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+// A Digest is a SHA-256 hash.
+type Digest [32]byte
+
+func (d Digest) String() string { return hex.EncodeToString(d[:4]) }
+
+func hash(parts ...[]byte) Digest { return sha256.Sum256(bytes.Join(parts, nil)) }
+
+var errMalformed = errors.New("malformed")
+
+// A reader yields zeros once its input is bad, so that a decoder need only ask at the end.
+type reader struct {
+	rest []byte
+	bad  bool
+}
+
+func (r *reader) int(limit uint64) uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if r.bad || n <= 0 || v > limit || n > 1 && r.rest[n-1] == 0 {
+		r.bad = true
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+func (r *reader) take(n uint64) (b []byte) {
+	if n > uint64(len(r.rest)) {
+		r.bad = true
+		return make([]byte, n)
+	}
+	b, r.rest = r.rest[:n], r.rest[n:]
+	return b
+}
+
+func (r *reader) number() uint64            { return r.int(1<<53 - 1) }
+func (r *reader) bool() bool                { return r.int(1) == 1 }
+func (r *reader) digest() Digest            { return Digest(r.take(32)) }
+func (r *reader) bytes(limit uint64) []byte { return r.take(r.int(limit)) }
+func (r *reader) done() bool                { return !r.bad && len(r.rest) == 0 }
+
+// since returns what has been read since rest was mark.
+func (r *reader) since(mark []byte) []byte { return mark[:len(mark)-len(r.rest)] }
+
+// A Registry is what a genesis file says.
+type Registry struct {
+	id       []byte
+	keys     []ed25519.PublicKey
+	shards   int
+	imported []string
+	signed   map[Digest]bool // signatures that passed
+}
+
+// NewRegistry reads a genesis file.
+func NewRegistry(genesis []byte) (*Registry, error) {
+	var file struct {
+		ID        string
+		Imported  []string
+		Operators []struct {
+			Key   string
+			Addrs []string
+		}
+	}
+	if err := json.Unmarshal(genesis, &file); err != nil {
+		return nil, err
+	}
+	id, err := hex.DecodeString(file.ID)
+	g := &Registry{id: id, imported: file.Imported, signed: map[Digest]bool{}}
+	for _, o := range file.Operators {
+		key, _ := hex.DecodeString(o.Key)
+		if len(key) != ed25519.PublicKeySize {
+			return nil, fmt.Errorf("bad operator key %q", o.Key)
+		}
+		g.keys, g.shards = append(g.keys, key), len(o.Addrs)
+	}
+	if err != nil || g.shards == 0 {
+		return nil, errors.New("not a genesis file")
+	}
+	return g, nil
+}
+
+func (g *Registry) verify(key []byte, purpose string, fields, signature []byte) bool {
+	message := bytes.Join([][]byte{[]byte(purpose), {0}, g.id, fields}, nil)
+	memo := hash(key, signature, message)
+	if !g.signed[memo] {
+		g.signed[memo] = ed25519.Verify(key, message, signature)
+	}
+	return g.signed[memo]
+}
+
+// A Record is one version of one name.
+type Record struct {
+	Name         string
+	Version      uint64
+	Prev, Digest Digest
+
+	threshold int
+	keys      [][]byte
+	content   []byte
+	shares    []share
+}
+
+type share struct {
+	key       int
+	signature []byte
+}
+
+// ParseRecord decodes a record.
+func ParseRecord(raw []byte) (*Record, error) {
+	r := &reader{rest: raw}
+	rec := &Record{Name: string(r.bytes(255)), Version: r.number(), Digest: hash([]byte("ark/digest\x00"), raw)}
+	if rec.Version > 1 {
+		rec.Prev = r.digest()
+	}
+	rec.threshold = int(r.int(16))
+	for range r.int(16) {
+		rec.keys = append(rec.keys, r.take(32))
+	}
+	r.bytes(65536)
+	rec.content = r.since(raw)
+	for range r.int(16) {
+		rec.shares = append(rec.shares, share{int(r.int(15)), r.take(64)})
+	}
+	if !r.done() || rec.Version == 0 {
+		return nil, errMalformed
+	}
+	return rec, nil
+}
+
+// Unowned reports whether the version after r is a claim. A nil r is a name that was never claimed.
+func (r *Record) Unowned() bool { return r == nil || len(r.keys) == 0 }
+
+func (r *Record) follows(prev *Record) bool {
+	if prev == nil {
+		return r.Version == 1
+	}
+	return r.Name == prev.Name && r.Version == prev.Version+1 && r.Prev == prev.Digest
+}
+
+// Valid checks that r follows prev, and that the rightful owner signed it.
+func (g *Registry) Valid(r, prev *Record) error {
+	if !r.follows(prev) {
+		return errors.New("it does not link to the version before")
+	}
+	signer := prev
+	if prev.Unowned() {
+		signer = r
+	}
+	if signer.threshold == 0 || len(r.shares) != signer.threshold {
+		return fmt.Errorf("it has %d signatures, and needs %d", len(r.shares), signer.threshold)
+	}
+	last := -1
+	for _, s := range r.shares {
+		if s.key <= last || s.key >= len(signer.keys) || !g.verify(signer.keys[s.key], "ark/record", r.content, s.signature) {
+			return errors.New("the owner did not sign it")
+		}
+		last = s.key
+	}
+	return nil
+}

@@ -1,0 +1,220 @@
+// Package rig runs 13 "arklab node" processes on Linux's loopback, behind relays of its own, and does them harm.
+package rig
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// Seats is the number of operators.
+const Seats = 13
+
+const firstPort = 19300
+
+// A Rig is a cluster. One goroutine at a time may harm it. A step that fails is left for Close to report.
+type Rig struct {
+	network
+	Genesis []byte
+	// OnCrash is told of an operator that exits by itself.
+	OnCrash func(seat int, err error)
+
+	arklab, dir, host string
+	listeners         []net.Listener
+	operators         [Seats]operator
+	err               error
+}
+
+type operator struct {
+	pid     atomic.Int64 // 0 when it is not meant to run
+	process *os.Process
+	exited  chan struct{}
+	starts  int
+}
+
+// New prepares a cluster in dir, in which the given seats tell the given lies. No operator runs yet.
+func New(arklab, dir string, seed uint64, lies map[int][]string) (*Rig, error) {
+	// An address of its own lets several rigs use the same ports.
+	pid := os.Getpid()
+	r := &Rig{arklab: arklab, dir: dir, host: net.IPv4(127, byte(128+pid>>16), byte(pid>>8), byte(pid)).String()}
+	r.changed, r.conns = sync.NewCond(&r.mu), map[net.Conn]bool{}
+	var liars []any
+	for seat := range Seats {
+		if lies[seat] != nil {
+			liars = append(liars, map[string]any{"operator": seat, "behaviours": lies[seat]})
+		}
+	}
+	workload, _ := json.Marshal(map[string]any{"name": "arkcheck", "seed": seed, "liars": liars})
+	r.try(os.WriteFile(r.path("workload.json"), workload, 0o644))
+	if out, err := r.command("genesis", "--hosts", r.host, "--port", fmt.Sprint(firstPort)).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("arklab genesis: %w: %s", err, out)
+	}
+	genesis, err := os.ReadFile(r.path("genesis.json"))
+	r.Genesis = genesis
+	for seat := 0; r.try(err) && seat < Seats; seat++ {
+		var listener net.Listener
+		if listener, err = net.Listen("tcp", fmt.Sprintf("%s:%d", r.host, firstPort+seat)); err == nil {
+			r.listeners = append(r.listeners, listener)
+			go r.serve(seat, listener)
+		}
+	}
+	if r.err != nil {
+		return nil, r.Close()
+	}
+	return r, nil
+}
+
+// Close stops everything, and returns the first step that failed.
+func (r *Rig) Close() error {
+	for seat := range Seats {
+		r.Kill(seat)
+	}
+	for _, l := range r.listeners {
+		l.Close()
+	}
+	r.Reset()
+	return r.err
+}
+
+func (r *Rig) try(err error) bool {
+	if r.err == nil {
+		r.err = err
+	}
+	return err == nil
+}
+
+func (r *Rig) path(format string, args ...any) string {
+	return filepath.Join(r.dir, fmt.Sprintf(format, args...))
+}
+
+func (r *Rig) backDoor(seat int) string { return fmt.Sprintf("%s:%d", r.host, firstPort+Seats+seat) }
+
+func (r *Rig) command(verb string, args ...string) *exec.Cmd {
+	cmd := exec.Command(r.arklab, append([]string{verb, "workload.json"}, args...)...)
+	cmd.Dir, cmd.Env = r.dir, append(os.Environ(), "GOMAXPROCS=2")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// Start starts those of the seats that are dead, and resumes the rest.
+func (r *Rig) Start(seats ...int) {
+	for _, seat := range seats {
+		if o := &r.operators[seat]; o.process == nil {
+			r.try(r.spawn(seat, o))
+		} else {
+			o.process.Signal(syscall.SIGCONT)
+		}
+	}
+}
+
+func (r *Rig) spawn(seat int, o *operator) error {
+	log, err := os.Create(r.path("operator-%d.%d.log", seat, o.starts))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := r.command("node", "--seat", fmt.Sprint(seat), "--dir", fmt.Sprintf("data-%d", seat), "--listen", r.backDoor(seat),
+		fmt.Sprintf("--init=%t", o.starts == 0))
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
+	o.process, o.exited, o.starts = cmd.Process, exited, o.starts+1
+	o.pid.Store(int64(cmd.Process.Pid))
+	go func() {
+		defer close(exited)
+		if err := cmd.Wait(); o.pid.Load() != 0 {
+			r.OnCrash(seat, err)
+		}
+	}()
+	return nil
+}
+
+// Kill kills the seats at one moment, which drops their unsynced writes, and waits until they are gone.
+func (r *Rig) Kill(seats ...int) {
+	for _, seat := range seats {
+		if o := &r.operators[seat]; o.pid.Swap(0) != 0 {
+			o.process.Kill()
+		}
+	}
+	for _, seat := range seats {
+		if o := &r.operators[seat]; o.process != nil {
+			<-o.exited
+			o.process = nil
+		}
+	}
+}
+
+// Pause stops the seats, and waits until every thread has stopped.
+func (r *Rig) Pause(seats ...int) {
+	for _, seat := range seats {
+		if p := r.operators[seat].process; p != nil && p.Signal(syscall.SIGSTOP) == nil {
+			for running(p.Pid) {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	}
+}
+
+func running(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	for _, thread := range threads {
+		if stat, err := os.ReadFile(thread); err == nil && !bytes.Contains(stat, []byte(") T ")) {
+			return true
+		}
+	}
+	return false
+}
+
+// Wipe kills the seats, and empties their disks.
+func (r *Rig) Wipe(seats ...int) {
+	r.Kill(seats...)
+	for _, seat := range seats {
+		r.try(os.RemoveAll(r.path("data-%d", seat)))
+		r.try(os.Mkdir(r.path("data-%d", seat), 0o700))
+	}
+}
+
+// Snapshot copies the seats' disks as they are at one moment.
+func (r *Rig) Snapshot(seats ...int) {
+	for _, seat := range seats {
+		r.Pause(seat)
+		r.try(os.CopyFS(r.path("snapshot-%d", seat), os.DirFS(r.path("data-%d", seat))))
+		r.Start(seat)
+	}
+}
+
+// RollBack kills the seats, and puts their snapshots in place of their disks.
+func (r *Rig) RollBack(seats ...int) {
+	r.Kill(seats...)
+	for _, seat := range seats {
+		r.try(os.RemoveAll(r.path("data-%d", seat)))
+		r.try(os.Rename(r.path("snapshot-%d", seat), r.path("data-%d", seat)))
+	}
+}
+
+// Lies adds up what the liars report having done, by behaviour.
+func (r *Rig) Lies() map[string]int {
+	total := map[string]int{}
+	logs, _ := filepath.Glob(r.path("operator-*.log"))
+	for _, log := range logs {
+		var last struct{ Stats struct{ Lies map[string]int } }
+		text, _ := os.ReadFile(log)
+		for line := range bytes.Lines(text) {
+			json.Unmarshal(line, &last) // other lines are not JSON
+		}
+		for behaviour, count := range last.Stats.Lies {
+			total[behaviour] += count
+		}
+	}
+	return total
+}

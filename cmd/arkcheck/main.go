@@ -1,0 +1,214 @@
+// Arkcheck checks the registry's promises from the outside. It was written from the documents alone, and shares nothing
+// with the registry but the public client. See docs/promises.md.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
+	"github.com/ark-registry/ark/cmd/arkcheck/internal/load"
+	"github.com/ark-registry/ark/cmd/arkcheck/internal/rig"
+)
+
+const usage = `Check the promises of a .ark registry, and exit with 1 if any is broken.
+
+  arkcheck [--seed N] [--rounds N]                     start 13 operators with liars, and harm them under load
+  arkcheck --genesis FILE --duration D --record FILE   load a running cluster, while someone else harms it
+  arkcheck RECORD...                                   check recordings again
+  arkcheck --genesis FILE RECORD...                    and also that the running cluster still holds all that they show
+
+`
+
+type options struct {
+	seed                         uint64
+	rounds, rate                 int
+	duration                     time.Duration
+	liars                        []int // nil: none, or drawn from the seed if the cluster is ours
+	genesis, record, dir, arklab string
+	out                          io.Writer
+}
+
+func main() {
+	o := options{out: os.Stdout}
+	flag.Uint64Var(&o.seed, "seed", 1, "decides the liars and the faults; seeds 1, 2 and 3 have 3, 2 and 4 liars, and so on")
+	flag.IntVar(&o.rounds, "rounds", 1, "how often to go through every kind of fault")
+	flag.IntVar(&o.rate, "rate", 200, "actions a second, of about two requests each")
+	flag.DurationVar(&o.duration, "duration", time.Minute, "how long to load a running cluster; its faults must be over by then")
+	flag.Func("liars", "the `seats` that lie, such as 2,8,11", o.setLiars)
+	flag.StringVar(&o.genesis, "genesis", "", "the genesis `file` of a running cluster")
+	flag.StringVar(&o.record, "record", "", "write the recording to this `file` (default: in the directory)")
+	flag.StringVar(&o.dir, "dir", "", "keep data and logs in this new `directory` (default: a temporary one, kept on failure)")
+	flag.StringVar(&o.arklab, "arklab", "", "the arklab `program` (default: build it)")
+	flag.Usage = func() { fmt.Fprint(os.Stderr, usage); flag.PrintDefaults() }
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := o.run(ctx, flag.Args())
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "arkcheck:", err)
+		os.Exit(1)
+	}
+}
+
+func (o *options) setLiars(list string) error {
+	o.liars = []int{}
+	for word := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
+		seat, err := strconv.Atoi(word)
+		if err != nil || seat < 0 || seat >= rig.Seats || len(o.liars) == 8 {
+			return errors.New("want at most 8 seats, from 0 to 12")
+		}
+		o.liars = append(o.liars, seat)
+	}
+	return nil
+}
+
+func (o options) run(ctx context.Context, recordings []string) (err error) {
+	if o.rate < 1 || o.rate > 1e6 {
+		return errors.New("--rate must be from 1 to a million")
+	}
+	temporary := o.dir == ""
+	if temporary {
+		o.dir, err = os.MkdirTemp("", "arkcheck-")
+	} else {
+		err = os.Mkdir(o.dir, 0o755)
+	}
+	if err != nil {
+		return err
+	}
+	if len(recordings) > 0 {
+		for _, path := range recordings {
+			err = errors.Join(err, o.recheck(ctx, path))
+		}
+	} else {
+		err = o.recordAndCheck(ctx)
+	}
+	if temporary && err == nil {
+		return os.RemoveAll(o.dir)
+	}
+	if os.Remove(o.dir) != nil { // it is not empty
+		fmt.Fprintln(o.out, "Kept", o.dir)
+	}
+	return err
+}
+
+func (o options) recordAndCheck(ctx context.Context) error {
+	o.record = cmp.Or(o.record, filepath.Join(o.dir, "record.jsonl"))
+	record := o.ownCluster
+	if o.genesis != "" {
+		record = o.runningCluster
+	}
+	if err := cmp.Or(record(ctx), ctx.Err()); err != nil {
+		return err
+	}
+	return report(o.out, o.record)
+}
+
+func (o options) ownCluster(ctx context.Context) (err error) {
+	if o.arklab == "" {
+		o.arklab = filepath.Join(o.dir, "arklab")
+		if out, err := exec.Command("go", "build", "-o", o.arklab, "github.com/ark-registry/ark/cmd/arklab").CombinedOutput(); err != nil {
+			return fmt.Errorf("building arklab (run this in the repository, or give --arklab): %w: %s", err, out)
+		}
+	}
+	if o.arklab, err = filepath.Abs(o.arklab); err != nil {
+		return err
+	}
+	rng := rand.New(rand.NewPCG(o.seed, 0))
+	if o.liars == nil {
+		o.liars = rng.Perm(rig.Seats)[:tolerated-o.seed%3]
+	}
+	lies := drawLies(rng, o.liars)
+	fmt.Fprintf(o.out, "Seed %d, liars %v\n", o.seed, lies)
+	cluster, err := rig.New(o.arklab, o.dir, o.seed, lies)
+	if err != nil {
+		return err
+	}
+	h := &history.History{Header: history.Header{Seed: o.seed, Liars: o.liars, Genesis: cluster.Genesis}}
+	err = session(ctx, o.record, h, cluster.Dial, func(l *load.Load, rec *history.Recorder) {
+		cluster.OnCrash = func(seat int, err error) { rec.Note(history.Crash, "seat %d exited: %v", seat, err) }
+		s := &schedule{ctx: ctx, rng: rng, rig: cluster, load: l, rec: rec, log: o.out, liars: o.liars, latest: "the start"}
+		if s.heal() {
+			o.underLoad(ctx, l, func() { s.run(o.rounds) })
+		}
+	})
+	fmt.Fprintln(o.out, "Lies told:", cluster.Lies())
+	return errors.Join(err, cluster.Close())
+}
+
+func (o options) runningCluster(ctx context.Context) error {
+	genesis, err := os.ReadFile(o.genesis)
+	if err != nil {
+		return err
+	}
+	h := &history.History{Header: history.Header{Seed: o.seed, Liars: o.liars, Genesis: genesis}}
+	return session(ctx, o.record, h, dialDirectly, func(l *load.Load, _ *history.Recorder) {
+		o.underLoad(ctx, l, func() {
+			select {
+			case <-time.After(o.duration):
+			case <-ctx.Done():
+			}
+		})
+		l.DemandProgress(ctx, "the end")
+	})
+}
+
+// recheck checks a recording. Given a running cluster, it first audits that again, in a copy of the recording.
+func (o options) recheck(ctx context.Context, path string) error {
+	if o.genesis == "" {
+		return report(o.out, path)
+	}
+	h, err := history.Read(path)
+	if err != nil {
+		return err
+	}
+	if h.Genesis, err = os.ReadFile(o.genesis); err != nil {
+		return err
+	}
+	path = filepath.Join(o.dir, filepath.Base(path))
+	if err := session(ctx, path, h, dialDirectly, func(*load.Load, *history.Recorder) {}); err != nil {
+		return err
+	}
+	return report(o.out, path)
+}
+
+// session records h, then whatever drive does, and then an audit.
+func session(ctx context.Context, path string, h *history.History, dial load.Dialer, drive func(*load.Load, *history.Recorder)) error {
+	rec, err := history.Create(path, h)
+	if err != nil {
+		return err
+	}
+	l, err := load.New(ctx, h, rec, dial)
+	if err == nil {
+		drive(l, rec)
+		l.Audit(ctx)
+		l.Close()
+	}
+	return errors.Join(err, rec.Close())
+}
+
+func (o options) underLoad(ctx context.Context, l *load.Load, meanwhile func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		meanwhile()
+	}()
+	l.Run(ctx, o.rate, done)
+}
+
+func dialDirectly(ctx context.Context, _ int, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}

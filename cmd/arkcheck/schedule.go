@@ -1,0 +1,231 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
+	"github.com/ark-registry/ark/cmd/arkcheck/internal/load"
+	"github.com/ark-registry/ark/cmd/arkcheck/internal/rig"
+)
+
+// tolerated is how many operators may lie, or have lost their memory, at once.
+const tolerated = (rig.Seats - 1) / 3
+
+var behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow"}
+
+// drawLies gives each liar two behaviours in turn, so that four of them have all eight, and each other one by chance.
+func drawLies(rng *rand.Rand, liars []int) map[int][]string {
+	lies, order := map[int][]string{}, rng.Perm(len(behaviours))
+	for i, seat := range liars {
+		for b, behaviour := range behaviours {
+			if order[b]/2 == i%4 || rng.IntN(4) == 0 {
+				lies[seat] = append(lies[seat], behaviour)
+			}
+		}
+	}
+	return lies
+}
+
+// A schedule draws every fault from the seed alone, whatever the cluster does in between.
+type schedule struct {
+	ctx    context.Context
+	rng    *rand.Rand
+	rig    *rig.Rig
+	load   *load.Load
+	rec    *history.Recorder
+	log    io.Writer
+	liars  []int
+	latest string // fault
+}
+
+// run goes through every episode in a random order, rounds times. After each it repairs all that it broke, and demands
+// that everyone recovers: so those that lost their memory never add up. It stops at a stall.
+func (s *schedule) run(rounds int) {
+	episodes := []func(){s.tolerable, s.killFive, s.pauseFive, s.split, s.splitBrain, s.oneWay, s.flap, s.killAll, s.churn}
+	if s.spare() > 0 {
+		episodes = append(episodes, s.wipe, s.rollBack, s.wipeInTrouble)
+	}
+	for range rounds {
+		for _, i := range s.rng.Perm(len(episodes)) {
+			episodes[i]()
+			if !s.heal() {
+				return
+			}
+		}
+	}
+}
+
+func (s *schedule) heal() bool {
+	when := "after " + s.latest
+	if s.rng.IntN(2) == 0 {
+		s.rig.Reset()
+	}
+	s.rig.Cut(nil)
+	s.rig.Start(s.anyone(rig.Seats)...)
+	s.note("heal")
+	return s.load.Await(s.ctx, history.Recovered, when) && s.load.DemandProgress(s.ctx, when)
+}
+
+func (s *schedule) note(format string, args ...any) {
+	s.latest = fmt.Sprintf(format, args...)
+	s.rec.Note(history.Fault, "%s", s.latest)
+	fmt.Fprintf(s.log, "%6.1fs %s\n", s.rec.Now().Seconds(), s.latest)
+}
+
+// wait sleeps for between half of most and all of it.
+func (s *schedule) wait(most time.Duration) {
+	select {
+	case <-time.After(most/2 + time.Duration(s.rng.Int64N(int64(most/2)))):
+	case <-s.ctx.Done():
+	}
+}
+
+func (s *schedule) spare() int { return max(0, tolerated-len(s.liars)) }
+
+func (s *schedule) anyone(n int) []int { return s.rng.Perm(rig.Seats)[:n] }
+
+func (s *schedule) honest(n int) []int {
+	seats := slices.DeleteFunc(s.anyone(rig.Seats), func(seat int) bool { return slices.Contains(s.liars, seat) })
+	return seats[:min(n, len(seats))]
+}
+
+// outage holds a fault that leaves no quorum.
+func (s *schedule) outage(format string, args ...any) {
+	s.note(format, args...)
+	window := history.Event{Kind: history.Outage, Start: s.rec.Now(), Note: s.latest}
+	s.load.DemandStale(s.ctx)
+	s.wait(2 * time.Second)
+	s.rec.Add(window)
+}
+
+// tolerable leaves exactly a quorum of honest operators, who must carry on.
+func (s *schedule) tolerable() {
+	seats := s.honest(s.spare())
+	if len(s.liars) > 0 {
+		seats = append(seats, s.liars[s.rng.IntN(len(s.liars))])
+	}
+	s.rig.Pause(seats[0])
+	s.rig.Kill(seats[1:]...)
+	s.note("pause %v, kill %v", seats[:1], seats[1:])
+	s.wait(time.Second)
+	s.load.DemandProgress(s.ctx, "during "+s.latest)
+}
+
+func (s *schedule) killFive() {
+	seats := s.honest(tolerated + 1)
+	s.rig.Kill(seats...)
+	s.outage("kill %v", seats)
+}
+
+func (s *schedule) pauseFive() {
+	seats := s.honest(tolerated + 1)
+	s.rig.Pause(seats...)
+	s.outage("pause %v", seats)
+}
+
+// partition parts the seats, with the even clients, from everyone else. Bridges reach both sides, and loners neither.
+func (s *schedule) partition(seats, bridges, loners []int) {
+	inside := func(p rig.Party) bool { return slices.Contains(seats, p) || p >= rig.Seats && (p-rig.Seats)%2 == 0 }
+	bridges = append([]int{rig.Client(load.Observer)}, bridges...)
+	s.rig.Cut(func(from, to rig.Party) bool {
+		apart := inside(from) != inside(to) || slices.Contains(loners, from) || slices.Contains(loners, to)
+		return apart && !slices.Contains(bridges, from) && !slices.Contains(bridges, to)
+	})
+}
+
+// split leaves no side a quorum. Liars sign with each other's keys, so all of them count on both sides, and the honest
+// seats that would then make a ninth are cut off alone.
+func (s *schedule) split() {
+	seats, signers, loners := s.anyone(5+s.rng.IntN(4)), map[bool]int{}, []int{}
+	for seat := range rig.Seats {
+		if side := slices.Contains(seats, seat); !slices.Contains(s.liars, seat) {
+			if signers[side]++; signers[side]+len(s.liars) >= rig.Seats-tolerated {
+				loners = append(loners, seat)
+			}
+		}
+	}
+	s.partition(seats, nil, loners)
+	s.outage("part %v from the rest, and %v from all", seats, loners)
+}
+
+// splitBrain is the liars' best chance: with them, one side has just a quorum, and the other as much as is left.
+func (s *schedule) splitBrain() {
+	seats := s.honest(tolerated)
+	s.partition(seats, s.liars, nil)
+	s.note("part %v from the rest, with the liars on both sides", seats)
+	s.wait(4 * time.Second)
+}
+
+func (s *schedule) oneWay() {
+	seats := s.anyone(2 + s.rng.IntN(4))
+	deaf, mute := seats[:len(seats)/2], seats[len(seats)/2:]
+	s.rig.Cut(func(from, to rig.Party) bool { return slices.Contains(deaf, to) || slices.Contains(mute, from) })
+	s.note("one way: %v hear nothing, %v are not heard", deaf, mute)
+	s.wait(3 * time.Second)
+}
+
+// flap cuts a new random fifth of all directions, again and again.
+func (s *schedule) flap() {
+	s.note("flap random links, one way each")
+	for range 5 {
+		cut := map[[2]rig.Party]bool{}
+		for parties := rig.Client(load.Clients); len(cut) < parties*parties/5; {
+			cut[[2]rig.Party{s.rng.IntN(parties), s.rng.IntN(parties)}] = true
+		}
+		s.rig.Cut(func(from, to rig.Party) bool { return cut[[2]rig.Party{from, to}] })
+		s.wait(800 * time.Millisecond)
+	}
+}
+
+// killAll brings just a quorum back first, so that what was saved must be on more disks than the rest.
+func (s *schedule) killAll() {
+	seats := s.anyone(rig.Seats)
+	s.wait(time.Second)
+	s.rig.Kill(seats...)
+	s.rig.Start(seats[tolerated:]...)
+	s.note("kill all, and start all but %v", seats[:tolerated])
+	s.wait(3 * time.Second)
+}
+
+func (s *schedule) churn() {
+	s.note("kill and restart three at a time")
+	for range 5 {
+		seats := s.anyone(3)
+		s.rig.Kill(seats...)
+		s.rig.Start(seats...)
+		s.wait(600 * time.Millisecond)
+	}
+}
+
+func (s *schedule) wipe() {
+	seats := s.honest(s.spare())
+	s.rig.Wipe(seats...)
+	s.note("wipe %v", seats)
+}
+
+func (s *schedule) rollBack() {
+	seats := s.honest(s.spare())
+	s.rig.Snapshot(seats...)
+	s.note("snapshot %v", seats)
+	s.load.DemandProgress(s.ctx, "after "+s.latest)
+	s.wait(time.Second)
+	s.rig.RollBack(seats...)
+	s.note("roll back %v", seats)
+}
+
+// wipeInTrouble wipes operators while slots are held open by a partition, and kills everyone while they recover.
+func (s *schedule) wipeInTrouble() {
+	s.splitBrain()
+	s.wipe()
+	s.rig.Start(s.anyone(rig.Seats)...)
+	s.wait(time.Second)
+	s.rig.Cut(nil)
+	s.wait(time.Second)
+	s.rig.Kill(s.anyone(rig.Seats)...)
+	s.note("kill all during a recovery")
+}
