@@ -400,6 +400,15 @@ func TestOverloadedServersAreNotPressed(t *testing.T) {
 	}
 }
 
+func TestAChangeThatWouldLeaveNoQuorumIsRefused(t *testing.T) {
+	ctx, cluster, c := start(t, inproc.Options{})
+	first := cluster.Genesis.Roster
+	change := must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...))
+	cluster.Stop(0)
+	_, err := c.ChangeRoster(ctx, change)
+	wantRefused(t, err, client.ErrUnavailable)
+}
+
 func TestClientsAndMirrorsFollowTheRoster(t *testing.T) {
 	ctx, cluster, c := start(t, inproc.Options{Shards: 2, Mirrors: 1})
 	bystander, names := cluster.Client(), []string{"one.ark", "two.ark", "three.ark", "four.ark"}

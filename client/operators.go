@@ -106,11 +106,16 @@ func (c *Client) Evidence(ctx context.Context) ([]*cert.Evidence, error) {
 
 // ChangeRoster submits the next roster, signed by the offline keys, and hands the certified change to every shard. If a
 // shard cannot be told, the error matches ErrOutcomeUnknown, and the call should be made again.
+//
+// It refuses to replace a key unless a quorum of the other operators is live in every shard. The newcomer can join only
+// with their help, and no further change could be certified to undo this one.
 func (c *Client) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, error) {
 	if r.Name != record.RosterName {
 		return nil, &RefusedError{Reason: roster.ErrBadRoster}
 	}
-	c.allOperators()
+	if err := c.canSpare(ctx, r); err != nil {
+		return nil, err
+	}
 	outcome, err := c.Submit(ctx, r)
 	if err != nil {
 		return nil, err
@@ -127,6 +132,30 @@ func (c *Client) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, 
 		}
 	}
 	return outcome, nil
+}
+
+// rollCall is how long canSpare waits for operators that do not answer.
+const rollCall = 2 * time.Second
+
+// canSpare checks that the operators who stay after a change are a quorum by themselves.
+func (c *Client) canSpare(ctx context.Context, change *record.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, rollCall)
+	defer cancel()
+	accounts := c.Status(ctx)
+	next, err := c.verifier.Roster().Successor(change)
+	if err != nil {
+		return nil // it has been made already, or the operators will say what is wrong with it
+	}
+	staying := make([]int, len(c.shards))
+	for _, a := range accounts {
+		if a.State == wire.Live.String() && a.Operator.Key == next.Operators[a.Seat].Key {
+			staying[a.Shard]++
+		}
+	}
+	if have, need := slices.Min(staying), c.verifier.Size().Quorum(); have < need {
+		return &RefusedError{fmt.Errorf("%w: %d of those who stay are live, and the change needs %d", ErrUnavailable, have, need), time.Second}
+	}
+	return nil
 }
 
 // announce hands the roster's changes to the shard's operators, until an honest one has this version to pass on.
