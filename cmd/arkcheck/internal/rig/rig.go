@@ -100,7 +100,8 @@ func (r *Rig) backDoor(seat int) string { return fmt.Sprintf("%s:%d", r.host, fi
 func (r *Rig) command(verb string, args ...string) *exec.Cmd {
 	cmd := exec.Command(r.arklab, append([]string{verb, "workload.json"}, args...)...)
 	cmd.Dir, cmd.Env = r.dir, append(os.Environ(), "GOMAXPROCS=2")
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// In the caller's process group, a paused operator would get SIGHUP when the caller's shell exits.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd
 }
 
