@@ -20,6 +20,7 @@ const (
 	silent  mood = iota
 	helpful      // the liars second whatever each operator says, at once
 	hostile
+	scripted // a test makes their moves
 )
 
 // The adversary is all the liars and the network, as one mind. It has no honest code inside: it hears every message as
@@ -157,7 +158,7 @@ func (a *adversary) pulse() {
 // secondAgain makes up for what an operator lost in a crash, or was never told in the storm.
 func (a *adversary) secondAgain(o *operator) {
 	for _, s := range a.referee.order {
-		if o.holds(s.id) {
+		if o.holds(s.id) || !slices.ContainsFunc(s.said, func(u utterance) bool { return u.by == o }) {
 			continue
 		}
 		for _, u := range s.said {

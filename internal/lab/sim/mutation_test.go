@@ -21,7 +21,11 @@ type mutation struct {
 	edits      []string
 }
 
-const rules = "internal/agree/slot.go"
+const (
+	rules = "internal/agree/slot.go"
+	// A slot keeps only its newest proof, which alone makes two of the mutations harmless. They break that too.
+	newestProof, anyProof = "e.Round > s.proof.Round", "e.Round != s.proof.Round"
+)
 
 var mutations = []mutation{
 	{"voting twice", rules, []string{"s.active, s.current = true, max(s.current, e.Round)\n\ts.note(e)",
@@ -30,18 +34,18 @@ var mutations = []mutation{
 		"func (s *Slot) endorse(h Host) {\n\tif r := s.round(s.current); !r.endorsed && r.votes.heard.Len() >= s.view.Size.Quorum() {\n" +
 			"\t\tif d, _ := r.votes.leader(r.votes.heard); !d.IsZero() && h.Holds(d) {\n\t\t\ts.say(h, cert.Endorsement, d)\n\t\t}\n\t}"}},
 	{"ignoring the lock", rules, []string{" && s.mayVote(digest)", ""}},
-	{"unlocking on an old proof", rules, []string{" && s.proof.Round > s.lock.Round", ""}},
+	{"unlocking on an old proof", rules, []string{" && s.proof.Round > s.lock.Round", "", newestProof, anyProof}},
 	{"endorsing a round already left", rules, []string{
 		"s.proof.Round == s.current && !s.round(s.current).endorsed", "!s.round(s.proof.Round).endorsed",
 		"s.say(h, cert.Endorsement, s.proof.Digest)",
 		"e := cert.Entry{Kind: cert.Endorsement, Round: s.proof.Round, Slot: s.ID, Digest: s.proof.Digest}\n\t\ts.note(&e)\n\t\th.Say(e)"}},
 	{"keeping the old lock round", rules, []string{"r.endorsed, s.lock = true, *e",
-		"if r.endorsed = true; s.lock.Digest.IsZero() {\n\t\t\ts.lock = *e\n\t\t}\n\t\ts.lock.Digest = e.Digest"}},
+		"if r.endorsed = true; s.lock.Digest.IsZero() {\n\t\t\ts.lock = *e\n\t\t}\n\t\ts.lock.Digest = e.Digest", newestProof, anyProof}},
 	{"forgetting the lock in a restart", rules, []string{"max(s.current, e.Round)\n\ts.note(e)", "max(s.current, e.Round)\n\ts.note(e)\n\ts.lock = cert.Entry{}"}},
 	{"dropping eligibility", "internal/agree/progress.go", []string{"return e.any || slices", "return true || slices"}},
 	{"recovery without the incarnation lists", "cert/quorum.go", []string{" && !a.Outdates(b) && !b.Outdates(a)", ""}},
 	{"recovery without the barrier", "internal/node/recovery.go", []string{" && n.floor() >= p.barrier.frame", ""}},
-	{"recovery without the checkpoint", "internal/node/recovery.go", []string{"n.ledgerReady(c.checkpoint)", "n.ledgerReady(0)"}},
+	{"recovery without the checkpoint", "internal/node/recovery.go", []string{"n.ledgerReady(c.checkpoint)", "true"}},
 	{"trusting an old disk", "internal/node/peers.go", []string{"n.hearOwnHeader(h)", ""}},
 	{"no fsync before signing", "internal/wal/wal.go", []string{"err := l.file.Sync()", "err := error(nil)"}},
 	{"a quorum of 8", "roster/quorum.go", []string{"return int(n) - n.Liars()", "return int(n) - n.Liars() - 1"}},
@@ -53,7 +57,7 @@ var mutations = []mutation{
 	{"an unchecked catch-up range", "internal/ledger/transfer.go", []string{"!ok || root != target.LogRoot", "!ok && root != target.LogRoot"}},
 }
 
-var firstFailure = regexp.MustCompile(`-seed (\d+) .*`)
+var firstFailure = regexp.MustCompile(`(?:-seed (\d+)|the attack worked) .*`)
 
 // Without -mutate this only checks that each mutation still fits the code.
 func TestMutationsAreCaught(t *testing.T) {
@@ -63,13 +67,13 @@ func TestMutationsAreCaught(t *testing.T) {
 			if !*mutate {
 				return
 			}
-			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", ".", "-seeds", "20000", "-failures", "1").CombinedOutput()
+			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-failfast", "-run", "^TestAttack|^TestSeeds$", ".", "-seeds", "20000", "-failures", "1").CombinedOutput()
 			failure := firstFailure.FindSubmatch(out)
 			if failure == nil {
 				t.Fatalf("not caught:\n%s", out)
 			}
-			if err := Run(must(strconv.ParseUint(string(failure[1]), 10, 64)), nil).Err; err != nil {
-				t.Fatalf("seed %s fails without the mutation too: %v", failure[1], err)
+			if seed, err := strconv.ParseUint(string(failure[1]), 10, 64); err == nil && Run(seed, nil).Err != nil {
+				t.Fatalf("seed %d fails without the mutation too", seed)
 			}
 			t.Logf("%s", failure[0])
 		})

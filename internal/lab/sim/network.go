@@ -10,10 +10,11 @@ import (
 // The network joins the honest operators. As with TCP, a link keeps its order, and loses messages only by breaking.
 type network struct {
 	*world
-	latency time.Duration
-	spikes  float64 // the chance that a message, or a piece of work, takes very long
-	encodes bool    // messages travel as bytes, which is slower
-	blocked [roster.MaxSeats]roster.Set
+	latency  time.Duration
+	spikes   float64 // the chance that a message, or a piece of work, takes very long
+	encodes  bool    // messages travel as bytes, which is slower
+	pageless bool    // catch-up gets no replies
+	blocked  [roster.MaxSeats]roster.Set
 }
 
 // A link is the connection on which one operator speaks to a seat.
@@ -130,4 +131,4 @@ func (n *network) partition() {
 	n.after(n.upTo(3*time.Second), n.heal)
 }
 
-func (n *network) heal() { n.blocked = [roster.MaxSeats]roster.Set{} }
+func (n *network) heal() { n.blocked, n.pageless = [roster.MaxSeats]roster.Set{}, false }

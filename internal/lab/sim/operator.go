@@ -263,11 +263,19 @@ func (o *operator) workTime() time.Duration {
 
 // CatchUp implements node.Env, a page or two at a time from anyone, liars included.
 func (o *operator) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
+	o.catchUp(target, o.now, then)
+}
+
+func (o *operator) catchUp(target *cert.CertifiedCheckpoint, lastPage time.Duration, then func(error)) {
 	o.later(o.network.delay()+5*ms, func() {
 		err := o.ledger.Advance(target)
 		if errors.Is(err, ledger.ErrIncomplete) {
-			if err = o.fetch(&target.Checkpoint); err == nil {
-				o.CatchUp(target, then)
+			held := o.ledger.Held()
+			if err = o.fetch(&target.Checkpoint); o.ledger.Held() > held {
+				lastPage = o.now
+			}
+			if err == nil && o.now < lastPage+node.CatchUpPatience {
+				o.catchUp(target, lastPage, then)
 				return
 			}
 		}
@@ -278,7 +286,7 @@ func (o *operator) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
 
 func (o *operator) fetch(target *cert.Checkpoint) error {
 	peer, first := o.anyone(), o.ledger.Held()
-	if peer.node == nil || o.network.blocked[peer.seat].Has(o.seat) {
+	if peer.node == nil || o.network.pageless || o.network.blocked[peer.seat].Has(o.seat) {
 		return nil
 	}
 	reply := peer.ledger.Pages(&wire.GetPages{First: first, Count: uint64(1 + o.IntN(2)), Size: target.Pages})

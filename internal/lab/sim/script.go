@@ -48,6 +48,7 @@ func (w *world) storm() {
 	w.boot(liars)
 
 	w.stormy, w.network.spikes = true, oneOf(w, 0, 0, 0.02, 0.1)
+	w.network.pageless = w.chance(0.1)
 	w.adversary.scheme(length)
 	repeat := func(perSecond float64, do func()) {
 		for range int(perSecond*length.Seconds() + w.Float64()) {
