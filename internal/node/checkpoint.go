@@ -16,6 +16,8 @@ const (
 	checkpointPause = 400 * time.Millisecond
 	// An operator that has been behind its peers for this long fetches pages instead of waiting for its own decision.
 	maxLag = 600 * time.Millisecond
+	// shunFor is how long a checkpoint whose pages nobody served is no target.
+	shunFor = 3 * time.Second
 	// Of a draft's slots, those still undecided after draftPatience are asked for, so many at a time.
 	draftPatience = 250 * time.Millisecond
 	draftRetry    = 25 * time.Millisecond
@@ -27,9 +29,11 @@ type checkpoints struct {
 	due      time.Duration
 	unlisted int // slots decided since
 
-	target     *cert.CertifiedCheckpoint // the newest that peers have shown
-	behindFrom time.Duration
-	writing    int // commits and catch-ups under way
+	target       *cert.CertifiedCheckpoint // the newest that peers have shown
+	shunned      uint64                    // the last that nobody served
+	shunnedUntil time.Duration
+	behindFrom   time.Duration
+	writing      int // commits and catch-ups under way
 
 	drafting bool
 	own      *offer
@@ -313,7 +317,7 @@ func (n *Node) hearCheckpoint(k *cert.CertifiedCheckpoint) {
 			return
 		}
 	}
-	if c := &n.checkpoints; c.target == nil || k.Number > c.target.Number {
+	if c := &n.checkpoints; (c.target == nil || k.Number > c.target.Number) && (k.Number != c.shunned || n.now >= c.shunnedUntil) {
 		c.target = k
 		n.catchUp()
 	}
@@ -328,5 +332,12 @@ func (n *Node) catchUp() {
 		return // going live would have to wait for it, and it may be waiting for this operator
 	}
 	c.writing++
-	n.env.CatchUp(c.target, func(err error) { n.resume(err, n.wrote) })
+	target := c.target
+	n.env.CatchUp(target, func(err error) {
+		if n.cfg.Ledger.Checkpoint() == nil || n.checkpointNumber() < target.Number {
+			// The peers may need this operator to get there, and it may first need an older checkpoint that they do serve.
+			c.target, c.shunned, c.shunnedUntil = nil, target.Number, n.env.Now()+shunFor
+		}
+		n.resume(err, n.wrote)
+	})
 }

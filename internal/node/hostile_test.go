@@ -30,6 +30,17 @@ func TestLiarsCannotSteerWhomALaggardAsks(t *testing.T) {
 	}
 }
 
+func TestACheckpointThatNobodyServesDoesNotHideAnOlderOne(t *testing.T) {
+	r := newRig(t, 64)
+	r.hear(9, r.checkpoint(6))
+	r.pass(CatchUpPatience)
+	r.caughtUp(nil)
+	r.hear(9, r.checkpoint(6))
+	if r.hear(1, r.checkpoint(5)); r.target != 5 {
+		t.Errorf("it is still fetching checkpoint %d", r.target)
+	}
+}
+
 func TestForgeriesLeaveNothingInAnIdleOperator(t *testing.T) {
 	r, c := newRig(t, 64), new(caller)
 	for i := range 50 {

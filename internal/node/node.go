@@ -33,7 +33,8 @@ type Env interface {
 	Send(seat int, m wire.Message)
 	// Go runs slow work beside the Node, and then, in the Node's turn, the function that the work returned.
 	Go(work func() (then func()))
-	// CatchUp brings the ledger to target, or beyond, from the peers.
+	// CatchUp brings the ledger to target, or beyond, from the peers. It gives up, with no error, after CatchUpPatience
+	// without a page.
 	CatchUp(target *cert.CertifiedCheckpoint, then func(error))
 }
 
@@ -43,6 +44,9 @@ const (
 	checkpointGrace = 600 * time.Millisecond // drafts are large, and take time to check
 	pulseEvery      = 100 * time.Millisecond
 )
+
+// CatchUpPatience is how long Env.CatchUp waits for a page.
+const CatchUpPatience = 10 * time.Second
 
 // Config says which operator a Node is.
 type Config struct {

@@ -35,6 +35,9 @@ type rig struct {
 	sent   func(seat int, m wire.Message)
 	pulses [thirteen]*wire.Pulse // nil for a silent peer
 	last   [thirteen]cert.Header
+
+	target   uint64 // of the last catch-up, which ends only when the test says
+	caughtUp func(error)
 }
 
 func newRig(t *testing.T, openSlots int) *rig {
@@ -65,10 +68,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func (r *rig) Now() time.Duration                             { return r.clock }
-func (r *rig) Send(seat int, m wire.Message)                  { r.sent(seat, m) }
-func (r *rig) Go(work func() func())                          { r.work = append(r.work, work) }
-func (r *rig) CatchUp(*cert.CertifiedCheckpoint, func(error)) {}
+func (r *rig) Now() time.Duration            { return r.clock }
+func (r *rig) Send(seat int, m wire.Message) { r.sent(seat, m) }
+func (r *rig) Go(work func() func())         { r.work = append(r.work, work) }
+
+func (r *rig) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
+	r.target, r.caughtUp = target.Number, then
+}
 
 // pass lets time go by, with the peers' pulses and the node's background work.
 func (r *rig) pass(d time.Duration) {
@@ -105,6 +111,17 @@ func (r *rig) batch(seats roster.Set, entries ...cert.Entry) {
 		r.last[seat].Number++
 		r.hear(seat, &wire.Batch{Batch: cert.NewBatch(r.cfg.Verifier.ID(), r.keys[seat], r.last[seat], entries)})
 	}
+}
+
+// checkpoint returns a certified checkpoint whose pages do not exist.
+func (r *rig) checkpoint(number uint64) *wire.Checkpoint {
+	k := &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: number}}
+	q := &cert.Quorum{Entry: cert.Entry{Kind: cert.Endorsement, Round: 2, Slot: k.Slot(), Digest: k.Digest()}}
+	for seat := 1; seat <= thirteen.Quorum(); seat++ {
+		q.Members = append(q.Members, cert.NewBatch(r.cfg.Verifier.ID(), r.keys[seat], r.last[seat], []cert.Entry{q.Entry}).Signed(0).Member)
+	}
+	k.Certificate = q
+	return &wire.Checkpoint{Certified: k}
 }
 
 func (r *rig) claim(i int) *record.Record {

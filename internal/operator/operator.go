@@ -228,8 +228,30 @@ func (e env) Go(work func() (then func())) { e.workers.Go(func() { e.post(e.urge
 
 func (e env) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
 	e.workers.Go(func() {
-		if err := e.fetcher.Load().Reach(e.ctx, target); e.ctx.Err() == nil {
+		if err := e.reach(target); e.ctx.Err() == nil {
 			e.post(e.urgent, func() { then(err) })
 		}
 	})
+}
+
+// reach fetches pages for as long as they keep coming.
+func (o *Operator) reach(target *cert.CertifiedCheckpoint) error {
+	ctx, giveUp := context.WithCancel(o.ctx)
+	defer giveUp()
+	o.workers.Go(func() {
+		for held := o.ledger.Held(); ctx.Err() == nil; {
+			select {
+			case <-ctx.Done():
+			case <-time.After(node.CatchUpPatience):
+				before := held
+				if held = o.ledger.Held(); held == before {
+					giveUp()
+				}
+			}
+		}
+	})
+	if err := o.fetcher.Load().Reach(ctx, target); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
 }
