@@ -1,0 +1,64 @@
+# Bugs in the protocol code
+
+What was wrong, how it was found, and why nothing had caught it. None of those found in the operator's code gave two
+certificates, a lost write or a stale read. They were stalls and ways to exhaust it, which is also where the model is blind.
+
+## Found on paper, before the code
+
+The design was attacked before it was built. The first three are also mutations in `spec/`: see [model.md](model.md).
+
+| The attack | The code's answer |
+|---|---|
+| Two wipes overlap, and one recoverer counts a promise that the other has forgotten. | The 9 clearances must be able to stand in one quorum (`rejoin`). |
+| A retired key completes an old certificate; five invent any. | No quorum with a retired key verifies, but for 16 checkpoints among operators (`honours`, [retired-keys.md](retired-keys.md)). |
+| A recovered operator has no exceptions to list against a mirror's old checkpoint. | Its statements name at least the checkpoint at which it went live (`witness.reset`). |
+| An incarnation is used twice, and old clearances pass. | It is above all that 8 peers show, and at least the time of day (`start`). |
+| Some switch to a new roster, crash, and lose its certificate. | The rosters file is synced before the first frame signed under it (`changedFiles`). |
+| A liar's clearance names checkpoint 10⁹. | It must carry the certificate, and counts only once that is reached. |
+| A liar lists a huge incarnation for everyone. | One is learned only from its owner's header, and `cert.Assemble` searches for a 9 that fit. |
+| A barrier waits for a checkpoint slot in an idle registry. | An open checkpoint slot is decided even if it lists nothing (`reviewCheckpoint`). |
+| Votes split over two rosters never start a timer. | Timers and eligibility count every vote; only quorums need one roster. |
+| Certificates lost in a crash are never made again. | `replay` reopens the slots, `resend` and `nudge` repeat the votes, and a coordinator proposes its lock. |
+| A change of roster leaves 8 with memory, for ever. | **In part.** `ChangeRoster` refuses unless 9 who stay are live. Operators do not check. |
+
+## Found by the simulator
+
+- **A checkpoint certificate that only liars held stopped an operator for good** (seed 7459, 51c6dc5). A restarting operator
+  that was shown it waited for pages that nobody had, while its peers waited for its vote. In every earlier test, whoever
+  had a certificate had the pages too.
+- **A client got nine receipts of neither round** (seeds 181 and 15600, c8a56cb). Liars completed a certificate in each of
+  two rounds, so every honest operator had decided and fell silent. One that has endorsed twice now sends the certificate.
+
+## Found by reading the code as an attacker
+
+By a reader who had not written it. The tests are in `internal/node`. Those of 1 to 9 were run against the code before the
+fix (757b1c2), and failed; the figures are from those failures.
+
+| | The bug | The fix | Why it was missed |
+|---|---|---|---|
+| 1 | **One client could make an operator shed every write.** Load was the age of slots waiting for votes, and a watch opens a slot. Watching 256 names and claiming them 2 s later took the share shed from 0 to 1024 of 1024. The watched slots also skipped admission. | Age counts from the first check, and a watched slot is admitted like any other. | Load tests only submit, and mirrors watch only what exists. |
+| 2 | **So could bad signatures.** They wait in a slow queue of their own, but that wait counted as load, and their slots as clients'. | Neither counts now. Forgers have their own small share of slots. | Tests checked that forgeries were refused, not who else was. |
+| 3 | **Forgeries could keep an owner out of a slot**, by taking all 512 places while they waited. | Forgers, and versions that come early, get 8. | Likewise. |
+| 4 | **Two liars could keep a laggard behind for ever.** One counter chose whom to ask for everything. A vote for a missing body moved it to the first liar, so each request for a checkpoint went to the second. | Peers are drawn by secret lot. | It takes a liar that times one request to steer another. Random ones do not. |
+| 5 | **An idle operator kept every forged claim's slot.** They were swept at the next checkpoint, and garbage causes none. | Swept at each pulse. | `Slots()` counts the map, and the leak was in the list beside it. |
+| 6 | **One liar could fill an idle operator's disk.** Each new incarnation draws a signed batch, and the log was trimmed only after a checkpoint: 768 of 768 batches were kept. | Also trimmed every 256 frames. | Runs are short, and have writes. |
+| 7 | Four liars were the median share to shed, if only four honest operators were counted. | The share is one that 5 would shed. | It needs 5 honest operators off the count at once. |
+| 8 | A forgery rejected after its slot was decided was uncounted twice, which wore away the cap on bytes held. | Once. | Nothing looked at the counter. |
+| 9 | A liar could park a 64 KiB record in each of 24,000 far versions of `@roster`. | Only the next two versions open a slot. | The bounds were worked out for 4 KiB records. |
+| 10 | **The withheld checkpoint again.** An operator two behind could be shown it, and a catch-up never gave up, so it never fetched the one between. If its peers had restarted and needed its votes, all waited for ever. | A catch-up ends after 10 s without a page, and that target is shunned for 3 s (57d0d75). | The first fix covered an operator one behind. Argued on paper; the test covers the new rule, not the whole stall. |
+| 11 | Nothing stopped a change of roster that left no quorum. | See above (3182463; the test is in `client`). | It was on the paper list, and never built. |
+
+Three more were fixed in 757b1c2 without a test of their own. A peer's connections had no budget for lookups, watches or
+submissions, and shed their bad name by reconnecting. Votes of retired keys counted towards eligibility. And an operator
+whose seat had gone kept answering readers, and signed batches that could not verify.
+
+**The pattern.** Bugs 1, 5 and 6 each lean on something that usually happens: a slot is opened by its write, a checkpoint
+comes soon. Tests under load make those things happen. An attacker prefers a registry at rest.
+
+## Looked at and left
+
+- A lock's proof that holds a retired key is no longer honoured 16 checkpoints after the change. An operator cut off for
+  that long, and locked on an older round, could not be freed in that slot until it is settled without it.
+- A liar's allowance of messages is far more CPU than an honest peer needs. See [the threat model](../docs/threat-model.md#floods).
+- One client can use up the slots kept for versions that come early. An owner who writes twice in quick succession may
+  then be told to try again.
