@@ -50,6 +50,7 @@ func (j *judge) outage(window *history.Event) {
 	j.require(StaleReads, readable, "from %s to %s nothing could be read, while %s", window.Start, window.End, window.Note)
 }
 
+// calm is not content that others got through, if the client that insisted did not.
 func (j *judge) calm(window *history.Event) {
 	var written, read bool
 	for _, r := range j.requests[window.Name] {
@@ -57,8 +58,8 @@ func (j *judge) calm(window *history.Event) {
 			written, read = written || r.Decided(), read || r.fresh()
 		}
 	}
-	j.require(Progress, written && read, "from %s to %s (%s), %s: written %t, looked up %t",
-		window.Start, window.End, window.Note, window.Name, written, read)
+	j.require(Progress, written && read && window.Error == "", "from %s to %s (%s), %s: written %t, looked up %t %s",
+		window.Start, window.End, window.Note, window.Name, written, read, window.Error)
 }
 
 func (j *judge) innocent(e *history.Event, accused []int) {

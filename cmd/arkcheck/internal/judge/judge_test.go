@@ -167,6 +167,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{StaleReads, "called fresh", func(s *story) { s.events["stale"].Fresh = true }},
 		{StaleReads, "none", func(s *story) { delete(s.events, "stale") }},
 		{Progress, "no write", func(s *story) { s.events["calm"].Start = 15 }},
+		{Progress, "one client starved", func(s *story) { s.events["calm"].Error = "gave up" }},
 		{Progress, "no lookup", func(s *story) { delete(s.events, "read 1") }},
 		{Progress, "no recovery", func(s *story) { s.events["end"].Operators[1].State = "recovering" }},
 		{Innocent, "evidence", func(s *story) { s.events["evidence"].Accused = []int{liar, 4} }},

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -41,12 +42,14 @@ func (l *Load) DemandProgress(ctx context.Context, when string) bool {
 			} else {
 				name = l.newName()
 			}
-			defer l.rec.Add(history.Event{Kind: history.Calm, Start: l.rec.Now(), Name: name, Note: when})
+			window := history.Event{Kind: history.Calm, Start: l.rec.Now(), Name: name, Note: when}
+			defer func() { l.rec.Add(window) }()
 			c, r := i%Clients, l.sign(l.change(name, prev), prev)
 			if insist(ctx, func(ctx context.Context) bool { return l.submit(ctx, c, "demand", r, attempt) }) &&
 				insist(ctx, func(ctx context.Context) bool { return l.lookup(ctx, c, history.Lookup, name) }) {
 				return nil
 			}
+			window.Error = fmt.Sprintf("client %d gave up", c)
 			return context.DeadlineExceeded
 		})
 	}
