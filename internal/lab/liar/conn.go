@@ -75,7 +75,9 @@ func (c *conn) Send(m wire.Message) {
 		return
 	}
 	c.lie(m)
-	l.archive.keep(l, m)
+	if _, betrays := m.(*wire.Pulse); !betrays { // it holds the headers that the gang shows only to itself
+		l.archive.keep(l, m)
+	}
 }
 
 // lie sends whatever the liar makes of a true message.

@@ -69,7 +69,7 @@ type stage struct {
 	peers []*end
 }
 
-func newStage(t *testing.T, gang int, behaviours ...string) *stage {
+func newStage(t testing.TB, gang int, behaviours ...string) *stage {
 	s, cfg := &stage{}, Config{Gang: map[int]record.PrivateKey{}, Behaviours: behaviours}
 	var operators []roster.Operator
 	for seat := range 13 {
@@ -258,3 +258,32 @@ func TestLiesCountWhenTheyLeave(t *testing.T) {
 		}
 	})
 }
+
+// BenchmarkSecond is what lying adds to one second of an operator's work, at 20,000 claims a second in 50 batches.
+func BenchmarkSecond(b *testing.B) {
+	s := newStage(b, 4, "equivocate", "forge", "replay", "stale")
+	submit, entries := &wire.Submit{}, []cert.Entry{}
+	for i := range 400 {
+		r := s.claim(fmt.Sprint(i, ".ark"), 1)
+		submit.Records, entries = append(submit.Records, r.Bytes()), append(entries, entry(cert.Vote, r), entry(cert.Endorsement, r))
+	}
+	var batches []*wire.Batch
+	for seat, peer := range s.peers {
+		batches, peer.wrapped.(*conn).Conn = append(batches, s.batch(seat, entries...)), discard{peer}
+	}
+	client := s.Wrap(discard{&end{}}).(*conn)
+	for b.Loop() {
+		for range 50 {
+			client.submitted(submit)
+			own := &wire.Batch{Batch: &cert.Batch{Header: batches[0].Header, Entries: entries}}
+			for seat, peer := range s.peers[4:] {
+				s.overhear(batches[4+seat].Batch)
+				peer.wrapped.Send(own)
+			}
+		}
+	}
+}
+
+type discard struct{ *end }
+
+func (discard) Send(wire.Message) {}

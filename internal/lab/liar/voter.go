@@ -128,6 +128,7 @@ func (c *conn) pulse(m *wire.Pulse) {
 		lies = truth
 	}
 	c.emit(&p, lies)
+	l.archive.keep(l, &p)
 	if old := l.archive.oldGossip(l); old != nil {
 		c.emit(old, replay)
 	}

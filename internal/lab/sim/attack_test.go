@@ -129,9 +129,9 @@ func TestAttackOnARecoveryWithoutPages(t *testing.T) {
 		w.network.pageless = true
 		v.wipe()
 		v.block(0)
-		w.pass(5 * time.Second)
-		w.read(a.Name)
-		w.submit(w.sign("a.ark", nil), v.alone()|q.alone(), 0)
-		w.pass(3 * time.Second)
+		for range 400 {
+			w.pass(5 * ms)
+			w.read(a.Name)
+		}
 	})
 }
