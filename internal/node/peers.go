@@ -59,6 +59,10 @@ func (n *Node) pulse() *wire.Pulse {
 		Remembers: !n.recovery.lost, Live: n.state == wire.Live, Roster: n.roster, Checkpoint: n.checkpointNumber(),
 		Headers: n.headers(), Stamps: make([]uint64, n.size), Shed: n.admission.own,
 	}
+	if !m.Live {
+		// A restored disk may hold a batch that was never sent, whose number has since been used again. That would convict.
+		m.Headers = slices.DeleteFunc(m.Headers, func(h *cert.Header) bool { return h.Seat == n.self })
+	}
 	for seat := range m.Stamps {
 		m.Stamps[seat] = n.peers[seat].stamp
 	}

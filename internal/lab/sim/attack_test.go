@@ -135,3 +135,28 @@ func TestAttackOnARecoveryWithoutPages(t *testing.T) {
 		}
 	})
 }
+
+// A backup holds a batch that was never sent. The operator goes back to before it, uses its number again, and then is
+// restored from that backup. It has lied to nobody, and must not hand the peers evidence that it has.
+func TestAttackWithABackupFromAnotherPast(t *testing.T) {
+	attack(t, func(w *world, v, _, _ *operator) {
+		w.pass(2 * time.Second)
+		before, sent := v.disk.Clone(), v.lastBatch
+		w.submit(w.sign("a.ark", nil), v.alone(), 0)
+		for v.disk.Used() == before.Used() {
+			w.pass(time.Microsecond)
+		}
+		backup := v.disk.Clone()
+		if v.lastBatch != sent {
+			t.Error("the batch was sent")
+		}
+		v.replaceDisk("rollback", before)
+		w.await(w.notLive)
+		w.pass(50 * ms)
+		v.replaceDisk("rollback", backup)
+		w.pass(time.Second)
+		if w.result.Counts["disks from another past"] == 0 {
+			t.Error("the backup held no rival batch")
+		}
+	})
+}

@@ -86,6 +86,11 @@ func (o *operator) open() (err error) {
 	batches, _ := node.Batches(o.disk.Clone())
 	o.onDisk, o.forgotten, o.reminded = nil, nil, false
 	for _, b := range batches {
+		// Unless the disk is from a past that an earlier rollback undid. Then the peers must never be shown it.
+		if o.lost && o.referee.clashes(o, b.Header) {
+			o.note("disks from another past", o)
+			break
+		}
 		o.referee.issue(o, b)
 		o.onDisk = b.Header
 	}

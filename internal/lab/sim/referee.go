@@ -95,6 +95,11 @@ func (r *referee) newest(name string) (newest *record.Record) {
 	return newest
 }
 
+func (r *referee) clashes(o *operator, h *cert.Header) bool {
+	known, ok := r.batches[batchID{o, h.Incarnation(), h.Number}]
+	return ok && known != h.Signature && h.Number > 0
+}
+
 // issue takes a batch that an honest operator has let out.
 func (r *referee) issue(o *operator, b *cert.Batch) {
 	h := b.Header
@@ -102,10 +107,10 @@ func (r *referee) issue(o *operator, b *cert.Batch) {
 		o.lastBatch = h
 	}
 	id := batchID{o, h.Incarnation(), h.Number}
-	if known, ok := r.batches[id]; ok {
-		if known != h.Signature && h.Number > 0 {
-			r.violate("%v signed two batches numbered %d", o, h.Number)
-		}
+	if r.clashes(o, h) {
+		r.violate("%v signed two batches numbered %d", o, h.Number)
+	}
+	if _, known := r.batches[id]; known {
 		return
 	}
 	r.batches[id] = h.Signature
