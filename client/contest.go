@@ -22,9 +22,9 @@ type contest struct {
 	writes []*write // never empty
 	heard  []endorsement
 
-	resendAt time.Time
-	pause    time.Duration
-	walking  bool // the name has moved on, and its history is being fetched
+	askedAt time.Time
+	resends int
+	walking bool // the name has moved on, and its history is being fetched
 }
 
 // An endorsement is verified. It has the record's body if the operator sent that along.
@@ -169,6 +169,9 @@ func (ws *writes) settle(certified *cert.Certified, witnessed bool, then *after)
 	c := ws.contests[certified.Record.Slot()]
 	if c == nil {
 		return
+	}
+	if witnessed {
+		ws.usual += (min(time.Since(c.writes[0].began), longestResend) - ws.usual) / 16
 	}
 	ws.prune(c, func(w *write) bool {
 		ws.end(w, &Outcome{w.record.Digest() == certified.Record.Digest(), certified, witnessed}, nil, then)

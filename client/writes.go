@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -54,7 +55,8 @@ type writes struct {
 	byDigest    map[record.Digest]*contest // of the records sent
 	quorumSince time.Time
 	swept       time.Time
-	holdOff     [2]time.Time // by kind
+	usual       time.Duration // how long outcomes have lately taken to come by themselves
+	holdOff     [2]time.Time  // by kind
 }
 
 func newWrites(sh *shard) *writes {
@@ -125,11 +127,11 @@ func (ws *writes) giveUp(w *write, cause error, then *after) {
 func (ws *writes) run() {
 	ws.loop.Run(ws.ctx, func(now time.Time) (sent int, again bool) {
 		ready := ws.ready()
-		var records [][]byte
+		var records, reminders [][]byte
 		ws.locked(func(then *after) {
 			if now.Sub(ws.swept) >= sweepEvery {
 				ws.swept = now
-				records = ws.sweep(now, then)
+				records, reminders = ws.sweep(now, then)
 			}
 			if ready {
 				sent, records = len(ws.unsent), append(records, ws.reveal(now)...)
@@ -138,6 +140,11 @@ func (ws *writes) run() {
 		})
 		for _, s := range ws.operators {
 			s.submit(records)
+		}
+		if len(reminders) > 0 {
+			for _, seat := range rand.Perm(len(ws.operators))[:ws.verifier.Size().OneHonest()] {
+				ws.operators[seat].submit(reminders)
+			}
 		}
 		return sent, again
 	})
@@ -194,7 +201,7 @@ func (ws *writes) reveal(now time.Time) (records [][]byte) {
 		}
 		c := ws.contests[w.record.Slot()]
 		if c == nil {
-			c = &contest{slot: w.record.Slot(), pause: firstResend, resendAt: now.Add(firstResend)}
+			c = &contest{slot: w.record.Slot(), askedAt: now}
 			ws.contests[c.slot] = c
 		}
 		w.sent, c.writes, ws.byDigest[w.record.Digest()] = true, append(c.writes, w), c
@@ -206,7 +213,8 @@ func (ws *writes) reveal(now time.Time) (records [][]byte) {
 }
 
 // sweep ends the writes whose time is up, and returns the records to submit again because an outcome is overdue.
-func (ws *writes) sweep(now time.Time, then *after) (records [][]byte) {
+// Each operator may reply with a whole certificate, so the first time is only a reminder to a few.
+func (ws *writes) sweep(now time.Time, then *after) (records, reminders [][]byte) {
 	over := func(w *write) bool {
 		if !w.ended && (!w.deadline.IsZero() && now.After(w.deadline) || !w.sent && now.Sub(w.began) > connectTimeout) {
 			ws.giveUp(w, context.DeadlineExceeded, then)
@@ -222,13 +230,18 @@ func (ws *writes) sweep(now time.Time, then *after) (records [][]byte) {
 			}
 		}
 		ws.prune(c, over)
-		if len(c.writes) > 0 && now.After(c.resendAt) {
-			c.pause = min(2*c.pause, longestResend)
-			c.resendAt = now.Add(c.pause)
-			records = append(records, c.writes[0].record.Bytes()) // one draws the outcome for all
+		// While everything is slow, an outcome is not overdue, and asking again would only add to the load.
+		if len(c.writes) == 0 || now.Sub(c.askedAt) < min(max(firstResend, 2*ws.usual)<<min(c.resends, 2), longestResend) {
+			continue
 		}
+		if raw := c.writes[0].record.Bytes(); c.resends == 0 { // one record draws the outcome for all
+			reminders = append(reminders, raw)
+		} else {
+			records = append(records, raw)
+		}
+		c.askedAt, c.resends = now, c.resends+1
 	}
-	return records
+	return records, reminders
 }
 
 // prune drops the writes that are over, and the contest with the last of them.

@@ -203,6 +203,9 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 	if r.endorsed {
 		return deadline + 2*s.grace() // the certificate is one more delay away
 	}
+	if (among & heard).Len() < s.view.Size.Quorum() {
+		deadline += s.grace() // it was outsiders' votes that started the timer, and without a quorum of its own, the panel splits
+	}
 	if now >= deadline {
 		h.Blame(among &^ heard)
 	}

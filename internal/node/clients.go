@@ -58,7 +58,12 @@ func (n *Node) Submit(c Client, r *record.Record) {
 		s = n.admit(c, id)
 	}
 	if s != nil && s.winner != nil {
-		c.Send(&wire.Outcome{Slot: id, Certified: s.certified()})
+		// A latecomer gets what the others got, a tenth of the size of a certificate. That is for one who asks again.
+		if before := len(s.waiters); !s.await(waiter{c, r.Digest()}) || len(s.waiters) == before || !s.receiptWillDo() {
+			c.Send(&wire.Outcome{Slot: id, Certified: s.certified()})
+		} else {
+			s.repeatReceipt(c, r.Digest())
+		}
 		return
 	}
 	if s == nil || !s.await(waiter{c, r.Digest()}) {
@@ -71,14 +76,19 @@ func (n *Node) Submit(c Client, r *record.Record) {
 	case o != nil && o.state == invalid:
 		n.refuse(c, r.Digest(), o.reason)
 	}
+	s.repeatReceipt(c, r.Digest())
+	n.step(s)
+}
+
+// repeatReceipt sends a client this operator's latest endorsement, if that has already gone out to others.
+func (s *slot) repeatReceipt(c Client, submitted record.Digest) {
 	if lock := s.Lock(); !lock.Digest.IsZero() {
 		if own, ok := s.Own(cert.Endorsement, lock.Round); ok {
 			receipt := &wire.Receipt{Header: own.Header}
-			s.addTo(receipt, own, r.Digest())
+			s.addTo(receipt, own, submitted)
 			c.Send(receipt)
 		}
 	}
-	n.step(s)
 }
 
 // onlyWatched reports whether nobody has put anything into the slot. Watching it first must not be a way past admission.
@@ -214,13 +224,15 @@ func (n *Node) sendReceipts(b *cert.Batch) {
 	}
 }
 
-// announce sends the whole certificate to those who cannot put one together from receipts: to watchers, and to everyone
-// if this operator had no part in it. One that endorsed in two rounds must too: liars can complete a certificate in each,
-// and leave the client short of honest receipts for either.
+// receiptWillDo reports whether a client needs no more of this operator than its receipt. That is not so if it had no part
+// in the certificate, or if it endorsed in two rounds: liars can complete a certificate in each, and leave the client short
+// of honest receipts for either.
+func (s *slot) receiptWillDo() bool { return s.Lock() == *s.Decided() && s.endorsements == 1 }
+
+// announce sends the whole certificate to those who cannot put one together from receipts.
 func (n *Node) announce(s *slot) {
-	endorsed := s.Lock() == *s.Decided() && s.endorsements == 1
 	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
-		if endorsed && !w.digest.IsZero() {
+		if s.receiptWillDo() && !w.digest.IsZero() {
 			return false
 		}
 		w.client.Send(&wire.Outcome{Slot: s.ID, Certified: s.certified()})

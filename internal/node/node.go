@@ -95,6 +95,7 @@ type Node struct {
 	evidence             []*cert.Evidence
 	disputes             disputes
 	panelStale           bool
+	overtaken            []*cert.Header // headers seen since the last pulse that are no longer their signers' newest
 	headersUnsaved       bool
 	lots                 *rand.Rand
 	sunsetAt             uint64
@@ -183,7 +184,7 @@ func (n *Node) Tick() (wake time.Duration) {
 		n.reviewCheckpoint()
 		n.reviewSlots()
 		n.reviewLoad()
-		n.broadcast(n.pulse())
+		n.sendPulses()
 	}
 	if n.panelStale {
 		n.choosePanel()

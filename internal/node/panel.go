@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"math/bits"
 	"time"
 
 	"github.com/ark-registry/ark/internal/agree"
@@ -16,26 +18,56 @@ import (
 const (
 	silentAfter      = 5 * pulseEvery
 	blameLasts       = 10 * time.Second
+	longestBlame     = 5 * time.Minute
 	complaintLingers = 2 * time.Second // after it is withdrawn, so that a liar cannot make the panel flicker
-	probeEvery       = 20 * time.Millisecond
+	probeEvery       = 10 * time.Millisecond
+	lateAfter        = grace * 3 / 5 // from the ninth vote
 )
 
 // Blame implements agree.Host.
 func (s *slot) Blame(seats roster.Set) {
 	n := s.n
 	for seat := range seats.Without(n.self).Seats() {
-		n.panelStale = n.panelStale || n.peers[seat].blamedUntil <= n.now
-		n.peers[seat].blamedUntil = n.now + blameLasts
+		// Each change of the panel splits the races under way, so one that keeps coming back is kept out for longer.
+		p := &n.peers[seat]
+		if p.blamedUntil <= n.now {
+			if n.panelStale = true; n.now > p.blamedUntil+longestBlame {
+				p.blameLasts = 0
+			}
+			p.blameLasts = min(max(blameLasts, 3*p.blameLasts), longestBlame)
+		}
+		p.blamedUntil = n.now + p.blameLasts
 	}
 }
 
-// planProbe says when to see who has not voted in a slot. Sampling uncontested slots finds a slow peer before a race does.
-func (n *Node) planProbe(quorate time.Duration, contested bool) time.Duration {
-	if n.now < n.nextProbe && !contested {
+// planProbe says when to see who has not voted in a slot. Sampling all slots finds a slow peer before a race does.
+func (n *Node) planProbe(quorate time.Duration) time.Duration {
+	if n.now < n.nextProbe {
 		return agree.Never
 	}
 	n.nextProbe = n.now + probeEvery
-	return quorate + n.view.Grace
+	return quorate + lateAfter + n.slack()
+}
+
+// probe blames the peers that are late more often than not: a far one is late now and then, and anyone can stumble. It
+// returns when to look again, for any whose vote has not come at all.
+func (n *Node) probe(s *slot) time.Duration {
+	voters, quorate := s.Voters()
+	missing, limit := n.size.All()&^voters, quorate+n.view.Grace*3/2
+	if n.now >= limit {
+		s.Blame(missing)
+		return agree.Never
+	}
+	for seat := range int(n.size) {
+		p := &n.peers[seat]
+		if p.late <<= 1; missing.Has(seat) {
+			p.late |= 1
+		}
+		if bits.OnesCount32(p.late) > 20 {
+			s.Blame(roster.Set(0).With(seat))
+		}
+	}
+	return limit
 }
 
 // present returns this operator and the peers that it has heard from lately.
@@ -91,6 +123,9 @@ func (n *Node) choosePanel() {
 		for other := range int(n.size) {
 			if other != seat && (p.newest != nil && p.newest.Suspects.Has(other) || n.now < p.complaints[other]) {
 				disputes.with[seat], disputes.with[other] = disputes.with[seat].With(other), disputes.with[other].With(seat)
+				if !disputes.excluded.Has(seat) {
+					disputes.accused = disputes.accused.With(other)
+				}
 			}
 		}
 	}
@@ -104,11 +139,12 @@ func (n *Node) choosePanel() {
 
 // disputes says between whom there is a complaint, either way: nobody else can tell which of the two is at fault.
 type disputes struct {
-	with     [roster.MaxSeats]roster.Set
-	excluded roster.Set
+	with              [roster.MaxSeats]roster.Set
+	accused, excluded roster.Set
 }
 
-// panel returns the largest of the sets, of a quorum or more, that have the fewest disputes inside.
+// panel returns the largest of the sets, of a quorum or more, that have the fewest disputes inside. Other things
+// being equal, it is the accused who goes.
 func (d *disputes) panel(size roster.Size) roster.Set {
 	pool := size.All() &^ d.excluded
 	if pool.Len() < size.Quorum() {
@@ -119,7 +155,8 @@ func (d *disputes) panel(size roster.Size) roster.Set {
 		if set.Len() < size.Quorum() {
 			continue
 		}
-		if count := d.within(set); count < fewest || count == fewest && set.Len() > best.Len() {
+		count := d.within(set)
+		if cmp.Or(count-fewest, best.Len()-set.Len(), (set&d.accused).Len()-(best&d.accused).Len()) < 0 {
 			best, fewest = set, count
 		}
 	}

@@ -12,6 +12,7 @@ import (
 const (
 	// recentHeaders is how many of a peer's headers are kept, to compare with those that others were shown.
 	recentHeaders = 128
+	gossipTo      = 3
 	maxEchoLag    = 1500 * time.Millisecond
 	// sunset is for how many checkpoints after a change of roster a quorum with the retired key is still honoured.
 	sunset = 16
@@ -27,8 +28,9 @@ type peer struct {
 	current     bool   // it has been sent every batch that still matters
 	stamp, echo uint64 // the last of its own, and of this operator's, in its pulses
 
-	blamedUntil time.Duration
-	complaints  [roster.MaxSeats]time.Duration // until when its complaint about each of the others stands
+	late                    uint32 // one bit for each of the last probes
+	blamedUntil, blameLasts time.Duration
+	complaints              [roster.MaxSeats]time.Duration // until when its complaint about each of the others stands
 
 	barrier   barrier
 	rejoining bool // it waits to be cleared
@@ -68,6 +70,18 @@ func (n *Node) pulse() *wire.Pulse {
 	}
 	m.Stamps[n.self] = uint64(n.now.Milliseconds())
 	return m
+}
+
+// sendPulses also shows a few peers the headers that came and went between pulses. Otherwise a liar could hide a
+// two-faced batch by following it at once with an honest one.
+func (n *Node) sendPulses() {
+	m := n.pulse()
+	n.broadcast(m)
+	if len(n.overtaken) > 0 {
+		gossip := *m
+		gossip.Headers, n.overtaken = append(n.overtaken, m.Headers...), nil
+		n.sendToSome(gossipTo, n.view.Awaited, &gossip)
+	}
 }
 
 func (n *Node) hearPulse(seat int, m *wire.Pulse) {
@@ -123,6 +137,9 @@ func (n *Node) hearHeader(h *cert.Header) {
 		}
 		if p.newest == nil || p.newest.Compare(h) < 0 {
 			n.journal.speak = n.journal.speak || h.Incarnation() > p.incarnation()
+			if p.newest != nil && len(n.overtaken) < wire.MaxGossip-roster.MaxSeats && !n.convicted().Has(h.Seat) {
+				n.overtaken = append(n.overtaken, p.newest)
+			}
 			n.adoptHeader(h)
 			n.headersUnsaved = true
 		}

@@ -270,7 +270,7 @@ func (n *Node) step(s *slot) {
 	}
 	wake := s.Step(s, n.now)
 	if _, quorate := s.Voters(); quorate != 0 && s.probeAt == 0 {
-		s.probeAt = n.planProbe(quorate, s.Round() > 0)
+		s.probeAt = n.planProbe(quorate)
 	}
 	if decided := s.Decided(); decided != nil && s.Holds(decided.Digest) {
 		n.decide(s, s.find(decided.Digest))
@@ -286,9 +286,7 @@ func (n *Node) step(s *slot) {
 
 func (n *Node) expire(s *slot) {
 	if s.probeAt != 0 && s.probeAt <= n.now {
-		voters, _ := s.Voters()
-		s.Blame(n.size.All() &^ voters)
-		s.probeAt = agree.Never
+		s.probeAt = n.probe(s)
 	}
 	if n.sendFetches(s); s.winner == nil {
 		n.step(s)

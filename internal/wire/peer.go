@@ -14,8 +14,12 @@ type Batch struct{ *cert.Batch }
 
 func (m *Batch) Code(c *codec.Codec) { codec.Pointer(&m.Batch, c) }
 
-// ShedAll is the whole, for Pulse.Shed.
-const ShedAll = 1024
+const (
+	// ShedAll is the whole, for Pulse.Shed.
+	ShedAll = 1024
+	// MaxGossip bounds Pulse.Headers.
+	MaxGossip = 128
+)
 
 // A Pulse goes to every peer several times a second. Its headers tell a restarted operator whether its disk is current,
 // and expose an operator that shows different batches to different peers.
@@ -24,7 +28,7 @@ type Pulse struct {
 	Live       bool // it takes part; until then it ignores batches
 	Roster     uint64
 	Checkpoint uint64
-	Headers    []*cert.Header // the newest that the sender has seen of each operator
+	Headers    []*cert.Header // the newest that the sender has seen of each operator, and maybe some before
 	// Stamps holds, by seat, the sender's own clock in milliseconds and the last stamp that it has had from each peer. From
 	// that echo a peer can tell how far behind the sender is with its messages.
 	Stamps []uint64
@@ -36,7 +40,7 @@ func (m *Pulse) Code(c *codec.Codec) {
 	c.Bool(&m.Live)
 	c.Uint64(&m.Roster)
 	c.Uint64(&m.Checkpoint)
-	codec.Pointers(c, &m.Headers, roster.MaxSeats)
+	codec.Pointers(c, &m.Headers, MaxGossip)
 	codec.List(c, &m.Stamps, roster.MaxSeats, func(stamp *uint64, c *codec.Codec) { c.Uint64(stamp) })
 	codec.Uint(c, &m.Shed, ShedAll)
 }

@@ -161,6 +161,12 @@ func patience(m wire.Message) time.Duration {
 		if slices.ContainsFunc(m.Entries, func(e cert.Entry) bool { return e.Kind == cert.Proposal }) {
 			return 270 * time.Millisecond
 		}
+		// One that is late more often than not is no longer waited for. What follows a held batch is held up by it too.
+		if time.Now().UnixMilli()%320 >= 60 {
+			return 0
+		}
+	case *wire.Pulse, *wire.Dossier, *wire.Want:
+		return 0 // they share the batches' queue
 	case *wire.Answer, *wire.History:
 		return 450 * time.Millisecond
 	case *wire.Pages:
