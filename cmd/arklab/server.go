@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/lab/workload"
@@ -107,11 +108,11 @@ func (f *genesisFlags) run(cmd *cobra.Command, args []string) error {
 
 type serverFlags struct {
 	cluster.Server
-	workload                workloadFlags
-	genesis, wan, cache     string
-	trusted                 []string
-	first, supervised, only bool
-	startAt                 float64
+	workload                 workloadFlags
+	genesis, wan, cache, key string
+	trusted                  []string
+	first, supervised, only  bool
+	startAt                  float64
 }
 
 func nodeCommand() *cobra.Command {
@@ -120,6 +121,7 @@ func nodeCommand() *cobra.Command {
 	cmd := f.command("node WORKLOAD.json --genesis FILE --seat N --dir DIR", "Run one shard of one operator, honest or lying as the workload says")
 	cmd.Flags().IntVar(&f.Seat, "seat", 0, "the operator's seat, from 0")
 	cmd.Flags().IntVar(&f.Shard, "shard", 0, "the shard, from 0")
+	cmd.Flags().StringVar(&f.key, "key", "", "sign with the key in `FILE`, as a newcomer to the seat (default: the seat's first key)")
 	cmd.MarkFlagRequired("seat")
 	return cmd
 }
@@ -163,6 +165,11 @@ func (f *serverFlags) complete(args []string) (err error) {
 	}
 	if f.Genesis.Roster.Operators[0].Key != cluster.OperatorKey(f.Workload, 0).Public() {
 		return fmt.Errorf("%s was not derived from this workload's seed", f.genesis)
+	}
+	if f.Key = cluster.OperatorKey(f.Workload, f.Seat); f.key != "" {
+		if f.Key, err = keyfile.Read(f.key); err != nil {
+			return err
+		}
 	}
 	for _, text := range f.trusted {
 		prefix, err := netip.ParsePrefix(text)

@@ -68,7 +68,7 @@ type event struct {
 
 // A Server is one process: an operator's shard, or a standalone mirror of all shards.
 type Server struct {
-	Workload *workload.Workload // gives the keys and the liars
+	Workload *workload.Workload // gives the liars and their keys
 	Genesis  *roster.Genesis
 	WAN      *wan.Matrix
 	Dir      string
@@ -76,6 +76,7 @@ type Server struct {
 	Trusted  []netip.Prefix
 	Log      *slog.Logger
 
+	Key         record.PrivateKey // an operator's
 	Seat, Shard int
 	Mirror      int // its place in the genesis file, or -1 for an operator
 
@@ -174,7 +175,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	defer dir.Close()
 	op, err := operator.New(operator.Config{
-		Genesis: s.Genesis, Key: OperatorKey(s.Workload, s.Seat), Shard: s.Shard, FS: faultfs.Volatile(dir),
+		Genesis: s.Genesis, Key: s.Key, Shard: s.Shard, FS: faultfs.Volatile(dir),
 		Listener: listener, Dial: s.network.Dialer(s.Seat, false), Wrap: wrap, Limits: limits, Log: s.Log,
 	})
 	if err != nil {
@@ -215,7 +216,7 @@ func (s *Server) recruit() (wrap func(transport.Conn) transport.Conn, err error)
 	}
 	cfg := liar.Config{Genesis: s.Genesis, Seat: -1, Gang: map[int]record.PrivateKey{}, Behaviours: role.Behaviours, Seed: s.Workload.Seed}
 	if s.Mirror < 0 {
-		cfg.Seat, cfg.Shard, cfg.Key = s.Seat, s.Shard, OperatorKey(s.Workload, s.Seat)
+		cfg.Seat, cfg.Shard, cfg.Key = s.Seat, s.Shard, s.Key
 	}
 	for _, l := range s.Workload.Liars {
 		cfg.Gang[l.Operator] = OperatorKey(s.Workload, l.Operator)
