@@ -1,0 +1,70 @@
+# The simulator
+
+The [model](model.md) checks the rules. The simulator checks the code: `internal/node`, `agree`, `ledger`, `wal` and `cert`
+as they ship, with real signatures, on disks in memory, in one goroutine.
+
+    go test ./internal/lab/sim                                            # 3,000 seeds, scenarios, scripted attacks
+    go test ./internal/lab/sim -run 'Seeds$' -seed 7459                   # one run, as a transcript
+    go test ./internal/lab/sim -run 'Seeds$' -v -seeds 1000000 -timeout 0 # -from shares it between machines
+    go test ./internal/lab/sim -run Mutations -v -mutate
+
+A seed replays exactly on one commit; any change to the code or the simulator gives it another history. Of 50 seeds, 45 have
+4 operators, 4 have 7 and one has 13.
+
+## Decisions
+
+**The adversary is not the [liar](liars.md) package.** A wrapper can only distort what an honest operator would have said,
+and sees one seat's connections. Here one mind holds the liars' keys and the network, hears every message as it is sent,
+and can stall, crash or wipe an operator just after it has spoken. It also saves running a third of the nodes.
+
+**The referee counts what could be assembled.** After each honest entry it asks `cert.Assemble` whether the entries issued
+so far, forgotten ones included, would make a quorum with the liars' keys. Two certificates for a slot fail the run, and so
+do two proofs in a round, a broken rule of the lock, evidence against an honest key, an uncertified record in a ledger, a
+first claim that lost, and too many slots in memory. Each certificate that becomes possible starts a read, whose mirror
+tries to pass off the version before under the real reader's rule.
+
+**Real signatures, one cache.** A stand-in would have meant a seam in the package that readers trust. Instead the operators
+of a run share one `Verifier`, unless the roster is to change. A seed costs about 17 ms, of which 31% is verifying batches and
+13% signing (Intel Xeon, model 207, heavily shared): a million take about 5 core-hours.
+
+**Progress is demanded only within the threat model.** A wiped operator and four silent liars are five faults, so the liars
+help it back before they fall silent. A rollback that no answering peer could see ends the run without a verdict (about 1.5% of
+runs). If a peer did show a newer header and the operator carries on, that is a failure.
+
+It does not run `internal/operator`, `mirror`, `catchup`'s scheduling or `client`: those have goroutines and clocks, and a
+few lines here stand in for each. It has one shard and at most one change of roster, and nobody steals a retired key.
+
+## What was run
+
+Seeds 1 to 100,000 gave one failure, the third bug below. After its fix, at 31d7411, seeds 100,001 to 200,000 gave none, in
+27 core-minutes. That run had 352,286 decided slots (87,139 after round 0), 291,320 checkpoints, 354,797 crashes, 52,886
+recoveries, 4,296 changes of roster and 69,010 stale answers put to a reader; 1,538 runs ended without a verdict. The calm
+settled everything in 0.7 s of virtual time at the median, 5.4 s at p99 and 16.5 s at worst. **A million has not been run.**
+
+## Bugs
+
+| Found | What | Why nothing had caught it |
+|---|---|---|
+| seed 7459 | Liars finish a checkpoint's certificate in secret and show it to a restarting operator. It waits for pages that nobody has; the other 8 wait for it, for ever. Now it goes live first, and passes the certificate on (51c6dc5). | In every test, whoever had a certificate had the pages. The model has no catch-up that can block. |
+| seeds 181, 15600 | Liars finish certificates in two rounds. Each honest operator has decided in a round that it endorsed, and so sends no outcome; the client has 9 receipts of neither. Now one that endorsed twice sends the certificate (c8a56cb). | The real client sends again after a second, which turned it into latency. Seen only once liars kept fighting in the calm. |
+| seed 92789 | An operator restored from a backup that held an unsent batch, after an earlier rollback had made it use that number again, showed the header in its first pulse and was convicted. Now it shows no header of its own until it is live. | It takes two rollbacks, and a backup made in the millisecond between an fsync and its send: 1 seed in 100,000. |
+| reading, while writing the floods | A liar could add a tally to an open slot with each incarnation that it claimed (c8a56cb). | The bound that was checked counted slots. |
+
+The other early failures were the simulator's own: storm crashes that landed in the calm and cut off a client that may not
+retry, and helpful liars that did not repeat what a crash had lost. Seed 92789 also changed the referee, which had
+counted every batch on a restored disk as issued, and so would have failed the fixed code too. It now leaves out such a
+batch, and fails the run if that one is sent or convicts; `TestAttackWithABackupFromAnotherPast` failed so before the fix.
+
+## Mutations
+
+All 20 in `mutation_test.go` are caught. Our first run said so too, falsely: six "failed" on seeds that failed unmutated (the
+second bug above). The test now runs the seed again without the mutation. Four then survived 20,000 seeds:
+
+- *Unlocking on an old proof* and *keeping the old lock round* change nothing alone, since a slot keeps only its newest
+  proof. They now break that too (which alone passes the scripted attacks).
+- Those two, *recovery without the incarnation lists* and *recovery without the checkpoint* need more right moves in a row
+  than a storm makes. `attack_test.go` scripts them, under the same referee.
+
+Of those left to the seeds, *dropping eligibility* took longest, about 4,000. So random search is weak beyond three or four
+coordinated moves, and there the model is the better evidence. Most mutations of the lock are caught by the referee's
+check of that rule, long before they would give two certificates.
