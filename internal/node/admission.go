@@ -21,7 +21,7 @@ const (
 	// fewWaiting is a number of slots that is no burden, however long they wait.
 	fewWaiting = 256
 	// maxUnlisted is how many decided slots, for each that may be open, can wait for a checkpoint.
-	maxUnlisted = 8
+	maxUnlisted = 5
 )
 
 type admission struct {

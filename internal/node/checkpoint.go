@@ -36,7 +36,7 @@ type checkpoints struct {
 	writing      int // commits and catch-ups under way
 
 	drafting bool
-	own      *offer
+	effort   time.Duration // how long the last draft took to make or check
 }
 
 // A draft is a proposed checkpoint, on its way to being validated.
@@ -72,7 +72,7 @@ func unlessBusy(err error) error {
 func (n *Node) reviewCheckpoint() {
 	n.reviewLag()
 	n.reviewTarget()
-	if !n.live() || n.now < n.checkpoints.due {
+	if !n.live() || n.now < n.checkpoints.due && n.checkpoints.unlisted < wire.MaxListed {
 		return
 	}
 	id := n.nextCheckpoint()
@@ -84,32 +84,36 @@ func (n *Node) reviewCheckpoint() {
 	}
 }
 
-// Draft implements agree.Host. It lists the slots decided so far.
+// Draft implements agree.Host. It lists the oldest of the slots decided so far.
 func (s *slot) Draft() record.Digest {
 	n, c := s.n, &s.n.checkpoints
 	if !s.isCheckpoint() || s.ID != n.nextCheckpoint() || c.drafting {
 		return record.Digest{}
 	}
-	if c.own != nil && s.find(c.own.digest) != nil {
-		return c.own.digest
+	// The others have most likely checked it too, if only too late for its round.
+	for _, o := range slices.Backward(s.offers) {
+		if o.state == valid {
+			return o.digest
+		}
 	}
-	records := make([]*record.Record, 0, c.unlisted)
+	records := make([]*record.Record, 0, min(c.unlisted, wire.MaxListed))
 	for _, t := range n.all {
 		if t.winner != nil && !t.isCheckpoint() && len(records) < wire.MaxListed {
 			records = append(records, t.winner.record)
 		}
 	}
-	d := &draft{Draft: new(wire.Draft)}
+	d, began := &draft{Draft: new(wire.Draft)}, n.now
 	c.drafting = true
 	n.background(func() (err error) {
 		d.Slots, records = n.listable(records)
 		d.update, err = n.cfg.Ledger.Prepare(records)
 		return n.preparing(s.ID, err)
 	}, func() {
-		if c.drafting = false; d.update != nil && d.update.Checkpoint.Slot() == s.ID && !s.gone && s.winner == nil {
+		c.drafting, c.effort = false, n.now-began
+		if d.update != nil && d.update.Checkpoint.Slot() == s.ID && !s.gone && s.winner == nil {
 			d.Checkpoint = d.update.Checkpoint
-			c.own = n.offer(s, &offer{digest: d.Checkpoint.Digest(), draft: d, seat: n.self})
-			c.own.state, c.own.draft = valid, d
+			own := n.offer(s, &offer{digest: d.Checkpoint.Digest(), draft: d, seat: n.self})
+			own.state, own.draft = valid, d
 			n.step(s)
 		}
 	})
@@ -157,12 +161,13 @@ func (n *Node) checkDraft(s *slot, o *offer) {
 	o.state = checking
 	var update *ledger.Update
 	var busy bool
+	began := n.now
 	n.background(func() (err error) {
 		update, err = n.cfg.Ledger.Prepare(d.records)
 		busy = err != nil && unlessBusy(err) == nil
 		return n.preparing(s.ID, err)
 	}, func() {
-		switch {
+		switch n.checkpoints.effort = n.now - began; {
 		case o.state == valid: // this operator has since drafted the very same
 		case busy:
 			o.state = unchecked
@@ -179,7 +184,7 @@ func (n *Node) checkDraft(s *slot, o *offer) {
 // wantListed asks for the certificates of some more of the slots that a draft lists and this operator has not decided.
 func (n *Node) wantListed(s *slot, o *offer) {
 	d := o.draft
-	if n.now < d.arrived+draftPatience || n.now < d.askedAt+draftRetry {
+	if n.now < d.arrived+draftPatience+n.slack() || n.now < d.askedAt+draftRetry {
 		return
 	}
 	if d.asked == len(d.Slots) && n.now > d.askedAt+firstNudge/2 {
@@ -226,7 +231,7 @@ func (n *Node) retire() {
 			n.slots[id].listed = true
 		}
 	}
-	c.reached, c.due, c.own, c.behindFrom = number, n.now+checkpointPause, nil, 0
+	c.reached, c.due, c.behindFrom = number, n.now+checkpointPause, 0
 	var landed []record.Slot
 	var waiting []*slot
 	n.compact(func(s *slot) {

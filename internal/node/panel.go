@@ -26,6 +26,9 @@ const (
 
 // Blame implements agree.Host.
 func (s *slot) Blame(seats roster.Set) {
+	if s.isCheckpoint() {
+		return // nobody is waiting for it, and a busy coordinator is no reason to change the panel
+	}
 	n := s.n
 	for seat := range seats.Without(n.self).Seats() {
 		// Each change of the panel splits the races under way, so one that keeps coming back is kept out for longer.
@@ -134,7 +137,7 @@ func (n *Node) choosePanel() {
 	}
 	n.view.Awaited = n.view.Panel | n.size.All()&^suspects
 	n.checkpointView = n.view
-	n.view.Grace, n.checkpointView.Grace = grace+n.slack(), checkpointGrace+n.slack()
+	n.view.Grace, n.checkpointView.Grace = grace+n.slack(), checkpointGrace+n.slack()+min(2*n.checkpoints.effort, 10*checkpointGrace)
 }
 
 // disputes says between whom there is a complaint, either way: nobody else can tell which of the two is at fault.

@@ -74,7 +74,7 @@ func (n *Node) loseMemory() {
 		}
 	}
 	j := &n.journal
-	n.all, n.open, n.checkpoints.unlisted, n.checkpoints.own = nil, nil, 0, nil
+	n.all, n.open, n.checkpoints.unlisted = nil, nil, 0
 	j.next, j.entries, j.sent, j.dirty = frame{Number: j.next.Number}, nil, nil, true
 	n.state, n.recovery = wire.Starting, recovery{lost: true, seen: n.recovery.seen}
 }

@@ -45,8 +45,8 @@ func (m *Pulse) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Shed, ShedAll)
 }
 
-// MaxListed bounds the slots that one checkpoint adds.
-const MaxListed = 1 << 17
+// MaxListed bounds the slots that one checkpoint adds, and so the time to check it. A backlog takes several.
+const MaxListed = 1 << 15
 
 // A Draft is a proposed checkpoint, with the slots that it adds.
 type Draft struct {
