@@ -21,8 +21,6 @@ const (
 
 	firstResend, longestResend = time.Second, 4 * time.Second
 	sweepEvery                 = 50 * time.Millisecond
-	// longestHoldOff bounds how long new writes are kept back after the operators said that they are overloaded.
-	longestHoldOff = 100 * time.Millisecond
 	// maxSubmitBytes keeps a message well within what an operator takes from a client.
 	maxSubmitBytes = 128 << 10
 )
@@ -56,7 +54,7 @@ type writes struct {
 	quorumSince time.Time
 	swept       time.Time
 	usual       time.Duration // how long outcomes have lately taken to come by themselves
-	holdOff     [2]time.Time  // by kind
+	throttles   [2]throttle   // by kind
 }
 
 func newWrites(sh *shard) *writes {
@@ -78,7 +76,7 @@ func (ws *writes) begin(w *write) {
 	switch {
 	case ws.closed || ws.ctx.Err() != nil:
 		err = errClosed
-	case ws.pending >= ws.maxPending || w.began.Before(ws.holdOff[w.kind()]):
+	case ws.pending >= ws.maxPending || ws.throttles[w.kind()].holdsBack(w.began):
 		err = errFull
 	default:
 		ws.pending++
@@ -310,7 +308,7 @@ func (ws *writes) weigh(w *write, seat int, m *wire.Refusal, then *after) {
 		// What one honest operator finds invalid all do, so it can never be certified.
 		ws.end(w, nil, &RefusedError{Reason: m.Reason.Err()}, then)
 	case m.Reason == wire.Overloaded:
-		ws.holdOff[w.kind()] = time.Now().Add(min(retryTime(m), longestHoldOff))
+		ws.throttles[w.kind()].refused++
 		ws.giveUp(w, ErrOverloaded, then)
 	case m.Reason == wire.FutureVersion && agreeing >= size.Quorum():
 		ws.giveUp(w, ErrFutureVersion, then)

@@ -16,8 +16,12 @@ import (
 // and liars can do nothing to lengthen it.
 
 const (
-	// tolerableWait is for the mean age of those slots, which on a world-wide network is about 100 ms when all is well.
-	tolerableWait = 300 * time.Millisecond
+	// tolerableWait compares with 120 to 220 ms on a world-wide network when all is well.
+	tolerableWait = 400 * time.Millisecond
+	// lotsTurn is how long every write's lot takes to go through all values, so that a retry is a new draw.
+	lotsTurn = 8 * time.Second
+	// maxDeclined is how many records are kept, twice over, in case a peer takes them on.
+	maxDeclined = 1 << 14
 	// fewWaiting is a number of slots that is no burden, however long they wait.
 	fewWaiting = 256
 	// maxUnlisted is how many decided slots, for each that may be open, can wait for a checkpoint.
@@ -29,6 +33,17 @@ type admission struct {
 	steady float64       // the share to shed that has been found to hold the wait where it should be
 	own    int           // the share that this operator would shed, out of wire.ShedAll
 	agreed int
+
+	quorate  int     // slots that have had their ninth vote since the last review
+	rate     float64 // of those, each second
+	reviewed time.Duration
+
+	declined, declinedBefore map[record.Digest]declined
+}
+
+type declined struct {
+	record *record.Record
+	client Client
 }
 
 func (n *Node) reviewLoad() {
@@ -36,16 +51,22 @@ func (n *Node) reviewLoad() {
 	waiting := 0
 	for _, s := range n.open {
 		if _, quorate := s.Voters(); quorate == 0 && s.Round() == 0 && s.takenAt != 0 && (s.counted || s.checking > 0) {
-			waiting, total = waiting+1, total+min(n.now-s.takenAt, 4*tolerableWait)
+			waiting, total = waiting+1, total+min(n.now-s.takenAt, 2*tolerableWait)
 		}
 	}
 	a := &n.admission
-	a.wait = total / time.Duration(max(waiting, fewWaiting))
+	elapsed := (n.now - a.reviewed).Seconds()
+	a.rate += (float64(a.quorate)/elapsed - a.rate) * min(1, 2*elapsed)
+	a.quorate, a.reviewed = 0, n.now
+	// Two estimates of the wait. Twice the mean age is too high while a queue drains, and the queue's length over its rate
+	// is too high at the start of a rush.
+	byAge := 2 * total.Seconds() / float64(max(waiting, fewWaiting))
+	a.wait = time.Duration(min(byAge, float64(waiting)/(a.rate+1)) * float64(time.Second))
 
 	// Answer the excess at once, and drift towards the share that would leave none.
 	excess := min(float64(a.wait)/float64(tolerableWait)-1, 1)
-	a.steady = max(0, min(0.9, a.steady+(1-a.steady)*excess/12))
-	shed := 1 - (1-a.steady)*(1-excess)
+	a.steady = max(0, min(0.9, a.steady+(1-a.steady)*max(excess, -0.4)*min(elapsed, 0.3)/2))
+	shed := 1 - (1-a.steady)*(1-excess*0.6)
 	backlog := max(float64(n.load.undecided), float64(n.checkpoints.unlisted)/maxUnlisted) / float64(n.cfg.OpenSlots)
 	a.own = int(wire.ShedAll * max(0, min(1, max(shed, 3*backlog-2))))
 
@@ -65,15 +86,33 @@ func (n *Node) admits(id record.Slot) bool {
 	if id.Version > 1 {
 		shed = 4*shed - 3*wire.ShedAll // owners' updates go ahead of new claims
 	}
-	if shed <= 0 {
-		return true
+	turned := int((n.cfg.Wall + n.now) % lotsTurn * wire.ShedAll / lotsTurn)
+	return (int(binary.BigEndian.Uint16(id.Name[16:]))+turned)%wire.ShedAll >= shed
+}
+
+// decline turns a write away, but keeps its record for a moment. The operators never shed quite the same, and fetching
+// what the others took on would cost more than the shedding saves.
+func (n *Node) decline(c Client, r *record.Record) {
+	n.refuse(c, r.Digest(), wire.Overloaded)
+	a := &n.admission
+	if len(r.Bytes()) > 1024 || c.Suspect() {
+		return
 	}
-	var salt record.Digest // so that a retry is a new draw, and no name can be chosen to win
-	if k := n.cfg.Ledger.Checkpoint(); k != nil {
-		salt = k.Root
+	if a.declined == nil || len(a.declined) == maxDeclined {
+		a.declined, a.declinedBefore = map[record.Digest]declined{}, a.declined
 	}
-	return int(binary.BigEndian.Uint16(id.Name[16:])+binary.BigEndian.Uint16(salt[:]))%wire.ShedAll >= shed
+	a.declined[r.Digest()] = declined{r, c}
+}
+
+// reconsider offers a slot the record with this digest, if that was declined.
+func (n *Node) reconsider(s *slot, digest record.Digest) bool {
+	d, ok := n.admission.declined[digest]
+	if !ok {
+		d, ok = n.admission.declinedBefore[digest]
+	}
+	return ok && d.record.Slot() == s.ID && s.await(waiter{d.client, digest}) &&
+		n.offer(s, &offer{digest: digest, record: d.record, client: d.client, suspect: d.client.Suspect()}) != nil
 }
 
 // slack is added to the timers while everything is slow, since another round would only add to the load.
-func (n *Node) slack() time.Duration { return 3 * max(0, n.admission.wait-tolerableWait/2) }
+func (n *Node) slack() time.Duration { return 2 * max(0, n.admission.wait-tolerableWait*2/3) }

@@ -50,6 +50,10 @@ func (n *Node) Submit(c Client, r *record.Record) {
 		return
 	}
 	s := n.slots[id]
+	if (s == nil || s.onlyWatched()) && (!n.admits(id) || n.checkpoints.unlisted >= maxUnlisted*n.cfg.OpenSlots) {
+		n.decline(c, r)
+		return
+	}
 	if s == nil && n.settled(id) {
 		n.sendOutcome(c, id)
 		return
@@ -97,11 +101,8 @@ func (s *slot) onlyWatched() bool {
 	return s.opener == byWatcher && len(s.offers) == 0 && voters == 0
 }
 
-// admit returns the slot for a new write, or nil if the write is turned away.
+// admit returns the slot for a new write, or nil if its kind of sender has too many.
 func (n *Node) admit(c Client, id record.Slot) *slot {
-	if !n.admits(id) || n.checkpoints.unlisted >= maxUnlisted*n.cfg.OpenSlots {
-		return nil
-	}
 	if c.Suspect() {
 		return n.slot(id, bySuspect)
 	}

@@ -59,7 +59,9 @@ type Config struct {
 	OpenSlots int
 	// Epoch should grow from one start to the next, as the time in seconds does. It helps to pick an unused incarnation.
 	Epoch uint64
-	Log   *slog.Logger
+	// Wall is the time of day at which Env.Now was 0. Operators that roughly agree on it shed the same writes.
+	Wall time.Duration
+	Log  *slog.Logger
 }
 
 // Counters only grow.

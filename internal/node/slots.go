@@ -184,7 +184,9 @@ func (n *Node) heard(s *slot, e *cert.Entry, seat int, first bool, clash *cert.E
 	n.accuse(clash)
 	// The body is usually on its way from the client. If not, it is needed: to vote at all, or in case round 1 picks it.
 	if (first || !s.Active()) && e.Kind == cert.Vote && s.winner == nil && !s.isCheckpoint() && (!s.Active() || n.view.Panel.Has(seat)) {
-		n.want(s, e.Digest, n.now+prefetchAfter)
+		if s.find(e.Digest) == nil && !n.reconsider(s, e.Digest) {
+			n.want(s, e.Digest, n.now+prefetchAfter+n.slack())
+		}
 	}
 }
 
@@ -271,6 +273,7 @@ func (n *Node) step(s *slot) {
 	wake := s.Step(s, n.now)
 	if _, quorate := s.Voters(); quorate != 0 && s.probeAt == 0 {
 		s.probeAt = n.planProbe(quorate)
+		n.admission.quorate++
 	}
 	if decided := s.Decided(); decided != nil && s.Holds(decided.Digest) {
 		n.decide(s, s.find(decided.Digest))

@@ -149,6 +149,7 @@ func (o *Operator) openNode() (err error) {
 		o.node, err = node.Open(node.Config{
 			Verifier: o.verifier, Key: o.cfg.Key, Shard: o.cfg.Shard, FS: o.cfg.FS, Ledger: o.ledger,
 			OpenSlots: o.cfg.Limits.OpenSlots, Epoch: uint64(max(0, o.started.Unix())), Log: o.cfg.Log,
+			Wall: o.started.Sub(o.started.Truncate(24*time.Hour)),
 		}, env{o})
 		if !errors.Is(err, node.ErrNoSeat) {
 			return err
