@@ -9,14 +9,28 @@ import (
 	"time"
 )
 
-func from(ip string) net.Addr {
-	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.MustParseAddr(ip), 1))
+type caller struct {
+	net.Conn
+	ip string
+}
+
+func (c *caller) RemoteAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.MustParseAddr(c.ip), 1))
+}
+
+// call returns a new connection, and its source if it is admitted.
+func call(g *Gate, ip string) (net.Conn, *Source) {
+	conn := &caller{ip: ip}
+	source, _ := g.enter(conn)
+	return conn, source
 }
 
 // flood opens connections until one is refused.
 func flood(g *Gate, ip string) (admitted int) {
-	for admitted < 1000 && g.enter(from(ip)) != nil {
-		admitted++
+	for ; admitted < 1000; admitted++ {
+		if _, source := call(g, ip); source == nil {
+			break
+		}
 	}
 	return admitted
 }
@@ -40,19 +54,22 @@ func TestWhatCountsAsOneSource(t *testing.T) {
 }
 
 func TestFloodLeavesRoom(t *testing.T) {
-	limits, total := Default(), 0
+	limits := Default()
 	g := NewGate(limits)
-	for i := range limits.Connections / limits.ConnectionsPerSource {
-		total += flood(g, fmt.Sprint("192.0.2.", i))
+	early, _ := call(g, "198.51.100.1")
+	for i := range 600 {
+		flood(g, fmt.Sprintf("2001:db8:%x::1", i))
 	}
-	if g.enter(from("198.51.100.1")) == nil {
-		t.Error("a newcomer is shut out")
+	if g.tickets[early] == nil {
+		t.Error("a source with one connection lost it to those with many")
 	}
-	for i := range 200 {
-		total += flood(g, fmt.Sprint("203.0.113.", i))
+	for i := range 2 * limits.Connections {
+		if _, source := call(g, fmt.Sprintf("2001:db9:%x::1", i)); source == nil {
+			t.Fatal("a newcomer is shut out")
+		}
 	}
-	if total+1 != limits.Connections {
-		t.Errorf("%d connections, for a limit of %d", total+1, limits.Connections)
+	if len(g.tickets) != limits.Connections {
+		t.Errorf("%d connections, for a limit of %d", len(g.tickets), limits.Connections)
 	}
 }
 
@@ -60,22 +77,22 @@ func TestBudgets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limits := Default()
 		g := NewGate(limits)
-		s := g.enter(from("192.0.2.1"))
+		conn, s := call(g, "192.0.2.1")
 		if !s.Claims.Take(int(limits.Claims)) || s.Claims.Take(1) || !s.Updates.Take(1) {
 			t.Error("claims should run out, and leave updates alone")
 		}
 		s.Forged()
-		g.leave(s)
-		if s = g.enter(from("192.0.2.1")); s.Claims.Take(1) || !s.Suspect() {
+		g.Release(conn)
+		if conn, s = call(g, "192.0.2.1"); s.Claims.Take(1) || !s.Suspect() {
 			t.Error("reconnecting wipes the slate")
 		}
 		time.Sleep(11 * time.Second)
 		if !s.Claims.Take(int(limits.Claims)) || s.Suspect() {
 			t.Error("time does not")
 		}
-		g.leave(s)
+		g.Release(conn)
 		time.Sleep(3 * time.Second)
-		if g.enter(from("192.0.2.2")); len(g.sources) != 1 {
+		if call(g, "192.0.2.2"); len(g.sources) != 1 {
 			t.Error("an idle source is remembered")
 		}
 	})

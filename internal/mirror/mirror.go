@@ -29,9 +29,6 @@ import (
 // rostersFile holds the roster's changes, so that a restarted mirror knows whom to dial and whom no longer to believe.
 const rostersFile = "mirror-rosters"
 
-// readerLimits leaves room for the largest ask, and for a second of answers at a high rate.
-var readerLimits = transport.Limits{Message: 256 << 10, Queue: 32 << 20, Idle: time.Minute}
-
 // Config describes a standalone mirror.
 type Config struct {
 	Genesis *roster.Genesis
@@ -87,6 +84,8 @@ func Run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { return f.follow(ctx) })
 	}
 	group.Go(func() error { m.awaitReady(ctx); return nil })
+	// There is room for the largest ask, and for a second of answers at a high rate.
+	readerLimits := transport.Limits{Message: 256 << 10, Queue: 32 << 20, Idle: time.Minute, Pool: transport.NewPool(m.Limits.BufferBytes)}
 	// Nobody pins a mirror's key: it is there only because TLS needs one.
 	acceptor := transport.NewAcceptor(m.Genesis.ID(), record.GenerateKey(), m.Shards, func(transport.Remote) transport.Limits { return readerLimits })
 	admit.NewGate(m.Limits).Serve(ctx, m.Listener, func(raw net.Conn, source *admit.Source) {

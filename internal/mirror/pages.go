@@ -2,19 +2,22 @@ package mirror
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/ark-registry/ark/internal/admit"
 	"github.com/ark-registry/ark/internal/ledger"
 	"github.com/ark-registry/ark/internal/transport"
 	"github.com/ark-registry/ark/internal/wire"
 )
 
 const (
-	maxQueued        = 256 // requests in a lane
-	maxQueuedPerConn = 16
+	maxSources         = 4096 // that wait in a lane
+	maxQueuedPerSource = 32
+	maxQueuedPerConn   = 16
 	// longestDelay is how long a request is kept waiting rather than refused.
 	longestDelay = 2 * time.Second
 	// newestCheckpoints is how many checkpoints' pages count as a follower's.
@@ -22,7 +25,7 @@ const (
 )
 
 // pages serves the ledger's pages within a budget. Those who follow the newest checkpoints have a lane of their own, and
-// bulk downloads get what they leave.
+// bulk downloads get what they leave, or a quarter if that is more. Within a lane the sources take turns.
 type pages struct {
 	ledger       *ledger.Ledger
 	newest, bulk lane
@@ -33,8 +36,9 @@ type pages struct {
 }
 
 type lane struct {
-	requests chan pagesRequest
-	bytes    *rate.Limiter
+	waiting map[*admit.Source][]pagesRequest
+	turns   chan *admit.Source // each of those, once
+	bytes   *rate.Limiter
 }
 
 type pagesRequest struct {
@@ -48,7 +52,9 @@ func newPages(l *ledger.Ledger, bytesPerSecond float64) *pages {
 	if bytesPerSecond > 0 {
 		limit = rate.Limit(bytesPerSecond)
 	}
-	newLane := func() lane { return lane{make(chan pagesRequest, maxQueued), rate.NewLimiter(limit, ledger.MaxRange)} }
+	newLane := func() lane {
+		return lane{map[*admit.Source][]pagesRequest{}, make(chan *admit.Source, maxSources), rate.NewLimiter(limit, ledger.MaxRange)}
+	}
 	return &pages{ledger: l, newest: newLane(), bulk: newLane(), queued: map[transport.Conn]int{}}
 }
 
@@ -60,16 +66,19 @@ func (p *pages) advanced() {
 	}
 }
 
-func (p *pages) enqueue(conn transport.Conn, m *wire.GetPages) {
+func (p *pages) enqueue(conn transport.Conn, source *admit.Source, m *wire.GetPages) {
 	p.mu.Lock()
 	l := &p.bulk
 	if len(p.sizes) > 0 && m.First >= p.sizes[0] {
 		l = &p.newest
 	}
-	room := p.queued[conn] < maxQueuedPerConn && len(l.requests) < maxQueued
+	waiting := l.waiting[source]
+	room := p.queued[conn] < maxQueuedPerConn && len(waiting) < maxQueuedPerSource && (len(waiting) > 0 || len(l.waiting) < maxSources)
 	if room {
 		p.queued[conn]++
-		l.requests <- pagesRequest{m, conn, time.Now()}
+		if l.waiting[source] = append(waiting, pagesRequest{m, conn, time.Now()}); len(waiting) == 0 {
+			l.turns <- source
+		}
 	}
 	p.mu.Unlock()
 	if !room {
@@ -77,15 +86,21 @@ func (p *pages) enqueue(conn transport.Conn, m *wire.GetPages) {
 	}
 }
 
-// dequeue reports whether the request's connection is still there.
-func (p *pages) dequeue(r pagesRequest) bool {
+// dequeue takes the oldest request of a source whose turn has come, and reports whether its connection is still there.
+func (p *pages) dequeue(l *lane, source *admit.Source) (pagesRequest, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	r := l.waiting[source][0]
+	if l.waiting[source] = slices.Delete(l.waiting[source], 0, 1); len(l.waiting[source]) == 0 {
+		delete(l.waiting, source)
+	} else {
+		l.turns <- source
+	}
 	n, ok := p.queued[r.conn]
 	if ok {
 		p.queued[r.conn] = n - 1
 	}
-	return ok
+	return r, ok
 }
 
 func (p *pages) forget(conn transport.Conn) {
@@ -97,13 +112,14 @@ func (p *pages) forget(conn transport.Conn) {
 // serve answers one lane's requests in turn. A reply is paid for after it is sent, when its size is known.
 func (p *pages) serve(ctx context.Context, l *lane) {
 	for {
-		var r pagesRequest
+		var source *admit.Source
 		select {
 		case <-ctx.Done():
 			return
-		case r = <-l.requests:
+		case source = <-l.turns:
 		}
-		if !p.dequeue(r) {
+		r, wanted := p.dequeue(l, source)
+		if !wanted {
 			continue
 		}
 		if time.Since(r.at) > longestDelay {
@@ -116,7 +132,7 @@ func (p *pages) serve(ctx context.Context, l *lane) {
 		}
 		r.conn.Send(reply)
 		if l == &p.newest {
-			p.bulk.bytes.ReserveN(time.Now(), size)
+			p.bulk.bytes.ReserveN(time.Now(), size*3/4)
 		}
 		_ = l.bytes.WaitN(ctx, size) // it fails only as ctx ends
 	}

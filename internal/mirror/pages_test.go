@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/admit"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/ledger"
 	"github.com/ark-registry/ark/internal/transport"
@@ -63,11 +64,12 @@ func TestAFollowerDoesNotWaitBehindABulkDownload(t *testing.T) {
 		go p.serve(ctx, &p.bulk)
 
 		bulk, follower, began := &sink{sent: make(chan wire.Message, 64)}, &sink{sent: make(chan wire.Message, 1)}, time.Now()
+		var source admit.Source
 		for range cap(bulk.sent) {
-			p.enqueue(bulk, &wire.GetPages{Count: size, Size: size})
+			p.enqueue(bulk, &source, &wire.GetPages{Count: size, Size: size})
 		}
 		synctest.Wait()
-		p.enqueue(follower, &wire.GetPages{First: size - 1, Count: 1, Size: size})
+		p.enqueue(follower, &source, &wire.GetPages{First: size - 1, Count: 1, Size: size})
 		if reply := (<-follower.sent).(*wire.Pages); len(reply.Pages) != 1 || time.Since(began) > 0 {
 			t.Fatalf("the follower had %d pages after %v", len(reply.Pages), time.Since(began))
 		}

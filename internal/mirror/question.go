@@ -90,7 +90,7 @@ func (q *question) run(ctx context.Context) {
 	q.mu.Lock()
 	delete(q.questions, q.message.ID)
 	q.mu.Unlock()
-	q.release(len(q.open))
+	q.release(q.open)
 	q.refused.Add(uint64(len(q.open)))
 	for i, e := range q.open {
 		if a := q.asks[e.ask]; i == 0 || q.open[i-1].ask != e.ask {
@@ -293,7 +293,7 @@ func (q *question) settle() {
 		ready = append(ready, e)
 		return true
 	})
-	q.release(len(ready))
+	q.release(ready)
 	q.answered.Add(uint64(len(ready)))
 	slices.SortStableFunc(ready, compareParts)
 	for len(ready) > 0 {

@@ -28,7 +28,9 @@ const (
 	// maxNames and maxQuestions bound what is under way. With statements 300 ms away they allow 200,000 lookups a second.
 	maxNames     = 1 << 16
 	maxQuestions = 2048
-	// historyCost is how many lookups a request for history counts as.
+	// A source with so few names under way is served even beyond those bounds, up to twice, so that no flood shuts it out.
+	fewNames = 16
+	// historyCost is how many lookups a request for history counts as, besides one for each record returned.
 	historyCost = 32
 	retryMS     = 250
 )
@@ -70,7 +72,8 @@ type Service struct {
 // An ask is a reader's, with the way back.
 type ask struct {
 	*wire.Ask
-	conn transport.Conn
+	conn   transport.Conn
+	source *admit.Source
 }
 
 // NewService returns a Service, which answers lookups only while it runs.
@@ -111,7 +114,7 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Ask:
-		if reason, ok := s.admit(&ask{m, conn}, source); !ok {
+		if reason, ok := s.admit(&ask{m, conn, source}); !ok {
 			s.refused.Add(uint64(len(m.Names)))
 			conn.Send(refusal(m.ID, reason))
 		}
@@ -127,7 +130,7 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 		s.mu.Unlock()
 		s.announce(conn)
 	case *wire.GetPages:
-		s.pages.enqueue(conn, m)
+		s.pages.enqueue(conn, source, m)
 	default:
 		return false
 	}
@@ -174,7 +177,7 @@ func (s *Service) ready() bool {
 	return s.connected() >= s.Verifier.Size().Quorum() && s.Ledger.Checkpoint() != nil
 }
 
-func (s *Service) admit(a *ask, source *admit.Source) (wire.Reason, bool) {
+func (s *Service) admit(a *ask) (wire.Reason, bool) {
 	switch {
 	case len(a.Names) == 0 || len(a.Names) > cert.MaxQuestion:
 		return wire.Malformed, false
@@ -182,18 +185,31 @@ func (s *Service) admit(a *ask, source *admit.Source) (wire.Reason, bool) {
 		return wire.WrongShard, false
 	case !s.ready():
 		return wire.NotReady, false
-	case !source.Lookups.Take(len(a.Names)):
+	case !a.source.Lookups.Take(len(a.Names)):
 		return wire.Overloaded, false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.names+len(a.Names) > maxNames || len(s.questions) >= maxQuestions {
+	if !s.hasRoom(a) {
 		return wire.Overloaded, false
 	}
 	s.names += len(a.Names)
+	a.source.Asking.Add(int64(len(a.Names)))
 	s.gathered = append(s.gathered, a)
 	s.loop.Wake()
 	return 0, true
+}
+
+// hasRoom reports whether an ask can be taken on. No source may have more under way than is left for the others.
+func (s *Service) hasRoom(a *ask) bool {
+	own, all := int(a.source.Asking.Load())+len(a.Names), s.names+len(a.Names)
+	switch {
+	case own <= fewNames:
+		return all <= 2*maxNames && len(s.questions) < 2*maxQuestions
+	case !a.source.Trusted():
+		all += own
+	}
+	return all <= maxNames && len(s.questions) < maxQuestions
 }
 
 // gather makes questions of the asks that have come in.
@@ -219,10 +235,13 @@ func (s *Service) gather() (questions []*question) {
 }
 
 // release makes room for as many names as have been answered or refused.
-func (s *Service) release(names int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.names -= names
+func (q *question) release(entries []*entry) {
+	for _, e := range entries {
+		q.asks[e.ask].source.Asking.Add(-1)
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.names -= len(entries)
 }
 
 func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
@@ -249,6 +268,7 @@ func (s *Service) history(m *wire.GetHistory, source *admit.Source) wire.Message
 	if err != nil {
 		return refusal(m.ID, wire.NotReady)
 	}
+	source.Lookups.Charge(len(records))
 	return &wire.History{ID: m.ID, Records: records}
 }
 

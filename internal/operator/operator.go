@@ -59,8 +59,8 @@ type Operator struct {
 	workers sync.WaitGroup
 	started time.Time
 	now     time.Duration
-	// What peers say and what finishes in the background goes ahead of what clients ask.
-	urgent, requests chan func()
+	// What peers say and what finishes in the background goes ahead of what clients write and ask.
+	urgent, writes, requests chan func()
 
 	links    [roster.MaxSeats]transport.Conn // for the loop
 	accepted sync.Map                        // every *session
@@ -87,7 +87,8 @@ func New(cfg Config) (*Operator, error) {
 	if cfg.Shard < 0 || cfg.Shard >= cfg.Genesis.Roster.Shards() {
 		return nil, errors.New("the registry has no such shard")
 	}
-	o := &Operator{cfg: cfg, verifier: cert.NewVerifier(cfg.Genesis), urgent: make(chan func(), 1024), requests: make(chan func(), 1024)}
+	o := &Operator{cfg: cfg, verifier: cert.NewVerifier(cfg.Genesis)}
+	o.urgent, o.writes, o.requests = make(chan func(), 1024), make(chan func(), 1024), make(chan func(), 1024)
 	err := node.LoadRosters(cfg.FS, o.verifier)
 	if err == nil {
 		o.ledger, err = ledger.Open(cfg.FS, o.verifier, cfg.Shard)
@@ -99,8 +100,13 @@ func New(cfg Config) (*Operator, error) {
 		cfg.Log.Warn("the ledger will be repaired from the peers", "err", damage)
 	}
 	o.snapshot.Store(&snapshot{status: wire.Status{Checkpoint: o.ledger.Checkpoint()}})
+	o.reads = mirror.NewService(mirror.ServiceConfig{
+		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, Dial: o.dial, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
+	})
 	if cfg.Metrics != nil {
-		err = cfg.Metrics.Register(collector{o})
+		for _, c := range append(o.reads.Collectors(), collector{o}) {
+			err = errors.Join(err, cfg.Metrics.Register(c))
+		}
 	}
 	return o, err
 }
@@ -129,9 +135,6 @@ func (o *Operator) Run(ctx context.Context) error {
 	fetcher := catchup.New(o.ledger, o.dial, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)
 	o.fetcher.Store(fetcher)
 	defer fetcher.Close()
-	o.reads = mirror.NewService(mirror.ServiceConfig{
-		Verifier: o.verifier, Shard: o.cfg.Shard, Ledger: o.ledger, Dial: o.dial, CatchUpBytes: o.cfg.Limits.CatchUpBytes, Log: o.cfg.Log,
-	})
 	defer o.workers.Wait()
 	defer stop()
 	o.workers.Go(func() { o.reads.Run(o.ctx) })
@@ -149,7 +152,7 @@ func (o *Operator) openNode() (err error) {
 		o.node, err = node.Open(node.Config{
 			Verifier: o.verifier, Key: o.cfg.Key, Shard: o.cfg.Shard, FS: o.cfg.FS, Ledger: o.ledger,
 			OpenSlots: o.cfg.Limits.OpenSlots, Epoch: uint64(max(0, o.started.Unix())), Log: o.cfg.Log,
-			Wall: o.started.Sub(o.started.Truncate(24*time.Hour)),
+			Wall: o.started.Sub(o.started.Truncate(24 * time.Hour)),
 		}, env{o})
 		if !errors.Is(err, node.ErrNoSeat) {
 			return err
@@ -174,12 +177,13 @@ func (o *Operator) loop() error {
 		case <-o.ctx.Done():
 			return nil
 		case event = <-o.urgent:
+		case event = <-o.writes:
 		case event = <-o.requests:
 		case <-timer.C:
 			event = func() {}
 		}
 		o.run(event)
-		for _, queue := range []chan func(){o.urgent, o.requests, o.urgent} {
+		for _, queue := range []chan func(){o.urgent, o.writes, o.requests, o.urgent} {
 			for range min(len(queue), burst) {
 				o.run(<-queue)
 			}

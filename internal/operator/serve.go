@@ -3,6 +3,8 @@ package operator
 import (
 	"bytes"
 	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/internal/admit"
@@ -19,65 +21,142 @@ const (
 	peerLookups  = 1_000_000
 )
 
-// watchCost is how many lookups a watched slot counts as: it takes the node's own time, and may take a read from disk.
+// An honest peer has three connections: its link, its mirror's and its catch-up's.
+const (
+	peerConnections = 8
+	peerBufferBytes = 128 << 20
+)
+
+// watchCost is how many lookups a watched slot, or a peek, counts as: it takes the node's own time, and may take a read from disk.
 const watchCost = 8
 
 // A session is an accepted connection.
 type session struct {
 	transport.Conn
 	*admit.Source
-	seat int // if it is from an operator, or -1
+	seat    int          // if it is from an operator, or -1
+	entries admit.Budget // in that operator's batches
 }
 
-// A peerBudget is a seat's, however many connections it makes. A liar is held to it as any client is.
-type peerBudget struct {
+// A peer is what one seat may take, however many connections it makes. A liar is held to it as any client is.
+type peer struct {
 	source  *admit.Source
 	entries admit.Budget
+	pool    *transport.Pool
+
+	mu       sync.Mutex
+	sessions []*session // oldest first
+}
+
+func newPeer(limits admit.Limits) *peer {
+	return &peer{
+		source: &admit.Source{
+			Requests: admit.NewBudget(peerMessages), Lookups: admit.NewBudget(peerLookups),
+			Claims: admit.NewBudget(limits.Claims), Updates: admit.NewBudget(limits.Updates),
+		},
+		entries: admit.NewBudget(peerEntries), pool: transport.NewPool(peerBufferBytes),
+	}
+}
+
+// join makes room for a session, at the cost of the oldest: after a partition that one is dead without knowing it.
+func (p *peer) join(s *session) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sessions = append(p.sessions, s); len(p.sessions) > peerConnections {
+		p.sessions[0].Close()
+		p.sessions = slices.Delete(p.sessions, 0, 1)
+	}
+}
+
+func (p *peer) leave(s *session) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sessions = slices.DeleteFunc(p.sessions, func(t *session) bool { return t == s })
 }
 
 func (o *Operator) serve() {
-	acceptor := transport.NewAcceptor(o.verifier.ID(), o.cfg.Key, []int{o.cfg.Shard}, func(r transport.Remote) transport.Limits {
-		if _, ok := o.verifier.Roster().Seat(r.Key); ok {
-			return transport.Generous
-		}
-		return transport.Limits{Message: 1 << 20, Queue: 16 << 20, Idle: time.Minute}
-	})
-	budgets := make([]peerBudget, o.verifier.Size())
-	for seat := range budgets {
-		budgets[seat] = peerBudget{&admit.Source{
-			Requests: admit.NewBudget(peerMessages), Lookups: admit.NewBudget(peerLookups),
-			Claims: admit.NewBudget(o.cfg.Limits.Claims), Updates: admit.NewBudget(o.cfg.Limits.Updates),
-		}, admit.NewBudget(peerEntries)}
+	peers := make([]*peer, o.verifier.Size())
+	for seat := range peers {
+		peers[seat] = newPeer(o.cfg.Limits)
 	}
-	admit.NewGate(o.cfg.Limits).Serve(o.ctx, o.cfg.Listener, func(raw net.Conn, source *admit.Source) {
+	clientLimits := transport.Limits{Message: 1 << 20, Queue: 16 << 20, Idle: time.Minute, Pool: transport.NewPool(o.cfg.Limits.BufferBytes)}
+	acceptor := transport.NewAcceptor(o.verifier.ID(), o.cfg.Key, []int{o.cfg.Shard}, func(r transport.Remote) transport.Limits {
+		seat, ok := o.verifier.Roster().Seat(r.Key)
+		if !ok {
+			return clientLimits
+		}
+		limits := transport.Generous
+		limits.Pool = peers[seat].pool
+		return limits
+	})
+	gate := admit.NewGate(o.cfg.Limits)
+	gate.Serve(o.ctx, o.cfg.Listener, func(raw net.Conn, source *admit.Source) {
 		conn, err := acceptor.Accept(o.ctx, raw)
 		if err != nil {
 			return
 		}
 		s := &session{Conn: o.cfg.Wrap(conn), Source: source}
+		s.seat, _ = o.verifier.Roster().Seat(conn.Remote().Key)
 		defer s.Close()
 		o.accepted.Store(s, nil)
 		defer o.accepted.Delete(s)
 		defer o.reads.Forget(s.Conn)
-		if s.seat, _ = o.verifier.Roster().Seat(conn.Remote().Key); s.seat >= 0 {
-			s.Source = budgets[s.seat].source
+		if s.seat >= 0 {
+			p := peers[s.seat]
+			s.Source, s.entries = p.source, p.entries
+			p.join(s)
+			defer p.leave(s)
+			gate.Release(raw)
 		} else if changes := o.verifier.Changes(1); len(changes) > 0 {
 			s.Send(&wire.Rosters{Changes: changes})
 		}
-		for s.Requests.Wait(o.ctx) == nil {
-			m, err := s.Recv()
-			if batch, ok := m.(*wire.Batch); ok && s.seat >= 0 {
-				err = budgets[s.seat].entries.WaitFor(o.ctx, len(batch.Entries))
-			}
-			if err == nil {
-				err = o.handle(s, m)
-			}
-			if err != nil {
-				o.cfg.Log.Debug("connection ended", "from", conn.Remote().Addr, "seat", s.seat, "err", err)
-				return
-			}
-		}
+		o.cfg.Log.Debug("connection ended", "from", conn.Remote().Addr, "seat", s.seat, "err", o.converse(s))
 	})
+}
+
+// converse handles a session's messages, no faster than its budgets allow, until one is in error.
+func (o *Operator) converse(s *session) error {
+	for s.Requests.Wait(o.ctx) == nil {
+		m, err := s.Recv()
+		if batch, ok := m.(*wire.Batch); ok {
+			err = s.entries.WaitFor(o.ctx, len(batch.Entries))
+		}
+		if err == nil {
+			err = o.handle(s, m)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return o.ctx.Err()
+}
+
+// request has the loop run a session's event. A stranger's waits for that, so connections take turns, and none can fill
+// the queue.
+func (o *Operator) request(s *session, queue chan func(), event func()) {
+	if s.Trusted() || s.seat >= 0 {
+		o.post(queue, event)
+		return
+	}
+	done := make(chan struct{})
+	o.post(queue, func() { event(); close(done) })
+	select {
+	case <-done:
+	case <-o.ctx.Done():
+	}
+}
+
+// receive runs in the loop. A record from a peer must not overtake the clients' that came before it, or a liar's copy of a
+// claim could win by the peers' priority alone.
+func (o *Operator) receive(s *session, m wire.Message) {
+	if d, ok := m.(*wire.Dossier); ok && len(d.Records) > 0 {
+		for range len(o.writes) {
+			o.run(<-o.writes)
+		}
+	}
+	if o.verifier.Roster().Operators[s.seat].Key == s.Remote().Key {
+		o.node.Receive(s.seat, m)
+	}
 }
 
 // handle runs in the connection's own goroutine, and does there all that it can.
@@ -87,14 +166,18 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 		o.submit(s, m)
 	case *wire.Watch:
 		if s.Lookups.Take(watchCost * len(m.Slots)) {
-			o.post(o.requests, func() {
+			o.request(s, o.requests, func() {
 				for _, id := range m.Slots {
 					o.node.Watch(s, id)
 				}
 			})
 		}
 	case *wire.Peek:
-		o.post(o.requests, func() { o.node.Peek(s, m) })
+		if s.Lookups.Take(watchCost) {
+			o.request(s, o.requests, func() { o.node.Peek(s, m) })
+		} else {
+			s.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: 200})
+		}
 	case *wire.Question:
 		o.answer(s, m)
 	case *wire.GetStatus:
@@ -111,11 +194,7 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 		}
 		verified, err := o.node.Verify(s.seat, m)
 		if err == nil && verified != nil {
-			o.post(o.urgent, func() {
-				if o.verifier.Roster().Operators[s.seat].Key == s.Remote().Key {
-					o.node.Receive(s.seat, verified)
-				}
-			})
+			o.post(o.urgent, func() { o.receive(s, verified) })
 		}
 		return err
 	}
@@ -152,18 +231,12 @@ func (o *Operator) submit(s *session, m *wire.Submit) {
 			records = append(records, r)
 		}
 	}
-	if len(records) == 0 {
-		return
-	}
-	select {
-	case o.requests <- func() {
-		for _, r := range records {
-			o.node.Submit(s, r)
-		}
-	}:
-	default:
-		for _, r := range records {
-			s.Send(node.Refusal(r.Digest(), wire.Overloaded))
-		}
+	s.Requests.Charge(len(m.Records) - len(records)) // each refusal is as much work as a message
+	if len(records) > 0 {
+		o.request(s, o.writes, func() {
+			for _, r := range records {
+				o.node.Submit(s, r)
+			}
+		})
 	}
 }

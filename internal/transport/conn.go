@@ -42,6 +42,7 @@ type Limits struct {
 	Message int           // bytes in one message received
 	Queue   int           // bytes waiting to be sent
 	Idle    time.Duration // how long a message may take to come, or 0 for no limit
+	Pool    *Pool         // shared with other connections, or nil
 }
 
 // Generous suits a connection that this process chose to make, and one from an operator.
@@ -51,6 +52,8 @@ const (
 	writeTimeout = 20 * time.Second
 	// step is the most that is allocated on the strength of a length alone.
 	step = 256 << 10
+	// maxFruitless is how much TLS may read for a handshake, or for one record. Left alone it gathers 256 KiB of certificates.
+	maxFruitless = 40 << 10
 )
 
 type conn struct {
@@ -64,8 +67,11 @@ type conn struct {
 	mu      sync.Mutex
 	queue   []*[]byte
 	queued  int // bytes
+	room    int // the capacity of those buffers, and of the ones being written
 	writing bool
 	closed  bool
+
+	incoming, outgoing holding
 }
 
 // corked gathers the TLS records of one write, 16 KiB each, into one system call.
@@ -73,6 +79,25 @@ type corked struct {
 	net.Conn
 	mu   sync.Mutex
 	held *[]byte // nil unless corked
+
+	fruitless int // bytes read since TLS last gave any out; only the reader uses it
+}
+
+func (c *corked) Read(p []byte) (int, error) {
+	if c.fruitless > maxFruitless {
+		return 0, fmt.Errorf("%w: a TLS message", record.ErrTooLarge)
+	}
+	n, err := c.Conn.Read(p)
+	c.fruitless += n
+	return n, err
+}
+
+// plaintext reads what TLS has decrypted.
+type plaintext struct{ *conn }
+
+func (c plaintext) Read(p []byte) (int, error) {
+	c.out.fruitless = 0
+	return c.tls.Read(p)
 }
 
 func (c *corked) Write(p []byte) (int, error) {
@@ -91,6 +116,12 @@ func (c *corked) cork() {
 	c.held = buffers.Get().(*[]byte)
 }
 
+func (c *corked) size() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cap(*c.held)
+}
+
 func (c *corked) uncork() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -103,6 +134,7 @@ func (c *corked) uncork() error {
 func (c *conn) Remote() Remote { return c.remote }
 
 func (c *conn) Send(m wire.Message) {
+	defer c.limits.Pool.trim()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
@@ -114,12 +146,15 @@ func (c *conn) Send(m wire.Message) {
 	}
 	if len(c.queue) == 0 || len(*c.queue[len(c.queue)-1]) >= step/4 {
 		c.queue = append(c.queue, buffers.Get().(*[]byte))
+	} else {
+		c.room -= cap(*c.queue[len(c.queue)-1])
 	}
 	buf := c.queue[len(c.queue)-1]
 	start := len(*buf)
 	*buf = wire.Append(append(*buf, 0, 0, 0, 0), m)
 	binary.BigEndian.PutUint32((*buf)[start:], uint32(len(*buf)-start-4))
-	if c.queued += len(*buf) - start; !c.writing {
+	c.queued, c.room = c.queued+len(*buf)-start, c.room+cap(*buf)
+	if c.hold(&c.outgoing, c.room); !c.writing {
 		c.writing = true
 		go c.drain()
 	}
@@ -134,12 +169,39 @@ func (c *conn) drain() {
 		c.queue, c.queued = slices.Delete(c.queue, 0, 1), c.queued-len(*buf)
 		c.mu.Unlock()
 		err := c.write(*buf)
+		c.sending(-cap(*buf))
 		recycle(buf)
 		if c.mu.Lock(); err != nil {
 			c.shut()
 		}
 	}
 	c.writing = false
+}
+
+// hold tells the pool of a change. The caller holds the lock.
+func (c *conn) hold(h *holding, bytes int) {
+	if !c.closed {
+		c.limits.Pool.set(h, bytes)
+	}
+}
+
+// sending notes a change in the room taken for what is going out.
+func (c *conn) sending(change int) {
+	c.mu.Lock()
+	c.room += change
+	c.hold(&c.outgoing, c.room)
+	c.mu.Unlock()
+	c.limits.Pool.trim()
+}
+
+// receiving notes the room taken for the message that is coming in.
+func (c *conn) receiving(bytes int) {
+	if c.limits.Pool != nil {
+		c.mu.Lock()
+		c.hold(&c.incoming, bytes)
+		c.mu.Unlock()
+		c.limits.Pool.trim()
+	}
 }
 
 // buffers are shared, so that an idle connection holds none.
@@ -156,7 +218,10 @@ func (c *conn) write(out []byte) error {
 		c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
 		c.out.cork()
 		_, err := c.tls.Write(part)
-		if err = errors.Join(err, c.out.uncork()); err != nil {
+		sealed := c.out.size()
+		c.sending(sealed)
+		err = errors.Join(err, c.out.uncork())
+		if c.sending(-sealed); err != nil {
 			return err
 		}
 	}
@@ -164,6 +229,7 @@ func (c *conn) write(out []byte) error {
 }
 
 func (c *conn) Recv() (wire.Message, error) {
+	c.receiving(0)
 	if c.limits.Idle > 0 {
 		c.raw.SetReadDeadline(time.Now().Add(c.limits.Idle))
 	}
@@ -179,6 +245,7 @@ func (c *conn) Recv() (wire.Message, error) {
 	var buf []byte
 	for have := 0; have < size; have = len(buf) {
 		buf = append(buf, make([]byte, min(size-have, max(step, 4*have)))...)
+		c.receiving(len(buf))
 		if _, err := io.ReadFull(c.in, buf[have:]); err != nil {
 			return nil, err
 		}
@@ -187,6 +254,7 @@ func (c *conn) Recv() (wire.Message, error) {
 }
 
 func (c *conn) Close() error {
+	defer c.limits.Pool.leave(c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.shut()
@@ -194,6 +262,8 @@ func (c *conn) Close() error {
 
 // shut closes the socket without TLS's goodbye, which could block on a peer that does not read.
 func (c *conn) shut() error {
+	c.hold(&c.incoming, 0)
+	c.hold(&c.outgoing, 0)
 	c.closed, c.queue = true, nil
 	return c.raw.Close()
 }

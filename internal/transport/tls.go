@@ -78,7 +78,7 @@ func handshake(ctx context.Context, raw net.Conn, cfg *tls.Config, side func(net
 			c.remote.Key = record.PublicKey(key)
 		}
 	}
-	c.in = bufio.NewReader(c.tls)
+	c.in = bufio.NewReader(plaintext{c})
 	return c, nil
 }
 
@@ -129,7 +129,7 @@ func NewAcceptor(registry record.Digest, key record.PrivateKey, shards []int, li
 	return &Acceptor{config(&key, protocols...), shards, limits}
 }
 
-// Accept shakes hands on a new TCP connection, which it closes on failure.
+// Accept shakes hands on a new TCP connection, which it closes on failure. Otherwise the caller must close the Conn.
 func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, error) {
 	c, err := handshake(ctx, raw, a.config, tls.Server)
 	if err != nil {
@@ -137,6 +137,10 @@ func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, error) {
 	}
 	c.remote.Shard = a.shards[c.remote.Shard]
 	c.limits = a.limits(c.remote)
+	c.limits.Pool.join(c)
+	if c.limits.Idle > 0 {
+		limitUnsent(raw)
+	}
 	return c, nil
 }
 
