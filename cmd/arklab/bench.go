@@ -43,6 +43,7 @@ answer, check the promises, and stop the cluster. The exit status is not 0 if th
 	flags.StringVar(&f.genesis, "genesis", "", "drive the running cluster of this genesis `FILE`")
 	flags.StringVar(&f.part, "part", "0/1", "with --genesis, offer only part `I/N` of the load, I from 0")
 	flags.Float64Var(&f.startAt, "start-at", 0, "begin the first phase at this `UNIXTIME`, as the other parts do")
+	flags.BoolVar(&f.OneMirror, "one-mirror", false, "with --genesis, let each client reach one standalone mirror and no operator: for lookups only")
 	return cmd
 }
 
@@ -58,13 +59,18 @@ func (f *benchFlags) complete(args []string) (err error) {
 	}
 	f.Scale, f.StartAt, f.Tag = f.workload.scale, unixTime(f.startAt), "0"
 	if f.genesis == "" {
+		if f.OneMirror {
+			return errors.New("--one-mirror needs --genesis")
+		}
 		return nil
 	}
 	// Each run against one registry needs names of its own, and its parts the same ones.
 	if f.Tag = strconv.FormatInt(time.Now().UnixMilli(), 36); f.startAt != 0 {
 		f.Tag = strconv.FormatInt(f.StartAt.UnixMilli(), 36)
 	}
-	f.Genesis, err = cluster.ReadGenesis(f.genesis)
+	if f.Genesis, err = cluster.ReadGenesis(f.genesis); err == nil && f.OneMirror && len(f.Genesis.Mirrors) == 0 {
+		return fmt.Errorf("--one-mirror: %s lists no mirrors", f.genesis)
+	}
 	return err
 }
 

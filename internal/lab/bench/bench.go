@@ -37,10 +37,11 @@ type Config struct {
 	Scale   float64
 
 	// Genesis, if set, is a registry that is already running.
-	Genesis *roster.Genesis
-	Part    load.Part
-	StartAt time.Time // zero for as soon as possible
-	Tag     string
+	Genesis   *roster.Genesis
+	Part      load.Part
+	StartAt   time.Time // zero for as soon as possible
+	Tag       string
+	OneMirror bool // as in load.Config
 
 	HistoryPath  string
 	HistoryShare float64
@@ -128,10 +129,14 @@ func (r *run) connect(ctx context.Context, matrix *wan.Matrix) (err error) {
 		}
 	}
 	r.load, err = load.New(ctx, load.Config{
-		Workload: r.workload, Genesis: r.Genesis, WAN: matrix, Part: r.Part, Tag: r.Tag, Shared: shared, Checker: r.checker, History: r.history,
+		Workload: r.workload, Genesis: r.Genesis, WAN: matrix, Part: r.Part, Tag: r.Tag, Shared: shared, OneMirror: r.OneMirror,
+		Checker: r.checker, History: r.history,
 	})
 	if err != nil {
 		return err
+	}
+	if r.Part.Count == 1 { // so the load shares its cores with the operators
+		r.load.Presign()
 	}
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/internal/transport"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -54,9 +56,11 @@ type Config struct {
 	// Tag goes into the names that are claimed, to keep runs against one registry apart.
 	Tag string
 	// Shared means that the registry has had other writers, so a preloaded name may have moved on.
-	Shared  bool
-	Checker *check.Checker
-	History *check.History
+	Shared bool
+	// OneMirror lets each client reach one standalone mirror and nothing else, so that no lookup spills over to an operator.
+	OneMirror bool
+	Checker   *check.Checker
+	History   *check.History
 }
 
 // A Load is a load generator.
@@ -65,11 +69,12 @@ type Load struct {
 	Network  *wan.Network
 	Recorder *report.Recorder
 
-	id      record.Digest
-	clients []*client.Client
-	rogue   *rogue
-	names   names
-	start   time.Time
+	id        record.Digest
+	clients   []*client.Client
+	rogue     *rogue
+	names     names
+	start     time.Time
+	presigned map[claimant]presigned
 
 	inFlight atomic.Int64
 	late     atomic.Uint64
@@ -88,7 +93,11 @@ func New(ctx context.Context, cfg Config) (*Load, error) {
 	for place := cfg.Part.Index; place < places; place += cfg.Part.Count {
 		city, genesis := place*cities/places, *cfg.Genesis
 		genesis.Mirrors = nil
-		c, err := client.Dial(ctx, client.Config{Genesis: &genesis, Mirrors: l.mirrorsFor(city, place*len(cfg.Genesis.Mirrors)/places), Dial: l.Network.Dialer(city, true)})
+		mirrors, dial := l.mirrorsFor(city, place*len(cfg.Genesis.Mirrors)/places), l.Network.Dialer(city, true)
+		if cfg.OneMirror {
+			dial = only(mirrors[0], dial)
+		}
+		c, err := client.Dial(ctx, client.Config{Genesis: &genesis, Mirrors: mirrors, Dial: dial})
 		if err != nil {
 			return nil, err
 		}
@@ -99,6 +108,15 @@ func New(ctx context.Context, cfg Config) (*Load, error) {
 		l.rogue = newRogue(ctx, cfg.Genesis, l.Network.Dialer(cfg.Part.Index*cities/places, true))
 	}
 	return l, nil
+}
+
+func only(allowed string, dial transport.DialFunc) transport.DialFunc {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr != allowed {
+			return nil, errors.New("not this client's mirror")
+		}
+		return dial(ctx, addr)
+	}
 }
 
 // mirrorsFor returns the three standalone mirrors nearest to a city. Among equals, first comes first.
@@ -122,8 +140,10 @@ func (l *Load) Client() *client.Client { return l.clients[0] }
 func (l *Load) Connect(ctx context.Context) error {
 	var group errgroup.Group
 	for _, c := range l.clients {
-		group.Go(func() error {
-			err := c.Connect(ctx)
+		group.Go(func() (err error) {
+			if !l.OneMirror {
+				err = c.Connect(ctx)
+			}
 			var lookups sync.WaitGroup
 			for i := range 8 * l.Genesis.Roster.Shards() {
 				lookups.Go(func() { c.Lookup(ctx, workload.Name(absentPrefix, i)) })
