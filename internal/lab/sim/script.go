@@ -76,9 +76,13 @@ func (w *world) calm() {
 	for _, o := range w.operators {
 		o.relieve()
 	}
-	// One who has lost its memory and four silent liars are five faults, so the liars must first help it back.
+	// One who has lost its memory and four silent liars are five faults, so the liars must first help it back. With fewer
+	// faults it must recover without them.
 	if w.rosterChange != nil || w.amnesiacs() > 0 {
-		w.adversary.mood = helpful
+		if w.adversary.mood = helpful; w.rosterChange == nil && w.amnesiacs()+w.adversary.seats.Len() <= w.size.Liars() {
+			w.note("recoveries without the liars' help")
+			w.adversary.mood = silent
+		}
 		w.await(func() string {
 			if w.rosterChange != nil && w.referee.newest(w.rosterChange.Name) == nil && w.chance(0.2) {
 				w.submit(w.rosterChange, w.size.All(), 0)
