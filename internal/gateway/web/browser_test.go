@@ -65,7 +65,6 @@ func TestPage(t *testing.T) {
 	b.lookUp("<b>", ".verdict.warn", "Not a name")
 
 	t.Log("the live view")
-	provoke(t, owner)
 	b.match("#agreement", "(9|1[0-3]) of 13 in step")
 	b.expect("#convictions", "4 operators caught lying")
 	b.holds(fmt.Sprintf(`[...document.querySelectorAll('#evidence b')].every(b => %s.some(seat => b.textContent == 'operator-' + seat))`, must(json.Marshal(liars))))
@@ -137,23 +136,6 @@ func startCluster(t *testing.T) *inproc.Cluster {
 		l.Start()
 	}
 	return cluster
-}
-
-// provoke gives the liars writes to lie about until all have been caught: operators need not notice every lie.
-func provoke(t *testing.T, c *client.Client) {
-	key := record.GenerateKey()
-	for i := range 100 {
-		caught := roster.Set(0)
-		for _, e := range must(c.Evidence(t.Context())) {
-			caught = caught.With(e.Seat())
-		}
-		if caught.Len() >= len(liars) {
-			return
-		}
-		must(c.Claim(t.Context(), fmt.Sprint("bait", i), record.Sole(key.Public()), nil, key))
-		time.Sleep(200 * time.Millisecond)
-	}
-	t.Fatal("the liars are never caught")
 }
 
 func must[T any](value T, err error) T {
