@@ -69,12 +69,11 @@ type Load struct {
 	Network  *wan.Network
 	Recorder *report.Recorder
 
-	id        record.Digest
-	clients   []*client.Client
-	rogue     *rogue
-	names     names
-	start     time.Time
-	presigned map[claimant]presigned
+	id      record.Digest
+	clients []*client.Client
+	rogue   *rogue
+	names   names
+	start   time.Time
 
 	inFlight atomic.Int64
 	late     atomic.Uint64
