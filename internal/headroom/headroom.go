@@ -14,6 +14,8 @@ import (
 
 const (
 	leastPercent = 25
+	// perTraced makes room in a rush, when there are many open slots to trace at each collection.
+	perTraced = 3
 	// smallestHeap is the heap that the runtime assumes at least, when it applies the percentage.
 	smallestHeap = 4 << 20
 )
@@ -33,8 +35,9 @@ func TuneFor(leastBytes uint64) {
 
 // adjust runs again after each collection.
 func adjust(leastBytes uint64) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(live)
-	debug.SetGCPercent(max(leastPercent, int(100*leastBytes/max(live[0].Value.Uint64(), smallestHeap))))
+	room := max(leastBytes, perTraced*live[1].Value.Uint64())
+	debug.SetGCPercent(max(leastPercent, int(100*room/max(live[0].Value.Uint64(), smallestHeap))))
 	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust(leastBytes) }, struct{}{})
 }

@@ -13,6 +13,14 @@ import (
 // Newest returns a name's leaf, or the zero Leaf, from memory. It is certified, and as of Checkpoint or later.
 func (l *Ledger) Newest(name record.NameHash) cert.Leaf { return l.find(name).Leaf }
 
+// Warm makes Newest quicker for these records' names, if it is called soon.
+func (l *Ledger) Warm(records []*record.Record) {
+	l.finding.RLock()
+	defer l.finding.RUnlock()
+	for range l.tree.Warming(len(records), func(i int) record.NameHash { return records[i].Slot().Name }) {
+	}
+}
+
 func (l *Ledger) find(name record.NameHash) tree.Entry {
 	l.finding.RLock()
 	defer l.finding.RUnlock()

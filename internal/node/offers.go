@@ -20,10 +20,12 @@ const (
 	maxFetches    = 2 * roster.MaxSeats
 	fetchTries    = 3
 
-	// Owners' signatures are verified in batches, which are worth waiting a moment for.
-	gatherChecks = 8 * time.Millisecond
-	fullChecks   = 256
-	maxChecking  = 6 // batches at once
+	// Owners' signatures are verified in batches. After each, the next gathers for longer the larger that one was.
+	gatherPerCheck = 200 * time.Microsecond
+	longestGather  = 24 * time.Millisecond
+	fullChecks     = 768
+	checksOverdue  = 80 * time.Millisecond
+	maxChecking    = 6 // batches at once
 )
 
 var rosterName = record.HashName(record.RosterName)
@@ -102,7 +104,10 @@ func (n *Node) crowded(s *slot, o *offer) bool {
 
 // begin casts the round-0 vote for the first valid record, or sets about finding which that is.
 func (n *Node) begin(s *slot) {
-	if s.isCheckpoint() || s.checking > 0 {
+	if len(s.offers) > 0 && s.vouchedFor(s.offers[0]) {
+		s.Begin(s, s.offers[0].digest)
+	}
+	if s.Active() || s.isCheckpoint() || s.checking > 0 {
 		return
 	}
 	for _, o := range s.offers {
@@ -119,11 +124,23 @@ func (n *Node) begin(s *slot) {
 	}
 }
 
+// vouchedFor takes a claim as valid once 5 operators have named it, since one of them is honest. So the busier an operator
+// is, the fewer signatures it has to check. A change to a name is never taken on trust: not even 5 liars can forge one.
+func (s *slot) vouchedFor(o *offer) bool {
+	if (o.state == unchecked || o.state == checking) && o.record != nil && s.ID.Version == 1 && s.Backers(o.digest).Len() >= s.n.size.OneHonest() {
+		o.state = valid
+		return true
+	}
+	return false
+}
+
 // Holds implements agree.Host.
 func (s *slot) Holds(digest record.Digest) bool {
 	switch o := s.find(digest); {
 	case o == nil:
 		s.n.want(s, digest, s.n.now)
+	case s.vouchedFor(o):
+		return true
 	case o.state == unchecked && o.draft != nil:
 		s.n.checkDraft(s, o)
 	case o.state == unchecked:
@@ -203,13 +220,14 @@ func (n *Node) wantPredecessor(s *slot) {
 type checks struct {
 	queues  [2][]check // from senders in good standing, and from suspects
 	running [2]int
-	last    time.Duration
+	due     time.Duration // when the next batch has gathered for long enough
 }
 
 type check struct {
-	slot  *slot
-	offer *offer
-	prev  *record.Record
+	slot   *slot
+	offer  *offer
+	prev   *record.Record
+	queued time.Duration
 }
 
 func (n *Node) check(s *slot, o *offer) {
@@ -229,36 +247,51 @@ func (n *Node) check(s *slot, o *offer) {
 	}
 	o.state = checking
 	s.checking++
-	n.checks.queues[lane] = append(n.checks.queues[lane], check{s, o, prev})
+	n.checks.queues[lane] = append(n.checks.queues[lane], check{s, o, prev, n.now})
 }
 
+// dispatchChecks starts on the queues. One worker keeps up with a rush. If it falls behind, the machine is busy, and it is
+// best that the queue waits a little for other operators' votes to shorten it.
 func (n *Node) dispatchChecks() (wake time.Duration) {
 	c := &n.checks
-	for lane, workers := range [2]int{maxChecking, 1} {
-		for len(c.queues[lane]) > 0 && c.running[lane] < workers {
-			if lane == 0 && len(c.queues[lane]) < fullChecks && n.now < c.last+gatherChecks {
-				wake = c.last + gatherChecks
+	for lane := range c.queues {
+		for len(c.queues[lane]) > 0 {
+			if c.running[lane] > 0 && (lane == 1 || c.running[lane] == maxChecking || n.now < c.queues[lane][0].queued+checksOverdue) {
 				break
 			}
-			size := min(len(c.queues[lane]), fullChecks)
-			batch := c.queues[lane][:size:size]
-			if c.queues[lane] = c.queues[lane][size:]; len(c.queues[lane]) == 0 {
-				c.queues[lane] = nil
+			if lane == 0 && len(c.queues[lane]) < fullChecks && n.now < c.due {
+				break
 			}
-			if c.running[lane]++; lane == 0 {
-				c.last = n.now
-			}
-			var errs []error
-			n.background(func() (err error) { errs, err = n.verifyRecords(batch); return err }, func() {
-				c.running[lane]--
-				n.checked(batch, errs)
-			})
+			n.runChecks(lane)
 		}
 	}
-	if wake == 0 {
-		return agree.Never
+	if len(c.queues[0]) > 0 && c.running[0] == 0 {
+		return c.due
 	}
-	return wake
+	return agree.Never
+}
+
+func (n *Node) runChecks(lane int) {
+	c := &n.checks
+	queue, batch := c.queues[lane], make([]check, 0, min(len(c.queues[lane]), fullChecks))
+	for ; len(queue) > 0 && len(batch) < fullChecks; queue[0], queue = (check{}), queue[1:] {
+		if next := queue[0]; next.offer.state == checking {
+			batch = append(batch, next)
+		} else {
+			next.slot.checking--
+		}
+	}
+	if c.queues[lane] = queue; len(batch) == 0 {
+		return
+	}
+	if c.running[lane]++; lane == 0 {
+		c.due = n.now + min(time.Duration(len(batch))*gatherPerCheck, longestGather)
+	}
+	var errs []error
+	n.background(func() (err error) { errs, err = n.verifyRecords(batch); return err }, func() {
+		c.running[lane]--
+		n.checked(batch, errs)
+	})
 }
 
 // verifyRecords runs beside the Node.
@@ -290,7 +323,9 @@ func (n *Node) verifyRecords(batch []check) ([]error, error) {
 
 func (n *Node) checked(batch []check, errs []error) {
 	for i, c := range batch {
-		c.slot.checking--
+		if c.slot.checking--; c.offer.state != checking {
+			continue
+		}
 		switch o := c.offer; errs[i] {
 		case nil:
 			o.state = valid

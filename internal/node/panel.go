@@ -66,7 +66,7 @@ func (n *Node) probe(s *slot) time.Duration {
 		if p.late <<= 1; missing.Has(seat) {
 			p.late |= 1
 		}
-		if bits.OnesCount32(p.late) > 20 {
+		if p.lateness += (float64(p.late&1) - p.lateness) / 512; bits.OnesCount32(p.late) > 20 {
 			s.Blame(roster.Set(0).With(seat))
 		}
 	}
@@ -83,14 +83,23 @@ func (n *Node) present() (seats roster.Set) {
 	return seats
 }
 
+// suspects returns the convicted and the silent, and the worst of the blamed. Under strain everyone is late at times, and
+// with more complaints than there can be liars, one of those could take an honest operator's place on the panel.
 func (n *Node) suspects() roster.Set {
-	seats := n.convicted() | n.size.All()&^n.present()
-	for seat := range int(n.size) {
-		if n.now < n.peers[seat].blamedUntil {
-			seats = seats.With(seat)
+	seats := (n.convicted() | n.size.All()&^n.present()).Without(n.self)
+	for seats.Len() < n.size.Liars() {
+		worst := -1
+		for seat := range (n.size.All() &^ seats).Seats() {
+			if p := &n.peers[seat]; n.now < p.blamedUntil && (worst < 0 || p.lateness > n.peers[worst].lateness) {
+				worst = seat
+			}
 		}
+		if worst < 0 {
+			break
+		}
+		seats = seats.With(worst)
 	}
-	return seats.Without(n.self)
+	return seats
 }
 
 // sendToSome sends m to so many peers out of a set. It draws lots: if they took turns, liars could see to it that whoever

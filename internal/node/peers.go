@@ -28,7 +28,8 @@ type peer struct {
 	current     bool   // it has been sent every batch that still matters
 	stamp, echo uint64 // the last of its own, and of this operator's, in its pulses
 
-	late                    uint32 // one bit for each of the last probes
+	late                    uint32  // one bit for each of the last probes
+	lateness                float64 // the share of many more
 	blamedUntil, blameLasts time.Duration
 	complaints              [roster.MaxSeats]time.Duration // until when its complaint about each of the others stands
 

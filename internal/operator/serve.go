@@ -234,6 +234,7 @@ func (o *Operator) submit(s *session, m *wire.Submit) {
 	s.Requests.Charge(len(m.Records) - len(records)) // each refusal is as much work as a message
 	if len(records) > 0 {
 		o.request(s, o.writes, func() {
+			o.ledger.Warm(records)
 			for _, r := range records {
 				o.node.Submit(s, r)
 			}

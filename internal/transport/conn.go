@@ -233,7 +233,7 @@ func (c *conn) Recv() (wire.Message, error) {
 	if c.limits.Idle > 0 {
 		c.raw.SetReadDeadline(time.Now().Add(c.limits.Idle))
 	}
-	prefix, err := c.in.Peek(4)
+	prefix, err := c.in.Peek(5)
 	if err != nil {
 		return nil, err
 	}
@@ -241,10 +241,16 @@ func (c *conn) Recv() (wire.Message, error) {
 	if size < 0 || size > c.limits.Message {
 		return nil, fmt.Errorf("%w: a message of %d bytes", record.ErrTooLarge, size)
 	}
-	c.in.Discard(4)
 	var buf []byte
+	if !wire.Keeps(prefix[4]) {
+		borrowed := buffers.Get().(*[]byte)
+		buf = *borrowed
+		defer func() { *borrowed = buf; recycle(borrowed) }()
+	}
+	c.in.Discard(4)
 	for have := 0; have < size; have = len(buf) {
-		buf = append(buf, make([]byte, min(size-have, max(step, 4*have)))...)
+		more := min(size-have, max(step, 4*have))
+		buf = slices.Grow(buf, more)[:have+more]
 		c.receiving(len(buf))
 		if _, err := io.ReadFull(c.in, buf[have:]); err != nil {
 			return nil, err

@@ -36,7 +36,18 @@ func Append(buf []byte, m Message) []byte {
 	return codec.Append(append(buf, typeByte[reflect.TypeOf(m)]), m)
 }
 
-// Decode returns the message in buf, which it keeps.
+// Keeps reports whether a message of this type may hold on to the bytes that it is decoded from. The most frequent do not.
+func Keeps(typ byte) bool {
+	if int(typ) < len(types) {
+		switch types[typ].(type) {
+		case *Batch, *Pulse, *Question, *Statement, *Ask, *Watch, *Want, *Refusal:
+			return false
+		}
+	}
+	return true
+}
+
+// Decode returns the message in buf, which it may keep.
 func Decode(buf []byte) (Message, error) {
 	if len(buf) == 0 || buf[0] == 0 || int(buf[0]) >= len(types) {
 		return nil, errors.Join(codec.ErrMalformed, errors.New("unknown message type"))

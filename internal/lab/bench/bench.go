@@ -135,6 +135,9 @@ func (r *run) connect(ctx context.Context, matrix *wan.Matrix) (err error) {
 	if err != nil {
 		return err
 	}
+	if r.Part.Count == 1 { // so the load shares its cores with the operators
+		r.load.Presign()
+	}
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	if err := r.load.Connect(connecting); err != nil {

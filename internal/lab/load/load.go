@@ -69,11 +69,12 @@ type Load struct {
 	Network  *wan.Network
 	Recorder *report.Recorder
 
-	id      record.Digest
-	clients []*client.Client
-	rogue   *rogue
-	names   names
-	start   time.Time
+	id        record.Digest
+	clients   []*client.Client
+	rogue     *rogue
+	names     names
+	start     time.Time
+	presigned map[claimant]presigned
 
 	inFlight atomic.Int64
 	late     atomic.Uint64

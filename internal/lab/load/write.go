@@ -68,17 +68,25 @@ func (l *Load) prepare(c int, m manner, content record.Content, key record.Priva
 }
 
 func (s *sender) prepareClaim(c int, name string, holder uint64) *write {
-	l, key := s.Load, s.Workload.Key(name, holder)
-	content := record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public()), Data: s.Workload.AppendData(nil, name, holder)}
-	return l.prepare(c, s.manner(), content, key, func(won *record.Record) {
+	l, m := s.Load, s.manner()
+	var content record.Content
+	settled := func(won *record.Record) {
 		if won != nil && won.Owner.Equal(content.Owner) {
 			l.names.add(owner{name: name, version: 1, digest: won.Digest(), holder: holder})
 		}
-	})
+	}
+	if ready, ok := l.presigned[claimant{record.HashName(name), holder}]; ok && m != doubleSigning {
+		content = l.claimContent(name, holder, ready.key)
+		signed, _ := content.With([]record.Share{{Signature: ready.signature}}) // it was well formed when it was signed
+		return &write{Load: l, client: c, manner: m, record: signed, settled: settled}
+	}
+	key := l.Workload.Key(name, holder)
+	content = l.claimContent(name, holder, key.Public())
+	return l.prepare(c, m, content, key, settled)
 }
 
 func (s *sender) claim(i int) {
-	w := s.prepareClaim(s.anyClient(), workload.Name(fmt.Sprintf("new-%s-%d-", s.Tag, s.phase), i), 0)
+	w := s.prepareClaim(s.anyClient(), s.freshName(s.phase, i), 0)
 	s.wait()
 	w.begin(s.ticket(report.ClaimUncontested))
 }
@@ -91,12 +99,12 @@ func races(p *workload.Phase) int {
 
 // race starts this part's claimants of one name together, each in the next city.
 func (s *sender) race(i int) {
-	name := workload.Name(fmt.Sprintf("%s%s-%d-", contestedPrefix, s.Tag, s.phase), i)
+	name := s.contestedName(s.phase, i)
 	first, c := i*claimants(s.rates), s.anyClient()
 	var writes []*write
-	for claimant := first; claimant < min(first+claimants(s.rates), during(s.rates, s.rates.ContestedClaims)); claimant++ {
-		if s.Part.owns(claimant) {
-			writes = append(writes, s.prepareClaim((c+len(writes))%len(s.clients), name, uint64(claimant-first)<<32))
+	for k := first; k < min(first+claimants(s.rates), during(s.rates, s.rates.ContestedClaims)); k++ {
+		if s.Part.owns(k) {
+			writes = append(writes, s.prepareClaim((c+len(writes))%len(s.clients), name, uint64(k-first)<<32))
 		}
 	}
 	s.wait()
