@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // One vote makes every operator work on a write, so under overload they must all turn away the same ones. Each says in its
@@ -37,6 +38,7 @@ type admission struct {
 	quorate  int     // slots that have had their ninth vote since the last review
 	rate     float64 // of those, each second
 	reviewed time.Duration
+	outage   time.Duration // when there was last no quorum
 
 	declined, declinedBefore map[record.Digest]declined
 }
@@ -47,14 +49,18 @@ type declined struct {
 }
 
 func (n *Node) reviewLoad() {
+	a := &n.admission
+	// Without a quorum, writes wait however light the load. They may queue up to the bound, and go through when it is back.
+	if n.active().Len() < n.size.Quorum() {
+		a.steady, a.outage = 0, n.now
+	}
 	var total time.Duration
 	waiting := 0
 	for _, s := range n.open {
-		if _, quorate := s.Voters(); quorate == 0 && s.Round() == 0 && s.takenAt != 0 && (s.counted || s.checking > 0) {
+		if _, quorate := s.Voters(); quorate == 0 && s.Round() == 0 && s.takenAt > a.outage && (s.counted || s.checking > 0) {
 			waiting, total = waiting+1, total+min(n.now-s.takenAt, 2*tolerableWait)
 		}
 	}
-	a := &n.admission
 	elapsed := (n.now - a.reviewed).Seconds()
 	a.rate += (float64(a.quorate)/elapsed - a.rate) * min(1, 2*elapsed)
 	a.quorate, a.reviewed = 0, n.now
@@ -71,13 +77,22 @@ func (n *Node) reviewLoad() {
 	a.own = int(wire.ShedAll * max(0, min(1, max(shed, 3*backlog-2))))
 
 	shares := []int{a.own}
-	for seat := range (n.present() & n.view.Awaited).Without(n.self).Seats() {
-		if n.peers[seat].live {
-			shares = append(shares, n.peers[seat].shed)
-		}
+	for seat := range (n.active() & n.view.Awaited).Without(n.self).Seats() {
+		shares = append(shares, n.peers[seat].shed)
 	}
 	slices.Sort(shares)
 	a.agreed = shares[max(0, min(len(shares)/2, len(shares)-n.size.OneHonest()))] // never the liars' word alone
+}
+
+// active returns this operator and the present peers that take part.
+func (n *Node) active() roster.Set {
+	seats := n.present()
+	for seat := range seats.Without(n.self).Seats() {
+		if !n.peers[seat].live {
+			seats = seats.Without(seat)
+		}
+	}
+	return seats
 }
 
 // admits reports whether a new write is taken on.

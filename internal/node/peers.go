@@ -111,8 +111,8 @@ func (n *Node) hearPulse(seat int, m *wire.Pulse) {
 // keepingUp returns the peers that take part, and have read what was sent to them a moment ago. Saying things again to
 // the others would only put them further behind.
 func (n *Node) keepingUp() (seats roster.Set) {
-	for seat := range n.present().Without(n.self).Seats() {
-		if p := &n.peers[seat]; p.live && int64(p.echo) > (n.now-maxEchoLag).Milliseconds() {
+	for seat := range n.active().Without(n.self).Seats() {
+		if int64(n.peers[seat].echo) > (n.now - maxEchoLag).Milliseconds() {
 			seats = seats.With(seat)
 		}
 	}
