@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ const (
 	firstHelpers = 2
 	// maxItems keeps an answer far below the largest message, even if each item has a certificate.
 	maxItems = 512
+	// maxReadAhead bounds the bytes of the records that wait for statements.
+	maxReadAhead = 32 << 20
 )
 
 // A reply is an operator's statement, unverified, or its reason for giving none.
@@ -63,6 +66,8 @@ type question struct {
 	tree    merkle.Tree
 	byAsk   [][]entry
 	open    []*entry // in the order of the asks
+	fetched bool     // their records have been read,
+	bytes   int64    // and are so large
 
 	owed    [roster.MaxSeats]atomic.Bool // each sending allows one reply, so no operator can crowd out another's
 	replies chan reply
@@ -107,8 +112,10 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 	}
 	q.message.Checkpoint = checkpoint.Number
 	q.send()
-	// The hashing and the reads from disk are done while the question travels.
-	if q.tree = q.message.Tree(); q.prove(q.open) != nil {
+	// The hashing, and the reads from disk if there is room for them, are done while the question travels.
+	q.tree = q.message.Tree()
+	defer func() { q.readAhead.Add(-q.bytes) }()
+	if q.fetch(maxReadAhead) != nil {
 		return wire.NotReady
 	}
 	size, began, helpers := q.Verifier.Size(), time.Now(), firstHelpers
@@ -119,6 +126,9 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 		quorum := q.dropOutdated() >= size.Quorum()
 		if quorum {
 			newCheckpoint, newRecord = q.Ledger.Changed(), q.recent.changed()
+			if q.fetch(math.MaxInt64) != nil {
+				return wire.NotReady
+			}
 			if q.settle(); len(q.open) == 0 {
 				return 0
 			}
@@ -157,6 +167,26 @@ func (q *question) send() {
 
 func from(seat int) func(*cert.Statement) bool {
 	return func(s *cert.Statement) bool { return s.Seat == seat }
+}
+
+// fetch proves every entry for the first time, unless all questions together already hold so many bytes of records.
+func (q *question) fetch(limit int64) (err error) {
+	if q.fetched {
+		return nil
+	}
+	q.inTurn(func() {
+		if q.fetched = q.readAhead.Load() < limit; !q.fetched {
+			return
+		}
+		err = q.prove(q.open)
+		for _, e := range q.open {
+			if e.item.Record != nil {
+				q.bytes += int64(len(e.item.Record.Bytes()))
+			}
+		}
+		q.readAhead.Add(q.bytes)
+	})
+	return err
 }
 
 // prove takes the entries' records and paths from the ledger's newest checkpoint.

@@ -28,6 +28,7 @@ const (
 	// maxNames and maxQuestions bound what is under way. With statements 300 ms away they allow 200,000 lookups a second.
 	maxNames     = 1 << 16
 	maxQuestions = 2048
+	maxReading   = 8
 	// A source with so few names under way is served even beyond those bounds, up to twice, so that no flood shuts it out.
 	fewNames = 16
 	// historyCost is how many lookups a request for history counts as, besides one for each record returned.
@@ -51,16 +52,18 @@ type ServiceConfig struct {
 // A Service serves one shard's reads.
 type Service struct {
 	ServiceConfig
-	loop   pace.Loop
-	links  []*link
-	recent *recent
-	pages  *pages
+	loop    pace.Loop
+	links   []*link
+	recent  *recent
+	pages   *pages
+	reading chan struct{} // holds a token for each read in its turn
 	// announced, if set before Run, is given the checkpoints that operators announce, unverified.
 	announced func(*cert.CertifiedCheckpoint)
 
 	lastID uint64 // of a question; only the loop uses it
 
 	answered, refused, asked atomic.Uint64 // names, names and questions
+	readAhead                atomic.Int64  // bytes of records that questions hold
 
 	mu        sync.Mutex
 	gathered  []*ask
@@ -83,7 +86,7 @@ func NewService(cfg ServiceConfig) *Service {
 	}
 	s := &Service{
 		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(), pages: newPages(cfg.Ledger, cfg.CatchUpBytes),
-		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{},
+		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{}, reading: make(chan struct{}, maxReading),
 	}
 	for seat := range cfg.Verifier.Size().All().Seats() {
 		s.links = append(s.links, &link{service: s, seat: seat})
@@ -119,9 +122,9 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 			conn.Send(refusal(m.ID, reason))
 		}
 	case *wire.Peek:
-		conn.Send(s.peek(m, source))
+		s.inTurn(func() { conn.Send(s.peek(m, source)) })
 	case *wire.GetHistory:
-		conn.Send(s.history(m, source))
+		s.inTurn(func() { conn.Send(s.history(m, source)) })
 	case *wire.GetRosters:
 		conn.Send(&wire.Rosters{ID: m.ID, Changes: s.Verifier.Changes(m.After)})
 	case *wire.Follow:
@@ -135,6 +138,14 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 		return false
 	}
 	return true
+}
+
+// inTurn runs a read when few others are running. Thousands at once would each hold a reply that no pool has counted yet,
+// and leave the rest of the process little of the processor.
+func (s *Service) inTurn(read func()) {
+	s.reading <- struct{}{}
+	defer func() { <-s.reading }()
+	read()
 }
 
 // Forget drops what is held for a connection that has closed.

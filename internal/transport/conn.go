@@ -229,7 +229,9 @@ func (c *conn) write(out []byte) error {
 }
 
 func (c *conn) Recv() (wire.Message, error) {
-	c.receiving(0)
+	if c.receiving(0); c.isClosed() {
+		return nil, net.ErrClosed // what it sent ahead is not worth answering
+	}
 	if c.limits.Idle > 0 {
 		c.raw.SetReadDeadline(time.Now().Add(c.limits.Idle))
 	}
@@ -251,12 +253,18 @@ func (c *conn) Recv() (wire.Message, error) {
 	for have := 0; have < size; have = len(buf) {
 		more := min(size-have, max(step, 4*have))
 		buf = slices.Grow(buf, more)[:have+more]
-		c.receiving(len(buf))
+		c.receiving(cap(buf))
 		if _, err := io.ReadFull(c.in, buf[have:]); err != nil {
 			return nil, err
 		}
 	}
 	return wire.Decode(buf)
+}
+
+func (c *conn) isClosed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.closed
 }
 
 func (c *conn) Close() error {

@@ -31,21 +31,20 @@ func eachServer(t *testing.T, test func(r *rig, addr string)) {
 // get back in.
 func TestConnections(t *testing.T) {
 	eachServer(t, func(r *rig, addr string) {
-		var kind atomic.Int64
-		r.attack(addr, r.limits.Connections*5/4, 1, func(conn net.Conn) {
-			switch kind.Add(1) % 8 {
-			case 0: // says nothing
-			case 1: // starts a hello that never ends
-				r.write(conn, []byte{22, 3, 1, 0x40, 0, 1, 0, 0xff, 0xff})
-			default:
-				conn = r.secure(conn)
-				r.write(conn, frames(&wire.Follow{}))
-			}
+		r.attack(addr, r.limits.Connections*9/8, 1, func(raw net.Conn) {
+			conn := r.secure(raw)
+			r.write(conn, frames(&wire.Follow{}))
 			io.Copy(io.Discard, conn)
 		})
+		for _, opening := range [][]byte{nil, {22, 3, 1, 0x40, 0, 1, 0, 0xff, 0xff}} { // silence, and a hello that never ends
+			r.attack(addr, r.limits.Connections/16, 1, func(conn net.Conn) {
+				r.write(conn, opening)
+				io.Copy(io.Discard, conn)
+			})
+		}
 		r.pause(time.Second)
 		r.Restart(1)
-		r.survive()
+		r.survive(0)
 	})
 }
 
@@ -56,14 +55,14 @@ func TestSlowReaders(t *testing.T) {
 		history := frames(&wire.GetHistory{ID: 2, Slot: record.Slot{Name: big, Version: 1}})
 		r.attack(addr, r.limits.Connections/8, 7, func(raw net.Conn) {
 			conn := r.secure(raw)
-			for range 8 {
+			for range 16 {
 				r.write(conn, slices.Concat(ask, slices.Repeat(history, 32)))
 				r.pause(100 * time.Millisecond)
 			}
 			<-r.ctx.Done()
 		})
-		r.await(r.limits.Connections * 7 * (len(ask) + 32*len(history)))
-		r.survive()
+		r.await(r.limits.Connections * 14 * (len(ask) + 32*len(history)))
+		r.survive(64 << 20)
 	})
 }
 
@@ -83,7 +82,7 @@ func TestUnfinishedMessages(t *testing.T) {
 			}
 		})
 		r.await(r.limits.Connections * 7 / 8 * len(message))
-		r.survive()
+		r.survive(16 << 20)
 	})
 }
 
@@ -126,7 +125,7 @@ func TestBadSignatures(t *testing.T) {
 		}
 		return append(records, make([][]byte, 100)...)
 	})
-	r.survive()
+	r.survive(64 << 20)
 }
 
 func TestValidClaims(t *testing.T) {
@@ -139,7 +138,7 @@ func TestValidClaims(t *testing.T) {
 		}
 		return records
 	})
-	r.survive()
+	r.survive(256 << 20)
 	t.Logf("%d hostile claims", made.Load())
 }
 
@@ -172,6 +171,6 @@ func TestReads(t *testing.T) {
 			r.attack(addr, 4, 4, r.repeat(next))
 		}
 		r.pause(time.Second)
-		r.survive()
+		r.survive(160 << 20)
 	})
 }

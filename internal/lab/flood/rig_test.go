@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,6 +43,7 @@ type rig struct {
 
 	ctx       context.Context // ends the flood
 	attackers sync.WaitGroup
+	sources   int          // addresses that they have used
 	sent      atomic.Int64 // bytes
 	calm      uint64       // memory in use before the flood
 }
@@ -121,7 +123,8 @@ func insist(t *testing.T, what string, try func(context.Context) error) (retries
 }
 
 // survive has clients that connect in the middle of the flood update, claim and look up, and then weighs the process.
-func (r *rig) survive() {
+// Besides connections and buffers it may hold so many bytes of work: lookups under way, open slots and the ledger.
+func (r *rig) survive(work int) {
 	r.Helper()
 	owner, claimant, reader := r.client(r.only(false, from(2, 2))), r.client(r.only(false, from(2, 3))), r.client(r.only(true, from(2, 4)))
 	peak, retries, began := memory(), 0, time.Now()
@@ -141,30 +144,33 @@ func (r *rig) survive() {
 	}
 	took, grown := time.Since(began), int(max(peak, memory(), r.calm)-r.calm)
 	r.Logf("9 honest calls in %v with %d retries; the attackers sent %d MiB; memory grew by %d MiB", took.Round(time.Millisecond), retries, r.sent.Load()>>20, grown>>20)
-	// Both ends of each connection are in this process. The rest is for lookups under way and for open slots.
-	if most := r.limits.BufferBytes + r.limits.Connections*(128<<10) + 160<<20; grown > most {
+	// Both ends of each connection are in this process.
+	if most := r.limits.BufferBytes + r.limits.Connections*(128<<10) + work; grown > most {
 		r.Errorf("memory grew by %d MiB, where %d are allowed", grown>>20, most>>20)
 	}
 }
 
+// memory returns what the collector found in use. The heap's size would also count the garbage made since, which in a
+// flood can be twice as much.
 func memory() uint64 {
 	runtime.GC()
 	runtime.GC() // empties the pools
-	var m runtime.MemStats
-	runtime.ReadMemStats(&m)
-	return m.HeapAlloc + m.StackInuse
+	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(used)
+	return used[0].Value.Uint64() + used[1].Value.Uint64()
 }
 
-// attack keeps up connections from some sources, and runs do on each. It returns once all have had a first try.
+// attack keeps up connections from some new sources, and runs do on each. It returns once all have had a first try.
 func (r *rig) attack(addr string, sources, each int, do func(net.Conn)) {
 	var tried sync.WaitGroup
 	defer tried.Wait()
 	for i := range sources * each {
 		tried.Add(1)
 		once := sync.OnceFunc(tried.Done)
+		source := from(3, 1+r.sources+i%sources)
 		r.attackers.Go(func() {
 			for r.ctx.Err() == nil {
-				conn, err := from(3, 1+i%sources)(r.ctx, addr)
+				conn, err := source(r.ctx, addr)
 				if once(); err == nil {
 					conn.(*net.TCPConn).SetReadBuffer(64 << 10)
 					conn.(*net.TCPConn).SetWriteBuffer(64 << 10)
@@ -177,11 +183,12 @@ func (r *rig) attack(addr string, sources, each int, do func(net.Conn)) {
 			}
 		})
 	}
+	r.sources += sources
 }
 
-// await returns when the attackers have sent so many bytes, or can send no more.
+// await returns when the attackers have sent most of so many bytes, or can send little more.
 func (r *rig) await(bytes int) {
-	for last := int64(-1); r.sent.Load() < int64(bytes) && r.sent.Load() > last; r.pause(500 * time.Millisecond) {
+	for last := int64(-bytes); r.sent.Load() < int64(bytes)*7/8 && r.sent.Load() > last+int64(bytes)/100; r.pause(500 * time.Millisecond) {
 		last = r.sent.Load()
 	}
 }
