@@ -126,6 +126,15 @@ func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (first bool, clash *
 	return t.seats.Len() == 1, nil
 }
 
+// Warm reads what hearing an entry of round 0 will touch, to bring it into the processor's cache.
+func (s *Slot) Warm(kind cert.Kind, seat int) int {
+	b := s.zero.ballot(min(kind, cert.Endorsement))
+	if b.source[seat] == nil && s.certificate == nil {
+		return int(b.heard) + int(b.index[seat])
+	}
+	return 0
+}
+
 // Unmoved reports that Step has nothing to do about an entry just heard. That is so for most entries of most slots.
 func (s *Slot) Unmoved(e *cert.Entry) bool {
 	return s.active && s.later == nil && s.certificate == nil && e.Round == 0 &&

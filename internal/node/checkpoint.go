@@ -45,6 +45,7 @@ type draft struct {
 	arrived time.Duration
 	records []*record.Record // of the listed slots, as far as they are decided
 	asked   int              // how many of the slots have been considered for fetching
+	wants   int              // and how many asked for
 	askedAt time.Duration
 	update  *ledger.Update
 }
@@ -187,6 +188,10 @@ func (n *Node) wantListed(s *slot, o *offer) {
 	if n.now < d.arrived+draftPatience+n.slack() || n.now < d.askedAt+draftRetry {
 		return
 	}
+	// If it lacks many, the others will likely do without it, and pages are a hundred times cheaper than certificates.
+	if d.wants >= 2*draftWants && n.now < d.arrived+firstNudge+n.slack() {
+		return
+	}
 	if d.asked == len(d.Slots) && n.now > d.askedAt+firstNudge/2 {
 		d.asked = 0
 	}
@@ -198,7 +203,7 @@ func (n *Node) wantListed(s *slot, o *offer) {
 	for wants := 0; wants < draftWants && d.asked < len(d.Slots) && backers != 0; d.asked++ {
 		if listed := n.slots[d.Slots[d.asked]]; listed == nil || listed.winner == nil {
 			n.sendToSome(1, backers, &wire.Want{Slot: d.Slots[d.asked]})
-			wants++
+			wants, d.wants = wants+1, d.wants+1
 		}
 		d.askedAt = n.now
 	}

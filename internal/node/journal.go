@@ -16,11 +16,13 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Each batch costs every peer and every client a signature to verify, so a busy operator signs one each batchEvery. One
-// that has been idle may sign batchBurst at once: enough for a lone write never to wait.
+// Each batch costs every peer and every client a signature to verify, so a busy operator pauses after each, for longer
+// the larger it was. One that has been idle may sign batchBurst at once: enough for a lone write never to wait.
 const (
-	batchEvery = 16 * time.Millisecond
-	batchBurst = 3
+	batchEvery    = 14 * time.Millisecond
+	pausePerEntry = 10 * time.Microsecond
+	longestPause  = 40 * time.Millisecond
+	batchBurst    = 3
 )
 
 // trimEvery so many frames, the log is trimmed without a new checkpoint: a liar can keep an idle operator writing headers.
@@ -173,7 +175,7 @@ func (n *Node) flush() (wake time.Duration) {
 	if n.now < j.due {
 		return j.due
 	}
-	j.due = max(j.due, n.now-(batchBurst-1)*batchEvery) + batchEvery
+	j.due = max(j.due, n.now-(batchBurst-1)*batchEvery) + min(batchEvery+time.Duration(len(j.entries))*pausePerEntry, longestPause)
 	f := j.next
 	j.next = frame{Number: f.Number + 1}
 	f.Lost, f.Incarnation, f.Roster, f.Checkpoint = n.recovery.lost, j.incarnation, n.roster, n.checkpoints.reached
@@ -227,7 +229,7 @@ func (n *Node) flushed(f *frame) {
 	if b := f.Batch; b != nil {
 		n.counters.Batches++
 		n.adoptHeader(b.Header)
-		n.broadcast(&wire.Batch{Batch: b})
+		n.sendBatch(b)
 		if n.live() && f.Incarnation == j.incarnation {
 			j.sent = append(j.sent, sentBatch{f.Number, b})
 			n.witness.open(f.Roster)

@@ -87,6 +87,7 @@ type Node struct {
 	all       []*slot // the same, oldest first: maps have no order that a simulation could replay
 	open      []*slot // those of them that may be undecided
 	resolved  []*slot // scratch
+	warmth    int     // of no use, but for keeping the compiler from dropping the reads that make it
 	timers    timers
 	load      load
 	checks    checks
@@ -161,6 +162,16 @@ func (n *Node) Status() wire.Status {
 		State: n.state, Roster: n.roster, Checkpoint: n.cfg.Ledger.Checkpoint(), Incarnation: n.journal.incarnation,
 		OpenSlots: n.load.undecided, Panel: n.view.Panel, Convicted: n.convicted(),
 	}
+}
+
+// Dispensable returns the peers whose batches are not worth reading just now: proven liars, while the operator is busy and
+// has a quorum without them.
+func (n *Node) Dispensable() roster.Set {
+	liars := n.convicted()
+	if n.load.undecided < n.cfg.OpenSlots/8 || (n.active()&n.view.Awaited&^liars).Len() < n.size.Quorum() {
+		return 0
+	}
+	return liars
 }
 
 // Counters returns what the operator has done since it started.

@@ -146,7 +146,12 @@ func (n *Node) choosePanel() {
 	}
 	n.view.Awaited = n.view.Panel | n.size.All()&^suspects
 	n.checkpointView = n.view
-	n.view.Grace, n.checkpointView.Grace = grace+n.slack(), checkpointGrace+n.slack()+min(2*n.checkpoints.effort, 10*checkpointGrace)
+	for seat := range n.view.Awaited.Without(n.self).Seats() {
+		if n.peers[seat].checkpoint+1 < n.checkpoints.reached { // it cannot draft the next one soon
+			n.checkpointView.Awaited = n.checkpointView.Awaited.Without(seat)
+		}
+	}
+	n.view.Grace, n.checkpointView.Grace = grace+n.slack(), checkpointGrace+n.slack()+min(2*n.checkpoints.effort, 2*checkpointGrace)
 }
 
 // disputes says between whom there is a complaint, either way: nobody else can tell which of the two is at fault.

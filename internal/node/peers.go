@@ -14,6 +14,7 @@ const (
 	recentHeaders = 128
 	gossipTo      = 3
 	maxEchoLag    = 1500 * time.Millisecond
+	farBehind     = 3 * time.Second
 	// sunset is for how many checkpoints after a change of roster a quorum with the retired key is still honoured.
 	sunset = 16
 )
@@ -94,7 +95,7 @@ func (n *Node) hearPulse(seat int, m *wire.Pulse) {
 	if len(m.Stamps) == int(n.size) {
 		p.stamp, p.echo = m.Stamps[seat], m.Stamps[n.self]
 	}
-	if p.current = p.current && m.Live; m.Live && !p.current && n.live() && n.now >= p.nextResend {
+	if p.current = p.current && m.Live; m.Live && !p.current && n.live() && n.now >= p.nextResend && (p.echo == 0 || p.behind(n.now) < farBehind) {
 		p.current, p.nextResend = true, n.now+time.Second
 		n.resend(seat)
 	}
@@ -112,11 +113,29 @@ func (n *Node) hearPulse(seat int, m *wire.Pulse) {
 // the others would only put them further behind.
 func (n *Node) keepingUp() (seats roster.Set) {
 	for seat := range n.active().Without(n.self).Seats() {
-		if int64(n.peers[seat].echo) > (n.now - maxEchoLag).Milliseconds() {
+		if n.peers[seat].behind(n.now) < maxEchoLag {
 			seats = seats.With(seat)
 		}
 	}
 	return seats
+}
+
+// sendBatch sends to all but those that have not read their messages for seconds. More would only keep them behind: they
+// do better to fetch pages, and be sent what still matters when they are back.
+func (n *Node) sendBatch(b *cert.Batch) {
+	m := &wire.Batch{Batch: b}
+	for seat := range int(n.size) {
+		if p := &n.peers[seat]; p.echo != 0 && len(b.Entries) > 0 && p.behind(n.now) > farBehind {
+			p.current = false
+		} else {
+			n.send(seat, m)
+		}
+	}
+}
+
+// behind returns the age of the last pulse of this operator's that the peer is known to have read.
+func (p *peer) behind(now time.Duration) time.Duration {
+	return now - time.Duration(min(p.echo, uint64(now.Milliseconds())))*time.Millisecond
 }
 
 // hearHeader takes a verified header, from its signer or from anyone else.

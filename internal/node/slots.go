@@ -133,7 +133,7 @@ func (n *Node) hearBatch(b *cert.Batch) {
 		return
 	}
 	from := agree.FromBatch(b)
-	for i, s := range n.resolve(b.Entries) {
+	for i, s := range n.resolve(b.Entries, b.Header.Seat) {
 		e := &b.Entries[i]
 		if s == nil || s.gone {
 			s = n.slot(e.Slot, b.Header.Seat)
@@ -150,7 +150,7 @@ func (n *Node) hearBatch(b *cert.Batch) {
 
 // resolve finds the open slots of entries, in a slice that is reused. Doing so ahead of the rest lets the cache misses
 // overlap. And as operators hear of writes in the runs in which clients sent them, the next slot is mostly the guess.
-func (n *Node) resolve(entries []cert.Entry) []*slot {
+func (n *Node) resolve(entries []cert.Entry, seat int) []*slot {
 	n.resolved = n.resolved[:0]
 	guess := 0
 	for i := range entries {
@@ -161,6 +161,11 @@ func (n *Node) resolve(entries []cert.Entry) []*slot {
 			guess = s.place + 1
 		}
 		n.resolved = append(n.resolved, s)
+	}
+	for i, s := range n.resolved {
+		if s != nil {
+			n.warmth += s.Warm(entries[i].Kind, seat)
+		}
 	}
 	return n.resolved
 }
@@ -236,7 +241,8 @@ func (n *Node) hearWant(seat int, w *wire.Want) {
 	}
 	d := &wire.Dossier{Slot: s.ID}
 	digest := w.Digest
-	if decided := s.Decided(); decided != nil {
+	// One who names the winner lacks only its body.
+	if decided := s.Decided(); decided != nil && (digest != decided.Digest || s.isCheckpoint()) {
 		digest, d.Quorums = decided.Digest, []*cert.Quorum{s.Certificate()}
 	}
 	// A draft can be megabytes, so it goes only to one who asks for it by digest, and not over and over.

@@ -73,6 +73,7 @@ type snapshot struct {
 	status   wire.Status
 	counters node.Counters
 	evidence []*cert.Evidence
+	ignored  roster.Set
 }
 
 // New reads the operator's directory, which takes about a second for each million names.
@@ -204,7 +205,7 @@ func (o *Operator) run(event func()) {
 }
 
 func (o *Operator) publish() {
-	next := &snapshot{o.node.Status(), o.node.Counters(), o.node.Evidence()}
+	next := &snapshot{o.node.Status(), o.node.Counters(), o.node.Evidence(), o.node.Dispensable()}
 	if last := o.snapshot.Swap(next); last.status.Roster != 0 && last.status.Roster < next.status.Roster {
 		o.rosterChanged(last.status.Roster)
 	}

@@ -192,6 +192,9 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 		if o.reads.Handle(s.Conn, s.Source, m) || s.seat < 0 {
 			return nil
 		}
+		if _, batch := m.(*wire.Batch); batch && o.snapshot.Load().ignored.Has(s.seat) {
+			return nil
+		}
 		verified, err := o.node.Verify(s.seat, m)
 		if err == nil && verified != nil {
 			o.post(o.urgent, func() { o.receive(s, verified) })

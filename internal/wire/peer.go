@@ -78,7 +78,7 @@ func (m *Dossier) Code(c *codec.Codec) {
 	codec.List(c, &m.Grounds, roster.MaxSeats, (*cert.Signed).Code)
 }
 
-// Want requests a Dossier with the slot's certificate, if it is decided, or else with the body that has Digest. For a
+// Want requests a Dossier with the body that has Digest, or if the slot is decided otherwise, its certificate. For a
 // checkpoint that is already in the peer's ledger, the reply is its newest Checkpoint.
 type Want struct {
 	Slot   record.Slot
