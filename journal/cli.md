@@ -22,8 +22,8 @@ old certificate, and looks saved. A claim is now followed by a fresh lookup, and
 
 The walk-through first ran `arklab up` with 4 liars and no delays, and expected an uncontested claim to be saved. On two
 cores the liars took the name in 5 of 9 runs of the test. The client had waited for all 13 connections, as it should. The
-likely cause is that the scheduler runs a liar between the client's 13 writes, and with no network its rival claim gets
-there first. That is the race which the design leaves open, but nearer than "between claims that arrive together" suggests.
+scheduler runs a liar between the client's 13 writes, and with no network its rival claim gets there first
+([traced here](changed-tests.md)). That is the race which the design leaves open, but nearer than "between claims that arrive together" suggests.
 
 Claims lost to the liars, out of 40 by `ark claim`, one run each (Intel Xeon, model 207, 32 vCPUs, busy with other work):
 

@@ -23,7 +23,8 @@ and divides the honest into the same two audiences: along a partition, if their 
 | stale | conceals the peers' newest headers; announces an old checkpoint | an authentic old version, with the gang's statements for it; hides exceptions | an earlier page for a later |
 | erase | votes nil on updates; claims names that exist | absence, by the empty checkpoint or a cut path; hides exceptions | a cut page |
 | censor | drops a quarter of all names from its batches, and drafts that list one | drops those names, and makes its statement useless for just those | |
-| slow | 180 ms late, or 270 with a proposal | statements 180 ms, answers 450 ms | 4.5 s |
+| late | 180 ms late, or 270 with a proposal | statements 180 ms, answers 450 ms | 4.5 s |
+| slow | as late, but prompt with most batches, to [stay on the panel](changed-tests.md) | as late | as late |
 
 A lie is counted as it leaves, once for each recipient. One that the same liar then withholds counts only as withheld.
 

@@ -122,6 +122,10 @@ func (c *conn) emit(m wire.Message, lies behaviour) {
 	switch l := c.liar; {
 	case l.will(withhold) && c.silent(m):
 		l.count(withhold)
+	case l.will(late):
+		c.delay(delayed{time.Now().Add(patience(m)), m, lies | late})
+	case l.will(slow) && prompt(m):
+		c.delay(delayed{time.Now(), m, lies | slow})
 	case l.will(slow):
 		c.delay(delayed{time.Now().Add(patience(m)), m, lies | slow})
 	default:
@@ -154,19 +158,29 @@ func (c *conn) silent(m wire.Message) bool {
 	return true
 }
 
+// prompt reports whether a slow liar sends m at once. One that is late more often than not is no longer waited for, and
+// what follows a held batch is held up by it too.
+func prompt(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Batch:
+		return !proposes(m) && time.Now().UnixMilli()%320 >= 60
+	case *wire.Pulse, *wire.Dossier, *wire.Want:
+		return true // they share the batches' queue
+	}
+	return false
+}
+
+func proposes(b *wire.Batch) bool {
+	return slices.ContainsFunc(b.Entries, func(e cert.Entry) bool { return e.Kind == cert.Proposal })
+}
+
 // patience is a little less than the time for which the other end waits.
 func patience(m wire.Message) time.Duration {
 	switch m := m.(type) {
 	case *wire.Batch:
-		if slices.ContainsFunc(m.Entries, func(e cert.Entry) bool { return e.Kind == cert.Proposal }) {
+		if proposes(m) {
 			return 270 * time.Millisecond
 		}
-		// One that is late more often than not is no longer waited for. What follows a held batch is held up by it too.
-		if time.Now().UnixMilli()%320 >= 60 {
-			return 0
-		}
-	case *wire.Pulse, *wire.Dossier, *wire.Want:
-		return 0 // they share the batches' queue
 	case *wire.Answer, *wire.History:
 		return 450 * time.Millisecond
 	case *wire.Pages:

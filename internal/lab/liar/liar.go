@@ -24,10 +24,10 @@ import (
 )
 
 // Behaviours names the ways to lie.
-var Behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow"}
+var Behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow", "late"}
 
 // A behaviour is a set of Behaviours, one bit each.
-type behaviour uint8
+type behaviour uint16
 
 const (
 	equivocate behaviour = 1 << iota
@@ -37,7 +37,8 @@ const (
 	stale
 	erase
 	censor
-	slow
+	slow // only as often as lets it stay on the panel
+	late // always
 
 	truth behaviour = 0
 )
@@ -69,7 +70,7 @@ type Liar struct {
 	owner    record.PrivateKey
 
 	started atomic.Pointer[time.Time]
-	lies    [8]atomic.Uint64
+	lies    [9]atomic.Uint64
 	conns   atomic.Uint64
 	links   [roster.MaxSeats]atomic.Pointer[conn] // on which the operator inside speaks to its peers
 	header  atomic.Pointer[cert.Header]           // its newest

@@ -1,0 +1,68 @@
+# Tests that were changed after they failed
+
+A test that is changed to pass may be hiding a fault. Each change below was checked by someone who had not written it, by
+undoing it and seeing what failed. Hardware: 2 to 6 of 32 shared vCPUs of an Intel Xeon, model 207.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The page's test wrote until the liars were convicted | weaker; it hid a fault | original restored |
+| The README's liars run under `--wan` | the original demanded what is not promised; a real fault lay beside it | kept; fault fixed and tested |
+| Simulator: a clashing, unsent batch is not issued | as strict | kept |
+| Simulator: no crashes in the calm | as strict | kept |
+| Simulator: liars help a wiped operator back | weaker than it need be; hid nothing | tightened |
+| The `slow` liar is late only part of the time | harder in two cases of three | both kept |
+
+## The page
+
+`provoke` made up to 100 more claims. It hid that a two-faced batch went unnoticed if another followed before the next
+pulse, which 386d8f7 fixed. Without `provoke`, the three original writes convicted all four liars in 6 runs of 6, on 2 cores.
+
+## The README
+
+We traced each write by the client and each record read by an operator, for 60 claims with 4 liars and no delays.
+
+| 13 operators on 2 cores, and the client | Claims lost | The client's 13 writes, first to last | Losses with a write not yet begun when a rival was read |
+|---|--:|--:|--:|
+| on the same cores | 21 | 5.0 ms (median, of those lost) | 15 |
+| on a core of its own | 7 | 0.3 ms | 0 |
+
+A rival is back in under a millisecond. So there are two causes, and both are the scheduler. The kernel gives the client's
+core to the operator that its first write woke. Or an honest operator gets no core until both records are in its sockets,
+and nothing says which came first.
+
+- *Wrong guess: that a goroutine for each connection is to blame.* Encrypting all 13 copies first, and writing them back to
+  back from one goroutine, lost 24 and 19 of 60, against 17 and 13 without. It was dropped.
+- *Not done: holding a relayed record back in favour of a client's.* That would beat our liars, but a real one would submit
+  its rival as a client.
+
+"First" therefore means first read by the operator. The walk-through without delays tested a race, and `--wan` is the
+promised case. But it gives the claim a wide lead, so it would not notice a smaller fault, and **there was one**: what peers
+say goes ahead of what clients ask, so a rival could overtake a claim that a busy operator had already read and queued.
+Queued claims now go before any relayed record. `TestARelayedRivalDoesNotOvertakeAClaim` failed in 9 runs of 10 before, and
+in none of 10 after. It remains that a claim which is turned away as overload has been shown to liars who are not.
+
+## The simulator
+
+**The unsent batch.** No operator can know that a backup holds a batch which never left, so the old referee failed correct
+code. The new one still fails a run in which that batch is sent or convicts: with the node's fix undone, the scripted attack fails.
+
+**Crashes in the calm.** With them back, 10 of the first 446 seeds failed, all because the one client that may not retry had
+lost its connection. The real client submits again when it reconnects. With the crashes back and a client that does so
+(125 times), 5,000 seeds passed.
+
+**Helpful liars.** Without their repeats many recoveries never end, but a wiped operator and a full set of silent liars are
+one fault too many. However, they helped even when the faults were within the limit, where nothing may depend on them. There
+they are now silent. Of 20,000 seeds 1,854 were such runs, and all passed.
+
+## The slow liar
+
+Claims that lost a race, p50 / p99 in ms: 12 s on `wan.json`, with 100 fresh and 200 contested claims a second, 20 to a name.
+
+| Liars | Always late | Late part of the time |
+|---|---|---|
+| one, slow | 322 / 352 | 313 / 463 |
+| those of `landrush.json` | 391 / 434, 391 / 430 | 375 / 490, 369 / 508 |
+| four, all slow | 512 / 545, 512 / 537, 508 / 533 | 389 / 522, 391 / 512, 387 / 508 |
+
+The new liar is the harder one for the headline. Four that are always late do more harm, though, and the change left no way
+to run them. That behaviour is back, as `late`.
