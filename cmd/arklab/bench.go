@@ -83,7 +83,7 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) (err error) {
 		return err
 	}
 	defer func() { cleanUp(err != nil && cmd.Context().Err() == nil) }()
-	headroom.TuneFor(1 << 30) // the load's garbage is short-lived, and its cores are the operators' too
+	headroom.Tune()
 	f.Progress = cmd.ErrOrStderr()
 	result, err := bench.Run(cmd.Context(), f.Config)
 	if err != nil {

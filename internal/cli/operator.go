@@ -191,6 +191,7 @@ func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
 		if err != nil {
 			return err
 		}
+		headroom.Reserve(setup.ReserveMiB << 20)
 		s.tasks.Go(func() error { return o.Run(s.ctx) })
 		return s.serveAdmin(setup.Admin, func() error {
 			if state := o.Status().State; state != wire.Live {

@@ -1,4 +1,4 @@
-// Package headroom sizes the garbage collector's headroom for a process that holds a tree of names.
+// Package headroom manages the heap of a process that holds a tree of names.
 //
 // Go's default lets the heap double between collections. That is too little for a small busy heap, which would be
 // collected many times a second, and too much for a large one that is nearly all tree: it has no pointers to trace.
@@ -10,34 +10,58 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 )
 
 const (
+	leastBytes   = 256 << 20
 	leastPercent = 25
 	// perTraced makes room in a rush, when there are many open slots to trace at each collection.
-	perTraced = 3
+	perTraced = 2
 	// smallestHeap is the heap that the runtime assumes at least, when it applies the percentage.
 	smallestHeap = 4 << 20
 )
 
-var once sync.Once
+var (
+	once sync.Once
+	// floor is a size that the heap may always grow to.
+	floor atomic.Int64
+)
 
 // Tune keeps the headroom at 256 MiB or a quarter of the live heap, whichever is more, and asks for huge pages. It does
 // nothing if GOGC is set.
-func Tune() { TuneFor(256 << 20) }
-
-// TuneFor is Tune with another least headroom. Only a process's first call counts.
-func TuneFor(leastBytes uint64) {
+func Tune() {
 	if os.Getenv("GOGC") == "" {
-		once.Do(func() { adviseHugePages(); adjust(leastBytes) })
+		once.Do(func() { adviseHugePages(); adjust() })
 	}
 }
 
+// Reserve takes so many bytes from the system now, beyond what is in use, and lets the heap fill them between collections.
+// In a virtual machine the first touch of memory can cost seconds a gigabyte, and a landrush needs it all at once.
+func Reserve(bytes int) {
+	if bytes <= 0 {
+		return
+	}
+	runtime.GC()
+	live, _ := heap()
+	floor.Store(live + int64(bytes))
+	room := make([]byte, bytes)
+	for i := 0; i < len(room); i += os.Getpagesize() {
+		room[i] = 1
+	}
+	runtime.GC()
+}
+
+func heap() (live, traced int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+}
+
 // adjust runs again after each collection.
-func adjust(leastBytes uint64) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
-	metrics.Read(live)
-	room := max(leastBytes, perTraced*live[1].Value.Uint64())
-	debug.SetGCPercent(max(leastPercent, int(100*room/max(live[0].Value.Uint64(), smallestHeap))))
-	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust(leastBytes) }, struct{}{})
+func adjust() {
+	live, traced := heap()
+	room := max(leastBytes, perTraced*traced, floor.Load()-live)
+	debug.SetGCPercent(max(leastPercent, int(100*room/max(live, smallestHeap))))
+	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust() }, struct{}{})
 }

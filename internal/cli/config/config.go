@@ -16,14 +16,15 @@ import (
 
 // Operator configures one shard of one operator.
 type Operator struct {
-	Genesis string       `toml:"genesis"`
-	Key     string       `toml:"key"`
-	Data    string       `toml:"data"`
-	Shard   int          `toml:"shard"`
-	Listen  string       `toml:"listen"`
-	Admin   string       `toml:"admin"`
-	Log     Log          `toml:"log"`
-	Limits  admit.Limits `toml:"limits"`
+	Genesis    string       `toml:"genesis"`
+	Key        string       `toml:"key"`
+	Data       string       `toml:"data"`
+	Shard      int          `toml:"shard"`
+	Listen     string       `toml:"listen"`
+	Admin      string       `toml:"admin"`
+	ReserveMiB int          `toml:"reserve_mib"`
+	Log        Log          `toml:"log"`
+	Limits     admit.Limits `toml:"limits"`
 }
 
 // Log says what is logged, and how.
@@ -49,6 +50,7 @@ func ReadOperator(path string) (Operator, error) {
 		}
 	}
 	p.require(c.Shard >= 0, "shard cannot be negative")
+	p.require(c.ReserveMiB >= 0 && c.ReserveMiB <= 1<<16, "reserve_mib is %d: give 0 to 65536", c.ReserveMiB)
 	p.require(isAddr(c.Listen), `listen is %q: give host:port, such as ":7400"`, c.Listen)
 	p.require(c.Admin == "" || isAddr(c.Admin), `admin is %q: give host:port, such as "127.0.0.1:9400"`, c.Admin)
 	p.require(c.Log.Format == "text" || c.Log.Format == "json", `log.format is %q: use "text" or "json"`, c.Log.Format)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/liar"
@@ -138,6 +139,7 @@ func (r *run) connect(ctx context.Context, matrix *wan.Matrix) (err error) {
 	if r.Part.Count == 1 { // so the load shares its cores with the operators
 		r.load.Presign()
 	}
+	headroom.Reserve(r.workload.Memory(50<<10, 4<<10) / r.Part.Count)
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	if err := r.load.Connect(connecting); err != nil {

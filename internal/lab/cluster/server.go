@@ -181,6 +181,7 @@ func (s *Server) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	headroom.Reserve(s.Workload.Memory(45<<10, 1<<10) / s.Genesis.Roster.Shards())
 	go s.report(ctx, op.Status)
 	return op.Run(ctx)
 }

@@ -182,3 +182,11 @@ func (w *Workload) Liar(seat int) *Liar {
 	}
 	return nil
 }
+
+// Memory sizes a process for the busiest phase, given the bytes that it needs for each write and each lookup a second.
+func (w *Workload) Memory(perWrite, perLookup float64) (bytes int) {
+	for _, p := range w.Phases {
+		bytes = max(bytes, int(perWrite*(p.FreshClaims+p.ContestedClaims+p.Updates+p.Transfers)+perLookup*p.Lookups))
+	}
+	return min(bytes, 3<<29)
+}
