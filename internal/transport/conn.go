@@ -250,8 +250,14 @@ func (c *conn) Recv() (wire.Message, error) {
 		defer func() { *borrowed = buf; recycle(borrowed) }()
 	}
 	c.in.Discard(4)
+	reserved := 0
+	defer func() { c.limits.Pool.release(reserved) }()
 	for have := 0; have < size; have = len(buf) {
 		more := min(size-have, max(step, 4*have))
+		if !c.limits.Pool.reserve(more, c.isClosed) {
+			return nil, net.ErrClosed
+		}
+		reserved += more
 		buf = slices.Grow(buf, more)[:have+more]
 		c.receiving(cap(buf))
 		if _, err := io.ReadFull(c.in, buf[have:]); err != nil {

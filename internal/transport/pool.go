@@ -11,6 +11,8 @@ import (
 type Pool struct {
 	limit int64
 	held  atomic.Int64
+	// reserved is the room in messages half received. Unlike held, it counts a closed connection until its reader has noticed.
+	reserved atomic.Int64
 
 	mu    sync.Mutex
 	conns map[*conn]struct{}
@@ -44,6 +46,28 @@ func (p *Pool) set(h *holding, bytes int) {
 	before := h.bytes.Swap(int64(bytes))
 	if p.held.Add(int64(bytes) - before); before == 0 || int64(bytes) < before {
 		h.since.Store(int64(time.Since(epoch)))
+	}
+}
+
+// reserve takes room for a part of a large message. It waits while much is still to be let go by closed connections, or a
+// busy process could close them faster than their readers get to run.
+func (p *Pool) reserve(bytes int, closed func() bool) bool {
+	if p == nil {
+		return true
+	}
+	for bytes >= step/4 && p.reserved.Load() > p.limit+p.limit/4 {
+		if closed() {
+			return false
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	p.reserved.Add(int64(bytes))
+	return true
+}
+
+func (p *Pool) release(bytes int) {
+	if p != nil {
+		p.reserved.Add(-int64(bytes))
 	}
 }
 
