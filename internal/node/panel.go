@@ -21,7 +21,7 @@ const (
 	longestBlame     = 5 * time.Minute
 	complaintLingers = 2 * time.Second // after it is withdrawn, so that a liar cannot make the panel flicker
 	probeEvery       = 10 * time.Millisecond
-	lateAfter        = grace * 3 / 5 // from the ninth vote
+	lateAfter        = grace * 3 / 4 // from the ninth vote
 )
 
 // Blame implements agree.Host.
