@@ -111,7 +111,7 @@ func (s *Slot) choose(h Host, r *round, now time.Duration) (wake time.Duration) 
 		digest = s.proof.Digest
 	case s.current == resolution:
 		digest, awaited = s.favourite()
-	default:
+	default: // a coordinated round
 		coordinator := s.coordinator()
 		if ready := r.entered + s.pause(); coordinator == s.view.Self && now < ready {
 			wake = ready
@@ -196,7 +196,8 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 	}
 	// A proof that leans on votes from outside is no reason to stay: the others may never be shown those votes.
 	_, count := r.votes.leader(among)
-	if hopeless := count+(among&^heard).Len() < s.view.Size.Quorum(); hopeless && (s.current > 0 || s.foregone()) {
+	hopeless := count+(among&^heard).Len() < s.view.Size.Quorum()
+	if hopeless && (s.current > 0 || s.foregone()) {
 		return now
 	}
 	deadline := r.quorate + s.grace()
@@ -215,7 +216,9 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 // ranking is the slot's own order of the operators.
 func (s *Slot) ranking() (order [roster.MaxSeats]int) {
 	var buf [64]byte
-	seed := sha256.Sum256(binary.AppendUvarint(append(append(buf[:0], "ark/rank\x00"...), s.ID.Name[:]...), s.ID.Version))
+	input := append(buf[:0], "ark/rank\x00"...)
+	input = append(input, s.ID.Name[:]...)
+	seed := sha256.Sum256(binary.AppendUvarint(input, s.ID.Version))
 	for seat := range int(s.view.Size) {
 		place := int(binary.BigEndian.Uint16(seed[2*seat:])) % (seat + 1)
 		order[seat], order[place] = order[place], seat
@@ -241,9 +244,11 @@ func (s *Slot) coordinator() int {
 	return s.ranking()[(s.current-FirstCoordinated)%uint32(s.view.Size)]
 }
 
+// propose says the coordinator's choice, once it holds the body.
 func (s *Slot) propose(h Host) {
 	digest, _ := s.favourite()
-	if s.proof == nil && s.lock.Digest.IsZero() && (digest.IsZero() || !s.eligible(digest) || !h.Holds(digest)) {
+	free := s.proof == nil && s.lock.Digest.IsZero()
+	if free && (digest.IsZero() || !s.eligible(digest) || !h.Holds(digest)) {
 		// The favourite may be a liar's vote for nothing. This operator's own choice, at least, is real.
 		if digest = s.zero.votes.of(s.view.Self); digest.IsZero() {
 			digest = h.Draft()

@@ -33,7 +33,7 @@ type admission struct {
 	wait   time.Duration // the latest measure
 	steady float64       // the share to shed that has been found to hold the wait where it should be
 	own    int           // the share that this operator would shed, out of wire.ShedAll
-	agreed int
+	agreed int           // the median of the operators' shares
 
 	quorate  int     // slots that have had their ninth vote since the last review
 	rate     float64 // of those, each second
@@ -54,34 +54,60 @@ func (n *Node) reviewLoad() {
 	if n.active().Len() < n.size.Quorum() {
 		a.steady, a.outage = 0, n.now
 	}
+	elapsed := (n.now - a.reviewed).Seconds()
+	a.reviewed = n.now
+	n.measureWait(elapsed)
+	n.chooseShare(elapsed)
+	a.agreed = n.medianShare()
+}
+
+// measureWait estimates how long a slot now waits for its first 9 votes. It last did so elapsed seconds ago.
+func (n *Node) measureWait(elapsed float64) {
+	a := &n.admission
 	var total time.Duration
 	waiting := 0
 	for _, s := range n.open {
-		if _, quorate := s.Voters(); quorate == 0 && s.Round() == 0 && s.takenAt > a.outage && (s.counted || s.checking > 0) {
-			waiting, total = waiting+1, total+min(n.now-s.takenAt, 2*tolerableWait)
+		if s.awaitsVotes() && s.takenAt > a.outage {
+			waiting++
+			total += min(n.now-s.takenAt, 2*tolerableWait)
 		}
 	}
-	elapsed := (n.now - a.reviewed).Seconds()
 	a.rate += (float64(a.quorate)/elapsed - a.rate) * min(1, 2*elapsed)
-	a.quorate, a.reviewed = 0, n.now
+	a.quorate = 0
 	// Two estimates of the wait. Twice the mean age is too high while a queue drains, and the queue's length over its rate
 	// is too high at the start of a rush.
 	byAge := 2 * total.Seconds() / float64(max(waiting, fewWaiting))
-	a.wait = time.Duration(min(byAge, float64(waiting)/(a.rate+1)) * float64(time.Second))
+	byLength := float64(waiting) / (a.rate + 1)
+	a.wait = time.Duration(min(byAge, byLength) * float64(time.Second))
+}
 
-	// Answer the excess at once, and drift towards the share that would leave none.
+// awaitsVotes reports whether the operator has taken a slot on, and has yet to hear 9 votes in its round 0.
+func (s *slot) awaitsVotes() bool {
+	_, quorate := s.Voters()
+	return quorate == 0 && s.Round() == 0 && (s.counted || s.checking > 0)
+}
+
+// chooseShare answers an excess of waiting at once, and drifts towards the share that would leave none.
+func (n *Node) chooseShare(elapsed float64) {
+	a := &n.admission
 	excess := min(float64(a.wait)/float64(tolerableWait)-1, 1)
-	a.steady = max(0, min(0.9, a.steady+(1-a.steady)*max(excess, -0.4)*min(elapsed, 0.3)/2))
-	shed := 1 - (1-a.steady)*(1-excess*0.6)
-	backlog := max(float64(n.load.undecided), float64(n.checkpoints.unlisted)/maxUnlisted) / float64(n.cfg.OpenSlots)
-	a.own = int(wire.ShedAll * max(0, min(1, max(shed, 3*backlog-2))))
+	drift := (1 - a.steady) * max(excess, -0.4) * min(elapsed, 0.3) / 2
+	a.steady = max(0, min(0.9, a.steady+drift))
+	forWait := 1 - (1-a.steady)*(1-excess*0.6)
 
-	shares := []int{a.own}
+	backlog := max(float64(n.load.undecided), float64(n.checkpoints.unlisted)/maxUnlisted) / float64(n.cfg.OpenSlots)
+	forBacklog := 3*backlog - 2 // nothing at two thirds of the bound, and everything at the bound
+	a.own = int(wire.ShedAll * max(0, min(1, max(forWait, forBacklog))))
+}
+
+// medianShare returns the share that all go by. It is never the liars' word alone.
+func (n *Node) medianShare() int {
+	shares := []int{n.admission.own}
 	for seat := range (n.active() & n.view.Awaited).Without(n.self).Seats() {
 		shares = append(shares, n.peers[seat].shed)
 	}
 	slices.Sort(shares)
-	a.agreed = shares[max(0, min(len(shares)/2, len(shares)-n.size.OneHonest()))] // never the liars' word alone
+	return shares[max(0, min(len(shares)/2, len(shares)-n.size.OneHonest()))]
 }
 
 // active returns this operator and the present peers that take part.
@@ -102,7 +128,8 @@ func (n *Node) admits(id record.Slot) bool {
 		shed = 4*shed - 3*wire.ShedAll // owners' updates go ahead of new claims
 	}
 	turned := int((n.cfg.Wall + n.now) % lotsTurn * wire.ShedAll / lotsTurn)
-	return (int(binary.BigEndian.Uint16(id.Name[16:]))+turned)%wire.ShedAll >= shed
+	lot := (int(binary.BigEndian.Uint16(id.Name[16:])) + turned) % wire.ShedAll
+	return lot >= shed
 }
 
 // decline turns a write away, but keeps its record for a moment. The operators never shed quite the same, and fetching
@@ -125,8 +152,10 @@ func (n *Node) reconsider(s *slot, digest record.Digest) bool {
 	if !ok {
 		d, ok = n.admission.declinedBefore[digest]
 	}
-	return ok && d.record.Slot() == s.ID && s.await(waiter{d.client, digest}) &&
-		n.offer(s, &offer{digest: digest, record: d.record, client: d.client, suspect: d.client.Suspect()}) != nil
+	if !ok || d.record.Slot() != s.ID || !s.await(waiter{d.client, digest}) {
+		return false
+	}
+	return n.offer(s, &offer{digest: digest, record: d.record, client: d.client, suspect: d.client.Suspect()}) != nil
 }
 
 // slack is added to the timers while everything is slow, since another round would only add to the load.

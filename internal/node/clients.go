@@ -62,12 +62,7 @@ func (n *Node) Submit(c Client, r *record.Record) {
 		s = n.admit(c, id)
 	}
 	if s != nil && s.winner != nil {
-		// A latecomer gets what the others got, a tenth of the size of a certificate. That is for one who asks again.
-		if before := len(s.waiters); !s.await(waiter{c, r.Digest()}) || len(s.waiters) == before || !s.receiptWillDo() {
-			c.Send(&wire.Outcome{Slot: id, Certified: s.certified()})
-		} else {
-			s.repeatReceipt(c, r.Digest())
-		}
+		s.answerLatecomer(c, r.Digest())
 		return
 	}
 	if s == nil || !s.await(waiter{c, r.Digest()}) {
@@ -83,6 +78,20 @@ func (n *Node) Submit(c Client, r *record.Record) {
 	s.repeatReceipt(c, r.Digest())
 	n.step(s)
 }
+
+// answerLatecomer answers for a decided slot. A client first gets what the others got, a receipt, which is a tenth of the
+// size of a certificate. The certificate is for one who asks again.
+func (s *slot) answerLatecomer(c Client, submitted record.Digest) {
+	before := len(s.waiters)
+	firstTime := s.await(waiter{c, submitted}) && len(s.waiters) > before
+	if firstTime && s.receiptWillDo() {
+		s.repeatReceipt(c, submitted)
+	} else {
+		s.sendCertificate(c)
+	}
+}
+
+func (s *slot) sendCertificate(c Client) { c.Send(&wire.Outcome{Slot: s.ID, Certified: s.certified()}) }
 
 // repeatReceipt sends a client this operator's latest endorsement, if that has already gone out to others.
 func (s *slot) repeatReceipt(c Client, submitted record.Digest) {
@@ -133,7 +142,7 @@ func (n *Node) Watch(c Client, id record.Slot) {
 	case s == nil && n.settled(id):
 		n.sendOutcome(c, id)
 	case s != nil && s.winner != nil:
-		c.Send(&wire.Outcome{Slot: id, Certified: s.certified()})
+		s.sendCertificate(c)
 	case s != nil:
 		s.await(waiter{client: c})
 	}
@@ -215,7 +224,8 @@ func (n *Node) sendReceipts(b *cert.Batch) {
 				continue
 			}
 			if receipts[w.client] == nil {
-				receipts[w.client], clients = &wire.Receipt{Header: b.Header}, append(clients, w.client)
+				receipts[w.client] = &wire.Receipt{Header: b.Header}
+				clients = append(clients, w.client)
 			}
 			s.addTo(receipts[w.client], endorsement, w.digest)
 		}
@@ -236,7 +246,7 @@ func (n *Node) announce(s *slot) {
 		if s.receiptWillDo() && !w.digest.IsZero() {
 			return false
 		}
-		w.client.Send(&wire.Outcome{Slot: s.ID, Certified: s.certified()})
+		s.sendCertificate(w.client)
 		return true
 	})
 }
@@ -252,13 +262,16 @@ func (n *Node) reject(s *slot, o *offer) {
 		s.Blame(roster.Set(0).With(o.seat))
 	}
 	// Garbage must not keep a slot, or its place in one.
-	if !s.Active() && !s.gone && s.winner == nil && s.Backers(o.digest) == 0 {
-		s.offers = slices.DeleteFunc(s.offers, func(p *offer) bool { return p == o })
-		n.load.offerBytes -= o.size()
-		if voters, _ := s.Voters(); len(s.offers) == 0 && voters == 0 && s.opener >= byClient && s.Decided() == nil &&
-			!slices.ContainsFunc(s.waiters, func(w waiter) bool { return w.client != o.client || w.digest != o.digest }) {
-			n.forget(s)
-		}
+	if s.Active() || s.gone || s.winner != nil || s.Backers(o.digest) != 0 {
+		return
+	}
+	s.offers = slices.DeleteFunc(s.offers, func(p *offer) bool { return p == o })
+	n.load.offerBytes -= o.size()
+	voters, _ := s.Voters()
+	empty := len(s.offers) == 0 && voters == 0 && s.Decided() == nil
+	anotherClient := func(w waiter) bool { return w.client != o.client || w.digest != o.digest }
+	if empty && s.opener >= byClient && !slices.ContainsFunc(s.waiters, anotherClient) {
+		n.forget(s)
 	}
 }
 

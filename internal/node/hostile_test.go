@@ -59,7 +59,7 @@ func TestALiarCannotGrowAnIdleOperatorsLog(t *testing.T) {
 		r.batch(setOf(9))
 		r.pass(20 * ms)
 	}
-	if signed, kept := r.counters.Batches, len(r.journal.sent); signed < 2*trimEvery || kept > trimEvery {
+	if signed, kept := r.counters.Batches, len(r.wal.sent); signed < 2*trimEvery || kept > trimEvery {
 		t.Errorf("it keeps %d of the %d batches that it signed", kept, signed)
 	}
 }

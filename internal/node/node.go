@@ -1,10 +1,15 @@
 // Package node is one operator of one shard, without sockets, clocks or goroutines. It takes messages and the time, and
 // acts through an Env, so the simulator runs exactly the code that production does.
 //
-// Package agree decides each slot. A Node does all around that: it finds and validates bodies (slots.go, offers.go),
-// makes what it says durable before anyone hears it (journal.go), answers owners and readers (clients.go, witness.go),
-// folds decisions into checkpoints (checkpoint.go), keeps track of its peers (peers.go, panel.go), and finds out whether
-// it has lost its memory (recovery.go).
+// Package agree decides each slot. A Node does all around that. It
+//
+//   - answers owners and readers: clients.go, admission.go, witness.go;
+//   - hears its peers, and moves slots on: receive.go, hear.go, slots.go, step.go;
+//   - validates bodies, and fetches what it lacks: offers.go, checks.go, repair.go;
+//   - makes what it says durable before anyone hears it: wal.go;
+//   - folds decisions into checkpoints: checkpoint.go, draft.go, lag.go;
+//   - keeps track of its peers: peers.go, panel.go, evidence.go, rosters.go;
+//   - starts again, with its memory or without: restart.go, recovery.go.
 package node
 
 import (
@@ -87,7 +92,7 @@ type Node struct {
 	all       []*slot // the same, oldest first: maps have no order that a simulation could replay
 	open      []*slot // those of them that may be undecided
 	resolved  []*slot // scratch
-	warmth    int     // of no use, but for keeping the compiler from dropping the reads that make it
+	warmth    int     // never read: it keeps the compiler from dropping the reads in resolve
 	timers    timers
 	load      load
 	checks    checks
@@ -101,11 +106,11 @@ type Node struct {
 	overtaken            []*cert.Header // headers seen since the last pulse that are no longer their signers' newest
 	headersUnsaved       bool
 	lots                 *rand.Rand
-	sunsetAt             uint64
+	sunsetAt             uint64 // the checkpoint from which the last roster's quorums are no longer honoured
 
 	nextPulse, nextProbe time.Duration
 
-	journal     journal
+	wal         writeAhead
 	checkpoints checkpoints
 	recovery    recovery
 	witness     witness
@@ -123,9 +128,10 @@ func Open(cfg Config, env Env) (*Node, error) {
 	if n.self < 0 {
 		return nil, ErrNoSeat
 	}
-	n.lots = rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "ark/lots", cfg.Key.Seed(), cfg.Epoch)))) // secret, yet replayable
+	seed := sha256.Sum256(fmt.Append(nil, "ark/lots", cfg.Key.Seed(), cfg.Epoch)) // secret, yet replayable
+	n.lots = rand.New(rand.NewChaCha8(seed))
 	n.view = agree.View{Size: n.size, Self: n.self, Grace: grace}
-	if err := errors.Join(n.openJournal(), n.loadEvidence()); err != nil {
+	if err := errors.Join(n.openWAL(), n.loadEvidence()); err != nil {
 		return nil, err
 	}
 	n.followRoster()
@@ -135,9 +141,9 @@ func Open(cfg Config, env Env) (*Node, error) {
 }
 
 // Close releases the files. No work that was handed to Env.Go may be running.
-func (n *Node) Close() error { return n.journal.log.Close() }
+func (n *Node) Close() error { return n.wal.log.Close() }
 
-// Seat returns the operator's.
+// Seat returns the operator's seat.
 func (n *Node) Seat() int { return n.self }
 
 // Err returns the failure of storage that stopped the Node, if any.
@@ -159,7 +165,7 @@ func (n *Node) live() bool {
 // Status returns the operator's account of itself.
 func (n *Node) Status() wire.Status {
 	return wire.Status{
-		State: n.state, Roster: n.roster, Checkpoint: n.cfg.Ledger.Checkpoint(), Incarnation: n.journal.incarnation,
+		State: n.state, Roster: n.roster, Checkpoint: n.cfg.Ledger.Checkpoint(), Incarnation: n.wal.incarnation,
 		OpenSlots: n.load.undecided, Panel: n.view.Panel, Convicted: n.convicted(),
 	}
 }

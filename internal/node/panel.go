@@ -22,6 +22,7 @@ const (
 	complaintLingers = 2 * time.Second // after it is withdrawn, so that a liar cannot make the panel flicker
 	probeEvery       = 10 * time.Millisecond
 	lateAfter        = grace * 3 / 4 // from the ninth vote
+	maxLate          = 20            // of the last 32 probes
 )
 
 // Blame implements agree.Host.
@@ -63,10 +64,12 @@ func (n *Node) probe(s *slot) time.Duration {
 	}
 	for seat := range int(n.size) {
 		p := &n.peers[seat]
-		if p.late <<= 1; missing.Has(seat) {
+		p.late <<= 1
+		if missing.Has(seat) {
 			p.late |= 1
 		}
-		if p.lateness += (float64(p.late&1) - p.lateness) / 512; bits.OnesCount32(p.late) > 20 {
+		p.lateness += (float64(p.late&1) - p.lateness) / 512
+		if bits.OnesCount32(p.late) > maxLate {
 			s.Blame(roster.Set(0).With(seat))
 		}
 	}
@@ -118,30 +121,19 @@ func (n *Node) sendToSome(count int, among roster.Set, m wire.Message) {
 
 func (n *Node) reviewPeers() {
 	n.panelStale = true
-	if n.headersUnsaved && n.now > n.journal.wroteAt+5*pulseEvery {
-		n.headersUnsaved, n.journal.dirty = false, true // a peer will need its newest to tell whether its disk is current
+	if n.headersUnsaved && n.now > n.wal.wroteAt+5*pulseEvery {
+		n.headersUnsaved, n.wal.dirty = false, true // a peer will need its newest to tell whether its disk is current
 	}
 }
 
+// choosePanel works out from the complaints whom the slots wait for, and for how long.
 func (n *Node) choosePanel() {
 	n.panelStale = false
 	suspects := n.suspects()
 	if own := n.peers[n.self].newest; own != nil && own.Suspects != suspects {
-		n.journal.speak = true
+		n.wal.speak = true
 	}
-	disputes := disputes{excluded: n.convicted()}
-	for seat := range int(n.size) {
-		p := &n.peers[seat]
-		for other := range int(n.size) {
-			if other != seat && (p.newest != nil && p.newest.Suspects.Has(other) || n.now < p.complaints[other]) {
-				disputes.with[seat], disputes.with[other] = disputes.with[seat].With(other), disputes.with[other].With(seat)
-				if !disputes.excluded.Has(seat) {
-					disputes.accused = disputes.accused.With(other)
-				}
-			}
-		}
-	}
-	if disputes != n.disputes || n.view.Panel == 0 {
+	if disputes := n.currentDisputes(); disputes != n.disputes || n.view.Panel == 0 {
 		n.disputes, n.view.Panel = disputes, disputes.panel(n.size)
 	}
 	n.view.Awaited = n.view.Panel | n.size.All()&^suspects
@@ -151,7 +143,29 @@ func (n *Node) choosePanel() {
 			n.checkpointView.Awaited = n.checkpointView.Awaited.Without(seat)
 		}
 	}
-	n.view.Grace, n.checkpointView.Grace = grace+n.slack(), checkpointGrace+n.slack()+min(2*n.checkpoints.effort, 2*checkpointGrace)
+	n.view.Grace = grace + n.slack()
+	n.checkpointView.Grace = checkpointGrace + n.slack() + 2*min(n.checkpoints.effort, checkpointGrace)
+}
+
+// currentDisputes gathers the complaints that stand, from every operator's headers.
+func (n *Node) currentDisputes() disputes {
+	d := disputes{excluded: n.convicted()}
+	for seat := range int(n.size) {
+		for other := range int(n.size) {
+			if other == seat || !n.peers[seat].complainsOf(other, n.now) {
+				continue
+			}
+			d.with[seat], d.with[other] = d.with[seat].With(other), d.with[other].With(seat)
+			if !d.excluded.Has(seat) {
+				d.accused = d.accused.With(other)
+			}
+		}
+	}
+	return d
+}
+
+func (p *peer) complainsOf(seat int, now time.Duration) bool {
+	return p.newest != nil && p.newest.Suspects.Has(seat) || now < p.complaints[seat]
 }
 
 // disputes says between whom there is a complaint, either way: nobody else can tell which of the two is at fault.

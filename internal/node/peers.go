@@ -12,13 +12,14 @@ import (
 const (
 	// recentHeaders is how many of a peer's headers are kept, to compare with those that others were shown.
 	recentHeaders = 128
-	gossipTo      = 3
-	maxEchoLag    = 1500 * time.Millisecond
-	farBehind     = 3 * time.Second
-	// sunset is for how many checkpoints after a change of roster a quorum with the retired key is still honoured.
-	sunset = 16
+	// gossipTo is how many peers are shown the headers that came and went between two pulses.
+	gossipTo = 3
+	// A peer that reads its messages later than maxEchoLag is told nothing twice, and later than farBehind, no entries.
+	maxEchoLag = 1500 * time.Millisecond
+	farBehind  = 3 * time.Second
 )
 
+// A peer is what this operator knows of one seat.
 type peer struct {
 	newest      *cert.Header
 	recent      [recentHeaders]*cert.Header
@@ -95,7 +96,9 @@ func (n *Node) hearPulse(seat int, m *wire.Pulse) {
 	if len(m.Stamps) == int(n.size) {
 		p.stamp, p.echo = m.Stamps[seat], m.Stamps[n.self]
 	}
-	if p.current = p.current && m.Live; m.Live && !p.current && n.live() && n.now >= p.nextResend && (p.echo == 0 || p.behind(n.now) < farBehind) {
+	p.current = p.current && m.Live
+	missedSome := m.Live && !p.current
+	if missedSome && n.live() && n.now >= p.nextResend && (p.echo == 0 || p.behind(n.now) < farBehind) {
 		p.current, p.nextResend = true, n.now+time.Second
 		n.resend(seat)
 	}
@@ -156,7 +159,7 @@ func (n *Node) hearHeader(h *cert.Header) {
 			p.recent[h.Number%recentHeaders] = h
 		}
 		if p.newest == nil || p.newest.Compare(h) < 0 {
-			n.journal.speak = n.journal.speak || h.Incarnation() > p.incarnation()
+			n.wal.speak = n.wal.speak || h.Incarnation() > p.incarnation()
 			if p.newest != nil && len(n.overtaken) < wire.MaxGossip-roster.MaxSeats && !n.convicted().Has(h.Seat) {
 				n.overtaken = append(n.overtaken, p.newest)
 			}
@@ -176,84 +179,4 @@ func (n *Node) adoptHeader(h *cert.Header) {
 		}
 	}
 	p.newest = h
-}
-
-// accuse convicts an operator if what looks like a clash really is one.
-func (n *Node) accuse(e *cert.Evidence) {
-	if e != nil && !n.convicted().Has(e.Seat()) && n.cfg.Verifier.Evidence(e) == nil {
-		n.convict(e)
-	}
-}
-
-// convict keeps verified evidence and passes it on, unless there is some against that key already.
-func (n *Node) convict(e *cert.Evidence) {
-	v := n.cfg.Verifier
-	if slices.ContainsFunc(n.evidence, func(held *cert.Evidence) bool { return v.Key(held.A.Header) == v.Key(e.A.Header) }) {
-		return
-	}
-	n.cfg.Log.Warn("evidence of lying", "evidence", e.String())
-	n.evidence = append(slices.Clip(n.evidence), e)
-	n.journal.dirty, n.panelStale = true, true
-	n.broadcast(&wire.Evidence{Cases: []*cert.Evidence{e}})
-}
-
-func (n *Node) convicted() (seats roster.Set) {
-	for _, e := range n.evidence {
-		if !n.cfg.Verifier.Retired(e.A.Header) {
-			seats = seats.With(e.Seat())
-		}
-	}
-	return seats
-}
-
-func (n *Node) sendRosters(seat int, after uint64) {
-	if changes := n.cfg.Verifier.Changes(after); len(changes) > 0 {
-		n.send(seat, &wire.Rosters{Changes: changes})
-	}
-}
-
-// followRoster moves on to the newest roster that the Verifier knows, from whomever it learned it. Locks and rounds stay.
-func (n *Node) followRoster() {
-	v := n.cfg.Verifier
-	newest := v.Roster()
-	if n.roster == newest.Version() {
-		return
-	}
-	for seat := range int(n.size) {
-		n.sendRosters(seat, n.roster)
-	}
-	lost := false
-	for ; n.roster < newest.Version(); n.roster++ {
-		for seat, o := range v.RosterAt(n.roster + 1).Operators {
-			if o.Key != v.RosterAt(n.roster).Operators[seat].Key {
-				n.peers[seat] = peer{}
-				lost = lost || seat == n.self // the seat's votes so far are another's
-			}
-		}
-	}
-	n.cfg.Log.Info("following a new roster", "version", n.roster)
-	n.sunsetAt = n.checkpointNumber() + sunset
-	n.journal.speak, n.journal.dirty, n.panelStale = true, true, true
-	if lost {
-		n.loseMemory()
-	}
-	n.checkSeat()
-}
-
-func (n *Node) checkSeat() {
-	if n.cfg.Verifier.RosterAt(n.roster).Operators[n.self].Key != n.cfg.Key.Public() {
-		n.state = wire.Retired
-		n.witness.close()
-	}
-}
-
-// standing reports whether all of a verified quorum's keys are still in the roster.
-func (n *Node) standing(q *cert.Quorum) bool {
-	return q == nil || !slices.ContainsFunc(q.Members, func(m cert.Member) bool { return n.cfg.Verifier.Retired(m.Header) })
-}
-
-// honours reports whether a verified quorum counts. One with a retired key must, while slots that were open at the change
-// are being settled. Later it must not: nobody guards retired keys, and enough of them could sign anything.
-func (n *Node) honours(q *cert.Quorum) bool {
-	return n.standing(q) || n.state == wire.Live && q.Members[0].Header.Roster+1 == n.roster && n.checkpointNumber() < n.sunsetAt
 }

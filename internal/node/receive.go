@@ -17,7 +17,7 @@ func (n *Node) Verify(seat int, m wire.Message) (wire.Message, error) {
 	var err error
 	switch m := m.(type) {
 	case *wire.Batch:
-		err = errors.Join(n.cfg.Verifier.Batch(m.Batch), n.expect(m.Header.Seat == seat && m.Header.Shard == n.cfg.Shard))
+		err = errors.Join(n.cfg.Verifier.Batch(m.Batch), expect(m.Header.Seat == seat && m.Header.Shard == n.cfg.Shard))
 	case *wire.Pulse:
 		usable := *m
 		usable.Headers, err = n.usableHeaders(m.Headers)
@@ -25,7 +25,7 @@ func (n *Node) Verify(seat int, m wire.Message) (wire.Message, error) {
 	case *wire.Dossier:
 		err = n.verifyDossier(m)
 	case *wire.Rejoin:
-		err = errors.Join(n.verifyHeader(m.Header), n.expect(m.Header.Seat == seat))
+		err = errors.Join(n.verifyHeader(m.Header), expect(m.Header.Seat == seat))
 	case *wire.Cleared:
 		err = n.cfg.Verifier.Checkpoint(m.Checkpoint, n.cfg.Shard)
 		for _, h := range m.Headers {
@@ -64,7 +64,7 @@ func unlessRetired(err error) error {
 	return err
 }
 
-func (n *Node) expect(ok bool) error {
+func expect(ok bool) error {
 	if !ok {
 		return fmt.Errorf("%w: about another seat, shard or slot", cert.ErrInvalid)
 	}
@@ -72,7 +72,7 @@ func (n *Node) expect(ok bool) error {
 }
 
 func (n *Node) verifyHeader(h *cert.Header) error {
-	if err := n.expect(h.Shard == n.cfg.Shard); err != nil {
+	if err := expect(h.Shard == n.cfg.Shard); err != nil {
 		return err
 	}
 	return n.cfg.Verifier.Header(h)
@@ -106,7 +106,7 @@ func (n *Node) verifyDossier(d *wire.Dossier) error {
 		}
 		ok = ok && q.Slot == d.Slot
 	}
-	return n.expect(ok)
+	return expect(ok)
 }
 
 // Receive takes a message that Verify has returned.

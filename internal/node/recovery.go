@@ -58,7 +58,8 @@ func (n *Node) hearOwnHeader(h *cert.Header) {
 	}
 	r := &n.recovery
 	r.seen = max(r.seen, h.Incarnation())
-	if n.state == wire.Retired || n.state == wire.Starting && r.lost || n.state == wire.Recovering && h.Incarnation() < n.journal.incarnation {
+	knownLost := n.state == wire.Starting && r.lost || n.state == wire.Recovering && h.Incarnation() < n.wal.incarnation
+	if knownLost || n.state == wire.Retired {
 		return
 	}
 	n.cfg.Log.Warn("the peers hold a batch of this operator's that its disk does not", "incarnation", h.Incarnation(), "number", h.Number)
@@ -73,9 +74,9 @@ func (n *Node) loseMemory() {
 			n.forget(s)
 		}
 	}
-	j := &n.journal
+	w := &n.wal
 	n.all, n.open, n.checkpoints.unlisted = nil, nil, 0
-	j.next, j.entries, j.sent, j.dirty = frame{Number: j.next.Number}, nil, nil, true
+	w.next, w.entries, w.sent, w.dirty = frame{Number: w.next.Number}, nil, nil, true
 	n.state, n.recovery = wire.Starting, recovery{lost: true, seen: n.recovery.seen}
 }
 
@@ -107,14 +108,14 @@ func (n *Node) start() {
 		}
 		return
 	}
-	j := &n.journal
-	if j.writing {
+	w := &n.wal
+	if w.writing {
 		return // a batch of the old incarnation
 	}
-	j.incarnation, j.speak = max(j.incarnation+1, r.seen+1, n.cfg.Epoch), true
+	w.incarnation, w.speak = max(w.incarnation+1, r.seen+1, n.cfg.Epoch), true
 	n.state, r.announcing, r.frames = wire.Recovering, true, nil
 	n.counters.Recoveries++
-	n.cfg.Log.Info("recovering from lost memory", "incarnation", j.incarnation)
+	n.cfg.Log.Info("recovering from lost memory", "incarnation", w.incarnation)
 }
 
 // ledgerReady reports whether the ledger is at rest, at this checkpoint or later.
@@ -124,7 +125,7 @@ func (n *Node) ledgerReady(number uint64) bool {
 
 func (n *Node) goLive(frames []frame) {
 	n.state, n.recovery = wire.Live, recovery{}
-	n.checkpoints.reached, n.journal.speak = n.checkpointNumber(), true
+	n.checkpoints.reached, n.wal.speak = n.checkpointNumber(), true
 	n.witness.reset(n.checkpoints.reached) // it opens with the first batch, once all this is durable
 	n.replay(frames)
 	n.cfg.Log.Info("live", "checkpoint", n.checkpoints.reached, "open_slots", len(n.slots))
@@ -132,7 +133,7 @@ func (n *Node) goLive(frames []frame) {
 
 func (n *Node) rejoin() {
 	r, own := &n.recovery, n.peers[n.self].newest
-	if own == nil || own.Incarnation() != n.journal.incarnation {
+	if own == nil || own.Incarnation() != n.wal.incarnation {
 		return // the announcement is not durable yet
 	}
 	var answered, reached roster.Set
@@ -161,7 +162,7 @@ func (n *Node) hearCleared(seat int, m *wire.Cleared) {
 		n.hearHeader(h)
 	}
 	at := slices.IndexFunc(m.Headers, func(h *cert.Header) bool { return h.Seat == seat })
-	if n.state != wire.Recovering || m.Incarnation != n.journal.incarnation || at < 0 {
+	if n.state != wire.Recovering || m.Incarnation != n.wal.incarnation || at < 0 {
 		return
 	}
 	header := m.Headers[at]
@@ -180,14 +181,14 @@ func (n *Node) hearRejoin(h *cert.Header) {
 	if p := &n.peers[h.Seat]; n.live() && p.incarnation() == h.Incarnation() && !n.cfg.Verifier.Retired(h) {
 		if p.rejoining = true; p.barrier.incarnation != h.Incarnation() || p.barrier.frame == 0 {
 			// Entries that are waiting now go out under the new header, unless there are more than a batch holds.
-			p.barrier, n.journal.speak = barrier{h.Incarnation(), n.journal.next.Number}, true
+			p.barrier, n.wal.speak = barrier{h.Incarnation(), n.wal.next.Number}, true
 		}
 	}
 }
 
 func (n *Node) clearPeers() {
 	for seat := range int(n.size) {
-		if p := &n.peers[seat]; p.rejoining && n.journal.durable >= p.barrier.frame && n.floor() >= p.barrier.frame {
+		if p := &n.peers[seat]; p.rejoining && n.wal.durable >= p.barrier.frame && n.floor() >= p.barrier.frame {
 			p.rejoining = false
 			n.send(seat, &wire.Cleared{Incarnation: p.barrier.incarnation, Checkpoint: n.cfg.Ledger.Checkpoint(), Headers: n.headers()})
 		}

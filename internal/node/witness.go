@@ -76,7 +76,8 @@ func (w *witness) note(entries []cert.Entry) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i := range entries {
-		if id := entries[i].Slot; entries[i].Kind == cert.Endorsement && id.Name != cert.CheckpointName && id.Version > w.endorsed[id.Name].version {
+		kind, id := entries[i].Kind, entries[i].Slot
+		if kind == cert.Endorsement && id.Name != cert.CheckpointName && id.Version > w.endorsed[id.Name].version {
 			w.endorsed[id.Name] = endorsed{version: id.Version}
 		}
 	}
@@ -89,13 +90,15 @@ func (w *witness) land(checkpoint uint64, slots []record.Slot) {
 	names := make([]record.NameHash, 0, len(slots))
 	for _, id := range slots {
 		if e, ok := w.endorsed[id.Name]; ok && e.version == id.Version {
-			w.endorsed[id.Name], names = endorsed{e.version, checkpoint}, append(names, id.Name)
+			w.endorsed[id.Name] = endorsed{e.version, checkpoint}
+			names = append(names, id.Name)
 		}
 	}
 	w.newest, w.landings = checkpoint, append(w.landings, landing{checkpoint, names})
 	if len(w.landings) > checkpointsRemembered {
 		oldest := w.landings[0]
-		w.floor, w.landings[0], w.landings = oldest.checkpoint, landing{}, w.landings[1:]
+		w.floor = oldest.checkpoint
+		w.landings[0], w.landings = landing{}, w.landings[1:]
 		for _, name := range oldest.names {
 			if w.endorsed[name].landed == oldest.checkpoint {
 				delete(w.endorsed, name)

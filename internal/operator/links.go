@@ -20,9 +20,14 @@ func (o *Operator) dial(ctx context.Context, seat int) (transport.Conn, error) {
 	return o.cfg.Wrap(conn), nil
 }
 
+// redial hands use one connection to a seat after another, until ctx ends.
+func (o *Operator) redial(ctx context.Context, seat int, use func(transport.Conn)) {
+	transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) { return o.dial(ctx, seat) }, use)
+}
+
 // keepLink keeps up the connection on which this operator speaks to a peer. The peer speaks on one of its own.
 func (o *Operator) keepLink(seat int) {
-	transport.Redial(o.ctx, func(ctx context.Context) (transport.Conn, error) { return o.dial(ctx, seat) }, func(conn transport.Conn) {
+	o.redial(o.ctx, seat, func(conn transport.Conn) {
 		o.post(o.urgent, func() {
 			o.links[seat] = conn
 			o.node.Connected(seat)
@@ -64,7 +69,7 @@ func (o *Operator) awaitRoster() {
 	var askers sync.WaitGroup
 	for seat := range int(o.verifier.Size()) {
 		askers.Go(func() {
-			transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) { return o.dial(ctx, seat) }, func(conn transport.Conn) {
+			o.redial(ctx, seat, func(conn transport.Conn) {
 				conn.Send(&wire.GetRosters{After: known})
 				for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
 					if rosters, ok := m.(*wire.Rosters); ok && o.verifier.Follow(rosters.Changes...) != nil {

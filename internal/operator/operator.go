@@ -70,10 +70,10 @@ type Operator struct {
 
 // A snapshot is the node's state, for other goroutines to read.
 type snapshot struct {
-	status   wire.Status
-	counters node.Counters
-	evidence []*cert.Evidence
-	ignored  roster.Set
+	status      wire.Status
+	counters    node.Counters
+	evidence    []*cert.Evidence
+	dispensable roster.Set
 }
 
 // New reads the operator's directory, which takes about a second for each million names.
@@ -200,7 +200,7 @@ func (o *Operator) loop() error {
 }
 
 func (o *Operator) run(event func()) {
-	o.now = time.Second + time.Since(o.started)
+	o.now = time.Second + time.Since(o.started) // to the node, time 0 means "not yet"
 	event()
 }
 
@@ -217,47 +217,4 @@ func (o *Operator) post(queue chan func(), event func()) {
 	case queue <- event:
 	case <-o.ctx.Done():
 	}
-}
-
-// env is the node's world.
-type env struct{ *Operator }
-
-func (e env) Now() time.Duration { return e.now }
-
-func (e env) Send(seat int, m wire.Message) {
-	if link := e.links[seat]; link != nil {
-		link.Send(m)
-	}
-}
-
-func (e env) Go(work func() (then func())) { e.workers.Go(func() { e.post(e.urgent, work()) }) }
-
-func (e env) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
-	e.workers.Go(func() {
-		if err := e.reach(target); e.ctx.Err() == nil {
-			e.post(e.urgent, func() { then(err) })
-		}
-	})
-}
-
-// reach fetches pages for as long as they keep coming.
-func (o *Operator) reach(target *cert.CertifiedCheckpoint) error {
-	ctx, giveUp := context.WithCancel(o.ctx)
-	defer giveUp()
-	o.workers.Go(func() {
-		for held := o.ledger.Held(); ctx.Err() == nil; {
-			select {
-			case <-ctx.Done():
-			case <-time.After(node.CatchUpPatience):
-				before := held
-				if held = o.ledger.Held(); held == before {
-					giveUp()
-				}
-			}
-		}
-	})
-	if err := o.fetcher.Load().Reach(ctx, target); !errors.Is(err, context.Canceled) {
-		return err
-	}
-	return nil
 }

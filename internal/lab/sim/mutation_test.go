@@ -51,9 +51,9 @@ var mutations = []mutation{
 	{"a quorum of 8", "roster/quorum.go", []string{"return int(n) - n.Liars()", "return int(n) - n.Liars() - 1"}},
 	{"a read from 8 statements", "cert/lookup.go", []string{"vouchers.Len() < need", "vouchers.Len() < need-1"}},
 	{"a read from an old checkpoint", "cert/lookup.go", []string{"s.Checkpoint <= a.Checkpoint.Number && ", ""}},
-	{"statements that forget in a restart", "internal/node/journal.go", []string{"n.witness.note(f.Batch.Entries[i : i+1])", ""}},
+	{"statements that forget in a restart", "internal/node/restart.go", []string{"n.witness.note(f.Batch.Entries[i : i+1])", ""}},
 	{"an unchecked owner signature", "record/verify.go", []string{"return ErrBadSignature\n", "continue\n"}},
-	{"an unchecked draft", "internal/node/checkpoint.go", []string{" || update.Checkpoint != d.Checkpoint", ""}},
+	{"an unchecked draft", "internal/node/draft.go", []string{" || update.Checkpoint != d.Checkpoint", ""}},
 	{"an unchecked catch-up range", "internal/ledger/transfer.go", []string{"!ok || root != target.LogRoot", "!ok && root != target.LogRoot"}},
 }
 
