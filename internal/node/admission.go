@@ -21,8 +21,8 @@ const (
 	tolerableWait = 400 * time.Millisecond
 	// lotsTurn is how long every write's lot takes to go through all values, so that a retry is a new draw.
 	lotsTurn = 8 * time.Second
-	// maxDeclined is how many records are kept, twice over, in case a peer takes them on.
-	maxDeclined = 1 << 14
+	// So many records are kept for so long, twice over, in case a peer takes them on. Each holds on to its connection.
+	maxDeclined, declinedLife = 1 << 14, 2 * time.Second
 	// fewWaiting is a number of slots that is no burden, however long they wait.
 	fewWaiting = 256
 	// maxUnlisted is how many decided slots, for each that may be open, can wait for a checkpoint.
@@ -41,6 +41,7 @@ type admission struct {
 	outage   time.Duration // when there was last no quorum
 
 	declined, declinedBefore map[record.Digest]declined
+	declinedSince            time.Duration
 }
 
 type declined struct {
@@ -50,6 +51,9 @@ type declined struct {
 
 func (n *Node) reviewLoad() {
 	a := &n.admission
+	if n.now > a.declinedSince+declinedLife {
+		a.ageDeclined(n.now)
+	}
 	// Without a quorum, writes wait however light the load. They may queue up to the bound, and go through when it is back.
 	if n.active().Len() < n.size.Quorum() {
 		a.steady, a.outage = 0, n.now
@@ -141,9 +145,13 @@ func (n *Node) decline(c Client, r *record.Record) {
 		return
 	}
 	if a.declined == nil || len(a.declined) == maxDeclined {
-		a.declined, a.declinedBefore = map[record.Digest]declined{}, a.declined
+		a.ageDeclined(n.now)
 	}
 	a.declined[r.Digest()] = declined{r, c}
+}
+
+func (a *admission) ageDeclined(now time.Duration) {
+	a.declined, a.declinedBefore, a.declinedSince = map[record.Digest]declined{}, a.declined, now
 }
 
 // reconsider offers a slot the record with this digest, if that was declined.

@@ -93,6 +93,7 @@ type Node struct {
 	open      []*slot // those of them that may be undecided
 	resolved  []*slot // scratch
 	warmth    int     // never read: it keeps the compiler from dropping the reads in resolve
+	stalled   bool    // in a slot that it takes part in
 	timers    timers
 	load      load
 	checks    checks

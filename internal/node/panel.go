@@ -139,7 +139,7 @@ func (n *Node) choosePanel() {
 	n.view.Awaited = n.view.Panel | n.size.All()&^suspects
 	n.checkpointView = n.view
 	for seat := range n.view.Awaited.Without(n.self).Seats() {
-		if n.peers[seat].checkpoint+1 < n.checkpoints.reached { // it cannot draft the next one soon
+		if p := &n.peers[seat]; !p.live || p.checkpoint+1 < n.checkpoints.reached { // it cannot draft the next one soon
 			n.checkpointView.Awaited = n.checkpointView.Awaited.Without(seat)
 		}
 	}

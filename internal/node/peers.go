@@ -17,6 +17,8 @@ const (
 	// A peer that reads its messages later than maxEchoLag is told nothing twice, and later than farBehind, no entries.
 	maxEchoLag = 1500 * time.Millisecond
 	farBehind  = 3 * time.Second
+	// A slot has stalled if it is undecided after stalledAfter.
+	stalledAfter = 2 * farBehind
 )
 
 // A peer is what this operator knows of one seat.
@@ -98,7 +100,7 @@ func (n *Node) hearPulse(seat int, m *wire.Pulse) {
 	}
 	p.current = p.current && m.Live
 	missedSome := m.Live && !p.current
-	if missedSome && n.live() && n.now >= p.nextResend && (p.echo == 0 || p.behind(n.now) < farBehind) {
+	if missedSome && n.live() && n.now >= p.nextResend && !n.spares(p) {
 		p.current, p.nextResend = true, n.now+time.Second
 		n.resend(seat)
 	}
@@ -128,12 +130,18 @@ func (n *Node) keepingUp() (seats roster.Set) {
 func (n *Node) sendBatch(b *cert.Batch) {
 	m := &wire.Batch{Batch: b}
 	for seat := range int(n.size) {
-		if p := &n.peers[seat]; p.echo != 0 && len(b.Entries) > 0 && p.behind(n.now) > farBehind {
+		if p := &n.peers[seat]; len(b.Entries) > 0 && n.spares(p) {
 			p.current = false
 		} else {
 			n.send(seat, m)
 		}
 	}
+}
+
+// spares reports whether to keep batches from a peer. Not while a slot has stalled: the peer may be needed, and its link
+// may just be that slow.
+func (n *Node) spares(p *peer) bool {
+	return p.echo != 0 && p.behind(n.now) > farBehind && !n.stalled
 }
 
 // behind returns the age of the last pulse of this operator's that the peer is known to have read.

@@ -141,6 +141,8 @@ func (n *Node) reviewSlots() {
 	if forgot {
 		n.compact(func(*slot) {})
 	}
+	oldest := slices.IndexFunc(n.open, func(s *slot) bool { return s.counted })
+	n.stalled = oldest >= 0 && n.now > n.open[oldest].openedAt+stalledAfter
 }
 
 // nudge tells the peers again where this operator stands, and asks a few whether the slot has been decided.

@@ -102,3 +102,14 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestBuffersThatAreReusedAreNotKept(t *testing.T) {
+	for _, m := range samples() {
+		raw := Append(nil, m)
+		if got, _ := Decode(raw); !Keeps(raw[0]) {
+			if clear(raw); !reflect.DeepEqual(got, m) {
+				t.Errorf("%T holds on to its buffer", m)
+			}
+		}
+	}
+}

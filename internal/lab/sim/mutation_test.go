@@ -53,6 +53,7 @@ var mutations = []mutation{
 	{"a read from an old checkpoint", "cert/lookup.go", []string{"s.Checkpoint <= a.Checkpoint.Number && ", ""}},
 	{"statements that forget in a restart", "internal/node/restart.go", []string{"n.witness.note(f.Batch.Entries[i : i+1])", ""}},
 	{"an unchecked owner signature", "record/verify.go", []string{"return ErrBadSignature\n", "continue\n"}},
+	{"a claim on the liars' word", "internal/node/offers.go", []string{"size.OneHonest()", "size.Liars()"}},
 	{"an unchecked draft", "internal/node/draft.go", []string{" || update.Checkpoint != d.Checkpoint", ""}},
 	{"an unchecked catch-up range", "internal/ledger/transfer.go", []string{"!ok || root != target.LogRoot", "!ok && root != target.LogRoot"}},
 }
@@ -67,8 +68,15 @@ func TestMutationsAreCaught(t *testing.T) {
 			if !*mutate {
 				return
 			}
-			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-failfast", "-run", "^TestAttack|^TestSeeds$", ".", "-seeds", "20000", "-failures", "1").CombinedOutput()
-			failure := firstFailure.FindSubmatch(out)
+			// One after the other: a mutation can also derail an attack's script, and that is not catching it.
+			var out []byte
+			var failure [][]byte
+			for _, tests := range []string{"^TestAttack", "^TestSeeds$"} {
+				out, _ = exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", tests, ".", "-seeds", "20000", "-failures", "1").CombinedOutput()
+				if failure = firstFailure.FindSubmatch(out); failure != nil {
+					break
+				}
+			}
 			if failure == nil {
 				t.Fatalf("not caught:\n%s", out)
 			}
