@@ -14,7 +14,7 @@ loop in which being late made more work.
 | The lot was salted with the checkpoint's root, on which operators differ for a third of each second | 29,000 "refused" writes went through | a lot that turns with the time of day; a declined record is kept a moment |
 | Clients asked again after 1 s, and 13 operators each sent 4 KiB | the load spent a third of its CPU decoding certificates | the wait follows recent latency; the first reminder goes to five; a latecomer gets a receipt |
 | Refusals were retried at once | 3 retries for each refusal | the client keeps back a share while many are refused |
-| A late checkpoint was larger, and so later | none for 50 s, on one-core machines | at most 32,768 slots; timers allow for checking; a draft already checked is proposed again |
+| A late checkpoint was larger, and so later | none for 50 s, on one-core machines | at most 65,536 slots (32,768 completed 181,000 of 320,000 claims on one core, against 215,000 and 220,000); timers allow for checking; a draft already checked is proposed again |
 | A laggard fetched a certificate for each slot that it had missed | 85% CPU with no open slot | it is not fed while 3 s behind, and fetches pages |
 
 ## The signal

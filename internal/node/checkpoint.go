@@ -54,7 +54,7 @@ func unlessBusy(err error) error {
 func (n *Node) reviewCheckpoint() {
 	n.reviewLag()
 	n.reviewTarget()
-	if !n.live() || n.now < n.checkpoints.due && n.checkpoints.unlisted < wire.MaxListed/4 {
+	if !n.live() || n.now < n.checkpoints.due && n.checkpoints.unlisted < wire.MaxListed/8 {
 		return
 	}
 	id := n.nextCheckpoint()

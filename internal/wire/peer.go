@@ -46,7 +46,7 @@ func (m *Pulse) Code(c *codec.Codec) {
 }
 
 // MaxListed bounds the slots that one checkpoint adds, and so the time to check it. A backlog takes several.
-const MaxListed = 1 << 15
+const MaxListed = 1 << 16
 
 // A Draft is a proposed checkpoint, with the slots that it adds.
 type Draft struct {
