@@ -1,0 +1,41 @@
+# Journal
+
+One page for each decision: the problem, what was tried, the numbers, and what we got wrong. A page tells of the commits that it
+names. For how things stand now, read [the protocol](../docs/protocol.md) and [the performance](../docs/performance.md).
+
+## The design
+
+| | |
+|---|---|
+| [ordered-log](ordered-log.md) | the rival: the same registry on one BFT log |
+| [split-votes](split-votes.md) | settling a race with no proposer, and the panel |
+| [batching](batching.md) | one signature and one fsync for many votes |
+| [fresh-reads](fresh-reads.md) | proving that an answer is the newest |
+| [storage](storage.md) | a log of pages, against Pebble |
+| [catch-up](catch-up.md) | fetching that log from peers that may lie |
+| [recovery](recovery.md) | coming back from lost memory |
+| [retired-keys](retired-keys.md) | why a certificate can go out of date |
+| [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
+| [cli](cli.md) | writes that can be run again |
+
+## Speed
+
+| | |
+|---|---|
+| [benchmark](benchmark.md) | measuring without flattering |
+| [baseline](baseline.md) | where the first working version stood |
+| [bottlenecks](bottlenecks.md) | what limited it, one after another |
+| [overload](overload.md) | slowing down instead of stopping |
+| [hostile-clients](hostile-clients.md) | floods, and what bounds them |
+| [separate-machines](separate-machines.md) | scale, power cuts and replacement, with a machine for each operator |
+
+## Checking
+
+| | |
+|---|---|
+| [model](model.md) | the rules, searched exhaustively |
+| [simulator](simulator.md) | the code, under a seeded adversary |
+| [liars](liars.md) | liars that really try to win |
+| [independent-check](independent-check.md) | the promises, checked from the outside |
+| [bugs](bugs.md) | what was wrong, and what found it |
+| [changed-tests](changed-tests.md) | each test that was changed after it failed, and a second opinion on it |
