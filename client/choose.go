@@ -13,6 +13,10 @@ const (
 	raceEvery = time.Second
 	// operatorHandicap keeps lookups off the operators while a mirror does about as well.
 	operatorHandicap = 25 * time.Millisecond
+	// overdueHandicap puts a server that is behind with its answers after those that have yet to prove themselves.
+	overdueHandicap = 3 * firstPatience
+	// probeEvery is the least time between two checks of who is still there.
+	probeEvery = time.Second
 	// firstPatience is how long a server that has never answered is given, beyond its round trip.
 	firstPatience = 500 * time.Millisecond
 
@@ -27,6 +31,7 @@ type standing struct {
 	// usual averages the time to answer any ask.
 	usual time.Duration
 
+	overdue     bool      // most of some ask is still unanswered, past its patience
 	busyUntil   time.Time // it refused, and named a time
 	overloaded  bool      // that was its reason
 	ban         time.Duration
@@ -78,6 +83,9 @@ func candidates(servers []*server, now time.Time) (list []candidate) {
 		c := candidate{server: s, roundTrip: roundTrip}
 		if s.seat != noSeat {
 			c.handicap += operatorHandicap
+		}
+		if s.standing.overdue {
+			c.handicap += overdueHandicap
 		}
 		if now.Before(s.standing.bannedUntil) {
 			c.handicap += s.standing.ban

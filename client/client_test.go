@@ -381,6 +381,41 @@ func TestABadMirrorIsLeft(t *testing.T) {
 	}
 }
 
+func TestALateServerIsNotAskedTwiceAndItsAnswerCounts(t *testing.T) {
+	var mu sync.Mutex
+	var holding atomic.Bool
+	asked := map[inproc.Server]int{}
+	ctx, _, c := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
+		return tap{
+			in: func(_ transport.Conn, m wire.Message) wire.Message {
+				mu.Lock()
+				defer mu.Unlock()
+				if _, ok := m.(*wire.Ask); ok && holding.Load() {
+					asked[s]++
+				}
+				return m
+			},
+			out: func(conn transport.Conn, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Answer); ok && holding.Load() {
+					time.AfterFunc(2*time.Second, func() { conn.Send(m) })
+					return nil
+				}
+				return m
+			},
+		}
+	})})
+	must(c.Lookup(ctx, "a.ark"))
+	holding.Store(true)
+	must(c.Lookup(ctx, "b.ark"))
+	mu.Lock()
+	defer mu.Unlock()
+	for s, n := range asked {
+		if n > 1 {
+			t.Errorf("%+v was asked %d times", s, n)
+		}
+	}
+}
+
 func TestOverloadedServersAreNotPressed(t *testing.T) {
 	var asks atomic.Int32
 	ctx, _, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {

@@ -47,7 +47,8 @@ type lookup struct {
 type query struct {
 	first      *lookup
 	answeredAt time.Time
-	asked      []*server
+	answeredBy *ask
+	asked      []*ask
 	turnedAway int // by overloaded servers
 }
 
@@ -96,6 +97,7 @@ type reads struct {
 	byName    map[record.NameHash]*query // scratch
 	allowance int
 	lastRace  time.Time
+	lastProbe time.Time
 }
 
 func newReads(sh *shard) *reads {
@@ -220,6 +222,9 @@ var errLookupTimeout = unavailable(context.DeadlineExceeded)
 
 // supervise turns to other servers for what is overdue, and bans a server that others have left far behind.
 func (r *reads) supervise(now time.Time) {
+	for _, s := range r.servers {
+		s.standing.overdue = false
+	}
 	for _, a := range r.asks {
 		age := now.Sub(a.sent)
 		switch {
@@ -227,10 +232,12 @@ func (r *reads) supervise(now time.Time) {
 			a.to.standing.strike(now, firstBan)
 			r.abandon(a.to.server)
 		case age > lookupTimeout:
-			delete(r.asks, a.ID)
+			r.forget(a)
 		case age > a.patience:
-			if !a.heard && !a.overdue {
-				a.to.standing.raced, r.lastRace = 0, time.Time{}
+			if !a.heard && !a.refused {
+				if a.to.standing.overdue = true; !a.overdue {
+					r.probe(now)
+				}
 			}
 			if a.overdue = true; a.open <= r.allowance {
 				r.allowance -= r.backUp(a)
@@ -239,12 +246,26 @@ func (r *reads) supervise(now time.Time) {
 	}
 }
 
+// probe finds out who else has gone silent. Neighbours tend to fail together, and trying each in turn would take seconds.
+func (r *reads) probe(now time.Time) {
+	if now.Sub(r.lastProbe) > probeEvery {
+		r.lastProbe = now
+		for _, s := range r.servers {
+			s.probe()
+		}
+	}
+}
+
 // outrun reports whether a name is still open here that another server answered long ago. That catches the silent, the
 // slow and the censor alike, and spares a server that waits for an undecided write, since the others wait too.
 func (a *ask) outrun(now time.Time) bool {
 	return slices.ContainsFunc(a.queries, func(q *query) bool {
-		return q != nil && !q.answeredAt.IsZero() &&
-			now.Sub(a.sent) > q.answeredAt.Sub(a.sent)*3/2+a.to.roundTrip+slack
+		if q == nil || q.answeredBy == nil || q.answeredBy.to.server == a.to.server {
+			return false
+		}
+		// One that was asked later is given at least as long as the other took.
+		took := max(q.answeredAt.Sub(a.sent), q.answeredAt.Sub(q.answeredBy.sent))
+		return now.Sub(a.sent) > took*3/2+a.to.roundTrip+slack
 	})
 }
 
@@ -256,7 +277,7 @@ func (r *reads) backUp(a *ask) (n int) {
 	a.backedUp = true
 	for _, q := range a.queries {
 		// A query that a later ask has taken over is that one's to look after.
-		if q != nil && q.waiting() && q.asked[len(q.asked)-1] == a.to.server {
+		if q != nil && q.waiting() && q.asked[len(q.asked)-1] == a {
 			r.waiting = append(r.waiting, q)
 			n++
 		}
@@ -267,12 +288,18 @@ func (r *reads) backUp(a *ask) (n int) {
 
 // abandon gives up on everything that s was asked.
 func (r *reads) abandon(s *server) {
-	for id, a := range r.asks {
+	for _, a := range r.asks {
 		if a.to.server == s {
 			r.backUp(a)
-			delete(r.asks, id)
+			r.forget(a)
 		}
 	}
+}
+
+// forget drops an ask. It lets go of its queries, or they and their asks would form a chain for as long as an overload lasts.
+func (r *reads) forget(a *ask) {
+	delete(r.asks, a.ID)
+	clear(a.queries)
 }
 
 func (r *reads) lost(s *server) {
@@ -282,7 +309,7 @@ func (r *reads) lost(s *server) {
 	})
 }
 
-// dispatch sends each waiting query to the best server that it has not been to yet.
+// dispatch sends each waiting query to the next server for it.
 func (r *reads) dispatch(now time.Time, then *after) {
 	if r.waiting = slices.DeleteFunc(r.waiting, func(q *query) bool { return !q.waiting() }); len(r.waiting) == 0 {
 		return
@@ -294,16 +321,19 @@ func (r *reads) dispatch(now time.Time, then *after) {
 		}
 		return
 	}
+	if list = slices.DeleteFunc(list, func(c candidate) bool { return c.doubted.Load() }); len(list) == 0 {
+		return
+	}
 	favourite(list)
-	shares := make([][]*query, len(list))
-	for _, q := range r.waiting {
-		i := slices.IndexFunc(list, func(c candidate) bool { return !slices.Contains(q.asked, c.server) })
-		if i < 0 {
-			i, q.asked = 0, nil
-		}
-		if q.first.nonce != nil {
+	shares, queries := make([][]*query, len(list)), r.waiting
+	r.waiting = nil
+	for _, q := range queries {
+		switch i := r.next(list, q); {
+		case i < 0:
+			r.waiting = append(r.waiting, q)
+		case q.first.nonce != nil:
 			r.place(list[i:], []*query{q}, now)
-		} else {
+		default:
 			shares[i] = append(shares[i], q)
 		}
 	}
@@ -312,7 +342,21 @@ func (r *reads) dispatch(now time.Time, then *after) {
 			r.place(list[i:], part, now)
 		}
 	}
-	r.waiting = nil
+}
+
+// next returns the first candidate that q has not been to, or else the first that does not owe it, or -1.
+func (r *reads) next(list []candidate, q *query) int {
+	for i, c := range list {
+		if !slices.ContainsFunc(q.asked, func(a *ask) bool { return a.to.server == c.server }) {
+			return i
+		}
+	}
+	return slices.IndexFunc(list, func(c candidate) bool { return !r.owes(c.server, q) })
+}
+
+// owes reports whether s is still expected to answer q. Asking it twice would only put it further behind.
+func (r *reads) owes(s *server, q *query) bool {
+	return slices.ContainsFunc(q.asked, func(a *ask) bool { return a.to.server == s && !a.refused && r.asks[a.ID] != nil })
 }
 
 // place asks list[0] for queries, and its nearest rivals too if a race is due.
@@ -327,7 +371,9 @@ func (r *reads) place(list []candidate, queries []*query, now time.Time) {
 	if len(shared) > 0 {
 		r.lastRace = now
 		for _, rival := range rivals {
-			r.send(rival, shared, now, true)
+			if rest := slices.DeleteFunc(slices.Clone(shared), func(q *query) bool { return r.owes(rival.server, q) }); len(rest) > 0 {
+				r.send(rival, rest, now, true)
+			}
 		}
 	}
 	r.send(list[0], queries, now, len(shared) > 0)
@@ -336,12 +382,12 @@ func (r *reads) place(list []candidate, queries []*query, now time.Time) {
 func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) {
 	a := &ask{to: to, queries: slices.Clone(queries), open: len(queries), sent: now, patience: to.patience(), race: race}
 	a.ID, a.Names = r.lastID.Add(1), make([]record.NameHash, len(queries))
-	only := []*server{to.server}
+	only := []*ask{a}
 	for i, q := range queries {
 		if a.Names[i] = q.first.hash; q.asked == nil {
 			q.asked = only // shared, and full: appending copies it
 		} else {
-			q.asked = append(q.asked, to.server)
+			q.asked = append(q.asked, a)
 		}
 	}
 	if nonce := queries[0].first.nonce; nonce != nil {
@@ -362,7 +408,7 @@ func (r *reads) refused(s *server, m *wire.Refusal) {
 		}
 		// One that took its time to refuse is still held to the ask, so it is banned if another can answer.
 		if a.refused = true; now.Sub(a.sent) < a.to.roundTrip+slack {
-			delete(r.asks, m.ID)
+			defer r.forget(a)
 		}
 		s.standing.busyUntil, s.standing.overloaded = now.Add(min(retryTime(m), time.Second)), m.Reason == wire.Overloaded
 		if s.standing.overloaded {
@@ -439,8 +485,8 @@ func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived t
 			continue
 		}
 		a.queries[item.Position] = nil
-		if a.open--; q.answeredAt.IsZero() {
-			q.answeredAt = arrived
+		if a.open--; q.answeredBy == nil {
+			q.answeredAt, q.answeredBy = arrived, a
 		}
 		for l := q.first; l != nil; l = l.next {
 			if !l.ended {

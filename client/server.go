@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -38,6 +39,7 @@ type server struct {
 	pinged    time.Time
 	calls     map[uint64]chan wire.Message
 
+	doubted  atomic.Bool    // it has been probed, and has said nothing since
 	parked   []wire.Message // only the reading goroutine uses it
 	standing standing       // guarded by the lock of shard.reads
 }
@@ -73,6 +75,9 @@ func (s *server) use(conn transport.Conn) {
 		m, err := conn.Recv()
 		if err != nil {
 			break
+		}
+		if s.doubted.Swap(false) {
+			s.shard.reads.loop.Wake()
 		}
 		s.receive(m)
 	}
@@ -135,6 +140,13 @@ func (s *server) pong(m *wire.Status) {
 	s.mu.Unlock()
 	if m.Roster > s.shard.verifier.Roster().Version() {
 		s.askRosters()
+	}
+}
+
+// probe doubts the server until it says something.
+func (s *server) probe() {
+	if !s.doubted.Swap(true) {
+		s.send(&wire.GetStatus{ID: s.shard.lastID.Add(1)})
 	}
 }
 

@@ -165,8 +165,8 @@ func TestALiarsStatementOnlyTakesItOutOfTheQuorum(t *testing.T) {
 					t.Fatalf("%+v", refusal)
 				}
 			}
-			// 1,024 wants in each 3 s, each asked of the liar and two more.
-			if limit := 3 * 1024 * int64(1+time.Since(began)/(3*time.Second)); watched.Load() > limit {
+			// 256 wants in each 3 s, each asked of the liar and two more.
+			if limit := 3 * 256 * int64(1+time.Since(began)/(3*time.Second)); watched.Load() > limit {
 				t.Fatalf("%d slots were watched, more than %d", watched.Load(), limit)
 			}
 		})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -77,8 +76,8 @@ type question struct {
 	overloaded roster.Set
 }
 
-func newQuestion(s *Service, id uint64, asks []*ask, names int) *question {
-	q := &question{Service: s, message: &wire.Question{ID: id}, asks: asks, open: make([]*entry, 0, names), replies: make(chan reply, 2*roster.MaxSeats)}
+func newQuestion(s *Service, asks []*ask) *question {
+	q := &question{Service: s, message: &wire.Question{}, asks: asks, open: make([]*entry, 0, countNames(asks)), replies: make(chan reply, 2*roster.MaxSeats)}
 	for i, a := range asks {
 		entries := make([]entry, len(a.Names))
 		for j, name := range a.Names {
@@ -90,8 +89,23 @@ func newQuestion(s *Service, id uint64, asks []*ask, names int) *question {
 	return q
 }
 
-func (q *question) run(ctx context.Context) {
-	reason := q.answer(ctx)
+// begin sends the question. The hashing, and the reads from disk if there is room for them, are done while it travels.
+func (q *question) begin() error {
+	checkpoint := q.Ledger.Checkpoint()
+	if checkpoint == nil {
+		return ledger.ErrNotReady
+	}
+	q.message.Checkpoint = checkpoint.Number
+	q.send()
+	if q.tree = q.message.Tree(); q.readAhead.Load() >= maxReadAhead {
+		return nil
+	}
+	return q.fetch()
+}
+
+// end refuses the names that are still open.
+func (q *question) end(reason wire.Reason) {
+	q.readAhead.Add(-q.bytes)
 	q.mu.Lock()
 	delete(q.questions, q.message.ID)
 	q.mu.Unlock()
@@ -106,18 +120,6 @@ func (q *question) run(ctx context.Context) {
 
 // answer returns when no name is open, or with the reason to refuse those that are.
 func (q *question) answer(ctx context.Context) wire.Reason {
-	checkpoint := q.Ledger.Checkpoint()
-	if checkpoint == nil {
-		return wire.NotReady
-	}
-	q.message.Checkpoint = checkpoint.Number
-	q.send()
-	// The hashing, and the reads from disk if there is room for them, are done while the question travels.
-	q.tree = q.message.Tree()
-	defer func() { q.readAhead.Add(-q.bytes) }()
-	if q.fetch(maxReadAhead) != nil {
-		return wire.NotReady
-	}
 	size, began, helpers := q.Verifier.Size(), time.Now(), firstHelpers
 	ticker := time.NewTicker(retryEvery)
 	defer ticker.Stop()
@@ -126,7 +128,7 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 		quorum := q.dropOutdated() >= size.Quorum()
 		if quorum {
 			newCheckpoint, newRecord = q.Ledger.Changed(), q.recent.changed()
-			if q.fetch(math.MaxInt64) != nil {
+			if q.fetchLate() != nil {
 				return wire.NotReady
 			}
 			if q.settle(); len(q.open) == 0 {
@@ -169,24 +171,27 @@ func from(seat int) func(*cert.Statement) bool {
 	return func(s *cert.Statement) bool { return s.Seat == seat }
 }
 
-// fetch proves every entry for the first time, unless all questions together already hold so many bytes of records.
-func (q *question) fetch(limit int64) (err error) {
+// fetch proves every entry for the first time.
+func (q *question) fetch() error {
+	q.fetched = true
+	err := q.prove(q.open)
+	for _, e := range q.open {
+		if e.item.Record != nil {
+			q.bytes += int64(len(e.item.Record.Bytes()))
+		}
+	}
+	q.readAhead.Add(q.bytes)
+	return err
+}
+
+// fetchLate takes another turn, if there was no room to fetch at the beginning.
+func (q *question) fetchLate() error {
 	if q.fetched {
 		return nil
 	}
-	q.inTurn(func() {
-		if q.fetched = q.readAhead.Load() < limit; !q.fetched {
-			return
-		}
-		err = q.prove(q.open)
-		for _, e := range q.open {
-			if e.item.Record != nil {
-				q.bytes += int64(len(e.item.Record.Bytes()))
-			}
-		}
-		q.readAhead.Add(q.bytes)
-	})
-	return err
+	q.proving <- struct{}{}
+	defer func() { <-q.proving }()
+	return q.fetch()
 }
 
 // prove takes the entries' records and paths from the ledger's newest checkpoint.

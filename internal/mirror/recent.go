@@ -15,10 +15,12 @@ import (
 
 // Beyond these bounds a name waits for the next checkpoint, which is slower but as good.
 const (
-	maxRecent = 1 << 14
+	// With maxRecent records that the ledger lacks, no more are asked for until it advances. Operators build certificates in
+	// the loop that makes checkpoints, so the later those are, the less they must be asked.
+	maxRecent = 4096
 	// maxClaimed bounds the wants that rest on one operator's word. A want that comes true is given back, so this is what
 	// inventing exceptions can cost in each wantLife.
-	maxClaimed = 1024
+	maxClaimed = 256
 	wantLife   = 3 * time.Second
 )
 
@@ -75,7 +77,7 @@ func (r *recent) claim(seat int, slots []record.Slot) []record.Slot {
 		}
 	}
 	return slices.DeleteFunc(slots, func(slot record.Slot) bool {
-		if r.has(slot) || r.wants[slot] != nil || r.claimed[seat] >= maxClaimed {
+		if r.has(slot) || r.wants[slot] != nil || r.claimed[seat] >= maxClaimed || len(r.records) >= maxRecent {
 			return true
 		}
 		r.claimed[seat]++
@@ -114,7 +116,7 @@ func (r *recent) offer(v *cert.Verifier, m *wire.Outcome) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.drop(m.Slot); !r.has(shown) && len(r.records) < maxRecent {
+	if r.drop(m.Slot); !r.has(shown) {
 		r.records[shown.Name] = m.Certified
 		close(r.arrival)
 		r.arrival = make(chan struct{})

@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,11 +30,16 @@ const (
 	maxNames     = 1 << 16
 	maxQuestions = 2048
 	maxReading   = 8
+	// maxWait is how long asks may wait for their turn to be proved. Refused so soon, they have cost next to nothing, and
+	// their readers can still turn elsewhere.
+	maxWait = 50 * time.Millisecond
 	// A source with so few names under way is served even beyond those bounds, up to twice, so that no flood shuts it out.
 	fewNames = 16
 	// historyCost is how many lookups a request for history counts as, besides one for each record returned.
 	historyCost = 32
 	retryMS     = 250
+	// shedRetryMS is short, or the queue would run dry while every reader stays away.
+	shedRetryMS = 50
 )
 
 // ServiceConfig is what a Service needs.
@@ -57,17 +63,17 @@ type Service struct {
 	recent  *recent
 	pages   *pages
 	reading chan struct{} // holds a token for each read in its turn
+	proving chan struct{} // and for each question; few enough that an overload queues here, and not for the processor
 	// announced, if set before Run, is given the checkpoints that operators announce, unverified.
 	announced func(*cert.CertifiedCheckpoint)
-
-	lastID uint64 // of a question; only the loop uses it
 
 	answered, refused, asked atomic.Uint64 // names, names and questions
 	readAhead                atomic.Int64  // bytes of records that questions hold
 
 	mu        sync.Mutex
 	gathered  []*ask
-	names     int // gathered, or in a question and not answered
+	names     int    // gathered, or in a question and not answered
+	lastID    uint64 // of a question
 	questions map[uint64]*question
 	followers map[transport.Conn]bool
 }
@@ -86,7 +92,8 @@ func NewService(cfg ServiceConfig) *Service {
 	}
 	s := &Service{
 		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(), pages: newPages(cfg.Ledger, cfg.CatchUpBytes),
-		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{}, reading: make(chan struct{}, maxReading),
+		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{},
+		reading: make(chan struct{}, maxReading), proving: make(chan struct{}, min(maxReading, 2*runtime.GOMAXPROCS(0))),
 	}
 	for seat := range cfg.Verifier.Size().All().Seats() {
 		s.links = append(s.links, &link{service: s, seat: seat})
@@ -105,9 +112,9 @@ func (s *Service) Run(ctx context.Context) {
 	running.Go(func() { s.pages.serve(ctx, &s.pages.bulk) })
 	running.Go(func() { s.watchLedger(ctx) })
 	s.loop.Run(ctx, func(time.Time) (sent int, again bool) {
-		for _, q := range s.gather() {
-			sent += len(q.open)
-			running.Go(func() { q.run(ctx) })
+		for _, asks := range s.gather() {
+			sent += countNames(asks)
+			running.Go(func() { s.serve(ctx, asks) })
 		}
 		return sent, false
 	})
@@ -223,8 +230,8 @@ func (s *Service) hasRoom(a *ask) bool {
 	return all <= maxNames && len(s.questions) < maxQuestions
 }
 
-// gather makes questions of the asks that have come in.
-func (s *Service) gather() (questions []*question) {
+// gather divides the asks that have come in, so that each part fits in a question.
+func (s *Service) gather() (parts [][]*ask) {
 	s.mu.Lock()
 	asks := s.gathered
 	s.gathered = nil
@@ -234,15 +241,55 @@ func (s *Service) gather() (questions []*question) {
 		for ; n < len(asks) && names+len(asks[n].Names) <= cert.MaxQuestion; n++ {
 			names += len(asks[n].Names)
 		}
-		s.lastID++
-		q := newQuestion(s, s.lastID, asks[:n], names)
-		questions, asks = append(questions, q), asks[n:]
-		s.mu.Lock()
-		s.questions[q.message.ID] = q
-		s.mu.Unlock()
+		parts, asks = append(parts, asks[:n]), asks[n:]
 	}
-	s.asked.Add(uint64(len(questions)))
-	return questions
+	return parts
+}
+
+func countNames(asks []*ask) (n int) {
+	for _, a := range asks {
+		n += len(a.Names)
+	}
+	return n
+}
+
+// serve makes a question of asks once it is their turn, and sees it through.
+func (s *Service) serve(ctx context.Context, asks []*ask) {
+	select {
+	case s.proving <- struct{}{}:
+	case <-time.After(maxWait):
+		if asks = slices.DeleteFunc(asks, s.shed); len(asks) == 0 {
+			return
+		}
+		s.proving <- struct{}{}
+	}
+	q := newQuestion(s, asks)
+	s.asked.Add(1)
+	s.mu.Lock()
+	s.lastID++
+	q.message.ID, s.questions[s.lastID] = s.lastID, q
+	s.mu.Unlock()
+	err := q.begin()
+	<-s.proving
+	if err != nil {
+		q.end(wire.NotReady)
+	} else {
+		q.end(q.answer(ctx))
+	}
+}
+
+// shed refuses an ask that has waited too long, unless its source asks for little.
+func (s *Service) shed(a *ask) bool {
+	if a.source.Asking.Load() <= fewNames {
+		return false
+	}
+	a.source.Asking.Add(-int64(len(a.Names)))
+	s.mu.Lock()
+	s.names -= len(a.Names)
+	s.mu.Unlock()
+	s.refused.Add(uint64(len(a.Names)))
+	a.conn.Send(&wire.Refusal{ID: a.ID, Reason: wire.Overloaded, RetryMS: shedRetryMS})
+	return true
 }
 
 // release makes room for as many names as have been answered or refused.
