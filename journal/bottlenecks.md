@@ -62,7 +62,7 @@ owners would not take from the operators.
 ## Tried, and no help
 
 - Four threads for each process instead of eight: no difference beyond the noise.
-- More headroom for the collector, before 4 was known: it made things worse, for the reason above.
+- More headroom for the collector, before 4 was known: no gain that we could see.
 
 ## What is left
 
