@@ -29,6 +29,10 @@ import (
 // rostersFile holds the roster's changes, so that a restarted mirror knows whom to dial and whom no longer to believe.
 const rostersFile = "mirror-rosters"
 
+// ReaderQueue holds the answers to all the names that one reader may have under way. With less, a reader that catches up
+// after a stall is cut off, asks for them all again, and is cut off again.
+const ReaderQueue = 128 << 20
+
 // Config describes a standalone mirror.
 type Config struct {
 	Genesis *roster.Genesis
@@ -85,7 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	group.Go(func() error { m.awaitReady(ctx); return nil })
 	// There is room for the largest ask, and for a second of answers at a high rate.
-	readerLimits := transport.Limits{Message: 256 << 10, Queue: 32 << 20, Idle: time.Minute, Pool: transport.NewPool(m.Limits.BufferBytes)}
+	readerLimits := transport.Limits{Message: 256 << 10, Queue: ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(m.Limits.BufferBytes)}
 	// Nobody pins a mirror's key: it is there only because TLS needs one.
 	acceptor := transport.NewAcceptor(m.Genesis.ID(), record.GenerateKey(), m.Shards, func(transport.Remote) transport.Limits { return readerLimits })
 	admit.NewGate(m.Limits).Serve(ctx, m.Listener, func(raw net.Conn, source *admit.Source) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/internal/mirror"
 	"github.com/ark-registry/ark/internal/transport"
 	"github.com/ark-registry/ark/internal/wire"
 )
@@ -73,7 +74,7 @@ func (o *Operator) serve() {
 	for seat := range peers {
 		peers[seat] = newPeer(o.cfg.Limits)
 	}
-	clientLimits := transport.Limits{Message: 1 << 20, Queue: 16 << 20, Idle: time.Minute, Pool: transport.NewPool(o.cfg.Limits.BufferBytes)}
+	clientLimits := transport.Limits{Message: 1 << 20, Queue: mirror.ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(o.cfg.Limits.BufferBytes)}
 	acceptor := transport.NewAcceptor(o.verifier.ID(), o.cfg.Key, []int{o.cfg.Shard}, func(r transport.Remote) transport.Limits {
 		seat, ok := o.verifier.Roster().Seat(r.Key)
 		if !ok {
