@@ -28,6 +28,8 @@ The design was attacked before it was built. The first three are also mutations 
   had a certificate had the pages too.
 - **A client got nine receipts of neither round** (seeds 181 and 15600, c8a56cb). Liars completed a certificate in each of
   two rounds, so every honest operator had decided and fell silent. One that has endorsed twice now sends the certificate.
+- **A restored backup convicted an honest operator** (seed 92789, 31d7411). It held a batch that was never sent, whose number
+  an earlier rollback had used again, and the first pulse showed its header. Now none of its own is shown until it is live.
 
 ## Found by reading the code as an attacker
 
@@ -55,8 +57,26 @@ whose seat had gone kept answering readers, and signed batches that could not ve
 **The pattern.** Bugs 1, 5 and 6 each lean on something that usually happens: a slot is opened by its write, a checkpoint
 comes soon. Tests under load make those things happen. An attacker prefers a registry at rest.
 
+## Found by reading the work on speed
+
+By another such reader. The tests are in `internal/node/shortcuts_test.go`; these three failed before the fix (439b508).
+
+| | The bug | The fix | Why it was missed |
+|---|---|---|---|
+| 12 | **A peer more than 3 s away was never sent a vote.** It looked far behind for as long as its link was that slow, so if it was needed, nothing was decided. | Once a slot has been open for 6 s, everyone is sent everything. | In every test a peer was behind because of a queue, and queues drain. |
+| 13 | Declined records were dropped only to make room, so up to 32,768 outlived an overload, each holding on to its closed connection. | They go after 2 to 4 s. | The bound counted records, and load comes on few connections. |
+| 14 | A checkpoint's round waited in full for a coordinator that was recovering, and so could not propose. | Only the live are awaited. | It sends pulses, and its ledger is current. See [the independent check](independent-check.md). |
+
+Nothing was found against a claim on the word of five (but see below), the reused buffers, or the reuse of a draft. The first
+two now have tests, and the first a mutation.
+
 ## Looked at and left
 
+- An operator that has not heard of a change of roster takes the retired key and 4 liars for five. It would vote for a claim
+  with a bad signature, and its vote is then the fifth for the others. That needs a free name, which anyone may claim anyway.
+- Whoever sends many claims to only some operators makes them wait for the rest to fetch the bodies, and that wait counts as
+  load. On a world-wide network with few other writes, it could have claims shed. Argued on paper, and not measured.
+- A peer more than 1.5 s away is never nudged. On such a link only a new connection repairs a loss.
 - A lock's proof that holds a retired key is no longer honoured 16 checkpoints after the change. An operator cut off for
   that long, and locked on an older round, could not be freed in that slot until it is settled without it.
 - A liar's allowance of messages is far more CPU than an honest peer needs. See [the threat model](../docs/threat-model.md#floods).

@@ -11,6 +11,7 @@ undoing it and seeing what failed. Hardware: 2 to 6 of 32 shared vCPUs of an Int
 | Simulator: no crashes in the calm | as strict | kept |
 | Simulator: liars help a wiped operator back | weaker than it need be; hid nothing | tightened |
 | The `slow` liar is late only part of the time | harder in two cases of three | both kept |
+| `arkcheck`: `split` cuts off a side's ninth signer | the old premise was wrong, but the new was weaker than it need be | tightened |
 
 ## The page
 
@@ -66,3 +67,19 @@ Claims that lost a race, p50 / p99 in ms: 12 s on `wan.json`, with 100 fresh and
 
 The new liar is the harder one for the headline. Four that are always late do more harm, though, and the change left no way
 to run them. That behaviour is back, as `late`.
+
+## The partition
+
+The write that seed 3 saved had a true certificate: liars hold each other's keys, so 5 honest operators and one liar make 9
+signers. The test was wrong, and its replacement leaves the judge and the seed's draws as they were. But it counted the liars on
+a side that had none of them. In seed 8 that turned 8 honest operators, exactly one short, into 6, where the old test had been
+right and harder. They now count only on a side that has one. With that, 11 partitions each for seeds 3 and 8 broke no promise.
+
+## The checker's own changes
+
+A third reader went through the changes made above, by reading them and running the tests.
+
+- *The page* (a585e86) only takes the extra writes out, and *the helpful liars* (3e552a0) only lose a chance to help. Both are stricter.
+- *`late`* (7f89ad3) delays what the first `slow` did, and `slow` is unchanged by it: as strict. It had no test, and now has one.
+  No workload uses it, and `arkcheck` does not draw it, since that would change every seed's liars. So since 386d8f7 the fault
+  tests have met only the liar that is late part of the time.

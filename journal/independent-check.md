@@ -29,7 +29,7 @@ same, and a test compares the two ways on 5,000 random histories. Its search is 
 
 - **A write was saved during a partition of 6 from 7** (seed 3). The certificate had 5 honest signers and all 4 liars, two of
   them from the other side: liars hold each other's keys. The test's premise, that no side has 9 signers, was wrong. The same
-  partition now also cuts off each honest seat that would be a ninth, which leaves a side exactly one short, and the check
+  partition now also cuts off each honest seat that would be a ninth on a side with a liar, which leaves a side exactly one short, and the check
   is unchanged. It does show that "writes proceed *only* while 9 honest operators can reach each other" is not literally true.
 - **A stall went unreported** in the first run with five liars. One client gave up after 60 s and the schedule stopped, but
   others had written that name meanwhile, so `progress` passed. Giving up is now a violation, and the second run reports it.
@@ -40,6 +40,10 @@ same, and a test compares the two ways on 5,000 random histories. Its search is 
 
 - Wiped or rolled-back operators took up to 15.5 s to be seen live. In that run (seed 8) all 13 had been killed during the
   recovery, and the next checkpoint took 10 s. The figures include up to 4 s in which `Status` waits for a silent liar.
+  Seeds 11, 29 and 31 took 13 to 15 s in the same episode. The logs were not kept, so we traced 14 more such episodes, in which
+  the worst was 7.9 s. The open checkpoint climbs rounds during the partition and keeps them across the restart, and from round 5
+  a coordinator first pauses for over 2 s. One that is awaited and does not propose then costs over 4 s, and a recovering operator
+  was awaited. It no longer is (439b508). That fits the 10 s, but we did not see them again, before the fix (5 episodes) or after (9).
 - A version 2 sent a second before its claim gives the name away: in seeds 1 to 6, 96 of 832 such claims were lost, against 10 of 3,051 others.
 
 ## Not done

@@ -57,7 +57,7 @@ batch, and fails the run if that one is sent or convicts; `TestAttackWithABackup
 
 ## Mutations
 
-All 20 in `mutation_test.go` are caught. Our first run said so too, falsely: six "failed" on seeds that failed unmutated (the
+All 21 in `mutation_test.go` are caught (at 3ba3392, in 95 s on 4 cores). Our first run said so too, falsely: six "failed" on seeds that failed unmutated (the
 second bug above). The test now runs the seed again without the mutation. Four then survived 20,000 seeds:
 
 - *Unlocking on an old proof* and *keeping the old lock round* change nothing alone, since a slot keeps only its newest
@@ -68,3 +68,6 @@ second bug above). The test now runs the seed again without the mutation. Four t
 Of those left to the seeds, *dropping eligibility* took longest, about 4,000. So random search is weak beyond three or four
 coordinated moves, and there the model is the better evidence. Most mutations of the lock are caught by the referee's
 check of that rule, long before they would give two certificates.
+
+At f8aaa12 *no fsync before signing* was reported as not caught. It had derailed the script of a newer attack, which ended the
+test before any seed was run. The seeds now run whenever no attack succeeds, and seed 2 catches it.

@@ -138,13 +138,16 @@ func (s *schedule) partition(seats, bridges, loners []int) {
 	})
 }
 
-// split leaves no side a quorum. Liars sign with each other's keys, so all of them count on both sides, and the honest
-// seats that would then make a ninth are cut off alone.
+// split leaves no side a quorum. Liars sign with each other's keys, so all of them count on a side that has any, and the
+// honest seats that would then make a ninth are cut off alone.
 func (s *schedule) split() {
 	seats, signers, loners := s.anyone(5+s.rng.IntN(4)), map[bool]int{}, []int{}
+	for _, liar := range s.liars {
+		signers[slices.Contains(seats, liar)] = len(s.liars)
+	}
 	for seat := range rig.Seats {
 		if side := slices.Contains(seats, seat); !slices.Contains(s.liars, seat) {
-			if signers[side]++; signers[side]+len(s.liars) >= rig.Seats-tolerated {
+			if signers[side]++; signers[side] >= rig.Seats-tolerated {
 				loners = append(loners, seat)
 			}
 		}

@@ -287,3 +287,18 @@ func BenchmarkSecond(b *testing.B) {
 type discard struct{ *end }
 
 func (discard) Send(wire.Message) {}
+
+func TestOnlyALateLiarHoldsBackItsPulses(t *testing.T) {
+	for behaviour, atOnce := range map[string]int{"slow": 1, "late": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t, 4, behaviour)
+			s.peers[4].wrapped.Send(&wire.Pulse{})
+			time.Sleep(100 * time.Millisecond)
+			early := len(got[*wire.Pulse](s.peers[4]))
+			time.Sleep(100 * time.Millisecond)
+			if all := len(got[*wire.Pulse](s.peers[4])); early != atOnce || all != 1 {
+				t.Errorf("%s: %d came in 100 ms, and %d in 200", behaviour, early, all)
+			}
+		})
+	}
+}
