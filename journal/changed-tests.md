@@ -82,4 +82,4 @@ A third reader went through the changes made above, by reading them and running 
 - *The page* (a585e86) only takes the extra writes out, and *the helpful liars* (3e552a0) only lose a chance to help. Both are stricter.
 - *`late`* (7f89ad3) delays what the first `slow` did, and `slow` is unchanged by it: as strict. It had no test, and now has one.
   No workload uses it, and `arkcheck` does not draw it, since that would change every seed's liars. So since 386d8f7 the fault
-  tests have met only the liar that is late part of the time.
+  tests have met only the liar that is late part of the time, but for one run by hand: seed 3, with `late` for `slow`, broke no promise.

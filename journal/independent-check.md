@@ -44,6 +44,7 @@ same, and a test compares the two ways on 5,000 random histories. Its search is 
   the worst was 7.9 s. The open checkpoint climbs rounds during the partition and keeps them across the restart, and from round 5
   a coordinator first pauses for over 2 s. One that is awaited and does not propose then costs over 4 s, and a recovering operator
   was awaited. It no longer is (439b508). That fits the 10 s, but we did not see them again, before the fix (5 episodes) or after (9).
+  Seed 8 in full, at 293ad5c, waited 8.7 s at most.
 - A version 2 sent a second before its claim gives the name away: in seeds 1 to 6, 96 of 832 such claims were lost, against 10 of 3,051 others.
 
 ## Not done
