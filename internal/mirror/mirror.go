@@ -88,7 +88,7 @@ func Run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { return f.follow(ctx) })
 	}
 	group.Go(func() error { m.awaitReady(ctx); return nil })
-	// There is room for the largest ask, and for a second of answers at a high rate.
+	// A message has room for the largest ask.
 	readerLimits := transport.Limits{Message: 256 << 10, Queue: ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(m.Limits.BufferBytes)}
 	// Nobody pins a mirror's key: it is there only because TLS needs one.
 	acceptor := transport.NewAcceptor(m.Genesis.ID(), record.GenerateKey(), m.Shards, func(transport.Remote) transport.Limits { return readerLimits })
