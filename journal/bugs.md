@@ -70,6 +70,12 @@ By another such reader. The tests are in `internal/node/shortcuts_test.go`; thes
 Nothing was found against a claim on the word of five (but see below), the reused buffers, or the reuse of a draft. The first
 two now have tests, and the first a mutation.
 
+## Found while writing the threat model
+
+| | The bug | The fix | Why it was missed |
+|---|---|---|---|
+| 15 | Every decoding of a record applied the IDNA tables, which come with the compiler. An operator built with an older Go would take a newer name in its own ledger for damage, and stop. | Only a first claim is held to the tables, when it is verified. | Every test runs one build. |
+
 ## Looked at and left
 
 - An operator that has not heard of a change of roster takes the retired key and 4 liars for five. It would vote for a claim

@@ -20,7 +20,8 @@ const (
 	// RosterName is the name whose records list the operators.
 	RosterName = "@roster"
 
-	maxLabel = 63
+	maxLabel  = 63
+	acePrefix = "xn--"
 )
 
 // ErrBadName is wrapped by the error for a name that cannot be registered.
@@ -44,6 +45,18 @@ func Canonical(name string) (string, error) {
 
 // CheckName returns an error unless name is canonical: one lower-case LDH label or IDNA A-label, then ".ark".
 func CheckName(name string) error {
+	if err := checkSpelling(name); err != nil {
+		return err
+	}
+	if label := strings.TrimSuffix(name, Suffix); strings.HasPrefix(label, acePrefix) && !isALabel(label) {
+		return fmt.Errorf("%w %q: not a valid international name", ErrBadName, name)
+	}
+	return nil
+}
+
+// checkSpelling is the part of CheckName that needs no Unicode tables. Those grow, and a program with older ones must still
+// be able to read what others have certified.
+func checkSpelling(name string) error {
 	if why := nameProblem(name); why != "" {
 		return fmt.Errorf("%w %q: %s", ErrBadName, name, why)
 	}
@@ -61,7 +74,7 @@ func nameProblem(name string) string {
 		return "use lower-case letters, digits and hyphens"
 	case label[0] == '-' || label[len(label)-1] == '-':
 		return "a hyphen cannot come first or last"
-	case len(label) >= 4 && label[2:4] == "--" && !isALabel(label):
+	case len(label) >= 4 && label[2:4] == "--" && !strings.HasPrefix(label, acePrefix):
 		return `"--" in third place is only for a valid international name`
 	}
 	return ""

@@ -9,6 +9,7 @@
 package record
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -89,7 +90,7 @@ func (t *Content) check() error {
 	maxKeys, maxData := MaxRosterKeys, MaxSize
 	if t.Name != RosterName {
 		maxKeys, maxData = MaxKeys, MaxData
-		if err := CheckName(t.Name); err != nil {
+		if err := checkSpelling(t.Name); err != nil {
 			return err
 		}
 	}
@@ -102,6 +103,14 @@ func (t *Content) check() error {
 		return fmt.Errorf("%w: only a release names no owner, and it has no data", ErrBadOwner)
 	}
 	return t.Owner.check(maxKeys)
+}
+
+// checkNewName applies the whole rule for names, once, when a name is first claimed.
+func (t *Content) checkNewName() error {
+	if t.Version > 1 || t.Name == RosterName {
+		return nil
+	}
+	return CheckName(t.Name)
 }
 
 // Message returns the bytes that the owner signs.
@@ -119,7 +128,7 @@ func (t *Content) Signer(prev *Record) Owner {
 
 // Sign makes the record, using as many of keys as the owner's threshold asks for.
 func (t Content) Sign(registry Digest, prev *Record, keys ...PrivateKey) (*Record, error) {
-	if err := t.check(); err != nil {
+	if err := cmp.Or(t.check(), t.checkNewName()); err != nil {
 		return nil, err
 	}
 	signer, message := t.Signer(prev), t.Message(registry)

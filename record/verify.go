@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 
@@ -17,7 +18,7 @@ func (r *Record) Follows(prev *Record) error {
 
 // signer checks all but the signatures themselves, and returns the owner that they must be from.
 func (r *Record) signer(prev *Record) (Owner, error) {
-	if err := r.Follows(prev); err != nil {
+	if err := cmp.Or(r.Follows(prev), r.checkNewName()); err != nil {
 		return Owner{}, err
 	}
 	signer := r.Signer(prev)
