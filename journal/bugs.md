@@ -63,7 +63,7 @@ By another such reader. The tests are in `internal/node/shortcuts_test.go`; thes
 
 | | The bug | The fix | Why it was missed |
 |---|---|---|---|
-| 12 | **A peer more than 3 s away was never sent a vote.** It looked far behind for as long as its link was that slow, so if it was needed, nothing was decided. | Once a slot has been open for 6 s, everyone is sent everything. | In every test a peer was behind because of a queue, and queues drain. |
+| 12 | **A peer more than 3 s away was never sent a vote.** It looked far behind for as long as its link was that slow, so if it was needed, nothing was decided. | Once a slot has been open for 6 s, everyone is sent everything, and nudged too. | In every test a peer was behind because of a queue, and queues drain. |
 | 13 | Declined records were dropped only to make room, so up to 32,768 outlived an overload, each holding on to its closed connection. | They go after 2 to 4 s. | The bound counted records, and load comes on few connections. |
 | 14 | A checkpoint's round waited in full for a coordinator that was recovering, and so could not propose. | Only the live are awaited. | It sends pulses, and its ledger is current. See [the independent check](independent-check.md). |
 
@@ -82,7 +82,6 @@ two now have tests, and the first a mutation.
   with a bad signature, and its vote is then the fifth for the others. That needs a free name, which anyone may claim anyway.
 - Whoever sends many claims to only some operators makes them wait for the rest to fetch the bodies, and that wait counts as
   load. On a world-wide network with few other writes, it could have claims shed. Argued on paper, and not measured.
-- A peer more than 1.5 s away is never nudged. On such a link only a new connection repairs a loss.
 - A lock's proof that holds a retired key is no longer honoured 16 checkpoints after the change. An operator cut off for
   that long, and locked on an older round, could not be freed in that slot until it is settled without it.
 - A liar's allowance of messages is far more CPU than an honest peer needs. See [the threat model](../docs/threat-model.md#floods).

@@ -113,6 +113,9 @@ func (s *slot) enclose(d *wire.Dossier, digest record.Digest) {
 // reviewSlots forgets old rumours, and repairs what lost messages have stalled.
 func (n *Node) reviewSlots() {
 	nudges, audience := nudgesPerPulse, n.keepingUp()
+	if all := n.active().Without(n.self); n.stalled && all != audience {
+		nudges, audience = nudges/8, all // perhaps they are not behind, only far away
+	}
 	if audience == 0 {
 		nudges = 0
 	}
