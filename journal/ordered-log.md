@@ -35,7 +35,7 @@ Every write completed in every run. Steps 1 to 3, 5 and 7 ran on f766c5d, the ot
 | 5. Push, with gossip every second | `--skip=false --gossip 1s` | 450 / 639 | 780 / 1781 |
 | 6. The same with propose timeout 400 | and `--timeout-propose 400ms` | 452 / 640 | 715 / 1479 |
 | 7. Skip silent proposers | `--gossip 1s` | 450 / 646 | 657 / 1090 |
-| 8. Gossip every 3 s: **kept** | | 450 / 634 | 654 / 1087 |
+| 8. Gossip every 3 s: **the default** | | 450 / 634 | 654 / 1087 |
 | 9. No flush delay: no gain, more CPU | `--flush 0s` | 449 / 631 | 650 / 1078 |
 
 **Push** (`push.go`) is a reactor of ours. CometBFT's gossip polls, sends a peer nothing until it hears that the peer has
@@ -48,7 +48,7 @@ was skipped, and four silent *neighbours* (`--silent 0,1,2,3`) gave 1783 / 6699;
 
 What remains is the network: a write waits for the next proposal, then takes three wide-area steps, and blocks do not overlap.
 
-## Results
+## Early results, on the shared machine
 
 All of `landrush.json`'s writes at `--scale 0.1`; the worst p99 of the claim classes in each phase, in ms.
 
@@ -67,6 +67,51 @@ on 16 cores for the operators (800 µs a write over all 13), 2 for the relay and
 
 We expected the second to be faster. It was slower, and one run on a busy machine cannot say whether noise or a change
 is to blame. The buffers tripled memory at scale 0.1 for no measured gain, so they are now off (`--big-buffers`).
+
+## Head to head
+
+Commit f8aaa12, on a quiet 32-vCPU virtual machine (AMD EPYC, family 25, model 1): the writes of `landrush.json` at the full rate,
+with its phases cut to 8 s, 50,000 names preloaded, and no lookups or liars on either side. The two took turns, three times; these are
+the medians, and [every run and the commands](../docs/reports/comparisons.md) are kept. Every write completed. The log ran with
+`--gossip 1s`, which in one short trial at this rate beat both its default and `--big-buffers` (p99 843, 1634 and 2141 ms).
+Our silent operators are killed as the load starts, so the rest must find that out; the log's never start, and its clients are told.
+
+| p50 / p99, ms | Ours | Log | Ours, 4 silent | Log, 4 silent |
+|---|---|---|---|---|
+| 300 claimants a name: uncontested | 283 / 346 | 489 / 707 | 369 / 393 | 696 / 1163 |
+| 300 claimants a name: won | 326 / 381 | 426 / 618 | 469 / 672 | 604 / 1028 |
+| 300 claimants a name: lost | 328 / 377 | 428 / 624 | 471 / 680 | 646 / 1078 |
+| 300 claimants a name: update | 283 / 348 | 488 / 699 | 369 / 393 | 700 / 1165 |
+| All fresh: uncontested | 311 / 375 | 637 / 1073 | 393 / 424 | 845 / 1378 |
+| 3 claimants a name: uncontested | 303 / 369 | 619 / 1055 | 387 / 416 | 814 / 1310 |
+| 3 claimants a name: won | 410 / 500 | 589 / 1025 | 557 / 627 | 768 / 1267 |
+| 3 claimants a name: lost | 412 / 496 | 596 / 1031 | 569 / 631 | 791 / 1280 |
+
+| For each write, over all operators | Ours | Log | Ours, 4 silent | Log, 4 silent |
+|---|---|---|---|---|
+| Operators' CPU, µs | 820 | 670 | 480 | 410 |
+| Clients' CPU, µs | 128 | 39 | 101 | 33 |
+| CPU of everything, with the log's relay, µs | 950 | 840 | 580 | 520 |
+| Bytes over loopback, kB; the log's halved, since they pass its relay | 23 | 13 | 14 | 9 |
+
+**Ours wins on latency**, in every class, phase and run, at p50 and p99. The worst p99 of a run was 492 to 510 ms against 914 to 1373,
+and with four silent 672 to 688 against 1368 to 1418. A write of ours waits for no block and no proposer. The gap is
+least for the median contested claim, 1.3 to 1.4 times, where we pay for a second round and the log does not.
+
+**Ours loses on cost.**
+
+- *CPU.* Our operators use about a fifth more. That overstates it, since ours also delay their own links; counting every process on
+  both sides, it is 11 to 13% more. Ours also keep the tree over names, and speak TLS to clients.
+- *Clients* use three times the CPU, though our load also checks the promises and delays its own links. A client of the log
+  checks one commit for thousands of writes.
+- *Bytes*: 1.6 to 1.7 times. Our operators vote on each slot, and theirs on each block.
+- *Simplicity.* The log's operator is under 800 lines on top of a library that others maintain and have run for years. Our `agree`,
+  `node` and `operator` are 4,700 lines of a new protocol, though they also do checkpoints, recovery and evidence.
+
+Memory is level, at about 1 GiB an operator. Neither side was pushed to its highest rate, and the cheaper one may well go further.
+
+**Overall, ours wins**, because the registry is judged by its p99 in a landrush: it is half the log's, and only ours keeps
+uncontested claims under 600 ms. Anyone content with 1.4 s, and with a proposer who picks the winners, should take the log.
 
 ## Where the comparison flatters the log
 
