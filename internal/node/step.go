@@ -64,6 +64,9 @@ func (s *slot) Say(e cert.Entry) {
 		if e.Round >= agree.FirstCoordinated+1 || e.Round == agree.FirstCoordinated && !s.isCheckpoint() {
 			n.broadcast(&wire.Dossier{Slot: s.ID, Quorums: []*cert.Quorum{s.Proof()}}) // for the next coordinator
 		}
+	case e.Kind == cert.Vote && e.Digest.IsZero() && s.Proof() != nil:
+		// Its lock may be why it could not follow the coordinator, and the next will do no better without the proof.
+		n.broadcast(&wire.Dossier{Slot: s.ID, Quorums: []*cert.Quorum{s.Proof()}})
 	case e.Kind == cert.Proposal:
 		d := &wire.Dossier{Slot: s.ID}
 		if s.enclose(d, e.Digest); s.Proof() != nil && s.Proof().Digest == e.Digest {
