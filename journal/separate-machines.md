@@ -116,3 +116,29 @@ Our first two tries at this curve collapsed, at rates as low as 40,000 a mirror,
 on the client's lock; a client without that lock did no better. A dump of goroutines showed the client *disconnected*. A mirror took 65,536 names from one reader but hung
 up once 32 MiB of answers were queued, so after any stall the reader sent its backlog, was cut off, and sent it again. With room for those answers
 (dc344d4), 97% of lookups complete in the 15 s after a burst, where 8% did.
+
+**325 machines** (0b1c74b): 24 shards on 312 machines of one core, and 13 of 8 cores for the load; 2.4M names, no liars, and only the operators' own
+mirrors. Here the tunnel shares the one core: no operator's process got more than 0.57 of it. Steps lasted 8 s.
+
+| Claims a second | 24,000 | 48,000 | 72,000 | 96,000 | 120,000 |
+|---|---|---|---|---|---|
+| p99 | 483 | 528 | **840** | **975** | **1,909**, and 2.6% refused |
+| Lookups a second | 120,000 | 120,000 | 0 | 0 | 0 |
+| p99 | **528** | **549** | | | |
+
+So it completed 96,000 claims a second with none refused, but met the limit for claims only up to 48,000, and that for lookups at no step.
+That is 4,000 for each shard, against 14,000 with a core to itself. A steeper run came first, up to 192,000 claims and 960,000 lookups a second. It was overloaded
+from its second step, completing 43,000 to 88,000 claims a second, and left 2,704 unresolved. One load machine lost touch with at least 20 operators, and was still reading
+its names back when we stopped the cluster, 35 s after the load. It reported 256,073 violations, of which the examples kept are all names that it could not read. The other 12 parts reported none. We did not
+read those names again, so that part proves nothing either way.
+
+**An estimate for 1,000 machines, not a measurement.** The roster allows 64 shards, which take 832 machines and leave 168 for mirrors. Shards share nothing.
+
+| If each machine is like | For each shard | Times 64 |
+|---|---|---|
+| those of the large run, within the limit for claims | 2,000 | 128,000 claims a second |
+| the same, with p99 about 1 s | 4,000 | 256,000 |
+| those of the 4-shard run: a whole core | 14,000 | 896,000 |
+
+At 80,000 each, 168 mirrors would answer 13 million lookups a second. That is the weaker guess: we loaded at most 16, on one shard. Each would have to follow only some
+of the shards, and every lookup also costs each operator of its shard a little.

@@ -39,7 +39,18 @@ few lines here stand in for each. It has one shard and at most one change of ros
 Seeds 1 to 100,000 gave one failure, the third bug below. After its fix, at 31d7411, seeds 100,001 to 200,000 gave none, in
 27 core-minutes. That run had 352,286 decided slots (87,139 after round 0), 291,320 checkpoints, 354,797 crashes, 52,886
 recoveries, 4,296 changes of roster and 69,010 stale answers put to a reader; 1,538 runs ended without a verdict. The calm
-settled everything in 0.7 s of virtual time at the median, 5.4 s at p99 and 16.5 s at worst. **A million has not been run.**
+settled everything in 0.7 s of virtual time at the median, 5.4 s at p99 and 16.5 s at worst.
+
+**Seeds 1 to 1,000,272**, at 0b1c74b, on 312 virtual machines of one core (AMD EPYC), took 4.6 core-hours; 15,998 ended without a
+verdict. **Six failed**, all with 4 operators. It is not yet known whether the code or the referee is at fault.
+
+| Seed | |
+|---|---|
+| 166801 | a client is told of a winner that is not certified |
+| 219031 | an operator endorses in a round that it has left |
+| 401585 | no progress: a record is not in one operator's ledger |
+| 444539 | no progress: a client has no certificate |
+| 612961, 947098 | no progress: an operator, or a newcomer, is still recovering |
 
 ## Bugs
 
