@@ -12,6 +12,10 @@ undoing it and seeing what failed. Hardware: 2 to 6 of 32 shared vCPUs of an Int
 | Simulator: liars help a wiped operator back | weaker than it need be; hid nothing | tightened |
 | The `slow` liar is late only part of the time | harder in two cases of three | both kept |
 | `arkcheck`: `split` cuts off a side's ninth signer | the old premise was wrong, but the new was weaker than it need be | tightened |
+| `arkcheck`: `split` counts liars only on a side that has one | stricter | kept |
+| Mutations: attacks and seeds run in turn, without `-failfast` | as strict; but the attacks had no control | kept; control added |
+| Floods: live bytes in place of the heap's size | allows more, but the old measure was wrong | kept |
+| Floods: 256 MiB for valid claims, in place of 160 | weaker; hid nothing | 160 restored |
 
 ## The page
 
@@ -83,3 +87,24 @@ A third reader went through the changes made above, by reading them and running 
 - *`late`* (7f89ad3) delays what the first `slow` did, and `slow` is unchanged by it: as strict. It had no test, and now has one.
   No workload uses it, and `arkcheck` does not draw it, since that would change every seed's liars. So since 386d8f7 the fault
   tests have met only the liar that is late part of the time, but for one run by hand: seed 3, with `late` for `slow`, broke no promise.
+
+## At the last check
+
+A fourth reader judged these, at af1dc12.
+
+**`split`** (293ad5c) draws the same numbers, and cuts off only seats that it cut off before. A side with no liar has at most 8
+seats, and one with a liar is held to 8 signers, so the outage is still real. It is stricter, since more sides are exactly one short.
+
+**`-failfast`** (439b508). A mutation that only derailed an attack's script stopped the run before any seed, and so was reported
+as not caught. Now the seeds get their turn. What counts as caught is unchanged, so it is as strict. But a seed counts only if it
+passes without the mutation, and since 3ac70f5 an attack had no such control: one failing attack would have "caught" every mutation.
+The harness now runs the attacks unchanged first. With the lock broken in the code itself, that control fails.
+
+**Live bytes** (cdc82e5). The limits were not the same in effect: read side by side in the flood of reads at an operator, the peak was
+125 to 162 MiB live and 218 to 270 MiB of heap, where growth of 208 is allowed. But the difference is what the process, attackers
+included, allocates while the collector runs, and the promise is about what is *held*. The new measure still has teeth: with the pool of
+buffers unbounded, all four cases of slow readers and unfinished messages fail, at 71 to 1,669 MiB. No flood test bounds the garbage.
+
+**256 MiB** came in the same commit, which lowered three other allowances. It was not needed. With 160 again, which makes 208 in
+all, the test passed 13 runs of 13 on 2 and 16 cores, growing by 120 to 152 MiB; three earlier runs grew by 134 to 171. The code from
+before the fixes grew by 174, so this case guards against a regression, and does not show that anything was fixed.

@@ -138,7 +138,7 @@ func TestValidClaims(t *testing.T) {
 		}
 		return records
 	})
-	r.survive(256 << 20)
+	r.survive(160 << 20)
 	t.Logf("%d hostile claims", made.Load())
 }
 

@@ -62,6 +62,11 @@ var firstFailure = regexp.MustCompile(`(?:-seed (\d+)|the attack worked) .*`)
 
 // Without -mutate this only checks that each mutation still fits the code.
 func TestMutationsAreCaught(t *testing.T) {
+	if *mutate {
+		if out, err := exec.Command("go", "test", "-run", "^TestAttack", ".").CombinedOutput(); err != nil {
+			t.Fatalf("the attacks fail without a mutation too:\n%s", out)
+		}
+	}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			overlay := m.overlay(t)
