@@ -82,3 +82,15 @@ check of that rule, long before they would give two certificates.
 
 At f8aaa12 *no fsync before signing* was reported as not caught. It had derailed the script of a newer attack, which ended the
 test before any seed was run. The seeds now run whenever no attack succeeds, and seed 2 catches it.
+
+## The two safety reports in the million seeds
+
+Both were the referee's blindness, not the node's fault. It learned of a batch when that was sent to a peer. Since an operator
+stopped feeding peers that are far behind, one that wakes from a long pause may send a batch to none of them.
+
+- **166801.** Operator 0's endorsement reached only the client, as a receipt. With those of 2 and 3 it was a true certificate, of which
+  the referee had seen two thirds.
+- **219031.** Batches 15 and 16 (round 0) were first sent after batch 21 (round 1). They were signed, and durable, in the right order.
+
+The referee is now shown such a batch at once, from the operator's disk. No check was changed. With only that added to 0b1c74b, the
+transcripts show the missing entries in their place and both seeds pass.

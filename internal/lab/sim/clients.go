@@ -84,6 +84,11 @@ func (c *client) Forged()       {}
 func (c *client) Suspect() bool { return false }
 
 func (c *client) Send(m wire.Message) {
+	for _, o := range c.operators { // a client hears at once, in the middle of the sender's turn
+		if o.node != nil {
+			o.showUnsent()
+		}
+	}
 	switch m := m.(type) {
 	case *wire.Receipt:
 		for _, e := range m.Endorsements {

@@ -36,6 +36,8 @@ type operator struct {
 	failAt              int // the step at which its disk fails, or 0
 	roster              uint64
 	checkpoint          *cert.CertifiedCheckpoint
+	signed              uint64 // batches in this life, as of its last turn
+	sent                bool   // it has sent a batch in this turn
 
 	lost      bool         // its disk has been tampered with, and it has not been seen to get over that
 	lastBatch *cert.Header // the newest that it has ever signed
@@ -65,7 +67,7 @@ func (o *operator) init() {
 
 func (o *operator) start() {
 	o.life++
-	o.wakeAt, o.checkpoint = agree.Never, nil
+	o.wakeAt, o.checkpoint, o.signed = agree.Never, nil, 0
 	switch err := o.open(); {
 	case errors.Is(err, faultfs.ErrInjected) || errors.Is(err, node.ErrNoSeat):
 		o.crash(200 * ms)
@@ -194,7 +196,20 @@ func (o *operator) turn(delay time.Duration, do func()) {
 	})
 }
 
+// showUnsent shows the referee a batch that went to no peer, since all seemed far behind. Clients have had its receipts,
+// and the peers may be sent it later.
+func (o *operator) showUnsent() {
+	signed := o.node.Counters().Batches
+	if signed > o.signed && !o.sent {
+		batches, _ := node.Batches(o.disk.Clone())
+		o.referee.issue(o, batches[len(batches)-1])
+		o.note("batches sent to no peer", o)
+	}
+	o.signed, o.sent = signed, false
+}
+
 func (o *operator) tick() {
+	o.showUnsent()
 	wake := o.node.Tick()
 	if err := o.node.Err(); errors.Is(err, faultfs.ErrInjected) {
 		o.note("disk failure", o)
@@ -247,6 +262,7 @@ func (o *operator) Now() time.Duration { return o.now }
 func (o *operator) Send(seat int, m wire.Message) {
 	if b, ok := m.(*wire.Batch); ok && b.Header != o.lastBatch {
 		o.referee.issue(o, b.Batch)
+		o.sent = true
 	}
 	o.adversary.overhear(o, seat, m)
 	if l := o.links[seat]; l != nil && l.from.node != nil {
