@@ -66,9 +66,10 @@ func (n *Node) offer(s *slot, o *offer) *offer {
 	if asked := slices.IndexFunc(s.fetches, func(f fetch) bool { return f.digest == o.digest }); asked >= 0 {
 		s.fetches = slices.Delete(s.fetches, asked, asked+1)
 	} else if o.draft != nil {
-		// A peer's new draft takes the place of its last, unless that is in use.
+		// A peer's new draft takes the place of its last, unless that is in use. One that was voted for before a restart
+		// is unchecked again, and may be the last copy of a draft that has a proof.
 		s.offers = slices.DeleteFunc(s.offers, func(old *offer) bool {
-			return old.seat == o.seat && (old.state == unchecked || old.state == invalid)
+			return old.seat == o.seat && !old.stored && (old.state == unchecked || old.state == invalid)
 		})
 	} else if n.crowded(s, o) || n.load.offerBytes > maxOfferBytes && (s.Active() || len(s.offers) > 0) {
 		return nil
