@@ -228,6 +228,9 @@ func (s *Slot) Proof() *cert.Quorum { return s.proof.export() }
 // Lock returns this operator's latest endorsement. Its digest is zero if there is none.
 func (s *Slot) Lock() cert.Entry { return s.lock }
 
+// LockIssued reports whether that endorsement has come back durable.
+func (s *Slot) LockIssued() bool { return s.round(s.lock.Round).endorsements.heard.Has(s.view.Self) }
+
 // Active reports whether this operator has begun to take part.
 func (s *Slot) Active() bool { return s.active }
 

@@ -122,6 +122,11 @@ func (n *Node) drop(s *slot) {
 		}
 	} else if !s.isCheckpoint() {
 		n.checkpoints.unlisted--
+		if len(s.waiters) > 0 && s.receiptWillDo() && !s.LockIssued() {
+			for _, w := range s.waiters {
+				s.sendCertificate(w.client) // the receipt that it waits for will now never be sent
+			}
+		}
 	}
 	n.forget(s)
 }
