@@ -44,11 +44,7 @@ type ballot struct {
 func (b *ballot) add(digest record.Digest, from *Source, index int) *tally {
 	seat := from.header.Seat
 	if b.heard.Has(seat) {
-		for i := range b.tallies {
-			b.tallies[i].seats = b.tallies[i].seats.Without(seat)
-		}
-		// Or a liar could add a tally with each new incarnation that it claims.
-		b.tallies = slices.DeleteFunc(b.tallies, func(t tally) bool { return t.seats == 0 })
+		b.remove(seat)
 	}
 	b.heard, b.source[seat], b.index[seat] = b.heard.With(seat), from, uint16(index)
 	t := b.find(digest)
@@ -61,6 +57,15 @@ func (b *ballot) add(digest record.Digest, from *Source, index int) *tally {
 	}
 	t.seats = t.seats.With(seat)
 	return t
+}
+
+func (b *ballot) remove(seat int) {
+	b.heard, b.source[seat] = b.heard.Without(seat), nil
+	for i := range b.tallies {
+		b.tallies[i].seats = b.tallies[i].seats.Without(seat)
+	}
+	// Or a liar could add a tally with each new incarnation that it claims.
+	b.tallies = slices.DeleteFunc(b.tallies, func(t tally) bool { return t.seats == 0 })
 }
 
 func (b *ballot) find(digest record.Digest) *tally {

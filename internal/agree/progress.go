@@ -288,6 +288,13 @@ func (s *Slot) eligible(digest record.Digest) bool {
 	return s.grounds.allows(digest) || digest == s.lock.Digest || s.proof != nil && digest == s.proof.Digest
 }
 
+// Retire forgets the round-0 vote of a key that has left the roster, and what it allowed. Those who missed that vote no
+// longer take it as grounds, and would refuse every proposal that rests on it.
+func (s *Slot) Retire(seat int) {
+	s.zero.votes.remove(seat)
+	s.grounds = eligibility{}
+}
+
 // Grounds returns the round-0 votes, for a coordinator to show with its proposal.
 func (s *Slot) Grounds() (votes []cert.Signed) {
 	for seat := range s.zero.votes.heard.Seats() {

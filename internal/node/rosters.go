@@ -30,7 +30,7 @@ func (n *Node) followRoster() {
 	for ; n.roster < newest.Version(); n.roster++ {
 		for seat, o := range v.RosterAt(n.roster + 1).Operators {
 			if o.Key != v.RosterAt(n.roster).Operators[seat].Key {
-				n.peers[seat] = peer{}
+				n.vacate(seat)
 				lost = lost || seat == n.self // the seat's votes so far are another's
 			}
 		}
@@ -42,6 +42,16 @@ func (n *Node) followRoster() {
 		n.loseMemory()
 	}
 	n.checkSeat()
+}
+
+// vacate forgets a seat's last holder.
+func (n *Node) vacate(seat int) {
+	n.peers[seat] = peer{}
+	for _, s := range n.open {
+		if s.winner == nil && !s.isCheckpoint() {
+			s.Retire(seat)
+		}
+	}
 }
 
 func (n *Node) checkSeat() {
