@@ -108,3 +108,19 @@ buffers unbounded, all four cases of slow readers and unfinished messages fail, 
 **256 MiB** came in the same commit, which lowered three other allowances. It was not needed. With 160 again, which makes 208 in
 all, the test passed 13 runs of 13 on 2 and 16 cores, growing by 120 to 152 MiB; three earlier runs grew by 134 to 171. The code from
 before the fixes grew by 174, so this case guards against a regression, and does not show that anything was fixed.
+
+## The referee and batches that went to no peer
+
+A fifth reader judged 95a67c5, by building 0b1c74b with and without it. The diagnosis is right, and the test is as strict.
+
+- Seeds 166801 and 219031 fail without it and pass with it. Up to the failure, the transcripts differ only in the unsent batches.
+  In 166801 the client did hold a certificate: round 0 endorsements of 3, 2 and 0, after a proof. In 219031 operator 0 endorsed in
+  round 0 at 6.007 s and voted in round 1 at 6.608 s; the referee was shown the endorsement only at 7.045 s.
+- No check changed. The referee and the liars only learn of a batch sooner, and it comes from the disk, not from the receipt, so a
+  receipt for something never logged would still fail.
+- Seeds 1 to 2,000 give the same counts either way, but for one more batch, which is the only one that went to no peer. So the case is rare,
+  and the default run seldom meets it.
+- With the change, *endorsing a round already left*, *a quorum of 8* and *no fsync before signing* are still caught. The other
+  mutations were not run again.
+- One side effect: a rollback that loses only such a batch is now known to be one. If no peer can see it, the run ends there, as the
+  threat model allows. That ended 40 of the 2,000 seeds, both before and after.
