@@ -59,7 +59,14 @@ verdict. **Six failed**, all with 4 operators. It is not yet known whether the c
 | seed 7459 | Liars finish a checkpoint's certificate in secret and show it to a restarting operator. It waits for pages that nobody has; the other 8 wait for it, for ever. Now it goes live first, and passes the certificate on (51c6dc5). | In every test, whoever had a certificate had the pages. The model has no catch-up that can block. |
 | seeds 181, 15600 | Liars finish certificates in two rounds. Each honest operator has decided in a round that it endorsed, and so sends no outcome; the client has 9 receipts of neither. Now one that endorsed twice sends the certificate (c8a56cb). | The real client sends again after a second, which turned it into latency. Seen only once liars kept fighting in the calm. |
 | seed 92789 | An operator restored from a backup that held an unsent batch, after an earlier rollback had made it use that number again, showed the header in its first pulse and was convicted. Now it shows no header of its own until it is live. | It takes two rollbacks, and a backup made in the millisecond between an fsync and its send: 1 seed in 100,000. |
+| seeds 401585, 612961 | A draft gets a proof, and its honest voters restart. Each then makes a draft of its own, which evicts the restored one as unchecked. Coordinators must propose the draft with the proof, and nobody has it: no checkpoint is made, and so nobody recovers. Now a stored draft is never evicted (2208034). | Every honest holder must restart or be wiped, and then coordinate, before it learns of the proof. |
+| seed 444539 | An operator back from a pause endorses, decides and commits the checkpoint within one fsync. The slot is gone when its receipt is due, and the liars withhold theirs. Now it sends the certificate (f564a63). | The real client sends again after a second. |
+| seed 947098 | Two operators heard a liar's round-0 vote before its key retired, and keep proposing on those grounds. The third takes no retired vote as grounds, and runs so far behind that its own proposals come too late. The newcomer waits for that slot. Now all forget a retired key's round-0 vote (627bdd4). | It takes a contested slot that is open across a change of roster, with every other operator needed. |
 | reading, while writing the floods | A liar could add a tally to an open slot with each incarnation that it claimed (c8a56cb). | The bound that was checked counted slots. |
+
+The four stalls among the million were all within the threat model. At 0b1c74b each seed passes with its own fix alone, and
+its transcript is the same up to the stall. The exception is 947098, whose history the fix changes earlier; so we also applied
+that fix only at 30 s, mid-stall, and the slot was decided at 41 s. At 627bdd4 seeds 1 to 40,000 pass; the million were not run again.
 
 The other early failures were the simulator's own: storm crashes that landed in the calm and cut off a client that may not
 retry, and helpful liars that did not repeat what a crash had lost. Seed 92789 also changed the referee, which had
