@@ -42,7 +42,7 @@ recoveries, 4,296 changes of roster and 69,010 stale answers put to a reader; 1,
 settled everything in 0.7 s of virtual time at the median, 5.4 s at p99 and 16.5 s at worst.
 
 **Seeds 1 to 1,000,272**, at 0b1c74b, on 312 virtual machines of one core (AMD EPYC), took 4.6 core-hours; 15,998 ended without a
-verdict. **Six failed**, all with 4 operators. It is not yet known whether the code or the referee is at fault.
+verdict. **Six failed**, all with 4 operators. Four were stalls in the node, and two the referee's blindness: see below.
 
 | Seed | |
 |---|---|
