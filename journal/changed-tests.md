@@ -98,7 +98,8 @@ seats, and one with a liar is held to 8 signers, so the outage is still real. It
 **`-failfast`** (439b508). A mutation that only derailed an attack's script stopped the run before any seed, and so was reported
 as not caught. Now the seeds get their turn. What counts as caught is unchanged, so it is as strict. But a seed counts only if it
 passes without the mutation, and since 3ac70f5 an attack had no such control: one failing attack would have "caught" every mutation.
-The harness now runs the attacks unchanged first. With the lock broken in the code itself, that control fails.
+The harness now runs the attacks unchanged first. With the lock broken in the code itself, that control fails. Run in full, the harness
+now fails on one mutation, for another reason: see the [last check](final-check.md#noticed).
 
 **Live bytes** (cdc82e5). The limits were not the same in effect: read side by side in the flood of reads at an operator, the peak was
 125 to 162 MiB live and 218 to 270 MiB of heap, where growth of 208 is allowed. But the difference is what the process, attackers
