@@ -46,3 +46,17 @@ leave fewer than 9 honest operators, so requests waited, for up to 28 s, or were
   `TestTheFirstClaimWins` in `internal/agree` does catch it. It needs a scripted attack; the number of seeds was left as it is.
 - On the virtual machines, progress is demanded only at the end, and `quorum` is not checked. No run had several shards, a standalone
   mirror, a change of roster or a wrong clock.
+
+## Once more, by a second checker
+
+Another checker, who also wrote none of the system, built 2b6dcc1 from a clean export and ran each of these once, on virtual machines
+of 8 cores (AMD EPYC). **No promise was broken and no seed failed.**
+
+- **Separate machines.** Thirteen operators, with the 3 liars and the load of A, for 115 s: power cut of 4; a one-way partition of 5
+  from 8; a pause of 4; a power cut and wipe of one honest operator; power cut of all 13, twice. arkcheck recorded 15,369 writes and
+  23,021 lookups. Of the bench's 743,998 operations, 5,938 were refused and none was left unresolved; the longest took 13.9 s. After
+  one more power cut of all 13, both read everything back: 2,681 and 73,232 names. Only the liars were convicted, and no log has a
+  panic. Here too some uncontested claims lost, 43 of 56,379; we did not time them.
+- **One machine.** `arkcheck --seed N` for 301 to 314, each on a machine of its own: 101,139 writes and 159,388 lookups. The worst
+  wait was 1.1 s for progress, and 8.1 s for a return.
+- **The [simulator](simulator.md).** Seeds 1 to 1,000,000 all pass; 15,965 of them end without a verdict.

@@ -66,7 +66,7 @@ verdict. **Six failed**, all with 4 operators. Four were stalls in the node, and
 
 The four stalls among the million were all within the threat model. At 0b1c74b each seed passes with its own fix alone, and
 its transcript is the same up to the stall. The exception is 947098, whose history the fix changes earlier; so we also applied
-that fix only at 30 s, mid-stall, and the slot was decided at 41 s. At 627bdd4 seeds 1 to 40,000 pass; the million were not run again.
+that fix only at 30 s, mid-stall, and the slot was decided at 41 s. At 627bdd4 seeds 1 to 40,000 pass; for the million, see the end.
 
 The other early failures were the simulator's own: storm crashes that landed in the calm and cut off a client that may not
 retry, and helpful liars that did not repeat what a crash had lost. Seed 92789 also changed the referee, which had
@@ -101,3 +101,10 @@ stopped feeding peers that are far behind, one that wakes from a long pause may 
 
 The referee is now shown such a batch at once, from the operator's disk. No check was changed. With only that added to 0b1c74b, the
 transcripts show the missing entries in their place and both seeds pass.
+
+## The million again
+
+At 2b6dcc1, with the four stalls fixed, **seeds 1 to 1,000,000 gave no failure**. Someone who wrote none of the code ran them once, on
+20 virtual machines of 8 cores (AMD EPYC), in 3.1 core-hours. They had 3,522,272 decided slots (777,354 after round 0), 3,563,284 crashes,
+528,771 recoveries and 42,156 changes of roster; 15,965 ended without a verdict. The slowest calm took 29.5 s of virtual time (seed 655092).
+A change to the code can give a seed another history, so this is a new search, and not itself the proof of those fixes.
