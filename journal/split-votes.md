@@ -26,7 +26,17 @@ nine or more with no complaint inside, and round 1 reads only that set's votes. 
 a dispute, and one of the two goes. Nobody waits for an operator outside the panel, and a round is left as soon as the missing
 votes could not change the result. It serves progress only: no safety rule reads it.
 
-Both were measured alternately on a quiet machine; the loser is [experiments/no-panel](../experiments/no-panel), with every run.
+Both were measured alternately on a quiet machine, at 0.3 of the landrush. Contested p99 in ms, medians of three, without and with the panel:
+
+| Liars | 300 claimants | 3 claimants |
+|---|---|---|
+| the landrush's | 2,114 → 556 | 1,212 → 524 |
+| four that withhold | 3,506 → 689 | 799 → 590 |
+| four that equivocate | 1,436 → 379 | 758 → 451 |
+| four that are slow | 520 → 554 | 1,032 → 639 |
+| none | 329 → 329 | 436 → 434 |
+
+The loser is [experiments/no-panel](../experiments/no-panel), with every run.
 
 What it costs: liars can each take one honest operator off the panel by starting a dispute, which raises their share of true
 races from 4 in 13 to at most 4 in 9. A claim that reached all the honest operators first still wins.
