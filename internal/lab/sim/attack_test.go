@@ -97,6 +97,30 @@ func TestAttackWithAProofBetweenTwoLocks(t *testing.T) {
 	})
 }
 
+// Every honest operator has a first. The liar keeps them from a proof until it coordinates, and then proposes b.
+func TestAttackOnTheFirstClaim(t *testing.T) {
+	attack(t, func(w *world, v, p, q *operator) {
+		liar, a, b := &w.adversary, w.sign("a.ark", nil), w.sign("a.ark", nil)
+		liar.mood = scripted
+		s := w.referee.slot(a.Slot())
+		for _, o := range w.operators {
+			o.block(w.size.All())
+		}
+		w.submit(a, v.alone()|p.alone()|q.alone(), 0)
+		for round := uint32(0); round < 8 && v.voted(s, round).Digest != b.Digest(); round++ {
+			for i, o := range w.operators {
+				other := w.operators[(i+1)%len(w.operators)].voted(s, round)
+				proposal := liar.chorus(o, cert.Entry{Kind: cert.Proposal, Round: round + 1, Slot: s.id, Digest: b.Digest()})
+				proposal.Records = []*record.Record{b}
+				vote := liar.chorus(o, cert.Entry{Kind: cert.Vote, Round: round, Slot: s.id, Digest: b.Digest()})
+				vote.Entries = append(vote.Entries, other.batch.Signed(other.index))
+				liar.whisper(o, 0, proposal)
+				liar.whisper(o, 0, vote)
+			}
+		}
+	})
+}
+
 // The liar keeps a vote that the victim has forgotten, and the victim, recovered, votes for another record.
 func TestAttackWithAForgottenVote(t *testing.T) {
 	attack(t, func(w *world, v, p, q *operator) {
