@@ -75,7 +75,7 @@ batch, and fails the run if that one is sent or convicts; `TestAttackWithABackup
 
 ## Mutations
 
-All 21 in `mutation_test.go` are caught (at 3ba3392, in 95 s on 4 cores). Our first run said so too, falsely: six "failed" on seeds that failed unmutated (the
+All 21 in `mutation_test.go` are caught (at b77663c). Our first run said so too, falsely: six "failed" on seeds that failed unmutated (the
 second bug above). The test now runs the seed again without the mutation. Four then survived 20,000 seeds:
 
 - *Unlocking on an old proof* and *keeping the old lock round* change nothing alone, since a slot keeps only its newest
@@ -83,7 +83,8 @@ second bug above). The test now runs the seed again without the mutation. Four t
 - Those two, *recovery without the incarnation lists* and *recovery without the checkpoint* need more right moves in a row
   than a storm makes. `attack_test.go` scripts them, under the same referee.
 
-Of those left to the seeds, *dropping eligibility* took longest, about 4,000. So random search is weak beyond three or four
+Of those left to the seeds, *dropping eligibility* took longest, about 4,000, and after later changes it survived 20,000, so it now
+has a script too. So random search is weak beyond three or four
 coordinated moves, and there the model is the better evidence. Most mutations of the lock are caught by the referee's
 check of that rule, long before they would give two certificates.
 
