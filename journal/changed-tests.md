@@ -125,3 +125,15 @@ A fifth reader judged 95a67c5, by building 0b1c74b with and without it. The diag
   mutations were not run again.
 - One side effect: a rollback that loses only such a batch is now known to be one. If no peer can see it, the run ends there, as the
   threat model allows. That ended 40 of the 2,000 seeds, both before and after.
+
+## `TestPage`, again
+
+On 2 cores it failed 3 runs of 17: after three writes, only three of the four liars were convicted. It assumed that each had lied by then. A
+tap on the honest operators' connections shows that often one has not (5 runs of 16).
+
+We first kept writing until all four were seen to lie. A reviewer found that weaker, since the further writes could hide a missed lie. We then
+guessed that the links were not yet up, which was wrong. Now the test demands that everyone seen to sign two batches under one number is convicted
+*before* any further write, and still that all four are in the end. It passed 16 of 16 on 2 cores, and no lie that was seen went uncaught.
+
+**Verdict of another reader: nearly as strict.** It no longer fails when three writes draw no lie, and the tap sees only clashing batches.
+Why a liar sometimes says nothing false was not shown.

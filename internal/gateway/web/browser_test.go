@@ -23,6 +23,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/transport"
+	"github.com/ark-registry/ark/internal/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -32,7 +33,8 @@ var liars = []int{2, 5, 8, 11}
 // TestPage drives the page in Chromium, against 13 operators of which 4 lie, through a mirror that can be made to lie too.
 func TestPage(t *testing.T) {
 	b := openBrowser(t)
-	cluster := startCluster(t)
+	told := &twoFaced{said: map[[2]uint64]record.Signature{}}
+	cluster := startCluster(t, told)
 	owner := cluster.Client()
 	m := &mirror{honest: httpapi.New(cluster.Client())}
 	server := httptest.NewServer(m)
@@ -43,6 +45,13 @@ func TestPage(t *testing.T) {
 	first := saved(t)(owner.Claim(t.Context(), "alice.ark", record.Sole(alice.Public()), []byte("@ A 192.0.2.1"), alice))
 	saved(t)(owner.Set(t.Context(), "alice.ark", []byte("@ A 192.0.2.2\n"+hostile), alice))
 	saved(t)(owner.Transfer(t.Context(), "alice.ark", record.Sole(bob.Public()), alice))
+	// A starved liar may have had no turn to lie. It gets another write, but only once every lie so far has been caught.
+	for i := 0; told.allCaught(t, owner).Len() < len(liars); i++ {
+		if t.Log("a liar has not lied yet"); i == 20 {
+			t.Fatal("a liar never lied")
+		}
+		saved(t)(owner.Claim(t.Context(), fmt.Sprint("bait", i), record.Sole(bob.Public()), nil, bob))
+	}
 	first.Owner = record.Sole(bob.Public())
 	forged := must(first.Content.Sign(cluster.Genesis.ID(), nil, bob))
 
@@ -117,8 +126,55 @@ func TestPage(t *testing.T) {
 	b.expect("#operators li", "unreachable")
 }
 
+// twoFaced notes who has really delivered two batches under one number to honest operators.
+type twoFaced struct {
+	mu    sync.Mutex
+	said  map[[2]uint64]record.Signature // by seat and number
+	seats roster.Set
+}
+
+// allCaught lets the last write reach a checkpoint, demands evidence against all who have lied, and returns them.
+func (f *twoFaced) allCaught(t *testing.T, c *client.Client) roster.Set {
+	time.Sleep(1500 * time.Millisecond)
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		var caught roster.Set
+		for _, e := range must(c.Evidence(t.Context())) {
+			caught = caught.With(e.Seat())
+		}
+		f.mu.Lock()
+		lied := f.seats
+		f.mu.Unlock()
+		if lied&^caught == 0 {
+			return lied
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("seats %013b lied, but only %013b were caught", lied, caught)
+		}
+	}
+}
+
+// A tap is an honest operator's connection.
+type tap struct {
+	transport.Conn
+	*twoFaced
+}
+
+func (c tap) Recv() (wire.Message, error) {
+	m, err := c.Conn.Recv()
+	if b, ok := m.(*wire.Batch); ok {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		id := [2]uint64{uint64(b.Header.Seat), b.Header.Number}
+		if before, known := c.said[id]; known && before != b.Header.Signature {
+			c.seats = c.seats.With(b.Header.Seat)
+		}
+		c.said[id] = b.Header.Signature
+	}
+	return m, err
+}
+
 // startCluster returns a registry whose liars are at work.
-func startCluster(t *testing.T) *inproc.Cluster {
+func startCluster(t *testing.T, told *twoFaced) *inproc.Cluster {
 	var gang []*liar.Liar
 	cluster := inproc.Start(t, inproc.Options{Operators: 13, Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 		keys := map[int]record.PrivateKey{}
@@ -126,7 +182,7 @@ func startCluster(t *testing.T) *inproc.Cluster {
 			keys[seat] = c.Keys[seat]
 		}
 		if _, lies := keys[s.Seat]; !lies {
-			return nil
+			return func(c transport.Conn) transport.Conn { return tap{c, told} }
 		}
 		l := must(liar.New(liar.Config{Genesis: c.Genesis, Seat: s.Seat, Key: keys[s.Seat], Gang: keys, Behaviours: []string{"equivocate", "forge", "stale"}}))
 		gang = append(gang, l)
