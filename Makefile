@@ -5,8 +5,8 @@ GOTEST   := go test -p $(PACKAGES) -timeout 20m
 export PATH := $(PATH):/usr/sbin
 
 # The race detector slows signatures tenfold, so it is kept for the packages that share memory between goroutines.
-RACE := ./client/... ./internal/admit/... ./internal/transport/... ./internal/wal/... ./internal/catchup/... \
-	./internal/mirror/... ./internal/gateway/dns/...
+RACE := ./client/... ./internal/net/admit/... ./internal/net/transport/... ./internal/store/wal/... ./internal/server/catchup/... \
+	./internal/server/mirror/... ./internal/gateway/dns/...
 
 .PHONY: build test deps lint model test-go test-race test-js
 .NOTPARALLEL:

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/internal/net/wire"
 )
 
 var (

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/transport"
-	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
 )
 
 // A sink counts the names that it is asked for.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/pace"
-	"github.com/ark-registry/ark/internal/wire"
 	"github.com/ark-registry/ark/record"
 )
 

@@ -33,7 +33,7 @@ The design was attacked before it was built. The first three are also mutations 
 
 ## Found by reading the code as an attacker
 
-By a reader who had not written it. The tests are in `internal/node`. Those of 1 to 9 were run against the code before the
+By a reader who had not written it. The tests are in `internal/core/node`. Those of 1 to 9 were run against the code before the
 fix (757b1c2), and failed; the figures are from those failures.
 
 | | The bug | The fix | Why it was missed |
@@ -59,7 +59,7 @@ comes soon. Tests under load make those things happen. An attacker prefers a reg
 
 ## Found by reading the work on speed
 
-By another such reader. The tests are in `internal/node/shortcuts_test.go`; these three failed before the fix (439b508).
+By another such reader. The tests are in `internal/core/node/shortcuts_test.go`; these three failed before the fix (439b508).
 
 | | The bug | The fix | Why it was missed |
 |---|---|---|---|

@@ -43,7 +43,7 @@ leave fewer than 9 honest operators, so requests waited, for up to 28 s, or were
   allows it for a claim that the honest did not get, or turned away. A client cannot see whether each of these was such a claim.
 - **The simulator no longer catches the mutation *dropping eligibility*** in 20,000 seeds, at either commit, so
   `go test ./internal/lab/sim -run Mutations -mutate` fails. It once took about 4,000. The other 20 were caught at af1dc12.
-  `TestTheFirstClaimWins` in `internal/agree` does catch it. It needs a scripted attack; the number of seeds was left as it is.
+  `TestTheFirstClaimWins` in `internal/core/agree` does catch it. It needs a scripted attack; the number of seeds was left as it is.
   (b77663c added one, and changed nothing else. All 21 are caught again.)
 - On the virtual machines, progress is demanded only at the end, and `quorum` is not checked. No run had several shards, a standalone
   mirror, a change of roster or a wrong clock.

@@ -7,7 +7,7 @@ leave names out, while the limit on p99 is 400 ms and the network alone takes 29
 
 **The choice.** A client puts the lookups of a moment in one *ask*, under one nonce. A mirror puts the asks of a moment in
 one *question*, and each operator signs one *statement* for all of it. The code is `client/reads.go`, `client/choose.go`
-and `internal/mirror/question.go`.
+and `internal/server/mirror/question.go`.
 
 ## Measurements
 

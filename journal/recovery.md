@@ -13,7 +13,7 @@ set, to the one piece of code that must be right.
 
 Let the peers finish instead. Each stores the new incarnation, and answers only once every slot that it had voted in by then is in a
 checkpoint. After nine answers, and reaching their checkpoints, no forgotten vote can be part of any quorum for an open slot. The
-recoverer adopts nothing, and `internal/agree` knows nothing of recovery. The peer's condition is one comparison, with the floor to
+recoverer adopts nothing, and `internal/core/agree` knows nothing of recovery. The peer's condition is one comparison, with the floor to
 which it trims its log anyway.
 
 A seat's new holder is the same case, so a change of roster has no mechanism of its own, and needs no wait between changes for safety.

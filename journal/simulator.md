@@ -1,6 +1,6 @@
 # The simulator
 
-The [model](model.md) checks the rules. The simulator checks the code: `internal/node`, `agree`, `ledger`, `wal` and `cert`
+The [model](model.md) checks the rules. The simulator checks the code: `internal/core/node`, `agree`, `ledger`, `wal` and `cert`
 as they ship, with real signatures, on disks in memory, in one goroutine.
 
     go test ./internal/lab/sim                                            # 3,000 seeds, scenarios, scripted attacks
@@ -31,7 +31,7 @@ of a run share one `Verifier`, unless the roster is to change. A seed costs abou
 help it back before they fall silent. A rollback that no answering peer could see ends the run without a verdict (about 1.5% of
 runs). If a peer did show a newer header and the operator carries on, that is a failure.
 
-It does not run `internal/operator`, `mirror`, `catchup`'s scheduling or `client`: those have goroutines and clocks, and a
+It does not run `internal/server/operator`, `mirror`, `catchup`'s scheduling or `client`: those have goroutines and clocks, and a
 few lines here stand in for each. It has one shard and at most one change of roster, and nobody steals a retired key.
 
 ## What was run

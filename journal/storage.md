@@ -26,7 +26,7 @@ All on 32 vCPUs of an Intel Xeon (model 207) with 128 GiB, **shared with other w
 the tables give the process's CPU time, kernel and collector included. Files were in the page cache: nothing here says
 what a cold disk costs. Records have 130 bytes of data. "Popular" is Zipf 0.9 with a fifth of the names absent.
 
-    go test ./internal/ledger -run - -bench Ledger -cpu 4 -names 2000000
+    go test ./internal/store/ledger -run - -bench Ledger -cpu 4 -names 2000000
     cd experiments/pebble && GOMAXPROCS=4 go run .
 
 | CPU a name | ledger, 2M names (3 runs) | Pebble 2.1.7, 2M (3 runs) | ledger, 40M (1 run, 8 threads) |

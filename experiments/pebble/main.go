@@ -1,6 +1,6 @@
 // Pebble measures what the ledger would cost if it were kept in Pebble: CPU for each write and read, and disk for each
 // name. It stores the records alone, under their names' hashes, and computes no tree, so the figures are a floor.
-// BenchmarkLedger, in internal/ledger, is the other side. journal/storage.md has both results.
+// BenchmarkLedger, in internal/store/ledger, is the other side. journal/storage.md has both results.
 package main
 
 import (

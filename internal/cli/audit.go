@@ -11,8 +11,8 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/audit"
-	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/internal/server/audit"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
 

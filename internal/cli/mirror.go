@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/admit"
 	"github.com/ark-registry/ark/internal/cli/config"
-	"github.com/ark-registry/ark/internal/disk"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/headroom"
-	"github.com/ark-registry/ark/internal/mirror"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/server/mirror"
+	"github.com/ark-registry/ark/internal/store/disk"
 )
 
 type mirrorFlags struct {

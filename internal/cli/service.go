@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ark-registry/ark/internal/admit"
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
+	"github.com/ark-registry/ark/internal/net/admit"
 )
 
 // A service is what the long-running commands share: a log, metrics, and tasks that end together.

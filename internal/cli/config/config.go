@@ -11,7 +11,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/internal/net/admit"
 )
 
 // Operator configures one shard of one operator.

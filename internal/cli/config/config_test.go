@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/internal/net/admit"
 )
 
 func TestExampleShowsTheDefaults(t *testing.T) {

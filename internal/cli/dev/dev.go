@@ -17,8 +17,8 @@ import (
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
-	"github.com/ark-registry/ark/internal/disk"
-	"github.com/ark-registry/ark/internal/operator"
+	"github.com/ark-registry/ark/internal/server/operator"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/roster"
 )
 

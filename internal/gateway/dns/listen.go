@@ -13,7 +13,7 @@ import (
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 
-	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/internal/net/admit"
 )
 
 const (

@@ -20,7 +20,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/admit"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/lab/liar"
-	"github.com/ark-registry/ark/internal/transport"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ark-registry/ark/internal/admit"
+	"github.com/ark-registry/ark/internal/net/admit"
 )
 
 // requestCost is how many of a source's Requests an HTTP request counts as: each is a lookup with an ask of its own.

@@ -10,9 +10,9 @@ import (
 	"strconv"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/audit"
-	"github.com/ark-registry/ark/internal/disk"
-	"github.com/ark-registry/ark/internal/ledger"
+	"github.com/ark-registry/ark/internal/server/audit"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 )
 

@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ark-registry/ark/internal/disk"
 	"github.com/ark-registry/ark/internal/lab/workload"
-	"github.com/ark-registry/ark/internal/ledger"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/lab/report"
-	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/internal/net/wire"
 )
 
 // A process is one server through all its lives. The cluster's lock guards it.

@@ -4,7 +4,7 @@ import (
 	"io"
 	"testing"
 
-	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/internal/store/disk"
 )
 
 func holds(t *testing.T, fs disk.FS, want string) {

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/internal/store/disk"
 )
 
 // ErrInjected is the failure that FailStep arranges.

@@ -5,7 +5,7 @@ import (
 	"io"
 	"sync"
 
-	"github.com/ark-registry/ark/internal/disk"
+	"github.com/ark-registry/ark/internal/store/disk"
 )
 
 // Volatile holds appends in this process's memory until they are synced, so that killing the process is like cutting the

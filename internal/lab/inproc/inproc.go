@@ -15,12 +15,12 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/admit"
-	"github.com/ark-registry/ark/internal/disk"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
-	"github.com/ark-registry/ark/internal/mirror"
-	"github.com/ark-registry/ark/internal/operator"
-	"github.com/ark-registry/ark/internal/transport"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/server/mirror"
+	"github.com/ark-registry/ark/internal/server/operator"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )

@@ -10,9 +10,9 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
-	"github.com/ark-registry/ark/internal/ledger"
-	"github.com/ark-registry/ark/internal/transport"
-	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )

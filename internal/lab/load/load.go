@@ -23,7 +23,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/lab/workload"
-	"github.com/ark-registry/ark/internal/transport"
+	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )

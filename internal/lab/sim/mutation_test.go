@@ -22,7 +22,7 @@ type mutation struct {
 }
 
 const (
-	rules = "internal/agree/slot.go"
+	rules = "internal/core/agree/slot.go"
 	// A slot keeps only its newest proof, which alone makes two of the mutations harmless. They break that too.
 	newestProof, anyProof = "e.Round > s.proof.Round", "e.Round != s.proof.Round"
 )
@@ -42,20 +42,20 @@ var mutations = []mutation{
 	{"keeping the old lock round", rules, []string{"r.endorsed, s.lock = true, *e",
 		"if r.endorsed = true; s.lock.Digest.IsZero() {\n\t\t\ts.lock = *e\n\t\t}\n\t\ts.lock.Digest = e.Digest", newestProof, anyProof}},
 	{"forgetting the lock in a restart", rules, []string{"max(s.current, e.Round)\n\ts.note(e)", "max(s.current, e.Round)\n\ts.note(e)\n\ts.lock = cert.Entry{}"}},
-	{"dropping eligibility", "internal/agree/progress.go", []string{"return e.any || slices", "return true || slices"}},
+	{"dropping eligibility", "internal/core/agree/progress.go", []string{"return e.any || slices", "return true || slices"}},
 	{"recovery without the incarnation lists", "cert/quorum.go", []string{" && !a.Outdates(b) && !b.Outdates(a)", ""}},
-	{"recovery without the barrier", "internal/node/recovery.go", []string{" && n.floor() >= p.barrier.frame", ""}},
-	{"recovery without the checkpoint", "internal/node/recovery.go", []string{"n.ledgerReady(c.checkpoint)", "true"}},
-	{"trusting an old disk", "internal/node/peers.go", []string{"n.hearOwnHeader(h)", ""}},
-	{"no fsync before signing", "internal/wal/wal.go", []string{"err := l.file.Sync()", "err := error(nil)"}},
+	{"recovery without the barrier", "internal/core/node/recovery.go", []string{" && n.floor() >= p.barrier.frame", ""}},
+	{"recovery without the checkpoint", "internal/core/node/recovery.go", []string{"n.ledgerReady(c.checkpoint)", "true"}},
+	{"trusting an old disk", "internal/core/node/peers.go", []string{"n.hearOwnHeader(h)", ""}},
+	{"no fsync before signing", "internal/store/wal/wal.go", []string{"err := l.file.Sync()", "err := error(nil)"}},
 	{"a quorum of 8", "roster/quorum.go", []string{"return int(n) - n.Liars()", "return int(n) - n.Liars() - 1"}},
 	{"a read from 8 statements", "cert/lookup.go", []string{"vouchers.Len() < need", "vouchers.Len() < need-1"}},
 	{"a read from an old checkpoint", "cert/lookup.go", []string{"s.Checkpoint <= a.Checkpoint.Number && ", ""}},
-	{"statements that forget in a restart", "internal/node/restart.go", []string{"n.witness.note(f.Batch.Entries[i : i+1])", ""}},
+	{"statements that forget in a restart", "internal/core/node/restart.go", []string{"n.witness.note(f.Batch.Entries[i : i+1])", ""}},
 	{"an unchecked owner signature", "record/verify.go", []string{"return ErrBadSignature\n", "continue\n"}},
-	{"a claim on the liars' word", "internal/node/offers.go", []string{"size.OneHonest()", "size.Liars()"}},
-	{"an unchecked draft", "internal/node/draft.go", []string{" || update.Checkpoint != d.Checkpoint", ""}},
-	{"an unchecked catch-up range", "internal/ledger/transfer.go", []string{"!ok || root != target.LogRoot", "!ok && root != target.LogRoot"}},
+	{"a claim on the liars' word", "internal/core/node/offers.go", []string{"size.OneHonest()", "size.Liars()"}},
+	{"an unchecked draft", "internal/core/node/draft.go", []string{" || update.Checkpoint != d.Checkpoint", ""}},
+	{"an unchecked catch-up range", "internal/store/ledger/transfer.go", []string{"!ok || root != target.LogRoot", "!ok && root != target.LogRoot"}},
 }
 
 var firstFailure = regexp.MustCompile(`(?:-seed (\d+)|the attack worked) .*`)

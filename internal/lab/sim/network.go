@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
 

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/agree"
+	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
-	"github.com/ark-registry/ark/internal/ledger"
-	"github.com/ark-registry/ark/internal/node"
-	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/agree"
-	"github.com/ark-registry/ark/internal/wire"
+	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
 

@@ -1,0 +1,289 @@
+// Package transport carries messages over TLS 1.3, pinned to the roster's keys.
+//
+// Each message is four bytes of length, big-endian, and then its encoding. Sending never blocks: a peer that does not
+// read loses its connection, and whoever still needs something asks again.
+package transport
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Conn is a connection that carries messages.
+type Conn interface {
+	// Send queues m. It is safe for concurrent use, and does nothing once the connection has failed.
+	Send(m wire.Message)
+	// Recv waits for the next message. Only one goroutine may call it.
+	Recv() (wire.Message, error)
+	Close() error
+	Remote() Remote
+}
+
+// Remote describes the other end of a connection.
+type Remote struct {
+	Addr  net.Addr
+	Shard int
+	Key   record.PublicKey // proved in the handshake; zero for an anonymous client
+}
+
+// Limits bound what one connection can make a process hold.
+type Limits struct {
+	Message int           // bytes in one message received
+	Queue   int           // bytes waiting to be sent
+	Idle    time.Duration // how long a message may take to come, or 0 for no limit
+	Pool    *Pool         // shared with other connections, or nil
+}
+
+// Generous suits a connection that this process chose to make, and one from an operator.
+var Generous = Limits{Message: 32 << 20, Queue: 64 << 20}
+
+const (
+	writeTimeout = 20 * time.Second
+	// step is the most that is allocated on the strength of a length alone.
+	step = 256 << 10
+	// maxFruitless is how much TLS may read for a handshake, or for one record. Left alone it gathers 256 KiB of certificates.
+	maxFruitless = 40 << 10
+)
+
+type conn struct {
+	raw    net.Conn
+	out    *corked
+	tls    *tls.Conn
+	in     *bufio.Reader
+	remote Remote
+	limits Limits
+
+	mu      sync.Mutex
+	queue   []*[]byte
+	queued  int // bytes
+	room    int // the capacity of those buffers, and of the ones being written
+	writing bool
+	closed  bool
+
+	incoming, outgoing holding
+}
+
+// corked gathers the TLS records of one write, 16 KiB each, into one system call.
+type corked struct {
+	net.Conn
+	mu   sync.Mutex
+	held *[]byte // nil unless corked
+
+	fruitless int // bytes read since TLS last gave any out; only the reader uses it
+}
+
+func (c *corked) Read(p []byte) (int, error) {
+	if c.fruitless > maxFruitless {
+		return 0, fmt.Errorf("%w: a TLS message", record.ErrTooLarge)
+	}
+	n, err := c.Conn.Read(p)
+	c.fruitless += n
+	return n, err
+}
+
+// plaintext reads what TLS has decrypted.
+type plaintext struct{ *conn }
+
+func (c plaintext) Read(p []byte) (int, error) {
+	c.out.fruitless = 0
+	return c.tls.Read(p)
+}
+
+func (c *corked) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held == nil {
+		return c.Conn.Write(p)
+	}
+	*c.held = append(*c.held, p...)
+	return len(p), nil
+}
+
+func (c *corked) cork() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = buffers.Get().(*[]byte)
+}
+
+func (c *corked) size() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cap(*c.held)
+}
+
+func (c *corked) uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, err := c.Conn.Write(*c.held)
+	recycle(c.held)
+	c.held = nil
+	return err
+}
+
+func (c *conn) Remote() Remote { return c.remote }
+
+func (c *conn) Send(m wire.Message) {
+	defer c.limits.Pool.trim()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return
+	}
+	if c.queued > c.limits.Queue {
+		c.shut()
+		return
+	}
+	if len(c.queue) == 0 || len(*c.queue[len(c.queue)-1]) >= step/4 {
+		c.queue = append(c.queue, buffers.Get().(*[]byte))
+	} else {
+		c.room -= cap(*c.queue[len(c.queue)-1])
+	}
+	buf := c.queue[len(c.queue)-1]
+	start := len(*buf)
+	*buf = wire.Append(append(*buf, 0, 0, 0, 0), m)
+	binary.BigEndian.PutUint32((*buf)[start:], uint32(len(*buf)-start-4))
+	c.queued, c.room = c.queued+len(*buf)-start, c.room+cap(*buf)
+	if c.hold(&c.outgoing, c.room); !c.writing {
+		c.writing = true
+		go c.drain()
+	}
+}
+
+// drain writes until the queue is empty. What is sent meanwhile leaves together in the next write.
+func (c *conn) drain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.queue) > 0 {
+		buf := c.queue[0]
+		c.queue, c.queued = slices.Delete(c.queue, 0, 1), c.queued-len(*buf)
+		c.mu.Unlock()
+		err := c.write(*buf)
+		c.sending(-cap(*buf))
+		recycle(buf)
+		if c.mu.Lock(); err != nil {
+			c.shut()
+		}
+	}
+	c.writing = false
+}
+
+// hold tells the pool of a change. The caller holds the lock.
+func (c *conn) hold(h *holding, bytes int) {
+	if !c.closed {
+		c.limits.Pool.set(h, bytes)
+	}
+}
+
+// sending notes a change in the room taken for what is going out.
+func (c *conn) sending(change int) {
+	c.mu.Lock()
+	c.room += change
+	c.hold(&c.outgoing, c.room)
+	c.mu.Unlock()
+	c.limits.Pool.trim()
+}
+
+// receiving notes the room taken for the message that is coming in.
+func (c *conn) receiving(bytes int) {
+	if c.limits.Pool != nil {
+		c.mu.Lock()
+		c.hold(&c.incoming, bytes)
+		c.mu.Unlock()
+		c.limits.Pool.trim()
+	}
+}
+
+// buffers are shared, so that an idle connection holds none.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycle(buf *[]byte) {
+	if *buf = (*buf)[:0]; cap(*buf) <= 4*step {
+		buffers.Put(buf)
+	}
+}
+
+func (c *conn) write(out []byte) error {
+	for part := range slices.Chunk(out, step) {
+		c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
+		c.out.cork()
+		_, err := c.tls.Write(part)
+		sealed := c.out.size()
+		c.sending(sealed)
+		err = errors.Join(err, c.out.uncork())
+		if c.sending(-sealed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *conn) Recv() (wire.Message, error) {
+	if c.receiving(0); c.isClosed() {
+		return nil, net.ErrClosed // what it sent ahead is not worth answering
+	}
+	if c.limits.Idle > 0 {
+		c.raw.SetReadDeadline(time.Now().Add(c.limits.Idle))
+	}
+	prefix, err := c.in.Peek(5)
+	if err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint32(prefix))
+	if size < 0 || size > c.limits.Message {
+		return nil, fmt.Errorf("%w: a message of %d bytes", record.ErrTooLarge, size)
+	}
+	var buf []byte
+	if !wire.Keeps(prefix[4]) {
+		borrowed := buffers.Get().(*[]byte)
+		buf = *borrowed
+		defer func() { *borrowed = buf; recycle(borrowed) }()
+	}
+	c.in.Discard(4)
+	reserved := 0
+	defer func() { c.limits.Pool.release(reserved) }()
+	for have := 0; have < size; have = len(buf) {
+		more := min(size-have, max(step, 4*have))
+		if !c.limits.Pool.reserve(more, c.isClosed) {
+			return nil, net.ErrClosed
+		}
+		reserved += more
+		buf = slices.Grow(buf, more)[:have+more]
+		c.receiving(cap(buf))
+		if _, err := io.ReadFull(c.in, buf[have:]); err != nil {
+			return nil, err
+		}
+	}
+	return wire.Decode(buf)
+}
+
+func (c *conn) isClosed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.closed
+}
+
+func (c *conn) Close() error {
+	defer c.limits.Pool.leave(c)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.shut()
+}
+
+// shut closes the socket without TLS's goodbye, which could block on a peer that does not read.
+func (c *conn) shut() error {
+	c.hold(&c.incoming, 0)
+	c.hold(&c.outgoing, 0)
+	c.closed, c.queue = true, nil
+	return c.raw.Close()
+}

@@ -1,0 +1,128 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+var (
+	registry  = record.Digest{1}
+	serverKey = record.GenerateKey()
+)
+
+// connect dials a server of shards 2 and 5, and returns both ends.
+func connect(t *testing.T, d Dialer, shard int, pin record.PublicKey, limits Limits) (client, server Conn, err error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	accepted := make(chan Conn, 1)
+	go func() {
+		defer close(accepted)
+		if raw, err := listener.Accept(); err == nil {
+			context.AfterFunc(t.Context(), func() { raw.Close() })
+			c, _ := NewAcceptor(registry, serverKey, []int{2, 5}, func(Remote) Limits { return limits }).Accept(t.Context(), raw)
+			accepted <- c
+		}
+	}()
+	if client, err = d.Dial(t.Context(), listener.Addr().String(), shard, pin); err != nil {
+		return nil, nil, err
+	}
+	t.Cleanup(func() { client.Close() })
+	return client, <-accepted, nil
+}
+
+func pair(t *testing.T, limits Limits) (client, server Conn) {
+	client, server, err := connect(t, Dialer{Registry: registry}, 2, record.PublicKey{}, limits)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client, server
+}
+
+func TestHandshake(t *testing.T) {
+	peer := record.GenerateKey()
+	_, server, err := connect(t, Dialer{Registry: registry, Key: &peer}, 5, serverKey.Public(), Generous)
+	if err != nil || server.Remote().Key != peer.Public() || server.Remote().Shard != 5 {
+		t.Fatal("a peer is not known by its key and shard:", err)
+	}
+	if _, server = pair(t, Generous); server.Remote().Key != (record.PublicKey{}) {
+		t.Error("an anonymous client has a key")
+	}
+	for _, wrong := range []struct {
+		registry record.Digest
+		shard    int
+		pin      record.PublicKey
+		want     error
+	}{
+		{registry, 2, peer.Public(), ErrWrongKey},
+		{registry, 0, serverKey.Public(), ErrOtherRegistry},
+		{record.Digest{2}, 2, serverKey.Public(), ErrOtherRegistry},
+	} {
+		if _, _, err := connect(t, Dialer{Registry: wrong.registry}, wrong.shard, wrong.pin, Generous); !errors.Is(err, wrong.want) {
+			t.Errorf("got %v, want %v", err, wrong.want)
+		}
+	}
+}
+
+// A certificate is public, so showing one must prove nothing without its private key.
+func TestBorrowedCertificate(t *testing.T) {
+	thief := record.GenerateKey()
+	cfg := config(&thief, protocol(registry, 0))
+	cfg.Certificates[0].Certificate = config(&serverKey).Certificates[0].Certificate
+	near, far := net.Pipe()
+	go func() {
+		handshake(t.Context(), near, cfg, tls.Client)
+		io.Copy(io.Discard, near)
+	}()
+	if _, err := NewAcceptor(registry, serverKey, []int{0}, func(Remote) Limits { return Generous }).Accept(t.Context(), far); err == nil {
+		t.Fatal("accepted")
+	}
+}
+
+func TestMessagesArriveInOrder(t *testing.T) {
+	client, server := pair(t, Generous)
+	page := make([]byte, 10_000) // so that the last messages take several steps
+	for id := range uint64(100) {
+		client.Send(&wire.Pages{ID: id, Pages: slices.Repeat([][]byte{page}, int(id))})
+	}
+	for id := range uint64(100) {
+		m, err := server.Recv()
+		if pages, ok := m.(*wire.Pages); !ok || pages.ID != id || len(pages.Pages) != int(id) {
+			t.Fatalf("message %d: %T, %v", id, m, err)
+		}
+	}
+}
+
+func TestLimits(t *testing.T) {
+	big := &wire.Pages{Pages: [][]byte{make([]byte, 1<<20)}}
+	client, server := pair(t, Limits{Message: 1 << 20})
+	client.Send(big)
+	if _, err := server.Recv(); !errors.Is(err, record.ErrTooLarge) {
+		t.Error("a large message:", err)
+	}
+
+	_, server = pair(t, Limits{Idle: time.Millisecond})
+	if _, err := server.Recv(); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("a silent client:", err)
+	}
+
+	_, server = pair(t, Limits{Queue: 1 << 20})
+	for range 64 {
+		server.Send(big)
+	}
+	if _, err := server.Recv(); !errors.Is(err, net.ErrClosed) {
+		t.Error("a client that does not read:", err)
+	}
+}

@@ -1,0 +1,115 @@
+package wire
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"reflect"
+	"testing"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/record"
+)
+
+// fill gives every field a value that is not zero, and every list two elements.
+func fill(v reflect.Value) {
+	switch v.Kind() {
+	case reflect.Pointer:
+		if v.Type() == reflect.TypeFor[*record.Record]() {
+			key := record.KeyFromSeed([32]byte{})
+			r, _ := record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(key.Public())}.Sign(record.Digest{}, nil, key)
+			v.Set(reflect.ValueOf(r))
+			return
+		}
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem())
+	case reflect.Struct:
+		for _, field := range v.Fields() {
+			if field.CanSet() {
+				fill(field)
+			}
+		}
+		if c, ok := v.Addr().Interface().(*cert.Certified); ok {
+			c.Checkpoint, c.Path = nil, cert.Path{} // it has a certificate instead
+		}
+	case reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 2, 2))
+		fallthrough
+	case reflect.Array:
+		for i := range v.Len() {
+			fill(v.Index(i))
+		}
+	case reflect.Bool:
+		v.SetBool(true)
+	case reflect.String:
+		v.SetString("text")
+	default:
+		v.Set(reflect.ValueOf(1).Convert(v.Type()))
+	}
+}
+
+func samples() (messages []Message) {
+	for _, empty := range types[1:] {
+		m := reflect.New(reflect.TypeOf(empty).Elem())
+		fill(m.Elem())
+		messages = append(messages, m.Interface().(Message))
+	}
+	return messages
+}
+
+// A field that a Code method forgets comes back as zero.
+func TestEveryFieldTravels(t *testing.T) {
+	for _, m := range samples() {
+		raw := Append(nil, m)
+		if got, err := Decode(raw); err != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("%T came back changed: %v", m, err)
+		}
+		for n := range raw {
+			if _, err := Decode(raw[:n]); err == nil {
+				t.Fatalf("%T decodes from %d of its %d bytes", m, n, len(raw))
+			}
+		}
+	}
+}
+
+func TestEveryMessageIsDocumented(t *testing.T) {
+	document, err := os.ReadFile("../../../docs/protocol.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for kind, b := range typeByte {
+		if row := fmt.Sprintf("| %d | %s |", b, kind.Elem().Name()); !bytes.Contains(document, []byte(row)) {
+			t.Errorf("docs/protocol.md lacks the row %s", row)
+		}
+	}
+}
+
+func TestReasonsSurviveWrapping(t *testing.T) {
+	for r := Malformed; r <= BadRoster; r++ {
+		if got := ReasonFor(fmt.Errorf("%w: %w", record.ErrMalformed, r.Err())); got != r || r.Temporary() {
+			t.Errorf("%v became %v", r.Err(), got.Err())
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range samples() {
+		f.Add(Append(nil, m))
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		if m, err := Decode(raw); err == nil && !bytes.Equal(Append(nil, m), raw) {
+			t.Fatalf("two encodings of one %T", m)
+		}
+	})
+}
+
+func TestBuffersThatAreReusedAreNotKept(t *testing.T) {
+	for _, m := range samples() {
+		raw := Append(nil, m)
+		if got, _ := Decode(raw); !Keeps(raw[0]) {
+			if clear(raw); !reflect.DeepEqual(got, m) {
+				t.Errorf("%T holds on to its buffer", m)
+			}
+		}
+	}
+}

@@ -1,0 +1,104 @@
+// Package audit re-verifies a whole shard, where a reader would take a quorum's word: every name's chain, every owner's
+// signature, that each name is in its shard, both roots, and the checkpoint's certificate.
+package audit
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Report sums up an audit that found nothing wrong.
+type Report struct {
+	Checkpoint *cert.CertifiedCheckpoint
+	Records    uint64 // all versions of all names
+	Signatures uint64
+}
+
+// A Stage is a part of an audit.
+type Stage string
+
+// The stages, in order.
+const (
+	Downloading Stage = "downloading"
+	Verifying   Stage = "verifying"
+)
+
+// Progress is told how many pages a stage has done, from the goroutine that runs the audit. It may be nil.
+type Progress func(stage Stage, done, total uint64)
+
+func (p Progress) tell(stage Stage, done, total uint64) {
+	if p != nil {
+		p(stage, done, total)
+	}
+}
+
+// Directory audits the ledger in fs, and changes nothing there. If its checkpoint was certified under a roster that v has
+// not been shown, the error wraps cert.ErrUnknownRoster.
+func Directory(ctx context.Context, fs disk.FS, v *cert.Verifier, progress Progress) (Report, error) {
+	k, err := ledger.Stored(fs, v)
+	if err != nil {
+		return Report{}, err
+	}
+	return verify(ctx, fs, v, k, progress)
+}
+
+func verify(ctx context.Context, fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, progress Progress) (Report, error) {
+	if err := v.Checkpoint(k, k.Shard); err != nil {
+		return Report{}, fmt.Errorf("checkpoint %d: %w", k.Number, err)
+	}
+	report, pages := Report{Checkpoint: k}, uint64(0)
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	err := ledger.Replay(fs, v, k, func(records, prevs []*record.Record) error {
+		workers.Go(func() error { return check(v, k.Shard, records, prevs) })
+		for _, r := range records {
+			report.Records++
+			report.Signatures += uint64(len(r.Shares))
+		}
+		pages++
+		progress.tell(Verifying, pages, k.Pages)
+		return ctx.Err()
+	})
+	if found := workers.Wait(); found != nil {
+		err = found
+	}
+	if err != nil {
+		return Report{}, err
+	}
+	return report, nil
+}
+
+// check verifies what the ledger does not: the records' signatures and shard, and that changes to the roster are lawful.
+func check(v *cert.Verifier, shard int, records, prevs []*record.Record) error {
+	for i, err := range record.VerifyAll(v.ID(), records, prevs) {
+		r := records[i]
+		switch home := r.Slot().Name.Shard(v.Shards()); {
+		case err != nil:
+		case home != shard:
+			err = fmt.Errorf("%w: it belongs in shard %d", cert.ErrInvalid, home)
+		case r.Name == record.RosterName:
+			err = checkRoster(r, prevs[i])
+		}
+		if err != nil {
+			return fmt.Errorf("%s, version %d: %w", r.Name, r.Version, err)
+		}
+	}
+	return nil
+}
+
+func checkRoster(r, prev *record.Record) error {
+	before, err := roster.Parse(prev)
+	if err == nil {
+		_, err = before.Successor(r)
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+// Package catchup brings a ledger to a certified checkpoint, fetching ranges of pages from many peers at once.
+//
+// Each range is verified as it arrives, so a peer can waste only time and bandwidth, and little of either: it starts with
+// one range at a time and earns more by delivering, a range that is late goes to another peer, and a forger is shut out.
+package catchup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/store/ledger"
+)
+
+// ErrClosed is what Reach returns once the Fetcher is closed.
+var ErrClosed = errors.New("catch-up is closed")
+
+// A Fetcher is safe for concurrent use. Calls to Reach take turns.
+type Fetcher struct {
+	ledger *ledger.Ledger
+	dial   func(ctx context.Context, seat int) (transport.Conn, error)
+	log    *slog.Logger
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	links   sync.WaitGroup
+	replies chan reply
+
+	want, bytes atomic.Uint64
+
+	turn     chan struct{} // holds a token while Reach runs, and guards the rest
+	peers    []*peer
+	lastID   uint64
+	pageSize int // of late, to size requests by
+}
+
+// New returns a Fetcher for the operators in so many seats, less self (-1 for none). It dials each when first needed.
+func New(l *ledger.Ledger, dial func(ctx context.Context, seat int) (transport.Conn, error), seats, self int, log *slog.Logger) *Fetcher {
+	if log == nil {
+		log = slog.New(slog.DiscardHandler)
+	}
+	f := &Fetcher{
+		ledger: l, dial: dial, log: log, pageSize: ledger.MaxPage,
+		replies: make(chan reply, seats*maxWindow), turn: make(chan struct{}, 1),
+	}
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	for i := range seats {
+		if seat := (self + 1 + i) % seats; seat != self { // so that operators do not all turn to the same peer first
+			f.peers = append(f.peers, &peer{seat: seat, window: 1})
+		}
+	}
+	return f
+}
+
+// Reach returns nil once the ledger is at target, which the caller has verified, or later. It gives up only when ctx ends
+// or the disk fails. What it has stored by then is kept.
+func (f *Fetcher) Reach(ctx context.Context, target *cert.CertifiedCheckpoint) error {
+	select {
+	case f.turn <- struct{}{}:
+		defer func() { <-f.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if f.ctx.Err() != nil {
+		return ErrClosed
+	}
+	f.want.Store(target.Pages)
+	for {
+		if err := f.ledger.Advance(target); !errors.Is(err, ledger.ErrIncomplete) {
+			return err
+		}
+		if err := f.download(ctx, &target.Checkpoint); err != nil {
+			return err
+		}
+	}
+}
+
+// Progress returns the pages held, those of the current or last target, and the bytes of all pages ever received.
+func (f *Fetcher) Progress() (have, want, bytes uint64) {
+	want = f.want.Load()
+	return min(f.ledger.Held(), want), want, f.bytes.Load()
+}
+
+// Close ends any Reach, and the connections.
+func (f *Fetcher) Close() {
+	f.cancel()
+	f.turn <- struct{}{}
+	f.links.Wait()
+	<-f.turn
+}

@@ -1,0 +1,180 @@
+package catchup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+)
+
+const (
+	// maxAhead bounds the ranges that are requested or waiting for an earlier one, and so memory: a MiB each.
+	maxAhead = 96
+	// tick is how often late requests and rested peers are looked for.
+	tick = 20 * time.Millisecond
+)
+
+// A download fetches the pages that the ledger lacks for one target.
+type download struct {
+	*Fetcher
+	target *cert.Checkpoint
+	parts  []*part // in order, from the first page that the ledger lacks
+	next   uint64  // the page after the last part
+}
+
+// A part is a run of pages to be fetched in one reply.
+type part struct {
+	first, end uint64
+	request    *request      // the latest, unless it has failed
+	pages      *ledger.Range // once fetched
+}
+
+func (f *Fetcher) download(ctx context.Context, target *cert.Checkpoint) error {
+	d := download{Fetcher: f, target: target, next: f.ledger.Held()}
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		// Replies may have piled up behind a slow disk. Peers are judged only after those.
+		for range len(f.replies) {
+			d.receive(<-f.replies)
+		}
+		d.assign(time.Now())
+		if err := d.store(); err != nil || f.ledger.Held() >= target.Pages {
+			return err
+		}
+		select {
+		case r := <-f.replies:
+			d.receive(r)
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-f.ctx.Done():
+			return ErrClosed
+		}
+	}
+}
+
+// assign gives parts to free peers: the earliest part that needs one to the quickest peer.
+func (d *download) assign(now time.Time) {
+	patience := patience(d.peers)
+	for _, p := range d.peers {
+		if p.silence(now) > p.timeout(patience) {
+			d.release(p.pending...)
+			p.hangUp(now)
+		}
+	}
+	for {
+		free := slices.DeleteFunc(slices.Clone(d.peers), func(p *peer) bool { return !p.free(now, patience) })
+		if len(free) == 0 {
+			return
+		}
+		part := d.needy(now, patience)
+		if part == nil {
+			return
+		}
+		d.ask(slices.MinFunc(free, func(p, q *peer) int { return cmp.Compare(p.wait(), q.wait()) }), part, now)
+	}
+}
+
+// needy returns the first part that nobody is about to deliver, or a new one, or nil.
+func (d *download) needy(now time.Time, patience time.Duration) *part {
+	for _, part := range d.parts[:min(len(d.parts), maxAhead)] {
+		if part.pages == nil && (part.request == nil || now.Sub(part.request.sent) >= patience) {
+			return part
+		}
+	}
+	if d.next >= d.target.Pages || len(d.parts) >= maxAhead {
+		return nil
+	}
+	count := min(ledger.MaxRange/d.pageSize, wire.MaxPages)
+	part := &part{first: d.next, end: min(d.next+uint64(count), d.target.Pages)}
+	d.parts, d.next = append(d.parts, part), part.end
+	return part
+}
+
+func (d *download) ask(p *peer, part *part, now time.Time) {
+	d.lastID++
+	get := wire.GetPages{ID: d.lastID, First: part.first, Count: part.end - part.first, Size: d.target.Pages}
+	part.request = &request{get, d.target, now}
+	if p.link == nil {
+		p.link = d.connect(p)
+	}
+	p.pending = append(p.pending, part.request)
+	p.link.send(part.request)
+}
+
+// release frees the parts of failed requests for other peers.
+func (d *download) release(failed ...*request) {
+	for _, part := range d.parts {
+		if slices.Contains(failed, part.request) {
+			part.request = nil
+		}
+	}
+}
+
+func (d *download) receive(r reply) {
+	p := r.link.peer
+	if r.link != p.link {
+		return
+	}
+	if errors.Is(r.err, cert.ErrInvalid) {
+		d.log.Warn("a peer served false pages", "seat", p.seat, "err", r.err)
+	}
+	if r.request == nil {
+		d.release(p.pending...)
+	} else if d.release(r.request); r.err == nil {
+		d.accept(r.request.First, r.pages)
+	}
+	p.note(r, patience(d.peers))
+}
+
+// accept fills the part that starts at first. Pages are the same under every target, so a reply to an earlier one will do.
+func (d *download) accept(first uint64, pages ledger.Range) {
+	d.pageSize = max(1, pages.Bytes()/int(pages.End()-first))
+	i := slices.IndexFunc(d.parts, func(p *part) bool { return p.first == first && p.pages == nil })
+	if i < 0 {
+		return
+	}
+	done, got := d.parts[i], pages.End()-first
+	done.pages = &pages
+	if done.end <= pages.End() {
+		return
+	}
+	// The pages were larger than expected. The rest is cut up to be fetched side by side, as far as memory allows.
+	var rest []*part
+	for at := pages.End(); at < done.end; at = rest[len(rest)-1].end {
+		rest = append(rest, &part{first: at, end: min(at+max(got, (done.end-first)/maxAhead), done.end)})
+	}
+	done.end, d.parts = pages.End(), slices.Insert(d.parts, i+1, rest...)
+	d.forgetBeyond(2 * maxAhead)
+}
+
+// forgetBeyond drops the last parts, to be planned again when their turn comes.
+func (d *download) forgetBeyond(n int) {
+	if len(d.parts) > n {
+		d.next, d.parts = d.parts[n].first, slices.Delete(d.parts, n, len(d.parts))
+	}
+}
+
+// store hands the ledger the parts that are next in line.
+func (d *download) store() error {
+	for len(d.parts) > 0 && d.parts[0].pages != nil {
+		switch err := d.ledger.Extend(*d.parts[0].pages); {
+		case errors.Is(err, ledger.ErrIncomplete): // it has dropped damaged pages meanwhile
+			d.parts, d.next = nil, d.ledger.Held()
+		case err != nil:
+			return err
+		default:
+			d.parts = slices.Delete(d.parts, 0, 1)
+		}
+	}
+	if held := d.ledger.Held(); len(d.parts) == 0 && held < d.next {
+		d.next = held
+	}
+	return nil
+}

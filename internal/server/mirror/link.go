@@ -1,0 +1,109 @@
+package mirror
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// keepAlive is well within the time after which an operator closes an idle connection.
+const keepAlive = 5 * time.Second
+
+// A link is the connection to one operator.
+type link struct {
+	service *Service
+	seat    int
+	conn    atomic.Pointer[transport.Conn] // a new pointer for each connection
+}
+
+func (l *link) current() *transport.Conn { return l.conn.Load() }
+
+func (l *link) send(m wire.Message) {
+	if conn := l.current(); conn != nil {
+		(*conn).Send(m)
+	}
+}
+
+func (l *link) run(ctx context.Context) {
+	s := l.service
+	transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) { return s.Dial(ctx, l.seat) }, func(conn transport.Conn) {
+		l.conn.Store(&conn)
+		defer l.conn.Store(nil)
+		hungUp := make(chan struct{})
+		defer close(hungUp)
+		l.askRosters()
+		if s.announced != nil {
+			conn.Send(&wire.Follow{})
+		}
+		go l.keepUp(hungUp)
+		for {
+			m, err := conn.Recv()
+			if err != nil {
+				return
+			}
+			l.receive(m)
+		}
+	})
+}
+
+func (l *link) askRosters() { l.send(&wire.GetRosters{After: l.service.Verifier.Roster().Version()}) }
+
+func (l *link) keepUp(hungUp <-chan struct{}) {
+	for {
+		select {
+		case <-hungUp:
+			return
+		case <-time.After(keepAlive):
+			l.askRosters()
+		}
+	}
+}
+
+// checkSeat hangs up if the seat has gone to another key. The next attempt reaches the newcomer.
+func (l *link) checkSeat() {
+	if conn := l.current(); conn != nil && (*conn).Remote().Key != l.service.Verifier.Roster().Operators[l.seat].Key {
+		(*conn).Close()
+	}
+}
+
+func (l *link) receive(m wire.Message) {
+	s := l.service
+	switch m := m.(type) {
+	case *wire.Statement:
+		if m.Roster > s.Verifier.Roster().Version() {
+			l.askRosters()
+		}
+		l.forward(m.ID, reply{seat: l.seat, statement: &m.Statement})
+	case *wire.Refusal:
+		l.forward(m.ID, reply{seat: l.seat, reason: m.Reason})
+	case *wire.Outcome:
+		s.recent.offer(s.Verifier, m)
+	case *wire.Checkpoint:
+		if s.announced != nil {
+			s.announced(m.Certified)
+		}
+	case *wire.Rosters:
+		if err := s.Verifier.Follow(m.Changes...); err != nil {
+			s.Log.Debug("an operator sent a roster that does not verify", "seat", l.seat, "err", err)
+		}
+		for _, other := range s.links {
+			other.checkSeat()
+		}
+	}
+}
+
+// forward hands a reply to its question, if that is still open and this operator owes it one.
+func (l *link) forward(id uint64, r reply) {
+	l.service.mu.Lock()
+	q := l.service.questions[id]
+	l.service.mu.Unlock()
+	if q != nil && q.owed[l.seat].Swap(false) {
+		select {
+		case q.replies <- r:
+		default:
+		}
+	}
+}

@@ -1,0 +1,220 @@
+package mirror_test
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// A reader talks to the cluster's first mirror alone, so that no other server can cover for it.
+type reader struct {
+	*testing.T
+	transport.Conn
+	cluster  *inproc.Cluster
+	verifier *cert.Verifier
+	lastID   uint64
+}
+
+func start(t *testing.T, options inproc.Options) *reader {
+	t.Parallel()
+	options.Mirrors = 1
+	cluster := inproc.Start(t, options)
+	conn := must(transport.Dialer{Registry: cluster.Genesis.ID()}.Dial(t.Context(), cluster.Genesis.Mirrors[0], 0, record.PublicKey{}))
+	timeout := time.AfterFunc(40*time.Second, func() { conn.Close() })
+	t.Cleanup(func() { timeout.Stop(); conn.Close() })
+	return &reader{T: t, Conn: conn, cluster: cluster, verifier: cert.NewVerifier(cluster.Genesis)}
+}
+
+func (r *reader) claim(name string) {
+	key := record.GenerateKey()
+	must(r.cluster.Client().Claim(r.Context(), name, record.Sole(key.Public()), nil, key))
+}
+
+// ask returns the verified answers for names, and the refusal that ended them if there was one.
+func (r *reader) ask(names ...string) (answers []*wire.Answer, refusal *wire.Refusal) {
+	r.lastID++
+	ask := &wire.Ask{ID: r.lastID}
+	for _, name := range names {
+		ask.Names = append(ask.Names, record.HashName(name))
+	}
+	r.Send(ask)
+	for open := len(names); open > 0; {
+		switch m := must(r.Recv()).(type) {
+		case *wire.Refusal:
+			return answers, m
+		case *wire.Answer:
+			reading := must(r.verifier.Answer(&ask.Ask, &m.Answer))
+			for i := range m.Items {
+				must(reading.Fresh(&m.Items[i]))
+			}
+			answers, open = append(answers, m), open-len(m.Items)
+		}
+	}
+	return answers, nil
+}
+
+// A filter changes what a server sends, or drops it by returning nil.
+type filter struct {
+	transport.Conn
+	edit func(wire.Message) wire.Message
+}
+
+func (f *filter) Send(m wire.Message) {
+	if m = f.edit(m); m != nil {
+		f.Conn.Send(m)
+	}
+}
+
+func filtered(edit func(*inproc.Cluster, inproc.Server, wire.Message) wire.Message) func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+	return func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		return func(conn transport.Conn) transport.Conn {
+			return &filter{conn, func(m wire.Message) wire.Message { return edit(c, s, m) }}
+		}
+	}
+}
+
+func TestAMirrorThatIsBehindFetchesWhatStatementsDemand(t *testing.T) {
+	r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.GetPages); ok && s.Mirror == 0 {
+			return nil // its ledger stays at checkpoint 0
+		}
+		return m
+	})})
+	r.claim("new.ark")
+	// First the operators have the record's own certificate, and later only a path to a checkpoint.
+	for _, name := range []string{"new.ark", "old.ark"} {
+		if name == "old.ark" {
+			r.claim(name)
+			awaitCheckpointed(r, name)
+		}
+		answers, refusal := r.ask("free.ark", name)
+		if refusal != nil || !slices.ContainsFunc(answers, func(a *wire.Answer) bool { return a.Items[len(a.Items)-1].Record != nil }) {
+			t.Fatalf("%s: %+v, %+v", name, answers, refusal)
+		}
+	}
+}
+
+func awaitCheckpointed(r *reader, name string) {
+	for c := r.cluster.Client(); must(c.Lookup(r.Context(), name)).Certified().Certificate != nil; {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func TestALiarsStatementOnlyTakesItOutOfTheQuorum(t *testing.T) {
+	t.Parallel()
+	names := make([]string, 2000)
+	for i := range names {
+		names[i] = fmt.Sprintf("name-%d.ark", i)
+	}
+	var invented atomic.Uint64
+	for lie, edit := range map[string]func(*cert.Statement){
+		"a future checkpoint":   func(s *cert.Statement) { s.Checkpoint = 1 << 40 },
+		"another question":      func(s *cert.Statement) { s.Question[0]++ },
+		"another seat":          func(s *cert.Statement) { s.Seat = 1 },
+		"a future roster":       func(s *cert.Statement) { s.Roster = 9 },
+		"a name that is absent": func(s *cert.Statement) { s.Exceptions = []cert.Exception{{Ask: 7, Position: 4000, Version: 1}} },
+		"new exceptions each time": func(s *cert.Statement) {
+			for i := range names {
+				s.Exceptions = append(s.Exceptions, cert.Exception{Position: i, Version: invented.Add(1)})
+			}
+		},
+	} {
+		t.Run(lie, func(t *testing.T) {
+			var watched atomic.Int64
+			r := start(t, inproc.Options{Wrap: filtered(func(c *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+				switch m := m.(type) {
+				case *wire.Watch:
+					watched.Add(int64(len(m.Slots)))
+				case *wire.Statement:
+					if s.Seat == 0 {
+						forged := *m
+						edit(&forged.Statement)
+						forged.Signature = c.Keys[0].Sign(forged.Message(c.Genesis.ID()))
+						return &forged
+					}
+					time.Sleep(10 * time.Millisecond) // the liar is heard first
+				}
+				return m
+			})})
+			began := time.Now()
+			for range 20 {
+				answers, refusal := r.ask(names...)
+				for _, a := range answers {
+					if len(a.Statements) != 3 || slices.ContainsFunc(a.Statements, func(s *cert.Statement) bool { return s.Seat == 0 }) {
+						t.Fatalf("statements: %+v", a.Statements)
+					}
+				}
+				if refusal != nil {
+					t.Fatalf("%+v", refusal)
+				}
+			}
+			// 256 wants in each 3 s, each asked of the liar and two more.
+			if limit := 3 * 256 * int64(1+time.Since(began)/(3*time.Second)); watched.Load() > limit {
+				t.Fatalf("%d slots were watched, more than %d", watched.Load(), limit)
+			}
+		})
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	limits := admit.Default()
+	limits.Lookups = 50
+	var mute atomic.Bool
+	r := start(t, inproc.Options{Shards: 2, Limits: &limits, Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Statement); ok && s.Seat < 2 && mute.Load() {
+			return nil
+		}
+		return m
+	})})
+	var inShard [2]string
+	for i := 0; inShard[0] == "" || inShard[1] == ""; i++ {
+		name := fmt.Sprintf("name-%d.ark", i)
+		inShard[record.HashName(name).Shard(2)] = name
+	}
+	want := func(reason wire.Reason, names ...string) {
+		t.Helper()
+		if _, m := r.ask(names...); m == nil || m.Reason != reason || (m.RetryMS > 0) != reason.Temporary() {
+			t.Fatalf("got %+v, want %v", m, reason.Err())
+		}
+	}
+	want(wire.WrongShard, inShard[1])
+	want(wire.Overloaded, slices.Repeat(inShard[:1], 51)...)
+	mute.Store(true)
+	want(wire.NotReady, inShard[0])
+	mute.Store(false)
+	if _, m := r.ask(inShard[0]); m != nil {
+		t.Fatalf("%+v", m)
+	}
+}
+
+func TestAMirrorCanBeFollowedInTurn(t *testing.T) {
+	r := start(t, inproc.Options{})
+	r.Send(&wire.Follow{})
+	r.claim("a.ark")
+	var k *cert.CertifiedCheckpoint
+	for k == nil || k.Names == 0 {
+		k = must(r.Recv()).(*wire.Checkpoint).Certified
+	}
+	if err := r.verifier.Checkpoint(k, 0); err != nil {
+		t.Fatal(err)
+	}
+	r.Send(&wire.GetPages{ID: 1, Count: k.Pages, Size: k.Pages})
+	must(ledger.Verify(&k.Checkpoint, 0, must(r.Recv()).(*wire.Pages)))
+}

@@ -1,0 +1,139 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+)
+
+const (
+	maxSources         = 4096 // that wait in a lane
+	maxQueuedPerSource = 32
+	maxQueuedPerConn   = 16
+	// longestDelay is how long a request is kept waiting rather than refused.
+	longestDelay = 2 * time.Second
+	// newestCheckpoints is how many checkpoints' pages count as a follower's.
+	newestCheckpoints = 8
+)
+
+// pages serves the ledger's pages within a budget. Those who follow the newest checkpoints have a lane of their own, and
+// bulk downloads get what they leave, or a quarter if that is more. Within a lane the sources take turns.
+type pages struct {
+	ledger       *ledger.Ledger
+	newest, bulk lane
+
+	mu     sync.Mutex
+	queued map[transport.Conn]int
+	sizes  []uint64 // of the log at the last few checkpoints, oldest first
+}
+
+type lane struct {
+	waiting map[*admit.Source][]pagesRequest
+	turns   chan *admit.Source // each of those, once
+	bytes   *rate.Limiter
+}
+
+type pagesRequest struct {
+	*wire.GetPages
+	conn transport.Conn
+	at   time.Time
+}
+
+func newPages(l *ledger.Ledger, bytesPerSecond float64) *pages {
+	limit := rate.Inf
+	if bytesPerSecond > 0 {
+		limit = rate.Limit(bytesPerSecond)
+	}
+	newLane := func() lane {
+		return lane{map[*admit.Source][]pagesRequest{}, make(chan *admit.Source, maxSources), rate.NewLimiter(limit, ledger.MaxRange)}
+	}
+	return &pages{ledger: l, newest: newLane(), bulk: newLane(), queued: map[transport.Conn]int{}}
+}
+
+func (p *pages) advanced() {
+	if checkpoint := p.ledger.Checkpoint(); checkpoint != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.sizes = append(p.sizes[max(0, len(p.sizes)-newestCheckpoints):], checkpoint.Pages)
+	}
+}
+
+func (p *pages) enqueue(conn transport.Conn, source *admit.Source, m *wire.GetPages) {
+	p.mu.Lock()
+	l := &p.bulk
+	if len(p.sizes) > 0 && m.First >= p.sizes[0] {
+		l = &p.newest
+	}
+	waiting := l.waiting[source]
+	room := p.queued[conn] < maxQueuedPerConn && len(waiting) < maxQueuedPerSource && (len(waiting) > 0 || len(l.waiting) < maxSources)
+	if room {
+		p.queued[conn]++
+		if l.waiting[source] = append(waiting, pagesRequest{m, conn, time.Now()}); len(waiting) == 0 {
+			l.turns <- source
+		}
+	}
+	p.mu.Unlock()
+	if !room {
+		conn.Send(refusal(m.ID, wire.Overloaded))
+	}
+}
+
+// dequeue takes the oldest request of a source whose turn has come, and reports whether its connection is still there.
+func (p *pages) dequeue(l *lane, source *admit.Source) (pagesRequest, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r := l.waiting[source][0]
+	if l.waiting[source] = slices.Delete(l.waiting[source], 0, 1); len(l.waiting[source]) == 0 {
+		delete(l.waiting, source)
+	} else {
+		l.turns <- source
+	}
+	n, ok := p.queued[r.conn]
+	if ok {
+		p.queued[r.conn] = n - 1
+	}
+	return r, ok
+}
+
+func (p *pages) forget(conn transport.Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.queued, conn)
+}
+
+// serve answers one lane's requests in turn. A reply is paid for after it is sent, when its size is known.
+func (p *pages) serve(ctx context.Context, l *lane) {
+	for {
+		var source *admit.Source
+		select {
+		case <-ctx.Done():
+			return
+		case source = <-l.turns:
+		}
+		r, wanted := p.dequeue(l, source)
+		if !wanted {
+			continue
+		}
+		if time.Since(r.at) > longestDelay {
+			r.conn.Send(refusal(r.ID, wire.Overloaded))
+			continue
+		}
+		reply, size := p.ledger.Pages(r.GetPages), 0
+		for _, page := range reply.Pages {
+			size += len(page)
+		}
+		r.conn.Send(reply)
+		if l == &p.newest {
+			p.bulk.bytes.ReserveN(time.Now(), size*3/4)
+		}
+		_ = l.bytes.WaitN(ctx, size) // it fails only as ctx ends
+	}
+}

@@ -1,0 +1,372 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	questionLife = 3 * time.Second
+	// retryEvery is how often a question goes again to those who refused it, or have reconnected.
+	retryEvery = 100 * time.Millisecond
+	// firstHelpers is how many of the quickest operators are asked for a certificate that holds a name up. After
+	// retryEvery it is enough of them to include an honest one.
+	firstHelpers = 2
+	// maxItems keeps an answer far below the largest message, even if each item has a certificate.
+	maxItems = 512
+	// maxReadAhead bounds the bytes of the records that wait for statements.
+	maxReadAhead = 32 << 20
+)
+
+// A reply is an operator's statement, unverified, or its reason for giving none.
+type reply struct {
+	seat      int
+	statement *cert.Statement
+	reason    wire.Reason
+}
+
+// An entry is one name of one ask, with the best that the mirror can show for it.
+type entry struct {
+	name       record.NameHash
+	ask        int
+	checkpoint *cert.CertifiedCheckpoint
+	item       cert.Item
+	demands    *[roster.MaxSeats]uint64 // each operator's exception; nil if none has one
+	vouchers   roster.Set
+}
+
+// upgrade shows newer instead, if it is newer. It may be nil.
+func (e *entry) upgrade(newer *cert.Certified) {
+	if newer == nil || newer.Record.Version <= e.item.Version() {
+		return
+	}
+	if e.item.Record, e.item.Certificate = newer.Record, newer.Certificate; newer.Certificate == nil {
+		e.checkpoint, e.item.Path = newer.Checkpoint, newer.Path
+	}
+}
+
+// A question is run by one goroutine, from when it is sent until each name is answered or refused.
+type question struct {
+	*Service
+	message *wire.Question
+	asks    []*ask
+	tree    merkle.Tree
+	byAsk   [][]entry
+	open    []*entry // in the order of the asks
+	fetched bool     // their records have been read,
+	bytes   int64    // and are so large
+
+	owed    [roster.MaxSeats]atomic.Bool // each sending allows one reply, so no operator can crowd out another's
+	replies chan reply
+
+	sentOn     [roster.MaxSeats]*transport.Conn
+	statements []*cert.Statement // verified, of the newest roster, quickest first
+	overloaded roster.Set
+}
+
+func newQuestion(s *Service, asks []*ask) *question {
+	q := &question{Service: s, message: &wire.Question{}, asks: asks, open: make([]*entry, 0, countNames(asks)), replies: make(chan reply, 2*roster.MaxSeats)}
+	for i, a := range asks {
+		entries := make([]entry, len(a.Names))
+		for j, name := range a.Names {
+			entries[j] = entry{name: name, ask: i, item: cert.Item{Position: j}}
+			q.open = append(q.open, &entries[j])
+		}
+		q.message.Asks, q.byAsk = append(q.message.Asks, a.Ask.Ask), append(q.byAsk, entries)
+	}
+	return q
+}
+
+// begin sends the question. The hashing, and the reads from disk if there is room for them, are done while it travels.
+func (q *question) begin() error {
+	checkpoint := q.Ledger.Checkpoint()
+	if checkpoint == nil {
+		return ledger.ErrNotReady
+	}
+	q.message.Checkpoint = checkpoint.Number
+	q.send()
+	if q.tree = q.message.Tree(); q.readAhead.Load() >= maxReadAhead {
+		return nil
+	}
+	return q.fetch()
+}
+
+// end refuses the names that are still open.
+func (q *question) end(reason wire.Reason) {
+	q.readAhead.Add(-q.bytes)
+	q.mu.Lock()
+	delete(q.questions, q.message.ID)
+	q.mu.Unlock()
+	q.release(q.open)
+	q.refused.Add(uint64(len(q.open)))
+	for i, e := range q.open {
+		if a := q.asks[e.ask]; i == 0 || q.open[i-1].ask != e.ask {
+			a.conn.Send(refusal(a.ID, reason))
+		}
+	}
+}
+
+// answer returns when no name is open, or with the reason to refuse those that are.
+func (q *question) answer(ctx context.Context) wire.Reason {
+	size, began, helpers := q.Verifier.Size(), time.Now(), firstHelpers
+	ticker := time.NewTicker(retryEvery)
+	defer ticker.Stop()
+	for {
+		var newCheckpoint, newRecord <-chan struct{}
+		quorum := q.dropOutdated() >= size.Quorum()
+		if quorum {
+			newCheckpoint, newRecord = q.Ledger.Changed(), q.recent.changed()
+			if q.fetchLate() != nil {
+				return wire.NotReady
+			}
+			if q.settle(); len(q.open) == 0 {
+				return 0
+			}
+			q.seek(helpers)
+		}
+		select {
+		case r := <-q.replies:
+			if q.hear(r); q.overloaded.Len() > size.Liars() {
+				return wire.Overloaded
+			}
+		case <-newCheckpoint:
+		case <-newRecord:
+		case now := <-ticker.C:
+			if now.Sub(began) > questionLife {
+				return wire.NotReady
+			}
+			if q.send(); quorum {
+				helpers = size.OneHonest()
+			}
+		case <-ctx.Done():
+			return wire.NotReady
+		}
+	}
+}
+
+// send puts the question to each operator that has not had it on its current connection.
+func (q *question) send() {
+	for seat, l := range q.links {
+		if conn := l.current(); conn != nil && conn != q.sentOn[seat] && !slices.ContainsFunc(q.statements, from(seat)) {
+			q.sentOn[seat] = conn
+			q.owed[seat].Store(true)
+			(*conn).Send(q.message)
+		}
+	}
+}
+
+func from(seat int) func(*cert.Statement) bool {
+	return func(s *cert.Statement) bool { return s.Seat == seat }
+}
+
+// fetch proves every entry for the first time.
+func (q *question) fetch() error {
+	q.fetched = true
+	err := q.prove(q.open)
+	for _, e := range q.open {
+		if e.item.Record != nil {
+			q.bytes += int64(len(e.item.Record.Bytes()))
+		}
+	}
+	q.readAhead.Add(q.bytes)
+	return err
+}
+
+// fetchLate takes another turn, if there was no room to fetch at the beginning.
+func (q *question) fetchLate() error {
+	if q.fetched {
+		return nil
+	}
+	q.proving <- struct{}{}
+	defer func() { <-q.proving }()
+	return q.fetch()
+}
+
+// prove takes the entries' records and paths from the ledger's newest checkpoint.
+func (q *question) prove(entries []*entry) error {
+	names := make([]record.NameHash, len(entries))
+	for i, e := range entries {
+		names[i] = e.name
+	}
+	checkpoint, items, err := q.Ledger.Prove(names)
+	if err != nil {
+		if !errors.Is(err, ledger.ErrNotReady) {
+			q.Log.Error("cannot read the ledger", "err", err)
+		}
+		return err
+	}
+	for i, e := range entries {
+		items[i].Position = e.item.Position
+		e.checkpoint, e.item = checkpoint, items[i]
+	}
+	return nil
+}
+
+// dropOutdated forgets the statements of a replaced roster, to be asked for again, and returns how many are left.
+func (q *question) dropOutdated() int {
+	current := q.Verifier.Roster().Version()
+	q.statements = slices.DeleteFunc(q.statements, func(s *cert.Statement) bool {
+		if s.Roster < current {
+			q.sentOn[s.Seat] = nil
+		}
+		return s.Roster < current
+	})
+	return len(q.statements)
+}
+
+func (q *question) hear(r reply) {
+	s := r.statement
+	if s == nil {
+		if q.sentOn[r.seat] = nil; r.reason == wire.Overloaded {
+			q.overloaded = q.overloaded.With(r.seat)
+		}
+		return
+	}
+	if s.Seat != r.seat || !q.fits(s) || slices.ContainsFunc(q.statements, from(s.Seat)) {
+		return
+	}
+	if err := q.Verifier.Statement(s); err != nil {
+		if errors.Is(err, cert.ErrUnknownRoster) {
+			q.sentOn[r.seat] = nil
+		}
+		return
+	}
+	q.statements, q.overloaded = append(q.statements, s), q.overloaded.Without(s.Seat)
+	var lacking []record.Slot
+	for _, x := range s.Exceptions {
+		e := &q.byAsk[x.Ask][x.Position]
+		if e.demands == nil {
+			e.demands = new([roster.MaxSeats]uint64)
+		}
+		if e.demands[s.Seat] = x.Version; x.Version > e.item.Version() && x.Version > q.Ledger.Newest(e.name).Slot.Version {
+			lacking = append(lacking, record.Slot{Name: e.name, Version: x.Version})
+		}
+	}
+	if len(lacking) > 0 {
+		q.watch(s.Seat, q.recent.claim(s.Seat, lacking))
+	}
+}
+
+// fits reports whether s is about this question and nothing else.
+func (q *question) fits(s *cert.Statement) bool {
+	return s.Shard == q.Shard && s.Asks == len(q.asks) && s.Question == q.tree.Root() &&
+		!slices.ContainsFunc(s.Exceptions, func(x cert.Exception) bool { return x.Ask >= len(q.asks) || x.Position >= len(q.byAsk[x.Ask]) })
+}
+
+func (q *question) watch(seat int, slots []record.Slot) {
+	for part := range slices.Chunk(slots, wire.MaxSubmit) {
+		q.links[seat].send(&wire.Watch{Slots: part})
+	}
+}
+
+// seek asks the quickest operators for the certificates that hold names up.
+func (q *question) seek(helpers int) {
+	var slots []record.Slot
+	for _, e := range q.open {
+		if e.demands == nil {
+			continue
+		}
+		for seat, version := range e.demands {
+			if version > e.item.Version() && !slices.Contains(e.demands[:seat], version) {
+				slots = append(slots, record.Slot{Name: e.name, Version: version})
+			}
+		}
+	}
+	for _, s := range q.statements[:helpers] {
+		q.watch(s.Seat, q.recent.widen(s.Seat, slots))
+	}
+}
+
+// satisfied applies the reader's rule, cert.Answer.Vouchers, and notes who vouches.
+func (q *question) satisfied(e *entry) bool {
+	e.vouchers = 0
+	for _, s := range q.statements {
+		if s.Checkpoint <= e.checkpoint.Number && (e.demands == nil || e.demands[s.Seat] <= e.item.Version()) {
+			e.vouchers = e.vouchers.With(s.Seat)
+		}
+	}
+	return e.vouchers.Len() >= q.Verifier.Size().Quorum() && !q.retired(e.checkpoint.Certificate) && !q.retired(e.item.Certificate)
+}
+
+// retired reports whether readers would reject a certificate because one of its keys has left the roster.
+func (q *question) retired(c *cert.Quorum) bool {
+	return c != nil && c.Members[0].Header.Roster != q.statements[0].Roster &&
+		slices.ContainsFunc(c.Members, func(m cert.Member) bool { return q.Verifier.Retired(m.Header) })
+}
+
+// settle answers the names that can be. A certificate costs far more than a path, so it is shown only where it must be.
+func (q *question) settle() {
+	var behind []*entry
+	newest := q.Ledger.Checkpoint()
+	for _, e := range q.open {
+		if !q.satisfied(e) && newest != nil && newest.Number > e.checkpoint.Number {
+			behind = append(behind, e)
+		}
+	}
+	if len(behind) > 0 {
+		_ = q.prove(behind) // they keep what they had
+	}
+	ready := make([]*entry, 0, len(q.open))
+	q.open = slices.DeleteFunc(q.open, func(e *entry) bool {
+		if !q.satisfied(e) {
+			if e.upgrade(q.recent.get(e.name)); !q.satisfied(e) {
+				return false
+			}
+		}
+		ready = append(ready, e)
+		return true
+	})
+	q.release(ready)
+	q.answered.Add(uint64(len(ready)))
+	slices.SortStableFunc(ready, compareParts)
+	for len(ready) > 0 {
+		n := 1
+		for n < min(len(ready), maxItems) && compareParts(ready[0], ready[n]) == 0 {
+			n++
+		}
+		q.deliver(ready[:n])
+		ready = ready[n:]
+	}
+}
+
+// compareParts brings together the entries that can share an answer.
+func compareParts(a, b *entry) int {
+	return cmp.Or(cmp.Compare(a.ask, b.ask), cmp.Compare(a.checkpoint.Number, b.checkpoint.Number))
+}
+
+func (q *question) deliver(part []*entry) {
+	index := part[0].ask
+	m := &wire.Answer{ID: q.asks[index].ID, Answer: cert.Answer{
+		Index: index, Path: q.tree.Path(index), Statements: q.needed(part), Checkpoint: part[0].checkpoint, Items: make([]cert.Item, len(part)),
+	}}
+	for i, e := range part {
+		m.Items[i] = e.item
+	}
+	q.asks[index].conn.Send(m)
+}
+
+// needed returns enough statements for every entry, and no more: the reader verifies each. The longest go first.
+func (q *question) needed(part []*entry) []*cert.Statement {
+	quorum, kept := q.Verifier.Size().Quorum(), q.Verifier.Size().All()
+	statements := slices.Clone(q.statements)
+	slices.SortStableFunc(statements, func(a, b *cert.Statement) int { return len(b.Exceptions) - len(a.Exceptions) })
+	return slices.DeleteFunc(statements, func(s *cert.Statement) bool {
+		if slices.ContainsFunc(part, func(e *entry) bool { return (e.vouchers & kept.Without(s.Seat)).Len() < quorum }) {
+			return false
+		}
+		kept = kept.Without(s.Seat)
+		return true
+	})
+}

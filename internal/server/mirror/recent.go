@@ -1,0 +1,138 @@
+package mirror
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Beyond these bounds a name waits for the next checkpoint, which is slower but as good.
+const (
+	// With maxRecent records that the ledger lacks, no more are asked for until it advances. Operators build certificates in
+	// the loop that makes checkpoints, so the later those are, the less they must be asked.
+	maxRecent = 4096
+	// maxClaimed bounds the wants that rest on one operator's word. A want that comes true is given back, so this is what
+	// inventing exceptions can cost in each wantLife.
+	maxClaimed = 256
+	wantLife   = 3 * time.Second
+)
+
+// recent holds the certified records that statements have demanded and the ledger does not have yet.
+type recent struct {
+	mu      sync.Mutex
+	records map[record.NameHash]*cert.Certified // the newest of each name
+	wants   map[record.Slot]*want
+	claimed [roster.MaxSeats]int
+	swept   time.Time
+	arrival chan struct{} // closed when a record is added
+}
+
+// A want is a slot whose certificate has been asked for.
+type want struct {
+	claimant int // the seat whose exception it was
+	asked    roster.Set
+	since    time.Time
+}
+
+func newRecent() *recent {
+	return &recent{records: map[record.NameHash]*cert.Certified{}, wants: map[record.Slot]*want{}, arrival: make(chan struct{})}
+}
+
+func (r *recent) get(name record.NameHash) *cert.Certified {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.records[name]
+}
+
+// changed returns a channel that is closed when a record is next added.
+func (r *recent) changed() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.arrival
+}
+
+func (r *recent) has(slot record.Slot) bool {
+	held := r.records[slot.Name]
+	return held != nil && held.Record.Version >= slot.Version
+}
+
+// claim notes that an operator lists slots as exceptions, and returns those that are news, to be asked of it.
+func (r *recent) claim(seat int, slots []record.Slot) []record.Slot {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	if now.Sub(r.swept) > wantLife/10 {
+		r.swept = now
+		for slot, w := range r.wants {
+			if now.Sub(w.since) > wantLife {
+				r.drop(slot)
+			}
+		}
+	}
+	return slices.DeleteFunc(slots, func(slot record.Slot) bool {
+		if r.has(slot) || r.wants[slot] != nil || r.claimed[seat] >= maxClaimed || len(r.records) >= maxRecent {
+			return true
+		}
+		r.claimed[seat]++
+		r.wants[slot] = &want{seat, roster.Set(0).With(seat), now}
+		return false
+	})
+}
+
+// widen returns those of slots that are wanted and have not been asked of seat yet.
+func (r *recent) widen(seat int, slots []record.Slot) (ask []record.Slot) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, slot := range slots {
+		if w := r.wants[slot]; w != nil && !w.asked.Has(seat) {
+			w.asked, ask = w.asked.With(seat), append(ask, slot)
+		}
+	}
+	return ask
+}
+
+func (r *recent) drop(slot record.Slot) {
+	if w := r.wants[slot]; w != nil {
+		r.claimed[w.claimant]--
+		delete(r.wants, slot)
+	}
+}
+
+// offer keeps an operator's outcome if it is still wanted, and verifies.
+func (r *recent) offer(v *cert.Verifier, m *wire.Outcome) {
+	shown := m.Certified.Record.Slot()
+	r.mu.Lock()
+	wanted := r.wants[m.Slot] != nil
+	r.mu.Unlock()
+	if !wanted || shown.Name != m.Slot.Name || shown.Version < m.Slot.Version || len(m.Certified.Later) > 0 || v.Certified(m.Certified) != nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.drop(m.Slot); !r.has(shown) {
+		r.records[shown.Name] = m.Certified
+		close(r.arrival)
+		r.arrival = make(chan struct{})
+	}
+}
+
+// trim forgets what the ledger has reached.
+func (r *recent) trim(l *ledger.Ledger) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.records, func(name record.NameHash, held *cert.Certified) bool {
+		return l.Newest(name).Slot.Version >= held.Record.Version
+	})
+	for slot := range r.wants {
+		if l.Newest(slot.Name).Slot.Version >= slot.Version {
+			r.drop(slot)
+		}
+	}
+}

@@ -1,0 +1,357 @@
+// Package mirror serves reads from a ledger: fresh lookups, history, and pages for those who catch up. It is trusted for
+// nothing. A [Service] does this for one shard, inside an operator or in the standalone mirror that [Run] starts.
+//
+// The asks of many readers are gathered into one question, which goes to every operator. A name is answered as soon as 9
+// statements are satisfied by the record at hand. If they demand a newer one, its certificate is fetched from the
+// operators, or else it arrives with the next checkpoint.
+package mirror
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/pace"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+)
+
+const (
+	// maxNames and maxQuestions bound what is under way. With statements 300 ms away they allow 200,000 lookups a second.
+	maxNames     = 1 << 16
+	maxQuestions = 2048
+	maxReading   = 8
+	// maxWait is how long asks may wait for their turn to be proved. Refused so soon, they have cost next to nothing, and
+	// their readers can still turn elsewhere.
+	maxWait = 50 * time.Millisecond
+	// A source with so few names under way is served even beyond those bounds, up to twice, so that no flood shuts it out.
+	fewNames = 16
+	// historyCost is how many lookups a request for history counts as, besides one for each record returned.
+	historyCost = 32
+	retryMS     = 250
+	// shedRetryMS is short, or the queue would run dry while every reader stays away.
+	shedRetryMS = 50
+)
+
+// ServiceConfig is what a Service needs.
+type ServiceConfig struct {
+	// Verifier is told of each change to the roster that the Service hears of.
+	Verifier *cert.Verifier
+	Shard    int
+	Ledger   *ledger.Ledger
+	// Dial connects to whoever holds a seat now. An operator's own Service dials its own seat too.
+	Dial func(ctx context.Context, seat int) (transport.Conn, error)
+	// CatchUpBytes limits the pages served each second, to all together. Zero means no limit.
+	CatchUpBytes float64
+	Log          *slog.Logger
+}
+
+// A Service serves one shard's reads.
+type Service struct {
+	ServiceConfig
+	loop    pace.Loop
+	links   []*link
+	recent  *recent
+	pages   *pages
+	reading chan struct{} // holds a token for each read in its turn
+	proving chan struct{} // and for each question; few enough that an overload queues here, and not for the processor
+	// announced, if set before Run, is given the checkpoints that operators announce, unverified.
+	announced func(*cert.CertifiedCheckpoint)
+
+	answered, refused, asked atomic.Uint64 // names, names and questions
+	readAhead                atomic.Int64  // bytes of records that questions hold
+
+	mu        sync.Mutex
+	gathered  []*ask
+	names     int    // gathered, or in a question and not answered
+	lastID    uint64 // of a question
+	questions map[uint64]*question
+	followers map[transport.Conn]bool
+}
+
+// An ask is a reader's, with the way back.
+type ask struct {
+	*wire.Ask
+	conn   transport.Conn
+	source *admit.Source
+}
+
+// NewService returns a Service, which answers lookups only while it runs.
+func NewService(cfg ServiceConfig) *Service {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &Service{
+		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(), pages: newPages(cfg.Ledger, cfg.CatchUpBytes),
+		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{},
+		reading: make(chan struct{}, maxReading), proving: make(chan struct{}, min(maxReading, 2*runtime.GOMAXPROCS(0))),
+	}
+	for seat := range cfg.Verifier.Size().All().Seats() {
+		s.links = append(s.links, &link{service: s, seat: seat})
+	}
+	return s
+}
+
+// Run serves until ctx ends. When it returns, the Service no longer reads the ledger of its own accord.
+func (s *Service) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, l := range s.links {
+		running.Go(func() { l.run(ctx) })
+	}
+	running.Go(func() { s.pages.serve(ctx, &s.pages.newest) })
+	running.Go(func() { s.pages.serve(ctx, &s.pages.bulk) })
+	running.Go(func() { s.watchLedger(ctx) })
+	s.loop.Run(ctx, func(time.Time) (sent int, again bool) {
+		for _, asks := range s.gather() {
+			sent += countNames(asks)
+			running.Go(func() { s.serve(ctx, asks) })
+		}
+		return sent, false
+	})
+}
+
+// Handle serves m if it is a read, and reports whether it was. It waits for nothing but a read from the ledger.
+func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Ask:
+		if reason, ok := s.admit(&ask{m, conn, source}); !ok {
+			s.refused.Add(uint64(len(m.Names)))
+			conn.Send(refusal(m.ID, reason))
+		}
+	case *wire.Peek:
+		s.inTurn(func() { conn.Send(s.peek(m, source)) })
+	case *wire.GetHistory:
+		s.inTurn(func() { conn.Send(s.history(m, source)) })
+	case *wire.GetRosters:
+		conn.Send(&wire.Rosters{ID: m.ID, Changes: s.Verifier.Changes(m.After)})
+	case *wire.Follow:
+		s.mu.Lock()
+		s.followers[conn] = true
+		s.mu.Unlock()
+		s.announce(conn)
+	case *wire.GetPages:
+		s.pages.enqueue(conn, source, m)
+	default:
+		return false
+	}
+	return true
+}
+
+// inTurn runs a read when few others are running. Thousands at once would each hold a reply that no pool has counted yet,
+// and leave the rest of the process little of the processor.
+func (s *Service) inTurn(read func()) {
+	s.reading <- struct{}{}
+	defer func() { <-s.reading }()
+	read()
+}
+
+// Forget drops what is held for a connection that has closed.
+func (s *Service) Forget(conn transport.Conn) {
+	s.mu.Lock()
+	delete(s.followers, conn)
+	s.mu.Unlock()
+	s.pages.forget(conn)
+}
+
+func refusal(id uint64, reason wire.Reason) *wire.Refusal {
+	m := &wire.Refusal{ID: id, Reason: reason}
+	if reason.Temporary() {
+		m.RetryMS = retryMS
+	}
+	return m
+}
+
+func (s *Service) holds(names ...record.NameHash) bool {
+	shards := s.Verifier.Shards()
+	for i := range names {
+		if names[i].Shard(shards) != s.Shard {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Service) connected() (operators int) {
+	for _, l := range s.links {
+		if l.current() != nil {
+			operators++
+		}
+	}
+	return operators
+}
+
+// ready reports whether a lookup stands a chance.
+func (s *Service) ready() bool {
+	return s.connected() >= s.Verifier.Size().Quorum() && s.Ledger.Checkpoint() != nil
+}
+
+func (s *Service) admit(a *ask) (wire.Reason, bool) {
+	switch {
+	case len(a.Names) == 0 || len(a.Names) > cert.MaxQuestion:
+		return wire.Malformed, false
+	case !s.holds(a.Names...):
+		return wire.WrongShard, false
+	case !s.ready():
+		return wire.NotReady, false
+	case !a.source.Lookups.Take(len(a.Names)):
+		return wire.Overloaded, false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.hasRoom(a) {
+		return wire.Overloaded, false
+	}
+	s.names += len(a.Names)
+	a.source.Asking.Add(int64(len(a.Names)))
+	s.gathered = append(s.gathered, a)
+	s.loop.Wake()
+	return 0, true
+}
+
+// hasRoom reports whether an ask can be taken on. No source may have more under way than is left for the others.
+func (s *Service) hasRoom(a *ask) bool {
+	own, all := int(a.source.Asking.Load())+len(a.Names), s.names+len(a.Names)
+	switch {
+	case own <= fewNames:
+		return all <= 2*maxNames && len(s.questions) < 2*maxQuestions
+	case !a.source.Trusted():
+		all += own
+	}
+	return all <= maxNames && len(s.questions) < maxQuestions
+}
+
+// gather divides the asks that have come in, so that each part fits in a question.
+func (s *Service) gather() (parts [][]*ask) {
+	s.mu.Lock()
+	asks := s.gathered
+	s.gathered = nil
+	s.mu.Unlock()
+	for len(asks) > 0 {
+		n, names := 0, 0
+		for ; n < len(asks) && names+len(asks[n].Names) <= cert.MaxQuestion; n++ {
+			names += len(asks[n].Names)
+		}
+		parts, asks = append(parts, asks[:n]), asks[n:]
+	}
+	return parts
+}
+
+func countNames(asks []*ask) (n int) {
+	for _, a := range asks {
+		n += len(a.Names)
+	}
+	return n
+}
+
+// serve makes a question of asks once it is their turn, and sees it through.
+func (s *Service) serve(ctx context.Context, asks []*ask) {
+	select {
+	case s.proving <- struct{}{}:
+	case <-time.After(maxWait):
+		if asks = slices.DeleteFunc(asks, s.shed); len(asks) == 0 {
+			return
+		}
+		s.proving <- struct{}{}
+	}
+	q := newQuestion(s, asks)
+	s.asked.Add(1)
+	s.mu.Lock()
+	s.lastID++
+	q.message.ID, s.questions[s.lastID] = s.lastID, q
+	s.mu.Unlock()
+	err := q.begin()
+	<-s.proving
+	if err != nil {
+		q.end(wire.NotReady)
+	} else {
+		q.end(q.answer(ctx))
+	}
+}
+
+// shed refuses an ask that has waited too long, unless its source asks for little.
+func (s *Service) shed(a *ask) bool {
+	if a.source.Asking.Load() <= fewNames {
+		return false
+	}
+	a.source.Asking.Add(-int64(len(a.Names)))
+	s.mu.Lock()
+	s.names -= len(a.Names)
+	s.mu.Unlock()
+	s.refused.Add(uint64(len(a.Names)))
+	a.conn.Send(&wire.Refusal{ID: a.ID, Reason: wire.Overloaded, RetryMS: shedRetryMS})
+	return true
+}
+
+// release makes room for as many names as have been answered or refused.
+func (q *question) release(entries []*entry) {
+	for _, e := range entries {
+		q.asks[e.ask].source.Asking.Add(-1)
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.names -= len(entries)
+}
+
+func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
+	switch {
+	case !s.holds(m.Name):
+		return refusal(m.ID, wire.WrongShard)
+	case !source.Lookups.Take(1):
+		return refusal(m.ID, wire.Overloaded)
+	}
+	checkpoint, items, err := s.Ledger.Prove([]record.NameHash{m.Name})
+	if err != nil {
+		return refusal(m.ID, wire.NotReady)
+	}
+	e := entry{checkpoint: checkpoint, item: items[0]}
+	e.upgrade(s.recent.get(m.Name))
+	return &wire.Answer{ID: m.ID, Answer: cert.Answer{Checkpoint: e.checkpoint, Items: []cert.Item{e.item}}}
+}
+
+func (s *Service) history(m *wire.GetHistory, source *admit.Source) wire.Message {
+	if !source.Lookups.Take(historyCost) {
+		return refusal(m.ID, wire.Overloaded)
+	}
+	records, err := s.Ledger.History(m.Slot, wire.MaxHistory)
+	if err != nil {
+		return refusal(m.ID, wire.NotReady)
+	}
+	source.Lookups.Charge(len(records))
+	return &wire.History{ID: m.ID, Records: records}
+}
+
+func (s *Service) announce(conn transport.Conn) {
+	if checkpoint := s.Ledger.Checkpoint(); checkpoint != nil {
+		conn.Send(&wire.Checkpoint{Certified: checkpoint})
+	}
+}
+
+// watchLedger tells the followers of each checkpoint, and forgets the certificates that it makes needless.
+func (s *Service) watchLedger(ctx context.Context) {
+	for {
+		changed := s.Ledger.Changed()
+		s.pages.advanced()
+		s.mu.Lock()
+		followers := slices.Collect(maps.Keys(s.followers))
+		s.mu.Unlock()
+		for _, conn := range followers {
+			s.announce(conn)
+		}
+		s.recent.trim(s.Ledger)
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}

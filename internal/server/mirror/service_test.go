@@ -1,0 +1,51 @@
+package mirror
+
+import (
+	"testing"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+type inbox struct {
+	transport.Conn
+	got []wire.Message
+}
+
+func (c *inbox) Send(m wire.Message) { c.got = append(c.got, m) }
+
+func TestAsksThatGetNoTurnAreRefusedBeforeAnyWork(t *testing.T) {
+	// It has no ledger and no links to work with, and no turn ever comes.
+	s, conn := &Service{proving: make(chan struct{})}, &inbox{}
+	admitted := func(names int) *ask {
+		a := &ask{&wire.Ask{ID: 7, Ask: cert.Ask{Names: make([]record.NameHash, names)}}, conn, &admit.Source{}}
+		a.source.Asking.Add(int64(names))
+		s.names += names
+		return a
+	}
+	heavy := admitted(fewNames + 1)
+	s.serve(t.Context(), []*ask{heavy})
+	if len(conn.got) != 1 || conn.got[0].(*wire.Refusal).Reason != wire.Overloaded || s.names != 0 || heavy.source.Asking.Load() != 0 {
+		t.Fatalf("sent %+v, and %d names are left", conn.got, s.names)
+	}
+	if s.shed(admitted(fewNames)) {
+		t.Fatal("a source that asks for little was refused")
+	}
+}
+
+func TestNoCertificateIsAskedForWhileTheLedgerIsFarBehind(t *testing.T) {
+	r, slot := newRecent(), record.Slot{Name: record.HashName("a.ark"), Version: 1}
+	for i := range maxRecent {
+		r.records[record.NameHash{byte(i), byte(i >> 8)}] = &cert.Certified{}
+	}
+	if len(r.claim(0, []record.Slot{slot})) != 0 {
+		t.Fatal("asked for one more")
+	}
+	clear(r.records)
+	if len(r.claim(0, []record.Slot{slot})) != 1 {
+		t.Fatal("did not ask once the ledger had caught up")
+	}
+}

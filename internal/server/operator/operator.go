@@ -1,0 +1,220 @@
+// Package operator runs one operator of one shard: it gives a node.Node its sockets, its clock and its goroutines, and
+// serves as a mirror beside it.
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/node"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/server/catchup"
+	"github.com/ark-registry/ark/internal/server/mirror"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Config is all that an operator needs.
+type Config struct {
+	Genesis  *roster.Genesis
+	Key      record.PrivateKey
+	Shard    int
+	FS       disk.FS
+	Listener net.Listener
+	Limits   admit.Limits
+
+	// The rest are optional.
+	Dial    transport.DialFunc
+	Wrap    func(transport.Conn) transport.Conn // sees every connection, accepted or dialled
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Init prepares a directory for an operator's first start. Without it, an empty directory means lost memory.
+func Init(fs disk.FS) error { return node.Init(fs) }
+
+// An Operator is one seat of one shard.
+type Operator struct {
+	cfg      Config
+	verifier *cert.Verifier
+	ledger   *ledger.Ledger
+	node     *node.Node // only the loop may use it, but for Verify and Statement
+	reads    *mirror.Service
+	fetcher  atomic.Pointer[catchup.Fetcher]
+
+	ctx     context.Context
+	workers sync.WaitGroup
+	started time.Time
+	now     time.Duration
+	// What peers say and what finishes in the background goes ahead of what clients write and ask.
+	urgent, writes, requests chan func()
+
+	links    [roster.MaxSeats]transport.Conn // for the loop
+	accepted sync.Map                        // every *session
+	snapshot atomic.Pointer[snapshot]
+	asked    atomic.Uint64 // names in statements
+}
+
+// A snapshot is the node's state, for other goroutines to read.
+type snapshot struct {
+	status      wire.Status
+	counters    node.Counters
+	evidence    []*cert.Evidence
+	dispensable roster.Set
+}
+
+// New reads the operator's directory, which takes about a second for each million names.
+func New(cfg Config) (*Operator, error) {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if cfg.Wrap == nil {
+		cfg.Wrap = func(c transport.Conn) transport.Conn { return c }
+	}
+	if cfg.Limits.Connections == 0 {
+		cfg.Limits = admit.Default()
+	}
+	if cfg.Shard < 0 || cfg.Shard >= cfg.Genesis.Roster.Shards() {
+		return nil, errors.New("the registry has no such shard")
+	}
+	o := &Operator{cfg: cfg, verifier: cert.NewVerifier(cfg.Genesis)}
+	o.urgent, o.writes, o.requests = make(chan func(), 1024), make(chan func(), 1024), make(chan func(), 1024)
+	err := node.LoadRosters(cfg.FS, o.verifier)
+	if err == nil {
+		o.ledger, err = ledger.Open(cfg.FS, o.verifier, cfg.Shard)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if damage := o.ledger.Damage(); damage != nil {
+		cfg.Log.Warn("the ledger will be repaired from the peers", "err", damage)
+	}
+	o.snapshot.Store(&snapshot{status: wire.Status{Checkpoint: o.ledger.Checkpoint()}})
+	o.reads = mirror.NewService(mirror.ServiceConfig{
+		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, Dial: o.dial, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
+	})
+	if cfg.Metrics != nil {
+		for _, c := range append(o.reads.Collectors(), collector{o}) {
+			err = errors.Join(err, cfg.Metrics.Register(c))
+		}
+	}
+	return o, err
+}
+
+// Status returns the operator's account of itself.
+func (o *Operator) Status() wire.Status {
+	status := o.snapshot.Load().status
+	if f := o.fetcher.Load(); f != nil {
+		status.PagesHave, status.PagesWant, status.BytesFetched = f.Progress()
+	}
+	return status
+}
+
+// Run serves until ctx ends or storage fails. It closes the listener and the files.
+func (o *Operator) Run(ctx context.Context) error {
+	defer o.cfg.Listener.Close()
+	defer o.ledger.Close()
+	var stop context.CancelFunc
+	o.ctx, stop = context.WithCancel(ctx)
+	defer stop()
+	if err := o.openNode(); err != nil || ctx.Err() != nil {
+		return err
+	}
+	defer o.node.Close()
+
+	fetcher := catchup.New(o.ledger, o.dial, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)
+	o.fetcher.Store(fetcher)
+	defer fetcher.Close()
+	defer o.workers.Wait()
+	defer stop()
+	o.workers.Go(func() { o.reads.Run(o.ctx) })
+	o.workers.Go(o.serve)
+	for seat := range o.verifier.Size().All().Without(o.node.Seat()).Seats() {
+		o.workers.Go(func() { o.keepLink(seat) })
+	}
+	return o.loop()
+}
+
+// openNode waits, if this is a newcomer, until the roster has a seat for its key.
+func (o *Operator) openNode() (err error) {
+	for o.ctx.Err() == nil {
+		o.started, o.now = time.Now(), time.Second
+		o.node, err = node.Open(node.Config{
+			Verifier: o.verifier, Key: o.cfg.Key, Shard: o.cfg.Shard, FS: o.cfg.FS, Ledger: o.ledger,
+			OpenSlots: o.cfg.Limits.OpenSlots, Epoch: uint64(max(0, o.started.Unix())), Log: o.cfg.Log,
+			Wall: o.started.Sub(o.started.Truncate(24 * time.Hour)),
+		}, env{o})
+		if !errors.Is(err, node.ErrNoSeat) {
+			return err
+		}
+		o.cfg.Log.Info("this key is not in the roster yet; waiting for a change that seats it", "roster", o.verifier.Roster().Version())
+		o.awaitRoster()
+	}
+	return nil
+}
+
+// loop is the one goroutine in which the node runs.
+func (o *Operator) loop() error {
+	const (
+		burst        = 64 // events between ticks, so that neither timers nor clients starve
+		publishEvery = 20 * time.Millisecond
+	)
+	timer := time.NewTimer(0)
+	var published time.Duration
+	for o.node.Err() == nil {
+		var event func()
+		select {
+		case <-o.ctx.Done():
+			return nil
+		case event = <-o.urgent:
+		case event = <-o.writes:
+		case event = <-o.requests:
+		case <-timer.C:
+			event = func() {}
+		}
+		o.run(event)
+		for _, queue := range []chan func(){o.urgent, o.writes, o.requests, o.urgent} {
+			for range min(len(queue), burst) {
+				o.run(<-queue)
+			}
+		}
+		wake := o.node.Tick()
+		timer.Reset(min(wake-o.now, time.Second))
+		if o.now >= published+publishEvery {
+			published = o.now
+			o.publish()
+		}
+	}
+	return o.node.Err()
+}
+
+func (o *Operator) run(event func()) {
+	o.now = time.Second + time.Since(o.started) // to the node, time 0 means "not yet"
+	event()
+}
+
+func (o *Operator) publish() {
+	next := &snapshot{o.node.Status(), o.node.Counters(), o.node.Evidence(), o.node.Dispensable()}
+	if last := o.snapshot.Swap(next); last.status.Roster != 0 && last.status.Roster < next.status.Roster {
+		o.rosterChanged(last.status.Roster)
+	}
+}
+
+// post has the loop run event. It waits for room, which slows a peer down to what this operator can take.
+func (o *Operator) post(queue chan func(), event func()) {
+	select {
+	case queue <- event:
+	case <-o.ctx.Done():
+	}
+}

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/tree"
+	"github.com/ark-registry/ark/record"
+)
+
+// An Import builds a shard's checkpoint 0 from records that exist before the registry does. The same records in the same
+// order give the same files. It is for one goroutine, and its first error sticks.
+type Import struct {
+	fs     disk.FS
+	shard  int
+	log    *log
+	binder binder
+	tree   tree.Tree
+	err    error
+}
+
+// NewImport starts an import into fs, which must not hold a ledger. What an unfinished import left is discarded.
+func NewImport(fs disk.FS, shard int) *Import {
+	im := &Import{fs: fs, shard: shard}
+	switch head, err := disk.ReadFile(fs, headFile); {
+	case err != nil:
+		im.err = err
+	case head != nil:
+		im.err = errors.New("the directory already holds a ledger")
+	default:
+		if im.log, im.err = openLog(fs); im.err == nil {
+			im.err = im.log.truncate(0)
+		}
+	}
+	return im
+}
+
+// Add takes names in any order, and each name's versions from 1 up. It checks their hash links. Their signatures, and
+// that they belong to the shard, are for the caller to check, and for an audit.
+func (im *Import) Add(records ...*record.Record) error {
+	for i := range im.tree.Warming(len(records), nameOf(records)) {
+		if im.err == nil {
+			im.err = im.add(records[i])
+		}
+	}
+	return im.err
+}
+
+func (im *Import) add(r *record.Record) error {
+	if r.Name == record.RosterName {
+		return fmt.Errorf("%w: %s cannot be imported", record.ErrBadName, r.Name)
+	}
+	prev := im.tree.Get(r.Slot().Name)
+	if err := follows(r, prev.Leaf); err != nil {
+		return err
+	}
+	im.tree.Load(im.binder.add(r, prev.Place))
+	return im.flush()
+}
+
+func (im *Import) flush() error {
+	pages := im.binder.pages
+	im.binder.pages = nil
+	return im.log.append(pages)
+}
+
+// Finish makes the import durable, and ends it. The checkpoint's digest goes into the genesis file.
+func (im *Import) Finish() (cert.Checkpoint, error) {
+	if im.log == nil {
+		return cert.Checkpoint{}, im.err
+	}
+	k, err := im.finish()
+	err = errors.Join(err, im.log.file.Close())
+	*im = Import{err: errors.New("the import has ended")}
+	return k, err
+}
+
+func (im *Import) finish() (cert.Checkpoint, error) {
+	if im.err != nil {
+		return cert.Checkpoint{}, im.err
+	}
+	im.binder.close()
+	if err := errors.Join(im.flush(), im.log.sync()); err != nil {
+		return cert.Checkpoint{}, err
+	}
+	k := cert.Checkpoint{Shard: im.shard, Pages: im.log.len(), LogRoot: im.log.rootWith(im.log.len(), nil)}
+	im.tree.Rehash()
+	k.Root, k.Names = im.tree.Root()
+	return k, writeHead(im.fs, head{checkpoint: &cert.CertifiedCheckpoint{Checkpoint: k}})
+}

@@ -1,0 +1,174 @@
+// Package ledger stores one shard's certified records: every version of every name, as of a certified checkpoint.
+//
+// Each checkpoint appends the records that it lists to a log of pages, which is the same, byte for byte, at every
+// operator and mirror. The checkpoint certifies the RFC 6962 root of those pages, so they can be fetched from anyone, and
+// the root of the tree of names, which is rebuilt from them and kept in memory only.
+//
+// There are two files. ledger-pages only grows, and holds only pages that some certified checkpoint covers.
+// ledger-checkpoint is replaced once its pages are durable. The log may be ahead of the checkpoint: that is how a
+// catch-up resumes.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/tree"
+	"github.com/ark-registry/ark/record"
+)
+
+var (
+	// ErrStale means that the ledger has moved on from the checkpoint that an update builds on, or is doing so.
+	ErrStale = errors.New("the ledger has moved on")
+	// ErrNotReady means that the ledger has no certified state to read from until it has caught up.
+	ErrNotReady = errors.New("the ledger is catching up")
+	// ErrIncomplete means that the ledger lacks some of a checkpoint's pages.
+	ErrIncomplete = errors.New("pages are missing")
+	// ErrCorrupt is wrapped by the error for bytes that have changed on disk. Opening the ledger again drops them.
+	ErrCorrupt = errors.New("the ledger is damaged")
+	// ErrForeign means that the directory is of another registry, import or shard.
+	ErrForeign = errors.New("the ledger is of another registry, import or shard")
+
+	errClosed = errors.New("the ledger is closed")
+)
+
+// A Ledger is safe for concurrent use. It keeps no goroutine and reads no clock.
+type Ledger struct {
+	fs       disk.FS
+	registry record.Digest
+	log      *log
+	damage   error
+	current  atomic.Pointer[state]
+
+	// Readers take one lock, and only to read memory. A writer holds writing throughout, and the other two just while it
+	// changes the tree. Those two are apart so that a long Prove, with a writer behind it, does not hold up Newest.
+	writing sync.Mutex
+	proving sync.RWMutex
+	finding sync.RWMutex
+
+	tree       *tree.Tree
+	milestones map[record.Slot]tree.Entry
+	indexed    uint64 // pages in the tree
+	rebuilding bool   // the tree is not that of the checkpoint
+	failed     error  // after a write has failed, what is on disk is unknown
+}
+
+// A state is what changes with each checkpoint.
+type state struct {
+	checkpoint *cert.CertifiedCheckpoint
+	hot        cache
+	replaced   chan struct{}
+}
+
+// Open reads the ledger in fs, checking every page. It drops all from the first damaged one on, to be fetched again.
+func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
+	k, damage := readHead(fs, v)
+	switch {
+	case damage != nil && !errors.Is(damage, ErrCorrupt):
+		return nil, damage
+	case k != nil && k.Shard != shard:
+		return nil, ErrForeign
+	case k == nil && damage == nil:
+		k = firstCheckpoint(v, shard)
+	}
+	log, err := openLog(fs)
+	if err != nil {
+		return nil, err
+	}
+	l := &Ledger{fs: fs, registry: v.ID(), log: log, damage: damage, tree: new(tree.Tree), rebuilding: true}
+	l.current.Store(&state{replaced: make(chan struct{})})
+	if err := l.restore(k); err != nil {
+		return nil, errors.Join(err, log.file.Close())
+	}
+	return l, nil
+}
+
+// restore cuts the log at its first bad page, and builds the tree of k if that leaves k's pages.
+func (l *Ledger) restore(k *cert.CertifiedCheckpoint) error {
+	whole := k != nil && l.log.holds(&k.Checkpoint)
+	var good uint64
+	var err error
+	if whole {
+		good, err = l.log.scan(0, k.Pages, l.load)
+		whole = err == nil
+	}
+	if err == nil {
+		good, err = l.log.scan(good, l.log.len(), nil)
+	}
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	if whole {
+		l.tree.Rehash()
+		if err := matches(l.tree, k); err != nil {
+			return err
+		}
+		l.publish(k)
+	} else if k != nil {
+		l.damage = fmt.Errorf("%w: checkpoint %d has %d pages, and %d are left", ErrCorrupt, k.Number, k.Pages, good)
+		l.tree, l.milestones = new(tree.Tree), nil
+	}
+	return l.log.truncate(good)
+}
+
+// rooted is a tree, or a change to one.
+type rooted interface {
+	Root() (root record.Digest, names uint64)
+}
+
+func matches(t rooted, k *cert.CertifiedCheckpoint) error {
+	if root, names := t.Root(); root != k.Root || names != k.Names {
+		return fmt.Errorf("%w: the pages of checkpoint %d do not give its tree of names", cert.ErrInvalid, k.Number)
+	}
+	return nil
+}
+
+// Damage says why Open found no checkpoint where there had been one. It is nil otherwise.
+func (l *Ledger) Damage() error { return l.damage }
+
+// Checkpoint returns the newest checkpoint stored. It is nil if an import has yet to be fetched, or damage repaired.
+func (l *Ledger) Checkpoint() *cert.CertifiedCheckpoint { return l.current.Load().checkpoint }
+
+// Changed returns a channel that is closed when the checkpoint next changes. Call it before Checkpoint.
+func (l *Ledger) Changed() <-chan struct{} { return l.current.Load().replaced }
+
+// Close waits for a write in progress.
+func (l *Ledger) Close() error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.failed == errClosed {
+		return nil
+	}
+	l.failed = errClosed
+	return l.log.file.Close()
+}
+
+// exclusively runs change while nobody reads the tree.
+func (l *Ledger) exclusively(change func()) {
+	l.proving.Lock()
+	defer l.proving.Unlock()
+	l.finding.Lock()
+	defer l.finding.Unlock()
+	change()
+}
+
+// load puts entries into the tree, which proves nothing from then until it is rehashed.
+func (l *Ledger) load(entries []tree.Entry) {
+	l.exclusively(func() {
+		l.rebuilding = true
+		l.tree.Load(entries...)
+		l.mark(milestones(entries))
+	})
+}
+
+// publish makes k the checkpoint. The tree must be k's.
+func (l *Ledger) publish(k *cert.CertifiedCheckpoint) {
+	old := l.current.Load()
+	l.indexed, l.rebuilding = k.Pages, false
+	l.current.Store(&state{k, old.hot.fitted(k.Names), make(chan struct{})})
+	close(old.replaced)
+}

@@ -1,0 +1,188 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/record"
+)
+
+const (
+	logFile = "ledger-pages"
+	// syncEvery bounds what a long import or catch-up can lose, and how long one sync holds up the disk.
+	syncEvery = 32 << 20
+)
+
+// A log is the file of pages. One goroutine at a time may change it, while any read what it does not cut off.
+type log struct {
+	file     disk.File
+	unsynced int
+
+	mu     sync.RWMutex // never held over I/O
+	starts []int64      // of each page's header, and of the next
+	hashes hashes
+}
+
+// openLog reads the pages' headers, as far as they make sense. It changes nothing, and checks no page against its hash.
+func openLog(fs disk.FS) (*log, error) {
+	file, err := fs.Open(logFile)
+	if err != nil {
+		return nil, err
+	}
+	g := &log{file: file, starts: []int64{0}}
+	var header [headerSize]byte
+	for at, size := int64(0), file.Size(); at+headerSize < size; {
+		if err := g.readAt(header[:], at); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		length := int64(binary.BigEndian.Uint32(header[:]))
+		if at += headerSize + length; length == 0 || length > MaxPage || at > size {
+			break
+		}
+		g.starts = append(g.starts, at)
+		g.hashes.add(record.Digest(header[4:]))
+	}
+	return g, nil
+}
+
+func (g *log) readAt(buf []byte, offset int64) error {
+	n, err := g.file.ReadAt(buf, offset)
+	switch {
+	case n == len(buf):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: %s is cut short", ErrCorrupt, logFile)
+	}
+	return err
+}
+
+func (g *log) len() uint64 {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return uint64(len(g.starts) - 1)
+}
+
+// start returns the offset of page i's header. It is the size of the log for i = len().
+func (g *log) start(i uint64) int64 {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.starts[i]
+}
+
+// fit returns how far from first towards end the pages come to at most limit bytes.
+func (g *log) fit(first, end uint64, limit int64) uint64 {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	i := first
+	for i < end && g.starts[i+1]-g.starts[first] <= limit {
+		i++
+	}
+	return i
+}
+
+// holds reports whether the log starts with the pages of k, to judge by their headers.
+func (g *log) holds(k *cert.Checkpoint) bool {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return k.Pages < uint64(len(g.starts)) && g.hashes.root(0, k.Pages) == k.LogRoot
+}
+
+// rootWith returns the root that the log would have with added after its first kept pages.
+func (g *log) rootWith(kept uint64, added []page) record.Digest {
+	leaves := make([]record.Digest, len(added))
+	for i := range added {
+		leaves[i] = added[i].hash
+	}
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.hashes.rootWith(0, kept+uint64(len(added)), kept, leaves)
+}
+
+func (g *log) prove(size, first, end uint64) []record.Digest {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.hashes.prove(nil, 0, size, first, end)
+}
+
+// readPage returns the rows of page i, in buf if they fit, having checked them against their hash.
+func (g *log) readPage(buf []byte, i uint64) ([]byte, error) {
+	g.mu.RLock()
+	offset, end, hash := g.starts[i]+headerSize, g.starts[i+1], g.hashes[0][i]
+	g.mu.RUnlock()
+	if int64(cap(buf)) < end-offset {
+		buf = make([]byte, end-offset)
+	}
+	buf = buf[:end-offset]
+	if err := g.readAt(buf, offset); err != nil {
+		return nil, err
+	}
+	if newPage(buf).hash != hash {
+		return nil, fmt.Errorf("%w: page %d does not match its hash", ErrCorrupt, i)
+	}
+	return buf, nil
+}
+
+// readRecord returns the record at a place, if it has the digest expected, and the place of the version before.
+func (g *log) readRecord(at place, digest record.Digest) (*record.Record, place, error) {
+	offset, length := span(at)
+	buf := make([]byte, length)
+	if err := g.readAt(buf, offset); err != nil {
+		return nil, 0, err
+	}
+	if row, _, err := cutRow(buf); err == nil {
+		if r, err := record.Parse(row.raw); err == nil && r.Digest() == digest {
+			return r, row.back, nil
+		}
+	}
+	return nil, 0, fmt.Errorf("%w: the record at byte %d does not match its digest", ErrCorrupt, offset)
+}
+
+// append adds pages, which are durable once sync has returned nil.
+func (g *log) append(pages []page) error {
+	if len(pages) == 0 {
+		return nil
+	}
+	size := 0
+	for _, p := range pages {
+		size += headerSize + len(p.rows)
+	}
+	buf := make([]byte, 0, size)
+	for _, p := range pages {
+		buf = append(append(binary.BigEndian.AppendUint32(buf, uint32(len(p.rows))), p.hash[:]...), p.rows...)
+	}
+	if err := g.file.Append(buf); err != nil {
+		return err
+	}
+	g.mu.Lock()
+	for _, p := range pages {
+		g.starts = append(g.starts, g.starts[len(g.starts)-1]+headerSize+int64(len(p.rows)))
+		g.hashes.add(p.hash)
+	}
+	g.mu.Unlock()
+	if g.unsynced += size; g.unsynced >= syncEvery {
+		return g.sync()
+	}
+	return nil
+}
+
+func (g *log) sync() error {
+	g.unsynced = 0
+	return g.file.Sync()
+}
+
+// truncate keeps the first pages, and nothing after them.
+func (g *log) truncate(pages uint64) error {
+	g.mu.Lock()
+	g.starts = g.starts[:pages+1]
+	g.hashes.truncate(pages)
+	g.mu.Unlock()
+	if size := g.start(pages); size != g.file.Size() {
+		return g.file.Truncate(size)
+	}
+	return nil
+}

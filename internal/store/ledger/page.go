@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/internal/store/tree"
+	"github.com/ark-registry/ark/record"
+)
+
+const (
+	// MaxPage bounds a page.
+	MaxPage = 256 << 10
+	// headerSize is what comes before each page in the log: its length and its hash.
+	headerSize = 4 + 32
+	lengthBits = 17
+)
+
+// A place says where a row is in the log: its offset, counting page headers, above lengthBits bits of length.
+type place = uint64
+
+func placeAt(offset int64, length int) place { return uint64(offset)<<lengthBits | uint64(length) }
+
+func span(p place) (offset int64, length int) {
+	return int64(p >> lengthBits), int(p & (1<<lengthBits - 1))
+}
+
+// A page is a run of rows, and its hash as a leaf of the log's tree.
+type page struct {
+	rows []byte
+	hash record.Digest
+}
+
+func newPage(rows []byte) page {
+	h := sha256.New()
+	h.Write([]byte{merkle.LeafPrefix})
+	h.Write(rows)
+	return page{rows, record.Digest(h.Sum(nil))}
+}
+
+// A row is the place of the name's version before (0 if there is none), the length of a record, and the record.
+type row struct {
+	back place
+	raw  []byte
+}
+
+func (r row) appendTo(buf []byte) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(buf, r.back), uint64(len(r.raw))), r.raw...)
+}
+
+var errRow = fmt.Errorf("%w: malformed row", ErrCorrupt)
+
+// cutRow reads the row that starts buf, and returns its size.
+func cutRow(buf []byte) (row, int, error) {
+	back, n := binary.Uvarint(buf)
+	if n <= 0 {
+		return row{}, 0, errRow
+	}
+	raw, rest, ok := cutBytes(buf[n:])
+	if !ok || len(raw) > record.MaxSize {
+		return row{}, 0, errRow
+	}
+	return row{back, raw}, len(buf) - len(rest), nil
+}
+
+func cutBytes(buf []byte) (field, rest []byte, ok bool) {
+	length, n := binary.Uvarint(buf)
+	if n <= 0 || length > uint64(len(buf)-n) {
+		return nil, nil, false
+	}
+	return buf[n:][:length:length], buf[n:][length:], true
+}
+
+// eachRow visits the rows of a page, the first of which is at offset.
+func eachRow(rows []byte, offset int64, visit func(row, place) error) error {
+	for len(rows) > 0 {
+		r, size, err := cutRow(rows)
+		if err != nil {
+			return err
+		}
+		if err := visit(r, placeAt(offset, size)); err != nil {
+			return err
+		}
+		rows, offset = rows[size:], offset+int64(size)
+	}
+	return nil
+}
+
+// appendEntries appends a page's entries to buf. It reads only each record's name and version: the rest was checked by
+// those who certified the page.
+func appendEntries(buf []tree.Entry, rows []byte, offset int64) ([]tree.Entry, error) {
+	err := eachRow(rows, offset, func(r row, at place) error {
+		name, rest, ok := cutBytes(r.raw)
+		version, n := binary.Uvarint(rest)
+		if !ok || n <= 0 {
+			return errRow
+		}
+		slot := record.Slot{Name: record.HashName(string(name)), Version: version}
+		buf = append(buf, tree.Entry{Leaf: cert.Leaf{Slot: slot, Digest: record.Sum(r.raw)}, Place: at})
+		return nil
+	})
+	return buf, err
+}
+
+func entryOf(r *record.Record, at place) tree.Entry {
+	return tree.Entry{Leaf: cert.Leaf{Slot: r.Slot(), Digest: r.Digest()}, Place: at}
+}
+
+// follows checks that r is the version after prev, which is zero for a new name.
+func follows(r *record.Record, prev cert.Leaf) error {
+	if r.Version != prev.Slot.Version+1 || r.Prev != prev.Digest {
+		return fmt.Errorf("%s, version %d: %w", r.Name, r.Version, record.ErrWrongParent)
+	}
+	return nil
+}
+
+// A binder puts rows into pages, filling each as far as it can.
+type binder struct {
+	start int64 // of the open page's header, in the log
+	open  []byte
+	pages []page
+}
+
+func (b *binder) add(r *record.Record, back place) tree.Entry {
+	used := len(b.open)
+	b.open = row{back, r.Bytes()}.appendTo(b.open)
+	if len(b.open) > MaxPage {
+		b.open = b.open[:used]
+		b.close()
+		b.open = make([]byte, 0, MaxPage+record.MaxData)
+		return b.add(r, back)
+	}
+	return entryOf(r, placeAt(b.start+headerSize+int64(used), len(b.open)-used))
+}
+
+// close ends the open page, if there is one.
+func (b *binder) close() {
+	if len(b.open) > 0 {
+		b.pages = append(b.pages, newPage(b.open))
+		b.start, b.open = b.start+headerSize+int64(len(b.open)), nil
+	}
+}

@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"github.com/ark-registry/ark/internal/parallel"
+	"github.com/ark-registry/ark/internal/store/tree"
+)
+
+// scanPages are read side by side.
+const scanPages = 64
+
+// scan checks pages first to end, and hands their entries to visit, if there is one, in order and many at a time. The
+// entries are overwritten after each visit. It returns how far it came.
+func (g *log) scan(first, end uint64, visit func([]tree.Entry)) (uint64, error) {
+	type reader struct {
+		rows    []byte
+		entries []tree.Entry
+		err     error
+	}
+	readers := make([]reader, min(scanPages, end-first))
+	var entries []tree.Entry
+	for first < end {
+		readers = readers[:min(scanPages, end-first)]
+		large := g.start(first+uint64(len(readers)))-g.start(first) > MaxPage
+		parallel.For(len(readers), large, func(i int) {
+			r, page := &readers[i], first+uint64(i)
+			if r.rows, r.err = g.readPage(r.rows, page); r.err == nil && visit != nil {
+				r.entries, r.err = appendEntries(r.entries[:0], r.rows, g.start(page)+headerSize)
+			}
+		})
+		var err error
+		entries = entries[:0]
+		for _, r := range readers {
+			if err = r.err; err != nil {
+				break
+			}
+			entries, first = append(entries, r.entries...), first+1
+		}
+		if visit != nil {
+			visit(entries)
+		}
+		if err != nil {
+			return first, err
+		}
+	}
+	return first, nil
+}

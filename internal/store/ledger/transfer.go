@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/tree"
+)
+
+const (
+	// MaxRange bounds the bytes of pages in one reply.
+	MaxRange = 4 * (headerSize + MaxPage)
+	// maxStep is the most that Advance adds without turning readers away, but for a single checkpoint of any size.
+	maxStep = 64 << 20
+)
+
+// Pages serves a request with as many pages as fit in a reply. It has none if the checkpoint is too old for the request.
+func (l *Ledger) Pages(request *wire.GetPages) *wire.Pages {
+	reply, first, size := &wire.Pages{ID: request.ID}, request.First, request.Size
+	if k := l.Checkpoint(); k == nil || size > k.Pages || first >= size {
+		return reply
+	}
+	end := l.log.fit(first, first+min(request.Count, wire.MaxPages, size-first), MaxRange)
+	for i := first; i < end; i++ {
+		rows, err := l.log.readPage(nil, i)
+		if err != nil {
+			break
+		}
+		reply.Pages = append(reply.Pages, rows)
+	}
+	if len(reply.Pages) > 0 {
+		reply.Proof = l.log.prove(size, first, first+uint64(len(reply.Pages)))
+	}
+	return reply
+}
+
+// A Range is a run of pages that has been verified.
+type Range struct {
+	first uint64
+	pages []page
+	bytes int
+}
+
+// End returns the number of the page after the last.
+func (r Range) End() uint64 { return r.first + uint64(len(r.pages)) }
+
+// Bytes returns the size of the pages, as MaxRange counts it.
+func (r Range) Bytes() int { return r.bytes }
+
+// Full reports whether one more page might not have fitted in the reply.
+func (r Range) Full() bool { return r.bytes+headerSize+MaxPage > MaxRange }
+
+// Verify checks, by hashing alone, that a reply holds pages of a certified checkpoint, from first on.
+func Verify(target *cert.Checkpoint, first uint64, reply *wire.Pages) (Range, error) {
+	r := Range{first: first}
+	if first >= target.Pages || len(reply.Pages) == 0 || uint64(len(reply.Pages)) > target.Pages-first {
+		return Range{}, fmt.Errorf("%w: %d pages from %d on, of %d", cert.ErrInvalid, len(reply.Pages), first, target.Pages)
+	}
+	for _, rows := range reply.Pages {
+		if r.bytes += headerSize + len(rows); r.bytes > MaxRange {
+			return Range{}, fmt.Errorf("%w: the range is too large", cert.ErrInvalid)
+		}
+		r.pages = append(r.pages, newPage(rows))
+	}
+	if root, ok := provenRoot(target.Pages, first, r.pages, reply.Proof); !ok || root != target.LogRoot {
+		return Range{}, fmt.Errorf("%w: pages %d to %d are not those of checkpoint %d", cert.ErrInvalid, first, r.End(), target.Number)
+	}
+	return r, nil
+}
+
+// Held returns how many pages the ledger has, which may be more than its checkpoint covers.
+func (l *Ledger) Held() uint64 { return l.log.len() }
+
+// Extend adds those pages of r that the ledger lacks. It returns ErrIncomplete if r starts after Held.
+func (l *Ledger) Extend(r Range) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	switch held := l.log.len(); {
+	case l.failed != nil:
+	case r.first > held:
+		return ErrIncomplete
+	case r.End() > held:
+		l.failed = l.log.append(r.pages[held-r.first:])
+	}
+	return l.failed
+}
+
+// Advance moves to a checkpoint that the caller has verified, unless the ledger is that far already. It is durable if
+// Advance returns nil. ErrIncomplete asks for the pages from Held on: Verify them, Extend, and try again.
+//
+// Prove goes on throughout a short move. During a long one, it gives ErrNotReady.
+func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	now := l.Checkpoint()
+	switch {
+	case l.failed != nil:
+		return l.failed
+	case now != nil && now.Number >= target.Number:
+		return nil
+	case target.Pages < l.indexed:
+		return ErrStale
+	case target.Pages > l.log.len():
+		return ErrIncomplete
+	}
+	var err error
+	switch {
+	case !l.log.holds(&target.Checkpoint):
+		err = l.refetch(l.indexed, ErrCorrupt)
+	case l.rebuilding || target.Number > now.Number+1 && l.log.start(target.Pages)-l.log.start(l.indexed) > maxStep:
+		err = l.rebuild(target)
+	default:
+		err = l.follow(target)
+	}
+	if err != ErrIncomplete {
+		l.failed = err
+	}
+	return err
+}
+
+// follow moves to target in one step.
+func (l *Ledger) follow(target *cert.CertifiedCheckpoint) error {
+	var entries []tree.Entry
+	if good, err := l.log.scan(l.indexed, target.Pages, func(more []tree.Entry) { entries = append(entries, more...) }); err != nil {
+		return l.refetch(good, err)
+	}
+	marks := milestones(entries)
+	change := l.tree.Prepare(entries)
+	if err := matches(change, target); err != nil {
+		return err
+	}
+	return l.step(target, change, marks)
+}
+
+// rebuild moves to target bit by bit, with no memory beside the tree's own.
+func (l *Ledger) rebuild(target *cert.CertifiedCheckpoint) (err error) {
+	if l.indexed, err = l.log.scan(l.indexed, target.Pages, l.load); err != nil {
+		return l.refetch(l.indexed, err)
+	}
+	l.tree.Rehash() // touches only hashes, which nobody reads while the tree is rebuilding
+	if err := matches(l.tree, target); err != nil {
+		return err
+	}
+	if err := l.store(target); err != nil {
+		return err
+	}
+	l.exclusively(func() { l.publish(target) })
+	return nil
+}
+
+// refetch drops the pages from a damaged one on, and asks for them again.
+func (l *Ledger) refetch(damaged uint64, cause error) error {
+	if !errors.Is(cause, ErrCorrupt) || errors.Is(cause, errRow) || damaged == l.log.len() {
+		return cause // fetching would not help
+	}
+	if err := l.log.truncate(damaged); err != nil {
+		return err
+	}
+	return ErrIncomplete
+}

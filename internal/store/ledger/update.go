@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/store/tree"
+	"github.com/ark-registry/ark/record"
+)
+
+var rosterName = record.HashName(record.RosterName)
+
+// An Update is the next checkpoint, worked out but not stored.
+type Update struct {
+	Checkpoint cert.Checkpoint
+
+	base       *cert.CertifiedCheckpoint
+	pages      []page
+	change     *tree.Change
+	milestones []tree.Entry
+}
+
+// Prepare works out the checkpoint that adds records, and changes nothing. They must be sorted by slot, and each must
+// follow its name's version before.
+func (l *Ledger) Prepare(records []*record.Record) (*Update, error) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.rebuilding {
+		return nil, ErrStale
+	}
+	base := l.Checkpoint()
+	pages := binder{start: l.log.start(base.Pages)}
+	entries, slots := make([]tree.Entry, len(records)), make([]record.Slot, len(records))
+	for i := range l.tree.Warming(len(records), nameOf(records)) {
+		r := records[i]
+		if slots[i] = r.Slot(); i > 0 && slots[i-1].Compare(slots[i]) >= 0 {
+			return nil, errors.New("records out of order")
+		}
+		var prev tree.Entry
+		if i > 0 && slots[i-1].Name == slots[i].Name {
+			prev = entries[i-1]
+		} else {
+			prev = newestIn(l.tree, slots[i].Name, l.registry)
+		}
+		if r.Version <= prev.Slot.Version {
+			return nil, fmt.Errorf("%w: it has %s, version %d", ErrStale, r.Name, r.Version)
+		}
+		if err := follows(r, prev.Leaf); err != nil {
+			return nil, err
+		}
+		entries[i] = pages.add(r, prev.Place)
+	}
+	pages.close()
+
+	u := &Update{base: base, pages: pages.pages, milestones: milestones(entries)}
+	u.change = l.tree.Prepare(entries)
+	u.Checkpoint = cert.Checkpoint{
+		Shard: base.Shard, Number: base.Number + 1, Prev: base.Digest(), Listed: cert.ListDigest(slots),
+		Pages: base.Pages + uint64(len(u.pages)), LogRoot: l.log.rootWith(base.Pages, u.pages),
+	}
+	u.Checkpoint.Root, u.Checkpoint.Names = u.change.Root()
+	return u, nil
+}
+
+func nameOf(records []*record.Record) func(int) record.NameHash {
+	return func(i int) record.NameHash { return records[i].Slot().Name }
+}
+
+// newestIn is t.Get, but knows that the first roster is in the genesis file and not in the ledger.
+func newestIn(t *tree.Tree, name record.NameHash, registry record.Digest) tree.Entry {
+	e := t.Get(name)
+	if e.Place == 0 && name == rosterName {
+		e.Leaf = cert.Leaf{Slot: record.Slot{Name: name, Version: 1}, Digest: registry}
+	}
+	return e
+}
+
+// Commit stores an update with its certificate, which the caller has verified. It is durable if Commit returns nil. After
+// any error but ErrStale, the ledger takes no more writes, and is at the old checkpoint or the new when opened again.
+func (l *Ledger) Commit(u *Update, certificate *cert.Quorum) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	switch {
+	case l.failed != nil:
+		return l.failed
+	case l.rebuilding || u.base != l.Checkpoint():
+		return ErrStale
+	}
+	if l.failed = l.putPages(u.base.Pages, u.pages); l.failed == nil {
+		l.failed = l.step(&cert.CertifiedCheckpoint{Checkpoint: u.Checkpoint, Certificate: certificate}, u.change, u.milestones)
+	}
+	return l.failed
+}
+
+// putPages makes pages those of the log from first on. A catch-up, or a commit cut short, may have left some there.
+func (l *Ledger) putPages(first uint64, pages []page) error {
+	for ; len(pages) > 0 && first < l.log.len(); first, pages = first+1, pages[1:] {
+		if rows, err := l.log.readPage(nil, first); err != nil || !bytes.Equal(rows, pages[0].rows) {
+			if err := l.log.truncate(first); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	return l.log.append(pages)
+}
+
+// step stores k, whose pages are in the log, and then takes readers there at once.
+func (l *Ledger) step(k *cert.CertifiedCheckpoint, change *tree.Change, milestones []tree.Entry) error {
+	if err := l.store(k); err != nil {
+		return err
+	}
+	l.exclusively(func() {
+		l.tree.Apply(change)
+		l.mark(milestones)
+		l.publish(k)
+	})
+	return nil
+}
+
+func (l *Ledger) store(k *cert.CertifiedCheckpoint) error {
+	if err := l.log.sync(); err != nil {
+		return err
+	}
+	return writeHead(l.fs, head{l.registry, k})
+}

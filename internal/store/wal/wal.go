@@ -1,0 +1,209 @@
+// Package wal is the log in which an operator stores what it is about to say.
+//
+// The log is a run of segment files, each named after the number of its first frame, so that a missing frame shows. A
+// frame carries a mark, by which old segments are trimmed. The log tells a write that a crash cut short, which nobody
+// was told about, from damage to a frame that may have been: the first is cut off, the second is ErrCorrupt.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+const (
+	prefix = "wal-"
+	// condemned exists while Reset is at work, so that half a log is never taken for a whole one.
+	condemned   = prefix + "condemned"
+	segmentSize = 8 << 20
+)
+
+// ErrCorrupt means that frames which were once durable have been lost.
+var ErrCorrupt = errors.New("the write-ahead log is damaged")
+
+// A Log may be appended to by one goroutine while another trims it.
+type Log struct {
+	fs    disk.FS
+	limit int64 // of a segment
+
+	file   disk.File // the last segment; nil before the first frame
+	next   uint64    // number of the next frame
+	mark   uint64    // of the newest frame
+	buf    []byte
+	failed error
+
+	trimming sync.Mutex
+	mu       sync.Mutex
+	segments []segment // those with frames, oldest first
+}
+
+type segment struct {
+	first uint64 // number of its first frame
+	mark  uint64 // of its last
+}
+
+func segmentName(first uint64) string { return fmt.Sprintf("%s%016x", prefix, first) }
+
+func list(fs disk.FS) (ours []string, err error) {
+	names, err := fs.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) {
+			ours = append(ours, name)
+		}
+	}
+	return ours, err
+}
+
+// Open returns the log in fs, which may be empty, and the frames that it has kept, oldest first.
+func Open(fs disk.FS) (*Log, [][]byte, error) {
+	names, err := list(fs)
+	if err != nil {
+		return nil, nil, err
+	}
+	l := &Log{fs: fs, limit: segmentSize}
+	var frames [][]byte
+	for i, name := range names {
+		first, err := strconv.ParseUint(name[len(prefix):], 16, 64)
+		if err != nil || name != segmentName(first) || i > 0 && first != l.next {
+			return nil, nil, fmt.Errorf("%w: %s is out of place", ErrCorrupt, name)
+		}
+		kept, err := l.replay(first, i == len(names)-1)
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", name, err)
+		}
+		frames = append(frames, kept...)
+	}
+	return l, frames, nil
+}
+
+// replay reads one segment. The last is left open for appending.
+func (l *Log) replay(first uint64, last bool) (frames [][]byte, err error) {
+	file, err := l.fs.Open(segmentName(first))
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil || !last {
+			file.Close()
+		}
+	}()
+	data := make([]byte, file.Size())
+	if _, err := io.ReadFull(io.NewSectionReader(file, 0, file.Size()), data); err != nil {
+		return nil, err
+	}
+	at := 0
+	for f, ok := parse(data, at); ok; f, ok = parse(data, at) {
+		frames, l.mark, at = append(frames, f.payload), f.mark, f.end
+	}
+	if at < len(data) {
+		if !last || !torn(data, at) {
+			return nil, fmt.Errorf("%w at byte %d", ErrCorrupt, at)
+		}
+		if err := file.Truncate(int64(at)); err != nil {
+			return nil, err
+		}
+	}
+	if l.next = first + uint64(len(frames)); len(frames) > 0 {
+		l.segments = append(l.segments, segment{first, l.mark})
+	}
+	if last {
+		l.file = file
+	}
+	return frames, nil
+}
+
+// Reset discards the log in fs. If it is interrupted, the log stays corrupt.
+func Reset(fs disk.FS) error {
+	marker, err := fs.Open(condemned)
+	if err != nil {
+		return err
+	}
+	marker.Close()
+	names, err := list(fs)
+	for _, name := range names {
+		if err == nil && name != condemned {
+			err = fs.Remove(name)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return fs.Remove(condemned)
+}
+
+// Append adds a frame, which is durable when it returns nil. A mark lower than the one before counts as that one. After
+// a failure it fails for ever, since a failed fsync leaves no way to know what the disk holds.
+func (l *Log) Append(frame []byte, mark uint64) error {
+	if l.failed == nil {
+		l.failed = l.append(frame, max(mark, l.mark))
+	}
+	return l.failed
+}
+
+func (l *Log) append(frame []byte, mark uint64) error {
+	if len(frame) > maxPayload {
+		return fmt.Errorf("a frame of %d bytes is too large for the write-ahead log", len(frame))
+	}
+	if l.file == nil || l.file.Size() >= l.limit {
+		file, err := l.fs.Open(segmentName(l.next))
+		if err != nil {
+			return err
+		}
+		if l.file != nil {
+			l.file.Close()
+		}
+		l.file = file
+	}
+	at := l.file.Size()
+	l.buf = appendFrame(l.buf[:0], int(at), frame, mark)
+	if err := l.file.Append(l.buf); err != nil {
+		return err
+	}
+	if err := l.file.Sync(); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if at == 0 {
+		l.segments = append(l.segments, segment{first: l.next})
+	}
+	l.segments[len(l.segments)-1].mark = mark
+	l.next, l.mark = l.next+1, mark
+	return nil
+}
+
+// Trim deletes the segments whose frames all have marks below floor, but never the newest frame.
+func (l *Log) Trim(floor uint64) error {
+	l.trimming.Lock()
+	defer l.trimming.Unlock()
+	l.mu.Lock()
+	old := l.segments[:max(0, len(l.segments)-1)] // Append changes only the last
+	l.mu.Unlock()
+	for _, s := range old {
+		if s.mark >= floor {
+			break
+		}
+		if err := l.fs.Remove(segmentName(s.first)); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		l.segments = l.segments[1:]
+		l.mu.Unlock()
+	}
+	return nil
+}
+
+// Close releases the log. It must not run together with Append.
+func (l *Log) Close() error {
+	file := l.file
+	l.file, l.failed = nil, errors.New("the write-ahead log is closed")
+	if file == nil {
+		return nil
+	}
+	return file.Close()
+}
