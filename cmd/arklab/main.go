@@ -83,6 +83,7 @@ func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	flags.IntVar(&cfg.Mirrors, "mirrors", 0, "standalone mirrors, besides the one in each operator")
 	flags.StringVar(&cfg.Dir, "dir", "", "keep data and logs in this empty `DIR` (default: a temporary one)")
 	flags.StringVar(&cfg.PreloadCache, "preload-cache", "", "keep signed preloads in `DIR` for later runs")
+	flags.StringSliceVar(&cfg.Trusted, "trusted", nil, "`NETWORKS` that the servers give no limits for each source, such as 0.0.0.0/0")
 	flags.IntVar(&cfg.Procs, "procs", 0, "GOMAXPROCS of each server (default: a share of the machine)")
 }
 

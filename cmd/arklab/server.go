@@ -144,7 +144,7 @@ func (f *serverFlags) command(use, short string) *cobra.Command {
 	flags.StringVar(&f.cache, "preload-cache", "", "with --init, copy the preload from `DIR`, building it there if need be (default: fetch it from peers)")
 	flags.StringVar(&f.wan, "wan", "", "delay the links that it dials by the round trips in `FILE`")
 	flags.StringVar(&f.Listen, "listen", "", "listen at `ADDR` (default: as in the genesis file)")
-	flags.StringSliceVar(&f.trusted, "trusted", []string{"127.0.0.0/8", "::1/128"}, "`NETWORKS` with no limits for each source")
+	flags.StringSliceVar(&f.trusted, "trusted", nil, "`NETWORKS` with no limits for each source")
 	flags.Float64Var(&f.startAt, "start-at", 0, "a liar's from_s counts from this `UNIXTIME` (default: now)")
 	flags.StringVar(&f.First.Profile, "profile", "", "on exit, leave profiles at `PREFIX`.cpu.pprof and .heap.pprof")
 	flags.BoolVar(&f.supervised, "supervised", false, "take orders on standard input, and exit when it closes")

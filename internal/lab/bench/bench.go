@@ -130,7 +130,7 @@ func (r *run) connect(ctx context.Context, matrix *wan.Matrix) (err error) {
 		}
 	}
 	r.load, err = load.New(ctx, load.Config{
-		Workload: r.workload, Genesis: r.Genesis, WAN: matrix, Part: r.Part, Tag: r.Tag, Shared: shared, OneMirror: r.OneMirror,
+		Workload: r.workload, Genesis: r.Genesis, Network: wan.New(matrix, r.Genesis), Part: r.Part, Tag: r.Tag, Shared: shared, OneMirror: r.OneMirror,
 		Checker: r.checker, History: r.history,
 	})
 	if err != nil {

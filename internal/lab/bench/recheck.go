@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/load"
+	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/roster"
 )
@@ -69,7 +70,7 @@ func readHistory(path string) ([]check.Op, error) {
 func lookUpAgain(ctx context.Context, checker *check.Checker, genesis *roster.Genesis) (answered int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	l, err := load.New(ctx, load.Config{Workload: &workload.Workload{}, Genesis: genesis, Part: load.Part{Count: 1}, Checker: checker})
+	l, err := load.New(ctx, load.Config{Workload: &workload.Workload{}, Genesis: genesis, Network: wan.New(nil, genesis), Part: load.Part{Count: 1}, Checker: checker})
 	if err != nil {
 		return 0, err
 	}

@@ -25,9 +25,10 @@ type Config struct {
 	Workload        *workload.Workload
 	WANPath         string
 	Shards, Mirrors int
-	Dir             string // must be empty
-	PreloadCache    string // where imports are kept; if "", they are built afresh
-	Procs           int    // GOMAXPROCS of each process; 0 for a share of the machine
+	Dir             string   // must be empty
+	PreloadCache    string   // where imports are kept; if "", they are built afresh
+	Procs           int      // GOMAXPROCS of each process; 0 for a share of the machine
+	Trusted         []string // networks with no limits for each source
 	// OnClaim hears of each record that a liar submits, and when.
 	OnClaim func(Claim, time.Time)
 }

@@ -54,6 +54,9 @@ func (c *Cluster) command(p *process) (*exec.Cmd, error) {
 		args = []string{"mirror", "--index", strconv.Itoa(p.Server.Mirror)}
 	}
 	args = append(args, c.workloadPath(), "--supervised", "--genesis", c.GenesisPath(), "--dir", p.Server.Dir, "--wan", c.WANPath)
+	for _, network := range c.Trusted {
+		args = append(args, "--trusted", network)
+	}
 	if _, statErr := os.Stat("/proc/self/exe"); statErr == nil {
 		self = "/proc/self/exe" // the same program, even if its file has been rebuilt since
 	}

@@ -128,6 +128,11 @@ func (s *Server) city() int {
 	return s.Seat
 }
 
+// host is the machine that the server runs on. An operator's shards share one, and each mirror has its own.
+func (s *Server) host() wan.Host {
+	return wan.Host{Kind: wan.Server, City: s.city(), Number: 1 + s.Mirror}
+}
+
 func (s *Server) listen() (net.Listener, error) {
 	switch {
 	case s.Listen != "":
@@ -176,7 +181,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer dir.Close()
 	op, err := operator.New(operator.Config{
 		Genesis: s.Genesis, Key: s.Key, Shard: s.Shard, FS: faultfs.Volatile(dir),
-		Listener: listener, Dial: s.network.Dialer(s.Seat, false), Wrap: wrap, Limits: limits, Log: s.Log,
+		Listener: listener, Dial: s.network.Dialer(s.host()), Wrap: wrap, Limits: limits, Log: s.Log,
 	})
 	if err != nil {
 		return err
@@ -205,7 +210,7 @@ func (s *Server) runMirror(ctx context.Context, listener net.Listener, wrap func
 	})
 	return mirror.Run(ctx, mirror.Config{
 		Genesis: s.Genesis, FS: func(shard int) disk.FS { return dirs[shard] }, Listener: listener,
-		Dial: s.network.Dialer(s.city(), false), Wrap: wrap, Limits: limits, Log: s.Log, Ready: func() { ready.Store(true) },
+		Dial: s.network.Dialer(s.host()), Wrap: wrap, Limits: limits, Log: s.Log, Ready: func() { ready.Store(true) },
 	})
 }
 

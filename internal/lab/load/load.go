@@ -51,7 +51,7 @@ func (p Part) owns(i int) bool { return i%p.Count == p.Index }
 type Config struct {
 	Workload *workload.Workload
 	Genesis  *roster.Genesis
-	WAN      *wan.Matrix
+	Network  *wan.Network
 	Part     Part
 	// Tag goes into the names that are claimed, to keep runs against one registry apart.
 	Tag string
@@ -66,7 +66,6 @@ type Config struct {
 // A Load is a load generator.
 type Load struct {
 	Config
-	Network  *wan.Network
 	Recorder *report.Recorder
 
 	id        record.Digest
@@ -85,7 +84,7 @@ type Load struct {
 // New returns a generator with its clients, one for each of its cities, or for each mirror if there are more. They close
 // when ctx ends.
 func New(ctx context.Context, cfg Config) (*Load, error) {
-	l := &Load{Config: cfg, Network: wan.New(cfg.WAN, cfg.Genesis), id: cfg.Genesis.ID(), counts: report.Counts{}, start: time.Now()}
+	l := &Load{Config: cfg, id: cfg.Genesis.ID(), counts: report.Counts{}, start: time.Now()}
 	l.Recorder = report.NewRecorder(len(cfg.Workload.Phases), cfg.Workload.Duration()+2*writePatience)
 	l.names.owners = map[int]*owner{}
 	cities := int(cfg.Genesis.Roster.Size())
@@ -93,7 +92,7 @@ func New(ctx context.Context, cfg Config) (*Load, error) {
 	for place := cfg.Part.Index; place < places; place += cfg.Part.Count {
 		city, genesis := place*cities/places, *cfg.Genesis
 		genesis.Mirrors = nil
-		mirrors, dial := l.mirrorsFor(city, place*len(cfg.Genesis.Mirrors)/places), l.Network.Dialer(city, true)
+		mirrors, dial := l.mirrorsFor(city, place*len(cfg.Genesis.Mirrors)/places), l.Network.Dialer(wan.Host{Kind: wan.Client, City: city, Number: 1 + place})
 		if cfg.OneMirror {
 			dial = only(mirrors[0], dial)
 		}
@@ -105,7 +104,7 @@ func New(ctx context.Context, cfg Config) (*Load, error) {
 		l.clients = append(l.clients, c)
 	}
 	if slices.ContainsFunc(cfg.Workload.Phases, func(p workload.Phase) bool { return p.AbandonShare+p.DoubleSignShare+p.GarbageShare > 0 }) {
-		l.rogue = newRogue(ctx, cfg.Genesis, l.Network.Dialer(cfg.Part.Index*cities/places, true))
+		l.rogue = newRogue(ctx, cfg.Genesis, l.Network.Dialer(wan.Host{Kind: wan.Client, City: cfg.Part.Index * cities / places}))
 	}
 	return l, nil
 }
@@ -125,7 +124,7 @@ func (l *Load) mirrorsFor(city, first int) (addrs []string) {
 	for i := range l.Genesis.Mirrors {
 		order = append(order, (first+i)%len(l.Genesis.Mirrors))
 	}
-	distance := func(mirror int) time.Duration { return l.WAN.RoundTrip(city, wan.MirrorCity(l.Genesis, mirror), true) }
+	distance := func(mirror int) time.Duration { return l.Network.RoundTrip(city, wan.MirrorCity(l.Genesis, mirror)) }
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })
 	for _, mirror := range order[:min(len(order), 3)] {
 		addrs = append(addrs, l.Genesis.Mirrors[mirror])

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -65,6 +66,7 @@ func MirrorCity(genesis *roster.Genesis, mirror int) int {
 type Network struct {
 	matrix *Matrix
 	cities map[string]int // by address
+	here   []int
 	bytes  atomic.Uint64
 
 	mu  sync.Mutex
@@ -83,6 +85,7 @@ func New(matrix *Matrix, genesis *roster.Genesis) *Network {
 		n.cities[addr] = MirrorCity(genesis, i)
 	}
 	for seat, o := range genesis.Roster.Operators {
+		n.here = append(n.here, seat)
 		for _, addr := range o.Addrs {
 			n.cities[addr] = seat
 		}
@@ -114,23 +117,29 @@ func (n *Network) await(city int, stop <-chan struct{}) bool {
 // Bytes counts what has crossed the connections that this process dialled, both ways, TLS included.
 func (n *Network) Bytes() uint64 { return n.bytes.Load() }
 
-// Dialer returns the dial function of a server in a city, or of a client near it. A server that is not in the genesis file
-// counts as being in the same city.
-func (n *Network) Dialer(from int, client bool) func(ctx context.Context, addr string) (net.Conn, error) {
+// Cities returns the cities in which this process can have hosts.
+func (n *Network) Cities() []int { return slices.Clone(n.here) }
+
+// RoundTrip is the time between the servers of two cities and back, or 0 if the network has no matrix.
+func (n *Network) RoundTrip(from, to int) time.Duration { return n.matrix.RoundTrip(from, to, false) }
+
+// Dialer returns the dial function of a host, whose connections come from an address of its own. A dialer costs nothing until
+// it is called. A server that is not in the genesis file counts as being in the host's city.
+func (n *Network) Dialer(from Host) func(ctx context.Context, addr string) (net.Conn, error) {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		to, known := n.cities[addr]
 		if !known {
-			to = from
+			to = from.City
 		}
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		roundTrip := n.matrix.RoundTrip(from, to, client)
+		roundTrip := n.matrix.RoundTrip(from.City, to, from.Kind != Server)
 		select {
 		case <-time.After(roundTrip): // TCP's handshake
 		case <-ctx.Done():
 		}
 		n.await(to, ctx.Done())
-		raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		raw, err := dialerFor(from, addr).DialContext(ctx, "tcp", addr)
 		if err != nil {
 			return nil, err
 		}
@@ -140,6 +149,17 @@ func (n *Network) Dialer(from int, client bool) func(ctx context.Context, addr s
 		}
 		return delay(l, roundTrip/2), nil
 	}
+}
+
+const loopback = 127
+
+// dialerFor gives a host its own address if the server is on loopback. Another machine sees this machine's address.
+func dialerFor(from Host, addr string) *net.Dialer {
+	server, err := netip.ParseAddrPort(addr)
+	if err != nil || !server.Addr().Is4() || !server.Addr().IsLoopback() {
+		return new(net.Dialer)
+	}
+	return dialerAt(from.Addr(loopback))
 }
 
 // A link is a connection that counts its bytes, and stalls while its far end is cut off.

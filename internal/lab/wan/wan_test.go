@@ -28,7 +28,7 @@ func dial(t *testing.T) (n *Network, client, server net.Conn) {
 	genesis := &roster.Genesis{Roster: &roster.Roster{Operators: []roster.Operator{{}, {Addrs: []string{addr}}}}}
 	n = New(&Matrix{ClientRTT: 10, RTT: [][]float64{{0, 40}, {40, 0}}}, genesis)
 	began := time.Now()
-	if client, err = n.Dialer(0, true)(context.Background(), addr); err != nil || time.Since(began) < roundTrip {
+	if client, err = n.Dialer(Host{Kind: Client})(context.Background(), addr); err != nil || time.Since(began) < roundTrip {
 		t.Fatalf("dialled in %v: %v", time.Since(began), err)
 	}
 	if server, err = listener.Accept(); err != nil {
