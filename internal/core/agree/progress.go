@@ -285,7 +285,7 @@ func (e *eligibility) allows(digest record.Digest) bool {
 
 func (s *Slot) eligible(digest record.Digest) bool {
 	s.grounds.add(s.view.Size, &s.zero.votes)
-	return s.grounds.allows(digest) || digest == s.lock.Digest || s.proof != nil && digest == s.proof.Digest
+	return s.grounds.allows(digest) || digest == s.lock.Digest || s.proofOf(digest) != nil
 }
 
 // Retire forgets the round-0 vote of a key that has left the roster, and what it allowed. Those who missed that vote no

@@ -14,6 +14,8 @@
 package agree
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -36,6 +38,11 @@ type Host interface {
 // roundsAhead bounds the future rounds that a peer can make a slot hold.
 const roundsAhead = 2
 
+// maxOutdone bounds the proofs that a slot keeps beside its newest. A round has one proof at most, so a slot reaches the
+// bound only after as many rounds, each with a proof for a different record. The oldest then goes, which can delay an
+// unlock but never allow one.
+const maxOutdone = 16
+
 type round struct {
 	votes, endorsements ballot
 	proposals           *ballot
@@ -56,6 +63,10 @@ type Slot struct {
 	later       map[uint32]*round
 	zero        round
 	reached     [roster.MaxSeats]uint32 // the latest round in which each operator has been heard
+
+	// outdone holds the newest proof of each other record, newest first. Any of them can free a lock, so liars cannot keep
+	// an operator locked by showing it a newer proof for a third record.
+	outdone []*quorum
 
 	lock    cert.Entry  // the latest endorsement; its digest is zero if there is none
 	grounds eligibility // what coordinators have shown of round 0
@@ -155,14 +166,35 @@ func (s *Slot) HearQuorum(q *cert.Quorum) {
 
 // improves reports whether a quorum of e would be news.
 func (s *Slot) improves(e *cert.Entry) bool {
-	return s.certificate == nil && (e.Kind == cert.Endorsement || e.Kind == cert.Vote && (s.proof == nil || e.Round > s.proof.Round))
+	if s.certificate != nil || e.Kind != cert.Vote {
+		return s.certificate == nil && e.Kind == cert.Endorsement
+	}
+	held := s.proofOf(e.Digest)
+	return held == nil || e.Round > held.Round
+}
+
+// proofOf returns a record's newest proof, or nil.
+func (s *Slot) proofOf(digest record.Digest) *quorum {
+	if s.proof == nil || s.proof.Digest == digest {
+		return s.proof
+	}
+	if i := slices.IndexFunc(s.outdone, func(q *quorum) bool { return q.Digest == digest }); i >= 0 {
+		return s.outdone[i]
+	}
+	return nil
 }
 
 func (s *Slot) adopt(q *quorum) {
-	if q.Kind == cert.Endorsement {
+	switch {
+	case q.Kind == cert.Endorsement:
 		s.certificate = q
-	} else {
+	case s.proof == nil:
 		s.proof = q
+	default:
+		proofs := slices.DeleteFunc(append(s.outdone, s.proof), func(held *quorum) bool { return held.Digest == q.Digest })
+		proofs = append(proofs, q)
+		slices.SortStableFunc(proofs, func(a, b *quorum) int { return cmp.Compare(b.Round, a.Round) })
+		s.proof, s.outdone = proofs[0], proofs[1:min(len(proofs), 1+maxOutdone)]
 	}
 }
 
@@ -194,7 +226,8 @@ func (s *Slot) mayVote(digest record.Digest) bool {
 	if s.lock.Digest.IsZero() || digest.IsZero() || digest == s.lock.Digest {
 		return true
 	}
-	return s.proof != nil && s.proof.Digest == digest && s.proof.Round > s.lock.Round
+	proof := s.proofOf(digest)
+	return proof != nil && proof.Round > s.lock.Round
 }
 
 // vote casts the current round's vote, if the rules allow it.
@@ -258,7 +291,7 @@ func (s *Slot) Backers(digest record.Digest) (seats roster.Set) {
 	for _, r := range s.later {
 		named(r)
 	}
-	for _, q := range []*quorum{s.proof, s.certificate} {
+	for _, q := range []*quorum{s.proofOf(digest), s.certificate} {
 		if q != nil && q.Digest == digest {
 			seats |= q.seats
 		}

@@ -21,11 +21,7 @@ type mutation struct {
 	edits      []string
 }
 
-const (
-	rules = "internal/core/agree/slot.go"
-	// A slot keeps only its newest proof, which alone makes two of the mutations harmless. They break that too.
-	newestProof, anyProof = "e.Round > s.proof.Round", "e.Round != s.proof.Round"
-)
+const rules = "internal/core/agree/slot.go"
 
 var mutations = []mutation{
 	{"voting twice", rules, []string{"s.active, s.current = true, max(s.current, e.Round)\n\ts.note(e)",
@@ -34,13 +30,13 @@ var mutations = []mutation{
 		"func (s *Slot) endorse(h Host) {\n\tif r := s.round(s.current); !r.endorsed && r.votes.heard.Len() >= s.view.Size.Quorum() {\n" +
 			"\t\tif d, _ := r.votes.leader(r.votes.heard); !d.IsZero() && h.Holds(d) {\n\t\t\ts.say(h, cert.Endorsement, d)\n\t\t}\n\t}"}},
 	{"ignoring the lock", rules, []string{" && s.mayVote(digest)", ""}},
-	{"unlocking on an old proof", rules, []string{" && s.proof.Round > s.lock.Round", "", newestProof, anyProof}},
+	{"unlocking on an old proof", rules, []string{" && proof.Round > s.lock.Round", ""}},
 	{"endorsing a round already left", rules, []string{
 		"s.proof.Round == s.current && !s.round(s.current).endorsed", "!s.round(s.proof.Round).endorsed",
 		"s.say(h, cert.Endorsement, s.proof.Digest)",
 		"e := cert.Entry{Kind: cert.Endorsement, Round: s.proof.Round, Slot: s.ID, Digest: s.proof.Digest}\n\t\ts.note(&e)\n\t\th.Say(e)"}},
 	{"keeping the old lock round", rules, []string{"r.endorsed, s.lock = true, *e",
-		"if r.endorsed = true; s.lock.Digest.IsZero() {\n\t\t\ts.lock = *e\n\t\t}\n\t\ts.lock.Digest = e.Digest", newestProof, anyProof}},
+		"if r.endorsed = true; s.lock.Digest.IsZero() {\n\t\t\ts.lock = *e\n\t\t}\n\t\ts.lock.Digest = e.Digest"}},
 	{"forgetting the lock in a restart", rules, []string{"max(s.current, e.Round)\n\ts.note(e)", "max(s.current, e.Round)\n\ts.note(e)\n\ts.lock = cert.Entry{}"}},
 	{"dropping eligibility", "internal/core/agree/progress.go", []string{"return e.any || slices", "return true || slices"}},
 	{"recovery without the incarnation lists", "cert/quorum.go", []string{" && !a.Outdates(b) && !b.Outdates(a)", ""}},
