@@ -112,6 +112,13 @@ func (c *Checker) Violations(kinds ...string) (count int, examples []string) {
 	return count, examples
 }
 
+// Kinds returns how many violations there have been of each kind.
+func (c *Checker) Kinds() map[string]int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.kinds)
+}
+
 func (c *Checker) lock(name string) *part {
 	p := &c.parts[maphash.String(c.seed, name)%uint64(len(c.parts))]
 	p.Lock()

@@ -24,7 +24,7 @@ import (
 )
 
 // Behaviours names the ways to lie.
-var Behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow", "late"}
+var Behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow", "late", "delay", "freeze", "exhaust", "steal", "rig"}
 
 // A behaviour is a set of Behaviours, one bit each.
 type behaviour uint16

@@ -26,7 +26,7 @@ func (l *Load) freshName(phase, i int) string {
 }
 
 func (l *Load) contestedName(phase, i int) string {
-	return workload.Name(fmt.Sprintf("%s%s-%d-", contestedPrefix, l.Tag, phase), i)
+	return workload.Name(fmt.Sprintf("%s%s-%d-", workload.RacePrefix, l.Tag, phase), i)
 }
 
 func (l *Load) claimContent(name string, holder uint64, key record.PublicKey) record.Content {

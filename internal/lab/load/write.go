@@ -14,8 +14,6 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-const contestedPrefix = "hot-"
-
 // A manner is how an owner goes about a write.
 type manner int
 
@@ -115,7 +113,7 @@ func (s *sender) race(i int) {
 
 // Tallies reports whether this part is the one that counts how a name was decided.
 func (l *Load) Tallies(name string) bool {
-	rest, contested := strings.CutPrefix(strings.TrimSuffix(name, record.Suffix), contestedPrefix+l.Tag+"-")
+	rest, contested := strings.CutPrefix(strings.TrimSuffix(name, record.Suffix), workload.RacePrefix+l.Tag+"-")
 	var phase, i int
 	if _, err := fmt.Sscanf(rest, "%d-%d", &phase, &i); !contested || err != nil {
 		return true

@@ -5,12 +5,18 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/ark-registry/ark/internal/lab/workload"
 )
 
 // A Recorder counts operations as they happen. It is safe for concurrent use. Times are since the first phase began.
 type Recorder struct {
-	phases, seconds [][classes]cell
+	// An operation is counted in one row of its phase. The phase's totals are added up only when they are asked for.
+	phases  [][workload.Operators][origins]row
+	seconds []row
 }
+
+type row [classes]cell
 
 type cell struct {
 	offered, refused, completions atomic.Int64
@@ -19,36 +25,52 @@ type cell struct {
 
 // NewRecorder has room for operations that end within longest.
 func NewRecorder(phases int, longest time.Duration) *Recorder {
-	return &Recorder{make([][classes]cell, phases), make([][classes]cell, longest/time.Second+1)}
+	return &Recorder{make([][workload.Operators][origins]row, phases), make([]row, longest/time.Second+1)}
 }
+
+// An Origin is a set of the ways in which an operation differs from one that a long-lived client does without warning.
+type Origin uint8
+
+// The members of an Origin, as Phase describes them.
+const (
+	OneShot Origin = 1 << iota
+	Prepared
+	origins
+)
 
 // A Ticket stands for an operation that has been offered. It is unresolved until it is completed or refused.
 type Ticket struct {
-	Class Class
-	Phase int
-	Due   time.Duration
+	Class  Class
+	Phase  int
+	Due    time.Duration
+	City   int
+	Origin Origin
+	Victim bool // it is a lookup or an update of a name that the liars try to freeze
 }
 
-func (r *Recorder) second(at time.Duration) *[classes]cell {
+func (r *Recorder) second(at time.Duration) *row {
 	return &r.seconds[min(int(at/time.Second), len(r.seconds)-1)]
 }
 
-func (r *Recorder) cells(t Ticket) [2]*cell {
-	return [2]*cell{&r.phases[t.Phase][t.Class], &r.second(t.Due)[t.Class]}
+// count applies a change to every cell that holds the ticket's operation.
+func (r *Recorder) count(t Ticket, change func(*cell)) {
+	for _, row := range [...]*row{&r.phases[t.Phase][t.City][t.Origin], r.second(t.Due)} {
+		change(&row[t.Class])
+		switch {
+		case t.Victim && t.Class == Lookup:
+			change(&row[VictimLookup])
+		case t.Victim && t.Class == Update:
+			change(&row[VictimUpdate])
+		}
+	}
 }
 
 // Offer counts an operation as scheduled.
-func (r *Recorder) Offer(t Ticket) {
-	for _, c := range r.cells(t) {
-		c.offered.Add(1)
-	}
-}
+func (r *Recorder) Offer(t Ticket) { r.count(t, func(c *cell) { c.offered.Add(1) }) }
 
 // Move puts an offered operation in another class.
 func (r *Recorder) Move(t Ticket, to Class) Ticket {
-	for _, c := range r.cells(t) {
-		c.offered.Add(-1)
-	}
+	r.count(t, func(c *cell) { c.offered.Add(-1) })
 	t.Class = to
 	r.Offer(t)
 	return t
@@ -56,20 +78,14 @@ func (r *Recorder) Move(t Ticket, to Class) Ticket {
 
 // Complete counts a verified outcome.
 func (r *Recorder) Complete(t Ticket, now time.Duration) {
-	for _, c := range r.cells(t) {
-		c.latencies.Add(now - t.Due)
-	}
+	r.count(t, func(c *cell) { c.latencies.Add(now - t.Due) })
 	r.second(now)[t.Class].completions.Add(1)
 }
 
 // Refuse counts a refusal that the client has stopped retrying.
-func (r *Recorder) Refuse(t Ticket) {
-	for _, c := range r.cells(t) {
-		c.refused.Add(1)
-	}
-}
+func (r *Recorder) Refuse(t Ticket) { r.count(t, func(c *cell) { c.refused.Add(1) }) }
 
-func period(cells *[classes]cell) (p Period) {
+func period(cells *row) (p Period) {
 	for class := range classes {
 		c, s := &cells[class], Stats{}
 		if s.Offered, s.Refused = c.offered.Load(), c.refused.Load(); s.Offered > 0 {
@@ -83,10 +99,30 @@ func period(cells *[classes]cell) (p Period) {
 	return p
 }
 
+func phase(cities *[workload.Operators][origins]row) Phase {
+	p := Phase{Cities: make([]Period, len(cities))}
+	for city := range cities {
+		for origin := range origins {
+			part := period(&cities[city][origin])
+			p.Period.merge(&part)
+			p.Cities[city].merge(&part)
+			if origin&OneShot != 0 {
+				p.OneShot.merge(&part)
+			}
+			if origin&Prepared != 0 {
+				p.Prepared.merge(&part)
+			} else {
+				p.Unprepared.merge(&part)
+			}
+		}
+	}
+	return p
+}
+
 // Periods returns what has been counted, by phase and by second.
-func (r *Recorder) Periods() (phases, series []Period) {
+func (r *Recorder) Periods() (phases []Phase, series []Period) {
 	for i := range r.phases {
-		phases = append(phases, period(&r.phases[i]))
+		phases = append(phases, phase(&r.phases[i]))
 	}
 	busy := 0
 	for i := range r.seconds {
@@ -104,7 +140,7 @@ func (r *Recorder) Periods() (phases, series []Period) {
 func (r *Recorder) Progress(at time.Duration) string {
 	p := period(r.second(at))
 	var line strings.Builder
-	for c := range classes {
+	for c := range VictimUpdate {
 		if s := p.Of(c); s.Offered > 0 {
 			fmt.Fprintf(&line, "  %v %d/%d p99 %.0f ms", c, s.Completed, s.Offered, s.P99)
 		}

@@ -8,77 +8,9 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+
+	"github.com/ark-registry/ark/internal/lab/workload"
 )
-
-// A Class is a kind of operation whose latency is reported.
-type Class int
-
-// The classes. A contested claim counts as ClaimLost unless it wins.
-const (
-	Lookup Class = iota
-	ClaimUncontested
-	ClaimWon
-	ClaimLost
-	Update
-	classes
-)
-
-func (c Class) String() string {
-	return [...]string{"lookup", "claim_uncontested", "claim_won", "claim_lost", "update"}[c]
-}
-
-// Stats sum up one class. Offered = Completed + Refused + Unresolved, and the latencies are of the completed alone.
-type Stats struct {
-	Offered    int64      `json:"offered"`
-	Completed  int64      `json:"completed"`
-	Refused    int64      `json:"refused"`
-	Unresolved int64      `json:"unresolved"`
-	P50        float64    `json:"p50_ms"`
-	P99        float64    `json:"p99_ms"`
-	Max        float64    `json:"max_ms"`
-	Histogram  *Histogram `json:"histogram_us,omitempty"`
-}
-
-func (s *Stats) merge(t *Stats) {
-	s.Offered, s.Refused = s.Offered+t.Offered, s.Refused+t.Refused
-	if t.Histogram != nil {
-		if s.Histogram == nil {
-			s.Histogram = new(Histogram)
-		}
-		t.Histogram.each(s.Histogram.add)
-	}
-	if h := s.Histogram; h != nil {
-		s.Completed, s.P50, s.P99, s.Max = h.Count(), h.Quantile(0.5), h.Quantile(0.99), h.Quantile(1)
-	}
-	s.Unresolved = s.Offered - s.Completed - s.Refused
-}
-
-// A Period holds the operations scheduled in one phase, or in one second.
-type Period struct {
-	Lookup           Stats `json:"lookup"`
-	ClaimUncontested Stats `json:"claim_uncontested"`
-	ClaimWon         Stats `json:"claim_won"`
-	ClaimLost        Stats `json:"claim_lost"`
-	Update           Stats `json:"update"`
-	// Completions counts, by class, the operations that ended in this second, whenever they were scheduled.
-	Completions Counts `json:"completions,omitempty"`
-}
-
-// Of returns the stats of one class.
-func (p *Period) Of(c Class) *Stats {
-	return [...]*Stats{&p.Lookup, &p.ClaimUncontested, &p.ClaimWon, &p.ClaimLost, &p.Update}[c]
-}
-
-func mergePeriods(into, from []Period) []Period {
-	into = append(into, make([]Period, max(0, len(from)-len(into)))...)
-	for i := range from {
-		for c := range classes {
-			into[i].Of(c).merge(from[i].Of(c))
-		}
-		into[i].Completions.Add(from[i].Completions)
-	}
-	return into
-}
 
 // Counts are numbers by name.
 type Counts map[string]uint64
@@ -130,6 +62,21 @@ func (l Largest) or(m Largest) Largest {
 	return Largest{max(l.Operator, m.Operator), max(l.Mirror, m.Mirror), max(l.Load, m.Load)}
 }
 
+// FinalLookups counts the names that were looked up at the end of the run, by how the last try ended.
+type FinalLookups struct {
+	Answered uint64 `json:"answered"`
+	// Wrong is those of the answered that showed less than had been saved.
+	Wrong uint64 `json:"wrong"`
+	// Refused is those that got no answer in any try. They say that the registry is stalled, but not that it is wrong.
+	Refused uint64 `json:"refused"`
+}
+
+// PerWrite is what the phases cost, divided by the writes that had an outcome. It includes the cost of the lookups.
+type PerWrite struct {
+	OperatorMicroseconds  float64 `json:"operator_us"`             // of the average operator
+	BytesBetweenOperators float64 `json:"bytes_between_operators"` // over all their links together
+}
+
 // A Report is the result of a run. docs/benchmark.md explains each field.
 type Report struct {
 	Workload string   `json:"workload"`
@@ -137,31 +84,37 @@ type Report struct {
 	WAN      bool     `json:"wan"`
 	Shards   int      `json:"shards"`
 	Mirrors  int      `json:"mirrors"`
+	Clients  int      `json:"clients"`
 	Seconds  float64  `json:"seconds"`
 	Hardware []string `json:"hardware"`
 
-	Phases        []Period   `json:"phases"`
-	Headline      float64    `json:"headline_p99_ms"`
-	Violations    int        `json:"violations"`
-	Examples      []string   `json:"violation_examples,omitempty"`
-	Errors        []string   `json:"errors,omitempty"` // of the run itself, such as a process that crashed
-	Notes         []string   `json:"notes,omitempty"`
-	Lies          Counts     `json:"lies"`
-	DecidingRound Counts     `json:"deciding_round"`
-	WonByLiars    uint64     `json:"won_by_liars"`
-	Counts        Counts     `json:"counts"`
-	Convicted     []int      `json:"convicted"`
-	Recoveries    []Recovery `json:"recoveries"`
-	CPU           ByRole     `json:"cpu_s"`
-	Wire          ByRole     `json:"wire_bytes"` // by the side that dialled
-	PeakRSS       Largest    `json:"peak_rss_mb"`
-	Disk          Largest    `json:"disk_bytes"`
-	Series        []Period   `json:"series"`
+	Phases        []Phase      `json:"phases"`
+	Headline      float64      `json:"headline_p99_ms"`
+	Headlines     Headlines    `json:"headlines"`
+	Violations    int          `json:"violations"`
+	Kinds         Counts       `json:"violation_kinds"`
+	FinalLookups  FinalLookups `json:"final_lookups"`
+	Examples      []string     `json:"violation_examples,omitempty"`
+	Errors        []string     `json:"errors,omitempty"` // of the run itself, such as a process that crashed
+	Notes         []string     `json:"notes,omitempty"`
+	Lies          Counts       `json:"lies"`
+	DecidingRound Counts       `json:"deciding_round"`
+	WonByLiars    uint64       `json:"won_by_liars"`
+	Stolen        uint64       `json:"stolen"`
+	PerWrite      PerWrite     `json:"per_write"`
+	Counts        Counts       `json:"counts"`
+	Convicted     []int        `json:"convicted"`
+	Recoveries    []Recovery   `json:"recoveries"`
+	CPU           ByRole       `json:"cpu_s"`
+	Wire          ByRole       `json:"wire_bytes"` // by the side that dialled
+	PeakRSS       Largest      `json:"peak_rss_mb"`
+	Disk          Largest      `json:"disk_bytes"`
+	Series        []Period     `json:"series"`
 }
 
 // New returns a report of nothing, in which no list or map is null.
 func New() *Report {
-	return &Report{Phases: []Period{}, Lies: Counts{}, DecidingRound: Counts{}, Counts: Counts{}, Convicted: []int{}, Recoveries: []Recovery{}}
+	return &Report{Phases: []Phase{}, Kinds: Counts{}, Lies: Counts{}, DecidingRound: Counts{}, Counts: Counts{}, Convicted: []int{}, Recoveries: []Recovery{}}
 }
 
 // Merge adds the report of another part of the same run.
@@ -171,8 +124,13 @@ func (r *Report) Merge(part *Report) error {
 	}
 	r.Workload, r.Scale, r.WAN, r.Shards, r.Mirrors, r.Seconds = part.Workload, part.Scale, part.WAN, part.Shards, part.Mirrors, part.Seconds
 	r.Hardware = append(r.Hardware, part.Hardware...)
-	r.AddPeriods(part.Phases, part.Series)
+	r.Clients = part.Clients
 	r.Violations += part.Violations
+	r.Kinds.Add(part.Kinds)
+	r.FinalLookups.Answered += part.FinalLookups.Answered
+	r.FinalLookups.Wrong += part.FinalLookups.Wrong
+	r.FinalLookups.Refused += part.FinalLookups.Refused
+	r.Stolen += part.Stolen
 	r.Examples, r.Errors, r.Notes = append(r.Examples, part.Examples...), append(r.Errors, part.Errors...), append(r.Notes, part.Notes...)
 	r.Lies.Add(part.Lies)
 	r.DecidingRound.Add(part.DecidingRound)
@@ -184,14 +142,23 @@ func (r *Report) Merge(part *Report) error {
 	r.Recoveries = append(r.Recoveries, part.Recoveries...)
 	r.CPU, r.Wire = r.CPU.plus(part.CPU), r.Wire.plus(part.Wire)
 	r.PeakRSS, r.Disk = r.PeakRSS.or(part.PeakRSS), r.Disk.or(part.Disk)
+	r.AddPeriods(part.Phases, part.Series)
 	return nil
 }
 
-// AddPeriods adds operations, and works out the percentiles and the headline again.
-func (r *Report) AddPeriods(phases, series []Period) {
-	r.Phases, r.Series, r.Headline = mergePeriods(r.Phases, phases), mergePeriods(r.Series, series), 0
-	for _, p := range r.Phases {
-		r.Headline = max(r.Headline, p.ClaimUncontested.P99, p.ClaimWon.P99, p.ClaimLost.P99)
+// AddPeriods adds operations, and works out the percentiles, the headlines and the cost of a write again.
+func (r *Report) AddPeriods(phases []Phase, series []Period) {
+	r.Phases = mergeEach(r.Phases, phases, (*Phase).merge)
+	r.Series = mergeEach(r.Series, series, (*Period).merge)
+	r.Headlines = headlinesOf(r.Phases)
+	r.Headline = r.Headlines.All.P99
+	writes := r.Headlines.All.Claims - r.Headlines.All.WithoutOutcome
+	for i := range r.Phases {
+		writes += r.Phases[i].Update.Completed
+	}
+	if writes > 0 {
+		r.PerWrite.OperatorMicroseconds = r.CPU.Operators * 1e6 / float64(workload.Operators) / float64(writes)
+		r.PerWrite.BytesBetweenOperators = r.Wire.Operators / float64(writes)
 	}
 }
 

@@ -22,21 +22,19 @@ func (c Counts) String() string {
 // Summary prints the report for a person, the verdict last.
 func (r *Report) Summary(w io.Writer) {
 	line := func(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
-	line("\n%s at scale %g, %g s, wan %v, %d shards, %d standalone mirrors", r.Workload, r.Scale, r.Seconds, r.WAN, r.Shards, r.Mirrors)
+	line("\n%s at scale %g, %g s, wan %v, %d shards, %d standalone mirrors, %d clients", r.Workload, r.Scale, r.Seconds, r.WAN, r.Shards, r.Mirrors, r.Clients)
 	line("on %s\n", strings.Join(slices.Compact(slices.Sorted(slices.Values(r.Hardware))), "; "))
-	line("phase class               offered completed  refused unresolved   p50 ms   p99 ms   max ms")
-	var total [classes]Stats
+	line("phase class                        offered completed  refused unresolved   p50 ms   p99 ms   max ms")
+	var all Stats
 	for i := range r.Phases {
-		for c := range classes {
-			if s := r.Phases[i].Of(c); s.Offered > 0 {
-				line("%5d %-17v %9d %9d %8d %10d %8.1f %8.1f %8.1f", i+1, c, s.Offered, s.Completed, s.Refused, s.Unresolved, s.P50, s.P99, s.Max)
-				total[c].merge(s)
-			}
+		r.Phases[i].summary(i+1, line)
+		for c := range VictimUpdate {
+			all.merge(r.Phases[i].Of(c))
 		}
 	}
 	line("\nlies            %v", r.Lies)
 	line("deciding round  %v", r.DecidingRound)
-	line("liars           won %d names; convicted by evidence: %v", r.WonByLiars, r.Convicted)
+	line("liars           won %d names, stole %d; convicted by evidence: %v", r.WonByLiars, r.Stolen, r.Convicted)
 	line("counts          %v", r.Counts)
 	for _, c := range r.Recoveries {
 		line("recovery        operator %d at %.0f s, disk %s: %.1f s, %.1f MB%s", c.Operator, c.At, c.Disk, c.Seconds, float64(c.Bytes)/1e6,
@@ -45,6 +43,7 @@ func (r *Report) Summary(w io.Writer) {
 	seconds := max(r.Seconds, 1e-9)
 	line("cores busy      operators %.2f, mirrors %.2f, load %.2f", r.CPU.Operators/seconds, r.CPU.Mirrors/seconds, r.CPU.Load/seconds)
 	line("wire MB/s       dialled by operators %.1f, mirrors %.1f, load %.1f", r.Wire.Operators/seconds/1e6, r.Wire.Mirrors/seconds/1e6, r.Wire.Load/seconds/1e6)
+	line("per write       %.0f µs of an operator, %.0f bytes between operators", r.PerWrite.OperatorMicroseconds, r.PerWrite.BytesBetweenOperators)
 	line("peak MiB        operator %.0f, mirror %.0f, load %.0f", r.PeakRSS.Operator, r.PeakRSS.Mirror, r.PeakRSS.Load)
 	line("disk MB         operator %.1f, mirror %.1f\n", r.Disk.Operator/1e6, r.Disk.Mirror/1e6)
 	for _, note := range r.Notes {
@@ -56,11 +55,50 @@ func (r *Report) Summary(w io.Writer) {
 	for _, example := range r.Examples {
 		line("VIOLATION: %s", example)
 	}
-	var all Stats
-	for c := range classes {
-		all.merge(&total[c])
+	line("final lookups: %d answered, %d of them wrongly; %d refused", r.FinalLookups.Answered, r.FinalLookups.Wrong, r.FinalLookups.Refused)
+	if r.Violations == 0 {
+		line("violations: 0")
+	} else {
+		line("violations: %d (%v)", r.Violations, r.Kinds)
 	}
-	line("violations: %d", r.Violations)
 	line("of %d operations, %d refused and %d unresolved, which no percentile includes", all.Offered, all.Refused, all.Unresolved)
-	line("headline p99: %.1f ms", r.Headline)
+	if r.Headlines.Prepared.Claims > 0 {
+		line("prepared claims, p99: %v", r.Headlines.Prepared)
+		line("other claims, p99: %v", r.Headlines.Unprepared)
+	}
+	line("headline p99: %v", r.Headlines.All)
+}
+
+func (h Headline) String() string {
+	if h.Void {
+		return fmt.Sprintf("%.1f ms, but VOID: %d of %d claims had no outcome, and over 1%% of some class", h.P99, h.WithoutOutcome, h.Claims)
+	}
+	return fmt.Sprintf("%.1f ms", h.P99)
+}
+
+// summary prints a phase's lines of the table.
+func (p *Phase) summary(number int, line func(format string, args ...any)) {
+	rows := func(prefix string, period *Period, end Class) {
+		for c := range end {
+			if s := period.Of(c); s.Offered > 0 {
+				line("%5d %-26s %9d %9d %8d %10d %8.1f %8.1f %8.1f", number, prefix+c.String(), s.Offered, s.Completed, s.Refused, s.Unresolved, s.P50, s.P99, s.Max)
+			}
+		}
+	}
+	rows("", &p.Period, classes)
+	rows("one-shot ", &p.OneShot, VictimUpdate)
+	var byCity []string
+	var claims int64
+	for i := range p.Cities {
+		var city Headline
+		city.include(&p.Cities[i])
+		claims += city.Claims
+		byCity = append(byCity, fmt.Sprintf("%.0f", city.P99))
+	}
+	if claims > 0 {
+		line("%5d claims' p99 by city: %s", number, strings.Join(byCity, " "))
+	}
+	if p.Races.Total > 0 {
+		line("%5d races: %d, of which the gang won %d", number, p.Races.Total, p.Races.WonByGang)
+	}
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -13,7 +14,15 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-const preloadPrefix = "site-"
+const (
+	preloadPrefix = "site-"
+	// RacePrefix begins every name that several claimants race for.
+	RacePrefix = "hot-"
+	// Victims is how many of the most popular names the liars try to freeze.
+	Victims = 16
+	// Friend is the holder, among the claimants of each race, whom the liars want to win.
+	Friend = 0
+)
 
 // Name returns prefix, then n, under .ark.
 func Name(prefix string, n int) string {
@@ -23,6 +32,24 @@ func Name(prefix string, n int) string {
 
 // PreloadName returns the preloaded name of a rank in popularity.
 func PreloadName(rank int) string { return Name(preloadPrefix, rank) }
+
+// Victims returns the names that the liars try to freeze: the most popular of the preload.
+func (w *Workload) Victims() (names []string) {
+	for rank := range min(Victims, w.PreloadNames) {
+		names = append(names, PreloadName(rank))
+	}
+	return names
+}
+
+// IsFriend reports whether a record is the claim of the liars' friend in a race.
+func (w *Workload) IsFriend(r *record.Record) bool {
+	if r.Version != 1 || !strings.HasPrefix(r.Name, RacePrefix) {
+		return false
+	}
+	// The data tells most rivals from the friend, and costs a hundredth of what deriving a key does.
+	var buf [256]byte
+	return bytes.Equal(r.Data, w.AppendData(buf[:0], r.Name, Friend)) && r.Owner.Equal(record.Sole(w.Key(r.Name, Friend).Public()))
+}
 
 // IsPreloaded reports whether the name is in the preload.
 func (w *Workload) IsPreloaded(name string) bool {

@@ -49,9 +49,13 @@ type Workload struct {
 		Min int `json:"min"`
 		Max int `json:"max"`
 	} `json:"record_bytes"`
-	Phases []Phase `json:"phases"`
-	Liars  []Liar  `json:"liars"`
-	Faults []Fault `json:"faults"`
+	// Clients is the number of long-lived clients. A file that gives none has one for each city.
+	Clients int `json:"clients"`
+	// MobAddresses is the number of anonymous addresses that the liars also command.
+	MobAddresses int     `json:"mob_addresses"`
+	Phases       []Phase `json:"phases"`
+	Liars        []Liar  `json:"liars"`
+	Faults       []Fault `json:"faults"`
 }
 
 // A Phase offers load at constant rates.
@@ -69,6 +73,11 @@ type Phase struct {
 	DoubleSignShare  float64 `json:"owner_double_sign_share"`
 	AbandonShare     float64 `json:"abandon_share"`
 	GarbageShare     float64 `json:"garbage_share"`
+	// A one-shot operation is done by a new client that has only the genesis file. Its connecting is timed.
+	OneShotWriteShare  float64 `json:"one_shot_write_share"`
+	OneShotLookupShare float64 `json:"one_shot_lookup_share"`
+	// PreparedShare of the claimants know the time in advance, and do before it whatever the protocol allows.
+	PreparedShare float64 `json:"prepared_share"`
 }
 
 // A Liar is an operator that is honest until From.
@@ -111,6 +120,7 @@ func Parse(data []byte) (*Workload, error) {
 	if decoder.More() {
 		return nil, errors.New("there is more after the workload")
 	}
+	w.Clients = cmp.Or(w.Clients, int(Operators))
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return w, w.Check()
 }
@@ -128,13 +138,15 @@ func (w *Workload) Check() error {
 			require(seat >= 0 && seat < int(Operators), "there is no operator %d: they are 0 to %d", seat, Operators-1)
 		}
 	}
-	require(w.PreloadNames >= 0, "preload_names is negative")
+	require(min(w.PreloadNames, w.Clients, w.MobAddresses) >= 0, "preload_names, clients or mob_addresses is negative")
 	require(0 <= w.RecordBytes.Min && w.RecordBytes.Min <= w.RecordBytes.Max && w.RecordBytes.Max <= record.MaxData,
 		"record_bytes must have 0 <= min <= max <= %d", record.MaxData)
 	for i, p := range w.Phases {
 		require(min(float64(p.Seconds), p.Lookups, p.AbsentShare, p.LookupZipf, p.FreshClaims, p.ContestedClaims, float64(p.ClaimantsPerName),
-			p.Updates, p.Transfers, p.WriteZipf, p.DoubleSignShare, p.AbandonShare, p.GarbageShare) >= 0, "phase %d has a negative number", i+1)
-		require(p.AbsentShare <= 1 && p.DoubleSignShare+p.AbandonShare+p.GarbageShare <= 1+1e-9, "the shares of phase %d exceed 1", i+1)
+			p.Updates, p.Transfers, p.WriteZipf, p.DoubleSignShare, p.AbandonShare, p.GarbageShare,
+			p.OneShotWriteShare, p.OneShotLookupShare, p.PreparedShare) >= 0, "phase %d has a negative number", i+1)
+		require(max(p.AbsentShare, p.OneShotWriteShare, p.OneShotLookupShare, p.PreparedShare) <= 1 &&
+			p.DoubleSignShare+p.AbandonShare+p.GarbageShare <= 1+1e-9, "the shares of phase %d exceed 1", i+1)
 	}
 	for _, l := range w.Liars {
 		seated(l.Operator)
@@ -156,8 +168,9 @@ func (w *Workload) Check() error {
 	return errors.Join(errs...)
 }
 
-// Scale multiplies the rates and the preload.
+// Scale multiplies the rates, the preload and the clients. It takes the clients no lower than one for each city.
 func (w *Workload) Scale(by float64) {
+	w.Clients = max(int(math.Round(float64(w.Clients)*by)), min(w.Clients, int(Operators)))
 	w.PreloadNames = int(math.Round(float64(w.PreloadNames) * by))
 	for i := range w.Phases {
 		p := &w.Phases[i]
@@ -181,6 +194,11 @@ func (w *Workload) Liar(seat int) *Liar {
 		return &w.Liars[i]
 	}
 	return nil
+}
+
+// HasBehaviour reports whether any liar has a behaviour.
+func (w *Workload) HasBehaviour(behaviour string) bool {
+	return slices.ContainsFunc(w.Liars, func(l Liar) bool { return slices.Contains(l.Behaviours, behaviour) })
 }
 
 // Memory sizes a process for the busiest phase, given the bytes that it needs for each write and each lookup a second.
