@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -58,7 +57,7 @@ func (n *Node) reviewCheckpoint() {
 		return
 	}
 	id := n.nextCheckpoint()
-	if n.checkpoints.unlisted > 0 || n.slots[id] != nil || !n.standing(n.cfg.Ledger.Checkpoint().Certificate) {
+	if n.checkpoints.unlisted > 0 || n.slots[id] != nil || !n.members.Current(n.cfg.Ledger.Checkpoint().Certificate) {
 		if s := n.slot(id, bySelf); s != nil {
 			s.Begin(s, record.Digest{})
 			n.step(s)
@@ -106,9 +105,8 @@ func (n *Node) retire() {
 		}
 	})
 	// An endorsement that is still to be sent, of a slot that is already settled, is of no use to anyone.
-	n.wal.entries = slices.DeleteFunc(n.wal.entries, func(e cert.Entry) bool { return n.slots[e.Slot] == nil })
-	n.witness.land(number, landed)
-	n.wal.dirty, n.wal.trim = true, true
+	n.signer.Unsay(func(e cert.Entry) bool { return n.slots[e.Slot] == nil })
+	n.signer.Land(number, landed)
 	for _, s := range waiting {
 		n.step(s)
 	}

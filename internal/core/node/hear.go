@@ -9,7 +9,7 @@ import (
 )
 
 func (n *Node) hearBatch(b *cert.Batch) {
-	if n.hearHeader(b.Header); !n.live() || n.cfg.Verifier.Retired(b.Header) {
+	if n.members.HearHeader(b.Header); !n.live() || n.cfg.Verifier.Retired(b.Header) {
 		return
 	}
 	from := agree.FromBatch(b)
@@ -52,7 +52,7 @@ func (n *Node) resolve(entries []cert.Entry, seat int) []*slot {
 
 // heard follows each entry that a slot has counted.
 func (n *Node) heard(s *slot, e *cert.Entry, seat int, first bool, clash *cert.Evidence) {
-	n.accuse(clash)
+	n.members.Accuse(clash)
 	// The body is usually on its way from the client. If not, it is needed: to vote at all, or in case round 1 picks it.
 	needed := !s.Active() || first && n.view.Panel.Has(seat)
 	if !needed || e.Kind != cert.Vote || s.winner != nil || s.isCheckpoint() {
@@ -72,7 +72,7 @@ func (n *Node) hearDossier(seat int, d *wire.Dossier) {
 		return
 	}
 	for _, q := range d.Quorums {
-		if n.honours(q) {
+		if n.members.Honours(q) {
 			s.HearQuorum(q)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
@@ -53,13 +54,13 @@ func TestForgeriesLeaveNothingInAnIdleOperator(t *testing.T) {
 
 func TestALiarCannotGrowAnIdleOperatorsLog(t *testing.T) {
 	r := newRig(t, 64)
-	for incarnation := range uint64(3 * trimEvery) {
+	for incarnation := range uint64(3 * signer.TrimEvery) {
 		r.last[9].Incarnations = make([]uint64, thirteen)
 		r.last[9].Incarnations[9] = incarnation
 		r.batch(setOf(9))
 		r.pass(20 * ms)
 	}
-	if signed, kept := r.counters.Batches, len(r.wal.sent); signed < 2*trimEvery || kept > trimEvery {
+	if signed, kept := r.counters.Batches, len(r.signer.Issued(0)); signed < 2*signer.TrimEvery || kept > signer.TrimEvery {
 		t.Errorf("it keeps %d of the %d batches that it signed", kept, signed)
 	}
 }

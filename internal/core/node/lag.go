@@ -31,7 +31,7 @@ func (n *Node) reviewLag() {
 	switch {
 	case ahead == 0:
 		c.behindFrom = 0
-	case n.state != wire.Live || c.behindFrom != 0 && n.now > c.behindFrom+maxLag:
+	case n.members.State() != wire.Live || c.behindFrom != 0 && n.now > c.behindFrom+maxLag:
 		n.sendToSome(1, ahead, &wire.Want{Slot: record.Slot{Name: cert.CheckpointName}})
 	case c.behindFrom == 0:
 		c.behindFrom = n.now
@@ -63,7 +63,7 @@ func (n *Node) reviewTarget() {
 }
 
 func (n *Node) hearCheckpoint(k *cert.CertifiedCheckpoint) {
-	if k.Certificate != nil && !n.honours(k.Certificate) {
+	if k.Certificate != nil && !n.members.Honours(k.Certificate) {
 		return
 	}
 	if s := n.slots[k.Slot()]; s != nil {
@@ -84,7 +84,7 @@ func (n *Node) catchUp() {
 	if c.target == nil || c.writing > 0 || n.cfg.Ledger.Checkpoint() != nil && c.target.Number <= n.checkpointNumber() {
 		return
 	}
-	if n.state == wire.Starting && !n.recovery.lost && n.ledgerReady(c.reached) && !n.served() {
+	if n.members.State() == wire.Starting && !n.members.Lost() && n.ledgerReady(c.reached) && !n.served() {
 		return // going live would have to wait for it, and it may be waiting for this operator
 	}
 	c.writing++
@@ -96,4 +96,9 @@ func (n *Node) catchUp() {
 		}
 		n.resume(err, n.wrote)
 	})
+}
+
+// ledgerReady reports whether the ledger is at rest, at this checkpoint or later.
+func (n *Node) ledgerReady(number uint64) bool {
+	return n.checkpoints.writing == 0 && n.cfg.Ledger.Checkpoint() != nil && n.checkpointNumber() >= number
 }

@@ -6,10 +6,10 @@
 //   - answers owners and readers: clients.go, admission.go, witness.go;
 //   - hears its peers, and moves slots on: receive.go, hear.go, slots.go, step.go;
 //   - validates bodies, and fetches what it lacks: offers.go, checks.go, repair.go;
-//   - makes what it says durable before anyone hears it: wal.go;
+//   - makes what it says durable before anyone hears it: speak.go, over package signer;
 //   - folds decisions into checkpoints: checkpoint.go, draft.go, lag.go;
-//   - keeps track of its peers: peers.go, panel.go, evidence.go, rosters.go;
-//   - starts again, with its memory or without: restart.go, recovery.go.
+//   - keeps track of its peers: peers.go, panel.go;
+//   - starts again, with its memory or without: restart.go, and host.go for package membership.
 package node
 
 import (
@@ -22,6 +22,8 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/core/membership"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -84,8 +86,8 @@ type Node struct {
 	now  time.Duration
 	err  error // once set, the Node says nothing more
 
-	state    wire.State
-	roster   uint64 // the version that it signs under
+	signer   *signer.Signer
+	members  *membership.Membership
 	counters Counters
 
 	slots     map[record.Slot]*slot
@@ -101,48 +103,46 @@ type Node struct {
 
 	view, checkpointView agree.View
 	peers                [roster.MaxSeats]peer
-	evidence             []*cert.Evidence
 	disputes             disputes
 	panelStale           bool
-	overtaken            []*cert.Header // headers seen since the last pulse that are no longer their signers' newest
-	headersUnsaved       bool
 	lots                 *rand.Rand
-	sunsetAt             uint64 // the checkpoint from which the last roster's quorums are no longer honoured
 
 	nextPulse, nextProbe time.Duration
 
-	wal         writeAhead
 	checkpoints checkpoints
-	recovery    recovery
-	witness     witness
 }
 
-// ErrNoSeat means that the key is in no version of the roster that the Verifier knows.
-var ErrNoSeat = errors.New("this key is not in the roster")
-
-// Open reads the operator's memory from cfg.FS. Call LoadRosters first.
+// Open reads the operator's memory from cfg.FS. Call membership.LoadRosters first.
 func Open(cfg Config, env Env) (*Node, error) {
-	n := &Node{cfg: cfg, env: env, self: -1, size: cfg.Verifier.Size(), now: env.Now(), slots: map[record.Slot]*slot{}}
-	for version := cfg.Verifier.Roster().Version(); version > 0 && n.self < 0; version-- {
-		n.self, _ = cfg.Verifier.RosterAt(version).Seat(cfg.Key.Public())
+	self, err := membership.Seat(cfg.Verifier, cfg.Key.Public())
+	if err != nil {
+		return nil, err
 	}
-	if n.self < 0 {
-		return nil, ErrNoSeat
-	}
+	n := &Node{cfg: cfg, env: env, self: self, size: cfg.Verifier.Size(), now: env.Now(), slots: map[record.Slot]*slot{}}
 	seed := sha256.Sum256(fmt.Append(nil, "ark/lots", cfg.Key.Seed(), cfg.Epoch)) // secret, yet replayable
 	n.lots = rand.New(rand.NewChaCha8(seed))
 	n.view = agree.View{Size: n.size, Self: n.self, Grace: grace}
-	if err := errors.Join(n.openWAL(), n.loadEvidence()); err != nil {
+	var memory signer.Memory
+	n.signer, memory, err = signer.Open(signer.Config{Registry: cfg.Verifier.ID(), Key: cfg.Key, Shard: cfg.Shard, Seat: self, FS: cfg.FS, Log: cfg.Log})
+	if err != nil {
 		return nil, err
 	}
-	n.followRoster()
-	n.checkSeat()
+	n.checkpoints.reached = memory.Checkpoint
+	seat := membership.Config{Verifier: cfg.Verifier, Key: cfg.Key.Public(), Seat: self, Epoch: cfg.Epoch, Log: cfg.Log}
+	n.members, err = membership.Open(seat, host{n}, n.signer, memory, cfg.FS)
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.members.Start()
 	n.choosePanel()
 	return n, nil
 }
 
+// Statement signs the operator's word on a question, or returns nil if it may not. It is safe for concurrent use.
+func (n *Node) Statement(q *cert.Question) *cert.Statement { return n.signer.Statement(q) }
+
 // Close releases the files. No work that was handed to Env.Go may be running.
-func (n *Node) Close() error { return n.wal.log.Close() }
+func (n *Node) Close() error { return n.signer.Close() }
 
 // Seat returns the operator's seat.
 func (n *Node) Seat() int { return n.self }
@@ -153,28 +153,28 @@ func (n *Node) Err() error { return n.err }
 func (n *Node) fail(err error) {
 	if n.err == nil {
 		n.err = fmt.Errorf("storage failed, so this operator signs nothing more: %w", err)
-		n.witness.close()
+		n.signer.Hush()
 	}
 }
 
 // live reads the time, and reports whether the operator takes part.
 func (n *Node) live() bool {
 	n.now = n.env.Now()
-	return n.state == wire.Live && n.err == nil
+	return n.members.State() == wire.Live && n.err == nil
 }
 
 // Status returns the operator's account of itself.
 func (n *Node) Status() wire.Status {
 	return wire.Status{
-		State: n.state, Roster: n.roster, Checkpoint: n.cfg.Ledger.Checkpoint(), Incarnation: n.wal.incarnation,
-		OpenSlots: n.load.undecided, Panel: n.view.Panel, Convicted: n.convicted(),
+		State: n.members.State(), Roster: n.members.Roster(), Checkpoint: n.cfg.Ledger.Checkpoint(), Incarnation: n.signer.Incarnation(),
+		OpenSlots: n.load.undecided, Panel: n.view.Panel, Convicted: n.members.Convicted(),
 	}
 }
 
 // Dispensable returns the peers whose batches are not worth reading just now: proven liars, while the operator is busy and
 // has a quorum without them.
 func (n *Node) Dispensable() roster.Set {
-	liars := n.convicted()
+	liars := n.members.Convicted()
 	if n.load.undecided < n.cfg.OpenSlots/8 || (n.active()&n.view.Awaited&^liars).Len() < n.size.Quorum() {
 		return 0
 	}
@@ -182,10 +182,14 @@ func (n *Node) Dispensable() roster.Set {
 }
 
 // Counters returns what the operator has done since it started.
-func (n *Node) Counters() Counters { return n.counters }
+func (n *Node) Counters() Counters {
+	c := n.counters
+	c.Recoveries = n.members.Recoveries()
+	return c
+}
 
 // Evidence returns the evidence held, one case for each key. It must not be modified.
-func (n *Node) Evidence() []*cert.Evidence { return n.evidence }
+func (n *Node) Evidence() []*cert.Evidence { return n.members.Evidence() }
 
 // Slots returns how many slots are in memory.
 func (n *Node) Slots() int { return len(n.slots) }
@@ -195,12 +199,12 @@ func (n *Node) Tick() (wake time.Duration) {
 	if n.now = n.env.Now(); n.err != nil {
 		return agree.Never
 	}
-	n.followRoster()
+	n.members.FollowRoster()
 	n.runTimers()
 	if n.now >= n.nextPulse {
 		n.nextPulse = n.now + pulseEvery
-		n.reviewPeers()
-		n.reviewRecovery()
+		n.panelStale = true
+		n.members.Review(n.now)
 		n.reviewCheckpoint()
 		n.reviewSlots()
 		n.reviewLoad()

@@ -89,7 +89,7 @@ func (n *Node) present() (seats roster.Set) {
 // suspects returns the convicted and the silent, and the worst of the blamed. Under strain everyone is late at times, and
 // with more complaints than there can be liars, one of those could take an honest operator's place on the panel.
 func (n *Node) suspects() roster.Set {
-	seats := (n.convicted() | n.size.All()&^n.present()).Without(n.self)
+	seats := (n.members.Convicted() | n.size.All()&^n.present()).Without(n.self)
 	for seats.Len() < n.size.Liars() {
 		worst := -1
 		for seat := range (n.size.All() &^ seats).Seats() {
@@ -119,19 +119,12 @@ func (n *Node) sendToSome(count int, among roster.Set, m wire.Message) {
 	}
 }
 
-func (n *Node) reviewPeers() {
-	n.panelStale = true
-	if n.headersUnsaved && n.now > n.wal.wroteAt+5*pulseEvery {
-		n.headersUnsaved, n.wal.dirty = false, true // a peer will need its newest to tell whether its disk is current
-	}
-}
-
 // choosePanel works out from the complaints whom the slots wait for, and for how long.
 func (n *Node) choosePanel() {
 	n.panelStale = false
 	suspects := n.suspects()
-	if own := n.peers[n.self].newest; own != nil && own.Suspects != suspects {
-		n.wal.speak = true
+	if own := n.members.Newest(n.self); own != nil && own.Suspects != suspects {
+		n.signer.Speak()
 	}
 	if disputes := n.currentDisputes(); disputes != n.disputes || n.view.Panel == 0 {
 		n.disputes, n.view.Panel = disputes, disputes.panel(n.size)
@@ -149,10 +142,10 @@ func (n *Node) choosePanel() {
 
 // currentDisputes gathers the complaints that stand, from every operator's headers.
 func (n *Node) currentDisputes() disputes {
-	d := disputes{excluded: n.convicted()}
+	d := disputes{excluded: n.members.Convicted()}
 	for seat := range int(n.size) {
 		for other := range int(n.size) {
-			if other == seat || !n.peers[seat].complainsOf(other, n.now) {
+			if other == seat || !n.complains(seat, other) {
 				continue
 			}
 			d.with[seat], d.with[other] = d.with[seat].With(other), d.with[other].With(seat)
@@ -164,8 +157,9 @@ func (n *Node) currentDisputes() disputes {
 	return d
 }
 
-func (p *peer) complainsOf(seat int, now time.Duration) bool {
-	return p.newest != nil && p.newest.Suspects.Has(seat) || now < p.complaints[seat]
+func (n *Node) complains(seat, of int) bool {
+	newest := n.members.Newest(seat)
+	return newest != nil && newest.Suspects.Has(of) || n.now < n.peers[seat].complaints[of]
 }
 
 // disputes says between whom there is a complaint, either way: nobody else can tell which of the two is at fault.

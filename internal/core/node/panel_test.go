@@ -23,7 +23,7 @@ func (r *rig) wantPanel(without roster.Set) {
 
 func (r *rig) wantComplaints(about roster.Set) {
 	r.t.Helper()
-	if signed := r.peers[0].newest.Suspects; signed != about {
+	if signed := r.members.Newest(0).Suspects; signed != about {
 		r.t.Fatalf("its header complains of %013b, want %013b", signed, about)
 	}
 }

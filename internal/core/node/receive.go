@@ -114,7 +114,7 @@ func (n *Node) Receive(seat int, m wire.Message) {
 	if n.now = n.env.Now(); n.err != nil || seat == n.self {
 		return
 	}
-	n.followRoster()
+	n.members.FollowRoster()
 	n.peers[seat].heardAt = n.now
 	switch m := m.(type) {
 	case *wire.Batch:
@@ -126,14 +126,14 @@ func (n *Node) Receive(seat int, m wire.Message) {
 	case *wire.Want:
 		n.hearWant(seat, m)
 	case *wire.Rejoin:
-		n.hearRejoin(m.Header)
+		n.members.HearRejoin(m.Header)
 	case *wire.Cleared:
-		n.hearCleared(seat, m)
+		n.members.HearCleared(seat, m)
 	case *wire.Checkpoint:
 		n.hearCheckpoint(m.Certified)
 	case *wire.Evidence:
 		for _, e := range m.Cases {
-			n.convict(e)
+			n.members.Convict(e)
 		}
 	}
 }
@@ -141,10 +141,10 @@ func (n *Node) Receive(seat int, m wire.Message) {
 // Connected tells the Node that its link to a peer has come up, so that what it sent before may have been lost.
 func (n *Node) Connected(seat int) {
 	n.now = n.env.Now()
-	n.sendRosters(seat, 1)
+	n.members.SendRosters(seat, 1)
 	n.send(seat, n.pulse())
-	if len(n.evidence) > 0 {
-		n.send(seat, &wire.Evidence{Cases: n.evidence})
+	if cases := n.Evidence(); len(cases) > 0 {
+		n.send(seat, &wire.Evidence{Cases: cases})
 	}
 	n.peers[seat].current = false
 }

@@ -181,15 +181,13 @@ func (n *Node) nudge(s *slot, audience roster.Set) {
 
 // resend repeats this operator's batches to a peer that may have missed some, from the oldest that is still undecided.
 func (n *Node) resend(seat int) {
-	from := n.wal.next.Number
+	from := n.signer.NextFrame()
 	for _, s := range n.open {
 		if s.counted {
 			from = min(from, s.since)
 		}
 	}
-	for _, sent := range n.wal.sent {
-		if sent.frame >= from {
-			n.send(seat, &wire.Batch{Batch: sent.batch})
-		}
+	for _, b := range n.signer.Issued(from) {
+		n.send(seat, &wire.Batch{Batch: b})
 	}
 }

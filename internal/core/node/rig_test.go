@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -50,13 +51,13 @@ func newRig(t *testing.T, openSlots int) *rig {
 		r.last[seat] = cert.Header{Roster: 1, Seat: int(seat), Incarnations: make([]uint64, thirteen)}
 	}
 	v, fs := cert.NewVerifier(&roster.Genesis{Roster: must(roster.New("test", operators))}), faultfs.NewMemory()
-	if err := Init(fs); err != nil {
+	if err := signer.Init(fs); err != nil {
 		t.Fatal(err)
 	}
 	cfg := Config{Verifier: v, Key: r.keys[0], FS: fs, Ledger: must(ledger.Open(fs, v, 0)), OpenSlots: openSlots, Log: slog.New(slog.DiscardHandler)}
 	r.Node = must(Open(cfg, r))
-	if r.pass(3 * time.Second); r.state != wire.Live {
-		t.Fatalf("the node is %v", r.state)
+	if r.pass(3 * time.Second); r.members.State() != wire.Live {
+		t.Fatalf("the node is %v", r.members.State())
 	}
 	return r
 }

@@ -78,7 +78,7 @@ func (n *Node) slot(id record.Slot, opener int) *slot {
 	if opener != bySelf && n.load.opened[opener] >= limit || n.settled(id) {
 		return nil
 	}
-	if id.Name == rosterName && id.Version > n.roster+2 && opener != bySelf {
+	if id.Name == rosterName && id.Version > n.members.Roster()+2 && opener != bySelf {
 		return nil // these records are 16 times the size of any other
 	}
 	s := &slot{n: n, place: len(n.all), opener: opener, openedAt: n.now, wake: agree.Never}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
@@ -12,7 +13,7 @@ import (
 func TestARestoredDraftOutlivesTheOperatorsNext(t *testing.T) {
 	r := newRig(t, 64)
 	old := &wire.Draft{Checkpoint: cert.Checkpoint{Number: 1}}
-	r.replayFrame(&frame{Number: 1, Drafts: []*wire.Draft{old}})
+	r.replayFrame(&signer.Frame{Number: 1, Drafts: []*wire.Draft{old}})
 	s := r.slots[r.nextCheckpoint()]
 	s.Draft()
 	if r.pass(20 * ms); len(s.offers) != 2 || s.find(old.Checkpoint.Digest()) == nil {

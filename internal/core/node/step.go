@@ -52,15 +52,15 @@ func (s *slot) Say(e cert.Entry) {
 	if !s.counted {
 		n.takePart(s)
 	}
-	n.wal.remember(s, s.find(e.Digest))
-	n.wal.entries = append(n.wal.entries, e)
+	n.remember(s, s.find(e.Digest))
+	n.signer.Say(e)
 	if e.Kind == cert.Endorsement {
 		s.endorsements++
 	}
 	switch {
 	case e.Kind == cert.Endorsement && e.Round > 0:
 		// Only this proof can free an operator that is locked from an earlier round. Round 0 has none before it.
-		n.wal.next.Proofs = append(n.wal.next.Proofs, s.Proof())
+		n.signer.KeepProof(s.Proof())
 		if e.Round >= agree.FirstCoordinated+1 || e.Round == agree.FirstCoordinated && !s.isCheckpoint() {
 			n.broadcast(&wire.Dossier{Slot: s.ID, Quorums: []*cert.Quorum{s.Proof()}}) // for the next coordinator
 		}
@@ -95,7 +95,7 @@ func (n *Node) decide(s *slot, winner *offer) {
 	}
 	n.counters.Decided[min(s.Decided().Round, agree.FirstCoordinated)]++
 	n.checkpoints.unlisted++
-	n.wal.remember(s, winner) // so that a vote for a checkpoint that lists it means that it is stored
+	n.remember(s, winner) // so that a vote for a checkpoint that lists it means that it is stored
 	n.announce(s)
 	if s.ID.Name == rosterName {
 		if err := n.cfg.Verifier.Follow(s.certified()); err != nil {

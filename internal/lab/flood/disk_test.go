@@ -18,7 +18,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/core/node"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -129,7 +129,7 @@ func TestAFailingDiskStopsTheOperator(t *testing.T) {
 			}
 			fs.Crash(nil)
 			fs.SetCapacity(0)
-			if !slices.ContainsFunc(must(node.Batches(fs.Clone())), func(b *cert.Batch) bool { return b.Header.Compare(newest.Load()) >= 0 }) {
+			if !slices.ContainsFunc(must(signer.Batches(fs.Clone())), func(b *cert.Batch) bool { return b.Header.Compare(newest.Load()) >= 0 }) {
 				t.Error("it sent a batch that is not on its disk")
 			}
 

@@ -8,7 +8,9 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/core/membership"
 	"github.com/ark-registry/ark/internal/core/node"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -60,7 +62,7 @@ func (o *operator) String() string {
 }
 
 func (o *operator) init() {
-	if err := node.Init(o.disk); err != nil {
+	if err := signer.Init(o.disk); err != nil {
 		panic(err)
 	}
 }
@@ -69,7 +71,7 @@ func (o *operator) start() {
 	o.life++
 	o.wakeAt, o.checkpoint, o.signed = agree.Never, nil, 0
 	switch err := o.open(); {
-	case errors.Is(err, faultfs.ErrInjected) || errors.Is(err, node.ErrNoSeat):
+	case errors.Is(err, faultfs.ErrInjected) || errors.Is(err, membership.ErrNoSeat):
 		o.crash(200 * ms)
 		return
 	case err != nil:
@@ -85,7 +87,7 @@ func (o *operator) start() {
 
 func (o *operator) open() (err error) {
 	// A batch may have become durable without being sent. From now on it can be.
-	batches, _ := node.Batches(o.disk.Clone())
+	batches, _ := signer.Batches(o.disk.Clone())
 	o.onDisk, o.forgotten, o.reminded = nil, nil, false
 	for _, b := range batches {
 		// Unless the disk is from a past that an earlier rollback undid. Then the peers must never be shown it.
@@ -104,7 +106,7 @@ func (o *operator) open() (err error) {
 	if o.verifier = o.world.verifier; o.verifier == nil {
 		o.verifier = cert.NewVerifier(o.cast.genesis)
 	}
-	if err := node.LoadRosters(o.disk, o.verifier); err != nil {
+	if err := membership.LoadRosters(o.disk, o.verifier); err != nil {
 		return err
 	}
 	if peer := o.anyone(); o.isNewcomer() && peer.node != nil {
@@ -201,7 +203,7 @@ func (o *operator) turn(delay time.Duration, do func()) {
 func (o *operator) showUnsent() {
 	signed := o.node.Counters().Batches
 	if signed > o.signed && !o.sent {
-		batches, _ := node.Batches(o.disk.Clone())
+		batches, _ := signer.Batches(o.disk.Clone())
 		o.referee.issue(o, batches[len(batches)-1])
 		o.note("batches sent to no peer", o)
 	}

@@ -15,7 +15,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/membership"
 	"github.com/ark-registry/ark/internal/core/node"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -44,7 +46,7 @@ type Config struct {
 }
 
 // Init prepares a directory for an operator's first start. Without it, an empty directory means lost memory.
-func Init(fs disk.FS) error { return node.Init(fs) }
+func Init(fs disk.FS) error { return signer.Init(fs) }
 
 // An Operator is one seat of one shard.
 type Operator struct {
@@ -90,7 +92,7 @@ func New(cfg Config) (*Operator, error) {
 	}
 	o := &Operator{cfg: cfg, verifier: cert.NewVerifier(cfg.Genesis)}
 	o.urgent, o.writes, o.requests = make(chan func(), 1024), make(chan func(), 1024), make(chan func(), 1024)
-	err := node.LoadRosters(cfg.FS, o.verifier)
+	err := membership.LoadRosters(cfg.FS, o.verifier)
 	if err == nil {
 		o.ledger, err = ledger.Open(cfg.FS, o.verifier, cfg.Shard)
 	}
@@ -155,7 +157,7 @@ func (o *Operator) openNode() (err error) {
 			OpenSlots: o.cfg.Limits.OpenSlots, Epoch: uint64(max(0, o.started.Unix())), Log: o.cfg.Log,
 			Wall: o.started.Sub(o.started.Truncate(24 * time.Hour)),
 		}, env{o})
-		if !errors.Is(err, node.ErrNoSeat) {
+		if !errors.Is(err, membership.ErrNoSeat) {
 			return err
 		}
 		o.cfg.Log.Info("this key is not in the roster yet; waiting for a change that seats it", "roster", o.verifier.Roster().Version())

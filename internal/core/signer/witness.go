@@ -1,4 +1,4 @@
-package node
+package signer
 
 import (
 	"sync"
@@ -31,13 +31,32 @@ type landing struct {
 }
 
 // Statement signs the operator's word on a question, or returns nil if it may not. It is safe for concurrent use.
-func (n *Node) Statement(q *cert.Question) *cert.Statement {
-	s := &cert.Statement{Shard: n.cfg.Shard, Seat: n.self, Asks: len(q.Asks), Question: q.Tree().Root()}
-	if !n.witness.fill(s, q) {
+func (s *Signer) Statement(q *cert.Question) *cert.Statement {
+	statement := &cert.Statement{Shard: s.cfg.Shard, Seat: s.cfg.Seat, Asks: len(q.Asks), Question: q.Tree().Root()}
+	if !s.witness.fill(statement, q) {
 		return nil
 	}
-	s.Signature = n.cfg.Key.Sign(s.Message(n.cfg.Verifier.ID()))
-	return s
+	statement.Signature = s.cfg.Key.Sign(statement.Message(s.cfg.Registry))
+	return statement
+}
+
+// Hush stops the statements until the next batch is issued.
+func (s *Signer) Hush() { s.witness.open(0) }
+
+// Begin starts a live operator from a checkpoint that holds all that it has endorsed, but for what Recall is then told.
+// Statements begin with the first batch, once all that is durable.
+func (s *Signer) Begin(checkpoint uint64) {
+	s.speak = true
+	s.witness.reset(checkpoint)
+}
+
+// Recall notes an entry from before the restart, of a slot that is still open.
+func (s *Signer) Recall(e cert.Entry) { s.witness.note([]cert.Entry{e}) }
+
+// Land notes that the operator has reached a checkpoint, which holds these slots. Their frames may go after the next.
+func (s *Signer) Land(checkpoint uint64, slots []record.Slot) {
+	s.witness.land(checkpoint, slots)
+	s.dirty, s.trim = true, true
 }
 
 func (w *witness) fill(s *cert.Statement, q *cert.Question) bool {
@@ -54,7 +73,6 @@ func (w *witness) fill(s *cert.Statement, q *cert.Question) bool {
 	return w.roster != 0
 }
 
-// reset starts from a checkpoint that holds all that the operator has endorsed, but for what it will now note.
 func (w *witness) reset(checkpoint uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -69,8 +87,6 @@ func (w *witness) open(roster uint64) {
 	w.roster = roster
 }
 
-func (w *witness) close() { w.open(0) }
-
 // note must see every endorsement before it is sent.
 func (w *witness) note(entries []cert.Entry) {
 	w.mu.Lock()
@@ -83,7 +99,6 @@ func (w *witness) note(entries []cert.Entry) {
 	}
 }
 
-// land notes that the operator has reached a checkpoint, which holds these slots.
 func (w *witness) land(checkpoint uint64, slots []record.Slot) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -1,0 +1,125 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// recentHeaders is how many of a peer's headers are kept, to compare with those that others were shown.
+const recentHeaders = 128
+
+// A peer is what this operator knows of one seat's holder.
+type peer struct {
+	newest *cert.Header
+	recent [recentHeaders]*cert.Header
+
+	barrier     barrier
+	rejoining   bool // it waits to be cleared
+	nextRosters time.Duration
+}
+
+func (p *peer) incarnation() uint64 {
+	if p.newest == nil {
+		return 0
+	}
+	return p.newest.Incarnation()
+}
+
+// Newest returns the newest header seen of a seat, or nil.
+func (m *Membership) Newest(seat int) *cert.Header { return m.peers[seat].newest }
+
+// Headers returns the newest header seen of each operator.
+func (m *Membership) Headers() []*cert.Header {
+	headers := make([]*cert.Header, 0, m.size)
+	for i := range m.peers {
+		if h := m.peers[i].newest; h != nil {
+			headers = append(headers, h)
+		}
+	}
+	return headers
+}
+
+// Incarnations returns the newest that this operator has seen signed, for each seat.
+func (m *Membership) Incarnations() []uint64 {
+	incarnations := make([]uint64, m.size)
+	for seat := range incarnations {
+		incarnations[seat] = m.peers[seat].incarnation()
+	}
+	return incarnations
+}
+
+// Pulse returns the part of a pulse that says where this operator stands.
+func (m *Membership) Pulse() *wire.Pulse {
+	p := &wire.Pulse{Remembers: !m.recovery.lost, Live: m.state == wire.Live, Roster: m.roster, Headers: m.Headers()}
+	if !p.Live {
+		// A restored disk may hold a batch that was never sent, whose number has since been used again. That would convict.
+		p.Headers = slices.DeleteFunc(p.Headers, func(h *cert.Header) bool { return h.Seat == m.self })
+	}
+	return p
+}
+
+// Overtaken returns the headers that came and went since the last call. Some peers must be shown them, or a liar could
+// hide a two-faced batch by following it at once with an honest one.
+func (m *Membership) Overtaken() []*cert.Header {
+	headers := m.overtaken
+	m.overtaken = nil
+	return headers
+}
+
+// HearPulse takes a peer's word on where it stands. The pulse's headers go to HearHeader first.
+func (m *Membership) HearPulse(now time.Duration, seat int, pulse *wire.Pulse) {
+	if p := &m.peers[seat]; pulse.Roster < m.roster && now >= p.nextRosters {
+		p.nextRosters = now + time.Second
+		m.SendRosters(seat, pulse.Roster)
+	}
+	// Under a roster that this operator has yet to learn, some of the headers could not be read.
+	if pulse.Remembers && pulse.Roster <= m.roster && m.state == wire.Starting {
+		m.recovery.answered = m.recovery.answered.With(seat)
+	}
+}
+
+// HearHeader takes a verified header, from its signer or from anyone else.
+func (m *Membership) HearHeader(h *cert.Header) {
+	p := &m.peers[h.Seat]
+	switch seen := p.recent[h.Number%recentHeaders]; {
+	case h.Roster > m.roster || m.cfg.Verifier.Retired(h):
+	case h.Seat == m.self:
+		m.hearOwnHeader(h)
+	case seen != nil && seen.Compare(h) == 0:
+		if seen.Signature != h.Signature {
+			var e cert.Evidence
+			e.A.Header, e.B.Header = seen, h
+			m.Accuse(&e)
+		}
+	default:
+		if seen == nil || seen.Compare(h) < 0 {
+			p.recent[h.Number%recentHeaders] = h
+		}
+		if p.newest == nil || p.newest.Compare(h) < 0 {
+			m.advance(p, h)
+		}
+	}
+}
+
+// advance moves on to a peer's newer header.
+func (m *Membership) advance(p *peer, h *cert.Header) {
+	if h.Incarnation() > p.incarnation() {
+		m.signer.Speak()
+	}
+	if p.newest != nil && len(m.overtaken) < wire.MaxGossip-roster.MaxSeats && !m.Convicted().Has(h.Seat) {
+		m.overtaken = append(m.overtaken, p.newest)
+	}
+	m.Adopt(h)
+	m.unsaved = true
+}
+
+// Adopt makes a header its signer's newest. From outside, it is for the operator's own, once that is durable.
+func (m *Membership) Adopt(h *cert.Header) {
+	p := &m.peers[h.Seat]
+	m.host.Changed(p.newest, h)
+	p.newest = h
+}

@@ -1,0 +1,139 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Standing is where an operator stands. Every frame repeats it, so the newest alone tells.
+type Standing struct {
+	Lost       bool // it knows that it has forgotten something, and has not finished recovering
+	Roster     uint64
+	Sunset     uint64
+	Checkpoint uint64         // slots up to this one have been forgotten, so the ledger must have it
+	Headers    []*cert.Header // the newest seen of each operator
+}
+
+// A Frame is one write to the log.
+type Frame struct {
+	Number      uint64
+	Incarnation uint64
+	Standing
+
+	Batch   *cert.Batch
+	Records []*record.Record
+	Drafts  []*wire.Draft
+	Proofs  []*cert.Quorum
+}
+
+// Code is the binary layout.
+func (f *Frame) Code(c *codec.Codec) {
+	const many = 1 << 24
+	c.Uint64(&f.Number)
+	c.Bool(&f.Lost)
+	c.Uint64(&f.Incarnation)
+	c.Uint64(&f.Roster)
+	c.Uint64(&f.Sunset)
+	c.Uint64(&f.Checkpoint)
+	codec.Pointers(c, &f.Headers, roster.MaxSeats)
+	codec.Optional(&f.Batch, c)
+	codec.Pointers(c, &f.Records, many)
+	codec.Pointers(c, &f.Drafts, many)
+	codec.Pointers(c, &f.Proofs, many)
+}
+
+// Config says whose Signer it is.
+type Config struct {
+	Registry    record.Digest
+	Key         record.PrivateKey
+	Shard, Seat int
+	FS          disk.FS
+	Log         *slog.Logger
+}
+
+// Init records that an operator is starting for the first time. Without it, an empty directory means lost memory.
+func Init(fs disk.FS) error {
+	log, frames, err := wal.Open(fs)
+	if err != nil {
+		return err
+	}
+	if len(frames) > 0 {
+		return errors.Join(errors.New("the directory already holds an operator"), log.Close())
+	}
+	first := &Frame{Number: 1, Standing: Standing{Roster: 1}}
+	return errors.Join(log.Append(codec.Append(nil, first), 1), log.Close())
+}
+
+// Memory is what an operator finds in its log.
+type Memory struct {
+	Standing
+	Frames []Frame // oldest first
+}
+
+// Open reads the log. An empty or damaged one is lost memory.
+func Open(cfg Config) (*Signer, Memory, error) {
+	log, frames, err := readLog(cfg.FS)
+	if errors.Is(err, wal.ErrCorrupt) {
+		cfg.Log.Warn("discarding a damaged log; recovering from the peers", "err", err)
+		if err = wal.Reset(cfg.FS); err == nil {
+			log, frames, err = readLog(cfg.FS)
+		}
+	}
+	if err != nil {
+		return nil, Memory{}, err
+	}
+	last := Frame{Standing: Standing{Lost: true, Roster: 1}}
+	if len(frames) > 0 {
+		last = frames[len(frames)-1]
+	}
+	s := &Signer{cfg: cfg, log: log, incarnation: last.Incarnation, next: Frame{Number: last.Number + 1}, durable: last.Number}
+	for _, h := range last.Headers {
+		if h.Seat == cfg.Seat {
+			s.batches = h.Number
+		}
+	}
+	return s, Memory{last.Standing, frames}, nil
+}
+
+func readLog(fs disk.FS) (*wal.Log, []Frame, error) {
+	log, raw, err := wal.Open(fs)
+	if err != nil {
+		return nil, nil, err
+	}
+	frames := make([]Frame, len(raw))
+	for i := range raw {
+		if err := codec.Decode(raw[i], &frames[i]); err != nil {
+			return nil, nil, errors.Join(fmt.Errorf("the log is of another version of this program: %w", err), log.Close())
+		}
+	}
+	return log, frames, nil
+}
+
+// Close releases the log. No Write may be under way.
+func (s *Signer) Close() error { return s.log.Close() }
+
+// Replay notes that the operator stands by the batch of a frame from before it restarted.
+func (s *Signer) Replay(f *Frame) { s.issued = append(s.issued, issued{f.Number, f.Batch}) }
+
+// Batches returns the batches that a stopped operator's log holds, oldest first.
+func Batches(fs disk.FS) (batches []*cert.Batch, _ error) {
+	log, frames, err := readLog(fs)
+	if err != nil {
+		return nil, err
+	}
+	for i := range frames {
+		if b := frames[i].Batch; b != nil {
+			batches = append(batches, b)
+		}
+	}
+	return batches, log.Close()
+}

@@ -1,0 +1,222 @@
+// Package signer holds an operator's key and its write-ahead log. It is the only package of the core that can sign or
+// store what the operator says, and it keeps two rules on which safety rests:
+//
+//   - a batch is handed out only after the frame that holds it is durable;
+//   - every endorsement is noted for readers' statements before it is handed out.
+//
+// A Signer does no I/O in its caller's turn. Seal returns a Write, which the caller stores beside the core.
+package signer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/record"
+)
+
+// Each batch costs every peer and every client a signature to verify, so a busy operator pauses after each, for longer
+// the larger it was. One that has been idle may sign batchBurst at once: enough for a lone write never to wait.
+const (
+	batchEvery    = 14 * time.Millisecond
+	pausePerEntry = 10 * time.Microsecond
+	longestPause  = 40 * time.Millisecond
+	batchBurst    = 3
+)
+
+// TrimEvery so many frames, the log is trimmed without a new checkpoint: a liar can keep an idle operator writing headers.
+const TrimEvery = 256
+
+// A Signer is one operator's voice in one shard. Only Statement is safe for concurrent use.
+type Signer struct {
+	cfg         Config
+	log         *wal.Log
+	incarnation uint64
+	batches     uint64 // signed in this incarnation
+	announcing  bool   // the next batch is the first of its incarnation
+
+	next    Frame        // being filled
+	entries []cert.Entry // for its batch
+	dirty   bool         // write a frame even if it has no entries
+	speak   bool         // sign a batch even if it has no entries, since the header has changed
+	trim    bool         // drop the frames that are no longer needed, after the next
+
+	writing      bool
+	wroteAt, due time.Duration
+	durable      uint64 // the last frame written
+	buffer       []byte
+	issued       []issued // the batches that the log still needs
+
+	witness witness
+}
+
+type issued struct {
+	frame uint64
+	batch *cert.Batch
+}
+
+// Say adds an entry to the next batch.
+func (s *Signer) Say(e cert.Entry) { s.entries = append(s.entries, e) }
+
+// Unsay takes back the entries that have not been signed yet and are of no more use.
+func (s *Signer) Unsay(useless func(cert.Entry) bool) {
+	s.entries = slices.DeleteFunc(s.entries, useless)
+}
+
+// KeepRecord stores a record in the next frame.
+func (s *Signer) KeepRecord(r *record.Record) { s.next.Records = append(s.next.Records, r) }
+
+// KeepDraft stores a draft in the next frame.
+func (s *Signer) KeepDraft(d *wire.Draft) { s.next.Drafts = append(s.next.Drafts, d) }
+
+// KeepProof stores a proof in the next frame.
+func (s *Signer) KeepProof(q *cert.Quorum) { s.next.Proofs = append(s.next.Proofs, q) }
+
+// Speak asks for a batch even if there are no entries, because its header will say something new.
+func (s *Signer) Speak() { s.speak = true }
+
+// Save asks for a frame even if there is no batch, because the operator's Standing has changed.
+func (s *Signer) Save() { s.dirty = true }
+
+// NextFrame returns the number of the frame that is being filled.
+func (s *Signer) NextFrame() uint64 { return s.next.Number }
+
+// Durable returns the number of the last frame that was stored.
+func (s *Signer) Durable() uint64 { return s.durable }
+
+// Writing reports whether a frame has been sealed and is not yet stored.
+func (s *Signer) Writing() bool { return s.writing }
+
+// SealedAt returns when the last frame was sealed.
+func (s *Signer) SealedAt() time.Duration { return s.wroteAt }
+
+// Incarnation returns the one that the operator signs under.
+func (s *Signer) Incarnation() uint64 { return s.incarnation }
+
+// Reincarnate moves on to a new incarnation, which the next batch announces.
+func (s *Signer) Reincarnate(incarnation uint64) {
+	s.incarnation, s.speak, s.announcing = incarnation, true, true
+}
+
+// Forget drops all that the operator was about to say or had said, and stops its statements.
+func (s *Signer) Forget() {
+	s.Hush()
+	s.next, s.entries, s.issued = Frame{Number: s.next.Number}, nil, nil
+	s.dirty, s.announcing = true, false
+}
+
+// speaks reports whether the next frame has a batch. An operator that is not live signs only its announcement.
+func (s *Signer) speaks(state wire.State) bool {
+	return (len(s.entries) > 0 || s.speak) && (state == wire.Live || state == wire.Recovering && s.announcing)
+}
+
+// Due reports whether there is a frame to seal, and from when.
+func (s *Signer) Due(state wire.State) (at time.Duration, ok bool) {
+	return s.due, !s.writing && (s.dirty || s.speaks(state))
+}
+
+// A File is stored along with a frame, and outlives it.
+type File struct {
+	Name string
+	Data []byte
+}
+
+// A Write is a sealed frame on its way to the disk.
+type Write struct {
+	signer  *Signer
+	frame   Frame
+	header  *cert.Header // nil if the frame has no batch
+	entries []cert.Entry
+	files   []File
+}
+
+// Seal closes the frame that is due. Of the header, the caller fills in what it knows about the other operators.
+func (s *Signer) Seal(now time.Duration, state wire.State, standing Standing, header cert.Header, files []File) *Write {
+	pause := min(batchEvery+time.Duration(len(s.entries))*pausePerEntry, longestPause)
+	s.due = max(s.due, now-(batchBurst-1)*batchEvery) + pause
+	w := &Write{signer: s, frame: s.next, files: files}
+	w.frame.Incarnation, w.frame.Standing = s.incarnation, standing
+	s.next = Frame{Number: s.next.Number + 1}
+	if s.speaks(state) {
+		w.header = s.number(header, standing.Roster)
+		w.entries = s.takeEntries()
+		s.speak = false
+		s.witness.note(w.entries)
+	}
+	s.writing, s.dirty, s.wroteAt = true, false, now
+	return w
+}
+
+// number completes the header of the next batch, but for its root and signature.
+func (s *Signer) number(h cert.Header, roster uint64) *cert.Header {
+	if s.announcing {
+		s.announcing, s.batches = false, 0
+	} else {
+		s.batches++
+	}
+	h.Shard, h.Roster, h.Seat, h.Number = s.cfg.Shard, roster, s.cfg.Seat, s.batches
+	h.Incarnations[h.Seat] = s.incarnation
+	return &h
+}
+
+// takeEntries removes as many entries as a batch holds, and makes room for somewhat more than that.
+func (s *Signer) takeEntries() []cert.Entry {
+	size := min(len(s.entries), cert.MaxEntries)
+	taken, rest := s.entries[:size:size], s.entries[size:]
+	s.entries = append(make([]cert.Entry, 0, size+size/4), rest...)
+	return taken
+}
+
+// Store signs the batch and syncs the frame. It runs beside the core.
+func (w *Write) Store() error {
+	s, f := w.signer, &w.frame
+	if w.header != nil {
+		f.Batch = cert.NewBatch(s.cfg.Registry, s.cfg.Key, *w.header, w.entries)
+		f.Headers = slices.DeleteFunc(f.Headers, func(h *cert.Header) bool { return h.Seat == s.cfg.Seat })
+		f.Headers = append(f.Headers, f.Batch.Header)
+	}
+	for _, file := range w.files {
+		if err := disk.WriteFile(s.cfg.FS, file.Name, file.Data); err != nil {
+			return err
+		}
+	}
+	s.buffer = codec.Append(s.buffer[:0], f)
+	return s.log.Append(s.buffer, f.Number)
+}
+
+// Stored takes back a Write that Store has made durable, and returns its frame, whose batch may now be sent.
+func (s *Signer) Stored(w *Write) *Frame {
+	s.writing, s.durable = false, w.frame.Number
+	s.trim = s.trim || s.durable%TrimEvery == 0
+	return &w.frame
+}
+
+// Issue notes that a live operator stands by a frame's batch. From then on it gives statements under that roster.
+func (s *Signer) Issue(f *Frame) {
+	s.issued = append(s.issued, issued{f.Number, f.Batch})
+	s.witness.open(f.Roster)
+}
+
+// Issued returns the batches of the frames from one on, for a peer that may have missed them.
+func (s *Signer) Issued(from uint64) (batches []*cert.Batch) {
+	for _, i := range s.issued {
+		if i.frame >= from {
+			batches = append(batches, i.batch)
+		}
+	}
+	return batches
+}
+
+// TrimDue reports whether Trim is worth calling.
+func (s *Signer) TrimDue() bool { return s.trim }
+
+// Trim gives up the frames before floor, and returns the work of deleting them.
+func (s *Signer) Trim(floor uint64) func() error {
+	s.trim = false
+	s.issued = slices.DeleteFunc(s.issued, func(i issued) bool { return i.frame < floor })
+	return func() error { return s.log.Trim(floor) }
+}
