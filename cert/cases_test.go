@@ -149,7 +149,11 @@ func (w *world) recordVectors() (vectors []vector) {
 		add("the name "+name, malformed, nil, named(name), alice)
 	}
 	padded := bytes.Replace(claim.Bytes(), []byte(".ark\x01"), []byte(".ark\x81\x00"), 1)
+	two := func(at int) []byte { return slices.Replace(slices.Clone(claim.Bytes()), at, at+1, 2) }
 	return append(vectors,
+		vector{Type: "record", Name: "format 2", Verdict: unsupported, Bytes: two(0)},
+		vector{Type: "record", Name: "a key of algorithm 2", Verdict: unsupported, Bytes: two(bytes.Index(claim.Bytes(), claim.Owner.Keys[0][:]) - 1)},
+		vector{Type: "record", Name: "a signature of algorithm 2", Verdict: unsupported, Bytes: two(len(claim.Bytes()) - 65)},
 		vector{Type: "record", Name: "signed for another registry", Verdict: invalid, Bytes: forge(record.Digest{1}, claim.Content, alice)},
 		vector{Type: "record", Name: "a version that is not minimal", Verdict: malformed, Bytes: padded},
 		vector{Type: "record", Name: "a trailing byte", Verdict: malformed, Bytes: append(slices.Clone(claim.Bytes()), 0)})

@@ -51,6 +51,7 @@ func (b *hexBytes) UnmarshalText(text []byte) (err error) {
 const (
 	ok            = "ok"
 	malformed     = "malformed"
+	unsupported   = "unsupported"
 	invalid       = "invalid"
 	notFresh      = "not-fresh"
 	unknownRoster = "unknown-roster"
@@ -88,7 +89,9 @@ func (vec *vector) judge(v *Verifier) (verdict string, value uint64) {
 		}
 	case "record":
 		r, bad := record.Parse(vec.Bytes)
-		if bad != nil {
+		if errors.Is(bad, record.ErrUnsupported) {
+			return unsupported, 0
+		} else if bad != nil {
 			return malformed, 0
 		}
 		previous, _ := record.Parse(vec.Previous)

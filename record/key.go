@@ -85,5 +85,8 @@ func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 // UnmarshalText reads 64 hexadecimal digits.
 func (k *PublicKey) UnmarshalText(text []byte) error { return unhex(k[:], text) }
 
-// Code is the binary layout.
-func (k *PublicKey) Code(c *codec.Codec) { c.Fixed(k[:]) }
+// Code is the binary layout: the algorithm, then the key.
+func (k *PublicKey) Code(c *codec.Codec) {
+	codeAlgorithm(c)
+	c.Fixed(k[:])
+}

@@ -11,6 +11,7 @@ package record
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,7 +30,7 @@ const (
 	MaxSize = 64 << 10
 )
 
-// The ways in which a record can be wrong, besides ErrBadName.
+// The ways in which a record can be wrong, besides ErrBadName and ErrUnsupported.
 var (
 	ErrMalformed    = codec.ErrMalformed
 	ErrTooLarge     = errors.New("record too large")
@@ -76,6 +77,7 @@ type Content struct {
 
 // Code is the binary layout.
 func (t *Content) Code(c *codec.Codec) {
+	codeConstant(c, "record format", Format)
 	c.String(&t.Name, 255)
 	c.Uint64(&t.Version)
 	if t.Version > 1 {
@@ -160,6 +162,7 @@ type Share struct {
 // Code is the binary layout.
 func (s *Share) Code(c *codec.Codec) {
 	codec.Uint(c, &s.Key, MaxRosterKeys-1)
+	codeAlgorithm(c)
 	c.Fixed(s.Signature[:])
 }
 
@@ -201,6 +204,29 @@ func (r *Record) parse(raw []byte) error {
 	}
 	r.raw, r.digest, r.name = raw, Sum(raw), HashName(r.Name)
 	return r.check()
+}
+
+// SlotOf reads only the slot of an encoded record, which is much quicker than Parse. It is for records that are known to
+// be certified.
+func SlotOf(raw []byte) (Slot, error) {
+	format, n := binary.Uvarint(raw)
+	if n <= 0 {
+		return Slot{}, ErrMalformed
+	}
+	if format != Format {
+		return Slot{}, fmt.Errorf("record format %d is %w", format, ErrUnsupported)
+	}
+	raw = raw[n:]
+	length, n := binary.Uvarint(raw)
+	if n <= 0 || length > uint64(len(raw)-n) {
+		return Slot{}, ErrMalformed
+	}
+	name, rest := raw[n:][:length], raw[n:][length:]
+	version, n := binary.Uvarint(rest)
+	if n <= 0 {
+		return Slot{}, ErrMalformed
+	}
+	return Slot{HashName(string(name)), version}, nil
 }
 
 // Sum returns the digest of an encoded record.

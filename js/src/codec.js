@@ -6,7 +6,7 @@ import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from '@noble/hashes/
 
 export { bytesToHex as hex, hexToBytes as unhex, concatBytes as concat, utf8ToBytes as utf8 };
 
-/** Why something does not prove what it claims to. `verdict` is malformed, invalid, not-fresh, retired or unknown-roster. */
+/** Why something does not prove what it claims to. `verdict` is malformed, unsupported, invalid, not-fresh, retired or unknown-roster. */
 export class ProofError extends Error {
   constructor(verdict, message) {
     super(message);
@@ -88,6 +88,17 @@ class Reader {
 
   digest() {
     return bytesToHex(this.fixed(32));
+  }
+
+  /** Reads a number that says how to read what follows it. Only number 1 exists of each. */
+  known(what) {
+    const found = this.int();
+    need(found === 1, `${what} ${found} is not known to this version of the software`, 'unsupported');
+  }
+
+  key() {
+    this.known('key algorithm');
+    return this.digest();
   }
 
   bytes(limit) {

@@ -39,18 +39,25 @@ export const hashName = (name) => hash(tag('ark/name'), utf8(name));
 export const shardOf = (nameHash, shards) => parseInt(nameHash.slice(-8), 16) % shards;
 
 function content(r) {
+  r.known('record format');
   const name = r.text(255);
   const version = r.int();
   const prev = version > 1 ? r.digest() : null;
-  const owner = { threshold: r.int(2 ** 31 - 1), keys: r.list(255, () => r.digest()) };
+  const owner = { threshold: r.int(2 ** 31 - 1), keys: r.list(255, () => r.key()) };
   return { name, version, prev, owner, data: r.bytes(65536) };
+}
+
+function share(r) {
+  const key = r.int(15);
+  r.known('key algorithm');
+  return { key, signature: r.fixed(64) };
 }
 
 /** Decodes a record and checks its form, but not its signatures. */
 export function parseRecord(bytes) {
   const record = decode(bytes, (r) => ({
     ...r.keeping(content),
-    shares: r.list(16, () => ({ key: r.int(15), signature: r.fixed(64) })),
+    shares: r.list(16, share),
   }));
   const { name, version, data, shares, owner: { threshold, keys } } = record;
   wellFormed(bytes.length <= 65536 && version >= 1, 'a record is too large, or has version 0');

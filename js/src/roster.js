@@ -7,7 +7,7 @@ export const liarsAmong = (seats) => Math.floor((seats - 1) / 3);
 
 export const quorumOf = (seats) => seats - liarsAmong(seats);
 
-const operator = (r) => ({ name: r.text(64), country: r.text(8), key: r.digest(), addrs: r.list(64, () => r.text(255)) });
+const operator = (r) => ({ name: r.text(64), country: r.text(8), key: r.key(), addrs: r.list(64, () => r.text(255)) });
 
 export function parseRoster(record) {
   const { label, operators } = decode(record.data, (r) => ({ label: r.text(255), operators: r.list(16, operator) }));
@@ -32,9 +32,10 @@ export function successor(current, record) {
 
 function firstRecord({ label, operators }) {
   const text = (s) => encodeBytes(utf8(s));
-  const data = concat(text(label), encodeList(operators, (o) => concat(text(o.name), text(o.country), unhex(o.key), encodeList(o.addrs, text))));
-  const owner = concat(encodeInt(quorumOf(operators.length)), encodeList(operators, (o) => unhex(o.offline_key)));
-  return parseRecord(concat(text(ROSTER), encodeInt(1), owner, encodeBytes(data), encodeInt(0)));
+  const key = (digits) => concat(encodeInt(1), unhex(digits));
+  const data = concat(text(label), encodeList(operators, (o) => concat(text(o.name), text(o.country), key(o.key), encodeList(o.addrs, text))));
+  const owner = concat(encodeInt(quorumOf(operators.length)), encodeList(operators, (o) => key(o.offline_key)));
+  return parseRecord(concat(encodeInt(1), text(ROSTER), encodeInt(1), owner, encodeBytes(data), encodeInt(0)));
 }
 
 /** Reads a genesis file, already parsed as JSON, and checks it against its own id. */

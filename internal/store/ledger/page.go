@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/ark-registry/ark/cert"
@@ -93,12 +94,12 @@ func eachRow(rows []byte, offset int64, visit func(row, place) error) error {
 // those who certified the page.
 func appendEntries(buf []tree.Entry, rows []byte, offset int64) ([]tree.Entry, error) {
 	err := eachRow(rows, offset, func(r row, at place) error {
-		name, rest, ok := cutBytes(r.raw)
-		version, n := binary.Uvarint(rest)
-		if !ok || n <= 0 {
+		slot, err := record.SlotOf(r.raw)
+		if errors.Is(err, record.ErrUnsupported) {
+			return err
+		} else if err != nil {
 			return errRow
 		}
-		slot := record.Slot{Name: record.HashName(string(name)), Version: version}
 		buf = append(buf, tree.Entry{Leaf: cert.Leaf{Slot: slot, Digest: record.Sum(r.raw)}, Place: at})
 		return nil
 	})

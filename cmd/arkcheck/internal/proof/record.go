@@ -54,6 +54,13 @@ func (r *reader) digest() Digest            { return Digest(r.take(32)) }
 func (r *reader) bytes(limit uint64) []byte { return r.take(r.int(limit)) }
 func (r *reader) done() bool                { return !r.bad && len(r.rest) == 0 }
 
+// one reads a format or an algorithm, of which only number 1 exists.
+func (r *reader) one() {
+	if r.number() != 1 {
+		r.bad = true
+	}
+}
+
 // since returns what has been read since rest was mark.
 func (r *reader) since(mark []byte) []byte { return mark[:len(mark)-len(r.rest)] }
 
@@ -123,18 +130,22 @@ type share struct {
 // ParseRecord decodes a record.
 func ParseRecord(raw []byte) (*Record, error) {
 	r := &reader{rest: raw}
+	r.one() // the format
 	rec := &Record{Name: string(r.bytes(255)), Version: r.number(), Digest: hash([]byte("ark/digest\x00"), raw)}
 	if rec.Version > 1 {
 		rec.Prev = r.digest()
 	}
 	rec.threshold = int(r.int(16))
 	for range r.int(16) {
+		r.one() // the algorithm
 		rec.keys = append(rec.keys, r.take(32))
 	}
 	r.bytes(65536)
 	rec.content = r.since(raw)
 	for range r.int(16) {
-		rec.shares = append(rec.shares, share{int(r.int(15)), r.take(64)})
+		key := int(r.int(15))
+		r.one() // the algorithm
+		rec.shares = append(rec.shares, share{key, r.take(64)})
 	}
 	if !r.done() || rec.Version == 0 {
 		return nil, errMalformed

@@ -1,0 +1,31 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ark-registry/ark/internal/codec"
+)
+
+const (
+	// Format is the version of the layout of records, and the first byte of each. It is signed with the rest.
+	Format = 1
+
+	// algorithmEd25519 comes before every key and every owner's signature, so that a later algorithm can have other sizes.
+	algorithmEd25519 = 1
+)
+
+// ErrUnsupported is wrapped by the error for a format or an algorithm that this program does not know. The input may be
+// perfectly good, so it must be neither trusted nor thrown away.
+var ErrUnsupported = errors.New("not known to this version of the software")
+
+// codeConstant codes a number that says how to read what follows it, and of which this program knows just one value.
+func codeConstant(c *codec.Codec, what string, known uint64) {
+	found := known
+	c.Uint64(&found)
+	if found != known {
+		c.Fail(fmt.Errorf("%s %d is %w", what, found, ErrUnsupported))
+	}
+}
+
+func codeAlgorithm(c *codec.Codec) { codeConstant(c, "key algorithm", algorithmEd25519) }
