@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"time"
 
@@ -26,8 +25,6 @@ import (
 
 const (
 	connectTimeout = time.Minute
-	// lead is the time for signing the first claims, and for the farthest operators' connections to open.
-	lead = time.Second
 	// Progress tells of the second that ended this long ago, most of whose operations have ended too.
 	progressLag = 2 * time.Second
 )
@@ -145,7 +142,7 @@ func (r *run) connect(ctx context.Context, matrix *wan.Matrix) (err error) {
 	if err := r.load.Connect(connecting); err != nil {
 		return fmt.Errorf("connecting to the operators: %w", err)
 	}
-	wait := lead
+	wait := r.load.Lead()
 	if !r.StartAt.IsZero() {
 		if wait = time.Until(r.StartAt); wait < 0 {
 			return fmt.Errorf("ready %v after the time to start: choose a later one", -wait.Round(time.Millisecond))
@@ -235,6 +232,7 @@ func (r *run) conclude(ctx context.Context) {
 	}
 	r.tell("waiting for the last outcomes")
 	r.problem(r.load.Drain(ctx))
+	r.load.Disperse()
 	r.report.AddPeriods(r.load.Recorder.Periods())
 	r.report.PeakRSS.Load = report.PeakRSS()
 	r.tell("comparing roots, and looking up every name that was written")
@@ -245,7 +243,7 @@ func (r *run) conclude(ctx context.Context) {
 	} else {
 		r.compareRoots(r.askRoots(ctx))
 	}
-	r.load.Sweep(ctx)
+	r.report.FinalLookups = r.load.Sweep(ctx)
 	r.examineEvidence(ctx)
 	if r.cluster != nil {
 		r.cluster.Stop() // so that every liar's claim is in
@@ -263,18 +261,13 @@ func (r *run) describe() {
 	out.Shards, out.Mirrors, out.Hardware = r.Genesis.Roster.Shards(), len(r.Genesis.Mirrors), []string{report.Hardware()}
 	out.Violations, out.Examples = r.checker.Violations()
 	out.Counts.Add(r.load.Counts())
-	liars := liar.OwnerKey(r.Genesis).Public()
-	for name, slot := range r.checker.Slots() {
-		if slot.Imported || !r.load.Tallies(name) {
-			continue
-		}
-		if slot.Round >= 0 {
-			out.DecidingRound[strconv.Itoa(slot.Round)]++
-		} else {
-			out.Counts["slots_seen_without_a_round"]++
-		}
-		if slot.Owner == liars {
-			out.WonByLiars++
-		}
+	out.Notes = append(out.Notes, r.load.Notes()...)
+	if victims := len(r.workload.Victims()); r.workload.HasBehaviour("freeze") && victims < workload.Victims {
+		out.Notes = append(out.Notes, fmt.Sprintf("the liars freeze only preloaded names, and there were %d", victims))
 	}
+	for kind, count := range r.checker.Kinds() {
+		out.Kinds[kind] = uint64(count)
+	}
+	out.Clients = r.workload.Clients
+	r.load.Tally(out, liar.OwnerKey(r.Genesis).Public())
 }

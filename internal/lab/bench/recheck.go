@@ -70,7 +70,7 @@ func readHistory(path string) ([]check.Op, error) {
 func lookUpAgain(ctx context.Context, checker *check.Checker, genesis *roster.Genesis) (answered int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	l, err := load.New(ctx, load.Config{Workload: &workload.Workload{}, Genesis: genesis, Network: wan.New(nil, genesis), Part: load.Part{Count: 1}, Checker: checker})
+	l, err := load.New(ctx, load.Config{Workload: &workload.Workload{Clients: int(workload.Operators)}, Genesis: genesis, Network: wan.New(nil, genesis), Part: load.Part{Count: 1}, Checker: checker})
 	if err != nil {
 		return 0, err
 	}
@@ -79,6 +79,6 @@ func lookUpAgain(ctx context.Context, checker *check.Checker, genesis *roster.Ge
 	if err := l.Connect(connecting); err != nil {
 		return 0, fmt.Errorf("connecting to the operators: %w", err)
 	}
-	l.Sweep(ctx)
-	return int(l.Counts()["final_lookups"]), ctx.Err()
+	final := l.Sweep(ctx)
+	return int(final.Answered), ctx.Err()
 }

@@ -3,27 +3,22 @@
 package load
 
 import (
-	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/lab/workload"
-	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -39,6 +34,10 @@ const (
 	tick = time.Millisecond
 	// An operation sent this late is counted, to show when the generator is itself the bottleneck.
 	late = 50 * time.Millisecond
+	// raceSenders does not depend on the machine, since all parts must draw the same times for the races.
+	raceSenders = 8
+	// maxLaunched bounds the claims that one sender has made ready. Beyond it, prepared claims get less forewarning.
+	maxLaunched = 1 << 17
 )
 
 // A Part is one of several load generators that share a workload.
@@ -69,11 +68,15 @@ type Load struct {
 	Recorder *report.Recorder
 
 	id        record.Digest
-	clients   []*client.Client
-	rogue     *rogue
+	places    []int        // the cities that the network lets this part have clients in
+	cities    []*city      // those of them that have long-lived clients
+	hosts     atomic.Int64 // numbers the addresses that have been given out
+	sockets   sockets
 	names     names
 	start     time.Time
-	presigned map[claimant]presigned
+	presigned []presigned // by phase
+	// unsaved holds the claimant's key for each uncontested name whose claim did not end as saved.
+	unsaved sync.Map
 
 	inFlight atomic.Int64
 	late     atomic.Uint64
@@ -81,77 +84,17 @@ type Load struct {
 	counts   report.Counts
 }
 
-// New returns a generator with its clients, one for each of its cities, or for each mirror if there are more. They close
-// when ctx ends.
+// New returns a generator with its long-lived clients. They close when ctx ends.
 func New(ctx context.Context, cfg Config) (*Load, error) {
-	l := &Load{Config: cfg, id: cfg.Genesis.ID(), counts: report.Counts{}, start: time.Now()}
+	l := &Load{Config: cfg, id: cfg.Genesis.ID(), places: cfg.Network.Cities(), counts: report.Counts{}, start: time.Now()}
 	l.Recorder = report.NewRecorder(len(cfg.Workload.Phases), cfg.Workload.Duration()+2*writePatience)
+	l.sockets.limit = socketLimit()
 	l.names.owners = map[int]*owner{}
-	cities := int(cfg.Genesis.Roster.Size())
-	places := max(cities, len(cfg.Genesis.Mirrors), cfg.Part.Count)
-	for place := cfg.Part.Index; place < places; place += cfg.Part.Count {
-		city, genesis := place*cities/places, *cfg.Genesis
-		genesis.Mirrors = nil
-		mirrors, dial := l.mirrorsFor(city, place*len(cfg.Genesis.Mirrors)/places), l.Network.Dialer(wan.Host{Kind: wan.Client, City: city, Number: 1 + place})
-		if cfg.OneMirror {
-			dial = only(mirrors[0], dial)
-		}
-		c, err := client.Dial(ctx, client.Config{Genesis: &genesis, Mirrors: mirrors, Dial: dial})
-		if err != nil {
-			return nil, err
-		}
-		context.AfterFunc(ctx, func() { c.Close() })
-		l.clients = append(l.clients, c)
-	}
-	if slices.ContainsFunc(cfg.Workload.Phases, func(p workload.Phase) bool { return p.AbandonShare+p.DoubleSignShare+p.GarbageShare > 0 }) {
-		l.rogue = newRogue(ctx, cfg.Genesis, l.Network.Dialer(wan.Host{Kind: wan.Client, City: cfg.Part.Index * cities / places}))
+	l.presigned = make([]presigned, len(cfg.Workload.Phases))
+	if err := l.populate(ctx); err != nil {
+		return nil, err
 	}
 	return l, nil
-}
-
-func only(allowed string, dial transport.DialFunc) transport.DialFunc {
-	return func(ctx context.Context, addr string) (net.Conn, error) {
-		if addr != allowed {
-			return nil, errors.New("not this client's mirror")
-		}
-		return dial(ctx, addr)
-	}
-}
-
-// mirrorsFor returns the three standalone mirrors nearest to a city. Among equals, first comes first.
-func (l *Load) mirrorsFor(city, first int) (addrs []string) {
-	var order []int
-	for i := range l.Genesis.Mirrors {
-		order = append(order, (first+i)%len(l.Genesis.Mirrors))
-	}
-	distance := func(mirror int) time.Duration { return l.Network.RoundTrip(city, wan.MirrorCity(l.Genesis, mirror)) }
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })
-	for _, mirror := range order[:min(len(order), 3)] {
-		addrs = append(addrs, l.Genesis.Mirrors[mirror])
-	}
-	return addrs
-}
-
-// Client returns one of the generator's clients.
-func (l *Load) Client() *client.Client { return l.clients[0] }
-
-// Connect opens the connections for writes and lookups in every shard, as an owner does before revealing a name.
-func (l *Load) Connect(ctx context.Context) error {
-	var group errgroup.Group
-	for _, c := range l.clients {
-		group.Go(func() (err error) {
-			if !l.OneMirror {
-				err = c.Connect(ctx)
-			}
-			var lookups sync.WaitGroup
-			for i := range 8 * l.Genesis.Roster.Shards() {
-				lookups.Go(func() { c.Lookup(ctx, workload.Name(absentPrefix, i)) })
-			}
-			lookups.Wait()
-			return err
-		})
-	}
-	return group.Wait()
 }
 
 func (l *Load) now() time.Duration { return max(1, time.Since(l.start)) }
@@ -171,41 +114,54 @@ func (l *Load) Counts() (counts report.Counts) {
 	return counts
 }
 
+// Notes says where the generator, and not the registry, limited the run.
+func (l *Load) Notes() (notes []string) {
+	if denied := l.sockets.denied.Load(); denied > 0 {
+		notes = append(notes, fmt.Sprintf("THE GENERATOR FAILED %d connections and one-shot operations, having only %d sockets: "+
+			"raise ulimit -n, lower --scale, or use --part", denied, l.sockets.limit))
+	}
+	return notes
+}
+
 // A sender is one goroutine's share of a stream of operations.
 type sender struct {
 	*Load
-	ctx    context.Context
-	index  int // among the stream's senders
-	phase  int
-	rates  *workload.Phase
-	random *rand.Rand
-	zipf   workload.Zipf
-	due    time.Duration // of the operation at hand
+	ctx      context.Context
+	index    int // among the stream's senders
+	phase    int
+	rates    *workload.Phase
+	random   *rand.Rand
+	zipf     workload.Zipf
+	due      time.Duration // of the operation at hand
+	launched chan []*write // for a stream of claims, those that wait to be due
 }
 
-// wait returns when the operation at hand is due. What comes before it is done ahead of time.
-func (s *sender) wait() {
-	early := s.due - time.Since(s.start)
-	for ; early > 0 && s.ctx.Err() == nil; early = s.due - time.Since(s.start) {
+// sleepUntil returns at a time of the run, and says by how much it has passed.
+func (l *Load) sleepUntil(ctx context.Context, at time.Duration) (overdue time.Duration) {
+	early := at - time.Since(l.start)
+	for ; early > 0 && ctx.Err() == nil; early = at - time.Since(l.start) {
 		time.Sleep(min(max(early, tick), 100*tick))
 	}
-	if early < -late {
-		s.late.Add(1)
+	return -early
+}
+
+// waitFor returns when an operation is due, and counts it if it is late already.
+func (l *Load) waitFor(ctx context.Context, due time.Duration) {
+	overdue := l.sleepUntil(ctx, due)
+	if overdue > late {
+		l.late.Add(1)
 	}
 }
 
-func (s *sender) ticket(class report.Class) report.Ticket {
-	return report.Ticket{Class: class, Phase: s.phase, Due: s.due}
-}
+func (s *sender) anyCity() int { return s.random.IntN(len(s.cities)) }
 
-func (s *sender) anyClient() int { return s.random.IntN(len(s.clients)) }
-
-// A stream is one kind of operation, evenly spaced over each phase.
+// A stream is one kind of operation, whose arrivals in each phase are Poisson.
 type stream struct {
 	senders int
 	count   func(*workload.Phase) int
 	send    func(s *sender, i int)
-	shared  bool // every part does some of every operation
+	claims  bool // its operations go through launch
+	shared  bool // every part does some of every operation, at the same time
 }
 
 func during(p *workload.Phase, rate float64) int { return int(math.Round(rate * float64(p.Seconds))) }
@@ -216,23 +172,47 @@ func (l *Load) Run(ctx context.Context, start time.Time) {
 	some := min(max(runtime.GOMAXPROCS(0)/4, 2), 6)
 	var senders sync.WaitGroup
 	for kind, st := range []stream{
-		// A sender of lookups keeps to one client, so that a client that is busy holds up no other city.
-		{len(l.clients) * (1 + some/(len(l.clients)+1)), func(p *workload.Phase) int { return during(p, p.Lookups) }, (*sender).lookup, false},
-		{some, func(p *workload.Phase) int { return during(p, p.FreshClaims) }, (*sender).claim, false},
-		{2 * some, races, (*sender).race, true},
-		{1, func(p *workload.Phase) int { return during(p, p.Updates) }, (*sender).update, false},
-		{1, func(p *workload.Phase) int { return during(p, p.Transfers) }, (*sender).transfer, false},
+		// A sender of lookups keeps to one city, so that a client that is busy holds up no other city.
+		{senders: len(l.cities) * (1 + some/(len(l.cities)+1)), count: func(p *workload.Phase) int { return during(p, p.Lookups) }, send: (*sender).lookup},
+		{senders: some, count: func(p *workload.Phase) int { return during(p, p.FreshClaims) }, send: (*sender).claim, claims: true},
+		{senders: raceSenders, count: races, send: (*sender).race, claims: true, shared: true},
+		{senders: 1, count: func(p *workload.Phase) int { return during(p, p.Updates) }, send: (*sender).update},
+		{senders: 1, count: func(p *workload.Phase) int { return during(p, p.Transfers) }, send: (*sender).transfer},
 	} {
 		for index := range st.senders {
-			seed := rand.NewPCG(uint64(l.Workload.Seed), uint64(l.Part.Index<<16|kind<<12|index))
-			senders.Go(func() { (&sender{Load: l, ctx: ctx, index: index, random: rand.New(seed)}).run(st) })
+			s := &sender{Load: l, ctx: ctx, index: index, random: l.generator(choices, l.Part.Index, kind, index)}
+			timing := l.generator(times, l.Part.Index, kind, index)
+			if st.shared {
+				timing = l.generator(times, 0, kind, index)
+			}
+			if st.claims {
+				s.launched = make(chan []*write, maxLaunched)
+				senders.Go(func() { l.beginOnTime(ctx, s.launched) })
+			}
+			senders.Go(func() { s.run(st, timing) })
 		}
 	}
 	senders.Wait()
-	(&sender{Load: l, ctx: ctx, due: l.Workload.Duration()}).wait()
+	l.sleepUntil(ctx, l.Workload.Duration())
 }
 
-func (s *sender) run(st stream) {
+// A sender draws its times and its other choices from separate generators, so that parts can agree on the times of races.
+const (
+	times = iota
+	choices
+)
+
+func (l *Load) generator(use, part, stream, sender int) *rand.Rand {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], uint64(l.Workload.Seed))
+	binary.BigEndian.PutUint64(seed[8:], uint64(use)<<48|uint64(part)<<16|uint64(stream)<<12|uint64(sender))
+	return rand.New(rand.NewChaCha8(seed))
+}
+
+func (s *sender) run(st stream, timing *rand.Rand) {
+	if st.claims {
+		defer close(s.launched)
+	}
 	first, step := s.index*s.Part.Count+s.Part.Index, st.senders*s.Part.Count
 	if st.shared {
 		first, step = s.index, st.senders
@@ -240,12 +220,13 @@ func (s *sender) run(st stream) {
 	var began time.Duration
 	for s.phase = range s.Workload.Phases {
 		s.rates, s.zipf = &s.Workload.Phases[s.phase], workload.Zipf{}
-		length, count := s.rates.Seconds.Duration(), st.count(s.rates)
+		count := st.count(s.rates)
+		schedule := arrivals{random: timing, last: began, end: began + s.rates.Seconds.Duration(), left: (count - first + step - 1) / step}
 		for i := first; i < count && s.ctx.Err() == nil; i += step {
-			s.due = began + time.Duration(float64(length)*float64(i)/float64(count))
+			s.due = schedule.next()
 			st.send(s, i)
 		}
-		began += length
+		began = schedule.end
 	}
 }
 
@@ -267,9 +248,14 @@ func (l *Load) admit() bool {
 	if l.inFlight.Add(1) <= maxInFlight {
 		return true
 	}
-	l.inFlight.Add(-1)
-	l.count("never_sent")
+	l.neverSent()
 	return false
+}
+
+// neverSent gives back the room of an operation that the generator could not send.
+func (l *Load) neverSent() {
+	l.count("never_sent")
+	l.inFlight.Add(-1)
 }
 
 // retry calls again after a pause, if an owner or a reader would. It reports whether it will.

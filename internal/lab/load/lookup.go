@@ -26,7 +26,7 @@ const (
 // A read is one fresh lookup, with its retries.
 type read struct {
 	*Load
-	client *client.Client
+	caller caller
 	name   string
 	ticket report.Ticket
 	began  time.Duration
@@ -36,33 +36,55 @@ type read struct {
 }
 
 func (s *sender) lookup(int) {
-	s.wait()
-	r := &read{Load: s.Load, client: s.clients[s.index%len(s.clients)], name: s.nameToRead(), ticket: s.ticket(report.Lookup)}
-	if s.Recorder.Offer(r.ticket); s.admit() {
-		r.began = s.now()
-		r.send()
+	s.waitFor(s.ctx, s.due)
+	r := &read{Load: s.Load, caller: s.caller(s.index, s.rates.OneShotLookupShare)}
+	r.ticket = r.caller.ticket(report.Lookup, s.phase, s.due)
+	r.name, r.ticket.Victim = s.nameToRead()
+	s.Recorder.Offer(r.ticket)
+	admitted := s.admit()
+	if !admitted {
+		return
 	}
+	r.began = s.now()
+	if r.caller.oneShot {
+		go r.arriveAndSend()
+		return
+	}
+	r.send()
 }
 
-func (s *sender) nameToRead() string {
+func (r *read) arriveAndSend() {
+	arrived := r.arrive(&r.caller)
+	if !arrived {
+		r.neverSent()
+		return
+	}
+	r.send()
+}
+
+func (s *sender) nameToRead() (name string, victim bool) {
 	claimed := s.names.claimedCount()
 	switch {
 	case s.random.Float64() < s.rates.AbsentShare || s.Workload.PreloadNames+claimed == 0:
-		return workload.Name(absentPrefix, s.random.IntN(1<<40))
+		return workload.Name(absentPrefix, s.random.IntN(1<<40)), false
 	case claimed > 0 && s.random.Float64() < recentShare:
-		return s.nameAt(s.Workload.PreloadNames + claimed - 1 - s.random.IntN(min(claimed, recentNames)))
+		return s.nameAt(s.Workload.PreloadNames + claimed - 1 - s.random.IntN(min(claimed, recentNames))), false
 	}
-	return s.nameAt(s.rank(s.rates.LookupZipf))
+	rank := s.rank(s.rates.LookupZipf)
+	return s.nameAt(rank), s.isVictim(rank)
 }
 
-// consult makes a lookup that is in no class, and hands on its outcome.
-func (l *Load) consult(c int, name string, then func(check.Op)) {
+// consult has a city's first client make a lookup that is in no class, and hands on its outcome.
+func (l *Load) consult(c *city, name string, then func(check.Op)) {
 	l.inFlight.Add(1)
 	now := l.now()
-	(&read{Load: l, client: l.clients[c], name: name, ticket: report.Ticket{Due: now}, began: now, then: then}).send()
+	r := &read{Load: l, caller: caller{city: c.number, client: c.clients[0]}, name: name, ticket: report.Ticket{Due: now}, began: now, then: then}
+	r.send()
 }
 
-func (r *read) send() { r.client.LookupAsync(r.name, r.start.Add(r.ticket.Due+lookupPatience), r.done) }
+func (r *read) send() {
+	r.caller.client.LookupAsync(r.name, r.start.Add(r.ticket.Due+lookupPatience), r.done)
+}
 
 func (r *read) done(result *client.Result, err error) {
 	if err != nil {
@@ -72,6 +94,7 @@ func (r *read) done(result *client.Result, err error) {
 		r.failed("lookups", err)
 	}
 	defer r.inFlight.Add(-1)
+	r.caller.leave()
 	op := check.Op{Op: check.Lookup, Name: r.name, Start: r.began, End: r.now(), Outcome: check.Refused}
 	if err == nil {
 		if op.Got(result.Record); !result.Fresh {
@@ -102,48 +125,47 @@ func (l *Load) untouched(name string, r *record.Record) bool {
 	return r.Version == 1 && r.Name == name && l.Workload.IsPreloaded(name) && bytes.Equal(r.Data, l.Workload.AppendData(buf[:0], name, 0))
 }
 
-// Sweep ends a run with a fresh lookup of every name that was written. Refusals get two more rounds, and a round is
-// cut short if the registry has answered nothing at all for a while.
-func (l *Load) Sweep(ctx context.Context) {
+// Sweep ends a run with a fresh lookup of every name that was written. Refusals get two more rounds, each through another
+// city, and a round is cut short if the registry has answered nothing at all for a while.
+func (l *Load) Sweep(ctx context.Context) report.FinalLookups {
 	const rounds = 3
-	names := l.Checker.Written()
-	for round := 1; round <= rounds && len(names) > 0; round++ {
-		refused := l.sweep(ctx, names)
-		names = names[:0]
-		for _, op := range refused {
-			if names = append(names, op.Name); round == rounds {
-				l.Checker.Final(&op)
-			}
-		}
+	written := l.Checker.Written()
+	pending := written
+	for round := 0; round < rounds && len(pending) > 0; round++ {
+		pending = l.sweep(ctx, round, pending)
 	}
+	for _, name := range pending {
+		l.Checker.Final(&check.Op{Op: check.Lookup, Name: name, Outcome: check.Refused})
+	}
+	wrong, _ := l.Checker.Violations(check.LostWrite)
+	return report.FinalLookups{Answered: uint64(len(written) - len(pending)), Wrong: uint64(wrong), Refused: uint64(len(pending))}
 }
 
-func (l *Load) sweep(ctx context.Context, names []string) (refused []check.Op) {
+func (l *Load) sweep(ctx context.Context, round int, names []string) (refused []string) {
 	var mu sync.Mutex
 	answered := l.now()
 	window := make(chan struct{}, sweepWindow)
-	for i, name := range names {
+	for _, name := range names {
 		window <- struct{}{}
 		mu.Lock()
 		hopeless := ctx.Err() != nil || len(refused) > 0 && l.now()-answered > lookupPatience
 		if hopeless {
-			refused = append(refused, check.Op{Op: check.Lookup, Name: name, Outcome: check.Refused})
+			refused = append(refused, name)
 			<-window
 		}
 		if mu.Unlock(); hopeless {
 			continue
 		}
-		l.consult(i%len(l.clients), name, func(op check.Op) {
+		l.consult(l.cities[(int(record.HashName(name)[31])+round)%len(l.cities)], name, func(op check.Op) {
 			defer func() { <-window }()
 			mu.Lock()
 			defer mu.Unlock()
 			if op.Outcome == check.Refused {
-				refused = append(refused, op)
+				refused = append(refused, name)
 				return
 			}
 			answered = op.End
 			l.Checker.Final(&op)
-			l.count("final_lookups")
 		})
 	}
 	for range sweepWindow {

@@ -3,6 +3,7 @@ package load
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/report"
@@ -27,9 +28,16 @@ type owner struct {
 
 // A change is an update or a transfer that has been drawn.
 type change struct {
-	client   int
+	caller   caller
+	victim   bool // the name is one that the liars try to freeze
 	manner   manner
 	transfer bool
+}
+
+func (c *change) ticket(phase int, due time.Duration) report.Ticket {
+	t := c.caller.ticket(report.Update, phase, due)
+	t.Victim = c.victim
+	return t
 }
 
 // names is the popularity ranking: the preloaded names, then those won during the run.
@@ -58,6 +66,9 @@ func (l *Load) nameAt(rank int) string {
 	return l.names.claimed[rank-l.Workload.PreloadNames].name
 }
 
+// isVictim reports whether the name of a rank is among workload.Victims.
+func (l *Load) isVictim(rank int) bool { return rank < min(workload.Victims, l.Workload.PreloadNames) }
+
 // rank draws from the ranking, which must not be empty.
 func (s *sender) rank(exponent float64) int {
 	if n := s.Workload.PreloadNames + s.names.claimedCount(); n != s.zipf.Len() {
@@ -72,15 +83,16 @@ func (s *sender) transfer(int) { s.change(true) }
 // change gives a write to a name's owner. One write may wait behind the owner's last; a further one goes to another name,
 // so that a steep ranking does not lower the rate.
 func (s *sender) change(transfer bool) {
-	s.wait()
-	c := &change{s.anyClient(), s.manner(), transfer}
+	s.waitFor(s.ctx, s.due)
+	m := s.manner()
+	c := &change{caller: s.writer(s.anyCity(), m), manner: m, transfer: transfer}
 	for try := 0; try < 2*draws && s.Workload.PreloadNames+s.names.claimedCount() > 0; try++ {
 		rank := s.rank(s.rates.WriteZipf)
 		if try >= draws {
 			rank = s.random.IntN(s.zipf.Len())
 		}
 		if o, taken := s.hand(rank, c); o != nil {
-			s.write(o, c, s.ticket(report.Update))
+			s.write(o, c, c.ticket(s.phase, s.due))
 			return
 		} else if taken {
 			return
@@ -102,6 +114,7 @@ func (l *Load) hand(rank int, c *change) (idle *owner, taken bool) {
 		o = &owner{name: workload.PreloadName(rank), unsure: l.Shared}
 		l.names.owners[rank] = o
 	}
+	c.victim = l.isVictim(rank)
 	switch {
 	case !o.busy:
 		o.busy = true
@@ -116,7 +129,7 @@ func (l *Load) hand(rank int, c *change) (idle *owner, taken bool) {
 // write starts the change of an owner that is marked busy.
 func (l *Load) write(o *owner, c *change, ticket report.Ticket) {
 	if o.unsure {
-		l.consult(c.client, o.name, func(op check.Op) {
+		l.consult(l.cityNear(c.caller.city), o.name, func(op check.Op) {
 			if l.Checker.Add(&op); op.Record != nil && l.adopt(o, op.Record) {
 				l.later(o, c)
 				return
@@ -140,7 +153,11 @@ func (l *Load) write(o *owner, c *change, ticket report.Ticket) {
 	}
 	content := record.Content{Name: o.name, Version: o.version + 1, Prev: o.digest, Owner: record.Sole(heir.Public())}
 	content.Data = l.Workload.AppendData(nil, o.name, content.Version)
-	l.prepare(c.client, c.manner, content, key, func(won *record.Record) {
+	w := &write{Load: l, caller: c.caller, manner: c.manner, record: workload.Sign(l.id, content, key), ticket: ticket}
+	if c.manner == doubleSigning {
+		w.twin = l.twinOf(content, key)
+	}
+	w.settled = func(won *record.Record) {
 		switch {
 		case won != nil && won.Owner.Equal(content.Owner):
 			if o.version, o.digest = won.Version, won.Digest(); c.transfer {
@@ -150,7 +167,8 @@ func (l *Load) write(o *owner, c *change, ticket report.Ticket) {
 			o.unsure = true
 		}
 		l.release(o)
-	}).begin(ticket)
+	}
+	w.begin()
 }
 
 // adopt brings an owner up to date with its name's record, and reports whether it has the key.
@@ -177,7 +195,7 @@ func (l *Load) release(o *owner) {
 
 // later schedules, as of now, a write that had to wait. It signs in a goroutine of its own, as the caller must not block.
 func (l *Load) later(o *owner, c *change) {
-	ticket := report.Ticket{Class: report.Update, Due: l.now()}
+	ticket := c.ticket(0, l.now())
 	for rest := ticket.Due; ticket.Phase < len(l.Workload.Phases)-1; ticket.Phase++ {
 		if rest -= l.Workload.Phases[ticket.Phase].Seconds.Duration(); rest < 0 {
 			break

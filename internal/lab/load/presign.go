@@ -1,9 +1,6 @@
 package load
 
 import (
-	"fmt"
-
-	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/record"
 )
@@ -11,53 +8,63 @@ import (
 // maxPresigned bounds the claims signed before the run. The rest are signed shortly before they are due.
 const maxPresigned = 2 << 20
 
-type claimant struct {
-	name   record.NameHash
-	holder uint64
-}
-
-type presigned struct {
+// A signedClaim is all that is costly to make of a claim. It holds no pointer, so millions cost the collector nothing.
+type signedClaim struct {
+	secret    uint64 // an uncontested claim's name is made from it
 	key       record.PublicKey
 	signature record.Signature
 }
 
-func (l *Load) freshName(phase, i int) string {
-	return workload.Name(fmt.Sprintf("new-%s-%d-", l.Tag, phase), i)
+// presigned holds the first claims of one phase, in the order in which they are numbered.
+type presigned struct{ fresh, contested []signedClaim }
+
+func (l *Load) signClaim(name string, holder uint64) signedClaim {
+	key := l.Workload.Key(name, holder)
+	content := l.claimContent(name, holder, key.Public())
+	return signedClaim{key: key.Public(), signature: key.Sign(content.Message(l.id))}
 }
 
-func (l *Load) contestedName(phase, i int) string {
-	return workload.Name(fmt.Sprintf("%s%s-%d-", workload.RacePrefix, l.Tag, phase), i)
+func (l *Load) signFresh() signedClaim {
+	secret := newSecret()
+	signed := l.signClaim(freshName(secret), 0)
+	signed.secret = secret
+	return signed
 }
 
-func (l *Load) claimContent(name string, holder uint64, key record.PublicKey) record.Content {
-	return record.Content{Name: name, Version: 1, Owner: record.Sole(key), Data: l.Workload.AppendData(nil, name, holder)}
+func (l *Load) signContested(phase, i int) signedClaim {
+	return l.signClaim(l.claimant(phase, i))
 }
 
 // Presign makes the claimants' keys and signatures, as real ones would before a landrush, and on machines of their own.
 func (l *Load) Presign() {
-	type claim struct {
-		name   string
-		holder uint64
-		presigned
+	room := maxPresigned
+	take := func(wanted int) []signedClaim {
+		n := min(wanted, room)
+		room -= n
+		return make([]signedClaim, n)
 	}
-	var claims []claim
 	for phase := range l.Workload.Phases {
 		p := &l.Workload.Phases[phase]
-		for i := 0; i < during(p, p.FreshClaims) && len(claims) < maxPresigned; i++ {
-			claims = append(claims, claim{name: l.freshName(phase, i)})
-		}
-		for i := 0; i < during(p, p.ContestedClaims) && len(claims) < maxPresigned; i++ {
-			claims = append(claims, claim{name: l.contestedName(phase, i/claimants(p)), holder: uint64(i%claimants(p)) << 32})
-		}
+		fresh := take(during(p, p.FreshClaims))
+		contested := take(during(p, p.ContestedClaims))
+		parallel.For(len(fresh), true, func(i int) { fresh[i] = l.signFresh() })
+		parallel.For(len(contested), true, func(i int) { contested[i] = l.signContested(phase, i) })
+		l.presigned[phase] = presigned{fresh, contested}
 	}
-	parallel.For(len(claims), true, func(i int) {
-		c := &claims[i]
-		key := l.Workload.Key(c.name, c.holder)
-		content := l.claimContent(c.name, c.holder, key.Public())
-		c.presigned = presigned{key.Public(), key.Sign(content.Message(l.id))}
-	})
-	l.presigned = make(map[claimant]presigned, len(claims))
-	for _, c := range claims {
-		l.presigned[claimant{record.HashName(c.name), c.holder}] = c.presigned
+}
+
+// freshClaim returns the i-th uncontested claim of a phase.
+func (l *Load) freshClaim(phase, i int) signedClaim {
+	if ready := l.presigned[phase].fresh; i < len(ready) {
+		return ready[i]
 	}
+	return l.signFresh()
+}
+
+// contestedClaim returns the i-th contested claim of a phase.
+func (l *Load) contestedClaim(phase, i int) signedClaim {
+	if ready := l.presigned[phase].contested; i < len(ready) {
+		return ready[i]
+	}
+	return l.signContested(phase, i)
 }

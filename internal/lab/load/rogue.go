@@ -13,24 +13,25 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// maxDying bounds the connections that are open only to be dropped.
-const maxDying = 256
+// maxDying bounds a rogue's connections that are open only to be dropped.
+const maxDying = 32
 
 // A rogue sends what the client library will not: garbage, and records for only some operators. It reads no replies.
 type rogue struct {
-	ctx    context.Context
-	roster *roster.Roster
-	dialer transport.Dialer
-	conns  [][roster.MaxSeats]atomic.Pointer[transport.Conn] // by shard and seat
-	dying  chan struct{}
+	ctx     context.Context
+	roster  *roster.Roster
+	dialer  transport.Dialer
+	newHost func() transport.DialFunc                         // gives each client that is about to die an address of its own
+	conns   [][roster.MaxSeats]atomic.Pointer[transport.Conn] // by shard and seat
+	dying   chan struct{}
 }
 
-func newRogue(ctx context.Context, genesis *roster.Genesis, tcp transport.DialFunc) *rogue {
-	r := &rogue{ctx: ctx, roster: genesis.Roster, dialer: transport.Dialer{Registry: genesis.ID(), TCP: tcp}, dying: make(chan struct{}, maxDying)}
+func newRogue(ctx context.Context, genesis *roster.Genesis, newHost func() transport.DialFunc) *rogue {
+	r := &rogue{ctx: ctx, roster: genesis.Roster, dialer: transport.Dialer{Registry: genesis.ID(), TCP: newHost()}, newHost: newHost, dying: make(chan struct{}, maxDying)}
 	r.conns = make([][roster.MaxSeats]atomic.Pointer[transport.Conn], r.roster.Shards())
 	for shard := range r.conns {
 		for seat := range r.roster.Operators {
-			go transport.Redial(ctx, func(context.Context) (transport.Conn, error) { return r.dial(shard, seat) }, func(conn transport.Conn) {
+			go transport.Redial(ctx, func(context.Context) (transport.Conn, error) { return r.dial(r.dialer, shard, seat) }, func(conn transport.Conn) {
 				r.conns[shard][seat].Store(&conn)
 				for {
 					if _, err := conn.Recv(); err != nil {
@@ -43,9 +44,9 @@ func newRogue(ctx context.Context, genesis *roster.Genesis, tcp transport.DialFu
 	return r
 }
 
-func (r *rogue) dial(shard, seat int) (transport.Conn, error) {
+func (r *rogue) dial(from transport.Dialer, shard, seat int) (transport.Conn, error) {
 	o := r.roster.Operators[seat]
-	return r.dialer.Dial(r.ctx, o.Addrs[shard], shard, o.Key)
+	return from.Dial(r.ctx, o.Addrs[shard], shard, o.Key)
 }
 
 func (r *rogue) shard(rec *record.Record) int { return rec.Slot().Name.Shard(r.roster.Shards()) }
@@ -65,19 +66,20 @@ func (r *rogue) split(a, b *record.Record) {
 
 // abandon connects to fewer operators than a quorum, sends the record, and hangs up.
 func (r *rogue) abandon(rec *record.Record) {
+	from := transport.Dialer{Registry: r.dialer.Registry, TCP: r.newHost()}
 	for _, seat := range rand.Perm(len(r.roster.Operators))[:1+rand.IntN(r.roster.Size().Quorum()-1)] {
 		select {
 		case r.dying <- struct{}{}:
-			go r.sendAndDie(seat, rec)
+			go r.sendAndDie(from, seat, rec)
 		default:
 			r.send(r.shard(rec), seat, rec.Bytes())
 		}
 	}
 }
 
-func (r *rogue) sendAndDie(seat int, rec *record.Record) {
+func (r *rogue) sendAndDie(from transport.Dialer, seat int, rec *record.Record) {
 	defer func() { <-r.dying }()
-	if conn, err := r.dial(r.shard(rec), seat); err == nil {
+	if conn, err := r.dial(from, r.shard(rec), seat); err == nil {
 		conn.Send(&wire.Submit{Records: [][]byte{rec.Bytes()}})
 		time.Sleep(20 * time.Millisecond) // Send only queues
 		conn.Close()

@@ -1,10 +1,10 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/client"
@@ -39,7 +39,7 @@ func (s *sender) manner() manner {
 // A write is one signed record on its way to an outcome, with its retries.
 type write struct {
 	*Load
-	client int
+	caller caller
 	manner manner
 	record *record.Record
 	twin   *record.Record // the other record of an owner who signs twice
@@ -47,107 +47,86 @@ type write struct {
 	began  time.Duration
 	tries  int
 	unsure bool // some try may have been carried through
+	// preparing is what a prepared one-shot claimant does in advance. It ends no later than when the claim is due.
+	preparing sync.WaitGroup
 	// settled is called last, with the slot's certified record, or nil if the owner does not know it.
 	settled func(*record.Record)
 }
 
-// prepare signs what the owner will send.
-func (l *Load) prepare(c int, m manner, content record.Content, key record.PrivateKey, settled func(*record.Record)) *write {
-	w := &write{Load: l, client: c, manner: m, record: workload.Sign(l.id, content, key), settled: settled}
-	if m == doubleSigning {
-		w.client = 0 // in the rogue's city, so that neither record has a head start
-		content.Data = append([]byte(";"), content.Data[min(1, len(content.Data)):]...)
-		if len(content.Data) > 0 && string(content.Data) == string(w.record.Data) {
-			content.Data[0] = '\n'
-		}
-		w.twin = workload.Sign(l.id, content, key)
+// writer draws who does a write. An owner who misbehaves needs its city's rogue, and so is never a one-shot client.
+func (s *sender) writer(turn int, m manner) caller {
+	if m != properly {
+		return s.caller(turn, 0)
 	}
-	return w
+	return s.caller(turn, s.rates.OneShotWriteShare)
 }
 
-func (s *sender) prepareClaim(c int, name string, holder uint64) *write {
-	l, m := s.Load, s.manner()
-	var content record.Content
-	settled := func(won *record.Record) {
-		if won != nil && won.Owner.Equal(content.Owner) {
-			l.names.add(owner{name: name, version: 1, digest: won.Digest(), holder: holder})
-		}
+// twinOf signs a second record for the same slot, with other data.
+func (l *Load) twinOf(content record.Content, key record.PrivateKey) *record.Record {
+	first := content.Data
+	content.Data = append([]byte(";"), first[min(1, len(first)):]...)
+	if bytes.Equal(content.Data, first) {
+		content.Data[0] = '\n'
 	}
-	if ready, ok := l.presigned[claimant{record.HashName(name), holder}]; ok && m != doubleSigning {
-		content = l.claimContent(name, holder, ready.key)
-		signed, _ := content.With([]record.Share{{Signature: ready.signature}}) // it was well formed when it was signed
-		return &write{Load: l, client: c, manner: m, record: signed, settled: settled}
-	}
-	key := l.Workload.Key(name, holder)
-	content = l.claimContent(name, holder, key.Public())
-	return l.prepare(c, m, content, key, settled)
+	return workload.Sign(l.id, content, key)
 }
 
-func (s *sender) claim(i int) {
-	w := s.prepareClaim(s.anyClient(), s.freshName(s.phase, i), 0)
-	s.wait()
-	w.begin(s.ticket(report.ClaimUncontested))
-}
+// rogue is in the owner's own city, so that neither record of an owner who signs twice has a head start.
+func (w *write) rogue() *rogue { return w.cityNear(w.caller.city).rogue }
 
-func claimants(p *workload.Phase) int { return max(p.ClaimantsPerName, 1) }
-
-func races(p *workload.Phase) int {
-	return (during(p, p.ContestedClaims) + claimants(p) - 1) / claimants(p)
-}
-
-// race starts this part's claimants of one name together, each in the next city.
-func (s *sender) race(i int) {
-	name := s.contestedName(s.phase, i)
-	first, c := i*claimants(s.rates), s.anyClient()
-	var writes []*write
-	for k := first; k < min(first+claimants(s.rates), during(s.rates, s.rates.ContestedClaims)); k++ {
-		if s.Part.owns(k) {
-			writes = append(writes, s.prepareClaim((c+len(writes))%len(s.clients), name, uint64(k-first)<<32))
-		}
-	}
-	s.wait()
-	for _, w := range writes {
-		w.begin(s.ticket(report.ClaimLost))
-	}
-}
-
-// Tallies reports whether this part is the one that counts how a name was decided.
-func (l *Load) Tallies(name string) bool {
-	rest, contested := strings.CutPrefix(strings.TrimSuffix(name, record.Suffix), workload.RacePrefix+l.Tag+"-")
-	var phase, i int
-	if _, err := fmt.Sscanf(rest, "%d-%d", &phase, &i); !contested || err != nil {
-		return true
-	}
-	return l.Part.owns(i * claimants(&l.Workload.Phases[phase]))
-}
-
-func (w *write) begin(ticket report.Ticket) {
-	w.ticket, w.began = ticket, w.now()
+// begin starts the write, whose clock has run since it was due.
+func (w *write) begin() {
+	w.began = w.now()
 	name := w.record.Name
-	if w.manner == garbling {
+	switch w.manner {
+	case garbling:
 		w.count("garbage")
 		w.Checker.Submitted(name)
-		w.rogue.garble(w.record)
+		w.rogue().garble(w.record)
 		w.settled(nil)
 		return
-	}
-	w.Checker.Submitted(name, check.Digest(w.record.Digest()))
-	if w.manner == abandoning {
+	case abandoning:
 		w.count("abandoned")
-		w.rogue.abandon(w.record)
+		w.Checker.Submitted(name, check.Digest(w.record.Digest()))
+		w.rogue().abandon(w.record)
 		w.log(w.op(w.record, check.Unknown))
 		w.settled(nil)
 		return
 	}
-	if w.Recorder.Offer(ticket); !w.admit() {
+	w.Recorder.Offer(w.ticket)
+	if w.caller.oneShot {
+		// A one-shot write may have connected already, and the sockets bound how many there are.
+		w.inFlight.Add(1)
+		go w.arriveAndSubmit()
+		return
+	}
+	admitted := w.admit()
+	if !admitted {
 		w.settled(nil)
 		return
 	}
+	w.submit()
+}
+
+func (w *write) arriveAndSubmit() {
+	w.preparing.Wait()
+	arrived := w.arrive(&w.caller)
+	if !arrived {
+		w.settled(nil)
+		w.neverSent()
+		return
+	}
+	w.submit()
+}
+
+// submit makes the first try.
+func (w *write) submit() {
+	w.Checker.Submitted(w.record.Name, check.Digest(w.record.Digest()))
 	if w.twin != nil {
 		w.count("double_signed")
-		w.Checker.Submitted(name, check.Digest(w.twin.Digest()))
+		w.Checker.Submitted(w.record.Name, check.Digest(w.twin.Digest()))
 		w.unsure = true
-		w.rogue.split(w.record, w.twin)
+		w.rogue().split(w.record, w.twin)
 	}
 	w.send()
 }
@@ -162,7 +141,7 @@ func (w *write) log(op *check.Op) {
 }
 
 func (w *write) send() {
-	w.clients[w.client].SubmitAsync(w.record, w.start.Add(w.ticket.Due+writePatience), w.done)
+	w.caller.client.SubmitAsync(w.record, w.start.Add(w.ticket.Due+writePatience), w.done)
 }
 
 func (w *write) done(outcome *client.Outcome, err error) {
@@ -174,6 +153,7 @@ func (w *write) done(outcome *client.Outcome, err error) {
 		}
 	}
 	defer w.inFlight.Add(-1)
+	w.caller.leave()
 	for _, r := range []*record.Record{w.record, w.twin} {
 		if r != nil {
 			w.conclude(r, outcome)

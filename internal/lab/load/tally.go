@@ -1,0 +1,51 @@
+package load
+
+import (
+	"strconv"
+
+	"github.com/ark-registry/ark/internal/lab/check"
+	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/record"
+)
+
+// Tally adds to a report how each slot was decided, and for whom. The report must already have its phases. Tally goes by
+// all that the checker has seen, so after Sweep it also counts the thefts that their victims never heard of.
+func (l *Load) Tally(out *report.Report, gang record.PublicKey) {
+	for name, slot := range l.Checker.Slots() {
+		phase, race, contested := l.raceOf(name)
+		// Every part sees a race's outcome, and the part of its first claimant counts it.
+		if slot.Imported || contested && !l.Part.owns(race*claimants(&l.Workload.Phases[phase])) {
+			continue
+		}
+		if slot.Round >= 0 {
+			out.DecidingRound[strconv.Itoa(slot.Round)]++
+		} else {
+			out.Counts["slots_seen_without_a_round"]++
+		}
+		if slot.Owner == gang {
+			out.WonByLiars++
+		}
+		switch {
+		case slot.Version != 1:
+		case contested:
+			out.Phases[phase].Races.Total++
+			if slot.Owner == gang || l.wonByFriend(name, slot) {
+				out.Phases[phase].Races.WonByGang++
+			}
+		case l.stolen(name, slot):
+			out.Stolen++
+		}
+	}
+}
+
+// wonByFriend reports whether a race went to the liars' friend. They have one only if they mean to rig races.
+func (l *Load) wonByFriend(name string, slot check.Slot) bool {
+	return l.Workload.HasBehaviour("rig") && slot.Owner == l.Workload.Key(name, workload.Friend).Public()
+}
+
+// stolen reports whether an uncontested name went to any key but its claimant's. Only the gang can have learnt the name.
+func (l *Load) stolen(name string, slot check.Slot) bool {
+	claimant, unsaved := l.unsaved.Load(name)
+	return unsaved && claimant != slot.Owner
+}
