@@ -5,8 +5,10 @@
 // record is the newest. A server that lies, drags or stays silent is left for another. Shards and changes to the roster
 // are handled here and do not show.
 //
-// Errors say what may have happened. After a [RefusedError] nothing has changed. After [ErrOutcomeUnknown] the record may
-// be saved, now or later, and the same call can safely be made again.
+// A nil error means that the write is yours, and any other error says what may have happened. After a [LostError] another
+// record has the place. After a [RefusedError] nothing has changed. After [ErrOutcomeUnknown] the record may be saved,
+// now or later, and the same call can safely be made again. An edit names the version that it was made from, so of two
+// edits of one version only one is saved.
 //
 // One Client should be shared by a whole program: requests made at about the same time share messages and signatures.
 package client
@@ -39,6 +41,9 @@ type Config struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// MaxPending bounds the lookups, and separately the writes, under way in one shard. The default is 65,536.
 	MaxPending int
+	// BeforeSend, if set, is shown each record that Claim, Set, Transfer, Release or Save is about to send. A program that
+	// stores the record can give it to Save after a crash, and so learn what became of it. An error refuses the write.
+	BeforeSend func(*record.Record) error
 }
 
 // A Client is safe for concurrent use.
@@ -46,8 +51,11 @@ type Client struct {
 	verifier   *cert.Verifier
 	dialer     transport.Dialer
 	maxPending int
+	beforeSend func(*record.Record) error
 	shards     []*shard
 	lastID     atomic.Uint64
+	// historyBytes is what the walks through names' histories hold at the moment, up to maxHistoryBytes.
+	historyBytes atomic.Int64
 
 	mu      sync.Mutex // orders spawn and Close
 	ctx     context.Context
@@ -75,6 +83,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		verifier:   cert.NewVerifier(cfg.Genesis),
 		dialer:     transport.Dialer{Registry: cfg.Genesis.ID(), TCP: cfg.Dial},
 		maxPending: cmp.Or(cfg.MaxPending, 1<<16),
+		beforeSend: cfg.BeforeSend,
 	}
 	if err := c.verifier.Follow(cfg.RosterChanges...); err != nil {
 		return nil, err
@@ -114,12 +123,15 @@ func (c *Client) shardOf(name record.NameHash) *shard {
 	return sh
 }
 
-func (c *Client) spawn(f func()) {
+// spawn runs f in a goroutine that Close waits for. It reports false, and runs nothing, once the Client is closed.
+func (c *Client) spawn(f func()) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ctx.Err() == nil {
-		c.running.Go(f)
+	if c.ctx.Err() != nil {
+		return false
 	}
+	c.running.Go(f)
+	return true
 }
 
 // Connect opens the connections of every shard ahead of use, and waits until each is ready for writes.

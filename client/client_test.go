@@ -42,19 +42,23 @@ func claim(cluster *inproc.Cluster, name string, key record.PrivateKey) *record.
 }
 
 // expect returns a check of a write's outcome, whose certificate must convince a stranger.
-func expect(t *testing.T, cluster *inproc.Cluster, saved bool, version uint64) func(*client.Outcome, error) *client.Outcome {
-	return func(o *client.Outcome, err error) *client.Outcome {
+func expect(t *testing.T, cluster *inproc.Cluster, saved bool, version uint64) func(*client.Outcome, error) *record.Record {
+	return func(o *client.Outcome, err error) *record.Record {
 		t.Helper()
-		if err != nil {
+		var certified *cert.Certified
+		switch lost, _ := errors.AsType[*client.LostError](err); {
+		case err == nil:
+			certified = o.Certified
+		case lost != nil && o == nil:
+			certified = lost.Certified
+		default:
 			t.Fatal(err)
 		}
-		if o.Saved != saved || o.Certified.Record.Version != version {
-			t.Fatalf("saved %t at version %d, want %t at %d", o.Saved, o.Certified.Record.Version, saved, version)
+		if (err == nil) != saved || certified.Record.Version != version {
+			t.Fatalf("saved %t at version %d, want %t at %d", err == nil, certified.Record.Version, saved, version)
 		}
-		if err := cert.NewVerifier(cluster.Genesis).Certified(o.Certified); err != nil {
-			t.Fatal(err)
-		}
-		return o
+		check(t, cert.NewVerifier(cluster.Genesis).Certified(certified))
+		return certified.Record
 	}
 }
 
@@ -99,11 +103,12 @@ func tapped(choose func(inproc.Server) tap) func(*inproc.Cluster, inproc.Server)
 func TestEveryStepOfANamesLifeCanBeRunTwice(t *testing.T) {
 	ctx, cluster, c := start(t, inproc.Options{Shards: 2, Mirrors: 1})
 	for _, name := range []string{"one.ark", "two.ark", "three.ark"} {
+		newest := func() *record.Record { return must(c.Lookup(ctx, name)).Record }
 		for i, step := range []func() (*client.Outcome, error){
 			func() (*client.Outcome, error) { return c.Claim(ctx, name, sole(alice), []byte("a"), alice) },
-			func() (*client.Outcome, error) { return c.Set(ctx, name, []byte("b"), alice) },
-			func() (*client.Outcome, error) { return c.Transfer(ctx, name, sole(bob), alice) },
-			func() (*client.Outcome, error) { return c.Release(ctx, name, bob) },
+			func() (*client.Outcome, error) { return c.Set(ctx, newest(), []byte("b"), alice) },
+			func() (*client.Outcome, error) { return c.Transfer(ctx, newest(), sole(bob), alice) },
+			func() (*client.Outcome, error) { return c.Release(ctx, newest(), bob) },
 			// The same bytes as version 1, whose old certificate must not pass for this claim's.
 			func() (*client.Outcome, error) { return c.Claim(ctx, name, sole(alice), []byte("a"), alice) },
 		} {
@@ -111,36 +116,37 @@ func TestEveryStepOfANamesLifeCanBeRunTwice(t *testing.T) {
 			expect(t, cluster, true, uint64(i+1))(step())
 		}
 		expect(t, cluster, false, 5)(c.Claim(ctx, name, sole(bob), nil, bob))
-		_, err := c.Set(ctx, name, []byte("a"), bob)
+		_, err := c.Set(ctx, newest(), []byte("a"), bob)
 		wantRefused(t, err, record.ErrBadSignature)
 		if history := must(c.History(ctx, name)); len(history) != 5 || history[0].Version != 1 {
 			t.Fatalf("%d versions", len(history))
 		}
 		// A slot that the name has left behind still has its own outcome.
-		if late := expect(t, cluster, false, 1)(c.Submit(ctx, claim(cluster, name, bob))); !late.Certified.Record.Owner.Equal(sole(alice)) {
+		if late := expect(t, cluster, false, 1)(c.Submit(ctx, claim(cluster, name, bob))); !late.Owner.Equal(sole(alice)) {
 			t.Fatal("version 1 has another owner now")
 		}
 	}
-	_, err := c.Set(ctx, "unclaimed.ark", nil, alice)
+	_, err := c.Set(ctx, must(c.Lookup(ctx, "unclaimed.ark")).Record, nil, alice)
 	wantRefused(t, err, client.ErrNotClaimed)
 }
 
 func TestClaimantsAllSeeOneWinner(t *testing.T) {
 	ctx, cluster, c := start(t, inproc.Options{})
 	clients, outcomes := []*client.Client{c, cluster.Client(), cluster.Client()}, make([]*client.Outcome, 90)
+	errs := make([]error, len(outcomes))
 	var claims sync.WaitGroup
 	for i := range outcomes {
 		claims.Go(func() {
-			outcomes[i] = must(clients[i%3].Submit(ctx, claim(cluster, "prize.ark", record.GenerateKey())))
+			outcomes[i], errs[i] = clients[i%3].Submit(ctx, claim(cluster, "prize.ark", record.GenerateKey()))
 		})
 	}
 	claims.Wait()
 	winner, saved := must(c.Lookup(ctx, "prize.ark")).Record.Digest(), 0
-	for _, o := range outcomes {
-		if expect(t, cluster, o.Saved, 1)(o, nil).Saved {
+	for i, err := range errs {
+		if err == nil {
 			saved++
 		}
-		if o.Certified.Record.Digest() != winner {
+		if expect(t, cluster, err == nil, 1)(outcomes[i], err).Digest() != winner {
 			t.Fatal("two winners")
 		}
 	}
@@ -298,7 +304,7 @@ func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
 	}
 	cluster.Restart(0, 1)
 	check(t, cluster.AwaitLive(ctx))
-	expect(t, cluster, true, 2)(c.Set(ctx, "a.ark", []byte("back"), alice))
+	expect(t, cluster, true, 2)(c.Set(ctx, must(c.Lookup(ctx, "a.ark")).Record, []byte("back"), alice))
 }
 
 func TestABadMirrorIsLeft(t *testing.T) {
@@ -390,7 +396,8 @@ func TestALateServerIsNotAskedTwiceAndItsAnswerCounts(t *testing.T) {
 			in: func(_ transport.Conn, m wire.Message) wire.Message {
 				mu.Lock()
 				defer mu.Unlock()
-				if _, ok := m.(*wire.Ask); ok && holding.Load() {
+				// A race's slower copies of the first lookup may arrive at any time, so only asks for the second count.
+				if ask, ok := m.(*wire.Ask); ok && slices.Contains(ask.Names, record.HashName("b.ark")) {
 					asked[s]++
 				}
 				return m
@@ -409,6 +416,9 @@ func TestALateServerIsNotAskedTwiceAndItsAnswerCounts(t *testing.T) {
 	must(c.Lookup(ctx, "b.ark"))
 	mu.Lock()
 	defer mu.Unlock()
+	if len(asked) == 0 {
+		t.Fatal("no ask was counted")
+	}
 	for s, n := range asked {
 		if n > 1 {
 			t.Errorf("%+v was asked %d times", s, n)
@@ -453,16 +463,14 @@ func TestClientsAndMirrorsFollowTheRoster(t *testing.T) {
 	first, signers := cluster.Genesis.Roster, slices.Clone(cluster.OfflineKeys)
 	change := must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, signers...))
 	for range 2 {
-		if o := must(c.ChangeRoster(ctx, change)); !o.Saved {
-			t.Fatal("the change lost")
-		}
+		must(c.ChangeRoster(ctx, change))
 	}
 	cluster.Restart(3)
 	check(t, cluster.AwaitLive(ctx))
 	cluster.Stop(0) // from here on nothing works without the newcomer
 	for i, c := range []*client.Client{bystander, cluster.Client()} {
 		for _, name := range names {
-			if o := must(c.Set(ctx, name, []byte{byte(i)}, alice)); !o.Saved || c.Verifier().Roster().Version() != 2 {
+			if o := must(c.Set(ctx, must(c.Lookup(ctx, name)).Record, []byte{byte(i)}, alice)); o.Unchanged || c.Verifier().Roster().Version() != 2 {
 				t.Fatalf("%+v", o)
 			}
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -24,16 +25,20 @@ type contest struct {
 
 	askedAt time.Time
 	resends int
-	walking bool // the name has moved on, and its history is being fetched
 }
 
-// An endorsement is verified. It has the record's body if the operator sent that along.
+// An endorsement is verified. It has the record's body if the operator sent that along. Both are copies, since
+// a part of a message would keep all of it in memory.
 type endorsement struct {
-	*cert.Signed
+	cert.Signed
 	body *record.Record
 }
 
-func (c *contest) hear(e endorsement) {
+func (c *contest) hear(signed *cert.Signed, body *record.Record) {
+	e := endorsement{Signed: *signed}
+	if body != nil && body.Slot() == c.slot {
+		e.body, _ = record.Parse(bytes.Clone(body.Bytes())) // it has been parsed once already
+	}
 	oldest, held := -1, 0
 	for i, h := range c.heard {
 		if h.Header.Seat != e.Header.Seat {
@@ -61,7 +66,8 @@ func (c *contest) certify(entry *cert.Entry, v *cert.Verifier) *cert.Certified {
 	var seats roster.Set
 	var headers [roster.MaxSeats]*cert.Header
 	var members [roster.MaxSeats]*cert.Member
-	for _, h := range c.heard {
+	for i := range c.heard {
+		h := &c.heard[i]
 		if seat := h.Header.Seat; h.Entry == *entry && !v.Retired(h.Header) {
 			seats, headers[seat], members[seat] = seats.With(seat), h.Header, &h.Member
 		}
@@ -87,7 +93,7 @@ func (c *contest) body(digest record.Digest) *record.Record {
 		}
 	}
 	for _, h := range c.heard {
-		if h.body != nil && h.body.Digest() == digest && h.body.Slot() == c.slot {
+		if h.body != nil && h.body.Digest() == digest {
 			return h.body
 		}
 	}
@@ -121,9 +127,10 @@ func (ws *writes) receipt(s *server, m *wire.Receipt) error {
 	ws.locked(func(then *after) {
 		for _, e := range wanted {
 			if c := ws.contests[e.Slot]; c != nil {
-				c.hear(endorsement{e, bodies[e.Digest]})
+				c.hear(e, bodies[e.Digest])
 				if certified := c.certify(&e.Entry, ws.verifier); certified != nil {
-					ws.settle(certified, true, then)
+					ws.usual += (min(time.Since(c.writes[0].began), longestResend) - ws.usual) / 16
+					ws.settle(c.slot, certified, then)
 				}
 			}
 		}
@@ -142,39 +149,18 @@ func (ws *writes) outcome(m *wire.Outcome) error {
 	if err := ws.verifier.Certified(m.Certified); err != nil {
 		return err
 	}
-	ws.locked(func(then *after) {
-		if shown == m.Slot {
-			ws.settle(m.Certified, false, then)
-		} else if !c.walking {
-			c.walking = true
-			ws.spawn(func() { ws.walk(c, *m.Certified) })
-		}
-	})
+	ws.locked(func(then *after) { ws.settle(m.Slot, m.Certified, then) })
 	return nil
 }
 
-// walk follows the hash links back from a later version to the record of the contest's own slot.
-func (ws *writes) walk(c *contest, later cert.Certified) {
-	chain, err := ws.versions(ws.ctx, c.slot.Version, later.Record)
-	ws.locked(func(then *after) {
-		if c.walking = false; err == nil {
-			later.Record, later.Later = chain[0], append(chain[1:], later.Later...)
-			ws.settle(&later, false, then)
-		}
-	})
-}
-
-// settle ends every write that waits on the certified record's slot.
-func (ws *writes) settle(certified *cert.Certified, witnessed bool, then *after) {
-	c := ws.contests[certified.Record.Slot()]
+// settle ends every write that waits on a slot, with the certificate of that slot or of a later version of its name.
+func (ws *writes) settle(slot record.Slot, shown *cert.Certified, then *after) {
+	c := ws.contests[slot]
 	if c == nil {
 		return
 	}
-	if witnessed {
-		ws.usual += (min(time.Since(c.writes[0].began), longestResend) - ws.usual) / 16
-	}
 	ws.prune(c, func(w *write) bool {
-		ws.end(w, &Outcome{w.record.Digest() == certified.Record.Digest(), certified, witnessed}, nil, then)
+		ws.end(w, shown, nil, then)
 		return true
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
@@ -15,6 +16,10 @@ var (
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 	// ErrNotClaimed means that a name has no owner: it was never claimed, or it has been released.
 	ErrNotClaimed = errors.New("the name has no owner")
+	// ErrTaken means that a claim cannot be drafted, because the name has an owner.
+	ErrTaken = errors.New("the name has an owner")
+	// ErrLost matches the error for a write whose place another record has taken. See LostError.
+	ErrLost = errors.New("another record holds that version")
 	// ErrClosed means that the Client has been closed.
 	ErrClosed = errors.New("the client is closed")
 
@@ -25,6 +30,18 @@ var (
 	// ErrFutureVersion means that the operators know of no certified version before the one submitted.
 	ErrFutureVersion = wire.FutureVersion.Err()
 )
+
+// A LostError means that a write is not saved, because another record holds the name: a rival's claim, or an edit that
+// was made since the version that the write was made from. It matches ErrLost.
+type LostError struct {
+	Certified *cert.Certified // the other record, with its proof
+}
+
+func (e *LostError) Error() string {
+	return fmt.Sprintf("lost: another record holds %s version %d", e.Certified.Record.Name, e.Certified.Record.Version)
+}
+
+func (e *LostError) Unwrap() error { return ErrLost }
 
 // A RefusedError means that a lookup has no answer, or that a write changed nothing and never will unless it is
 // submitted again. Reason is ErrOverloaded, ErrUnavailable, ErrClosed, or what is wrong with the record, such as
@@ -39,6 +56,12 @@ func (e *RefusedError) Error() string {
 }
 
 func (e *RefusedError) Unwrap() error { return e.Reason }
+
+// Temporary reports whether the refusal is for the moment only, and finds no fault with the request itself. Such a
+// refusal says nothing of an earlier attempt at the same write.
+func (e *RefusedError) Temporary() bool {
+	return e.RetryAfter > 0 || errors.Is(e, ErrClosed) || errors.Is(e, context.Canceled) || errors.Is(e, context.DeadlineExceeded)
+}
 
 // An UnknownError means that a record was sent and no certificate came back. One operator's vote can carry a write
 // through, so it may be saved even though others turned it away. It matches ErrOutcomeUnknown, and each of Reasons.
@@ -56,6 +79,12 @@ func (e *UnknownError) Error() string {
 }
 
 func (e *UnknownError) Unwrap() []error { return append([]error{ErrOutcomeUnknown}, e.Reasons...) }
+
+// undetermined is the error for a write that was sent, and whose outcome a read then failed to establish. It keeps only
+// the text of the read's refusal, or the write could be taken for refused too.
+func undetermined(what string, read error) *UnknownError {
+	return &UnknownError{Reasons: []error{fmt.Errorf("%s: %v", what, read)}, RetryAfter: RetryAfter(read)}
+}
 
 func retryHint(after time.Duration) string {
 	if after == 0 {
@@ -80,7 +109,9 @@ const retrySoon = 250 * time.Millisecond
 
 var (
 	errClosed = &RefusedError{Reason: ErrClosed}
-	errFull   = &RefusedError{ErrOverloaded, retrySoon}
+	// errStaleAnswer can come only if more operators lie than the registry can bear.
+	errStaleAnswer = errors.New("a fresh answer is older than a certificate")
+	errFull        = &RefusedError{ErrOverloaded, retrySoon}
 )
 
 // unavailable is the refusal for a request that ran out of time, or whose caller gave up.

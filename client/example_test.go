@@ -35,14 +35,14 @@ func Example() {
 	defer c.Close()
 
 	key := record.GenerateKey()
-	outcome, err := c.Claim(ctx, "Bücher.ark", record.Sole(key.Public()), []byte("@ A 192.0.2.1"), key)
-	switch {
+	_, err = c.Claim(ctx, "Bücher.ark", record.Sole(key.Public()), []byte("@ A 192.0.2.1"), key)
+	switch lost, _ := errors.AsType[*client.LostError](err); {
+	case lost != nil:
+		log.Fatal("the name belongs to ", lost.Certified.Record.Owner.Keys)
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		log.Fatal("it may have worked; run it again: ", err)
 	case err != nil:
 		log.Fatal("nothing has changed: ", err)
-	case !outcome.Saved:
-		log.Fatal("the name belongs to ", outcome.Certified.Record.Owner.Keys)
 	}
 
 	result, err := c.Lookup(ctx, "bücher")
@@ -67,17 +67,18 @@ func ExampleClient_Transfer() {
 
 	daily, spare, buyer := record.GenerateKey(), record.GenerateKey(), record.GenerateKey()
 	owner := record.Owner{Threshold: 1, Keys: []record.PublicKey{daily.Public(), spare.Public()}}
-	if _, err := c.Claim(ctx, "shop.ark", owner, nil, daily); err != nil {
-		log.Fatal(err)
-	}
-	outcome, err := c.Transfer(ctx, "shop.ark", record.Sole(buyer.Public()), spare)
+	claimed, err := c.Claim(ctx, "shop.ark", owner, nil, daily)
 	if err != nil {
 		log.Fatal(err)
 	}
-	fmt.Println("saved:", outcome.Saved)
+	outcome, err := c.Transfer(ctx, claimed.Certified.Record, record.Sole(buyer.Public()), spare)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println("saved as version", outcome.Certified.Record.Version)
 	fmt.Println("verifies offline:", cert.NewVerifier(genesis).Certified(outcome.Certified) == nil)
 	// Output:
-	// saved: true
+	// saved as version 2
 	// verifies offline: true
 }
 

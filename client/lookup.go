@@ -152,11 +152,34 @@ func (c *Client) rosterHistory(ctx context.Context, newest *record.Record) ([]*r
 	return append(first, rest...), nil
 }
 
+// maxHistoryBytes bounds what all walks through histories hold together. An owner can make a history as long as it likes,
+// and a gateway walks the history of any name that a stranger picks.
+const maxHistoryBytes = 256 << 20
+
+var errHistoryTooLong = &RefusedError{Reason: fmt.Errorf("%w: the histories being read take more than %d MiB", record.ErrTooLarge, maxHistoryBytes>>20)}
+
+// footprint estimates the memory that records take: their bytes, and their decoded form.
+func footprint(records []*record.Record) (bytes int64) {
+	const decoded = 512
+	for _, r := range records {
+		bytes += int64(len(r.Bytes())) + decoded
+	}
+	return bytes
+}
+
 // versions returns a name's records from version oldest up to newest, which is trusted: the hash links prove the rest.
 func (c *Client) versions(ctx context.Context, oldest uint64, newest *record.Record) ([]*record.Record, error) {
 	sh, chain := c.shardOf(newest.Slot().Name), []*record.Record{newest}
+	var held int64
+	defer func() { c.historyBytes.Add(-held) }()
 	for progress := time.Now(); chain[len(chain)-1].Version > oldest; {
 		if older := sh.older(ctx, chain[len(chain)-1]); len(older) > 0 {
+			size := footprint(older)
+			held += size
+			total := c.historyBytes.Add(size)
+			if total > maxHistoryBytes {
+				return nil, errHistoryTooLong
+			}
 			chain, progress = append(chain, older...), time.Now()
 			continue
 		}

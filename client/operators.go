@@ -116,14 +116,14 @@ func (c *Client) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, 
 	if err := c.canSpare(ctx, r); err != nil {
 		return nil, err
 	}
-	outcome, err := c.Submit(ctx, r)
+	shown, err := c.decide(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	if c.verifier.Roster().Version()+1 < r.Version {
+	if c.verifier.Roster().Version()+1 < shown.Record.Version {
 		c.Status(ctx) // learns the versions between
 	}
-	if err := c.follow(outcome.Certified); err != nil {
+	if err := c.follow(shown); err != nil {
 		return nil, &UnknownError{Reasons: []error{err}}
 	}
 	for _, sh := range c.shards {
@@ -131,7 +131,7 @@ func (c *Client) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, 
 			return nil, &UnknownError{Reasons: []error{fmt.Errorf("roster %d is certified, but shard %d has not taken it: %w", r.Version, sh.number, err)}}
 		}
 	}
-	return outcome, nil
+	return c.judge(ctx, r, shown)
 }
 
 // rollCall is how long canSpare waits for operators that do not answer.

@@ -463,8 +463,9 @@ func (r *reads) verifyAnswer(ask *cert.Ask, answer *cert.Answer) ([]roster.Set, 
 	if err != nil {
 		return nil, err
 	}
-	if len(answer.Items) == 0 {
-		return nil, fmt.Errorf("%w: an empty answer", cert.ErrInvalid)
+	// A Result keeps its whole answer in memory, so an answer must not be padded with repeated items.
+	if len(answer.Items) == 0 || len(answer.Items) > len(ask.Names) {
+		return nil, fmt.Errorf("%w: %d items for %d names", cert.ErrInvalid, len(answer.Items), len(ask.Names))
 	}
 	vouchers := make([]roster.Set, len(answer.Items))
 	for i := range answer.Items {

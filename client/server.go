@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -19,8 +20,9 @@ const (
 	// pingEvery also keeps a connection from being closed as idle.
 	pingEvery   = 10 * time.Second
 	callTimeout = 3 * time.Second
-	// maxParked bounds the messages that wait for the roster that they were signed under.
-	maxParked = 64
+	// maxParkedBytes bounds one server's messages that wait for the roster that they were signed under. What does not fit
+	// is dropped, and asked for again like any reply that is lost.
+	maxParkedBytes = 1 << 20
 )
 
 var errHungUp = errors.New("the connection was lost")
@@ -39,9 +41,9 @@ type server struct {
 	pinged    time.Time
 	calls     map[uint64]chan wire.Message
 
-	doubted  atomic.Bool    // it has been probed, and has said nothing since
-	parked   []wire.Message // only the reading goroutine uses it
-	standing standing       // guarded by the lock of shard.reads
+	doubted  atomic.Bool // it has been probed, and has said nothing since
+	parked   parking     // only the reading goroutine uses it
+	standing standing    // guarded by the lock of shard.reads
 }
 
 func newServer(sh *shard, seat int, addr string) *server {
@@ -79,10 +81,13 @@ func (s *server) use(conn transport.Conn) {
 		if s.doubted.Swap(false) {
 			s.shard.reads.loop.Wake()
 		}
-		s.receive(m)
+		if err := s.receive(m); errors.Is(err, cert.ErrUnknownRoster) {
+			s.parked.add(m)
+			s.askRosters()
+		}
 	}
 	s.mu.Lock()
-	s.conn, s.dialErr, s.parked = nil, errHungUp, nil
+	s.conn, s.dialErr, s.parked = nil, errHungUp, parking{}
 	for id, reply := range s.calls {
 		close(reply)
 		delete(s.calls, id)
@@ -155,8 +160,7 @@ func (s *server) askRosters() {
 }
 
 // receive runs in the connection's own goroutine, so the servers' messages are verified side by side.
-func (s *server) receive(m wire.Message) {
-	var err error
+func (s *server) receive(m wire.Message) (err error) {
 	switch m := m.(type) {
 	case *wire.Answer:
 		if !s.reply(m.ID, m) {
@@ -182,21 +186,50 @@ func (s *server) receive(m wire.Message) {
 	case *wire.Rosters:
 		s.rosters(m)
 	}
-	if errors.Is(err, cert.ErrUnknownRoster) && len(s.parked) < maxParked {
-		s.parked = append(s.parked, m)
-		s.askRosters()
-	}
+	return err
 }
 
 func (s *server) rosters(m *wire.Rosters) {
-	_ = s.shard.follow(m.Changes...) // a forged change is not followed, and needs no other answer
+	s.followCopies(m.Changes)
 	s.reply(m.ID, m)
 	parked := s.parked
-	s.parked = make([]wire.Message, maxParked) // full, so that nothing is parked twice
-	for _, m := range parked {
-		s.receive(m)
+	s.parked = parking{}
+	for _, encoded := range parked.messages {
+		if m, err := wire.Decode(encoded); err == nil {
+			_ = s.receive(m) // what still does not verify has had its chance
+		}
 	}
-	s.parked = nil
+}
+
+// followCopies follows changes to the roster, up to the first that is forged. The Verifier keeps a change for good, so it
+// is given a copy, which does not keep the rest of the message in memory.
+func (s *server) followCopies(changes []*cert.Certified) {
+	for _, change := range changes {
+		if change.Record.Version <= s.shard.verifier.Roster().Version() {
+			continue
+		}
+		own := new(cert.Certified)
+		if err := codec.Decode(codec.Append(nil, change), own); err != nil {
+			return
+		}
+		if err := s.shard.follow(own); err != nil {
+			return
+		}
+	}
+}
+
+// A parking holds messages that cannot be verified yet. They are kept encoded, because only then is their size known.
+type parking struct {
+	messages [][]byte
+	bytes    int
+}
+
+func (p *parking) add(m wire.Message) {
+	encoded := wire.Append(nil, m)
+	if p.bytes+cap(encoded) <= maxParkedBytes {
+		p.messages = append(p.messages, encoded)
+		p.bytes += cap(encoded)
+	}
 }
 
 // reply hands m to the call that waits for it, if there is one.

@@ -1,124 +1,200 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"time"
+	"slices"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/record"
 )
 
-// An Outcome is how a write ended.
-type Outcome struct {
-	// Saved is set if the certified record is the one submitted. Otherwise another record won the slot.
-	Saved bool
-	// Certified is the slot's one record, with its proof.
-	Certified *cert.Certified
-
-	witnessed bool // the slot was decided during the call, so this is no old certificate played back
-}
-
-// Submit sends a signed record to the operators, and waits for the certified record of its slot for as long as ctx
-// allows. An error is a *RefusedError, or else matches ErrOutcomeUnknown.
-func (c *Client) Submit(ctx context.Context, r *record.Record) (*Outcome, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, &RefusedError{Reason: err}
-	}
-	return wait(ctx, func(done func(*Outcome, error)) func(error) {
-		w, ws := &write{record: r, done: done}, c.shardOf(r.Slot().Name).writes
-		ws.begin(w)
-		return func(cause error) { ws.locked(func(then *after) { ws.giveUp(w, cause, then) }) }
-	})
-}
-
-// SubmitAsync is Submit without the wait. It calls done once, perhaps before it returns; done must not block.
-func (c *Client) SubmitAsync(r *record.Record, deadline time.Time, done func(*Outcome, error)) {
-	c.shardOf(r.Slot().Name).writes.begin(&write{record: r, deadline: deadline, done: done})
-}
-
-// Claim registers a name for owner, whose keys sign. If the name is taken, the Outcome is not Saved and shows the record
-// that holds it. If it already has this owner and data, as after an interrupted Claim, the Outcome is Saved.
+// Claim registers a name for owner, whose keys sign. A nil error means that the name had this owner and this data at some
+// moment during the call, so an interrupted Claim can be made again. If the name is held otherwise, the error is a
+// *LostError with the record that holds it.
 //
-// Claim does not look the name up first, which would tell one mirror what is about to be claimed.
+// Claim does not look the name up before it has claimed it, because a lookup tells the operators what is wanted.
 func (c *Client) Claim(ctx context.Context, name string, owner record.Owner, data []byte, keys ...record.PrivateKey) (*Outcome, error) {
-	name, err := record.Canonical(name)
-	if err != nil {
-		return nil, &RefusedError{Reason: err}
-	}
-	content := record.Content{Name: name, Version: 1, Owner: owner, Data: data}
-	for {
-		claim, err := content.Sign(c.verifier.ID(), nil, keys...)
-		if err != nil {
-			return nil, &RefusedError{Reason: err}
-		}
-		outcome, err := c.Submit(ctx, claim)
-		if err != nil || outcome.witnessed {
-			return outcome, err
-		}
-		// That slot was decided earlier, and the name may have changed hands since.
-		now, err := c.Lookup(ctx, name)
-		if err != nil {
-			return nil, &UnknownError{Reasons: []error{fmt.Errorf("version %d is taken, but the name's newest could not be read: %v", claim.Version, err)}}
-		}
-		if now.Record == nil || now.Record.Version < claim.Version {
-			return outcome, nil // only if more operators lie than the registry can bear
-		}
-		if !now.Record.Owner.IsNobody() {
-			return &Outcome{Saved: holds(now.Record, content), Certified: now.Certified()}, nil
-		}
-		content.Version, content.Prev = now.Record.Version+1, now.Record.Digest()
-	}
-}
-
-// Set replaces a name's data. Like Transfer and Release, it writes nothing if the name is already as wanted, so it can be
-// run again after an interruption.
-func (c *Client) Set(ctx context.Context, name string, data []byte, keys ...record.PrivateKey) (*Outcome, error) {
-	return c.change(ctx, name, keys, func(next *record.Content) { next.Data = data })
-}
-
-// Transfer hands a name, with its data, to a new owner.
-func (c *Client) Transfer(ctx context.Context, name string, to record.Owner, keys ...record.PrivateKey) (*Outcome, error) {
-	if to.IsNobody() {
-		return nil, &RefusedError{Reason: fmt.Errorf("%w: a transfer needs a new owner", record.ErrBadOwner)}
-	}
-	return c.change(ctx, name, keys, func(next *record.Content) { next.Owner = to })
-}
-
-// Release gives a name up, for anyone to claim.
-func (c *Client) Release(ctx context.Context, name string, keys ...record.PrivateKey) (*Outcome, error) {
-	return c.change(ctx, name, keys, func(next *record.Content) { next.Owner, next.Data = record.Owner{}, nil })
-}
-
-func (c *Client) change(ctx context.Context, name string, keys []record.PrivateKey, edit func(*record.Content)) (*Outcome, error) {
-	now, err := c.Lookup(ctx, name)
+	first, err := DraftClaim(name, nil, owner, data)
 	if err != nil {
 		return nil, err
 	}
-	if now.Record == nil {
-		return nil, &RefusedError{Reason: ErrNotClaimed}
+	signed, err := c.sign(first, nil, keys)
+	if err != nil {
+		return nil, err
 	}
-	next := now.Record.Next()
-	edit(&next)
-	if holds(now.Record, next) && c.signedBy(now.Record, keys) {
-		return &Outcome{Saved: true, Certified: now.Certified()}, nil
+	shown, err := persist(ctx, c, signed, c.decide)
+	if err != nil {
+		return nil, err
 	}
-	if now.Record.Owner.IsNobody() {
-		return nil, &RefusedError{Reason: ErrNotClaimed}
+
+	// The certificate may be old, even if it is of this very record. Only a lookup says who has the name now.
+	now, err := c.lookupPatiently(ctx, first.Name)
+	if err == nil && (now.Record == nil || now.Record.Version < shown.Record.Version) {
+		err = errStaleAnswer
 	}
-	signed, err := next.Sign(c.verifier.ID(), now.Record, keys...)
+	if err != nil {
+		return nil, undetermined("version 1 is decided, but the name's newest version could not be read", err)
+	}
+	current := now.Certified()
+	if now.Record.Version == shown.Record.Version {
+		current = shown
+	}
+	switch {
+	case holds(now.Record, owner, data):
+		return &Outcome{Certified: current, Unchanged: now.Record.Version > 1}, nil
+	case !now.Record.Owner.IsNobody():
+		return nil, &LostError{Certified: current}
+	}
+
+	// The name was free during this call, so whichever record has the next version got it during this call too.
+	again, err := DraftClaim(name, now.Record, owner, data)
+	if err != nil {
+		return nil, err
+	}
+	return c.signAndSave(ctx, again, now.Record, keys)
+}
+
+// Set replaces a name's data. From is the version that the new data was made from, as a Lookup or an Outcome gave it.
+//
+// A nil error means that the edit is the version after from. If another record has taken that place, nothing is written
+// and the error is a *LostError: look the name up, and make the edit again. The same call can be repeated safely, and an
+// edit that changes nothing writes nothing. All of this holds for Transfer and Release too.
+func (c *Client) Set(ctx context.Context, from *record.Record, data []byte, keys ...record.PrivateKey) (*Outcome, error) {
+	next, err := DraftSet(from, data)
+	if err != nil {
+		return nil, err
+	}
+	return c.edit(ctx, next, from, keys)
+}
+
+// Transfer hands a name, with the data that it has in from, to a new owner. See Set.
+func (c *Client) Transfer(ctx context.Context, from *record.Record, to record.Owner, keys ...record.PrivateKey) (*Outcome, error) {
+	next, err := DraftTransfer(from, to)
+	if err != nil {
+		return nil, err
+	}
+	return c.edit(ctx, next, from, keys)
+}
+
+// Release gives a name up, for anyone to claim. See Set.
+func (c *Client) Release(ctx context.Context, from *record.Record, keys ...record.PrivateKey) (*Outcome, error) {
+	if from != nil && from.Owner.IsNobody() && c.signedBy(from, keys) {
+		return c.confirm(ctx, from)
+	}
+	next, err := DraftRelease(from)
+	if err != nil {
+		return nil, err
+	}
+	return c.edit(ctx, next, from, keys)
+}
+
+// DraftClaim returns what Claim would sign, given the name's newest record or nil. Like the other drafts, it is for keys
+// that are kept apart: each signs the content's Message, and the finished record goes to Save.
+func DraftClaim(name string, from *record.Record, owner record.Owner, data []byte) (record.Content, error) {
+	name, err := record.Canonical(name)
+	if err != nil {
+		return record.Content{}, &RefusedError{Reason: err}
+	}
+	next := record.Content{Name: name, Version: 1}
+	if from != nil {
+		next = from.Next()
+	}
+	switch {
+	case next.Name != name:
+		return record.Content{}, &RefusedError{Reason: record.ErrWrongParent}
+	case !next.Owner.IsNobody():
+		return record.Content{}, &RefusedError{Reason: ErrTaken}
+	}
+	next.Owner, next.Data = owner, data
+	return next, nil
+}
+
+// DraftSet returns what Set would sign.
+func DraftSet(from *record.Record, data []byte) (record.Content, error) {
+	next, err := successor(from)
+	next.Data = data
+	return next, err
+}
+
+// DraftTransfer returns what Transfer would sign.
+func DraftTransfer(from *record.Record, to record.Owner) (record.Content, error) {
+	if to.IsNobody() {
+		return record.Content{}, &RefusedError{Reason: fmt.Errorf("%w: a transfer needs a new owner", record.ErrBadOwner)}
+	}
+	next, err := successor(from)
+	next.Owner = to
+	return next, err
+}
+
+// DraftRelease returns what Release would sign.
+func DraftRelease(from *record.Record) (record.Content, error) {
+	next, err := successor(from)
+	next.Owner, next.Data = record.Owner{}, nil
+	return next, err
+}
+
+// successor starts the version after from, which only a name with an owner can be given by an edit.
+func successor(from *record.Record) (record.Content, error) {
+	if from == nil || from.Owner.IsNobody() {
+		return record.Content{}, &RefusedError{Reason: ErrNotClaimed}
+	}
+	return from.Next(), nil
+}
+
+func (c *Client) edit(ctx context.Context, next record.Content, from *record.Record, keys []record.PrivateKey) (*Outcome, error) {
+	// A stranger is not told that somebody else's write was theirs: it goes on to be refused for its signature.
+	if holds(from, next.Owner, next.Data) && (hasSay(from.Owner, keys) || c.signedBy(from, keys)) {
+		return c.confirm(ctx, from)
+	}
+	return c.signAndSave(ctx, next, from, keys)
+}
+
+// confirm ends an edit that changes nothing. The edit holds only if from is still the name's newest version.
+func (c *Client) confirm(ctx context.Context, from *record.Record) (*Outcome, error) {
+	now, err := c.Lookup(ctx, from.Name)
+	switch {
+	case err != nil:
+		return nil, err
+	case now.Record == nil || now.Record.Version < from.Version:
+		return nil, &RefusedError{Reason: record.ErrWrongParent}
+	case now.Record.Digest() != from.Digest():
+		return nil, &LostError{Certified: now.Certified()}
+	}
+	return &Outcome{Certified: now.Certified(), Unchanged: true}, nil
+}
+
+func (c *Client) signAndSave(ctx context.Context, next record.Content, from *record.Record, keys []record.PrivateKey) (*Outcome, error) {
+	signed, err := c.sign(next, from, keys)
+	if err != nil {
+		return nil, err
+	}
+	return c.Save(ctx, signed)
+}
+
+func (c *Client) sign(next record.Content, from *record.Record, keys []record.PrivateKey) (*record.Record, error) {
+	signed, err := next.Sign(c.verifier.ID(), from, keys...)
 	if err != nil {
 		return nil, &RefusedError{Reason: err}
 	}
-	return c.Submit(ctx, signed)
+	return signed, nil
 }
 
-func holds(r *record.Record, want record.Content) bool {
-	return r.Owner.Equal(want.Owner) && bytes.Equal(r.Data, want.Data)
+// lookupPatiently repeats a lookup for as long as ctx lasts and trying again could be of use.
+func (c *Client) lookupPatiently(ctx context.Context, name string) (*Result, error) {
+	for attempt := 0; ; attempt++ {
+		result, err := c.Lookup(ctx, name)
+		if RetryAfter(err) == 0 || !c.backOff(ctx, attempt, err) {
+			return result, err
+		}
+	}
 }
 
-// signedBy reports whether one of keys signed r. A stranger is not told that somebody else's write was theirs.
+// hasSay reports whether one of keys is one of the owner's.
+func hasSay(owner record.Owner, keys []record.PrivateKey) bool {
+	return slices.ContainsFunc(keys, func(key record.PrivateKey) bool { return slices.Contains(owner.Keys, key.Public()) })
+}
+
+// signedBy reports whether one of keys signed r.
 func (c *Client) signedBy(r *record.Record, keys []record.PrivateKey) bool {
 	message := r.Message(c.verifier.ID())
 	for _, key := range keys {

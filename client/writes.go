@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/record"
@@ -29,7 +30,7 @@ const (
 type write struct {
 	record   *record.Record
 	deadline time.Time // zero for none
-	done     func(*Outcome, error)
+	done     func(*cert.Certified, error)
 
 	// The rest is guarded by the lock of writes.
 	began       time.Time
@@ -91,11 +92,11 @@ func (ws *writes) begin(w *write) {
 	}
 }
 
-func (ws *writes) end(w *write, outcome *Outcome, err error, then *after) {
+func (ws *writes) end(w *write, shown *cert.Certified, err error, then *after) {
 	if !w.ended {
 		w.ended = true
 		ws.pending--
-		then.add(func() { w.done(outcome, err) })
+		then.add(func() { w.done(shown, err) })
 	}
 }
 
@@ -224,7 +225,7 @@ func (ws *writes) sweep(now time.Time, then *after) (records, reminders [][]byte
 		// The roster's own slots need no reply, and their certificates may hold the very key that they retire.
 		if c.slot.Name == rosterName && c.slot.Version > 1 {
 			if changes := ws.verifier.Changes(c.slot.Version - 1); len(changes) > 0 {
-				ws.settle(changes[0], false, then)
+				ws.settle(c.slot, changes[0], then)
 			}
 		}
 		ws.prune(c, over)

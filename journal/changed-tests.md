@@ -137,3 +137,9 @@ guessed that the links were not yet up, which was wrong. Now the test demands th
 
 **Verdict of another reader: nearly as strict.** It no longer fails when three writes draw no lie, and the tap sees only clashing batches.
 Why a liar sometimes says nothing false was not shown.
+
+## `TestALateServerIsNotAskedTwiceAndItsAnswerCounts`
+
+It failed about 1 run in 10. It counted every ask that arrived after its first lookup had returned, but that lookup is a race between three
+servers, and a slower copy of it could still be on its way. It now counts the asks for the second name, whenever they arrive, and fails
+if it counts none. Its limit of one ask for each server, and its timing, are the same.

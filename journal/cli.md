@@ -6,17 +6,45 @@ top of itself.
 
 **Options.** These differ in what they get right, not in speed, so there is nothing to measure.
 
-1. *Compare with the name as it is*, and write nothing if it is already as asked. This is what the client package does, having
+1. *Compare with the name as it is*, and write nothing if it is already as asked. The client package does this by itself, having
    no disk. It cannot see a write that is still undecided, so a different command may compete with it.
 2. *Keep the signed record* on disk from before it is sent until its slot's certificate is stored, and settle it before
    signing anything else for that name. Alone, this fails if the command dies just after forgetting the record.
 
-`ark` does both (`internal/cli/write.go`). The pending record is local: two machines with one key can still both sign, and
+`ark` does both (`internal/cli/write.go`, through the client's `BeforeSend`). The pending record is local: two machines with one key can still both sign, and
 the operators then pick one.
 
 **What was wrong at first.** A claim is sent as version 1 without a lookup, so as not to show the name to a mirror.
 Signatures are deterministic, so claiming again a name that one has since given away sends the very same record, gets its
 old certificate, and looks saved. A claim is now followed by a fresh lookup, and is "unknown" if that fails.
+
+# One set of rules, in the client
+
+**The problem.** A review of 05ae98e found that `client.Claim` said "saved" for a name that was someone else's, and "lost" to
+the only claimant of a released name, with no liar present. It skipped the lookup when the outcome had come as receipts, taking
+those for proof of a slot decided just now; but operators send receipts for any slot that is not in a checkpoint yet. `ark` had its
+own, correct, copy of the rules, so nothing that ran the command saw it. And `Set` looked the name up itself, so of two machines
+that had each read and edited a name, both were told "saved" and one edit was lost.
+
+**What we chose.** The layer that talks to operators (`decide`) promises one thing: a verified certificate of the record's
+version or a later one, of any age. All rules stand on that (`client/write.go`, `client/submit.go`), and `ark` has none of its own.
+
+- A lost write is an error, so the careless call is the safe one.
+- A claim is always followed by a fresh lookup, which costs it one more round of messages. A random nonce in the signature would
+  prove a certificate new without that, but an SSH agent or a hardware key cannot be asked for one, and a claim that is made again
+  would compete with itself.
+- An edit takes the record that it was made from, and is signed as the version after it. The slot then does the comparing.
+- `ark set` is a different process from the `ark lookup` before it, so the home directory remembers the version shown. We
+  considered a `--from` that is required, which people would fill in blindly, and one that is optional, which protects only those
+  who know of the danger. The remembered version has one weakness: a script that looks the name up with the same home renews it.
+  `--from` is there for that.
+
+**Memory.** One lying operator could make a client hold 64 messages of 32 MiB, since those that waited for a newer roster were
+bounded by count. They are now kept encoded, up to 1 MiB for each server. Looking for the like, we found that one endorsement
+kept its whole receipt alive, a change of roster its whole message, and a result an answer that could be padded; and that a history
+had no bound. In `TestOneLiarCannotFillAClientsMemory`, 24 lies of 4 MiB left 95 or 102 MiB held before the change; the test allows 16. What remains for each
+connection is the one message being read (32 MiB, and several times that while it is decoded) and 64 MiB waiting to be sent.
+Histories share 256 MiB, so a longer one cannot be read; a claim does not need the history.
 
 # The README's liars won
 

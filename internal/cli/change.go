@@ -1,11 +1,11 @@
 package cli
 
 import (
-	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -32,36 +32,28 @@ func (ch change) intent() record.Digest {
 	return sha256.Sum256(text)
 }
 
-// The ways in which a change can need no new record.
-var (
-	errAlready = errors.New("the name is already as asked")
-	errTaken   = errors.New("the name is someone else's")
-)
+// apply makes the change to the version from. A claim needs no such version.
+func (ch change) apply(ctx context.Context, c *client.Client, from *record.Record, keys []record.PrivateKey) (*client.Outcome, error) {
+	switch ch.Verb {
+	case claim:
+		return c.Claim(ctx, ch.Name, ch.Owner, ch.Data, keys...)
+	case set:
+		return c.Set(ctx, from, ch.Data, keys...)
+	case transfer:
+		return c.Transfer(ctx, from, ch.Owner, keys...)
+	}
+	return c.Release(ctx, from, keys...)
+}
 
-// after returns what to sign to make the change, given the name's newest record or nil.
-func (ch change) after(current *record.Record) (record.Content, error) {
-	next := record.Content{Name: ch.Name, Version: 1}
-	if current != nil {
-		next = current.Next()
+// draft returns what apply would sign.
+func (ch change) draft(from *record.Record) (record.Content, error) {
+	switch ch.Verb {
+	case claim:
+		return client.DraftClaim(ch.Name, from, ch.Owner, ch.Data)
+	case set:
+		return client.DraftSet(from, ch.Data)
+	case transfer:
+		return client.DraftTransfer(from, ch.Owner)
 	}
-	switch owned := !next.Owner.IsNobody(); {
-	case ch.Verb == claim && owned && !next.Owner.Equal(ch.Owner):
-		return next, errTaken
-	case ch.Verb == claim && owned && !bytes.Equal(next.Data, ch.Data):
-		return next, fail(exitRefused, "%s is already yours, with other data. To change that, use \"ark set\".", ch.Name)
-	case ch.Verb == claim:
-		next.Owner, next.Data = ch.Owner, ch.Data
-	case ch.Verb == release && current != nil:
-		next.Owner, next.Data = record.Owner{}, nil
-	case !owned:
-		return next, fail(exitNoOwner, "%s has no owner. To register it, use \"ark claim\".", ch.Name)
-	case ch.Verb == set:
-		next.Data = ch.Data
-	case ch.Verb == transfer:
-		next.Owner = ch.Owner
-	}
-	if current != nil && next.Owner.Equal(current.Owner) && bytes.Equal(next.Data, current.Data) {
-		return next, errAlready
-	}
-	return next, nil
+	return client.DraftRelease(from)
 }

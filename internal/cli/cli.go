@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/record"
 )
 
 // An app is one run of the command: its global flags and its output.
@@ -23,6 +25,8 @@ type app struct {
 	mirrors           []string
 	timeout           time.Duration
 	json              bool
+
+	beforeSend func(*record.Record) error // of the command's write, if it makes one
 
 	stdout, stderr io.Writer
 	began          bool // the command line was understood

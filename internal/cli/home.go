@@ -22,6 +22,7 @@ import (
 //	dev/                  the registry of "ark dev"
 //	ID/rosters            the certified changes to that registry's roster, as far as they have been seen
 //	ID/NAME/N.cert        the certificate of version N of a name
+//	ID/NAME/seen          the newest version whose data has been shown or written here
 //	ID/NAME/pending       a signed record whose outcome is not known yet
 
 func defaultHome() string {
@@ -85,7 +86,7 @@ func (a *app) connected(ctx context.Context, use func(context.Context, *client.C
 	if err != nil {
 		return err
 	}
-	c, err := client.Dial(ctx, client.Config{Genesis: v.Genesis(), Mirrors: a.mirrors, RosterChanges: v.Changes(0)})
+	c, err := client.Dial(ctx, client.Config{Genesis: v.Genesis(), Mirrors: a.mirrors, RosterChanges: v.Changes(0), BeforeSend: a.beforeSend})
 	if err != nil {
 		return err
 	}

@@ -52,13 +52,16 @@ func (a *app) enrol(f *claimFlags, args []string) error {
 	if err != nil {
 		return err
 	}
-	first, _ := ch.after(nil)
+	first, err := ch.draft(nil)
+	if err != nil {
+		return err
+	}
 	if f.propose != "" {
 		return a.propose(v, f.propose, first, nil, keys)
 	}
-	signed, err := sign(v, first, nil, keys)
+	signed, err := first.Sign(v.ID(), nil, keys...)
 	if err != nil {
-		return err
+		return cmp.Or(ch.explain(nil, err), err)
 	}
 	line := base64.StdEncoding.EncodeToString(signed.Bytes())
 	a.report(map[string]any{"record": viewRecord(signed), "line": line}, func() { a.printf("%s", line) })

@@ -185,7 +185,7 @@ func (a *app) setCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "set NAME [LINE...]",
 		Short:   "Replace a name's DNS records and text",
-		Long:    "Replace all of a name's data. Each LINE is a line of its zone file; free text goes after a ';'." + rerunHelp,
+		Long:    "Replace all of a name's data. Each LINE is a line of its zone file; free text goes after a ';'." + baseHelp + rerunHelp,
 		Example: "  ark set example '@ A 192.0.2.2' '@ MX 10 mail' '; write to us at ...'\n  ark set example --file example.zone",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -203,6 +203,8 @@ func (a *app) setCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
+	f.base.register(cmd)
+	f.base.registerForce(cmd)
 	data.register(cmd)
 	return cmd
 }
@@ -228,6 +230,7 @@ func (a *app) transferCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
+	f.base.register(cmd)
 	to.register(cmd, "to", "the new owner")
 	return required(cmd, "to")
 }
@@ -248,5 +251,6 @@ func (a *app) releaseCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
+	f.base.register(cmd)
 	return cmd
 }

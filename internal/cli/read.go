@@ -37,6 +37,9 @@ lookup began. That a name has no owner is proven in the same way.`,
 						return err
 					}
 				}
+				if result.Record != nil {
+					a.noteSeen(c.Verifier(), result.Record)
+				}
 				return a.reportLookup(c, result)
 			})
 		},

@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +20,7 @@ import (
 type writeFlags struct {
 	keyFiles     []string
 	out, propose string
+	base         baseFlags
 }
 
 func (f *writeFlags) register(cmd *cobra.Command) {
@@ -53,46 +52,59 @@ func (a *app) write(ctx context.Context, f *writeFlags, ch change) error {
 		return err
 	}
 	return a.writing(ctx, ch.Name, ch.intent(), f.out, func(w *writer) error {
-		if ch.Verb == claim && f.propose == "" {
-			if done, err := w.claimUnseen(ch, keys); done || err != nil {
-				return err
-			}
-		}
-		current, err := w.current()
+		w.claiming = ch.Verb == claim
+		w.replacesData = ch.Verb == claim || ch.Verb == set
+		from, err := w.base(f, ch)
 		if err != nil {
 			return err
 		}
-		next, err := ch.after(current.Record)
-		switch {
-		case errors.Is(err, errAlready) && (ch.Verb != set || holds(current.Record.Owner, keys) || f.propose != ""):
-			return w.finish(unchanged, current.Certified())
-		case errors.Is(err, errAlready):
-			return notOwner(next.Name, next.Owner)
-		case errors.Is(err, errTaken):
-			return w.finish(lost, current.Certified())
-		case err != nil:
-			return err
-		case f.propose != "":
-			return a.propose(w.client.Verifier(), f.propose, next, current.Record, keys)
+		if f.propose != "" {
+			return w.proposeChange(f.propose, ch, from, keys)
 		}
-		signed, err := sign(w.client.Verifier(), next, current.Record, keys)
-		if err != nil {
-			return err
+		ended, err := ch.apply(w.ctx, w.client, from, keys)
+		if explained := ch.explain(from, err); explained != nil {
+			return errors.Join(explained, w.forget())
 		}
-		return w.sendAndFinish(signed)
+		return w.conclude(ended, err)
 	})
 }
 
-func holds(owner record.Owner, keys []record.PrivateKey) bool {
-	return slices.ContainsFunc(keys, func(k record.PrivateKey) bool { return slices.Contains(owner.Keys, k.Public()) })
+// base returns the version that a change is made from, which is nil for a name that was never claimed.
+func (w *writer) base(f *writeFlags, ch change) (*record.Record, error) {
+	if ch.Verb == claim && f.propose == "" {
+		return nil, nil // a lookup would tell the operators which name is wanted
+	}
+	current, err := w.client.Lookup(w.ctx, w.target)
+	if err != nil {
+		return nil, fail(exitUnavailable, "nothing was written, since %s cannot be read: %w\nSee \"ark status\", and try again.", w.target, err)
+	}
+	return current.Record, w.checkBase(f.base, ch, current.Record)
 }
 
-func sign(v *cert.Verifier, next record.Content, current *record.Record, keys []record.PrivateKey) (*record.Record, error) {
-	signed, err := next.Sign(v.ID(), current, keys...)
-	if errors.Is(err, record.ErrBadSignature) {
-		return nil, notOwner(next.Name, next.Signer(current))
+func (w *writer) proposeChange(path string, ch change, from *record.Record, keys []record.PrivateKey) error {
+	next, err := ch.draft(from)
+	if err != nil {
+		return cmp.Or(ch.explain(from, err), err)
 	}
-	return signed, err
+	return w.propose(w.client.Verifier(), path, next, from, keys)
+}
+
+// explain puts the client's objections to a change in the command's own terms. It returns nil for any other err.
+func (ch change) explain(from *record.Record, err error) error {
+	lost, _ := errors.AsType[*client.LostError](err)
+	switch {
+	case errors.Is(err, client.ErrNotClaimed):
+		return fail(exitNoOwner, "%s has no owner. To register it, use \"ark claim\".", ch.Name)
+	case errors.Is(err, client.ErrTaken):
+		return fail(exitLost, "%s has an owner. To see who: ark lookup %[1]s", ch.Name)
+	case errors.Is(err, record.ErrBadSignature) && ch.Verb == claim:
+		return notOwner(ch.Name, ch.Owner)
+	case errors.Is(err, record.ErrBadSignature):
+		return notOwner(ch.Name, from.Owner)
+	case lost != nil && ch.Verb == claim && lost.Certified.Record.Owner.Equal(ch.Owner):
+		return fail(exitRefused, "%s is already yours, with other data. To change that, use \"ark set\".", ch.Name)
+	}
+	return nil
 }
 
 func notOwner(name string, signer record.Owner) error {
@@ -110,11 +122,19 @@ type writer struct {
 	target string // the name
 	intent record.Digest
 	out    string
+
+	sending      uint64 // the version last sent
+	claiming     bool
+	replacesData bool // the write's data owes nothing to the version before
+	resuming     bool // the record being sent is an earlier command's, so it may have left already
 }
 
 type pending struct {
 	Intent record.Digest `json:"intent"`
 	Record []byte        `json:"record"`
+
+	Claim        bool `json:"claim,omitempty"`
+	ReplacesData bool `json:"replaces_data,omitempty"`
 }
 
 func (w *writer) path(file string) string { return w.registryPath(w.client.Verifier(), w.target, file) }
@@ -126,8 +146,10 @@ func (a *app) writing(ctx context.Context, name string, intent record.Digest, ou
 			return err
 		}
 	}
+	w := &writer{app: a, target: name, intent: intent, out: out}
+	a.beforeSend = w.remember
 	return a.briefly(ctx, func(ctx context.Context, c *client.Client) error {
-		w := &writer{a, ctx, c, name, intent, out}
+		w.ctx, w.client = ctx, c
 		if err := files.MakeDir(w.path("")); err != nil {
 			return err
 		}
@@ -136,7 +158,8 @@ func (a *app) writing(ctx context.Context, name string, intent record.Digest, ou
 			return fmt.Errorf("wait for the other command that is writing to %s: %w", name, err)
 		}
 		defer lock.Close()
-		if done, err := w.resume(); done || err != nil {
+		done, err := w.resume()
+		if done || err != nil {
 			return err
 		}
 		return write(w)
@@ -155,106 +178,70 @@ func (w *writer) resume() (done bool, err error) {
 		return false, fmt.Errorf("%s: %w", w.path("pending"), err)
 	}
 	w.notef("finishing an earlier write of %s version %d", signed.Name, signed.Version)
-	result, certified, err := w.submit(signed, true)
+	w.resuming, w.replacesData = true, earlier.ReplacesData
+	result, certified, err := w.interpret(w.client.Save(w.ctx, signed))
 	switch {
 	case err != nil:
 		return false, err
-	case earlier.Intent == w.intent && signed.Version > 1: // version 1 may be long past: see claimUnseen
+	// A claim is made again in any case, since its certificate does not say whether the name is still the claimant's.
+	case earlier.Intent == w.intent && !earlier.Claim:
 		return true, w.finish(result, certified)
 	}
 	w.notef("that write was %s", result)
-	_, err = w.keep(certified)
+	_, err = w.keep(result, certified)
+	w.resuming, w.replacesData = false, false
 	return false, errors.Join(err, w.forget())
 }
 
-// claimUnseen tries version 1 without looking the name up, which would show it to a mirror before the operators have it.
-func (w *writer) claimUnseen(ch change, keys []record.PrivateKey) (done bool, err error) {
-	first, _ := ch.after(nil)
-	signed, err := sign(w.client.Verifier(), first, nil, keys)
+// remember puts a record on disk before the client sends it.
+func (w *writer) remember(signed *record.Record) error {
+	w.sending = signed.Version
+	if w.resuming {
+		return nil
+	}
+	err := files.WriteJSON(files.Replace, w.path("pending"), pending{w.intent, signed.Bytes(), w.claiming, w.replacesData})
 	if err != nil {
-		return false, err
+		return fail(exitError, "nothing was sent, since the signed record cannot be stored: %w", err)
 	}
-	result, certified, err := w.send(signed)
-	if err != nil {
-		return false, err
-	}
-	// Version 1 may have been decided long ago, even for this very record, and the name have moved on.
-	current, err := w.client.Lookup(w.ctx, ch.Name)
-	if err != nil {
-		return false, fail(exitUnknown, "outcome unknown: version 1 of %s is decided, but whether the name has moved on cannot be read.\n(%v)\n"+
-			"Run the same command again. That is safe.", ch.Name, err)
-	}
-	if current.Record != nil && current.Record.Version > 1 {
-		return false, w.forget()
-	}
-	if result == lost && certified.Record.Owner.Equal(ch.Owner) {
-		return false, w.forget() // to an earlier claim of one's own
-	}
-	return true, w.finish(result, certified)
+	return nil
 }
 
-func (w *writer) current() (*client.Result, error) {
-	current, err := w.client.Lookup(w.ctx, w.target)
-	if err != nil {
-		return nil, fail(exitUnavailable, "nothing was written, since %s cannot be read: %w\nSee \"ark status\", and try again.", w.target, err)
-	}
-	return current, nil
-}
-
-func (w *writer) sendAndFinish(signed *record.Record) error {
-	result, certified, err := w.send(signed)
+// conclude reports how a write of the client's has ended.
+func (w *writer) conclude(ended *client.Outcome, err error) error {
+	result, certified, err := w.interpret(ended, err)
 	if err != nil {
 		return err
 	}
 	return w.finish(result, certified)
 }
 
-func (w *writer) send(signed *record.Record) (outcome, *cert.Certified, error) {
-	if err := files.WriteJSON(files.Create, w.path("pending"), pending{w.intent, signed.Bytes()}); err != nil {
-		return "", nil, err
+// interpret returns the outcome of a write, or else an error with the right exit code. If the write can never be saved, it
+// forgets the pending record.
+func (w *writer) interpret(ended *client.Outcome, err error) (outcome, *cert.Certified, error) {
+	rival, _ := errors.AsType[*client.LostError](err)
+	refused, _ := errors.AsType[*client.RefusedError](err)
+	switch {
+	case err == nil && ended.Unchanged:
+		return unchanged, ended.Certified, nil
+	case err == nil:
+		return saved, ended.Certified, nil
+	case rival != nil:
+		return lost, rival.Certified, nil
+	case refused != nil && !refused.Temporary():
+		return "", nil, errors.Join(refusal(refused), w.forget())
+	case refused != nil && !w.resuming:
+		return "", nil, errors.Join(fail(exitUnavailable, "nothing was written: %w\nSee \"ark status\", and try again.", err), w.forget())
 	}
-	return w.submit(signed, false)
+	return "", nil, fail(exitUnknown, "outcome unknown: %s version %d may be saved, or may be yet.\n(%v)\n"+
+		"Run the same command again. That is safe: it sends the same signed record.", w.target, w.sending, err)
 }
 
-// submit waits for the certified record of the pending one's slot.
-func (w *writer) submit(signed *record.Record, sentBefore bool) (outcome, *cert.Certified, error) {
-	submit := w.client.Submit
-	if signed.Name == record.RosterName {
-		submit = w.client.ChangeRoster
+// refusal gives an exit code to a refusal for good.
+func refusal(refused *client.RefusedError) error {
+	if _, ok := errors.AsType[failure](refused); ok || exitCode(refused) == exitUsage {
+		return refused.Reason
 	}
-	for {
-		ended, err := submit(w.ctx, signed)
-		if err == nil {
-			// Co-signers may have submitted the same content with another choice of signatures.
-			if id := w.client.Verifier().ID(); bytes.Equal(ended.Certified.Record.Message(id), signed.Message(id)) {
-				return saved, ended.Certified, nil
-			}
-			return lost, ended.Certified, nil
-		}
-		_, refused := errors.AsType[*client.RefusedError](err)
-		sentBefore = sentBefore || !refused
-		if errors.Is(err, client.ErrOverloaded) && sleep(w.ctx, max(client.RetryAfter(err), 100*time.Millisecond)) {
-			continue
-		}
-		switch passing := isAny(err, client.ErrUnavailable, client.ErrOverloaded, client.ErrClosed, client.ErrFutureVersion, w.ctx.Err()); {
-		case refused && !passing:
-			return "", nil, errors.Join(fail(exitRefused, "%w", err), w.forget())
-		case !sentBefore:
-			return "", nil, errors.Join(fail(exitUnavailable, "nothing was written: %w\nSee \"ark status\", and try again.", err), w.forget())
-		}
-		return "", nil, fail(exitUnknown, "outcome unknown: %s version %d may be saved, or may be yet.\n(%v)\n"+
-			"Run the same command again. That is safe: it sends the same signed record.", signed.Name, signed.Version, err)
-	}
-}
-
-// sleep reports whether ctx lasted through d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
+	return fail(exitRefused, "%w", refused)
 }
 
 type outcome string
@@ -265,8 +252,12 @@ const (
 	lost      outcome = "lost"
 )
 
-// keep stores the certificate of a version of the name.
-func (w *writer) keep(certified *cert.Certified) (path string, err error) {
+// keep stores the certificate of a version of the name, and notes the version as seen if its data is known here.
+func (w *writer) keep(result outcome, certified *cert.Certified) (path string, err error) {
+	v, version := w.client.Verifier(), certified.Record.Version
+	if result != lost && (w.replacesData || w.lastSeen(v, w.target)+1 == version) {
+		w.noteSeen(v, certified.Record)
+	}
 	path = w.path(fmt.Sprintf("%d.cert", certified.Record.Version))
 	return path, writeProofs(path, encodeProofs(w.client.Verifier(), certificateBlock, certified))
 }
@@ -281,7 +272,7 @@ func (w *writer) forget() error {
 // finish stores the certificate and reports the outcome. Only then is the pending record forgotten.
 func (w *writer) finish(result outcome, certified *cert.Certified) error {
 	v := w.client.Verifier()
-	path, err := w.keep(certified)
+	path, err := w.keep(result, certified)
 	if err == nil && w.out != "" && result != lost {
 		path, err = w.out, writeProofs(w.out, encodeProofs(v, certificateBlock, certified))
 	}

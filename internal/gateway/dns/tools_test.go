@@ -127,7 +127,7 @@ func TestRealToolsAgainstARealCluster(t *testing.T) {
 		must(c.Claim(t.Context(), name, record.Sole(owner.Public()), []byte(data), owner))
 	}
 	must(c.Claim(t.Context(), "released.ark", record.Sole(owner.Public()), []byte("@ A 192.0.2.66"), owner))
-	must(c.Release(t.Context(), "released.ark", owner))
+	must(c.Release(t.Context(), must(c.Lookup(t.Context(), "released.ark")).Record, owner))
 	addr := start(t, Config{Client: cluster.Client(), Key: key})
 
 	t.Run("dig", func(t *testing.T) {
@@ -161,7 +161,7 @@ func TestRealToolsAgainstARealCluster(t *testing.T) {
 	t.Run("a saved write shows at once", func(t *testing.T) {
 		for i := range 10 {
 			address := fmt.Sprint("192.0.2.", 100+i)
-			must(c.Set(t.Context(), "other.ark", []byte("@ A "+address), owner))
+			must(c.Set(t.Context(), must(c.Lookup(t.Context(), "other.ark")).Record, []byte("@ A "+address), owner))
 			expect(t, "dig", addr, "+dnssec other.ark", address)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/gateway/lookalike"
@@ -150,15 +151,22 @@ type outcomeView struct {
 	RosterChanges [][]byte    `json:"roster_changes"`
 }
 
+func (a *api) viewOutcome(saved bool, certified *cert.Certified) outcomeView {
+	return outcomeView{saved, viewRecord(certified.Record), codec.Append(nil, certified), a.rosterChanges()}
+}
+
 func (a *api) submit(r *http.Request) (any, error) {
 	rec, err := readRecord(r)
 	if err != nil {
 		return nil, err
 	}
 	outcome, err := a.client.Submit(r.Context(), rec)
+	if lost, ok := errors.AsType[*client.LostError](err); ok {
+		return a.viewOutcome(false, lost.Certified), nil
+	}
 	switch {
 	case err == nil:
-		return outcomeView{outcome.Saved, viewRecord(outcome.Certified.Record), codec.Append(nil, outcome.Certified), a.rosterChanges()}, nil
+		return a.viewOutcome(true, outcome.Certified), nil
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return nil, problem{http.StatusGatewayTimeout, err.Error()}
 	case errors.Is(err, client.ErrOverloaded), errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrClosed):

@@ -23,7 +23,11 @@ func TestOpenRDAP(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if _, err := c.Release(t.Context(), "released", key); err != nil {
+	released, err := c.Lookup(t.Context(), "released")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Release(t.Context(), released.Record, key); err != nil {
 		t.Fatal(err)
 	}
 	server := httptest.NewServer(New(c))

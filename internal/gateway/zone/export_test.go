@@ -76,18 +76,20 @@ func TestExport(t *testing.T) {
 	export() // an empty registry is a zone too
 
 	c, key := cluster.Client(), record.GenerateKey()
-	saved := func(outcome *client.Outcome, err error) {
-		if err != nil || !outcome.Saved {
-			t.Fatal(outcome, err)
+	saved := func(outcome *client.Outcome, err error) *record.Record {
+		if err != nil {
+			t.Fatal(err)
 		}
+		return outcome.Certified.Record
 	}
+	claims := map[string]*record.Record{}
 	names := []string{"a", "b", "c", "d", "e", "f", "g", "h"}
 	for _, name := range append(names, "released") {
-		saved(c.Claim(t.Context(), name, record.Sole(key.Public()), []byte("@ TXT outdated"), key))
+		claims[name] = saved(c.Claim(t.Context(), name, record.Sole(key.Public()), []byte("@ TXT outdated"), key))
 	}
-	saved(c.Release(t.Context(), "released", key))
+	saved(c.Release(t.Context(), claims["released"], key))
 	for _, name := range names {
-		saved(c.Set(t.Context(), name, []byte("@ NS ns\nns A 192.0.2.1\nvictim.ark. A 192.0.2.2\n$INCLUDE victim"), key))
+		saved(c.Set(t.Context(), claims[name], []byte("@ NS ns\nns A 192.0.2.1\nvictim.ark. A 192.0.2.2\n$INCLUDE victim"), key))
 	}
 	cluster.Stop(3)
 	var zone string

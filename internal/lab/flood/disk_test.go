@@ -201,9 +201,12 @@ func TestFlippedBytes(t *testing.T) {
 		}
 		thief := record.GenerateKey()
 		insist(t, "a second claim", func(ctx context.Context) error {
-			outcome, err := owner.Claim(ctx, names[len(names)-1], record.Sole(thief.Public()), nil, thief)
-			if err == nil && outcome.Saved {
+			_, err := owner.Claim(ctx, names[len(names)-1], record.Sole(thief.Public()), nil, thief)
+			if err == nil {
 				t.Fatal("a name was claimed twice")
+			}
+			if errors.Is(err, client.ErrLost) {
+				return nil
 			}
 			return err
 		})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/report"
@@ -145,6 +146,13 @@ func (w *write) send() {
 }
 
 func (w *write) done(outcome *client.Outcome, err error) {
+	saved := err == nil
+	var certified *cert.Certified
+	if lost, ok := errors.AsType[*client.LostError](err); ok {
+		certified, err = lost.Certified, nil
+	} else if saved {
+		certified = outcome.Certified
+	}
 	if err != nil {
 		var refused *client.RefusedError
 		w.unsure = w.unsure || !errors.As(err, &refused)
@@ -156,7 +164,7 @@ func (w *write) done(outcome *client.Outcome, err error) {
 	w.caller.leave()
 	for _, r := range []*record.Record{w.record, w.twin} {
 		if r != nil {
-			w.conclude(r, outcome)
+			w.conclude(r, certified)
 		}
 	}
 	if err != nil {
@@ -167,11 +175,11 @@ func (w *write) done(outcome *client.Outcome, err error) {
 		w.settled(nil)
 		return
 	}
-	won := outcome.Certified.Record
-	if won.Slot() != w.record.Slot() || outcome.Saved != (won.Digest() == w.record.Digest()) {
-		w.Checker.Violate(check.WrongAnswer, "the write of %s version %d ended with %s version %d, saved: %v", w.record.Name, w.record.Version, won.Name, won.Version, outcome.Saved)
+	won := certified.Record
+	if won.Slot() != w.record.Slot() || saved != (won.Digest() == w.record.Digest()) {
+		w.Checker.Violate(check.WrongAnswer, "the write of %s version %d ended with %s version %d, saved: %v", w.record.Name, w.record.Version, won.Name, won.Version, saved)
 	}
-	switch mine := outcome.Saved || w.twin != nil && won.Digest() == w.twin.Digest(); {
+	switch mine := saved || w.twin != nil && won.Digest() == w.twin.Digest(); {
 	case mine && w.ticket.Class == report.ClaimLost:
 		w.ticket = w.Recorder.Move(w.ticket, report.ClaimWon)
 	case !mine && w.ticket.Class != report.ClaimLost:
@@ -182,11 +190,11 @@ func (w *write) done(outcome *client.Outcome, err error) {
 }
 
 // conclude logs what became of one of the records sent.
-func (w *write) conclude(r *record.Record, outcome *client.Outcome) {
+func (w *write) conclude(r *record.Record, certified *cert.Certified) {
 	op := w.op(r, check.Refused)
-	if outcome != nil {
-		op.Got(outcome.Certified.Record)
-		op.Certificate = outcome.Certified.Certificate
+	if certified != nil {
+		op.Got(certified.Record)
+		op.Certificate = certified.Certificate
 	} else if w.unsure {
 		op.Outcome = check.Unknown
 	}

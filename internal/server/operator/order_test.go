@@ -91,7 +91,7 @@ func TestARelayedRivalDoesNotOvertakeAClaim(t *testing.T) {
 		tellAll(&c.Keys[liar], &wire.Dossier{Slot: claims[1].Slot(), Records: claims[1:]})
 		s.set(nil)
 		close(resume)
-		if outcome, err := c.Client().Submit(t.Context(), claims[0]); err != nil || !outcome.Saved {
+		if _, err := c.Client().Submit(t.Context(), claims[0]); err != nil {
 			t.Fatal("a claim that every honest operator had first was lost:", err)
 		}
 	}

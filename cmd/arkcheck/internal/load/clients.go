@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
 	"github.com/ark-registry/ark/record"
@@ -134,14 +135,17 @@ func (l *Load) submit(ctx context.Context, c int, why string, r *record.Record, 
 	e := history.Event{Kind: history.Write, Client: c, Name: r.Name, Note: why, Sent: r.Bytes()}
 	return l.request(ctx, e, timeout, func(ctx context.Context, e *history.Event) ([]*record.Record, error) {
 		outcome, err := l.clients[c].Submit(ctx, r)
-		if err != nil {
+		var certified *cert.Certified
+		switch lost, _ := errors.AsType[*client.LostError](err); {
+		case err == nil:
+			e.Outcome, certified = history.Saved, outcome.Certified
+		case lost != nil:
+			e.Outcome, certified = history.Lost, lost.Certified
+		default:
 			return nil, err
 		}
-		if e.Outcome = history.Lost; outcome.Saved {
-			e.Outcome = history.Saved
-		}
-		e.Proof, err = outcome.Certified.MarshalBinary()
-		return []*record.Record{outcome.Certified.Record}, err
+		e.Proof, err = certified.MarshalBinary()
+		return []*record.Record{certified.Record}, err
 	})
 }
 

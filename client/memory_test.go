@@ -1,0 +1,125 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// One lying operator answers each of a client's writes with a message of 4 MiB. The test measures the heap, so it does not
+// run in parallel with others.
+func TestOneLiarCannotFillAClientsMemory(t *testing.T) {
+	const liar, writes, allowedMiB = 3, 24, 16
+	big := must(record.Content{Name: "padding.ark", Version: 1, Owner: sole(bob), Data: make([]byte, record.MaxData)}.With(nil))
+	padding := slices.Repeat([]*record.Record{big}, 1000)
+	endorse := func(cluster *inproc.Cluster, r *record.Record, rosterVersion uint64) cert.Signed {
+		header := cert.Header{Roster: rosterVersion, Seat: liar, Number: 1 << 30, Incarnations: make([]uint64, 4)}
+		entry := cert.Entry{Kind: cert.Endorsement, Slot: r.Slot(), Digest: r.Digest()}
+		return cert.NewBatch(cluster.Genesis.ID(), cluster.Keys[liar], header, []cert.Entry{entry}).Signed(0)
+	}
+	for name, lie := range map[string]func(*inproc.Cluster, *record.Record) wire.Message{
+		"outcomes under a roster that never comes": func(cluster *inproc.Cluster, r *record.Record) wire.Message {
+			certified, last := &cert.Certified{Record: r}, r
+			for range padding {
+				next := last.Next()
+				next.Data = big.Data
+				last = must(next.With(nil))
+				certified.Later = append(certified.Later, last)
+			}
+			e := endorse(cluster, last, 99)
+			certified.Certificate = &cert.Quorum{Entry: e.Entry, Members: slices.Repeat([]cert.Member{e.Member}, 3)}
+			return &wire.Outcome{Slot: r.Slot(), Certified: certified}
+		},
+		"true receipts with padding": func(cluster *inproc.Cluster, r *record.Record) wire.Message {
+			e := endorse(cluster, r, 1)
+			return &wire.Receipt{Header: e.Header, Endorsements: []cert.Signed{e}, Records: append(padding, r)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			submitted := make(chan transport.Conn, 1)
+			var expected atomic.Pointer[record.Record]
+			cluster := inproc.Start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
+				return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+					switch m := m.(type) {
+					case *wire.Submit: // no write is ever decided
+						r := expected.Load()
+						if s.Seat == liar && r != nil && slices.ContainsFunc(m.Records, func(raw []byte) bool { return record.Sum(raw) == r.Digest() }) {
+							expected.Store(nil)
+							submitted <- conn
+						}
+						return nil
+					case *wire.GetRosters:
+						return nil
+					}
+					return m
+				}}
+			})})
+			victim, before := cluster.Client(), heapMiB()
+			for i := range writes {
+				r := claim(cluster, fmt.Sprintf("name-%d.ark", i), alice)
+				expected.Store(r)
+				victim.SubmitAsync(r, time.Time{}, func(*client.Outcome, error) {})
+				(<-submitted).Send(lie(cluster, r))
+				// The liar's status comes after its lie on the same connection, so the lie has been dealt with by then.
+				check(t, victim.Status(t.Context())[liar].Err)
+			}
+			if grown := heapMiB() - before; grown > allowedMiB {
+				t.Errorf("the client holds %d MiB after %d lies", grown, writes)
+			}
+		})
+	}
+}
+
+func heapMiB() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // the second collection empties the pools of buffers
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc >> 20)
+}
+
+func TestHistoriesShareOneBudgetThatAClaimDoesNotNeed(t *testing.T) {
+	ctx, cluster, c := start(t, inproc.Options{})
+	must(c.Release(ctx, must(c.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified.Record, alice))
+	awaitCheckpointed(ctx, c, "a.ark")
+
+	release := c.HoldHistoryBudget()
+	_, err := c.History(ctx, "a.ark")
+	wantRefused(t, err, record.ErrTooLarge)
+	// Otherwise an owner could keep others from a released name by giving it a long history first.
+	expect(t, cluster, true, 3)(c.Claim(ctx, "a.ark", sole(bob), nil, bob))
+	release()
+
+	if history := must(c.History(ctx, "a.ark")); len(history) != 3 || c.HistoryBytes() != 0 {
+		t.Fatalf("%d versions, and %d bytes are still counted", len(history), c.HistoryBytes())
+	}
+}
+
+func TestAnAnswerPaddedWithRepeatedItemsIsNotKept(t *testing.T) {
+	ctx, _, c := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
+		return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
+			a, ok := m.(*wire.Answer)
+			if !ok {
+				return m
+			}
+			padded := *a
+			padded.Items = slices.Repeat(a.Items, 100)
+			return &padded
+		}}
+	})})
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := c.Lookup(ctx, "a.ark")
+	wantRefused(t, err, client.ErrUnavailable)
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/record"
+)
+
+// An owner reads a name with one command and replaces its data with another, and somebody else may write in between. So
+// the home directory remembers which version was read, and "ark set" is an edit of that version.
+
+const baseHelp = `
+
+The new data replaces the version that "ark lookup" last showed, or that was last written, with this
+--home. If the name has changed since, nothing is written, so that the other change is not lost.
+Name the version yourself with --from, or replace whatever is there with --force.`
+
+// baseFlags say which version of a name a change was made from.
+type baseFlags struct {
+	version uint64 // 0 if none was named
+	force   bool
+}
+
+func (f *baseFlags) register(cmd *cobra.Command) {
+	cmd.Flags().Uint64Var(&f.version, "from", 0, "fail unless the name is still at this `version`")
+}
+
+func (f *baseFlags) registerForce(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&f.force, "force", false, "replace the data even if it has not been seen here")
+	cmd.MarkFlagsMutuallyExclusive("from", "force")
+}
+
+// checkBase fails unless current is the version that a change was made from. It leaves a name that has no owner, and a
+// change that has been made already, for the client to judge.
+func (w *writer) checkBase(f baseFlags, ch change, current *record.Record) error {
+	next, err := ch.draft(current)
+	if err != nil || ch.Verb == claim || next.Owner.Equal(current.Owner) && bytes.Equal(next.Data, current.Data) {
+		return nil
+	}
+	base := f.version
+	if base == 0 {
+		if ch.Verb != set || f.force {
+			return nil
+		}
+		base = w.lastSeen(w.client.Verifier(), ch.Name)
+	}
+	switch {
+	case base == current.Version:
+		return nil
+	case base == 0 && len(current.Data) == 0:
+		return nil // there is nothing to lose
+	case base == 0:
+		return fail(exitLost, "nothing was written: %s has data that has not been seen here, at version %d.\n"+
+			"Read it with \"ark lookup %[1]s\" and run this again, or replace it unseen with --force.", ch.Name, current.Version)
+	}
+	return fail(exitLost, "nothing was written: your change was made from version %d of %s, which is now at version %d.\n"+
+		"Read it with \"ark lookup %[2]s\", and make your change to that.", base, ch.Name, current.Version)
+}
+
+// lastSeen returns the newest version of a name whose data has been shown or written here, or 0 if there is none.
+func (a *app) lastSeen(v *cert.Verifier, name string) uint64 {
+	text, _ := os.ReadFile(a.registryPath(v, name, "seen"))
+	version, _ := strconv.ParseUint(string(bytes.TrimSpace(text)), 10, 64)
+	return version
+}
+
+// noteSeen remembers that the owner knows r's data. A failure is not reported, since it only makes "ark set" more careful,
+// and a lookup has to work without a home that can be written to.
+func (a *app) noteSeen(v *cert.Verifier, r *record.Record) {
+	if r.Name != record.RosterName && r.Version > a.lastSeen(v, r.Name) {
+		_ = files.Replace(a.registryPath(v, r.Name, "seen"), fmt.Appendln(nil, r.Version), 0o644)
+	}
+}
