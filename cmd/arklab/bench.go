@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/bench"
 	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -43,6 +45,7 @@ answer, check the promises, and stop the cluster. The exit status is not 0 if th
 	flags.StringVar(&f.genesis, "genesis", "", "drive the running cluster of this genesis `FILE`")
 	flags.StringVar(&f.part, "part", "0/1", "with --genesis, offer only part `I/N` of the load, I from 0")
 	flags.Float64Var(&f.startAt, "start-at", 0, "begin the first phase at this `UNIXTIME`, as the other parts do")
+	flags.IntSliceVar(&f.Cities, "city", nil, "with --genesis, this machine is in the city of this `SEAT`, and so are all its clients")
 	flags.BoolVar(&f.OneMirror, "one-mirror", false, "with --genesis, let each client reach one standalone mirror and no operator: for lookups only")
 	return cmd
 }
@@ -59,10 +62,16 @@ func (f *benchFlags) complete(args []string) (err error) {
 	}
 	f.Scale, f.StartAt, f.Tag = f.workload.scale, unixTime(f.startAt), "0"
 	if f.genesis == "" {
-		if f.OneMirror {
-			return errors.New("--one-mirror needs --genesis")
+		if f.OneMirror || len(f.Cities) > 0 {
+			return errors.New("--one-mirror and --city need --genesis")
 		}
 		return nil
+	}
+	if f.Cluster.Loss != 0 {
+		return errors.New("--loss cannot change the network of a cluster that is already running")
+	}
+	if slices.ContainsFunc(f.Cities, func(city int) bool { return city < 0 || city >= int(workload.Operators) }) {
+		return fmt.Errorf("--city: the cities are 0 to %d", workload.Operators-1)
 	}
 	// Each run against one registry needs names of its own, and its parts the same ones.
 	if f.Tag = strconv.FormatInt(time.Now().UnixMilli(), 36); f.startAt != 0 {
@@ -77,6 +86,12 @@ func (f *benchFlags) complete(args []string) (err error) {
 func (f *benchFlags) run(cmd *cobra.Command, args []string) (err error) {
 	if err := f.complete(args); err != nil {
 		return err
+	}
+	if f.Genesis == nil {
+		done, err := runIsolated(cmd, f.Cluster)
+		if done {
+			return err
+		}
 	}
 	cleanUp, err := scratch(&f.Cluster)
 	if err != nil {

@@ -24,7 +24,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second Ctrl-C does not wait
 	if err := root().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "arklab:", err)
+		if !errors.Is(err, errAlreadyTold) {
+			fmt.Fprintln(os.Stderr, "arklab:", err)
+		}
 		os.Exit(1)
 	}
 }
@@ -37,7 +39,7 @@ func root() *cobra.Command {
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	cmd.AddCommand(benchCommand(), upCommand(), checkCommand(), mergeCommand(), genesisCommand(), nodeCommand(), mirrorCommand())
+	cmd.AddCommand(benchCommand(), upCommand(), checkCommand(), mergeCommand(), genesisCommand(), nodeCommand(), mirrorCommand(), forwardCommand())
 	return cmd
 }
 
@@ -79,6 +81,8 @@ func (f *workloadFlags) read(args []string) (w *workload.Workload, err error) {
 func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.WANPath, "wan", "", "delay every link by the round trips in `FILE`")
+	flags.Var(networkFlag{&cfg.Packets}, "network", "loopback, or packets to carry every link through the kernel's TCP in 1,500-byte packets (needs root)")
+	flags.Float64Var(&cfg.Loss, "loss", 0, "with --network packets, lose this `PERCENT` of the packets between cities")
 	flags.IntVar(&cfg.Shards, "shards", 1, "split the names over this many groups of 13 processes")
 	flags.IntVar(&cfg.Mirrors, "mirrors", 0, "standalone mirrors, besides the one in each operator")
 	flags.StringVar(&cfg.Dir, "dir", "", "keep data and logs in this empty `DIR` (default: a temporary one)")

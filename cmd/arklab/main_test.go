@@ -12,9 +12,9 @@ import (
 	"github.com/ark-registry/ark/internal/lab/workload"
 )
 
-// TestMain lets the test binary stand in for arklab when a cluster starts its processes.
+// TestMain lets the test binary stand in for arklab when it is given a command.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && (os.Args[1] == "node" || os.Args[1] == "mirror") {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		main()
 		return
 	}

@@ -143,6 +143,7 @@ func (f *serverFlags) command(use, short string) *cobra.Command {
 	flags.BoolVar(&f.only, "init-only", false, "make the data directory as --init does, and exit")
 	flags.StringVar(&f.cache, "preload-cache", "", "with --init, copy the preload from `DIR`, building it there if need be (default: fetch it from peers)")
 	flags.StringVar(&f.wan, "wan", "", "delay the links that it dials by the round trips in `FILE`")
+	flags.Var(networkFlag{&f.Links.Packets}, "network", "packets: delay nothing, and dial from the lab's addresses in 10.0.0.0/8")
 	flags.StringVar(&f.Listen, "listen", "", "listen at `ADDR` (default: as in the genesis file)")
 	flags.StringSliceVar(&f.trusted, "trusted", nil, "`NETWORKS` with no limits for each source")
 	flags.Float64Var(&f.startAt, "start-at", 0, "a liar's from_s counts from this `UNIXTIME` (default: now)")
@@ -181,7 +182,7 @@ func (f *serverFlags) complete(args []string) (err error) {
 	if f.Start = unixTime(f.startAt); f.Start.IsZero() {
 		f.Start = time.Now()
 	}
-	f.WAN, err = wan.Read(f.wan, int(workload.Operators))
+	f.Links.Matrix, err = wan.Read(f.wan, int(workload.Operators))
 	return err
 }
 
@@ -192,7 +193,6 @@ func (f *serverFlags) run(cmd *cobra.Command, args []string) error {
 	f.Log, f.Events = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), cmd.OutOrStdout()
 	if f.supervised {
 		f.Orders = cmd.InOrStdin()
-		os.WriteFile("/proc/self/comm", []byte("arklab "+cmd.Name()), 0) // or top would call it "exe"
 	}
 	if f.first || f.only {
 		var imports *cluster.Imports

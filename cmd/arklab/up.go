@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,10 @@ func upCommand() *cobra.Command {
 			if _, err := wan.Read(cfg.WANPath, int(workload.Operators)); err != nil {
 				return err
 			}
+			done, err := runIsolated(cmd, cfg)
+			if done {
+				return err
+			}
 			cleanUp, err := scratch(&cfg)
 			if err != nil {
 				return err
@@ -52,15 +57,19 @@ func up(cmd *cobra.Command, cfg cluster.Config) error {
 	for _, l := range cfg.Workload.Liars {
 		fmt.Fprintf(out, "Operator %d will %v.\n", l.Operator, l.Behaviours)
 	}
+	ark := "ark"
+	if cfg.Packets {
+		ark = fmt.Sprintf("nsenter --target %d --net ark", os.Getpid())
+	}
 	fmt.Fprintf(out, `In another terminal, try:
 
     ark keygen
-    ark --genesis %[1]s claim example.ark
-    ark --genesis %[1]s lookup example.ark
-    ark --genesis %[1]s evidence
+    %[2]s --genesis %[1]s claim example.ark
+    %[2]s --genesis %[1]s lookup example.ark
+    %[2]s --genesis %[1]s evidence
 
 Ctrl-C stops them all.
-`, c.GenesisPath())
+`, c.GenesisPath(), ark)
 	if err := c.Play(ctx, time.Now(), func(what string) { fmt.Fprintln(out, what) }); err != nil {
 		return err
 	}

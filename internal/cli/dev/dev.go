@@ -14,6 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/ark-registry/ark/internal/child"
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
@@ -217,11 +218,13 @@ func (c *Cluster) AnchorPath() string { return filepath.Join(c.Dir, "dns.anchor"
 
 // Stop ends every process, and unlocks the directory.
 func (c *Cluster) Stop() {
+	var children []*child.Process
 	for _, p := range c.processes {
-		p.stop()
+		children = append(children, p.Process)
 	}
+	child.Stop(stopGrace, children...)
 	for _, p := range c.processes {
-		<-p.ended
+		<-p.gone
 	}
 	c.lock.Close()
 }

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"strings"
-	"syscall"
 	"time"
+
+	"github.com/ark-registry/ark/internal/child"
 )
 
 // stopGrace is how long a process has to end by itself before it is killed.
@@ -20,36 +20,25 @@ type process struct {
 	args  []string
 	admin string // serves /readyz
 
-	stop  context.CancelFunc
-	ended chan struct{}
+	*child.Process
+	gone chan struct{} // closed once it has ended and its id has been removed
 }
 
-func (p *process) start(died func(error)) error {
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	log, err := os.OpenFile(p.path+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	ctx, stop := context.WithCancel(context.Background())
-	p.stop, p.ended = stop, make(chan struct{})
-	cmd := exec.CommandContext(ctx, self, p.args...)
+func (p *process) start(died func(error)) (err error) {
+	cmd := child.Self(p.args...)
 	cmd.Args[0] = "ark"
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttr()
-	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, stopGrace
-	if err := cmd.Start(); err != nil {
+	p.Process, err = child.Start(cmd, p.path+".log")
+	if err != nil {
 		return err
 	}
-	os.WriteFile(p.path+".pid", fmt.Appendln(nil, cmd.Process.Pid), 0o644) // only a convenience
+	os.WriteFile(p.path+".pid", fmt.Appendln(nil, p.Pid()), 0o644) // only a convenience
+	p.gone = make(chan struct{})
 	go func() {
-		defer close(p.ended)
-		cmd.Wait()
+		defer close(p.gone)
+		crash := p.Crash()
 		os.Remove(p.path + ".pid")
-		if ctx.Err() == nil {
-			died(fmt.Errorf("a process ended (%v); see %s.log. To start it again:\n  %s", cmd.ProcessState, p.path, strings.Join(cmd.Args, " ")))
+		if crash != nil {
+			died(fmt.Errorf("a process ended (%v); see %s.log. To start it again:\n  %s", crash, p.path, strings.Join(cmd.Args, " ")))
 		}
 	}()
 	return nil
@@ -74,7 +63,7 @@ func awaitReady(ctx context.Context, processes []*process) error {
 	for _, p := range processes {
 		for !p.ready(ctx) {
 			select {
-			case <-p.ended:
+			case <-p.gone:
 				return fmt.Errorf("a process ended before it was ready; see %s.log", p.path)
 			case <-ctx.Done():
 				return fmt.Errorf("a process is not ready; see %s.log: %w", p.path, ctx.Err())

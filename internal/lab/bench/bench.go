@@ -37,6 +37,7 @@ type Config struct {
 	// Genesis, if set, is a registry that is already running.
 	Genesis   *roster.Genesis
 	Part      load.Part
+	Cities    []int     // where this machine is, if the links have real delays; if empty, it plays every city
 	StartAt   time.Time // zero for as soon as possible
 	Tag       string
 	OneMirror bool // as in load.Config
@@ -94,7 +95,7 @@ func Run(ctx context.Context, cfg Config) (*report.Report, error) {
 	if faults := r.workload.Faults; len(faults) > 0 && faults[len(faults)-1].At.Duration() > r.workload.Duration() {
 		r.report.Notes = append(r.report.Notes, "the faults after the last phase were not done")
 	}
-	if err := r.connect(ctx, matrix); err != nil {
+	if err := r.connect(ctx, wan.Links{Matrix: matrix, Packets: cfg.Cluster.Packets, Cities: cfg.Cities}); err != nil {
 		return nil, err
 	}
 	r.offer(ctx)
@@ -107,7 +108,7 @@ func Run(ctx context.Context, cfg Config) (*report.Report, error) {
 }
 
 // connect does all that comes before the first phase, and sets its time.
-func (r *run) connect(ctx context.Context, matrix *wan.Matrix) (err error) {
+func (r *run) connect(ctx context.Context, links wan.Links) (err error) {
 	id, shared := r.Genesis.ID(), r.cluster == nil
 	r.checker = check.New(check.Config{Registry: id, Partial: shared, Preloaded: func(name string) *record.Record {
 		if !r.workload.IsPreloaded(name) {
@@ -127,7 +128,7 @@ func (r *run) connect(ctx context.Context, matrix *wan.Matrix) (err error) {
 		}
 	}
 	r.load, err = load.New(ctx, load.Config{
-		Workload: r.workload, Genesis: r.Genesis, Network: wan.New(matrix, r.Genesis), Part: r.Part, Tag: r.Tag, Shared: shared, OneMirror: r.OneMirror,
+		Workload: r.workload, Genesis: r.Genesis, Network: links.Network(r.Genesis), Part: r.Part, Tag: r.Tag, Shared: shared, OneMirror: r.OneMirror,
 		Checker: r.checker, History: r.history,
 	})
 	if err != nil {
@@ -177,10 +178,12 @@ func (r *run) offer(ctx context.Context) {
 	}
 	sleep(ctx, r.start)
 	stopProfiles := r.profile()
+	r.packets() // to leave out what came before the first phase
 	cpu, bytes := r.usage()
 	sleep(ctx, r.start.Add(r.workload.Duration()))
 	cpuAfter, bytesAfter := r.usage()
 	r.report.CPU, r.report.Wire = cpuAfter.Minus(cpu), bytesAfter.Minus(bytes)
+	r.report.Packets = r.packets()
 	stopProfiles()
 	tasks.Wait()
 	r.problem(faults)
@@ -207,6 +210,16 @@ func (r *run) usage() (cpu, bytes report.ByRole) {
 	}
 	cpu.Load, bytes.Load = report.CPUSeconds(), float64(r.load.Network.Bytes())
 	return cpu, bytes
+}
+
+// packets returns the forwarder's account since the last call, or nil if the run has no forwarder.
+func (r *run) packets() *report.Packets {
+	if r.cluster == nil {
+		return nil
+	}
+	account, err := r.cluster.Forwarded()
+	r.problem(err)
+	return account
 }
 
 func (r *run) profile() (stop func()) {

@@ -15,15 +15,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ark-registry/ark/internal/child"
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/roster"
 )
 
-// Config describes a cluster on loopback.
+// Config describes a cluster on this machine.
 type Config struct {
 	Workload        *workload.Workload
 	WANPath         string
+	Packets         bool    // the links go through a forwarder of packets, in the namespace that packets.Isolate has made
+	Loss            float64 // the percentage of the packets between cities that the forwarder loses
 	Shards, Mirrors int
 	Dir             string   // must be empty
 	PreloadCache    string   // where imports are kept; if "", they are built afresh
@@ -39,6 +42,7 @@ type Cluster struct {
 	Genesis *roster.Genesis
 
 	locks     []io.Closer
+	forwarder *forwarder // nil on loopback
 	processes []*process // operators by seat and shard, then mirrors
 
 	mu         sync.Mutex
@@ -63,6 +67,9 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	cfg.Procs = cmp.Or(cfg.Procs, max(2, runtime.NumCPU()/(4*cfg.Shards)))
 	c := &Cluster{Config: cfg}
 	err := c.create(ctx)
+	if err == nil && c.Packets {
+		err = c.startForwarder()
+	}
 	for _, p := range c.processes {
 		if err == nil {
 			err = c.start(p)
@@ -83,8 +90,8 @@ func (c *Cluster) create(ctx context.Context) error {
 		return fmt.Errorf("%s is not empty: remove it, or choose another directory", c.Dir)
 	}
 	operators := int(workload.Operators) * c.Shards
-	addrs, locks, err := reserve(operators + c.Mirrors)
-	if c.locks = locks; err != nil {
+	addrs, err := c.addresses()
+	if err != nil {
 		return err
 	}
 	if c.Genesis, err = NewGenesis(c.Workload, slices.Collect(slices.Chunk(addrs[:operators], c.Shards)), addrs[operators:]); err != nil {
@@ -144,6 +151,9 @@ func (c *Cluster) Crashes() error {
 // Stop ends every process. The directory stays.
 func (c *Cluster) Stop() {
 	c.kill(c.processes)
+	if c.forwarder != nil {
+		child.Kill(c.forwarder.Process)
+	}
 	for _, lock := range c.locks {
 		lock.Close()
 	}

@@ -8,9 +8,10 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
+	"github.com/ark-registry/ark/internal/child"
+	"github.com/ark-registry/ark/internal/lab/packets"
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/roster"
@@ -56,13 +57,13 @@ func (c *Cluster) do(f workload.Fault) error {
 	processes := c.seat(f.Operators...)
 	switch f.Do {
 	case workload.Pause:
-		c.signal(processes, syscall.SIGSTOP)
+		child.Pause(children(c.living(processes...))...)
 	case workload.Resume:
-		c.signal(processes, syscall.SIGCONT)
+		child.Resume(children(c.living(processes...))...)
 	case workload.Partition:
-		c.partition(setOf(f.Operators), setOf(f.Bridges))
+		return c.partition(setOf(f.Operators), setOf(f.Bridges))
 	case workload.Heal:
-		c.partition(0, 0)
+		return c.partition(0, 0)
 	case workload.Snapshot:
 		return each(processes, c.snapshot)
 	case workload.Kill:
@@ -122,31 +123,34 @@ func (c *Cluster) restart(seats []int) error {
 }
 
 // partition cuts the operators of one side from the rest. Clients and standalone mirrors still reach all.
-func (c *Cluster) partition(side, bridges roster.Set) {
-	for _, p := range c.processes {
-		cut := side
-		if seat := p.Server.Seat; !p.isOperator() || bridges.Has(seat) {
-			cut = 0
-		} else if side.Has(seat) {
-			cut = workload.Operators.All() &^ side
+func (c *Cluster) partition(side, bridges roster.Set) error {
+	var cuts packets.Cuts
+	for seat := range (workload.Operators.All() &^ bridges).Seats() {
+		cuts[seat] = side &^ bridges
+		if side.Has(seat) {
+			cuts[seat] = workload.Operators.All() &^ side &^ bridges
 		}
-		c.order(p, func(o *Orders) { o.Cut = cut &^ bridges })
 	}
+	if c.forwarder != nil {
+		_, err := c.forwarder.ask(ForwarderOrders{Cuts: &cuts})
+		return err
+	}
+	for _, p := range c.processes {
+		if p.isOperator() {
+			c.order(p, func(o *Orders) { o.Cut = cuts[p.Server.Seat] })
+		}
+	}
+	return nil
 }
 
 func snapshotDir(p *process) string { return p.Server.Dir + ".snapshot" }
 
 // snapshot copies a disk as it is at one moment. The process stands still only while its files are opened.
 func (c *Cluster) snapshot(p *process) error {
-	c.mu.Lock()
-	running := p.life != nil && !p.life.paused
-	c.mu.Unlock()
-	c.signal([]*process{p}, syscall.SIGSTOP)
-	time.Sleep(2 * time.Millisecond) // for all its threads to stop
+	running := slices.DeleteFunc(children(c.living(p)), (*child.Process).Paused)
+	child.Pause(running...)
 	image, err := openImage(p.Server.Dir)
-	if running {
-		c.signal([]*process{p}, syscall.SIGCONT)
-	}
+	child.Resume(running...)
 	if err != nil {
 		return err
 	}
@@ -163,8 +167,8 @@ func rollBack(p *process) error {
 
 // Mend ends what the faults left: it heals the network, resumes the paused and restarts the dead.
 func (c *Cluster) Mend() (err error) {
-	c.partition(0, 0)
-	c.signal(c.processes, syscall.SIGCONT)
+	err = c.partition(0, 0)
+	child.Resume(children(c.living(c.processes...))...)
 	for _, p := range c.processes {
 		c.mu.Lock()
 		dead := p.life == nil

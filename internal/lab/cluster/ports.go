@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+
+	"github.com/ark-registry/ark/internal/lab/wan"
+	"github.com/ark-registry/ark/internal/lab/workload"
 )
 
 // Ports come from below the range that the system hands to outgoing connections, so one is still free when a killed process
@@ -12,6 +15,23 @@ import (
 const firstPort, lastPort, portBlock = 21000, 32000, 32
 
 func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
+// addresses returns where the servers listen: operators by seat and shard, then mirrors.
+func (c *Cluster) addresses() (addrs []string, err error) {
+	seats := int(workload.Operators)
+	if !c.Packets {
+		addrs, c.locks, err = reserve(seats*c.Shards + c.Mirrors)
+		return addrs, err
+	}
+	at := func(host wan.Host, port int) string { return fmt.Sprint(host.Addr(wan.PacketNetwork), ":", port) }
+	for i := range seats * c.Shards {
+		addrs = append(addrs, at(wan.OperatorHost(i/c.Shards), firstPort+i%c.Shards))
+	}
+	for mirror := range c.Mirrors {
+		addrs = append(addrs, at(wan.MirrorHost(mirror, c.Mirrors, seats), firstPort))
+	}
+	return addrs, nil
+}
 
 // reserve returns n free addresses on loopback, which are the caller's until it closes the locks.
 func reserve(n int) (addrs []string, locks []io.Closer, err error) {

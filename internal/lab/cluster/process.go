@@ -8,9 +8,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"syscall"
 	"time"
 
+	"github.com/ark-registry/ark/internal/child"
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
@@ -26,11 +26,9 @@ type process struct {
 }
 
 type life struct {
-	cmd    *exec.Cmd
-	orders io.Writer
-	killed bool
-	paused bool
-	ended  chan struct{}
+	*child.Process
+	orders  io.Writer
+	watched chan struct{} // closed once all its events have been handled
 }
 
 func (p *process) isOperator() bool { return p.Server.Mirror < 0 }
@@ -45,10 +43,9 @@ func (p *process) total() Stats {
 	return t
 }
 
-func (c *Cluster) logPath(p *process) string { return filepath.Join(c.Dir, "logs", p.name+".log") }
+func (c *Cluster) logPath(name string) string { return filepath.Join(c.Dir, "logs", name+".log") }
 
-func (c *Cluster) command(p *process) (*exec.Cmd, error) {
-	self, err := os.Executable()
+func (c *Cluster) command(p *process) *exec.Cmd {
 	args := []string{"node", "--seat", strconv.Itoa(p.Server.Seat), "--shard", strconv.Itoa(p.Server.Shard)}
 	if !p.isOperator() {
 		args = []string{"mirror", "--index", strconv.Itoa(p.Server.Mirror)}
@@ -57,39 +54,41 @@ func (c *Cluster) command(p *process) (*exec.Cmd, error) {
 	for _, network := range c.Trusted {
 		args = append(args, "--trusted", network)
 	}
-	if _, statErr := os.Stat("/proc/self/exe"); statErr == nil {
-		self = "/proc/self/exe" // the same program, even if its file has been rebuilt since
+	if c.Packets {
+		args = append(args, "--network", "packets")
 	}
-	cmd := exec.Command(self, args...)
-	cmd.Args[0], cmd.SysProcAttr = os.Args[0], childAttributes
+	cmd := child.Self(args...)
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", c.Procs))
-	return cmd, err
+	return cmd
+}
+
+// converse starts a child that takes orders on its standard input, and answers on its standard output.
+func converse(cmd *exec.Cmd, log string) (p *child.Process, orders io.Writer, answers io.ReadCloser, err error) {
+	orders, err = cmd.StdinPipe()
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	// StdoutPipe would close when the child ends, and so lose its last words.
+	answers, childsEnd, err := os.Pipe()
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	defer childsEnd.Close()
+	cmd.Stdout = childsEnd
+	p, err = child.Start(cmd, log)
+	if err != nil {
+		answers.Close()
+	}
+	return p, orders, answers, err
 }
 
 // start gives a dead process a new life.
 func (c *Cluster) start(p *process) error {
-	cmd, err := c.command(p)
+	started, orders, events, err := converse(c.command(p), c.logPath(p.name))
 	if err != nil {
 		return err
 	}
-	log, err := os.OpenFile(c.logPath(p), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	cmd.Stderr = log
-	orders, err := cmd.StdinPipe()
-	if err != nil {
-		return err
-	}
-	events, err := cmd.StdoutPipe()
-	if err != nil {
-		return err
-	}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	l := &life{cmd: cmd, orders: orders, ended: make(chan struct{})}
+	l := &life{started, orders, make(chan struct{})}
 	c.order(p, func(*Orders) { p.life = l })
 	go c.watch(p, l, events)
 	return nil
@@ -105,8 +104,9 @@ func (c *Cluster) order(p *process, change func(*Orders)) {
 }
 
 // watch follows one life to its end.
-func (c *Cluster) watch(p *process, l *life, events io.Reader) {
-	defer close(l.ended)
+func (c *Cluster) watch(p *process, l *life, events io.ReadCloser) {
+	defer close(l.watched)
+	defer events.Close()
 	for decoder := json.NewDecoder(events); ; {
 		var e event
 		if decoder.Decode(&e) != nil {
@@ -120,12 +120,12 @@ func (c *Cluster) watch(p *process, l *life, events io.Reader) {
 		}
 	}
 	io.Copy(io.Discard, events)
-	err := l.cmd.Wait()
+	err := l.Crash()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p.life, p.past, p.stats = nil, p.total(), Stats{}
-	if !l.killed {
-		c.crashes = append(c.crashes, fmt.Errorf("%s stopped by itself (%v): see %s", p.name, err, c.logPath(p)))
+	if err != nil {
+		c.crashes = append(c.crashes, fmt.Errorf("%s stopped by itself (%v): see %s", p.name, err, c.logPath(p.name)))
 	}
 }
 
@@ -145,22 +145,30 @@ func (c *Cluster) update(p *process, stats Stats) {
 	}
 }
 
-func (c *Cluster) signal(processes []*process, signal syscall.Signal) (lives []*life) {
+// living returns the present lives of those of the processes that are not dead.
+func (c *Cluster) living(processes ...*process) (lives []*life) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range processes {
-		if l := p.life; l != nil {
-			l.killed, l.paused = l.killed || signal == syscall.SIGKILL, signal == syscall.SIGSTOP
-			l.cmd.Process.Signal(signal)
-			lives = append(lives, l)
+		if p.life != nil {
+			lives = append(lives, p.life)
 		}
 	}
 	return lives
 }
 
+func children(lives []*life) (all []*child.Process) {
+	for _, l := range lives {
+		all = append(all, l.Process)
+	}
+	return all
+}
+
 // kill ends processes at one moment, and waits until they are gone.
 func (c *Cluster) kill(processes []*process) {
-	for _, l := range c.signal(processes, syscall.SIGKILL) {
-		<-l.ended
+	lives := c.living(processes...)
+	child.Kill(children(lives)...)
+	for _, l := range lives {
+		<-l.watched
 	}
 }

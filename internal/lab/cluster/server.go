@@ -70,7 +70,7 @@ type event struct {
 type Server struct {
 	Workload *workload.Workload // gives the liars and their keys
 	Genesis  *roster.Genesis
-	WAN      *wan.Matrix
+	Links    wan.Links
 	Dir      string
 	Listen   string // if not the address in the genesis file
 	Trusted  []netip.Prefix
@@ -121,16 +121,13 @@ func (s *Server) Init(ctx context.Context, imports *Imports) error {
 }
 
 // city is also the seat of the operator who runs the server.
-func (s *Server) city() int {
-	if s.Mirror >= 0 {
-		return wan.MirrorCity(s.Genesis, s.Mirror)
-	}
-	return s.Seat
-}
+func (s *Server) city() int { return s.host().City }
 
-// host is the machine that the server runs on. An operator's shards share one, and each mirror has its own.
 func (s *Server) host() wan.Host {
-	return wan.Host{Kind: wan.Server, City: s.city(), Number: 1 + s.Mirror}
+	if s.Mirror >= 0 {
+		return wan.MirrorHost(s.Mirror, len(s.Genesis.Mirrors), int(s.Genesis.Roster.Size()))
+	}
+	return wan.OperatorHost(s.Seat)
 }
 
 func (s *Server) listen() (net.Listener, error) {
@@ -156,7 +153,7 @@ func (s *Server) Run(ctx context.Context) error {
 	headroom.Tune()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.network = wan.New(s.WAN, s.Genesis)
+	s.network = s.Links.Network(s.Genesis)
 	wrap, err := s.recruit()
 	if err != nil {
 		return err

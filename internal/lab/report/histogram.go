@@ -87,3 +87,6 @@ func (h *Histogram) UnmarshalText(text []byte) error {
 	}
 	return nil
 }
+
+// Merge adds all the latencies of another histogram.
+func (h *Histogram) Merge(other *Histogram) { other.each(h.add) }

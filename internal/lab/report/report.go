@@ -82,6 +82,7 @@ type Report struct {
 	Workload string   `json:"workload"`
 	Scale    float64  `json:"scale"`
 	WAN      bool     `json:"wan"`
+	Packets  *Packets `json:"packets,omitempty"` // nil unless the run made a network of packets
 	Shards   int      `json:"shards"`
 	Mirrors  int      `json:"mirrors"`
 	Clients  int      `json:"clients"`

@@ -44,6 +44,9 @@ func (r *Report) Summary(w io.Writer) {
 	line("cores busy      operators %.2f, mirrors %.2f, load %.2f", r.CPU.Operators/seconds, r.CPU.Mirrors/seconds, r.CPU.Load/seconds)
 	line("wire MB/s       dialled by operators %.1f, mirrors %.1f, load %.1f", r.Wire.Operators/seconds/1e6, r.Wire.Mirrors/seconds/1e6, r.Wire.Load/seconds/1e6)
 	line("per write       %.0f µs of an operator, %.0f bytes between operators", r.PerWrite.OperatorMicroseconds, r.PerWrite.BytesBetweenOperators)
+	if r.Packets != nil {
+		line("packets         %v", r.Packets)
+	}
 	line("peak MiB        operator %.0f, mirror %.0f, load %.0f", r.PeakRSS.Operator, r.PeakRSS.Mirror, r.PeakRSS.Load)
 	line("disk MB         operator %.1f, mirror %.1f\n", r.Disk.Operator/1e6, r.Disk.Mirror/1e6)
 	for _, note := range r.Notes {

@@ -24,6 +24,14 @@ type Host struct {
 	Number int // from 0, among the city's hosts of this kind
 }
 
+// OperatorHost is the machine that all of an operator's shards run on.
+func OperatorHost(seat int) Host { return Host{Kind: Server, City: seat} }
+
+// MirrorHost is the machine of one of so many standalone mirrors, which are spread evenly over the cities.
+func MirrorHost(mirror, mirrors, cities int) Host {
+	return Host{Kind: Server, City: mirror * cities / mirrors, Number: 1 + mirror}
+}
+
 // Each city has a /12, which is 4,096 blocks of /24. This table gives each kind its blocks. Block 0 stays unused, because in
 // city 0 it holds 127.0.0.1.
 var blocksOf = [...]struct{ first, count int }{
@@ -33,6 +41,12 @@ var blocksOf = [...]struct{ first, count int }{
 }
 
 const hostsInBlock = 254
+
+// Hosts have their addresses in 127.0.0.0/8, or in 10.0.0.0/8 on a network of packets.
+const (
+	loopback      = 127
+	PacketNetwork = 10
+)
 
 // Addr returns the host's address within a /8. Consecutive numbers fall in different blocks, so a server that limits whole
 // networks still sees separate sources. Numbers wrap around after 260,096 for the mob and 715,264 for clients.

@@ -1,5 +1,5 @@
-// Package wan makes loopback behave like a wide-area network. The side that dials delays both directions, so a server
-// needs nothing, and no proxy stands in between.
+// Package wan places hosts in cities, and gives each an address and a dialer. On loopback it also plays the wide-area network:
+// the side that dials delays both directions, so a server needs nothing, and no proxy stands in between.
 package wan
 
 import (
@@ -17,7 +17,10 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-const dialTimeout = 5 * time.Second
+const (
+	dialTimeout = 5 * time.Second
+	far         = 100 * time.Millisecond
+)
 
 // A Matrix holds the round trips between cities. City i is operator i's. A nil Matrix delays nothing.
 type Matrix struct {
@@ -59,14 +62,22 @@ func (m *Matrix) RoundTrip(from, to int, client bool) time.Duration {
 
 // MirrorCity spreads a registry's mirrors evenly over its operators' cities.
 func MirrorCity(genesis *roster.Genesis, mirror int) int {
-	return mirror * int(genesis.Roster.Size()) / len(genesis.Mirrors)
+	return MirrorHost(mirror, len(genesis.Mirrors), int(genesis.Roster.Size())).City
+}
+
+// Links say what lies between a process and the servers. The zero Links delay nothing.
+type Links struct {
+	Matrix *Matrix
+	// Packets means that something beneath TCP makes the delays, and routes the hosts' addresses in 10.0.0.0/8.
+	Packets bool
+	// Cities are those in which the process can have hosts. If there are none, it can have them in all.
+	Cities []int
 }
 
 // A Network is one process's view of the links to a registry's servers.
 type Network struct {
-	matrix *Matrix
+	links  Links
 	cities map[string]int // by address
-	here   []int
 	bytes  atomic.Uint64
 
 	mu  sync.Mutex
@@ -78,14 +89,21 @@ type cut struct {
 	over   chan struct{}
 }
 
-// New places the operators and mirrors of genesis in their cities.
+// New returns a Network that delays its connections by a matrix.
 func New(matrix *Matrix, genesis *roster.Genesis) *Network {
-	n := &Network{matrix: matrix, cities: map[string]int{}}
+	return Links{Matrix: matrix}.Network(genesis)
+}
+
+// Network places the operators and mirrors of genesis in their cities.
+func (l Links) Network(genesis *roster.Genesis) *Network {
+	n := &Network{links: l, cities: map[string]int{}}
 	for i, addr := range genesis.Mirrors {
 		n.cities[addr] = MirrorCity(genesis, i)
 	}
 	for seat, o := range genesis.Roster.Operators {
-		n.here = append(n.here, seat)
+		if len(l.Cities) == 0 {
+			n.links.Cities = append(n.links.Cities, seat)
+		}
 		for _, addr := range o.Addrs {
 			n.cities[addr] = seat
 		}
@@ -118,10 +136,16 @@ func (n *Network) await(city int, stop <-chan struct{}) bool {
 func (n *Network) Bytes() uint64 { return n.bytes.Load() }
 
 // Cities returns the cities in which this process can have hosts.
-func (n *Network) Cities() []int { return slices.Clone(n.here) }
+func (n *Network) Cities() []int { return slices.Clone(n.links.Cities) }
 
-// RoundTrip is the time between the servers of two cities and back, or 0 if the network has no matrix.
-func (n *Network) RoundTrip(from, to int) time.Duration { return n.matrix.RoundTrip(from, to, false) }
+// RoundTrip is the time between the servers of two cities and back. Without a matrix it is 0, except that a process that
+// knows where it is takes every other city to be far.
+func (n *Network) RoundTrip(from, to int) time.Duration {
+	if n.links.Matrix == nil && len(n.links.Cities) == 1 && from != to {
+		return far
+	}
+	return n.links.Matrix.RoundTrip(from, to, false)
+}
 
 // Dialer returns the dial function of a host, whose connections come from an address of its own. A dialer costs nothing until
 // it is called. A server that is not in the genesis file counts as being in the host's city.
@@ -133,13 +157,16 @@ func (n *Network) Dialer(from Host) func(ctx context.Context, addr string) (net.
 		}
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		roundTrip := n.matrix.RoundTrip(from.City, to, from.Kind != Server)
+		var roundTrip time.Duration
+		if !n.links.Packets {
+			roundTrip = n.links.Matrix.RoundTrip(from.City, to, from.Kind != Server)
+		}
 		select {
 		case <-time.After(roundTrip): // TCP's handshake
 		case <-ctx.Done():
 		}
 		n.await(to, ctx.Done())
-		raw, err := dialerFor(from, addr).DialContext(ctx, "tcp", addr)
+		raw, err := n.dialerFor(from, addr).DialContext(ctx, "tcp", addr)
 		if err != nil {
 			return nil, err
 		}
@@ -151,10 +178,11 @@ func (n *Network) Dialer(from Host) func(ctx context.Context, addr string) (net.
 	}
 }
 
-const loopback = 127
-
-// dialerFor gives a host its own address if the server is on loopback. Another machine sees this machine's address.
-func dialerFor(from Host, addr string) *net.Dialer {
+// dialerFor gives a host its own address if it can. Otherwise a server on another machine sees this machine's address.
+func (n *Network) dialerFor(from Host, addr string) *net.Dialer {
+	if n.links.Packets {
+		return dialerAt(from.Addr(PacketNetwork))
+	}
 	server, err := netip.ParseAddrPort(addr)
 	if err != nil || !server.Addr().Is4() || !server.Addr().IsLoopback() {
 		return new(net.Dialer)

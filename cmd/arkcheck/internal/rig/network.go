@@ -112,7 +112,11 @@ func (r *Rig) serve(seat int, listener net.Listener) {
 func (r *Rig) caller(conn net.Conn) (seat int, ok bool) {
 	socket := fmt.Sprintf("socket:[%d]", inode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)))
 	for seat := range Seats {
-		dir := fmt.Sprintf("/proc/%d/fd/", r.operators[seat].pid.Load())
+		p := r.operators[seat].process.Load()
+		if p == nil {
+			continue
+		}
+		dir := fmt.Sprintf("/proc/%d/fd/", p.Pid())
 		fds, _ := os.ReadDir(dir)
 		for _, fd := range fds {
 			if target, _ := os.Readlink(dir + fd.Name()); target == socket {

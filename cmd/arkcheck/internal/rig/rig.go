@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
+
+	"github.com/ark-registry/ark/internal/child"
 )
 
 // Seats is the number of operators.
@@ -34,9 +34,8 @@ type Rig struct {
 }
 
 type operator struct {
-	pid     atomic.Int64 // 0 when it is not meant to run
-	process *os.Process
-	exited  chan struct{}
+	process atomic.Pointer[child.Process] // nil when it is not meant to run
+	watched chan struct{}                 // closed once any crash of that process has been told
 	starts  int
 }
 
@@ -100,40 +99,44 @@ func (r *Rig) backDoor(seat int) string { return fmt.Sprintf("%s:%d", r.host, fi
 func (r *Rig) command(verb string, args ...string) *exec.Cmd {
 	cmd := exec.Command(r.arklab, append([]string{verb, "workload.json"}, args...)...)
 	cmd.Dir, cmd.Env = r.dir, append(os.Environ(), "GOMAXPROCS=2")
-	// In the caller's process group, a paused operator would get SIGHUP when the caller's shell exits.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd
+}
+
+// running returns the processes of those of the seats that are meant to run.
+func (r *Rig) running(seats ...int) (processes []*child.Process) {
+	for _, seat := range seats {
+		if p := r.operators[seat].process.Load(); p != nil {
+			processes = append(processes, p)
+		}
+	}
+	return processes
 }
 
 // Start starts those of the seats that are dead, and resumes the rest.
 func (r *Rig) Start(seats ...int) {
+	child.Resume(r.running(seats...)...)
 	for _, seat := range seats {
-		if o := &r.operators[seat]; o.process == nil {
+		if o := &r.operators[seat]; o.process.Load() == nil {
 			r.try(r.spawn(seat, o))
-		} else {
-			o.process.Signal(syscall.SIGCONT)
 		}
 	}
 }
 
 func (r *Rig) spawn(seat int, o *operator) error {
-	log, err := os.Create(r.path("operator-%d.%d.log", seat, o.starts))
+	cmd := r.command("node", "--seat", fmt.Sprint(seat), "--dir", fmt.Sprintf("data-%d", seat), "--listen", r.backDoor(seat),
+		"--trusted", "127.0.0.0/8", // because everyone calls from the relay's address
+		fmt.Sprintf("--init=%t", o.starts == 0))
+	p, err := child.Start(cmd, r.path("operator-%d.%d.log", seat, o.starts))
 	if err != nil {
 		return err
 	}
-	defer log.Close()
-	cmd := r.command("node", "--seat", fmt.Sprint(seat), "--dir", fmt.Sprintf("data-%d", seat), "--listen", r.backDoor(seat),
-		fmt.Sprintf("--init=%t", o.starts == 0))
-	cmd.Stdout, cmd.Stderr = log, log
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	exited := make(chan struct{})
-	o.process, o.exited, o.starts = cmd.Process, exited, o.starts+1
-	o.pid.Store(int64(cmd.Process.Pid))
+	watched := make(chan struct{})
+	o.watched = watched
+	o.starts++
+	o.process.Store(p)
 	go func() {
-		defer close(exited)
-		if err := cmd.Wait(); o.pid.Load() != 0 {
+		defer close(watched)
+		if err := p.Crash(); err != nil {
 			r.OnCrash(seat, err)
 		}
 	}()
@@ -142,39 +145,17 @@ func (r *Rig) spawn(seat int, o *operator) error {
 
 // Kill kills the seats at one moment, which drops their unsynced writes, and waits until they are gone.
 func (r *Rig) Kill(seats ...int) {
+	child.Kill(r.running(seats...)...)
 	for _, seat := range seats {
-		if o := &r.operators[seat]; o.pid.Swap(0) != 0 {
-			o.process.Kill()
-		}
-	}
-	for _, seat := range seats {
-		if o := &r.operators[seat]; o.process != nil {
-			<-o.exited
-			o.process = nil
+		if o := &r.operators[seat]; o.process.Load() != nil {
+			<-o.watched
+			o.process.Store(nil)
 		}
 	}
 }
 
 // Pause stops the seats, and waits until every thread has stopped.
-func (r *Rig) Pause(seats ...int) {
-	for _, seat := range seats {
-		if p := r.operators[seat].process; p != nil && p.Signal(syscall.SIGSTOP) == nil {
-			for running(p.Pid) {
-				time.Sleep(time.Millisecond)
-			}
-		}
-	}
-}
-
-func running(pid int) bool {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
-	for _, thread := range threads {
-		if stat, err := os.ReadFile(thread); err == nil && !bytes.Contains(stat, []byte(") T ")) {
-			return true
-		}
-	}
-	return false
-}
+func (r *Rig) Pause(seats ...int) { child.Pause(r.running(seats...)...) }
 
 // Wipe kills the seats, and empties their disks.
 func (r *Rig) Wipe(seats ...int) {

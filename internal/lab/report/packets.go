@@ -1,0 +1,31 @@
+package report
+
+import "fmt"
+
+// Packets is the account that a network of packets gives of itself, so that a reader can tell whether to trust the run.
+type Packets struct {
+	CongestionControl string  `json:"congestion_control"`
+	LossPercent       float64 `json:"loss_percent"`
+
+	// These count packets of at most 1,500 bytes. All but the last are the model at work.
+	Sent       uint64 `json:"sent"`
+	Bytes      uint64 `json:"bytes"`
+	Lost       uint64 `json:"lost"`       // by chance
+	Cut        uint64 `json:"cut"`        // to a partition
+	Overflowed uint64 `json:"overflowed"` // a host's link
+	Missed     uint64 `json:"missed"`     // because the forwarder did not keep up
+
+	// The forwarder's processor time includes the kernel's work to receive each packet.
+	CPU   float64 `json:"forwarder_cpu_s"`
+	Cores float64 `json:"forwarder_cores"`
+	// Lateness is an upper bound on how much later than the model says a packet was delivered.
+	LateP50 float64 `json:"late_p50_ms"`
+	LateP99 float64 `json:"late_p99_ms"`
+	LateMax float64 `json:"late_max_ms"`
+}
+
+func (p *Packets) String() string {
+	return fmt.Sprintf("%d sent under %s: %d lost (%g%% between cities), %d cut, %d overflowed a link\n"+
+		"forwarder       %.2f cores, %d packets missed, late by at most %.2f ms (p50), %.2f ms (p99), %.1f ms (max)",
+		p.Sent, p.CongestionControl, p.Lost, p.LossPercent, p.Cut, p.Overflowed, p.Cores, p.Missed, p.LateP50, p.LateP99, p.LateMax)
+}
