@@ -51,3 +51,54 @@ func TestPartsMergeThroughFiles(t *testing.T) {
 		t.Errorf("series: %+v", whole.Series)
 	}
 }
+
+func TestAPhaseGivesItsPartsApart(t *testing.T) {
+	recorder, r := NewRecorder(1, time.Minute), New()
+	for ms, ticket := range map[time.Duration]Ticket{
+		100: {Class: ClaimUncontested, City: 3, Origin: Prepared},
+		200: {Class: ClaimUncontested, City: 3, Origin: Prepared | OneShot},
+		300: {Class: ClaimUncontested, City: 5},
+		400: {Class: Update, Victim: true},
+		500: {Class: Update},
+	} {
+		recorder.Offer(ticket)
+		recorder.Complete(ticket, ms*time.Millisecond)
+	}
+	r.CPU.Operators, r.Wire.Operators = 13, 1000
+	r.AddPeriods(recorder.Periods())
+	p := r.Phases[0]
+	for what, got := range map[string][2]float64{
+		"headline":            {r.Headline, 300},
+		"prepared headline":   {r.Headlines.Prepared.P99, 200},
+		"unprepared headline": {r.Headlines.Unprepared.P99, 300},
+		"one-shot claims":     {float64(p.OneShot.ClaimUncontested.Completed), 1},
+		"city 3":              {p.Cities[3].ClaimUncontested.P99, 200},
+		"updates":             {float64(p.Update.Completed), 2},
+		"the victim's update": {p.VictimUpdate.Max, 400},
+		"µs a write":          {r.PerWrite.OperatorMicroseconds, 200_000},
+		"bytes a write":       {r.PerWrite.BytesBetweenOperators, 200},
+	} {
+		if got[0] != got[1] {
+			t.Errorf("%s: %v, want %v", what, got[0], got[1])
+		}
+	}
+}
+
+// A registry that refuses its slow claims must not get a better headline for it.
+func TestAHeadlineIsVoidIfOverOnePercentHadNoOutcome(t *testing.T) {
+	for refused, void := range []bool{false, false, true} {
+		recorder, r, ticket := NewRecorder(1, time.Minute), New(), Ticket{Class: ClaimLost}
+		for i := range 100 {
+			recorder.Offer(ticket)
+			if i < refused {
+				recorder.Refuse(ticket)
+			} else {
+				recorder.Complete(ticket, time.Millisecond)
+			}
+		}
+		r.AddPeriods(recorder.Periods())
+		if h := r.Headlines.All; h.Void != void || h.WithoutOutcome != int64(refused) {
+			t.Errorf("with %d refused of 100: %+v", refused, h)
+		}
+	}
+}

@@ -9,8 +9,9 @@ import (
 
 const (
 	// window bounds the bytes in flight in one direction, much as TCP's does.
-	window    = 8 << 20
-	blockSize = 64 << 10
+	window = 8 << 20
+	// A line's first block is small, and each is twice the last, up to blockSize. Most of a crowd's connections carry little.
+	firstBlockSize, blockSize = 4 << 10, 64 << 10
 	// linger is how long a closed connection has to deliver what was written to it.
 	linger = time.Second
 )
@@ -22,17 +23,18 @@ var blocks = sync.Pool{New: func() any { return new(block) }}
 
 // A parcel is bytes that arrive together.
 type parcel struct {
-	due     time.Time
-	data    []byte
-	recycle *block // set on the last parcel of a block
+	due  time.Time
+	data []byte
+	ends []byte // the block, on its last parcel
 }
 
 // A line is one direction of a connection. One goroutine fills it, and one empties it.
 type line struct {
 	delay time.Duration
 
-	filling *block // the filler's own
-	filled  int
+	filling  []byte // the filler's own block, or nil
+	filled   int
+	nextSize int
 
 	mu       sync.Mutex
 	parcels  []parcel
@@ -76,7 +78,7 @@ func (w *waiter) wait(mu *sync.Mutex, until time.Time) {
 }
 
 func newLine(delay time.Duration) *line {
-	return &line{delay: delay, room: newWaiter(), arrival: newWaiter()}
+	return &line{delay: delay, nextSize: firstBlockSize, room: newWaiter(), arrival: newWaiter()}
 }
 
 // change alters the line, and makes both sides look at it again.
@@ -102,7 +104,7 @@ func (l *line) space(timed bool) ([]byte, error) {
 	for l.broken == nil && l.end == nil {
 		if l.size < window {
 			if l.filling == nil {
-				l.filling, l.filled = blocks.Get().(*block), 0
+				l.takeBlock()
 			}
 			return l.filling[l.filled:], nil
 		}
@@ -115,11 +117,22 @@ func (l *line) space(timed bool) ([]byte, error) {
 	return nil, net.ErrClosed
 }
 
+func (l *line) takeBlock() {
+	l.filled = 0
+	if l.nextSize == blockSize {
+		l.filling = blocks.Get().(*block)[:]
+		return
+	}
+	l.filling = make([]byte, l.nextSize)
+	l.nextSize *= 2
+}
+
 // send puts the next n bytes of the space on their way.
 func (l *line) send(n int) {
 	p := parcel{due: time.Now().Add(l.delay), data: l.filling[l.filled : l.filled+n]}
-	if l.filled += n; blockSize-l.filled < 1024 {
-		p.recycle, l.filling = l.filling, nil
+	l.filled += n
+	if len(l.filling)-l.filled < 1024 {
+		p.ends, l.filling = l.filling, nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -141,7 +154,7 @@ func (l *line) arrived(timed bool) ([]byte, error) {
 			return nil, l.end
 		case len(l.parcels) == 0:
 		case !l.parcels[0].due.After(now):
-			for len(l.parcels) > 1 && l.parcels[0].recycle == nil && !l.parcels[1].due.After(now) {
+			for len(l.parcels) > 1 && l.parcels[0].ends == nil && !l.parcels[1].due.After(now) {
 				first, next := l.parcels[0], &l.parcels[1]
 				next.data, l.parcels = first.data[:len(first.data)+len(next.data)], l.parcels[1:]
 			}
@@ -162,8 +175,8 @@ func (l *line) consume(n int) {
 	}
 	first := &l.parcels[0]
 	if first.data, l.size = first.data[n:], l.size-n; len(first.data) == 0 {
-		if first.recycle != nil {
-			blocks.Put(first.recycle)
+		if len(first.ends) == blockSize {
+			blocks.Put((*block)(first.ends))
 		}
 		*first, l.parcels = parcel{}, l.parcels[1:]
 	}

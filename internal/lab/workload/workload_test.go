@@ -27,10 +27,24 @@ func TestBadWorkloads(t *testing.T) {
 		`{"nmae": ""}`, `{"phases": [{"lookups": 1}]}`, `{"phases": [{"seconds": -1}]}`, `{} {}`,
 		`{"phases": [{"abandon_share": 0.6, "garbage_share": 0.6}]}`, `{"record_bytes": {"min": 2, "max": 1}}`,
 		`{"liars": [{"operator": 13}]}`, `{"liars": [{"behaviours": ["sulk"]}]}`, `{"liars": [{}, {}]}`,
+		`{"clients": -1}`, `{"mob_addresses": -1}`, `{"phases": [{"prepared_share": 1.1}]}`, `{"phases": [{"one_shot_write_share": -0.1}]}`,
 		`{"faults": [{"do": "melt"}]}`, `{"faults": [{"do": "rollback-disk", "operators": [1]}]}`,
 	} {
 		if _, err := Parse([]byte(text)); err == nil {
 			t.Errorf("%s was accepted", text)
+		}
+	}
+}
+
+func TestClientsScaleDownToOneForEachCity(t *testing.T) {
+	for text, want := range map[string]int{`{}`: 13, `{"clients": 2000}`: 100, `{"clients": 200}`: 13, `{"clients": 2}`: 2} {
+		w, err := Parse([]byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.Scale(0.05)
+		if w.Clients != want {
+			t.Errorf("%s at scale 0.05 has %d clients, want %d", text, w.Clients, want)
 		}
 	}
 }
