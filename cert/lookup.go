@@ -45,7 +45,7 @@ type Question struct {
 func (q *Question) Code(c *codec.Codec) {
 	c.Uint64(&q.Checkpoint)
 	codec.List(c, &q.Asks, MaxQuestion, (*Ask).Code)
-	if c.Reading() && q.Names() > MaxQuestion {
+	if q.Names() > MaxQuestion {
 		c.Fail(errors.New("too many names in one question"))
 	}
 }

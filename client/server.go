@@ -225,8 +225,8 @@ type parking struct {
 }
 
 func (p *parking) add(m wire.Message) {
-	encoded := wire.Append(nil, m)
-	if p.bytes+cap(encoded) <= maxParkedBytes {
+	encoded, err := wire.Append(nil, m)
+	if err == nil && p.bytes+cap(encoded) <= maxParkedBytes {
 		p.messages = append(p.messages, encoded)
 		p.bytes += cap(encoded)
 	}

@@ -12,7 +12,7 @@ import (
 	"math"
 )
 
-// ErrMalformed is wrapped by every decoding error.
+// ErrMalformed is wrapped by every error of this package.
 var ErrMalformed = errors.New("malformed")
 
 // A Value knows its own layout.
@@ -25,21 +25,33 @@ type Codec struct {
 	err     error
 }
 
-// Append appends the encoding of v to buf.
+// Append appends the encoding of v to buf. It is for values that are known to be within their limits.
 func Append(buf []byte, v Value) []byte {
+	buf, _ = AppendChecked(buf, v)
+	return buf
+}
+
+// AppendChecked is Append, with an error if v exceeds a limit, so that Decode would refuse what was appended.
+func AppendChecked(buf []byte, v Value) ([]byte, error) {
 	c := Codec{buf: buf}
 	v.Code(&c)
-	return c.buf
+	return c.buf, c.err
 }
 
 // Decode fills v from buf, which must hold nothing else.
 func Decode(buf []byte, v Value) error {
+	rest, err := DecodePrefix(buf, v)
+	if len(rest) > 0 {
+		return fmt.Errorf("%w: trailing bytes", ErrMalformed)
+	}
+	return err
+}
+
+// DecodePrefix fills v from the start of buf, and returns the rest. It is never for signed bytes, which have one encoding.
+func DecodePrefix(buf []byte, v Value) (rest []byte, _ error) {
 	c := Codec{buf: buf, reading: true}
 	v.Code(&c)
-	if len(c.buf) > 0 {
-		c.Fail(errors.New("trailing bytes"))
-	}
-	return c.err
+	return c.buf, c.err
 }
 
 // Func makes a Value of a function.
@@ -51,10 +63,18 @@ func (f Func) Code(c *Codec) { f(c) }
 // Reading reports whether c decodes.
 func (c *Codec) Reading() bool { return c.reading }
 
-// Fail ends decoding with err, unless err is nil.
+// More reports whether to code the fields that a later release has added to the end of a message. It is false if the input
+// ends here, as it does from a sender that is older than they are. Only the outermost value may call it.
+func (c *Codec) More() bool { return !c.reading || len(c.buf) > 0 }
+
+// Fail notes that the value is malformed, unless err is nil. That ends decoding.
 func (c *Codec) Fail(err error) {
-	if err != nil && c.reading && c.err == nil {
-		c.buf, c.err = nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	if err == nil || c.err != nil {
+		return
+	}
+	c.err = fmt.Errorf("%w: %w", ErrMalformed, err)
+	if c.reading {
+		c.buf = nil
 	}
 }
 
@@ -85,6 +105,9 @@ func (c *Codec) Fixed(b []byte) {
 // Uint codes an integer from 0 to limit.
 func Uint[T ~int | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v *T, limit T) {
 	if !c.reading {
+		if uint64(*v) > uint64(limit) {
+			c.Fail(fmt.Errorf("an integer or a length is %d, and its limit is %d", *v, limit))
+		}
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 		return
 	}

@@ -50,6 +50,31 @@ func TestLimits(t *testing.T) {
 		if exceed(&e); !errors.Is(Decode(Append(nil, &e), new(everything)), ErrMalformed) {
 			t.Errorf("%s goes past its limit", name)
 		}
+		if _, err := AppendChecked(nil, &e); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s is written past its limit without a word", name)
+		}
+	}
+}
+
+func TestOldAndNewLayoutsReadEachOther(t *testing.T) {
+	kept, added := 1, 2
+	older := Func(func(c *Codec) { c.Int(&kept) })
+	newer := Func(func(c *Codec) {
+		c.Int(&kept)
+		if c.More() {
+			c.Int(&added)
+		}
+	})
+	fromOlder, fromNewer := Append(nil, older), Append(nil, newer)
+	added = 0
+	if rest, err := DecodePrefix(fromNewer, older); err != nil || len(rest) != 1 || Decode(fromNewer, older) == nil {
+		t.Errorf("the older leaves %x of the newer: %v", rest, err)
+	}
+	if err := Decode(fromOlder, newer); err != nil || added != 0 {
+		t.Errorf("the newer reads %d from the older: %v", added, err)
+	}
+	if err := Decode(fromNewer, newer); err != nil || added != 2 {
+		t.Errorf("the newer reads %d from itself: %v", added, err)
 	}
 }
 

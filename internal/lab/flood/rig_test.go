@@ -230,7 +230,7 @@ func (r *rig) repeat(next func() []byte) func(net.Conn) {
 
 func frames(messages ...wire.Message) (out []byte) {
 	for _, m := range messages {
-		body := wire.Append(nil, m)
+		body := must(wire.Append(nil, m))
 		out = append(binary.BigEndian.AppendUint32(out, uint32(len(body))), body...)
 	}
 	return out

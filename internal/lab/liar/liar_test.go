@@ -28,7 +28,10 @@ type end struct {
 }
 
 func recoded(m wire.Message) wire.Message {
-	m, err := wire.Decode(wire.Append(nil, m))
+	raw, err := wire.Append(nil, m)
+	if err == nil {
+		m, err = wire.Decode(raw)
+	}
 	if err != nil {
 		panic(err)
 	}

@@ -82,7 +82,7 @@ func (l *link) send(m wire.Message) {
 
 func (n *network) carry(m wire.Message) wire.Message {
 	if n.encodes {
-		return must(wire.Decode(wire.Append(nil, m)))
+		return must(wire.Decode(must(wire.Append(nil, m))))
 	}
 	return m
 }

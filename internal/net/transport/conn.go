@@ -6,15 +6,19 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -22,7 +26,8 @@ import (
 
 // A Conn is a connection that carries messages.
 type Conn interface {
-	// Send queues m. It is safe for concurrent use, and does nothing once the connection has failed.
+	// Send queues m. It is safe for concurrent use, and does nothing once the connection has failed. A message that no
+	// receiver would accept is a bug in the sender: it is logged, and ends the connection with an error that Recv returns.
 	Send(m wire.Message)
 	// Recv waits for the next message. Only one goroutine may call it.
 	Recv() (wire.Message, error)
@@ -32,9 +37,10 @@ type Conn interface {
 
 // Remote describes the other end of a connection.
 type Remote struct {
-	Addr  net.Addr
-	Shard int
-	Key   record.PublicKey // proved in the handshake; zero for an anonymous client
+	Addr    net.Addr
+	Version int // of the protocol
+	Shard   int
+	Key     record.PublicKey // proved in the handshake; zero for an anonymous client
 }
 
 // Limits bound what one connection can make a process hold.
@@ -46,7 +52,7 @@ type Limits struct {
 }
 
 // Generous suits a connection that this process chose to make, and one from an operator.
-var Generous = Limits{Message: 32 << 20, Queue: 64 << 20}
+var Generous = Limits{Message: wire.MaxMessage, Queue: 64 << 20}
 
 const (
 	writeTimeout = 20 * time.Second
@@ -70,6 +76,7 @@ type conn struct {
 	room    int // the capacity of those buffers, and of the ones being written
 	writing bool
 	closed  bool
+	unsent  error // why a message could not be encoded, which ended the connection
 
 	incoming, outgoing holding
 }
@@ -151,13 +158,31 @@ func (c *conn) Send(m wire.Message) {
 	}
 	buf := c.queue[len(c.queue)-1]
 	start := len(*buf)
-	*buf = wire.Append(append(*buf, 0, 0, 0, 0), m)
+	var err error
+	*buf, err = wire.Append(append(*buf, 0, 0, 0, 0), m)
+	if err != nil {
+		c.abandon(err)
+		return
+	}
 	binary.BigEndian.PutUint32((*buf)[start:], uint32(len(*buf)-start-4))
 	c.queued, c.room = c.queued+len(*buf)-start, c.room+cap(*buf)
 	if c.hold(&c.outgoing, c.room); !c.writing {
 		c.writing = true
 		go c.drain()
 	}
+}
+
+// bugReports keeps a peer that can provoke a malformed message from filling the log.
+var bugReports = rate.Sometimes{Interval: time.Second}
+
+// abandon ends the connection for a message that cannot be sent. Merely dropping the message would break the promise that a
+// connection loses nothing while it lasts. The caller holds the lock.
+func (c *conn) abandon(cause error) {
+	c.unsent = fmt.Errorf("this program made a message that it cannot send: %w", cause)
+	bugReports.Do(func() {
+		slog.Error("closing a connection; please report this bug", "to", c.remote.Addr, "err", c.unsent)
+	})
+	c.shut()
 }
 
 // drain writes until the queue is empty. What is sent meanwhile leaves together in the next write.
@@ -229,6 +254,16 @@ func (c *conn) write(out []byte) error {
 }
 
 func (c *conn) Recv() (wire.Message, error) {
+	m, err := c.recv()
+	if err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return nil, cmp.Or(c.unsent, err)
+	}
+	return m, nil
+}
+
+func (c *conn) recv() (wire.Message, error) {
 	if c.receiving(0); c.isClosed() {
 		return nil, net.ErrClosed // what it sent ahead is not worth answering
 	}

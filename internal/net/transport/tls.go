@@ -9,9 +9,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/big"
 	"net"
-	"slices"
 	"strings"
 	"time"
 
@@ -23,17 +23,14 @@ const handshakeTimeout = 5 * time.Second
 var (
 	// ErrOtherRegistry means that the server is of another registry, or does not serve this shard.
 	ErrOtherRegistry = errors.New("the server is of another registry or shard")
+	// ErrOtherVersion means that the two ends have no version of the protocol in common.
+	ErrOtherVersion = errors.New("the server speaks another version of the protocol")
 	// ErrWrongKey means that the server does not hold the key that the roster gives for it.
 	ErrWrongKey = errors.New("the server's key is not the roster's")
 )
 
 // A DialFunc makes a TCP connection. Proxies and network emulators plug in here.
 type DialFunc func(ctx context.Context, addr string) (net.Conn, error)
-
-// protocol names a shard of a registry in ALPN, so that a misdirected connection fails in the handshake.
-func protocol(registry record.Digest, shard int) string {
-	return fmt.Sprintf("ark/1/%x/%d", registry[:8], shard)
-}
 
 // config holds what both ends share. Keys are pinned, so a certificate is only an envelope and nobody checks its chain.
 func config(key *record.PrivateKey, protocols ...string) *tls.Config {
@@ -65,8 +62,7 @@ func handshake(ctx context.Context, raw net.Conn, cfg *tls.Config, side func(net
 	c.tls = side(c.out, cfg)
 	err := c.tls.HandshakeContext(ctx)
 	state := c.tls.ConnectionState()
-	c.remote.Shard = slices.Index(cfg.NextProtos, state.NegotiatedProtocol)
-	if err == nil && c.remote.Shard < 0 || err != nil && strings.Contains(err.Error(), "no application protocol") {
+	if err == nil && state.NegotiatedProtocol == "" || err != nil && strings.Contains(err.Error(), "no application protocol") {
 		err = ErrOtherRegistry
 	}
 	if err != nil {
@@ -78,6 +74,7 @@ func handshake(ctx context.Context, raw net.Conn, cfg *tls.Config, side func(net
 			c.remote.Key = record.PublicKey(key)
 		}
 	}
+	c.remote.Version, c.remote.Shard = parseProtocol(state.NegotiatedProtocol)
 	c.in = bufio.NewReader(plaintext{c})
 	return c, nil
 }
@@ -87,6 +84,9 @@ type Dialer struct {
 	Registry record.Digest
 	Key      *record.PrivateKey // an operator's, to be known by its peers; nil to stay anonymous
 	TCP      DialFunc           // nil for the system's
+	Log      *slog.Logger       // hears of servers of another version, for callers that only dial again; may be nil
+
+	versions []int // nil for those that this release speaks
 }
 
 // Dial connects to one shard at addr. The server must hold the key pin; the zero key, for a mirror, accepts any.
@@ -101,7 +101,11 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 	if err != nil {
 		return nil, err
 	}
-	c, err := handshake(ctx, raw, config(d.Key, protocol(d.Registry, shard)), tls.Client)
+	versions := d.versions
+	if versions == nil {
+		versions = spoken
+	}
+	c, err := handshake(ctx, raw, config(d.Key, protocols(d.Registry, versions, shard)...), tls.Client)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", addr, err)
 	}
@@ -109,24 +113,31 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 		c.Close()
 		return nil, fmt.Errorf("%s: %w", addr, ErrWrongKey)
 	}
-	c.remote.Shard = shard
+	if c.remote.Version == noVersion {
+		defer c.Close()
+		err := fmt.Errorf("%s: %w: it speaks %s, and this program %v; upgrade the older", addr, ErrOtherVersion, c.hearVersions(ctx), versions)
+		if d.Log != nil {
+			versionWarnings.Do(func() { d.Log.Warn("cannot connect", "err", err) })
+		}
+		return nil, err
+	}
 	return c, nil
 }
 
 // An Acceptor is the server's side of the handshake.
 type Acceptor struct {
-	config *tls.Config
-	shards []int
-	limits func(Remote) Limits
+	config   *tls.Config
+	versions []int
+	limits   func(Remote) Limits
 }
 
 // NewAcceptor serves the given shards under key. It asks limits what each connection is allowed.
 func NewAcceptor(registry record.Digest, key record.PrivateKey, shards []int, limits func(Remote) Limits) *Acceptor {
-	var protocols []string
-	for _, shard := range shards {
-		protocols = append(protocols, protocol(registry, shard))
-	}
-	return &Acceptor{config(&key, protocols...), shards, limits}
+	return newAcceptor(registry, key, spoken, shards, limits)
+}
+
+func newAcceptor(registry record.Digest, key record.PrivateKey, versions, shards []int, limits func(Remote) Limits) *Acceptor {
+	return &Acceptor{config(&key, protocols(registry, versions, shards...)...), versions, limits}
 }
 
 // Accept shakes hands on a new TCP connection, which it closes on failure. Otherwise the caller must close the Conn.
@@ -135,7 +146,9 @@ func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.remote.Shard = a.shards[c.remote.Shard]
+	if c.remote.Version == noVersion {
+		return nil, errors.Join(ErrOtherVersion, c.tellVersions(a.versions), c.Close())
+	}
 	c.limits = a.limits(c.remote)
 	c.limits.Pool.join(c)
 	if c.limits.Idle > 0 {

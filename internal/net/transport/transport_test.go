@@ -22,6 +22,10 @@ var (
 
 // connect dials a server of shards 2 and 5, and returns both ends.
 func connect(t *testing.T, d Dialer, shard int, pin record.PublicKey, limits Limits) (client, server Conn, err error) {
+	return connectTo(t, NewAcceptor(registry, serverKey, []int{2, 5}, func(Remote) Limits { return limits }), d, shard, pin)
+}
+
+func connectTo(t *testing.T, a *Acceptor, d Dialer, shard int, pin record.PublicKey) (client, server Conn, err error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -32,7 +36,7 @@ func connect(t *testing.T, d Dialer, shard int, pin record.PublicKey, limits Lim
 		defer close(accepted)
 		if raw, err := listener.Accept(); err == nil {
 			context.AfterFunc(t.Context(), func() { raw.Close() })
-			c, _ := NewAcceptor(registry, serverKey, []int{2, 5}, func(Remote) Limits { return limits }).Accept(t.Context(), raw)
+			c, _ := a.Accept(t.Context(), raw)
 			accepted <- c
 		}
 	}()
@@ -79,7 +83,7 @@ func TestHandshake(t *testing.T) {
 // A certificate is public, so showing one must prove nothing without its private key.
 func TestBorrowedCertificate(t *testing.T) {
 	thief := record.GenerateKey()
-	cfg := config(&thief, protocol(registry, 0))
+	cfg := config(&thief, protocol(registry, wire.Version, 0))
 	cfg.Certificates[0].Certificate = config(&serverKey).Certificates[0].Certificate
 	near, far := net.Pipe()
 	go func() {
@@ -106,7 +110,7 @@ func TestMessagesArriveInOrder(t *testing.T) {
 }
 
 func TestLimits(t *testing.T) {
-	big := &wire.Pages{Pages: [][]byte{make([]byte, 1<<20)}}
+	big := &wire.Pages{Pages: slices.Repeat([][]byte{make([]byte, 256<<10)}, 4)}
 	client, server := pair(t, Limits{Message: 1 << 20})
 	client.Send(big)
 	if _, err := server.Recv(); !errors.Is(err, record.ErrTooLarge) {

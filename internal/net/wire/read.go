@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"math"
 
 	"github.com/ark-registry/ark/cert"
@@ -84,7 +85,12 @@ const (
 	Retired // its seat has gone to another key
 )
 
-func (s State) String() string { return [...]string{"starting", "recovering", "live", "retired"}[s] }
+func (s State) String() string {
+	if s > Retired {
+		return fmt.Sprintf("state %d", uint8(s))
+	}
+	return [...]string{"starting", "recovering", "live", "retired"}[s]
+}
 
 // Status is a server's own account of itself. Only the checkpoint can be verified.
 type Status struct {
@@ -102,7 +108,7 @@ type Status struct {
 
 func (m *Status) Code(c *codec.Codec) {
 	c.Uint64(&m.ID)
-	codec.Uint(c, &m.State, Retired)
+	codec.Uint(c, &m.State, math.MaxUint8)
 	c.Uint64(&m.Roster)
 	codec.Optional(&m.Checkpoint, c)
 	c.Uint64(&m.Incarnation)

@@ -1,14 +1,28 @@
 // Package wire defines the messages between owners, readers, mirrors and operators. A message is one byte of type and
 // then its layout. Decoding checks form and bounds; it verifies nothing. A message must not be modified once sent.
+//
+// Releases that differ work side by side, so within one Version a receiver bears with three kinds of news:
+//
+//   - A new field goes at the end of its message, behind codec.Codec.More. An older receiver skips it.
+//   - A new type of message takes a number that has never been used. An older receiver gets an Unknown, and ignores it.
+//   - A new Reason or State takes the next number.
+//
+// A change that an older receiver cannot safely ignore needs a new Version.
 package wire
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
 	"reflect"
 
 	"github.com/ark-registry/ark/internal/codec"
 )
+
+// Version is the version of the protocol that these messages make up. The handshake agrees on it.
+const Version = 1
+
+// MaxMessage bounds an encoded message. A server may set a lower bound for its clients.
+const MaxMessage = 32 << 20
 
 // A Message is a pointer to one of the types listed below.
 type Message = codec.Value
@@ -24,16 +38,35 @@ var types = [...]Message{
 }
 
 var typeByte = func() map[reflect.Type]byte {
-	bytes := map[reflect.Type]byte{}
-	for b, m := range types[1:] {
-		bytes[reflect.TypeOf(m)] = byte(b + 1)
+	numbers := map[reflect.Type]byte{}
+	for b, m := range types {
+		if m != nil {
+			numbers[reflect.TypeOf(m)] = byte(b)
+		}
 	}
-	return bytes
+	return numbers
 }()
 
-// Append appends the encoding of m to buf.
-func Append(buf []byte, m Message) []byte {
-	return codec.Append(append(buf, typeByte[reflect.TypeOf(m)]), m)
+// Unknown stands for a message of a type that this release does not know. It is handed to the receiver, and not skipped, so
+// that it counts against its sender's budget as any message does. It cannot be sent.
+type Unknown struct{ Type byte }
+
+func (m *Unknown) Code(*codec.Codec) {}
+
+// Append appends the encoding of m to buf. If Decode would refuse that, it appends nothing and says why.
+func Append(buf []byte, m Message) ([]byte, error) {
+	typ, listed := typeByte[reflect.TypeOf(m)]
+	if !listed {
+		return buf, fmt.Errorf("%T: %w: it has no type byte", m, codec.ErrMalformed)
+	}
+	longer, err := codec.AppendChecked(append(buf, typ), m)
+	if err != nil {
+		return buf, fmt.Errorf("%T: %w", m, err)
+	}
+	if size := len(longer) - len(buf); size > MaxMessage {
+		return buf, fmt.Errorf("%T: %w: it has %d bytes", m, codec.ErrMalformed, size)
+	}
+	return longer, nil
 }
 
 // Keeps reports whether a message of this type may hold on to the bytes that it is decoded from. The most frequent do not.
@@ -49,12 +82,23 @@ func Keeps(typ byte) bool {
 
 // Decode returns the message in buf, which it may keep.
 func Decode(buf []byte) (Message, error) {
-	if len(buf) == 0 || buf[0] == 0 || int(buf[0]) >= len(types) {
-		return nil, errors.Join(codec.ErrMalformed, errors.New("unknown message type"))
+	if len(buf) == 0 || buf[0] == 0 {
+		return nil, errNoType
 	}
-	m := reflect.New(reflect.TypeOf(types[buf[0]]).Elem()).Interface().(Message)
-	if err := codec.Decode(buf[1:], m); err != nil {
+	typ := buf[0]
+	if int(typ) >= len(types) || types[typ] == nil {
+		return &Unknown{typ}, nil
+	}
+	m := reflect.New(reflect.TypeOf(types[typ]).Elem()).Interface().(Message)
+	newer, err := codec.DecodePrefix(buf[1:], m)
+	if err != nil {
 		return nil, fmt.Errorf("%T: %w", m, err)
+	}
+	if len(newer) > 0 && Keeps(typ) {
+		// Otherwise a sender could pad a small record, and have whoever keeps the record keep megabytes with it.
+		return Decode(bytes.Clone(buf[:len(buf)-len(newer)]))
 	}
 	return m, nil
 }
+
+var errNoType = fmt.Errorf("%w: a message without a type", codec.ErrMalformed)

@@ -57,10 +57,18 @@ func samples() (messages []Message) {
 	return messages
 }
 
+func encode(m Message) []byte {
+	raw, err := Append(nil, m)
+	if err != nil {
+		panic(err)
+	}
+	return raw
+}
+
 // A field that a Code method forgets comes back as zero.
 func TestEveryFieldTravels(t *testing.T) {
 	for _, m := range samples() {
-		raw := Append(nil, m)
+		raw := encode(m)
 		if got, err := Decode(raw); err != nil || !reflect.DeepEqual(got, m) {
 			t.Errorf("%T came back changed: %v", m, err)
 		}
@@ -94,10 +102,11 @@ func TestReasonsSurviveWrapping(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	for _, m := range samples() {
-		f.Add(Append(nil, m))
+		f.Add(encode(m))
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		if m, err := Decode(raw); err == nil && !bytes.Equal(Append(nil, m), raw) {
+		m, err := Decode(raw)
+		if _, unknown := m.(*Unknown); err == nil && !unknown && !bytes.HasPrefix(raw, encode(m)) {
 			t.Fatalf("two encodings of one %T", m)
 		}
 	})
@@ -105,7 +114,7 @@ func FuzzDecode(f *testing.F) {
 
 func TestBuffersThatAreReusedAreNotKept(t *testing.T) {
 	for _, m := range samples() {
-		raw := Append(nil, m)
+		raw := encode(m)
 		if got, _ := Decode(raw); !Keeps(raw[0]) {
 			if clear(raw); !reflect.DeepEqual(got, m) {
 				t.Errorf("%T holds on to its buffer", m)

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"errors"
+	"fmt"
+	"math"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
@@ -90,11 +92,25 @@ var reasons = [...]error{
 	BadRoster:     roster.ErrBadRoster,
 }
 
-// Temporary reports whether the same request may succeed later.
-func (r Reason) Temporary() bool { return r <= FutureVersion }
+func (r Reason) known() bool { return int(r) < len(reasons) }
+
+// Temporary reports whether the same request may succeed later. A reason that is newer than this release counts as
+// temporary, so that it is never taken for a verdict on a record.
+func (r Reason) Temporary() bool { return r <= FutureVersion || !r.known() }
 
 // Err returns the error that r stands for.
-func (r Reason) Err() error { return reasons[r] }
+func (r Reason) Err() error {
+	if !r.known() {
+		return unknownReason(r)
+	}
+	return reasons[r]
+}
+
+type unknownReason Reason
+
+func (r unknownReason) Error() string {
+	return fmt.Sprintf("reason %d, which is newer than this program", uint8(r))
+}
 
 // ReasonFor returns the reason that stands for err.
 func ReasonFor(err error) Reason {
@@ -117,6 +133,6 @@ type Refusal struct {
 func (m *Refusal) Code(c *codec.Codec) {
 	c.Uint64(&m.ID)
 	m.Record.Code(c)
-	codec.Uint(c, &m.Reason, BadRoster)
+	codec.Uint(c, &m.Reason, math.MaxUint8)
 	codec.Uint(c, &m.RetryMS, 60_000)
 }

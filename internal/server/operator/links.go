@@ -12,7 +12,7 @@ import (
 // dial connects to whoever holds a seat now, and proves this operator's key.
 func (o *Operator) dial(ctx context.Context, seat int) (transport.Conn, error) {
 	peer := o.verifier.Roster().Operators[seat]
-	dialer := transport.Dialer{Registry: o.verifier.ID(), Key: &o.cfg.Key, TCP: o.cfg.Dial}
+	dialer := transport.Dialer{Registry: o.verifier.ID(), Key: &o.cfg.Key, TCP: o.cfg.Dial, Log: o.cfg.Log}
 	conn, err := dialer.Dial(ctx, peer.Addrs[o.cfg.Shard], o.cfg.Shard, peer.Key)
 	if err != nil {
 		return nil, err
