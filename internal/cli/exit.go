@@ -8,6 +8,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -72,7 +73,7 @@ func exitCode(err error) exit {
 		return exitUnavailable
 	case isAny(err, cert.ErrInvalid, cert.ErrUnknownRoster):
 		return exitInvalid
-	case isAny(err, record.ErrBadName, record.ErrBadOwner, record.ErrTooLarge, roster.ErrBadRoster):
+	case isAny(err, record.ErrBadName, record.ErrBadOwner, record.ErrTooLarge, roster.ErrBadRoster, disk.ErrUnknownFormat):
 		return exitUsage
 	}
 	return exitError

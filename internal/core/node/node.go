@@ -112,7 +112,7 @@ type Node struct {
 	checkpoints checkpoints
 }
 
-// Open reads the operator's memory from cfg.FS. Call membership.LoadRosters first.
+// Open reads the operator's memory from cfg.FS. Call members.LoadRosters first.
 func Open(cfg Config, env Env) (*Node, error) {
 	self, err := membership.Seat(cfg.Verifier, cfg.Key.Public())
 	if err != nil {

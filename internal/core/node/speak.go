@@ -48,7 +48,7 @@ func (n *Node) flush() (wake time.Duration) {
 		return at
 	}
 	header := cert.Header{Incarnations: n.members.Incarnations(), Suspects: n.suspects()}
-	w := n.signer.Seal(n.now, n.members.State(), n.members.Standing(n.checkpoints.reached), header, n.members.ChangedFiles())
+	w := n.signer.Seal(n.now, n.members.State(), n.members.Standing(n.checkpoints.reached), header, n.members.Unsaved())
 	n.background(w.Store, func() { n.flushed(n.signer.Stored(w)) })
 	return agree.Never
 }

@@ -35,7 +35,7 @@ type Frame struct {
 	Proofs  []*cert.Quorum
 }
 
-// Code is the binary layout.
+// Code is the binary layout. A change to it needs a new version of the format in package wal.
 func (f *Frame) Code(c *codec.Codec) {
 	const many = 1 << 24
 	c.Uint64(&f.Number)
@@ -79,12 +79,12 @@ type Memory struct {
 	Frames []Frame // oldest first
 }
 
-// Open reads the log. An empty or damaged one is lost memory.
+// Open reads the log. An empty or damaged one is lost memory. One in an unknown format is an error, and is left alone.
 func Open(cfg Config) (*Signer, Memory, error) {
 	log, frames, err := readLog(cfg.FS)
 	if errors.Is(err, wal.ErrCorrupt) {
-		cfg.Log.Warn("discarding a damaged log; recovering from the peers", "err", err)
-		if err = wal.Reset(cfg.FS); err == nil {
+		cfg.Log.Warn("setting a damaged log aside; recovering from the peers", "err", err)
+		if err = wal.SetAside(cfg.FS); err == nil {
 			log, frames, err = readLog(cfg.FS)
 		}
 	}
@@ -112,7 +112,7 @@ func readLog(fs disk.FS) (*wal.Log, []Frame, error) {
 	frames := make([]Frame, len(raw))
 	for i := range raw {
 		if err := codec.Decode(raw[i], &frames[i]); err != nil {
-			return nil, nil, errors.Join(fmt.Errorf("the log is of another version of this program: %w", err), log.Close())
+			return nil, nil, errors.Join(fmt.Errorf("%w: a frame of the log is intact but does not decode: %w", disk.ErrUnknownFormat, err), log.Close())
 		}
 	}
 	return log, frames, nil

@@ -119,11 +119,8 @@ func (s *Signer) Due(state wire.State) (at time.Duration, ok bool) {
 	return s.due, !s.writing && (s.dirty || s.speaks(state))
 }
 
-// A File is stored along with a frame, and outlives it.
-type File struct {
-	Name string
-	Data []byte
-}
+// A Save stores something in a file of its own, before the frame that it goes with.
+type Save func(disk.FS) error
 
 // A Write is a sealed frame on its way to the disk.
 type Write struct {
@@ -131,14 +128,14 @@ type Write struct {
 	frame   Frame
 	header  *cert.Header // nil if the frame has no batch
 	entries []cert.Entry
-	files   []File
+	saves   []Save
 }
 
 // Seal closes the frame that is due. Of the header, the caller fills in what it knows about the other operators.
-func (s *Signer) Seal(now time.Duration, state wire.State, standing Standing, header cert.Header, files []File) *Write {
+func (s *Signer) Seal(now time.Duration, state wire.State, standing Standing, header cert.Header, saves []Save) *Write {
 	pause := min(batchEvery+time.Duration(len(s.entries))*pausePerEntry, longestPause)
 	s.due = max(s.due, now-(batchBurst-1)*batchEvery) + pause
-	w := &Write{signer: s, frame: s.next, files: files}
+	w := &Write{signer: s, frame: s.next, saves: saves}
 	w.frame.Incarnation, w.frame.Standing = s.incarnation, standing
 	s.next = Frame{Number: s.next.Number + 1}
 	if s.speaks(state) {
@@ -179,12 +176,16 @@ func (w *Write) Store() error {
 		f.Headers = slices.DeleteFunc(f.Headers, func(h *cert.Header) bool { return h.Seat == s.cfg.Seat })
 		f.Headers = append(f.Headers, f.Batch.Header)
 	}
-	for _, file := range w.files {
-		if err := disk.WriteFile(s.cfg.FS, file.Name, file.Data); err != nil {
+	for _, save := range w.saves {
+		if err := save(s.cfg.FS); err != nil {
 			return err
 		}
 	}
-	s.buffer = codec.Append(s.buffer[:0], f)
+	var err error
+	s.buffer, err = codec.AppendChecked(s.buffer[:0], f)
+	if err != nil {
+		return err
+	}
 	return s.log.Append(s.buffer, f.Number)
 }
 

@@ -244,6 +244,11 @@ func TestKeyIsKept(t *testing.T) {
 	if mode := must(os.Stat(path)).Mode(); mode != 0o600 {
 		t.Errorf("the key's mode is %v", mode)
 	}
+	newer := strings.ReplaceAll(string(must(os.ReadFile(path))), keyLabel, "NEWER KEY")
+	os.WriteFile(path, []byte(newer), 0o600)
+	if _, err := LoadKey(path); err == nil || string(must(os.ReadFile(path))) != newer {
+		t.Error("a key in an unknown format was used or changed:", err)
+	}
 	os.WriteFile(path, []byte("damaged"), 0o600)
 	if _, err := LoadKey(path); err == nil {
 		t.Error("a damaged key was replaced in silence")

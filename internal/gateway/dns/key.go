@@ -27,6 +27,9 @@ type Key struct {
 	tag     uint16
 }
 
+// keyLabel marks the format of RFC 5915, which has a version of its own inside, and which OpenSSL reads too.
+const keyLabel = "EC PRIVATE KEY"
+
 // LoadKey reads the key at path, creating it first if there is no such file.
 func LoadKey(path string) (*Key, error) {
 	text, err := os.ReadFile(path)
@@ -40,7 +43,7 @@ func LoadKey(path string) (*Key, error) {
 	}
 	key, err := decodeKey(text)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w; remove it to get a new key, and with it a new trust anchor", path, err)
+		return nil, fmt.Errorf("%s: %w. The file has been left as it is; moving it away gives a new key, and with it a new trust anchor", path, err)
 	}
 	return key, nil
 }
@@ -68,7 +71,7 @@ func createKey(path string) error {
 		return err
 	}
 	defer os.Remove(f.Name())
-	if err := errors.Join(pem.Encode(f, &pem.Block{Type: "EC PRIVATE KEY", Bytes: der}), f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(pem.Encode(f, &pem.Block{Type: keyLabel, Bytes: der}), f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	return errors.Join(os.Link(f.Name(), path), dir.Sync())
@@ -79,8 +82,14 @@ func decodeKey(text []byte) (*Key, error) {
 	if block == nil {
 		return nil, errors.New("not a PEM file")
 	}
+	if block.Type != keyLabel {
+		return nil, fmt.Errorf("unknown format %q, which a newer program may have written", block.Type)
+	}
 	private, err := x509.ParseECPrivateKey(block.Bytes)
-	if err != nil || private.Curve != elliptic.P256() {
+	if err != nil {
+		return nil, fmt.Errorf("damaged, or of an unknown version: %w", err)
+	}
+	if private.Curve != elliptic.P256() {
 		return nil, errors.New("not a P-256 key")
 	}
 	point, err := private.PublicKey.Bytes()

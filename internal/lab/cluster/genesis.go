@@ -77,7 +77,7 @@ type Imports struct {
 
 func (im Imports) path(shard int) string {
 	id, w := im.Genesis.ID(), im.Workload
-	return filepath.Join(im.Dir, fmt.Sprintf("%x-%d-%d-%d", id[:8], w.PreloadNames, w.RecordBytes.Min, w.RecordBytes.Max), fmt.Sprint("shard-", shard))
+	return filepath.Join(im.Dir, fmt.Sprintf("%x-v%d-%d-%d-%d", id[:8], ledger.FormatVersion, w.PreloadNames, w.RecordBytes.Min, w.RecordBytes.Max), fmt.Sprint("shard-", shard))
 }
 
 // BuildAll builds every shard's import, and puts their digests in the genesis.

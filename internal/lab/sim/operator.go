@@ -14,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -106,7 +107,7 @@ func (o *operator) open() (err error) {
 	if o.verifier = o.world.verifier; o.verifier == nil {
 		o.verifier = cert.NewVerifier(o.cast.genesis)
 	}
-	if err := membership.LoadRosters(o.disk, o.verifier); err != nil {
+	if err := members.LoadRosters(o.disk, o.verifier); err != nil {
 		return err
 	}
 	if peer := o.anyone(); o.isNewcomer() && peer.node != nil {

@@ -15,19 +15,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/catchup"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
-
-// rostersFile holds the roster's changes, so that a restarted mirror knows whom to dial and whom no longer to believe.
-const rostersFile = "mirror-rosters"
 
 // ReaderQueue holds the answers to all the names that one reader may have under way. With less, a reader that catches up
 // after a stall is cut off, asks for them all again, and is cut off again.
@@ -120,14 +117,16 @@ func (m *standalone) open(shard int) (*follower, error) {
 		return nil, fmt.Errorf("the registry has %d shards, numbered from 0", m.verifier.Shards())
 	}
 	fs, log := m.FS(shard), m.Log.With("shard", shard)
-	if err := loadRosters(fs, m.verifier); err != nil {
-		log.Warn("the stored rosters are unusable, and will be fetched again", "err", err)
+	// The stored rosters tell a restarted mirror whom to dial, and whom no longer to believe.
+	if err := members.LoadRosters(fs, m.verifier); err != nil {
+		return nil, err
 	}
 	l, err := ledger.Open(fs, m.verifier, shard)
 	if err != nil {
 		return nil, err
 	}
-	dialer := transport.Dialer{Registry: m.Genesis.ID(), TCP: m.Dial}
+	disk.WarnOfAside(fs, log)
+	dialer := transport.Dialer{Registry: m.Genesis.ID(), TCP: m.Dial, Log: log}
 	dial := func(ctx context.Context, seat int) (transport.Conn, error) {
 		o := m.verifier.Roster().Operators[seat]
 		conn, err := dialer.Dial(ctx, o.Addrs[shard], shard, o.Key)
@@ -146,18 +145,6 @@ func (m *standalone) open(shard int) (*follower, error) {
 		prometheus.WrapRegistererWith(prometheus.Labels{"shard": strconv.Itoa(shard)}, m.Metrics).MustRegister(f.Collectors()...)
 	}
 	return f, nil
-}
-
-func loadRosters(fs disk.FS, v *cert.Verifier) error {
-	data, err := disk.ReadFile(fs, rostersFile)
-	if err != nil || data == nil {
-		return err
-	}
-	var stored wire.Rosters
-	if err := codec.Decode(data, &stored); err != nil {
-		return err
-	}
-	return v.Follow(stored.Changes...)
 }
 
 func (m *standalone) awaitReady(ctx context.Context) {
@@ -202,7 +189,7 @@ func (f *follower) follow(ctx context.Context) (err error) {
 		case <-f.wake:
 		}
 		if version := f.Verifier.Roster().Version(); version > stored {
-			stored, err = version, disk.WriteFile(f.fs, rostersFile, codec.Append(nil, &wire.Rosters{Changes: f.Verifier.Changes(0)}))
+			stored, err = version, members.SaveRosters(f.fs, f.Verifier.Changes(1))
 		}
 		err = errors.Join(err, f.fetcher.Reach(ctx, f.newest()))
 	}
@@ -239,6 +226,7 @@ func (f *follower) serve(ctx context.Context, conn transport.Conn, source *admit
 			status := &wire.Status{ID: m.ID, State: f.state(), Roster: f.Verifier.Roster().Version(), Checkpoint: f.Ledger.Checkpoint()}
 			status.PagesHave, status.PagesWant, status.BytesFetched = f.fetcher.Progress()
 			conn.Send(status)
+		case *wire.Unknown:
 		default:
 			if !f.Handle(conn, source, m) {
 				return

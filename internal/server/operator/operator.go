@@ -25,6 +25,7 @@ import (
 	"github.com/ark-registry/ark/internal/server/mirror"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -92,7 +93,7 @@ func New(cfg Config) (*Operator, error) {
 	}
 	o := &Operator{cfg: cfg, verifier: cert.NewVerifier(cfg.Genesis)}
 	o.urgent, o.writes, o.requests = make(chan func(), 1024), make(chan func(), 1024), make(chan func(), 1024)
-	err := membership.LoadRosters(cfg.FS, o.verifier)
+	err := members.LoadRosters(cfg.FS, o.verifier)
 	if err == nil {
 		o.ledger, err = ledger.Open(cfg.FS, o.verifier, cfg.Shard)
 	}
@@ -134,6 +135,7 @@ func (o *Operator) Run(ctx context.Context) error {
 		return err
 	}
 	defer o.node.Close()
+	disk.WarnOfAside(o.cfg.FS, o.cfg.Log)
 
 	fetcher := catchup.New(o.ledger, o.dial, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)
 	o.fetcher.Store(fetcher)

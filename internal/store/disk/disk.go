@@ -1,8 +1,11 @@
 // Package disk is the little that storage asks of a file system: one flat directory of files that grow at the end.
 // Tests and the lab put faults behind these interfaces.
+//
+// Every file names its Format. One in an unknown format is refused and left alone, and one that is damaged is set aside.
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -53,14 +56,37 @@ func ReadFile(dir FS, name string) ([]byte, error) {
 
 // WriteFile replaces a file's contents, durably and all or nothing.
 func WriteFile(dir FS, name string, data []byte) error {
+	return replace(dir, name, bytes.NewReader(data))
+}
+
+func replace(dir FS, name string, contents io.Reader) error {
 	f, err := dir.Open(name + ".new")
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(f.Truncate(0), f.Append(data), f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(fill(f, contents), f.Close()); err != nil {
 		return err
 	}
 	return dir.Rename(name+".new", name)
+}
+
+func fill(f File, contents io.Reader) error {
+	if err := f.Truncate(0); err != nil {
+		return err
+	}
+	if _, err := io.Copy(appender{f}, contents); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+type appender struct{ File }
+
+func (a appender) Write(data []byte) (int, error) {
+	if err := a.Append(data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 // A Dir is a real directory, locked against other processes until it is closed.

@@ -21,6 +21,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
+// FormatVersion is the version of the layout of both files.
+const FormatVersion = 1
+
 var (
 	// ErrStale means that the ledger has moved on from the checkpoint that an update builds on, or is doing so.
 	ErrStale = errors.New("the ledger has moved on")
@@ -28,7 +31,7 @@ var (
 	ErrNotReady = errors.New("the ledger is catching up")
 	// ErrIncomplete means that the ledger lacks some of a checkpoint's pages.
 	ErrIncomplete = errors.New("pages are missing")
-	// ErrCorrupt is wrapped by the error for bytes that have changed on disk. Opening the ledger again drops them.
+	// ErrCorrupt is wrapped by the error for bytes that have changed on disk. Opening the ledger again sets them aside.
 	ErrCorrupt = errors.New("the ledger is damaged")
 	// ErrForeign means that the directory is of another registry, import or shard.
 	ErrForeign = errors.New("the ledger is of another registry, import or shard")
@@ -55,6 +58,8 @@ type Ledger struct {
 	indexed    uint64 // pages in the tree
 	rebuilding bool   // the tree is not that of the checkpoint
 	failed     error  // after a write has failed, what is on disk is unknown
+	// A damaged head stays where it is until a new one replaces it. Without it, the next start would pass for a first one.
+	headDamaged bool
 }
 
 // A state is what changes with each checkpoint.
@@ -64,7 +69,8 @@ type state struct {
 	replaced   chan struct{}
 }
 
-// Open reads the ledger in fs, checking every page. It drops all from the first damaged one on, to be fetched again.
+// Open reads the ledger in fs, checking every page. It sets aside all from the first damaged one on, to be fetched again.
+// If either file is in an unknown format, Open changes nothing and returns disk.ErrUnknownFormat.
 func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
 	k, damage := readHead(fs, v)
 	switch {
@@ -79,7 +85,7 @@ func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Ledger{fs: fs, registry: v.ID(), log: log, damage: damage, tree: new(tree.Tree), rebuilding: true}
+	l := &Ledger{fs: fs, registry: v.ID(), log: log, damage: damage, headDamaged: damage != nil, tree: new(tree.Tree), rebuilding: true}
 	l.current.Store(&state{replaced: make(chan struct{})})
 	if err := l.restore(k); err != nil {
 		return nil, errors.Join(err, log.file.Close())
@@ -112,7 +118,10 @@ func (l *Ledger) restore(k *cert.CertifiedCheckpoint) error {
 		l.damage = fmt.Errorf("%w: checkpoint %d has %d pages, and %d are left", ErrCorrupt, k.Number, k.Pages, good)
 		l.tree, l.milestones = new(tree.Tree), nil
 	}
-	return l.log.truncate(good)
+	if l.damage == nil && good == l.log.len() && l.log.cutShort {
+		return l.log.truncate(good) // A crash interrupted a page that no stored checkpoint covers.
+	}
+	return l.log.setAside(good)
 }
 
 // rooted is a tree, or a change to one.

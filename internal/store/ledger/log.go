@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/ark-registry/ark/cert"
@@ -14,18 +15,35 @@ import (
 
 const (
 	logFile = "ledger-pages"
+	// headerSize is what comes before each page in the file: its length and its hash.
+	headerSize = 4 + 32
 	// syncEvery bounds what a long import or catch-up can lose, and how long one sync holds up the disk.
 	syncEvery = 32 << 20
 )
 
+var (
+	logFormat = disk.Format{Kind: logFile, Version: FormatVersion}
+	logLine   = logFormat.Line()
+)
+
 // A log is the file of pages. One goroutine at a time may change it, while any read what it does not cut off.
+//
+// The file is empty, or is the format's line and then a header and the rows of each page. Only this type knows that: the
+// offsets that it takes and gives count rows alone, and it calls a place in the file a position.
 type log struct {
+	fs       disk.FS
 	file     disk.File
 	unsynced int
+	cutShort bool // when it was opened, the file ended within a page
 
 	mu     sync.RWMutex // never held over I/O
-	starts []int64      // of each page's header, and of the next
+	starts []int64      // the offset of each page, and of the next
 	hashes hashes
+}
+
+// position returns where in the file the byte at an offset is, given the page that holds it.
+func position(offset int64, page uint64) int64 {
+	return int64(len(logLine)) + int64(page+1)*headerSize + offset
 }
 
 // openLog reads the pages' headers, as far as they make sense. It changes nothing, and checks no page against its hash.
@@ -34,24 +52,47 @@ func openLog(fs disk.FS) (*log, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &log{file: file, starts: []int64{0}}
-	var header [headerSize]byte
-	for at, size := int64(0), file.Size(); at+headerSize < size; {
-		if err := g.readAt(header[:], at); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
-		length := int64(binary.BigEndian.Uint32(header[:]))
-		if at += headerSize + length; length == 0 || length > MaxPage || at > size {
-			break
-		}
-		g.starts = append(g.starts, at)
-		g.hashes.add(record.Digest(header[4:]))
+	g := &log{fs: fs, file: file, starts: []int64{0}}
+	switch err = logFormat.CheckFile(logFile, file); {
+	case err == nil:
+		err = g.readHeaders()
+	case errors.Is(err, disk.ErrDamaged):
+		g.cutShort = file.Size() < int64(len(logLine))
+		err = nil // The log has no pages, and whoever needs some will find that out.
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	return g, nil
 }
 
-func (g *log) readAt(buf []byte, offset int64) error {
-	n, err := g.file.ReadAt(buf, offset)
+func (g *log) readHeaders() error {
+	var header [headerSize]byte
+	size := g.file.Size()
+	for page := uint64(0); ; page++ {
+		rows := position(g.starts[page], page)
+		if rows > size {
+			g.cutShort = rows-headerSize < size || page == 0
+			return nil
+		}
+		if err := g.readAt(header[:], rows-headerSize); err != nil {
+			return err
+		}
+		length := int64(binary.BigEndian.Uint32(header[:]))
+		if length == 0 || length > MaxPage {
+			return nil
+		}
+		if rows+length > size {
+			g.cutShort = true
+			return nil
+		}
+		g.starts = append(g.starts, g.starts[page]+length)
+		g.hashes.add(record.Digest(header[4:]))
+	}
+}
+
+func (g *log) readAt(buf []byte, position int64) error {
+	n, err := g.file.ReadAt(buf, position)
 	switch {
 	case n == len(buf):
 		return nil
@@ -67,11 +108,19 @@ func (g *log) len() uint64 {
 	return uint64(len(g.starts) - 1)
 }
 
-// start returns the offset of page i's header. It is the size of the log for i = len().
+// start returns the offset of page i. It is the size of the log for i = len().
 func (g *log) start(i uint64) int64 {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	return g.starts[i]
+}
+
+// pageAt returns the page that holds an offset, or len() if none does.
+func (g *log) pageAt(offset int64) uint64 {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	page, _ := slices.BinarySearch(g.starts[1:], offset+1)
+	return uint64(page)
 }
 
 // fit returns how far from first towards end the pages come to at most limit bytes.
@@ -112,13 +161,13 @@ func (g *log) prove(size, first, end uint64) []record.Digest {
 // readPage returns the rows of page i, in buf if they fit, having checked them against their hash.
 func (g *log) readPage(buf []byte, i uint64) ([]byte, error) {
 	g.mu.RLock()
-	offset, end, hash := g.starts[i]+headerSize, g.starts[i+1], g.hashes[0][i]
+	offset, end, hash := g.starts[i], g.starts[i+1], g.hashes[0][i]
 	g.mu.RUnlock()
 	if int64(cap(buf)) < end-offset {
 		buf = make([]byte, end-offset)
 	}
 	buf = buf[:end-offset]
-	if err := g.readAt(buf, offset); err != nil {
+	if err := g.readAt(buf, position(offset, i)); err != nil {
 		return nil, err
 	}
 	if newPage(buf).hash != hash {
@@ -131,7 +180,7 @@ func (g *log) readPage(buf []byte, i uint64) ([]byte, error) {
 func (g *log) readRecord(at place, digest record.Digest) (*record.Record, place, error) {
 	offset, length := span(at)
 	buf := make([]byte, length)
-	if err := g.readAt(buf, offset); err != nil {
+	if err := g.readAt(buf, position(offset, g.pageAt(offset))); err != nil {
 		return nil, 0, err
 	}
 	if row, _, err := cutRow(buf); err == nil {
@@ -139,7 +188,7 @@ func (g *log) readRecord(at place, digest record.Digest) (*record.Record, place,
 			return r, row.back, nil
 		}
 	}
-	return nil, 0, fmt.Errorf("%w: the record at byte %d does not match its digest", ErrCorrupt, offset)
+	return nil, 0, fmt.Errorf("%w: the record at offset %d does not match its digest", ErrCorrupt, offset)
 }
 
 // append adds pages, which are durable once sync has returned nil.
@@ -151,7 +200,10 @@ func (g *log) append(pages []page) error {
 	for _, p := range pages {
 		size += headerSize + len(p.rows)
 	}
-	buf := make([]byte, 0, size)
+	buf := make([]byte, 0, len(logLine)+size)
+	if g.file.Size() == 0 {
+		buf = append(buf, logLine...)
+	}
 	for _, p := range pages {
 		buf = append(append(binary.BigEndian.AppendUint32(buf, uint32(len(p.rows))), p.hash[:]...), p.rows...)
 	}
@@ -160,7 +212,7 @@ func (g *log) append(pages []page) error {
 	}
 	g.mu.Lock()
 	for _, p := range pages {
-		g.starts = append(g.starts, g.starts[len(g.starts)-1]+headerSize+int64(len(p.rows)))
+		g.starts = append(g.starts, g.starts[len(g.starts)-1]+int64(len(p.rows)))
 		g.hashes.add(p.hash)
 	}
 	g.mu.Unlock()
@@ -175,13 +227,31 @@ func (g *log) sync() error {
 	return g.file.Sync()
 }
 
+// fileSize returns the size of a file that holds the first pages, and nothing after them.
+func (g *log) fileSize(pages uint64) int64 {
+	if pages == 0 {
+		return 0
+	}
+	return position(g.start(pages), pages-1)
+}
+
+// setAside is truncate for damage: it first copies what is dropped to a file of its own.
+func (g *log) setAside(pages uint64) error {
+	if size := g.fileSize(pages); size < g.file.Size() {
+		if err := disk.CopyAside(g.fs, logFile, size); err != nil {
+			return err
+		}
+	}
+	return g.truncate(pages)
+}
+
 // truncate keeps the first pages, and nothing after them.
 func (g *log) truncate(pages uint64) error {
 	g.mu.Lock()
 	g.starts = g.starts[:pages+1]
 	g.hashes.truncate(pages)
 	g.mu.Unlock()
-	if size := g.start(pages); size != g.file.Size() {
+	if size := g.fileSize(pages); size != g.file.Size() {
 		return g.file.Truncate(size)
 	}
 	return nil

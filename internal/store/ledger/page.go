@@ -14,13 +14,12 @@ import (
 
 const (
 	// MaxPage bounds a page.
-	MaxPage = 256 << 10
-	// headerSize is what comes before each page in the log: its length and its hash.
-	headerSize = 4 + 32
+	MaxPage    = 256 << 10
 	lengthBits = 17
 )
 
-// A place says where a row is in the log: its offset, counting page headers, above lengthBits bits of length.
+// A place says where a row is in the log: its offset, above lengthBits bits of length. The offset counts the bytes of all the
+// rows before it and nothing else. Operators agree on places, so they must not depend on how anyone stores the pages.
 type place = uint64
 
 func placeAt(offset int64, length int) place { return uint64(offset)<<lengthBits | uint64(length) }
@@ -120,7 +119,7 @@ func follows(r *record.Record, prev cert.Leaf) error {
 
 // A binder puts rows into pages, filling each as far as it can.
 type binder struct {
-	start int64 // of the open page's header, in the log
+	start int64 // the offset of the open page
 	open  []byte
 	pages []page
 }
@@ -134,13 +133,13 @@ func (b *binder) add(r *record.Record, back place) tree.Entry {
 		b.open = make([]byte, 0, MaxPage+record.MaxData)
 		return b.add(r, back)
 	}
-	return entryOf(r, placeAt(b.start+headerSize+int64(used), len(b.open)-used))
+	return entryOf(r, placeAt(b.start+int64(used), len(b.open)-used))
 }
 
 // close ends the open page, if there is one.
 func (b *binder) close() {
 	if len(b.open) > 0 {
 		b.pages = append(b.pages, newPage(b.open))
-		b.start, b.open = b.start+headerSize+int64(len(b.open)), nil
+		b.start, b.open = b.start+int64(len(b.open)), nil
 	}
 }

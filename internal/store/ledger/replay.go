@@ -44,7 +44,7 @@ func Replay(fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, visit fun
 			return err
 		}
 		r.records, r.prevs = nil, nil
-		if err := eachRow(rows, g.start(i)+headerSize, r.row); err != nil {
+		if err := eachRow(rows, g.start(i), r.row); err != nil {
 			return fmt.Errorf("page %d: %w", i, err)
 		}
 		if err := visit(r.records, r.prevs); err != nil {

@@ -24,7 +24,7 @@ func (g *log) scan(first, end uint64, visit func([]tree.Entry)) (uint64, error) 
 		parallel.For(len(readers), large, func(i int) {
 			r, page := &readers[i], first+uint64(i)
 			if r.rows, r.err = g.readPage(r.rows, page); r.err == nil && visit != nil {
-				r.entries, r.err = appendEntries(r.entries[:0], r.rows, g.start(page)+headerSize)
+				r.entries, r.err = appendEntries(r.entries[:0], r.rows, g.start(page))
 			}
 		})
 		var err error

@@ -11,7 +11,7 @@ import (
 
 const (
 	// MaxRange bounds the bytes of pages in one reply.
-	MaxRange = 4 * (headerSize + MaxPage)
+	MaxRange = 4 * MaxPage
 	// maxStep is the most that Advance adds without turning readers away, but for a single checkpoint of any size.
 	maxStep = 64 << 20
 )
@@ -46,11 +46,11 @@ type Range struct {
 // End returns the number of the page after the last.
 func (r Range) End() uint64 { return r.first + uint64(len(r.pages)) }
 
-// Bytes returns the size of the pages, as MaxRange counts it.
+// Bytes returns the size of the pages.
 func (r Range) Bytes() int { return r.bytes }
 
 // Full reports whether one more page might not have fitted in the reply.
-func (r Range) Full() bool { return r.bytes+headerSize+MaxPage > MaxRange }
+func (r Range) Full() bool { return r.bytes+MaxPage > MaxRange }
 
 // Verify checks, by hashing alone, that a reply holds pages of a certified checkpoint, from first on.
 func Verify(target *cert.Checkpoint, first uint64, reply *wire.Pages) (Range, error) {
@@ -59,7 +59,7 @@ func Verify(target *cert.Checkpoint, first uint64, reply *wire.Pages) (Range, er
 		return Range{}, fmt.Errorf("%w: %d pages from %d on, of %d", cert.ErrInvalid, len(reply.Pages), first, target.Pages)
 	}
 	for _, rows := range reply.Pages {
-		if r.bytes += headerSize + len(rows); r.bytes > MaxRange {
+		if r.bytes += len(rows); r.bytes > MaxRange {
 			return Range{}, fmt.Errorf("%w: the range is too large", cert.ErrInvalid)
 		}
 		r.pages = append(r.pages, newPage(rows))
@@ -150,12 +150,12 @@ func (l *Ledger) rebuild(target *cert.CertifiedCheckpoint) (err error) {
 	return nil
 }
 
-// refetch drops the pages from a damaged one on, and asks for them again.
+// refetch sets aside the pages from a damaged one on, and asks for them again.
 func (l *Ledger) refetch(damaged uint64, cause error) error {
 	if !errors.Is(cause, ErrCorrupt) || errors.Is(cause, errRow) || damaged == l.log.len() {
 		return cause // fetching would not help
 	}
-	if err := l.log.truncate(damaged); err != nil {
+	if err := l.log.setAside(damaged); err != nil {
 		return err
 	}
 	return ErrIncomplete

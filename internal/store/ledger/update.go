@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/tree"
 	"github.com/ark-registry/ark/record"
 )
@@ -98,7 +99,7 @@ func (l *Ledger) Commit(u *Update, certificate *cert.Quorum) error {
 func (l *Ledger) putPages(first uint64, pages []page) error {
 	for ; len(pages) > 0 && first < l.log.len(); first, pages = first+1, pages[1:] {
 		if rows, err := l.log.readPage(nil, first); err != nil || !bytes.Equal(rows, pages[0].rows) {
-			if err := l.log.truncate(first); err != nil {
+			if err := l.log.setAside(first); err != nil {
 				return err
 			}
 			break
@@ -123,6 +124,12 @@ func (l *Ledger) step(k *cert.CertifiedCheckpoint, change *tree.Change, mileston
 func (l *Ledger) store(k *cert.CertifiedCheckpoint) error {
 	if err := l.log.sync(); err != nil {
 		return err
+	}
+	if l.headDamaged {
+		if err := disk.CopyAside(l.fs, headFile, 0); err != nil {
+			return err
+		}
+		l.headDamaged = false
 	}
 	return writeHead(l.fs, head{l.registry, k})
 }

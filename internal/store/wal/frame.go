@@ -1,21 +1,31 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+
+	"github.com/ark-registry/ark/internal/store/disk"
 )
 
-// A frame is a header and then its payload:
+// A frame fills whole sectors, and each sector begins with a stamp: firstStamp in the first, and laterStamp in the others.
+// Between the stamps come a header, the payload, and zeros to the end of the last sector. The header is
 //
-//	magic (1) | length (4) | mark (8) | CRC of the payload (4) | CRC of all that, seeded with the frame's offset (4)
+//	length (4) | mark (8) | CRC of the payload (4) | CRC of all that, seeded with the frame's offset (4)
 //
-// The header has a CRC of its own, so that a damaged length is not mistaken for a frame cut short.
+// It has a CRC of its own, so that a damaged length is not mistaken for a frame cut short.
+//
+// Owners choose much of a payload. The stamps keep them from making a sector look blank, as if a crash had come before it was
+// written, or look like the start of a frame. See journal/formats.md.
 const (
-	magic      = 0xa7
-	headerSize = 21
-	maxPayload = 1 << 30
 	sector     = 512
+	firstStamp = "HEAD"
+	laterStamp = "more"
+	stampSize  = len(firstStamp)
+	sectorRoom = sector - stampSize
+	headerSize = 20
+	maxPayload = 1 << 30
 )
 
 var (
@@ -23,52 +33,79 @@ var (
 	order      = binary.BigEndian
 )
 
-type frame struct {
-	payload []byte
-	mark    uint64
-	end     int // where the header says that it ends; 0 if there is no sound header
+type header struct {
+	length int
+	mark   uint64
+	crc    uint32
 }
 
+// frameSize returns the bytes that a frame takes in a segment.
+func (h header) frameSize() int {
+	return (headerSize + h.length + sectorRoom - 1) / sectorRoom * sector
+}
+
+// appendFrame appends a frame that is to be written at an offset of a segment.
 func appendFrame(buf []byte, at int, payload []byte, mark uint64) []byte {
+	end := len(buf) + header{length: len(payload)}.frameSize()
+	buf = append(buf, firstStamp...)
 	start := len(buf)
-	buf = order.AppendUint64(order.AppendUint32(append(buf, magic), uint32(len(payload))), mark)
+	buf = order.AppendUint32(buf, uint32(len(payload)))
+	buf = order.AppendUint64(buf, mark)
 	buf = order.AppendUint32(buf, crc32.Checksum(payload, castagnoli))
 	buf = order.AppendUint32(buf, crc32.Update(uint32(at), castagnoli, buf[start:]))
-	return append(buf, payload...)
+
+	first := min(len(payload), sectorRoom-headerSize)
+	buf = append(buf, payload[:first]...)
+	for part := range slices.Chunk(payload[first:], sectorRoom) {
+		buf = append(append(buf, laterStamp...), part...)
+	}
+	return append(buf, make([]byte, end-len(buf))...)
 }
 
-// parse reads the frame at an offset of a segment, and reports whether it is whole and sound.
-func parse(data []byte, at int) (f frame, ok bool) {
-	h := data[at:]
-	if len(h) < headerSize || h[0] != magic || order.Uint32(h[17:]) != crc32.Update(uint32(at), castagnoli, h[:17]) {
-		return f, false
+// parseHeader reads the header of the frame at an offset of a segment, and reports whether it is sound.
+func parseHeader(segment []byte, at int) (header, bool) {
+	h, stamped := bytes.CutPrefix(segment[at:], []byte(firstStamp))
+	if !stamped || len(h) < headerSize || order.Uint32(h[16:]) != crc32.Update(uint32(at), castagnoli, h[:16]) {
+		return header{}, false
 	}
-	f.mark, f.end = order.Uint64(h[5:]), at+headerSize+int(order.Uint32(h[1:]))
-	if f.end > len(data) {
-		return f, false
+	return header{length: int(order.Uint32(h)), mark: order.Uint64(h[4:]), crc: order.Uint32(h[12:])}, true
+}
+
+// parseFrame reads the frame at an offset of a segment, and reports whether it is whole and sound.
+func parseFrame(segment []byte, at int) (h header, payload []byte, ok bool) {
+	h, ok = parseHeader(segment, at)
+	if !ok || at+h.frameSize() > len(segment) {
+		return h, nil, false
 	}
-	f.payload = data[at+headerSize : f.end : f.end]
-	return f, order.Uint32(h[13:]) == crc32.Checksum(f.payload, castagnoli)
+	content := make([]byte, 0, h.frameSize())
+	stamp := firstStamp
+	for s := range slices.Chunk(segment[at:at+h.frameSize()], sector) {
+		if string(s[:stampSize]) != stamp {
+			return h, nil, false
+		}
+		content = append(content, s[stampSize:]...)
+		stamp = laterStamp
+	}
+	payload, padding := content[headerSize:][:h.length:h.length], content[headerSize+h.length:]
+	return h, payload, crc32.Checksum(payload, castagnoli) == h.crc && disk.Blank(padding)
 }
 
 // torn reports whether a crash explains the unsound frame at an offset. A crash spoils only the last frame, and does so
-// by leaving it short or by leaving sectors unwritten.
-func torn(data []byte, at int) bool {
-	f, _ := parse(data, at)
-	if len(data)-at < headerSize || f.end > len(data) {
-		return true
+// by leaving it short or by leaving sectors blank.
+func torn(segment []byte, at int) bool {
+	sectors := slices.Collect(slices.Chunk(segment[at:], sector))
+	if slices.ContainsFunc(sectors[1:], startsFrame) {
+		return false
 	}
-	for later := at + 1; later < len(data); later++ {
-		if f, _ := parse(data, later); f.end > 0 {
-			return false
-		}
+	h, sound := parseHeader(segment, at)
+	switch written := len(segment) - at; {
+	case !sound:
+		return written < sector || disk.Blank(sectors[0])
+	case written == h.frameSize():
+		return slices.ContainsFunc(sectors, disk.Blank)
+	default:
+		return written < h.frameSize() // A frame is synced before anything is written after it.
 	}
-	for at < len(data) {
-		end := min(at-at%sector+sector, len(data))
-		if !slices.ContainsFunc(data[at:end], func(b byte) bool { return b != 0 }) {
-			return true
-		}
-		at = end
-	}
-	return false
 }
+
+func startsFrame(sector []byte) bool { return bytes.HasPrefix(sector, []byte(firstStamp)) }

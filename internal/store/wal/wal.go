@@ -1,11 +1,14 @@
 // Package wal is the log in which an operator stores what it is about to say.
 //
 // The log is a run of segment files, each named after the number of its first frame, so that a missing frame shows. A
-// frame carries a mark, by which old segments are trimmed. The log tells a write that a crash cut short, which nobody
-// was told about, from damage to a frame that may have been: the first is cut off, the second is ErrCorrupt.
+// segment is a sector that names the format, and then frames. A frame carries a mark, by which old segments are trimmed.
+//
+// The log tells a write that a crash cut short, which nobody was told about, from damage to a frame that may have been:
+// the first is cut off, the second is ErrCorrupt.
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +21,7 @@ import (
 
 const (
 	prefix = "wal-"
-	// condemned exists while Reset is at work, so that half a log is never taken for a whole one.
+	// condemned exists while SetAside is at work, so that half a log is never taken for a whole one.
 	condemned   = prefix + "condemned"
 	segmentSize = 8 << 20
 )
@@ -26,10 +29,16 @@ const (
 // ErrCorrupt means that frames which were once durable have been lost.
 var ErrCorrupt = errors.New("the write-ahead log is damaged")
 
+// format covers the framing, and also the layout that the operator gives to the payloads.
+var format = disk.Format{Kind: "wal", Version: 1}
+
+// preamble is the first sector of every segment.
+var preamble = append(format.Line(), make([]byte, sector-len(format.Line()))...)
+
 // A Log may be appended to by one goroutine while another trims it.
 type Log struct {
 	fs    disk.FS
-	limit int64 // of a segment
+	limit int64 // of the frames in a segment
 
 	file   disk.File // the last segment; nil before the first frame
 	next   uint64    // number of the next frame
@@ -59,11 +68,17 @@ func list(fs disk.FS) (ours []string, err error) {
 	return ours, err
 }
 
-// Open returns the log in fs, which may be empty, and the frames that it has kept, oldest first.
+// Open returns the log in fs, which may be empty, and the frames that it has kept, oldest first. If any part of the log is in
+// an unknown format, Open changes nothing and returns disk.ErrUnknownFormat, whatever state the other parts are in.
 func Open(fs disk.FS) (*Log, [][]byte, error) {
 	names, err := list(fs)
 	if err != nil {
 		return nil, nil, err
+	}
+	for _, name := range names {
+		if err := refuseUnknown(fs, name); err != nil {
+			return nil, nil, err
+		}
 	}
 	l := &Log{fs: fs, limit: segmentSize}
 	var frames [][]byte
@@ -79,6 +94,18 @@ func Open(fs disk.FS) (*Log, [][]byte, error) {
 		frames = append(frames, kept...)
 	}
 	return l, frames, nil
+}
+
+func refuseUnknown(fs disk.FS, name string) error {
+	file, err := fs.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := format.CheckFile(name, file); !errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	return nil // replay judges damage
 }
 
 // replay reads one segment. The last is left open for appending.
@@ -97,11 +124,19 @@ func (l *Log) replay(first uint64, last bool) (frames [][]byte, err error) {
 		return nil, err
 	}
 	at := 0
-	for f, ok := parse(data, at); ok; f, ok = parse(data, at) {
-		frames, l.mark, at = append(frames, f.payload), f.mark, f.end
+	if bytes.HasPrefix(data, preamble) {
+		for at = sector; at < len(data); {
+			h, payload, ok := parseFrame(data, at)
+			if !ok {
+				break
+			}
+			frames = append(frames, payload)
+			l.mark = h.mark
+			at += h.frameSize()
+		}
 	}
 	if at < len(data) {
-		if !last || !torn(data, at) {
+		if crashed := at == 0 && tornPreamble(data) || at > 0 && torn(data, at); !last || !crashed {
 			return nil, fmt.Errorf("%w at byte %d", ErrCorrupt, at)
 		}
 		if err := file.Truncate(int64(at)); err != nil {
@@ -117,8 +152,13 @@ func (l *Log) replay(first uint64, last bool) (frames [][]byte, err error) {
 	return frames, nil
 }
 
-// Reset discards the log in fs. If it is interrupted, the log stays corrupt.
-func Reset(fs disk.FS) error {
+// tornPreamble reports whether a crash explains a segment without a sound preamble, which is synced before the first frame.
+func tornPreamble(segment []byte) bool {
+	return len(segment) <= sector && (bytes.HasPrefix(preamble, segment) || disk.Blank(segment))
+}
+
+// SetAside moves a corrupt log out of the way, and leaves an empty one. If it is interrupted, the log stays corrupt.
+func SetAside(fs disk.FS) error {
 	marker, err := fs.Open(condemned)
 	if err != nil {
 		return err
@@ -127,7 +167,7 @@ func Reset(fs disk.FS) error {
 	names, err := list(fs)
 	for _, name := range names {
 		if err == nil && name != condemned {
-			err = fs.Remove(name)
+			err = disk.SetAside(fs, name)
 		}
 	}
 	if err != nil {
@@ -149,15 +189,8 @@ func (l *Log) append(frame []byte, mark uint64) error {
 	if len(frame) > maxPayload {
 		return fmt.Errorf("a frame of %d bytes is too large for the write-ahead log", len(frame))
 	}
-	if l.file == nil || l.file.Size() >= l.limit {
-		file, err := l.fs.Open(segmentName(l.next))
-		if err != nil {
-			return err
-		}
-		if l.file != nil {
-			l.file.Close()
-		}
-		l.file = file
+	if err := l.prepareSegment(); err != nil {
+		return err
 	}
 	at := l.file.Size()
 	l.buf = appendFrame(l.buf[:0], int(at), frame, mark)
@@ -169,12 +202,33 @@ func (l *Log) append(frame []byte, mark uint64) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if at == 0 {
+	if at == sector {
 		l.segments = append(l.segments, segment{first: l.next})
 	}
 	l.segments[len(l.segments)-1].mark = mark
 	l.next, l.mark = l.next+1, mark
 	return nil
+}
+
+// prepareSegment makes sure that the last segment has room, and a durable preamble.
+func (l *Log) prepareSegment() error {
+	if l.file == nil || l.file.Size()-sector >= l.limit {
+		file, err := l.fs.Open(segmentName(l.next))
+		if err != nil {
+			return err
+		}
+		if l.file != nil {
+			l.file.Close()
+		}
+		l.file = file
+	}
+	if l.file.Size() > 0 {
+		return nil
+	}
+	if err := l.file.Append(preamble); err != nil {
+		return err
+	}
+	return l.file.Sync()
 }
 
 // Trim deletes the segments whose frames all have marks below floor, but never the newest frame.

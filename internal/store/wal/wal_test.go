@@ -21,7 +21,7 @@ func open(t *testing.T, fs disk.FS) (l *Log, first, end int) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l.limit, end = 100, int(l.next)
+	l.limit, end = 3*sector, int(l.next)
 	first = end - len(frames)
 	for i, frame := range frames {
 		if !bytes.Equal(frame, payload(first+i)) {
@@ -88,7 +88,7 @@ func TestMissingFramesAreReported(t *testing.T) {
 	names, _ := gap.List()
 	gap.Remove(names[1])
 	f, _ := short.Open(names[0])
-	f.Truncate(int64(headerSize + len(payload(0))))
+	f.Truncate(2 * sector)
 	for _, fs := range []disk.FS{gap, short} {
 		if _, _, err := Open(fs); !errors.Is(err, ErrCorrupt) {
 			t.Fatal(err)
@@ -97,11 +97,12 @@ func TestMissingFramesAreReported(t *testing.T) {
 }
 
 func TestTornTail(t *testing.T) {
-	at := headerSize + len(payload(0))
+	at := 2 * sector
 	whole := appendFrame(nil, at, bytes.Repeat([]byte{7}, 2000), 1)
 	holed := slices.Clone(whole)
-	clear(holed[sector-at : 2*sector-at])
-	for _, tail := range [][]byte{whole[:1], whole[:headerSize], whole[:len(whole)-1], holed, make([]byte, len(whole))} {
+	clear(holed[sector : 2*sector])
+	headless := slices.Concat(make([]byte, sector), whole[sector:])
+	for _, tail := range [][]byte{whole[:1], whole[:headerSize], whole[:len(whole)-1], holed, headless, make([]byte, len(whole))} {
 		fs := filled(t, 1)
 		f, _ := fs.Open(segmentName(0))
 		f.Append(tail)
@@ -111,11 +112,11 @@ func TestTornTail(t *testing.T) {
 	}
 }
 
-func TestInterruptedResetLeavesAllOrNothing(t *testing.T) {
+func TestInterruptedSetAsideLeavesAllOrNothing(t *testing.T) {
 	for step := 1; step < 8; step++ {
 		fs := filled(t, 10)
 		fs.FailStep(step, faultfs.Kept)
-		Reset(fs)
+		SetAside(fs)
 		if _, frames, err := Open(fs); len(frames) > 0 || err != nil && !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("step %d: %d frames, %v", step, len(frames), err)
 		}

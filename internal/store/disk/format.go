@@ -1,0 +1,178 @@
+package disk
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/ark-registry/ark/internal/codec"
+)
+
+var (
+	// ErrUnknownFormat means that a file is not in the format that this program expects, most likely because a newer one
+	// wrote it. Whoever gets this error must leave the file as it is.
+	ErrUnknownFormat = errors.New("unknown format")
+	// ErrDamaged means that a file is in a known format, and that its bytes have changed since they were written.
+	ErrDamaged = errors.New("damaged")
+)
+
+// A Format is one version of the layout of one kind of file. Every file names its format in its first line, such as
+//
+//	ark wal 1 886b570b
+//
+// The last word is a checksum of the others, so that damage to the line cannot turn one version into another. Any change
+// to what follows the line needs a new version. The form of the line itself never changes.
+type Format struct {
+	Kind    string
+	Version int
+}
+
+const (
+	// maxLine bounds the first line of any format.
+	maxLine = 64
+	// maxSpoiled is how many bytes of a first line may be wrong in a file that is still recognised as a damaged one of ours.
+	maxSpoiled = 2
+)
+
+// Line returns the first line of a file in this format.
+func (f Format) Line() []byte {
+	words := fmt.Appendf(nil, "ark %s %d", f.Kind, f.Version)
+	sum := sha256.Sum256(words)
+	return fmt.Appendf(words, " %x\n", sum[:4])
+}
+
+// Check returns nil if the named file, which begins with start, is in this format. It returns ErrDamaged only if the first
+// line is recognisably this format's, or is blank. Anything else may be another program's work, and is ErrUnknownFormat.
+func (f Format) Check(name string, start []byte) error {
+	line := f.Line()
+	if bytes.HasPrefix(start, line) {
+		return nil
+	}
+	start = start[:min(len(start), maxLine)]
+	var named Format
+	_, err := fmt.Sscanf(string(start), "ark %s %d", &named.Kind, &named.Version)
+	if err == nil && bytes.HasPrefix(start, named.Line()) {
+		return f.unknown(name, fmt.Sprintf("is in version %d of the format %q", named.Version, named.Kind))
+	}
+	if Blank(start) || spoiled(start, line) <= maxSpoiled {
+		return fmt.Errorf("the first line of %s is %w", name, ErrDamaged)
+	}
+	return f.unknown(name, fmt.Sprintf("begins with %.24q", start))
+}
+
+// CheckFile is Check for a file that is open.
+func (f Format) CheckFile(name string, file File) error {
+	start, err := io.ReadAll(io.NewSectionReader(file, 0, min(file.Size(), maxLine)))
+	if err != nil {
+		return err
+	}
+	return f.Check(name, start)
+}
+
+func (f Format) unknown(name, finding string) error {
+	return fmt.Errorf("%w: %s %s, and this program reads version %d of %q. The file has been left as it is: run the program that wrote it",
+		ErrUnknownFormat, name, finding, f.Version, f.Kind)
+}
+
+// Blank reports whether data is all zeros, as a part of a file is that never reached the disk.
+func Blank(data []byte) bool { return len(bytes.TrimLeft(data, "\x00")) == 0 }
+
+// spoiled counts the bytes of got that differ from want, as far as both go.
+func spoiled(got, want []byte) (count int) {
+	for i := range min(len(got), len(want)) {
+		if got[i] != want[i] {
+			count++
+		}
+	}
+	return count
+}
+
+// Write replaces the small file that is named after the format's kind, durably and all or nothing. The file holds the
+// first line, the SHA-256 of the rest, and the encoding of v.
+func (f Format) Write(dir FS, v codec.Value) error {
+	body, err := codec.AppendChecked(nil, v)
+	if err != nil {
+		return fmt.Errorf("writing %s: %w", f.Kind, err)
+	}
+	sum := sha256.Sum256(body)
+	return WriteFile(dir, f.Kind, slices.Concat(f.Line(), sum[:], body))
+}
+
+// Read fills v from the file that Write made, and reports whether it did. It changes nothing. A missing file is no error.
+func (f Format) Read(dir FS, v codec.Value) (found bool, _ error) {
+	data, err := ReadFile(dir, f.Kind)
+	if data == nil || err != nil {
+		return false, err
+	}
+	if err := f.Check(f.Kind, data); err != nil {
+		return false, err
+	}
+	rest := data[len(f.Line()):]
+	if len(rest) < sha256.Size || sha256.Sum256(rest[sha256.Size:]) != [sha256.Size]byte(rest) {
+		return false, fmt.Errorf("%s is %w: it does not match its checksum", f.Kind, ErrDamaged)
+	}
+	if err := codec.Decode(rest[sha256.Size:], v); err != nil {
+		return false, f.unknown(f.Kind, fmt.Sprintf("is intact but does not decode (%v)", err))
+	}
+	return true, nil
+}
+
+// ReadOrSetAside is Read for a file whose contents can be had again. It sets a damaged one aside, and leaves v as it is.
+func (f Format) ReadOrSetAside(dir FS, v codec.Value) error {
+	_, err := f.Read(dir, v)
+	if errors.Is(err, ErrDamaged) {
+		return SetAside(dir, f.Kind)
+	}
+	return err
+}
+
+// asidePrefix starts the name of whatever has been set aside. Nothing reads or removes such a file: it is there for a person.
+const asidePrefix = "damaged-"
+
+// SetAside renames a damaged file to "damaged-N-" and its name, with the first N that is free.
+func SetAside(dir FS, name string) error {
+	aside, err := freeAsideName(dir, name)
+	if err != nil {
+		return err
+	}
+	return dir.Rename(name, aside)
+}
+
+// CopyAside is SetAside for a file that stays in use. It durably copies the bytes from an offset on, which the caller may
+// then drop. The copy's name ends in that offset.
+func CopyAside(dir FS, name string, from int64) error {
+	aside, err := freeAsideName(dir, fmt.Sprintf("%s-from-%d", name, from))
+	if err != nil {
+		return err
+	}
+	source, err := dir.Open(name)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return replace(dir, aside, io.NewSectionReader(source, from, source.Size()-from))
+}
+
+func freeAsideName(dir FS, name string) (string, error) {
+	names, err := dir.List()
+	for n := 1; ; n++ {
+		if aside := fmt.Sprintf("%s%d-%s", asidePrefix, n, name); !slices.Contains(names, aside) {
+			return aside, err
+		}
+	}
+}
+
+// WarnOfAside logs the files that have been set aside, if there are any. A server calls it at every start, until a person
+// has dealt with them.
+func WarnOfAside(dir FS, log *slog.Logger) {
+	names, _ := dir.List() // A directory that cannot be listed has stopped the server before now.
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, asidePrefix) })
+	if len(names) > 0 {
+		log.Warn("damaged files have been set aside; check the disk, and then delete them", "files", names)
+	}
+}

@@ -1,0 +1,66 @@
+// Package members stores what a server has learned about the registry's operators since the genesis: the changes of roster,
+// and the evidence against those who have lied. Each is one small file that is replaced whole.
+//
+// Both can be had again from the peers, so a damaged file is set aside and counts as empty. A file in an unknown format
+// gives disk.ErrUnknownFormat.
+package members
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+var (
+	rostersFormat  = disk.Format{Kind: "rosters", Version: 1}
+	evidenceFormat = disk.Format{Kind: "evidence", Version: 1}
+)
+
+type changeList []*cert.Certified
+
+func (l *changeList) Code(c *codec.Codec) { codec.Pointers(c, (*[]*cert.Certified)(l), math.MaxInt32) }
+
+type caseList []*cert.Evidence
+
+func (l *caseList) Code(c *codec.Codec) { codec.Pointers(c, (*[]*cert.Evidence)(l), math.MaxInt32) }
+
+// SaveRosters durably stores all the changes of roster since the genesis, oldest first.
+func SaveRosters(fs disk.FS, changes []*cert.Certified) error {
+	return rostersFormat.Write(fs, (*changeList)(&changes))
+}
+
+// LoadRosters has v follow the stored changes of roster.
+func LoadRosters(fs disk.FS, v *cert.Verifier) error {
+	var changes changeList
+	if err := rostersFormat.ReadOrSetAside(fs, &changes); err != nil {
+		return err
+	}
+	if err := v.Follow(changes...); err != nil {
+		return fmt.Errorf("the stored rosters are intact, but are not of this registry: %w", err)
+	}
+	return nil
+}
+
+// SaveEvidence durably stores all the evidence that is held.
+func SaveEvidence(fs disk.FS, cases []*cert.Evidence) error {
+	return evidenceFormat.Write(fs, (*caseList)(&cases))
+}
+
+// LoadEvidence returns the stored cases that v can verify. It may be unable to verify a case whose roster has been lost. A
+// copy of the file is then set aside, since the next save would destroy that case.
+func LoadEvidence(fs disk.FS, v *cert.Verifier) ([]*cert.Evidence, error) {
+	var cases caseList
+	if err := evidenceFormat.ReadOrSetAside(fs, &cases); err != nil {
+		return nil, err
+	}
+	stored := len(cases)
+	cases = slices.DeleteFunc(cases, func(e *cert.Evidence) bool { return v.Evidence(e) != nil })
+	if len(cases) < stored {
+		return cases, disk.CopyAside(fs, evidenceFormat.Kind, 0)
+	}
+	return cases, nil
+}

@@ -1,0 +1,102 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+func holding(t *testing.T, payloads ...[]byte) *faultfs.Memory {
+	fs := faultfs.NewMemory()
+	l, _, _ := Open(fs)
+	for _, payload := range payloads {
+		if err := l.Append(payload, 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return fs
+}
+
+func TestPayloadsOfEveryLengthComeBack(t *testing.T) {
+	var payloads [][]byte
+	for length := range 3 * sector {
+		payloads = append(payloads, bytes.Repeat([]byte{byte(length)}, length))
+	}
+	if _, frames, err := Open(holding(t, payloads...)); err != nil || !slices.EqualFunc(frames, payloads, bytes.Equal) {
+		t.Fatal(len(frames), err)
+	}
+}
+
+// Owners choose their data, so the last frame may hold sectors of zeros, or sectors that one flipped byte turns into zeros.
+func TestDamageToTheLastFrameNeverPassesForATornWrite(t *testing.T) {
+	zeros := make([]byte, 2*sector)
+	for _, data := range [][]byte{bytes.Repeat([]byte{7}, 2*sector), zeros, slices.Concat(zeros, []byte{0xff}, zeros)} {
+		fs := holding(t, []byte("first"), slices.Concat([]byte("an endorsement that was sent"), data, []byte("end")))
+		for at, damaged := int64(0), fs.Clone(); damaged.Flip(segmentName(0), at); at, damaged = at+1, fs.Clone() {
+			if _, frames, err := Open(damaged); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("data of %d's, byte %d: %d frames of 2 are left: %v", data[0], at, len(frames), err)
+			}
+		}
+	}
+}
+
+func TestBlankSectorBeforeALaterFrameIsDamage(t *testing.T) {
+	fs := holding(t, make([]byte, 2*sector), []byte("last"))
+	good := fs.Contents()[segmentName(0)]
+	for at := 0; at < len(good)-sector; at += sector {
+		fs.Put(segmentName(0), good[:at]+strings.Repeat("\x00", sector)+good[at+sector:])
+		if _, _, err := Open(fs); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("the sector at %d: %v", at, err)
+		}
+	}
+}
+
+func TestTornPreamble(t *testing.T) {
+	for _, torn := range [][]byte{preamble[:1], preamble[:sector-1], make([]byte, sector), preamble} {
+		fs := filled(t, 3)
+		fs.Put(segmentName(3), string(torn))
+		l, _, _ := open(t, fs)
+		if err := l.Append(payload(3), 3); err != nil {
+			t.Fatal(err)
+		}
+		if _, first, end := open(t, fs); first != 0 || end != 4 {
+			t.Fatalf("holds frames %d to %d", first, end)
+		}
+	}
+}
+
+// After an upgrade and a step back, only the last segment may be of the newer format. Damage elsewhere must not hide that.
+func TestUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
+	newer := disk.Format{Kind: format.Kind, Version: format.Version + 1}
+	for _, start := range []string{string(newer.Line()), "ark/v2\n\n"} {
+		for _, name := range []string{segmentName(9), prefix + "index"} {
+			fs := filled(t, 10)
+			fs.Flip(segmentName(0), sector)
+			fs.Put(name, start+fs.Contents()[name])
+			before := fs.Contents()
+			_, _, err := Open(fs)
+			if !errors.Is(err, disk.ErrUnknownFormat) || errors.Is(err, ErrCorrupt) || !maps.Equal(fs.Contents(), before) {
+				t.Errorf("%s begins with %q: %v", name, start, err)
+			}
+		}
+	}
+}
+
+func TestSetAsideKeepsEveryByte(t *testing.T) {
+	fs, want := filled(t, 10), map[string]string{}
+	for name, contents := range fs.Contents() {
+		want["damaged-1-"+name] = contents
+	}
+	if err := SetAside(fs); err != nil || !maps.Equal(fs.Contents(), want) {
+		t.Fatal(slices.Collect(maps.Keys(fs.Contents())), err)
+	}
+	if _, _, end := open(t, fs); end != 0 {
+		t.Fatalf("%d frames are left", end)
+	}
+}
