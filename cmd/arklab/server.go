@@ -121,7 +121,7 @@ func nodeCommand() *cobra.Command {
 	cmd := f.command("node WORKLOAD.json --genesis FILE --seat N --dir DIR", "Run one shard of one operator, honest or lying as the workload says")
 	cmd.Flags().IntVar(&f.Seat, "seat", 0, "the operator's seat, from 0")
 	cmd.Flags().IntVar(&f.Shard, "shard", 0, "the shard, from 0")
-	cmd.Flags().StringVar(&f.key, "key", "", "sign with the key in `FILE`, as a newcomer to the seat (default: the seat's first key)")
+	cmd.Flags().StringVar(&f.key, "key", "", "sign with the key in `FILE`, as an honest newcomer to the seat (default: the seat's first key)")
 	cmd.MarkFlagRequired("seat")
 	return cmd
 }

@@ -74,6 +74,7 @@ Ctrl-C stops them all.
 		return err
 	}
 	<-ctx.Done()
+	c.Stop()
 	r := report.New()
 	c.Report(r)
 	fmt.Fprintln(out, "\nlies:", r.Lies)

@@ -44,6 +44,10 @@ type Cluster struct {
 	locks     []io.Closer
 	forwarder *forwarder // nil on loopback
 	processes []*process // operators by seat and shard, then mirrors
+	clerk     *clerk
+
+	// harming keeps a fault and the hand-over of a seat from killing and starting processes at the same time.
+	harming sync.Mutex
 
 	mu         sync.Mutex
 	began      time.Time
@@ -97,6 +101,7 @@ func (c *Cluster) create(ctx context.Context) error {
 	if c.Genesis, err = NewGenesis(c.Workload, slices.Collect(slices.Chunk(addrs[:operators], c.Shards)), addrs[operators:]); err != nil {
 		return err
 	}
+	c.clerk = newClerk(c.Genesis.Roster)
 	imports := &Imports{c.Workload, c.Genesis, c.PreloadCache}
 	if imports.Dir == "" {
 		imports.Dir = filepath.Join(c.Dir, "import")
@@ -141,7 +146,7 @@ func (c *Cluster) await(ctx context.Context, done func() bool) error {
 	return ctx.Err()
 }
 
-// Crashes tells of the processes that stopped by themselves.
+// Crashes tells of the processes that stopped by themselves, and of the changes of roster that failed.
 func (c *Cluster) Crashes() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -150,6 +155,9 @@ func (c *Cluster) Crashes() error {
 
 // Stop ends every process. The directory stays.
 func (c *Cluster) Stop() {
+	if c.clerk != nil {
+		c.clerk.finish(0)
+	}
 	c.kill(c.processes)
 	if c.forwarder != nil {
 		child.Kill(c.forwarder.Process)
@@ -210,7 +218,8 @@ func (c *Cluster) Usage() (cpu, bytes report.ByRole) {
 	return cpu, bytes
 }
 
-// Report adds the lies, the recoveries, and the memory and disk of the largest honest operator, all shards together, and mirror.
+// Report adds the lies, the changes of roster, the recoveries, and the memory and disk of the largest honest operator, all shards
+// together, and mirror. The cluster must have been stopped.
 func (c *Cluster) Report(r *report.Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -225,6 +234,9 @@ func (c *Cluster) Report(r *report.Report) {
 		}
 	}
 	r.PeakRSS.Operator, r.Disk.Operator = slices.Max(memory[:]), slices.Max(stored[:])
+	for _, change := range c.clerk.changes {
+		r.RosterChanges = append(r.RosterChanges, *change)
+	}
 	for _, recovery := range c.recoveries {
 		r.Recoveries = append(r.Recoveries, *recovery)
 	}

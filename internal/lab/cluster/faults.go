@@ -54,8 +54,14 @@ func (c *Cluster) Play(ctx context.Context, start time.Time, tell func(string)) 
 }
 
 func (c *Cluster) do(f workload.Fault) error {
+	c.harming.Lock()
+	defer c.harming.Unlock()
 	processes := c.seat(f.Operators...)
 	switch f.Do {
+	case workload.ReplaceKey:
+		for _, seat := range f.Operators {
+			c.replaceKey(seat)
+		}
 	case workload.Pause:
 		child.Pause(children(c.living(processes...))...)
 	case workload.Resume:
@@ -165,8 +171,16 @@ func rollBack(p *process) error {
 	return errors.Join(empty(p.Server.Dir), image.copyTo(p.Server.Dir))
 }
 
-// Mend ends what the faults left: it heals the network, resumes the paused and restarts the dead.
-func (c *Cluster) Mend() (err error) {
+// Mend ends what the faults left: it heals the network, resumes the paused, restarts the dead, and waits for any change of roster.
+func (c *Cluster) Mend() error {
+	err := c.revive()
+	c.clerk.finish(changePatience)
+	return err
+}
+
+func (c *Cluster) revive() (err error) {
+	c.harming.Lock()
+	defer c.harming.Unlock()
 	err = c.partition(0, 0)
 	child.Resume(children(c.living(c.processes...))...)
 	for _, p := range c.processes {

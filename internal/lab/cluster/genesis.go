@@ -33,13 +33,17 @@ func OperatorKey(w *workload.Workload, seat int) record.PrivateKey {
 	return w.Key("@operator", uint64(seat))
 }
 
+func offlineKey(w *workload.Workload, seat int) record.PrivateKey {
+	return w.Key("@offline", uint64(seat))
+}
+
 // NewGenesis derives a registry from the workload's seed and the addresses of each seat's shards. It has no import yet.
 func NewGenesis(w *workload.Workload, addrs [][]string, mirrors []string) (*roster.Genesis, error) {
 	var operators []roster.Operator
 	for seat, country := range countries {
 		operators = append(operators, roster.Operator{
 			Name: fmt.Sprint("operator-", seat), Country: country, Addrs: addrs[seat],
-			Key: OperatorKey(w, seat).Public(), OfflineKey: w.Key("@offline", uint64(seat)).Public(),
+			Key: OperatorKey(w, seat).Public(), OfflineKey: offlineKey(w, seat).Public(),
 		})
 	}
 	first, err := roster.New("lab: "+w.Name, operators)

@@ -17,12 +17,13 @@ import (
 
 // A process is one server through all its lives. The cluster's lock guards it.
 type process struct {
-	Server *Server // only describes it
-	name   string
-	orders Orders
-	life   *life // nil while it is dead
-	stats  Stats // of this life
-	past   Stats // totals of the lives before
+	Server  *Server // only describes it
+	name    string
+	keyPath string // of a newcomer to the seat; it is guarded by the lock for harming
+	orders  Orders
+	life    *life // nil while it is dead
+	stats   Stats // of this life
+	past    Stats // totals of the lives before
 }
 
 type life struct {
@@ -53,6 +54,9 @@ func (c *Cluster) command(p *process) *exec.Cmd {
 	args = append(args, c.workloadPath(), "--supervised", "--genesis", c.GenesisPath(), "--dir", p.Server.Dir, "--wan", c.WANPath)
 	for _, network := range c.Trusted {
 		args = append(args, "--trusted", network)
+	}
+	if p.keyPath != "" {
+		args = append(args, "--key", p.keyPath)
 	}
 	if c.Packets {
 		args = append(args, "--network", "packets")

@@ -214,7 +214,8 @@ func (s *Server) runMirror(ctx context.Context, listener net.Listener, wrap func
 // recruit returns what stands between the server and its connections: nothing, unless a liar runs it.
 func (s *Server) recruit() (wrap func(transport.Conn) transport.Conn, err error) {
 	role := s.Workload.Liar(s.city())
-	if role == nil {
+	newcomer := s.Mirror < 0 && s.Key.Public() != s.Genesis.Roster.Operators[s.Seat].Key
+	if role == nil || newcomer {
 		return nil, nil
 	}
 	cfg := liar.Config{Genesis: s.Genesis, Seat: -1, Gang: map[int]record.PrivateKey{}, Behaviours: role.Behaviours, Seed: s.Workload.Seed}

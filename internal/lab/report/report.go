@@ -31,8 +31,16 @@ type Recovery struct {
 	Seconds  float64 `json:"seconds"`
 	Bytes    uint64  `json:"bytes"`
 	At       float64 `json:"at_s"`
-	Disk     string  `json:"disk"`     // intact, wiped or rolled back
+	Disk     string  `json:"disk"`     // intact, wiped, rolled back, or of a newcomer
 	Finished bool    `json:"finished"` // false if it was killed again, or the run ended first
+}
+
+// A RosterChange runs from the fault that asks for it until every shard has the certified change.
+type RosterChange struct {
+	Operator int     `json:"operator"`
+	At       float64 `json:"at_s"`
+	Seconds  float64 `json:"seconds"`
+	Finished bool    `json:"finished"`
 }
 
 // ByRole holds a total for each kind of process.
@@ -89,28 +97,29 @@ type Report struct {
 	Seconds  float64  `json:"seconds"`
 	Hardware []string `json:"hardware"`
 
-	Phases        []Phase      `json:"phases"`
-	Headline      float64      `json:"headline_p99_ms"`
-	Headlines     Headlines    `json:"headlines"`
-	Violations    int          `json:"violations"`
-	Kinds         Counts       `json:"violation_kinds"`
-	FinalLookups  FinalLookups `json:"final_lookups"`
-	Examples      []string     `json:"violation_examples,omitempty"`
-	Errors        []string     `json:"errors,omitempty"` // of the run itself, such as a process that crashed
-	Notes         []string     `json:"notes,omitempty"`
-	Lies          Counts       `json:"lies"`
-	DecidingRound Counts       `json:"deciding_round"`
-	WonByLiars    uint64       `json:"won_by_liars"`
-	Stolen        uint64       `json:"stolen"`
-	PerWrite      PerWrite     `json:"per_write"`
-	Counts        Counts       `json:"counts"`
-	Convicted     []int        `json:"convicted"`
-	Recoveries    []Recovery   `json:"recoveries"`
-	CPU           ByRole       `json:"cpu_s"`
-	Wire          ByRole       `json:"wire_bytes"` // by the side that dialled
-	PeakRSS       Largest      `json:"peak_rss_mb"`
-	Disk          Largest      `json:"disk_bytes"`
-	Series        []Period     `json:"series"`
+	Phases        []Phase        `json:"phases"`
+	Headline      float64        `json:"headline_p99_ms"`
+	Headlines     Headlines      `json:"headlines"`
+	Violations    int            `json:"violations"`
+	Kinds         Counts         `json:"violation_kinds"`
+	FinalLookups  FinalLookups   `json:"final_lookups"`
+	Examples      []string       `json:"violation_examples,omitempty"`
+	Errors        []string       `json:"errors,omitempty"` // of the run itself, such as a process that crashed
+	Notes         []string       `json:"notes,omitempty"`
+	Lies          Counts         `json:"lies"`
+	DecidingRound Counts         `json:"deciding_round"`
+	WonByLiars    uint64         `json:"won_by_liars"`
+	Stolen        uint64         `json:"stolen"`
+	PerWrite      PerWrite       `json:"per_write"`
+	Counts        Counts         `json:"counts"`
+	Convicted     []int          `json:"convicted"`
+	Recoveries    []Recovery     `json:"recoveries"`
+	RosterChanges []RosterChange `json:"roster_changes,omitempty"`
+	CPU           ByRole         `json:"cpu_s"`
+	Wire          ByRole         `json:"wire_bytes"` // by the side that dialled
+	PeakRSS       Largest        `json:"peak_rss_mb"`
+	Disk          Largest        `json:"disk_bytes"`
+	Series        []Period       `json:"series"`
 }
 
 // New returns a report of nothing, in which no list or map is null.

@@ -36,6 +36,9 @@ func (r *Report) Summary(w io.Writer) {
 	line("deciding round  %v", r.DecidingRound)
 	line("liars           won %d names, stole %d; convicted by evidence: %v", r.WonByLiars, r.Stolen, r.Convicted)
 	line("counts          %v", r.Counts)
+	for _, c := range r.RosterChanges {
+		line("roster          a new key for operator %d at %.0f s: %.1f s%s", c.Operator, c.At, c.Seconds, map[bool]string{false: ", NOT FINISHED"}[c.Finished])
+	}
 	for _, c := range r.Recoveries {
 		line("recovery        operator %d at %.0f s, disk %s: %.1f s, %.1f MB%s", c.Operator, c.At, c.Disk, c.Seconds, float64(c.Bytes)/1e6,
 			map[bool]string{false: ", NOT FINISHED"}[c.Finished])

@@ -32,6 +32,8 @@ const (
 	Rollback  = "rollback-disk"
 	Partition = "partition"
 	Heal      = "heal"
+	// ReplaceKey changes the roster, so that a newcomer with a new key and empty disks takes the seat.
+	ReplaceKey = "replace-key"
 )
 
 // Seconds is a time in a workload file.
@@ -156,7 +158,7 @@ func (w *Workload) Check() error {
 		require(len(slices.DeleteFunc(slices.Clone(w.Liars), func(m Liar) bool { return m.Operator != l.Operator })) == 1,
 			"operator %d is listed as a liar twice", l.Operator)
 	}
-	faults, copied := []string{Kill, Restart, Pause, Resume, Wipe, Snapshot, Rollback, Partition, Heal}, map[int]bool{}
+	faults, copied := []string{Kill, Restart, Pause, Resume, Wipe, Snapshot, Rollback, Partition, Heal, ReplaceKey}, map[int]bool{}
 	for _, f := range w.Faults {
 		require(slices.Contains(faults, f.Do), "unknown fault %q: choose from %v", f.Do, faults)
 		seated(slices.Concat(f.Operators, f.Bridges)...)

@@ -1,0 +1,136 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/lab/report"
+	"github.com/ark-registry/ark/internal/lab/wan"
+	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	// A change of roster gets changeAttempt for each try, and changePatience once the cluster has been mended.
+	changeAttempt  = 10 * time.Second
+	changePatience = time.Minute
+	// clerkNumber gives the client that submits a change an address far from those of the crowd.
+	clerkNumber = 700_000
+)
+
+// A clerk makes the changes of roster, each after the last. It works apart from the other faults, because liars may hold a
+// change up for as long as they can, and the other faults must keep their times.
+type clerk struct {
+	ctx     context.Context
+	dismiss context.CancelFunc
+	idle    chan struct{}  // closed once the last change that was asked for has ended
+	roster  *roster.Roster // the newest; only the change in progress uses it
+	changes []*report.RosterChange
+}
+
+func newClerk(first *roster.Roster) *clerk {
+	k := &clerk{idle: make(chan struct{}), roster: first}
+	k.ctx, k.dismiss = context.WithCancel(context.Background())
+	close(k.idle)
+	return k
+}
+
+// finish waits for the changes that have been asked for, and gives up those that take longer than patience.
+func (k *clerk) finish(patience time.Duration) {
+	timer := time.AfterFunc(patience, k.dismiss)
+	defer timer.Stop()
+	<-k.idle
+}
+
+// replaceKey begins to give a seat a new key.
+func (c *Cluster) replaceKey(seat int) {
+	asked := time.Now()
+	change := &report.RosterChange{Operator: seat, At: asked.Sub(c.began).Seconds()}
+	c.clerk.changes = append(c.clerk.changes, change)
+	before, done := c.clerk.idle, make(chan struct{})
+	c.clerk.idle = done
+	go func() {
+		defer close(done)
+		<-before
+		keyPath, err := c.changeRoster(c.clerk.ctx, seat)
+		change.Seconds, change.Finished = time.Since(asked).Seconds(), err == nil
+		if err == nil {
+			err = c.handOver(seat, keyPath)
+		}
+		if err != nil {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.crashes = append(c.crashes, fmt.Errorf("replacing the key of operator %d: %w", seat, err))
+		}
+	}()
+}
+
+// changeRoster makes a key, and has the registry certify that it holds a seat.
+func (c *Cluster) changeRoster(ctx context.Context, seat int) (keyPath string, err error) {
+	present := c.clerk.roster
+	keyPath = filepath.Join(c.Dir, fmt.Sprintf("roster-%d.key", present.Version()+1))
+	key, err := keyfile.Generate(keyPath)
+	if err != nil {
+		return "", err
+	}
+	newcomer := present.Operators[seat]
+	newcomer.Key = key.Public()
+	content, err := present.Replace(seat, newcomer)
+	if err != nil {
+		return "", err
+	}
+	var signers []record.PrivateKey
+	for signer := range workload.Operators.Quorum() {
+		signers = append(signers, offlineKey(c.Workload, signer))
+	}
+	change, err := content.Sign(c.Genesis.ID(), present.Record, signers...)
+	if err != nil {
+		return "", err
+	}
+	if err := c.submit(ctx, seat, change); err != nil {
+		return "", err
+	}
+	c.clerk.roster, err = roster.Parse(change)
+	return keyPath, err
+}
+
+// submit offers a change of roster from a client in a city, again and again until every shard has it.
+func (c *Cluster) submit(ctx context.Context, city int, change *record.Record) error {
+	matrix, err := wan.Read(c.WANPath, int(workload.Operators))
+	if err != nil {
+		return err
+	}
+	network := wan.Links{Matrix: matrix, Packets: c.Packets}.Network(c.Genesis)
+	submitter, err := client.Dial(ctx, client.Config{Genesis: c.Genesis, Dial: network.Dialer(wan.Host{Kind: wan.Client, City: city, Number: clerkNumber})})
+	if err != nil {
+		return err
+	}
+	defer submitter.Close()
+	for {
+		attempt, cancel := context.WithTimeout(ctx, changeAttempt)
+		_, err := submitter.ChangeRoster(attempt, change)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// handOver ends the processes that hold a seat's old key. The newcomer starts at the same addresses, with nothing on its disks.
+func (c *Cluster) handOver(seat int, keyPath string) error {
+	c.harming.Lock()
+	defer c.harming.Unlock()
+	c.crash([]int{seat}, "of a newcomer")
+	err := each(c.seat(seat), func(p *process) error {
+		p.keyPath = keyPath
+		return empty(p.Server.Dir)
+	})
+	return errors.Join(err, c.restart([]int{seat}))
+}
