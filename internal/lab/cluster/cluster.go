@@ -209,7 +209,11 @@ func (c *Cluster) Usage() (cpu, bytes report.ByRole) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range c.processes {
-		if t := p.total(); p.isOperator() {
+		t := p.total()
+		if p.isOperator() && c.honest(p) {
+			cpu.HonestOperator += t.CPU / float64(int(workload.Operators)-len(c.Workload.Liars))
+		}
+		if p.isOperator() {
 			cpu.Operators, bytes.Operators = cpu.Operators+t.CPU, bytes.Operators+float64(t.Wire)
 		} else {
 			cpu.Mirrors, bytes.Mirrors = cpu.Mirrors+t.CPU, bytes.Mirrors+float64(t.Wire)

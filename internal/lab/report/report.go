@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
-
-	"github.com/ark-registry/ark/internal/lab/workload"
 )
 
 // Counts are numbers by name.
@@ -48,15 +46,17 @@ type ByRole struct {
 	Operators float64 `json:"operators"`
 	Mirrors   float64 `json:"mirrors"`
 	Load      float64 `json:"load"`
+	// HonestOperator is the average of those among Operators that do not lie, each with all its shards.
+	HonestOperator float64 `json:"honest_operator,omitempty"`
 }
 
 func (r ByRole) plus(s ByRole) ByRole {
-	return ByRole{r.Operators + s.Operators, r.Mirrors + s.Mirrors, r.Load + s.Load}
+	return ByRole{r.Operators + s.Operators, r.Mirrors + s.Mirrors, r.Load + s.Load, r.HonestOperator + s.HonestOperator}
 }
 
 // Minus returns what has been added since before.
 func (r ByRole) Minus(before ByRole) ByRole {
-	return ByRole{r.Operators - before.Operators, r.Mirrors - before.Mirrors, r.Load - before.Load}
+	return ByRole{r.Operators - before.Operators, r.Mirrors - before.Mirrors, r.Load - before.Load, r.HonestOperator - before.HonestOperator}
 }
 
 // Largest holds the figure of the worst process of each kind.
@@ -81,7 +81,7 @@ type FinalLookups struct {
 
 // PerWrite is what the phases cost, divided by the writes that had an outcome. It includes the cost of the lookups.
 type PerWrite struct {
-	OperatorMicroseconds  float64 `json:"operator_us"`             // of the average operator
+	OperatorMicroseconds  float64 `json:"operator_us"`             // of the average honest operator
 	BytesBetweenOperators float64 `json:"bytes_between_operators"` // over all their links together
 }
 
@@ -167,7 +167,7 @@ func (r *Report) AddPeriods(phases []Phase, series []Period) {
 		writes += r.Phases[i].Update.Completed
 	}
 	if writes > 0 {
-		r.PerWrite.OperatorMicroseconds = r.CPU.Operators * 1e6 / float64(workload.Operators) / float64(writes)
+		r.PerWrite.OperatorMicroseconds = r.CPU.HonestOperator * 1e6 / float64(writes)
 		r.PerWrite.BytesBetweenOperators = r.Wire.Operators / float64(writes)
 	}
 }

@@ -64,7 +64,7 @@ func TestAPhaseGivesItsPartsApart(t *testing.T) {
 		recorder.Offer(ticket)
 		recorder.Complete(ticket, ms*time.Millisecond)
 	}
-	r.CPU.Operators, r.Wire.Operators = 13, 1000
+	r.CPU.HonestOperator, r.Wire.Operators = 1, 1000
 	r.AddPeriods(recorder.Periods())
 	p := r.Phases[0]
 	for what, got := range map[string][2]float64{

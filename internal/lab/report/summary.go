@@ -46,7 +46,7 @@ func (r *Report) Summary(w io.Writer) {
 	seconds := max(r.Seconds, 1e-9)
 	line("cores busy      operators %.2f, mirrors %.2f, load %.2f", r.CPU.Operators/seconds, r.CPU.Mirrors/seconds, r.CPU.Load/seconds)
 	line("wire MB/s       dialled by operators %.1f, mirrors %.1f, load %.1f", r.Wire.Operators/seconds/1e6, r.Wire.Mirrors/seconds/1e6, r.Wire.Load/seconds/1e6)
-	line("per write       %.0f µs of an operator, %.0f bytes between operators", r.PerWrite.OperatorMicroseconds, r.PerWrite.BytesBetweenOperators)
+	line("per write       %.0f µs of an honest operator, %.0f bytes between operators", r.PerWrite.OperatorMicroseconds, r.PerWrite.BytesBetweenOperators)
 	if r.Packets != nil {
 		line("packets         %v", r.Packets)
 	}
