@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -98,25 +99,40 @@ func openQueue() (queue, error) {
 	return queue(fd), unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4)
 }
 
+// The next three calls bypass Go's scheduler, for each worker has a processor of its own. The scheduler would otherwise hand
+// that processor to another thread at every sleep, which costs more than forwarding does.
+
 // read returns 0 if the queue is empty.
 func (q queue) read(buffer []byte) (int, error) {
-	size, err := unix.Read(int(q), buffer)
-	if err == unix.EAGAIN || err == unix.EINTR {
+	size, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(q), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	switch errno {
+	case 0:
+		return int(size), nil
+	case unix.EAGAIN, unix.EINTR:
 		return 0, nil
 	}
-	return size, err
+	return 0, errno
 }
 
 // write leaves it to the device to count a frame that it refuses.
-func (q queue) write(f frame) { unix.Write(int(q), f) }
-
-// hurryThread asks that the calling thread run ahead of the servers on a busy machine. If that is refused, the lateness shows it.
-func hurryThread() { unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20) }
+func (q queue) write(f frame) {
+	unix.RawSyscall(unix.SYS_WRITE, uintptr(q), uintptr(unsafe.Pointer(&f[0])), uintptr(len(f)))
+}
 
 // sleep is finer than time.Sleep, which rounds up to a millisecond.
 func sleep(d time.Duration) {
 	length := unix.NsecToTimespec(d.Nanoseconds())
-	unix.Nanosleep(&length, nil)
+	unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0)
+}
+
+// hurry asks that this process's threads, and those that they start, run ahead of the servers on a busy machine: with a large
+// share, in short slices. If that is refused, the lateness shows it.
+func hurry() {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: -20, Runtime: uint64(tick)}, 0)
+	}
 }
 
 func congestionControl() string {

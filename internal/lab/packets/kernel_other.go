@@ -20,7 +20,7 @@ type queue struct{}
 func createDevice(int) ([]queue, error) { return nil, errNotLinux }
 func (queue) read([]byte) (int, error)  { return 0, errNotLinux }
 func (queue) write(frame)               {}
-func hurryThread()                      {}
+func hurry()                            {}
 func sleep(time.Duration)               {}
 func congestionControl() string         { return "" }
 func droppedByDevice() uint64           { return 0 }

@@ -44,6 +44,8 @@ func Forward(cfg Config) (*Forwarder, error) {
 	if err != nil {
 		return nil, err
 	}
+	runtime.GOMAXPROCS(len(queues) + 1)
+	hurry()
 	f := &Forwarder{links: newLinks(cfg), at: time.Now()}
 	for _, queue := range queues {
 		w := &worker{lane: newLane(f.links, queue.write), queue: queue}
@@ -76,7 +78,7 @@ func (f *Forwarder) Account() *report.Packets {
 	return account
 }
 
-// A worker is a thread that serves one queue of the device. The kernel keeps each connection to one queue, so its packets
+// A worker serves one queue of the device. The kernel keeps each connection to one queue, so its packets
 // stay in order.
 type worker struct {
 	queue queue
@@ -90,8 +92,6 @@ const burst = 256
 // run looks at its queue once a tick. To be woken for each packet would cost both the sender and the worker more than the
 // packet does.
 func (w *worker) run(epoch time.Time) {
-	runtime.LockOSThread()
-	hurryThread()
 	clock := func() time.Duration { return time.Since(epoch) }
 	buffer := make([]byte, maxFrame)
 	for emptyAt := clock(); ; {
