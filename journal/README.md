@@ -12,6 +12,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [batching](batching.md) | one signature and one fsync for many votes |
 | [fresh-reads](fresh-reads.md) | proving that an answer is the newest |
 | [storage](storage.md) | a log of pages, against Pebble |
+| [formats](formats.md) | files and messages that can change after a genesis |
 | [catch-up](catch-up.md) | fetching that log from peers that may lie |
 | [recovery](recovery.md) | coming back from lost memory |
 | [retired-keys](retired-keys.md) | why a certificate can go out of date |

@@ -97,4 +97,14 @@ func BenchmarkLedger(b *testing.B) {
 		_, peak := usage()
 		b.ReportMetric(float64(peak>>10), "peak-rss-MiB")
 	})
+
+	// Each version of one name is on a page of its own, so a history crosses as many pages as it has versions.
+	const versions = 256
+	newest := g.Claims(names, names+1, 130)[0]
+	for g.Commit(l, newest); newest.Version < versions; g.Commit(l, newest) {
+		newest = g.Next(newest)
+	}
+	b.Run("History", func(b *testing.B) {
+		measure(b, versions, nil, func() { _, err := l.History(newest.Slot(), versions); g.Must(err) })
+	})
 }
