@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/lab/cluster"
-	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/lab/gang"
 	"github.com/ark-registry/ark/internal/lab/workload"
 )
 
@@ -51,7 +51,7 @@ type workloadFlags struct {
 
 func (f *workloadFlags) register(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply the rates and the preload")
-	cmd.Flags().StringArrayVar(&f.liars, "liar", nil, "`SEAT=BEHAVIOUR,...` in place of the workload's liars, or none; repeat for each (behaviours: "+strings.Join(liar.Behaviours, ", ")+")")
+	cmd.Flags().StringArrayVar(&f.liars, "liar", nil, "`SEAT=BEHAVIOUR,...` in place of the workload's liars, or none; repeat for each; the seat mob is the anonymous addresses alone (behaviours: "+strings.Join(gang.Behaviours(), ", ")+")")
 }
 
 // read returns the workload that args name, or an empty one if they name none.
@@ -65,12 +65,15 @@ func (f *workloadFlags) read(args []string) (w *workload.Workload, err error) {
 		return nil, errors.New("--scale must not be negative")
 	}
 	if w.Scale(f.scale); len(f.liars) > 0 {
-		w.Liars = nil
+		w.Liars, w.Mob = nil, nil
 	}
 	for _, flag := range f.liars {
 		seat, behaviours, ok := strings.Cut(flag, "=")
+		attack := workload.Attack{Behaviours: strings.Split(behaviours, ",")}
 		if n, err := strconv.Atoi(seat); ok && err == nil {
-			w.Liars = append(w.Liars, workload.Liar{Operator: n, Behaviours: strings.Split(behaviours, ",")})
+			w.Liars = append(w.Liars, workload.Liar{Operator: n, Attack: attack})
+		} else if ok && seat == "mob" {
+			w.Mob = &attack
 		} else if flag != "none" {
 			return nil, fmt.Errorf("--liar %s: write it as in 3=equivocate,forge", flag)
 		}

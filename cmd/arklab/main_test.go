@@ -89,3 +89,19 @@ func TestFiveLiarsMakeTwoCertificates(t *testing.T) {
 		t.Error("the history does not show two certificates")
 	}
 }
+
+// Package gang tests each aim closely. This run has them in real processes, beside a mob of its own.
+func TestDeterminedLiarsBreakNoPromiseAndLeaveNoEvidence(t *testing.T) {
+	r, history, verdict := runBench(t, "testdata/determined.json")
+	if verdict != nil || len(r.Convicted) > 0 {
+		t.Errorf("the verdict is %v, and the convicted are %v", verdict, r.Convicted)
+	}
+	for _, aim := range []string{"steal", "rig", "delay", "freeze"} {
+		if r.Lies[aim] == 0 {
+			t.Errorf("no lie was counted for %s", aim)
+		}
+	}
+	if _, err := arklab(t, "check", history); err != nil {
+		t.Error(err)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/cluster"
+	"github.com/ark-registry/ark/internal/lab/gang"
 	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/lab/load"
 	"github.com/ark-registry/ark/internal/lab/report"
@@ -55,6 +56,7 @@ type run struct {
 	checker  *check.Checker
 	history  *check.History
 	load     *load.Load
+	mob      []*gang.Member // one for each shard, if the mob attacks alone
 	report   *report.Report
 	start    time.Time
 	started  chan struct{} // closed once the above are set
@@ -96,6 +98,9 @@ func Run(ctx context.Context, cfg Config) (*report.Report, error) {
 		r.report.Notes = append(r.report.Notes, "the faults after the last phase were not done")
 	}
 	if err := r.connect(ctx, wan.Links{Matrix: matrix, Packets: cfg.Cluster.Packets, Cities: cfg.Cities}); err != nil {
+		return nil, err
+	}
+	if err := r.raiseMob(ctx); err != nil {
 		return nil, err
 	}
 	r.offer(ctx)
@@ -246,6 +251,7 @@ func (r *run) conclude(ctx context.Context) {
 	r.tell("waiting for the last outcomes")
 	r.problem(r.load.Drain(ctx))
 	r.load.Disperse()
+	r.callOff()
 	r.report.AddPeriods(r.load.Recorder.Periods())
 	r.report.PeakRSS.Load = report.PeakRSS()
 	r.tell("comparing roots, and looking up every name that was written")

@@ -38,6 +38,9 @@ func (c *Cluster) Play(ctx context.Context, start time.Time, tell func(string)) 
 				if reach(role.From) {
 					c.order(p, func(o *Orders) { o.Lie = true })
 				}
+				if role.Until > 0 && reach(role.Until) {
+					c.order(p, func(o *Orders) { o.Relent = true })
+				}
 			})
 		}
 	}

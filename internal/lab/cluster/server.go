@@ -17,7 +17,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
-	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/lab/gang"
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/lab/workload"
@@ -34,6 +34,7 @@ import (
 // Orders say how a process should be from now on.
 type Orders struct {
 	Lie     bool       `json:"lie"`
+	Relent  bool       `json:"relent"`  // its attack is over
 	Cut     roster.Set `json:"cut"`     // the operators that it cannot reach
 	Profile string     `json:"profile"` // where its profiles go, or "" to finish them
 }
@@ -89,7 +90,8 @@ type Server struct {
 
 	mu          sync.Mutex
 	network     *wan.Network
-	liar        *liar.Liar
+	liar        *gang.Member
+	life        context.Context // of Run
 	stopProfile func()
 }
 
@@ -154,6 +156,7 @@ func (s *Server) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.network = s.Links.Network(s.Genesis)
+	s.life = ctx
 	wrap, err := s.recruit()
 	if err != nil {
 		return err
@@ -211,30 +214,6 @@ func (s *Server) runMirror(ctx context.Context, listener net.Listener, wrap func
 	})
 }
 
-// recruit returns what stands between the server and its connections: nothing, unless a liar runs it.
-func (s *Server) recruit() (wrap func(transport.Conn) transport.Conn, err error) {
-	role := s.Workload.Liar(s.city())
-	newcomer := s.Mirror < 0 && s.Key.Public() != s.Genesis.Roster.Operators[s.Seat].Key
-	if role == nil || newcomer {
-		return nil, nil
-	}
-	cfg := liar.Config{Genesis: s.Genesis, Seat: -1, Gang: map[int]record.PrivateKey{}, Behaviours: role.Behaviours, Seed: s.Workload.Seed}
-	if s.Mirror < 0 {
-		cfg.Seat, cfg.Shard, cfg.Key = s.Seat, s.Shard, s.Key
-	}
-	for _, l := range s.Workload.Liars {
-		cfg.Gang[l.Operator] = OperatorKey(s.Workload, l.Operator)
-	}
-	cfg.OnClaim = func(r *record.Record) { s.emit(event{Claim: &Claim{r.Name, r.Digest()}}) }
-	if s.liar, err = liar.New(cfg); err != nil {
-		return nil, err
-	}
-	if s.Orders == nil {
-		time.AfterFunc(time.Until(s.Start.Add(role.From.Duration())), s.liar.Start)
-	}
-	return s.liar.Wrap, nil
-}
-
 // takeOrders obeys the first orders before it returns, so that a process restarted inside a partition stays inside it.
 func (s *Server) takeOrders(quit func()) error {
 	if s.Orders == nil {
@@ -261,7 +240,10 @@ func (s *Server) obey(orders Orders) {
 	defer s.mu.Unlock()
 	s.network.Cut(orders.Cut)
 	if orders.Lie && s.liar != nil {
-		s.liar.Start()
+		s.liar.Start(s.life)
+	}
+	if orders.Relent && s.liar != nil {
+		s.liar.Stop()
 	}
 	if orders.Profile == "" && s.stopProfile != nil {
 		s.stopProfile()

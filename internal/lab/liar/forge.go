@@ -49,7 +49,7 @@ func (l *Liar) falseCertificate(shard int, slot record.Slot, digest record.Diges
 		q.Members = append(q.Members, l.mint(seat, like, q.Entry).Signed(0).Member)
 	}
 	trick := l.intN(4)
-	for seat := range l.honest().Seats() {
+	for seat := range l.Honest().Seats() {
 		switch heard := l.heard[seat].Load(); {
 		case len(q.Members) >= size.Quorum() || trick == 0: // too few
 		case trick == 1 && len(q.Members) > 0: // a liar counted again

@@ -24,7 +24,7 @@ import (
 )
 
 // Behaviours names the ways to lie.
-var Behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow", "late", "delay", "freeze", "exhaust", "steal", "rig"}
+var Behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow", "late"}
 
 // A behaviour is a set of Behaviours, one bit each.
 type behaviour uint16
@@ -70,6 +70,7 @@ type Liar struct {
 	owner    record.PrivateKey
 
 	started atomic.Pointer[time.Time]
+	stopped atomic.Bool
 	lies    [9]atomic.Uint64
 	conns   atomic.Uint64
 	links   [roster.MaxSeats]atomic.Pointer[conn] // on which the operator inside speaks to its peers
@@ -124,6 +125,9 @@ func (l *Liar) Start() {
 	l.started.CompareAndSwap(nil, &now)
 }
 
+// Stop ends the lies for good. The liar goes on hiding those that it has told.
+func (l *Liar) Stop() { l.stopped.Store(true) }
+
 // Lies counts, for each of the liar's behaviours, the messages that it has falsified, invented, delayed or kept back.
 func (l *Liar) Lies() map[string]uint64 {
 	lies := map[string]uint64{}
@@ -143,8 +147,10 @@ func (l *Liar) count(lies behaviour) {
 	}
 }
 
-// will reports whether the liar has started, and has any of these behaviours.
-func (l *Liar) will(b behaviour) bool { return l.does&b != 0 && l.started.Load() != nil }
+// will reports whether the liar is between Start and Stop, and has any of these behaviours.
+func (l *Liar) will(b behaviour) bool {
+	return l.does&b != 0 && l.started.Load() != nil && !l.stopped.Load()
+}
 
 func (l *Liar) intN(n int) int {
 	l.mu.Lock()
@@ -164,14 +170,15 @@ func (l *Liar) choose(among behaviour) behaviour {
 	}
 }
 
-func (l *Liar) honest() roster.Set { return l.verifier.Size().All() &^ l.gang }
+// Honest returns the seats that are not the gang's.
+func (l *Liar) Honest() roster.Set { return l.verifier.Size().All() &^ l.gang }
 
 // overwhelming reports whether the gang is larger than the protocol tolerates.
 func (l *Liar) overwhelming() bool { return l.gang.Len() > l.verifier.Size().Liars() }
 
 // audiences divides the honest operators in two: along a partition, if their headers betray one, or else in halves.
 func (l *Liar) audiences() [2]roster.Set {
-	honest := l.honest()
+	honest := l.Honest()
 	seats := slices.Collect(honest.Seats())
 	var second roster.Set
 	if len(seats) > 0 {

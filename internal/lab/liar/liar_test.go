@@ -305,3 +305,13 @@ func TestOnlyALateLiarHoldsBackItsPulses(t *testing.T) {
 		})
 	}
 }
+
+func TestALiarThatHasStoppedLiesNoMore(t *testing.T) {
+	s := newStage(t, 4, "withhold")
+	s.peers[4].wrapped.Send(&wire.Statement{})
+	s.Stop()
+	s.peers[4].wrapped.Send(&wire.Statement{})
+	if sent := len(got[*wire.Statement](s.peers[4])); sent != 1 || s.Lies()["withhold"] != 1 {
+		t.Errorf("%d of 2 were sent, and the lies are %v", sent, s.Lies())
+	}
+}

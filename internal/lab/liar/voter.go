@@ -106,7 +106,7 @@ func (c *conn) dossier(m *wire.Dossier) {
 		l.count(censor)
 		return
 	}
-	if l.will(equivocate | forge | replay | erase | censor) {
+	if l.does&(equivocate|forge|replay|erase|censor) != 0 {
 		d.Entries = nil // they are from the true batches
 	}
 	lies := truth
@@ -198,7 +198,7 @@ func (c *conn) steal(r *record.Record) {
 	vote := cert.Entry{Kind: cert.Vote, Slot: rival.Slot(), Digest: rival.Digest()}
 	d := &wire.Dossier{Slot: vote.Slot, Records: []*record.Record{rival}}
 	d.Entries = append(d.Entries, l.mint(l.cfg.Seat, l.header.Load(), vote).Signed(0))
-	to := l.honest()
+	to := l.Honest()
 	switch how {
 	case equivocate:
 		l.enlist(rival, nil)

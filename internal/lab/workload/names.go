@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -41,14 +40,12 @@ func (w *Workload) Victims() (names []string) {
 	return names
 }
 
-// IsFriend reports whether a record is the claim of the liars' friend in a race.
-func (w *Workload) IsFriend(r *record.Record) bool {
-	if r.Version != 1 || !strings.HasPrefix(r.Name, RacePrefix) {
-		return false
+// FriendsClaim returns the claim of the liars' friend to a name, or nil if there is no race for that name.
+func (w *Workload) FriendsClaim(registry record.Digest, name string) *record.Record {
+	if !strings.HasPrefix(name, RacePrefix) {
+		return nil
 	}
-	// The data tells most rivals from the friend, and costs a hundredth of what deriving a key does.
-	var buf [256]byte
-	return bytes.Equal(r.Data, w.AppendData(buf[:0], r.Name, Friend)) && r.Owner.Equal(record.Sole(w.Key(r.Name, Friend).Public()))
+	return w.Claim(registry, name, Friend)
 }
 
 // IsPreloaded reports whether the name is in the preload.

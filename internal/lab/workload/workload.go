@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/lab/gang"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -57,7 +57,9 @@ type Workload struct {
 	MobAddresses int     `json:"mob_addresses"`
 	Phases       []Phase `json:"phases"`
 	Liars        []Liar  `json:"liars"`
-	Faults       []Fault `json:"faults"`
+	// Mob, if not nil, is an attack by the anonymous addresses alone, which the liars then do not command.
+	Mob    *Attack `json:"mob,omitempty"`
+	Faults []Fault `json:"faults"`
 }
 
 // A Phase offers load at constant rates.
@@ -82,12 +84,21 @@ type Phase struct {
 	PreparedShare float64 `json:"prepared_share"`
 }
 
-// A Liar is an operator that is honest until From.
+// A Liar is an operator that is honest but for one attack.
 type Liar struct {
-	Operator   int      `json:"operator"`
+	Operator int `json:"operator"`
+	Attack
+}
+
+// An Attack is some behaviours, from one time until another. If Until is 0, it lasts as long as the run.
+type Attack struct {
 	Behaviours []string `json:"behaviours"`
 	From       Seconds  `json:"from_s"`
+	Until      Seconds  `json:"until_s,omitzero"`
 }
+
+// Determined reports whether the attack has any of the aims of package gang.
+func (a Attack) Determined() bool { return slices.ContainsFunc(a.Behaviours, gang.IsAim) }
 
 // A Fault is something done to operators' processes, disks or links.
 type Fault struct {
@@ -150,11 +161,19 @@ func (w *Workload) Check() error {
 		require(max(p.AbsentShare, p.OneShotWriteShare, p.OneShotLookupShare, p.PreparedShare) <= 1 &&
 			p.DoubleSignShare+p.AbandonShare+p.GarbageShare <= 1+1e-9, "the shares of phase %d exceed 1", i+1)
 	}
+	attack := func(a Attack, behaviours []string) {
+		for _, b := range a.Behaviours {
+			require(slices.Contains(behaviours, b), "unknown behaviour %q: choose from %v", b, behaviours)
+		}
+		require(a.Until == 0 || a.Until > a.From, "until_s must be later than from_s")
+	}
+	if w.Mob != nil {
+		attack(*w.Mob, gang.MobAims)
+		require(w.MobAddresses > 0, "a mob needs some mob_addresses")
+	}
 	for _, l := range w.Liars {
 		seated(l.Operator)
-		for _, b := range l.Behaviours {
-			require(slices.Contains(liar.Behaviours, b), "unknown behaviour %q: choose from %v", b, liar.Behaviours)
-		}
+		attack(l.Attack, gang.Behaviours())
 		require(len(slices.DeleteFunc(slices.Clone(w.Liars), func(m Liar) bool { return m.Operator != l.Operator })) == 1,
 			"operator %d is listed as a liar twice", l.Operator)
 	}
