@@ -51,9 +51,16 @@ must support it, and one that does not know an algorithm treats the zone as unsi
 ## Owners' data
 
 Giving the whole text to the library's parser would stop at the first bad line, and obey `$GENERATE`. So the text is split
-into entries first, and each stands or falls alone. The types are a fixed list with BIND's stricter checks, because one
-owner's record that BIND refuses would make the whole exported zone unloadable; a test gives `named-checkzone` 30,000
-names with mangled data.
+into entries first, and each stands or falls alone. The types are a fixed list with strict checks, because one
+owner's record that a server refuses makes the whole exported zone unloadable. A test gives BIND, NSD and Knot 30,000
+names with hostile data, and transfers the zone back. When it asked only `named-checkzone`, it missed all of these:
+
+| One owner writes | What happened | Now |
+|---|---|---|
+| `_x A 192.0.2.1`, `@ MX 1 x-` | BIND refused the zone | left out |
+| `@ CAA 0 ISSUE ";"` | NSD refused the zone | the tag is put in lower case |
+| `@ HTTPS 1 . alpn=a,a` | Knot refused the zone | written as bytes |
+| `@ HTTPS 1 . ipv6hint=::,::,…` with 1,201 addresses | NSD refused the text; given the bytes, it never ended a transfer | a record holds at most 4 KiB |
 
 Fuzzing found nothing in DNS queries (506,000 inputs) or owners' text (220,000). In HTTP it found that a path which is
 not UTF-8 got status 500 from the file server; it now gets 400 (468,000 inputs after that).

@@ -1,6 +1,7 @@
 package dns
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -55,13 +56,18 @@ big        TXT ` + strings.Repeat("x", 2000),
 // fake is a registry that holds zones, and can misbehave.
 type fake struct {
 	lookups atomic.Int64
-	gate    chan struct{} // lookups of slow.ark wait for it to close
+	gate    chan struct{}     // lookups of slow.ark wait for it to close
+	more    map[string]string // the data of names besides those in zones
 }
 
 func (f *fake) LookupAsync(name string, _ time.Time, done func(*client.Result, error)) {
 	f.lookups.Add(1)
 	result := &client.Result{Name: name, Fresh: name != "stale.ark"}
-	switch data, ok := zones[name]; {
+	data, ok := f.more[name]
+	if !ok {
+		data, ok = zones[name]
+	}
+	switch {
 	case ok:
 		result.Record = &record.Record{Content: record.Content{Owner: record.Sole(record.PublicKey{9}), Data: []byte(data)}}
 	case name == "released.ark":
@@ -88,7 +94,7 @@ func newKey(t testing.TB) *Key { return must(LoadKey(filepath.Join(t.TempDir(), 
 // start runs a gateway until the test ends, and returns its address.
 func start(t *testing.T, cfg Config) string {
 	ready, stopped := make(chan string), make(chan error)
-	cfg.Addr, cfg.Ready = "127.0.0.1:0", func(addr string) { ready <- addr }
+	cfg.Addr, cfg.Ready = cmp.Or(cfg.Addr, "127.0.0.1:0"), func(addr string) { ready <- addr }
 	cfg.MaxTTL = DefaultMaxTTL
 	if cfg.Key == nil {
 		cfg.Key = newKey(t)

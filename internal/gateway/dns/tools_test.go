@@ -3,15 +3,11 @@ package dns
 import (
 	"fmt"
 	"net"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/miekg/dns"
-
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
 )
@@ -52,72 +48,16 @@ var proofs = [][3]string{
 	{"dangling.example.ark A", "NXDOMAIN", "absent.ark."},
 }
 
-func need(t *testing.T, tool string) string {
-	for _, path := range []string{tool, "/usr/sbin/" + tool} {
-		if path, err := exec.LookPath(path); err == nil {
-			return path
-		}
-	}
-	t.Skipf("%s is not installed", tool)
-	return ""
-}
-
 // expect runs dig or delv against addr, and looks for each of wanted in what it prints.
 func expect(t *testing.T, tool, addr, args string, wanted ...string) {
 	t.Helper()
 	host, port, _ := net.SplitHostPort(addr)
-	out, _ := exec.Command(need(t, tool), append([]string{"@" + host, "-p", port}, strings.Fields(args)...)...).CombinedOutput()
+	out, _ := exec.Command(dnstest.Need(t, tool), append([]string{"@" + host, "-p", port}, strings.Fields(args)...)...).CombinedOutput()
 	for _, want := range wanted {
 		if !strings.Contains(string(out), want) {
 			t.Errorf("%s %s: want %q in:\n%s", tool, args, want, out)
 		}
 	}
-}
-
-func tempFile(t *testing.T, text string) string {
-	path := filepath.Join(t.TempDir(), "file")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
-
-// unbound runs a validating resolver in front of a gateway, set up as docs/dns.md says.
-func unbound(t *testing.T, gateway string, key *Key) string {
-	udp, tcp, err := listen("127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	udp.Close()
-	tcp.Close()
-	addr, at := tcp.Addr().String(), strings.NewReplacer(":", "@")
-	cmd := exec.CommandContext(t.Context(), need(t, "unbound"), "-d", "-p", "-c", tempFile(t, fmt.Sprintf(`
-server:
-	interface: %s
-	username: ""
-	chroot: ""
-	directory: ""
-	use-syslog: no
-	val-log-level: 2
-	do-not-query-localhost: no
-	trust-anchor: %q
-stub-zone:
-	name: ark
-	stub-addr: %s
-`, at.Replace(addr), key.Anchor(), at.Replace(gateway))))
-	cmd.Stderr = t.Output()
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { cmd.Wait() })
-	for range 200 {
-		if _, err := dns.Exchange(request("localhost.", dns.TypeA), addr); err == nil {
-			return addr
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
-	t.Fatal("unbound did not start")
-	return ""
 }
 
 func TestRealToolsAgainstARealCluster(t *testing.T) {
@@ -141,7 +81,7 @@ func TestRealToolsAgainstARealCluster(t *testing.T) {
 		expect(t, "dig", addr, "+edns=1 +noednsnegotiation example.ark", "status: BADVERS")
 	})
 	t.Run("delv", func(t *testing.T) {
-		anchor := "-a " + tempFile(t, key.BINDAnchor()) + " +root=ark "
+		anchor := "-a " + dnstest.File(t, "anchor", key.BINDAnchor()) + " +root=ark "
 		for _, p := range proofs {
 			if p[2] == "" {
 				expect(t, "delv", addr, anchor+p[0], "; negative response, fully validated")
@@ -149,14 +89,7 @@ func TestRealToolsAgainstARealCluster(t *testing.T) {
 				expect(t, "delv", addr, anchor+p[0], "; fully validated", p[2])
 			}
 		}
-		expect(t, "delv", addr, "-a "+tempFile(t, newKey(t).BINDAnchor())+" +root=ark example.ark", "resolution failed")
-	})
-	t.Run("unbound", func(t *testing.T) {
-		resolver := unbound(t, addr, key)
-		for _, p := range proofs {
-			expect(t, "dig", resolver, p[0], "status: "+p[1], " ad;", p[2])
-		}
-		expect(t, "dig", unbound(t, addr, newKey(t)), "example.ark", "status: SERVFAIL")
+		expect(t, "delv", addr, "-a "+dnstest.File(t, "anchor", newKey(t).BINDAnchor())+" +root=ark example.ark", "resolution failed")
 	})
 	t.Run("a saved write shows at once", func(t *testing.T) {
 		for i := range 10 {

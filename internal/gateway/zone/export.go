@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/miekg/dns"
+
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -86,6 +88,17 @@ func writeName(w io.Writer, name string, data []byte) {
 		fmt.Fprintf(w, "; %s has data that is left out\n", name)
 	}
 	for _, rr := range records {
-		fmt.Fprintln(w, rr)
+		fmt.Fprintln(w, line(rr))
 	}
+}
+
+// line returns a record as a line of a zone file. Servers' parsers disagree about the text of HTTPS records, so those are
+// written as bytes, in the form of RFC 3597.
+func line(rr dns.RR) string {
+	h := rr.Header()
+	if h.Rrtype != dns.TypeHTTPS {
+		return rr.String()
+	}
+	rdata := Rdata(rr)
+	return fmt.Sprintf("%s\t%d\tIN\tTYPE%d\t\\# %d %x", h.Name, h.Ttl, h.Rrtype, len(rdata), rdata)
 }

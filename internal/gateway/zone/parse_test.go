@@ -37,7 +37,8 @@ var refused = []string{
 	"x A", "x A 192.0.2", `x A \# 0`, "x MX", "x TXT", `x TXT "open`, "x CH TXT a", "x 4294967295 A 192.0.2.1", "x TLSA 3 1 1 abc", "x TLSA 3 1 1",
 	"x CAA 0 is-sue \"a\"", "x HTTPS 0 . port=1", "x HTTPS 1 . mandatory=port", "x A 192.0.2.1 )", strings.Repeat("x.", 130) + "x A 192.0.2.1",
 	"x SOA a b 1 2 3 4 5", "x DNAME b.ark.", "x DNSKEY 257 3 13 AAAA", "x NSEC z.ark. A", "* NS ns", "x DS 1 13 2 " + strings.Repeat("A", 64),
-	"first CNAME b.ark.",
+	"first CNAME b.ark.", "_x A 192.0.2.1", "x- AAAA ::1", "_x MX 1 x", "x MX 1 _x", "x NS *.x", "x SRV 1 1 1 -x", "x HTTPS 1 _x",
+	"x HTTPS 1 . ipv6hint=" + strings.Repeat("::,", 256) + "::",
 }
 
 func TestAccepted(t *testing.T) {

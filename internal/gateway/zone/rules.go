@@ -11,10 +11,15 @@ import (
 	"github.com/miekg/dns"
 )
 
-// The rules here are as strict as BIND's, or more, so that no owner can make an exported zone unloadable.
+// The rules here are as strict as those of BIND, NSD and Knot at their defaults, since each of them refuses a whole zone
+// for one record that it dislikes.
+
+// maxRdata bounds one record, since 4 KiB of text can stand for 21 KiB. Given a record of over 16 KiB, NSD answers every
+// request for a transfer with empty messages, for ever.
+const maxRdata = 4096
 
 var (
-	caaTag   = regexp.MustCompile(`^[a-zA-Z0-9]{1,15}$`)
+	caaTag   = regexp.MustCompile(`^[a-z0-9]{1,15}$`)
 	caaValue = regexp.MustCompile(`^[ !#-\[\]-~]{0,255}$`) // printable, with nothing to escape
 	alpn     = regexp.MustCompile(`^[a-z0-9/.-]+(,[a-z0-9/.-]+)*$`)
 
@@ -46,6 +51,7 @@ func normalize(rr dns.RR) error {
 	case *dns.TLSA:
 		ok = rr.Certificate != ""
 	case *dns.CAA:
+		rr.Tag = strings.ToLower(rr.Tag) // tags are compared without case, and NSD reads only this one
 		ok = caaTag.MatchString(rr.Tag) && caaValue.MatchString(rr.Value)
 	case *dns.DS:
 		ok = rr.Digest != "" && len(rr.Digest) == dsDigits[rr.DigestType]
@@ -63,8 +69,40 @@ func normalize(rr dns.RR) error {
 		return errors.New("the TTL is too large")
 	case !ok || !throughWire(rr):
 		return fmt.Errorf("not a valid %v record", dns.Type(h.Rrtype))
+	case len(Rdata(rr)) > maxRdata:
+		return fmt.Errorf("a record can hold at most %d bytes", maxRdata)
+	}
+	for _, name := range hosts(rr) {
+		if !isHost(name) {
+			return fmt.Errorf("%s is a host in this %v record, so it can have only letters, digits and inner hyphens", name, dns.Type(h.Rrtype))
+		}
 	}
 	return nil
+}
+
+// hosts returns the names in a record that BIND's check-names requires to be host names.
+func hosts(rr dns.RR) []string {
+	owner := strings.TrimPrefix(rr.Header().Name, "*.")
+	switch rr := rr.(type) {
+	case *dns.A, *dns.AAAA:
+		return []string{owner}
+	case *dns.MX:
+		return []string{owner, rr.Mx}
+	case *dns.NS:
+		return []string{rr.Ns}
+	case *dns.SRV:
+		return []string{rr.Target}
+	case *dns.HTTPS:
+		if rr.Priority > 0 {
+			return []string{rr.Target}
+		}
+	}
+	return nil
+}
+
+// isHost reports whether a plain name, or the root, is a host name (RFC 1123, section 2.1).
+func isHost(name string) bool {
+	return !strings.ContainsAny(name, "_*") && !strings.Contains("."+name, ".-") && !strings.Contains(name, "-.")
 }
 
 // throughWire reports whether rr can be encoded, and decoded again.

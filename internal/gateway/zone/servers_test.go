@@ -1,0 +1,127 @@
+package zone
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/record"
+)
+
+var (
+	oddNames = []string{
+		"@", "x", "_x", "x_y", "-x", "x-", "_x.y", "y._x", "*", "*.x", "*._x", "1", "_dns", "_853._dns", "xn--", ".", "1.2.3.4.",
+		"n1.ark.", "x.n2.ark.", "ark.", "localhost.", "gc._msdcs", strings.Repeat("x.", 118) + "x",
+	}
+	hex32 = strings.Repeat("ab", 32)
+	// oddData is the type and data of records. NAME stands for each of oddNames.
+	oddData = []string{
+		"A 0.0.0.0", "AAAA ::ffff:1.2.3.4", "AAAA ::1.2.3.4", "2147483647 A 1.2.3.4", "0 A 1.2.3.4",
+		"CNAME NAME", "MX 0 NAME", "NS NAME", "SRV 0 0 0 NAME", "PTR NAME", "HTTPS 0 NAME", "HTTPS 1 NAME",
+		"HTTPS 1 . ipv6hint=::1 ipv4hint=1.2.3.4 ech=AAAA", "HTTPS 1 . port=0 alpn=-", "HTTPS 1 . alpn=h2,h2", "HTTPS 1 . port=1 port=2",
+		"HTTPS 1 . ipv4hint=" + strings.Repeat("1.1.1.1,", 400) + "1.1.1.1", "HTTPS 1 . ipv6hint=" + strings.Repeat("::,", 1200) + "::",
+		"HTTPS 1 . ipv6hint=" + strings.Repeat("::,", 250) + "::",
+		"HTTPS 1 . alpn=" + strings.Repeat("a,", 1500) + "a", "HTTPS 1 . alpn=" + strings.Repeat("a", 255), "HTTPS 1 . ech=" + strings.Repeat("AAAA", 900),
+		`TXT ""`, `TXT "" \255\" \999`, `TXT \000 a\000b`, `TXT \# 2 015c`, `TXT "\\#" 0`, `TXT "$" "@" ";"`,
+		"TXT" + strings.Repeat(" a", 1900), "TXT " + strings.Repeat("\xff", 3800),
+		"TLSA 0 0 0 00", "TLSA 3 1 1 00", "TLSA 255 255 255 " + strings.Repeat("ab", 1900),
+		"NS x\n DS 0 0 2 " + hex32, "NS x\n DS 1 255 1 " + hex32[:40], "SSHFP 0 2 " + hex32, "SSHFP 255 1 " + hex32[:40],
+		`CAA 128 iodef "a b"`, `CAA 0 issue ""`, `CAA 0 ISSUE ";"`, `CAA 0 1 a`, `CAA 0 in a`, `TYPE257 \# 4 00016161`,
+	}
+)
+
+// hostileData returns the data of many names: every odd record at every odd name, and then mangled mixtures of them.
+func hostileData() (all []string) {
+	for _, data := range oddData {
+		for _, name := range oddNames {
+			all = append(all, name+" "+strings.ReplaceAll(data, "NAME", "x"))
+			if strings.Contains(data, "NAME") {
+				all = append(all, "x "+strings.ReplaceAll(data, "NAME", name))
+			}
+		}
+	}
+	lines := slices.Concat(slices.Sorted(maps.Keys(accepted)), refused, all)
+	lines = slices.DeleteFunc(lines, func(line string) bool { return len(line) > 200 })
+	words := strings.Fields(strings.Join(lines, " "))
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 30_000 {
+		var data []byte
+		for range 3 {
+			line := strings.Split(lines[random.IntN(len(lines))], " ")
+			if random.IntN(2) == 0 {
+				line[random.IntN(len(line))] = words[random.IntN(len(words))]
+			}
+			data = append(data, strings.Join(line, " ")+"\n"...)
+		}
+		if random.IntN(2) == 0 {
+			const odd = "\\\"()$;@*.,=0_- \n\x00\xff"
+			data[random.IntN(len(data))] = odd[random.IntN(len(odd))]
+		}
+		all = append(all, string(data))
+	}
+	largest := "$ORIGIN " + strings.Repeat("x.", 110) + "ark.\n"
+	for i := range maxEntries {
+		largest += fmt.Sprintf("n%d.ark. MX %d x\n", len(all), i)
+	}
+	return append(all, largest)
+}
+
+// No owner may be able to make a server refuse the zone, or read it otherwise than the gateway does. The servers
+// themselves are asked, since named-checkzone forgives what named does not.
+func TestServersLoadWhateverOwnersWrite(t *testing.T) {
+	dnstest.Isolated(t, func(t *testing.T) {
+		var zone bytes.Buffer
+		writeTop(&zone, record.Digest{}, nil)
+		want := Top(0, DefaultTTL)
+		for i, data := range hostileData() {
+			name := fmt.Sprintf("n%d.ark", i)
+			writeName(&zone, name, []byte(data))
+			records, _ := Parse(name, []byte(data))
+			want = append(want, records...)
+		}
+		path := dnstest.File(t, "ark.zone", zone.String())
+		for name, program := range map[string]dnstest.Program{"BIND": dnstest.BIND, "NSD": dnstest.NSD, "Knot": dnstest.Knot} {
+			t.Run(name, func(t *testing.T) {
+				program(t, "127.0.0.2", dnstest.Recipe(t, "Serving the file with "+name, "/var/lib/ark/ark.zone", path))
+				dnstest.AwaitZone(t, "127.0.0.2:53", Apex)
+				got, err := dnstest.Transfer("127.0.0.2:53", new(dns.Msg).SetAxfr(Apex))
+				if err != nil {
+					t.Fatal(err)
+				}
+				sameRecords(t, got, want)
+			})
+		}
+	})
+}
+
+func sameRecords(t *testing.T, got, want []dns.RR) {
+	t.Helper()
+	index := func(records []dns.RR) map[string]dns.RR {
+		byWire := map[string]dns.RR{}
+		for _, rr := range records {
+			byWire[rr.Header().String()+string(Rdata(rr))] = rr
+		}
+		return byWire
+	}
+	report := func(what string, these, those map[string]dns.RR) {
+		var odd []string
+		for key, rr := range these {
+			if those[key] == nil {
+				odd = append(odd, fmt.Sprintf("%.150s", rr))
+			}
+		}
+		if len(odd) > 0 {
+			t.Errorf("%d records are %s, such as:\n%s", len(odd), what, strings.Join(odd[:min(len(odd), 10)], "\n"))
+		}
+	}
+	served, written := index(got), index(want)
+	report("missing", written, served)
+	report("extra", served, written)
+}
