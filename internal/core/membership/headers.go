@@ -20,6 +20,7 @@ type peer struct {
 	barrier     barrier
 	rejoining   bool // it waits to be cleared
 	nextRosters time.Duration
+	report      report
 }
 
 func (p *peer) incarnation() uint64 {
@@ -54,8 +55,10 @@ func (m *Membership) Incarnations() []uint64 {
 
 // Pulse returns the part of a pulse that says where this operator stands.
 func (m *Membership) Pulse() *wire.Pulse {
-	p := &wire.Pulse{Remembers: !m.recovery.lost, Live: m.state == wire.Live, Roster: m.roster, Headers: m.Headers()}
-	if !p.Live {
+	p := &wire.Pulse{Remembers: !m.recovery.lost, Live: m.state == wire.Live, Roster: m.roster, Open: m.open, Headers: m.Headers()}
+	if p.Live {
+		p.Unsettled = m.unsettled
+	} else {
 		// A restored disk may hold a batch that was never sent, whose number has since been used again. That would convict.
 		p.Headers = slices.DeleteFunc(p.Headers, func(h *cert.Header) bool { return h.Seat == m.self })
 	}
@@ -72,6 +75,7 @@ func (m *Membership) Overtaken() []*cert.Header {
 
 // HearPulse takes a peer's word on where it stands. The pulse's headers go to HearHeader first.
 func (m *Membership) HearPulse(now time.Duration, seat int, pulse *wire.Pulse) {
+	m.peers[seat].report.hear(pulse, m.roster)
 	if p := &m.peers[seat]; pulse.Roster < m.roster && now >= p.nextRosters {
 		p.nextRosters = now + time.Second
 		m.SendRosters(seat, pulse.Roster)

@@ -1,5 +1,6 @@
 // Package membership decides whether an operator may take part, and whose word counts. It owns the roster that the
-// operator signs under, the newest header of every seat, the recovery from lost memory, and the evidence of lying.
+// operator signs under, the closing of old ones, the newest header of every seat, the recovery from lost memory, and the
+// evidence of lying.
 //
 // All of it bears on safety. It does no I/O after Open, and reads no clock.
 package membership
@@ -28,6 +29,8 @@ type Host interface {
 	LedgerReady(number uint64) bool
 	// Reach sets about bringing the ledger to a verified checkpoint.
 	Reach(*cert.CertifiedCheckpoint)
+	// Reached returns the checkpoint up to which slots have been forgotten. The log's next frame demands it of the ledger.
+	Reached() uint64
 	// Floor returns the first frame of the log that holds something of a slot that is not yet in the ledger.
 	Floor() uint64
 
@@ -59,9 +62,10 @@ type Membership struct {
 	self   int
 	size   roster.Size
 
-	state    wire.State
-	roster   uint64 // the version that it signs under
-	sunsetAt uint64 // the checkpoint from which the last roster's quorums are no longer honoured
+	state     wire.State
+	roster    uint64 // the version that it signs under
+	open      uint64 // the oldest roster that it has not closed; see closing.go
+	unsettled uint64 // the oldest roster that is unsettled for it, as of its last review while live
 
 	peers     [roster.MaxSeats]peer
 	overtaken []*cert.Header // headers seen since the last pulse that are no longer their signers' newest
@@ -92,7 +96,7 @@ func Seat(v *cert.Verifier, key record.PublicKey) (int, error) {
 func Open(cfg Config, host Host, s *signer.Signer, memory signer.Memory, fs disk.FS) (*Membership, error) {
 	m := &Membership{
 		cfg: cfg, host: host, signer: s, self: cfg.Seat, size: cfg.Verifier.Size(),
-		roster: memory.Roster, sunsetAt: memory.Sunset, savedRoster: 1,
+		roster: memory.Roster, open: memory.Open, savedRoster: 1,
 		recovery: recovery{lost: memory.Lost, frames: memory.Frames, checkpoint: memory.Checkpoint},
 	}
 	if m.roster > cfg.Verifier.Roster().Version() {
@@ -120,7 +124,7 @@ func (m *Membership) Roster() uint64 { return m.roster }
 
 // Standing returns what the next frame must store, for an operator that has retired the slots up to a checkpoint.
 func (m *Membership) Standing(checkpoint uint64) signer.Standing {
-	return signer.Standing{Lost: m.recovery.lost, Roster: m.roster, Sunset: m.sunsetAt, Checkpoint: checkpoint, Headers: m.Headers()}
+	return signer.Standing{Lost: m.recovery.lost, Roster: m.roster, Open: m.open, Checkpoint: checkpoint, Headers: m.Headers()}
 }
 
 // saveHeadersAfter is how long an idle operator may hold its peers' newest headers in memory alone.
@@ -139,6 +143,7 @@ func (m *Membership) Review(now time.Duration) {
 		m.rejoin(now)
 	case wire.Live:
 		m.clearPeers()
+		m.reviewClosing()
 	}
 }
 

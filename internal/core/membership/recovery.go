@@ -111,7 +111,7 @@ func (m *Membership) start(now time.Duration) {
 }
 
 func (m *Membership) goLive(frames []signer.Frame) {
-	m.state, m.recovery = wire.Live, recovery{}
+	m.state, m.recovery, m.unsettled = wire.Live, recovery{}, 0
 	m.signer.Begin(m.checkpointNumber())
 	m.host.Resume(frames)
 }

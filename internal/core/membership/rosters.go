@@ -7,9 +7,6 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// sunset is for how many checkpoints after a change of roster a quorum with the retired key is still honoured.
-const sunset = 16
-
 // SendRosters shows a peer the changes after a version.
 func (m *Membership) SendRosters(seat int, after uint64) {
 	if changes := m.cfg.Verifier.Changes(after); len(changes) > 0 {
@@ -26,6 +23,7 @@ func (m *Membership) FollowRoster() {
 	}
 	for seat := range int(m.size) {
 		m.SendRosters(seat, m.roster)
+		m.peers[seat].report.open = 0 // it may date from long before the change
 	}
 	lost := false
 	for ; m.roster < newest.Version(); m.roster++ {
@@ -38,7 +36,6 @@ func (m *Membership) FollowRoster() {
 		}
 	}
 	m.cfg.Log.Info("following a new roster", "version", m.roster)
-	m.sunsetAt = m.checkpointNumber() + sunset
 	m.signer.Speak()
 	m.signer.Save()
 	m.host.Changed(nil, nil)
@@ -55,13 +52,12 @@ func (m *Membership) checkSeat() {
 	}
 }
 
-// Current reports whether all of a verified quorum's keys are still in the roster.
-func (m *Membership) Current(q *cert.Quorum) bool {
-	return q == nil || !slices.ContainsFunc(q.Members, func(member cert.Member) bool { return m.cfg.Verifier.Retired(member.Header) })
+// Outdated reports whether a checkpoint was certified under an older roster. Another is then due: readers refuse one with
+// a retired key, and the old roster cannot be closed while the operator's checkpoint rests on it.
+func (m *Membership) Outdated(k *cert.CertifiedCheckpoint) bool {
+	return k.Certificate != nil && k.Certificate.Members[0].Header.Roster < m.roster
 }
 
-// Honours reports whether a verified quorum counts. One with a retired key must, while slots that were open at the change
-// are being settled. Later it must not: nobody guards retired keys, and enough of them could sign anything.
-func (m *Membership) Honours(q *cert.Quorum) bool {
-	return m.Current(q) || m.state == wire.Live && q.Members[0].Header.Roster+1 == m.roster && m.checkpointNumber() < m.sunsetAt
+func (m *Membership) holdsRetiredKey(q *cert.Quorum) bool {
+	return slices.ContainsFunc(q.Members, func(member cert.Member) bool { return m.cfg.Verifier.Retired(member.Header) })
 }

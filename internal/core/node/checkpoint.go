@@ -57,7 +57,7 @@ func (n *Node) reviewCheckpoint() {
 		return
 	}
 	id := n.nextCheckpoint()
-	if n.checkpoints.unlisted > 0 || n.slots[id] != nil || !n.members.Current(n.cfg.Ledger.Checkpoint().Certificate) {
+	if n.checkpoints.unlisted > 0 || n.slots[id] != nil || n.members.Outdated(n.cfg.Ledger.Checkpoint()) {
 		if s := n.slot(id, bySelf); s != nil {
 			s.Begin(s, record.Digest{})
 			n.step(s)

@@ -13,6 +13,7 @@ func (h host) Send(seat int, m wire.Message)          { h.send(seat, m) }
 func (h host) Checkpoint() *cert.CertifiedCheckpoint  { return h.cfg.Ledger.Checkpoint() }
 func (h host) LedgerReady(number uint64) bool         { return h.ledgerReady(number) }
 func (h host) Reach(target *cert.CertifiedCheckpoint) { h.hearCheckpoint(target) }
+func (h host) Reached() uint64                        { return h.checkpoints.reached }
 func (h host) Floor() uint64                          { return h.floor() }
 
 func (h host) Resume(frames []signer.Frame) {

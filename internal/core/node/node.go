@@ -191,6 +191,9 @@ func (n *Node) Counters() Counters {
 // Evidence returns the evidence held, one case for each key. It must not be modified.
 func (n *Node) Evidence() []*cert.Evidence { return n.members.Evidence() }
 
+// OldestOpenRoster returns the oldest roster whose retired keys may still count here. Soon after a change it is the newest.
+func (n *Node) OldestOpenRoster() uint64 { return n.members.OldestOpen() }
+
 // Slots returns how many slots are in memory.
 func (n *Node) Slots() int { return len(n.slots) }
 

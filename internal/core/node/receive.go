@@ -56,7 +56,7 @@ func outOfStep(err error) bool {
 	return errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired)
 }
 
-// unlessRetired leaves a quorum with a retired key for honours to judge.
+// unlessRetired leaves a quorum with a retired key for Membership.Honours to judge.
 func unlessRetired(err error) error {
 	if errors.Is(err, cert.ErrRetired) {
 		return nil

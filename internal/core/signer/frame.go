@@ -18,7 +18,7 @@ import (
 type Standing struct {
 	Lost       bool // it knows that it has forgotten something, and has not finished recovering
 	Roster     uint64
-	Sunset     uint64
+	Open       uint64         // the oldest roster that it has not closed
 	Checkpoint uint64         // slots up to this one have been forgotten, so the ledger must have it
 	Headers    []*cert.Header // the newest seen of each operator
 }
@@ -42,7 +42,7 @@ func (f *Frame) Code(c *codec.Codec) {
 	c.Bool(&f.Lost)
 	c.Uint64(&f.Incarnation)
 	c.Uint64(&f.Roster)
-	c.Uint64(&f.Sunset)
+	c.Uint64(&f.Open)
 	c.Uint64(&f.Checkpoint)
 	codec.Pointers(c, &f.Headers, roster.MaxSeats)
 	codec.Optional(&f.Batch, c)
@@ -69,7 +69,7 @@ func Init(fs disk.FS) error {
 	if len(frames) > 0 {
 		return errors.Join(errors.New("the directory already holds an operator"), log.Close())
 	}
-	first := &Frame{Number: 1, Standing: Standing{Roster: 1}}
+	first := &Frame{Number: 1, Standing: Standing{Roster: 1, Open: 1}}
 	return errors.Join(log.Append(codec.Append(nil, first), 1), log.Close())
 }
 
@@ -91,7 +91,7 @@ func Open(cfg Config) (*Signer, Memory, error) {
 	if err != nil {
 		return nil, Memory{}, err
 	}
-	last := Frame{Standing: Standing{Lost: true, Roster: 1}}
+	last := Frame{Standing: Standing{Lost: true, Roster: 1, Open: 1}}
 	if len(frames) > 0 {
 		last = frames[len(frames)-1]
 	}

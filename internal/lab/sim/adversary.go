@@ -141,18 +141,33 @@ func (a *adversary) pulse() {
 	if a.mood == silent {
 		return
 	}
+	for _, o := range a.operators {
+		if o.node == nil {
+			continue
+		}
+		pulse := a.pulseFor(o)
+		for liar := range a.seats.Seats() {
+			a.tell(o, liar, 0, pulse)
+		}
+		if a.mood == helpful {
+			a.secondAgain(o)
+		}
+	}
+}
+
+// pulseFor returns what the liars tell an operator of themselves. Hostile ones would have old rosters closed too soon.
+func (a *adversary) pulseFor(o *operator) *wire.Pulse {
 	pulse := &wire.Pulse{Remembers: true, Live: true, Roster: 1, Stamps: slices.Repeat([]uint64{uint64(a.now / ms)}, int(a.size))}
 	if a.mood == hostile && a.twoFaced {
 		pulse.Checkpoint = 1 << 30
 	}
-	for _, o := range a.operators {
-		for liar := range a.seats.Seats() {
-			a.tell(o, liar, 0, pulse)
-		}
-		if a.mood == helpful && o.node != nil {
-			a.secondAgain(o)
+	if known := o.verifier.Roster().Version(); known > 1 && a.mood != scripted {
+		pulse.Roster, pulse.Open, pulse.Unsettled = known, 1, known
+		if a.mood == hostile {
+			pulse.Open, pulse.Checkpoint = oneOf(a.world, 1, known), oneOf(a.world, 0, pulse.Checkpoint)
 		}
 	}
+	return pulse
 }
 
 // secondAgain makes up for what an operator lost in a crash, or was never told in the storm.

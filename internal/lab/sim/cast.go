@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/ark-registry/ark/record"
@@ -11,9 +12,12 @@ import (
 // A cast is the keys of a registry of one size. Runs share it, since making keys costs as much as signing.
 type cast struct {
 	genesis       *roster.Genesis
-	keys, offline []record.PrivateKey // by seat, and then a newcomer's
+	keys, offline []record.PrivateKey // by seat, and then the newcomers'
 	owners        []record.PrivateKey
 }
+
+// maxChanges is how many changes of roster a run may have.
+const maxChanges = 5
 
 var casts sync.Map
 
@@ -26,7 +30,7 @@ func castOf(size roster.Size) *cast {
 		c.owners = append(c.owners, record.KeyFromSeed([32]byte{0, byte(i)}))
 	}
 	var operators []roster.Operator
-	for i := range int(size) + 1 {
+	for i := range int(size) + maxChanges {
 		c.keys = append(c.keys, record.KeyFromSeed([32]byte{1, byte(i)}))
 		c.offline = append(c.offline, record.KeyFromSeed([32]byte{2, byte(i)}))
 		operators = append(operators, c.operator(i))
@@ -38,6 +42,11 @@ func castOf(size roster.Size) *cast {
 
 func (c *cast) operator(i int) roster.Operator {
 	return roster.Operator{Name: fmt.Sprint(i), Key: c.keys[i].Public(), OfflineKey: c.offline[i].Public(), Addrs: []string{""}}
+}
+
+// private returns the key of the operator that has this public one.
+func (c *cast) private(key record.PublicKey) record.PrivateKey {
+	return c.keys[slices.IndexFunc(c.keys, func(k record.PrivateKey) bool { return k.Public() == key })]
 }
 
 func must[T any](value T, err error) T {

@@ -200,14 +200,7 @@ func (r *read) deceive(k *cert.CertifiedCheckpoint, item cert.Item, stale uint64
 }
 
 func (r *read) verify(answer *cert.Answer, item *cert.Item, roster uint64) error {
-	v := r.verifier
-	if v == nil {
-		if v = cert.NewVerifier(r.cast.genesis); roster > 1 {
-			s := r.referee.slots[r.rosterChange.Slot()]
-			v.Follow(&cert.Certified{Record: r.rosterChange, Certificate: r.adversary.assemble(s, *s.decided)})
-		}
-	}
-	reading, err := v.Answer(&r.question.Asks[0], answer)
+	reading, err := r.reader(roster).Answer(&r.question.Asks[0], answer)
 	if err == nil {
 		_, err = reading.Fresh(item)
 	}

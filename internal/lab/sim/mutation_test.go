@@ -21,7 +21,7 @@ type mutation struct {
 	edits      []string
 }
 
-const rules = "internal/core/agree/slot.go"
+const rules, closing = "internal/core/agree/slot.go", "internal/core/membership/closing.go"
 
 var mutations = []mutation{
 	{"voting twice", rules, []string{"s.active, s.current = true, max(s.current, e.Round)\n\ts.note(e)",
@@ -42,6 +42,10 @@ var mutations = []mutation{
 	{"recovery without the incarnation lists", "cert/quorum.go", []string{" && !a.Outdates(b) && !b.Outdates(a)", ""}},
 	{"recovery without the barrier", "internal/core/membership/recovery.go", []string{" && m.host.Floor() >= p.barrier.frame", ""}},
 	{"recovery without the checkpoint", "internal/core/membership/recovery.go", []string{"m.host.LedgerReady(c.checkpoint)", "true"}},
+	{"a laggard that judges retired keys alone", closing, []string{" && openTo.Len() >= m.size.Quorum()", " && openTo != 0"}},
+	{"retired keys that count for ever", closing, []string{"m.open <= version && openTo.Len() >= m.size.Quorum()", "openTo.Len() >= 0"}},
+	{"closing a roster alone", closing, []string{"settled.With(m.self).Len() < m.size.Quorum()", "settled.With(m.self) == 0"}},
+	{"closing a roster before its checkpoint", closing, []string{"oldest = min(oldest, certificate.Members[0].Header.Roster)", ""}},
 	{"trusting an old disk", "internal/core/membership/headers.go", []string{"m.hearOwnHeader(h)", ""}},
 	{"no fsync before signing", "internal/store/wal/wal.go", []string{"err := l.file.Sync()", "err := error(nil)"}},
 	{"a quorum of 8", "roster/quorum.go", []string{"return int(n) - n.Liars()", "return int(n) - n.Liars() - 1"}},

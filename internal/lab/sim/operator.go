@@ -159,7 +159,7 @@ func (o *operator) crash(downtime time.Duration) {
 func (o *operator) wipe() { o.replaceDisk("wipe", faultfs.NewMemory()) }
 
 func (o *operator) replaceDisk(why string, disk *faultfs.Memory) {
-	if o.stormy && (o.lost || o.amnesiacs() < o.size.Liars()) {
+	if o.stormy && (o.lost || o.amnesiacs().With(o.seat).Len() <= o.size.Liars()) {
 		o.note(why, o)
 		o.disk, o.lost = disk, true
 		o.crash(o.upTo(300 * ms))

@@ -40,8 +40,8 @@ func (w *world) storm() {
 	if w.chance(0.03) {
 		length = 15 * time.Second
 	}
-	if w.chance(0.06) {
-		w.verifier = nil
+	if w.verifier == nil {
+		length = max(length, oneOf(w, 2*time.Second, 6*time.Second, 12*time.Second))
 	}
 	w.clockless, w.network.encodes, w.network.latency = w.chance(0.5), w.chance(0.1), oneOf(w, 1*ms, 20*ms, 100*ms)
 	w.adversary.mood = helpful
@@ -64,7 +64,7 @@ func (w *world) storm() {
 	}
 	repeat(oneOf(w, 0, 0, 0, 0.4), w.blackout)
 	if w.verifier == nil {
-		w.after(w.upTo(length/2), w.changeRoster)
+		w.planChanges(length)
 	}
 	w.pass(length)
 }
@@ -76,31 +76,54 @@ func (w *world) calm() {
 	for _, o := range w.operators {
 		o.relieve()
 	}
-	// One who has lost its memory and four silent liars are five faults, so the liars must first help it back. With fewer
-	// faults it must recover without them.
-	if w.rosterChange != nil || w.amnesiacs() > 0 {
-		if w.adversary.mood = helpful; w.rosterChange == nil && w.amnesiacs()+w.adversary.seats.Len() <= w.size.Liars() {
-			w.note("recoveries without the liars' help")
-			w.adversary.mood = silent
-		}
-		w.await(func() string {
-			if w.rosterChange != nil && w.referee.newest(w.rosterChange.Name) == nil && w.chance(0.2) {
-				w.submit(w.rosterChange, w.size.All(), 0)
-			}
-			if w.amnesiacs() > 0 {
-				return "an operator has not recovered: " + w.notLive()
-			}
-			return ""
-		})
-	}
-	if w.adversary.mood = silent; w.chance(0.2) {
+	mood := silent
+	if w.chance(0.2) {
 		w.note("calms with hostile liars")
-		w.adversary.mood = hostile
+		mood = hostile
 	}
+	if w.amnesiacs() != 0 && !w.tooManyFaults() {
+		w.note("recoveries without the liars' help")
+	}
+	w.helpOnlyIfNeeded(mood)
+	w.await(func() string {
+		if change := w.pendingChange(); change != nil {
+			if w.chance(0.2) {
+				w.submit(change, w.size.All(), 0)
+			}
+			return "a change of roster is not certified"
+		}
+		if w.amnesiacs() != 0 {
+			return "an operator has not recovered: " + w.notLive()
+		}
+		return ""
+	})
 	began := w.now
 	w.await(w.notLive)
 	w.settle(w.submit(w.sign("calm.ark", nil), w.size.All(), 0))
 	w.result.Calm = w.now - began
+	if len(w.changes) > 0 {
+		w.await(w.unclosed)
+		for _, o := range w.serving() {
+			w.adversary.useRetiredKeys(o)
+		}
+		w.pass(500 * ms)
+	}
+}
+
+// tooManyFaults reports whether fewer than a quorum are honest and have their memory, so that no progress is promised.
+func (w *world) tooManyFaults() bool {
+	able := slices.DeleteFunc(w.serving(), func(o *operator) bool { return o.lost })
+	return len(able) < w.size.Quorum()
+}
+
+// helpOnlyIfNeeded keeps the liars in a mood from now on, but for the times when there are too many faults.
+func (w *world) helpOnlyIfNeeded(otherwise mood) {
+	w.after(10*ms, func() { w.helpOnlyIfNeeded(otherwise) })
+	w.adversary.mood = otherwise
+	if w.tooManyFaults() {
+		w.adversary.mood = helpful
+		w.result.Counts["calms that began or came to have too many faults"] = 1
+	}
 }
 
 // settle waits until every write is in every ledger and can be read fresh, and these clients know how theirs ended.
@@ -120,9 +143,7 @@ func (w *world) settle(clients ...*client) {
 
 // serving returns the honest operators that hold a seat under the newest certified roster.
 func (w *world) serving() []*operator {
-	return slices.DeleteFunc(slices.Clone(w.operators), func(o *operator) bool {
-		return w.referee.roster().Operators[o.seat].Key != o.key.Public()
-	})
+	return slices.DeleteFunc(slices.Clone(w.operators), func(o *operator) bool { return !o.seated() })
 }
 
 func (w *world) notLive() string {
@@ -134,16 +155,6 @@ func (w *world) notLive() string {
 		}
 	}
 	return ""
-}
-
-// amnesiacs counts the operators that may have lost their memory. With more than the liars' number, none could recover.
-func (w *world) amnesiacs() (count int) {
-	for _, o := range w.operators {
-		if o.lost && (o.isNewcomer() || w.referee.roster().Operators[o.seat].Key == o.key.Public()) {
-			count++
-		}
-	}
-	return count
 }
 
 func (w *world) anyone() *operator { return oneOf(w, w.operators...) }
@@ -189,21 +200,4 @@ func (w *world) corrupt() {
 		damaged.Flip(name, w.Int64N(1+must(damaged.Open(name)).Size()))
 		o.replaceDisk("corruption", damaged)
 	}
-}
-
-// changeRoster gives a seat, a liar's or an honest operator's, to an honest newcomer.
-func (w *world) changeRoster() {
-	if w.amnesiacs() >= w.size.Liars() {
-		return
-	}
-	first, seat := w.cast.genesis.Roster, w.IntN(int(w.size))
-	w.note("roster change", seat)
-	content := must(first.Replace(seat, w.cast.operator(int(w.size))))
-	w.rosterChange = must(content.Sign(w.cast.genesis.ID(), first.Record, w.cast.offline...))
-	w.referee.meet(w.rosterChange, true)
-	newcomer := newOperator(w, seat, w.cast.keys[w.size])
-	newcomer.lost = true
-	w.operators = append(w.operators, newcomer)
-	newcomer.start()
-	w.submit(w.rosterChange, w.size.All(), 100*ms)
 }

@@ -18,6 +18,7 @@ import (
 var (
 	seeds = flag.Uint64("seeds", 3000, "how many seeds to run")
 	from  = flag.Uint64("from", 1, "the first of them")
+	step  = flag.Uint64("step", 1, "from one to the next; with -from 13 -step 13, all have changes of roster")
 	seed  = flag.Uint64("seed", 0, "run only this seed, and print all that happens")
 
 	maxFailures = flag.Uint64("failures", 10, "stop after this many seeds have failed")
@@ -46,17 +47,17 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count && failures.Load() < *maxFailures; i = next.Add(1) - 1 {
-				result := Run(*from+i, nil)
+				result := Run(*from+i**step, nil)
 				if result.Err != nil {
 					failures.Add(1)
-					t.Errorf("-seed %d (%d operators) %v", *from+i, result.Size, result.Err)
+					t.Errorf("-seed %d (%d operators) %v", *from+i**step, result.Size, result.Err)
 				}
 				mu.Lock()
 				for what, n := range result.Counts {
 					counts[what] += n
 				}
 				calms = append(calms, result.Calm)
-				slowest[result.Calm] = cmp.Or(slowest[result.Calm], *from+i)
+				slowest[result.Calm] = cmp.Or(slowest[result.Calm], *from+i**step)
 				mu.Unlock()
 			}
 		})
@@ -70,7 +71,7 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%10d %s", counts[what], what)
 	}
 	// A simulator that has stopped reaching the hard cases would pass for ever.
-	for _, what := range []string{"decided in round 1", "decided in round 3+", "recoveries", "roster change", "forged ranges", "stale answers offered"} {
+	for _, what := range []string{"decided in round 1", "decided in round 3+", "recoveries", "roster changes after the first", "forgeries with retired keys", "forged ranges", "stale answers offered"} {
 		if counts[what] == 0 && len(calms) >= 300 {
 			t.Errorf("no run had %s", what)
 		}

@@ -24,11 +24,14 @@ const (
 // A Pulse goes to every peer several times a second. Its headers tell a restarted operator whether its disk is current,
 // and expose an operator that shows different batches to different peers.
 type Pulse struct {
-	Remembers  bool // the sender has not lost its memory, as far as it knows
-	Live       bool // it takes part; until then it ignores batches
-	Roster     uint64
-	Checkpoint uint64
-	Headers    []*cert.Header // the newest that the sender has seen of each operator, and maybe some before
+	Remembers bool // the sender has not lost its memory, as far as it knows
+	Live      bool // it takes part; until then it ignores batches
+	Roster    uint64
+	// Open is the oldest roster that the sender has not closed, and Unsettled the oldest in which it has business that
+	// Checkpoint does not settle, or 0 if it cannot tell. Package membership explains both.
+	Open, Unsettled uint64
+	Checkpoint      uint64
+	Headers         []*cert.Header // the newest that the sender has seen of each operator, and maybe some before
 	// Stamps holds, by seat, the sender's own clock in milliseconds and the last stamp that it has had from each peer. From
 	// that echo a peer can tell how far behind the sender is with its messages.
 	Stamps []uint64
@@ -39,6 +42,8 @@ func (m *Pulse) Code(c *codec.Codec) {
 	c.Bool(&m.Remembers)
 	c.Bool(&m.Live)
 	c.Uint64(&m.Roster)
+	c.Uint64(&m.Open)
+	c.Uint64(&m.Unsettled)
 	c.Uint64(&m.Checkpoint)
 	codec.Pointers(c, &m.Headers, MaxGossip)
 	codec.List(c, &m.Stamps, roster.MaxSeats, func(stamp *uint64, c *codec.Codec) { c.Uint64(stamp) })

@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// planChanges schedules a storm's changes of roster, some of them in a row, and perhaps keeps an operator away for most.
+func (w *world) planChanges(length time.Duration) {
+	at := w.upTo(length / 4)
+	for range 1 + w.IntN(maxChanges) {
+		w.after(at, w.changeRoster)
+		at += w.upTo(oneOf(w, 0, length/3))
+	}
+	if w.chance(0.3) {
+		w.after(w.upTo(length/4), func() { w.anyone().crash(length) })
+	}
+	for range 8 {
+		w.after(w.upTo(length), func() { w.adversary.useRetiredKeys(w.anyone()) })
+	}
+}
+
+// changeRoster gives a seat, a liar's or an honest operator's, to an honest newcomer, as soon as the last change is certified.
+func (w *world) changeRoster() {
+	if !w.stormy {
+		return
+	}
+	current, seat := w.referee.roster(), w.IntN(int(w.size))
+	if seated := slices.Collect(w.adversary.seatsIn(current).Seats()); len(seated) > 0 && w.chance(0.5) {
+		seat = oneOf(w, seated...)
+	}
+	if w.pendingChange() != nil || w.amnesiacs().With(seat).Len() > w.size.Liars() {
+		w.after(50*ms, w.changeRoster)
+		return
+	}
+	w.note("roster change", seat)
+	if len(w.changes) > 0 {
+		w.note("roster changes after the first")
+	}
+	if w.amnesiacs().Without(seat) != 0 {
+		w.note("roster changes while an operator is not yet in")
+	}
+	change, newcomer := w.nextChange(seat)
+	w.operators = append(w.operators, newcomer)
+	newcomer.start()
+	w.submit(change, w.size.All(), 100*ms)
+}
+
+// nextChange signs the change that gives a seat to a newcomer, and returns it with that newcomer's machine.
+func (w *world) nextChange(seat int) (*record.Record, *operator) {
+	current, member := w.referee.roster(), int(w.size)+len(w.changes)
+	content := must(current.Replace(seat, w.cast.operator(member)))
+	change := must(content.Sign(w.cast.genesis.ID(), current.Record, w.cast.offline...))
+	w.referee.meet(change, true)
+	w.changes = append(w.changes, change)
+	newcomer := newOperator(w, seat, w.cast.keys[member])
+	newcomer.lost = true
+	return change, newcomer
+}
+
+// pendingChange returns the change that has been submitted and cannot be certified yet, or nil.
+func (w *world) pendingChange() *record.Record {
+	if len(w.changes) < len(w.referee.rosters) {
+		return nil
+	}
+	return w.changes[len(w.changes)-1]
+}
+
+// reader returns the Verifier of one who knows the roster up to some version.
+func (w *world) reader(version uint64) *cert.Verifier {
+	if w.verifier != nil {
+		return w.verifier
+	}
+	v := cert.NewVerifier(w.cast.genesis)
+	for _, change := range w.changes[:version-1] {
+		s := w.referee.slots[change.Slot()]
+		if err := v.Follow(&cert.Certified{Record: change, Certificate: w.adversary.assemble(s, *s.decided)}); err != nil {
+			w.violate("a reader cannot follow a certified change: %v", err)
+		}
+	}
+	return v
+}
+
+// unclosed names an operator to which some retired key may still count, if there is one.
+func (w *world) unclosed() string {
+	if why := w.notLive(); why != "" {
+		return why
+	}
+	for _, o := range w.serving() {
+		if open := o.node.OldestOpenRoster(); open < w.referee.roster().Version() {
+			return fmt.Sprintf("%v has not closed roster %d", o, open)
+		}
+	}
+	return ""
+}
+
+// useRetiredKeys shows an operator an invented checkpoint, under each roster that it has closed. The referee notices if
+// the operator takes it.
+func (a *adversary) useRetiredKeys(o *operator) {
+	if o.node == nil || o.checkpoint == nil {
+		return
+	}
+	for version := uint64(1); version < o.node.OldestOpenRoster(); version++ {
+		a.note("forgeries with retired keys", o, version)
+		o.receiveFromAnyPeer(&wire.Checkpoint{Certified: a.inventCheckpoint(o.checkpoint.Checkpoint, version)})
+	}
+}
+
+// inventCheckpoint forges a certificate of an old roster for a checkpoint that adds nothing to k. It signs with every key
+// that the roster had, retired or not, and so stands for any quorum that leaked keys could complete.
+func (a *adversary) inventCheckpoint(k cert.Checkpoint, version uint64) *cert.CertifiedCheckpoint {
+	k.Number, k.Prev = k.Number+1, record.Digest{1}
+	q := &cert.Quorum{Entry: cert.Entry{Kind: cert.Endorsement, Slot: k.Slot(), Digest: k.Digest()}}
+	old, next := a.referee.rosters[version-1], a.referee.rosters[version]
+	signers := a.size.All()
+	for seat := 0; signers.Len() > a.size.Quorum(); seat++ {
+		if old.Operators[seat].Key == next.Operators[seat].Key {
+			signers = signers.Without(seat)
+		}
+	}
+	for seat := range signers.Seats() {
+		header := cert.Header{Roster: version, Seat: seat, Incarnations: make([]uint64, a.size)}
+		batch := cert.NewBatch(a.cast.genesis.ID(), a.cast.private(old.Operators[seat].Key), header, []cert.Entry{q.Entry})
+		q.Members = append(q.Members, batch.Signed(0).Member)
+	}
+	return &cert.CertifiedCheckpoint{Checkpoint: k, Certificate: q}
+}
+
+// receiveFromAnyPeer delivers a message at once, even if no liar has a seat any more.
+func (o *operator) receiveFromAnyPeer(m wire.Message) {
+	seat := (o.seat + 1) % int(o.size)
+	o.turn(0, func() { o.receive(seat, o.verifier.Roster().Operators[seat].Key, m) })
+}
+
+// amnesiacs returns the seats whose holders, present or to come, may have lost their memory or are not yet in. With more
+// than the liars' number, none could recover.
+func (w *world) amnesiacs() (seats roster.Set) {
+	for i, o := range w.operators {
+		awaited := w.pendingChange() != nil && i == len(w.operators)-1
+		if o.lost && (awaited || o.seated()) {
+			seats = seats.With(o.seat)
+		}
+	}
+	return seats
+}
+
+// seated reports whether the operator holds its seat under the newest certified roster.
+func (o *operator) seated() bool { return o.referee.roster().Operators[o.seat].Key == o.key.Public() }

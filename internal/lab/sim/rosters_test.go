@@ -1,0 +1,327 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+)
+
+// shortCalm is how long the honest operators get, by themselves, to put everything right.
+const shortCalm = 20 * time.Second
+
+// helpIn has scripted liars second what the honest say, but only in some slots.
+func (w *world) helpIn(helps *func(record.Slot) bool) {
+	seen := map[*history]int{}
+	var tick func()
+	tick = func() {
+		w.after(10*ms, tick)
+		for _, s := range w.referee.order {
+			for ; seen[s] < len(s.said); seen[s]++ {
+				if u := s.said[seen[s]]; (*helps)(s.id) {
+					w.adversary.second(u.by, u.Entry)
+				}
+			}
+		}
+	}
+	tick()
+}
+
+// isolate cuts an operator off from the other honest ones, both ways.
+func (w *world) isolate(b *operator) {
+	for _, o := range w.operators {
+		if o != b {
+			o.block(w.network.blocked[o.seat] | b.alone())
+		}
+	}
+	b.block(w.size.All())
+}
+
+// replace certifies a change that gives a seat to an honest newcomer, and starts the newcomer.
+func (w *world) replace(seat int) *operator {
+	change, newcomer := w.nextChange(seat)
+	w.submit(change, w.size.All(), 0)
+	w.await(func() string {
+		if w.operators[1].verifier.Roster().Version() < change.Version {
+			return "the change is not certified"
+		}
+		return ""
+	})
+	w.pass(300 * ms)
+	w.operators = append(w.operators, newcomer)
+	newcomer.start()
+	return newcomer
+}
+
+func (w *world) describe(t *testing.T) {
+	for _, o := range w.operators {
+		if o.node != nil {
+			s := o.node.Status()
+			t.Logf("%-12v %-10v roster %d, checkpoint %d, %d undecided", o, s.State, s.Roster, s.Checkpoint.Number, s.OpenSlots)
+		}
+	}
+}
+
+// One change of roster, which replaces a liar. One honest operator is cut off for `checkpoints` checkpoints.
+// Afterwards the network is perfect, all 9 honest operators have their memory, and the 3 liars left say nothing.
+func retiredLock(t *testing.T, checkpoints uint64) {
+	t.Parallel()
+	w := newWorld(1, 13, nil)
+	w.verifier = nil
+	result := w.run(func() {
+		liar := &w.adversary
+		liar.mood = helpful
+		w.boot(liars)
+		liar.mood = scripted
+		a, b := w.sign("a.ark", nil), w.sign("a.ark", nil)
+		s, victim, rest := w.referee.slot(a.Slot()), w.operators[0], w.operators[1:]
+		helps := func(id record.Slot) bool { return id != s.id }
+		w.helpIn(&helps)
+		w.isolate(victim)
+
+		// Round 0: five vote a, four vote b. The victim alone is shown a proof for a, and locks.
+		for i, o := range w.operators {
+			w.submit(map[bool]*record.Record{true: a, false: b}[i < 5], o.alone(), 0)
+		}
+		for _, o := range w.operators {
+			o.voted(s, 0)
+		}
+		d := liar.body(s.id, a.Digest())
+		d.Quorums = []*cert.Quorum{liar.assemble(s, cert.Entry{Kind: cert.Vote, Slot: s.id, Digest: a.Digest()})}
+		liar.whisper(victim, 0, d)
+		for _, o := range rest {
+			liar.whisper(o, 0, liar.chorus(o, cert.Entry{Kind: cert.Vote, Slot: s.id, Digest: b.Digest()}))
+		}
+		// Round 1: the other eight vote b. The liar that is about to be replaced is the ninth, so they lock on b.
+		const outgoing = 1
+		for _, o := range rest {
+			if o.voted(s, 1).Digest != b.Digest() {
+				t.Fatal("the attack did not get under way")
+			}
+		}
+		for _, o := range rest {
+			liar.whisper(o, 0, &wire.Dossier{Slot: s.id, Entries: []cert.Signed{liar.say(outgoing, 1, cert.Entry{Kind: cert.Vote, Round: 1, Slot: s.id, Digest: b.Digest()})}})
+		}
+		w.pass(time.Second)
+
+		// The liar is replaced, and ordinary writes go on.
+		from := rest[0].checkpoint.Number
+		newcomer := w.replace(outgoing)
+		w.isolate(victim)
+		for i := 0; rest[0].checkpoint.Number < from+checkpoints; i++ {
+			w.submit(w.sign(fmt.Sprintf("n%d.ark", i), nil), w.size.All()&^victim.alone(), 0)
+			w.pass(500 * ms)
+		}
+		t.Logf("at %v the others are at checkpoint %d", w.now, rest[0].checkpoint.Number)
+
+		// The liars bring the victim up to date, as any peer may, and the network heals.
+		k := rest[0].ledger.Checkpoint()
+		liar.tell(victim, 4, 0, &wire.Rosters{Changes: rest[0].verifier.Changes(1)})
+		w.pass(100 * ms)
+		victim.ledger.Extend(must(ledger.Verify(&k.Checkpoint, 0, rest[0].ledger.Pages(&wire.GetPages{Count: 100, Size: k.Pages}))))
+		liar.tell(victim, 4, 0, &wire.Checkpoint{Certified: k})
+		w.pass(100 * ms)
+		w.network.heal()
+		liar.mood = silent
+
+		w.pass(shortCalm)
+		w.describe(t)
+		if highest := s.said[len(s.said)-1].Round; !rest[0].holds(s.id) {
+			t.Errorf("after the calm, a.ark is undecided, in round %d; %s", highest, w.unreadableNow("a.ark"))
+		}
+		if state := newcomer.node.Status().State; state != wire.Live {
+			t.Errorf("the newcomer is still %v", state)
+		}
+		w.blackout()
+		w.pass(shortCalm)
+		if why := w.unclosed(); why != "" || !rest[0].holds(s.id) {
+			t.Errorf("after restarting every operator: in the ledger: %v; %s", rest[0].holds(s.id), why)
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+}
+
+// unreadableNow is unreadable, for any number of changes.
+func (w *world) unreadableNow(name string) string {
+	o := w.operators[1]
+	k, items, _ := o.ledger.Prove([]record.NameHash{record.HashName(name)})
+	r := w.ask(name, k.Number)
+	for _, o := range w.serving() {
+		r.put(o)
+	}
+	reading, err := o.verifier.Answer(&r.question.Asks[0], &cert.Answer{Checkpoint: k, Statements: r.statements})
+	if err == nil {
+		_, err = reading.Fresh(&items[0])
+	}
+	if err != nil {
+		return fmt.Sprintf("a lookup of %s fails: %v", name, err)
+	}
+	return ""
+}
+
+func TestALockIsFreedSoonAfterAChange(t *testing.T) { retiredLock(t, 5) }
+func TestALockIsFreedLongAfterAChange(t *testing.T) { retiredLock(t, 18) }
+
+// No control of the network, and no lie. One honest operator is down while `changes` liars are replaced. The liars vote for
+// the changes and for no checkpoint. Then the operator comes back with its disk, and the liars that are left say nothing.
+func laggardAndChanges(t *testing.T, changes int) {
+	t.Parallel()
+	w := newWorld(1, 13, nil)
+	w.verifier = nil
+	result := w.run(func() {
+		liar := &w.adversary
+		liar.mood = helpful
+		w.boot(liars)
+		liar.mood = scripted
+		helps := func(record.Slot) bool { return true }
+		w.helpIn(&helps)
+		laggard := w.operators[0]
+		laggard.crash(time.Minute)
+		back := w.now + time.Minute
+		w.pass(time.Second)
+		w.submit(w.sign("a.ark", nil), w.size.All(), 0)
+		w.pass(10 * time.Second)
+		t.Logf("checkpoint %d is signed by seats %013b; the liars are %013b", w.operators[1].checkpoint.Number, w.operators[1].checkpoint.Certificate.Signers(), liars)
+
+		helps = func(id record.Slot) bool { return id.Name != cert.CheckpointName }
+		for _, seat := range []int{1, 4}[:changes] {
+			w.replace(seat)
+			w.pass(5 * time.Second)
+		}
+		liar.mood = silent
+		w.pass(back - w.now + shortCalm)
+		w.describe(t)
+		for _, name := range names {
+			if why := w.unreadableNow(name); why != "" {
+				t.Errorf("after the calm, %s", why)
+			}
+		}
+		if why := w.notLive(); why != "" {
+			t.Error(why)
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+}
+
+func TestALaggardReturnsAfterOneChange(t *testing.T)  { laggardAndChanges(t, 1) }
+func TestALaggardReturnsAfterTwoChanges(t *testing.T) { laggardAndChanges(t, 2) }
+
+// One change of roster, by the book, and no control of the network. One honest operator is down for `missed` checkpoints,
+// at the end of which a liar is replaced. The liars vote for that, and for an owner's write, and then fall silent.
+// The operator comes back with its disk. Nothing that it counts from its own old checkpoint may end its catching up.
+//
+// With trap, a liar also shows it a genuine checkpoint that is not the newest, so that it never accepts the newest.
+func longAbsence(t *testing.T, seed, missed uint64, trap bool) {
+	w := newWorld(seed, 13, nil)
+	w.verifier = nil
+	result := w.run(func() {
+		liar := &w.adversary
+		liar.mood, w.network.latency = helpful, 60*ms
+		w.boot(liars)
+		liar.mood = scripted
+		helps := func(record.Slot) bool { return true }
+		w.helpIn(&helps)
+		laggard, peer := w.operators[0], w.operators[1]
+		laggard.crash(time.Minute)
+		back := w.now + time.Minute
+		var kept *cert.CertifiedCheckpoint
+		for i := 0; peer.checkpoint.Number < missed; i++ {
+			w.submit(w.sign(fmt.Sprintf("n%d.ark", i), nil), w.size.All(), 0)
+			if w.pass(300 * ms); peer.checkpoint.Number <= 17 {
+				kept = peer.checkpoint
+			}
+		}
+		w.pass(3 * time.Second)
+
+		helps = func(id record.Slot) bool { return id.Name != cert.CheckpointName }
+		saved := w.sign("a.ark", nil)
+		w.submit(saved, w.size.All(), 0)
+		if w.pass(time.Second); w.referee.winner(saved.Slot()) != saved {
+			t.Fatal("the write is not certified")
+		}
+		w.replace(1)
+		helps = func(record.Slot) bool { return false }
+		if w.now > back {
+			t.Fatal("the laggard came back too soon")
+		}
+		w.pass(back - w.now)
+		for end := w.now + 3*time.Second; w.now < end; w.pass(10 * ms) {
+			if trap {
+				liar.tell(laggard, 4, 60*ms, &wire.Checkpoint{Certified: kept})
+			}
+		}
+		liar.mood = silent
+		judge := func(when string) {
+			before := peer.checkpoint.Number
+			w.pass(shortCalm)
+			verdict := w.unreadableNow("a.ark") + "; " + w.unreadableNow("b.ark") + "; " + w.notLive()
+			if verdict == "; ; " {
+				t.Logf("seed %d, %s: all is well", seed, when)
+				return
+			}
+			t.Errorf("seed %d, %s: %d checkpoints since, laggard at %d of %d; %s", seed, when, peer.checkpoint.Number-before, laggard.checkpoint.Number, peer.checkpoint.Number, verdict)
+		}
+		judge("in the calm")
+		w.blackout()
+		judge("after restarting every operator")
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+}
+
+func fiveSeeds(t *testing.T, missed uint64, trap bool) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		longAbsence(t, 1+seed, missed, trap)
+	}
+}
+
+func TestALaggardMissesAFewCheckpointsAndAChange(t *testing.T) { fiveSeeds(t, 8, false) }
+func TestALaggardMissesManyCheckpointsAndAChange(t *testing.T) { fiveSeeds(t, 20, false) }
+func TestALaggardIsShownAnOldCheckpointFirst(t *testing.T)     { fiveSeeds(t, 20, true) }
+
+// An operator is down while two liars are replaced, and the others close the old rosters. Then every key of those rosters
+// leaks. The operator comes back, learns of the changes, and is shown an invented checkpoint before any real one. The
+// liars that are left say that the old rosters are open.
+func TestAttackOnALaggardWithRetiredKeys(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, 13, nil)
+	w.verifier = nil
+	result := w.run(func() {
+		liar := &w.adversary
+		liar.mood = helpful
+		w.boot(liars)
+		w.settle(w.submit(w.sign("a.ark", nil), w.size.All(), 0))
+		laggard := w.operators[0]
+		left := laggard.checkpoint.Checkpoint
+		laggard.crash(30 * time.Second)
+		back := w.now + 30*time.Second
+		w.replace(1)
+		w.replace(4)
+		w.pass(back - w.now - ms)
+		if open := w.operators[1].node.OldestOpenRoster(); open != 3 {
+			t.Fatalf("the attack did not get under way: roster %d is open", open)
+		}
+
+		w.pass(ms)
+		laggard.verifier.Follow(w.operators[1].verifier.Changes(1)...)
+		invented := &wire.Checkpoint{Certified: liar.inventCheckpoint(left, 1)}
+		w.network.pageless = true
+		for end := w.now + 5*time.Second; w.now < end; w.pass(10 * ms) {
+			liar.whisper(laggard, 0, invented)
+		}
+		w.calm()
+	})
+	if result.Err != nil {
+		t.Fatalf("the attack worked %v", result.Err)
+	}
+}
