@@ -35,6 +35,14 @@ groups:
           summary: "{{ $labels.instance }} decides writes, but stores no checkpoint."
           action: Compare its checkpoint with the others' in "ark status", and read its log.
 
+      - alert: ArkOldRosterOpen
+        expr: ark_operator_oldest_open_roster < ark_operator_roster_version
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not closed an old roster, so a retired key may still count there."
+          action: Fewer than 9 operators have settled the writes from before the change. Run "ark status".
+
       - alert: ArkOperatorLied
         expr: ark_operator_convicted > 0
         labels: {severity: page}

@@ -22,10 +22,16 @@ tests:
       - {series: 'ark_operator_panel_size{instance="lonely"}', values: 9x20}
       - {series: 'ark_operator_decided_total{instance="flooded", round="0"}', values: 0+60x20}
       - {series: 'ark_operator_refused_total{instance="flooded"}', values: 0+6000x20}
+
+      - {series: 'ark_operator_roster_version{instance="changing"}', values: 2x20}
+      - {series: 'ark_operator_oldest_open_roster{instance="changing"}', values: 1x20}
+      - {series: 'ark_operator_roster_version{instance="idle"}', values: 2x20}
+      - {series: 'ark_operator_oldest_open_roster{instance="idle"}', values: 2x20}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
+          - {labels: '{alertname="ArkOldRosterOpen", instance="changing"}', value: 1}
           - {labels: '{alertname="ArkOperatorNotLive", instance="waiting"}', value: 1}
           - {labels: '{alertname="ArkWritesStalled", instance="cut-off"}', value: 1}
           - {labels: '{alertname="ArkCheckpointsStalled", instance="stuck"}', value: 1}

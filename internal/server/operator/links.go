@@ -70,15 +70,11 @@ func (o *Operator) awaitRoster() {
 	for seat := range int(o.verifier.Size()) {
 		askers.Go(func() {
 			o.redial(ctx, seat, func(conn transport.Conn) {
-				conn.Send(&wire.GetRosters{After: known})
-				for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
-					if rosters, ok := m.(*wire.Rosters); ok && o.verifier.Follow(rosters.Changes...) != nil {
-						return
-					}
+				o.askRosters(conn, func() {
 					if o.verifier.Roster().Version() > known {
 						stop()
 					}
-				}
+				})
 			})
 		})
 	}

@@ -31,6 +31,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "checkpoint", "The number of the newest checkpoint stored.", checkpoint, nil)
 	emit(gauge, "names", "Names in that checkpoint.", names, nil)
 	emit(gauge, "roster_version", "The roster that the operator signs under.", status.Roster, nil)
+	emit(gauge, "oldest_open_roster", "The oldest roster whose retired keys may still count here.", c.o.snapshot.Load().openRoster, nil)
 	emit(gauge, "open_slots", "Writes being decided.", uint64(status.OpenSlots), nil)
 	emit(gauge, "panel_size", "Operators with no complaint about each other.", uint64(status.Panel.Len()), nil)
 	emit(gauge, "convicted", "Operators against which there is evidence of lying.", uint64(status.Convicted.Len()), nil)

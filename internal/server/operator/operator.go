@@ -77,6 +77,7 @@ type snapshot struct {
 	counters    node.Counters
 	evidence    []*cert.Evidence
 	dispensable roster.Set
+	openRoster  uint64
 }
 
 // New reads the operator's directory, which takes about a second for each million names.
@@ -144,6 +145,7 @@ func (o *Operator) Run(ctx context.Context) error {
 	defer stop()
 	o.workers.Go(func() { o.reads.Run(o.ctx) })
 	o.workers.Go(o.serve)
+	o.workers.Go(o.watchRoster)
 	for seat := range o.verifier.Size().All().Without(o.node.Seat()).Seats() {
 		o.workers.Go(func() { o.keepLink(seat) })
 	}
@@ -209,7 +211,7 @@ func (o *Operator) run(event func()) {
 }
 
 func (o *Operator) publish() {
-	next := &snapshot{o.node.Status(), o.node.Counters(), o.node.Evidence(), o.node.Dispensable()}
+	next := &snapshot{o.node.Status(), o.node.Counters(), o.node.Evidence(), o.node.Dispensable(), o.node.OldestOpenRoster()}
 	if last := o.snapshot.Swap(next); last.status.Roster != 0 && last.status.Roster < next.status.Roster {
 		o.rosterChanged(last.status.Roster)
 	}
