@@ -34,6 +34,7 @@ var (
 // certified changes. It is safe for concurrent use.
 type Verifier struct {
 	genesis *roster.Genesis
+	id      record.Digest
 	chain   atomic.Pointer[[]link] // chain[i] is roster version i+1
 
 	mu           sync.Mutex
@@ -54,9 +55,9 @@ func newLink(r *roster.Roster, change *Certified) link {
 	return l
 }
 
-// NewVerifier returns a Verifier that knows only the first roster.
+// NewVerifier returns a Verifier that knows only the first roster. The genesis must not be modified afterwards.
 func NewVerifier(genesis *roster.Genesis) *Verifier {
-	v := &Verifier{genesis: genesis, good: map[record.Digest]struct{}{}}
+	v := &Verifier{genesis: genesis, id: genesis.ID(), good: map[record.Digest]struct{}{}}
 	v.chain.Store(&[]link{newLink(genesis.Roster, nil)})
 	return v
 }
@@ -65,7 +66,7 @@ func NewVerifier(genesis *roster.Genesis) *Verifier {
 func (v *Verifier) Genesis() *roster.Genesis { return v.genesis }
 
 // ID returns the registry's id.
-func (v *Verifier) ID() record.Digest { return v.genesis.ID() }
+func (v *Verifier) ID() record.Digest { return v.id }
 
 // Size returns the number of operators.
 func (v *Verifier) Size() roster.Size { return v.genesis.Roster.Size() }

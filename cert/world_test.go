@@ -67,6 +67,7 @@ func newWorld() *world {
 	}
 	w := &world{genesis: &roster.Genesis{Roster: must(roster.New("test vectors", operators))}}
 
+	// The claim to be imported is signed while the genesis file has no import yet, and so for the enrolment id.
 	w.imported = w.claim(nameIn(0, "imported"), "alice")
 	w.start = tree{leafOf(w.imported)}
 	w.genesis.Imported = []record.Digest{w.checkpoint(0, w.start, 1).Digest(), (&Checkpoint{Shard: 1}).Digest()}

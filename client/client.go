@@ -32,7 +32,7 @@ import (
 // Config says which registry to use, and how to reach it.
 type Config struct {
 	Genesis *roster.Genesis
-	// Mirrors are addresses to try for lookups, besides those in Genesis and the operators themselves.
+	// Mirrors are addresses to try for lookups, besides the operators themselves. If there are none, those in Genesis are tried.
 	Mirrors []string
 	// RosterChanges are those remembered from an earlier Verifier().Changes(0). Enough retired keys can fool a client
 	// that knows only the first roster.
@@ -89,7 +89,10 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
-	mirrors := slices.Compact(slices.Sorted(slices.Values(slices.Concat(cfg.Mirrors, cfg.Genesis.Mirrors))))
+	if len(cfg.Mirrors) == 0 {
+		cfg.Mirrors = cfg.Genesis.Mirrors
+	}
+	mirrors := slices.Compact(slices.Sorted(slices.Values(cfg.Mirrors)))
 	for number := range c.verifier.Shards() {
 		c.shards = append(c.shards, c.newShard(number, mirrors))
 	}

@@ -1,7 +1,7 @@
 // Package roster says who the operators are, and how many of them make a quorum.
 //
 // The roster is the name "@roster", owned by a quorum of the operators' offline keys. Its first version is in the genesis
-// file, and that record's digest is the registry's id.
+// file, whose hash is the registry's id.
 package roster
 
 import (

@@ -66,9 +66,10 @@ func TestEditedGenesis(t *testing.T) {
 	first, stranger := g.Roster.Operators[0], record.GenerateKey().Public().String()
 	for from, to := range map[string]string{
 		first.Key.String(): stranger, first.OfflineKey.String(): stranger, "a:1": "b:1", "AQ": "CH", "somebody": "nobody",
-		`:"label"`: `:"other"`, `{"id"`: `{"imported":["` + stranger + `","` + stranger + `"],"id"`,
+		`:"label"`: `:"other"`, `"imported":[]`: `"imported":["` + stranger + `"]`, `"mirrors":[]`: `"mirrors":["m:1"]`,
+		`"imported":[]` + ",": `"imported":[],"Imported":["` + stranger + `"],`,
 	} {
-		if err := json.Unmarshal([]byte(strings.Replace(string(file), from, to, 1)), &read); !errors.Is(err, ErrBadRoster) {
+		if err := json.Unmarshal([]byte(strings.Replace(string(file), from, to, 1)), &read); !errors.Is(err, ErrBadGenesis) {
 			t.Errorf("with %s for %s: %v", to, from, err)
 		}
 	}

@@ -29,7 +29,7 @@ It lives in dev/ under --home, with each process's log, configuration and .pid f
 its names from one run to the next. Remove that directory to start over.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if o.Shards < 0 || o.Shards > roster.MaxShards || o.Mirrors < 1 || o.Mirrors > dev.MaxMirrors {
+			if o.Shards < 0 || o.Shards > roster.MaxShards || o.Mirrors < 0 || o.Mirrors > dev.MaxMirrors {
 				return fail(exitUsage, "use 1 to %d shards, and 1 to %d mirrors", roster.MaxShards, dev.MaxMirrors)
 			}
 			if o.Dir, err = filepath.Abs(a.devDir()); err != nil {
@@ -40,7 +40,7 @@ its names from one run to the next. Remove that directory to start over.`,
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&o.Shards, "shards", 0, "how many shards a new registry has (default 1)")
-	flags.IntVar(&o.Mirrors, "mirrors", 1, "how many mirrors to run")
+	flags.IntVar(&o.Mirrors, "mirrors", 0, "how many mirrors a new registry has (default 1)")
 	flags.IntVar(&o.Port, "port", 7400, "a new registry takes two ports for each process, from this one up")
 	flags.StringVar(&o.HTTP, "http", "127.0.0.1:8300", "`address` for the web page, HTTP API and RDAP")
 	flags.StringVar(&o.DNS, "dns", "127.0.0.1:5300", "`address` for DNS")

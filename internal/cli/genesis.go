@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"net"
 	"reflect"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
-	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -24,7 +22,7 @@ func (a *app) genesisCommand() *cobra.Command {
   1. Each makes its keys with "ark keygen", and publishes the file from "ark operator seat".
   2. Each runs "create" on those files. All get the same genesis file.
   3. If there are names to bring along, their owners run "enrol", and each party runs "import".
-  4. The parties compare the fingerprint from "show", by a channel that they trust.
+  4. The parties compare the id from "show", by a channel that they trust. It covers the whole file.
 
 docs/operating.md has the whole procedure.`,
 		a.genesisCreateCommand(), a.genesisEnrolCommand(), a.genesisImportCommand(), a.genesisShowCommand())
@@ -103,7 +101,7 @@ func (a *app) genesisCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "create SEAT-FILE...",
 		Short:   "Make the genesis file from the operators' public files",
-		Long:    "Make the genesis file. The same files and label give the same registry, in any order.\nAddresses given with --mirror are written into it, as hints for clients.",
+		Long:    "Make the genesis file. The same files, in any order, with the same label and mirrors give the same registry.\nAddresses given with --mirror are written into it, as hints for clients, and cannot be changed later.",
 		Example: "  ark genesis create seats/*.json --label ark-2027 --out genesis.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -143,18 +141,9 @@ func (a *app) writeGenesis(path string, genesis *roster.Genesis) error {
 	return nil
 }
 
-// fingerprint covers all that is trusted in a genesis file. The id alone leaves out the import.
-func fingerprint(genesis *roster.Genesis) record.Digest {
-	text := record.Tagged("ark/fingerprint", genesis.ID(), 0)
-	for _, imported := range genesis.Imported {
-		text = append(text, imported[:]...)
-	}
-	return sha256.Sum256(text)
-}
-
 func (a *app) reportGenesis(genesis *roster.Genesis, seats bool) {
 	first := genesis.Roster
-	a.report(map[string]any{"fingerprint": fingerprint(genesis), "genesis": genesis}, func() {
+	a.report(map[string]any{"id": genesis.ID(), "genesis": genesis}, func() {
 		a.printf("Registry %v (%s)", genesis.ID(), oneLine(first.Label))
 		a.field("operators", fmt.Sprintf("%d; a quorum is %d, and %d may lie", first.Size(), first.Size().Quorum(), first.Size().Liars()))
 		a.field("shards", first.Shards())
@@ -165,7 +154,6 @@ func (a *app) reportGenesis(genesis *roster.Genesis, seats bool) {
 		if seats {
 			a.printRecord(viewRecord(first.Record))
 		}
-		a.field("fingerprint", fingerprint(genesis))
 	})
 }
 
@@ -173,7 +161,7 @@ func (a *app) genesisShowCommand() *cobra.Command {
 	var seatFile string
 	cmd := &cobra.Command{
 		Use:     "show",
-		Short:   "Show the genesis file and its fingerprint",
+		Short:   "Show the genesis file and its id",
 		Example: "  ark genesis show --genesis genesis.json --seat norway.json",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {

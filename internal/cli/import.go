@@ -52,6 +52,9 @@ func (a *app) enrol(f *claimFlags, args []string) error {
 	if err != nil {
 		return err
 	}
+	if len(v.Genesis().Imported) > 0 {
+		return fail(exitUsage, "this genesis file already has its import; use \"ark claim\", or the file from \"ark genesis create\"")
+	}
 	first, err := ch.draft(nil)
 	if err != nil {
 		return err
@@ -74,8 +77,8 @@ func (a *app) genesisImportCommand() *cobra.Command {
 		Use:   "import FILE...",
 		Short: "Start the registry with names that their owners have signed for",
 		Long: `Verify owners' claims, store them as each shard's checkpoint 0, and write the final genesis file,
-which commits to them. Each FILE holds lines from "ark genesis enrol", or one signed draft.
-The same files in the same order give the same fingerprint.
+which commits to them and so has a new id. Each FILE holds lines from "ark genesis enrol", or one
+signed draft. The same files in the same order give the same id.
 
 Give the --ledger directory to "ark operator init --import".`,
 		Example: "  ark genesis import claims.txt --genesis genesis.json --ledger imported --out final.json",
@@ -164,7 +167,7 @@ func (im *importer) read(ctx context.Context, path string) error {
 }
 
 func (im *importer) readDraft(path string) error {
-	d, err := readDrafts(im.genesis.ID(), path)
+	d, err := readDrafts(im.genesis.EnrolmentID(), path)
 	if err != nil {
 		return err
 	}
@@ -202,7 +205,7 @@ func (im *importer) flush() error {
 	verifiers.SetLimit(runtime.GOMAXPROCS(0))
 	for chunk := range slices.Chunk(im.waiting, importChunk) {
 		verifiers.Go(func() error {
-			for i, err := range record.VerifyAll(im.genesis.ID(), chunk, make([]*record.Record, len(chunk))) {
+			for i, err := range record.VerifyAll(im.genesis.EnrolmentID(), chunk, make([]*record.Record, len(chunk))) {
 				if err != nil {
 					return fail(exitInvalid, "%s: %w", chunk[i].Name, err)
 				}

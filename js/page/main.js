@@ -11,8 +11,7 @@ function showTrust({ verifier, pinned, differs }) {
   $('genesis').textContent = pinned
     ? `Proofs are checked against the copy that you pinned in this browser. The mirror’s copy ${differs ? 'is different' : 'is the same'}.`
     : `It lists the operators, so whoever supplies it chooses whom you believe. This copy came from ${location.host}: compare it with one that you had elsewhere.`;
-  const rows = [['Id', verifier.id], ...verifier.imported.map((digest, shard) => [`Import ${shard}`, digest])];
-  $('fingerprint').replaceChildren(...rows.flatMap(([label, digest]) => [h('dt', label), h('dd', h('code', digest))]));
+  $('fingerprint').replaceChildren(h('dt', 'Id'), h('dd', h('code', verifier.id)));
   $('unpin').hidden = !pinned;
 }
 

@@ -7,38 +7,45 @@ const TIMEOUT_MS = 20_000;
 
 export const unbase64 = (text) => Uint8Array.from(atob(text), (c) => c.charCodeAt(0));
 
-export async function get(path) {
+export const get = async (path) => JSON.parse(await getText(path));
+
+async function getText(path) {
   const response = await fetch(`v1/${path}`, { cache: 'no-store', signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) throw new Error(`the mirror replied with status ${response.status}`);
-  return response.json();
+  return response.text();
 }
 
 // A browser that blocks storage throws at the first touch of localStorage. The page then forgets, and still works.
 function stored(key) {
   try {
-    return JSON.parse(localStorage.getItem(key));
+    return localStorage.getItem(key);
   } catch {
     return null;
   }
 }
 
 export function pin(text) {
-  new Verifier(JSON.parse(text));
+  new Verifier(text);
   localStorage.setItem(PINNED, text);
 }
 
 export const unpin = () => localStorage.removeItem(PINNED);
 
-// The id does not cover the imported checkpoints.
-const fingerprint = (genesis) => [genesis.id, ...(genesis.imported ?? [])].join();
+function idOf(genesisText) {
+  try {
+    return new Verifier(genesisText).id;
+  } catch {
+    return null;
+  }
+}
 
 export async function openRegistry() {
   const pinned = stored(PINNED);
-  const served = await get('genesis');
+  const served = await getText('genesis');
   const verifier = new Verifier(pinned ?? served);
 
   // Changes to the roster are remembered, so that a mirror cannot take this browser back to keys that have been retired.
-  const key = `ark/rosters/${fingerprint(verifier)}`;
+  const key = `ark/rosters/${verifier.id}`;
   const known = [];
   function follow(changes) {
     const before = known.length;
@@ -49,7 +56,7 @@ export async function openRegistry() {
       // See stored.
     }
   }
-  follow(stored(key));
+  follow(JSON.parse(stored(key)));
 
-  return { verifier, follow, changes: known, pinned: pinned !== null, differs: fingerprint(served) !== fingerprint(verifier) };
+  return { verifier, follow, changes: known, pinned: pinned !== null, differs: pinned !== null && idOf(served) !== verifier.id };
 }

@@ -20,6 +20,16 @@ export function need(condition, message, verdict = 'invalid') {
 
 export const wellFormed = (condition, message) => need(condition, message, 'malformed');
 
+/** Returns read(), for a part of something that decoded: if the part is malformed, the whole is invalid. */
+export function orInvalid(read) {
+  try {
+    return read();
+  } catch (error) {
+    if (error.verdict === 'malformed') error.verdict = 'invalid';
+    throw error;
+  }
+}
+
 // Digests and keys are kept as hexadecimal strings, so that === compares them.
 export const ZERO = '00'.repeat(32);
 

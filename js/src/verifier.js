@@ -1,9 +1,10 @@
 // The checks of sections 3 to 7 of docs/protocol.md.
 
 import { concat, decode, encodeInt, hash, hex, inList, need, parent, tagged, unhex, verifySignature, ZERO } from './codec.js';
+import { parseGenesis } from './genesis.js';
 import * as layout from './layout.js';
 import { follows, hashName, shardOf, verifyRecord } from './record.js';
-import { liarsAmong, parseGenesis, quorumOf, successor } from './roster.js';
+import { liarsAmong, quorumOf, successor } from './roster.js';
 
 const KINDS = ['vote', 'endorsement', 'proposal'];
 const CHECKPOINT = hashName('@checkpoint');
@@ -37,9 +38,9 @@ export class Verifier {
   #rosters;
   #good = new Set();
 
-  /** genesisFile is the parsed JSON. It is all that is taken on trust. */
-  constructor(genesisFile) {
-    const { id, roster, imported } = parseGenesis(genesisFile);
+  /** genesisText is the text of the genesis file. It is all that is taken on trust. */
+  constructor(genesisText) {
+    const { id, roster, imported } = parseGenesis(genesisText);
     const seats = roster.operators.length;
     Object.assign(this, { id, imported, seats, shards: roster.shards, quorum: quorumOf(seats), liars: liarsAmong(seats) });
     this.#rosters = [roster];

@@ -8,7 +8,7 @@ import { canonical, parseRecord, ProofError, Verifier, verifyRecord } from '../s
 const { genesis, changes, vectors } = JSON.parse(readFileSync(new URL('../../docs/vectors.json', import.meta.url)));
 
 function following(count) {
-  const verifier = new Verifier(genesis);
+  const verifier = new Verifier(JSON.stringify(genesis));
   for (const change of changes.slice(0, count)) verifier.follow(unhex(change));
   return verifier;
 }
@@ -62,7 +62,7 @@ for (const name of ['signed by 2 of 3', 'an old version, by its hash links', 'an
 
 test('an edited genesis file is refused', () => {
   for (const edit of [{ label: 'other' }, { operators: genesis.operators.toReversed() }, { operators: null }, { imported: [genesis.id] }]) {
-    assert.throws(() => new Verifier({ ...genesis, ...edit }), ProofError);
+    assert.throws(() => new Verifier(JSON.stringify({ ...genesis, ...edit })), ProofError);
   }
 });
 

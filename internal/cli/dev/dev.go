@@ -78,17 +78,15 @@ func (c *Cluster) open() error {
 	if have := c.Genesis.Roster.Shards(); c.Shards != 0 && c.Shards != have {
 		return fmt.Errorf("the registry in %s was made with --shards %d, which is fixed at genesis; remove it to start over, or use another --home", c.Dir, have)
 	}
-	c.Shards = c.Genesis.Roster.Shards()
+	if have := len(c.Genesis.Mirrors); c.Mirrors != 0 && c.Mirrors != have {
+		return fmt.Errorf("the registry in %s was made with --mirrors %d, which is fixed at genesis; remove it to start over, or use another --home", c.Dir, have)
+	}
+	c.Shards, c.Mirrors = c.Genesis.Roster.Shards(), len(c.Genesis.Mirrors)
 	first, err := netip.ParseAddrPort(c.Genesis.Roster.Operators[0].Addrs[0])
 	if err != nil {
 		return err
 	}
 	c.Port = int(first.Port())
-	c.Genesis.Mirrors = nil
-	for i := range c.Mirrors {
-		listen, _ := c.addrs(c.operators() + i)
-		c.Genesis.Mirrors = append(c.Genesis.Mirrors, listen)
-	}
 	if err := c.checkAddrs(); err != nil {
 		return err
 	}
@@ -121,7 +119,11 @@ func (c *Cluster) checkAddrs() error {
 }
 
 func (c *Cluster) create() (err error) {
-	c.Shards = max(c.Shards, 1)
+	c.Shards, c.Mirrors = max(c.Shards, 1), max(c.Mirrors, 1)
+	for i := range c.Mirrors {
+		listen, _ := c.addrs(c.operators() + i)
+		c.Genesis.Mirrors = append(c.Genesis.Mirrors, listen)
+	}
 	operators := make([]roster.Operator, len(seats))
 	for seat := range seats {
 		if operators[seat], err = c.createOperator(seat); err != nil {

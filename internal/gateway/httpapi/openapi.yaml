@@ -95,7 +95,9 @@ paths:
     get:
       operationId: genesis
       summary: The mirror's copy of the genesis file
-      description: Whoever supplies this file chooses whom you trust. Compare its `id` with one that you had elsewhere.
+      description: |
+        Whoever supplies this file chooses whom you trust. The id is a hash of all the rest of it, but `id` is only the file's
+        own word: compute it afresh, as `ark genesis show` and both verifiers do, and compare that with one that you had elsewhere.
       responses:
         "200":
           description: The genesis file.
@@ -247,8 +249,10 @@ components:
               summary: { type: string }
     Genesis:
       type: object
-      required: [id, label, operators]
+      additionalProperties: false
+      required: [format, id, label, operators, imported, mirrors]
       properties:
+        format: { type: string, enum: [ark/genesis/1] }
         id: { $ref: "#/components/schemas/Hex32" }
         label: { type: string }
         operators:

@@ -114,15 +114,15 @@ func Run(ctx context.Context, cfg Config) (*report.Report, error) {
 
 // connect does all that comes before the first phase, and sets its time.
 func (r *run) connect(ctx context.Context, links wan.Links) (err error) {
-	id, shared := r.Genesis.ID(), r.cluster == nil
-	r.checker = check.New(check.Config{Registry: id, Partial: shared, Preloaded: func(name string) *record.Record {
+	enrolment, shared := r.Genesis.EnrolmentID(), r.cluster == nil
+	r.checker = check.New(check.Config{Registry: r.Genesis.ID(), Partial: shared, Preloaded: func(name string) *record.Record {
 		if !r.workload.IsPreloaded(name) {
 			return nil
 		}
-		return r.workload.Claim(id, name, 0)
+		return r.workload.Claim(enrolment, name, 0)
 	}})
 	if r.history != nil {
-		err := r.workload.Preload(ctx, id, r.history.Covers, func(records ...*record.Record) error {
+		err := r.workload.Preload(ctx, enrolment, r.history.Covers, func(records ...*record.Record) error {
 			for _, rec := range records {
 				r.history.Add(check.Imported(rec))
 			}

@@ -80,7 +80,7 @@ type Imports struct {
 }
 
 func (im Imports) path(shard int) string {
-	id, w := im.Genesis.ID(), im.Workload
+	id, w := im.Genesis.EnrolmentID(), im.Workload
 	return filepath.Join(im.Dir, fmt.Sprintf("%x-v%d-%d-%d-%d", id[:8], ledger.FormatVersion, w.PreloadNames, w.RecordBytes.Min, w.RecordBytes.Max), fmt.Sprint("shard-", shard))
 }
 
@@ -124,7 +124,7 @@ func (im Imports) build(ctx context.Context, shard int) (digest record.Digest, e
 		return digest, err
 	}
 	building, shards := ledger.NewImport(dir, shard), im.Genesis.Roster.Shards()
-	if err := im.Workload.Preload(ctx, im.Genesis.ID(), func(name record.NameHash) bool { return name.Shard(shards) == shard }, building.Add); err != nil {
+	if err := im.Workload.Preload(ctx, im.Genesis.EnrolmentID(), func(name record.NameHash) bool { return name.Shard(shards) == shard }, building.Add); err != nil {
 		return digest, err
 	}
 	checkpoint, err := building.Finish()

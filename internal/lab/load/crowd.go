@@ -59,9 +59,7 @@ func (l *Load) populate(ctx context.Context) error {
 		if l.OneMirror {
 			dial = only(mirrors[0], dial)
 		}
-		genesis := *l.Genesis
-		genesis.Mirrors = nil
-		c, err := client.Dial(ctx, client.Config{Genesis: &genesis, Mirrors: mirrors, Dial: dial})
+		c, err := client.Dial(ctx, client.Config{Genesis: l.Genesis, Mirrors: mirrors, Dial: dial})
 		if err != nil {
 			return err
 		}

@@ -144,7 +144,7 @@ func (l *Load) write(o *owner, c *change, ticket report.Ticket) {
 		return
 	}
 	if o.version == 0 {
-		o.version, o.digest = 1, l.Workload.Claim(l.id, o.name, 0).Digest()
+		o.version, o.digest = 1, l.Workload.Claim(l.Genesis.EnrolmentID(), o.name, 0).Digest()
 	}
 	key := l.Workload.Key(o.name, o.holder)
 	heir := key

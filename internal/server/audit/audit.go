@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -79,7 +80,7 @@ func verify(ctx context.Context, fs disk.FS, v *cert.Verifier, k *cert.Certified
 
 // check verifies what the ledger does not: the records' signatures and shard, and that changes to the roster are lawful.
 func check(v *cert.Verifier, shard int, records, prevs []*record.Record) error {
-	for i, err := range record.VerifyAll(v.ID(), records, prevs) {
+	for i, err := range record.VerifyAll(signedFor(v, records), records, prevs) {
 		r := records[i]
 		switch home := r.Slot().Name.Shard(v.Shards()); {
 		case err != nil:
@@ -93,6 +94,16 @@ func check(v *cert.Verifier, shard int, records, prevs []*record.Record) error {
 		}
 	}
 	return nil
+}
+
+// signedFor returns the id that a page's records must be signed for. No page mixes imported claims with later records.
+func signedFor(v *cert.Verifier, page []*record.Record) record.Digest {
+	enrolment := v.Genesis().EnrolmentID()
+	onlyClaims := !slices.ContainsFunc(page, func(r *record.Record) bool { return r.Version > 1 })
+	if enrolment != v.ID() && onlyClaims && len(page) > 0 && page[0].Verify(enrolment, nil) == nil {
+		return enrolment
+	}
+	return v.ID()
 }
 
 func checkRoster(r, prev *record.Record) error {

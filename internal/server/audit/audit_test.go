@@ -137,3 +137,22 @@ func TestRunning(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOnlyClaimsMayBeSignedForTheEnrolmentID(t *testing.T) {
+	g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
+	claims, im := g.Claims(0, 3, 1), ledger.NewImport(fs, 0)
+	early := g.Next(claims[1])
+	g.Must(im.Add(claims...))
+	start, err := im.Finish()
+	g.Must(err)
+	g.Verifier = cert.NewVerifier(&roster.Genesis{Roster: g.Roster(), Imported: []record.Digest{start.Digest()}})
+	l := g.Open(fs)
+	g.Commit(l, append(g.Claims(3, 5, 1), g.Next(claims[0]))...)
+	if _, err := Directory(t.Context(), fs, g.Verifier, nil); err != nil {
+		t.Fatal(err)
+	}
+	g.Commit(l, early)
+	if _, err := Directory(t.Context(), fs, g.Verifier, nil); !errors.Is(err, record.ErrBadSignature) {
+		t.Errorf("an update that was signed for the enrolment id: %v", err)
+	}
+}

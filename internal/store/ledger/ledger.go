@@ -43,9 +43,11 @@ var (
 type Ledger struct {
 	fs       disk.FS
 	registry record.Digest
-	log      *log
-	damage   error
-	current  atomic.Pointer[state]
+	// firstRoster is the digest of the one record that is in the genesis file and not in the ledger.
+	firstRoster record.Digest
+	log         *log
+	damage      error
+	current     atomic.Pointer[state]
 
 	// Readers take one lock, and only to read memory. A writer holds writing throughout, and the other two just while it
 	// changes the tree. Those two are apart so that a long Prove, with a writer behind it, does not hold up Newest.
@@ -86,6 +88,7 @@ func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
 		return nil, err
 	}
 	l := &Ledger{fs: fs, registry: v.ID(), log: log, damage: damage, headDamaged: damage != nil, tree: new(tree.Tree), rebuilding: true}
+	l.firstRoster = v.Genesis().Roster.Record.Digest()
 	l.current.Store(&state{replaced: make(chan struct{})})
 	if err := l.restore(k); err != nil {
 		return nil, errors.Join(err, log.file.Close())

@@ -89,7 +89,7 @@ func (l *Ledger) History(from record.Slot, limit int) ([]*record.Record, error) 
 		return nil, nil
 	}
 	var history []*record.Record
-	for at, digest := start.Place, start.Digest; len(history) < limit && !digest.IsZero() && digest != l.registry; {
+	for at, digest := start.Place, start.Digest; len(history) < limit && !digest.IsZero() && digest != l.firstRoster; {
 		r, back, err := l.log.readRecord(at, digest)
 		if err != nil {
 			return nil, err

@@ -43,7 +43,7 @@ func (l *Ledger) Prepare(records []*record.Record) (*Update, error) {
 		if i > 0 && slots[i-1].Name == slots[i].Name {
 			prev = entries[i-1]
 		} else {
-			prev = newestIn(l.tree, slots[i].Name, l.registry)
+			prev = newestIn(l.tree, slots[i].Name, l.firstRoster)
 		}
 		if r.Version <= prev.Slot.Version {
 			return nil, fmt.Errorf("%w: it has %s, version %d", ErrStale, r.Name, r.Version)
@@ -70,10 +70,10 @@ func nameOf(records []*record.Record) func(int) record.NameHash {
 }
 
 // newestIn is t.Get, but knows that the first roster is in the genesis file and not in the ledger.
-func newestIn(t *tree.Tree, name record.NameHash, registry record.Digest) tree.Entry {
+func newestIn(t *tree.Tree, name record.NameHash, firstRoster record.Digest) tree.Entry {
 	e := t.Get(name)
 	if e.Place == 0 && name == rosterName {
-		e.Leaf = cert.Leaf{Slot: record.Slot{Name: name, Version: 1}, Digest: registry}
+		e.Leaf = cert.Leaf{Slot: record.Slot{Name: name, Version: 1}, Digest: firstRoster}
 	}
 	return e
 }

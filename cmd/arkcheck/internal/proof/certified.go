@@ -3,7 +3,6 @@ package proof
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 )
 
@@ -131,7 +130,7 @@ func (g *Registry) checkpointed(r *reader, shard uint64, name Digest, decision [
 		return errors.New("the checkpoint is not certified for this shard")
 	}
 	if number == 0 {
-		if shard >= uint64(len(g.imported)) || g.imported[shard] != hex.EncodeToString(digest[:]) {
+		if shard >= uint64(len(g.imported)) || !bytes.Equal(g.imported[shard], digest[:]) {
 			return errors.New("checkpoint 0 is not the import")
 		}
 	} else if err := g.certificate(r, shard, leaf(nameHash("@checkpoint"), number, digest)); err != nil {

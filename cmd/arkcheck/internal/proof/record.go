@@ -9,7 +9,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 )
@@ -63,43 +62,6 @@ func (r *reader) one() {
 
 // since returns what has been read since rest was mark.
 func (r *reader) since(mark []byte) []byte { return mark[:len(mark)-len(r.rest)] }
-
-// A Registry is what a genesis file says.
-type Registry struct {
-	id       []byte
-	keys     []ed25519.PublicKey
-	shards   int
-	imported []string
-	signed   map[Digest]bool // signatures that passed
-}
-
-// NewRegistry reads a genesis file.
-func NewRegistry(genesis []byte) (*Registry, error) {
-	var file struct {
-		ID        string
-		Imported  []string
-		Operators []struct {
-			Key   string
-			Addrs []string
-		}
-	}
-	if err := json.Unmarshal(genesis, &file); err != nil {
-		return nil, err
-	}
-	id, err := hex.DecodeString(file.ID)
-	g := &Registry{id: id, imported: file.Imported, signed: map[Digest]bool{}}
-	for _, o := range file.Operators {
-		key, _ := hex.DecodeString(o.Key)
-		if len(key) != ed25519.PublicKeySize {
-			return nil, fmt.Errorf("bad operator key %q", o.Key)
-		}
-		g.keys, g.shards = append(g.keys, key), len(o.Addrs)
-	}
-	if err != nil || g.shards == 0 {
-		return nil, errors.New("not a genesis file")
-	}
-	return g, nil
-}
 
 func (g *Registry) verify(key []byte, purpose string, fields, signature []byte) bool {
 	message := bytes.Join([][]byte{[]byte(purpose), {0}, g.id, fields}, nil)

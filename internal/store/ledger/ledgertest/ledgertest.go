@@ -103,7 +103,7 @@ func (g *Registry) Import(fs disk.FS, names int) {
 	}
 	k, err := im.Finish()
 	g.Must(err)
-	g.Genesis().Imported = []record.Digest{k.Digest()}
+	g.Verifier = cert.NewVerifier(&roster.Genesis{Roster: g.Genesis().Roster, Imported: []record.Digest{k.Digest()}})
 }
 
 // Certify returns a certificate for k.

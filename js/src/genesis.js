@@ -1,0 +1,64 @@
+// Section 3 of docs/protocol.md: the genesis file.
+
+import { concat, encodeBytes, encodeInt, encodeList, hash, need, orInvalid, ProofError, tag, unhex, utf8 } from './codec.js';
+import { parseRecord, ROSTER } from './record.js';
+import { parseRoster, quorumOf } from './roster.js';
+
+const FORMAT = 'ark/genesis/1';
+
+const isText = (value) => typeof value === 'string' && value.isWellFormed();
+const isHex = (value) => isText(value) && /^[0-9a-f]{64}$/.test(value);
+const isListOf = (isItem) => (value) => Array.isArray(value) && value.every(isItem);
+
+const isObjectOf = (members) => (value) =>
+  Object.keys(value ?? {}).length === Object.keys(members).length && Object.entries(members).every(([name, is]) => is(value[name]));
+
+const isOperator = isObjectOf({ name: isText, country: isText, key: isHex, offline_key: isHex, addrs: isListOf(isText) });
+
+const isGenesis = isObjectOf({
+  format: isText,
+  id: isHex,
+  label: isText,
+  operators: isListOf(isOperator),
+  imported: isListOf(isHex),
+  mirrors: isListOf(isText),
+});
+
+// Outside its strings, JSON has one colon for each member.
+const countMembers = (json) => json.replace(/"(?:[^"\\]|\\.)*"/g, '').split(':').length - 1;
+
+function parseJSON(text) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    throw new ProofError('invalid', 'this is not a genesis file');
+  }
+}
+
+const encodeText = (text) => encodeBytes(utf8(text));
+
+const encodeKey = (digits) => concat(encodeInt(1), unhex(digits));
+
+function firstRecord({ label, operators }) {
+  const operator = (o) => concat(encodeText(o.name), encodeText(o.country), encodeKey(o.key), encodeList(o.addrs, encodeText));
+  const data = concat(encodeText(label), encodeList(operators, operator));
+  const owner = concat(encodeInt(quorumOf(operators.length)), encodeList(operators, (o) => encodeKey(o.offline_key)));
+  return parseRecord(concat(encodeInt(1), encodeText(ROSTER), encodeInt(1), owner, encodeBytes(data), encodeInt(0)));
+}
+
+/** Reads the text of a genesis file, and checks it against its own id. */
+export function parseGenesis(text) {
+  const file = parseJSON(text);
+  const format = isText(file?.format) ? file.format : FORMAT;
+  need(format === FORMAT, `the genesis file's format, ${format}, is not known to this version of the software`, 'unsupported');
+  need(isGenesis(file), 'a member of the genesis file is unknown, missing or of the wrong kind');
+  // JSON.parse keeps the last of two members with one name, where another parser might keep the first.
+  need(countMembers(text) === countMembers(JSON.stringify(file)), 'a member of the genesis file is repeated');
+
+  const roster = parseRoster(orInvalid(() => firstRecord(file)));
+  const idWith = (imported) => hash(tag(FORMAT), unhex(roster.record.digest), encodeList(imported, unhex), encodeList(file.mirrors, encodeText));
+  const { id, imported } = file;
+  need(imported.length === 0 || imported.length === roster.shards, 'the genesis file must list one imported checkpoint for each shard, or none');
+  need(id === idWith(imported), 'the genesis file does not match its id; it has been edited');
+  return { id, enrolmentID: idWith([]), roster, imported };
+}
