@@ -3,6 +3,7 @@ package record
 import (
 	"crypto/rand"
 	"encoding/hex"
+	"fmt"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -15,8 +16,23 @@ var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 // A Signature is an Ed25519 signature.
 type Signature [64]byte
 
-// A PrivateKey is an Ed25519 key of an owner or an operator.
-type PrivateKey struct{ key ed25519.PrivateKey }
+// A PrivateKey is an Ed25519 key of an owner or an operator. Only Seed gives out its secret: printing, logging and
+// encoding do not. The zero PrivateKey is nobody's, and can own nothing.
+type PrivateKey struct {
+	// secret is a function because reflection cannot see into one. Package fmt calls no method of a value that is in an
+	// unexported field, and for some verbs it follows pointers.
+	secret func() ed25519.PrivateKey
+}
+
+func (k PrivateKey) key() ed25519.PrivateKey {
+	if k.secret == nil {
+		return make(ed25519.PrivateKey, ed25519.PrivateKeySize)
+	}
+	return k.secret()
+}
+
+// Format names the key by its public half, whatever the verb.
+func (k PrivateKey) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "private key of %v", k.Public()) }
 
 // GenerateKey makes a new key.
 func GenerateKey() PrivateKey {
@@ -26,16 +42,19 @@ func GenerateKey() PrivateKey {
 }
 
 // KeyFromSeed derives a key from the secret that Seed returns.
-func KeyFromSeed(seed [32]byte) PrivateKey { return PrivateKey{ed25519.NewKeyFromSeed(seed[:])} }
+func KeyFromSeed(seed [32]byte) PrivateKey {
+	key := ed25519.NewKeyFromSeed(seed[:])
+	return PrivateKey{func() ed25519.PrivateKey { return key }}
+}
 
 // Seed returns the secret.
-func (k PrivateKey) Seed() [32]byte { return [32]byte(k.key) }
+func (k PrivateKey) Seed() [32]byte { return [32]byte(k.key()) }
 
 // Public returns the public half.
-func (k PrivateKey) Public() PublicKey { return PublicKey(k.key[32:]) }
+func (k PrivateKey) Public() PublicKey { return PublicKey(k.key()[32:]) }
 
 // Sign signs a message that starts as Tagged says.
-func (k PrivateKey) Sign(message []byte) Signature { return Signature(ed25519.Sign(k.key, message)) }
+func (k PrivateKey) Sign(message []byte) Signature { return Signature(ed25519.Sign(k.key(), message)) }
 
 // A PublicKey is an Ed25519 public key.
 type PublicKey [32]byte
