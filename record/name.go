@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"golang.org/x/net/idna"
+	"golang.org/x/text/secure/precis"
 
 	"github.com/ark-registry/ark/internal/codec"
 )
@@ -80,14 +81,25 @@ func nameProblem(name string) string {
 	return ""
 }
 
+// isALabel applies IDNA2008's rules for registration. Package idna follows UTS #46, which also lets in the symbols and
+// punctuation that IDNA2003 allowed, emoji among them. The identifier class of PRECIS (RFC 8264) takes its letters,
+// exceptions and contextual rules from IDNA2008 (RFC 5892), and lacks only the rule on ignorable blocks.
 func isALabel(label string) bool {
-	unicode, err := idna.Registration.ToUnicode(label)
-	if err != nil || unicode == label {
+	text, err := idna.Registration.ToUnicode(label)
+	if err != nil || text == label || strings.ContainsFunc(text, inIgnorableBlock) {
 		return false
 	}
-	again, err := idna.Registration.ToASCII(unicode)
+	if _, err := identifiers.String(text); err != nil {
+		return false
+	}
+	again, err := idna.Registration.ToASCII(text)
 	return err == nil && again == label
 }
+
+var identifiers = precis.NewIdentifier()
+
+// inIgnorableBlock reports whether r is among the marks for symbols, or for music (RFC 5892, section 2.4).
+func inIgnorableBlock(r rune) bool { return 0x20d0 <= r && r <= 0x20ff || 0x1d100 <= r && r <= 0x1d24f }
 
 // A NameHash stands for a name in votes, trees and questions.
 type NameHash [32]byte

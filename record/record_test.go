@@ -27,6 +27,9 @@ func TestCanonical(t *testing.T) {
 		"Bücher": "xn--bcher-kva.ark", "xn--bcher-kva.ark": "xn--bcher-kva.ark", "faß": "xn--fa-hia.ark",
 		"": "", ".ark": "", "a.b": "", "a b": "", "-a": "", "a_b": "", "ab--c": "", "xn--a": "", "xn--abc-": "", "@checkpoint": "",
 		strings.Repeat("a", 64): "",
+		// UTS #46 allows these, and IDNA2008 does not: symbols, an ignorable mark, old Hangul, and signs out of their context.
+		"😀": "", "xn--e28h.ark": "", "☃": "", "a€": "", "a\u20d0": "", "\u1100": "", "ب\u0640ب": "", "a·b": "", "a・b": "",
+		"col·legi": "xn--collegi-xma.ark", "〇": "xn--w6j.ark",
 	} {
 		got, err := Canonical(typed)
 		if want == "" && !errors.Is(err, ErrBadName) || want != "" && (err != nil || got != want) {
