@@ -33,7 +33,12 @@ const (
 	Proposal                // the coordinator's suggestion, from round 2 on
 )
 
-func (k Kind) String() string { return [...]string{"vote", "endorsement", "proposal"}[k] }
+func (k Kind) String() string {
+	if k > Proposal {
+		return fmt.Sprintf("kind %d", uint8(k))
+	}
+	return [...]string{"vote", "endorsement", "proposal"}[k]
+}
 
 // An Entry is one thing said about one slot. A vote for the zero digest is a nil vote.
 type Entry struct {
@@ -190,7 +195,10 @@ func (s *Signed) InBatch() bool { return s.holds(s.leaf()) }
 
 // Header checks an operator's signature on a batch. Headers that passed are remembered, so each costs one verification.
 func (v *Verifier) Header(h *Header) error {
-	if h.Seat >= len(h.Incarnations) || len(h.Incarnations) != int(v.Size()) {
+	if err := h.complete(); err != nil {
+		return err
+	}
+	if len(h.Incarnations) != int(v.Size()) {
 		return fmt.Errorf("%w: a header must list %d incarnations", ErrInvalid, v.Size())
 	}
 	if err := v.signature(h.Roster, h.Seat, h.Message(v.ID()), &h.Signature); err != nil {
@@ -202,11 +210,18 @@ func (v *Verifier) Header(h *Header) error {
 	return nil
 }
 
-// Retired reports whether the key that signed a verified header has since left the roster.
-func (v *Verifier) Retired(h *Header) bool { return v.Key(h) != v.Roster().Operators[h.Seat].Key }
+// Retired reports whether the key that signed a verified header has since left the roster. It is also true of a
+// header whose roster or seat is not known, so that such a header is never counted.
+func (v *Verifier) Retired(h *Header) bool {
+	key := v.Key(h)
+	return key == record.PublicKey{} || key != v.Roster().Operators[h.Seat].Key
+}
 
 // Batch checks that the header is signed and covers exactly these entries.
 func (v *Verifier) Batch(b *Batch) error {
+	if err := b.Header.complete(); err != nil {
+		return err
+	}
 	if b.build.Do(b.buildTree); len(b.Entries) != b.Header.Count || b.tree.Root() != b.Header.Root {
 		return fmt.Errorf("%w: the entries do not match the header", ErrInvalid)
 	}
@@ -215,6 +230,9 @@ func (v *Verifier) Batch(b *Batch) error {
 
 // Signed checks that the operator really said the entry.
 func (v *Verifier) Signed(s *Signed) error {
+	if err := s.Header.complete(); err != nil {
+		return err
+	}
 	if !s.InBatch() {
 		return fmt.Errorf("%w: the entry is not in the batch", ErrInvalid)
 	}

@@ -72,7 +72,7 @@ func (k *CertifiedCheckpoint) Code(c *codec.Codec) {
 // Checkpoint checks that k is a certified checkpoint of shard.
 func (v *Verifier) Checkpoint(k *CertifiedCheckpoint, shard int) error {
 	switch {
-	case k == nil || k.Shard != shard || shard >= v.Shards():
+	case k == nil || k.Shard != shard || uint(shard) >= uint(v.Shards()):
 		return fmt.Errorf("%w: no checkpoint of shard %d", ErrInvalid, shard)
 	case k.Number > 0:
 		return v.certificate(k.Certificate, shard, k.Slot(), k.Digest())
@@ -174,13 +174,16 @@ func (r *Certified) Code(c *codec.Codec) {
 }
 
 // MarshalBinary returns the encoding.
-func (r *Certified) MarshalBinary() ([]byte, error) { return codec.Append(nil, r), nil }
+func (r *Certified) MarshalBinary() ([]byte, error) { return codec.AppendChecked(nil, r) }
 
 // UnmarshalBinary decodes data, and keeps it. It verifies nothing.
 func (r *Certified) UnmarshalBinary(data []byte) error { return codec.Decode(data, r) }
 
 // Certified checks that the record is authentic. That does not show it to be the newest: see Answer.
 func (v *Verifier) Certified(r *Certified) error {
+	if err := r.complete(); err != nil {
+		return err
+	}
 	newest := r.Record
 	for _, next := range r.Later {
 		if err := next.Follows(newest); err != nil {

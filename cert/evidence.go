@@ -32,13 +32,16 @@ func (e *Evidence) Code(c *codec.Codec) {
 }
 
 // MarshalBinary returns the encoding.
-func (e *Evidence) MarshalBinary() ([]byte, error) { return codec.Append(nil, e), nil }
+func (e *Evidence) MarshalBinary() ([]byte, error) { return codec.AppendChecked(nil, e) }
 
 // UnmarshalBinary decodes data, and keeps it. It verifies nothing.
 func (e *Evidence) UnmarshalBinary(data []byte) error { return codec.Decode(data, e) }
 
 // String says what the operator did.
 func (e *Evidence) String() string {
+	if e.complete() != nil {
+		return "incomplete evidence"
+	}
 	if e.Entries {
 		return fmt.Sprintf("operator %d signed two %vs for slot %v in round %d", e.Seat(), e.A.Kind, e.A.Slot, e.A.Round)
 	}
@@ -47,6 +50,9 @@ func (e *Evidence) String() string {
 
 // Evidence checks that e proves a lie.
 func (v *Verifier) Evidence(e *Evidence) error {
+	if err := e.complete(); err != nil {
+		return err
+	}
 	for _, s := range []*Signed{&e.A, &e.B} {
 		if e.Entries && !s.InBatch() {
 			return fmt.Errorf("%w: the entry is not in the batch", ErrInvalid)

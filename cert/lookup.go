@@ -179,7 +179,7 @@ func (a *Answer) Code(c *codec.Codec) {
 }
 
 // MarshalBinary returns the encoding.
-func (a *Answer) MarshalBinary() ([]byte, error) { return codec.Append(nil, a), nil }
+func (a *Answer) MarshalBinary() ([]byte, error) { return codec.AppendChecked(nil, a) }
 
 // UnmarshalBinary decodes data, and keeps it. It verifies nothing.
 func (a *Answer) UnmarshalBinary(data []byte) error { return codec.Decode(data, a) }
@@ -206,8 +206,8 @@ type Reading struct {
 
 // Answer checks what the items of an answer share. Each must then pass Fresh, or at least Authentic.
 func (v *Verifier) Answer(ask *Ask, a *Answer) (Reading, error) {
-	if a.Checkpoint == nil {
-		return Reading{}, fmt.Errorf("%w: no checkpoint", ErrInvalid)
+	if err := a.complete(ask); err != nil {
+		return Reading{}, err
 	}
 	if err := v.Checkpoint(a.Checkpoint, a.Checkpoint.Shard); err != nil {
 		return Reading{}, err
@@ -230,7 +230,10 @@ func (v *Verifier) Answer(ask *Ask, a *Answer) (Reading, error) {
 
 // Authentic checks that the item's record is certified, or that the name was absent at the checkpoint.
 func (r Reading) Authentic(it *Item) error {
-	if it.Position < 0 || it.Position >= len(r.ask.Names) {
+	if err := r.complete(it); err != nil {
+		return err
+	}
+	if it.Position >= len(r.ask.Names) {
 		return fmt.Errorf("%w: no name was asked at position %d", ErrInvalid, it.Position)
 	}
 	name, checkpoint := r.ask.Names[it.Position], r.answer.Checkpoint

@@ -61,6 +61,9 @@ func Assemble(size roster.Size, candidates roster.Set, headers *[roster.MaxSeats
 
 // Quorum checks that exactly a quorum of one shard's operators said q's entry.
 func (v *Verifier) Quorum(q *Quorum, shard int) error {
+	if err := q.complete(); err != nil {
+		return err
+	}
 	if len(q.Members) != v.Size().Quorum() || q.Digest.IsZero() {
 		return fmt.Errorf("%w: needs %d operators and a record, has %d", ErrInvalid, v.Size().Quorum(), len(q.Members))
 	}

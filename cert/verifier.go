@@ -88,8 +88,14 @@ func (v *Verifier) RosterAt(version uint64) *roster.Roster {
 	return nil
 }
 
-// Key returns the key that signed a verified header.
-func (v *Verifier) Key(h *Header) record.PublicKey { return v.RosterAt(h.Roster).Operators[h.Seat].Key }
+// Key returns the key that signed a verified header, or the zero key if its roster or seat is not known.
+func (v *Verifier) Key(h *Header) record.PublicKey {
+	r := v.RosterAt(h.Roster)
+	if r == nil || uint(h.Seat) >= uint(r.Size()) {
+		return record.PublicKey{}
+	}
+	return r.Operators[h.Seat].Key
+}
 
 // Changes returns the certified roster records after the given version, oldest first.
 func (v *Verifier) Changes(after uint64) (changes []*Certified) {
@@ -104,9 +110,15 @@ func (v *Verifier) Changes(after uint64) (changes []*Certified) {
 // Follow moves on through certified changes to the roster, oldest first, skipping those already known.
 func (v *Verifier) Follow(changes ...*Certified) error {
 	for _, change := range changes {
+		if err := change.complete(); err != nil {
+			return err
+		}
 		chain := v.chain.Load()
 		current := (*chain)[len(*chain)-1].roster
-		if change.Record.Version <= current.Version() {
+		if version := change.Record.Version; version <= current.Version() {
+			if change.Record.Digest() != v.RosterAt(version).Record.Digest() {
+				return fmt.Errorf("%w: roster %d is not the one already known", ErrInvalid, version)
+			}
 			continue
 		}
 		next, err := current.Successor(change.Record)
@@ -132,7 +144,7 @@ func (v *Verifier) signature(version uint64, seat int, message []byte, sig *reco
 	if version > uint64(len(chain)) {
 		return fmt.Errorf("%w: version %d", ErrUnknownRoster, version)
 	}
-	if version == 0 || seat < 0 || seat >= int(v.Size()) {
+	if version == 0 || uint(seat) >= uint(v.Size()) {
 		return fmt.Errorf("%w: roster %d has no seat %d", ErrInvalid, version, seat)
 	}
 	id := sha256.Sum256(append(message, sig[:]...))

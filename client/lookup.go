@@ -125,7 +125,19 @@ func (s *server) peek(ctx context.Context, name string, ask *cert.Ask) (*Result,
 }
 
 // History returns every version of a name, oldest first, up to a fresh one. It is empty if the name was never claimed.
+// It checks the owner's signature on each, and the error for one that is bad wraps cert.ErrInvalid.
 func (c *Client) History(ctx context.Context, name string) ([]*record.Record, error) {
+	records, err := c.history(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.verifier.History(records); err != nil {
+		return nil, err
+	}
+	return records, nil
+}
+
+func (c *Client) history(ctx context.Context, name string) ([]*record.Record, error) {
 	result, err := c.Lookup(ctx, name)
 	if err != nil {
 		return nil, err

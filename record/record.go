@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/ark-registry/ark/internal/codec"
 )
@@ -35,6 +36,7 @@ var (
 	ErrMalformed    = codec.ErrMalformed
 	ErrTooLarge     = errors.New("record too large")
 	ErrBadOwner     = errors.New("bad owner")
+	ErrEdited       = errors.New("the record did not come from Sign, With or Parse, or has been modified since")
 	ErrWrongParent  = errors.New("record does not follow the name's previous version")
 	ErrBadSignature = errors.New("not signed by the owner, for this registry")
 )
@@ -166,7 +168,8 @@ func (s *Share) Code(c *codec.Codec) {
 	c.Fixed(s.Signature[:])
 }
 
-// A Record is a well-formed, signed version of a name. It comes from Sign, With or Parse, and must not be modified.
+// A Record is a well-formed, signed version of a name. It comes from Sign, With or Parse, and must not be modified:
+// one that has been no longer verifies.
 type Record struct {
 	Content
 	Shares []Share
@@ -205,6 +208,23 @@ func (r *Record) parse(raw []byte) error {
 	r.raw, r.digest, r.name = raw, Sum(raw), HashName(r.Name)
 	return r.check()
 }
+
+// Intact checks that r's fields still say what its digest covers. Certificates are about the digest, so without this check
+// a record that a program had edited would pass for certified.
+func (r *Record) Intact() error {
+	if r == nil {
+		return ErrEdited
+	}
+	scratch := scratches.Get().(*[]byte)
+	defer scratches.Put(scratch)
+	*scratch = codec.Append((*scratch)[:0], codec.Func(r.layout))
+	if Sum(*scratch) != r.digest || r.Version == 1 && !r.Prev.IsZero() {
+		return ErrEdited
+	}
+	return nil
+}
+
+var scratches = sync.Pool{New: func() any { return new([]byte) }}
 
 // SlotOf reads only the slot of an encoded record, which is much quicker than Parse. It is for records that are known to
 // be certified.
@@ -252,7 +272,8 @@ func (r *Record) Digest() Digest { return r.digest }
 // Slot returns the slot that the record competes for.
 func (r *Record) Slot() Slot { return Slot{r.name, r.Version} }
 
-// Next starts the version after r, with the same owner and data.
+// Next starts the version after r, with copies of the same owner and data.
 func (r *Record) Next() Content {
-	return Content{Name: r.Name, Version: r.Version + 1, Prev: r.digest, Owner: r.Owner, Data: r.Data}
+	owner := Owner{r.Owner.Threshold, slices.Clone(r.Owner.Keys)}
+	return Content{Name: r.Name, Version: r.Version + 1, Prev: r.digest, Owner: owner, Data: slices.Clone(r.Data)}
 }

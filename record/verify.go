@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"crypto/rand"
 	"fmt"
 
@@ -16,9 +15,20 @@ func (r *Record) Follows(prev *Record) error {
 	return ErrWrongParent
 }
 
+// intact checks a record, and the one before it if there is one.
+func intact(r, prev *Record) error {
+	if err := r.Intact(); err != nil || prev == nil {
+		return err
+	}
+	return prev.Intact()
+}
+
 // signer checks all but the signatures themselves, and returns the owner that they must be from.
 func (r *Record) signer(prev *Record) (Owner, error) {
-	if err := cmp.Or(r.Follows(prev), r.checkNewName()); err != nil {
+	if err := intact(r, prev); err != nil {
+		return Owner{}, err
+	}
+	if err := r.Follows(prev); err != nil {
 		return Owner{}, err
 	}
 	signer := r.Signer(prev)
@@ -28,8 +38,17 @@ func (r *Record) signer(prev *Record) (Owner, error) {
 	return signer, nil
 }
 
-// Verify checks that r follows prev (nil for version 1) and is signed by the right owner.
+// Verify checks that r may be certified: it is Authorised and, if it is a first claim, its name may be registered.
 func (r *Record) Verify(registry Digest, prev *Record) error {
+	if err := r.Authorised(registry, prev); err != nil {
+		return err
+	}
+	return r.checkNewName()
+}
+
+// Authorised checks that r follows prev (nil for version 1) and is signed by the right owner. It is for records that are
+// already certified, whose names may be newer than this program's tables of Unicode.
+func (r *Record) Authorised(registry Digest, prev *Record) error {
 	signer, err := r.signer(prev)
 	if err != nil {
 		return err
@@ -52,6 +71,7 @@ func VerifyAll(registry Digest, records, prevs []*Record) []error {
 		if signer, errs[i] = r.signer(prevs[i]); errs[i] != nil {
 			continue
 		}
+		errs[i] = r.checkNewName()
 		message := r.Message(registry)
 		for j := range r.Shares {
 			batch.AddWithOptions(signer.Keys[r.Shares[j].Key][:], message, r.Shares[j].Signature[:], zip215)

@@ -75,7 +75,7 @@ func (a *app) rememberRoster(v *cert.Verifier) {
 	if known, err := a.verifier(); err == nil && known.Roster().Version() >= v.Roster().Version() {
 		return
 	}
-	if err := files.Replace(a.registryPath(v, "rosters"), encodeProofs(v, ""), 0o644); err != nil {
+	if err := writeProofs(v, a.registryPath(v, "rosters"), cert.File{}); err != nil {
 		a.notef("warning: cannot remember roster %d: %v", v.Roster().Version(), err)
 	}
 }

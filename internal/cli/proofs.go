@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"bytes"
-	"encoding"
-	"encoding/pem"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 
@@ -12,134 +10,125 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/record"
 )
 
-// A proof file is PEM. It starts with the changes to the roster, so that the genesis file is all that its reader needs.
-const (
-	blockPrefix      = "ARK "
-	rosterBlock      = blockPrefix + "ROSTER"
-	certificateBlock = blockPrefix + "CERTIFICATE"
-	evidenceBlock    = blockPrefix + "EVIDENCE"
-)
-
-func encodeProofs(v *cert.Verifier, kind string, values ...encoding.BinaryMarshaler) []byte {
-	var text bytes.Buffer
-	add := func(kind string, value encoding.BinaryMarshaler) {
-		data, _ := value.MarshalBinary() // cannot fail for the types of package cert
-		pem.Encode(&text, &pem.Block{Type: kind, Bytes: data})
-	}
-	for _, change := range v.Changes(0) {
-		add(rosterBlock, change)
-	}
-	for _, value := range values {
-		add(kind, value)
-	}
-	return text.Bytes()
-}
-
-// writeProofs writes a proof file. It may replace an earlier one, but nothing else: a slip must not cost a key.
-func writeProofs(path string, text []byte) error {
+// writeProofs writes a file of certificates or evidence, after all the changes to the roster that v knows. It may replace
+// an earlier such file, but nothing else: a slip must not cost a key.
+func writeProofs(v *cert.Verifier, path string, file cert.File) error {
 	if err := checkReplaceable(path); err != nil {
+		return err
+	}
+	file.Changes = v.Changes(0)
+	text, err := file.MarshalText()
+	if err != nil {
 		return err
 	}
 	return files.Replace(path, text, 0o644)
 }
 
+func writeCertificate(v *cert.Verifier, path string, certified *cert.Certified) error {
+	return writeProofs(v, path, cert.File{Certificates: []*cert.Certified{certified}})
+}
+
 func checkReplaceable(path string) error {
-	old, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
+	_, err := parseProofs(path)
+	switch {
+	case err == nil || errors.Is(err, os.ErrNotExist):
 		return nil
+	case errors.Is(err, record.ErrUnsupported):
+		return err
 	}
-	if block, _ := pem.Decode(old); block == nil || !strings.HasPrefix(block.Type, blockPrefix) {
-		return fail(exitUsage, "%s exists and holds something else; choose another name", path)
-	}
-	return nil
+	return fail(exitUsage, "%s exists and is damaged or holds something else; move it, or choose another name", path)
 }
 
-// proofs are the verified contents of a proof file.
-type proofs struct {
-	certificates []*cert.Certified
-	evidence     []*cert.Evidence
-}
-
-// readProofs verifies all that is in a file, and moves v on through its changes to the roster.
-func readProofs(v *cert.Verifier, path string) (found proofs, err error) {
-	rest, err := os.ReadFile(path)
+func parseProofs(path string) (file cert.File, err error) {
+	text, err := os.ReadFile(path)
 	if err != nil {
-		return found, err
+		return file, err
 	}
-	for len(bytes.TrimSpace(rest)) > 0 {
-		var block *pem.Block
-		if block, rest = pem.Decode(rest); block == nil {
-			return found, fail(exitInvalid, "%s is damaged, or is neither a certificate nor evidence", path)
-		}
-		if err := found.add(v, block); errors.Is(err, cert.ErrRetired) {
-			return found, fail(exitRetired, "%s is in order, but was %w. Nobody guards such a key.\n"+
-				"For a certificate from today's operators, use \"ark lookup NAME --out FILE\".", path, cert.ErrRetired)
-		} else if err != nil {
-			return found, fail(exitInvalid, "%s is not valid in registry %.16s: %w", path, v.ID(), err)
-		}
+	err = file.UnmarshalText(text)
+	switch {
+	case errors.Is(err, record.ErrUnsupported):
+		return file, fail(exitError, "%s: %w.\nThe file has been left as it is. Upgrade ark to read it.", path, err)
+	case err != nil:
+		return file, fail(exitInvalid, "%s is damaged, or is neither a certificate nor evidence: %w", path, err)
 	}
-	return found, nil
+	return file, nil
 }
 
-func (p *proofs) add(v *cert.Verifier, block *pem.Block) error {
-	switch block.Type {
-	case rosterBlock, certificateBlock:
-		certified := new(cert.Certified)
-		if err := certified.UnmarshalBinary(block.Bytes); err != nil {
-			return err
+// readProofs verifies all that is in some files, as if they were one, and moves v on through their changes to the roster.
+func readProofs(v *cert.Verifier, paths ...string) (all cert.File, err error) {
+	for _, path := range paths {
+		file, err := parseProofs(path)
+		if err != nil {
+			return all, err
 		}
-		if block.Type == rosterBlock {
-			return v.Follow(certified)
-		}
-		p.certificates = append(p.certificates, certified)
-		return v.Certified(certified)
-	case evidenceBlock:
-		evidence := new(cert.Evidence)
-		if err := evidence.UnmarshalBinary(block.Bytes); err != nil {
-			return err
-		}
-		p.evidence = append(p.evidence, evidence)
-		return v.Evidence(evidence)
+		all.Changes = append(all.Changes, file.Changes...)
+		all.Certificates = append(all.Certificates, file.Certificates...)
+		all.Evidence = append(all.Evidence, file.Evidence...)
 	}
-	return errors.New("it holds neither a certificate nor evidence")
+	names := strings.Join(paths, " with ")
+	switch err := v.File(&all); {
+	case errors.Is(err, cert.ErrRetired):
+		return all, fail(exitRetired, "%s is in order, but was %w. Nobody guards such a key.\n"+
+			"For a certificate from today's operators, use \"ark lookup NAME --out FILE\".", names, cert.ErrRetired)
+	case errors.Is(err, cert.ErrRivals), errors.Is(err, record.ErrBadSignature):
+		return all, fail(exitInvalid, "%s %w.\n%s", names, err, brokenRegistry(v))
+	case err != nil:
+		return all, fail(exitInvalid, "%s is not valid in registry %.16s: %w", names, v.ID(), err)
+	}
+	return all, nil
+}
+
+// brokenRegistry says what it means when something that was certified turns out to be unlawful.
+func brokenRegistry(v *cert.Verifier) string {
+	return fmt.Sprintf("That cannot happen unless more than %d operators' keys, past or present, have lied, or the import at genesis was false.\n"+
+		"Believe none of it, keep what you hold, and tell the operators.", v.Size().Liars())
 }
 
 func (a *app) verifyCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "verify FILE",
-		Short: "Check a saved certificate or evidence, offline",
-		Long: `Check a saved certificate, or saved evidence, against the genesis file. It needs no network.
+		Use:   "verify FILE...",
+		Short: "Check saved certificates or evidence, offline",
+		Long: `Check saved certificates, or saved evidence, against the genesis file. It needs no network.
 
-A certificate proves that a record is the one record of its version. Whether the
-name has moved on since is for "ark lookup" to say.`,
-		Example: "  ark verify example.cert --genesis genesis.json",
-		Args:    cobra.ExactArgs(1),
-		RunE:    func(_ *cobra.Command, args []string) error { return a.verify(args[0]) },
+A certificate proves that a record is the one record of its version. It does NOT
+show who owns the name now: it stays valid after a transfer. Use "ark lookup" for that.
+
+The certificates are also checked against each other. Two for one version of a name are
+refused, and so is a record that its owner did not sign, if it is version 1 or the
+version before it is among them.`,
+		Example: "  ark verify example.cert --genesis genesis.json\n  ark verify mine.cert theirs.cert",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    func(_ *cobra.Command, args []string) error { return a.verify(args) },
 	}
 }
 
-func (a *app) verify(path string) error {
+const notCurrent = "A certificate does not show who owns the name now: it may have been changed, transferred or released since. Use \"ark lookup\" for that."
+
+func (a *app) verify(paths []string) error {
 	v, err := a.verifier()
 	if err != nil {
 		return err
 	}
-	found, err := readProofs(v, path)
+	found, err := readProofs(v, paths...)
 	if err != nil {
 		return err
 	}
-	if len(found.certificates)+len(found.evidence) == 0 {
-		return fail(exitInvalid, "%s holds neither a certificate nor evidence", path)
+	if len(found.Certificates)+len(found.Evidence) == 0 {
+		return fail(exitInvalid, "there is neither a certificate nor evidence in %s", strings.Join(paths, " or "))
 	}
 	a.rememberRoster(v)
 	result := struct {
 		Valid        bool              `json:"valid"`
 		Certificates []certificateView `json:"certificates,omitempty"`
 		Evidence     []evidenceView    `json:"evidence,omitempty"`
-	}{Valid: true, Evidence: viewEvidence(v, found.evidence)}
-	for _, certified := range found.certificates {
-		result.Certificates = append(result.Certificates, viewCertificate(v, certified, path))
+		Warning      string            `json:"warning,omitempty"`
+	}{Valid: true, Evidence: viewEvidence(v, found.Evidence)}
+	for _, certified := range found.Certificates {
+		result.Certificates = append(result.Certificates, viewCertificate(v, certified, ""))
+		result.Warning = notCurrent
 	}
 	a.report(result, func() {
 		for _, c := range result.Certificates {
@@ -148,6 +137,9 @@ func (a *app) verify(path string) error {
 		}
 		for _, e := range result.Evidence {
 			a.printf("Valid: %s", e)
+		}
+		if result.Warning != "" {
+			a.printf("%s", result.Warning)
 		}
 	})
 	return nil

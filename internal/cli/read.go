@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -33,7 +34,7 @@ lookup began. That a name has no owner is proven in the same way.`,
 					return err
 				}
 				if out != "" && result.Record != nil {
-					if err := writeProofs(out, encodeProofs(c.Verifier(), certificateBlock, result.Certified())); err != nil {
+					if err := writeCertificate(c.Verifier(), out, result.Certified()); err != nil {
 						return err
 					}
 				}
@@ -106,7 +107,7 @@ func (a *app) historyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "history NAME",
 		Short: "Show every version of a name",
-		Long:  "Show every version of a name, oldest first. The newest is proven fresh, and each links to the one before.",
+		Long:  "Show every version of a name, oldest first. The newest is proven fresh. Each links to the\none before, and its owner's signature is checked.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := a.name(args[0])
@@ -115,6 +116,9 @@ func (a *app) historyCommand() *cobra.Command {
 			}
 			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
 				records, err := c.History(ctx, name)
+				if errors.Is(err, record.ErrBadSignature) {
+					return fail(exitInvalid, "%w.\n%s", err, brokenRegistry(c.Verifier()))
+				}
 				if err != nil {
 					return fail(exitUnavailable, "cannot read the history of %s: %w\nSee \"ark status\".", name, err)
 				}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -201,7 +200,7 @@ two signed messages where the protocol allows one. With FILE, check saved eviden
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 1 {
-				return a.verify(args[0])
+				return a.verify(args)
 			}
 			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.evidence(ctx, c, out) })
 		},
@@ -216,11 +215,7 @@ func (a *app) evidence(ctx context.Context, c *client.Client, out string) error 
 		return fail(exitUnavailable, "cannot gather evidence: %w\nSee \"ark status\".", err)
 	}
 	if out != "" && len(cases) > 0 {
-		var values []encoding.BinaryMarshaler
-		for _, e := range cases {
-			values = append(values, e)
-		}
-		if err := writeProofs(out, encodeProofs(c.Verifier(), evidenceBlock, values...)); err != nil {
+		if err := writeProofs(c.Verifier(), out, cert.File{Evidence: cases}); err != nil {
 			return err
 		}
 	}

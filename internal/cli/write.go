@@ -259,7 +259,7 @@ func (w *writer) keep(result outcome, certified *cert.Certified) (path string, e
 		w.noteSeen(v, certified.Record)
 	}
 	path = w.path(fmt.Sprintf("%d.cert", certified.Record.Version))
-	return path, writeProofs(path, encodeProofs(w.client.Verifier(), certificateBlock, certified))
+	return path, writeCertificate(w.client.Verifier(), path, certified)
 }
 
 func (w *writer) forget() error {
@@ -274,7 +274,7 @@ func (w *writer) finish(result outcome, certified *cert.Certified) error {
 	v := w.client.Verifier()
 	path, err := w.keep(result, certified)
 	if err == nil && w.out != "" && result != lost {
-		path, err = w.out, writeProofs(w.out, encodeProofs(v, certificateBlock, certified))
+		path, err = w.out, writeCertificate(v, w.out, certified)
 	}
 	if err != nil {
 		return fmt.Errorf("the write was %s, but the certificate cannot be stored: %w\nMend that, and run the same command again", result, err)

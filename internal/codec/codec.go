@@ -25,13 +25,17 @@ type Codec struct {
 	err     error
 }
 
-// Append appends the encoding of v to buf. It is for values that are known to be within their limits.
+// Append appends the encoding of v to buf. It is for values that are known to be within their limits, and it panics if
+// v lacks a part that must be present.
 func Append(buf []byte, v Value) []byte {
-	buf, _ = AppendChecked(buf, v)
+	buf, err := AppendChecked(buf, v)
+	if err == errMissing {
+		panic(err)
+	}
 	return buf
 }
 
-// AppendChecked is Append, with an error if v exceeds a limit, so that Decode would refuse what was appended.
+// AppendChecked is Append, with an error if v lacks a part or exceeds a limit, so that Decode would refuse what was appended.
 func AppendChecked(buf []byte, v Value) ([]byte, error) {
 	c := Codec{buf: buf}
 	v.Code(&c)
@@ -79,6 +83,7 @@ func (c *Codec) Fail(err error) {
 }
 
 var (
+	errMissing = fmt.Errorf("%w: a part that must be present is nil", ErrMalformed)
 	errShort   = errors.New("cut short")
 	errInteger = errors.New("integer is out of range or not minimal")
 )
@@ -189,6 +194,9 @@ type pointer[T any] interface {
 func Pointer[T any, P pointer[T]](p *P, c *Codec) {
 	if c.reading {
 		*p = new(T)
+	} else if *p == nil {
+		c.err = errMissing
+		return
 	}
 	(*p).Code(c)
 }

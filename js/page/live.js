@@ -33,7 +33,7 @@ function say(id, tone, text) {
   Object.assign($(id), { className: tone, textContent: text });
 }
 
-const pem = (kind, base64) => `-----BEGIN ARK ${kind}-----\n${base64.replace(/.{1,64}/g, '$&\n')}-----END ARK ${kind}-----\n`;
+const pem = (kind, base64) => `-----BEGIN ARK ${kind} V1-----\n${base64.replace(/.{1,64}/g, '$&\n')}-----END ARK ${kind} V1-----\n`;
 
 function showEvidence({ verifier, changes }, cases, convictions) {
   let unfounded = 0;

@@ -1,0 +1,114 @@
+package cert
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"regexp"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/record"
+)
+
+// The types of the PEM blocks in a File. Each ends in the version of its layout.
+const (
+	rosterBlock      = "ARK ROSTER V1"
+	certificateBlock = "ARK CERTIFICATE V1"
+	evidenceBlock    = "ARK EVIDENCE V1"
+)
+
+// laterBlock matches the types of block that a later version may write.
+var laterBlock = regexp.MustCompile(`^ARK [A-Z]+ V[0-9]+$`)
+
+// A File holds certificates or evidence, to be checked offline. It starts with the changes to the roster, so that the
+// genesis file is all that its reader needs. It is stored as PEM.
+type File struct {
+	Changes      []*Certified
+	Certificates []*Certified
+	Evidence     []*Evidence
+}
+
+// MarshalText returns the file's text.
+func (f *File) MarshalText() ([]byte, error) {
+	var text bytes.Buffer
+	err := errors.Join(
+		writeBlocks(&text, rosterBlock, f.Changes),
+		writeBlocks(&text, certificateBlock, f.Certificates),
+		writeBlocks(&text, evidenceBlock, f.Evidence),
+	)
+	return text.Bytes(), err
+}
+
+func writeBlocks[T codec.Value](text *bytes.Buffer, kind string, values []T) error {
+	for _, value := range values {
+		data, err := codec.AppendChecked(nil, value)
+		if err != nil {
+			return err
+		}
+		pem.Encode(text, &pem.Block{Type: kind, Bytes: data})
+	}
+	return nil
+}
+
+// UnmarshalText reads a file, and verifies nothing. The error for a version that this program does not know wraps
+// record.ErrUnsupported.
+func (f *File) UnmarshalText(text []byte) error {
+	text = bytes.TrimSpace(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")))
+	var read File
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if err := read.add(block); err != nil {
+			return err
+		}
+	}
+	// Package pem passes over damaged blocks and stray text in silence, and a person might take those for verified.
+	again, _ := read.MarshalText() // what was decoded is complete
+	if !bytes.Equal(bytes.TrimSpace(again), text) {
+		return fmt.Errorf("%w: the file is damaged, or holds something besides certificates and evidence", record.ErrMalformed)
+	}
+	*f = read
+	return nil
+}
+
+func (f *File) add(block *pem.Block) error {
+	var value codec.Value
+	switch certified, evidence := new(Certified), new(Evidence); block.Type {
+	case rosterBlock:
+		f.Changes, value = append(f.Changes, certified), certified
+	case certificateBlock:
+		f.Certificates, value = append(f.Certificates, certified), certified
+	case evidenceBlock:
+		f.Evidence, value = append(f.Evidence, evidence), evidence
+	default:
+		if laterBlock.MatchString(block.Type) {
+			return fmt.Errorf("a block of type %q is %w", block.Type, record.ErrUnsupported)
+		}
+		return fmt.Errorf("%w: a block of type %q is neither a certificate nor evidence", record.ErrMalformed, block.Type)
+	}
+	return codec.Decode(block.Bytes, value)
+}
+
+// File follows the file's changes to the roster, and checks each certificate and each piece of evidence. It also checks
+// the certificates against each other: none may be another's rival, and a record must bear its owner's signature wherever
+// it is a first claim or the record before it is at hand. Like Certified, it does not show that any record is the newest.
+func (v *Verifier) File(f *File) error {
+	if err := v.Follow(f.Changes...); err != nil {
+		return err
+	}
+	var retired error // reported last, so that it vouches for all the rest
+	for _, c := range f.Certificates {
+		err := v.Certified(c)
+		if errors.Is(err, ErrRetired) {
+			retired = err
+		} else if err != nil {
+			return err
+		}
+	}
+	for _, e := range f.Evidence {
+		if err := v.Evidence(e); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(v.consistent(f.Certificates), retired)
+}
