@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"sync/atomic"
 
@@ -19,6 +20,8 @@ import (
 type dnsFlags struct {
 	dns.Config
 	key, anchor, admin string
+	tlsCert, tlsKey    string
+	clients            []string
 }
 
 func (a *app) dnsCommand() *cobra.Command {
@@ -29,8 +32,9 @@ func (a *app) dnsCommand() *cobra.Command {
 		Long: `Answer DNS queries for .ark, over UDP and TCP, from lookups that are proven fresh.
 
 The gateway signs its answers with a DNSSEC key of its own, and prints the trust anchor. Its users
-trust it in place of the proofs, so run your own. docs/dns.md shows how to point a resolver at it.`,
-		Example: "  ark dns --listen 127.0.0.1:5300\n  dig @127.0.0.1 -p 5300 example.ark",
+trust it in place of the proofs, so run your own. docs/dns.md shows how to point a resolver at it.
+With --upstream it needs none: make it the machine's only name server.`,
+		Example: "  ark dns --listen 127.0.0.1:5300\n  dig @127.0.0.1 -p 5300 example.ark\n  ark dns --listen 127.0.0.1:53 --upstream 9.9.9.9",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("timeout") {
@@ -46,11 +50,26 @@ trust it in place of the proofs, so run your own. docs/dns.md shows how to point
 	flags.DurationVar(&f.MaxTTL, "max-ttl", dns.DefaultMaxTTL, "the cap on every TTL")
 	flags.DurationVar(&f.CacheFor, "cache", 0, "use each proof again for this long; answers may then be that much out of date")
 	flags.IntVar(&f.CacheNames, "cache-names", dns.DefaultCacheNames, "how many names --cache may hold")
+	flags.StringSliceVar(&f.Upstream, "upstream", nil, "also follow delegations and CNAMEs, and pass other names to this `resolver`: an IP address, or the path of a resolv.conf")
+	flags.StringSliceVar(&f.clients, "clients", nil, "`networks` besides loopback that may use --upstream")
+	flags.StringVar(&f.TLSAddr, "dot", "", "`address` for DNS over TLS, such as :853")
+	flags.StringVar(&f.HTTPSAddr, "doh", "", "`address` for DNS over HTTPS, such as :443")
+	flags.StringVar(&f.tlsCert, "tls-cert", "", "the PEM `file` of the certificate for --dot and --doh")
+	flags.StringVar(&f.tlsKey, "tls-key", "", "the PEM `file` of its key")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	registerAdmin(cmd, &f.admin)
 	return cmd
 }
 
 func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error) {
+	if f.Clients, err = parseNetworks(f.clients); err != nil {
+		return err
+	}
+	if f.tlsCert != "" {
+		if f.Certificate, err = dns.LoadCertificate(f.tlsCert, f.tlsKey); err != nil {
+			return err
+		}
+	}
 	if f.key == "" {
 		f.key = a.registryPath(c.Verifier(), "dnssec.key")
 	}
@@ -81,4 +100,19 @@ func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 		s.tasks.Go(func() error { return dns.Serve(s.ctx, f.Config) })
 		return s.serveAdmin(f.admin, readyWhen(&listening, "starting"))
 	})
+}
+
+// parseNetworks reads prefixes and single addresses.
+func parseNetworks(texts []string) (networks []netip.Prefix, err error) {
+	for _, text := range texts {
+		network, err := netip.ParsePrefix(text)
+		if addr, notOne := netip.ParseAddr(text); notOne == nil {
+			network, err = addr.Prefix(addr.BitLen())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%q is neither an IP address nor a network like 192.168.0.0/16", text)
+		}
+		networks = append(networks, network)
+	}
+	return networks, nil
 }

@@ -59,6 +59,7 @@ func (s *server) answer(q *query) (done bool) {
 	}
 	records := s.parse(q.holding)
 	if cut := records.Cut(q.name); cut != "" && (cut != q.name || q.qtype != dns.TypeDS) {
+		q.unfinished = true
 		if len(q.passed) == 0 {
 			s.refer(q, records, cut)
 		}
@@ -100,7 +101,8 @@ func (s *server) answerFrom(q *query, records zone.Records, source string) (done
 		return true
 	}
 	q.name, q.passed = alias.Target, append(q.passed, q.name)
-	return !zone.Within(q.name, zone.Apex) || len(q.passed) == maxCNAMEs || slices.Contains(q.passed, q.name)
+	q.unfinished = !zone.Within(q.name, zone.Apex) || len(q.passed) == maxCNAMEs || slices.Contains(q.passed, q.name)
+	return q.unfinished
 }
 
 // noSuchName denies missing, whose parent exists in records and has no wildcard, and so all that is under it.

@@ -18,7 +18,7 @@ func BenchmarkQuery(b *testing.B) {
 					if name == "absent%d.ark." {
 						asked = fmt.Sprintf(name, i)
 					}
-					q := &query{packet: must(request(asked, dns.TypeA).SetEdns0(maxUDP, do).Pack())}
+					q := &query{from: local, packet: must(request(asked, dns.TypeA).SetEdns0(maxUDP, do).Pack())}
 					for !s.advance(q) {
 						<-s.work
 					}

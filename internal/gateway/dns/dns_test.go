@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +21,8 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
 )
+
+const patience = 20 * time.Second
 
 const sha256Hex = "2BB183AF5F22588179A53B0A98631FAD1A292118D1F0E4B1C0F5A9E3B7D6C5A4"
 
@@ -82,6 +85,8 @@ func (f *fake) LookupAsync(name string, _ time.Time, done func(*client.Result, e
 	done(result, nil)
 }
 
+var local = origin{overUDP, netip.IPv6Loopback()}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
@@ -114,7 +119,7 @@ func request(name string, qtype uint16) *dns.Msg { return new(dns.Msg).SetQuesti
 
 func exchange(t *testing.T, network, addr string, m *dns.Msg) *dns.Msg {
 	t.Helper()
-	reply, _, err := (&dns.Client{Net: network, Timeout: 20 * time.Second}).Exchange(m, addr)
+	reply, _, err := (&dns.Client{Net: network, Timeout: patience}).Exchange(m, addr)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -332,7 +337,7 @@ func TestOverloadIsRefusedAtOnce(t *testing.T) {
 	packet := must(request("other.ark.", dns.TypeA).SetEdns0(1232, false).Pack())
 	var replies []string
 	for range maxPending + 1 {
-		s.accept(packet, false, func(reply []byte) {
+		s.accept(packet, local, func(reply []byte) {
 			var m dns.Msg
 			m.Unpack(reply)
 			replies = append(replies, summary(&m))
@@ -360,7 +365,7 @@ func FuzzQuery(f *testing.F) {
 			return
 		}
 		replies := make(chan []byte, 1)
-		s.accept(packet, false, func(reply []byte) { replies <- reply })
+		s.accept(packet, local, func(reply []byte) { replies <- reply })
 		var m dns.Msg
 		reply := <-replies
 		if err := m.Unpack(reply); err != nil || len(reply) > maxUDP || !m.Response || m.Id != binary.BigEndian.Uint16(packet) {

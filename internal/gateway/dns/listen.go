@@ -25,6 +25,9 @@ const (
 	udpSenders = 4
 )
 
+// connectionLimits apply to TCP, TLS and HTTPS, each by itself.
+var connectionLimits = admit.Limits{Connections: 1024, ConnectionsPerSource: 128, Requests: 100_000}
+
 // listen opens one port for both protocols. A port that was free for TCP may be taken for UDP, so port 0 takes some tries.
 func listen(addr string) (udp *net.UDPConn, tcp net.Listener, err error) {
 	for range 10 {
@@ -58,7 +61,8 @@ func (s *server) serveUDP(ctx context.Context, conn *net.UDPConn) {
 	for turn := 0; ctx.Err() == nil; turn++ {
 		sender := senders[turn%len(senders)]
 		if n, session, err := dns.ReadFromSessionUDP(conn, buf); err == nil && isQuery(buf[:n]) {
-			s.accept(bytes.Clone(buf[:n]), false, func(reply []byte) { dns.WriteToSessionUDP(sender, reply, session) })
+			from := origin{overUDP, session.RemoteAddr().(*net.UDPAddr).AddrPort().Addr().Unmap().WithZone("")}
+			s.accept(bytes.Clone(buf[:n]), from, func(reply []byte) { dns.WriteToSessionUDP(sender, reply, session) })
 		}
 	}
 }
@@ -77,13 +81,13 @@ func duplicate(conn *net.UDPConn) (*net.UDPConn, error) {
 }
 
 func (s *server) serveTCP(ctx context.Context, listener net.Listener) {
-	gate := admit.NewGate(admit.Limits{Connections: 1024, ConnectionsPerSource: 128, Requests: 100_000})
-	gate.Serve(ctx, listener, func(conn net.Conn, _ *admit.Source) { s.serveConn(ctx, conn) })
+	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn net.Conn, _ *admit.Source) { s.serveConn(ctx, conn, overTCP) })
 }
 
 // serveConn replies to pipelined queries in whatever order they finish (RFC 7766). A peer that stops reading holds up
 // only this goroutine.
-func (s *server) serveConn(ctx context.Context, conn net.Conn) {
+func (s *server) serveConn(ctx context.Context, conn net.Conn, over transport) {
+	from := origin{over, addrOf(conn.RemoteAddr().String())}
 	owed, replies := make(chan struct{}, maxPipelined-1), make(chan []byte, maxPipelined)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -96,7 +100,7 @@ func (s *server) serveConn(ctx context.Context, conn net.Conn) {
 			}
 			select {
 			case owed <- struct{}{}:
-				s.accept(packet, true, func(reply []byte) { replies <- reply })
+				s.accept(packet, from, func(reply []byte) { replies <- reply })
 			case <-ctx.Done():
 				return
 			}

@@ -2,6 +2,7 @@ package dns
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -16,21 +17,49 @@ const (
 	maxUDP = 1232
 	// maxQuery is far more than any honest query needs.
 	maxQuery = 4096
+	// paddingBlock is what encrypted replies are padded to a multiple of (RFC 8467).
+	paddingBlock = 468
 )
+
+// A transport is the way that a query came.
+type transport string
+
+const (
+	overUDP     transport = "udp"
+	overTCP     transport = "tcp"
+	overTLS     transport = "tls"
+	overHTTPS   transport = "https"
+	overNothing transport = "" // from the gateway's own resolver
+)
+
+// An origin is where a query came from. Over UDP, the address may be forged.
+type origin struct {
+	transport transport
+	addr      netip.Addr
+}
+
+// addrOf returns the IP address in "host:port", in the form that prefixes match.
+func addrOf(remote string) netip.Addr {
+	addr, _ := netip.ParseAddrPort(remote)
+	return addr.Addr().Unmap().WithZone("")
+}
 
 // A query is one request on its way to a reply. One goroutine has it at a time.
 type query struct {
 	packet   []byte
-	tcp      bool
+	from     origin
 	deadline time.Time
 	send     func(reply []byte) // called once, and does not block
 
 	reply  dns.Msg
 	opt    *dns.OPT // the reply's, if the request had one
 	room   int      // for the reply
-	name   string   // in lower case; it moves along a chain of CNAMEs
+	padded bool
+	name   string // in lower case; it moves along a chain of CNAMEs
 	qtype  uint16
 	passed []string // the CNAMEs followed
+	// unfinished is set when the rest of the answer lies with another server.
+	unfinished bool
 	// What the registry said last. If err is nil, that is proven.
 	holding holding
 	err     error
@@ -40,12 +69,12 @@ type query struct {
 func isQuery(packet []byte) bool { return len(packet) >= headerSize && packet[2]&0x80 == 0 }
 
 // open reads the request. If it returns false, the reply is already complete.
-func (q *query) open() bool {
+func (q *query) open(offerRecursion bool) bool {
 	var request dns.Msg
 	wellFormed := unpack(&request, q.packet)
 	q.packet, q.room = nil, dns.MinMsgSize
 	q.reply.SetReply(&request)
-	q.reply.Compress = true
+	q.reply.Compress, q.reply.RecursionAvailable = true, offerRecursion
 	if !wellFormed {
 		q.reply.Question, request.Extra = nil, nil
 	}
@@ -54,8 +83,14 @@ func (q *query) open() bool {
 		q.opt = &dns.OPT{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeOPT, Class: maxUDP}}
 		q.opt.SetDo(opt.Do())
 		q.room = min(max(int(opt.UDPSize()), dns.MinMsgSize), maxUDP)
+		for _, option := range opt.Option {
+			switch option.(type) {
+			case *dns.EDNS0_PADDING:
+				q.padded = q.from.transport == overTLS || q.from.transport == overHTTPS
+			}
+		}
 	}
-	if q.tcp {
+	if q.from.transport != overUDP {
 		q.room = dns.MaxMsgSize
 	}
 	switch {
@@ -96,14 +131,15 @@ func unpack(m *dns.Msg, packet []byte) bool {
 
 func (q *query) admit(question dns.Question) {
 	q.name, q.qtype = strings.ToLower(question.Name), question.Qtype
+	q.unfinished = !zone.Within(q.name, zone.Apex)
 	switch {
 	case q.qtype == dns.TypeOPT || q.qtype == dns.TypeTSIG:
 		q.reply.Rcode = dns.RcodeFormatError
-	case question.Qclass != dns.ClassINET || !zone.Within(q.name, zone.Apex):
+	case question.Qclass != dns.ClassINET || q.unfinished && !q.recursive():
 		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotAuthoritative, "this server answers for .ark only")
 	case q.qtype == dns.TypeAXFR || q.qtype == dns.TypeIXFR:
 		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotSupported, "use ark zone to export the zone")
-	case q.qtype == dns.TypeRRSIG:
+	case q.qtype == dns.TypeRRSIG && !q.unfinished:
 		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotSupported, "signatures come with the records: set the DO bit")
 	case q.qtype >= 128 && q.qtype < dns.TypeANY:
 		q.fail(dns.RcodeNotImplemented, dns.ExtendedErrorCodeNotSupported, "")
@@ -121,13 +157,16 @@ func (q *query) fail(rcode int, extended uint16, text string) {
 
 func (q *query) clear() { q.reply.Answer, q.reply.Ns, q.reply.Extra = nil, nil, nil }
 
+// recursive reports whether the query both asks for recursion and may have it.
+func (q *query) recursive() bool { return q.reply.RecursionDesired && q.reply.RecursionAvailable }
+
 func (q *query) wantsDNSSEC() bool { return q.opt != nil && q.opt.Do() }
 
 // pack encodes the reply. Nothing in it is optional, glue included, so one that does not fit is sent empty and truncated.
 func (q *query) pack() []byte {
 	packet, err := q.packOnce()
 	switch {
-	case err != nil || q.tcp && len(packet) > q.room:
+	case err != nil || q.from.transport != overUDP && len(packet) > q.room:
 		q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "the answer does not fit in a message")
 	case len(packet) > q.room:
 		q.clear()
@@ -143,5 +182,12 @@ func (q *query) packOnce() ([]byte, error) {
 	if q.opt != nil {
 		q.reply.Extra = append(q.reply.Extra, q.opt)
 	}
+	packet, err := q.reply.Pack()
+	if err != nil || !q.padded || len(packet) > q.room-2*paddingBlock {
+		return packet, err
+	}
+	const optionHeader = 4
+	padding := make([]byte, paddingBlock-1-(len(packet)+optionHeader-1)%paddingBlock)
+	q.opt.Option = append(q.opt.Option, &dns.EDNS0_PADDING{Padding: padding})
 	return q.reply.Pack()
 }

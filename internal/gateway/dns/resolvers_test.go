@@ -17,7 +17,7 @@ const (
 )
 
 // An internet is a signed root that has .ark's real neighbours and, like the real one, denies .ark with an NSEC record.
-// Beside it run the servers of two owners who have delegated their names.
+// Beside it run the servers of owners who have delegated their names.
 type internet struct {
 	rootDS   *dns.DS
 	hints    string // the path of the root hints
@@ -39,19 +39,22 @@ func startInternet(t *testing.T) internet {
 		t.Fatalf("%s has no key", name)
 		return nil
 	}
-	root := "ns A " + rootHost + "\nexample.org. A 192.0.2.80\n"
+	root := "ns A " + rootHost + "\nexample.org. A 192.0.2.80\nback.example.org. CNAME other.ark.\nns.example.org. A " + ownersHost + "\n"
 	for _, neighbour := range []string{"aaa", "aramco", "archi", "army", "arpa"} {
 		root += neighbour + " NS ns\n"
 	}
 	dnstest.Knot(t, rootHost, "zone:\n"+serve(".", "on", root))
 	owned := "ns A " + ownersHost + "\nwww A 192.0.2.81\nback CNAME other.ark.\n"
-	dnstest.Knot(t, ownersHost, "zone:\n"+serve("signed.ark", "on", owned)+serve("sub.example.ark", "off", owned))
+	dnstest.Knot(t, ownersHost, "zone:\n"+serve("signed.ark", "on", owned)+serve("sub.example.ark", "off", owned)+serve("glueless.ark", "off", owned))
+	dnstest.AwaitZone(t, ownersHost+":53", "glueless.ark.")
 	dnstest.AwaitZone(t, ownersHost+":53", "sub.example.ark.")
 	delegation := "@ NS ns\nns A " + ownersHost + "\n" + ds(ownersHost, "signed.ark.").String()
 	return internet{
-		rootDS:   ds(rootHost, "."),
-		hints:    dnstest.File(t, "hints", ". 3600 NS ns.\nns. 3600 A "+rootHost+"\n"),
-		registry: &fake{more: map[string]string{"signed.ark": delegation}},
+		rootDS: ds(rootHost, "."),
+		hints:  dnstest.File(t, "hints", ". 3600 NS ns.\nns. 3600 A "+rootHost+"\n"),
+		registry: &fake{more: map[string]string{
+			"signed.ark": delegation, "far.ark": "into CNAME www.signed.ark.", "glueless.ark": "@ NS dead\n@ NS ns.example.org.\ndead A 192.0.2.99",
+		}},
 	}
 }
 

@@ -1,6 +1,7 @@
 // Package dns is a gateway from DNS to the registry. It answers for "ark." as an authoritative server does, from lookups
 // that it has verified itself, and signs the answers with a key of its own. Its users trust it in place of the proofs,
-// so it is for running on one's own machine or network. docs/dns.md tells how.
+// so it is for running on one's own machine or network. docs/dns.md tells how. Given an upstream it is also a
+// small resolver, so that a machine needs nothing else.
 //
 // A query holds no goroutine while its lookup is out: a fixed set of workers takes it up before and after.
 package dns
@@ -14,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"time"
@@ -23,6 +25,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/resolve"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 )
@@ -60,6 +63,16 @@ type Config struct {
 	CacheFor   time.Duration
 	CacheNames int
 
+	// Upstream, if set, makes the gateway a resolver for its clients, which passes names outside .ark to these. See
+	// resolve.ParseUpstream.
+	Upstream []string
+	// Clients are the networks that the gateway is run for, besides loopback.
+	Clients []netip.Prefix
+
+	// TLSAddr and HTTPSAddr, if set, are where to serve DNS over TLS and over HTTPS. Both need Certificate.
+	TLSAddr, HTTPSAddr string
+	Certificate        *Certificate
+
 	Log   *slog.Logger      // may be nil
 	Ready func(addr string) // may be nil; called once the gateway is listening
 }
@@ -73,6 +86,9 @@ type server struct {
 	pending chan struct{} // one for each query in hand
 	work    chan *query   // has room for them all
 	warn    rate.Sometimes
+
+	resolver  *resolve.Resolver // nil without an upstream
+	resolving chan struct{}     // one for each query that the resolver has
 }
 
 type cached struct {
@@ -91,12 +107,37 @@ func Serve(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer udp.Close()
+	defer tcp.Close()
+	if len(cfg.Upstream) > 0 {
+		upstream, err := resolve.ParseUpstream(cfg.Upstream, udp.LocalAddr().(*net.UDPAddr).AddrPort())
+		if err != nil {
+			return err
+		}
+		s.resolver = &resolve.Resolver{Gateway: s.askSelf, Upstream: upstream}
+	}
+	streams := map[net.Listener]func(context.Context, net.Listener){tcp: s.serveTCP}
+	for _, encrypted := range []struct {
+		addr  string
+		serve func(context.Context, net.Listener)
+	}{{cfg.TLSAddr, s.serveTLS}, {cfg.HTTPSAddr, s.serveHTTPS}} {
+		if encrypted.addr == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", encrypted.addr)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		streams[listener] = encrypted.serve
+	}
 	var running sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		running.Go(func() { s.runWorker(ctx) })
 	}
 	running.Go(func() { s.serveUDP(ctx, udp) })
-	running.Go(func() { s.serveTCP(ctx, tcp) })
+	for listener, serve := range streams {
+		running.Go(func() { serve(ctx, listener) })
+	}
 	if cfg.Ready != nil {
 		cfg.Ready(udp.LocalAddr().(*net.UDPAddr).String())
 	}
@@ -114,23 +155,25 @@ func newServer(cfg Config) (*server, error) {
 		return nil, fmt.Errorf("the TTL cap and the time to cache must be between 0 and %v", maxAge)
 	case cfg.Timeout < 0 || cfg.CacheNames < 2:
 		return nil, errors.New("the timeout must be positive, and a cache must hold at least 2 names")
+	case cfg.TLSAddr+cfg.HTTPSAddr != "" && cfg.Certificate == nil:
+		return nil, errors.New("serving over TLS or HTTPS needs a certificate and its key")
 	}
 	return &server{
 		Config: cfg, ttl: uint32(cfg.MaxTTL / time.Second), warn: rate.Sometimes{Interval: 10 * time.Second},
 		signer: signer{cfg.Key, newMemo[[sha256.Size]byte, string](maxSignatures)},
 		parsed: newMemo[parseKey, zone.Records](maxParsed), cache: newMemo[string, cached](cfg.CacheNames),
-		pending: make(chan struct{}, maxPending), work: make(chan *query, maxPending),
+		pending: make(chan struct{}, maxPending), work: make(chan *query, maxPending), resolving: make(chan struct{}, maxResolving),
 	}, nil
 }
 
 // accept takes a packet that passed isQuery. It does not block.
-func (s *server) accept(packet []byte, tcp bool, send func([]byte)) {
-	q := &query{packet: packet, tcp: tcp, send: send, deadline: time.Now().Add(s.Timeout)}
+func (s *server) accept(packet []byte, from origin, send func([]byte)) {
+	q := &query{packet: packet, from: from, send: send, deadline: time.Now().Add(s.Timeout)}
 	select {
 	case s.pending <- struct{}{}:
 		s.work <- q
 	default:
-		if q.open() {
+		if s.open(q) {
 			q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "the gateway is overloaded")
 		}
 		send(q.pack())
@@ -143,18 +186,34 @@ func (s *server) runWorker(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case q := <-s.work:
-			if s.advance(q) {
-				q.send(q.pack())
-				<-s.pending
+			switch done := s.advance(q); {
+			case done && q.unfinished && q.recursive() && q.reply.Rcode == dns.RcodeSuccess:
+				s.recurse(ctx, q)
+			case done:
+				s.finish(q)
 			}
 		}
 	}
 }
 
+// open reads the request. If it returns false, the reply is already complete.
+func (s *server) open(q *query) bool {
+	return q.open(s.resolver != nil && s.isClient(q.from.addr))
+}
+
+// finish replies to a query that was in hand.
+func (s *server) finish(q *query) {
+	q.send(q.pack())
+	<-s.pending
+}
+
 // advance takes q as far as it can go. If it returns false, q will be back in s.work when its lookup ends.
 func (s *server) advance(q *query) (done bool) {
-	if q.packet != nil && !q.open() {
-		return true
+	if q.packet != nil {
+		answerable := s.open(q)
+		if !answerable || q.unfinished {
+			return true
+		}
 	}
 	if q.err != nil {
 		s.warn.Do(func() { s.Log.Warn("answering SERVFAIL: no fresh proof", "name", q.name, "err", q.err) })

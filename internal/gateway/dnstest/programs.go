@@ -97,3 +97,12 @@ dnssec-log-bogus=yes
 `+recipe)
 	Daemon(t, host+":53", "pdns_recursor", "--config-dir="+strings.TrimSuffix(path, "recursor.conf"))
 }
+
+// Dnsmasq is a Program.
+func Dnsmasq(t *testing.T, host, recipe string) {
+	Daemon(t, host+":53", "dnsmasq", "--no-daemon", "--conf-file="+configure(t, "dnsmasq.conf", host, `
+listen-address=$HOST
+bind-interfaces
+no-resolv
+`+recipe))
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -18,15 +17,14 @@ const requestCost = 10
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, limits admit.Limits) error {
 	gated, closeAll := context.WithCancel(context.Background())
 	defer closeAll()
-	queue := &admitted{Listener: listener, conns: make(chan *conn), closed: make(chan struct{})}
-	go admit.NewGate(limits).Serve(gated, listener, queue.offer)
+	queue := admit.NewGate(limits).Listen(gated, listener)
 
 	server := &http.Server{
 		Handler:           metered(handler),
 		ReadHeaderTimeout: 5 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 30 * time.Second,
 		MaxHeaderBytes: 16 << 10,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, sourceKey{}, c.(*conn).source)
+			return context.WithValue(ctx, sourceKey{}, c.(*admit.Conn).Source)
 		},
 	}
 	failed := make(chan error, 1)
@@ -52,46 +50,4 @@ func metered(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	})
-}
-
-// admitted is a listener for the connections that a gate has let in.
-type admitted struct {
-	net.Listener
-	conns  chan *conn
-	closed chan struct{}
-}
-
-// offer returns when the HTTP server is done with c, since the gate counts it until then.
-func (a *admitted) offer(c net.Conn, source *admit.Source) {
-	done := make(chan struct{})
-	select {
-	case a.conns <- &conn{c, source, sync.OnceFunc(func() { close(done) })}:
-		<-done
-	case <-a.closed:
-	}
-}
-
-func (a *admitted) Accept() (net.Conn, error) {
-	select {
-	case c := <-a.conns:
-		return c, nil
-	case <-a.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (a *admitted) Close() error {
-	close(a.closed)
-	return a.Listener.Close()
-}
-
-type conn struct {
-	net.Conn
-	source  *admit.Source
-	release func()
-}
-
-func (c *conn) Close() error {
-	defer c.release()
-	return c.Conn.Close()
 }

@@ -1,0 +1,120 @@
+package dns
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/net/admit"
+)
+
+const (
+	dohPath = "/dns-query"
+	dohType = "application/dns-message"
+)
+
+// A Certificate is a TLS key pair that is read again from its files once a second at most, so a renewal needs no restart.
+type Certificate struct {
+	certFile, keyFile string
+
+	mu   sync.Mutex
+	pair *tls.Certificate
+	read time.Time
+}
+
+// LoadCertificate reads two PEM files.
+func LoadCertificate(certFile, keyFile string) (*Certificate, error) {
+	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("the TLS certificate: %w", err)
+	}
+	return &Certificate{certFile: certFile, keyFile: keyFile, pair: &pair}, nil
+}
+
+// current keeps the last good pair while the files do not match, as they do not in the middle of a renewal.
+func (c *Certificate) current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.read) > time.Second {
+		c.read = time.Now()
+		if pair, err := tls.LoadX509KeyPair(c.certFile, c.keyFile); err == nil {
+			c.pair = &pair
+		}
+	}
+	return c.pair, nil
+}
+
+// serveTLS serves DNS over TLS (RFC 7858).
+func (s *server) serveTLS(ctx context.Context, listener net.Listener) {
+	config := &tls.Config{GetCertificate: s.Certificate.current, NextProtos: []string{"dot"}}
+	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn net.Conn, _ *admit.Source) {
+		conn.SetDeadline(time.Now().Add(tcpPatience)) // for the handshake's writes
+		encrypted := tls.Server(conn, config)
+		defer encrypted.Close()
+		s.serveConn(ctx, encrypted, overTLS)
+	})
+}
+
+// serveHTTPS serves DNS over HTTPS (RFC 8484).
+func (s *server) serveHTTPS(ctx context.Context, listener net.Listener) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+dohPath, s.serveRequest)
+	mux.HandleFunc("POST "+dohPath, s.serveRequest)
+	server := &http.Server{
+		Handler: mux, TLSConfig: &tls.Config{GetCertificate: s.Certificate.current},
+		ReadTimeout: tcpPatience, WriteTimeout: tcpPatience + s.Timeout + resolveTimeout, IdleTimeout: 3 * tcpPatience,
+		MaxHeaderBytes: 4 * maxQuery, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxPipelined},
+		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	server.ServeTLS(admit.NewGate(connectionLimits).Listen(ctx, listener), "", "")
+}
+
+func (s *server) serveRequest(w http.ResponseWriter, r *http.Request) {
+	packet, err := base64.RawURLEncoding.DecodeString(r.URL.Query().Get("dns"))
+	if r.Method == http.MethodPost {
+		if r.Header.Get("Content-Type") != dohType {
+			http.Error(w, "send "+dohType, http.StatusUnsupportedMediaType)
+			return
+		}
+		packet, err = io.ReadAll(io.LimitReader(r.Body, maxQuery+1))
+	}
+	if err != nil || !isQuery(packet) {
+		http.Error(w, "not a DNS query", http.StatusBadRequest)
+		return
+	}
+	reply, err := s.exchange(r.Context(), packet, origin{overHTTPS, addrOf(r.RemoteAddr)})
+	if err != nil {
+		return // the client has gone
+	}
+	w.Header().Set("Content-Type", dohType)
+	w.Header().Set("Cache-Control", fmt.Sprintf("max-age=%d", shortestTTL(reply)))
+	w.Write(reply)
+}
+
+// shortestTTL returns how long a cache may keep a reply: no time at all, if it has no records.
+func shortestTTL(reply []byte) uint32 {
+	var m dns.Msg
+	m.Unpack(reply)
+	var ttls []uint32
+	for _, rr := range slices.Concat(m.Answer, m.Ns) {
+		ttls = append(ttls, rr.Header().Ttl)
+		if soa, ok := rr.(*dns.SOA); ok {
+			ttls = append(ttls, soa.Minttl)
+		}
+	}
+	if len(ttls) == 0 {
+		return 0
+	}
+	return slices.Min(ttls)
+}

@@ -1,0 +1,230 @@
+// Package resolve finishes the answers that an authoritative gateway leaves to a resolver, for programs that have none of
+// their own. It follows owners' delegations, and passes names outside .ark to an upstream resolver.
+//
+// Each server is believed only about its own names. Whenever a CNAME leads to another name, that name is asked afresh, so
+// neither an owner's server nor the upstream can speak for a name in the registry. Nothing is cached or validated here;
+// signatures are passed on for a client that validates.
+package resolve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+)
+
+// maxSteps bounds the questions that one query can cause, to the gateway and to other servers together. Owners choose the
+// CNAMEs and name servers, so without it one query could start any amount of work.
+const maxSteps = 40
+
+var errTooLong = errors.New("it takes too many steps to resolve")
+
+// A Resolver is safe for concurrent use.
+type Resolver struct {
+	// Gateway answers a query under .ark from the registry, as an authoritative server does.
+	Gateway  func(context.Context, *dns.Msg) (*dns.Msg, error)
+	Upstream Upstream
+}
+
+// A Question is what a client wants to know.
+type Question struct {
+	Name             string // absolute, and in lower case
+	Type             uint16
+	DNSSEC           bool // the DO bit
+	CheckingDisabled bool
+}
+
+// Resolve returns a message whose code, answer and authority sections are the whole answer to q. If the caller has the
+// gateway's reply to q already, it passes that as first, which saves a lookup.
+func (r *Resolver) Resolve(ctx context.Context, q Question, first *dns.Msg) (*dns.Msg, error) {
+	t := task{Resolver: r, ctx: ctx}
+	return t.resolve(q, first)
+}
+
+// A task is the work for one query.
+type task struct {
+	*Resolver
+	ctx   context.Context
+	steps int
+}
+
+func (t *task) step() error {
+	t.steps++
+	if t.steps > maxSteps {
+		return errTooLong
+	}
+	return t.ctx.Err()
+}
+
+// resolve follows a chain of CNAMEs from one source to the next.
+func (t *task) resolve(q Question, first *dns.Msg) (*dns.Msg, error) {
+	whole := new(dns.Msg)
+	for {
+		reply, speaksFor, err := t.ask(q, first)
+		if err != nil {
+			return nil, err
+		}
+		chain, end, complete := follow(reply, q, speaksFor)
+		whole.Answer = append(whole.Answer, chain...)
+		for _, rr := range reply.Ns {
+			// A proof that a wildcard applies is needed wherever in the chain it was used. Only the last SOA is.
+			if kind := typeOf(rr); speaksFor(owner(rr)) && (kind == dns.TypeNSEC || kind == dns.TypeNSEC3 || complete && kind == dns.TypeSOA) {
+				whole.Ns = append(whole.Ns, rr)
+			}
+		}
+		if complete {
+			whole.Rcode = reply.Rcode
+			return whole, nil
+		}
+		q.Name, first = end, nil
+	}
+}
+
+// ask gets the reply of whoever is responsible for q.Name, and says which names that source may speak for.
+func (t *task) ask(q Question, reply *dns.Msg) (_ *dns.Msg, speaksFor func(name string) bool, err error) {
+	if !inRegistry(q.Name) {
+		reply, err = t.askUpstream(q)
+		return reply, func(name string) bool { return !inRegistry(name) }, err
+	}
+	if reply == nil {
+		if err := t.step(); err != nil {
+			return nil, nil, err
+		}
+		reply, err = t.Gateway(t.ctx, q.message(false))
+	}
+	cut := zone.Apex
+	for err == nil && !reply.Authoritative {
+		deeper := referral(reply, cut, q.Name)
+		reply, err = t.askOwner(q, reply, cut, deeper)
+		cut = deeper
+	}
+	return reply, func(name string) bool { return zone.Within(name, cut) }, err
+}
+
+// follow takes from a reply the records that lead from q.Name to the answer, as far as its source may speak. If that does
+// not complete the answer, end is the name to ask about next.
+func follow(reply *dns.Msg, q Question, speaksFor func(string) bool) (chain []dns.RR, end string, complete bool) {
+	end = q.Name
+	for passed := []string{end}; ; passed = append(passed, end) {
+		next, found := "", false
+		for _, rr := range reply.Answer {
+			switch name, kind := owner(rr), typeOf(rr); {
+			case name == end && (kind == q.Type || q.Type == dns.TypeANY || q.Type == dns.TypeRRSIG):
+				found = true
+			case name == end && kind == dns.TypeCNAME:
+				if alias, ok := rr.(*dns.CNAME); ok {
+					next = strings.ToLower(alias.Target)
+				}
+			case kind != dns.TypeDNAME || name == end || !zone.Within(end, name) || !speaksFor(name) || slices.Contains(chain, rr):
+				continue
+			}
+			chain = append(chain, rr)
+		}
+		switch {
+		case found:
+			return chain, end, true
+		case next == "":
+			// After a CNAME, a reply with no SOA denies nothing: the name may belong to another server.
+			return chain, end, end == q.Name || slices.ContainsFunc(reply.Ns, func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeSOA })
+		case !speaksFor(next) || slices.Contains(passed, next):
+			return chain, next, false
+		}
+		end = next
+	}
+}
+
+// referral returns the zone to which a server of the zone cut refers a query for name, or "" if that is no closer.
+func referral(reply *dns.Msg, cut, name string) string {
+	for _, rr := range reply.Ns {
+		if deeper := owner(rr); rr.Header().Rrtype == dns.TypeNS && deeper != cut && zone.Within(deeper, cut) && zone.Within(name, deeper) {
+			return deeper
+		}
+	}
+	return ""
+}
+
+// askOwner puts q to the servers of the zone cut, to which a server of the zone parent has referred it.
+func (t *task) askOwner(q Question, referring *dns.Msg, parent, cut string) (*dns.Msg, error) {
+	useful := func(reply *dns.Msg) bool { return reply.Authoritative || referral(reply, cut, q.Name) != "" }
+	var glue []netip.AddrPort
+	var unglued []string
+	for _, rr := range referring.Ns {
+		if ns, ok := rr.(*dns.NS); ok && owner(rr) == cut {
+			host := strings.ToLower(ns.Ns)
+			known := slices.DeleteFunc(slices.Clone(referring.Extra), func(rr dns.RR) bool { return owner(rr) != host })
+			if len(known) > 0 && zone.Within(host, parent) {
+				glue = append(glue, servers(known)...)
+			} else if !zone.Within(host, cut) {
+				unglued = append(unglued, host)
+			}
+		}
+	}
+	reply, err := t.exchange(q.message(false), glue, useful)
+	for _, host := range unglued {
+		for _, family := range []uint16{dns.TypeA, dns.TypeAAAA} {
+			if err == nil {
+				return reply, nil
+			}
+			if found, failed := t.resolve(Question{Name: host, Type: family}, nil); failed == nil {
+				reply, err = t.exchange(q.message(false), servers(found.Answer), useful)
+			}
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the servers of %s: %w", cut, err)
+	}
+	return reply, nil
+}
+
+// servers returns the addresses in records, but for those that would let an owner aim queries at this machine or its link.
+func servers(records []dns.RR) (addrs []netip.AddrPort) {
+	for _, rr := range records {
+		var addr netip.Addr
+		switch rr := rr.(type) {
+		case *dns.A:
+			addr, _ = netip.AddrFromSlice(rr.A)
+		case *dns.AAAA:
+			addr, _ = netip.AddrFromSlice(rr.AAAA)
+		}
+		if addr = addr.Unmap(); addr.IsGlobalUnicast() {
+			addrs = append(addrs, netip.AddrPortFrom(addr, port))
+		}
+	}
+	return addrs
+}
+
+func (t *task) askUpstream(q Question) (*dns.Msg, error) {
+	addrs, err := t.Upstream.addresses()
+	if err != nil {
+		return nil, err
+	}
+	reply, err := t.exchange(q.message(true), addrs, func(*dns.Msg) bool { return true })
+	if err != nil {
+		return nil, fmt.Errorf("the upstream resolver: %w", err)
+	}
+	return reply, nil
+}
+
+func (q Question) message(recursive bool) *dns.Msg {
+	m := new(dns.Msg).SetQuestion(q.Name, q.Type).SetEdns0(maxUDP, q.DNSSEC)
+	m.RecursionDesired, m.CheckingDisabled = recursive, q.CheckingDisabled
+	return m
+}
+
+func inRegistry(name string) bool { return zone.Within(name, zone.Apex) }
+
+func owner(rr dns.RR) string { return strings.ToLower(rr.Header().Name) }
+
+// typeOf counts a signature as of the type that it covers.
+func typeOf(rr dns.RR) uint16 {
+	if sig, ok := rr.(*dns.RRSIG); ok {
+		return sig.TypeCovered
+	}
+	return rr.Header().Rrtype
+}
