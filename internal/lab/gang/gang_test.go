@@ -64,7 +64,7 @@ func newStage(t *testing.T, seated bool, aim string) *stage {
 	s := &stage{t: t, began: time.Now(), seen: map[string]bool{}, said: map[utterance]record.Digest{}, batches: map[[2]uint64]record.Signature{}}
 	limits := admit.Default()
 	s.Cluster = inproc.Start(t, inproc.Options{Limits: &limits, Wrap: func(c *inproc.Cluster, server inproc.Server) func(transport.Conn) transport.Conn {
-		if server.Seat == liarSeat {
+		if s.member == nil { // before any operator runs
 			s.recruit(c, seated, aim)
 		}
 		if server.Seat == liarSeat && seated {
