@@ -13,7 +13,7 @@ import (
 // *LostError with the record that holds it.
 //
 // Claim does not look the name up before it has claimed it, because a lookup tells the operators what is wanted.
-func (c *Client) Claim(ctx context.Context, name string, owner record.Owner, data []byte, keys ...record.PrivateKey) (*Outcome, error) {
+func (c *Client) Claim(ctx context.Context, name string, owner record.Owner, data []byte, keys ...record.Signer) (*Outcome, error) {
 	first, err := DraftClaim(name, nil, owner, data)
 	if err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (c *Client) Claim(ctx context.Context, name string, owner record.Owner, dat
 // A nil error means that the edit is the version after from. If another record has taken that place, nothing is written
 // and the error is a *LostError: look the name up, and make the edit again. The same call can be repeated safely, and an
 // edit that changes nothing writes nothing. All of this holds for Transfer and Release too.
-func (c *Client) Set(ctx context.Context, from *record.Record, data []byte, keys ...record.PrivateKey) (*Outcome, error) {
+func (c *Client) Set(ctx context.Context, from *record.Record, data []byte, keys ...record.Signer) (*Outcome, error) {
 	next, err := DraftSet(from, data)
 	if err != nil {
 		return nil, err
@@ -67,8 +67,9 @@ func (c *Client) Set(ctx context.Context, from *record.Record, data []byte, keys
 	return c.edit(ctx, next, from, keys)
 }
 
-// Transfer hands a name, with the data that it has in from, to a new owner. See Set.
-func (c *Client) Transfer(ctx context.Context, from *record.Record, to record.Owner, keys ...record.PrivateKey) (*Outcome, error) {
+// Transfer hands a name, with the data that it has in from, to a new owner. See Set. A recipient can show that its keys
+// work with a record.TransferRequest.
+func (c *Client) Transfer(ctx context.Context, from *record.Record, to record.Owner, keys ...record.Signer) (*Outcome, error) {
 	next, err := DraftTransfer(from, to)
 	if err != nil {
 		return nil, err
@@ -77,7 +78,7 @@ func (c *Client) Transfer(ctx context.Context, from *record.Record, to record.Ow
 }
 
 // Release gives a name up, for anyone to claim. See Set.
-func (c *Client) Release(ctx context.Context, from *record.Record, keys ...record.PrivateKey) (*Outcome, error) {
+func (c *Client) Release(ctx context.Context, from *record.Record, keys ...record.Signer) (*Outcome, error) {
 	if from != nil && from.Owner.IsNobody() && c.signedBy(from, keys) {
 		return c.confirm(ctx, from)
 	}
@@ -93,6 +94,9 @@ func (c *Client) Release(ctx context.Context, from *record.Record, keys ...recor
 func DraftClaim(name string, from *record.Record, owner record.Owner, data []byte) (record.Content, error) {
 	name, err := record.Canonical(name)
 	if err != nil {
+		return record.Content{}, &RefusedError{Reason: err}
+	}
+	if err := owner.CheckKeys(); err != nil {
 		return record.Content{}, &RefusedError{Reason: err}
 	}
 	next := record.Content{Name: name, Version: 1}
@@ -121,6 +125,9 @@ func DraftTransfer(from *record.Record, to record.Owner) (record.Content, error)
 	if to.IsNobody() {
 		return record.Content{}, &RefusedError{Reason: fmt.Errorf("%w: a transfer needs a new owner", record.ErrBadOwner)}
 	}
+	if err := to.CheckKeys(); err != nil {
+		return record.Content{}, &RefusedError{Reason: err}
+	}
 	next, err := successor(from)
 	next.Owner = to
 	return next, err
@@ -141,7 +148,7 @@ func successor(from *record.Record) (record.Content, error) {
 	return from.Next(), nil
 }
 
-func (c *Client) edit(ctx context.Context, next record.Content, from *record.Record, keys []record.PrivateKey) (*Outcome, error) {
+func (c *Client) edit(ctx context.Context, next record.Content, from *record.Record, keys []record.Signer) (*Outcome, error) {
 	// A stranger is not told that somebody else's write was theirs: it goes on to be refused for its signature.
 	if holds(from, next.Owner, next.Data) && (hasSay(from.Owner, keys) || c.signedBy(from, keys)) {
 		return c.confirm(ctx, from)
@@ -163,7 +170,7 @@ func (c *Client) confirm(ctx context.Context, from *record.Record) (*Outcome, er
 	return &Outcome{Certified: now.Certified(), Unchanged: true}, nil
 }
 
-func (c *Client) signAndSave(ctx context.Context, next record.Content, from *record.Record, keys []record.PrivateKey) (*Outcome, error) {
+func (c *Client) signAndSave(ctx context.Context, next record.Content, from *record.Record, keys []record.Signer) (*Outcome, error) {
 	signed, err := c.sign(next, from, keys)
 	if err != nil {
 		return nil, err
@@ -171,8 +178,8 @@ func (c *Client) signAndSave(ctx context.Context, next record.Content, from *rec
 	return c.Save(ctx, signed)
 }
 
-func (c *Client) sign(next record.Content, from *record.Record, keys []record.PrivateKey) (*record.Record, error) {
-	signed, err := next.Sign(c.verifier.ID(), from, keys...)
+func (c *Client) sign(next record.Content, from *record.Record, keys []record.Signer) (*record.Record, error) {
+	signed, err := next.SignWith(c.verifier.ID(), from, keys...)
 	if err != nil {
 		return nil, &RefusedError{Reason: err}
 	}
@@ -190,12 +197,12 @@ func (c *Client) lookupPatiently(ctx context.Context, name string) (*Result, err
 }
 
 // hasSay reports whether one of keys is one of the owner's.
-func hasSay(owner record.Owner, keys []record.PrivateKey) bool {
-	return slices.ContainsFunc(keys, func(key record.PrivateKey) bool { return slices.Contains(owner.Keys, key.Public()) })
+func hasSay(owner record.Owner, keys []record.Signer) bool {
+	return slices.ContainsFunc(keys, func(key record.Signer) bool { return slices.Contains(owner.Keys, key.Public()) })
 }
 
 // signedBy reports whether one of keys signed r.
-func (c *Client) signedBy(r *record.Record, keys []record.PrivateKey) bool {
+func (c *Client) signedBy(r *record.Record, keys []record.Signer) bool {
 	message := r.Message(c.verifier.ID())
 	for _, key := range keys {
 		for i := range r.Shares {

@@ -171,3 +171,12 @@ func TestARecordThatCannotBeStoredIsNotSent(t *testing.T) {
 		t.Fatalf("b.ark was sent, or the wrong records were stored: %v", stored)
 	}
 }
+
+func TestANameIsNotGivenToAKeyThatNobodyCouldHold(t *testing.T) {
+	ctx, _, c := start(t, inproc.Options{})
+	offTheCurve := record.PublicKey{2}
+	_, err := c.Claim(ctx, "a.ark", record.Owner{Threshold: 1, Keys: []record.PublicKey{alice.Public(), offTheCurve}}, nil, alice)
+	wantRefused(t, err, record.ErrBadKey)
+	_, err = c.Transfer(ctx, must(c.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified.Record, record.Sole(offTheCurve), alice)
+	wantRefused(t, err, record.ErrBadKey)
+}

@@ -132,15 +132,28 @@ func (t *Content) Signer(prev *Record) Owner {
 
 // Sign makes the record, using as many of keys as the owner's threshold asks for.
 func (t Content) Sign(registry Digest, prev *Record, keys ...PrivateKey) (*Record, error) {
+	signers := make([]Signer, len(keys))
+	for i, key := range keys {
+		signers[i] = key
+	}
+	return t.SignWith(registry, prev, signers...)
+}
+
+// SignWith is Sign for keys that may be kept elsewhere.
+func (t Content) SignWith(registry Digest, prev *Record, keys ...Signer) (*Record, error) {
 	if err := cmp.Or(t.check(), t.checkNewName()); err != nil {
 		return nil, err
 	}
 	signer, message := t.Signer(prev), t.Message(registry)
 	var shares []Share
 	for i, public := range signer.Keys {
-		at := slices.IndexFunc(keys, func(k PrivateKey) bool { return k.Public() == public })
+		at := slices.IndexFunc(keys, func(k Signer) bool { return k.Public() == public })
 		if at >= 0 && len(shares) < signer.Threshold {
-			shares = append(shares, Share{i, keys[at].Sign(message)})
+			signature, err := keys[at].SignMessage(message)
+			if err != nil {
+				return nil, err
+			}
+			shares = append(shares, Share{i, signature})
 		}
 	}
 	if len(shares) < signer.Threshold || signer.IsNobody() {

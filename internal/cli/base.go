@@ -37,16 +37,11 @@ func (f *baseFlags) registerForce(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("from", "force")
 }
 
-// checkBase fails unless current is the version that a change was made from. It leaves a name that has no owner, and a
-// change that has been made already, for the client to judge.
+// checkBase fails unless current is the version that a change was made from.
 func (w *writer) checkBase(f baseFlags, ch change, current *record.Record) error {
-	next, err := ch.draft(current)
-	if err != nil || ch.Verb == claim || next.Owner.Equal(current.Owner) && bytes.Equal(next.Data, current.Data) {
-		return nil
-	}
 	base := f.version
 	if base == 0 {
-		if ch.Verb != set || f.force {
+		if ch.Verb != set || ch.revise != nil || f.force {
 			return nil
 		}
 		base = w.lastSeen(w.client.Verifier(), ch.Name)
@@ -62,6 +57,10 @@ func (w *writer) checkBase(f baseFlags, ch change, current *record.Record) error
 	}
 	return fail(exitLost, "nothing was written: your change was made from version %d of %s, which is now at version %d.\n"+
 		"Read it with \"ark lookup %[2]s\", and make your change to that.", base, ch.Name, current.Version)
+}
+
+func changesNothing(next record.Content, current *record.Record) bool {
+	return next.Owner.Equal(current.Owner) && bytes.Equal(next.Data, current.Data)
 }
 
 // lastSeen returns the newest version of a name whose data has been shown or written here, or 0 if there is none.

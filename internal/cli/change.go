@@ -24,6 +24,12 @@ type change struct {
 	Name  string
 	Owner record.Owner // for claim and transfer
 	Data  []byte       // for claim and set
+
+	// Revision is how a set that works from the name's data was asked for. Its Data then comes from revise.
+	Revision  []string `json:",omitempty"`
+	revise    func(from *record.Record) ([]byte, error)
+	showsData bool // revise shows the owner all of the data
+	requested bool // the new owner has signed a request
 }
 
 // intent recognises the same command when it is run again.
@@ -33,7 +39,7 @@ func (ch change) intent() record.Digest {
 }
 
 // apply makes the change to the version from. A claim needs no such version.
-func (ch change) apply(ctx context.Context, c *client.Client, from *record.Record, keys []record.PrivateKey) (*client.Outcome, error) {
+func (ch change) apply(ctx context.Context, c *client.Client, from *record.Record, keys []record.Signer) (*client.Outcome, error) {
 	switch ch.Verb {
 	case claim:
 		return c.Claim(ctx, ch.Name, ch.Owner, ch.Data, keys...)

@@ -26,7 +26,9 @@ type app struct {
 	timeout           time.Duration
 	json              bool
 
-	beforeSend func(*record.Record) error // of the command's write, if it makes one
+	interrupted <-chan struct{}            // closed by Ctrl-C
+	opened      map[string]record.Signer   // keys, by file
+	beforeSend  func(*record.Record) error // of the command's write, if it makes one
 
 	stdout, stderr io.Writer
 	began          bool // the command line was understood
@@ -39,7 +41,7 @@ func Main(args []string) int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
-	a := &app{stdout: os.Stdout, stderr: os.Stderr}
+	a := &app{stdout: os.Stdout, stderr: os.Stderr, interrupted: ctx.Done(), opened: map[string]record.Signer{}}
 	root := a.root()
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
@@ -88,7 +90,9 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 		}
 	}
 	add("Try it:", a.devCommand())
-	add("Own a name:", a.keygenCommand(), a.claimCommand(), a.setCommand(), a.transferCommand(), a.releaseCommand(), a.signCommand(), a.submitCommand())
+	add("Own a name:", a.claimCommand(), a.addCommand(), a.removeCommand(), a.editCommand(), a.setCommand(), a.listCommand(), a.watchCommand(),
+		a.requestCommand(), a.transferCommand(), a.releaseCommand())
+	add("Keys:", a.keygenCommand(), a.pubkeyCommand(), a.passphraseCommand(), a.signCommand(), a.submitCommand())
 	add("Read and check:", a.lookupCommand(), a.historyCommand(), a.verifyCommand(), a.statusCommand(), a.evidenceCommand(), a.auditCommand(), a.zoneCommand())
 	add("Serve:", a.dnsCommand(), a.mirrorCommand(), a.operatorCommand())
 	add("Govern:", a.genesisCommand(), a.rosterCommand())
@@ -145,9 +149,11 @@ func (a *app) report(value any, text func()) {
 func (a *app) printf(format string, args ...any) { fmt.Fprintf(a.stdout, format+"\n", args...) }
 
 // field prints a labelled value, which may have several lines.
-func (a *app) field(label string, value any) {
+func (a *app) field(label string, value any) { printField(a.stdout, label, value) }
+
+func printField(out io.Writer, label string, value any) {
 	for line := range strings.Lines(printable(fmt.Sprint(value))) {
-		a.printf("  %-12s %s", label, strings.TrimSuffix(line, "\n"))
+		fmt.Fprintf(out, "  %-12s %s\n", label, strings.TrimSuffix(line, "\n"))
 		label = ""
 	}
 }

@@ -71,12 +71,15 @@ func (d *draft) message() []byte      { return d.next.Message(d.Registry) }
 // fingerprint is for signers to compare by another channel.
 func (d *draft) fingerprint() record.Digest { return sha256.Sum256(d.message()) }
 
-func (d *draft) sign(keys []record.PrivateKey) error {
+func (d *draft) sign(keys []record.Signer) error {
 	for _, key := range keys {
 		if signer := d.signer(); !slices.Contains(signer.Keys, key.Public()) {
-			return fail(exitRefused, "%v has no say in %s, which needs the signature of %s", key.Public(), d.next.Name, describeOwner(&signer))
+			return fail(exitRefused, "%v has no say in %s, which needs the signature of %s", key.Public().Checksummed(), d.next.Name, describeOwner(&signer))
 		}
-		signature := key.Sign(d.message())
+		signature, err := key.SignMessage(d.message())
+		if err != nil {
+			return err
+		}
 		d.Signatures[key.Public()] = signature[:]
 	}
 	return nil
@@ -118,7 +121,7 @@ func readDrafts(registry record.Digest, paths ...string) (pooled *draft, err err
 }
 
 // propose writes a new draft.
-func (a *app) propose(v *cert.Verifier, path string, next record.Content, previous *record.Record, keys []record.PrivateKey) error {
+func (a *app) propose(v *cert.Verifier, path string, next record.Content, previous *record.Record, keys []record.Signer) error {
 	unsigned, err := next.With(nil)
 	if err != nil {
 		return err
@@ -152,7 +155,7 @@ func (a *app) reportDraft(d *draft, path string) {
 			a.printRosterChange(before, after)
 		} else {
 			if d.previous != nil && !d.previous.Owner.Equal(d.next.Owner) {
-				a.field("owner was", describeOwner(viewRecord(d.previous).Owner))
+				a.field("owner was", describeOwner(&d.previous.Owner))
 			}
 			a.printRecord(view)
 		}

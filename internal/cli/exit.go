@@ -33,7 +33,7 @@ var exits = [...]struct{ kind, meaning string }{
 	exitOK:          {"ok", "done"},
 	exitError:       {"error", "a local problem, such as a file that cannot be read"},
 	exitUsage:       {"usage", "a bad command line, name, record or configuration"},
-	exitLost:        {"lost", "another record holds that name or version; its certificate is shown"},
+	exitLost:        {"lost", "another record holds that name, or it has changed since the version that was edited"},
 	exitNoOwner:     {"no-owner", "the name is proven to have no owner"},
 	exitRefused:     {"refused", "the write is not allowed, such as for lack of the owner's key"},
 	exitUnavailable: {"unavailable", "too few operators answered; nothing was changed"},
@@ -73,7 +73,7 @@ func exitCode(err error) exit {
 		return exitUnavailable
 	case isAny(err, cert.ErrInvalid, cert.ErrUnknownRoster):
 		return exitInvalid
-	case isAny(err, record.ErrBadName, record.ErrBadOwner, record.ErrTooLarge, roster.ErrBadRoster, disk.ErrUnknownFormat):
+	case isAny(err, record.ErrBadName, record.ErrBadOwner, record.ErrBadKey, record.ErrTooLarge, roster.ErrBadRoster, disk.ErrUnknownFormat):
 		return exitUsage
 	}
 	return exitError

@@ -10,8 +10,6 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/dev"
 	"github.com/ark-registry/ark/internal/cli/files"
-	"github.com/ark-registry/ark/internal/cli/keyfile"
-	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -23,6 +21,7 @@ import (
 //	ID/rosters            the certified changes to that registry's roster, as far as they have been seen
 //	ID/NAME/N.cert        the certificate of version N of a name
 //	ID/NAME/seen          the newest version whose data has been shown or written here
+//	ID/NAME/keys          the public keys that have been used here for a name, which is then one of "ark list"
 //	ID/NAME/pending       a signed record whose outcome is not known yet
 
 func defaultHome() string {
@@ -100,21 +99,4 @@ func (a *app) briefly(ctx context.Context, use func(context.Context, *client.Cli
 	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	return a.connected(ctx, use)
-}
-
-// keys reads private keys, or the default one if none is named.
-func (a *app) keys(paths []string) (keys []record.PrivateKey, err error) {
-	if len(paths) == 0 {
-		paths = []string{a.defaultKey()}
-	}
-	for _, path := range paths {
-		key, err := keyfile.Read(path)
-		if errors.Is(err, os.ErrNotExist) {
-			return nil, fail(exitUsage, "there is no key at %s.\nMake one with \"ark keygen\", or name yours with --key.", path)
-		} else if err != nil {
-			return nil, err
-		}
-		keys = append(keys, key)
-	}
-	return keys, nil
 }

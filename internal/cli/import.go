@@ -62,7 +62,7 @@ func (a *app) enrol(f *claimFlags, args []string) error {
 	if f.propose != "" {
 		return a.propose(v, f.propose, first, nil, keys)
 	}
-	signed, err := first.Sign(v.ID(), nil, keys...)
+	signed, err := first.SignWith(v.ID(), nil, keys...)
 	if err != nil {
 		return cmp.Or(ch.explain(nil, err), err)
 	}

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"io"
 	"os"
 	"slices"
@@ -13,33 +15,6 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 )
-
-func (a *app) keygenCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "keygen [FILE]",
-		Short: "Make a key",
-		Long: `Make a private key that only you can read, and write its public half beside it as a .pub file.
-Without FILE it is owner.key in --home, which the other commands use when given no --key.
-
-A lost key loses its names, and nobody can give them back. Keep a copy, or give each name a
-second key: see "ark claim --help".`,
-		Example: "  ark keygen\n  ark keygen recovery.key",
-		Args:    cobra.MaximumNArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			path := append(args, a.defaultKey())[0]
-			key, err := keyfile.Generate(path)
-			if err != nil {
-				return taken(err)
-			}
-			a.report(map[string]any{"public_key": key.Public(), "private_file": path, "public_file": keyfile.PublicPath(path)}, func() {
-				a.printf("Made the key %v.", key.Public())
-				a.field("private", path+" (keep a copy: a lost key loses its names)")
-				a.field("public", keyfile.PublicPath(path))
-			})
-			return nil
-		},
-	}
-}
 
 // ownerFlags name an owner.
 type ownerFlags struct {
@@ -53,7 +28,7 @@ func (f *ownerFlags) register(cmd *cobra.Command, flag, usage string) {
 }
 
 // owner returns the keys named, or else the signing keys.
-func (f *ownerFlags) owner(signers []record.PrivateKey) (record.Owner, error) {
+func (f *ownerFlags) owner(signers []record.Signer) (record.Owner, error) {
 	owner := record.Owner{Threshold: f.threshold}
 	for _, arg := range f.keys {
 		key, err := keyfile.Public(arg)
@@ -63,9 +38,7 @@ func (f *ownerFlags) owner(signers []record.PrivateKey) (record.Owner, error) {
 		owner.Keys = append(owner.Keys, key)
 	}
 	if len(f.keys) == 0 {
-		for _, key := range signers {
-			owner.Keys = append(owner.Keys, key.Public())
-		}
+		owner.Keys = publicHalves(signers)
 	}
 	// The same keys make the same owner, in whatever order they were typed.
 	slices.SortFunc(owner.Keys, func(j, k record.PublicKey) int { return bytes.Compare(j[:], k[:]) })
@@ -79,20 +52,25 @@ func (f *ownerFlags) owner(signers []record.PrivateKey) (record.Owner, error) {
 
 // dataFlags give a name's data.
 type dataFlags struct {
-	file string
-	raw  bool
+	file, imported, origin string
+	raw                    bool
 }
 
 func (f *dataFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVarP(&f.file, "file", "f", "", "read the data from a zone `file`, or - for standard input")
 	cmd.Flags().BoolVar(&f.raw, "raw", false, "do not check that the data is zone-file text")
+	cmd.Flags().StringVar(&f.imported, "import", "", "move the records of a DNS provider's zone `file` to the name")
+	cmd.Flags().StringVar(&f.origin, "origin", "", "the `domain` that the imported file is for, if it does not say")
+	cmd.MarkFlagsMutuallyExclusive("file", "import")
 }
 
 // data returns the file's contents, and then the lines.
-func (f *dataFlags) data(name string, lines []string) (data []byte, err error) {
-	switch f.file {
-	case "":
-	case "-":
+func (a *app) data(f *dataFlags, name string, lines []string) (data []byte, err error) {
+	switch {
+	case f.imported != "":
+		data, err = a.importZone(name, f.imported, f.origin)
+	case f.file == "":
+	case f.file == "-":
 		data, err = io.ReadAll(io.LimitReader(os.Stdin, record.MaxSize))
 	default:
 		data, err = os.ReadFile(f.file)
@@ -109,8 +87,22 @@ func (f *dataFlags) data(name string, lines []string) (data []byte, err error) {
 	if f.raw {
 		return data, nil
 	}
-	if err := zone.Check(name, data); err != nil {
-		return nil, fail(exitUsage, "%w\nWrite zone-file lines, such as '@ A 192.0.2.1' or 'www CNAME @'. Free text goes after a ';'.", err)
+	return data, a.checkData(name, nil, data)
+}
+
+func (a *app) importZone(name, path, origin string) ([]byte, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	data, notes, err := zone.Import(name, file, origin)
+	if errors.Is(err, zone.ErrNoOrigin) {
+		return nil, fail(exitUsage, "%s has no record for %s, and %w. Name that with --origin.", path, cmp.Or(origin, name), err)
+	} else if err != nil {
+		return nil, fail(exitUsage, "%s: %w", path, err)
+	}
+	for _, note := range notes {
+		a.notef("%s: %s", path, printable(note))
 	}
 	return data, nil
 }
@@ -140,7 +132,7 @@ func (a *app) claimChange(f *claimFlags, args []string) (ch change, err error) {
 	if ch.Name, err = a.ownedName(args[0]); err != nil {
 		return ch, err
 	}
-	if ch.Data, err = f.data(ch.Name, args[1:]); err != nil {
+	if ch.Data, err = a.data(&f.dataFlags, ch.Name, args[1:]); err != nil {
 		return ch, err
 	}
 	signers, err := a.signers(&f.writeFlags)
@@ -164,7 +156,8 @@ func (a *app) claimCommand() *cobra.Command {
 		Short: "Register a name",
 		Long:  "Register a name that has no owner. Each LINE is a line of its zone file." + rerunHelp,
 		Example: `  ark claim example '@ A 192.0.2.1' 'www CNAME @'
-  ark claim example --key me.key --owner me.pub --owner recovery.pub --threshold 1`,
+  ark claim example --import example.com.zone
+  ark claim example --key a.key --key b.key --owner a.pub,b.pub,c.pub --threshold 2`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ch, err := a.claimChange(&f, args)
@@ -189,14 +182,14 @@ func (a *app) setCommand() *cobra.Command {
 		Example: "  ark set example '@ A 192.0.2.2' '@ MX 10 mail' '; write to us at ...'\n  ark set example --file example.zone",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if len(args) == 1 && data.file == "" {
+			if len(args) == 1 && data.file == "" && data.imported == "" {
 				return fail(exitUsage, "give the new data as lines, or with --file. To remove it all, use --file /dev/null.")
 			}
 			ch := change{Verb: set}
 			if ch.Name, err = a.ownedName(args[0]); err != nil {
 				return err
 			}
-			if ch.Data, err = data.data(ch.Name, args[1:]); err != nil {
+			if ch.Data, err = a.data(&data, ch.Name, args[1:]); err != nil {
 				return err
 			}
 			return a.write(cmd.Context(), &f, ch)
@@ -206,51 +199,5 @@ func (a *app) setCommand() *cobra.Command {
 	f.base.register(cmd)
 	f.base.registerForce(cmd)
 	data.register(cmd)
-	return cmd
-}
-
-func (a *app) transferCommand() *cobra.Command {
-	var f writeFlags
-	var to ownerFlags
-	cmd := &cobra.Command{
-		Use:     "transfer NAME --to KEY",
-		Short:   "Hand a name to a new owner, or change its keys",
-		Long:    "Hand a name, with its data, to a new owner. Only the new owner can hand it back." + rerunHelp,
-		Example: "  ark transfer example --to bob.pub\n  ark transfer example --to a.pub --to b.pub --to c.pub --threshold 2",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			ch := change{Verb: transfer}
-			if ch.Name, err = a.ownedName(args[0]); err != nil {
-				return err
-			}
-			if ch.Owner, err = to.owner(nil); err != nil {
-				return err
-			}
-			return a.write(cmd.Context(), &f, ch)
-		},
-	}
-	f.register(cmd)
-	f.base.register(cmd)
-	to.register(cmd, "to", "the new owner")
-	return required(cmd, "to")
-}
-
-func (a *app) releaseCommand() *cobra.Command {
-	var f writeFlags
-	cmd := &cobra.Command{
-		Use:   "release NAME",
-		Short: "Give a name up, for anyone to claim",
-		Long:  "Give a name up. Its data is removed, its history stays, and anyone may claim it." + rerunHelp,
-		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := a.ownedName(args[0])
-			if err != nil {
-				return err
-			}
-			return a.write(cmd.Context(), &f, change{Verb: release, Name: name})
-		},
-	}
-	f.register(cmd)
-	f.base.register(cmd)
 	return cmd
 }

@@ -40,6 +40,7 @@ lookup began. That a name has no owner is proven in the same way.`,
 				}
 				if result.Record != nil {
 					a.noteSeen(c.Verifier(), result.Record)
+					a.noteIfMine(c.Verifier(), result.Record)
 				}
 				return a.reportLookup(c, result)
 			})

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"unicode"
@@ -18,16 +20,48 @@ type recordView struct {
 	Name      string            `json:"name"`
 	Version   uint64            `json:"version"`
 	Digest    record.Digest     `json:"digest,omitzero"`
-	Owner     *record.Owner     `json:"owner"` // null once released
+	Owner     *ownerView        `json:"owner"` // null once released
 	Data      string            `json:"data"`
 	Binary    []byte            `json:"binary,omitempty"`    // instead of Data, if it is not text
 	Operators []roster.Operator `json:"operators,omitempty"` // instead of Data, for the roster
 }
 
+// An ownerView is an owner whose keys are written with their checksums, so that they can be given to another command.
+type ownerView struct{ record.Owner }
+
+type ownerText struct {
+	Threshold int      `json:"threshold"`
+	Keys      []string `json:"keys"`
+}
+
+func (o ownerView) MarshalJSON() ([]byte, error) {
+	text := ownerText{Threshold: o.Threshold}
+	for _, key := range o.Keys {
+		text.Keys = append(text.Keys, key.Checksummed())
+	}
+	return json.Marshal(text)
+}
+
+func (o *ownerView) UnmarshalJSON(data []byte) error {
+	var text ownerText
+	if err := json.Unmarshal(data, &text); err != nil {
+		return err
+	}
+	o.Owner = record.Owner{Threshold: text.Threshold}
+	for _, word := range text.Keys {
+		key, err := record.ParsePublicKey(word)
+		if err != nil {
+			return err
+		}
+		o.Keys = append(o.Keys, key)
+	}
+	return nil
+}
+
 func viewRecord(r *record.Record) *recordView {
 	view := &recordView{Name: r.Name, Version: r.Version, Digest: r.Digest()}
 	if !r.Owner.IsNobody() {
-		view.Owner = &r.Owner
+		view.Owner = &ownerView{r.Owner}
 	}
 	if list, err := roster.Parse(r); err == nil {
 		view.Operators = list.Operators
@@ -41,7 +75,7 @@ func viewRecord(r *record.Record) *recordView {
 
 func (a *app) printRecord(r *recordView) {
 	if r.Operators == nil {
-		a.field("owner", describeOwner(r.Owner))
+		a.field("owner", describeOwner(&cmp.Or(r.Owner, new(ownerView)).Owner))
 	}
 	a.field("data", r.Data)
 	if r.Binary != nil {
@@ -54,20 +88,20 @@ func (a *app) printRecord(r *recordView) {
 
 func describeOwner(o *record.Owner) string {
 	switch {
-	case o == nil:
+	case o.IsNobody():
 		return "nobody: the name is free to claim"
 	case len(o.Keys) == 1:
-		return o.Keys[0].String()
+		return o.Keys[0].Checksummed()
 	}
 	text := fmt.Sprintf("any %d of these %d keys:", o.Threshold, len(o.Keys))
 	for _, key := range o.Keys {
-		text += "\n" + key.String()
+		text += "\n" + key.Checksummed()
 	}
 	return text
 }
 
 func describeOperator(o roster.Operator) string {
-	return fmt.Sprintf("%s (%s) at %s\n  key     %v\n  offline %v", oneLine(o.Name), oneLine(o.Country), oneLine(strings.Join(o.Addrs, ", ")), o.Key, o.OfflineKey)
+	return fmt.Sprintf("%s (%s) at %s\n  key     %v\n  offline %v", oneLine(o.Name), oneLine(o.Country), oneLine(strings.Join(o.Addrs, ", ")), o.Key.Checksummed(), o.OfflineKey.Checksummed())
 }
 
 type certificateView struct {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,7 @@ type writeFlags struct {
 	keyFiles     []string
 	out, propose string
 	base         baseFlags
+	yes          bool
 }
 
 func (f *writeFlags) register(cmd *cobra.Command) {
@@ -34,12 +36,8 @@ func (f *writeFlags) registerSigning(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.propose, "propose", "", "only write a draft to this `file`, for \"ark sign\" on other machines")
 }
 
-func registerKeys(cmd *cobra.Command, paths *[]string) {
-	cmd.Flags().StringArrayVarP(paths, "key", "k", nil, "private key `file` to sign with; repeat for several (default: owner.key in --home)")
-}
-
 // signers returns the keys to sign with. Whoever writes a draft need not hold any.
-func (a *app) signers(f *writeFlags) ([]record.PrivateKey, error) {
+func (a *app) signers(f *writeFlags) ([]record.Signer, error) {
 	if f.propose != "" && len(f.keyFiles) == 0 {
 		return nil, nil
 	}
@@ -51,22 +49,34 @@ func (a *app) write(ctx context.Context, f *writeFlags, ch change) error {
 	if err != nil {
 		return err
 	}
-	return a.writing(ctx, ch.Name, ch.intent(), f.out, func(w *writer) error {
-		w.claiming = ch.Verb == claim
-		w.replacesData = ch.Verb == claim || ch.Verb == set
-		from, err := w.base(f, ch)
+	return a.writing(ctx, ch.Name, ch.intent(), f.out, func(w *writer) error { return w.carryOut(f, ch, keys) })
+}
+
+// carryOut makes a change, or drafts it.
+func (w *writer) carryOut(f *writeFlags, ch change, keys []record.Signer) error {
+	w.claiming = ch.Verb == claim
+	w.replacesData = ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData
+	from, err := w.base(f, ch)
+	if err != nil {
+		return err
+	}
+	if from != nil && !from.Owner.IsNobody() && ch.Verb != claim {
+		ch, err = w.prepare(f, ch, from, keys)
 		if err != nil {
 			return err
 		}
-		if f.propose != "" {
-			return w.proposeChange(f.propose, ch, from, keys)
-		}
-		ended, err := ch.apply(w.ctx, w.client, from, keys)
-		if explained := ch.explain(from, err); explained != nil {
-			return errors.Join(explained, w.forget())
-		}
-		return w.conclude(ended, err)
-	})
+	}
+	if f.propose != "" {
+		return w.proposeChange(f.propose, ch, from, keys)
+	}
+	ended, err := ch.apply(w.ctx, w.client, from, keys)
+	if explained := ch.explain(from, err); explained != nil {
+		return errors.Join(explained, w.forget())
+	}
+	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
+		w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
+	}
+	return w.conclude(ended, err)
 }
 
 // base returns the version that a change is made from, which is nil for a name that was never claimed.
@@ -78,10 +88,51 @@ func (w *writer) base(f *writeFlags, ch change) (*record.Record, error) {
 	if err != nil {
 		return nil, fail(exitUnavailable, "nothing was written, since %s cannot be read: %w\nSee \"ark status\", and try again.", w.target, err)
 	}
-	return current.Record, w.checkBase(f.base, ch, current.Record)
+	return current.Record, nil
 }
 
-func (w *writer) proposeChange(path string, ch change, from *record.Record, keys []record.PrivateKey) error {
+// prepare does the owner's part of a change to a name that has an owner: it works out the new data, shows what will
+// happen, and asks if that cannot be undone. It returns the change, complete.
+func (w *writer) prepare(f *writeFlags, ch change, from *record.Record, keys []record.Signer) (_ change, err error) {
+	defer w.restartClock() // --timeout is for the registry, not for a person
+	// Nobody is asked to edit or to confirm what they cannot sign. The client has the last word on that.
+	canSign := f.propose != "" || countHeld(from.Owner, publicHalves(keys)) >= from.Owner.Threshold
+	if ch.revise != nil {
+		if !canSign {
+			return ch, notOwner(ch.Name, from.Owner)
+		}
+		ch.Data, err = ch.revise(from)
+		if err != nil {
+			return ch, err
+		}
+	}
+	next, err := ch.draft(from)
+	if err != nil || !canSign || changesNothing(next, from) {
+		return ch, nil
+	}
+	if err := w.checkBase(f.base, ch, from); err != nil {
+		return ch, err
+	}
+	switch {
+	case ch.Verb == set:
+		printField(w.stderr, "changes", diff(from.Data, ch.Data))
+	case !f.yes && f.propose == "":
+		return ch, w.confirmHandover(ch, from)
+	}
+	return ch, nil
+}
+
+// countHeld returns how many of an owner's keys are among keys.
+func countHeld(owner record.Owner, keys []record.PublicKey) (held int) {
+	for _, key := range owner.Keys {
+		if slices.Contains(keys, key) {
+			held++
+		}
+	}
+	return held
+}
+
+func (w *writer) proposeChange(path string, ch change, from *record.Record, keys []record.Signer) error {
 	next, err := ch.draft(from)
 	if err != nil {
 		return cmp.Or(ch.explain(from, err), err)
@@ -117,11 +168,12 @@ func notOwner(name string, signer record.Owner) error {
 // nothing else is signed for the name. So a command that is run again finishes the first attempt instead of making a second.
 type writer struct {
 	*app
-	ctx    context.Context
-	client *client.Client
-	target string // the name
-	intent record.Digest
-	out    string
+	ctx          context.Context // ends --timeout after the last restartClock
+	restartClock func()
+	client       *client.Client
+	target       string // the name
+	intent       record.Digest
+	out          string
 
 	sending      uint64 // the version last sent
 	claiming     bool
@@ -148,8 +200,15 @@ func (a *app) writing(ctx context.Context, name string, intent record.Digest, ou
 	}
 	w := &writer{app: a, target: name, intent: intent, out: out}
 	a.beforeSend = w.remember
-	return a.briefly(ctx, func(ctx context.Context, c *client.Client) error {
-		w.ctx, w.client = ctx, c
+	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
+		stopClock := func() {}
+		defer func() { stopClock() }()
+		w.client = c
+		w.restartClock = func() {
+			stopClock()
+			w.ctx, stopClock = context.WithTimeout(ctx, a.timeout)
+		}
+		w.restartClock()
 		if err := files.MakeDir(w.path("")); err != nil {
 			return err
 		}
@@ -255,9 +314,10 @@ const (
 // keep stores the certificate of a version of the name, and notes the version as seen if its data is known here.
 func (w *writer) keep(result outcome, certified *cert.Certified) (path string, err error) {
 	v, version := w.client.Verifier(), certified.Record.Version
-	if result != lost && (w.replacesData || w.lastSeen(v, w.target)+1 == version) {
+	if result != lost && w.replacesData || result == saved && w.lastSeen(v, w.target)+1 == version {
 		w.noteSeen(v, certified.Record)
 	}
+	w.noteIfMine(v, certified.Record)
 	path = w.path(fmt.Sprintf("%d.cert", certified.Record.Version))
 	return path, writeCertificate(w.client.Verifier(), path, certified)
 }

@@ -1,7 +1,12 @@
-// Package keyfile stores keys. Both kinds of file name their version and their algorithm, and one that is not known is
-// refused. A private key is PKCS #8 in PEM, as OpenSSL writes it. A public key is one line:
+// Package keyfile stores keys, and finds them.
 //
-//	ark/key/1 ed25519 <64 hexadecimal digits>
+// A private key is PKCS #8 in PEM, as OpenSSL writes it. With a passphrase, that text is encrypted as "age -p -a" would do
+// it, so a key can be rescued without this program. A public key is one line, which ends in the key with its checksum:
+//
+//	ark/key/1 ed25519 ark1...
+//
+// Both kinds of file name their version and their algorithm, and one that is not known is refused. An owner may also use
+// an Ed25519 key of OpenSSH, in a file or in an agent.
 package keyfile
 
 import (
@@ -19,63 +24,165 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
+// The types of PEM block that hold a private key.
 const (
-	pemType = "PRIVATE KEY"
+	plainType     = "PRIVATE KEY"
+	encryptedType = "AGE ENCRYPTED FILE"
+	sshType       = "OPENSSH PRIVATE KEY"
+)
 
+const (
 	publicFamily = "ark/key/"
 	publicPrefix = publicFamily + "1 ed25519 "
 )
 
 var ed25519OID = asn1.ObjectIdentifier{1, 3, 101, 112}
 
+// A Prompt returns the passphrase of the key in a file. It is called only if one is needed.
+type Prompt func(path string) (string, error)
+
+func noPrompt(path string) (string, error) {
+	return "", fmt.Errorf("%s has a passphrase, which cannot be asked for here", path)
+}
+
 // PublicPath is where Generate puts the public half of the key at path.
 func PublicPath(path string) string { return strings.TrimSuffix(path, ".key") + ".pub" }
 
 // Generate writes a new key that only its owner can read, and the public half beside it. It overwrites nothing.
 func Generate(path string) (record.PrivateKey, error) {
+	return GenerateEncrypted(path, func(string) (string, error) { return "", nil })
+}
+
+// GenerateEncrypted is Generate with a passphrase, unless the one chosen is empty.
+func GenerateEncrypted(path string, choose Prompt) (record.PrivateKey, error) {
 	for _, taken := range []string{path, PublicPath(path)} {
 		if _, err := os.Lstat(taken); err == nil {
 			return record.PrivateKey{}, fmt.Errorf("%s: %w", taken, os.ErrExist)
 		}
 	}
 	key := record.GenerateKey()
+	text, err := encode(path, key, choose)
+	if err != nil {
+		return key, err
+	}
+	if err := files.Create(path, text, 0o600); err != nil {
+		return key, err
+	}
+	return key, files.Create(PublicPath(path), fmt.Appendln(nil, publicPrefix+key.Public().Checksummed()), 0o644)
+}
+
+func encode(path string, key record.PrivateKey, choose Prompt) ([]byte, error) {
+	passphrase, err := choose(path)
+	if err != nil {
+		return nil, err
+	}
 	seed := key.Seed()
 	der, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
 	if err != nil {
-		return key, err
+		return nil, err
 	}
-	if err := files.Create(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: der}), 0o600); err != nil {
-		return key, err
+	text := pem.EncodeToMemory(&pem.Block{Type: plainType, Bytes: der})
+	if passphrase == "" {
+		return text, nil
 	}
-	return key, files.Create(PublicPath(path), fmt.Appendf(nil, "%s%v\n", publicPrefix, key.Public()), 0o644)
+	return encrypt(text, passphrase)
 }
 
-// Read returns the private key in a file.
+// A file is a key file that has been read, but not yet decoded.
+type file struct {
+	path string
+	text []byte
+	kind string // the type of its PEM block, if it has one
+}
+
+func load(path string) (*file, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{path: path, text: text}
+	if block, _ := pem.Decode(text); block != nil {
+		f.kind = block.Type
+	}
+	return f, nil
+}
+
+// Read returns the private key in a file that has no passphrase.
 func Read(path string) (record.PrivateKey, error) {
-	info, err := os.Stat(path)
+	f, err := load(path)
 	if err != nil {
 		return record.PrivateKey{}, err
 	}
-	data, err := os.ReadFile(path)
+	return f.private(noPrompt)
+}
+
+// Open returns a signer for the key in a file. For a public key, and for an SSH key, it turns to the SSH agent first.
+func Open(path string, ask Prompt) (record.Signer, error) {
+	f, err := load(path)
+	if err != nil {
+		return nil, err
+	}
+	if f.kind == "" || f.kind == sshType {
+		public, err := f.public()
+		if err != nil {
+			return nil, fmt.Errorf("%s is not a private key that can be used: %w", path, err)
+		}
+		signer, err := fromAgent(public)
+		if err == nil {
+			return signer, nil
+		}
+		if f.kind == "" {
+			return nil, fmt.Errorf("%s is not a private key, and %w", path, err)
+		}
+	}
+	return f.private(ask)
+}
+
+func (f *file) private(ask Prompt) (record.PrivateKey, error) {
+	if f.kind != plainType && f.kind != encryptedType && f.kind != sshType {
+		return record.PrivateKey{}, fmt.Errorf("%s is not a private key, such as \"ark keygen\" writes", f.path)
+	}
+	info, err := os.Stat(f.path)
 	if err != nil {
 		return record.PrivateKey{}, err
 	}
-	block, _ := pem.Decode(data)
-	if block == nil || block.Type != pemType {
-		return record.PrivateKey{}, fmt.Errorf("%s is not a private key, such as \"ark keygen\" writes", path)
+	// The group's bits may only show an access list, as systemd's credentials have.
+	if info.Mode().Perm()&0o007 != 0 {
+		return record.PrivateKey{}, fmt.Errorf("%s is open to every user of this machine; run: chmod 600 %[1]s", f.path)
 	}
-	if err := checkKnown(block.Bytes); err != nil {
-		return record.PrivateKey{}, fmt.Errorf("%s: %w", path, err)
+	var parsed any
+	switch f.kind {
+	case plainType:
+		parsed, err = parsePKCS8(f.text)
+	case encryptedType:
+		parsed, err = f.decrypt(ask)
+	case sshType:
+		parsed, err = f.sshPrivate(ask)
 	}
-	parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		return record.PrivateKey{}, fmt.Errorf("%s: %w", f.path, err)
+	}
 	key, ok := parsed.(ed25519.PrivateKey)
-	switch {
-	case !ok:
-		return record.PrivateKey{}, fmt.Errorf("%s is damaged", path)
-	case info.Mode().Perm()&0o007 != 0: // the group's bits may only show an access list, as systemd's credentials have
-		return record.PrivateKey{}, fmt.Errorf("%s is open to every user of this machine; run: chmod 600 %[1]s", path)
+	if !ok {
+		return record.PrivateKey{}, fmt.Errorf("%s: %w", f.path, errNotEd25519)
 	}
 	return record.KeyFromSeed([32]byte(key.Seed())), nil
+}
+
+// ErrEncrypted means that a public key was wanted of a file that cannot be read without its passphrase.
+var ErrEncrypted = errors.New("it has a passphrase; name its .pub file instead")
+
+var errNotEd25519 = errors.New("it is not an Ed25519 key")
+
+func parsePKCS8(text []byte) (any, error) {
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, errNotEd25519
+	}
+	if err := checkKnown(block.Bytes); err != nil {
+		return nil, err
+	}
+	return x509.ParsePKCS8PrivateKey(block.Bytes)
 }
 
 // checkKnown reads the version and the algorithm of a PKCS #8 key. Package x509 pays no heed to the version.
@@ -96,30 +203,49 @@ func checkKnown(der []byte) error {
 	return nil
 }
 
-// Public reads a public key given as its digits, or as the name of a file that holds either half.
-func Public(arg string) (key record.PublicKey, err error) {
-	if key.UnmarshalText([]byte(arg)) == nil {
+// Public reads a public key, given with its checksum or as the name of a file that holds either half. A form that has no
+// checksum is taken only from a file, since it has probably not been typed.
+func Public(arg string) (record.PublicKey, error) {
+	key, textErr := record.ParsePublicKey(strings.TrimPrefix(arg, publicPrefix))
+	if textErr == nil {
 		return key, nil
 	}
-	data, err := os.ReadFile(arg)
-	if errors.Is(err, os.ErrNotExist) {
-		return key, fmt.Errorf("%q is neither a public key (64 hexadecimal digits) nor a file that holds one", arg)
-	} else if err != nil {
+	f, err := load(arg)
+	switch {
+	case err == nil:
+	case !errors.Is(err, os.ErrNotExist):
 		return key, err
+	case key.UnmarshalText([]byte(arg)) == nil || strings.HasPrefix(arg, "ssh-"):
+		return key, errors.New("a key in that form has no checksum, so a slip in it would go unnoticed; ask its holder for the .pub file, or for what \"ark pubkey\" prints")
+	case strings.HasPrefix(strings.ToLower(arg), "ark1") || strings.HasPrefix(arg, publicPrefix):
+		return key, fmt.Errorf("%s: %w", arg, textErr)
+	default:
+		return key, fmt.Errorf("%q is neither a public key (ark1...) nor a file that holds one", arg)
 	}
-	line := strings.TrimSpace(string(data))
-	if digits, ok := strings.CutPrefix(line, publicPrefix); ok {
-		if err := key.UnmarshalText([]byte(digits)); err != nil {
-			return key, fmt.Errorf("%s is damaged: %w", arg, err)
-		}
-		return key, nil
-	}
-	if strings.HasPrefix(line, publicFamily) {
-		return key, fmt.Errorf("%s: the version or the algorithm of this key is %w", arg, record.ErrUnsupported)
-	}
-	private, err := Read(arg)
+	key, err = f.public()
 	if err != nil {
-		return key, err
+		return key, fmt.Errorf("%s: %w", arg, err)
 	}
-	return private.Public(), nil
+	return key, key.Check()
+}
+
+func (f *file) public() (record.PublicKey, error) {
+	line := strings.TrimPrefix(strings.TrimSpace(string(f.text)), publicPrefix)
+	switch {
+	case f.kind == encryptedType:
+		return record.PublicKey{}, ErrEncrypted
+	case f.kind == sshType:
+		return f.sshPublicHalf()
+	case f.kind != "":
+		private, err := f.private(noPrompt)
+		if err != nil {
+			return record.PublicKey{}, err
+		}
+		return private.Public(), nil
+	case strings.HasPrefix(line, publicFamily):
+		return record.PublicKey{}, fmt.Errorf("the version or the algorithm of this key is %w", record.ErrUnsupported)
+	case strings.Contains(line, " "):
+		return parseSSHPublic([]byte(line))
+	}
+	return record.ParsePublicKey(line)
 }

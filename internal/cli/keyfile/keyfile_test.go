@@ -17,7 +17,7 @@ func TestUnknownVersionsAndAlgorithmsAreRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, arg := range []string{path, PublicPath(path), key.Public().String()} {
+	for _, arg := range []string{path, PublicPath(path), key.Public().Checksummed()} {
 		if got, err := Public(arg); err != nil || got != key.Public() {
 			t.Errorf("%s gives %v, %v", arg, got, err)
 		}

@@ -32,8 +32,7 @@ func Check(name string, data []byte) error {
 // Parse returns the DNS records in the data of a canonical name, with names in lower case, no duplicates, and one TTL for
 // each RRset. If there is an error it lists what was left out; the records are usable all the same.
 func Parse(name string, data []byte) (Records, error) {
-	top := name + "."
-	p := parser{top: top, origin: top, owner: top, ttl: DefaultTTL}
+	p := newParser(name)
 	var problems []error
 	count := 0
 	for line, text := range entries(data) {

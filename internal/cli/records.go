@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"github.com/aymanbagabas/go-udiff"
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+const revisionHelp = `
+
+The change is made to the name's newest version, and shown as a diff. If somebody else writes to the
+name before it is saved, nothing is written.` + rerunHelp
+
+func (a *app) addCommand() *cobra.Command {
+	return a.revisingCommand(&cobra.Command{
+		Use:     "add NAME RECORD...",
+		Short:   "Add DNS records to a name",
+		Long:    "Add DNS records, and leave the rest of the name's data as it is. Quote each, if there are several." + revisionHelp,
+		Example: "  ark add example www A 192.0.2.1\n  ark add example '@ MX 10 mail' 'mail A 192.0.2.25'",
+	}, zone.Add)
+}
+
+func (a *app) removeCommand() *cobra.Command {
+	return a.revisingCommand(&cobra.Command{
+		Use:   "remove NAME HOST [TYPE [VALUE]]",
+		Short: "Remove DNS records from a name",
+		Long: "Remove one DNS record, or all of one type, or all of one host. The rest of the name's data stays as it is.\n" +
+			"Quote each, if there are several." + revisionHelp,
+		Example: "  ark remove example www A 192.0.2.1\n  ark remove example '@ MX' mail",
+	}, zone.Remove)
+}
+
+// revisingCommand completes a command that applies revise to the name's data, once for each line that it is given.
+func (a *app) revisingCommand(cmd *cobra.Command, revise func(name string, data []byte, line string) ([]byte, error)) *cobra.Command {
+	var f writeFlags
+	f.register(cmd)
+	f.base.register(cmd)
+	cmd.Args = cobra.MinimumNArgs(2)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		name, err := a.ownedName(args[0])
+		if err != nil {
+			return err
+		}
+		lines := recordLines(args[1:])
+		ch := change{Verb: set, Name: name, Revision: append([]string{cmd.Name()}, lines...)}
+		ch.revise = func(from *record.Record) (data []byte, err error) {
+			data = from.Data
+			for _, line := range lines {
+				data, err = revise(name, data, line)
+				if err != nil {
+					return nil, fail(exitUsage, "nothing was written: %w", err)
+				}
+			}
+			return data, a.checkData(name, from.Data, data)
+		}
+		return a.write(cmd.Context(), &f, ch)
+	}
+	return cmd
+}
+
+// recordLines takes each argument for a line, unless the first is one word: then they are the words of a single line, and
+// a text with spaces gets back the quotes that the shell took from it.
+func recordLines(args []string) []string {
+	if len(strings.Fields(args[0])) != 1 {
+		return args
+	}
+	words := slices.Clone(args)
+	takesText := false
+	for i, word := range words {
+		if takesText && strings.ContainsAny(word, " ;") && !strings.Contains(word, `"`) {
+			words[i] = `"` + word + `"`
+		}
+		takesText = takesText || i > 0 && (strings.EqualFold(word, "TXT") || strings.EqualFold(word, "CAA"))
+	}
+	return []string{strings.Join(words, " ")}
+}
+
+func (a *app) editCommand() *cobra.Command {
+	var f writeFlags
+	cmd := &cobra.Command{
+		Use:   "edit NAME",
+		Short: "Change a name's DNS records and text in your editor",
+		Long:  "Open a name's data in $VISUAL or $EDITOR, and save it when that ends. If it cannot be saved, your text is kept." + revisionHelp,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := a.ownedName(args[0])
+			if err != nil {
+				return err
+			}
+			return a.edit(cmd.Context(), &f, name)
+		},
+	}
+	f.register(cmd)
+	return cmd
+}
+
+func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
+	var path string // of the text, once there is one
+	ch := change{Verb: set, Name: name, Revision: []string{"edit"}, showsData: true}
+	ch.revise = func(from *record.Record) ([]byte, error) {
+		file, err := os.CreateTemp("", name+".*.zone")
+		if err != nil {
+			return nil, err
+		}
+		path = file.Name()
+		_, err = file.Write(from.Data)
+		if err := cmp.Or(err, file.Close()); err != nil {
+			return nil, err
+		}
+		data, err := runEditor(path)
+		if err != nil {
+			return nil, err
+		}
+		return data, a.checkData(name, from.Data, data)
+	}
+	err := a.write(ctx, f, ch)
+	if err != nil && path != "" {
+		return fmt.Errorf("%w\nYour text is kept in %s.", err, path)
+	}
+	os.Remove(path)
+	return err
+}
+
+// runEditor returns what a file holds once the user has edited it. The editor's name may be followed by arguments.
+func runEditor(path string) ([]byte, error) {
+	words := strings.Fields(cmp.Or(strings.TrimSpace(os.Getenv("VISUAL")), strings.TrimSpace(os.Getenv("EDITOR")), "vi"))
+	editor := exec.Command(words[0], append(words[1:], path)...)
+	editor.Stdin, editor.Stdout, editor.Stderr = os.Stdin, os.Stdout, os.Stderr
+	if err := editor.Run(); err != nil {
+		return nil, fmt.Errorf("nothing was written, since the editor %s failed: %w", words[0], err)
+	}
+	return os.ReadFile(path)
+}
+
+// checkData fails unless data can be served, and warns of the likely slips that were not in the data before.
+func (a *app) checkData(name string, before, data []byte) error {
+	if err := zone.Check(name, data); err != nil {
+		return fail(exitUsage, "%w\nWrite zone-file lines, such as '@ A 192.0.2.1' or 'www CNAME @'. Free text goes after a ';'.", err)
+	}
+	old := zone.Slips(name, before)
+	for _, slip := range zone.Slips(name, data) {
+		if !slices.Contains(old, slip) {
+			a.notef("warning: %s", printable(slip))
+		}
+	}
+	return nil
+}
+
+// diff returns the lines that differ, with one line around them, marked as a unified diff marks them.
+func diff(before, after []byte) string {
+	unified, _ := udiff.ToUnified("", "", string(before), udiff.Lines(string(before), string(after)), 1)
+	var kept strings.Builder
+	for i, line := range slices.Collect(strings.Lines(unified)) {
+		if isHeading := i < 2 || strings.HasPrefix(line, "@@"); !isHeading && !strings.HasPrefix(line, `\`) {
+			kept.WriteString(line[:1] + " " + line[1:])
+		}
+	}
+	return kept.String()
+}

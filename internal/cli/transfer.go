@@ -1,0 +1,214 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/record"
+)
+
+func (a *app) transferCommand() *cobra.Command {
+	var f writeFlags
+	var to ownerFlags
+	var requests []string
+	cmd := &cobra.Command{
+		Use:   "transfer NAME (--request FILE | --to KEY)",
+		Short: "Hand a name to a new owner, or change its keys",
+		Long: `Hand a name, with its data, to a new owner. Only the new owner can hand it back, so this shows what
+will happen, and asks. It is safest to have the recipient run "ark request", and to name the file
+with --request: that proves that their keys work.` + rerunHelp,
+		Example: "  ark transfer example --request example.request\n  ark transfer example --to a.pub --to b.pub --to c.pub --threshold 2",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			ch := change{Verb: transfer, requested: len(requests) > 0}
+			ch.Name, err = a.ownedName(args[0])
+			if err != nil {
+				return err
+			}
+			if ch.requested {
+				ch.Owner, err = a.requester(ch.Name, requests)
+			} else {
+				ch.Owner, err = to.owner(nil)
+			}
+			if err != nil {
+				return err
+			}
+			return a.write(cmd.Context(), &f, ch)
+		},
+	}
+	f.register(cmd)
+	f.registerIrreversible(cmd)
+	to.register(cmd, "to", "the new owner")
+	cmd.Flags().StringArrayVar(&requests, "request", nil, "the recipient's `file` from \"ark request\"; repeat for copies signed by different keys")
+	cmd.MarkFlagsOneRequired("to", "request")
+	cmd.MarkFlagsMutuallyExclusive("to", "request")
+	cmd.MarkFlagsMutuallyExclusive("threshold", "request")
+	return cmd
+}
+
+func (a *app) releaseCommand() *cobra.Command {
+	var f writeFlags
+	cmd := &cobra.Command{
+		Use:   "release NAME",
+		Short: "Give a name up, for anyone to claim",
+		Long:  "Give a name up. Its data is removed, its history stays, and anyone may claim it. This asks first." + rerunHelp,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := a.ownedName(args[0])
+			if err != nil {
+				return err
+			}
+			return a.write(cmd.Context(), &f, change{Verb: release, Name: name})
+		},
+	}
+	f.register(cmd)
+	f.registerIrreversible(cmd)
+	return cmd
+}
+
+func (f *writeFlags) registerIrreversible(cmd *cobra.Command) {
+	f.base.register(cmd)
+	cmd.Flags().BoolVarP(&f.yes, "yes", "y", false, "do not ask")
+}
+
+// confirmHandover shows what a transfer or a release will do to the version from, and asks.
+func (a *app) confirmHandover(ch change, from *record.Record) error {
+	question := "Anyone will be able to claim it, and its data will be removed."
+	if ch.Verb == transfer {
+		question = "Only the new owner will be able to change it, or give it back."
+	}
+	a.notef("about to %s %s, which is at version %d", ch.Verb, ch.Name, from.Version)
+	printField(a.stderr, "owner now", describeOwner(&from.Owner))
+	printField(a.stderr, "new owner", describeOwner(&ch.Owner))
+	switch {
+	case ch.requested:
+		printField(a.stderr, "", "has signed a request. Check by another channel that it is from whom you think.")
+	case ch.Verb == transfer:
+		printField(a.stderr, "", "has not shown that it can sign. \"ark request\" would.")
+	}
+	printField(a.stderr, "data", string(from.Data))
+	return a.confirm(question)
+}
+
+// A requestFile is a record.TransferRequest as the recipient hands it over.
+type requestFile struct {
+	Format     string            `json:"format"`
+	Registry   record.Digest     `json:"registry"`
+	Name       string            `json:"name"`
+	Owner      ownerView         `json:"owner"`
+	Signatures map[string][]byte `json:"signatures"` // by checksummed key
+}
+
+const requestFormat = "ark/transfer-request/1"
+
+func (a *app) requestCommand() *cobra.Command {
+	var keyFiles []string
+	var recipient ownerFlags
+	var out string
+	cmd := &cobra.Command{
+		Use:   "request NAME --out FILE",
+		Short: "Ask a name's owner to transfer it to you",
+		Long: `Write a signed request for a name, for its owner to use with "ark transfer --request". It proves that
+your keys work, holds nothing secret, and needs no network. If several keys must sign and are kept
+apart, run this with the same --owner and --threshold beside each, and hand over all the files.`,
+		Example: "  ark request example --out example.request",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			name, err := a.ownedName(args[0])
+			if err != nil {
+				return err
+			}
+			keys, err := a.keys(keyFiles)
+			if err != nil {
+				return err
+			}
+			owner, err := recipient.owner(keys)
+			if err != nil {
+				return err
+			}
+			return a.writeRequest(out, &record.TransferRequest{Name: name, Owner: owner}, keys)
+		},
+	}
+	registerKeys(cmd, &keyFiles)
+	recipient.register(cmd, "owner", "the new owner, if not just the signing key")
+	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the request to")
+	return required(cmd, "out")
+}
+
+func (a *app) writeRequest(path string, request *record.TransferRequest, keys []record.Signer) error {
+	v, err := a.verifier()
+	if err != nil {
+		return err
+	}
+	file := requestFile{requestFormat, v.ID(), request.Name, ownerView{request.Owner}, map[string][]byte{}}
+	for _, key := range keys {
+		if err := request.Sign(v.ID(), key); err != nil {
+			return err
+		}
+		signature := request.Signatures[key.Public()]
+		file.Signatures[key.Public().Checksummed()] = signature[:]
+	}
+	if err := files.WriteJSON(files.Create, path, file); err != nil {
+		return taken(err)
+	}
+	a.noteMine(v, request.Name, publicHalves(keys))
+	have, need := len(request.Signatures), request.Owner.Threshold
+	a.report(map[string]any{"file": path, "name": request.Name, "owner": file.Owner, "signatures": have, "needed": need}, func() {
+		a.printf("Request for %s, in %s.", request.Name, path)
+		a.field("new owner", describeOwner(&request.Owner))
+		a.field("signatures", fmt.Sprintf("%d of the %d needed", have, need))
+		a.printf("Next, the name's owner runs: ark transfer %s --request %s", request.Name, path)
+	})
+	return nil
+}
+
+// requester verifies copies of one request for a name, and returns the owner that they ask for.
+func (a *app) requester(name string, paths []string) (record.Owner, error) {
+	genesis, err := a.genesis()
+	if err != nil {
+		return record.Owner{}, err
+	}
+	pooled := &record.TransferRequest{Name: name, Signatures: map[record.PublicKey]record.Signature{}}
+	for i, path := range paths {
+		request, err := readRequest(path, genesis.ID())
+		switch {
+		case err != nil:
+			return record.Owner{}, err
+		case request.Name != name:
+			return record.Owner{}, fail(exitInvalid, "%s asks for %q, not for %s", path, request.Name, name)
+		case i > 0 && !request.Owner.Equal(pooled.Owner):
+			return record.Owner{}, fail(exitInvalid, "%s and %s name different owners", paths[0], path)
+		}
+		pooled.Owner = request.Owner
+		maps.Copy(pooled.Signatures, request.Signatures)
+	}
+	if err := pooled.Verify(genesis.ID()); err != nil {
+		return record.Owner{}, fail(exitInvalid, "the request does not show that the recipient can sign: %w", err)
+	}
+	return pooled.Owner, nil
+}
+
+func readRequest(path string, registry record.Digest) (*record.TransferRequest, error) {
+	var file requestFile
+	if err := files.ReadJSON(path, &file); err != nil {
+		return nil, err
+	}
+	switch {
+	case file.Format != requestFormat:
+		return nil, fail(exitInvalid, "%s has the format %q, and this program knows only %q", path, file.Format, requestFormat)
+	case file.Registry != registry:
+		return nil, fail(exitInvalid, "%s is for registry %.16s, not %.16s", path, file.Registry, registry)
+	}
+	request := &record.TransferRequest{Name: file.Name, Owner: file.Owner.Owner, Signatures: map[record.PublicKey]record.Signature{}}
+	for text, signature := range file.Signatures {
+		key, err := record.ParsePublicKey(text)
+		if err != nil || len(signature) != len(record.Signature{}) {
+			return nil, fail(exitInvalid, "%s is damaged", path)
+		}
+		request.Signatures[key] = record.Signature(signature)
+	}
+	return request, nil
+}

@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+func (a *app) watchCommand() *cobra.Command {
+	var every time.Duration
+	cmd := &cobra.Command{
+		Use:   "watch [NAME...]",
+		Short: "Report each change to your names, until Ctrl-C",
+		Long: `Report every new version of some names, or else of those that "ark list" shows when this starts. It begins
+after the version that was last seen with this --home, so a change made meanwhile is not missed.
+Each look is proven fresh, and a name that cannot be read is reported too: silence means no change.`,
+		Example: "  ark watch\n  ark watch example --json | jq -c 'select(.event == \"transferred\")'",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if every <= 0 {
+				return fail(exitUsage, "--every must be more than 0")
+			}
+			var names []string
+			for _, arg := range args {
+				name, err := a.ownedName(arg)
+				if err != nil {
+					return err
+				}
+				names = append(names, name)
+			}
+			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.watch(ctx, c, names, every) })
+		},
+	}
+	cmd.Flags().DurationVar(&every, "every", 10*time.Second, "how long to wait between two looks")
+	return cmd
+}
+
+// A watched is what has been reported of one name.
+type watched struct {
+	name       string
+	started    bool           // version is known
+	version    uint64         // the last reported, or 0 if the name was never claimed
+	last       *record.Record // that version, if it has been read
+	unreadable bool
+}
+
+// A sighting is one thing that "ark watch" reports.
+type sighting struct {
+	Time   time.Time   `json:"time"` // of this machine, since the registry has no clock
+	Name   string      `json:"name"`
+	Event  string      `json:"event"`
+	Record *recordView `json:"record,omitempty"`
+	Diff   string      `json:"diff,omitempty"`
+	Error  string      `json:"error,omitempty"`
+}
+
+func (a *app) watch(ctx context.Context, c *client.Client, names []string, every time.Duration) error {
+	if len(names) == 0 {
+		names = a.myNames(c.Verifier())
+	}
+	if len(names) == 0 {
+		return fail(exitUsage, "no name is known to be yours here; say which to watch")
+	}
+	list := make([]watched, len(names))
+	for i, name := range names {
+		seen := a.lastSeen(c.Verifier(), name)
+		list[i] = watched{name: name, started: seen > 0, version: seen}
+	}
+	for first := true; ; first = false {
+		records, errs := a.lookupAll(ctx, c, names)
+		for i := range list {
+			err := errs[i]
+			if err == nil {
+				err = a.reportVersions(ctx, c, &list[i], records[i])
+			}
+			if ctx.Err() != nil {
+				return nil
+			}
+			a.reportReadability(&list[i], err)
+		}
+		if first {
+			a.notef("watching %d of the registry's names, every %v", len(names), every)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(every):
+		}
+	}
+}
+
+// reportVersions reports each version up to newest, so that a change which was undone between two looks shows too.
+func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, newest *record.Record) error {
+	if newest == nil {
+		w.started = true
+		return nil
+	}
+	if !w.started || newest.Version <= w.version {
+		w.started, w.version, w.last = true, newest.Version, newest
+		return nil
+	}
+	versions := []*record.Record{newest}
+	var historyErr error
+	if newest.Follows(w.last) != nil {
+		ctx, cancel := context.WithTimeout(ctx, a.timeout)
+		defer cancel()
+		var history []*record.Record
+		history, historyErr = c.History(ctx, w.name)
+		// A thief could make the history too long to read, so the newest version is reported without it if need be.
+		if historyErr == nil {
+			versions = history
+		}
+	}
+	for _, r := range versions {
+		if r.Version > w.version {
+			a.reportVersion(w.last, r)
+			w.version = r.Version
+		}
+		w.last = r
+	}
+	return historyErr
+}
+
+// reportVersion reports r, given the newest earlier version that is known, or nil.
+func (a *app) reportVersion(previous, r *record.Record) {
+	var before record.Content
+	if previous != nil {
+		before = previous.Content
+	}
+	s := sighting{Time: time.Now(), Name: r.Name, Event: event(before.Owner, r), Record: viewRecord(r), Diff: diff(before.Data, r.Data)}
+	if previous == nil && r.Version > 1 {
+		s.Event = "changed"
+	}
+	a.report(s, func() {
+		a.printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, r.Version, s.Event)
+		if !r.Owner.Equal(before.Owner) {
+			a.field("owner", describeOwner(&r.Owner))
+		}
+		a.field("data", s.Diff)
+	})
+}
+
+// reportReadability reports when a name can no longer be read, and when it can again.
+func (a *app) reportReadability(w *watched, err error) {
+	if w.unreadable == (err != nil) {
+		return
+	}
+	w.unreadable = err != nil
+	s := sighting{Time: time.Now(), Name: w.name, Event: "readable again"}
+	if err != nil {
+		s.Event, s.Error = "unreadable", err.Error()
+	}
+	a.report(s, func() {
+		a.printf("%s %s: %s", s.Time.Format(time.DateTime), s.Name, s.Event)
+		a.field("because", s.Error)
+	})
+}

@@ -1,0 +1,177 @@
+package zone
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+)
+
+// The functions here change one record of a name's data, and leave the owner's layout and comments as they are.
+
+// A placed is one entry of the data, with the lines that it takes up.
+type placed struct {
+	first, end int    // indexes of its first line, and of the line after its last
+	text       string // as entries gives it
+	origin     string // in force after it
+	rr         dns.RR // nil for a directive, and for an entry that does not parse
+	host       string // "" for a directive
+}
+
+// inherits reports whether the entry leaves its host to the entry before.
+func (e placed) inherits() bool { return strings.HasPrefix(e.text, " ") }
+
+// place splits data into lines, and finds the entries among them.
+func place(name string, data []byte) (lines [][]byte, found []placed) {
+	lines = slices.Collect(bytes.Lines(data))
+	p := newParser(name)
+	for line, text := range entries(data) {
+		e := placed{first: line - 1, end: line, text: text}
+		for e.end < len(lines) && firstEntry(bytes.Join(lines[e.first:e.end], nil)) != text {
+			e.end++
+		}
+		p.records = nil // each entry is read alone, so that a duplicate is found too
+		if err := p.entry(text); err == nil && len(p.records) == 1 {
+			e.rr = p.records[0]
+		}
+		e.origin = p.origin
+		if !strings.HasPrefix(text, "$") {
+			e.host = p.owner
+		}
+		found = append(found, e)
+	}
+	return lines, found
+}
+
+func newParser(name string) *parser {
+	top := name + "."
+	return &parser{top: top, origin: top, owner: top, ttl: DefaultTTL}
+}
+
+func firstEntry(data []byte) string {
+	for _, text := range entries(data) {
+		return text
+	}
+	return ""
+}
+
+// parseOne reads a line that holds one record, relative to the name.
+func parseOne(name, line string) (dns.RR, error) {
+	texts := 0
+	p := newParser(name)
+	for _, text := range entries([]byte(line)) {
+		texts++
+		if err := p.entry(text); err != nil {
+			return nil, fmt.Errorf("%q: %w", line, err)
+		}
+	}
+	if texts != 1 || len(p.records) != 1 {
+		return nil, fmt.Errorf("%q is not one record", line)
+	}
+	return p.records[0], nil
+}
+
+func sameRecord(a, b dns.RR) bool {
+	return a.Header().Name == b.Header().Name && a.Header().Rrtype == b.Header().Rrtype && bytes.Equal(Rdata(a), Rdata(b))
+}
+
+// Add returns a name's data with one more record, whose host is relative to the name. If the record is there already,
+// whatever its TTL, the data is returned as it is.
+func Add(name string, data []byte, line string) ([]byte, error) {
+	line = strings.TrimSpace(line)
+	rr, err := parseOne(name, line)
+	if err != nil {
+		return nil, err
+	}
+	_, found := place(name, data)
+	if slices.ContainsFunc(found, func(e placed) bool { return e.rr != nil && sameRecord(e.rr, rr) }) {
+		return data, nil
+	}
+	data = bytes.Clone(data)
+	if len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
+		data = append(data, '\n')
+	}
+	if len(found) > 0 && found[len(found)-1].origin != name+"." {
+		data = fmt.Appendf(data, "$ORIGIN %s.\n", name)
+	}
+	return fmt.Appendln(data, line), nil
+}
+
+// Remove returns a name's data without the records that match pattern, which is a host, or a host and a type, or a whole
+// record. It is an error if none does.
+func Remove(name string, data []byte, pattern string) ([]byte, error) {
+	matches, err := matcher(name, strings.TrimSpace(pattern))
+	if err != nil {
+		return nil, err
+	}
+	lines, found := place(name, data)
+	removed, hostRemoved := 0, false
+	for _, e := range found {
+		switch {
+		case e.host == "":
+		case e.rr != nil && matches(e.rr):
+			clear(lines[e.first:e.end])
+			removed++
+			hostRemoved = hostRemoved || !e.inherits()
+		case hostRemoved && e.inherits():
+			// The line that named this entry's host has gone, so it must name the host itself.
+			lines[e.first] = append([]byte(relative(e.host, e.origin)), lines[e.first]...)
+			hostRemoved = false
+		default:
+			hostRemoved = false
+		}
+	}
+	if removed == 0 {
+		return nil, fmt.Errorf("%s has no record that matches %q", name, pattern)
+	}
+	return bytes.Join(lines, nil), nil
+}
+
+func matcher(name, pattern string) (func(dns.RR) bool, error) {
+	words := strings.Fields(pattern)
+	if len(words) == 0 || len(words) > 2 {
+		want, err := parseOne(name, pattern)
+		return func(rr dns.RR) bool { return sameRecord(rr, want) }, err
+	}
+	host := newParser(name).absolute(words[0])
+	return func(rr dns.RR) bool {
+		h := rr.Header()
+		return h.Name == host && (len(words) == 1 || strings.EqualFold(dns.Type(h.Rrtype).String(), words[1]))
+	}, nil
+}
+
+// relative returns the shortest way to write an absolute name, under an origin.
+func relative(name, origin string) string {
+	switch {
+	case name == origin:
+		return "@"
+	case Within(name, origin):
+		return strings.TrimSuffix(name, "."+origin)
+	}
+	return name
+}
+
+// targetOf returns the field in which a record names another host, or nil if it has none.
+func targetOf(rr dns.RR) *string {
+	switch rr := rr.(type) {
+	case *dns.CNAME:
+		return &rr.Target
+	case *dns.DNAME:
+		return &rr.Target
+	case *dns.MX:
+		return &rr.Mx
+	case *dns.NS:
+		return &rr.Ns
+	case *dns.PTR:
+		return &rr.Ptr
+	case *dns.SRV:
+		return &rr.Target
+	case *dns.HTTPS:
+		return &rr.Target
+	case *dns.SVCB:
+		return &rr.Target
+	}
+	return nil
+}
