@@ -1,5 +1,5 @@
 // Arkcheck checks the registry's promises from the outside. It was written from the documents alone, and shares nothing
-// with the registry but the public client. See docs/promises.md.
+// with the registry but the public client and the starting of processes. See docs/promises.md.
 package main
 
 import (
@@ -19,16 +19,16 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/load"
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/rig"
+	"github.com/ark-registry/ark/internal/lab/history"
 )
 
 const usage = `Check the promises of a .ark registry, and exit with 1 if any is broken.
 
   arkcheck [--seed N] [--rounds N]                     start 13 operators with liars, and harm them under load
   arkcheck --genesis FILE --duration D --record FILE   load a running cluster, while someone else harms it
-  arkcheck RECORD...                                   check recordings again
+  arkcheck RECORD...                                   check recordings again, or those of arklab bench --history-proofs
   arkcheck --genesis FILE RECORD...                    and also that the running cluster still holds all that they show
 
 `

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/load"
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/rig"
+	"github.com/ark-registry/ark/internal/lab/history"
 )
 
 // tolerated is how many operators may lie, or have lost their memory, at once.

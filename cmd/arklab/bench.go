@@ -41,6 +41,7 @@ answer, check the promises, and stop the cluster. The exit status is not 0 if th
 	flags.StringVar(&f.report, "report", "", "write the report to `FILE`")
 	flags.StringVar(&f.HistoryPath, "history", "", "write the history to `FILE`")
 	flags.Float64Var(&f.HistoryShare, "history-share", 1, "the share of the names that the history covers")
+	flags.BoolVar(&f.HistoryProofs, "history-proofs", false, "put the records and certificates in the history too, so that arkcheck can judge it")
 	flags.StringVar(&f.ProfileDir, "profile", "", "write profiles of the load, an honest operator and a mirror to `DIR`")
 	flags.StringVar(&f.genesis, "genesis", "", "drive the running cluster of this genesis `FILE`")
 	flags.StringVar(&f.part, "part", "0/1", "with --genesis, offer only part `I/N` of the load, I from 0")
@@ -59,6 +60,9 @@ func (f *benchFlags) complete(args []string) (err error) {
 	}
 	if f.Part.Count > 1 && (f.genesis == "" || f.startAt == 0) {
 		return errors.New("--part needs --genesis and --start-at, the same for every part")
+	}
+	if f.HistoryProofs && (f.HistoryPath == "" || f.Part.Count > 1) {
+		return errors.New("--history-proofs needs --history, and the whole load in one part")
 	}
 	f.Scale, f.StartAt, f.Tag = f.workload.scale, unixTime(f.startAt), "0"
 	if f.genesis == "" {

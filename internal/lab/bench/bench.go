@@ -15,6 +15,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/gang"
+	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/lab/load"
 	"github.com/ark-registry/ark/internal/lab/report"
@@ -43,10 +44,11 @@ type Config struct {
 	Tag       string
 	OneMirror bool // as in load.Config
 
-	HistoryPath  string
-	HistoryShare float64
-	ProfileDir   string
-	Progress     io.Writer
+	HistoryPath   string
+	HistoryShare  float64
+	HistoryProofs bool // the history has all that arkcheck needs
+	ProfileDir    string
+	Progress      io.Writer
 }
 
 type run struct {
@@ -121,6 +123,11 @@ func (r *run) connect(ctx context.Context, links wan.Links) (err error) {
 		}
 		return r.workload.Claim(enrolment, name, 0)
 	}})
+	if r.HistoryProofs {
+		if err := r.recordHeader(); err != nil {
+			return err
+		}
+	}
 	if r.history != nil {
 		err := r.workload.Preload(ctx, enrolment, r.history.Covers, func(records ...*record.Record) error {
 			for _, rec := range records {
@@ -178,7 +185,10 @@ func (r *run) offer(ctx context.Context) {
 	tasks.Go(func() { r.progress(phases) })
 	if r.cluster != nil {
 		tasks.Go(func() {
-			faults = r.cluster.Play(phases, r.start, func(what string) { r.tell("%5.1f s  %s", time.Since(r.start).Seconds(), what) })
+			faults = r.cluster.Play(phases, r.start, func(what string) {
+				r.tell("%5.1f s  %s", time.Since(r.start).Seconds(), what)
+				r.record(history.Event{Kind: history.Fault, Note: what})
+			})
 		})
 	}
 	sleep(ctx, r.start)
@@ -263,11 +273,17 @@ func (r *run) conclude(ctx context.Context) {
 		r.compareRoots(r.askRoots(ctx))
 	}
 	r.report.FinalLookups = r.load.Sweep(ctx)
+	if r.HistoryProofs {
+		r.problem(r.recordVersions(ctx))
+	}
 	r.examineEvidence(ctx)
 	if r.cluster != nil {
 		r.cluster.Stop() // so that every liar's claim is in
 		r.cluster.Report(r.report)
-		r.problem(r.cluster.Crashes())
+		if err := r.cluster.Crashes(); err != nil {
+			r.problem(err)
+			r.record(history.Event{Kind: history.Crash, Note: err.Error()})
+		}
 	}
 	r.checker.Finish()
 	r.problem(r.history.Close())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/cluster"
+	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
@@ -66,6 +67,7 @@ func laggards(seats [][]*cluster.Stats) (behind []laggard) {
 
 // compareRoots demands that all honest operators end at one checkpoint, and that none has convicted another.
 func (r *run) compareRoots(seats [][]*cluster.Stats) {
+	r.recordRoots(seats)
 	for _, l := range laggards(seats) {
 		what := fmt.Sprintf("in shard %d operator %d ends %s at checkpoint %d (%.12v), and another at %d (%.12v)",
 			l.shard, l.seat, l.State, l.Checkpoint, l.Digest, l.newest.Checkpoint, l.newest.Digest)
@@ -96,9 +98,12 @@ func (r *run) examineEvidence(ctx context.Context) {
 	if err != nil {
 		r.report.Notes = append(r.report.Notes, "fetching evidence: "+err.Error())
 	}
+	var accused []int
 	for _, e := range cases {
+		accused = append(accused, e.Seat())
 		r.convict(e.Seat(), e.String())
 	}
+	r.record(history.Event{Kind: history.Evidence, Accused: accused})
 	slices.Sort(r.report.Convicted)
 }
 

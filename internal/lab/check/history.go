@@ -1,19 +1,18 @@
 package check
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -33,39 +32,36 @@ const (
 // A Digest is a record's digest, written as "" if there is none.
 type Digest record.Digest
 
-// MarshalText returns d in hexadecimal.
-func (d Digest) MarshalText() ([]byte, error) {
+// hex spells d as a history does.
+func (d Digest) hex() string {
 	if d == (Digest{}) {
-		return nil, nil
+		return ""
 	}
-	return record.Digest(d).MarshalText()
+	return record.Digest(d).String()
 }
 
-// UnmarshalText reads what MarshalText wrote.
-func (d *Digest) UnmarshalText(text []byte) error {
-	if len(text) == 0 {
+func (d *Digest) parse(text string) error {
+	if text == "" {
 		return nil
 	}
-	return (*record.Digest)(d).UnmarshalText(text)
+	return (*record.Digest)(d).UnmarshalText([]byte(text))
 }
 
 func (d Digest) String() string { return fmt.Sprintf("%x", d[:6]) }
 
-// An Op is one line of a history: what a client sent, and the certified record that came back.
+// An Op is a write or a fresh lookup: what a client sent, and the certified record that came back.
 type Op struct {
-	Op      string        `json:"op"`
-	Name    string        `json:"name"`
-	Start   time.Duration `json:"start_ns"`
-	End     time.Duration `json:"end_ns"`
-	Sent    Digest        `json:"sent,omitzero"`
-	Outcome string        `json:"outcome"`
-	Version uint64        `json:"version"`
-	Digest  Digest        `json:"digest"`
-	Prev    Digest        `json:"prev"`
+	Op, Name     string
+	Start, End   time.Duration
+	Sent         Digest
+	Outcome      string
+	Version      uint64
+	Digest, Prev Digest
 
-	// A live run has these too.
-	Record      *record.Record `json:"-"`
-	Certificate *cert.Quorum   `json:"-"`
+	// A live run has these too, where it knows them.
+	SentRecord, Record *record.Record
+	Certificate        *cert.Quorum
+	Proof              *cert.Certified
 }
 
 // Got notes the certified record that came back: for a lookup, nil if there is none.
@@ -87,17 +83,18 @@ func (op *Op) Got(r *record.Record) {
 
 // Imported returns the write, saved at time 0, that stands for a preloaded record.
 func Imported(r *record.Record) *Op {
-	op := &Op{Op: Write, Name: r.Name, Sent: Digest(r.Digest())}
+	op := &Op{Op: Write, Name: r.Name, Sent: Digest(r.Digest()), SentRecord: r}
 	op.Got(r)
 	return op
 }
 
 // A History writes all operations on a share of the names to a file. It is safe for concurrent use. A nil History records nothing.
 type History struct {
-	share float64
+	share    float64
+	recorder *history.Recorder
+
 	mu    sync.Mutex
-	file  *os.File
-	out   *bufio.Writer
+	names map[string]bool // nil unless the history has proofs
 }
 
 // CreateHistory starts a history file. For an empty path it returns nil.
@@ -105,11 +102,17 @@ func CreateHistory(path string, share float64) (*History, error) {
 	if path == "" {
 		return nil, nil
 	}
-	file, err := os.Create(path)
+	recorder, err := history.Create(path, new(history.History))
 	if err != nil {
 		return nil, err
 	}
-	return &History{share: share, file: file, out: bufio.NewWriterSize(file, 1<<20)}, nil
+	return &History{share: share, recorder: recorder}, nil
+}
+
+// Describe makes this a history with proofs, which arkcheck can judge. It must come before anything is added.
+func (h *History) Describe(header history.Header) {
+	h.recorder.Describe(header)
+	h.names = map[string]bool{}
 }
 
 // Covers reports whether a name is in the share.
@@ -122,10 +125,41 @@ func (h *History) Add(op *Op) {
 	if h == nil || h.share < 1 && !h.Covers(record.HashName(op.Name)) {
 		return
 	}
-	line, _ := json.Marshal(*op) // a copy, so that op need not be on the heap
+	e := op.event()
+	if h.names != nil {
+		op.prove(&e)
+		h.mu.Lock()
+		h.names[op.Name] = true
+		h.mu.Unlock()
+	}
+	h.recorder.Put(&e)
+}
+
+// Names returns the names in a history with proofs.
+func (h *History) Names() []string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.out.Write(append(line, '\n')) // Close reports a failure
+	return slices.Collect(maps.Keys(h.names))
+}
+
+// AddVersions records a fresh lookup that also fetched all the older versions, which come oldest first.
+func (h *History) AddVersions(name string, start, end time.Duration, versions []*record.Record) {
+	op := Op{Op: Lookup, Name: name, Start: start, End: end, Outcome: Absent}
+	var listing [][]byte
+	for _, r := range versions {
+		op.Got(r)
+		listing = append(listing, r.Bytes())
+	}
+	e := op.event()
+	e.Kind, e.Got, e.Fresh = history.Versions, listing, true
+	h.recorder.Put(&e)
+}
+
+// Note records an event that is no operation, if the history has proofs.
+func (h *History) Note(e history.Event) {
+	if h != nil && h.names != nil {
+		h.recorder.Put(&e)
+	}
 }
 
 // Close finishes the file.
@@ -133,26 +167,52 @@ func (h *History) Close() error {
 	if h == nil {
 		return nil
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return errors.Join(h.out.Flush(), h.file.Close())
+	return h.recorder.Close()
 }
 
-// ReadHistory returns a history's operations in the order in which they ended.
-func ReadHistory(in io.Reader) (ops []Op, err error) {
-	outcomes := map[string][]string{Write: {Saved, Lost, Refused, Unknown}, Lookup: {Found, Absent, Refused}}
-	for decoder := json.NewDecoder(in); ; {
-		var op Op
-		if err := decoder.Decode(&op); err == io.EOF {
-			break
-		} else if err != nil {
-			return nil, fmt.Errorf("operation %d: %w", len(ops)+1, err)
-		}
-		if !slices.Contains(outcomes[op.Op], op.Outcome) {
-			return nil, fmt.Errorf("operation %d: a %q cannot end as %q", len(ops)+1, op.Op, op.Outcome)
-		}
-		ops = append(ops, op)
+func (op *Op) event() history.Event {
+	e := history.Event{
+		Kind: history.Kind(op.Op), Name: op.Name, Start: op.Start, End: op.End, Outcome: history.Outcome(op.Outcome),
+		Digests: history.Digests{Sent: op.Sent.hex(), Version: op.Version, Got: op.Digest.hex(), Prev: op.Prev.hex()},
 	}
+	if op.Outcome == Found || op.Outcome == Absent {
+		e.Outcome = history.Answered
+	}
+	return e
+}
+
+// prove adds the records themselves, and a write's certificate.
+func (op *Op) prove(e *history.Event) {
+	e.Fresh = e.Outcome == history.Answered // the load counts any other answer as a violation
+	if op.SentRecord != nil {
+		e.Sent = op.SentRecord.Bytes()
+	}
+	if op.Record != nil {
+		e.Got = [][]byte{op.Record.Bytes()}
+	}
+	if op.Proof != nil {
+		e.Proof, _ = op.Proof.MarshalBinary() // without it, the judge fails the write
+	}
+}
+
+// ReadHistory returns a history's writes and fresh lookups in the order in which they ended.
+func ReadHistory(in io.Reader) (ops []Op, err error) {
+	_, err = history.Scan(in, func(e history.Event) error {
+		op := Op{Op: Lookup, Name: e.Name, Start: e.Start, End: e.End, Outcome: string(e.Outcome), Version: e.Digests.Version}
+		switch {
+		case e.Kind == history.Write:
+			op.Op = Write
+		case e.Kind != history.Lookup && e.Kind != history.Versions:
+			return nil
+		case e.Outcome == history.Answered && op.Version > 0:
+			op.Outcome = Found
+		case e.Outcome == history.Answered:
+			op.Outcome = Absent
+		}
+		err := errors.Join(op.Sent.parse(e.Digests.Sent), op.Digest.parse(e.Digests.Got), op.Prev.parse(e.Digests.Prev))
+		ops = append(ops, op)
+		return err
+	})
 	slices.SortStableFunc(ops, func(a, b Op) int { return cmp.Compare(a.End, b.End) })
-	return ops, nil
+	return ops, err
 }

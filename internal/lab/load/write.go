@@ -133,7 +133,7 @@ func (w *write) submit() {
 }
 
 func (w *write) op(r *record.Record, outcome string) *check.Op {
-	return &check.Op{Op: check.Write, Name: r.Name, Start: w.began, End: w.now(), Sent: check.Digest(r.Digest()), Outcome: outcome}
+	return &check.Op{Op: check.Write, Name: r.Name, Start: w.began, End: w.now(), Sent: check.Digest(r.Digest()), SentRecord: r, Outcome: outcome}
 }
 
 func (w *write) log(op *check.Op) {
@@ -194,7 +194,7 @@ func (w *write) conclude(r *record.Record, certified *cert.Certified) {
 	op := w.op(r, check.Refused)
 	if certified != nil {
 		op.Got(certified.Record)
-		op.Certificate = certified.Certificate
+		op.Certificate, op.Proof = certified.Certificate, certified
 	} else if w.unsure {
 		op.Outcome = check.Unknown
 	}

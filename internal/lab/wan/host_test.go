@@ -4,7 +4,10 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
 	"testing"
+
+	"github.com/ark-registry/ark/roster"
 )
 
 func TestEveryHostHasAnAddressOfItsOwn(t *testing.T) {
@@ -31,5 +34,16 @@ func TestAServerSeesTheHostsAddress(t *testing.T) {
 	want := Host{Kind: Client}.Addr(loopback)
 	if got, _ := netip.AddrFromSlice(server.RemoteAddr().(*net.TCPAddr).IP); got.Unmap() != want {
 		t.Errorf("the connection came from %v, not %v", got, want)
+	}
+}
+
+func TestAMachineThatKnowsItsCityPrefersIt(t *testing.T) {
+	genesis := &roster.Genesis{Roster: &roster.Roster{Operators: make([]roster.Operator, 3)}}
+	if cities := New(nil, genesis).Cities(); !slices.Equal(cities, []int{0, 1, 2}) {
+		t.Errorf("a lone process plays the cities %v", cities)
+	}
+	n := Links{Cities: []int{2}}.Network(genesis)
+	if !slices.Equal(n.Cities(), []int{2}) || n.RoundTrip(2, 2) >= n.RoundTrip(2, 0) {
+		t.Errorf("a machine in city 2 plays %v, and takes city 0 to be %v away", n.Cities(), n.RoundTrip(2, 0))
 	}
 }

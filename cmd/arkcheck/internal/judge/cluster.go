@@ -4,8 +4,18 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
+	"github.com/ark-registry/ark/internal/lab/history"
 )
+
+// rosters follows the changes of roster, so that certificates under any of them can be checked.
+func (j *judge) rosters() {
+	for _, e := range j.Events {
+		if e.Kind == history.Roster {
+			err := j.registry.Change(e.Proof)
+			j.require(Certified, err == nil, "the change of roster that was shown at %s: %v", e.Start, err)
+		}
+	}
+}
 
 // cluster checks the promises that are not about one name.
 func (j *judge) cluster() {

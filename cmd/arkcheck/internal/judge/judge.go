@@ -2,13 +2,15 @@
 package judge
 
 import (
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/proof"
+	"github.com/ark-registry/ark/internal/lab/history"
 )
 
 // A Promise names one check.
@@ -82,9 +84,10 @@ func Check(h *history.History) (Verdict, error) {
 	j := &judge{Verdict{map[Promise]int{}, map[Promise][]string{}}, h, registry, map[string][]request{}, map[proof.Digest]time.Duration{}}
 	for i := range h.Events {
 		if err := j.decode(&h.Events[i]); err != nil {
-			return Verdict{}, fmt.Errorf("line %d: %w", i+2, err)
+			return Verdict{}, fmt.Errorf("the %s of %s at %s: %w", h.Events[i].Kind, h.Events[i].Name, h.Events[i].Start, err)
 		}
 	}
+	j.rosters()
 	for _, name := range slices.Sorted(maps.Keys(j.requests)) {
 		j.name(name, j.requests[name])
 	}
@@ -103,15 +106,46 @@ func (j *judge) decode(e *history.Event) (err error) {
 		}
 	}
 	if e.Kind == history.Write {
-		if r.sent, err = proof.ParseRecord(e.Sent); err != nil {
+		if r.sent, err = sentRecord(e); err != nil {
 			return err
 		}
 		if first, ok := j.offered[r.sent.Digest]; !ok || e.Start < first {
 			j.offered[r.sent.Digest] = e.Start
 		}
 	}
+	if e.Digests != (history.Digests{}) && e.Digests != r.digests() {
+		return errors.New("its digests are not those of its records")
+	}
 	j.requests[e.Name] = append(j.requests[e.Name], r)
 	return nil
+}
+
+// sentRecord makes do with a digest for a write that has no outcome, which is all that is known of a liar's own claims.
+func sentRecord(e *history.Event) (*proof.Record, error) {
+	if e.Sent != nil || e.Outcome != history.Unknown {
+		return proof.ParseRecord(e.Sent)
+	}
+	digest, err := hex.DecodeString(e.Digests.Sent)
+	if err != nil || len(digest) != len(proof.Digest{}) {
+		return nil, errors.New("it names no record")
+	}
+	return &proof.Record{Name: e.Name, Digest: proof.Digest(digest)}, nil
+}
+
+// digests works out what the other checker is told of r, so that the two cannot be shown different things.
+func (r request) digests() (d history.Digests) {
+	if r.sent != nil {
+		d.Sent = hex.EncodeToString(r.sent.Digest[:])
+	}
+	if len(r.got) == 0 {
+		return d
+	}
+	last := r.got[len(r.got)-1]
+	d.Version, d.Got = last.Version, hex.EncodeToString(last.Digest[:])
+	if last.Version > 1 {
+		d.Prev = hex.EncodeToString(last.Prev[:])
+	}
+	return d
 }
 
 func (j *judge) require(p Promise, kept bool, format string, args ...any) {

@@ -12,8 +12,8 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/proof"
+	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -209,5 +209,17 @@ func TestFewerReadsGiveTheSameVerdict(t *testing.T) {
 	}
 	if min(verdicts[true], verdicts[false]) < 100 {
 		t.Errorf("too one-sided to show anything: %v", verdicts)
+	}
+}
+
+func TestTheTwoCheckersCannotBeShownDifferentRecords(t *testing.T) {
+	s := newStory()
+	e := *s.events["read 1"]
+	e.Digests = history.Digests{Version: 1, Got: s.v1.Digest().String()}
+	h := &history.History{Header: history.Header{Genesis: must(json.Marshal(s.genesis))}, Events: []history.Event{e}}
+	must(Check(h))
+	h.Events[0].Digests.Got = s.v2.Digest().String()
+	if _, err := Check(h); err == nil {
+		t.Error("a lookup whose digest is not its record's was accepted")
 	}
 }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/proof"
+	"github.com/ark-registry/ark/internal/lab/history"
 )
 
 // The state of a name is its newest record.

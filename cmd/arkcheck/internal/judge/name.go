@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/proof"
+	"github.com/ark-registry/ark/internal/lab/history"
 )
 
 // A chain holds every certified record of one name that anyone was shown, by version.
@@ -55,7 +55,7 @@ func (j *judge) ownerSigned(records chain) {
 
 func (j *judge) certified(requests []request) {
 	for _, r := range requests {
-		if !r.Decided() {
+		if !r.Decided() || r.Imported() && j.registry.HasImport() {
 			continue
 		}
 		shown, err := j.registry.Certified(r.Proof)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
+	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -112,6 +112,10 @@ func (l *Load) request(ctx context.Context, e history.Event, timeout time.Durati
 	}
 	for _, r := range got {
 		e.Got = append(e.Got, r.Bytes())
+		e.Digests.Version, e.Digests.Got = r.Version, r.Digest().String()
+		if r.Version > 1 {
+			e.Digests.Prev = r.Prev.String()
+		}
 	}
 	l.rec.Add(e)
 	if len(got) > 0 {
@@ -132,7 +136,7 @@ func failure(kind history.Kind, err error) history.Outcome {
 }
 
 func (l *Load) submit(ctx context.Context, c int, why string, r *record.Record, timeout time.Duration) bool {
-	e := history.Event{Kind: history.Write, Client: c, Name: r.Name, Note: why, Sent: r.Bytes()}
+	e := history.Event{Kind: history.Write, Client: c, Name: r.Name, Note: why, Sent: r.Bytes(), Digests: history.Digests{Sent: r.Digest().String()}}
 	return l.request(ctx, e, timeout, func(ctx context.Context, e *history.Event) ([]*record.Record, error) {
 		outcome, err := l.clients[c].Submit(ctx, r)
 		var certified *cert.Certified

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/history"
+	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/record"
 )
 

@@ -24,7 +24,7 @@ func (g *Registry) Certified(raw []byte) (*Record, error) {
 		newest = next
 	}
 	name := nameHash(newest.Name)
-	shard := uint64(binary.BigEndian.Uint32(name[28:])) % uint64(g.shards)
+	shard := uint64(binary.BigEndian.Uint32(name[28:])) % uint64(g.rosters[0].shards)
 	decision := leaf(name, newest.Version, newest.Digest)
 	if r.bool() {
 		err = g.certificate(r, shard, decision)
@@ -53,7 +53,7 @@ func (g *Registry) certificate(r *reader, shard uint64, decision []byte) error {
 	if !bytes.Equal(r.take(uint64(len(decision))), decision) || kind != endorsement {
 		return errors.New("the certificate is for something else")
 	}
-	entry, n := r.since(mark), len(g.keys)
+	entry, n := r.since(mark), len(g.rosters[0].signers)
 	if int(r.int(16)) != n-(n-1)/3 {
 		return errors.New("the certificate has no quorum")
 	}
@@ -70,6 +70,9 @@ func (g *Registry) certificate(r *reader, shard uint64, decision []byte) error {
 			if m.seat >= h.seat {
 				return errors.New("the seats do not ascend")
 			}
+			if m.roster != h.roster {
+				return errors.New("the members sign under different rosters")
+			}
 			if m.incarnations[h.seat] > h.incarnations[h.seat] || h.incarnations[m.seat] > m.incarnations[m.seat] {
 				return errors.New("a member was known to have lost its memory")
 			}
@@ -80,23 +83,28 @@ func (g *Registry) certificate(r *reader, shard uint64, decision []byte) error {
 }
 
 type header struct {
-	seat, count  uint64
-	incarnations []uint64
-	root         Digest
+	roster, seat, count uint64
+	incarnations        []uint64
+	root                Digest
 }
 
 func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 	mark := r.rest
-	itsShard, roster := r.int(63), r.number()
-	h.seat, _ = r.int(uint64(len(g.keys)-1)), r.number()
+	itsShard := r.int(63)
+	h.roster = r.number()
+	if h.roster == 0 || h.roster > uint64(len(g.rosters)) {
+		return h, errors.New("a header names an unknown roster")
+	}
+	keys := g.rosters[h.roster-1].signers
+	h.seat, _ = r.int(uint64(len(keys)-1)), r.number()
 	for range r.int(16) {
 		h.incarnations = append(h.incarnations, r.number())
 	}
 	r.int(65535)
 	h.count, h.root = r.int(16384), r.digest()
 	fields := r.since(mark)
-	signed := g.verify(g.keys[h.seat], "ark/batch", fields, r.take(64))
-	if !signed || itsShard != shard || roster != 1 || len(h.incarnations) != len(g.keys) {
+	signed := g.verify(g.id, keys[h.seat], "ark/batch", fields, r.take(64))
+	if !signed || itsShard != shard || len(h.incarnations) != len(keys) {
 		return h, errors.New("a header does not verify")
 	}
 	return h, nil

@@ -2,7 +2,6 @@ package proof
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
@@ -10,14 +9,17 @@ import (
 	"slices"
 )
 
-// A Registry is what a genesis file says.
+// A Registry is what a genesis file says, and the changes of roster since.
 type Registry struct {
-	id       []byte
-	keys     []ed25519.PublicKey
-	shards   int
-	imported []hex32
-	signed   map[Digest]bool // signatures that passed
+	id        Digest
+	enrolment Digest    // the id that imported claims are signed for
+	rosters   []*roster // by version, from 1
+	imported  []hex32
+	signed    map[Digest]bool // signatures that passed
 }
+
+// HasImport reports whether the registry began with some names.
+func (g *Registry) HasImport() bool { return len(g.imported) > 0 }
 
 // A hex32 is a key or a digest, which JSON spells in hexadecimal.
 type hex32 []byte
@@ -49,26 +51,32 @@ func NewRegistry(genesis []byte) (*Registry, error) {
 	if err := json.Unmarshal(genesis, &file); err != nil {
 		return nil, err
 	}
-	g := &Registry{id: file.ID, imported: file.Imported, signed: map[Digest]bool{}}
-	for _, o := range file.Operators {
-		g.keys, g.shards = append(g.keys, ed25519.PublicKey(o.Key)), len(o.Addrs)
+	errGenesis := errors.New("not a genesis file of format 1 that matches its id")
+	rec, err := ParseRecord(file.firstRoster())
+	if err != nil {
+		return nil, errGenesis
 	}
-	keyless := slices.ContainsFunc(g.keys, func(key ed25519.PublicKey) bool { return key == nil })
-	if id := file.id(); file.Format != "ark/genesis/1" || g.shards == 0 || keyless || !bytes.Equal(id[:], file.ID) {
-		return nil, errors.New("not a genesis file of format 1 that matches its id")
+	first, err := parseRoster(rec)
+	id := file.id(rec.Digest, file.Imported)
+	if err != nil || file.Format != "ark/genesis/1" || !bytes.Equal(id[:], file.ID) {
+		return nil, errGenesis
 	}
-	return g, nil
+	return &Registry{id, file.id(rec.Digest, nil), []*roster{first}, file.Imported, map[Digest]bool{}}, nil
 }
 
-func (f *genesisFile) id() Digest {
+// firstRoster encodes version 1 of @roster.
+func (f *genesisFile) firstRoster() []byte {
 	seats, one := len(f.Operators), integer(1)
 	data, owner := slices.Concat(text(f.Label), integer(seats)), slices.Concat(integer(seats-(seats-1)/3), integer(seats))
 	for _, o := range f.Operators {
 		data = slices.Concat(data, text(o.Name), text(o.Country), one, o.Key, texts(o.Addrs))
 		owner = slices.Concat(owner, one, o.OfflineKey)
 	}
-	first := hash([]byte("ark/digest\x00"), one, text("@roster"), one, owner, text(string(data)), integer(0))
-	return hash([]byte("ark/genesis/1\x00"), first[:], integer(len(f.Imported)), slices.Concat(f.Imported...), texts(f.Mirrors))
+	return slices.Concat(one, text("@roster"), one, owner, text(string(data)), integer(0))
+}
+
+func (f *genesisFile) id(firstRoster Digest, imported []hex32) Digest {
+	return hash([]byte("ark/genesis/1\x00"), firstRoster[:], integer(len(imported)), slices.Concat(imported...), texts(f.Mirrors))
 }
 
 func integer(n int) []byte { return binary.AppendUvarint(nil, uint64(n)) }

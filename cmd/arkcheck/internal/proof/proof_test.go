@@ -11,6 +11,7 @@ import (
 func TestCertifiedVectors(t *testing.T) {
 	var file struct {
 		Genesis json.RawMessage
+		Changes []string
 		Vectors []struct {
 			Name, Type, Bytes, Verdict string
 			Follow                     int
@@ -23,17 +24,27 @@ func TestCertifiedVectors(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	registry, err := NewRegistry(file.Genesis)
-	if err != nil {
-		t.Fatal(err)
-	}
 	verdicts := map[bool]int{}
 	for _, v := range file.Vectors {
-		if v.Type != "certified" || v.Follow != 0 {
+		// This package knows nothing of retired keys, nor of keys of small order.
+		if v.Type != "certified" && v.Type != "roster" || v.Verdict == "retired" || v.Name == "a key of small order" {
 			continue
 		}
+		registry, err := NewRegistry(file.Genesis)
+		for _, change := range file.Changes[:v.Follow] {
+			if raw, _ := hex.DecodeString(change); err == nil {
+				err = registry.Change(raw)
+			}
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
 		raw, _ := hex.DecodeString(v.Bytes)
-		_, err := registry.Certified(raw)
+		if v.Type == "roster" {
+			err = registry.Change(raw)
+		} else {
+			_, err = registry.Certified(raw)
+		}
 		if verdicts[err == nil]++; (err == nil) != (v.Verdict == "ok") {
 			t.Errorf("%s: got %v, want %s", v.Name, err, v.Verdict)
 		}

@@ -1,6 +1,6 @@
 // Package proof checks records and certificates as docs/protocol.md describes them, with the standard library alone, so
-// that a mistake in the registry's own verifier cannot hide itself. It knows only the first roster, and its signature
-// rule is crypto/ed25519's, which accepts a subset of ZIP-215.
+// that a mistake in the registry's own verifier cannot hide itself. It accepts retired keys, since a history does not
+// say which rosters a client knew, and its signature rule is crypto/ed25519's, which accepts a subset of ZIP-215.
 package proof
 
 import (
@@ -63,8 +63,8 @@ func (r *reader) one() {
 // since returns what has been read since rest was mark.
 func (r *reader) since(mark []byte) []byte { return mark[:len(mark)-len(r.rest)] }
 
-func (g *Registry) verify(key []byte, purpose string, fields, signature []byte) bool {
-	message := bytes.Join([][]byte{[]byte(purpose), {0}, g.id, fields}, nil)
+func (g *Registry) verify(id Digest, key []byte, purpose string, fields, signature []byte) bool {
+	message := bytes.Join([][]byte{[]byte(purpose), {0}, id[:], fields}, nil)
 	memo := hash(key, signature, message)
 	if !g.signed[memo] {
 		g.signed[memo] = ed25519.Verify(key, message, signature)
@@ -80,6 +80,7 @@ type Record struct {
 
 	threshold int
 	keys      [][]byte
+	data      []byte
 	content   []byte
 	shares    []share
 }
@@ -102,7 +103,7 @@ func ParseRecord(raw []byte) (*Record, error) {
 		r.one() // the algorithm
 		rec.keys = append(rec.keys, r.take(32))
 	}
-	r.bytes(65536)
+	rec.data = r.bytes(65536)
 	rec.content = r.since(raw)
 	for range r.int(16) {
 		key := int(r.int(15))
@@ -139,7 +140,8 @@ func (g *Registry) Valid(r, prev *Record) error {
 	}
 	last := -1
 	for _, s := range r.shares {
-		if s.key <= last || s.key >= len(signer.keys) || !g.verify(signer.keys[s.key], "ark/record", r.content, s.signature) {
+		signedFor := func(id Digest) bool { return g.verify(id, signer.keys[s.key], "ark/record", r.content, s.signature) }
+		if s.key <= last || s.key >= len(signer.keys) || !signedFor(g.id) && (r.Version > 1 || !signedFor(g.enrolment)) {
 			return errors.New("the owner did not sign it")
 		}
 		last = s.key

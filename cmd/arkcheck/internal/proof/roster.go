@@ -1,0 +1,69 @@
+package proof
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A roster is one version of the list of operators.
+type roster struct {
+	*Record
+	label   []byte
+	signers []ed25519.PublicKey // by seat; the record's own keys are the offline ones
+	shards  int
+}
+
+func parseRoster(rec *Record) (*roster, error) {
+	r := &reader{rest: rec.data}
+	list := &roster{Record: rec, label: r.bytes(255)}
+	for seat := range r.int(16) {
+		_, _ = r.bytes(64), r.bytes(8) // the name and the country
+		r.one()                        // the algorithm
+		key, addrs := ed25519.PublicKey(r.take(32)), int(r.int(64))
+		for range addrs {
+			r.bytes(255)
+		}
+		if seat > 0 && addrs != list.shards || slices.ContainsFunc(list.signers, func(k ed25519.PublicKey) bool { return k.Equal(key) }) {
+			return nil, fmt.Errorf("seat %d repeats a key, or has another number of shards", seat)
+		}
+		list.signers, list.shards = append(list.signers, key), addrs
+	}
+	seats := len(list.signers)
+	if !r.done() || rec.Name != "@roster" || list.shards == 0 || len(rec.keys) != seats || rec.threshold != seats-(seats-1)/3 {
+		return nil, errors.New("it is not a roster")
+	}
+	return list, nil
+}
+
+// Change checks an encoded Certified of the next roster, after which that roster's certificates verify too.
+func (g *Registry) Change(raw []byte) error {
+	rec, err := g.Certified(raw)
+	if err != nil {
+		return err
+	}
+	present := g.rosters[len(g.rosters)-1]
+	if err := g.Valid(rec, present.Record); err != nil {
+		return err
+	}
+	next, err := parseRoster(rec)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(next.label, present.label) || len(next.signers) != len(present.signers) || next.shards != present.shards {
+		return errors.New("the label, the seats or the shards differ")
+	}
+	changed := 0
+	for seat := range next.signers {
+		if !next.signers[seat].Equal(present.signers[seat]) || !bytes.Equal(next.keys[seat], present.keys[seat]) {
+			changed++
+		}
+	}
+	if changed > 1 {
+		return fmt.Errorf("%d seats change hands at once", changed)
+	}
+	g.rosters = append(g.rosters, next)
+	return nil
+}
