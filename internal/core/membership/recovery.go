@@ -18,7 +18,7 @@ import (
 // checkpoint. After 9 have, no forgotten vote can matter. A quorum that holds one needs 8 others that did not know of the
 // new incarnation, one of them honest and among the 9, and so is for a slot in the checkpoint.
 //
-// A seat's new holder joins in the same way.
+// A seat's new holder joins in the same way, unless it is handed the last one's directory: see canHandOver.
 
 const (
 	// startGrace is how long a start waits for the rest, once enough peers have answered.
@@ -55,7 +55,8 @@ type barrier struct {
 // hearOwnHeader takes a header that was signed with this operator's key.
 func (m *Membership) hearOwnHeader(h *cert.Header) {
 	own := m.peers[m.self].newest
-	if own != nil && (h.Compare(own) < 0 || h.Signature == own.Signature) {
+	inherited := own != nil && m.cfg.Verifier.Key(own) != m.cfg.Key // then this key has signed nothing, as far as the log knows
+	if own != nil && !inherited && (h.Compare(own) < 0 || h.Signature == own.Signature) {
 		return
 	}
 	r := &m.recovery

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 )
 
 // SendRosters shows a peer the changes after a version.
@@ -28,11 +29,13 @@ func (m *Membership) FollowRoster() {
 	lost := false
 	for ; m.roster < newest.Version(); m.roster++ {
 		for seat, o := range v.RosterAt(m.roster + 1).Operators {
-			if o.Key != v.RosterAt(m.roster).Operators[seat].Key {
-				m.peers[seat] = peer{}
-				m.host.Vacate(seat)
-				lost = lost || seat == m.self // the seat's votes so far are another's
+			outgoing := v.RosterAt(m.roster).Operators[seat].Key
+			if o.Key == outgoing || seat == m.self && m.canHandOver(outgoing) {
+				continue
 			}
+			m.peers[seat] = peer{}
+			m.host.Vacate(seat)
+			lost = lost || seat == m.self // the seat's votes so far are another's
 		}
 	}
 	m.cfg.Log.Info("following a new roster", "version", m.roster)
@@ -43,6 +46,14 @@ func (m *Membership) FollowRoster() {
 		m.loseMemory()
 	}
 	m.checkSeat()
+}
+
+// canHandOver reports whether this operator is the one that a change retires, and knows its log to hold all that it has
+// said. It then keeps the log. The seat's next key can start from that directory as from its own, with no need of the 9
+// peers that clear a newcomer: where 4 lie, only 8 would be left to do so. A copy from before the change, or from after a
+// further change of the seat, is lost memory to whoever starts from it.
+func (m *Membership) canHandOver(outgoing record.PublicKey) bool {
+	return outgoing == m.cfg.Key && m.state == wire.Live
 }
 
 func (m *Membership) checkSeat() {

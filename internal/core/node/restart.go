@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/record"
@@ -54,12 +55,18 @@ func (n *Node) replayFrame(f *signer.Frame) {
 	}
 	n.signer.Replay(f)
 	from := agree.FromBatch(f.Batch)
+	inherited := n.cfg.Verifier.Retired(f.Batch.Header)
 	for i := range f.Batch.Entries {
 		e := &f.Batch.Entries[i]
 		restore(e.Slot, func(s *slot) {
 			s.Restore(e)
 			s.Hear(e, from, i)
 			n.signer.Recall(*e)
+			// The peers ignore the key that this seat had before, so its votes are cast again under the new one. Its
+			// endorsements are not: the next replay would take an old one for the newest lock.
+			if inherited && e.Kind == cert.Vote {
+				n.signer.Say(*e)
+			}
 		})
 	}
 }

@@ -195,7 +195,7 @@ func (r *read) deceive(k *cert.CertifiedCheckpoint, item cert.Item, stale uint64
 	}
 	r.note("stale answers offered")
 	if r.verify(answer, &item, known.Version()) == nil {
-		r.violate("a reader takes version %d for fresh, after version %d was certified", stale, stale+1)
+		r.referee.breach("a reader takes version %d for fresh, after version %d was certified", stale, stale+1)
 	}
 }
 

@@ -46,6 +46,7 @@ var mutations = []mutation{
 	{"retired keys that count for ever", closing, []string{"m.open <= version && openTo.Len() >= m.size.Quorum()", "openTo.Len() >= 0"}},
 	{"closing a roster alone", closing, []string{"settled.With(m.self).Len() < m.size.Quorum()", "settled.With(m.self) == 0"}},
 	{"closing a roster before its checkpoint", closing, []string{"oldest = min(oldest, certificate.Members[0].Header.Roster)", ""}},
+	{"a new key that trusts any directory", "internal/core/membership/rosters.go", []string{"outgoing == m.cfg.Key && m.state == wire.Live", "outgoing != record.PublicKey{}"}},
 	{"trusting an old disk", "internal/core/membership/headers.go", []string{"m.hearOwnHeader(h)", ""}},
 	{"no fsync before signing", "internal/store/wal/wal.go", []string{"err := l.file.Sync()", "err := error(nil)"}},
 	{"a quorum of 8", "roster/quorum.go", []string{"return int(n) - n.Liars()", "return int(n) - n.Liars() - 1"}},

@@ -28,6 +28,7 @@ type operator struct {
 	seat int
 	key  record.PrivateKey
 	disk *faultfs.Memory
+	heir *operator // is to have the disk, once this one has retired
 
 	node     *node.Node // nil while it is down
 	ledger   *ledger.Ledger
@@ -42,11 +43,12 @@ type operator struct {
 	signed              uint64 // batches in this life, as of its last turn
 	sent                bool   // it has sent a batch in this turn
 
-	lost      bool         // its disk has been tampered with, and it has not been seen to get over that
-	lastBatch *cert.Header // the newest that it has ever signed
-	forgotten *cert.Header // that, while its disk does not have it
-	onDisk    *cert.Header // the newest that it found there
-	reminded  bool         // a peer has shown it a newer one
+	lost       bool         // its disk has been tampered with, and it has not been seen to get over that
+	lastBatch  *cert.Header // the newest that it has ever signed
+	forgotten  *cert.Header // that, while its disk does not have it
+	onDisk     *cert.Header // the newest that it found there
+	reminded   bool         // a peer has shown it a newer one
+	rolledBack *cert.Header // the newest that it forgot and carried on without, until it takes a later incarnation
 }
 
 func newOperator(w *world, seat int, key record.PrivateKey) *operator {
@@ -92,12 +94,14 @@ func (o *operator) open() (err error) {
 	o.onDisk, o.forgotten, o.reminded = nil, nil, false
 	for _, b := range batches {
 		// Unless the disk is from a past that an earlier rollback undid. Then the peers must never be shown it.
-		if o.lost && o.referee.clashes(o, b.Header) {
+		if o.lost && o.referee.clashes(b.Header) {
 			o.note("disks from another past", o)
 			break
 		}
 		o.referee.issue(o, b)
-		o.onDisk = b.Header
+		if o.referee.signerOf(b.Header) == o.key.Public() {
+			o.onDisk = b.Header
+		}
 	}
 	if o.lastBatch != nil && (o.onDisk == nil || o.onDisk.Compare(o.lastBatch) < 0) {
 		if o.forgotten = o.lastBatch; !o.lost {
@@ -159,7 +163,7 @@ func (o *operator) crash(downtime time.Duration) {
 func (o *operator) wipe() { o.replaceDisk("wipe", faultfs.NewMemory()) }
 
 func (o *operator) replaceDisk(why string, disk *faultfs.Memory) {
-	if o.stormy && (o.lost || o.amnesiacs().With(o.seat).Len() <= o.size.Liars()) {
+	if o.stormy && (o.lost || o.canSpare(o.seat)) {
 		o.note(why, o)
 		o.disk, o.lost = disk, true
 		o.crash(o.upTo(300 * ms))
@@ -224,7 +228,11 @@ func (o *operator) tick() {
 	o.referee.inspect(o)
 	if version := o.verifier.Roster().Version(); version > o.roster {
 		o.roster = version
-		o.network.cut(func(l *link) bool { return (l.from == o || l.to == o) && (l.stranger || l.to != l.callee()) })
+		// As package operator does, it hangs up on the keys that have come or gone. One that calls again is told the news.
+		o.network.cut(func(l *link) bool {
+			_, seated := o.verifier.Roster().Seat(l.from.key.Public())
+			return (l.from == o || l.to == o) && (l.stranger || l.to != l.callee()) || l.to == o && !seated
+		})
 	}
 	if wake < o.wakeAt {
 		o.wakeAt = wake

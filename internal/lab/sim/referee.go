@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
@@ -21,10 +22,13 @@ type referee struct {
 	order   []*history
 	records map[record.Digest]*record.Record // the valid ones
 	past    []past                           // each checkpoint that a ledger has been seen at, in order
+
+	forgetful []record.PublicKey // the operators that have carried on after a rollback that nobody noticed
+	unsafe    bool               // one of those had forgotten an entry, and with the liars they were too many
 }
 
 type batchID struct {
-	*operator
+	signer              record.PublicKey
 	incarnation, number uint64
 }
 
@@ -39,9 +43,10 @@ type history struct {
 
 type utterance struct {
 	cert.Entry
-	by    *operator
-	batch *cert.Batch
-	index int
+	by     *operator
+	batch  *cert.Batch
+	index  int
+	undone bool // by a rollback that nobody noticed
 }
 
 // A past is what a mirror could have kept of a checkpoint.
@@ -95,19 +100,23 @@ func (r *referee) newest(name string) (newest *record.Record) {
 	return newest
 }
 
-func (r *referee) clashes(o *operator, h *cert.Header) bool {
-	known, ok := r.batches[batchID{o, h.Incarnation(), h.Number}]
+func (r *referee) signerOf(h *cert.Header) record.PublicKey {
+	return r.rosters[h.Roster-1].Operators[h.Seat].Key
+}
+
+func (r *referee) clashes(h *cert.Header) bool {
+	known, ok := r.batches[batchID{r.signerOf(h), h.Incarnation(), h.Number}]
 	return ok && known != h.Signature && h.Number > 0
 }
 
 // issue takes a batch that an honest operator has let out.
 func (r *referee) issue(o *operator, b *cert.Batch) {
 	h := b.Header
-	if o.lastBatch == nil || o.lastBatch.Compare(h) <= 0 {
+	if r.signerOf(h) == o.key.Public() && (o.lastBatch == nil || o.lastBatch.Compare(h) <= 0) {
 		o.lastBatch = h
 	}
-	id := batchID{o, h.Incarnation(), h.Number}
-	if r.clashes(o, h) {
+	id := batchID{r.signerOf(h), h.Incarnation(), h.Number}
+	if r.clashes(h) {
 		r.violate("%v signed two batches numbered %d", o, h.Number)
 	}
 	if _, known := r.batches[id]; known {
@@ -123,7 +132,7 @@ func (r *referee) issue(o *operator, b *cert.Batch) {
 		if r.trace != nil {
 			r.log("%v (roster %d, %v): %v %v round %d %x", o, h.Roster, h.Incarnations, e.Kind, e.Slot, e.Round, e.Digest[:3])
 		}
-		u, s := utterance{e, o, b, i}, r.slot(e.Slot)
+		u, s := utterance{Entry: e, by: o, batch: b, index: i}, r.slot(e.Slot)
 		r.checkRules(s, u)
 		s.said = append(s.said, u)
 		if e.Kind != cert.Proposal && !e.Digest.IsZero() && r.assemble(s, e) != nil {
@@ -144,9 +153,15 @@ func (r *referee) checkRules(s *history, u utterance) {
 	if u.Kind == cert.Endorsement && !proven(func(round uint32) bool { return round == u.Round }) {
 		r.violate("%v endorses without a proof in %v", u.by, u.Slot)
 	}
+	repeated := func(before utterance) bool {
+		return before.by == u.by && before.Entry == u.Entry && r.signerOf(before.batch.Header) != r.signerOf(u.batch.Header)
+	}
+	if u.Kind == cert.Vote && slices.ContainsFunc(s.said, repeated) {
+		return // it was checked when the operator cast it under its old key
+	}
 	for _, before := range s.said {
 		switch {
-		case before.by != u.by || before.batch.Header.Incarnation() != u.batch.Header.Incarnation():
+		case before.undone || before.by != u.by || before.batch.Header.Incarnation() != u.batch.Header.Incarnation():
 		case before.Kind == u.Kind && before.Round == u.Round && before.Digest != u.Digest:
 			r.violate("%v contradicts its own %v in %v", u.by, u.Kind, u.Slot)
 		case u.Kind == cert.Endorsement && before.Round > u.Round:
@@ -203,13 +218,13 @@ func (r *referee) quorum(s *history, e cert.Entry) {
 			s.proofs = append(s.proofs, e)
 			r.adversary.reveal(s, e)
 		} else if s.proofs[i] != e {
-			r.violate("two proofs in round %d of %v", e.Round, e.Slot)
+			r.breach("two proofs in round %d of %v", e.Round, e.Slot)
 		}
 		return
 	}
 	if s.decided != nil {
 		if s.decided.Digest != e.Digest {
-			r.violate("two certificates for %v, in rounds %d and %d", e.Slot, s.decided.Round, e.Round)
+			r.breach("two certificates for %v, in rounds %d and %d", e.Slot, s.decided.Round, e.Round)
 		}
 		return
 	}
@@ -247,7 +262,7 @@ func (r *referee) checkFirstClaim(s *history) {
 		}
 	}
 	if voters|r.adversary.seats == r.size.All() && s.decided.Digest != first {
-		r.violate("%v did not go to the record that every honest operator saw first", s.id)
+		r.breach("%v did not go to the record that every honest operator saw first", s.id)
 	}
 }
 
@@ -261,13 +276,19 @@ func (r *referee) inspect(o *operator) {
 		case o.reminded || o.onDisk == nil && o.node.Counters().Recoveries > 0:
 			r.violate("%v takes part again in incarnation %d, which it has forgotten", o, status.Incarnation)
 		default:
-			r.note("rollbacks that no peer could see") // which the threat model counts as one liar more
-			panic(violation{})
+			r.overlookRollback(o)
 		}
 		o.forgotten = nil
 	}
+	if o.rolledBack != nil && status.State != wire.Live {
+		o.lost = true // a peer may have given the loss away at last
+	} else if o.rolledBack != nil && status.Incarnation > o.rolledBack.Incarnation() {
+		o.rolledBack = nil
+	}
 	for _, e := range o.node.Evidence() {
-		if seat := e.Seat(); !r.adversary.seats.Has(seat) || o.verifier.Key(e.A.Header) != r.cast.keys[seat].Public() {
+		key := o.verifier.Key(e.A.Header)
+		liar := r.adversary.seats.Has(e.Seat()) && key == r.cast.keys[e.Seat()].Public()
+		if !liar && !slices.Contains(r.forgetful, key) {
 			r.violate("%v holds evidence against an honest operator: %v", o, e)
 		}
 	}
@@ -278,6 +299,42 @@ func (r *referee) inspect(o *operator) {
 		r.checkLedger(o, k)
 		o.checkpoint = k
 	}
+}
+
+// overlookRollback lets the run go on after an operator has started from an old disk, and no peer that answered knew
+// better. It is held to all that the disk remembers, and to nothing else. What it has forgotten stays in the liars' hands.
+func (r *referee) overlookRollback(o *operator) {
+	r.note("rollbacks that no peer could see", o)
+	forgot := func(h *cert.Header) bool { return o.onDisk == nil || h.Compare(o.onDisk) > 0 }
+	entries := false
+	for _, s := range r.order {
+		for i := range s.said {
+			if u := &s.said[i]; u.by == o && forgot(u.batch.Header) {
+				u.undone, entries = true, true
+			}
+		}
+	}
+	maps.DeleteFunc(r.batches, func(id batchID, _ record.Signature) bool {
+		header := &cert.Header{Seat: o.seat, Number: id.number, Incarnations: slices.Repeat([]uint64{id.incarnation}, o.seat+1)}
+		return id.signer == o.key.Public() && forgot(header)
+	})
+	if !slices.Contains(r.forgetful, o.key.Public()) {
+		r.forgetful = append(r.forgetful, o.key.Public())
+	}
+	if entries {
+		r.note("rollbacks that no peer could see, and that forgot entries")
+		r.unsafe = r.unsafe || r.adversary.seats.Len()+len(r.forgetful) > r.size.Liars()
+	}
+	o.rolledBack, o.lastBatch = o.forgotten, o.onDisk
+}
+
+// breach reports a broken promise of safety. Only if a rollback has made one liar too many does the run end without a verdict.
+func (r *referee) breach(format string, args ...any) {
+	if !r.unsafe {
+		r.violate(format, args...)
+	}
+	r.note("runs without a verdict: a promise broke with one liar too many", fmt.Sprintf(format, args...))
+	panic(violation{})
 }
 
 func (r *referee) checkLedger(o *operator, k *cert.CertifiedCheckpoint) {
@@ -311,7 +368,8 @@ func (r *referee) checkLedger(o *operator, k *cert.CertifiedCheckpoint) {
 func (r *referee) outstanding() string {
 	serving := r.serving()
 	remembered := func(u utterance) bool {
-		return slices.Contains(serving, u.by) && u.batch.Header.Incarnation() == u.by.lastBatch.Incarnation()
+		return !u.undone && slices.Contains(serving, u.by) &&
+			(u.by.lastBatch == nil || u.batch.Header.Incarnation() == u.by.lastBatch.Incarnation())
 	}
 	for _, s := range r.order {
 		if s.id.Name == cert.CheckpointName || s.decided == nil && !slices.ContainsFunc(s.said, remembered) {

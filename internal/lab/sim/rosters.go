@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -35,7 +37,7 @@ func (w *world) changeRoster() {
 	if seated := slices.Collect(w.adversary.seatsIn(current).Seats()); len(seated) > 0 && w.chance(0.5) {
 		seat = oneOf(w, seated...)
 	}
-	if w.pendingChange() != nil || w.amnesiacs().With(seat).Len() > w.size.Liars() {
+	if o := w.holder(seat); w.pendingChange() != nil || !w.canSpare(seat) || o != nil && o.heir != nil {
 		w.after(50*ms, w.changeRoster)
 		return
 	}
@@ -47,9 +49,55 @@ func (w *world) changeRoster() {
 		w.note("roster changes while an operator is not yet in")
 	}
 	change, newcomer := w.nextChange(seat)
-	w.operators = append(w.operators, newcomer)
-	newcomer.start()
+	if outgoing := w.holder(seat); outgoing != nil && w.chance(0.6) {
+		outgoing.heir = newcomer
+		outgoing.handOver(change.Version)
+	} else {
+		newcomer.join()
+	}
 	w.submit(change, w.size.All(), 100*ms)
+}
+
+// holder returns the honest operator in a seat, or nil.
+func (w *world) holder(seat int) *operator {
+	for _, o := range w.serving() {
+		if o.seat == seat {
+			return o
+		}
+	}
+	return nil
+}
+
+// join starts a newcomer on its empty disk.
+func (o *operator) join() {
+	o.operators = append(o.operators, o)
+	o.start()
+}
+
+// handOver waits until the operator's disk knows of the change that retires it, and then starts the heir's key on that
+// disk. To the referee it is the same operator as before, bound by all that it has said.
+func (o *operator) handOver(version uint64) {
+	if o.node == nil || o.node.Status().State != wire.Retired || o.stored().Roster < version {
+		o.after(20*ms, func() { o.handOver(version) })
+		return
+	}
+	heir := o.heir
+	if o.heir = nil; o.lost || o.stored().Lost {
+		o.note("directories not worth handing over", o)
+		heir.join()
+		return
+	}
+	o.note("directories handed over", o)
+	o.key, o.lastBatch = heir.key, nil
+	o.crash(o.upTo(300 * ms))
+}
+
+// stored returns what the operator would find in its log after a power cut.
+func (o *operator) stored() signer.Standing {
+	disk := o.disk.Clone()
+	disk.Crash(nil)
+	_, memory, _ := signer.Open(signer.Config{FS: disk, Log: slog.New(slog.DiscardHandler)})
+	return memory.Standing
 }
 
 // nextChange signs the change that gives a seat to a newcomer, and returns it with that newcomer's machine.
@@ -141,8 +189,8 @@ func (o *operator) receiveFromAnyPeer(m wire.Message) {
 // amnesiacs returns the seats whose holders, present or to come, may have lost their memory or are not yet in. With more
 // than the liars' number, none could recover.
 func (w *world) amnesiacs() (seats roster.Set) {
-	for i, o := range w.operators {
-		awaited := w.pendingChange() != nil && i == len(w.operators)-1
+	for _, o := range w.operators {
+		awaited := w.pendingChange() != nil && o.key.Public() == w.cast.keys[int(w.size)+len(w.changes)-1].Public()
 		if o.lost && (awaited || o.seated()) {
 			seats = seats.With(o.seat)
 		}
@@ -150,5 +198,19 @@ func (w *world) amnesiacs() (seats roster.Set) {
 	return seats
 }
 
-// seated reports whether the operator holds its seat under the newest certified roster.
-func (o *operator) seated() bool { return o.referee.roster().Operators[o.seat].Key == o.key.Public() }
+// canSpare reports whether all could still recover if a seat lost its memory, every rollback came to light and
+// every handover failed.
+func (w *world) canSpare(seat int) bool {
+	seats := w.amnesiacs().With(seat)
+	for _, o := range w.serving() {
+		if o.rolledBack != nil || o.heir != nil {
+			seats = seats.With(o.seat)
+		}
+	}
+	return seats.Len() <= w.size.Liars()
+}
+
+// seated reports whether the operator, or the heir to its disk, holds its seat under the newest certified roster.
+func (o *operator) seated() bool {
+	return o.referee.roster().Operators[o.seat].Key == o.key.Public() || o.heir != nil && o.heir.seated()
+}

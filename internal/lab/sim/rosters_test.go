@@ -52,8 +52,7 @@ func (w *world) replace(seat int) *operator {
 		return ""
 	})
 	w.pass(300 * ms)
-	w.operators = append(w.operators, newcomer)
-	newcomer.start()
+	newcomer.join()
 	return newcomer
 }
 
@@ -323,5 +322,39 @@ func TestAttackOnALaggardWithRetiredKeys(t *testing.T) {
 	})
 	if result.Err != nil {
 		t.Fatalf("the attack worked %v", result.Err)
+	}
+}
+
+// Four liars never say a word, so every quorum needs all 9 honest operators. Two of those change their keys in turn, amid
+// contested writes, and each hands its directory to its new key.
+func TestHonestOperatorsChangeKeysAmongFourSilentLiars(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w := newWorld(seed, 13, nil)
+		w.verifier = nil
+		result := w.run(func() {
+			w.network.latency, w.adversary.mood = 60*ms, silent
+			w.boot(liars)
+			for i := range 20 {
+				w.after(time.Duration(i)*100*ms, func() { w.write(oneOf(w, names...)) })
+			}
+			for _, o := range w.operators[:2] {
+				change, heir := w.nextChange(o.seat)
+				o.heir = heir
+				o.handOver(change.Version)
+				w.submit(change, w.size.All(), 0)
+				w.await(func() string {
+					if o.heir != nil {
+						return fmt.Sprintf("%v has not retired", o)
+					}
+					return w.notLive()
+				})
+			}
+			w.settle(w.submit(w.sign("calm.ark", nil), w.size.All(), 0))
+			w.await(w.unclosed)
+		})
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
 	}
 }

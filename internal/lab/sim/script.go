@@ -92,6 +92,9 @@ func (w *world) calm() {
 			}
 			return "a change of roster is not certified"
 		}
+		if slices.ContainsFunc(w.operators, func(o *operator) bool { return o.heir != nil }) {
+			return "an operator has not retired"
+		}
 		if w.amnesiacs() != 0 {
 			return "an operator has not recovered: " + w.notLive()
 		}

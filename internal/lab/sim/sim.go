@@ -44,7 +44,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	switch {
 	case seed%50 == 0:
 		size = 13
-	case seed%10 == 0:
+	case seed%10 == 0, seed%(3*changesEvery) == 0: // with 4, only one seat at a time can be without its memory
 		size = 7
 	}
 	w := newWorld(seed, size, trace)

@@ -71,7 +71,7 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%10d %s", counts[what], what)
 	}
 	// A simulator that has stopped reaching the hard cases would pass for ever.
-	for _, what := range []string{"decided in round 1", "decided in round 3+", "recoveries", "roster changes after the first", "forgeries with retired keys", "forged ranges", "stale answers offered"} {
+	for _, what := range []string{"decided in round 1", "decided in round 3+", "recoveries", "roster changes after the first", "forgeries with retired keys", "directories handed over", "forged ranges", "stale answers offered"} {
 		if counts[what] == 0 && len(calms) >= 300 {
 			t.Errorf("no run had %s", what)
 		}

@@ -1,0 +1,104 @@
+package operator_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A ceremony changes the roster of a cluster with no client that would pass the news on.
+type ceremony struct {
+	*inproc.Cluster
+	t       *testing.T
+	ctx     context.Context
+	signers []record.PrivateKey
+}
+
+func newCeremony(t *testing.T, shards int) *ceremony {
+	cluster := inproc.Start(t, inproc.Options{Shards: shards})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	return &ceremony{cluster, t, ctx, slices.Clone(cluster.OfflineKeys)}
+}
+
+func (c *ceremony) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// replace sends the change to one operator of the roster's own shard, as a bare record.
+func (c *ceremony) replace(seat int, newcomer roster.Operator) {
+	first := c.Genesis.Roster
+	content, err := first.Replace(seat, newcomer)
+	c.check(err)
+	change, err := content.Sign(c.Genesis.ID(), first.Record, c.signers...)
+	c.check(err)
+	shard, to := change.Slot().Name.Shard(first.Shards()), first.Operators[0]
+	conn, err := transport.Dialer{Registry: c.Genesis.ID()}.Dial(c.ctx, to.Addrs[shard], shard, to.Key)
+	c.check(err)
+	c.t.Cleanup(func() { conn.Close() })
+	conn.Send(&wire.Submit{Records: [][]byte{change.Bytes()}})
+}
+
+// awaitChange waits until each of an operator's disks knows of the change. Asking over the network could carry the news.
+func (c *ceremony) awaitChange(seat int) {
+	for shard, disk := range c.Disks[seat] {
+		for {
+			synced := disk.Clone()
+			synced.Crash(nil)
+			_, memory, err := signer.Open(signer.Config{FS: synced, Log: slog.New(slog.DiscardHandler)})
+			c.check(err)
+			if memory.Roster == 2 {
+				break
+			}
+			if c.ctx.Err() != nil {
+				c.t.Fatalf("shard %d is still at roster %d", shard, memory.Roster)
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}
+
+func TestAChangeReachesEveryShardByItself(t *testing.T) {
+	c := newCeremony(t, 3)
+	c.replace(3, c.Newcomer(3))
+	c.awaitChange(1)
+	c.Restart(3)
+	c.check(c.AwaitLive(c.ctx))
+}
+
+// One operator of four is gone for good, so there are too few to clear a newcomer, and every write needs the new key.
+func TestANewKeyCarriesOnFromTheOldKeysDirectory(t *testing.T) {
+	c := newCeremony(t, 2)
+	c.Stop(3)
+	key, rekeyed := record.GenerateKey(), c.Genesis.Roster.Operators[2]
+	rekeyed.Key = key.Public()
+	c.replace(2, rekeyed)
+	c.awaitChange(2)
+	c.Keys[2] = key
+	c.Restart(2)
+	c.check(c.AwaitLive(c.ctx))
+
+	client, owner := c.Client(), record.GenerateKey()
+	for i := range 8 {
+		content := record.Content{Name: fmt.Sprintf("n%d.ark", i), Version: 1, Owner: record.Sole(owner.Public())}
+		claim, err := content.Sign(c.Genesis.ID(), nil, owner)
+		c.check(err)
+		_, err = client.Submit(c.ctx, claim)
+		c.check(err)
+		_, err = client.Lookup(c.ctx, claim.Name)
+		c.check(err)
+	}
+}
