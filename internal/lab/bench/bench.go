@@ -262,6 +262,9 @@ func (r *run) conclude(ctx context.Context) {
 	r.problem(r.load.Drain(ctx))
 	r.load.Disperse()
 	r.callOff()
+	if r.cluster != nil {
+		r.cluster.AwaitRoster(ctx) // which the liars may have held up until now
+	}
 	r.report.AddPeriods(r.load.Recorder.Periods())
 	r.report.PeakRSS.Load = report.PeakRSS()
 	r.tell("comparing roots, and looking up every name that was written")
@@ -297,6 +300,7 @@ func (r *run) describe() {
 	out.Violations, out.Examples = r.checker.Violations()
 	out.Counts.Add(r.load.Counts())
 	out.Notes = append(out.Notes, r.load.Notes()...)
+	out.Notes = append(out.Notes, out.Packets.Notes()...)
 	if victims := len(r.workload.Victims()); r.workload.HasBehaviour("freeze") && victims < workload.Victims {
 		out.Notes = append(out.Notes, fmt.Sprintf("the liars freeze only preloaded names, and there were %d", victims))
 	}

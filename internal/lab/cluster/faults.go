@@ -174,14 +174,8 @@ func rollBack(p *process) error {
 	return errors.Join(empty(p.Server.Dir), image.copyTo(p.Server.Dir))
 }
 
-// Mend ends what the faults left: it heals the network, resumes the paused, restarts the dead, and waits for any change of roster.
-func (c *Cluster) Mend() error {
-	err := c.revive()
-	c.clerk.finish(changePatience)
-	return err
-}
-
-func (c *Cluster) revive() (err error) {
+// Mend ends what the faults left: it heals the network, resumes the paused and restarts the dead.
+func (c *Cluster) Mend() (err error) {
 	c.harming.Lock()
 	defer c.harming.Unlock()
 	err = c.partition(0, 0)

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A change of roster gets changeAttempt for each try, and changePatience once the cluster has been mended.
+	// A change of roster gets changeAttempt for each try, and changePatience at the end of a run.
 	changeAttempt  = 10 * time.Second
 	changePatience = time.Minute
 	// clerkNumber gives the client that submits a change an address far from those of the crowd.
@@ -46,6 +46,13 @@ func (k *clerk) finish(patience time.Duration) {
 	timer := time.AfterFunc(patience, k.dismiss)
 	defer timer.Stop()
 	<-k.idle
+}
+
+// AwaitRoster waits for the changes of roster that the faults asked for. Crashes tells of any that it gave up.
+func (c *Cluster) AwaitRoster(ctx context.Context) {
+	stop := context.AfterFunc(ctx, c.clerk.dismiss)
+	defer stop()
+	c.clerk.finish(changePatience)
 }
 
 // replaceKey begins to give a seat a new key.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// tick is the grain of time. A packet is never early, and should be about one tick late.
-	tick = 200 * time.Microsecond
+	tick = 500 * time.Microsecond
 	// byteTime is what a byte takes on a host's link, each way: 1 Gbit/s.
 	byteTime = 8 * time.Nanosecond
 	// linkQueue is how much a host's link holds before it drops.

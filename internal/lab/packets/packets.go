@@ -40,7 +40,8 @@ type Forwarder struct {
 
 // Forward makes the network in a namespace that comes from Isolate, and starts to carry its packets.
 func Forward(cfg Config) (*Forwarder, error) {
-	queues, err := createDevice(min(max(runtime.NumCPU()/4, 1), 8))
+	// The kernel does TCP's receiving inside the workers' writes, so a busy network needs many of them.
+	queues, err := createDevice(min(max(runtime.NumCPU()/2, 1), 16))
 	if err != nil {
 		return nil, err
 	}

@@ -29,3 +29,15 @@ func (p *Packets) String() string {
 		"forwarder       %.2f cores, %d packets missed, late by at most %.2f ms (p50), %.2f ms (p99), %.1f ms (max)",
 		p.Sent, p.CongestionControl, p.Lost, p.LossPercent, p.Cut, p.Overflowed, p.Cores, p.Missed, p.LateP50, p.LateP99, p.LateMax)
 }
+
+// lateLimit is the lateness, in milliseconds, beyond which the forwarder has a real part in the latencies.
+const lateLimit = 10
+
+// Notes says so if the forwarder, and not the registry, may have limited the run. A nil Packets has none.
+func (p *Packets) Notes() []string {
+	if p == nil || p.Missed == 0 && p.LateP99 <= lateLimit {
+		return nil
+	}
+	return []string{fmt.Sprintf("THE FORWARDER FELL BEHIND: it missed %d packets, and the p99 of its lateness was %.0f ms: "+
+		"give the run more cores, or lower --scale", p.Missed, p.LateP99)}
+}
