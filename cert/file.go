@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
@@ -16,17 +17,19 @@ import (
 const (
 	rosterBlock      = "ARK ROSTER V1"
 	certificateBlock = "ARK CERTIFICATE V1"
+	lookupBlock      = "ARK LOOKUP V1"
 	evidenceBlock    = "ARK EVIDENCE V1"
 )
 
 // laterBlock matches the types of block that a later version may write.
 var laterBlock = regexp.MustCompile(`^ARK [A-Z]+ V[0-9]+$`)
 
-// A File holds certificates or evidence, to be checked offline. It starts with the changes to the roster, so that the
+// A File holds certificates, lookups or evidence, to be checked offline. It starts with the changes to the roster, so that the
 // genesis file is all that its reader needs. It is stored as PEM.
 type File struct {
 	Changes      []*Certified
 	Certificates []*Certified
+	Lookups      []*Lookup
 	Evidence     []*Evidence
 }
 
@@ -36,6 +39,7 @@ func (f *File) MarshalText() ([]byte, error) {
 	err := errors.Join(
 		writeBlocks(&text, rosterBlock, f.Changes),
 		writeBlocks(&text, certificateBlock, f.Certificates),
+		writeBlocks(&text, lookupBlock, f.Lookups),
 		writeBlocks(&text, evidenceBlock, f.Evidence),
 	)
 	return text.Bytes(), err
@@ -78,6 +82,9 @@ func (f *File) add(block *pem.Block) error {
 		f.Changes, value = append(f.Changes, certified), certified
 	case certificateBlock:
 		f.Certificates, value = append(f.Certificates, certified), certified
+	case lookupBlock:
+		lookup := new(Lookup)
+		f.Lookups, value = append(f.Lookups, lookup), lookup
 	case evidenceBlock:
 		f.Evidence, value = append(f.Evidence, evidence), evidence
 	default:
@@ -89,7 +96,7 @@ func (f *File) add(block *pem.Block) error {
 	return codec.Decode(block.Bytes, value)
 }
 
-// File follows the file's changes to the roster, and checks each certificate and each piece of evidence. It also checks
+// File follows the file's changes to the roster, and checks each certificate, lookup and piece of evidence. It also checks
 // the certificates against each other: none may be another's rival, and a record must bear its owner's signature wherever
 // it is a first claim or the record before it is at hand. Like Certified, it does not show that any record is the newest.
 func (v *Verifier) File(f *File) error {
@@ -105,10 +112,22 @@ func (v *Verifier) File(f *File) error {
 			return err
 		}
 	}
+	records := slices.Clone(f.Certificates)
+	for _, l := range f.Lookups {
+		_, err := v.Lookup(l)
+		if errors.Is(err, ErrOldRoster) {
+			retired = err
+		} else if err != nil {
+			return err
+		}
+		if certified := l.Certified(); certified != nil {
+			records = append(records, certified)
+		}
+	}
 	for _, e := range f.Evidence {
 		if err := v.Evidence(e); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(v.consistent(f.Certificates), retired)
+	return cmp.Or(v.consistent(records), retired)
 }

@@ -16,6 +16,8 @@ var (
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 	// ErrNotClaimed means that a name has no owner: it was never claimed, or it has been released.
 	ErrNotClaimed = errors.New("the name has no owner")
+	// ErrNotCertified means that a name has not reached the version that a certificate was wanted for.
+	ErrNotCertified = errors.New("that version of the name is not certified")
 	// ErrTaken means that a claim cannot be drafted, because the name has an owner.
 	ErrTaken = errors.New("the name has an owner")
 	// ErrLost matches the error for a write whose place another record has taken. See LostError.

@@ -53,7 +53,8 @@ func Example() {
 	// Output: xn--bcher-kva.ark, version 1: @ A 192.0.2.1 (fresh: true)
 }
 
-// An owner of 1 of 2 keys can keep the second in a safe. The certificate of a write convinces anyone with the genesis file.
+// An owner of 1 of 2 keys can keep the second in a safe, which helps against loss but not against theft.
+// The certificate of a write convinces anyone with the genesis file.
 func ExampleClient_Transfer() {
 	genesis, stop := registry()
 	defer stop()

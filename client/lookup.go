@@ -38,15 +38,7 @@ func (r *Result) Proof() (*cert.Ask, *cert.Answer) {
 }
 
 // Certified returns the record with the proof that it is authentic, or nil if there is no record.
-func (r *Result) Certified() *cert.Certified {
-	switch {
-	case r.Record == nil:
-		return nil
-	case r.item.Certificate != nil:
-		return &cert.Certified{Record: r.Record, Certificate: r.item.Certificate}
-	}
-	return &cert.Certified{Record: r.Record, Checkpoint: r.answer.Checkpoint, Path: r.item.Path}
-}
+func (r *Result) Certified() *cert.Certified { return r.answer.Certified(r.item) }
 
 // Lookup returns a name's newest record, proven fresh, or else a *RefusedError within about five seconds.
 func (c *Client) Lookup(ctx context.Context, name string) (*Result, error) {
@@ -57,6 +49,46 @@ func (c *Client) Lookup(ctx context.Context, name string) (*Result, error) {
 // The Result is only as fresh as the nonce.
 func (c *Client) LookupWithNonce(ctx context.Context, name string, nonce [16]byte) (*Result, error) {
 	return c.lookup(ctx, &lookup{name: name, nonce: &nonce})
+}
+
+// Prove is LookupWithNonce for a result that is to be saved, in a cert.File for example. Whoever has the genesis file can
+// check it later with cert.Verifier.Lookup, also if it shows that the name was never claimed.
+func (c *Client) Prove(ctx context.Context, name string, nonce [16]byte) (*Result, *cert.Lookup, error) {
+	result, err := c.LookupWithNonce(ctx, name, nonce)
+	if err != nil {
+		return nil, nil, err
+	}
+	_, answer := result.Proof()
+	return result, &cert.Lookup{Name: result.Name, Nonce: nonce, Answer: answer}, nil
+}
+
+// Renew returns a certificate from today's operators for a record that was certified earlier. It is for one whose own
+// certificate fails with cert.ErrRetired. If the registry has another record of that version, the error is a *LostError.
+func (c *Client) Renew(ctx context.Context, r *record.Record) (*cert.Certified, error) {
+	now, err := c.Lookup(ctx, r.Name)
+	if err != nil {
+		return nil, err
+	}
+	if now.Record == nil || now.Record.Version < r.Version {
+		return nil, &RefusedError{Reason: ErrNotCertified}
+	}
+	certified, err := c.linkBack(ctx, now.Certified(), r.Version)
+	if err == nil && certified.Record.Digest() != r.Digest() {
+		return nil, &LostError{Certified: certified}
+	}
+	return certified, err
+}
+
+// linkBack turns the certificate of one version of a name into that of the same or an earlier version.
+func (c *Client) linkBack(ctx context.Context, later *cert.Certified, version uint64) (*cert.Certified, error) {
+	chain, err := c.versions(ctx, version, later.Record)
+	if err != nil {
+		return nil, err
+	}
+	linked := *later
+	linked.Record = chain[0]
+	linked.Later = append(chain[1:], later.Later...)
+	return &linked, nil
 }
 
 // LookupAsync is Lookup without the wait. It calls done once, perhaps before it returns; done must not block.

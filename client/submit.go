@@ -92,14 +92,11 @@ func (c *Client) judge(ctx context.Context, r *record.Record, shown *cert.Certif
 	if shown.Record.Version == r.Version {
 		return verdict(r, shown)
 	}
-	chain, err := c.versions(ctx, r.Version, shown.Record)
+	certified, err := c.linkBack(ctx, shown, r.Version)
 	if err != nil {
 		return nil, undetermined(fmt.Sprintf("the name is at version %d or later, and version %d could not be read", shown.Record.Version, r.Version), err)
 	}
-	linked := *shown
-	linked.Record = chain[0]
-	linked.Later = append(chain[1:], shown.Later...)
-	return verdict(r, &linked)
+	return verdict(r, certified)
 }
 
 // verdict compares r with the certified record of its slot. The signatures do not count, because those who share a name

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -179,4 +180,49 @@ func TestANameIsNotGivenToAKeyThatNobodyCouldHold(t *testing.T) {
 	wantRefused(t, err, record.ErrBadKey)
 	_, err = c.Transfer(ctx, must(c.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified.Record, record.Sole(offTheCurve), alice)
 	wantRefused(t, err, record.ErrBadKey)
+}
+
+// Writers race to append their own tokens to one name, each from what it last read, while an operator is restarted again
+// and again. The name must end with exactly the tokens whose edits returned no error.
+func TestRacingEditsLoseNothingWhileOperatorsRestart(t *testing.T) {
+	const writers, tokensEach = 6, 5
+	ctx, cluster, c := start(t, inproc.Options{})
+	must(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
+	appendToken := func(c *client.Client, token byte) error {
+		for {
+			read, err := c.Lookup(ctx, "a.ark")
+			if err == nil {
+				_, err = c.Set(ctx, read.Record, append(slices.Clone(read.Record.Data), token), alice)
+			}
+			// A token that was said to be lost or refused, and was saved all the same, would be appended twice.
+			if _, refused := errors.AsType[*client.RefusedError](err); ctx.Err() != nil || !refused && !errors.Is(err, client.ErrLost) {
+				return err
+			}
+		}
+	}
+	var running sync.WaitGroup
+	var saved atomic.Int32
+	for writer := range writers {
+		own := cluster.Client()
+		running.Go(func() {
+			for i := range tokensEach {
+				if err := appendToken(own, byte(writer*tokensEach+i)); err != nil {
+					t.Error(err)
+				}
+				saved.Add(1)
+			}
+		})
+	}
+	for seat := 0; saved.Load() < writers*tokensEach && ctx.Err() == nil; seat = (seat + 1) % 4 {
+		cluster.Stop(seat)
+		cluster.Restart(seat)
+		if err := cluster.AwaitLive(ctx); err != nil {
+			t.Error(err)
+		}
+	}
+	running.Wait()
+	tokens := slices.Sorted(slices.Values(must(c.Lookup(ctx, "a.ark")).Record.Data))
+	if len(tokens) != writers*tokensEach || len(slices.Compact(tokens)) != writers*tokensEach {
+		t.Fatalf("the name holds the tokens %v", tokens)
+	}
 }

@@ -17,7 +17,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [recovery](recovery.md) | coming back from lost memory |
 | [retired-keys](retired-keys.md) | why a certificate can go out of date |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
-| [cli](cli.md) | writes that can be run again |
+| [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
 
 ## Speed
 

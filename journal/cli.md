@@ -62,3 +62,19 @@ Claims lost to the liars, out of 40 by `ark claim`, one run each (Intel Xeon, mo
 
 Under `--wan` only the operators' links are delayed, not those of `ark`, so its claim does reach the honest operators first.
 That is the case which is promised, and the one that the walk-through now shows. It says so.
+
+# Slips that cost a name
+
+**The problem.** A review of 05ae98e tried the commands as a new owner would. One wrong hexadecimal digit in `transfer --to` gave a name away for ever, with no question asked; keys lay
+in the clear; and the help recommended a recovery key, which makes theft easier. These choices differ in what they prevent, and there was nothing to measure.
+
+- **A check that the key is on the curve** catches only about half of all slips, or 15 in 16 with the subgroup. So keys carry a checksum too. Bech32 would guarantee to catch four wrong
+  characters, but needs a library or its own arithmetic in every language. Eight bytes of SHA-256 need neither, and miss one slip in 2⁶⁴. Hexadecimal is refused on the command line, since accepting it
+  would leave the hole open. It stays in the formats that programs read.
+- **Operators do not check the curve.** That would cost them a scalar multiplication for each key, to prevent harm that only the signer can do, and only to itself.
+- **A checksum cannot show that anybody still holds the key.** A signed request does. We did not make the recipient's signature part of the record, since that would rule out giving a name to a cold key.
+- **A passphrase uses age's format**, and not encrypted PKCS #8, which Go's library lacks. Either can be opened without `ark`.
+- **`record.Signer` wraps a `crypto.Signer`** and is not one, because `PrivateKey` already has methods of those names, on the operators' hot path. The wrapper verifies each signature that it is given.
+- **A warning does not stop a write.** Each of the slips is valid DNS that somebody may mean, and data can be set again. A transfer cannot, so only that and a release ask.
+- **`ark list` reads the home directory.** An index from keys to names would have to be in the checkpoint to be verifiable, and anyone could fill a stranger's list by transferring names to them.
+- **A renewed certificate is of the same version**, linked by hashes to the newest. `lookup --out` gave only the newest, which is of no use to someone who must show what they held before.

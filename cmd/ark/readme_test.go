@@ -16,9 +16,12 @@ eventually grep ^Ready dev.out
 
 var consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
 
-// TestReadme runs the README's commands, and looks for each line shown in what they print. An ellipsis stands for anything.
-func TestReadme(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestReadme(t *testing.T)      { runDocument(t, "../../README.md") }
+func TestOwnersGuide(t *testing.T) { runDocument(t, "../../docs/owning.md") }
+
+// runDocument runs a document's commands, and looks for each line shown in what they print. An ellipsis stands for anything.
+func runDocument(t *testing.T, path string) {
+	readme, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +62,7 @@ func scriptStep(command string, shown []string) string {
 	switch {
 	case command == "ark evidence": // it takes a moment to go round, which a person typing allows
 		script = fmt.Sprintf("eventually ark evidence | grep %s\n", quote(patterns[0]))
-	case len(shown) > 0 && (strings.HasPrefix(shown[0], "ark: ") || strings.HasPrefix(shown[0], "Lost: ")):
+	case len(shown) > 0 && (strings.HasPrefix(shown[0], "ark: ") && !strings.HasPrefix(shown[0], "ark: warning: ") || strings.HasPrefix(shown[0], "Lost: ")):
 		script = "! " + script
 	}
 	for _, pattern := range patterns {

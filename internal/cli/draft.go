@@ -139,6 +139,7 @@ func (a *app) propose(v *cert.Verifier, path string, next record.Content, previo
 	if err := files.WriteJSON(files.Create, path, d); err != nil {
 		return taken(err)
 	}
+	a.noteMine(v, next.Name, publicHalves(keys))
 	a.reportDraft(d, path)
 	return nil
 }
@@ -211,6 +212,7 @@ func (a *app) signDraft(path string, keyFiles []string, review bool) error {
 		if err := files.WriteJSON(files.Replace, path, d); err != nil {
 			return err
 		}
+		a.noteMine(cert.NewVerifier(genesis), d.next.Name, publicHalves(keys))
 	}
 	a.reportDraft(d, path)
 	return nil

@@ -39,7 +39,7 @@ var exits = [...]struct{ kind, meaning string }{
 	exitUnavailable: {"unavailable", "too few operators answered; nothing was changed"},
 	exitUnknown:     {"unknown", "the write may or may not be saved; run the same command again"},
 	exitInvalid:     {"invalid", "something does not verify"},
-	exitRetired:     {"retired", "a proof is in order, but a key that signed it has since left the roster"},
+	exitRetired:     {"retired", "a proof is in order, but the roster has changed since it was signed; see \"ark renew\""},
 }
 
 func exitHelp() string {

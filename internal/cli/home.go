@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -99,4 +100,24 @@ func (a *app) briefly(ctx context.Context, use func(context.Context, *client.Cli
 	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	return a.connected(ctx, use)
+}
+
+// filesOf returns the files of a name in the home directory that match a pattern.
+func (a *app) filesOf(v *cert.Verifier, name, pattern string) (paths []string) {
+	matches, _ := fs.Glob(os.DirFS(a.registryPath(v, name)), pattern)
+	for _, match := range matches {
+		paths = append(paths, filepath.Join(a.registryPath(v, name), match))
+	}
+	return paths
+}
+
+// namesWith returns, in order, the names that have such a file.
+func (a *app) namesWith(v *cert.Verifier, pattern string) (names []string) {
+	entries, _ := os.ReadDir(a.registryPath(v))
+	for _, entry := range entries {
+		if len(a.filesOf(v, entry.Name(), pattern)) > 0 {
+			names = append(names, entry.Name())
+		}
+	}
+	return names
 }

@@ -56,15 +56,7 @@ func (a *app) keysFor(v *cert.Verifier, name string) (keys []record.PublicKey) {
 }
 
 // myNames returns the names that noteMine has been told of, in order.
-func (a *app) myNames(v *cert.Verifier) (names []string) {
-	entries, _ := os.ReadDir(a.registryPath(v))
-	for _, entry := range entries {
-		if _, err := os.Stat(a.registryPath(v, entry.Name(), "keys")); err == nil {
-			names = append(names, entry.Name())
-		}
-	}
-	return names
-}
+func (a *app) myNames(v *cert.Verifier) []string { return a.namesWith(v, "keys") }
 
 func publicHalves(keys []record.Signer) (public []record.PublicKey) {
 	for _, key := range keys {
@@ -110,9 +102,9 @@ func (a *app) listCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "list",
 		Short: "Show your names as they are now",
-		Long: `Look up each name that was written to, or requested, with this --home, and say whether it is yours.
-The registry has no index of owners. A name that was given to your default key elsewhere is listed
-once you have run "ark lookup" on it here.`,
+		Long: `Look up each name that was written to, signed for or requested with this --home, and say whether it
+is yours. The registry has no index of owners. A name that was given to your default key elsewhere
+is listed once you have run "ark lookup" on it here.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var keys []record.PublicKey

@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -66,13 +70,17 @@ func readProofs(v *cert.Verifier, paths ...string) (all cert.File, err error) {
 		}
 		all.Changes = append(all.Changes, file.Changes...)
 		all.Certificates = append(all.Certificates, file.Certificates...)
+		all.Lookups = append(all.Lookups, file.Lookups...)
 		all.Evidence = append(all.Evidence, file.Evidence...)
 	}
 	names := strings.Join(paths, " with ")
 	switch err := v.File(&all); {
 	case errors.Is(err, cert.ErrRetired):
 		return all, fail(exitRetired, "%s is in order, but was %w. Nobody guards such a key.\n"+
-			"For a certificate from today's operators, use \"ark lookup NAME --out FILE\".", names, cert.ErrRetired)
+			"For a certificate from today's operators, use \"ark renew\".", names, cert.ErrRetired)
+	case errors.Is(err, cert.ErrOldRoster):
+		return all, fail(exitRetired, "%s is in order, but was %w.\n"+
+			"Believe it only if you know that it was saved before that change.", names, cert.ErrOldRoster)
 	case errors.Is(err, cert.ErrRivals), errors.Is(err, record.ErrBadSignature):
 		return all, fail(exitInvalid, "%s %w.\n%s", names, err, brokenRegistry(v))
 	case err != nil:
@@ -88,26 +96,50 @@ func brokenRegistry(v *cert.Verifier) string {
 }
 
 func (a *app) verifyCommand() *cobra.Command {
-	return &cobra.Command{
+	var challenge string
+	cmd := &cobra.Command{
 		Use:   "verify FILE...",
-		Short: "Check saved certificates or evidence, offline",
-		Long: `Check saved certificates, or saved evidence, against the genesis file. It needs no network.
+		Short: "Check saved certificates, lookups or evidence, offline",
+		Long: `Check saved certificates, lookups or evidence against the genesis file. It needs no network.
 
 A certificate proves that a record is the one record of its version. It does NOT
 show who owns the name now: it stays valid after a transfer. Use "ark lookup" for that.
 
 The certificates are also checked against each other. Two for one version of a name are
 refused, and so is a record that its owner did not sign, if it is version 1 or the
-version before it is among them.`,
+version before it is among them.
+
+A lookup saved with "ark lookup --proof" shows what the name was at some moment, or that it had never been
+claimed. No clock says when. To know that it is recent, give the other party a text that they could
+not have foreseen, for their --challenge, and name the same text here.`,
 		Example: "  ark verify example.cert --genesis genesis.json\n  ark verify mine.cert theirs.cert",
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    func(_ *cobra.Command, args []string) error { return a.verify(args) },
+		RunE:    func(_ *cobra.Command, args []string) error { return a.verify(args, challenge) },
 	}
+	cmd.Flags().StringVar(&challenge, "challenge", "", "fail unless the files hold only lookups that were made after this `text` was known")
+	return cmd
 }
+
+// nonceFor returns the nonce of a lookup that answers a challenge, or a random one if there is none.
+func nonceFor(challenge string) [16]byte {
+	sum := sha256.Sum256([]byte("ark/challenge\x00" + cmp.Or(challenge, rand.Text())))
+	return [16]byte(sum[:])
+}
+
+// checkChallenge fails unless there is nothing in found but lookups that answer the challenge.
+func checkChallenge(found cert.File, challenge string) error {
+	unanswered := slices.ContainsFunc(found.Lookups, func(l *cert.Lookup) bool { return l.Nonce != nonceFor(challenge) })
+	if unanswered || len(found.Lookups) == 0 || len(found.Certificates) > 0 {
+		return fail(exitInvalid, "that is not a lookup made for this challenge, so it may be of any age")
+	}
+	return nil
+}
+
+const notDated = "A saved lookup does not say when it was made, and the name may have changed since. See --challenge."
 
 const notCurrent = "A certificate does not show who owns the name now: it may have been changed, transferred or released since. Use \"ark lookup\" for that."
 
-func (a *app) verify(paths []string) error {
+func (a *app) verify(paths []string, challenge string) error {
 	v, err := a.verifier()
 	if err != nil {
 		return err
@@ -116,13 +148,19 @@ func (a *app) verify(paths []string) error {
 	if err != nil {
 		return err
 	}
-	if len(found.Certificates)+len(found.Evidence) == 0 {
+	if len(found.Certificates)+len(found.Lookups)+len(found.Evidence) == 0 {
 		return fail(exitInvalid, "there is neither a certificate nor evidence in %s", strings.Join(paths, " or "))
+	}
+	if challenge != "" {
+		if err := checkChallenge(found, challenge); err != nil {
+			return err
+		}
 	}
 	a.rememberRoster(v)
 	result := struct {
 		Valid        bool              `json:"valid"`
 		Certificates []certificateView `json:"certificates,omitempty"`
+		Lookups      []lookupView      `json:"lookups,omitempty"`
 		Evidence     []evidenceView    `json:"evidence,omitempty"`
 		Warning      string            `json:"warning,omitempty"`
 	}{Valid: true, Evidence: viewEvidence(v, found.Evidence)}
@@ -130,7 +168,24 @@ func (a *app) verify(paths []string) error {
 		result.Certificates = append(result.Certificates, viewCertificate(v, certified, ""))
 		result.Warning = notCurrent
 	}
+	moment := "at some moment after the challenge was known"
+	for _, l := range found.Lookups {
+		vouchers, _ := v.Lookup(l) // it has been verified
+		result.Lookups = append(result.Lookups, viewLookup(v, l.Name, l.Answer.Items[0].Record, vouchers))
+		if challenge == "" {
+			moment, result.Warning = "when it was looked up", cmp.Or(result.Warning, notDated)
+		}
+	}
 	a.report(result, func() {
+		for _, l := range result.Lookups {
+			if l.Record == nil {
+				a.printf("Valid: %s had never been claimed, %s.", l.Name, moment)
+			} else {
+				a.printf("Valid: %s was at version %d, %s.", l.Name, l.Record.Version, moment)
+				a.printRecord(l.Record)
+			}
+			a.field("vouched", fmt.Sprintf("by %d operators: %s", len(l.Vouchers), strings.Join(l.Vouchers, ", ")))
+		}
 		for _, c := range result.Certificates {
 			a.printf("Valid: %s version %d is certified.", c.Record.Name, c.Record.Version)
 			a.printCertificate(c)

@@ -8,14 +8,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/lookalike"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 func (a *app) lookupCommand() *cobra.Command {
 	var allowStale bool
-	var out string
+	var out, proof, challenge string
 	cmd := &cobra.Command{
 		Use:   "lookup NAME",
 		Short: "Show a name's owner and data, proven fresh",
@@ -28,8 +30,16 @@ lookup began. That a name has no owner is proven in the same way.`,
 			if err != nil {
 				return err
 			}
+			if challenge != "" && proof == "" {
+				return fail(exitUsage, "--challenge is for a proof that is saved; add --proof FILE")
+			}
 			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error {
-				result, err := a.lookup(ctx, c, name, allowStale)
+				var result *client.Result
+				if proof != "" {
+					result, err = a.prove(ctx, c, name, challenge, proof)
+				} else {
+					result, err = a.lookup(ctx, c, name, allowStale)
+				}
 				if err != nil {
 					return err
 				}
@@ -48,6 +58,9 @@ lookup began. That a name has no owner is proven in the same way.`,
 	}
 	cmd.Flags().BoolVar(&allowStale, "allow-stale", false, "if freshness cannot be proven, accept a certified record that may be out of date")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "write the record's certificate to this `file`")
+	cmd.Flags().StringVar(&proof, "proof", "", "write the whole proof, of absence too, to this `file`, for \"ark verify\"")
+	cmd.Flags().StringVar(&challenge, "challenge", "", "make the proof show that it was made after this `text` was known")
+	cmd.MarkFlagsMutuallyExclusive("proof", "allow-stale")
 	return cmd
 }
 
@@ -70,17 +83,37 @@ func (a *app) lookup(ctx context.Context, c *client.Client, name string, allowSt
 	return result, nil
 }
 
+// prove looks a name up, and saves the whole proof.
+func (a *app) prove(ctx context.Context, c *client.Client, name, challenge, path string) (*client.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	result, proof, err := c.Prove(ctx, name, nonceFor(challenge))
+	if err != nil {
+		return nil, fail(exitUnavailable, "no answer for %s can be proven fresh: %w\nSee \"ark status\".", name, err)
+	}
+	return result, writeProofs(c.Verifier(), path, cert.File{Lookups: []*cert.Lookup{proof}})
+}
+
+type lookupView struct {
+	Name     string      `json:"name"`
+	Record   *recordView `json:"record"` // null if never claimed
+	Vouchers []string    `json:"vouchers"`
+	Warning  string      `json:"warning,omitempty"`
+}
+
+func viewLookup(v *cert.Verifier, name string, r *record.Record, vouchers roster.Set) lookupView {
+	view := lookupView{Name: name, Vouchers: operatorNames(v.Roster(), vouchers), Warning: lookalike.Warning(name)}
+	if r != nil {
+		view.Record = viewRecord(r)
+	}
+	return view
+}
+
 func (a *app) reportLookup(c *client.Client, result *client.Result) error {
 	view := struct {
-		Name     string      `json:"name"`
-		Record   *recordView `json:"record"` // null if never claimed
-		Fresh    bool        `json:"fresh"`
-		Vouchers []string    `json:"vouchers"`
-		Warning  string      `json:"warning,omitempty"`
-	}{Name: result.Name, Fresh: result.Fresh, Vouchers: operatorNames(c.Verifier().Roster(), result.Vouchers), Warning: lookalike.Warning(result.Name)}
-	if result.Record != nil {
-		view.Record = viewRecord(result.Record)
-	}
+		lookupView
+		Fresh bool `json:"fresh"`
+	}{viewLookup(c.Verifier(), result.Name, result.Record, result.Vouchers), result.Fresh}
 	a.report(view, func() {
 		if !view.Fresh {
 			a.printf("NOT PROVEN FRESH: this was true once, but may have changed since.")

@@ -125,7 +125,7 @@ func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 	}
 	err := a.write(ctx, f, ch)
 	if err != nil && path != "" {
-		return fmt.Errorf("%w\nYour text is kept in %s.", err, path)
+		return fmt.Errorf("%w\nYour text is kept in %s", err, path)
 	}
 	os.Remove(path)
 	return err

@@ -200,7 +200,7 @@ two signed messages where the protocol allows one. With FILE, check saved eviden
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 1 {
-				return a.verify(args)
+				return a.verify(args, "")
 			}
 			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.evidence(ctx, c, out) })
 		},
