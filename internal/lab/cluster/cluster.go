@@ -118,7 +118,7 @@ func (c *Cluster) create(ctx context.Context) error {
 			name = fmt.Sprint("mirror-", s.Mirror)
 		}
 		s.Dir = filepath.Join(c.Dir, name)
-		c.processes = append(c.processes, &process{Server: s, name: name})
+		c.processes = append(c.processes, &process{Server: s, name: name, snapshotted: func() error { return nil }})
 		group.Go(func() error { return s.Init(ctx, imports) })
 	}
 	return errors.Join(group.Wait(), WriteJSON(c.GenesisPath(), c.Genesis), WriteJSON(c.workloadPath(), c.Workload))
@@ -159,6 +159,9 @@ func (c *Cluster) Stop() {
 		c.clerk.finish(0)
 	}
 	c.kill(c.processes)
+	for _, p := range c.processes {
+		p.snapshotted() // only a rollback cares whether it failed
+	}
 	if c.forwarder != nil {
 		child.Kill(c.forwarder.Process)
 	}

@@ -154,7 +154,8 @@ func (c *Cluster) partition(side, bridges roster.Set) error {
 
 func snapshotDir(p *process) string { return p.Server.Dir + ".snapshot" }
 
-// snapshot copies a disk as it is at one moment. The process stands still only while its files are opened.
+// snapshot copies a disk as it is at one moment. The process stands still only while its files are opened, and the
+// copying goes on behind, because on a slow disk it would put off the next faults, and could shrink a partition to nothing.
 func (c *Cluster) snapshot(p *process) error {
 	running := slices.DeleteFunc(children(c.living(p)), (*child.Process).Paused)
 	child.Pause(running...)
@@ -163,10 +164,19 @@ func (c *Cluster) snapshot(p *process) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(snapshotDir(p)), image.copyTo(snapshotDir(p)))
+	before := p.snapshotted
+	p.snapshotted = sync.OnceValue(func() error {
+		err := before()
+		return errors.Join(err, os.RemoveAll(snapshotDir(p)), image.copyTo(snapshotDir(p)))
+	})
+	go p.snapshotted()
+	return nil
 }
 
 func rollBack(p *process) error {
+	if err := p.snapshotted(); err != nil {
+		return err
+	}
 	image, err := openImage(snapshotDir(p))
 	if err != nil {
 		return err

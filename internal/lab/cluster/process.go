@@ -20,10 +20,12 @@ type process struct {
 	Server  *Server // only describes it
 	name    string
 	keyPath string // of a newcomer to the seat; it is guarded by the lock for harming
-	orders  Orders
-	life    *life // nil while it is dead
-	stats   Stats // of this life
-	past    Stats // totals of the lives before
+	// snapshotted waits until the last snapshot of its disk is complete. The lock for harming guards it too.
+	snapshotted func() error
+	orders      Orders
+	life        *life // nil while it is dead
+	stats       Stats // of this life
+	past        Stats // totals of the lives before
 }
 
 type life struct {
