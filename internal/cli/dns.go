@@ -21,6 +21,7 @@ type dnsFlags struct {
 	dns.Config
 	key, anchor, admin string
 	tlsCert, tlsKey    string
+	top                topFlags
 	clients            []string
 }
 
@@ -57,12 +58,16 @@ With --upstream it needs none: make it the machine's only name server.`,
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "the PEM `file` of the certificate for --dot and --doh")
 	flags.StringVar(&f.tlsKey, "tls-key", "", "the PEM `file` of its key")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	f.top.register(cmd)
 	registerAdmin(cmd, &f.admin)
 	return cmd
 }
 
 func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error) {
 	if f.Clients, err = parseNetworks(f.clients); err != nil {
+		return err
+	}
+	if f.Top, err = f.top.parse(); err != nil {
 		return err
 	}
 	if f.tlsCert != "" {

@@ -2,19 +2,26 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/gateway/primary"
+	"github.com/ark-registry/ark/internal/gateway/resolve"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
 func (a *app) zoneCommand() *cobra.Command {
 	var out string
+	var top topFlags
 	cmd := &cobra.Command{
 		Use:   "zone",
 		Short: "Export every name as a DNS zone file",
@@ -23,14 +30,17 @@ ordinary name server. It is a snapshot: nothing proves it fresh.`,
 		Example: "  ark zone --out ark.zone && named-checkzone ark ark.zone",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			top, err := top.parse()
 			switch {
+			case err != nil:
+				return err
 			case out != "":
-				return a.zoneFile(cmd.Context(), out)
+				return a.zoneFile(cmd.Context(), out, top)
 			case !a.json:
-				return a.exportZone(cmd.Context(), a.stdout)
+				return a.exportZone(cmd.Context(), a.stdout, top)
 			}
 			var text strings.Builder
-			if err := a.exportZone(cmd.Context(), &text); err != nil {
+			if err := a.exportZone(cmd.Context(), &text, top); err != nil {
 				return err
 			}
 			a.report(map[string]any{"zone": text.String()}, nil)
@@ -38,29 +48,111 @@ ordinary name server. It is a snapshot: nothing proves it fresh.`,
 		},
 	}
 	cmd.Flags().StringVarP(&out, "out", "o", "", "a new `file` to write, instead of standard output")
+	top.register(cmd)
+	cmd.AddCommand(a.zoneServeCommand())
 	return cmd
 }
 
-func (a *app) zoneFile(ctx context.Context, path string) error {
+// topFlags describe the zone's apex.
+type topFlags struct {
+	servers    []string
+	hostmaster string
+}
+
+func (f *topFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringSliceVar(&f.servers, "ns", nil, "the `hosts` that serve .ark, for its NS and SOA records (default localhost)")
+	cmd.Flags().StringVar(&f.hostmaster, "hostmaster", "", "the e-mail `address` in the SOA record")
+}
+
+func (f *topFlags) parse() (zone.Top, error) { return zone.NewTop(f.servers, f.hostmaster) }
+
+type zoneServeFlags struct {
+	primary.Config
+	top         topFlags
+	secondaries []string
+	key, admin  string
+}
+
+func (a *app) zoneServeCommand() *cobra.Command {
+	var f zoneServeFlags
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Keep ordinary name servers up to date, by zone transfers",
+		Long: `Follow the registry's checkpoints, audit them, and feed the zone to secondaries by AXFR, IXFR and
+NOTIFY. What they serve is authentic, but nothing proves it fresh. docs/dns.md has their recipes.`,
+		Example: "  ark zone serve --listen 192.0.2.10:5301 --secondary 192.0.2.11 --tsig-key tsig.key --ns ns1.example.org",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return a.serveZone(cmd.Context(), f) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.Addr, "listen", "127.0.0.1:5301", "`address` for UDP and TCP")
+	flags.StringSliceVar(&f.secondaries, "secondary", nil, "IP `addresses`, with a port if it is not 53, that are notified and may transfer")
+	flags.StringVar(&f.key, "tsig-key", "", "a `file` with the key that every request must be signed with: hmac-sha256:NAME:SECRET")
+	flags.StringVar(&f.Dir, "dir", "", "the `directory` for the copies of the ledgers (default: in --home)")
+	flags.DurationVar(&f.Interval, "interval", primary.DefaultInterval, "the time between looks at the registry")
+	f.top.register(cmd)
+	registerAdmin(cmd, &f.admin)
+	cmd.MarkFlagRequired("secondary")
+	return cmd
+}
+
+func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
+	if f.Interval < time.Second {
+		return errors.New("--interval must be at least 1s, or the serial would outrun the clock")
+	}
+	if f.Top, err = f.top.parse(); err != nil {
+		return err
+	}
+	for _, text := range f.secondaries {
+		addr, err := resolve.ParseAddr(text)
+		if err != nil {
+			return fmt.Errorf("the secondary %q is not an IP address", text)
+		}
+		f.Secondaries = append(f.Secondaries, addr)
+	}
+	if f.key != "" {
+		text, err := os.ReadFile(f.key)
+		if err != nil {
+			return err
+		}
+		if f.Key, err = primary.ParseKey(string(text)); err != nil {
+			return fmt.Errorf("%s: %w", f.key, err)
+		}
+	}
+	if f.Verifier, err = a.verifier(); err != nil {
+		return err
+	}
+	defer a.rememberRoster(f.Verifier)
+	f.Dir = cmp.Or(f.Dir, a.registryPath(f.Verifier, "zone"))
+	return a.serve(ctx, config.Log{}, func(s *service) error {
+		f.Log = s.log
+		p := primary.New(f.Config)
+		p.Register(s.metrics)
+		s.tasks.Go(func() error { return p.Run(s.ctx) })
+		return s.serveAdmin(f.admin, p.Ready)
+	})
+}
+
+func (a *app) zoneFile(ctx context.Context, path string, top zone.Top) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return taken(err)
 	}
-	if err := errors.Join(a.exportZone(ctx, f), f.Close()); err != nil {
+	if err := errors.Join(a.exportZone(ctx, f, top), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(path)) // part of a zone would deny the rest of the names
 	}
 	a.report(map[string]any{"file": path}, func() { a.printf("Wrote %s.", path) })
 	return nil
 }
 
-func (a *app) exportZone(ctx context.Context, to io.Writer) error {
+func (a *app) exportZone(ctx context.Context, to io.Writer, top zone.Top) error {
 	v, err := a.verifier()
 	if err != nil {
 		return err
 	}
 	defer a.rememberRoster(v)
 	buffered := bufio.NewWriter(to)
-	if err := zone.Export(ctx, buffered, v, a.progress()); err != nil {
+	if err := zone.Export(ctx, buffered, v, top, a.progress()); err != nil {
 		return auditError(err)
 	}
 	return buffered.Flush()

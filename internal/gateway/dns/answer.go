@@ -42,7 +42,7 @@ type parseKey struct {
 func (s *server) apex() zone.Records {
 	key := s.Key.public
 	key.Hdr.Ttl = s.ttl
-	return append(zone.Top(1, s.ttl), &key, &dns.NSEC3PARAM{Hdr: header(zone.Apex, dns.TypeNSEC3PARAM, s.ttl), Hash: dns.SHA1})
+	return append(s.Top.Records(1, s.ttl), &key, &dns.NSEC3PARAM{Hdr: header(zone.Apex, dns.TypeNSEC3PARAM, s.ttl), Hash: dns.SHA1})
 }
 
 // answer adds what q.holding says about q.name to the reply, as in RFC 1034, section 4.3.2. It returns false if it has
@@ -117,7 +117,7 @@ func (s *server) noSuchName(q *query, records zone.Records, missing string) {
 }
 
 func (s *server) deny(q *query, denials ...dns.RR) {
-	q.reply.Ns = s.signed(q, zone.Top(1, s.ttl).Set(zone.Apex, dns.TypeSOA)...)
+	q.reply.Ns = s.signed(q, s.Top.Records(1, s.ttl)[0])
 	if q.wantsDNSSEC() {
 		for _, denial := range denials {
 			q.reply.Ns = append(q.reply.Ns, s.signed(q, denial)...)

@@ -138,7 +138,7 @@ func (q *query) admit(question dns.Question) {
 	case question.Qclass != dns.ClassINET || q.unfinished && !q.recursive():
 		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotAuthoritative, "this server answers for .ark only")
 	case q.qtype == dns.TypeAXFR || q.qtype == dns.TypeIXFR:
-		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotSupported, "use ark zone to export the zone")
+		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotSupported, "transfers come from ark zone serve")
 	case q.qtype == dns.TypeRRSIG && !q.unfinished:
 		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotSupported, "signatures come with the records: set the DO bit")
 	case q.qtype >= 128 && q.qtype < dns.TypeANY:

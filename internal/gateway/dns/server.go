@@ -54,6 +54,7 @@ type Config struct {
 	Client Registry
 	Addr   string // host:port, for UDP and TCP alike; port 0 picks a free one
 	Key    *Key
+	Top    zone.Top
 	// MaxTTL caps every TTL, those of denials too: it is how long a resolver may go on using an answer.
 	MaxTTL time.Duration
 	// Timeout is how long a query waits for proof before SERVFAIL.

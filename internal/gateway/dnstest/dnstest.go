@@ -115,13 +115,13 @@ func AwaitZone(t *testing.T, addr, zone string) {
 }
 
 // Transfer returns the records of a zone transfer.
-func Transfer(addr string, request *dns.Msg) (records []dns.RR, err error) {
+func Transfer(addr string, request *dns.Msg, tsigSecrets map[string]string) (records []dns.RR, err error) {
 	conn, err := dns.Dial("tcp", addr)
 	if err != nil {
 		return nil, err
 	}
 	defer time.AfterFunc(patience, func() { conn.Close() }).Stop() // a server may send messages without end
-	envelopes, err := (&dns.Transfer{Conn: conn, ReadTimeout: patience}).In(request, addr)
+	envelopes, err := (&dns.Transfer{Conn: conn, ReadTimeout: patience, TsigSecret: tsigSecrets}).In(request, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -42,6 +42,7 @@ server:
     database: ""
     pidfile: ""
     zonesdir: "$DIR"
+    xfrd-reload-timeout: 0
     xfrdir: "$DIR"
     xfrdfile: "$DIR/xfrd"
     zonelistfile: "$DIR/zones"
@@ -50,8 +51,9 @@ remote-control:
 `+recipe+"    provide-xfr: 127.0.0.0/8 NOKEY\n"))
 }
 
-// Knot is a Program.
+// Knot is a Program. The recipe must end with its zone.
 func Knot(t *testing.T, host, recipe string) {
+	recipe = "acl:\n  - id: test\n    address: 127.0.0.0/8\n    action: transfer\n" + recipe + "    acl: test\n"
 	Daemon(t, host+":53", "knotd", "-c", configure(t, "knot.conf", host, `
 server:
     listen: $HOST@53
@@ -61,14 +63,9 @@ server:
     background-workers: 1
 database:
     storage: $DIR
-acl:
-  - id: test
-    address: 127.0.0.0/8
-    action: transfer
 template:
   - id: default
     storage: $DIR
-    acl: test
 `+recipe))
 }
 

@@ -33,7 +33,7 @@ func TestExport(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{Shards: 2})
 	export := func() string {
 		var zone bytes.Buffer
-		if err := Export(t.Context(), &zone, cert.NewVerifier(cluster.Genesis), nil); err != nil {
+		if err := Export(t.Context(), &zone, cert.NewVerifier(cluster.Genesis), Top{}, nil); err != nil {
 			t.Fatal(err)
 		}
 		checkZone(t, zone.Bytes())

@@ -120,17 +120,6 @@ func (rs Records) isGlue(h *dns.RR_Header) bool {
 	})
 }
 
-// Top returns the apex's own records. Whoever serves the zone is its only server, so they name no host, as in RFC 6303.
-func Top(serial, ttl uint32) Records {
-	header := func(rrtype uint16) dns.RR_Header {
-		return dns.RR_Header{Name: Apex, Rrtype: rrtype, Class: dns.ClassINET, Ttl: ttl}
-	}
-	return Records{
-		&dns.SOA{Hdr: header(dns.TypeSOA), Ns: "localhost.", Mbox: "nobody.invalid.", Serial: serial, Refresh: 3600, Retry: 1200, Expire: 604800, Minttl: ttl},
-		&dns.NS{Hdr: header(dns.TypeNS), Ns: "localhost."},
-	}
-}
-
 // Registered returns the name in the registry that a name under the apex belongs to: "a.ark" for "www.a.ark.".
 func Registered(name string) string {
 	start, _ := dns.PrevLabel(name, 2)

@@ -78,8 +78,12 @@ func hostileData() (all []string) {
 func TestServersLoadWhateverOwnersWrite(t *testing.T) {
 	dnstest.Isolated(t, func(t *testing.T) {
 		var zone bytes.Buffer
-		writeTop(&zone, record.Digest{}, nil)
-		want := Top(0, DefaultTTL)
+		top, err := NewTop([]string{"NS1.example.org", "ns2.example.org."}, "first.last@example.org")
+		if err != nil {
+			t.Fatal(err)
+		}
+		writeTop(&zone, record.Digest{}, top, nil)
+		want := top.Records(0, DefaultTTL)
 		for i, data := range hostileData() {
 			name := fmt.Sprintf("n%d.ark", i)
 			writeName(&zone, name, []byte(data))
@@ -91,7 +95,7 @@ func TestServersLoadWhateverOwnersWrite(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				program(t, "127.0.0.2", dnstest.Recipe(t, "Serving the file with "+name, "/var/lib/ark/ark.zone", path))
 				dnstest.AwaitZone(t, "127.0.0.2:53", Apex)
-				got, err := dnstest.Transfer("127.0.0.2:53", new(dns.Msg).SetAxfr(Apex))
+				got, err := dnstest.Transfer("127.0.0.2:53", new(dns.Msg).SetAxfr(Apex), nil)
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -29,8 +29,9 @@ func (c *Conn) Close() error {
 
 type admitted struct {
 	net.Listener
-	conns  chan *Conn
-	closed chan struct{}
+	conns   chan *Conn
+	closed  chan struct{}
+	closing sync.Once
 }
 
 // offer returns when the server is done with c, since the gate counts it until then.
@@ -53,6 +54,6 @@ func (a *admitted) Accept() (net.Conn, error) {
 }
 
 func (a *admitted) Close() error {
-	close(a.closed)
+	a.closing.Do(func() { close(a.closed) })
 	return a.Listener.Close()
 }

@@ -56,10 +56,17 @@ func verify(ctx context.Context, fs disk.FS, v *cert.Verifier, k *cert.Certified
 	if err := v.Checkpoint(k, k.Shard); err != nil {
 		return Report{}, fmt.Errorf("checkpoint %d: %w", k.Number, err)
 	}
+	return verifyPages(ctx, v, k, progress, func(k *cert.CertifiedCheckpoint, visit visitor) error { return ledger.Replay(fs, v, k, visit) })
+}
+
+type visitor = func(records, prevs []*record.Record) error
+
+// verifyPages checks each page that replay visits.
+func verifyPages(ctx context.Context, v *cert.Verifier, k *cert.CertifiedCheckpoint, progress Progress, replay func(*cert.CertifiedCheckpoint, visitor) error) (Report, error) {
 	report, pages := Report{Checkpoint: k}, uint64(0)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	err := ledger.Replay(fs, v, k, func(records, prevs []*record.Record) error {
+	err := replay(k, func(records, prevs []*record.Record) error {
 		workers.Go(func() error { return check(v, k.Shard, records, prevs) })
 		for _, r := range records {
 			report.Records++

@@ -37,15 +37,6 @@ func Registry(ctx context.Context, v *cert.Verifier, shard int, tcp transport.Di
 	return running(ctx, v, shard, progress, dialer(v, shard, tcp))
 }
 
-// Fetch downloads into dir what Registry would audit, for a caller that wants the records too. Directory then audits it.
-func Fetch(ctx context.Context, dir disk.FS, v *cert.Verifier, shard int, tcp transport.DialFunc, progress Progress) (*cert.CertifiedCheckpoint, error) {
-	k, err := newest(ctx, v, shard, dialer(v, shard, tcp))
-	if err != nil {
-		return nil, err
-	}
-	return k, download(ctx, dir, v, k, dialer(v, shard, tcp), progress)
-}
-
 func dialer(v *cert.Verifier, shard int, tcp transport.DialFunc) dialFunc {
 	return func(ctx context.Context, seat int) (transport.Conn, error) {
 		o := v.Roster().Operators[seat]
@@ -68,7 +59,12 @@ func running(ctx context.Context, v *cert.Verifier, shard int, progress Progress
 		return Report{}, err
 	}
 	defer dir.Close()
-	if err := download(ctx, dir, v, k, dial, progress); err != nil {
+	l, err := ledger.Open(dir, v, shard)
+	if err != nil {
+		return Report{}, err
+	}
+	defer l.Close()
+	if err := download(ctx, l, v, k, dial, progress); err != nil {
 		return Report{}, err
 	}
 	return verify(ctx, dir, v, k, progress)
@@ -132,12 +128,7 @@ func ask(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, seat i
 	return k, nil
 }
 
-func download(ctx context.Context, dir disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, dial dialFunc, progress Progress) error {
-	l, err := ledger.Open(dir, v, k.Shard)
-	if err != nil {
-		return err
-	}
-	defer l.Close()
+func download(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, k *cert.CertifiedCheckpoint, dial dialFunc, progress Progress) error {
 	fetcher := catchup.New(l, dial, int(v.Size()), -1, nil)
 	defer fetcher.Close()
 	done := make(chan error, 1)

@@ -34,35 +34,63 @@ func Replay(fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, visit fun
 		return err
 	}
 	defer g.file.Close()
-	if !g.holds(&k.Checkpoint) {
-		return fmt.Errorf("%w: its %d pages are not the %d of checkpoint %d", ErrCorrupt, g.len(), k.Pages, k.Number)
-	}
-	r := replay{log: g, firstRoster: v.Genesis().Roster.Record}
-	for i := range k.Pages {
-		rows, err := g.readPage(nil, i)
-		if err != nil {
-			return err
-		}
-		r.records, r.prevs = nil, nil
-		if err := eachRow(rows, g.start(i), r.row); err != nil {
-			return fmt.Errorf("page %d: %w", i, err)
-		}
-		if err := visit(r.records, r.prevs); err != nil {
-			return err
-		}
-	}
-	r.tree.Rehash()
-	return matches(&r.tree, k)
+	return (&Replayer{log: g, firstRoster: v.Genesis().Roster.Record}).To(k, visit)
 }
 
-type replay struct {
+// A Replayer does what Replay does, from one checkpoint on to the next. It has a tree of names of its own.
+type Replayer struct {
 	log            *log
 	firstRoster    *record.Record
 	tree           tree.Tree
+	pages          uint64 // how many it has read
 	records, prevs []*record.Record
 }
 
-func (p *replay) row(row row, at place) error {
+// Replayer returns one that starts at the ledger's first page.
+func (l *Ledger) Replayer(v *cert.Verifier) *Replayer {
+	return &Replayer{log: l.log, firstRoster: v.Genesis().Roster.Record}
+}
+
+// To replays the pages of checkpoint k that it has not read yet. After an error, the Replayer is of no more use.
+func (p *Replayer) To(k *cert.CertifiedCheckpoint, visit func(records, prevs []*record.Record) error) error {
+	if !p.log.holds(&k.Checkpoint) {
+		return fmt.Errorf("%w: its %d pages are not the %d of checkpoint %d", ErrCorrupt, p.log.len(), k.Pages, k.Number)
+	}
+	for ; p.pages < k.Pages; p.pages++ {
+		rows, err := p.log.readPage(nil, p.pages)
+		if err != nil {
+			return err
+		}
+		p.records, p.prevs = nil, nil
+		if err := eachRow(rows, p.log.start(p.pages), p.row); err != nil {
+			return fmt.Errorf("page %d: %w", p.pages, err)
+		}
+		if err := visit(p.records, p.prevs); err != nil {
+			return err
+		}
+	}
+	p.tree.Rehash()
+	return matches(&p.tree, k)
+}
+
+// Page returns the records in one page of the checkpoint, oldest first.
+func (l *Ledger) Page(i uint64) (records []*record.Record, _ error) {
+	if k := l.Checkpoint(); k == nil || i >= k.Pages {
+		return nil, ErrIncomplete
+	}
+	rows, err := l.log.readPage(nil, i)
+	if err != nil {
+		return nil, err
+	}
+	err = eachRow(rows, l.log.start(i), func(row row, _ place) error {
+		r, err := record.Parse(row.raw)
+		records = append(records, r)
+		return err
+	})
+	return records, err
+}
+
+func (p *Replayer) row(row row, at place) error {
 	r, err := record.Parse(row.raw)
 	if err != nil {
 		return err

@@ -1,0 +1,205 @@
+// Package primary feeds the zone to ordinary name servers, as a hidden primary does: by AXFR, IXFR and NOTIFY.
+//
+// It holds no zone in memory. An edition of the zone is a number of pages in each shard's audited log, so a full transfer
+// reads the pages up to there, and an incremental one reads those between two editions.
+package primary
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/server/audit"
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+const (
+	// DefaultInterval is Config.Interval, if that is zero.
+	DefaultInterval = 5 * time.Second
+	// maxEditions is how far a secondary may lag and still get an incremental transfer.
+	maxEditions = 1024
+)
+
+var serialFormat = disk.Format{Kind: "zone-serial", Version: 1}
+
+// Config describes a primary.
+type Config struct {
+	Verifier *cert.Verifier
+	Dir      string // for the copies of the ledgers, and the last serial
+	Addr     string // host:port, for UDP and TCP alike
+	Top      zone.Top
+	// Secondaries are told of each change. Only their IP addresses get any answer.
+	Secondaries []netip.AddrPort
+	Key         *Key          // if set, every request must be signed with it
+	Interval    time.Duration // between looks at the registry
+	Log         *slog.Logger  // may be nil
+}
+
+// An edition is the zone under one serial.
+type edition struct {
+	serial serial
+	pages  []uint64 // by shard
+}
+
+type serial uint64
+
+func (s *serial) Code(c *codec.Codec) { c.Uint64((*uint64)(s)) }
+
+// A Primary is safe for concurrent use.
+type Primary struct {
+	cfg       Config
+	dir       disk.FS
+	last      serial // the newest ever given out from this directory
+	followers []*audit.Follower
+	editions  atomic.Pointer[[]edition] // since the start, oldest first; nil before the first
+	trouble   atomic.Pointer[error]     // from the last look at the registry
+	changed   []chan struct{}           // by secondary
+
+	full, incremental atomic.Int64 // transfers begun
+}
+
+// New returns a primary that has yet to be run.
+func New(cfg Config) *Primary {
+	cfg.Interval, cfg.Log = cmp.Or(cfg.Interval, DefaultInterval), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	p := &Primary{cfg: cfg}
+	for range cfg.Secondaries {
+		p.changed = append(p.changed, make(chan struct{}, 1))
+	}
+	return p
+}
+
+// Ready returns nil if there is a zone to transfer, and the last look at the registry found a checkpoint of every shard.
+func (p *Primary) Ready() error {
+	if trouble := p.trouble.Load(); trouble != nil {
+		return *trouble
+	}
+	return errors.New("the ledgers are being downloaded and audited")
+}
+
+// Register adds the primary's metrics to r.
+func (p *Primary) Register(r prometheus.Registerer) {
+	for kind, count := range map[string]*atomic.Int64{"full": &p.full, "incremental": &p.incremental} {
+		options := prometheus.CounterOpts{Name: "ark_zone_transfers_total", Help: "Zone transfers begun.", ConstLabels: prometheus.Labels{"kind": kind}}
+		r.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(count.Load()) }))
+	}
+}
+
+// Run serves until ctx ends, or an audit fails.
+func (p *Primary) Run(ctx context.Context) error {
+	dir, err := disk.OpenDir(p.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	p.dir = dir
+	if err := serialFormat.ReadOrSetAside(dir, &p.last); err != nil {
+		return err
+	}
+	for shard := range p.cfg.Verifier.Shards() {
+		dir, err := disk.OpenDir(filepath.Join(p.cfg.Dir, "shard-"+strconv.Itoa(shard)))
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		follower, err := audit.Follow(dir, p.cfg.Verifier, shard)
+		if err != nil {
+			return err
+		}
+		defer follower.Close()
+		p.followers = append(p.followers, follower)
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return p.serve(ctx) })
+	tasks.Go(func() error { return p.follow(ctx) })
+	for i, addr := range p.cfg.Secondaries {
+		tasks.Go(func() error { return p.keepNotified(ctx, addr, p.changed[i]) })
+	}
+	return tasks.Wait()
+}
+
+func (p *Primary) follow(ctx context.Context) error {
+	for {
+		err := p.advance(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(err, audit.ErrUnreachable):
+			p.cfg.Log.Warn("the zone cannot be brought up to date", "err", err)
+		case err != nil:
+			return err
+		}
+		p.trouble.Store(&err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(p.cfg.Interval):
+		}
+	}
+}
+
+// advance publishes a new edition if any shard has grown. A shard that cannot be reached holds up only the first edition.
+func (p *Primary) advance(ctx context.Context) error {
+	editions, pages := p.published(), make([]uint64, len(p.followers))
+	if len(editions) > 0 {
+		copy(pages, editions[len(editions)-1].pages)
+	}
+	var unreachable error
+	grown := false
+	for shard, follower := range p.followers {
+		k, err := follower.Advance(ctx, nil)
+		if err != nil {
+			unreachable = fmt.Errorf("shard %d: %w", shard, err)
+			if len(editions) == 0 || !errors.Is(err, audit.ErrUnreachable) {
+				return unreachable
+			}
+			continue
+		}
+		grown, pages[shard] = grown || k.Pages > pages[shard], k.Pages
+	}
+	if grown || len(editions) == 0 {
+		if err := p.publish(pages); err != nil {
+			return err
+		}
+	}
+	return unreachable
+}
+
+// publish gives an edition a serial that has never been used. One worked out from the checkpoints would come again after
+// a restart with another apex or other rules for owners' data, and a secondary would then apply changes to the wrong zone.
+// The serial is stored first, in case of a crash, and follows the clock, in case the directory is lost.
+func (p *Primary) publish(pages []uint64) error {
+	p.last = max(p.last+1, serial(time.Now().Unix()))
+	if err := serialFormat.Write(p.dir, &p.last); err != nil {
+		return err
+	}
+	editions := p.published()
+	editions = append(slices.Clone(editions[max(0, len(editions)+1-maxEditions):]), edition{p.last, pages})
+	p.editions.Store(&editions)
+	for _, changed := range p.changed {
+		select {
+		case changed <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+func (p *Primary) published() []edition {
+	if editions := p.editions.Load(); editions != nil {
+		return *editions
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package zone
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+)
+
+// A Top says who serves the zone. The zero Top is for a server that only its own machine asks, and names no real host, as
+// in RFC 6303.
+type Top struct {
+	servers []string
+	mailbox string
+}
+
+// NewTop takes the host names of the zone's servers, the primary first, and the e-mail address of whoever runs them.
+// Either may be empty.
+func NewTop(servers []string, hostmaster string) (t Top, _ error) {
+	for _, server := range servers {
+		switch host := dns.CanonicalName(server); {
+		case !plain(host) || !isHost(host):
+			return t, fmt.Errorf("the name server %q is not a host name", server)
+		case Within(host, Apex):
+			return t, fmt.Errorf("the name server %s is under .ark, where its owner could make the zone unloadable by removing its address", server)
+		case !slices.Contains(t.servers, host):
+			t.servers = append(t.servers, host)
+		}
+	}
+	if hostmaster != "" {
+		user, domain, _ := strings.Cut(strings.ToLower(hostmaster), "@")
+		domain = dns.Fqdn(domain)
+		if !plain(strings.ReplaceAll(user, ".", "-")+"."+domain) || !isHost(domain) {
+			return t, fmt.Errorf("the hostmaster %q is not an address like hostmaster@example.org", hostmaster)
+		}
+		t.mailbox = strings.ReplaceAll(user, ".", `\.`) + "." + domain
+	}
+	return t, nil
+}
+
+// Records returns the apex's SOA record, and then its NS records.
+func (t Top) Records(serial, ttl uint32) Records {
+	header := func(rrtype uint16) dns.RR_Header {
+		return dns.RR_Header{Name: Apex, Rrtype: rrtype, Class: dns.ClassINET, Ttl: ttl}
+	}
+	if len(t.servers) == 0 {
+		t.servers = []string{"localhost."}
+	}
+	records := Records{&dns.SOA{
+		Hdr: header(dns.TypeSOA), Ns: t.servers[0], Mbox: cmp.Or(t.mailbox, "nobody.invalid."),
+		Serial: serial, Refresh: 600, Retry: 300, Expire: 604800, Minttl: ttl,
+	}}
+	for _, server := range t.servers {
+		records = append(records, &dns.NS{Hdr: header(dns.TypeNS), Ns: server})
+	}
+	return records
+}
