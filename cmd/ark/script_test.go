@@ -39,6 +39,7 @@ func runScripts(t *testing.T, dir string) {
 			env.Setenv("PORT", strconv.Itoa(port))
 			env.Setenv("ADMIN", strconv.Itoa(port+1)) // of the first operator of "ark dev"
 			env.Setenv("MIRROR_ADMIN", strconv.Itoa(port+27))
+			env.Setenv("DNS_ADMIN", strconv.Itoa(port+29))
 			env.Setenv("HTTP", strconv.Itoa(port+90))
 			env.Setenv("DNS", strconv.Itoa(port+91))
 			return err

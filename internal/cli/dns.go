@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,8 @@ With --upstream it needs none: make it the machine's only name server.`,
 	flags.DurationVar(&f.CacheFor, "cache", 0, "use each proof again for this long; answers may then be that much out of date")
 	flags.IntVar(&f.CacheNames, "cache-names", dns.DefaultCacheNames, "how many names --cache may hold")
 	flags.StringSliceVar(&f.Upstream, "upstream", nil, "also follow delegations and CNAMEs, and pass other names to this `resolver`: an IP address, or the path of a resolv.conf")
-	flags.StringSliceVar(&f.clients, "clients", nil, "`networks` besides loopback that may use --upstream")
+	flags.StringSliceVar(&f.clients, "clients", nil, "`networks` besides loopback that may use --upstream, and have no rate limit")
+	flags.IntVar(&f.RateLimit, "rate-limit", dns.DefaultRateLimit, "replies a second over UDP to any other /24 or /56, without a cookie")
 	flags.StringVar(&f.TLSAddr, "dot", "", "`address` for DNS over TLS, such as :853")
 	flags.StringVar(&f.HTTPSAddr, "doh", "", "`address` for DNS over HTTPS, such as :443")
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "the PEM `file` of the certificate for --dot and --doh")
@@ -101,9 +103,14 @@ func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 		listening.Store(true)
 	}
 	return a.serve(ctx, config.Log{}, func(s *service) error {
-		f.Client, f.Log = c, s.log
+		f.Client, f.Log, f.Metrics = c, s.log, s.metrics
 		s.tasks.Go(func() error { return dns.Serve(s.ctx, f.Config) })
-		return s.serveAdmin(f.admin, readyWhen(&listening, "starting"))
+		return s.serveAdmin(f.admin, func() error {
+			if !listening.Load() {
+				return errors.New("starting")
+			}
+			return dns.Probe(s.ctx, c, c.Verifier().Shards(), cmp.Or(f.Timeout, dns.DefaultTimeout))
+		})
 	})
 }
 

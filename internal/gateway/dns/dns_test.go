@@ -279,13 +279,14 @@ func malformed() map[string]int {
 		good[:11] + "\x01" + good[12:]:                 dns.RcodeFormatError, // a record that is not there
 		good + strings.Repeat("\x00", maxQuery):        dns.RcodeFormatError,
 
-		edit(func(m *dns.Msg) { m.Question = nil }):                               dns.RcodeFormatError,
-		edit(func(m *dns.Msg) { m.Question = append(m.Question, m.Question...) }): dns.RcodeFormatError,
-		edit(func(m *dns.Msg) { m.SetEdns0(512, false).SetEdns0(512, false) }):    dns.RcodeFormatError,
-		edit(func(m *dns.Msg) { m.SetEdns0(512, false).IsEdns0().SetVersion(1) }): dns.RcodeBadVers,
-		edit(func(m *dns.Msg) { m.Opcode = dns.OpcodeUpdate }):                    dns.RcodeNotImplemented,
-		edit(func(m *dns.Msg) { m.Question[0].Qclass = dns.ClassCHAOS }):          dns.RcodeRefused,
-		edit(func(m *dns.Msg) { m.Question[0].Qtype = dns.TypeMAILB }):            dns.RcodeNotImplemented,
+		edit(func(m *dns.Msg) { m.Question = nil }):                                    dns.RcodeFormatError,
+		edit(func(m *dns.Msg) { m.Question = append(m.Question, m.Question...) }):      dns.RcodeFormatError,
+		edit(func(m *dns.Msg) { m.SetEdns0(512, false).SetEdns0(512, false) }):         dns.RcodeFormatError,
+		edit(func(m *dns.Msg) { m.SetEdns0(512, false).IsEdns0().SetVersion(1) }):      dns.RcodeBadVers,
+		edit(func(m *dns.Msg) { withCookie(m.SetEdns0(512, false), []byte("short")) }): dns.RcodeFormatError,
+		edit(func(m *dns.Msg) { m.Opcode = dns.OpcodeUpdate }):                         dns.RcodeNotImplemented,
+		edit(func(m *dns.Msg) { m.Question[0].Qclass = dns.ClassCHAOS }):               dns.RcodeRefused,
+		edit(func(m *dns.Msg) { m.Question[0].Qtype = dns.TypeMAILB }):                 dns.RcodeNotImplemented,
 	}
 	for end := headerSize; end < len(good); end++ {
 		cases[good[:end]] = dns.RcodeFormatError

@@ -62,7 +62,11 @@ func (s *server) serveUDP(ctx context.Context, conn *net.UDPConn) {
 		sender := senders[turn%len(senders)]
 		if n, session, err := dns.ReadFromSessionUDP(conn, buf); err == nil && isQuery(buf[:n]) {
 			from := origin{overUDP, session.RemoteAddr().(*net.UDPAddr).AddrPort().Addr().Unmap().WithZone("")}
-			s.accept(bytes.Clone(buf[:n]), from, func(reply []byte) { dns.WriteToSessionUDP(sender, reply, session) })
+			s.accept(bytes.Clone(buf[:n]), from, func(reply []byte) {
+				if reply != nil {
+					dns.WriteToSessionUDP(sender, reply, session)
+				}
+			})
 		}
 	}
 }

@@ -46,18 +46,20 @@ func addrOf(remote string) netip.Addr {
 
 // A query is one request on its way to a reply. One goroutine has it at a time.
 type query struct {
-	packet   []byte
-	from     origin
-	deadline time.Time
-	send     func(reply []byte) // called once, and does not block
+	packet  []byte
+	from    origin
+	arrived time.Time
+	send    func(reply []byte) // called once, with nil if there is no reply, and does not block
 
-	reply  dns.Msg
-	opt    *dns.OPT // the reply's, if the request had one
-	room   int      // for the reply
-	padded bool
-	name   string // in lower case; it moves along a chain of CNAMEs
-	qtype  uint16
-	passed []string // the CNAMEs followed
+	reply   dns.Msg
+	opt     *dns.OPT // the reply's, if the request had one
+	room    int      // for the reply
+	cookie  []byte   // the request's, and then the reply's; nil if there is none
+	verdict verdict
+	padded  bool
+	name    string // in lower case; it moves along a chain of CNAMEs
+	qtype   uint16
+	passed  []string // the CNAMEs followed
 	// unfinished is set when the rest of the answer lies with another server.
 	unfinished bool
 	// What the registry said last. If err is nil, that is proven.
@@ -84,9 +86,15 @@ func (q *query) open(offerRecursion bool) bool {
 		q.opt.SetDo(opt.Do())
 		q.room = min(max(int(opt.UDPSize()), dns.MinMsgSize), maxUDP)
 		for _, option := range opt.Option {
-			switch option.(type) {
+			switch option := option.(type) {
+			case *dns.EDNS0_COOKIE:
+				q.cookie, wellFormed = parseCookie(option.Cookie)
 			case *dns.EDNS0_PADDING:
 				q.padded = q.from.transport == overTLS || q.from.transport == overHTTPS
+			}
+			if !wellFormed {
+				q.cookie = nil
+				break
 			}
 		}
 	}
@@ -179,8 +187,13 @@ func (q *query) pack() []byte {
 }
 
 func (q *query) packOnce() ([]byte, error) {
+	var opt dns.OPT // a copy, since a reply may be packed twice
 	if q.opt != nil {
-		q.reply.Extra = append(q.reply.Extra, q.opt)
+		opt = *q.opt
+		q.reply.Extra = append(q.reply.Extra, &opt)
+	}
+	if q.cookie != nil {
+		opt.Option = append(opt.Option, cookieOption(q.cookie))
 	}
 	packet, err := q.reply.Pack()
 	if err != nil || !q.padded || len(packet) > q.room-2*paddingBlock {
@@ -188,6 +201,6 @@ func (q *query) packOnce() ([]byte, error) {
 	}
 	const optionHeader = 4
 	padding := make([]byte, paddingBlock-1-(len(packet)+optionHeader-1)%paddingBlock)
-	q.opt.Option = append(q.opt.Option, &dns.EDNS0_PADDING{Padding: padding})
+	opt.Option = append(opt.Option, &dns.EDNS0_PADDING{Padding: padding})
 	return q.reply.Pack()
 }

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/ark-registry/ark/cert"
@@ -35,6 +36,7 @@ const (
 	DefaultMaxTTL     = time.Minute
 	DefaultTimeout    = 2 * time.Second
 	DefaultCacheNames = 100_000
+	DefaultRateLimit  = 20
 )
 
 const (
@@ -67,15 +69,18 @@ type Config struct {
 	// Upstream, if set, makes the gateway a resolver for its clients, which passes names outside .ark to these. See
 	// resolve.ParseUpstream.
 	Upstream []string
-	// Clients are the networks that the gateway is run for, besides loopback.
+	// Clients are the networks that the gateway is run for, besides loopback. They have no rate limit.
 	Clients []netip.Prefix
+	// RateLimit is how many replies a second any other network gets over UDP without a cookie.
+	RateLimit int
 
 	// TLSAddr and HTTPSAddr, if set, are where to serve DNS over TLS and over HTTPS. Both need Certificate.
 	TLSAddr, HTTPSAddr string
 	Certificate        *Certificate
 
-	Log   *slog.Logger      // may be nil
-	Ready func(addr string) // may be nil; called once the gateway is listening
+	Metrics prometheus.Registerer // may be nil
+	Log     *slog.Logger          // may be nil
+	Ready   func(addr string)     // may be nil; called once the gateway is listening
 }
 
 type server struct {
@@ -87,6 +92,9 @@ type server struct {
 	pending chan struct{} // one for each query in hand
 	work    chan *query   // has room for them all
 	warn    rate.Sometimes
+	cookies cookieSecret
+	limiter *limiter
+	metrics metrics
 
 	resolver  *resolve.Resolver // nil without an upstream
 	resolving chan struct{}     // one for each query that the resolver has
@@ -147,29 +155,32 @@ func Serve(ctx context.Context, cfg Config) error {
 }
 
 func newServer(cfg Config) (*server, error) {
-	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.Timeout, cfg.RateLimit = cmp.Or(cfg.Timeout, DefaultTimeout), cmp.Or(cfg.RateLimit, DefaultRateLimit)
 	cfg.CacheNames, cfg.Log = cmp.Or(cfg.CacheNames, DefaultCacheNames), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	switch {
 	case cfg.Client == nil || cfg.Key == nil:
 		return nil, errors.New("a DNS gateway needs a client and a key")
 	case min(cfg.MaxTTL, cfg.CacheFor) < 0 || max(cfg.MaxTTL, cfg.CacheFor) > maxAge:
 		return nil, fmt.Errorf("the TTL cap and the time to cache must be between 0 and %v", maxAge)
-	case cfg.Timeout < 0 || cfg.CacheNames < 2:
-		return nil, errors.New("the timeout must be positive, and a cache must hold at least 2 names")
+	case cfg.Timeout < 0 || cfg.RateLimit < 0 || cfg.CacheNames < 2:
+		return nil, errors.New("the timeout and the rate limit must be positive, and a cache must hold at least 2 names")
 	case cfg.TLSAddr+cfg.HTTPSAddr != "" && cfg.Certificate == nil:
 		return nil, errors.New("serving over TLS or HTTPS needs a certificate and its key")
 	}
-	return &server{
+	s := &server{
 		Config: cfg, ttl: uint32(cfg.MaxTTL / time.Second), warn: rate.Sometimes{Interval: 10 * time.Second},
 		signer: signer{cfg.Key, newMemo[[sha256.Size]byte, string](maxSignatures)},
 		parsed: newMemo[parseKey, zone.Records](maxParsed), cache: newMemo[string, cached](cfg.CacheNames),
 		pending: make(chan struct{}, maxPending), work: make(chan *query, maxPending), resolving: make(chan struct{}, maxResolving),
-	}, nil
+		cookies: cfg.Key.cookieSecret(), limiter: newLimiter(cfg.RateLimit),
+	}
+	s.metrics = newMetrics(cfg.Metrics, func() float64 { return float64(len(s.pending)) })
+	return s, nil
 }
 
 // accept takes a packet that passed isQuery. It does not block.
 func (s *server) accept(packet []byte, from origin, send func([]byte)) {
-	q := &query{packet: packet, from: from, send: send, deadline: time.Now().Add(s.Timeout)}
+	q := &query{packet: packet, from: from, send: send, arrived: time.Now()}
 	select {
 	case s.pending <- struct{}{}:
 		s.work <- q
@@ -177,7 +188,7 @@ func (s *server) accept(packet []byte, from origin, send func([]byte)) {
 		if s.open(q) {
 			q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "the gateway is overloaded")
 		}
-		send(q.pack())
+		s.reply(q)
 	}
 }
 
@@ -199,13 +210,24 @@ func (s *server) runWorker(ctx context.Context) {
 
 // open reads the request. If it returns false, the reply is already complete.
 func (s *server) open(q *query) bool {
-	return q.open(s.resolver != nil && s.isClient(q.from.addr))
+	answerable := q.open(s.resolver != nil && s.isClient(q.from.addr))
+	s.limit(q)
+	return answerable && q.verdict == answered
 }
 
 // finish replies to a query that was in hand.
 func (s *server) finish(q *query) {
-	q.send(q.pack())
+	s.reply(q)
 	<-s.pending
+}
+
+func (s *server) reply(q *query) {
+	var packet []byte
+	if q.verdict != dropped {
+		packet = q.pack()
+	}
+	s.metrics.count(q)
+	q.send(packet)
 }
 
 // advance takes q as far as it can go. If it returns false, q will be back in s.work when its lookup ends.
@@ -245,7 +267,7 @@ func (s *server) hold(q *query, name string) bool {
 			return true
 		}
 	}
-	s.Client.LookupAsync(name, q.deadline, func(result *client.Result, err error) {
+	s.Client.LookupAsync(name, q.arrived.Add(s.Timeout), func(result *client.Result, err error) {
 		if q.holding, q.err = proven(name, result, err); q.err == nil && s.CacheFor > 0 {
 			q.holding.data = bytes.Clone(q.holding.data) // lets go of the rest of the mirror's message
 			s.cache.put(name, cached{q.holding, began.Add(s.CacheFor)})

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/lab/inproc"
@@ -99,7 +100,13 @@ func TestRealToolsAgainstARealCluster(t *testing.T) {
 		}
 	})
 	t.Run("no quorum, no answer", func(t *testing.T) {
+		if err := Probe(t.Context(), c, 2, patience); err != nil {
+			t.Error(err)
+		}
 		cluster.Stop(0, 1)
+		if Probe(t.Context(), c, 2, time.Second) == nil {
+			t.Error("the gateway is ready without a quorum")
+		}
 		expect(t, "dig", addr, "example.ark", "status: SERVFAIL", "EDE: 22", "no fresh proof")
 		expect(t, "dig", addr, "absent.ark", "status: SERVFAIL", "EDE: 22")
 	})

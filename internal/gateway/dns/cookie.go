@@ -1,0 +1,51 @@
+package dns
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"net/netip"
+	"time"
+)
+
+// A cookie (RFC 7873) shows that a query over UDP really comes from its source address, since only that address was sent it.
+const (
+	clientCookieSize = 8
+	serverCookieSize = 16 // the time, and a MAC of it, the client's cookie and the client's address
+	// A cookie is good for cookieLife, and may come from a gateway with the same key whose clock is ahead by cookieSkew.
+	cookieLife, cookieSkew = time.Hour, 5 * time.Minute
+)
+
+// A cookieSecret makes and checks server cookies.
+type cookieSecret [sha256.Size]byte
+
+// cookieSecret is derived from the DNSSEC key, so cookies outlast a restart, and work at every gateway that has the key.
+func (k *Key) cookieSecret() cookieSecret {
+	private, _ := k.private.Bytes() // the key was checked when it was loaded
+	return sha256.Sum256(append([]byte("ark/dns-cookie\x00"), private...))
+}
+
+// parseCookie reads the option's text, and reports whether it has a lawful length.
+func parseCookie(text string) (cookie []byte, ok bool) {
+	cookie, err := hex.DecodeString(text)
+	return cookie, err == nil && (len(cookie) == clientCookieSize || len(cookie) >= 16 && len(cookie) <= 40)
+}
+
+// issue returns the client's part of cookie, followed by a new server's part.
+func (s *cookieSecret) issue(cookie []byte, addr netip.Addr, at time.Time) []byte {
+	cookie = binary.BigEndian.AppendUint32(cookie[:clientCookieSize:clientCookieSize], uint32(at.Unix()))
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write(cookie)
+	mac.Write(addr.AsSlice())
+	return mac.Sum(cookie)[:clientCookieSize+serverCookieSize]
+}
+
+func (s *cookieSecret) valid(cookie []byte, addr netip.Addr, now time.Time) bool {
+	if len(cookie) != clientCookieSize+serverCookieSize {
+		return false
+	}
+	issued := time.Unix(int64(binary.BigEndian.Uint32(cookie[clientCookieSize:])), 0)
+	age := now.Sub(issued)
+	return age > -cookieSkew && age < cookieLife && hmac.Equal(cookie, s.issue(cookie, addr, issued))
+}

@@ -1,0 +1,88 @@
+package dns
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/miekg/dns"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+type metrics struct {
+	queries *prometheus.CounterVec
+	seconds prometheus.Histogram
+}
+
+// newMetrics registers with r, which may be nil.
+func newMetrics(r prometheus.Registerer, pending func() float64) metrics {
+	with := promauto.With(r)
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ark_dns_pending_queries", Help: "Queries in hand."}, pending)
+	m := metrics{
+		queries: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "ark_dns_queries_total", Help: "Queries, by transport and by the reply's code, or slipped or dropped by the rate limit.",
+		}, []string{"transport", "outcome"}),
+		seconds: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "ark_dns_query_seconds", Help: "The time from a query to its reply, for those within the rate limit.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
+		}),
+	}
+	m.queries.WithLabelValues(string(overUDP), "SERVFAIL") // so that an alert sees the first one as an increase
+	return m
+}
+
+func (m metrics) count(q *query) {
+	if q.from.transport == overNothing {
+		return
+	}
+	outcome := dns.RcodeToString[q.reply.Rcode]
+	switch {
+	case q.verdict == slipped:
+		outcome = "slipped"
+	case q.verdict == dropped:
+		outcome = "dropped"
+	case q.reply.Rcode == dns.RcodeBadVers:
+		outcome = "BADVERS" // the library gives this number its other name
+	}
+	m.queries.WithLabelValues(string(q.from.transport), outcome).Inc()
+	if q.verdict == answered {
+		m.seconds.Observe(time.Since(q.arrived).Seconds())
+	}
+}
+
+// Probe returns nil if a lookup in each of the registry's shards is proven fresh within timeout, which takes a quorum.
+func Probe(ctx context.Context, registry Registry, shards int, timeout time.Duration) error {
+	outcomes := make(chan error, shards)
+	for shard := range shards {
+		name := nameIn(shard, shards)
+		registry.LookupAsync(name, time.Now().Add(timeout), func(result *client.Result, err error) {
+			if _, err = proven(name, result, err); err != nil {
+				err = fmt.Errorf("no fresh proof from shard %d: %w", shard, err)
+			}
+			outcomes <- err
+		})
+	}
+	for range shards {
+		select {
+		case err := <-outcomes:
+			if err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func nameIn(shard, shards int) string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprintf("probe-%d.ark", i); record.HashName(name).Shard(shards) == shard {
+			return name
+		}
+	}
+}
