@@ -148,7 +148,7 @@ if it counts none. Its limit of one ask for each server, and its timing, are the
 
 These were changed along with [the formats](formats.md), since they spelled out the old ones. Each demands what it did before.
 
-- The log's tests had segments of 100 bytes, which held three or four frames. A frame is now at least a sector, so they have three sectors.
+- The log's tests had segments of 100 bytes, which held two to four frames. A frame is now at least a sector, so they have three sectors.
   `TestTornTail` and `TestMissingFramesAreReported` cut at the new boundary of the first frame, and the former has one more case.
 - The transport's `TestLimits` sent one page of 1 MiB, which is over a page's limit and can no longer be sent. It sends four of 256 KiB.
 - `FuzzDecode` demanded that a message encodes back to all of its input. It now demands a prefix, since fields may follow, and passes over unknown types. `FuzzOneEncoding` still covers signed bytes.

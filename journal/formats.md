@@ -55,7 +55,7 @@ A disk that blanks a whole sector of the last frame after syncing it still looks
 
 The bound on a reply of pages counted the 36 bytes too, and no longer does.
 
-Measured on a shared 32-vCPU Xeon at load averages of 25 to 104, with 2 million names in the page cache, in three runs of each build, in turn:
+Measured on a shared 32-vCPU AMD EPYC at load averages of 25 to 104, with 2 million names in the page cache, in three runs of each build, in turn:
 
     go test ./internal/store/ledger ./internal/store/wal -run - -bench 'Ledger|Append' -cpu 4
 
@@ -86,6 +86,13 @@ A failed ALPN handshake cannot say what was wrong. So both ends offer version 0 
 
 A message of ours that is over a limit is logged and ends its connection. Dropping it would break the rule that a link loses nothing while it lasts, and
 a panic would let whoever can provoke such a message stop the process.
+
+## Under load
+
+At 1ad963e, on 16 cores of that machine and over loopback, we ran 50 s of the load and the three liars of `workloads/faults.json`. Three operators were killed
+in turn, and each had one byte flipped while it was down: near the end of its log, in the middle of its pages, and in its checkpoint. Each set the damage
+aside, and was live again 2.2, 0.6 and 2.0 s after its restart. Of 599,009 operations none was refused, unresolved or wrong. `arkcheck --seed 3`, with four
+liars, found no promise broken. Each was run once.
 
 ## Limits
 
