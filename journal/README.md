@@ -16,6 +16,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [catch-up](catch-up.md) | fetching that log from peers that may lie |
 | [recovery](recovery.md) | coming back from lost memory |
 | [retired-keys](retired-keys.md) | why a certificate can go out of date |
+| [changing-the-roster](changing-the-roster.md) | when an old roster stops counting, and handing a seat over |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
 | [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
 

@@ -10,7 +10,7 @@ The design was attacked before it was built. The first three are also mutations 
 | The attack | The code's answer |
 |---|---|
 | Two wipes overlap, and one recoverer counts a promise that the other has forgotten. | The 9 clearances must be able to stand in one quorum (`rejoin`). |
-| A retired key completes an old certificate; five invent any. | No quorum with a retired key verifies, but for 16 checkpoints among operators (`honours`, [retired-keys.md](retired-keys.md)). |
+| A retired key completes an old certificate; five invent any. | No quorum with a retired key verifies, but among operators until its roster is closed ([retired-keys.md](retired-keys.md), [changing-the-roster.md](changing-the-roster.md)). |
 | A recovered operator has no exceptions to list against a mirror's old checkpoint. | Its statements name at least the checkpoint at which it went live (`witness.reset`). |
 | An incarnation is used twice, and old clearances pass. | It is above all that 8 peers show, and at least the time of day (`start`). |
 | Some switch to a new roster, crash, and lose its certificate. | The rosters file is synced before the first frame signed under it (`changedFiles`). |
@@ -82,8 +82,6 @@ two now have tests, and the first a mutation.
   with a bad signature, and its vote is then the fifth for the others. That needs a free name, which anyone may claim anyway.
 - Whoever sends many claims to only some operators makes them wait for the rest to fetch the bodies, and that wait counts as
   load. On a world-wide network with few other writes, it could have claims shed. Argued on paper, and not measured.
-- A lock's proof that holds a retired key is no longer honoured 16 checkpoints after the change. An operator cut off for
-  that long, and locked on an older round, could not be freed in that slot until it is settled without it.
 - A liar's allowance of messages is far more CPU than an honest peer needs. See [the threat model](../docs/threat-model.md#floods).
 - One client can use up the slots kept for versions that come early. An owner who writes twice in quick succession may
   then be told to try again.

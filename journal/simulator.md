@@ -8,8 +8,8 @@ as they ship, with real signatures, on disks in memory, in one goroutine.
     go test ./internal/lab/sim -run 'Seeds$' -v -seeds 1000000 -timeout 0 # -from shares it between machines
     go test ./internal/lab/sim -run Mutations -v -mutate
 
-A seed replays exactly on one commit; any change to the code or the simulator gives it another history. Of 50 seeds, 45 have
-4 operators, 4 have 7 and one has 13.
+A seed replays exactly on one commit; any change to the code or the simulator gives it another history. Of 50 seeds, about 44 have
+4 operators, 5 have 7 and one has 13.
 
 ## Decisions
 
@@ -28,11 +28,13 @@ of a run share one `Verifier`, unless the roster is to change. A seed costs abou
 13% signing (Intel Xeon, model 207, heavily shared): a million take about 5 core-hours.
 
 **Progress is demanded only within the threat model.** A wiped operator and four silent liars are five faults, so the liars
-help it back before they fall silent. A rollback that no answering peer could see ends the run without a verdict (about 1.5% of
-runs). If a peer did show a newer header and the operator carries on, that is a failure.
+help for exactly as long as fewer than a quorum are honest and have their memory. After a rollback that no answering peer could see,
+the run goes on, and ends without a verdict only if a promise of safety then breaks with one liar too many. (The figures below are
+from when every such rollback ended its run: [changing-the-roster](changing-the-roster.md) has what that hid.) If a peer did show a newer header and the operator carries on, that is a failure.
 
 It does not run `internal/server/operator`, `mirror`, `catchup`'s scheduling or `client`: those have goroutines and clocks, and a
-few lines here stand in for each. It has one shard and at most one change of roster, and nobody steals a retired key.
+few lines here stand in for each. It has one shard. One seed in 13 has up to five changes of roster, and retired keys leak once their
+roster is closed.
 
 ## What was run
 

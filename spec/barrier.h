@@ -69,7 +69,9 @@ inline rejoin() {
 #if (defined(WIPE) || defined(ROSTER)) && !defined(ADOPT)
 active proctype barrier() {
 end:	do
+#ifndef HANDOVER
 	:: d_step { vacate() }
+#endif
 	:: d_step { store(1) }
 	:: d_step { store(2) }
 	:: d_step { answer(1) }

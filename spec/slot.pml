@@ -172,7 +172,25 @@ end:	do
 	od
 }
 
-#ifdef ROSTER
+#ifdef HANDOVER
+/* Seat 0's new key carries on from the old key's memory, and casts its votes again.
+ * closing.pml has what the old key can do if it leaks. */
+active proctype handOver() {
+end:	d_step {
+		epoch[0] = 1;
+#ifdef HANDOVER_OLD_COPY
+		forget(0);
+#endif
+		for (k : 0 .. ROUNDS * RECORDS - 1) {
+			if
+			:: votes[k] & RETIRED_KEY -> sign(votes[k], 0)
+			:: else
+			fi
+		}
+		skip
+	}
+}
+#elif defined(ROSTER)
 /* Once the newcomer is in, the retired key signs everything under the old roster.
  * What it completes in a settled slot is refused: there the checkpoint rules. */
 #ifdef OLD_CERTIFICATES_LAST
