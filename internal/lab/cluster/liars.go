@@ -39,6 +39,7 @@ func (s *Server) recruit() (wrap func(transport.Conn) transport.Conn, err error)
 		return nil, nil
 	}
 	cfg := GangConfig(s.Workload, s.Genesis, role.Behaviours)
+	cfg.RoundTrip = s.network.RoundTrip
 	cfg.OnClaim = func(r *record.Record) { s.emit(event{Claim: &Claim{r.Name, r.Digest()}}) }
 	if s.Mirror < 0 {
 		cfg.Seat, cfg.Shard, cfg.Key, cfg.Dial = s.Seat, s.Shard, s.Key, s.network.Dialer(s.host())

@@ -131,7 +131,7 @@ func (m *Member) submitted(submit *wire.Submit) *wire.Submit {
 	return shown
 }
 
-// overhear follows what an honest operator says, and keeps the gang's parts ahead of it.
+// overhear follows what an honest operator says, and has the gang's parts keep up with it.
 func (m *Member) overhear(entries []cert.Entry) {
 	if len(m.active()) == 0 {
 		return

@@ -70,10 +70,7 @@ func (d delay) meet(s sighting) *part {
 			entries = append(entries, cert.Entry{Kind: cert.Vote, Slot: s.slot, Digest: vote})
 		}
 		// A coordinator that proposes nonsense is waited for to the end, and is not blamed either.
-		if round+1 >= agree.FirstCoordinated {
-			entries = append(entries, cert.Entry{Kind: cert.Proposal, Round: round + 1, Slot: s.slot, Digest: nonsense})
-		}
-		return entries
+		return append(entries, cert.Entry{Kind: cert.Proposal, Round: round + agree.FirstCoordinated, Slot: s.slot, Digest: nonsense})
 	}
 	return p
 }

@@ -49,7 +49,7 @@ func (f *freeze) begin(ctx context.Context) {
 		// The seats' records add up without end. If they come faster than the target checks them, so does the wait.
 		for _, from := range f.seat() {
 			names, count := f.newPool(fmt.Sprint("junk-", f.cfg.Seat, "-%d.ark"), seatSlots), perTick(admit.Default().Claims, 1)
-			f.launch(ctx, stream{from: from, to: seat, volley: func() []wire.Message { return f.smuggle(from, f.drawHeavy(names, count, 0, endless)) }})
+			f.launch(ctx, f.forgeries(from, seat, names, count, endless))
 		}
 		for _, from := range suspects[:min(len(suspects), 2)] {
 			f.launch(ctx, stream{from: from, to: seat, volley: func() []wire.Message { return f.pins(from) }, hear: f.learn})

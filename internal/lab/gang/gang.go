@@ -15,10 +15,12 @@
 package gang
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/lab/liar"
@@ -66,6 +68,8 @@ type Config struct {
 	// Dial connects from the seat's own machine. Mob has a dialer for each anonymous address that this member commands.
 	Dial transport.DialFunc
 	Mob  []transport.DialFunc
+	// RoundTrip gives the distance between two seats. It may be nil.
+	RoundTrip func(from, to int) time.Duration
 	// Victims are the names to freeze, besides the roster.
 	Victims []string
 	// Friend returns the claim that the gang's friend has signed for a race, or nil if it is in no race for that name.
@@ -203,11 +207,16 @@ func (m *Member) targets() (seats roster.Set) {
 	return seats
 }
 
-// outcasts returns as many honest operators as the gang has seats, and from the other end of the roster than the targets.
+// outcasts returns as many honest operators as the gang has seats: those farthest from the first target. The rest are then
+// close together, and seldom find each other late.
 func (m *Member) outcasts() (seats roster.Set) {
-	size := m.verifier.Size()
-	for _, seat := range slices.Backward(slices.Collect(m.honest.Seats())) {
-		if seats.Len() < int(size)-m.honest.Len() {
+	honest := slices.Collect(m.honest.Seats())
+	if m.cfg.RoundTrip != nil && len(honest) > 0 {
+		target := honest[0]
+		slices.SortStableFunc(honest, func(a, b int) int { return cmp.Compare(m.cfg.RoundTrip(target, a), m.cfg.RoundTrip(target, b)) })
+	}
+	for _, seat := range slices.Backward(honest) {
+		if seats.Len() < int(m.verifier.Size())-len(honest) {
 			seats = seats.With(seat)
 		}
 	}

@@ -2,6 +2,7 @@ package gang
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"runtime"
@@ -337,5 +338,16 @@ func TestASlotHasOneSpeaker(t *testing.T) {
 	v.relay(&cert.Batch{Entries: []cert.Entry{taken, left}})
 	if said, want := v.drain(), []cert.Entry{vote("taken.ark", 2), left}; !slices.Equal(said, want) {
 		t.Errorf("said %v, want %v", said, want)
+	}
+}
+
+// A refusal for a bad signature would make the sender a suspect, who can open few slots. A valid claim would be registered.
+func TestOpenersAreRefusedForTheirNamesAlone(t *testing.T) {
+	s := newStage(t, false, "exhaust")
+	for i := range 1000 {
+		r := s.member.misnamed(fmt.Sprintf(badNames, 97*i))
+		if err := r.Verify(s.Genesis.ID(), nil); !errors.Is(err, record.ErrBadName) {
+			t.Fatalf("%s: %v", r.Name, err)
+		}
 	}
 }

@@ -24,10 +24,14 @@ const (
 	clogSlots = 20_000
 	// A lap is shorter than the lane, and than the 4 s for which an operator keeps an empty slot.
 	lap = 2 * time.Second
+	// Slots are opened more slowly, since their signatures are checked in the main lane.
+	openingLap = 4 * time.Second
 	// A seat needs few slots, since there is no bound on what it can put in each.
 	seatSlots = 1000
 	// Votes in unheardRound and later are too far ahead to be counted.
 	unheardRound = 1000
+	// badNames are well spelt, so that they open a slot, and yet none of them is valid.
+	badNames = "xn--s%d-a.ark"
 	// endless is as many variants as there are rounds for.
 	endless = cert.MaxRound - unheardRound
 )
@@ -35,7 +39,7 @@ const (
 // junk is the records that no operator will accept, and the state of the attacks that several aims build on.
 type junk struct {
 	clogging, stuffing sync.Once
-	heavy              sync.Map // by name
+	signed             sync.Map // the records that took signing, by name
 }
 
 var heavyKeys = sync.OnceValue(func() (keys []record.PrivateKey) {
@@ -47,7 +51,7 @@ var heavyKeys = sync.OnceValue(func() (keys []record.PrivateKey) {
 
 // heavy returns a claim that is as dear to refuse as any: it has eight signatures, and only the last is bad.
 func (m *Member) heavy(name string, dataBytes int) *record.Record {
-	if r, ok := m.junk.heavy.Load(name); ok {
+	if r, ok := m.junk.signed.Load(name); ok {
 		return r.(*record.Record)
 	}
 	content := record.Content{Name: name, Version: 1, Owner: record.Owner{Threshold: record.MaxKeys}, Data: make([]byte, dataBytes)}
@@ -60,7 +64,7 @@ func (m *Member) heavy(name string, dataBytes int) *record.Record {
 		shares = append(shares, record.Share{Key: i, Signature: key.Sign(message)})
 	}
 	r := assemble(content, append(shares, record.Share{Key: record.MaxKeys - 1, Signature: shares[0].Signature}))
-	m.junk.heavy.Store(name, r)
+	m.junk.signed.Store(name, r)
 	return r
 }
 
@@ -71,7 +75,18 @@ func variantOf(heavy *record.Record, variant int) *record.Record {
 	return assemble(heavy.Content, shares)
 }
 
-// light returns a record that costs nothing to make. It is refused for its name or its parent, before any signature is checked.
+// misnamed returns a rightly signed claim to one of badNames. Its refusal does not make the sender a suspect.
+func (m *Member) misnamed(name string) *record.Record {
+	if r, ok := m.junk.signed.Load(name); ok {
+		return r.(*record.Record)
+	}
+	content := record.Content{Name: name, Version: 1, Owner: record.Sole(m.owner.Public())}
+	r := assemble(content, []record.Share{{Signature: m.owner.Sign(content.Message(m.verifier.ID()))}})
+	m.junk.signed.Store(name, r)
+	return r
+}
+
+// light returns a bad record that costs nothing to make.
 func (m *Member) light(name string, version uint64, variant int) *record.Record {
 	content := record.Content{Name: name, Version: version, Owner: record.Sole(m.owner.Public()), Data: binary.AppendUvarint(nil, uint64(variant))}
 	return assemble(content, []record.Share{{}})
@@ -163,13 +178,34 @@ func (m *Member) smuggle(from source, l load) (messages []wire.Message) {
 			messages = append(messages, d)
 		}
 	} else {
-		watch := &wire.Watch{}
-		for _, r := range l.records {
-			watch.Slots = append(watch.Slots, r.Slot())
-		}
-		messages = append(messages, watch)
+		messages = append(messages, watch(l.records))
 	}
 	return append(messages, submit(l.records)...)
+}
+
+func watch(records []*record.Record) *wire.Watch {
+	m := &wire.Watch{}
+	for _, r := range records {
+		m.Slots = append(m.Slots, r.Slot())
+	}
+	return m
+}
+
+// forgeries returns a stream of so many heavy records each tick. It sends only one until the operator has found a bad
+// signature. More would hold up the main lane, and a target that is late loses the place on the panel that steal needs it in.
+func (m *Member) forgeries(from source, seat int, names *pool, count, variants int) stream {
+	var suspected atomic.Bool
+	hear := func(message wire.Message) {
+		if refusal, ok := message.(*wire.Refusal); ok && refusal.Reason == wire.BadSignature {
+			suspected.Store(true)
+		}
+	}
+	return stream{from: from, to: seat, hear: hear, volley: func() []wire.Message {
+		if !suspected.Load() {
+			return m.smuggle(from, m.drawHeavy(names, 1, 0, variants))
+		}
+		return m.smuggle(from, m.drawHeavy(names, count, 0, variants))
+	}}
 }
 
 // clog has the mob's forgers keep the suspects' lane of each target as long as strangers can. Each slot has two records, so
@@ -181,38 +217,37 @@ func (a *aim) clog(ctx context.Context) {
 		for seat := range a.targets().Seats() {
 			names := a.newPool("junk-%d.ark", clogSlots)
 			for _, from := range forgers {
-				a.launch(ctx, stream{from: from, to: seat, volley: func() []wire.Message { return a.smuggle(from, a.drawHeavy(names, count, 0, 2)) }})
+				a.launch(ctx, a.forgeries(from, seat, names, count, 2))
 			}
 		}
 	})
 }
 
 // stuff has the mob hold every slot that clients may open at each target, which then refuses all their writes. A stranger
-// opens a slot with two records, so that it outlives their refusal, and a forger then keeps one waiting in the lane.
+// opens a slot and then watches it, so that it outlives the refusal. From then on a forger keeps a record waiting in the lane.
 func (a *aim) stuff(ctx context.Context) {
 	a.clog(ctx)
 	a.junk.stuffing.Do(func() {
-		a.stuffFrom(ctx, a.strangers(), func(int) []int { return []int{0, 1} })
-		a.stuffFrom(ctx, a.forgers(), func(laps int) []int { return []int{2 + laps} })
+		a.stuffFrom(ctx, a.strangers(), openingLap, func(name string, _ int) *record.Record { return a.misnamed(name) },
+			func(records []*record.Record) []wire.Message { return append(submit(records), watch(records)) })
+		a.stuffFrom(ctx, a.forgers(), lap, func(name string, laps int) *record.Record { return a.light(name, 1, laps) }, submit)
 	})
 }
 
-// stuffFrom has some sources submit records whose names are not valid. Those are refused without making the sender a suspect.
-func (a *aim) stuffFrom(ctx context.Context, sources []source, variants func(laps int) []int) {
+// stuffFrom has some sources go round the bad names together, make a record for each, and send those.
+func (a *aim) stuffFrom(ctx context.Context, sources []source, lap time.Duration,
+	recordFor func(name string, laps int) *record.Record, send func([]*record.Record) []wire.Message) {
 	size := admit.Default().OpenSlots * 5 / 4 // the forgers open some too, which count elsewhere
-	perSecond := float64(size*len(variants(0))) / lap.Seconds() / float64(a.cfg.Members)
+	count := perTick(float64(size)/lap.Seconds()/float64(a.cfg.Members), len(sources))
 	for seat := range a.targets().Seats() {
-		names := a.newPool("xn--s%d-a.ark", size)
+		names := a.newPool(badNames, size)
 		for _, from := range sources {
 			a.launch(ctx, stream{from: from, to: seat, volley: func() []wire.Message {
-				var records []*record.Record
-				for len(records) < perTick(perSecond, len(sources)) {
-					name, laps := names.draw()
-					for _, variant := range variants(laps) {
-						records = append(records, a.light(name, 1, variant))
-					}
+				records := make([]*record.Record, count)
+				for i := range records {
+					records[i] = recordFor(names.draw())
 				}
-				return submit(records)
+				return send(records)
 			}})
 		}
 	}

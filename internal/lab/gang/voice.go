@@ -206,12 +206,12 @@ func (v *voice) take(slot record.Slot, p *part) bool {
 	return !spoken
 }
 
-// advance says the gang's lines in a slot up to the round after one that has been reached, so that they are there first.
+// advance says the gang's lines in a slot up to a round that an honest operator has reached.
 func (v *voice) advance(slot record.Slot, reached uint32) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	p, _ := v.find(slot)
-	for ; p != nil && p.next <= reached+1; p.next++ {
+	for ; p != nil && p.next <= reached; p.next++ {
 		entries := p.lines(p.next)
 		v.queue(entries...)
 		p.aim.lies.Add(uint64(len(entries)))
