@@ -110,7 +110,7 @@ func (l *Load) Counts() (counts report.Counts) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	counts.Add(l.counts)
-	counts["sent_50_ms_late"] = l.late.Load()
+	counts[report.SentLate] = l.late.Load()
 	return counts
 }
 

@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// SentLate counts the operations that the generator itself held up.
+const SentLate = "sent_50_ms_late"
+
 func (c Counts) String() string {
 	if len(c) == 0 {
 		return "none"
@@ -54,6 +57,9 @@ func (r *Report) Summary(w io.Writer) {
 	line("disk MB         operator %.1f, mirror %.1f\n", r.Disk.Operator/1e6, r.Disk.Mirror/1e6)
 	for _, note := range r.Notes {
 		line("note: %s", note)
+	}
+	if late := int64(r.Counts[SentLate]); late*100 > all.Offered {
+		line("note: the generator was short of CPU, and sent %d operations late. Their latency includes that delay", late)
 	}
 	for _, e := range r.Errors {
 		line("ERROR: %s", e)
