@@ -26,6 +26,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 |---|---|
 | [benchmark](benchmark.md) | measuring without flattering |
 | [packets](packets.md) | real TCP beneath the benchmark, one supervisor, and one history for both checkers |
+| [crowds](crowds.md) | thousands of clients that share nothing, and the outage that they cause |
 | [baseline](baseline.md) | where the first working version stood |
 | [bottlenecks](bottlenecks.md) | what limited it, one after another |
 | [overload](overload.md) | slowing down instead of stopping |

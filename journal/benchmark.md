@@ -17,4 +17,4 @@ operations, and the refused and unresolved are printed beside them, and on the l
 
 **A wrong guess.** Six goroutines first sent all lookups, each to a random city's client. In one second of that run they sent 55,000 of
 200,000 while using almost no CPU; the likely cause is that a wait for any one client's lock held up every city. Each now keeps to one
-client. The machine was too busy to measure the difference, so the report counts what was `sent_50_ms_late`.
+city. The machine was too busy to measure the difference, so the report counts what was `sent_50_ms_late`.
