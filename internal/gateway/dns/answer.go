@@ -3,6 +3,7 @@ package dns
 import (
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/miekg/dns"
@@ -12,6 +13,7 @@ import (
 
 const (
 	maxCNAMEs = 8
+	maxName   = 255 // bytes in a message
 	maxParsed = 1 << 13
 )
 
@@ -65,6 +67,9 @@ func (s *server) answer(q *query) (done bool) {
 		}
 		return true
 	}
+	if dname := records.Redirect(q.name); dname != nil {
+		return s.redirect(q, dname)
+	}
 	// An owned name exists even with no records.
 	encloser, missing := q.name, ""
 	for encloser != top && !records.Exists(encloser) {
@@ -100,7 +105,27 @@ func (s *server) answerFrom(q *query, records zone.Records, source string) (done
 	if !ok || q.qtype == dns.TypeCNAME || q.qtype == dns.TypeANY {
 		return true
 	}
-	q.name, q.passed = alias.Target, append(q.passed, q.name)
+	return q.follow(alias.Target)
+}
+
+// redirect answers with a DNAME record, and the CNAME that it implies for q.name, which needs no signature (RFC 6672).
+func (s *server) redirect(q *query, dname *dns.DNAME) (done bool) {
+	set := s.capped([]dns.RR{dname})
+	if !slices.ContainsFunc(q.reply.Answer, func(rr dns.RR) bool { return dns.IsDuplicate(rr, dname) }) {
+		q.reply.Answer = append(q.reply.Answer, s.signed(q, set...)...)
+	}
+	target := strings.TrimSuffix(q.name, dname.Hdr.Name) + dname.Target
+	if len(wireName(target)) > maxName {
+		q.reply.Rcode = dns.RcodeYXDomain
+		return true
+	}
+	q.reply.Answer = append(q.reply.Answer, &dns.CNAME{Hdr: header(q.name, dns.TypeCNAME, set[0].Header().Ttl), Target: target})
+	return q.qtype == dns.TypeCNAME || q.qtype == dns.TypeANY || q.follow(target)
+}
+
+// follow moves q along a CNAME. It returns true if the gateway can take it no further.
+func (q *query) follow(target string) (done bool) {
+	q.name, q.passed = target, append(q.passed, q.name)
 	q.unfinished = !zone.Within(q.name, zone.Apex) || len(q.passed) == maxCNAMEs || slices.Contains(q.passed, q.name)
 	return q.unfinished
 }

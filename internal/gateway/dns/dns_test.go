@@ -49,6 +49,14 @@ shaky      CNAME unproven.ark.
 loop       CNAME loop
 sub        NS ns.sub
 ns.sub     A 192.0.2.53
+old        DNAME example.ark.
+hidden.old A 192.0.2.66
+long       DNAME ` + strings.Repeat("x.", 124) + `ark.
+rare       NAPTR 10 20 "U" "E2U+sip" "!^.*$!sip:a@example.org!" .
+           RP Mail.Example.ark. Rare
+           LOC 52 22 23.000 N 4 53 32.000 E -2m
+           SVCB 1 . mandatory=alpn alpn=h2 dohpath=/q{?dns}
+           TYPE4000 \# 2 BEEF
 big        TXT ` + strings.Repeat("x", 2000),
 	"other.ark":     "@ A 192.0.2.9",
 	"empty.ark":     "",
@@ -155,46 +163,51 @@ func TestAnswers(t *testing.T) {
 	const referral = "NOERROR | | delegated.ark. 60 NS ns.delegated.ark. delegated.ark. 60 NS ns.other.ark. | ns.delegated.ark. 60 A 192.0.2.54 ns.delegated.ark. 60 AAAA 2001:db8::54"
 	addr := start(t, Config{Client: new(fake)})
 	for question, want := range map[string]string{
-		"ExAmPlE.ARK. A":          "NOERROR aa | example.ark. 60 A 192.0.2.1",
-		"example.ark. ANY":        "NOERROR aa | example.ark. 60 A 192.0.2.1",
-		"example.ark. MX":         "NOERROR aa | example.ark. 60 MX 10 mail.example.ark.",
-		"mail.example.ark. A":     "NOERROR aa | mail.example.ark. 30 A 192.0.2.3 mail.example.ark. 30 A 192.0.2.2",
-		"example.ark. SRV":        noData,
-		"_tcp.example.ark. A":     noData,
-		"empty.ark. A":            noData,
-		"www.empty.ark. A":        noName,
-		"absent.ark. A":           noName,
-		"a.b.absent.ark. A":       noName,
-		"released.ark. A":         noName,
-		"_never.ark. A":           noName,
-		`\@roster.ark. TXT`:       noName,
-		`www\.example.ark. A`:     noName,
-		"a.b.wild.example.ark. A": "NOERROR aa | a.b.wild.example.ark. 60 A 192.0.2.4",
-		"a.wild.example.ark. TXT": noData,
-		"y.wild.example.ark. A":   noData,
-		"z.y.wild.example.ark. A": noName,
-		"www.example.ark. CNAME":  "NOERROR aa | www.example.ark. 60 CNAME example.ark.",
-		"a.alias.example.ark. A":  "NOERROR aa | a.alias.example.ark. 60 CNAME www.example.ark. www.example.ark. 60 CNAME example.ark. example.ark. 60 A 192.0.2.1",
-		"away.example.ark. A":     "NOERROR aa | away.example.ark. 60 CNAME other.ark. other.ark. 60 A 192.0.2.9",
-		"outside.example.ark. A":  "NOERROR aa | outside.example.ark. 60 CNAME example.org.",
-		"dangling.example.ark. A": "NXDOMAIN aa | dangling.example.ark. 60 CNAME absent.ark. | SOA",
-		"loop.example.ark. A":     "NOERROR aa | loop.example.ark. 60 CNAME loop.example.ark.",
-		"delegated.ark. NS":       referral,
-		"www.delegated.ark. A":    referral,
-		"ns.delegated.ark. DS":    referral,
-		"delegated.ark. DS":       "NOERROR aa | delegated.ark. 60 DS 1 13 2 " + sha256Hex,
-		"a.sub.example.ark. A":    "NOERROR | | sub.example.ark. 60 NS ns.sub.example.ark. | ns.sub.example.ark. 60 A 192.0.2.53",
-		"sub.example.ark. DS":     noData,
-		"hostile.ark. A":          "NOERROR aa | hostile.ark. 60 A 192.0.2.7",
-		"h1.hostile.ark. A":       noName,
-		"unproven.ark. A":         "SERVFAIL | | | EDE22",
-		"stale.ark. A":            "SERVFAIL | | | EDE22",
-		"shaky.example.ark. A":    "SERVFAIL | | | EDE22",
-		"ark. SOA":                "NOERROR aa | SOA",
-		"ark. AXFR":               "REFUSED | | | EDE21",
-		"example.org. A":          "REFUSED | | | EDE20",
-		`example\.ark. A`:         "REFUSED | | | EDE20",
-		". NS":                    "REFUSED | | | EDE20",
+		"ExAmPlE.ARK. A":            "NOERROR aa | example.ark. 60 A 192.0.2.1",
+		"example.ark. ANY":          "NOERROR aa | example.ark. 60 A 192.0.2.1",
+		"example.ark. MX":           "NOERROR aa | example.ark. 60 MX 10 mail.example.ark.",
+		"mail.example.ark. A":       "NOERROR aa | mail.example.ark. 30 A 192.0.2.3 mail.example.ark. 30 A 192.0.2.2",
+		"example.ark. SRV":          noData,
+		"_tcp.example.ark. A":       noData,
+		"empty.ark. A":              noData,
+		"www.empty.ark. A":          noName,
+		"absent.ark. A":             noName,
+		"a.b.absent.ark. A":         noName,
+		"released.ark. A":           noName,
+		"_never.ark. A":             noName,
+		`\@roster.ark. TXT`:         noName,
+		`www\.example.ark. A`:       noName,
+		"a.b.wild.example.ark. A":   "NOERROR aa | a.b.wild.example.ark. 60 A 192.0.2.4",
+		"a.wild.example.ark. TXT":   noData,
+		"y.wild.example.ark. A":     noData,
+		"z.y.wild.example.ark. A":   noName,
+		"www.example.ark. CNAME":    "NOERROR aa | www.example.ark. 60 CNAME example.ark.",
+		"a.alias.example.ark. A":    "NOERROR aa | a.alias.example.ark. 60 CNAME www.example.ark. www.example.ark. 60 CNAME example.ark. example.ark. 60 A 192.0.2.1",
+		"away.example.ark. A":       "NOERROR aa | away.example.ark. 60 CNAME other.ark. other.ark. 60 A 192.0.2.9",
+		"outside.example.ark. A":    "NOERROR aa | outside.example.ark. 60 CNAME example.org.",
+		"dangling.example.ark. A":   "NXDOMAIN aa | dangling.example.ark. 60 CNAME absent.ark. | SOA",
+		"loop.example.ark. A":       "NOERROR aa | loop.example.ark. 60 CNAME loop.example.ark.",
+		"old.example.ark. A":        noData,
+		"hidden.old.example.ark. A": "NXDOMAIN aa | old.example.ark. 60 DNAME example.ark. hidden.old.example.ark. 60 CNAME hidden.example.ark. | SOA",
+		"ab.long.example.ark. A":    "YXDOMAIN aa | long.example.ark. 60 DNAME " + strings.Repeat("x.", 124) + "ark.",
+		// One DNAME applies twice. Unbound 1.17 fails on that from any server, Knot too, so it is not among the proofs.
+		"old.old.old.example.ark. A": "NOERROR aa | old.example.ark. 60 DNAME example.ark. old.old.old.example.ark. 60 CNAME old.old.example.ark. old.old.example.ark. 60 CNAME old.example.ark. | SOA",
+		"delegated.ark. NS":          referral,
+		"www.delegated.ark. A":       referral,
+		"ns.delegated.ark. DS":       referral,
+		"delegated.ark. DS":          "NOERROR aa | delegated.ark. 60 DS 1 13 2 " + sha256Hex,
+		"a.sub.example.ark. A":       "NOERROR | | sub.example.ark. 60 NS ns.sub.example.ark. | ns.sub.example.ark. 60 A 192.0.2.53",
+		"sub.example.ark. DS":        noData,
+		"hostile.ark. A":             "NOERROR aa | hostile.ark. 60 A 192.0.2.7",
+		"h1.hostile.ark. A":          noName,
+		"unproven.ark. A":            "SERVFAIL | | | EDE22",
+		"stale.ark. A":               "SERVFAIL | | | EDE22",
+		"shaky.example.ark. A":       "SERVFAIL | | | EDE22",
+		"ark. SOA":                   "NOERROR aa | SOA",
+		"ark. AXFR":                  "REFUSED | | | EDE21",
+		"example.org. A":             "REFUSED | | | EDE20",
+		`example\.ark. A`:            "REFUSED | | | EDE20",
+		". NS":                       "REFUSED | | | EDE20",
 	} {
 		name, qtype, _ := strings.Cut(question, " ")
 		for _, network := range []string{"udp", "tcp"} {
@@ -354,7 +367,7 @@ func FuzzQuery(f *testing.F) {
 	for packet := range malformed() {
 		f.Add([]byte(packet))
 	}
-	for _, name := range []string{"ark.", "a.alias.example.ark.", "*x.wild.example.ark.", `\000\..wild.example.ark.`, "*.ark.", "a.sub.example.ark.", "mail.example.ark.", "delegated.ark."} {
+	for _, name := range []string{"ark.", "a.alias.example.ark.", "*x.wild.example.ark.", `\000\..wild.example.ark.`, "*.ark.", "a.sub.example.ark.", "mail.old.example.ark.", "mail.example.ark.", "delegated.ark."} {
 		f.Add(must(request(name, dns.TypeA).SetEdns0(1232, true).Pack()))
 	}
 	s := must(newServer(Config{Client: new(fake), Key: newKey(f)}))
@@ -381,8 +394,12 @@ func FuzzQuery(f *testing.F) {
 // verify checks each signature in a section with the library's own code.
 func verify(key *Key, section []dns.RR) error {
 	var set []dns.RR
+	implied := false // the next record is the CNAME that a DNAME implies, which is not signed
 	for _, rr := range section {
-		if sig, ok := rr.(*dns.RRSIG); ok {
+		if implied {
+			implied = false
+		} else if sig, ok := rr.(*dns.RRSIG); ok {
+			implied = sig.TypeCovered == dns.TypeDNAME
 			if err := sig.Verify(&key.public, set); err != nil {
 				return err
 			}

@@ -18,15 +18,16 @@ import (
 
 // reached lists names whose answers need more than the registry, with the address at the end of each.
 var reached = map[string]string{
-	"www.example.ark":      "192.0.2.1",
-	"outside.example.ark":  "192.0.2.80", // a CNAME out of .ark
-	"www.signed.ark":       "192.0.2.81", // a delegation
-	"www.sub.example.ark":  "192.0.2.81",
-	"back.sub.example.ark": "192.0.2.9",  // a delegation, and a CNAME back into the registry
-	"into.far.ark":         "192.0.2.81", // a CNAME into a delegation
-	"www.glueless.ark":     "192.0.2.81", // a dead server, and one whose name is outside .ark
-	"example.org":          "192.0.2.80",
-	"back.example.org":     "192.0.2.9", // the upstream finds no such name
+	"www.example.ark":         "192.0.2.1",
+	"outside.example.ark":     "192.0.2.80", // a CNAME out of .ark
+	"www.signed.ark":          "192.0.2.81", // a delegation
+	"www.sub.example.ark":     "192.0.2.81",
+	"back.sub.example.ark":    "192.0.2.9",  // a delegation, and a CNAME back into the registry
+	"into.far.ark":            "192.0.2.81", // a CNAME into a delegation
+	"www.glueless.ark":        "192.0.2.81", // a dead server, and one whose name is outside .ark
+	"www.old.old.example.ark": "192.0.2.1",  // one DNAME, twice
+	"example.org":             "192.0.2.80",
+	"back.example.org":        "192.0.2.9", // the upstream finds no such name
 }
 
 func TestALaptopNeedsNothingElse(t *testing.T) {

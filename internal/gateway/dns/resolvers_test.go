@@ -122,6 +122,7 @@ func resolves(t *testing.T, addr, question, status, answer string) {
 	t.Helper()
 	name, qtype, _ := strings.Cut(question, " ")
 	m := request(name+".", dns.StringToType[qtype])
+	fmt.Sscanf(qtype, "TYPE%d", &m.Question[0].Qtype)
 	m.AuthenticatedData = true
 	reply := exchange(t, "tcp", addr, m)
 	got := dns.RcodeToString[reply.Rcode]

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/miekg/dns"
@@ -77,7 +78,9 @@ func Exported(name string, data []byte) (_ Records, whole bool) {
 		return nil, true
 	}
 	records, err := Parse(name, data)
-	return records, err == nil
+	all := len(records)
+	records = slices.DeleteFunc(records, func(rr dns.RR) bool { return !portable(rr) })
+	return records, err == nil && len(records) == all
 }
 
 // writeName writes what it has parsed, and never the owner's own text.
@@ -89,15 +92,4 @@ func writeName(w io.Writer, name string, data []byte) {
 	for _, rr := range records {
 		fmt.Fprintln(w, line(rr))
 	}
-}
-
-// line returns a record as a line of a zone file. Servers' parsers disagree about the text of HTTPS records, so those are
-// written as bytes, in the form of RFC 3597.
-func line(rr dns.RR) string {
-	h := rr.Header()
-	if h.Rrtype != dns.TypeHTTPS {
-		return rr.String()
-	}
-	rdata := Rdata(rr)
-	return fmt.Sprintf("%s\t%d\tIN\tTYPE%d\t\\# %d %x", h.Name, h.Ttl, h.Rrtype, len(rdata), rdata)
 }

@@ -25,6 +25,7 @@ var accepted = map[string]string{
 	"@ TXT ( \"a;(\\\"\" ; why\n b )":        `a.ark. 300 TXT "a;(\"" "b"`,
 	"@ 5 TXT a\n@ 9 TXT b\n@ TXT \"\\097\"":  "a.ark. 5 TXT \"a\"\na.ark. 5 TXT \"b\"",
 	"@ HTTPS 1 . alpn=h2,h3 port=8443":       `a.ark. 300 HTTPS 1 . alpn="h2,h3" port="8443"`,
+	"x DNAME B.ark.\nx RP Me Mine":           "x.a.ark. 300 DNAME b.ark.\nx.a.ark. 300 RP me.a.ark. mine.a.ark.",
 	"@ NS ns\nns A 192.0.2.1":                "a.ark. 300 NS ns.a.ark.\nns.a.ark. 300 A 192.0.2.1",
 	"@ SSHFP 4 1 " + strings.Repeat("A", 40): "a.ark. 300 SSHFP 4 1 " + strings.Repeat("A", 40),
 }
@@ -36,7 +37,7 @@ var refused = []string{
 	"$ORIGIN b.ark.\n@ A 192.0.2.1", "$TTL", "$TTL soon", "hello, world", "\x00\xff", "bücher A 192.0.2.1", "x.*.y A 192.0.2.1",
 	"x A", "x A 192.0.2", `x A \# 0`, "x MX", "x TXT", `x TXT "open`, "x CH TXT a", "x 4294967295 A 192.0.2.1", "x TLSA 3 1 1 abc", "x TLSA 3 1 1",
 	"x CAA 0 is-sue \"a\"", "x HTTPS 0 . port=1", "x HTTPS 1 . mandatory=port", "x A 192.0.2.1 )", strings.Repeat("x.", 130) + "x A 192.0.2.1",
-	"x SOA a b 1 2 3 4 5", "x DNAME b.ark.", "x DNSKEY 257 3 13 AAAA", "x NSEC z.ark. A", "* NS ns", "x DS 1 13 2 " + strings.Repeat("A", 64),
+	"x SOA a b 1 2 3 4 5", "* DNAME b.ark.", `x TYPE250 \# 1 00`, `x TYPE41 \# 0`, "x OPENPGPKEY", "x DNSKEY 257 3 13 AAAA", "x NSEC z.ark. A", "* NS ns", "x DS 1 13 2 " + strings.Repeat("A", 64),
 	"first CNAME b.ark.", "_x A 192.0.2.1", "x- AAAA ::1", "_x MX 1 x", "x MX 1 _x", "x NS *.x", "x SRV 1 1 1 -x", "x HTTPS 1 _x",
 	"x HTTPS 1 . ipv6hint=" + strings.Repeat("::,", 256) + "::",
 }
@@ -92,8 +93,8 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data string) {
 		records, _ := Parse("a.ark", []byte(data))
 		for _, rr := range records {
-			again, err := dns.NewRR(rr.String())
-			if err != nil || !dns.IsSubDomain("a.ark.", rr.Header().Name) || strings.Contains(rr.String(), "\n") || string(Rdata(again)) != string(Rdata(rr)) {
+			again, err := dns.NewRR(line(rr))
+			if err != nil || !dns.IsSubDomain("a.ark.", rr.Header().Name) || strings.Contains(line(rr), "\n") || string(Rdata(again)) != string(Rdata(rr)) {
 				t.Fatalf("kept %q: %v", rr, err)
 			}
 		}

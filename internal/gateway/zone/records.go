@@ -65,6 +65,16 @@ func (rs Records) Cut(name string) (cut string) {
 	return cut
 }
 
+// Redirect returns the DNAME record above name, or nil. One at or under a delegation does not count.
+func (rs Records) Redirect(name string) *dns.DNAME {
+	for _, rr := range rs {
+		if d, ok := rr.(*dns.DNAME); ok && d.Hdr.Name != name && Within(name, d.Hdr.Name) && rs.Cut(d.Hdr.Name) == "" {
+			return d
+		}
+	}
+	return nil
+}
+
 // Addresses returns a host's A and AAAA records.
 func (rs Records) Addresses(host string) []dns.RR {
 	return append(rs.Set(host, dns.TypeA), rs.Set(host, dns.TypeAAAA)...)
@@ -82,6 +92,8 @@ func (rs *Records) add(rr dns.RR) error {
 			return nil
 		case e.Rrtype == dns.TypeCNAME || h.Rrtype == dns.TypeCNAME:
 			return fmt.Errorf("%s cannot have both a CNAME and another record", h.Name)
+		case e.Rrtype == h.Rrtype && h.Rrtype == dns.TypeDNAME:
+			return fmt.Errorf("%s can have only one DNAME record", h.Name)
 		case e.Rrtype == h.Rrtype:
 			h.Ttl = e.Ttl
 		}
@@ -97,8 +109,17 @@ func Rdata(rr dns.RR) []byte {
 	return wire[end-int(rr.Header().Rdlength) : end]
 }
 
-// visible leaves out what a delegation hides, and a DS that has no delegation.
+// visible leaves out what a DNAME or a delegation hides, and a DS that has no delegation.
 func (rs Records) visible() (kept Records, problems []error) {
+	all := rs
+	rs = nil
+	for _, rr := range all {
+		if h, d := rr.Header(), all.Redirect(rr.Header().Name); d != nil {
+			problems = append(problems, fmt.Errorf("the %v record of %s is hidden by the DNAME record of %s", dns.Type(h.Rrtype), h.Name, d.Hdr.Name))
+		} else {
+			rs = append(rs, rr)
+		}
+	}
 	for _, rr := range rs {
 		h := rr.Header()
 		switch cut := rs.Cut(h.Name); {

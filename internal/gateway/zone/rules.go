@@ -1,9 +1,11 @@
 package zone
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -21,7 +23,12 @@ const maxRdata = 4096
 var (
 	caaTag   = regexp.MustCompile(`^[a-z0-9]{1,15}$`)
 	caaValue = regexp.MustCompile(`^[ !#-\[\]-~]{0,255}$`) // printable, with nothing to escape
-	alpn     = regexp.MustCompile(`^[a-z0-9/.-]+(,[a-z0-9/.-]+)*$`)
+
+	// ofZones are the types that make a zone or sign it, which for .ark the gateway does.
+	ofZones = []uint16{
+		dns.TypeSOA, dns.TypeDNSKEY, dns.TypeCDS, dns.TypeCDNSKEY, dns.TypeRRSIG, dns.TypeNSEC, dns.TypeNSEC3, dns.TypeNSEC3PARAM,
+		dns.TypeSIG, dns.TypeNXT,
+	}
 
 	// Hexadecimal digits, by digest type.
 	dsDigits    = map[uint8]int{dns.SHA1: 40, dns.SHA256: 64, dns.SHA384: 96}
@@ -30,22 +37,19 @@ var (
 
 // normalize checks one record, and puts it in the form that DNSSEC signs.
 func normalize(rr dns.RR) error {
-	h, ok := rr.Header(), true
+	h, named, ok := rr.Header(), targets(rr), true
+	if slices.Contains(ofZones, h.Rrtype) {
+		return fmt.Errorf("a %v record belongs to a zone's own servers: delegate the name with NS records to have one", dns.Type(h.Rrtype))
+	}
 	switch rr := rr.(type) {
 	case *dns.A:
 		ok = rr.A != nil
 	case *dns.AAAA:
 		ok = rr.AAAA != nil
-	case *dns.CNAME:
-		ok = target(&rr.Target)
-	case *dns.MX:
-		ok = target(&rr.Mx)
-	case *dns.SRV:
-		ok = target(&rr.Target)
-	case *dns.PTR:
-		ok = target(&rr.Ptr)
 	case *dns.NS:
-		ok = target(&rr.Ns) && rr.Ns != "." && !strings.HasPrefix(h.Name, "*.")
+		ok = rr.Ns != "." && !strings.HasPrefix(h.Name, "*.")
+	case *dns.DNAME:
+		ok = rr.Target != "." && !strings.HasPrefix(h.Name, "*.")
 	case *dns.TXT:
 		ok = len(rr.Txt) > 0
 	case *dns.TLSA:
@@ -58,16 +62,18 @@ func normalize(rr dns.RR) error {
 	case *dns.SSHFP:
 		ok = rr.FingerPrint != "" && len(rr.FingerPrint) == sshfpDigits[rr.Type]
 	case *dns.HTTPS:
-		ok = target(&rr.Target) && (rr.Priority > 0 || len(rr.Value) == 0) && !slices.ContainsFunc(rr.Value, unusualParameter)
-	default:
-		return fmt.Errorf("type %v is not served", dns.Type(h.Rrtype))
+		ok = lawfulParameters(&rr.SVCB)
+	case *dns.SVCB:
+		ok = lawfulParameters(rr)
 	}
 	switch {
 	case h.Class != dns.ClassINET:
 		return errors.New("the class must be IN")
 	case h.Ttl > math.MaxInt32:
 		return errors.New("the TTL is too large")
-	case !ok || !throughWire(rr):
+	case h.Rrtype == 0 || h.Rrtype == dns.TypeOPT || h.Rrtype >= 128 && h.Rrtype <= dns.TypeANY:
+		return fmt.Errorf("%v is a part of DNS messages, and not a type of record", dns.Type(h.Rrtype))
+	case !ok || !named || !throughWire(rr):
 		return fmt.Errorf("not a valid %v record", dns.Type(h.Rrtype))
 	case len(Rdata(rr)) > maxRdata:
 		return fmt.Errorf("a record can hold at most %d bytes", maxRdata)
@@ -93,6 +99,8 @@ func hosts(rr dns.RR) []string {
 	case *dns.SRV:
 		return []string{rr.Target}
 	case *dns.HTTPS:
+		return hosts(&rr.SVCB)
+	case *dns.SVCB:
 		if rr.Priority > 0 {
 			return []string{rr.Target}
 		}
@@ -105,22 +113,39 @@ func isHost(name string) bool {
 	return !strings.ContainsAny(name, "_*") && !strings.Contains("."+name, ".-") && !strings.Contains(name, "-.")
 }
 
-// throughWire reports whether rr can be encoded, and decoded again.
+// throughWire reports whether rr has data, which can be encoded, and decoded again to the same.
 func throughWire(rr dns.RR) bool {
 	wire := make([]byte, dns.Len(rr)+1)
 	n, err := dns.PackRR(rr, wire, 0, nil, false)
-	if err == nil {
-		_, _, err = dns.UnpackRR(wire[:n], 0)
+	if err != nil || rr.Header().Rdlength == 0 {
+		return false
 	}
-	return err == nil
+	again, _, err := dns.UnpackRR(wire[:n], 0)
+	return err == nil && bytes.Equal(Rdata(again), Rdata(rr))
 }
 
-func unusualParameter(p dns.SVCBKeyValue) bool {
-	switch p.Key() {
-	case dns.SVCB_ALPN:
-		return !alpn.MatchString(p.String())
-	case dns.SVCB_PORT, dns.SVCB_IPV4HINT, dns.SVCB_IPV6HINT, dns.SVCB_ECHCONFIG:
-		return p.String() == ""
+// lawfulParameters checks the rules of RFC 9460 that concern more than one part of the record.
+func lawfulParameters(rr *dns.SVCB) bool {
+	has := func(key dns.SVCBKey) bool {
+		return slices.ContainsFunc(rr.Value, func(p dns.SVCBKeyValue) bool { return p.Key() == key })
+	}
+	for _, p := range rr.Value {
+		if mandatory, ok := p.(*dns.SVCBMandatory); ok && slices.ContainsFunc(mandatory.Code, func(key dns.SVCBKey) bool { return !has(key) }) {
+			return false
+		}
+	}
+	return rr.Priority > 0 || len(rr.Value) == 0
+}
+
+// targets puts the domain names in a record's data in lower case, and reports whether all are plain. The library marks
+// those fields, for every type that it knows.
+func targets(rr dns.RR) bool {
+	value := reflect.ValueOf(rr).Elem()
+	for _, field := range reflect.VisibleFields(value.Type()) {
+		name, isString := value.FieldByIndex(field.Index).Addr().Interface().(*string)
+		if isString && strings.HasSuffix(field.Tag.Get("dns"), "domain-name") && !target(name) {
+			return false
+		}
 	}
 	return true
 }

@@ -34,11 +34,26 @@ var (
 		"TLSA 0 0 0 00", "TLSA 3 1 1 00", "TLSA 255 255 255 " + strings.Repeat("ab", 1900),
 		"NS x\n DS 0 0 2 " + hex32, "NS x\n DS 1 255 1 " + hex32[:40], "SSHFP 0 2 " + hex32, "SSHFP 255 1 " + hex32[:40],
 		`CAA 128 iodef "a b"`, `CAA 0 issue ""`, `CAA 0 ISSUE ";"`, `CAA 0 1 a`, `CAA 0 in a`, `TYPE257 \# 4 00016161`,
+		"DNAME NAME", "DNAME a.\n DNAME b.", "DNAME a.\n NS y.x\ny.x A 1.2.3.4", "DNAME a.\n@ MX 1 y.x\nz NS y.x\ny.x A 1.2.3.4",
+		"SVCB 0 NAME", "SVCB 1 NAME", "SVCB 1 . alpn=h2", "SVCB 1 . mandatory=port,port port=1", "HTTPS 1 . no-default-alpn", "HTTPS 1 . dohpath=x",
+		`NAPTR 1 1 "" "" "" NAME`, `NAPTR 1 1 "!" "\000" "" .`, `NAPTR 1 1 "u" "" "!(!" .`, `URI 1 1 ""`, `URI 1 1 "\000 a"`, `HINFO "" ""`, `SPF ""`,
+		"OPENPGPKEY AA==", "SMIMEA 0 0 0 00", "SMIMEA 0 0 0", "RP NAME NAME", "AFSDB 1 NAME", `TYPE65280 \# 1 00`,
 	}
 )
 
 // hostileData returns the data of many names: every odd record at every odd name, and then mangled mixtures of them.
 func hostileData() (all []string) {
+	all = []string{"", "@ CNAME x", "@ DNAME x.org."} // other owners' records point at these
+	// Every type that is assigned, or may soon be, with bytes that suit it or not.
+	random := rand.New(rand.NewPCG(1, 2))
+	for i := range 30_000 {
+		rdata := make([]byte, 1+random.IntN(12))
+		for j := range rdata {
+			rdata[j] = "\x00\x00\x00\x01\x01\x02\x03a_\xff"[random.IntN(10)]
+		}
+		all = append(all, fmt.Sprintf(`@ TYPE%d \# %d %x`, i%300, len(rdata), rdata))
+	}
+	mixed := len(all)
 	for _, data := range oddData {
 		for _, name := range oddNames {
 			all = append(all, name+" "+strings.ReplaceAll(data, "NAME", "x"))
@@ -47,10 +62,10 @@ func hostileData() (all []string) {
 			}
 		}
 	}
-	lines := slices.Concat(slices.Sorted(maps.Keys(accepted)), refused, all)
+	lines := slices.Concat(slices.Sorted(maps.Keys(accepted)), refused, all[mixed:])
 	lines = slices.DeleteFunc(lines, func(line string) bool { return len(line) > 200 })
 	words := strings.Fields(strings.Join(lines, " "))
-	random := rand.New(rand.NewPCG(1, 2))
+	random = rand.New(rand.NewPCG(1, 2))
 	for range 30_000 {
 		var data []byte
 		for range 3 {
@@ -87,7 +102,7 @@ func TestServersLoadWhateverOwnersWrite(t *testing.T) {
 		for i, data := range hostileData() {
 			name := fmt.Sprintf("n%d.ark", i)
 			writeName(&zone, name, []byte(data))
-			records, _ := Parse(name, []byte(data))
+			records, _ := Exported(name, []byte(data))
 			want = append(want, records...)
 		}
 		path := dnstest.File(t, "ark.zone", zone.String())
@@ -128,4 +143,15 @@ func sameRecords(t *testing.T, got, want []dns.RR) {
 	served, written := index(got), index(want)
 	report("missing", written, served)
 	report("extra", served, written)
+}
+
+// The test above would also pass if nothing were exported.
+func TestOnlyPortableRecordsAreExported(t *testing.T) {
+	const usual = "@ A 192.0.2.1\n@ HTTPS 1 . alpn=h2\n@ URI 1 1 \"a\"\nx DNAME b.ark.\n@ TYPE65280 \\# 1 00\n"
+	if records, whole := Exported("a.ark", []byte(usual)); len(records) != 5 || !whole {
+		t.Errorf("got %v", records)
+	}
+	if records, whole := Exported("a.ark", []byte(usual+`@ TYPE11 \# 1 00`)); len(records) != 5 || whole {
+		t.Errorf("got %v", records)
+	}
 }

@@ -1,0 +1,69 @@
+package zone
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+)
+
+// The gateway serves any type, and a bad record there hurts only its owner. But another server refuses a whole zone for one
+// record that it dislikes, and each release knows the rules of more types. So it is given only what is known to be safe.
+
+var (
+	alpn       = regexp.MustCompile(`^[a-z0-9/.-]+(,[a-z0-9/.-]+)*$`)
+	naptrFlags = regexp.MustCompile(`^[a-zA-Z0-9]*$`)
+
+	// plainTypes are those whose text every server reads alike.
+	plainTypes = []uint16{
+		dns.TypeA, dns.TypeAAAA, dns.TypeCNAME, dns.TypeDNAME, dns.TypeMX, dns.TypeSRV, dns.TypePTR, dns.TypeNS, dns.TypeTXT,
+		dns.TypeTLSA, dns.TypeCAA, dns.TypeDS, dns.TypeSSHFP,
+	}
+)
+
+// The types for private use will never have rules (RFC 6895).
+const firstPrivateType, lastPrivateType = 65280, 65534
+
+// portable reports whether a record that Parse has kept is safe to give to another server.
+func portable(rr dns.RR) bool {
+	switch rr := rr.(type) {
+	case *dns.HTTPS:
+		return !slices.ContainsFunc(rr.Value, unusualParameter)
+	case *dns.SVCB:
+		// BIND has further rules for the records that describe resolvers (RFC 9461).
+		return !slices.ContainsFunc(rr.Value, unusualParameter) && !strings.Contains(rr.Hdr.Name, "_dns.")
+	case *dns.NAPTR:
+		return rr.Regexp == "" && naptrFlags.MatchString(rr.Flags) // BIND compiles the expression
+	case *dns.URI:
+		return rr.Target != ""
+	case *dns.SMIMEA:
+		return rr.Certificate != ""
+	case *dns.HINFO, *dns.SPF, *dns.OPENPGPKEY:
+		return true
+	}
+	rrtype := rr.Header().Rrtype
+	return slices.Contains(plainTypes, rrtype) || rrtype >= firstPrivateType && rrtype <= lastPrivateType
+}
+
+func unusualParameter(p dns.SVCBKeyValue) bool {
+	switch p.Key() {
+	case dns.SVCB_ALPN:
+		return !alpn.MatchString(p.String())
+	case dns.SVCB_PORT, dns.SVCB_IPV4HINT, dns.SVCB_IPV6HINT, dns.SVCB_ECHCONFIG:
+		return p.String() == ""
+	}
+	return true
+}
+
+// line returns a record as a line of a zone file. Servers' parsers disagree about the text of the less common types, so
+// those are written as bytes, in the form of RFC 3597.
+func line(rr dns.RR) string {
+	h := rr.Header()
+	if slices.Contains(plainTypes, h.Rrtype) {
+		return rr.String()
+	}
+	rdata := Rdata(rr)
+	return fmt.Sprintf("%s\t%d\tIN\tTYPE%d\t\\# %d %x", h.Name, h.Ttl, h.Rrtype, len(rdata), rdata)
+}
