@@ -3,9 +3,12 @@ package cert
 import (
 	"bytes"
 	"encoding/hex"
+	"encoding/json"
 	"math/big"
 	"slices"
 	"strings"
+
+	"golang.org/x/net/idna"
 
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
@@ -14,7 +17,22 @@ import (
 
 // vectors makes docs/vectors.json. Every verdict is written here by hand, never taken from the code under test.
 func (w *world) vectors() []vector {
-	return slices.Concat(integerVectors(), signatureVectors(), w.recordVectors(), w.certifiedVectors(), w.answerVectors(), w.rosterVectors(), w.evidenceVectors())
+	return slices.Concat(
+		integerVectors(), signatureVectors(), w.recordVectors(), w.claimVectors(), genesisVectors(), w.batchVectors(),
+		w.certifiedVectors(), w.checkpointVectors(), w.answerVectors(), w.rosterVectors(), w.historyVectors(), w.evidenceVectors(), w.fileVectors(),
+	)
+}
+
+// A vectorList gathers vectors whose bytes are the encoding of one value.
+type vectorList []vector
+
+// add appends a vector, and returns it for any further field to be set. The value counts only if the verdict is ok.
+func (list *vectorList) add(kind, name, verdict string, value uint64, encoded codec.Value) *vector {
+	if verdict != ok {
+		value = 0
+	}
+	*list = append(*list, vector{Type: kind, Name: name, Verdict: verdict, Value: value, Bytes: encode(encoded)})
+	return &(*list)[len(*list)-1]
 }
 
 func unhex(s string) []byte { return must(hex.DecodeString(s)) }
@@ -35,12 +53,19 @@ func integerVectors() (vectors []vector) {
 	return vectors
 }
 
-// Points of small order, the last two in spellings that RFC 8032 rejects.
+// Points of small order, some in spellings that RFC 8032 rejects.
 var (
 	identity      = unhex("01" + strings.Repeat("00", 31))
 	orderEight    = unhex("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05")
 	negativeZeroX = unhex("01" + strings.Repeat("00", 30) + "80")
 	unreducedY    = unhex("ee" + strings.Repeat("ff", 30) + "7f")
+
+	otherSmallOrder = [][]byte{
+		make([]byte, 32),
+		unhex("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a"),
+		unhex("ec" + strings.Repeat("ff", 30) + "7f"),
+		unhex("ed" + strings.Repeat("ff", 30) + "7f"),
+	}
 )
 
 func signatureVectors() (vectors []vector) {
@@ -121,6 +146,21 @@ func (w *world) recordVectors() (vectors []vector) {
 	released := add("a release", ok, claim, release, alice)
 	add("a claim after a release", ok, released, owned(1, "bob"), signer{0, "bob"})
 
+	add("the longest name", ok, nil, named(strings.Repeat("a", 63)+".ark"), alice)
+	add("a short name with a digit and a hyphen", ok, nil, named("0-9.ark"), alice)
+	add("eight keys", ok, claim, owned(1, strings.Split("abcdefgh", "")...), alice)
+	add("4096 bytes of data", ok, claim, func(c *record.Content) { c.Data = make([]byte, record.MaxData) }, alice)
+	asRoster := func(keys, data int) func(*record.Content) {
+		return func(c *record.Content) {
+			owned(1, append([]string{"alice"}, strings.Split("bcdefghijklmnopq", "")[:keys-1]...)...)(c)
+			c.Name, c.Data = record.RosterName, make([]byte, data)
+		}
+	}
+	large := add("@roster, with 16 keys and 4097 bytes of data", ok, nil, asRoster(16, record.MaxData+1), alice)
+	add("@roster, with 17 keys", malformed, nil, asRoster(17, 0), alice)
+	// The length of the data takes one more byte than it did.
+	add("@roster, of 65537 bytes", malformed, nil, asRoster(16, len(large.Data)+record.MaxSize-len(large.Bytes())), alice)
+
 	add("signed by the new owner", invalid, claim, owned(1, "bob"), signer{0, "bob"})
 	add("not signed", invalid, claim, same)
 	add("signed by 1 of the 2 needed", invalid, shared, same, alice)
@@ -130,9 +170,16 @@ func (w *world) recordVectors() (vectors []vector) {
 	add("another parent", invalid, claim, func(c *record.Content) { c.Prev[0]++ }, alice)
 	add("another name than the parent's", invalid, claim, named("other.ark"), alice)
 	add("a release of a released name", invalid, released, release, alice)
+	add("an unsigned release of a released name", invalid, released, release)
+	add("version 2, after nothing", invalid, nil, func(c *record.Content) { c.Version = 2 }, alice)
+	add("version 1, after version 1", invalid, claim, func(c *record.Content) { *c = claim.Content }, alice)
+	add("one good signature and one bad", invalid, shared, same, alice, signer{1, "mallory"})
 
 	add("one key counted twice", malformed, shared, same, alice, alice)
 	add("signatures out of order", malformed, shared, same, bob, alice)
+	add("a signature by key 16", malformed, claim, same, signer{16, "alice"})
+	add("a release with a threshold", malformed, claim, func(c *record.Content) { c.Owner, c.Data = record.Owner{Threshold: 1}, nil }, alice)
+	add("a threshold of 0, and no data", malformed, claim, func(c *record.Content) { c.Owner.Threshold, c.Data = 0, nil }, alice)
 	add("version 0", malformed, nil, func(c *record.Content) { c.Version = 0 }, alice)
 	add("a release as version 1", malformed, nil, release, alice)
 	add("a release with data", malformed, claim, owned(0), alice)
@@ -141,11 +188,11 @@ func (w *world) recordVectors() (vectors []vector) {
 	add("a repeated key", malformed, claim, owned(2, "bob", "bob"), alice)
 	add("nine keys", malformed, claim, owned(1, strings.Split("abcdefghi", "")...), alice)
 	add("4097 bytes of data", malformed, claim, func(c *record.Content) { c.Data = make([]byte, record.MaxData+1) }, alice)
-	for _, point := range [][]byte{identity, orderEight, negativeZeroX, unreducedY} {
+	for _, point := range append(otherSmallOrder, identity, orderEight, negativeZeroX, unreducedY) {
 		weak := func(c *record.Content) { c.Owner = record.Sole(record.PublicKey(point)) }
 		add("an owner of small order, "+hex.EncodeToString(point), malformed, claim, weak, alice)
 	}
-	for _, name := range []string{"Alice.ark", "alice", "a.b.ark", "-a.ark", "ab--c.ark", "bücher.ark", "a.ark\n", "@checkpoint", strings.Repeat("a", 64) + ".ark"} {
+	for _, name := range []string{"Alice.ark", "alice", "a.b.ark", ".ark", "-a.ark", "a-.ark", "a/b.ark", "ab--c.ark", "bücher.ark", "a.ark\n", "@checkpoint", strings.Repeat("a", 64) + ".ark"} {
 		add("the name "+name, malformed, nil, named(name), alice)
 	}
 	padded := bytes.Replace(claim.Bytes(), []byte(".ark\x01"), []byte(".ark\x81\x00"), 1)
@@ -157,6 +204,87 @@ func (w *world) recordVectors() (vectors []vector) {
 		vector{Type: "record", Name: "signed for another registry", Verdict: invalid, Bytes: forge(record.Digest{1}, claim.Content, alice)},
 		vector{Type: "record", Name: "a version that is not minimal", Verdict: malformed, Bytes: padded},
 		vector{Type: "record", Name: "a trailing byte", Verdict: malformed, Bytes: append(slices.Clone(claim.Bytes()), 0)})
+}
+
+// claimVectors are for operators, who apply the whole rule for names.
+func (w *world) claimVectors() (vectors vectorList) {
+	add := func(name, verdict string, content record.Content, signedBy string) *vector {
+		raw := forge(w.id(), content, signer{0, signedBy})
+		return vectors.add("claim", name, verdict, content.Version, codec.Func(func(c *codec.Codec) { c.Fixed(raw) }))
+	}
+	named := func(label string) record.Content {
+		content := w.chain[0].Content
+		content.Name = must(idna.Punycode.ToASCII(label)) + record.Suffix
+		return content
+	}
+	add("an ordinary name", ok, named("alice"), "alice")
+	add("signed by another key", invalid, named("alice"), "mallory")
+	add("an accented letter", ok, named("bücher"), "alice")
+	add("an ideograph", ok, named("舟"), "alice")
+	add("an ideograph of the second plane", ok, named("\U00020000"), "alice")
+	add("a middle dot between two l's", ok, named("col·legi"), "alice")
+	add("a middle dot elsewhere", invalid, named("a·b"), "alice")
+	add("an emoji", invalid, named("😀"), "alice")
+	add("a mark for symbols", invalid, named("a\u20d0"), "alice")
+	add("a mark for music", invalid, named("a\U0001d165"), "alice")
+	add("a capital letter", invalid, named("Ü"), "alice")
+	add("two directions of writing", invalid, named("aא"), "alice")
+
+	first := must(record.Parse(forge(w.id(), named("😀"), signer{0, "alice"})))
+	add("an update, of a name that older rules allowed", ok, first.Next(), "alice").Previous = first.Bytes()
+	add("an update of nothing", invalid, first.Next(), "alice")
+	return vectors
+}
+
+// batchVectors are for operators, who hear whole batches, single entries, and quorums of votes.
+func (w *world) batchVectors() (vectors vectorList) {
+	entries := []Entry{endorsement(w.chain[0]), endorsement(w.chain[1]), {Kind: Proposal, Round: MaxRound}}
+	batch := func(signedBy string, entries ...Entry) *Batch {
+		return NewBatch(w.id(), key(signedBy), Header{Roster: 1, Seat: 2, Number: 1, Incarnations: make([]uint64, 13)}, entries)
+	}
+	good, forged := batch(holder(1, 2), entries...), batch("mallory", entries...)
+	miscounted := *good.Header
+	miscounted.Count++
+	miscounted.Signature = key(holder(1, 2)).Sign(miscounted.Message(w.id()))
+	vectors.add("batch", "three entries", ok, 3, good)
+	vectors.add("batch", "no entries", ok, 0, batch(holder(1, 2)))
+	vectors.add("batch", "signed by another key", invalid, 0, forged)
+	vectors.add("batch", "another order", invalid, 0, &Batch{Header: good.Header, Entries: []Entry{entries[1], entries[0], entries[2]}})
+	vectors.add("batch", "another count", invalid, 0, &Batch{Header: &miscounted, Entries: entries})
+
+	vectors.add("signed", "an entry with its path", ok, 2, new(good.Signed(1)))
+	vectors.add("signed", "signed by another key", invalid, 0, new(forged.Signed(1)))
+	vectors.add("signed", "another entry's path", invalid, 0, &Signed{entries[0], good.Signed(1).Member})
+
+	vote := Entry{Kind: Vote, Round: 1, Slot: entries[0].Slot, Digest: entries[0].Digest}
+	vectors.add("quorum", "a proof", ok, uint64(Vote), w.quorum(1, vote))
+	vote.Digest = record.Digest{}
+	vectors.add("quorum", "nil votes", invalid, 0, w.quorum(1, vote))
+	return vectors
+}
+
+func (w *world) checkpointVectors() (vectors vectorList) {
+	add := func(name, verdict string, k *CertifiedCheckpoint) *vector {
+		return vectors.add("checkpoint", name, verdict, k.Number, k)
+	}
+	add("certified", ok, w.checkpoint(5, w.names, 1))
+	add("the import", ok, w.checkpoint(0, w.start, 1))
+	add("the other shard's import", ok, &CertifiedCheckpoint{Checkpoint: Checkpoint{Shard: 1}})
+	add("an empty start, where there was an import", invalid, new(CertifiedCheckpoint))
+	add("of a shard that does not exist", invalid, w.certify(Checkpoint{Shard: 2, Number: 5}, 2))
+	add("of shard 64", malformed, &CertifiedCheckpoint{Checkpoint: Checkpoint{Shard: 64}})
+	fifth := w.checkpoint(5, w.names, 1)
+	add("a flag of 2, before the certificate", malformed, fifth).Bytes[len(encode(&fifth.Checkpoint))] = 2
+	add("the import, with a certificate", invalid, w.certify(w.checkpoint(0, w.start, 1).Checkpoint, 0))
+
+	operators := slices.Clone(w.genesis.Roster.Operators[:4])
+	for seat := range operators {
+		operators[seat].Addrs = []string{"a:1", "a:2", "a:3"}
+	}
+	plain := must(json.Marshal(&roster.Genesis{Roster: must(roster.New("three shards, and no import", operators))}))
+	add("an empty start, where there was no import", ok, &CertifiedCheckpoint{Checkpoint: Checkpoint{Shard: 2}}).Genesis = plain
+	add("an import, where there was none", invalid, w.checkpoint(0, w.start, 1)).Genesis = plain
+	return vectors
 }
 
 func (w *world) certifiedVectors() (vectors []vector) {
@@ -213,6 +341,51 @@ func (w *world) certifiedVectors() (vectors []vector) {
 	add("a rival under the winner's path", invalid, 0, byPath(rival, 5, w.names))
 	add("a rival linked to the winner's successor", invalid, 0, byPath(rival, 5, w.names, w.chain[1]))
 	add("an invented import", invalid, 0, byPath(rival, 0, tree{leafOf(rival)}))
+	otherName, otherVersion := endorsement(r), endorsement(r)
+	otherName.Slot.Name = record.HashName(unclaimed)
+	otherVersion.Slot.Version++
+	add("the right digest, under another name", invalid, 0, &Certified{Record: r, Certificate: w.quorum(1, otherName)})
+	add("the right digest, as another version", invalid, 0, &Certified{Record: r, Certificate: w.quorum(1, otherVersion)})
+	add("a member beyond the end of its batch", invalid, 0, edited(func(q *Quorum) { q.Members[0].Index++ }))
+	add("a member's path is too long", invalid, 0, edited(func(q *Quorum) { q.Members[0].Path = make([]record.Digest, 1) }))
+	add("a member's path is too short", invalid, 0, edited(func(q *Quorum) { q.Members[1].Path = nil }))
+	add("a name that the checkpoint lacks", invalid, 0, byPath(w.claim(unclaimed, "bob"), 5, w.names))
+	stray := w.claim(elsewhere, "bob")
+	misplaced := byPath(stray, 5, tree{leafOf(stray)})
+	add("a name in another shard's checkpoint", invalid, 0, misplaced)
+	misplaced.Checkpoint = w.certify(misplaced.Checkpoint.Checkpoint, 1)
+	add("a checkpoint that names another shard than its signers", invalid, 0, misplaced)
+	ragged := byPath(r, 5, tree{leafOf(r)})
+	ragged.Path.Siblings = append(ragged.Path.Siblings, 0)
+	add("a path with part of a sibling", invalid, 0, ragged)
+	ragged.Path.Siblings = make([]byte, 256*32+1)
+	add("a path of 8193 bytes", malformed, 0, ragged)
+
+	for _, over := range []struct {
+		name string
+		edit func(*Quorum, *Member)
+	}{
+		{"kind 3", func(q *Quorum, _ *Member) { q.Kind = Proposal + 1 }},
+		{"a round above the limit", func(q *Quorum, _ *Member) { q.Round = MaxRound + 1 }},
+		{"17 members", func(q *Quorum, _ *Member) { q.Members = slices.Repeat(q.Members, 17) }},
+		{"shard 64", func(_ *Quorum, m *Member) { m.Header.Shard = 64 }},
+		{"17 incarnations", func(_ *Quorum, m *Member) { m.Header.Incarnations = make([]uint64, 17) }},
+		{"a batch of 16385", func(_ *Quorum, m *Member) { m.Header.Count = MaxEntries + 1 }},
+		{"entry 16384 of a batch", func(_ *Quorum, m *Member) { m.Index = MaxEntries }},
+		{"a path of 33", func(_ *Quorum, m *Member) { m.Path = make([]record.Digest, 33) }},
+	} {
+		add(over.name, malformed, 0, edited(func(q *Quorum) {
+			q.Members = q.Members[:1] // to keep the file small
+			over.edit(q, &q.Members[0])
+		}))
+	}
+	raw := encode(w.certified(r, 1))
+	vectors = append(vectors, vector{Type: "certified", Name: "a malformed record", Verdict: malformed, Bytes: bytes.Replace(raw, []byte("alice"), []byte("Alice"), 1)})
+	// The suspects follow the number, 7, and 13 incarnations of 0.
+	beforeSuspects := slices.Concat([]byte{7, 13}, make([]byte, 13))
+	wide := bytes.Replace(raw, append(slices.Clone(beforeSuspects), 0), append(beforeSuspects, 0x80, 0x80, 4), 1)
+	vectors = append(vectors, vector{Type: "certified", Name: "seat 16 among the suspects", Verdict: malformed, Bytes: wide})
+
 	uncertified := byPath(w.chain[1], 5, w.names)
 	uncertified.Checkpoint.Certificate = nil
 	add("a checkpoint without a certificate", invalid, 0, uncertified)
@@ -295,41 +468,134 @@ func (w *world) answerVectors() (vectors []vector) {
 	add("a newer record without a certificate", invalid, claimed, 0, nil, func(_ *Ask, _ *Answer, it *Item) { it.Record = w.chain[2] })
 	add("an older record with its certificate", invalid, claimed, 0, nil, show(w.chain[0], 1))
 	add("another name's record with its certificate", invalid, unclaimed, 0, nil, show(w.chain[2], 1))
+	add("the checkpoint's own record, with a certificate", invalid, claimed, 0, nil, show(w.chain[1], 1))
+	add("a certificate and no record", invalid, unclaimed, 0, nil, func(_ *Ask, _ *Answer, it *Item) { it.Certificate = w.quorum(1, endorsement(w.chain[2])) })
+	add("a record for a name that is absent", invalid, unclaimed, 0, nil, func(_ *Ask, _ *Answer, it *Item) { it.Record = w.chain[1] })
+	add("a newer record with a rival's certificate", invalid, claimed, 0, nil, func(_ *Ask, _ *Answer, it *Item) {
+		it.Record, it.Certificate = w.chain[2], w.quorum(1, endorsement(w.chain[1]))
+	})
+	add("a statement from a fourteenth seat", invalid, claimed, 0, one(func(s *Statement) { s.Seat = 13 }), nil)
+	add("two items for one name", invalid, claimed, 0, nil, func(_ *Ask, a *Answer, it *Item) { a.Items = append(a.Items, *it) })
+
+	for _, over := range []struct {
+		name string
+		edit func(*Answer, *Statement)
+	}{
+		{"ask 4096 of a question", func(a *Answer, _ *Statement) { a.Index = MaxQuestion }},
+		{"a path of 33", func(a *Answer, _ *Statement) { a.Path = make([]record.Digest, 33) }},
+		{"17 statements", func(a *Answer, _ *Statement) { a.Statements = slices.Repeat(a.Statements, 17) }},
+		{"4097 items", func(a *Answer, _ *Statement) { a.Items = make([]Item, MaxQuestion+1) }},
+		{"an item at position 4096", func(a *Answer, _ *Statement) { a.Items[0].Position = MaxQuestion }},
+		{"a statement from shard 64", func(_ *Answer, s *Statement) { s.Shard = 64 }},
+		{"a statement from seat 16", func(_ *Answer, s *Statement) { s.Seat = 16 }},
+		{"a question of 4097 asks", func(_ *Answer, s *Statement) { s.Asks = MaxQuestion + 1 }},
+		{"4097 exceptions", func(_ *Answer, s *Statement) { s.Exceptions = make([]Exception, MaxQuestion+1) }},
+		{"an exception for ask 4096", func(_ *Answer, s *Statement) { s.Exceptions = []Exception{{Ask: MaxQuestion}} }},
+		{"an exception at position 4096", func(_ *Answer, s *Statement) { s.Exceptions = []Exception{{Position: MaxQuestion}} }},
+	} {
+		add(over.name, malformed, claimed, 0, nil, func(_ *Ask, a *Answer, _ *Item) {
+			a.Statements, a.Checkpoint.Certificate = a.Statements[:1], nil // to keep the file small
+			over.edit(a, a.Statements[0])
+		})
+	}
 	return vectors
 }
 
-func (w *world) rosterVectors() (vectors []vector) {
-	add := func(name, verdict string, change *Certified) {
-		vec := vector{Type: "roster", Name: name, Verdict: verdict, Bytes: encode(change)}
-		if verdict == ok {
-			vec.Value = change.Record.Version
-		}
-		vectors = append(vectors, vec)
+// A draftRoster is a roster that need not be lawful.
+type draftRoster struct {
+	label     string
+	operators []roster.Operator
+}
+
+func (d *draftRoster) content() record.Content {
+	content := record.Content{Name: record.RosterName, Version: 1, Owner: record.Owner{Threshold: roster.Size(len(d.operators)).Quorum()}}
+	for _, o := range d.operators {
+		content.Owner.Keys = append(content.Owner.Keys, o.OfflineKey)
 	}
+	content.Data = encode(codec.Func(func(c *codec.Codec) {
+		c.String(&d.label, 255)
+		codec.List(c, &d.operators, roster.MaxSeats, (*roster.Operator).Code)
+	}))
+	return content
+}
+
+// secondRoster is fully signed and certified, whatever the edits make of it.
+func (w *world) secondRoster(edit func(*draftRoster), after ...func(*record.Content)) *Certified {
 	first := w.genesis.Roster
-	// edited is fully signed and certified: only its contents are wrong.
-	edited := func(edit func(label *string, operators []roster.Operator)) *Certified {
-		label, operators := first.Label, slices.Clone(first.Operators)
-		edit(&label, operators)
-		next := first.Record.Next()
-		next.Data = encode(codec.Func(func(c *codec.Codec) {
-			c.String(&label, 255)
-			codec.List(c, &operators, roster.MaxSeats, (*roster.Operator).Code)
-		}))
-		return w.certified(w.signRoster(first, next), 1)
+	draft := draftRoster{first.Label, slices.Clone(first.Operators)}
+	edit(&draft)
+	next := draft.content()
+	next.Version, next.Prev = 2, first.Record.Digest()
+	for _, edit := range after {
+		edit(&next)
 	}
-	change := w.changes[0].Record
+	return w.certified(w.signRoster(first, next), 1)
+}
+
+func (w *world) rosterVectors() (vectors vectorList) {
+	add := func(name, verdict string, change *Certified) *vector {
+		return vectors.add("roster", name, verdict, change.Record.Version, change)
+	}
+	edited, same, change := w.secondRoster, func(*draftRoster) {}, w.changes[0].Record
+	a, b := key("a").Public(), key("b").Public()
+	moved := edited(func(d *draftRoster) { d.operators[2].Addrs = []string{"b:1", "b:2"} })
 	add("a seat changes hands", ok, w.changes[0])
-	add("an operator moves", ok, edited(func(_ *string, o []roster.Operator) { o[2].Addrs = []string{"b:1", "b:2"} }))
+	add("an operator moves", ok, moved)
+	add("a rival of the change that is already known", invalid, moved).Follow = 1
 	add("certified by the roster that it makes", unknownRoster, w.certified(change, 2))
 	add("a version skipped", invalid, w.certified(w.changes[1].Record, 1))
 	add("signed by 8 offline keys", invalid, w.certified(must(change.With(change.Shares[:8])), 1))
 	add("signed, but not certified", invalid, &Certified{Record: change, Certificate: w.quorum(1, Entry{Vote, 0, change.Slot(), change.Digest()})})
-	add("two seats at once", invalid, edited(func(_ *string, o []roster.Operator) { o[0].Key, o[1].Key = key("a").Public(), key("b").Public() }))
-	add("one key in two seats", invalid, edited(func(_ *string, o []roster.Operator) { o[0].Key = o[1].Key }))
-	add("a key of small order", invalid, edited(func(_ *string, o []roster.Operator) { o[0].Key = record.PublicKey(orderEight) }))
-	add("another label", invalid, edited(func(label *string, _ []roster.Operator) { *label = "other" }))
-	add("a shard without an address", invalid, edited(func(_ *string, o []roster.Operator) { o[5].Addrs = o[5].Addrs[:1] }))
+	add("two seats at once", invalid, edited(func(d *draftRoster) { d.operators[0].Key, d.operators[1].Key = a, b }))
+	add("two offline keys at once", invalid, edited(func(d *draftRoster) { d.operators[0].OfflineKey, d.operators[1].OfflineKey = a, b }))
+	add("one key in two seats", invalid, edited(func(d *draftRoster) { d.operators[0].Key = d.operators[1].Key }))
+	add("a key of small order", invalid, edited(func(d *draftRoster) { d.operators[0].Key = record.PublicKey(orderEight) }))
+	add("another label", invalid, edited(func(d *draftRoster) { d.label = "other" }))
+	add("a shard without an address", invalid, edited(func(d *draftRoster) { d.operators[5].Addrs = []string{"a:1"} }))
+	add("a shard fewer", invalid, edited(func(d *draftRoster) {
+		for seat := range d.operators {
+			d.operators[seat].Addrs = []string{"a:1"}
+		}
+	}))
+	add("a seat more", invalid, edited(func(d *draftRoster) { d.operators = append(d.operators, operator("extra")) }))
+	add("a threshold below a quorum", invalid, edited(same, func(c *record.Content) { c.Owner.Threshold-- }))
+	add("an offline key without a seat", invalid, edited(same, func(c *record.Content) { c.Owner.Keys = append(c.Owner.Keys, a) }))
+	add("a trailing byte in the data", invalid, edited(same, func(c *record.Content) { c.Data = append(c.Data, 0) }))
+	add("an operator's key of algorithm 2", unsupported, edited(same, func(c *record.Content) {
+		c.Data[bytes.Index(c.Data, w.genesis.Roster.Operators[0].Key[:])-1] = 2
+	}))
+	return vectors
+}
+
+// stolen is a version after r that names Mallory as the owner, and that only she has signed.
+func (w *world) stolen(r *record.Record) *record.Record {
+	next := r.Next()
+	next.Owner = record.Sole(key("mallory").Public())
+	return must(next.Sign(w.id(), nil, key("mallory")))
+}
+
+// unsigned is a claim in Alice's name that she did not sign.
+func (w *world) unsigned() *record.Record {
+	return must(w.chain[0].With(w.claim(claimed, "mallory").Shares))
+}
+
+func (w *world) historyVectors() (vectors vectorList) {
+	add := func(name, verdict string, records ...*record.Record) {
+		vectors.add("history", name, verdict, uint64(len(records)), new(history(records)))
+	}
+	afterImport := func(id record.Digest) *record.Record {
+		return must(w.imported.Next().Sign(id, w.imported, key("alice")))
+	}
+	first := w.genesis.Roster.Record
+	add("a claim and two updates", ok, w.chain...)
+	add("an imported claim, and its update", ok, w.imported, afterImport(w.id()))
+	add("the roster", ok, first, w.changes[0].Record)
+	add("an update that is signed for the enrolment id", invalid, w.imported, afterImport(w.genesis.EnrolmentID()))
+	add("a claim that its owner did not sign", invalid, w.unsigned())
+	add("a theft", invalid, w.chain[0], w.stolen(w.chain[0]))
+	add("a version left out", invalid, w.chain[0], w.chain[2])
+	add("no version 1", invalid, w.chain[1:]...)
+	add("an imported claim, after another name", invalid, w.chain[0], w.imported)
 	return vectors
 }
 
@@ -359,6 +625,15 @@ func (w *world) evidenceVectors() (vectors []vector) {
 	add("two holders of one seat", invalid, true, w.say(1, 0, one), w.say(2, 0, other))
 	add("two incarnations", invalid, true, a, w.say(1, 4, other, func(h *Header) { h.Incarnations[4]++ }))
 	add("an entry that is not in its batch", invalid, true, a, Signed{other, a.Member})
+	add("a first entry that is not in its batch", invalid, true, Signed{other, a.Member}, a)
+	add("two names", invalid, true, a, w.say(1, 4, endorsement(w.claim(unclaimed, "bob")), next))
+	add("one key in two seats", invalid, true, w.say(1, 0, one), w.say(7, 5, other))
+	vectors[len(vectors)-1].Follow = 6
+	add("a flag of 2", malformed, false, a, w.say(1, 4, nextSlot))
+	vectors[len(vectors)-1].Bytes[0] = 2
+	add("a flag of 2, before entries", malformed, true, a, w.say(1, 4, other, next))
+	vectors[len(vectors)-1].Bytes[0] = 2
+	add("framed by another key, which comes first", invalid, false, w.say(1, 5, other, func(h *Header) { h.Seat = 4 }), a)
 	add("one batch twice", invalid, false, a, a)
 	add("two numbers", invalid, false, a, w.say(1, 4, other, next))
 	add("two shards", invalid, false, a, w.say(1, 4, other, func(h *Header) { h.Shard = 1 }))

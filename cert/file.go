@@ -121,6 +121,7 @@ func (v *Verifier) File(f *File) error {
 			return err
 		}
 		if certified := l.Certified(); certified != nil {
+			certified.Checkpoint = l.Answer.Checkpoint // which has been verified, even if the record is newer
 			records = append(records, certified)
 		}
 	}

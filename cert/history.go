@@ -34,7 +34,7 @@ func (v *Verifier) History(records []*record.Record) error {
 // it, and a first claim may have been imported.
 func (v *Verifier) signedByOwner(r, prev *record.Record) error {
 	err := r.Authorised(v.id, prev)
-	if r.Version == 1 && prev == nil {
+	if err != nil && prev == nil {
 		if r.Digest() == v.genesis.Roster.Record.Digest() || r.Authorised(v.genesis.EnrolmentID(), nil) == nil {
 			return nil
 		}
@@ -72,7 +72,7 @@ func (v *Verifier) consistent(certificates []*Certified) error {
 	rosters := len(records)
 	for _, c := range certificates {
 		records = append(append(records, c.Record), c.Later...)
-		if c.Certificate != nil {
+		if c.Checkpoint == nil {
 			continue
 		}
 		k := c.Checkpoint

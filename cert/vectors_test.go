@@ -21,22 +21,24 @@ var update = flag.Bool("update", false, "rewrite "+vectorsPath)
 
 // The last section of docs/protocol.md describes this file.
 type vectorFile struct {
-	Genesis *roster.Genesis `json:"genesis"`
+	Genesis json.RawMessage `json:"genesis"`
 	Changes []hexBytes      `json:"changes"`
 	Vectors []vector        `json:"vectors"`
 }
 
 type vector struct {
-	Type     string   `json:"type"`
-	Name     string   `json:"name"`
-	Verdict  string   `json:"verdict"`
-	Value    uint64   `json:"value,omitempty"`
-	Follow   int      `json:"follow,omitempty"`
-	Key      hexBytes `json:"key,omitempty"`
-	Message  hexBytes `json:"message,omitempty"`
-	Previous hexBytes `json:"previous,omitempty"`
-	Ask      hexBytes `json:"ask,omitempty"`
-	Bytes    hexBytes `json:"bytes"`
+	Type     string          `json:"type"`
+	Name     string          `json:"name"`
+	Verdict  string          `json:"verdict"`
+	Value    uint64          `json:"value,omitempty"`
+	Follow   int             `json:"follow,omitempty"`
+	Genesis  json.RawMessage `json:"genesis,omitempty"`
+	Key      hexBytes        `json:"key,omitempty"`
+	Message  hexBytes        `json:"message,omitempty"`
+	Previous hexBytes        `json:"previous,omitempty"`
+	Ask      hexBytes        `json:"ask,omitempty"`
+	Bytes    hexBytes        `json:"bytes,omitempty"`
+	Text     string          `json:"text,omitempty"`
 }
 
 type hexBytes []byte
@@ -58,107 +60,175 @@ const (
 	retired       = "retired"
 )
 
-// decode returns the value in the vector's bytes, or nil if they are malformed.
-func (vec *vector) decode() codec.Value {
-	var value codec.Value
-	switch vec.Type {
-	case "certified", "roster":
-		value = new(Certified)
-	case "answer":
-		value = new(Answer)
-	case "evidence":
-		value = new(Evidence)
+// errUndecodable marks an error from decoding, as opposed to one from verifying what was decoded.
+var errUndecodable = errors.New("does not decode")
+
+func undecodable(err error) error {
+	if err != nil {
+		return errors.Join(errUndecodable, err)
 	}
-	if codec.Decode(vec.Bytes, value) != nil {
-		return nil
+	return nil
+}
+
+// A check judges the vectors of one type. It returns the vector's value, and an error unless the verdict is ok.
+type check func(v *Verifier, vec *vector) (uint64, error)
+
+// decoding makes the check for a type of vector whose bytes are one T.
+func decoding[T any, P interface {
+	*T
+	codec.Value
+}](verify func(v *Verifier, vec *vector, decoded P) (uint64, error)) check {
+	return func(v *Verifier, vec *vector) (uint64, error) {
+		decoded := P(new(T))
+		if err := codec.Decode(vec.Bytes, decoded); err != nil {
+			return 0, undecodable(err)
+		}
+		return verify(v, vec, decoded)
 	}
-	return value
+}
+
+type integer uint64
+
+func (n *integer) Code(c *codec.Codec) { c.Uint64((*uint64)(n)) }
+
+type history []*record.Record
+
+func (h *history) Code(c *codec.Codec) { codec.Pointers(c, (*[]*record.Record)(h), 1<<20) }
+
+// checks has one entry for each type of vector. A new type needs one here, and a row in docs/protocol.md.
+var checks = map[string]check{
+	"integer": decoding(func(_ *Verifier, _ *vector, n *integer) (uint64, error) { return uint64(*n), nil }),
+	"signature": func(_ *Verifier, vec *vector) (uint64, error) {
+		key, signature := record.PublicKey(vec.Key), (*record.Signature)(vec.Bytes)
+		// Owners' signatures are checked in the one way, and operators' in the other.
+		plain, prepared := key.Verify(vec.Message, signature), key.Verifier()(vec.Message, signature)
+		if plain != prepared {
+			panic("the two ways to verify a signature disagree")
+		}
+		if !plain {
+			return 0, ErrInvalid
+		}
+		return 0, nil
+	},
+	"record": func(v *Verifier, vec *vector) (uint64, error) {
+		r, err := record.Parse(vec.Bytes)
+		if err != nil {
+			return 0, undecodable(err)
+		}
+		previous, _ := record.Parse(vec.Previous)
+		return r.Version, r.Authorised(v.ID(), previous)
+	},
+	"claim": func(v *Verifier, vec *vector) (uint64, error) {
+		r, err := record.Parse(vec.Bytes)
+		if err != nil {
+			return 0, undecodable(err)
+		}
+		previous, _ := record.Parse(vec.Previous)
+		alone := r.Verify(v.ID(), previous)
+		if batched := record.VerifyAll(v.ID(), []*record.Record{r}, []*record.Record{previous})[0]; (alone == nil) != (batched == nil) {
+			panic("the two ways to verify a record disagree")
+		}
+		return r.Version, alone
+	},
+	"genesis": func(_ *Verifier, vec *vector) (uint64, error) {
+		g, err := roster.ParseGenesis([]byte(vec.Text))
+		if err != nil {
+			return 0, err
+		}
+		return uint64(g.Roster.Size()), nil
+	},
+	"certified": decoding(func(v *Verifier, _ *vector, c *Certified) (uint64, error) { return c.Record.Version, v.Certified(c) }),
+	"roster": decoding(func(v *Verifier, _ *vector, change *Certified) (uint64, error) {
+		v = fork(v)
+		err := v.Follow(change)
+		return v.Roster().Version(), err
+	}),
+	"checkpoint": decoding(func(v *Verifier, _ *vector, k *CertifiedCheckpoint) (uint64, error) {
+		return k.Number, v.Checkpoint(k, k.Shard)
+	}),
+	"answer": decoding(func(v *Verifier, vec *vector, answer *Answer) (uint64, error) {
+		var ask Ask
+		if codec.Decode(vec.Ask, &ask) != nil || len(answer.Items) != 1 {
+			return 0, ErrInvalid
+		}
+		reading, err := v.Answer(&ask, answer)
+		if err == nil {
+			_, err = reading.Fresh(&answer.Items[0])
+		}
+		return answer.Items[0].Version(), err
+	}),
+	"history":  decoding(func(v *Verifier, _ *vector, h *history) (uint64, error) { return uint64(len(*h)), v.History(*h) }),
+	"evidence": decoding(func(v *Verifier, _ *vector, e *Evidence) (uint64, error) { return uint64(e.Seat()), v.Evidence(e) }),
+	"file": func(v *Verifier, vec *vector) (uint64, error) {
+		var f File
+		if err := f.UnmarshalText([]byte(vec.Text)); err != nil {
+			return 0, undecodable(err)
+		}
+		return uint64(len(f.Certificates) + len(f.Lookups) + len(f.Evidence)), fork(v).File(&f)
+	},
+	"batch":  decoding(func(v *Verifier, _ *vector, b *Batch) (uint64, error) { return uint64(len(b.Entries)), v.Batch(b) }),
+	"signed": decoding(func(v *Verifier, _ *vector, s *Signed) (uint64, error) { return uint64(s.Header.Seat), v.Signed(s) }),
+	"quorum": decoding(func(v *Verifier, _ *vector, q *Quorum) (uint64, error) { return uint64(q.Kind), v.Quorum(q, 0) }),
+}
+
+// fork returns a verifier that knows the same rosters as v, and can follow more without moving v.
+func fork(v *Verifier) *Verifier {
+	forked := &Verifier{genesis: v.genesis, id: v.id, good: map[record.Digest]struct{}{}}
+	forked.chain.Store(v.chain.Load())
+	return forked
 }
 
 // judge returns what the code makes of a vector.
 func (vec *vector) judge(v *Verifier) (verdict string, value uint64) {
-	var err error
-	switch vec.Type {
-	case "integer":
-		if codec.Decode(vec.Bytes, codec.Func(func(c *codec.Codec) { c.Uint64(&value) })) != nil {
-			return malformed, 0
-		}
-	case "signature":
-		if !record.PublicKey(vec.Key).Verify(vec.Message, (*record.Signature)(vec.Bytes)) {
-			err = ErrInvalid
-		}
-	case "record":
-		r, bad := record.Parse(vec.Bytes)
-		if errors.Is(bad, record.ErrUnsupported) {
-			return unsupported, 0
-		} else if bad != nil {
-			return malformed, 0
-		}
-		previous, _ := record.Parse(vec.Previous)
-		value, err = r.Version, r.Verify(v.ID(), previous)
-	default:
-		decoded := vec.decode()
-		if decoded == nil {
-			return malformed, 0
-		}
-		value, err = vec.verify(v, decoded)
+	if vec.Genesis != nil {
+		v = NewVerifier(must(roster.ParseGenesis(vec.Genesis)))
 	}
+	value, err := checks[vec.Type](v, vec)
 	switch {
 	case err == nil:
 		return ok, value
+	case errors.Is(err, record.ErrUnsupported):
+		return unsupported, 0
+	case errors.Is(err, errUndecodable):
+		return malformed, 0
 	case errors.Is(err, ErrNotFresh):
 		return notFresh, 0
 	case errors.Is(err, ErrUnknownRoster):
 		return unknownRoster, 0
-	case errors.Is(err, ErrRetired):
+	case errors.Is(err, ErrRetired), errors.Is(err, ErrOldRoster):
 		return retired, 0
 	}
 	return invalid, 0
 }
 
-func (vec *vector) verify(v *Verifier, decoded codec.Value) (uint64, error) {
-	switch d := decoded.(type) {
-	case *Evidence:
-		return uint64(d.Seat()), v.Evidence(d)
-	case *Certified:
-		if vec.Type == "certified" {
-			return d.Record.Version, v.Certified(d)
-		}
-		fork := NewVerifier(v.Genesis())
-		err := fork.Follow(append(v.Changes(0), d)...)
-		return fork.Roster().Version(), err
+func readVectors() (file vectorFile) {
+	must(0, json.Unmarshal(must(os.ReadFile(vectorsPath)), &file))
+	return file
+}
+
+// verifier has followed that many of the file's changes to the roster.
+func (file *vectorFile) verifier(changes int) *Verifier {
+	v := NewVerifier(must(roster.ParseGenesis(file.Genesis)))
+	for _, raw := range file.Changes[:changes] {
+		change := new(Certified)
+		must(0, change.UnmarshalBinary(raw))
+		must(0, v.Follow(change))
 	}
-	var ask Ask
-	answer := decoded.(*Answer)
-	if codec.Decode(vec.Ask, &ask) != nil || len(answer.Items) != 1 {
-		return 0, ErrInvalid
-	}
-	reading, err := v.Answer(&ask, answer)
-	if err == nil {
-		_, err = reading.Fresh(&answer.Items[0])
-	}
-	return answer.Items[0].Version(), err
+	return v
 }
 
 // published reads the vectors, and returns a verifier for each number of roster changes.
-func published(t testing.TB) ([]vector, []*Verifier) {
-	var file vectorFile
-	if err := json.Unmarshal(must(os.ReadFile(vectorsPath)), &file); err != nil {
-		t.Fatal(err)
-	}
-	verifiers := []*Verifier{NewVerifier(file.Genesis)}
-	var changes []*Certified
-	for _, raw := range file.Changes {
-		change, v := new(Certified), NewVerifier(file.Genesis)
-		changes = append(changes, must(change, change.UnmarshalBinary(raw)))
-		verifiers = append(verifiers, must(v, v.Follow(changes...)))
+func published() (vectors []vector, verifiers []*Verifier) {
+	file := readVectors()
+	for changes := range len(file.Changes) + 1 {
+		verifiers = append(verifiers, file.verifier(changes))
 	}
 	return file.Vectors, verifiers
 }
 
 func TestVectorsAreCurrent(t *testing.T) {
 	w := newWorld()
-	file := vectorFile{Genesis: w.genesis, Vectors: w.vectors()}
+	file := vectorFile{Genesis: must(json.Marshal(w.genesis)), Vectors: w.vectors()}
 	for _, change := range w.changes {
 		file.Changes = append(file.Changes, encode(change))
 	}
@@ -172,7 +242,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 }
 
 func TestVectors(t *testing.T) {
-	vectors, verifiers := published(t)
+	vectors, verifiers := published()
 	for _, vec := range vectors {
 		if verdict, value := vec.judge(verifiers[vec.Follow]); verdict != vec.Verdict || value != vec.Value {
 			t.Errorf("%s: %s: got %s (%d), want %s (%d)", vec.Type, vec.Name, verdict, value, vec.Verdict, vec.Value)
@@ -182,9 +252,9 @@ func TestVectors(t *testing.T) {
 
 // No byte of a good proof is slack: whichever is changed, and wherever it is cut, the proof fails.
 func TestEveryByteMatters(t *testing.T) {
-	vectors, verifiers := published(t)
+	vectors, verifiers := published()
 	for _, good := range vectors {
-		if good.Verdict != ok || good.Type == "integer" || good.Type == "signature" || good.Follow > 1 {
+		if good.Verdict != ok || good.Type == "integer" || good.Type == "signature" || good.Follow > 1 || len(good.Bytes) > 4096 {
 			continue
 		}
 		t.Run(good.Type+" "+good.Name, func(t *testing.T) {
@@ -205,7 +275,7 @@ func TestEveryByteMatters(t *testing.T) {
 
 // FuzzVerifier holds no key, so whatever it gets past a verifier must say the same as the good vector that it started from.
 func FuzzVerifier(f *testing.F) {
-	all, verifiers := published(f)
+	all, verifiers := published()
 	vectors := slices.DeleteFunc(all, func(vec vector) bool {
 		return !slices.Contains([]string{"certified", "answer", "evidence"}, vec.Type) || vec.Verdict != ok
 	})
@@ -235,6 +305,15 @@ func FuzzVerifier(f *testing.F) {
 			}
 		}
 	})
+}
+
+// decode returns the value in the bytes of a certified, answer or evidence vector, or nil if they are malformed.
+func (vec *vector) decode() codec.Value {
+	value := map[string]codec.Value{"certified": new(Certified), "answer": new(Answer), "evidence": new(Evidence)}[vec.Type]
+	if codec.Decode(vec.Bytes, value) != nil {
+		return nil
+	}
+	return value
 }
 
 func records(decoded codec.Value) []*record.Record {

@@ -50,6 +50,9 @@ func key(label string) record.PrivateKey { return record.KeyFromSeed(sha256.Sum2
 
 // holder names the operator in a seat, under a version of the roster.
 func holder(version uint64, seat int) string {
+	if seat == 5 && version == 7 {
+		return holder(1, 0) // who left in the first change, and comes back in another seat
+	}
 	if uint64(seat)+2 <= version {
 		return fmt.Sprint("newcomer ", seat)
 	}
@@ -65,7 +68,7 @@ func newWorld() *world {
 	for seat := range 13 {
 		operators = append(operators, operator(holder(1, seat)))
 	}
-	w := &world{genesis: &roster.Genesis{Roster: must(roster.New("test vectors", operators))}}
+	w := &world{genesis: &roster.Genesis{Roster: must(roster.New("test vectors", operators)), Mirrors: []string{"m:1"}}}
 
 	// The claim to be imported is signed while the genesis file has no import yet, and so for the enrolment id.
 	w.imported = w.claim(nameIn(0, "imported"), "alice")
@@ -84,7 +87,7 @@ func newWorld() *world {
 	}
 
 	current := w.genesis.Roster
-	for seat := range 5 {
+	for seat := range 6 {
 		rec := w.signRoster(current, must(current.Replace(seat, operator(holder(current.Version()+1, seat)))))
 		w.changes = append(w.changes, w.certified(rec, current.Version()))
 		current = must(roster.Parse(rec))
@@ -155,6 +158,12 @@ func (w *world) checkpoint(number uint64, names tree, version uint64) *Certified
 	return k
 }
 
+// certify has the operators of a shard certify any checkpoint.
+func (w *world) certify(k Checkpoint, shard int) *CertifiedCheckpoint {
+	entry := Entry{Kind: Endorsement, Round: 2, Slot: k.Slot(), Digest: k.Digest()}
+	return &CertifiedCheckpoint{k, w.quorum(1, entry, func(h *Header) { h.Shard = shard })}
+}
+
 // lookup asks for name, as the last of the three asks of a question. Nine operators say that checkpoint 5 is complete.
 func (w *world) lookup(name string, version uint64, edits ...func(*Statement)) (*Ask, *Answer) {
 	hash := record.HashName(name)
@@ -212,4 +221,5 @@ func (t tree) path(name record.NameHash) (p Path) {
 	return p
 }
 
+// encode writes a value even if it is over its limits.
 func encode(v codec.Value) []byte { return codec.Append(nil, v) }

@@ -17,6 +17,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [recovery](recovery.md) | coming back from lost memory |
 | [retired-keys](retired-keys.md) | why a certificate can go out of date |
 | [changing-the-roster](changing-the-roster.md) | when an old roster stops counting, and handing a seat over |
+| [genesis-id](genesis-id.md) | one id for the whole genesis file, imports included |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
 | [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
 
@@ -38,6 +39,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | | |
 |---|---|
 | [model](model.md) | the rules, searched exhaustively |
+| [vectors](vectors.md) | taking each rule out of the verifiers |
 | [simulator](simulator.md) | the code, under a seeded adversary |
 | [liars](liars.md) | liars that really try to win |
 | [independent-check](independent-check.md) | the promises, checked from the outside |

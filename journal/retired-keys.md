@@ -21,4 +21,6 @@ We kept the last. Evidence is exempt, since it accuses only the key that signed 
 **A slip on the way.** "Retired" promises that all else is in order, but `Certified` returned it before checking the path.
 Any record beside a real old checkpoint was reported as merely out of date. It is now invalid, and has a vector too.
 
-**What remains.** A reader that starts from the genesis file, and is never shown the changes, can be fooled by enough old keys.
+**What remains.** A reader that starts from the genesis file, and is never shown the changes, can be fooled. We first wrote
+that it takes five old keys. A review of 05ae98e showed in the simulator that one is enough: 4 honest operators that were cut off before the
+change sign for the old roster as readily as stolen keys do.

@@ -21,8 +21,7 @@ var ErrUnsupported = errors.New("not known to this version of the software")
 
 // codeConstant codes a number that says how to read what follows it, and of which this program knows just one value.
 func codeConstant(c *codec.Codec, what string, known uint64) {
-	found := known
-	c.Uint64(&found)
+	found := c.Constant(known)
 	if found != known {
 		c.Fail(fmt.Errorf("%s %d is %w", what, found, ErrUnsupported))
 	}

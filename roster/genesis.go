@@ -77,11 +77,10 @@ func (g *Genesis) UnmarshalJSON(text []byte) error {
 // know wraps record.ErrUnsupported; any other wraps ErrBadGenesis.
 func ParseGenesis(text []byte) (*Genesis, error) {
 	var head struct {
-		Format string `json:"format"`
+		Format *string `json:"format"`
 	}
-	json.Unmarshal(text, &head) // text that is not JSON is reported below
-	if head.Format != "" && head.Format != genesisFormat {
-		return nil, fmt.Errorf("the genesis file's format, %q, is %w", head.Format, record.ErrUnsupported)
+	if json.Unmarshal(text, &head) == nil && head.Format != nil && *head.Format != genesisFormat {
+		return nil, fmt.Errorf("the genesis file's format, %q, is %w", *head.Format, record.ErrUnsupported)
 	}
 	g, err := parseGenesis(text)
 	if err != nil {
@@ -107,7 +106,7 @@ func parseGenesis(text []byte) (*Genesis, error) {
 		return nil, errors.New("it does not match its id; it has been edited")
 	}
 	// Parsers differ on members that are unknown, missing, null or in another case, so the file may hold none of those.
-	again, _ := json.Marshal(file) // what was read from JSON can be written as JSON
+	again, _ := g.MarshalJSON() // what was read from JSON can be written as JSON
 	if !bytes.Equal(canonical(text), canonical(again)) {
 		return nil, errors.New("a member is unknown, missing or null, or a hexadecimal digit is in upper case")
 	}

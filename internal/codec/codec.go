@@ -130,6 +130,15 @@ const MaxUint64 = 1<<53 - 1
 // Uint64 codes an integer up to MaxUint64.
 func (c *Codec) Uint64(v *uint64) { Uint(c, v, MaxUint64) }
 
+// Constant writes v, or returns the integer that stands in its place. It is not inlined, because v would then be put on the
+// heap, and every record has three of these.
+//
+//go:noinline
+func (c *Codec) Constant(v uint64) uint64 {
+	c.Uint64(&v)
+	return v
+}
+
 // Int codes an integer from 0 to 2³¹-1.
 func (c *Codec) Int(v *int) { Uint(c, v, math.MaxInt32) }
 

@@ -1,5 +1,6 @@
 // The live view of the operators, and of the evidence against them.
 
+import { encodeFile } from '../src/index.js';
 import { $, h, seat, update } from './dom.js';
 import { get, unbase64 } from './registry.js';
 import { count, country, short } from './text.js';
@@ -33,8 +34,6 @@ function say(id, tone, text) {
   Object.assign($(id), { className: tone, textContent: text });
 }
 
-const pem = (kind, base64) => `-----BEGIN ARK ${kind} V1-----\n${base64.replace(/.{1,64}/g, '$&\n')}-----END ARK ${kind} V1-----\n`;
-
 function showEvidence({ verifier, changes }, cases, convictions) {
   let unfounded = 0;
   for (const { evidence } of listed(cases)) {
@@ -43,7 +42,7 @@ function showEvidence({ verifier, changes }, cases, convictions) {
     else if (!convictions.has(found.operator.key)) convictions.set(found.operator.key, { ...found, evidence });
   }
   const cards = [...convictions.values()].sort((a, b) => a.seat - b.seat).map(({ operator, lie, digests, evidence }) => {
-    const file = changes.map((change) => pem('ROSTER', change)).join('') + pem('EVIDENCE', evidence);
+    const file = encodeFile({ changes: changes.map(unbase64), evidence: [unbase64(evidence)] });
     const save = Object.assign(h('a.button', 'Save'), {
       href: `data:text/plain,${encodeURIComponent(file)}`,
       download: `${operator.key.slice(0, 8)}.evidence`,

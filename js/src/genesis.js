@@ -49,7 +49,7 @@ function firstRecord({ label, operators }) {
 /** Reads the text of a genesis file, and checks it against its own id. */
 export function parseGenesis(text) {
   const file = parseJSON(text);
-  const format = isText(file?.format) ? file.format : FORMAT;
+  const format = isText(file?.format) ? file.format : FORMAT; // if it has none, that is reported next
   need(format === FORMAT, `the genesis file's format, ${format}, is not known to this version of the software`, 'unsupported');
   need(isGenesis(file), 'a member of the genesis file is unknown, missing or of the wrong kind');
   // JSON.parse keeps the last of two members with one name, where another parser might keep the first.

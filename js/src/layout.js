@@ -74,6 +74,8 @@ export const answer = (r) => ({
   items: r.list(4096, item),
 });
 
+export const lookup = (r) => ({ name: r.text(255), nonce: r.fixed(16), answer: r.keeping(answer) });
+
 export function evidence(r) {
   const side = r.int(1) ? () => ({ entry: entry(r), ...member(r) }) : () => ({ entry: null, header: header(r) });
   return [side(), side()];

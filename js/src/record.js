@@ -6,6 +6,8 @@ export const ROSTER = '@roster';
 
 const NAME = /^(?!-|(?!xn)..--)[a-z0-9-]{1,63}(?<!-)\.ark$/;
 
+export const isName = (name) => name === ROSTER || NAME.test(name);
+
 const SMALL_ORDER = new Set([
   '0000000000000000000000000000000000000000000000000000000000000000',
   '0100000000000000000000000000000000000000000000000000000000000000',
@@ -61,7 +63,7 @@ export function parseRecord(bytes) {
   }));
   const { name, version, data, shares, owner: { threshold, keys } } = record;
   wellFormed(bytes.length <= 65536 && version >= 1, 'a record is too large, or has version 0');
-  wellFormed(name === ROSTER || NAME.test(name), 'a record has a bad name');
+  wellFormed(isName(name), 'a record has a bad name');
   wellFormed(name === ROSTER ? keys.length <= 16 : keys.length <= 8 && data.length <= 4096, 'a record has too many keys or too much data');
   const release = keys.length === 0 && threshold === 0 && data.length === 0 && version > 1;
   wellFormed(release || (threshold >= 1 && threshold <= keys.length && soundKeys(keys)), 'a record has a bad owner');
@@ -73,11 +75,15 @@ export function parseRecord(bytes) {
 export const follows = (record, prev) =>
   prev ? record.name === prev.name && record.version === prev.version + 1 && record.prev === prev.digest : record.version === 1;
 
-/** Checks that record follows prev (null for version 1) and is signed by the right owner. */
-export function verifyRecord(registry, record, prev) {
-  need(follows(record, prev), `version ${record.version} does not follow the version before`);
+/** Reports whether record follows prev (null for version 1) and is signed by the right owner. */
+export function isAuthorised(registry, record, prev) {
   const { threshold, keys } = prev?.owner.keys.length ? prev.owner : record.owner;
   const message = tagged('ark/record', registry, record.raw);
   const good = ({ key, signature }) => key < keys.length && verifySignature(keys[key], message, signature);
-  need(threshold > 0 && record.shares.length === threshold && record.shares.every(good), `version ${record.version} is not signed by the owner`);
+  return follows(record, prev) && threshold > 0 && record.shares.length === threshold && record.shares.every(good);
+}
+
+/** Throws unless the record is authorised. */
+export function verifyRecord(registry, record, prev) {
+  need(isAuthorised(registry, record, prev), `version ${record.version} does not follow the version before, or is not signed by the owner`);
 }

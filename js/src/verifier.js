@@ -1,19 +1,22 @@
 // The checks of sections 3 to 7 of docs/protocol.md.
 
 import { concat, decode, encodeInt, hash, hex, inList, need, parent, tagged, unhex, verifySignature, ZERO } from './codec.js';
+import { parseFile } from './file.js';
 import { parseGenesis } from './genesis.js';
 import * as layout from './layout.js';
-import { follows, hashName, shardOf, verifyRecord } from './record.js';
+import { follows, hashName, isAuthorised, isName, shardOf, verifyRecord } from './record.js';
 import { liarsAmong, quorumOf, successor } from './roster.js';
 
 const KINDS = ['vote', 'endorsement', 'proposal'];
 const CHECKPOINT = hashName('@checkpoint');
 const REMEMBERED_SIGNATURES = 4096;
 
+const encodeAsk = (nonce, name) => concat(nonce, encodeInt(1), unhex(hashName(name)));
+
 /** Makes the ask for one canonical name, with a new nonce. Send `nonce` to the mirror, and keep `bytes` for Verifier.answer. */
 export function newAsk(name) {
   const nonce = crypto.getRandomValues(new Uint8Array(16));
-  return { nonce: hex(nonce), bytes: concat(nonce, encodeInt(1), unhex(hashName(name))) };
+  return { nonce: hex(nonce), bytes: encodeAsk(nonce, name) };
 }
 
 const same = (a, b) => a.nameHash === b.nameHash && a.version === b.version && a.digest === b.digest;
@@ -40,9 +43,9 @@ export class Verifier {
 
   /** genesisText is the text of the genesis file. It is all that is taken on trust. */
   constructor(genesisText) {
-    const { id, roster, imported } = parseGenesis(genesisText);
+    const { id, enrolmentID, roster, imported } = parseGenesis(genesisText);
     const seats = roster.operators.length;
-    Object.assign(this, { id, imported, seats, shards: roster.shards, quorum: quorumOf(seats), liars: liarsAmong(seats) });
+    Object.assign(this, { id, enrolmentID, imported, seats, shards: roster.shards, quorum: quorumOf(seats), liars: liarsAmong(seats) });
     this.#rosters = [roster];
   }
 
@@ -54,7 +57,11 @@ export class Verifier {
   /** Moves on through a change to the roster, and reports whether it was new. */
   follow(bytes) {
     const { record } = decode(bytes, layout.certified);
-    if (record.version <= this.roster.version) return false;
+    const known = this.#rosters[record.version - 1];
+    if (known) {
+      need(record.digest === known.record.digest, `roster ${record.version} is not the one already known`);
+      return false;
+    }
     verifyRecord(this.id, record, this.roster.record);
     const next = successor(this.roster, record);
     this.certified(bytes);
@@ -140,6 +147,84 @@ export class Verifier {
       lie: x ? `signed two ${KINDS[x.kind]}s for one slot in round ${x.round}` : `signed two batches numbered ${a.number}`,
       digests: x ? [x.digest, y.digest] : [a.root, b.root],
     };
+  }
+
+  /** Checks the parsed versions of one name, from version 1 up: each must follow the one before, and bear its owner's signature. */
+  history(records) {
+    records.forEach((record, i) => this.#signedByOwner(record, records[i - 1]));
+  }
+
+  /**
+   * Checks the text of a file, follows its changes to the roster, and returns {records, lookups, lies}. No record in it need
+   * be the newest of its name by now. Each lookup is {name, nonce, record}, and its record is null if the name was absent.
+   */
+  file(text) {
+    const file = parseFile(text);
+    for (const bytes of file.changes) this.follow(bytes);
+    let retired; // reported last, so that it vouches for all the rest
+    function allowingRetired(check) {
+      try {
+        check();
+      } catch (error) {
+        if (error.verdict !== 'retired') throw error;
+        retired = error;
+      }
+    }
+    const certificates = file.certificates.map((bytes) => decode(bytes, layout.certified));
+    const lookups = file.lookups.map((bytes) => decode(bytes, layout.lookup));
+    for (const bytes of file.certificates) allowingRetired(() => this.certified(bytes));
+    for (const lookup of lookups) allowingRetired(() => this.#lookup(lookup));
+    const lies = file.evidence.map((bytes) => this.evidence(bytes));
+
+    const found = lookups.map(({ name, nonce, answer: { checkpoint, items: [item] } }) => ({ name, nonce: hex(nonce), checkpoint, ...item }));
+    const shown = found.filter((l) => l.record).map((l) => ({ record: l.record, later: [], checkpoint: l.checkpoint }));
+    this.#consistent([...certificates, ...shown]);
+    if (retired) throw retired;
+    return { records: certificates.map((c) => c.record), lookups: found.map(({ name, nonce, record }) => ({ name, nonce, record })), lies };
+  }
+
+  // A saved lookup is judged by the roster under which it was made, so that "retired" means that all else is in order.
+  #lookup({ name, nonce, answer }) {
+    need(isName(name), 'a saved lookup is not of a canonical name');
+    const version = answer.statements[0]?.roster;
+    need(version > 0, 'a saved lookup has no statements of any roster');
+    const all = this.#rosters;
+    try {
+      this.#rosters = all.slice(0, version);
+      this.answer(encodeAsk(nonce, name), answer.raw);
+    } finally {
+      this.#rosters = all;
+    }
+    need(version === all.length, 'made under a roster that has since been replaced', 'retired');
+  }
+
+  #consistent(certificates) {
+    const decided = new Map();
+    function decide(slot, digest) {
+      need((decided.get(slot) ?? digest) === digest, `there are rival certificates for ${slot}`);
+      decided.set(slot, digest);
+    }
+    const slotOf = (name, version) => `${name} version ${version}`;
+    for (const { checkpoint: k } of certificates) {
+      if (k) decide(slotOf(`shard ${k.shard}'s checkpoint`, k.number), k.digest);
+    }
+    const records = certificates.flatMap((c) => [c.record, ...c.later]);
+    const held = new Map();
+    for (const record of [...this.#rosters.map((roster) => roster.record), ...records]) {
+      held.set(slotOf(record.name, record.version), record);
+      decide(slotOf(record.name, record.version), record.digest);
+      decide(slotOf(record.name, record.version - 1), record.prev);
+    }
+    for (const record of records) {
+      const prev = held.get(slotOf(record.name, record.version - 1));
+      if (prev || record.version === 1) this.#signedByOwner(record, prev);
+    }
+  }
+
+  // The first roster has no signatures, since the genesis file vouches for it, and a first claim may have been imported.
+  #signedByOwner(record, prev) {
+    if (!prev && (record.digest === this.#rosters[0].record.digest || isAuthorised(this.enrolmentID, record, null))) return;
+    verifyRecord(this.id, record, prev);
   }
 
   #signer({ roster, seat }) {
