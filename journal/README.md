@@ -41,7 +41,8 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [model](model.md) | the rules, searched exhaustively |
 | [vectors](vectors.md) | taking each rule out of the verifiers |
 | [simulator](simulator.md) | the code, under a seeded adversary |
-| [liars](liars.md) | liars that really try to win |
+| [liars](liars.md) | liars that lie in every role |
+| [determined-liars](determined-liars.md) | liars that mean to win, and a mob: the baseline under attack |
 | [independent-check](independent-check.md) | the promises, checked from the outside |
 | [bugs](bugs.md) | what was wrong, and what found it |
 | [changed-tests](changed-tests.md) | each test that was changed after it failed, and a second opinion on it |
