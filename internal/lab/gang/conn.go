@@ -97,7 +97,11 @@ func (c *conn) Recv() (wire.Message, error) {
 		return m.submitted(message), nil
 	case *wire.Batch:
 		if isPeer && m.honest.Has(seat) {
-			m.overhear(message.Entries)
+			m.overhear(seat, message.Entries)
+		}
+	case *wire.Dossier:
+		if m.attacking.Load() && m.voice.secret(message.Slot) {
+			message.Records = nil
 		}
 	case *wire.Want:
 		if p := m.voice.part(message.Slot); isPeer && p != nil && p.record != nil && p.record.Digest() == message.Digest {
@@ -114,10 +118,11 @@ func (m *Member) submitted(submit *wire.Submit) *wire.Submit {
 	if len(tactics) == 0 || !m.seated() {
 		return submit
 	}
-	shown := &wire.Submit{Records: slices.Clone(submit.Records)}
-	for i, raw := range submit.Records {
+	shown := &wire.Submit{}
+	for _, raw := range submit.Records {
 		r, err := record.Parse(raw)
 		if err != nil || !m.inShard(r.Name) {
+			shown.Records = append(shown.Records, raw)
 			continue
 		}
 		for _, t := range tactics {
@@ -125,20 +130,26 @@ func (m *Member) submitted(submit *wire.Submit) *wire.Submit {
 		}
 		m.meet(sighting{r.Slot(), r.Digest(), r})
 		if p := m.voice.part(r.Slot()); p != nil && p.record != nil {
-			shown.Records[i] = p.record.Bytes()
+			raw = p.record.Bytes()
+		}
+		if !m.voice.secret(r.Slot()) {
+			shown.Records = append(shown.Records, raw)
 		}
 	}
 	return shown
 }
 
 // overhear follows what an honest operator says, and has the gang's parts keep up with it.
-func (m *Member) overhear(entries []cert.Entry) {
+func (m *Member) overhear(seat int, entries []cert.Entry) {
 	if len(m.active()) == 0 {
 		return
 	}
 	for _, e := range entries {
 		m.meet(sighting{slot: e.Slot, digest: e.Digest})
 		m.voice.advance(e.Slot, e.Round)
+		if e.Kind == cert.Endorsement {
+			m.voice.endorsed(e.Slot, seat)
+		}
 	}
 }
 

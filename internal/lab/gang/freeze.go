@@ -84,7 +84,7 @@ func (f *freeze) meet(s sighting) *part {
 	if !f.hashes[s.slot.Name] {
 		return nil
 	}
-	return &part{aim: f.aim, lines: func(round uint32) []cert.Entry {
+	return &part{aim: f.aim, secret: true, lines: func(round uint32) []cert.Entry {
 		if round > 0 {
 			return nil
 		}

@@ -351,3 +351,42 @@ func TestOpenersAreRefusedForTheirNamesAlone(t *testing.T) {
 		}
 	}
 }
+
+// A recording is a connection from an operator, on which a test says what comes next.
+type recording struct {
+	transport.Conn
+	key  record.PublicKey
+	next wire.Message
+}
+
+func (r *recording) Remote() transport.Remote    { return transport.Remote{Key: r.key} }
+func (r *recording) Recv() (wire.Message, error) { return r.next, nil }
+
+// With a frozen update in hand, the honest code inside would add its own endorsement to the others', and have a certificate.
+// If that is for the roster, it tells everyone.
+func TestAFrozenUpdateIsKeptFromTheCodeInsideUntilItIsCertified(t *testing.T) {
+	s := newStage(t, false, "freeze")
+	member, err := New(Config{
+		Config:  liar.Config{Genesis: s.Genesis, Seat: liarSeat, Key: s.Keys[liarSeat], Behaviours: []string{"freeze"}},
+		Victims: []string{victimName},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	member.attacking.Store(true)
+	hear := func(seat int, m wire.Message) wire.Message {
+		heard, _ := member.Wrap(&recording{key: s.Keys[seat].Public(), next: m}).Recv()
+		return heard
+	}
+	update := member.light(victimName, 2, 0)
+	if shown := hear(0, &wire.Submit{Records: [][]byte{update.Bytes()}}).(*wire.Submit); len(shown.Records) > 0 {
+		t.Error("it was shown the client's record")
+	}
+	for seat, want := range []int{0, 0, 1} {
+		endorsement := cert.Entry{Kind: cert.Endorsement, Slot: update.Slot(), Digest: update.Digest()}
+		hear(seat, &wire.Batch{Batch: &cert.Batch{Header: &cert.Header{Seat: seat}, Entries: []cert.Entry{endorsement}}})
+		if shown := hear(0, &wire.Dossier{Slot: update.Slot(), Records: []*record.Record{update}}).(*wire.Dossier); len(shown.Records) != want {
+			t.Errorf("after %d honest endorsements it was shown %d records", seat+1, len(shown.Records))
+		}
+	}
+}

@@ -28,8 +28,11 @@ type part struct {
 	// record, if not nil, is what the gang stands for. The operators in showTo get it at once, and the others if they ask.
 	record *record.Record
 	showTo roster.Set
+	// secret keeps the slot's records from the honest code inside, whose own endorsement would give it a certificate.
+	secret bool
 
-	next uint32 // the first round whose lines have not been said
+	next      uint32     // the first round whose lines have not been said
+	endorsers roster.Set // among the honest
 }
 
 // A voice signs all that a seat says once the attack has begun. Every peer gets the same batches, and each slot has one
@@ -204,6 +207,24 @@ func (v *voice) take(slot record.Slot, p *part) bool {
 		v.young[slot] = p
 	}
 	return !spoken
+}
+
+// endorsed notes that an honest operator has endorsed something in a slot.
+func (v *voice) endorsed(slot record.Slot, seat int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if p, _ := v.find(slot); p != nil {
+		p.endorsers = p.endorsers.With(seat)
+	}
+}
+
+// secret reports whether a slot's records are to be kept from the honest code inside. Once the honest have a quorum of their
+// own, that code needs the record to keep up.
+func (v *voice) secret(slot record.Slot) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	p, _ := v.find(slot)
+	return p != nil && p.secret && p.endorsers.Len() < v.member.verifier.Size().Quorum()
 }
 
 // advance says the gang's lines in a slot up to a round that an honest operator has reached.
