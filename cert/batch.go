@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"math"
 	"sync"
 
 	"github.com/ark-registry/ark/internal/codec"
@@ -15,12 +15,19 @@ import (
 )
 
 const (
-	// MaxEntries bounds a batch.
+	// MaxEntries bounds the leaves of a batch, and the entries that it says, those that its runs select included.
 	MaxEntries = 1 << 14
 	// MaxRound bounds a slot's rounds. Timers grow with the round, so it is never reached.
 	MaxRound = 1 << 20
 
 	maxPath = 32
+)
+
+// Each kind of leaf starts with a tag of its own, so that none can be read as another.
+const (
+	entryTag = iota
+	runTag
+	bundleTag
 )
 
 // A Kind is one of the three things that an operator can say about a slot.
@@ -30,7 +37,7 @@ type Kind uint8
 const (
 	Vote        Kind = iota // a quorum of these is a proof
 	Endorsement             // a quorum of these is a certificate
-	Proposal                // the coordinator's suggestion, from round 2 on
+	Proposal                // the coordinator's suggestion, from round 4 on
 )
 
 func (k Kind) String() string {
@@ -56,10 +63,10 @@ func (e *Entry) Code(c *codec.Codec) {
 	e.Digest.Code(c)
 }
 
-// leaf hashes the layout of Code, spelled out because it runs half a million times a second and must not allocate.
+// leaf hashes the layout of Code, spelled out so that it does not allocate.
 func (e *Entry) leaf() record.Digest {
 	var buf [96]byte
-	b := binary.AppendUvarint(append(buf[:0], merkle.LeafPrefix, byte(e.Kind)), uint64(e.Round))
+	b := binary.AppendUvarint(append(buf[:0], merkle.LeafPrefix, entryTag, byte(e.Kind)), uint64(e.Round))
 	b = binary.AppendUvarint(append(b, e.Slot.Name[:]...), e.Slot.Version)
 	return sha256.Sum256(append(b, e.Digest[:]...))
 }
@@ -72,11 +79,9 @@ type Header struct {
 	Number uint64 // counts the batches of one incarnation; 0 only announces the incarnation
 	// Incarnations holds the newest that the signer knows for each seat, its own included.
 	Incarnations []uint64
-	// Suspects are those that the signer finds silent, late or lying. It serves progress only.
-	Suspects  roster.Set
-	Count     int // of entries
-	Root      record.Digest
-	Signature record.Signature
+	Count        int // of leaves
+	Root         record.Digest
+	Signature    record.Signature
 }
 
 func (h *Header) signed(c *codec.Codec) {
@@ -85,7 +90,6 @@ func (h *Header) signed(c *codec.Codec) {
 	codec.Uint(c, &h.Seat, roster.MaxSeats-1)
 	c.Uint64(&h.Number)
 	codec.List(c, &h.Incarnations, roster.MaxSeats, func(n *uint64, c *codec.Codec) { c.Uint64(n) })
-	codec.Uint(c, &h.Suspects, math.MaxUint16)
 	codec.Uint(c, &h.Count, MaxEntries)
 	h.Root.Code(c)
 }
@@ -117,65 +121,140 @@ func (h *Header) Outdates(other *Header) bool {
 	return h.Incarnations[other.Seat] > other.Incarnation()
 }
 
-// A Batch is everything that an operator says under one fsync and one signature. It must not be modified.
+// A Batch is everything that an operator says under one fsync and one signature. Its leaves are the plain entries, and then
+// the runs. It must not be modified.
 type Batch struct {
 	Header  *Header
 	Entries []Entry
+	Runs    []Run
 
 	build sync.Once
 	tree  merkle.Tree
 }
 
-// NewBatch completes header with the count and root of entries, and signs it.
-func NewBatch(registry record.Digest, key record.PrivateKey, header Header, entries []Entry) *Batch {
-	b := &Batch{Header: &header, Entries: entries}
+// NewBatch completes header with the count and root of entries and runs, and signs it.
+func NewBatch(registry record.Digest, key record.PrivateKey, header Header, entries []Entry, runs ...Run) *Batch {
+	b := &Batch{Header: &header, Entries: entries, Runs: runs}
 	b.build.Do(b.buildTree)
-	header.Count, header.Root = len(entries), b.tree.Root()
+	header.Count, header.Root = len(entries)+len(runs), b.tree.Root()
 	header.Signature = key.Sign(header.Message(registry))
 	return b
 }
 
 func (b *Batch) buildTree() {
-	leaves := make([]record.Digest, len(b.Entries))
+	leaves := make([]record.Digest, 0, len(b.Entries)+len(b.Runs))
 	for i := range b.Entries {
-		leaves[i] = b.Entries[i].leaf()
+		leaves = append(leaves, b.Entries[i].leaf())
+	}
+	for i := range b.Runs {
+		leaves = append(leaves, b.Runs[i].leaf())
 	}
 	b.tree = merkle.New(leaves)
 }
 
-// Signed extracts one entry with all that is needed to verify it alone.
+// Said counts the entries that the batch says: the plain ones, and those that its runs select.
+func (b *Batch) Said() int {
+	said := len(b.Entries)
+	for i := range b.Runs {
+		said += b.Runs[i].Selected.Len()
+	}
+	return said
+}
+
+// Signed extracts one plain entry with all that is needed to verify it alone.
 func (b *Batch) Signed(index int) Signed {
 	b.build.Do(b.buildTree)
-	return Signed{b.Entries[index], Member{b.Header, index, b.tree.Path(index)}}
+	return Signed{b.Entries[index], Member{Header: b.Header, Index: index, Path: b.tree.Path(index)}}
+}
+
+// Selected extracts what one run says about the record at an index of its bundle, with all that is needed to verify it alone.
+func (b *Batch) Selected(run int, bundle *Bundle, index int) Signed {
+	return Signed{b.Runs[run].Entry(bundle.Records[index]), b.RunMember(run, bundle.Place(index))}
+}
+
+// RunMember shows that one run is about the record at a place.
+func (b *Batch) RunMember(run int, place *Place) Member {
+	b.build.Do(b.buildTree)
+	leaf := len(b.Entries) + run
+	return Member{Header: b.Header, Index: leaf, Path: b.tree.Path(leaf), Place: place, Selected: b.Runs[run].Selected}
 }
 
 // Code is the binary layout.
 func (b *Batch) Code(c *codec.Codec) {
 	codec.Pointer(&b.Header, c)
 	codec.List(c, &b.Entries, MaxEntries, (*Entry).Code)
+	codec.List(c, &b.Runs, MaxEntries, (*Run).Code)
+	if c.Reading() && b.Said() > MaxEntries {
+		c.Fail(errors.New("a batch says too many entries"))
+	}
 }
 
-// A Member shows that one operator said some entry: a header, and the entry's path to its root.
+// A Member shows that one operator said some entry: a header, and the path to its root from the entry, or from a run that
+// selects the entry.
 type Member struct {
 	Header *Header
 	Index  int
 	Path   []record.Digest
+
+	Place    *Place    // of the entry's record in the run's bundle; nil for a plain entry
+	Selected Selection // by that run
 }
+
+// The forms of a member. Those of a quorum have mostly run on the same bundle, so they need not each repeat the place.
+const (
+	plainForm uint8 = iota
+	newPlaceForm
+	samePlaceForm // as the last member that had one
+)
 
 // Code is the binary layout.
-func (m *Member) Code(c *codec.Codec) {
-	codec.Pointer(&m.Header, c)
-	m.CodePath(c)
-}
+func (m *Member) Code(c *codec.Codec) { m.codeAfter(c, nil) }
 
-// CodePath is the layout without the header, for lists that share one.
-func (m *Member) CodePath(c *codec.Codec) {
+// codeAfter is the layout of a member that comes after one with the place last, which may be nil.
+func (m *Member) codeAfter(c *codec.Codec, last *Place) {
+	codec.Pointer(&m.Header, c)
 	codec.Uint(c, &m.Index, MaxEntries-1)
 	codec.List(c, &m.Path, maxPath, (*record.Digest).Code)
+	form := plainForm
+	if m.Place != nil {
+		form = newPlaceForm
+		if m.Place.equal(last) {
+			form = samePlaceForm
+		}
+	}
+	codec.Uint(c, &form, samePlaceForm)
+	switch {
+	case form == plainForm:
+		return
+	case form == newPlaceForm:
+		codec.Pointer(&m.Place, c)
+		if c.Reading() && m.Place.equal(last) {
+			c.Fail(errors.New("a member repeats the place before"))
+		}
+	case last == nil:
+		c.Fail(errors.New("a member has the place before, and there is none"))
+		return
+	case c.Reading():
+		m.Place = last
+	}
+	m.Selected.code(c, m.Place.Count)
 }
 
-func (m *Member) holds(leaf record.Digest) bool {
-	return merkle.Check(m.Header.Root, leaf, m.Index, m.Header.Count, m.Path)
+// holds reports whether the member's paths lead from an entry to its header's root.
+func (m *Member) holds(e *Entry) bool {
+	leaf, ok := m.leaf(e)
+	return ok && merkle.Check(m.Header.Root, leaf, m.Index, m.Header.Count, m.Path)
+}
+
+// leaf returns the leaf of the batch by which the member says an entry, unless it cannot be saying that.
+func (m *Member) leaf(e *Entry) (record.Digest, bool) {
+	p := m.Place
+	if p == nil {
+		return e.leaf(), true
+	}
+	root, ok := merkle.Climb(bundleLeaf(e.Slot, e.Digest), p.Index, p.Count, p.Path)
+	run := Run{Kind: e.Kind, Round: e.Round, Bundle: root, Count: p.Count, Selected: m.Selected}
+	return run.leaf(), ok && m.Selected.Has(p.Index)
 }
 
 // A Signed is one entry of one operator.
@@ -191,7 +270,7 @@ func (s *Signed) Code(c *codec.Codec) {
 }
 
 // InBatch reports whether the path leads to the header's root. The header is for a Verifier to check.
-func (s *Signed) InBatch() bool { return s.holds(s.leaf()) }
+func (s *Signed) InBatch() bool { return s.holds(&s.Entry) }
 
 // Header checks an operator's signature on a batch. Headers that passed are remembered, so each costs one verification.
 func (v *Verifier) Header(h *Header) error {
@@ -222,7 +301,8 @@ func (v *Verifier) Batch(b *Batch) error {
 	if err := b.Header.complete(); err != nil {
 		return err
 	}
-	if b.build.Do(b.buildTree); len(b.Entries) != b.Header.Count || b.tree.Root() != b.Header.Root {
+	b.build.Do(b.buildTree)
+	if len(b.Entries)+len(b.Runs) != b.Header.Count || b.tree.Root() != b.Header.Root {
 		return fmt.Errorf("%w: the entries do not match the header", ErrInvalid)
 	}
 	return v.Header(b.Header)

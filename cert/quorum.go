@@ -18,7 +18,13 @@ type Quorum struct {
 // Code is the binary layout.
 func (q *Quorum) Code(c *codec.Codec) {
 	q.Entry.Code(c)
-	codec.List(c, &q.Members, roster.MaxSeats, (*Member).Code)
+	var last *Place
+	codec.List(c, &q.Members, roster.MaxSeats, func(m *Member, c *codec.Codec) {
+		m.codeAfter(c, last)
+		if m.Place != nil {
+			last = m.Place
+		}
+	})
 }
 
 // Signers returns the members' seats.
@@ -67,10 +73,9 @@ func (v *Verifier) Quorum(q *Quorum, shard int) error {
 	if len(q.Members) != v.Size().Quorum() || q.Digest.IsZero() {
 		return fmt.Errorf("%w: needs %d operators and a record, has %d", ErrInvalid, v.Size().Quorum(), len(q.Members))
 	}
-	leaf := q.leaf()
 	var retired error // reported last, so that it vouches for all the rest
 	for i, m := range q.Members {
-		if m.Header.Shard != shard || !m.holds(leaf) {
+		if m.Header.Shard != shard || !m.holds(&q.Entry) {
 			return fmt.Errorf("%w: operator %d did not say that, in this shard", ErrInvalid, m.Header.Seat)
 		}
 		if err := v.Header(m.Header); errors.Is(err, ErrRetired) {

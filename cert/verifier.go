@@ -1,7 +1,7 @@
 // Package cert defines what operators sign, and checks it. With packages record and roster, it is all that a reader has
 // to trust. It does no I/O and reads no clock.
 //
-// An operator says everything in batches of entries, signing only the header, which holds their Merkle root. Nine votes
+// An operator says everything in batches of entries, most of them as runs over a [Bundle] of records, signing only the header, which holds their Merkle root. Nine votes
 // for one record in one round are a proof, and nine endorsements are a certificate; both are a [Quorum]. A [Checkpoint] is
 // certified in the same way and holds the root of a tree of all names, so a [Path] can stand in for a record's own
 // certificate, or show that there is no record. Nine [Statement]s, signed after a reader's nonce was drawn, show that an

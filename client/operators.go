@@ -25,7 +25,7 @@ type Status struct {
 	Checkpoint  *cert.CertifiedCheckpoint // nil until it has one
 	Incarnation uint64
 	OpenSlots   int
-	Panel       roster.Set // the operators that it waits for
+	Present     roster.Set // itself, and the live operators that it hears from
 	Convicted   roster.Set // those that it holds evidence against
 	// Progress of the current or last catch-up, in pages, and all that catching up has downloaded.
 	PagesHave, PagesWant, BytesFetched uint64
@@ -72,7 +72,7 @@ func (s *server) status(ctx context.Context) Status {
 	roundTrip, _ := s.distance()
 	return Status{
 		RoundTrip: roundTrip, State: m.State.String(), Roster: m.Roster, Checkpoint: m.Checkpoint, Incarnation: m.Incarnation,
-		OpenSlots: m.OpenSlots, Panel: m.Panel, Convicted: m.Convicted,
+		OpenSlots: m.OpenSlots, Present: m.Present, Convicted: m.Convicted,
 		PagesHave: m.PagesHave, PagesWant: m.PagesWant, BytesFetched: m.BytesFetched,
 	}
 }

@@ -51,7 +51,7 @@ groups:
           action: Run "ark evidence --out FILE", send it to the other parties, and replace those keys.
 
       - alert: ArkLittleMargin
-        expr: ark_operator_panel_size <= 10 and ignoring (state) ark_operator_state{state="live"} == 1
+        expr: ark_operator_present <= 10 and ignoring (state) ark_operator_state{state="live"} == 1
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -19,7 +19,7 @@ tests:
       - {series: 'ark_operator_checkpoint{instance="stuck"}', values: 7x20}
 
       - {series: 'ark_operator_state{instance="lonely", state="live"}', values: 1x20}
-      - {series: 'ark_operator_panel_size{instance="lonely"}', values: 9x20}
+      - {series: 'ark_operator_present{instance="lonely"}', values: 9x20}
       - {series: 'ark_operator_decided_total{instance="flooded", round="0"}', values: 0+60x20}
       - {series: 'ark_operator_refused_total{instance="flooded"}', values: 0+6000x20}
 

@@ -51,6 +51,7 @@ type genesisFile struct {
 	Format    string          `json:"format"`
 	ID        record.Digest   `json:"id"`
 	Label     string          `json:"label"`
+	Rules     Rules           `json:"rules"`
 	Operators []Operator      `json:"operators"`
 	Imported  []record.Digest `json:"imported"`
 	Mirrors   []string        `json:"mirrors"`
@@ -61,7 +62,7 @@ func (g *Genesis) MarshalJSON() ([]byte, error) {
 	if g.Roster == nil {
 		return nil, fmt.Errorf("%w: it has no roster", ErrBadGenesis)
 	}
-	return json.Marshal(genesisFile{genesisFormat, g.ID(), g.Roster.Label, g.Roster.Operators, g.Imported, g.Mirrors})
+	return json.Marshal(genesisFile{genesisFormat, g.ID(), g.Roster.Label, g.Roster.Rules, g.Roster.Operators, g.Imported, g.Mirrors})
 }
 
 // UnmarshalJSON reads the genesis file, as ParseGenesis does.
@@ -94,7 +95,7 @@ func parseGenesis(text []byte) (*Genesis, error) {
 	if err := json.Unmarshal(text, &file); err != nil {
 		return nil, err
 	}
-	first, err := New(file.Label, file.Operators)
+	first, err := NewWithRules(file.Label, file.Rules, file.Operators)
 	if err != nil {
 		return nil, err
 	}

@@ -38,13 +38,15 @@ func (o *Operator) Code(c *codec.Codec) {
 
 // A Roster is one version of the list of operators. It must not be modified.
 type Roster struct {
-	Label     string     // tells registries with the same operators apart
+	Label     string // tells registries with the same operators apart
+	Rules     Rules
 	Operators []Operator // by seat
 	Record    *record.Record
 }
 
 func (r *Roster) layout(c *codec.Codec) {
 	c.String(&r.Label, 255)
+	r.Rules.layout(c)
 	codec.List(c, &r.Operators, MaxSeats, (*Operator).Code)
 }
 
@@ -71,9 +73,14 @@ func (r *Roster) content() record.Content {
 	return record.Content{Name: record.RosterName, Version: 1, Owner: owner, Data: codec.Append(nil, codec.Func(r.layout))}
 }
 
-// New returns the first roster of a registry.
+// New returns the first roster of a registry, with the default rules.
 func New(label string, operators []Operator) (*Roster, error) {
-	rec, err := (&Roster{Label: label, Operators: operators}).content().With(nil)
+	return NewWithRules(label, DefaultRules(), operators)
+}
+
+// NewWithRules returns the first roster of a registry.
+func NewWithRules(label string, rules Rules, operators []Operator) (*Roster, error) {
+	rec, err := (&Roster{Label: label, Rules: rules, Operators: operators}).content().With(nil)
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +95,9 @@ func Parse(rec *record.Record) (*Roster, error) {
 	}
 	if rec.Name != record.RosterName || r.Size() < 4 || len(rec.Owner.Keys) != len(r.Operators) || rec.Owner.Threshold != r.Size().Quorum() {
 		return nil, fmt.Errorf("%w: needs 4 to %d operators, and a quorum of their offline keys as its owner", ErrBadRoster, MaxSeats)
+	}
+	if err := r.Rules.check(); err != nil {
+		return nil, err
 	}
 	for seat := range r.Operators {
 		o := &r.Operators[seat]
@@ -107,8 +117,17 @@ func (r *Roster) Replace(seat int, newcomer Operator) (record.Content, error) {
 	if seat < 0 || seat >= len(r.Operators) {
 		return record.Content{}, fmt.Errorf("%w: there is no seat %d", ErrBadRoster, seat)
 	}
-	next := Roster{Label: r.Label, Operators: slices.Clone(r.Operators)}
+	next := Roster{Label: r.Label, Rules: r.Rules, Operators: slices.Clone(r.Operators)}
 	next.Operators[seat] = newcomer
+	return r.followedBy(&next)
+}
+
+// Amend returns the content of the next roster, which has other rules, for the offline keys to sign.
+func (r *Roster) Amend(rules Rules) (record.Content, error) {
+	return r.followedBy(&Roster{Label: r.Label, Rules: rules, Operators: r.Operators})
+}
+
+func (r *Roster) followedBy(next *Roster) (record.Content, error) {
 	content := next.content()
 	content.Version, content.Prev = r.Version()+1, r.Record.Digest()
 	unsigned, err := content.With(nil)

@@ -70,15 +70,21 @@ func (t Tree) Path(index int) []record.Digest {
 
 // Check reports whether path leads from leaf, at index among count, to root.
 func Check(root, leaf record.Digest, index, count int, path []record.Digest) bool {
+	reached, ok := Climb(leaf, index, count, path)
+	return ok && reached == root
+}
+
+// Climb returns the root to which path leads from leaf, at index among count, if the path has the right length for that.
+func Climb(leaf record.Digest, index, count int, path []record.Digest) (root record.Digest, ok bool) {
 	if index < 0 || index >= count {
-		return false
+		return leaf, false
 	}
 	for ; count > 1; index, count = index/2, (count+1)/2 {
 		switch {
 		case index^1 >= count:
 			continue
 		case len(path) == 0:
-			return false
+			return leaf, false
 		case index%2 == 0:
 			leaf = Parent(&leaf, &path[0])
 		default:
@@ -86,5 +92,5 @@ func Check(root, leaf record.Digest, index, count int, path []record.Digest) boo
 		}
 		path = path[1:]
 	}
-	return len(path) == 0 && leaf == root
+	return leaf, len(path) == 0
 }

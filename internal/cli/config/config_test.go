@@ -25,11 +25,11 @@ func TestExampleShowsTheDefaults(t *testing.T) {
 
 func TestLimitsLeftOutKeepTheirDefaults(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "limits.toml")
-	if err := os.WriteFile(path, []byte("[limits]\nopen_slots = 7\ntrusted = ['10.0.0.0/8']"), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte("[limits]\nconnections = 7\ntrusted = ['10.0.0.0/8']"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	limits, err := ReadLimits(path)
-	if err != nil || limits.OpenSlots != 7 || len(limits.Trusted) != 1 || limits.Claims != admit.Default().Claims {
+	if err != nil || limits.Connections != 7 || len(limits.Trusted) != 1 || limits.Claims != admit.Default().Claims {
 		t.Errorf("%+v, %v", limits, err)
 	}
 }

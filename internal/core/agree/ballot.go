@@ -8,19 +8,29 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A Source is where verified entries came from: a whole batch, or one entry passed on with its path.
+// A Source is where verified entries came from: a batch's plain entries, one of its runs, or one entry passed on with its path.
 type Source struct {
 	header *cert.Header
 	batch  *cert.Batch
+	run    int
+	bundle *cert.Bundle // that of the run
 	single *cert.Signed
 }
 
-// FromBatch returns the source of all of b's entries.
+// FromBatch returns the source of b's plain entries. An entry's index is its place among those.
 func FromBatch(b *cert.Batch) *Source { return &Source{header: b.Header, batch: b} }
 
+// FromRun returns the source of the entries that one of b's runs selects. An entry's index is its place in the bundle.
+func FromRun(b *cert.Batch, run int, bundle *cert.Bundle) *Source {
+	return &Source{header: b.Header, batch: b, run: run, bundle: bundle}
+}
+
 func (s *Source) signed(index int) cert.Signed {
-	if s.single != nil {
+	switch {
+	case s.single != nil:
 		return *s.single
+	case s.bundle != nil:
+		return s.batch.Selected(s.run, s.bundle, index)
 	}
 	return s.batch.Signed(index)
 }
@@ -85,21 +95,29 @@ func (b *ballot) of(seat int) record.Digest {
 	return record.Digest{}
 }
 
-// leader returns the record that most of among have named, and how many did.
-func (b *ballot) leader(among roster.Set) (digest record.Digest, count int) {
+// naming returns the operators that named a digest.
+func (b *ballot) naming(digest record.Digest) roster.Set {
+	if t := b.find(digest); t != nil {
+		return t.seats
+	}
+	return 0
+}
+
+// most returns how many operators have named the record that most have.
+func (b *ballot) most() (count int) {
 	for i := range b.tallies {
-		if t := &b.tallies[i]; (t.seats&among).Len() > count && !t.digest.IsZero() {
-			digest, count = t.digest, (t.seats & among).Len()
+		if t := &b.tallies[i]; !t.digest.IsZero() {
+			count = max(count, t.seats.Len())
 		}
 	}
-	return digest, count
+	return count
 }
 
 func (b *ballot) signed(seat int) cert.Signed { return b.source[seat].signed(int(b.index[seat])) }
 
 // quorum returns the quorum among a tally's operators, or nil.
 func (b *ballot) quorum(size roster.Size, e *cert.Entry, t *tally) *quorum {
-	if t.seats.Len() < size.Quorum() || t.digest.IsZero() {
+	if t.digest.IsZero() {
 		return nil
 	}
 	var headers [roster.MaxSeats]*cert.Header
@@ -128,8 +146,18 @@ func (q *quorum) export() *cert.Quorum {
 	}
 	if q.portable == nil {
 		q.portable = &cert.Quorum{Entry: q.Entry, Members: make([]cert.Member, 0, q.seats.Len())}
+		var last *Source // most members have run on the same bundle, and so share the record's place in it
+		var place *cert.Place
 		for seat := range q.seats.Seats() {
-			q.portable.Members = append(q.portable.Members, q.source[seat].signed(int(q.index[seat])).Member)
+			from, index := q.source[seat], int(q.index[seat])
+			if from.bundle == nil {
+				q.portable.Members = append(q.portable.Members, from.signed(index).Member)
+				continue
+			}
+			if last == nil || last.bundle != from.bundle {
+				last, place = from, from.bundle.Place(index)
+			}
+			q.portable.Members = append(q.portable.Members, from.batch.RunMember(from.run, place))
 		}
 	}
 	return q.portable

@@ -8,7 +8,8 @@
 //   - is then locked on that record, and votes for another only if that one has a proof from a later round than the lock.
 //
 // Nine endorsements in one round are the certificate. Five of them are honest and locked, so no other record can have a
-// proof in any later round.
+// proof in any later round. This is the lock rule of Tendermint (Buchman, Kwon and Milosevic, 2018), whose words for vote,
+// endorsement and proof are prevote, precommit and polka.
 //
 // progress.go only chooses what to vote for and when to move on.
 package agree
@@ -25,14 +26,14 @@ import (
 
 // A Host is the operator that a Slot works for.
 type Host interface {
-	// Holds reports whether the operator has the validated body with this digest. If not, it sets about getting it.
-	Holds(record.Digest) bool
 	// Say makes the entry durable, with its body, and then sends it to all, the operator itself included.
 	Say(cert.Entry)
+	// Need sets about getting and validating the body with this digest. The zero digest stands for any second record.
+	Need(record.Digest)
+	// Show passes a proof or a credential on to some peers.
+	Show(to roster.Set, proof *cert.Quorum, credential *cert.Signed)
 	// Draft returns the operator's own suggestion for a slot that has no round 0, or zero until it has one.
 	Draft() record.Digest
-	// Blame notes that a round had to wait in vain for these operators.
-	Blame(roster.Set)
 }
 
 // roundsAhead bounds the future rounds that a peer can make a slot hold.
@@ -49,6 +50,7 @@ type round struct {
 	// What this operator has said. It counts its own entries only when they come back, durable.
 	voted, endorsed, proposed bool
 	entered, quorate          time.Duration // when it came to this round, and first had 9 of its votes; 0 for not yet
+	persuaded                 roster.Set    // those that have been shown why they should vote otherwise
 }
 
 // A Slot is one operator's part in deciding one version of one name.
@@ -68,16 +70,47 @@ type Slot struct {
 	// an operator locked by showing it a newer proof for a third record.
 	outdone []*quorum
 
-	lock    cert.Entry  // the latest endorsement; its digest is zero if there is none
-	grounds eligibility // what coordinators have shown of round 0
+	valid  []record.Digest  // the bodies that the operator holds and knows to be valid, in the order in which it learned that
+	inline [1]record.Digest // room for the usual case, in which there is one
+
+	lock       cert.Entry // the latest endorsement; its digest is zero if there is none
+	voted      cert.Entry // the latest vote
+	leaderless cert.Entry // the latest vote for a record before the coordinators' rounds
 }
 
 // Init readies a Slot. One that is coordinated has no contenders of its own, and starts with a coordinator's round.
 func (s *Slot) Init(id record.Slot, view *View, coordinated bool) {
 	s.ID, s.view = id, view
 	if coordinated {
-		s.current, s.grounds.any = FirstCoordinated, true
+		s.current = FirstCoordinated
 	}
+	s.valid = s.inline[:0]
+}
+
+// Begin starts this operator's part in a coordinated slot. In any other, its first valid record does.
+func (s *Slot) Begin() { s.active = true }
+
+// Hold notes that the operator has a body, and knows it to be valid.
+func (s *Slot) Hold(digest record.Digest) {
+	if !s.Holds(digest) {
+		s.valid = append(s.valid, digest)
+	}
+	s.active = s.active || s.current == 0
+}
+
+// Holds reports whether Hold has been told of a digest.
+func (s *Slot) Holds(digest record.Digest) bool { return slices.Contains(s.valid, digest) }
+
+// Valid returns the digests that Hold has been told of, in that order. They must not be modified.
+func (s *Slot) Valid() []record.Digest { return s.valid }
+
+// obtain reports whether the operator holds a body, and asks for it if not.
+func (s *Slot) obtain(h Host, digest record.Digest) bool {
+	if s.Holds(digest) {
+		return true
+	}
+	h.Need(digest)
+	return false
 }
 
 func (s *Slot) round(number uint32) *round {
@@ -108,52 +141,38 @@ func (r *round) ballot(kind cert.Kind) *ballot {
 	return r.proposals
 }
 
-// Hear counts a verified entry. It reports whether that is the first to name its digest in its round, and returns any
-// clash with what the same operator said before.
-func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (first bool, clash *cert.Evidence) {
+// Hear counts a verified entry. It returns evidence if the same operator has said otherwise, and is not yet convicted.
+func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (clash *cert.Evidence) {
 	seat := from.header.Seat
-	if e.Round > 0 {
+	if e.Round > 0 && e.Kind != cert.Proposal {
 		s.reached[seat] = max(s.reached[seat], e.Round)
 	}
 	if e.Round > s.current+roundsAhead {
-		return false, nil
+		s.round(1) // so that the slot is no longer Quiet
+		return nil
 	}
 	b := s.round(e.Round).ballot(e.Kind)
 	if b.heard.Has(seat) {
-		// A later incarnation, or the seat's next holder, speaks for itself.
-		if old := b.source[seat].header; old.Roster >= from.header.Roster && old.Incarnation() >= from.header.Incarnation() {
-			if b.of(seat) != e.Digest {
-				clash = &cert.Evidence{A: b.signed(seat), B: from.signed(index), Entries: true}
+		old, header := b.source[seat].header, from.header
+		// An entry under a later roster or incarnation takes the place of the one before, with which it could make no quorum.
+		if old.Roster >= header.Roster && old.Incarnation() >= header.Incarnation() {
+			if old.Incarnation() == header.Incarnation() && !b.naming(e.Digest).Has(seat) && !s.view.Convicted.Has(seat) {
+				return &cert.Evidence{A: b.signed(seat), B: from.signed(index), Entries: true}
 			}
-			return false, clash
+			return nil
 		}
 	}
 	t := b.add(e.Digest, from, index)
-	if s.improves(e) {
+	if t.seats.Len() >= s.view.Size.Quorum() && s.improves(e) {
 		if q := b.quorum(s.view.Size, e, t); q != nil {
 			s.adopt(q)
 		}
 	}
-	return t.seats.Len() == 1, nil
-}
-
-// Warm reads what hearing an entry of round 0 will touch, to bring it into the processor's cache.
-func (s *Slot) Warm(kind cert.Kind, seat int) int {
-	b := s.zero.ballot(min(kind, cert.Endorsement))
-	if b.source[seat] == nil && s.certificate == nil {
-		return int(b.heard) + int(b.index[seat])
-	}
-	return 0
-}
-
-// Unmoved reports that Step has nothing to do about an entry just heard. That is so for most entries of most slots.
-func (s *Slot) Unmoved(e *cert.Entry) bool {
-	return s.active && s.later == nil && s.certificate == nil && e.Round == 0 &&
-		(e.Kind == cert.Endorsement || s.zero.votes.heard.Len() < s.view.Size.Quorum())
+	return nil
 }
 
 // HearSigned is Hear for an entry that came alone.
-func (s *Slot) HearSigned(e *cert.Signed) (first bool, clash *cert.Evidence) {
+func (s *Slot) HearSigned(e *cert.Signed) (clash *cert.Evidence) {
 	return s.Hear(&e.Entry, &Source{header: e.Header, single: e}, 0)
 }
 
@@ -204,12 +223,23 @@ func (s *Slot) Restore(e *cert.Entry) {
 	s.note(e)
 }
 
+// note records what this operator says. A batch does not keep the order of its entries, so a replay may bring an earlier
+// round's after a later one's.
 func (s *Slot) note(e *cert.Entry) {
 	switch r := s.round(e.Round); e.Kind {
 	case cert.Vote:
 		r.voted = true
+		if e.Round >= s.voted.Round {
+			s.voted = *e
+		}
+		if e.Round < FirstCoordinated && e.Round >= s.leaderless.Round && !e.Digest.IsZero() {
+			s.leaderless = *e
+		}
 	case cert.Endorsement:
-		r.endorsed, s.lock = true, *e
+		r.endorsed = true
+		if e.Round >= s.lock.Round {
+			s.lock = *e
+		}
 	case cert.Proposal:
 		r.proposed = true
 	}
@@ -232,16 +262,46 @@ func (s *Slot) mayVote(digest record.Digest) bool {
 
 // vote casts the current round's vote, if the rules allow it.
 func (s *Slot) vote(h Host, digest record.Digest) {
-	if !s.round(s.current).voted && s.mayVote(digest) && (digest.IsZero() || h.Holds(digest)) {
+	if !s.round(s.current).voted && s.mayVote(digest) && (digest.IsZero() || s.obtain(h, digest)) {
 		s.say(h, cert.Vote, digest)
 	}
 }
 
 // endorse endorses the current round's proof, if there is one.
 func (s *Slot) endorse(h Host) {
-	if s.proof != nil && s.proof.Round == s.current && !s.round(s.current).endorsed && h.Holds(s.proof.Digest) {
+	if s.proof != nil && s.proof.Round == s.current && !s.round(s.current).endorsed && s.obtain(h, s.proof.Digest) {
 		s.say(h, cert.Endorsement, s.proof.Digest)
 	}
+}
+
+// finish says what is left to say in a slot that was decided in round 0. Liars can complete a certificate for this operator
+// alone, and the other honest ones then need its vote and its endorsement. The certificate shows that there was a proof.
+func (s *Slot) finish(h Host) {
+	winner := s.certificate.Digest
+	if !s.obtain(h, winner) || s.current > 0 || s.certificate.Round > 0 {
+		return
+	}
+	s.vote(h, winner)
+	if !s.zero.endorsed {
+		s.say(h, cert.Endorsement, winner)
+	}
+}
+
+// Said returns the vote and the endorsement that this operator has made in its current round, as far as it has.
+func (s *Slot) Said() (entries []cert.Entry) {
+	r := s.round(s.current)
+	if r.voted {
+		entries = append(entries, s.voted)
+	}
+	if r.endorsed {
+		entries = append(entries, s.lock)
+	}
+	return entries
+}
+
+// Standing returns the record that this operator last stood for by a vote, or zero.
+func (s *Slot) Standing() record.Digest {
+	return cmp.Or(s.voted.Digest, s.lock.Digest, s.leaderless.Digest)
 }
 
 // Decided returns the entry that the certificate is for, or nil.
@@ -258,11 +318,11 @@ func (s *Slot) Certificate() *cert.Quorum { return s.certificate.export() }
 // Proof returns the newest proof, or nil.
 func (s *Slot) Proof() *cert.Quorum { return s.proof.export() }
 
+// ProofOf returns a record's newest proof, or nil.
+func (s *Slot) ProofOf(digest record.Digest) *cert.Quorum { return s.proofOf(digest).export() }
+
 // Lock returns this operator's latest endorsement. Its digest is zero if there is none.
 func (s *Slot) Lock() cert.Entry { return s.lock }
-
-// LockIssued reports whether that endorsement has come back durable.
-func (s *Slot) LockIssued() bool { return s.round(s.lock.Round).endorsements.heard.Has(s.view.Self) }
 
 // Active reports whether this operator has begun to take part.
 func (s *Slot) Active() bool { return s.active }
@@ -270,20 +330,12 @@ func (s *Slot) Active() bool { return s.active }
 // Round returns the round that this operator is in.
 func (s *Slot) Round() uint32 { return s.current }
 
-// Own returns an entry of this operator's, if it has come back durable.
-func (s *Slot) Own(kind cert.Kind, round uint32) (cert.Signed, bool) {
-	if b := s.round(round).ballot(kind); b.heard.Has(s.view.Self) {
-		return b.signed(s.view.Self), true
-	}
-	return cert.Signed{}, false
-}
-
 // Backers returns the operators that have named digest, and so should hold its body.
 func (s *Slot) Backers(digest record.Digest) (seats roster.Set) {
 	named := func(r *round) {
 		for _, b := range []*ballot{&r.votes, &r.endorsements, r.proposals} {
-			if b != nil && b.find(digest) != nil {
-				seats |= b.find(digest).seats
+			if b != nil {
+				seats |= b.naming(digest)
 			}
 		}
 	}
@@ -299,5 +351,16 @@ func (s *Slot) Backers(digest record.Digest) (seats roster.Set) {
 	return seats
 }
 
-// Voters returns the operators heard in round 0, and when they first made a quorum (0 for not yet).
-func (s *Slot) Voters() (roster.Set, time.Duration) { return s.zero.votes.heard, s.zero.quorate }
+// Voters returns the operators that have been heard to vote in round 0.
+func (s *Slot) Voters() roster.Set { return s.zero.votes.heard }
+
+// Endorsers returns the operators that have been heard to endorse in the round that has the most of them.
+func (s *Slot) Endorsers() roster.Set {
+	most := s.zero.endorsements.heard
+	for _, r := range s.later {
+		if heard := r.endorsements.heard; cmp.Or(heard.Len()-most.Len(), int(heard)-int(most)) > 0 { // the map has no order
+			most = heard
+		}
+	}
+	return most
+}

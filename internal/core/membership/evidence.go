@@ -24,7 +24,6 @@ func (m *Membership) Convict(e *cert.Evidence) {
 	m.cfg.Log.Warn("evidence of lying", "evidence", e.String())
 	m.evidence = append(slices.Clip(m.evidence), e)
 	m.signer.Save()
-	m.host.Changed(nil, nil)
 	m.broadcast(&wire.Evidence{Cases: []*cert.Evidence{e}})
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/roster"
 )
 
 // recentHeaders is how many of a peer's headers are kept, to compare with those that others were shown.
@@ -114,7 +113,7 @@ func (m *Membership) advance(p *peer, h *cert.Header) {
 	if h.Incarnation() > p.incarnation() {
 		m.signer.Speak()
 	}
-	if p.newest != nil && len(m.overtaken) < wire.MaxGossip-roster.MaxSeats && !m.Convicted().Has(h.Seat) {
+	if p.newest != nil && len(m.overtaken) < recentHeaders && !m.Convicted().Has(h.Seat) {
 		m.overtaken = append(m.overtaken, p.newest)
 	}
 	m.Adopt(h)
@@ -122,8 +121,4 @@ func (m *Membership) advance(p *peer, h *cert.Header) {
 }
 
 // Adopt makes a header its signer's newest. From outside, it is for the operator's own, once that is durable.
-func (m *Membership) Adopt(h *cert.Header) {
-	p := &m.peers[h.Seat]
-	m.host.Changed(p.newest, h)
-	p.newest = h
-}
+func (m *Membership) Adopt(h *cert.Header) { m.peers[h.Seat].newest = h }

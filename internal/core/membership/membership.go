@@ -40,8 +40,8 @@ type Host interface {
 	ForgetSlots()
 	// Vacate forgets a seat's last holder.
 	Vacate(seat int)
-	// Changed is told of a new roster or conviction, with nil headers, and of each header that becomes its signer's newest.
-	Changed(old, newest *cert.Header)
+	// Restate says again what the operator has said in the slots that are open, since a quorum is all of one roster.
+	Restate()
 }
 
 // Config says whose Membership it is.

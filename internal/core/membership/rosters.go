@@ -41,7 +41,7 @@ func (m *Membership) FollowRoster() {
 	m.cfg.Log.Info("following a new roster", "version", m.roster)
 	m.signer.Speak()
 	m.signer.Save()
-	m.host.Changed(nil, nil)
+	m.host.Restate()
 	if lost {
 		m.loseMemory()
 	}

@@ -9,45 +9,38 @@ import (
 // host is the Node as package membership sees it.
 type host struct{ *Node }
 
-func (h host) Send(seat int, m wire.Message)          { h.send(seat, m) }
-func (h host) Checkpoint() *cert.CertifiedCheckpoint  { return h.cfg.Ledger.Checkpoint() }
-func (h host) LedgerReady(number uint64) bool         { return h.ledgerReady(number) }
-func (h host) Reach(target *cert.CertifiedCheckpoint) { h.hearCheckpoint(target) }
-func (h host) Reached() uint64                        { return h.checkpoints.reached }
+func (h host) Send(seat int, m wire.Message)          { h.world.Send(seat, m) }
+func (h host) Checkpoint() *cert.CertifiedCheckpoint  { return h.world.Ledger.Checkpoint() }
+func (h host) LedgerReady(number uint64) bool         { return h.checkpoints.Ready(number) }
+func (h host) Reach(target *cert.CertifiedCheckpoint) { h.checkpoints.HearCheckpoint(target) }
+func (h host) Reached() uint64                        { return h.checkpoints.Reached() }
 func (h host) Floor() uint64                          { return h.floor() }
 
-func (h host) Resume(frames []signer.Frame) {
-	h.checkpoints.reached = h.checkpointNumber()
-	h.replay(frames)
-	h.cfg.Log.Info("live", "checkpoint", h.checkpoints.reached, "open_slots", len(h.slots))
+func (h host) Resume(all []signer.Frame) {
+	var frames []*signer.Frame
+	for i := range all {
+		if f := &all[i]; f.Incarnation == h.signer.Incarnation() {
+			frames = append(frames, f)
+			h.signer.Replay(f)
+		}
+	}
+	h.checkpoints.Replay(frames)
+	h.slots.Replay(frames)
+	h.Restate() // the frames may be of an older roster, or of the key that this seat had before
+	h.world.Log.Info("live", "checkpoint", h.checkpoints.Reached(), "open_slots", h.slots.Len())
 }
 
 func (h host) ForgetSlots() {
-	for _, s := range h.all {
-		if !s.gone {
-			h.forget(s)
-		}
-	}
-	h.all, h.open, h.checkpoints.unlisted = nil, nil, 0
+	h.slots.Forget()
+	h.checkpoints.Forget()
 }
 
 func (h host) Vacate(seat int) {
 	h.peers[seat] = peer{}
-	for _, s := range h.open {
-		if s.winner == nil && !s.isCheckpoint() {
-			s.Retire(seat)
-		}
-	}
+	h.lanes[seat].Vacate()
 }
 
-func (h host) Changed(old, newest *cert.Header) {
-	if old != nil && old.Suspects == newest.Suspects {
-		return
-	}
-	h.panelStale = true
-	if old != nil {
-		for seat := range old.Suspects.Seats() {
-			h.peers[old.Seat].complaints[seat] = h.now + complaintLingers
-		}
-	}
+func (h host) Restate() {
+	h.slots.Restate()
+	h.checkpoints.Restate()
 }

@@ -1,15 +1,12 @@
 // Package node is one operator of one shard, without sockets, clocks or goroutines. It takes messages and the time, and
-// acts through an Env, so the simulator runs exactly the code that production does.
+// acts through a world.Env, so the simulator runs exactly the code that production does.
 //
-// Package agree decides each slot. A Node does all around that. It
+// A Node only wires its parts together, and hands each message to the one that it concerns:
 //
-//   - answers owners and readers: clients.go, admission.go, witness.go;
-//   - hears its peers, and moves slots on: receive.go, hear.go, slots.go, step.go;
-//   - validates bodies, and fetches what it lacks: offers.go, checks.go, repair.go;
-//   - makes what it says durable before anyone hears it: speak.go, over package signer;
-//   - folds decisions into checkpoints: checkpoint.go, draft.go, lag.go;
-//   - keeps track of its peers: peers.go, panel.go;
-//   - starts again, with its memory or without: restart.go, and host.go for package membership.
+//   - signer holds the key and the log, and membership the rosters, incarnations and evidence;
+//   - slots holds the names' open slots, each of which package agree decides;
+//   - checkpoint folds decided slots into the ledger;
+//   - desk serves clients, and lanes bounds what each peer can take.
 package node
 
 import (
@@ -17,43 +14,22 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/core/checkpoint"
+	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/membership"
 	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/slots"
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
-
-// An Env is a Node's world. A Node's methods, and the functions that it hands over as "then", run one at a time, and
-// each run of them is followed by Tick.
-type Env interface {
-	// Now is the time since some moment before the Node was opened. It serves progress only.
-	Now() time.Duration
-	// Send passes m to a peer, in order, unless the link is down.
-	Send(seat int, m wire.Message)
-	// Go runs slow work beside the Node, and then, in the Node's turn, the function that the work returned.
-	Go(work func() (then func()))
-	// CatchUp brings the ledger to target, or beyond, from the peers. It gives up, with no error, after CatchUpPatience
-	// without a page.
-	CatchUp(target *cert.CertifiedCheckpoint, then func(error))
-}
-
-// Timers, for progress only. The grace is agree.View's.
-const (
-	grace           = 200 * time.Millisecond
-	checkpointGrace = 600 * time.Millisecond // drafts are large, and take time to check
-	pulseEvery      = 100 * time.Millisecond
-)
-
-// CatchUpPatience is how long Env.CatchUp waits for a page.
-const CatchUpPatience = 10 * time.Second
 
 // Config says which operator a Node is.
 type Config struct {
@@ -62,191 +38,147 @@ type Config struct {
 	Shard    int
 	FS       disk.FS
 	Ledger   *ledger.Ledger
-	// OpenSlots bounds the undecided slots that clients, or any one peer, can open.
-	OpenSlots int
 	// Epoch should grow from one start to the next, as the time in seconds does. It helps to pick an unused incarnation.
 	Epoch uint64
-	// Wall is the time of day at which Env.Now was 0. Operators that roughly agree on it shed the same writes.
-	Wall time.Duration
-	Log  *slog.Logger
-}
-
-// Counters only grow.
-type Counters struct {
-	Decided                      [3]uint64 // in round 0, in round 1, and later
-	Batches, Refused, Recoveries uint64
+	Log   *slog.Logger
 }
 
 // A Node is one operator of one shard.
 type Node struct {
-	cfg  Config
-	env  Env
-	self int
-	size roster.Size
-	now  time.Duration
-	err  error // once set, the Node says nothing more
+	world       *world.World
+	signer      *signer.Signer
+	members     *membership.Membership
+	slots       *slots.Table
+	checkpoints *checkpoint.Keeper
+	desk        *desk.Desk
+	lanes       [roster.MaxSeats]lanes.Lane
+	notices     lanes.Notices
 
-	signer   *signer.Signer
-	members  *membership.Membership
-	counters Counters
-
-	slots     map[record.Slot]*slot
-	all       []*slot // the same, oldest first: maps have no order that a simulation could replay
-	open      []*slot // those of them that may be undecided
-	resolved  []*slot // scratch
-	warmth    int     // never read: it keeps the compiler from dropping the reads in resolve
-	stalled   bool    // in a slot that it takes part in
-	timers    timers
-	load      load
-	checks    checks
-	admission admission
-
-	view, checkpointView agree.View
-	peers                [roster.MaxSeats]peer
-	disputes             disputes
-	panelStale           bool
-	lots                 *rand.Rand
-
-	nextPulse, nextProbe time.Duration
-
-	checkpoints checkpoints
+	peers     [roster.MaxSeats]peer
+	nextPulse time.Duration
+	batches   uint64
 }
 
 // Open reads the operator's memory from cfg.FS. Call members.LoadRosters first.
-func Open(cfg Config, env Env) (*Node, error) {
+func Open(cfg Config, env world.Env) (*Node, error) {
 	self, err := membership.Seat(cfg.Verifier, cfg.Key.Public())
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, env: env, self: self, size: cfg.Verifier.Size(), now: env.Now(), slots: map[record.Slot]*slot{}}
-	seed := sha256.Sum256(fmt.Append(nil, "ark/lots", cfg.Key.Seed(), cfg.Epoch)) // secret, yet replayable
-	n.lots = rand.New(rand.NewChaCha8(seed))
-	n.view = agree.View{Size: n.size, Self: n.self, Grace: grace}
+	w := &world.World{Self: self, Shard: cfg.Shard, Size: cfg.Verifier.Size(), Verifier: cfg.Verifier, Ledger: cfg.Ledger, Log: cfg.Log}
+	n := &Node{world: w}
 	var memory signer.Memory
 	n.signer, memory, err = signer.Open(signer.Config{Registry: cfg.Verifier.ID(), Key: cfg.Key, Shard: cfg.Shard, Seat: self, FS: cfg.FS, Log: cfg.Log})
 	if err != nil {
 		return nil, err
 	}
-	n.checkpoints.reached = memory.Checkpoint
+	w.Attach(env, sha256.Sum256(fmt.Append(nil, "ark/dice", cfg.Key.Seed(), cfg.Epoch)), n.signer.Hush) // secret, yet replayable
 	seat := membership.Config{Verifier: cfg.Verifier, Key: cfg.Key.Public(), Seat: self, Epoch: cfg.Epoch, Log: cfg.Log}
 	n.members, err = membership.Open(seat, host{n}, n.signer, memory, cfg.FS)
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.desk = desk.New(desk.Parts{World: w, Lane: &n.lanes[self], Notices: &n.notices, Live: n.live})
+	n.slots = slots.New(slots.Parts{World: w, Signer: n.signer, Members: n.members, Lanes: &n.lanes, Notices: &n.notices, Desk: n.desk})
+	n.desk.Slots = n.slots
+	parts := checkpoint.Parts{World: w, Signer: n.signer, Members: n.members, Lanes: &n.lanes, Slots: n.slots, Leapt: n.desk.Leapt}
+	n.checkpoints = checkpoint.New(parts, memory.Checkpoint)
 	n.members.Start()
-	n.choosePanel()
 	return n, nil
 }
-
-// Statement signs the operator's word on a question, or returns nil if it may not. It is safe for concurrent use.
-func (n *Node) Statement(q *cert.Question) *cert.Statement { return n.signer.Statement(q) }
 
 // Close releases the files. No work that was handed to Env.Go may be running.
 func (n *Node) Close() error { return n.signer.Close() }
 
 // Seat returns the operator's seat.
-func (n *Node) Seat() int { return n.self }
+func (n *Node) Seat() int { return n.world.Self }
 
 // Err returns the failure of storage that stopped the Node, if any.
-func (n *Node) Err() error { return n.err }
+func (n *Node) Err() error { return n.world.Err() }
 
-func (n *Node) fail(err error) {
-	if n.err == nil {
-		n.err = fmt.Errorf("storage failed, so this operator signs nothing more: %w", err)
-		n.signer.Hush()
-	}
+// live reports whether the operator takes part.
+func (n *Node) live() bool { return n.members.State() == wire.Live && n.Err() == nil }
+
+// Statement signs the operator's word on a question, or returns nil if it may not. It is safe for concurrent use.
+func (n *Node) Statement(q *cert.Question) *cert.Statement { return n.signer.Statement(q) }
+
+// Desk begins a turn in which clients are served.
+func (n *Node) Desk() *desk.Desk {
+	n.world.Begin()
+	return n.desk
 }
-
-// live reads the time, and reports whether the operator takes part.
-func (n *Node) live() bool {
-	n.now = n.env.Now()
-	return n.members.State() == wire.Live && n.err == nil
-}
-
-// Status returns the operator's account of itself.
-func (n *Node) Status() wire.Status {
-	return wire.Status{
-		State: n.members.State(), Roster: n.members.Roster(), Checkpoint: n.cfg.Ledger.Checkpoint(), Incarnation: n.signer.Incarnation(),
-		OpenSlots: n.load.undecided, Panel: n.view.Panel, Convicted: n.members.Convicted(),
-	}
-}
-
-// Dispensable returns the peers whose batches are not worth reading just now: proven liars, while the operator is busy and
-// has a quorum without them.
-func (n *Node) Dispensable() roster.Set {
-	liars := n.members.Convicted()
-	if n.load.undecided < n.cfg.OpenSlots/8 || (n.active()&n.view.Awaited&^liars).Len() < n.size.Quorum() {
-		return 0
-	}
-	return liars
-}
-
-// Counters returns what the operator has done since it started.
-func (n *Node) Counters() Counters {
-	c := n.counters
-	c.Recoveries = n.members.Recoveries()
-	return c
-}
-
-// Evidence returns the evidence held, one case for each key. It must not be modified.
-func (n *Node) Evidence() []*cert.Evidence { return n.members.Evidence() }
-
-// OldestOpenRoster returns the oldest roster whose retired keys may still count here. Soon after a change it is the newest.
-func (n *Node) OldestOpenRoster() uint64 { return n.members.OldestOpen() }
-
-// Slots returns how many slots are in memory.
-func (n *Node) Slots() int { return len(n.slots) }
 
 // Tick does what is due, and returns when it must be called again if nothing else happens.
 func (n *Node) Tick() (wake time.Duration) {
-	if n.now = n.env.Now(); n.err != nil {
-		return agree.Never
+	if !n.world.Begin() {
+		return world.Never
 	}
 	n.members.FollowRoster()
-	n.runTimers()
-	if n.now >= n.nextPulse {
-		n.nextPulse = n.now + pulseEvery
-		n.panelStale = true
-		n.members.Review(n.now)
-		n.reviewCheckpoint()
-		n.reviewSlots()
-		n.reviewLoad()
-		n.sendPulses()
+	if n.world.Now >= n.nextPulse {
+		n.nextPulse = n.world.Now + pulseEvery
+		n.review()
 	}
-	if n.panelStale {
-		n.choosePanel()
+	// The desk goes first, since a bundle gives the slots work, and the log last, since both give it something to store.
+	wake = min(n.nextPulse, n.desk.Tick())
+	if n.live() {
+		wake = min(wake, n.slots.Tick(), n.checkpoints.Tick())
 	}
-	wake = min(n.nextPulse, n.dispatchChecks(), n.flush())
-	if len(n.timers) > 0 {
-		wake = min(wake, n.timers[0].at)
-	}
-	return wake
+	return min(wake, n.flush())
 }
 
-func (n *Node) send(seat int, m wire.Message) {
-	if seat != n.self && n.err == nil {
-		n.env.Send(seat, m)
+func (n *Node) review() {
+	n.reviewPeers()
+	n.members.Review(n.world.Now)
+	n.checkpoints.Review()
+	n.notices.Age(n.world.Now)
+	n.desk.Review()
+	if n.live() {
+		n.slots.Review()
+	}
+	n.sendPulses()
+}
+
+// flush writes the next frame of the log, if one is due.
+func (n *Node) flush() (wake time.Duration) {
+	at, due := n.signer.Due(n.members.State())
+	if !due {
+		return world.Never
+	}
+	if n.world.Now < at {
+		return at
+	}
+	standing := n.members.Standing(n.checkpoints.Reached())
+	w := n.signer.Seal(n.world.Now, n.members.State(), standing, n.members.Incarnations(), n.members.Unsaved())
+	n.world.Background(w.Store, func() { n.flushed(n.signer.Stored(w)) })
+	return world.Never
+}
+
+// flushed lets out what a frame has made durable.
+func (n *Node) flushed(f *signer.Frame) {
+	if b := f.Batch; b != nil {
+		n.batches++
+		n.members.Adopt(b.Header)
+		for seat := range n.world.Peers().Seats() {
+			n.sendBatch(seat, b)
+		}
+		if n.live() && f.Incarnation == n.signer.Incarnation() {
+			n.signer.Issue(f)
+			n.hearBatch(b) // an operator counts its own entries only now
+		}
+	}
+	// The frames of retired slots may go once a frame has recorded the checkpoint that retired them.
+	if n.signer.TrimDue() && f.Checkpoint == n.checkpoints.Reached() && f.Lost == n.members.Lost() {
+		n.world.Background(n.signer.Trim(n.floor()), nil)
 	}
 }
 
-func (n *Node) broadcast(m wire.Message) {
-	for seat := range int(n.size) {
-		n.send(seat, m)
+// floor returns the first frame that holds something of a slot that is not yet in the ledger.
+func (n *Node) floor() uint64 {
+	if !n.members.Replayed() {
+		return 0
 	}
+	return min(n.slots.Floor(), n.checkpoints.Floor())
 }
 
-// background runs work beside the Node. An error from it is a failure of storage.
-func (n *Node) background(work func() error, then func()) {
-	n.env.Go(func() func() {
-		err := work()
-		return func() { n.resume(err, then) }
-	})
-}
-
-func (n *Node) resume(err error, then func()) {
-	if n.now = n.env.Now(); err != nil {
-		n.fail(err)
-	} else if n.err == nil && then != nil {
-		then()
-	}
-}
+// Check tests the invariants of the Node's parts. The simulator calls it after every turn.
+func (n *Node) Check() error { return errors.Join(n.slots.Check(), n.desk.Check()) }

@@ -17,7 +17,7 @@ func (n *Node) Verify(seat int, m wire.Message) (wire.Message, error) {
 	var err error
 	switch m := m.(type) {
 	case *wire.Batch:
-		err = errors.Join(n.cfg.Verifier.Batch(m.Batch), expect(m.Header.Seat == seat && m.Header.Shard == n.cfg.Shard))
+		err = errors.Join(n.world.Verifier.Batch(m.Batch), expect(m.Header.Seat == seat && m.Header.Shard == n.world.Shard))
 	case *wire.Pulse:
 		usable := *m
 		usable.Headers, err = n.usableHeaders(m.Headers)
@@ -27,19 +27,21 @@ func (n *Node) Verify(seat int, m wire.Message) (wire.Message, error) {
 	case *wire.Rejoin:
 		err = errors.Join(n.verifyHeader(m.Header), expect(m.Header.Seat == seat))
 	case *wire.Cleared:
-		err = n.cfg.Verifier.Checkpoint(m.Checkpoint, n.cfg.Shard)
+		err = n.world.Verifier.Checkpoint(m.Checkpoint, n.world.Shard)
 		for _, h := range m.Headers {
 			err = errors.Join(err, n.verifyHeader(h))
 		}
 	case *wire.Checkpoint:
-		err = unlessRetired(n.cfg.Verifier.Checkpoint(m.Certified, n.cfg.Shard))
+		err = unlessRetired(n.world.Verifier.Checkpoint(m.Certified, n.world.Shard))
 	case *wire.Evidence:
 		for _, e := range m.Cases {
-			err = errors.Join(err, n.cfg.Verifier.Evidence(e))
+			err = errors.Join(err, n.world.Verifier.Evidence(e))
 		}
 	case *wire.Rosters:
-		err = n.cfg.Verifier.Follow(m.Changes...)
-	case *wire.Want:
+		err = n.world.Verifier.Follow(m.Changes...)
+	case *wire.Bundle:
+		err = n.verifyBundle(m.Bundle)
+	case *wire.Want, *wire.WantBundle, *wire.Notices:
 	default:
 		return nil, nil
 	}
@@ -72,10 +74,10 @@ func expect(ok bool) error {
 }
 
 func (n *Node) verifyHeader(h *cert.Header) error {
-	if err := expect(h.Shard == n.cfg.Shard); err != nil {
+	if err := expect(h.Shard == n.world.Shard); err != nil {
 		return err
 	}
-	return n.cfg.Verifier.Header(h)
+	return n.world.Verifier.Header(h)
 }
 
 func (n *Node) usableHeaders(headers []*cert.Header) (usable []*cert.Header, _ error) {
@@ -89,19 +91,32 @@ func (n *Node) usableHeaders(headers []*cert.Header) (usable []*cert.Header, _ e
 	return usable, nil
 }
 
+// verifyBundle leaves a bundle with a retired key for the slots to judge: runs on it may still have to be read.
+func (n *Node) verifyBundle(b *cert.Bundle) error {
+	bytes := 0
+	for _, r := range b.Records {
+		bytes += len(r.Bytes())
+	}
+	if err := expect(b.Shard == n.world.Shard && bytes <= wire.MaxBundleBytes); err != nil {
+		return err
+	}
+	return unlessRetired(n.world.Verifier.Bundle(b))
+}
+
 func (n *Node) verifyDossier(d *wire.Dossier) error {
+	v := n.world.Verifier
 	ok := !slices.ContainsFunc(d.Records, func(r *record.Record) bool { return r.Slot() != d.Slot })
 	if d.Draft != nil {
 		ok = ok && d.Draft.Checkpoint.Slot() == d.Slot && d.Draft.Checkpoint.Listed == cert.ListDigest(d.Draft.Slots)
 	}
-	for _, e := range slices.Concat(d.Entries, d.Grounds) {
-		if err := unlessRetired(n.verifyHeader(e.Header)); err != nil {
+	if c := d.Credential; c != nil {
+		if err := unlessRetired(n.verifyHeader(c.Header)); err != nil {
 			return err
 		}
-		ok = ok && e.Slot == d.Slot && e.InBatch()
+		ok = ok && c.Slot == d.Slot && c.Kind == cert.Vote && c.Round == 0 && c.InBatch()
 	}
-	for _, q := range d.Quorums {
-		if err := unlessRetired(n.cfg.Verifier.Quorum(q, n.cfg.Shard)); err != nil {
+	if q := d.Quorum; q != nil {
+		if err := unlessRetired(v.Quorum(q, n.world.Shard)); err != nil {
 			return err
 		}
 		ok = ok && q.Slot == d.Slot
@@ -111,26 +126,37 @@ func (n *Node) verifyDossier(d *wire.Dossier) error {
 
 // Receive takes a message that Verify has returned.
 func (n *Node) Receive(seat int, m wire.Message) {
-	if n.now = n.env.Now(); n.err != nil || seat == n.self {
+	if !n.world.Begin() || seat == n.world.Self {
 		return
 	}
 	n.members.FollowRoster()
-	n.peers[seat].heardAt = n.now
 	switch m := m.(type) {
 	case *wire.Batch:
-		n.hearBatch(m.Batch)
+		n.members.HearHeader(m.Header)
+		n.desk.Answered(seat, m.Answered)
+		if n.live() && !n.world.Verifier.Retired(m.Header) {
+			n.hearBatch(m.Batch)
+		}
+	case *wire.Bundle:
+		if n.live() {
+			n.slots.HearBundle(seat, m)
+		}
+	case *wire.Notices:
+		n.hearNotices(seat, m)
 	case *wire.Pulse:
 		n.hearPulse(seat, m)
 	case *wire.Dossier:
 		n.hearDossier(seat, m)
 	case *wire.Want:
 		n.hearWant(seat, m)
+	case *wire.WantBundle:
+		n.slots.HearWantBundle(seat, m.Root)
 	case *wire.Rejoin:
 		n.members.HearRejoin(m.Header)
 	case *wire.Cleared:
 		n.members.HearCleared(seat, m)
 	case *wire.Checkpoint:
-		n.hearCheckpoint(m.Certified)
+		n.checkpoints.HearCheckpoint(m.Certified)
 	case *wire.Evidence:
 		for _, e := range m.Cases {
 			n.members.Convict(e)
@@ -138,13 +164,33 @@ func (n *Node) Receive(seat int, m wire.Message) {
 	}
 }
 
-// Connected tells the Node that its link to a peer has come up, so that what it sent before may have been lost.
-func (n *Node) Connected(seat int) {
-	n.now = n.env.Now()
-	n.members.SendRosters(seat, 1)
-	n.send(seat, n.pulse())
-	if cases := n.Evidence(); len(cases) > 0 {
-		n.send(seat, &wire.Evidence{Cases: cases})
+func (n *Node) hearBatch(b *cert.Batch) {
+	n.slots.HearBatch(b)
+	n.checkpoints.HearBatch(b)
+}
+
+func (n *Node) hearNotices(seat int, m *wire.Notices) {
+	if n.lanes[seat].TakeNotices(n.world.Now, n.world.Rules(), len(m.Notices)) {
+		for _, notice := range m.Notices {
+			n.notices.Note(n.world.Now, notice)
+		}
 	}
-	n.peers[seat].current = false
+}
+
+func (n *Node) hearDossier(seat int, d *wire.Dossier) {
+	switch {
+	case !n.live():
+	case d.Slot.Name == cert.CheckpointName:
+		n.checkpoints.HearDossier(seat, d)
+	default:
+		n.slots.HearDossier(seat, d)
+	}
+}
+
+func (n *Node) hearWant(seat int, w *wire.Want) {
+	if w.Slot.Name == cert.CheckpointName {
+		n.checkpoints.HearWant(seat, w)
+	} else {
+		n.slots.HearWant(seat, w)
+	}
 }

@@ -30,7 +30,8 @@ type Frame struct {
 	Standing
 
 	Batch   *cert.Batch
-	Records []*record.Record
+	Bundles []*cert.Bundle   // on which this batch or a later one has runs
+	Records []*record.Record // that came in no such bundle
 	Drafts  []*wire.Draft
 	Proofs  []*cert.Quorum
 }
@@ -46,6 +47,7 @@ func (f *Frame) Code(c *codec.Codec) {
 	c.Uint64(&f.Checkpoint)
 	codec.Pointers(c, &f.Headers, roster.MaxSeats)
 	codec.Optional(&f.Batch, c)
+	codec.Pointers(c, &f.Bundles, many)
 	codec.Pointers(c, &f.Records, many)
 	codec.Pointers(c, &f.Drafts, many)
 	codec.Pointers(c, &f.Proofs, many)
@@ -121,8 +123,12 @@ func readLog(fs disk.FS) (*wal.Log, []Frame, error) {
 // Close releases the log. No Write may be under way.
 func (s *Signer) Close() error { return s.log.Close() }
 
-// Replay notes that the operator stands by the batch of a frame from before it restarted.
-func (s *Signer) Replay(f *Frame) { s.issued = append(s.issued, issued{f.Number, f.Batch}) }
+// Replay notes that the operator stands by the batch, if there is one, of a frame from before it restarted.
+func (s *Signer) Replay(f *Frame) {
+	if f.Batch != nil {
+		s.issued = append(s.issued, issued{f.Number, f.Batch})
+	}
+}
 
 // Batches returns the batches that a stopped operator's log holds, oldest first.
 func Batches(fs disk.FS) (batches []*cert.Batch, _ error) {

@@ -19,13 +19,11 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Each batch costs every peer and every client a signature to verify, so a busy operator pauses after each, for longer
-// the larger it was. One that has been idle may sign batchBurst at once: enough for a lone write never to wait.
+// Each batch costs every peer a signature to verify, so a busy operator pauses after each. One that has been idle may sign
+// batchBurst at once: enough for a lone write never to wait.
 const (
-	batchEvery    = 14 * time.Millisecond
-	pausePerEntry = 10 * time.Microsecond
-	longestPause  = 40 * time.Millisecond
-	batchBurst    = 3
+	batchEvery = 12 * time.Millisecond
+	batchBurst = 3
 )
 
 // TrimEvery so many frames, the log is trimmed without a new checkpoint: a liar can keep an idle operator writing headers.
@@ -39,19 +37,35 @@ type Signer struct {
 	batches     uint64 // signed in this incarnation
 	announcing  bool   // the next batch is the first of its incarnation
 
-	next    Frame        // being filled
-	entries []cert.Entry // for its batch
-	dirty   bool         // write a frame even if it has no entries
-	speak   bool         // sign a batch even if it has no entries, since the header has changed
-	trim    bool         // drop the frames that are no longer needed, after the next
+	next     Frame         // being filled
+	pages    []*page       // for its batch, and if that cannot hold them all, for the next
+	endorsed []record.Slot // since the witness was last told
+	dirty    bool          // write a frame even if it has no entries
+	speak    bool          // sign a batch even if it has no entries, since the header has changed
+	trim     bool          // drop the frames that are no longer needed, after the next
 
 	writing      bool
 	wroteAt, due time.Duration
 	durable      uint64 // the last frame written
+	floor        uint64 // the frames before it have been given up
 	buffer       []byte
 	issued       []issued // the batches that the log still needs
 
 	witness witness
+}
+
+// A page is the content of a batch that has not been signed yet.
+type page struct {
+	entries []cert.Entry
+	runs    []cert.Run
+	runAt   map[runKey]int
+	said    int
+}
+
+type runKey struct {
+	bundle *cert.Bundle
+	kind   cert.Kind
+	round  uint32
 }
 
 type issued struct {
@@ -59,13 +73,47 @@ type issued struct {
 	batch *cert.Batch
 }
 
-// Say adds an entry to the next batch.
-func (s *Signer) Say(e cert.Entry) { s.entries = append(s.entries, e) }
-
-// Unsay takes back the entries that have not been signed yet and are of no more use.
-func (s *Signer) Unsay(useless func(cert.Entry) bool) {
-	s.entries = slices.DeleteFunc(s.entries, useless)
+// Say adds a plain entry to the next batch.
+func (s *Signer) Say(e cert.Entry) {
+	s.note(e)
+	page := s.page()
+	page.entries = append(page.entries, e)
 }
+
+// SayIn adds an entry to the next batch, as part of a run on a bundle that has its record at index. The caller must have
+// seen to it that the log holds the bundle, or a restart could not tell what the run said.
+func (s *Signer) SayIn(b *cert.Bundle, index int, e cert.Entry) {
+	s.note(e)
+	page, key := s.page(), runKey{b, e.Kind, e.Round}
+	at, begun := page.runAt[key]
+	if !begun {
+		at = len(page.runs)
+		page.runAt[key] = at
+		page.runs = append(page.runs, cert.Run{Kind: e.Kind, Round: e.Round, Bundle: b.Root(), Count: len(b.Records)})
+	}
+	page.runs[at].Selected.Add(index)
+}
+
+// page returns the unsigned batch that has room for one more entry, and counts that entry.
+func (s *Signer) page() *page {
+	if len(s.pages) == 0 || s.pages[len(s.pages)-1].said == cert.MaxEntries {
+		s.pages = append(s.pages, &page{runAt: map[runKey]int{}})
+	}
+	last := s.pages[len(s.pages)-1]
+	last.said++
+	return last
+}
+
+// Bundle signs a list of records under a version of the roster. That is no statement about any slot, so it need not be durable.
+func (s *Signer) Bundle(roster uint64, records []*record.Record) *cert.Bundle {
+	return cert.NewBundle(s.cfg.Registry, s.cfg.Key, s.cfg.Shard, roster, s.cfg.Seat, records)
+}
+
+// KeepBundle stores a bundle in the next frame.
+func (s *Signer) KeepBundle(b *cert.Bundle) { s.next.Bundles = append(s.next.Bundles, b) }
+
+// Keeps reports whether the log still has a frame, and will until Trim is given a floor above it.
+func (s *Signer) Keeps(frame uint64) bool { return frame != 0 && frame >= s.floor }
 
 // KeepRecord stores a record in the next frame.
 func (s *Signer) KeepRecord(r *record.Record) { s.next.Records = append(s.next.Records, r) }
@@ -105,13 +153,13 @@ func (s *Signer) Reincarnate(incarnation uint64) {
 // Forget drops all that the operator was about to say or had said, and stops its statements.
 func (s *Signer) Forget() {
 	s.Hush()
-	s.next, s.entries, s.issued = Frame{Number: s.next.Number}, nil, nil
+	s.next, s.pages, s.endorsed, s.issued = Frame{Number: s.next.Number}, nil, nil, nil
 	s.dirty, s.announcing = true, false
 }
 
 // speaks reports whether the next frame has a batch. An operator that is not live signs only its announcement.
 func (s *Signer) speaks(state wire.State) bool {
-	return (len(s.entries) > 0 || s.speak) && (state == wire.Live || state == wire.Recovering && s.announcing)
+	return (len(s.pages) > 0 || s.speak) && (state == wire.Live || state == wire.Recovering && s.announcing)
 }
 
 // Due reports whether there is a frame to seal, and from when.
@@ -124,55 +172,48 @@ type Save func(disk.FS) error
 
 // A Write is a sealed frame on its way to the disk.
 type Write struct {
-	signer  *Signer
-	frame   Frame
-	header  *cert.Header // nil if the frame has no batch
-	entries []cert.Entry
-	saves   []Save
+	signer *Signer
+	frame  Frame
+	header *cert.Header // nil if the frame has no batch
+	page   page
+	saves  []Save
 }
 
-// Seal closes the frame that is due. Of the header, the caller fills in what it knows about the other operators.
-func (s *Signer) Seal(now time.Duration, state wire.State, standing Standing, header cert.Header, saves []Save) *Write {
-	pause := min(batchEvery+time.Duration(len(s.entries))*pausePerEntry, longestPause)
-	s.due = max(s.due, now-(batchBurst-1)*batchEvery) + pause
+// Seal closes the frame that is due. The incarnations are those that the operator knows of, by seat.
+func (s *Signer) Seal(now time.Duration, state wire.State, standing Standing, incarnations []uint64, saves []Save) *Write {
+	s.due = max(s.due, now-(batchBurst-1)*batchEvery) + batchEvery
 	w := &Write{signer: s, frame: s.next, saves: saves}
 	w.frame.Incarnation, w.frame.Standing = s.incarnation, standing
 	s.next = Frame{Number: s.next.Number + 1}
 	if s.speaks(state) {
-		w.header = s.number(header, standing.Roster)
-		w.entries = s.takeEntries()
+		w.header = s.header(standing.Roster, incarnations)
+		if len(s.pages) > 0 {
+			w.page = *s.pages[0]
+			s.pages = slices.Delete(s.pages, 0, 1)
+		}
 		s.speak = false
-		s.witness.note(w.entries)
+		s.tellWitness()
 	}
 	s.writing, s.dirty, s.wroteAt = true, false, now
 	return w
 }
 
-// number completes the header of the next batch, but for its root and signature.
-func (s *Signer) number(h cert.Header, roster uint64) *cert.Header {
+// header returns that of the next batch, but for its root and signature.
+func (s *Signer) header(roster uint64, incarnations []uint64) *cert.Header {
 	if s.announcing {
 		s.announcing, s.batches = false, 0
 	} else {
 		s.batches++
 	}
-	h.Shard, h.Roster, h.Seat, h.Number = s.cfg.Shard, roster, s.cfg.Seat, s.batches
-	h.Incarnations[h.Seat] = s.incarnation
-	return &h
-}
-
-// takeEntries removes as many entries as a batch holds, and makes room for somewhat more than that.
-func (s *Signer) takeEntries() []cert.Entry {
-	size := min(len(s.entries), cert.MaxEntries)
-	taken, rest := s.entries[:size:size], s.entries[size:]
-	s.entries = append(make([]cert.Entry, 0, size+size/4), rest...)
-	return taken
+	incarnations[s.cfg.Seat] = s.incarnation
+	return &cert.Header{Shard: s.cfg.Shard, Roster: roster, Seat: s.cfg.Seat, Number: s.batches, Incarnations: incarnations}
 }
 
 // Store signs the batch and syncs the frame. It runs beside the core.
 func (w *Write) Store() error {
 	s, f := w.signer, &w.frame
 	if w.header != nil {
-		f.Batch = cert.NewBatch(s.cfg.Registry, s.cfg.Key, *w.header, w.entries)
+		f.Batch = cert.NewBatch(s.cfg.Registry, s.cfg.Key, *w.header, w.page.entries, w.page.runs...)
 		f.Headers = slices.DeleteFunc(f.Headers, func(h *cert.Header) bool { return h.Seat == s.cfg.Seat })
 		f.Headers = append(f.Headers, f.Batch.Header)
 	}
@@ -217,7 +258,7 @@ func (s *Signer) TrimDue() bool { return s.trim }
 
 // Trim gives up the frames before floor, and returns the work of deleting them.
 func (s *Signer) Trim(floor uint64) func() error {
-	s.trim = false
+	s.trim, s.floor = false, max(s.floor, floor)
 	s.issued = slices.DeleteFunc(s.issued, func(i issued) bool { return i.frame < floor })
 	return func() error { return s.log.Trim(floor) }
 }

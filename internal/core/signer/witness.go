@@ -51,10 +51,24 @@ func (s *Signer) Begin(checkpoint uint64) {
 }
 
 // Recall notes an entry from before the restart, of a slot that is still open.
-func (s *Signer) Recall(e cert.Entry) { s.witness.note([]cert.Entry{e}) }
+func (s *Signer) Recall(e cert.Entry) { s.note(e) }
+
+// note sees every entry before it is signed.
+func (s *Signer) note(e cert.Entry) {
+	if e.Kind == cert.Endorsement && e.Slot.Name != cert.CheckpointName {
+		s.endorsed = append(s.endorsed, e.Slot)
+	}
+}
+
+// tellWitness passes the endorsements on in bulk, since readers hold the witness's lock for whole questions.
+func (s *Signer) tellWitness() {
+	s.witness.note(s.endorsed)
+	s.endorsed = s.endorsed[:0]
+}
 
 // Land notes that the operator has reached a checkpoint, which holds these slots. Their frames may go after the next.
 func (s *Signer) Land(checkpoint uint64, slots []record.Slot) {
+	s.tellWitness()
 	s.witness.land(checkpoint, slots)
 	s.dirty, s.trim = true, true
 }
@@ -88,12 +102,11 @@ func (w *witness) open(roster uint64) {
 }
 
 // note must see every endorsement before it is sent.
-func (w *witness) note(entries []cert.Entry) {
+func (w *witness) note(slots []record.Slot) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for i := range entries {
-		kind, id := entries[i].Kind, entries[i].Slot
-		if kind == cert.Endorsement && id.Name != cert.CheckpointName && id.Version > w.endorsed[id.Name].version {
+	for _, id := range slots {
+		if id.Version > w.endorsed[id.Name].version {
 			w.endorsed[id.Name] = endorsed{version: id.Version}
 		}
 	}

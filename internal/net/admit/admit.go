@@ -23,8 +23,6 @@ type Limits struct {
 	CatchUpBytes float64 `toml:"catch_up_bytes"`
 	// BufferBytes bounds the messages, half received or waiting to be sent, of all clients together.
 	BufferBytes int `toml:"buffer_bytes"`
-	// OpenSlots is how many writes may be undecided at once. New claims are refused first.
-	OpenSlots int `toml:"open_slots"`
 	// Trusted networks, such as an operator's own mirrors and gateways, have no limits for each source.
 	Trusted []netip.Prefix `toml:"trusted"`
 }
@@ -34,17 +32,15 @@ func Default() Limits {
 	return Limits{
 		Connections: 4096, ConnectionsPerSource: 64,
 		Claims: 2_000, Updates: 2_000, Lookups: 100_000, Requests: 5_000,
-		CatchUpBytes: 48 << 20, BufferBytes: 256 << 20, OpenSlots: 24_000,
+		CatchUpBytes: 48 << 20, BufferBytes: 256 << 20,
 	}
 }
 
 // A Source is the budget of one address.
 type Source struct {
-	Claims, Updates, Lookups, Requests Budget
+	Claims, Notices, Updates, Lookups, Requests Budget
 	// Asking counts its names that a mirror has yet to answer.
 	Asking atomic.Int64
-
-	forged atomic.Int64 // when it last sent a bad signature
 
 	// The rest is guarded by the Gate.
 	tickets  []*ticket // oldest first
@@ -68,7 +64,7 @@ func (b Budget) WaitFor(ctx context.Context, n int) error {
 	if b.limiter == nil {
 		return nil
 	}
-	return b.limiter.WaitN(ctx, n)
+	return b.limiter.WaitN(ctx, min(n, b.limiter.Burst()))
 }
 
 // Charge pays for n that have been had already, with a debt if need be.
@@ -79,12 +75,18 @@ func (b Budget) Charge(n int) {
 }
 
 // NewBudget returns a budget of perSecond, with a burst of one second.
-func NewBudget(perSecond float64) Budget {
-	return Budget{rate.NewLimiter(rate.Limit(perSecond), max(1, int(perSecond)))}
+func NewBudget(perSecond float64) Budget { return NewBudgetWithBurst(perSecond, perSecond) }
+
+// NewBudgetWithBurst returns a budget of perSecond, of which so much can be saved up.
+func NewBudgetWithBurst(perSecond, burst float64) Budget {
+	return Budget{rate.NewLimiter(rate.Limit(perSecond), max(1, int(burst)))}
 }
 
-// Forged notes that the source sent a bad signature.
-func (s *Source) Forged() { s.forged.Store(time.Now().Unix()) }
+// forgeryFine is how many writes an invalid record counts as. It has spoilt a check of many others' signatures.
+const forgeryFine = 200
 
-// Suspect reports whether the source's signatures should be kept out of other people's batches.
-func (s *Source) Suspect() bool { return time.Now().Unix()-s.forged.Load() < 10 }
+// Forged fines the source for an invalid record.
+func (s *Source) Forged() {
+	s.Claims.Charge(forgeryFine)
+	s.Updates.Charge(forgeryFine)
+}

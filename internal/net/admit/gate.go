@@ -139,7 +139,10 @@ func (g *Gate) source(ip netip.Addr) *Source {
 	s := g.sources[prefix]
 	if s == nil {
 		l := g.limits
-		s = &Source{Claims: NewBudget(l.Claims), Updates: NewBudget(l.Updates), Lookups: NewBudget(l.Lookups), Requests: NewBudget(l.Requests)}
+		s = &Source{
+			Claims: NewBudget(l.Claims), Notices: NewBudget(l.Claims), Updates: NewBudget(l.Updates),
+			Lookups: NewBudget(l.Lookups), Requests: NewBudget(l.Requests),
+		}
 		g.sources[prefix] = s
 	}
 	s.lastSeen = now

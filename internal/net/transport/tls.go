@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -85,6 +86,7 @@ type Dialer struct {
 	Key      *record.PrivateKey // an operator's, to be known by its peers; nil to stay anonymous
 	TCP      DialFunc           // nil for the system's
 	Log      *slog.Logger       // hears of servers of another version, for callers that only dial again; may be nil
+	Limits   Limits             // of each connection; Generous if zero
 
 	versions []int // nil for those that this release speaks
 }
@@ -113,6 +115,7 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 		c.Close()
 		return nil, fmt.Errorf("%s: %w", addr, ErrWrongKey)
 	}
+	c.limits = cmp.Or(d.Limits, Generous)
 	if c.remote.Version == noVersion {
 		defer c.Close()
 		err := fmt.Errorf("%s: %w: it speaks %s, and this program %v; upgrade the older", addr, ErrOtherVersion, c.hearVersions(ctx), versions)

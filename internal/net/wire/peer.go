@@ -9,17 +9,91 @@ import (
 
 // Operators also send each other Rosters, Evidence and Checkpoint.
 
-// A Batch goes from its signer to every other operator.
-type Batch struct{ *cert.Batch }
-
-func (m *Batch) Code(c *codec.Codec) { codec.Pointer(&m.Batch, c) }
+// A Channel is one of the connections on which an operator speaks to a peer. A lost packet stalls all that follows it on a
+// connection, and so does a large message, so what is urgent and small travels apart from the rest.
+type Channel int
 
 const (
-	// ShedAll is the whole, for Pulse.Shed.
-	ShedAll = 1024
-	// MaxGossip bounds Pulse.Headers.
-	MaxGossip = 128
+	Votes    Channel = iota // batches, pulses, and all that bears on membership
+	Records                 // the seat's own bundles and notices
+	Errands                 // what is asked for or shown because something went missing
+	Drafts                  // checkpoints' lists, which can be megabytes
+	Channels                // how many there are
 )
+
+func (c Channel) String() string { return [...]string{"votes", "records", "errands", "drafts"}[c] }
+
+// ChannelOf returns the channel on which a message travels.
+func ChannelOf(m Message) Channel {
+	switch m := m.(type) {
+	case *Notices:
+		return Records
+	case *Bundle:
+		if m.Number == 0 {
+			return Errands
+		}
+		return Records
+	case *Dossier:
+		if m.Draft != nil {
+			return Drafts
+		}
+		return Errands
+	case *Want, *WantBundle, *Checkpoint:
+		return Errands
+	}
+	return Votes
+}
+
+// A ShortNotice is the first half of a notice, which is all that operators keep of it.
+type ShortNotice [16]byte
+
+// Shorten returns the first half of a notice.
+func Shorten(notice record.Digest) ShortNotice { return ShortNotice(notice[:]) }
+
+// MaxNotices bounds a Notices.
+const MaxNotices = 4096
+
+// Notices passes on what a seat's clients have given it in Notify.
+type Notices struct{ Notices []ShortNotice }
+
+func (m *Notices) Code(c *codec.Codec) {
+	codec.List(c, &m.Notices, MaxNotices, func(n *ShortNotice, c *codec.Codec) { c.Fixed(n[:]) })
+}
+
+// MaxBundleBytes bounds the records of a bundle, together. There is room for the largest record that can be.
+const MaxBundleBytes = 2 * record.MaxSize
+
+// A Bundle goes from its signer to every other operator, or from anyone to one who asks for it.
+type Bundle struct {
+	*cert.Bundle
+	// Number counts the bundles that a seat has sent since it started, so that its peers can answer them. It is 0 in a copy.
+	Number uint64
+}
+
+func (m *Bundle) Code(c *codec.Codec) {
+	codec.Pointer(&m.Bundle, c)
+	c.Uint64(&m.Number)
+}
+
+// WantBundle asks an operator for a bundle that it has named in a run.
+type WantBundle struct{ Root record.Digest }
+
+func (m *WantBundle) Code(c *codec.Codec) { m.Root.Code(c) }
+
+// A Batch goes from its signer to every other operator.
+type Batch struct {
+	*cert.Batch
+	// Answered is the Number of the last of the receiver's bundles whose records the sender has dealt with.
+	Answered uint64
+}
+
+func (m *Batch) Code(c *codec.Codec) {
+	codec.Pointer(&m.Batch, c)
+	c.Uint64(&m.Answered)
+}
+
+// MaxGossip bounds Pulse.Headers: the newest of each seat, and a few from before.
+const MaxGossip = roster.MaxSeats + 4
 
 // A Pulse goes to every peer several times a second. Its headers tell a restarted operator whether its disk is current,
 // and expose an operator that shows different batches to different peers.
@@ -32,10 +106,7 @@ type Pulse struct {
 	Open, Unsettled uint64
 	Checkpoint      uint64
 	Headers         []*cert.Header // the newest that the sender has seen of each operator, and maybe some before
-	// Stamps holds, by seat, the sender's own clock in milliseconds and the last stamp that it has had from each peer. From
-	// that echo a peer can tell how far behind the sender is with its messages.
-	Stamps []uint64
-	Shed   int // the share of new writes that the sender would turn away, out of ShedAll
+	Answered        uint64         // as in a Batch
 }
 
 func (m *Pulse) Code(c *codec.Codec) {
@@ -46,8 +117,7 @@ func (m *Pulse) Code(c *codec.Codec) {
 	c.Uint64(&m.Unsettled)
 	c.Uint64(&m.Checkpoint)
 	codec.Pointers(c, &m.Headers, MaxGossip)
-	codec.List(c, &m.Stamps, roster.MaxSeats, func(stamp *uint64, c *codec.Codec) { c.Uint64(stamp) })
-	codec.Uint(c, &m.Shed, ShedAll)
+	c.Uint64(&m.Answered)
 }
 
 // MaxListed bounds the slots that one checkpoint adds, and so the time to check it. A backlog takes several.
@@ -66,31 +136,54 @@ func (d *Draft) Code(c *codec.Codec) {
 
 // A Dossier passes on part of what the sender knows about one slot.
 type Dossier struct {
-	Slot    record.Slot
-	Records []*record.Record
-	Draft   *Draft
-	Entries []cert.Signed  // the sender's own
-	Quorums []*cert.Quorum // a proof, or the certificate
-	Grounds []cert.Signed  // round-0 votes that make the sender's proposal eligible
+	Slot       record.Slot
+	Records    []*record.Record
+	Draft      *Draft
+	Credential *cert.Signed // a round-0 vote, which makes its record the sender's favourite
+	Quorum     *cert.Quorum // a proof, or the certificate
 }
 
 func (m *Dossier) Code(c *codec.Codec) {
 	m.Slot.Code(c)
-	codec.Pointers(c, &m.Records, 4)
+	codec.Pointers(c, &m.Records, 2)
 	codec.Optional(&m.Draft, c)
-	codec.List(c, &m.Entries, 8, (*cert.Signed).Code)
-	codec.Pointers(c, &m.Quorums, 2)
-	codec.List(c, &m.Grounds, roster.MaxSeats, (*cert.Signed).Code)
+	codec.Optional(&m.Credential, c)
+	codec.Optional(&m.Quorum, c)
 }
 
-// Want requests a Dossier with the body that has Digest, or if the slot is decided otherwise, its certificate. For a
-// checkpoint that is already in the peer's ledger, the reply is its newest Checkpoint.
+// Size is about how many bytes the dossier's contents take.
+func (m *Dossier) Size() (bytes int) {
+	const member, listed = 400, 34
+	for _, r := range m.Records {
+		bytes += len(r.Bytes())
+	}
+	if m.Draft != nil {
+		bytes += member + listed*len(m.Draft.Slots)
+	}
+	if m.Credential != nil {
+		bytes += member
+	}
+	if m.Quorum != nil {
+		bytes += member * len(m.Quorum.Members)
+	}
+	return bytes
+}
+
+// Want requests a Dossier. With a Digest it asks for that body, and without one for any two valid records. If the slot is
+// decided otherwise, the reply has the certificate and the winner instead. For a checkpoint that is already in the peer's
+// ledger, it is the peer's newest Checkpoint.
 type Want struct {
 	Slot   record.Slot
 	Digest record.Digest
+	// OnlyOutcome asks for nothing unless the slot is decided.
+	OnlyOutcome bool
 }
 
-func (m *Want) Code(c *codec.Codec) { m.Slot.Code(c); m.Digest.Code(c) }
+func (m *Want) Code(c *codec.Codec) {
+	m.Slot.Code(c)
+	m.Digest.Code(c)
+	c.Bool(&m.OnlyOutcome)
+}
 
 // Rejoin announces the new incarnation of an operator that has lost its memory.
 type Rejoin struct{ Header *cert.Header }

@@ -100,7 +100,7 @@ type Status struct {
 	Checkpoint  *cert.CertifiedCheckpoint // nil until it has one
 	Incarnation uint64
 	OpenSlots   int
-	Panel       roster.Set // the operators that it waits for
+	Present     roster.Set // itself, and the live operators that it hears from
 	Convicted   roster.Set // those that it holds evidence against
 	// Progress of the current or last catch-up, in pages, and all that catching up has downloaded since the start.
 	PagesHave, PagesWant, BytesFetched uint64
@@ -113,7 +113,7 @@ func (m *Status) Code(c *codec.Codec) {
 	codec.Optional(&m.Checkpoint, c)
 	c.Uint64(&m.Incarnation)
 	c.Int(&m.OpenSlots)
-	codec.Uint(c, &m.Panel, math.MaxUint16)
+	codec.Uint(c, &m.Present, math.MaxUint16)
 	codec.Uint(c, &m.Convicted, math.MaxUint16)
 	c.Uint64(&m.PagesHave)
 	c.Uint64(&m.PagesWant)

@@ -29,12 +29,13 @@ type Message = codec.Value
 
 // types gives each message its type byte. The numbers are part of the protocol.
 var types = [...]Message{
-	1: &Submit{}, 2: &Receipt{}, 3: &Watch{}, 4: &Outcome{}, 5: &Refusal{},
+	1: &Submit{}, 2: &Notify{}, 3: &Watch{}, 4: &Outcome{}, 5: &Refusal{},
 	6: &Ask{}, 7: &Peek{}, 8: &Answer{}, 9: &Question{}, 10: &Statement{},
 	11: &GetHistory{}, 12: &History{}, 13: &GetStatus{}, 14: &Status{},
 	15: &GetRosters{}, 16: &Rosters{}, 17: &GetEvidence{}, 18: &Evidence{},
 	19: &Follow{}, 20: &Checkpoint{}, 21: &GetPages{}, 22: &Pages{},
 	23: &Batch{}, 24: &Pulse{}, 25: &Dossier{}, 26: &Want{}, 27: &Rejoin{}, 28: &Cleared{},
+	29: &Notices{}, 30: &Bundle{}, 31: &WantBundle{},
 }
 
 var typeByte = func() map[reflect.Type]byte {
@@ -73,7 +74,7 @@ func Append(buf []byte, m Message) ([]byte, error) {
 func Keeps(typ byte) bool {
 	if int(typ) < len(types) {
 		switch types[typ].(type) {
-		case *Batch, *Pulse, *Question, *Statement, *Ask, *Watch, *Want, *Refusal:
+		case *Batch, *Pulse, *Question, *Statement, *Ask, *Watch, *Want, *Refusal, *Notify, *Notices, *WantBundle:
 			return false
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
@@ -11,37 +12,29 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// MaxSubmit bounds the records in a Submit, and the slots in a Watch.
+// MaxSubmit bounds the records in a Submit, the notices in a Notify, and the slots in a Watch.
 const MaxSubmit = 1024
 
-// Submit offers records to an operator. For each, the operator sends a Refusal, or else what it comes to know of the
-// record's slot: its own endorsements in Receipts, or an Outcome. Submitting again is harmless, and a slot that has been
-// decided by then is answered with an Outcome.
+// NoticeLife is the least time for which operators keep a notice.
+const NoticeLife = 10 * time.Second
+
+// Notify gives a seat the notices of claims that are to come: see record.Record.Notice. The seat passes each on to all its
+// peers and says nothing, or else sends a Refusal at once, whose Record is the notice.
+type Notify struct{ Notices []record.Digest }
+
+func (m *Notify) Code(c *codec.Codec) { codec.List(c, &m.Notices, MaxSubmit, (*record.Digest).Code) }
+
+// Submit offers records to a seat. For each, the seat sends an Outcome once the record's slot is decided, or a Refusal.
+// Submitting again is harmless.
 type Submit struct {
+	// First asks the seat to bundle the records at once. Any other seat is a backup, and steps in only if the first does not.
+	First   bool
 	Records [][]byte // left encoded, so that a bad one is refused alone
 }
 
 func (m *Submit) Code(c *codec.Codec) {
+	c.Bool(&m.First)
 	codec.List(c, &m.Records, MaxSubmit, func(raw *[]byte, c *codec.Codec) { c.Bytes(raw, 2*record.MaxSize) })
-}
-
-// A Receipt carries the endorsements, out of one batch, that a client is waiting for. Nine matching ones, from nine
-// operators' receipts, are its certificate.
-type Receipt struct {
-	Header       *cert.Header
-	Endorsements []cert.Signed    // all with that Header
-	Records      []*record.Record // those endorsed that this client did not submit
-}
-
-func (m *Receipt) Code(c *codec.Codec) {
-	codec.Pointer(&m.Header, c)
-	codec.List(c, &m.Endorsements, cert.MaxEntries, func(s *cert.Signed, c *codec.Codec) {
-		s.Entry.Code(c)
-		if s.CodePath(c); c.Reading() {
-			s.Header = m.Header
-		}
-	})
-	codec.Pointers(c, &m.Records, cert.MaxEntries)
 }
 
 // Watch asks for an Outcome for each slot, as soon as it is decided. It lapses after some seconds.
@@ -125,7 +118,7 @@ func ReasonFor(err error) Reason {
 // A Refusal is one server's word, unsigned, that it did nothing with a request.
 type Refusal struct {
 	ID      uint64        // of the request, if it had one
-	Record  record.Digest // or record.Sum of the record submitted
+	Record  record.Digest // or record.Sum of the record submitted, or the notice given
 	Reason  Reason
 	RetryMS int // when to try again, if the reason is temporary
 }

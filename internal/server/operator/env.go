@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/node"
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
@@ -16,7 +16,7 @@ type env struct{ *Operator }
 func (e env) Now() time.Duration { return e.now }
 
 func (e env) Send(seat int, m wire.Message) {
-	if link := e.links[seat]; link != nil {
+	if link := e.links[seat][wire.ChannelOf(m)]; link != nil {
 		link.Send(m)
 	}
 }
@@ -39,7 +39,7 @@ func (o *Operator) reach(target *cert.CertifiedCheckpoint) error {
 		for held := o.ledger.Held(); ctx.Err() == nil; {
 			select {
 			case <-ctx.Done():
-			case <-time.After(node.CatchUpPatience):
+			case <-time.After(world.CatchUpPatience):
 				before := held
 				if held = o.ledger.Held(); held == before {
 					giveUp()

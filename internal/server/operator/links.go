@@ -11,8 +11,12 @@ import (
 
 // dial connects to whoever holds a seat now, and proves this operator's key.
 func (o *Operator) dial(ctx context.Context, seat int) (transport.Conn, error) {
+	return o.dialWith(ctx, seat, transport.Generous)
+}
+
+func (o *Operator) dialWith(ctx context.Context, seat int, limits transport.Limits) (transport.Conn, error) {
 	peer := o.verifier.Roster().Operators[seat]
-	dialer := transport.Dialer{Registry: o.verifier.ID(), Key: &o.cfg.Key, TCP: o.cfg.Dial, Log: o.cfg.Log}
+	dialer := transport.Dialer{Limits: limits, Registry: o.verifier.ID(), Key: &o.cfg.Key, TCP: o.cfg.Dial, Log: o.cfg.Log}
 	conn, err := dialer.Dial(ctx, peer.Addrs[o.cfg.Shard], o.cfg.Shard, peer.Key)
 	if err != nil {
 		return nil, err
@@ -25,12 +29,18 @@ func (o *Operator) redial(ctx context.Context, seat int, use func(transport.Conn
 	transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) { return o.dial(ctx, seat) }, use)
 }
 
-// keepLink keeps up the connection on which this operator speaks to a peer. The peer speaks on one of its own.
-func (o *Operator) keepLink(seat int) {
-	o.redial(o.ctx, seat, func(conn transport.Conn) {
+// linkQueues bounds what waits to be sent to a peer that does not read. The link is then dropped, and what still matters is said
+// again on the next.
+var linkQueues = [wire.Channels]int{wire.Votes: 8 << 20, wire.Records: 8 << 20, wire.Errands: 8 << 20, wire.Drafts: 4 << 20}
+
+// keepLink keeps up one of the connections on which this operator speaks to a peer. The peer speaks on its own.
+func (o *Operator) keepLink(seat int, channel wire.Channel) {
+	limits := transport.Limits{Message: peerMessageBytes, Queue: linkQueues[channel]}
+	dial := func(ctx context.Context) (transport.Conn, error) { return o.dialWith(ctx, seat, limits) }
+	transport.Redial(o.ctx, dial, func(conn transport.Conn) {
 		o.post(o.urgent, func() {
-			o.links[seat] = conn
-			o.node.Connected(seat)
+			o.links[seat][channel] = conn
+			o.node.Connected(seat, channel)
 		})
 		// A peer that has taken this operator for a stranger, under a newer roster, sends that.
 		for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
@@ -38,17 +48,19 @@ func (o *Operator) keepLink(seat int) {
 				break
 			}
 		}
-		o.post(o.urgent, func() { o.links[seat] = nil })
+		o.post(o.urgent, func() { o.links[seat][channel] = nil })
 	})
 }
 
 // rosterChanged tells everyone connected, and cuts the connections whose keys have come or gone.
 func (o *Operator) rosterChanged(from uint64) {
 	current, changes := o.verifier.Roster(), &wire.Rosters{Changes: o.verifier.Changes(from)}
-	for seat, link := range o.links {
-		if link != nil && link.Remote().Key != current.Operators[seat].Key {
-			time.AfterFunc(time.Second, func() { link.Close() }) // once the news has gone out
-			o.links[seat] = nil
+	for seat := range o.links {
+		for channel, link := range o.links[seat] {
+			if link != nil && link.Remote().Key != current.Operators[seat].Key {
+				time.AfterFunc(time.Second, func() { link.Close() }) // once the news has gone out
+				o.links[seat][channel] = nil
+			}
 		}
 	}
 	o.accepted.Range(func(key, _ any) bool {

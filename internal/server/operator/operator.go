@@ -65,19 +65,17 @@ type Operator struct {
 	// What peers say and what finishes in the background goes ahead of what clients write and ask.
 	urgent, writes, requests chan func()
 
-	links    [roster.MaxSeats]transport.Conn // for the loop
-	accepted sync.Map                        // every *session
+	links    [roster.MaxSeats][wire.Channels]transport.Conn // for the loop
+	accepted sync.Map                                       // every *session
 	snapshot atomic.Pointer[snapshot]
 	asked    atomic.Uint64 // names in statements
 }
 
 // A snapshot is the node's state, for other goroutines to read.
 type snapshot struct {
-	status      wire.Status
-	counters    node.Counters
-	evidence    []*cert.Evidence
-	dispensable roster.Set
-	openRoster  uint64
+	status   wire.Status
+	stats    node.Stats
+	evidence []*cert.Evidence
 }
 
 // New reads the operator's directory, which takes about a second for each million names.
@@ -93,7 +91,7 @@ func New(cfg Config) (*Operator, error) {
 		return nil, errors.New("the registry has no such shard")
 	}
 	o := &Operator{cfg: cfg, verifier: cert.NewVerifier(cfg.Genesis)}
-	o.urgent, o.writes, o.requests = make(chan func(), 1024), make(chan func(), 1024), make(chan func(), 1024)
+	o.urgent, o.writes, o.requests = make(chan func(), 4096), make(chan func(), 4096), make(chan func(), 4096)
 	err := members.LoadRosters(cfg.FS, o.verifier)
 	if err == nil {
 		o.ledger, err = ledger.Open(cfg.FS, o.verifier, cfg.Shard)
@@ -147,7 +145,9 @@ func (o *Operator) Run(ctx context.Context) error {
 	o.workers.Go(o.serve)
 	o.workers.Go(o.watchRoster)
 	for seat := range o.verifier.Size().All().Without(o.node.Seat()).Seats() {
-		o.workers.Go(func() { o.keepLink(seat) })
+		for channel := range wire.Channels {
+			o.workers.Go(func() { o.keepLink(seat, channel) })
+		}
 	}
 	return o.loop()
 }
@@ -158,8 +158,7 @@ func (o *Operator) openNode() (err error) {
 		o.started, o.now = time.Now(), time.Second
 		o.node, err = node.Open(node.Config{
 			Verifier: o.verifier, Key: o.cfg.Key, Shard: o.cfg.Shard, FS: o.cfg.FS, Ledger: o.ledger,
-			OpenSlots: o.cfg.Limits.OpenSlots, Epoch: uint64(max(0, o.started.Unix())), Log: o.cfg.Log,
-			Wall: o.started.Sub(o.started.Truncate(24 * time.Hour)),
+			Epoch: uint64(max(0, o.started.Unix())), Log: o.cfg.Log,
 		}, env{o})
 		if !errors.Is(err, membership.ErrNoSeat) {
 			return err
@@ -211,7 +210,7 @@ func (o *Operator) run(event func()) {
 }
 
 func (o *Operator) publish() {
-	next := &snapshot{o.node.Status(), o.node.Counters(), o.node.Evidence(), o.node.Dispensable(), o.node.OldestOpenRoster()}
+	next := &snapshot{o.node.Status(), o.node.Stats(), o.node.Evidence()}
 	if last := o.snapshot.Swap(next); last.status.Roster != 0 && last.status.Roster < next.status.Roster {
 		o.rosterChanged(last.status.Roster)
 	}

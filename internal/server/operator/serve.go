@@ -6,50 +6,62 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/mirror"
+	"github.com/ark-registry/ark/roster"
 )
 
 // What a peer may send each second: several times what an honest one does at full load.
 const (
 	peerMessages = 50_000
-	peerEntries  = 500_000
 	peerLookups  = 1_000_000
 )
 
-// An honest peer has three connections: its link, its mirror's and its catch-up's.
+// An honest peer has a connection for each channel, its mirror's and its catch-up's.
 const (
-	peerConnections = 8
-	peerBufferBytes = 128 << 20
+	peerConnections  = 2 * (int(wire.Channels) + 2)
+	peerMessageBytes = 4 << 20 // room for the largest draft
+	peerBufferBytes  = 128 << 20
 )
 
 // A session is an accepted connection.
 type session struct {
 	transport.Conn
-	*admit.Source
-	seat    int          // if it is from an operator, or -1
-	entries admit.Budget // in that operator's batches
+	*allowance
+	seat    int                          // if it is from an operator, or -1
+	work    *[wire.Channels]admit.Budget // that operator's
+	waiting chan struct{}                // holds a token for each of its events that the loop has yet to run
 }
+
+// How many events a connection may have waiting for the loop.
+const clientEvents, peerEvents = 2, 8
+
+// Source implements desk.Client.
+func (s *session) Source() desk.Source { return s.allowance }
+
+// allowance gives the embedded budgets a name that leaves Source for the method.
+type allowance = admit.Source
 
 // A peer is what one seat may take, however many connections it makes. A liar is held to it as any client is.
 type peer struct {
-	source  *admit.Source
-	entries admit.Budget
-	pool    *transport.Pool
+	source *admit.Source
+	work   [wire.Channels]admit.Budget
+	pool   *transport.Pool
 
 	mu       sync.Mutex
 	sessions []*session // oldest first
 }
 
-func newPeer(limits admit.Limits) *peer {
+func newPeer(limits admit.Limits, rules roster.Rules) *peer {
 	return &peer{
 		source: &admit.Source{
 			Requests: admit.NewBudget(peerMessages), Lookups: admit.NewBudget(peerLookups),
-			Claims: admit.NewBudget(limits.Claims), Updates: admit.NewBudget(limits.Updates),
+			Claims: admit.NewBudget(limits.Claims), Notices: admit.NewBudget(limits.Claims), Updates: admit.NewBudget(limits.Updates),
 		},
-		entries: admit.NewBudget(peerEntries), pool: transport.NewPool(peerBufferBytes),
+		work: newWorkBudgets(rules), pool: transport.NewPool(peerBufferBytes),
 	}
 }
 
@@ -72,7 +84,7 @@ func (p *peer) leave(s *session) {
 func (o *Operator) serve() {
 	peers := make([]*peer, o.verifier.Size())
 	for seat := range peers {
-		peers[seat] = newPeer(o.cfg.Limits)
+		peers[seat] = newPeer(o.cfg.Limits, o.verifier.Roster().Rules)
 	}
 	clientLimits := transport.Limits{Message: 1 << 20, Queue: mirror.ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(o.cfg.Limits.BufferBytes)}
 	acceptor := transport.NewAcceptor(o.verifier.ID(), o.cfg.Key, []int{o.cfg.Shard}, func(r transport.Remote) transport.Limits {
@@ -81,7 +93,7 @@ func (o *Operator) serve() {
 			return clientLimits
 		}
 		limits := transport.Generous
-		limits.Pool = peers[seat].pool
+		limits.Message, limits.Pool = peerMessageBytes, peers[seat].pool
 		return limits
 	})
 	gate := admit.NewGate(o.cfg.Limits)
@@ -90,7 +102,7 @@ func (o *Operator) serve() {
 		if err != nil {
 			return
 		}
-		s := &session{Conn: o.cfg.Wrap(conn), Source: source}
+		s := &session{Conn: o.cfg.Wrap(conn), allowance: source, waiting: make(chan struct{}, clientEvents)}
 		s.seat, _ = o.verifier.Roster().Seat(conn.Remote().Key)
 		defer s.Close()
 		o.accepted.Store(s, nil)
@@ -98,7 +110,7 @@ func (o *Operator) serve() {
 		defer o.reads.Forget(s.Conn)
 		if s.seat >= 0 {
 			p := peers[s.seat]
-			s.Source, s.entries = p.source, p.entries
+			s.allowance, s.work, s.waiting = p.source, &p.work, make(chan struct{}, peerEvents)
 			p.join(s)
 			defer p.leave(s)
 			gate.Release(raw)
@@ -114,9 +126,6 @@ func (o *Operator) serve() {
 func (o *Operator) converse(s *session) error {
 	for s.Requests.Wait(o.ctx) == nil {
 		m, err := s.Recv()
-		if batch, ok := m.(*wire.Batch); ok {
-			err = s.entries.WaitFor(o.ctx, len(batch.Entries))
-		}
 		if err == nil {
 			err = o.handle(s, m)
 		}

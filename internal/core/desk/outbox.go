@@ -1,0 +1,147 @@
+package desk
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/slots"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// patience is how long a record of each class waits for room in a bundle before it is refused.
+var patience = [lanes.Classes]time.Duration{lanes.Claims: 400 * time.Millisecond, lanes.Updates: 800 * time.Millisecond}
+
+// outbox is the records that this seat means to bundle. Sources take turns, and updates go before claims.
+type outbox struct {
+	queues   [lanes.Classes]lanes.Fair[Source, *ticket]
+	budgets  [lanes.Classes]lanes.Budget
+	window   lanes.Window
+	checking bool          // the next bundle's records are being verified
+	due      time.Duration // when the one after may be begun
+	warned   bool          // of the present congestion
+}
+
+func (o *outbox) len() int { return o.queues[lanes.Claims].Len() + o.queues[lanes.Updates].Len() }
+
+func (d *Desk) enqueue(t *ticket) {
+	t.queuedAt = d.Now
+	d.outbox.queues[lanes.ClassOf(t.record)].Push(t.source, t, lanes.Cost(t.record))
+}
+
+// Congested implements slots.Desk.
+func (d *Desk) Congested() bool { return d.outbox.window.Congested(d.Now) }
+
+// Answered notes that a peer has dealt with this seat's bundles up to a number.
+func (d *Desk) Answered(seat int, number uint64) { d.outbox.window.Answer(d.Now, d.Size, seat, number) }
+
+// A parcel is the records that are taken up for one bundle.
+type parcel struct {
+	tickets []*ticket
+	records []*record.Record
+	bytes   int
+}
+
+// bundle starts on the next bundle if it is time, and returns when to try again.
+func (d *Desk) bundle() (wake time.Duration) {
+	o := &d.outbox
+	switch {
+	case o.checking || o.len() == 0 || !d.Live():
+		return world.Never
+	case d.Now < o.due:
+		return o.due
+	}
+	o.due = d.Now + lanes.BundleEvery
+	var p parcel
+	if d.Lane.Held() < lanes.MaxHeld/2 { // or else checkpoints are far behind
+		spent := d.fill(&p, lanes.Updates, 0)
+		d.fill(&p, lanes.Claims, spent)
+	}
+	if len(p.records) == 0 {
+		return o.due
+	}
+	o.checking = true
+	d.Slots.Validate(p.records, func(verdicts []error) {
+		o.checking = false
+		d.send(&p, verdicts)
+	})
+	return o.due
+}
+
+// fill adds records of a class to a parcel, as far as the window and the budget allow, and returns their cost.
+func (d *Desk) fill(p *parcel, class lanes.Class, already int) (cost int) {
+	o, rules := &d.outbox, d.Rules()
+	room := min(o.window.Room(rules, class)-already, int(o.budgets[class].Left(d.Now, class.Rate(rules))))
+	for cost < room && o.queues[class].Len() > 0 && len(p.records) < cert.MaxBundle && p.bytes <= wire.MaxBundleBytes-record.MaxSize {
+		_, t := o.queues[class].Pop()
+		if t.ended {
+			continue
+		}
+		next := d.plan(t) // much may have happened while it was queued
+		if next.record == nil {
+			d.release(t)
+			continue
+		}
+		d.counters.Bundled[next.cause]++
+		p.tickets, p.records = append(p.tickets, t), append(p.records, next.record)
+		p.bytes += len(next.record.Bytes())
+		cost += lanes.Cost(next.record)
+	}
+	return cost
+}
+
+// release takes a ticket back from the outbox.
+func (d *Desk) release(t *ticket) {
+	t.queuedAt = 0
+	if t.client == nil {
+		d.end(t)
+	}
+	d.look(t)
+}
+
+// send bundles those of a parcel's records that are valid, and refuses the others.
+func (d *Desk) send(p *parcel, verdicts []error) {
+	var valid []*record.Record
+	for i, verdict := range verdicts {
+		switch t := p.tickets[i]; {
+		case verdict == nil && d.Live():
+			valid = append(valid, p.records[i])
+		case verdict == nil || verdict == slots.ErrEarly:
+			d.turnAway(t, wire.NotReady)
+		case t.client != nil:
+			t.client.Forged()
+			d.turnAway(t, wire.ReasonFor(verdict))
+		}
+	}
+	if b := d.Slots.Pack(valid); b != nil {
+		o, load := &d.outbox, lanes.LoadOf(b.Records)
+		for class := range lanes.Classes {
+			o.budgets[class].Charge(d.Now, class.Rate(d.Rules()), load.Cost[class])
+		}
+		number := o.window.Send(d.Now, load.Cost[lanes.Claims]+load.Cost[lanes.Updates])
+		d.Answered(d.Self, number)
+		d.SendTo(d.Peers(), &wire.Bundle{Bundle: b, Number: number})
+	}
+	for _, t := range p.tickets {
+		d.release(t)
+	}
+}
+
+func (d *Desk) reviewOutbox() {
+	o := &d.outbox
+	o.window.Review(d.Now, d.Rules())
+	if d.Congested() != o.warned {
+		o.warned = d.Congested()
+		d.Log.Info("the peers' answers to this seat's bundles have changed pace", "congested", o.warned, "queued", o.len())
+	}
+	for class := range lanes.Classes {
+		o.queues[class].Trim(func(_ Source, t *ticket) bool {
+			if d.Now >= t.queuedAt+patience[class] {
+				d.turnAway(t, wire.Overloaded)
+			}
+			return t.ended
+		})
+	}
+}

@@ -1,0 +1,286 @@
+package desk
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// A client sends its record to several seats, and names one of them first. The others are backups: they step in if the first
+// is dead or lies, and otherwise add no work for their peers. These times run from when the record is ripe at this seat.
+const (
+	// backupAfter is when a backup bundles the record, unless a peer's bundle has brought it.
+	backupAfter = 150 * time.Millisecond
+	// overdueAfter is when it does so anyway, unless it has the certificate. A liar may have sent its bundle to this seat alone,
+	// and no count of votes would show that, since four of them are the liars'.
+	overdueAfter = 500 * time.Millisecond
+)
+
+const (
+	// ticketLife is how long a client is waited with. If it still cares, it asks again.
+	ticketLife = 15 * time.Second
+	// earlyFor is how long a record waits for the version before it to be decided.
+	earlyFor = 2 * time.Second
+	// What a ticket, and a read of the ledger, count as among a source's holdings.
+	ticketBytes, proofBytes = 512, 16 << 10
+)
+
+// A ticket is a client's wait for a slot's outcome, or this seat's own wish to bundle a record.
+type ticket struct {
+	ticketKey
+	source Source
+	record *record.Record // nil if the client only watches
+	first  bool
+	bytes  int // among its source's holdings
+
+	arrived  time.Duration
+	ripeAt   time.Duration
+	queuedAt time.Duration // 0 unless it is in the outbox, or being checked
+	wake     time.Duration // of its timer
+	ended    bool
+}
+
+type ticketKey struct {
+	client Client // nil for a record that this seat adopts
+	slot   record.Slot
+	digest record.Digest
+}
+
+// A vigil is the tickets that wait for one slot.
+type vigil struct {
+	tickets []*ticket // some of which may have ended
+	waiting int
+	inline  [1]*ticket
+}
+
+// Submit takes a well-formed record of this shard from a client.
+func (d *Desk) Submit(c Client, r *record.Record, first bool) {
+	if !d.Live() {
+		d.refuse(c, r.Digest(), wire.NotReady)
+		return
+	}
+	t, answered := d.await(ticketKey{c, r.Slot(), r.Digest()}, len(r.Bytes()))
+	switch {
+	case answered:
+		return
+	case t == nil:
+		d.refuse(c, r.Digest(), wire.Overloaded)
+		return
+	}
+	if t.record == nil {
+		ripeAt, noticed := d.Slots.RipeAt(r)
+		if !noticed {
+			d.Notify(c, r.Notice()) // so that the peers' wait runs alongside this seat's, and not after it
+		}
+		t.record, t.ripeAt = r, max(ripeAt, d.Now)
+	}
+	t.first = t.first || first
+	d.look(t)
+}
+
+// Watch sends the client a slot's outcome when there is one.
+func (d *Desk) Watch(c Client, id record.Slot) {
+	if !d.Live() || id.Name == cert.CheckpointName || id.Version == 0 {
+		return
+	}
+	if t, _ := d.await(ticketKey{client: c, slot: id}, 0); t != nil {
+		d.look(t)
+	}
+}
+
+// await answers a client if its slot is decided, and otherwise returns its ticket, or nil if its source has no room.
+func (d *Desk) await(key ticketKey, bytes int) (t *ticket, answered bool) {
+	if outcome := d.Slots.Outcome(key.slot); outcome != nil {
+		key.client.Send(&wire.Outcome{Slot: key.slot, Certified: outcome})
+		return nil, true
+	}
+	if t := d.tickets[key]; t != nil {
+		t.arrived = d.Now
+		return t, false
+	}
+	if d.Settled(key.slot) {
+		return nil, d.proveOutcome(key.client, key.slot)
+	}
+	t = &ticket{ticketKey: key, source: key.client.Source(), bytes: ticketBytes + bytes, arrived: d.Now}
+	if !d.holdings.take(t.source, t.bytes) {
+		return nil, false
+	}
+	v := d.vigils[key.slot]
+	if v == nil {
+		v = new(vigil)
+		v.tickets = v.inline[:0]
+		d.vigils[key.slot] = v
+	}
+	v.tickets = append(v.tickets, t)
+	v.waiting++
+	d.tickets[key] = t
+	return t, false
+}
+
+// end drops a ticket. Its client has been told all that it will be.
+func (d *Desk) end(t *ticket) {
+	if t.ended {
+		return
+	}
+	t.ended, t.record = true, nil
+	delete(d.tickets, t.ticketKey)
+	d.holdings.give(t.source, t.bytes)
+	v := d.vigils[t.slot]
+	if v == nil || t.client == nil {
+		return
+	}
+	v.waiting--
+	if v.waiting == 0 {
+		delete(d.vigils, t.slot)
+	} else if v.waiting < len(v.tickets)/2 {
+		v.tickets = slices.DeleteFunc(v.tickets, func(t *ticket) bool { return t.ended })
+	}
+}
+
+// turnAway ends a ticket with a refusal.
+func (d *Desk) turnAway(t *ticket, reason wire.Reason) {
+	if !t.ended && t.client != nil {
+		d.refuse(t.client, t.digest, reason)
+	}
+	d.end(t)
+}
+
+// look queues a ticket's record for a bundle if it is time, and otherwise sets when to look again.
+func (d *Desk) look(t *ticket) {
+	if t.ended || t.queuedAt != 0 {
+		return
+	}
+	expiry := t.arrived + ticketLife
+	if d.Now >= expiry {
+		d.end(t)
+		return
+	}
+	next := d.plan(t)
+	switch {
+	case next.refuse:
+		d.turnAway(t, wire.FutureVersion)
+	case next.record != nil:
+		d.enqueue(t)
+	default:
+		t.wake = min(next.at, expiry)
+		d.timers.Set(t.wake, t)
+	}
+}
+
+// A plan is what to do about a ticket: bundle a record now, refuse it, or else look again at some time.
+type plan struct {
+	record *record.Record
+	cause  Cause
+	refuse bool
+	at     time.Duration
+}
+
+func (d *Desk) plan(t *ticket) plan {
+	switch {
+	case t.record == nil || d.Slots.Winner(t.slot) != nil:
+		return plan{at: world.Never}
+	case t.client == nil:
+		return plan{record: t.record, cause: AsAdopter}
+	}
+	backupAt, overdueAt := t.ripeAt+backupAfter, t.ripeAt+overdueAfter
+	if d.Now < t.ripeAt && t.first {
+		return plan{at: t.ripeAt}
+	}
+	if d.Now < backupAt && !t.first {
+		return plan{at: backupAt}
+	}
+	standing := d.Slots.Standing(t.record)
+	next := plan{record: t.record, cause: AsBackup}
+	switch {
+	case standing.Early:
+		waited := d.Now - t.ripeAt
+		return plan{refuse: waited >= earlyFor, at: d.Now + 20*time.Millisecond + waited/4}
+	case standing.Bundled || standing.Contested: // in a race, the rounds and their repairs take it from here
+		return plan{at: world.Never}
+	case standing.Vote == nil && t.first:
+		return plan{record: t.record, cause: AsFirst}
+	case (standing.Vote != nil || standing.Brought) && d.Now < overdueAt:
+		return plan{at: overdueAt}
+	case standing.Vote != nil:
+		next = plan{record: standing.Vote, cause: AsOverdue} // having voted, it bundles no rival
+	}
+	// While everything is late, backups would all step in, and make everything later still.
+	if d.Congested() {
+		return plan{at: d.Now + backupAfter}
+	}
+	return next
+}
+
+// Adopt implements slots.Desk.
+func (d *Desk) Adopt(r *record.Record, lane int) {
+	type laneSource int
+	t := &ticket{ticketKey: ticketKey{slot: r.Slot(), digest: r.Digest()}, source: laneSource(lane), record: r, bytes: ticketBytes}
+	if d.tickets[t.ticketKey] == nil && d.holdings.take(t.source, t.bytes) {
+		d.tickets[t.ticketKey] = t
+		d.enqueue(t)
+	}
+}
+
+// Announce implements slots.Desk.
+func (d *Desk) Announce(id record.Slot) {
+	if d.vigils[id] == nil {
+		return
+	}
+	m := &wire.Outcome{Slot: id, Certified: d.Slots.Outcome(id)}
+	d.dismiss(id, func(c Client) { c.Send(m) })
+}
+
+// dismiss ends every ticket that waits for a slot, and has each client told, once.
+func (d *Desk) dismiss(id record.Slot, tell func(Client)) {
+	v := d.vigils[id]
+	delete(d.vigils, id)
+	var last Client
+	for _, t := range v.tickets {
+		if !t.ended && t.client != last {
+			last = t.client
+			tell(t.client)
+		}
+		d.end(t)
+	}
+}
+
+// Leapt answers those who wait for slots that the ledger has gained by catching up, and that were never decided here.
+func (d *Desk) Leapt() {
+	var settled []record.Slot
+	for id := range d.vigils {
+		if d.Settled(id) {
+			settled = append(settled, id)
+		}
+	}
+	slices.SortFunc(settled, record.Slot.Compare) // a map has no order that a simulation could replay
+	for _, id := range settled {
+		d.dismiss(id, func(c Client) { d.proveOutcome(c, id) })
+	}
+}
+
+// Check recounts what the Desk counts by hand. The simulator calls it after every turn.
+func (d *Desk) Check() error {
+	held, waiting := 0, 0
+	for _, t := range d.tickets {
+		held += t.bytes
+		if t.client != nil {
+			waiting++
+		}
+	}
+	for _, v := range d.vigils {
+		waiting -= v.waiting
+	}
+	if proofs := d.holdings.all - held - noticeBytes*d.notices.queue.Len(); waiting != 0 || proofs < 0 || proofs%proofBytes != 0 || d.holdings.all > maxHeld {
+		return fmt.Errorf("the desk counts %d bytes for tickets of %d, and %d tickets wait in no vigil", d.holdings.all, held, waiting)
+	}
+	if held := d.Lane.Held(); held > lanes.MaxHeld {
+		return fmt.Errorf("the seat has bundled %d bytes that are not in the ledger", held)
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package lanes
+
+// quantum is the cost that a sender may spend in one turn. It is about one record's.
+const quantum = 512
+
+// A Fair is a queue for each sender, served in turn by deficit round robin (Shreedhar and Varghese, 1995). A sender with a
+// long queue therefore holds up nobody but itself. The zero Fair is empty.
+type Fair[K comparable, T any] struct {
+	senders     map[K]*line[K, T]
+	first, last *line[K, T] // those with items, in the order of their turns
+	length      int
+}
+
+type line[K comparable, T any] struct {
+	sender K
+	items  []item[T]
+	credit int
+	next   *line[K, T]
+}
+
+type item[T any] struct {
+	value T
+	cost  int
+}
+
+// Len counts the items of all senders.
+func (f *Fair[K, T]) Len() int { return f.length }
+
+// Push adds an item to a sender's queue.
+func (f *Fair[K, T]) Push(sender K, value T, cost int) {
+	l := f.senders[sender]
+	if l == nil {
+		if f.senders == nil {
+			f.senders = map[K]*line[K, T]{}
+		}
+		l = &line[K, T]{sender: sender, credit: quantum}
+		f.senders[sender] = l
+		f.enqueue(l)
+	}
+	l.items = append(l.items, item[T]{value, cost})
+	f.length++
+}
+
+// Oldest returns the item at the head of a sender's queue.
+func (f *Fair[K, T]) Oldest(sender K) (value T, ok bool) {
+	if l := f.senders[sender]; l != nil {
+		return l.items[0].value, true
+	}
+	return value, false
+}
+
+// Pop removes the item whose turn it is. The Fair must not be empty.
+func (f *Fair[K, T]) Pop() (K, T) {
+	for f.first.credit < f.first.items[0].cost {
+		l := f.dequeue()
+		l.credit += quantum
+		f.enqueue(l)
+	}
+	l := f.first
+	l.credit -= l.items[0].cost
+	value := f.behead(l)
+	if len(l.items) == 0 {
+		delete(f.senders, f.dequeue().sender)
+	}
+	return l.sender, value
+}
+
+// Trim removes items from the head of every queue, for as long as drop says so. That must not use the Fair.
+func (f *Fair[K, T]) Trim(drop func(K, T) bool) {
+	for range len(f.senders) {
+		l := f.dequeue()
+		for len(l.items) > 0 && drop(l.sender, l.items[0].value) {
+			f.behead(l)
+		}
+		if len(l.items) == 0 {
+			delete(f.senders, l.sender)
+		} else {
+			f.enqueue(l)
+		}
+	}
+}
+
+func (f *Fair[K, T]) behead(l *line[K, T]) T {
+	value := l.items[0].value
+	l.items[0] = item[T]{}
+	l.items = l.items[1:]
+	f.length--
+	return value
+}
+
+func (f *Fair[K, T]) enqueue(l *line[K, T]) {
+	if f.first == nil {
+		f.first = l
+	} else {
+		f.last.next = l
+	}
+	f.last = l
+}
+
+func (f *Fair[K, T]) dequeue() *line[K, T] {
+	l := f.first
+	f.first, l.next = l.next, nil
+	return l
+}

@@ -1,0 +1,118 @@
+package lanes
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	// BundleEvery is the least that a busy seat waits between bundles. Each costs every peer a signature to check.
+	BundleEvery = 8 * time.Millisecond
+	// MaxHeld bounds the bytes of one seat's bundles that wait to be decided, or for a checkpoint. A seat stops at half of it.
+	MaxHeld = 64 << 20
+	// barFor is how long a lane is shut after a bad signature, which no honest seat passes on.
+	barFor = time.Minute
+)
+
+var (
+	bundleRate = Rate{float64(time.Second / BundleEvery), 500}.lenient()
+	// bodyRate is for the records that a peer hands over apart from bundles. They open no slot, so add nothing to the ledger.
+	bodyRate = Rate{512 << 10, 2 << 20}
+	// replyRate is for all that a peer can draw out of this operator by asking, or by voting against it.
+	replyRate = Rate{2 << 20, 8 << 20}
+)
+
+// A Lane is what one seat may take of this operator. The zero Lane has taken nothing.
+type Lane struct {
+	records                           [Classes]Budget
+	bundles, notices, bodies, replies Budget
+	held                              int
+	barredUntil                       time.Duration
+}
+
+// A Load is what a bundle asks of its lane.
+type Load struct {
+	Cost  [Classes]int
+	Bytes int
+}
+
+// LoadOf returns the load of a bundle of these records.
+func LoadOf(records []*record.Record) (load Load) {
+	const overhead = 256 // a part of what an operator keeps for the slot, so that small records count too
+	for _, r := range records {
+		load.Cost[ClassOf(r)] += Cost(r)
+		load.Bytes += len(r.Bytes()) + overhead
+	}
+	return load
+}
+
+// A Verdict says whether a lane takes a bundle, or else why not.
+type Verdict uint8
+
+const (
+	Taken      Verdict = iota
+	OverBudget         // the seat has sent more than the roster allows
+	Full               // too much of the seat's waits for a decision or a checkpoint
+	Barred             // the seat has passed on a bad signature
+	Verdicts           // how many there are
+)
+
+func (v Verdict) String() string { return [...]string{"taken", "over_budget", "full", "barred"}[v] }
+
+// Judge says whether the lane has room for a bundle.
+func (l *Lane) Judge(now time.Duration, rules roster.Rules, load Load) Verdict {
+	switch {
+	case l.Barred(now):
+		return Barred
+	case l.held >= MaxHeld:
+		return Full
+	case l.bundles.Left(now, bundleRate) <= 0:
+		return OverBudget
+	}
+	for class := range Classes {
+		if load.Cost[class] > 0 && l.records[class].Left(now, class.Rate(rules).lenient()) <= 0 {
+			return OverBudget
+		}
+	}
+	return Taken
+}
+
+// Charge makes the lane pay for a bundle that its seat signed, however that came, and with a debt if need be.
+func (l *Lane) Charge(now time.Duration, rules roster.Rules, load Load) {
+	l.bundles.Charge(now, bundleRate, 1)
+	for class := range Classes {
+		l.records[class].Charge(now, class.Rate(rules).lenient(), load.Cost[class])
+	}
+}
+
+// Hold adds to the bytes that are held for the lane, or with a negative number, gives them back.
+func (l *Lane) Hold(bytes int) { l.held += bytes }
+
+// Held returns the bytes that are held for the lane.
+func (l *Lane) Held() int { return l.held }
+
+// Bar shuts the lane for a while. Only the seat's own provable fault may be the reason, so that liars cannot turn it on another.
+func (l *Lane) Bar(now time.Duration) { l.barredUntil = now + barFor }
+
+// Barred reports whether the lane is shut.
+func (l *Lane) Barred(now time.Duration) bool { return now < l.barredUntil }
+
+// TakeNotices reports whether the seat may add so many notices.
+func (l *Lane) TakeNotices(now time.Duration, rules roster.Rules, count int) bool {
+	return l.notices.Take(now, NoticeRate(rules).lenient(), count)
+}
+
+// TakeBody reports whether the seat may hand over a record outside a bundle.
+func (l *Lane) TakeBody(now time.Duration, r *record.Record) bool {
+	return !l.Barred(now) && l.bodies.Take(now, bodyRate, Cost(r))
+}
+
+// TakeReply reports whether the seat may be sent so many more bytes on its own prompting.
+func (l *Lane) TakeReply(now time.Duration, bytes int) bool {
+	return l.replies.Take(now, replyRate, bytes)
+}
+
+// Vacate hands the lane to a seat's new holder, who owes nothing of its last one's debts.
+func (l *Lane) Vacate() { *l = Lane{held: l.held} }

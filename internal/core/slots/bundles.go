@@ -1,0 +1,302 @@
+package slots
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	// rumourLife is how long, beyond the wait for a notice, a bundle is kept although none of its records has proved valid.
+	rumourLife = 3 * time.Second
+	// pastLife is how long at least the root of a bundle that was let go is remembered, so that late runs do not fetch it back.
+	pastLife = 5 * time.Second
+
+	// A run waits for its bundle for missingLife, and each voter may have maxWaiting such runs.
+	missingLife = 3 * time.Second
+	maxWaiting  = 4096
+)
+
+// bundles is those that the Table holds, and those that it has only heard of.
+type bundles struct {
+	byRoot map[record.Digest]*bundle
+	all    []*bundle // the same, oldest first
+
+	past, longPast map[record.Digest]bool
+	pastSince      time.Duration
+
+	missing map[record.Digest]*missing
+	waiting [roster.MaxSeats]int // runs, by voter
+	timers  world.Timers[*missing]
+}
+
+func newBundles() bundles {
+	return bundles{byRoot: map[record.Digest]*bundle{}, past: map[record.Digest]bool{}, missing: map[record.Digest]*missing{}}
+}
+
+// A bundle is held while any of its slots is open, to read runs on it, to serve it, and to make certificates.
+type bundle struct {
+	*cert.Bundle
+	spots    []spot
+	signers  roster.Set // several seats may sign the very same list
+	bytes    int        // that Bundle.Seat's lane holds for it
+	arrived  time.Duration
+	storedIn uint64 // a frame of the log, or 0
+	released bool
+}
+
+// A spot is what one of a bundle's records is to this operator. Having it at hand spares a lookup for every entry heard.
+type spot struct {
+	slot  *slot  // nil if it was settled when the bundle came
+	offer *offer // nil if the record has no place in the slot
+}
+
+// A missing is a bundle that runs have named, and that has not come.
+type missing struct {
+	root          record.Digest
+	runs          []waitingRun
+	voters, asked roster.Set
+	since         time.Duration
+	refused       bool // it came once, and its signer's lane had no room
+}
+
+type waitingRun struct {
+	batch *cert.Batch
+	index int
+}
+
+// HearBundle takes a verified bundle, from its signer or from a peer that was asked for it.
+func (t *Table) HearBundle(from int, m *wire.Bundle) {
+	b, awaited := m.Bundle, t.bundles.missing[m.Root()]
+	if from != b.Seat && awaited == nil {
+		return
+	}
+	held := t.bundles.byRoot[b.Root()]
+	if held == nil || !held.signers.Has(b.Seat) {
+		if !t.admit(b, awaited) {
+			return
+		}
+	}
+	if from == b.Seat && m.Number != 0 {
+		t.checks.queue.Push(turn{from, lanes.Claims}, check{answers: m.Number}, 0)
+	}
+}
+
+// admit charges a bundle to its signer and takes it in, unless the signer's lane has no room.
+func (t *Table) admit(b *cert.Bundle, awaited *missing) bool {
+	lane, load := &t.Lanes[b.Seat], lanes.LoadOf(b.Records)
+	retired := t.Verifier.Retired(&cert.Header{Roster: b.Roster, Seat: b.Seat})
+	verdict := lane.Judge(t.Now, t.Rules(), load)
+	if retired {
+		verdict = lanes.Barred
+	}
+	// Once five have run on it, an honest operator has, and a liar must not keep that vote from being read by overspending.
+	if awaited != nil && awaited.voters.Len() >= t.Size.OneHonest() && lane.Held() < 2*lanes.MaxHeld {
+		verdict = lanes.Taken
+	}
+	t.counters.Bundles[verdict]++
+	if verdict != lanes.Taken {
+		t.Log.Debug("dropping a bundle", "seat", b.Seat, "why", verdict)
+		if awaited != nil {
+			awaited.refused, awaited.asked = true, 0
+		}
+		return false
+	}
+	// A bundle whose slots are all settled is free, or a liar could spend an honest seat's budget by replaying its old ones.
+	held := t.hold(b)
+	if held != nil && !retired {
+		lane.Charge(t.Now, t.Rules(), load)
+		t.bring(held, b.Seat)
+	}
+	t.found(awaited)
+	return true
+}
+
+// hold keeps a bundle, and opens its slots. It returns nil if they are all settled.
+func (t *Table) hold(b *cert.Bundle) *bundle {
+	if held := t.bundles.byRoot[b.Root()]; held != nil {
+		return held
+	}
+	held := &bundle{Bundle: b, spots: make([]spot, len(b.Records)), arrived: t.Now}
+	t.Ledger.Warm(b.Records)
+	for i, r := range b.Records {
+		held.spots[i].slot = t.open(r.Slot(), b.Seat)
+	}
+	if !slices.ContainsFunc(held.spots, func(at spot) bool { return at.slot != nil }) {
+		t.bundles.past[b.Root()] = true
+		return nil
+	}
+	held.bytes = lanes.LoadOf(b.Records).Bytes
+	t.Lanes[b.Seat].Hold(held.bytes)
+	t.bundles.byRoot[b.Root()] = held
+	t.bundles.all = append(t.bundles.all, held)
+	return held
+}
+
+// bring offers a bundle's records to their slots, in the name of a seat that has signed it.
+func (t *Table) bring(b *bundle, seat int) {
+	b.signers = b.signers.With(seat)
+	t.counters.Records += uint64(len(b.spots))
+	for i := range b.spots {
+		at := &b.spots[i]
+		if at.slot == nil || at.slot.gone {
+			continue
+		}
+		at.offer = at.slot.offer(b.Records[i], seat)
+		if o := at.offer; o != nil {
+			o.backers = o.backers.With(seat)
+			o.spell(spelling{b, i, seat})
+			t.pursue(o, seat)
+		}
+	}
+}
+
+// Pack makes this seat's next bundle out of valid records, and votes for them. It leaves out those of slots that are decided,
+// or in which it stands for a rival, and returns nil if that leaves none.
+func (t *Table) Pack(valid []*record.Record) *cert.Bundle {
+	packed := make(map[record.Slot]bool, len(valid))
+	valid = slices.DeleteFunc(valid, func(r *record.Record) bool {
+		s := t.slots[r.Slot()]
+		switch {
+		case packed[r.Slot()]:
+			return true
+		case s == nil && t.Settled(r.Slot()):
+			return true
+		case s != nil && (s.winner != nil || s.Active() && s.Standing() != r.Digest()):
+			return true
+		}
+		packed[r.Slot()] = true
+		return false
+	})
+	if len(valid) == 0 {
+		return nil
+	}
+	b := t.Signer.Bundle(t.Members.Roster(), valid)
+	held := t.hold(b)
+	if held == nil {
+		return nil
+	}
+	for i, at := range held.spots {
+		if at.slot != nil {
+			t.approve(at.slot.admit(valid[i]))
+		}
+	}
+	t.bring(held, t.Self)
+	for _, at := range held.spots {
+		if at.slot != nil {
+			t.step(at.slot)
+		}
+	}
+	t.found(t.bundles.missing[b.Root()])
+	return b
+}
+
+// await sets a run aside until its bundle comes. It holds up nothing else that its voter says.
+func (t *Table) await(batch *cert.Batch, index int) {
+	b, root, voter := &t.bundles, batch.Runs[index].Bundle, batch.Header.Seat
+	if b.past[root] || b.longPast[root] || b.waiting[voter] >= maxWaiting || voter == t.Self {
+		return
+	}
+	m := b.missing[root]
+	if m == nil {
+		m = &missing{root: root, since: t.Now}
+		b.missing[root] = m
+		b.timers.Set(t.Now+fetchAfter, m)
+	}
+	m.runs, m.voters = append(m.runs, waitingRun{batch, index}), m.voters.With(voter)
+	b.waiting[voter]++
+}
+
+// fetchBundle asks for a missing bundle: first two of those who have run on it, and then each of the others.
+func (t *Table) fetchBundle(m *missing) {
+	switch {
+	case t.bundles.missing[m.root] != m:
+		return
+	case t.Now > m.since+missingLife:
+		t.stopAwaiting(m)
+		return
+	case !m.refused || m.voters.Len() >= t.Size.OneHonest():
+		ask := m.voters &^ m.asked
+		if m.asked == 0 {
+			ask = t.Draw(2, ask)
+		}
+		m.asked |= ask
+		t.counters.Fetches += uint64(ask.Len())
+		t.SendTo(ask, &wire.WantBundle{Root: m.root})
+	}
+	t.bundles.timers.Set(t.Now+refetchAfter, m)
+}
+
+// found hears the runs that waited for a bundle. There may be none.
+func (t *Table) found(m *missing) {
+	if m == nil {
+		return
+	}
+	runs := m.runs
+	t.stopAwaiting(m)
+	if b := t.bundles.byRoot[m.root]; b != nil {
+		for _, r := range runs {
+			if !t.Verifier.Retired(r.batch.Header) {
+				t.hearRun(r.batch, r.index, b)
+			}
+		}
+	}
+}
+
+func (t *Table) stopAwaiting(m *missing) {
+	for _, r := range m.runs {
+		t.bundles.waiting[r.batch.Header.Seat]--
+	}
+	m.runs = nil
+	delete(t.bundles.missing, m.root)
+}
+
+// HearWantBundle serves a bundle to a peer.
+func (t *Table) HearWantBundle(seat int, root record.Digest) {
+	if b := t.bundles.byRoot[root]; b != nil && t.Lanes[seat].TakeReply(t.Now, b.bytes) {
+		t.Send(seat, &wire.Bundle{Bundle: b.Bundle})
+	}
+}
+
+// sweepBundles lets go of each bundle that has no slot left, or only rumours that have had their time. It marks the slots of
+// the others as seen.
+func (t *Table) sweepBundles() {
+	b := &t.bundles
+	if t.Now >= b.pastSince+pastLife {
+		b.past, b.longPast, b.pastSince = map[record.Digest]bool{}, b.past, t.Now
+	}
+	young := t.Now - t.Rules().Notice() - rumourLife
+	b.all = slices.DeleteFunc(b.all, func(held *bundle) bool {
+		needed := slices.ContainsFunc(held.spots, func(at spot) bool {
+			return at.slot != nil && !at.slot.gone && (held.arrived > young || at.slot.engaged())
+		})
+		if !needed {
+			t.release(held)
+			return true
+		}
+		for i, at := range held.spots {
+			if at.slot != nil && at.slot.gone {
+				held.spots[i] = spot{}
+			} else if at.slot != nil {
+				at.slot.seen = t.sweeps
+			}
+		}
+		return false
+	})
+}
+
+func (t *Table) release(b *bundle) {
+	// A bundle that goes as a rumour may yet be voted on by others, and must then be fetched again.
+	if !slices.ContainsFunc(b.spots, func(at spot) bool { return at.slot != nil && !at.slot.gone }) {
+		t.bundles.past[b.Root()] = true
+	}
+	delete(t.bundles.byRoot, b.Root())
+	t.Lanes[b.Seat].Hold(-b.bytes)
+	b.released, b.spots = true, nil
+}

@@ -1,0 +1,104 @@
+package slots
+
+import (
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// HearBatch counts what a verified batch says about names. It may be this operator's own, once that is durable.
+func (t *Table) HearBatch(b *cert.Batch) {
+	for i := range b.Runs {
+		if held := t.bundles.byRoot[b.Runs[i].Bundle]; held != nil {
+			t.hearRun(b, i, held)
+		} else if b.Runs[i].Selected.Len() > 0 {
+			t.await(b, i)
+		}
+	}
+	// A plain entry opens no slot. If its voter is honest and the slot stalls, the voter will bundle the record.
+	from := agree.FromBatch(b)
+	for i := range b.Entries {
+		e := &b.Entries[i]
+		if s := t.slots[e.Slot]; s != nil && s.winner == nil {
+			t.Members.Accuse(s.Hear(e, from, i))
+			t.heard(s, s.find(e.Digest), roster.Set(0).With(b.Header.Seat))
+		}
+	}
+}
+
+func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
+	run, voter := &batch.Runs[index], batch.Header.Seat
+	if run.Count != len(b.spots) {
+		return // it is about no bundle that can exist
+	}
+	from := agree.FromRun(batch, index, b.Bundle)
+	for i := range run.Selected.All() {
+		at := &b.spots[i]
+		s := at.slot
+		if s == nil || s.winner != nil || s.gone {
+			continue
+		}
+		e := run.Entry(b.Records[i])
+		t.Members.Accuse(s.Hear(&e, from, i))
+		if at.offer == nil {
+			at.offer = s.offer(b.Records[i], voter)
+		}
+		t.heard(s, at.offer, roster.Set(0).With(voter))
+	}
+}
+
+// heard follows the counting of entries by which some operators have named a record. Its offer may be nil.
+func (t *Table) heard(s *slot, o *offer, namers roster.Set) {
+	if o != nil && o.state != valid {
+		o.namers |= namers
+		switch {
+		case o.namers.Len() >= t.Size.OneHonest():
+			o.wanted = o.wanted.With(t.Self) // it must not wait behind whatever else a liar has queued
+		case o.wanted == 0:
+			o.wanted = namers
+		}
+		t.advance(o)
+	}
+	if !s.Quiet() {
+		t.step(s)
+	}
+}
+
+// HearDossier takes a verified dossier about a name.
+func (t *Table) HearDossier(seat int, d *wire.Dossier) {
+	q := d.Quorum
+	if q != nil && !t.Members.Honours(q) {
+		q = nil
+	}
+	s := t.slots[d.Slot]
+	if q != nil && q.Kind == cert.Endorsement {
+		s = t.open(d.Slot, seat)
+	}
+	if s == nil || s.winner != nil {
+		return
+	}
+	if q != nil {
+		s.HearQuorum(q)
+	}
+	if c := d.Credential; c != nil && !t.Verifier.Retired(c.Header) {
+		t.Members.Accuse(s.HearSigned(c))
+		if !s.Holds(c.Digest) && !t.view.Convicted.Has(c.Header.Seat) {
+			s.Need(c.Digest)
+		}
+	}
+	for _, r := range d.Records {
+		vouched := s.Backers(r.Digest()).Len() >= t.Size.OneHonest()
+		if !vouched && !t.Lanes[seat].TakeBody(t.Now, r) {
+			continue
+		}
+		if o := s.offer(r, seat); o != nil {
+			o.backers = o.backers.With(seat)
+			t.pursue(o, seat)
+		}
+	}
+	if q != nil {
+		t.heard(s, s.find(q.Digest), q.Signers())
+	}
+	t.step(s)
+}

@@ -1,0 +1,253 @@
+package slots
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Links break, and liars leave things out. An operator asks for what it knows to be missing: a bundle, a body or a certificate.
+// For everything else there is one cure. A slot that has stalled is said again, and its record is bundled by this seat, whose
+// bundles every honest peer takes. That goes through the seat's window and budget, so it cannot add to an overload.
+
+const (
+	// fetchAfter lets what is merely on a longer way arrive by itself.
+	fetchAfter   = 50 * time.Millisecond
+	refetchAfter = 200 * time.Millisecond
+	fetchTries   = 4
+	maxFetches   = roster.MaxSeats
+
+	// outcomeOverdue is how long after five endorsements in a contested slot the certificate is asked for.
+	outcomeOverdue = 300 * time.Millisecond
+
+	// A slot has stalled when it has been in one round, with no timer running, for this long. A race is given less, since a
+	// liar's private bundle can make honest votes unreadable in each round anew.
+	stalledAfter     = 2 * time.Second
+	raceStalledAfter = 700 * time.Millisecond
+	// earlyAfter is when a record whose predecessor is unknown first asks for that.
+	earlyAfter = 250 * time.Millisecond
+	// The pause before each further repair of a slot doubles, so many times.
+	maxDoublings = 2
+
+	sweepEvery = time.Second
+)
+
+// repairs is what a slot has asked for, and when.
+type repairs struct {
+	fetches []fetch
+	askAt   time.Duration // when to ask for the certificate; 0 until five have endorsed
+	asks    int
+
+	idle     bool          // no timer will move the slot on
+	lastAt   time.Duration // of the last repair, or of the opening
+	repaired int
+}
+
+// A fetch is a body that is missing. The zero digest stands for any second record.
+type fetch struct {
+	digest record.Digest
+	at     time.Duration // when to ask for it next
+	tries  int
+}
+
+// Need implements agree.Host.
+func (s *slot) Need(digest record.Digest) {
+	t := s.table
+	if o := s.find(digest); o != nil {
+		// It is checked in the lane of whoever stands for it, and in this operator's own only on the word of five.
+		o.namers |= s.Backers(digest)
+		if o.namers.Len() >= t.Size.OneHonest() {
+			o.wanted = o.wanted.With(t.Self)
+		}
+		if t.advance(o) {
+			t.wakeBy(s, t.Now)
+		}
+		return
+	}
+	if len(s.fetches) < maxFetches && !slices.ContainsFunc(s.fetches, func(f fetch) bool { return f.digest == digest }) {
+		s.fetches = append(s.fetches, fetch{digest: digest, at: t.Now + fetchAfter})
+	}
+}
+
+// fetchBodies asks for the bodies that are due, first two of those who have named each and then all, and returns when to ask again.
+func (t *Table) fetchBodies(s *slot) (wake time.Duration) {
+	wake = world.Never
+	s.fetches = slices.DeleteFunc(s.fetches, func(f fetch) bool {
+		arrived := s.find(f.digest) != nil || f.digest.IsZero() && s.Contested()
+		return arrived || f.tries == fetchTries && f.at <= t.Now // if it is still needed, the slot will say so again
+	})
+	for i := range s.fetches {
+		f := &s.fetches[i]
+		if f.at <= t.Now {
+			holders := s.Backers(f.digest)
+			if f.digest.IsZero() {
+				holders = s.Ahead()
+			}
+			if f.tries == 0 {
+				holders = t.Draw(2, holders)
+			}
+			t.ask(holders, &wire.Want{Slot: s.ID, Digest: f.digest})
+			f.at = t.Now + refetchAfter<<f.tries
+			f.tries++
+		}
+		wake = min(wake, f.at)
+	}
+	return wake
+}
+
+// askOutcome asks for the certificate of a contested slot that five have endorsed, and returns when to ask again. Liars can
+// complete it for some operators alone, who then take no part in later rounds.
+func (t *Table) askOutcome(s *slot) (wake time.Duration) {
+	if s.Decided() != nil || s.askAt == 0 && (!s.Contested() || s.Endorsers().Len() < t.Size.OneHonest()) {
+		return world.Never
+	}
+	if s.askAt == 0 {
+		s.askAt = t.Now + outcomeOverdue
+	}
+	if t.Now >= s.askAt {
+		asked := t.Present
+		if s.asks == 0 {
+			asked = t.Draw(2, s.Endorsers())
+		}
+		t.ask(asked, &wire.Want{Slot: s.ID, OnlyOutcome: true})
+		s.askAt = t.Now + outcomeOverdue<<min(s.asks, maxDoublings)
+		s.asks++
+	}
+	return s.askAt
+}
+
+func (t *Table) ask(seats roster.Set, m *wire.Want) {
+	t.counters.Fetches += uint64(seats.Without(t.Self).Len())
+	t.SendTo(seats, m)
+}
+
+// HearWant answers a peer's request about a name.
+func (t *Table) HearWant(seat int, w *wire.Want) {
+	s := t.slots[w.Slot]
+	if s == nil || !t.Lanes[seat].TakeReply(t.Now, 0) {
+		return
+	}
+	d, digests := &wire.Dossier{Slot: s.ID}, []record.Digest{w.Digest}
+	switch decided := s.Decided(); {
+	case decided != nil && decided.Digest != w.Digest: // one who names the winner lacks only its body
+		d.Quorum, digests[0] = s.Certificate(), decided.Digest
+	case w.OnlyOutcome:
+		return
+	case w.Digest.IsZero():
+		digests = s.Valid()[:min(2, len(s.Valid()))]
+	}
+	for _, digest := range digests {
+		if o := s.find(digest); o != nil && o.state == valid {
+			d.Records = append(d.Records, o.record)
+		}
+	}
+	if d.Size() > 0 && t.Lanes[seat].TakeReply(t.Now, d.Size()) {
+		t.Send(seat, d)
+	}
+}
+
+// A Wait is what an undecided slot is waiting for.
+type Wait int
+
+const (
+	ForNotice       Wait = iota // to be old enough
+	ForPredecessor              // to be decided
+	ForRecord                   // to be checked, or to come at all
+	ForVotes                    // in round 0
+	ForEndorsements             // in round 0
+	ForRace                     // to be settled by later rounds
+	Waits                       // how many there are
+)
+
+func (w Wait) String() string {
+	return [...]string{"notice", "predecessor", "record", "votes", "endorsements", "race"}[w]
+}
+
+// Waiting counts the undecided slots by what they wait for, as of the last review.
+func (t *Table) Waiting() [Waits]int { return t.waits }
+
+func (t *Table) wait(s *slot) Wait {
+	switch {
+	case s.Contested():
+		return ForRace
+	case s.Active() && s.Lock() != cert.Entry{}:
+		return ForEndorsements
+	case s.Active():
+		return ForVotes
+	case s.parked && s.ID.Version == 1:
+		return ForNotice
+	case s.parked:
+		return ForPredecessor
+	}
+	return ForRecord
+}
+
+// Review repairs the slots that have stalled, and forgets old rumours. It is called several times a second.
+func (t *Table) Review() {
+	if t.Now >= t.sweptAt+sweepEvery {
+		t.sweep()
+	}
+	// Without a quorum nothing can be decided, and when it is back most slots need only what is already on its way.
+	if !t.Quorate() {
+		t.quorateSince = t.Now
+	}
+	t.undecided = slices.DeleteFunc(t.undecided, func(s *slot) bool { return s.gone || s.winner != nil })
+	t.waits = [Waits]int{}
+	congested := t.Desk.Congested()
+	for _, s := range t.undecided {
+		wait := t.wait(s)
+		t.waits[wait]++
+		if t.Now >= t.repairAt(s, wait) && !congested {
+			t.repair(s, wait)
+		}
+	}
+}
+
+func (t *Table) repairAt(s *slot, wait Wait) time.Duration {
+	patience := stalledAfter
+	switch {
+	case wait == ForPredecessor:
+		patience = earlyAfter
+	case s.Active() && !s.idle:
+		return world.Never
+	case wait == ForRace:
+		patience = raceStalledAfter
+	}
+	return max(s.lastAt, s.Entered(), t.quorateSince) + patience<<min(s.repaired, maxDoublings)
+}
+
+func (t *Table) repair(s *slot, wait Wait) {
+	s.lastAt = t.Now
+	s.repaired++
+	if _, known := t.predecessor(s.ID); !known {
+		// Whoever has brought a record of this slot has the certificate of the one before, or lies.
+		var knowing roster.Set
+		for _, o := range s.offers {
+			knowing |= o.backers | o.namers
+		}
+		t.ask(t.Draw(1, knowing), &wire.Want{Slot: record.Slot{Name: s.ID.Name, Version: s.ID.Version - 1}, OnlyOutcome: true})
+	}
+	if o := s.find(s.Standing()); o != nil && s.Decided() == nil {
+		t.counters.Stalls++
+		t.Log.Debug("a slot has stalled", "name", o.record.Name, "slot", s.ID, "round", s.Round(), "waits_for", wait, "voters", s.Voters().Len())
+		s.restate()
+		t.Desk.Adopt(o.record, s.lane)
+		t.ask(t.Draw(1, t.Present), &wire.Want{Slot: s.ID, OnlyOutcome: true})
+	}
+	t.step(s)
+}
+
+// Resend repeats this seat's bundles to a peer that may have missed some. It can fetch the others' from those who run on them.
+func (t *Table) Resend(seat int) {
+	undecided := func(at spot) bool { return at.slot != nil && !at.slot.gone && at.slot.winner == nil }
+	for _, b := range t.bundles.all {
+		if b.Seat == t.Self && slices.ContainsFunc(b.spots, undecided) && t.Lanes[seat].TakeReply(t.Now, b.bytes) {
+			t.Send(seat, &wire.Bundle{Bundle: b.Bundle})
+		}
+	}
+}

@@ -1,0 +1,300 @@
+// Package slots holds every slot of a name that is not yet in the ledger, and gives package agree what it needs to decide
+// each: valid records, the other operators' entries, and a voice.
+//
+// A slot is opened only by a bundle, which its signer pays for, or by a certificate. So whatever a peer makes this package
+// hold or do is bounded by that peer's lane, and a client can make it hold nothing at all.
+//
+//   - bundles.go takes bundles in, and fetches those that runs name;
+//   - offers.go and checks.go find out which records are valid;
+//   - hear.go counts entries, and speak.go says this operator's;
+//   - repair.go gets what is missing;
+//   - restart.go replays the log, and invariants.go recounts everything for the simulator.
+package slots
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/membership"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Grace is how long a round of a contested slot lasts after its ninth vote.
+const Grace = 200 * time.Millisecond
+
+// A Desk is the side of the operator that faces its clients, and that decides what its own bundles carry.
+type Desk interface {
+	// Announce tells whoever waits for a slot that it is decided.
+	Announce(record.Slot)
+	// Adopt asks for a record to be bundled by this seat, as if the seat whose lane brought it were a client.
+	Adopt(r *record.Record, lane int)
+	// Congested reports whether the peers are behind with this seat's bundles.
+	Congested() bool
+}
+
+// Parts are the rest of the operator, as far as a Table uses it.
+type Parts struct {
+	*world.World
+	Signer  *signer.Signer
+	Members *membership.Membership
+	Lanes   *[roster.MaxSeats]lanes.Lane
+	Notices *lanes.Notices
+	Desk    Desk
+}
+
+// Counters only grow.
+type Counters struct {
+	Decided [3]uint64              // in round 0, in a later round without a coordinator, and in one with
+	Bundles [lanes.Verdicts]uint64 // of peers
+	Records uint64                 // in the bundles taken, this seat's own included
+	Checked uint64                 // records whose signatures were verified
+	Fetches uint64                 // requests for a bundle, a body or a certificate
+	Stalls  uint64                 // times that a slot had to be said again
+}
+
+// A Table is one operator's open slots.
+type Table struct {
+	Parts
+	view     agree.View
+	counters Counters
+
+	slots     map[record.Slot]*slot
+	all       []*slot // the same, oldest first: maps have no order that a simulation could replay
+	undecided []*slot // those of them that were undecided at the last review, and all that were opened since
+	unlisted  int     // the slots that are decided, and wait for a checkpoint
+	timers    world.Timers[*slot]
+	waits     [Waits]int
+
+	bundles bundles
+	checks  checks
+
+	sweeps       uint64
+	sweptAt      time.Duration
+	quorateSince time.Duration
+}
+
+// A slot stays in memory from when a bundle first brings a record of it until it is in the ledger.
+type slot struct {
+	// These few are read for every entry heard, so they share the first cache line with the slot's id.
+	winner *offer // set once the slot is decided and its body is valid
+	gone   bool
+	agree.Slot
+	table *Table
+
+	offers  []*offer // in order of arrival
+	inline  [1]*offer
+	places  [roster.MaxSeats]uint8 // how many of the offers each seat has brought
+	parked  bool                   // an offer waits for its notice to age, or for the version before
+	outcome *cert.Certified        // the winner's, if anyone has asked
+
+	lane  int    // whose bundle opened it
+	since uint64 // the first frame of the log that it needs; 0 for none
+	seen  uint64 // the last sweep that found a bundle which holds it
+
+	wake time.Duration // of its earliest timer
+	repairs
+}
+
+// New returns an empty Table.
+func New(parts Parts) *Table {
+	t := &Table{Parts: parts, view: agree.View{Size: parts.Size, Self: parts.Self, Grace: Grace}}
+	t.Forget()
+	return t
+}
+
+// Forget drops every slot and bundle.
+func (t *Table) Forget() {
+	for _, s := range t.all {
+		s.gone = true
+	}
+	for _, b := range t.bundles.all {
+		t.release(b)
+	}
+	t.slots, t.all, t.undecided, t.unlisted = map[record.Slot]*slot{}, nil, nil, 0
+	t.bundles = newBundles()
+}
+
+// Counters returns what the Table has done.
+func (t *Table) Counters() Counters { return t.counters }
+
+// Len counts the slots in memory.
+func (t *Table) Len() int { return len(t.slots) }
+
+// Unlisted counts the slots that are decided, and wait for a checkpoint.
+func (t *Table) Unlisted() int { return t.unlisted }
+
+// Watch tells the slots whom not to wait for.
+func (t *Table) Watch(convicted, absent roster.Set) {
+	t.view.Convicted, t.view.Absent = convicted, absent
+}
+
+// open finds a slot, or opens it for a lane. It returns nil if the slot is settled.
+func (t *Table) open(id record.Slot, lane int) *slot {
+	if s := t.slots[id]; s != nil {
+		return s
+	}
+	if t.Settled(id) {
+		return nil
+	}
+	s := &slot{table: t, lane: lane, wake: world.Never, repairs: repairs{lastAt: t.Now}}
+	s.Init(id, &t.view, false)
+	s.offers = s.inline[:0]
+	t.slots[id] = s
+	t.all, t.undecided = append(t.all, s), append(t.undecided, s)
+	return s
+}
+
+// engaged reports whether the slot must be seen through. Any other is a rumour, and lasts as long as the bundles that tell of it.
+func (s *slot) engaged() bool { return s.Active() || s.Decided() != nil || s.since != 0 }
+
+// Tick does what is due, and returns when it must be called again if nothing else happens.
+func (t *Table) Tick() (wake time.Duration) {
+	t.timers.Run(t.Now, func(at time.Duration, s *slot) {
+		if at == s.wake {
+			s.wake = world.Never
+			t.step(s)
+		}
+	})
+	t.bundles.timers.Run(t.Now, func(_ time.Duration, m *missing) { t.fetchBundle(m) })
+	return min(t.dispatchChecks(), t.timers.Next(), t.bundles.timers.Next())
+}
+
+// wakeBy sees to it that a slot is stepped by then.
+func (t *Table) wakeBy(s *slot, at time.Duration) {
+	at = max(at, t.Now+1)
+	if at < s.wake {
+		s.wake = at
+		t.timers.Set(at, s)
+	}
+}
+
+// step lets a slot act on all that it has heard.
+func (t *Table) step(s *slot) {
+	if s.gone || s.winner != nil {
+		return
+	}
+	if s.parked {
+		t.unpark(s)
+	}
+	wake := s.Step(s, t.Now)
+	s.idle = wake == agree.Never
+	if decided := s.Decided(); decided != nil && s.Holds(decided.Digest) {
+		t.decide(s, s.find(decided.Digest))
+		return
+	}
+	t.wakeBy(s, min(wake, t.fetchBodies(s), t.askOutcome(s)))
+}
+
+// decide acts on a certificate whose body is valid.
+func (t *Table) decide(s *slot, winner *offer) {
+	s.winner, s.fetches = winner, nil
+	s.offers = append(s.inline[:0], winner)
+	t.unlisted++
+	t.counters.Decided[min(1, s.Decided().Round)+min(1, s.Decided().Round/agree.FirstCoordinated)]++
+	s.keep(winner) // so that a vote for a checkpoint that lists the record means that it is stored
+	if s.ID.Name == world.RosterName {
+		if err := t.Verifier.Follow(s.certified()); err != nil {
+			t.Log.Warn("cannot follow the roster yet", "err", err)
+		}
+	}
+	t.Desk.Announce(s.ID)
+	if next := t.slots[record.Slot{Name: s.ID.Name, Version: s.ID.Version + 1}]; next != nil {
+		t.step(next)
+	}
+}
+
+func (s *slot) certified() *cert.Certified {
+	if s.outcome == nil {
+		s.outcome = &cert.Certified{Record: s.winner.record, Certificate: s.Certificate()}
+	}
+	return s.outcome
+}
+
+// Outcome returns the certified record of a slot that is decided and not yet forgotten, or nil.
+func (t *Table) Outcome(id record.Slot) *cert.Certified {
+	if s := t.slots[id]; s != nil && s.winner != nil {
+		return s.certified()
+	}
+	return nil
+}
+
+// Winner is Outcome without the certificate, which takes some work to put together.
+func (t *Table) Winner(id record.Slot) *record.Record {
+	if s := t.slots[id]; s != nil && s.winner != nil {
+		return s.winner.record
+	}
+	return nil
+}
+
+// Winners returns the records of the oldest decided slots.
+func (t *Table) Winners(limit int) []*record.Record {
+	records := make([]*record.Record, 0, min(t.unlisted, limit))
+	for _, s := range t.all {
+		if s.winner != nil && len(records) < limit {
+			records = append(records, s.winner.record)
+		}
+	}
+	return records
+}
+
+// Floor returns the first frame of the log that holds something of a slot in the Table.
+func (t *Table) Floor() uint64 {
+	floor := t.Signer.NextFrame()
+	for _, s := range t.all {
+		if s.since != 0 {
+			floor = min(floor, s.since)
+		}
+	}
+	return floor
+}
+
+// Retire forgets the slots that a checkpoint has listed.
+func (t *Table) Retire(listed []record.Slot) {
+	for _, id := range listed {
+		if s := t.slots[id]; s != nil {
+			t.drop(s)
+		}
+	}
+	t.sweep()
+}
+
+// RetireSettled forgets every slot that the ledger has, after it has leapt ahead, and returns them.
+func (t *Table) RetireSettled() (settled []record.Slot) {
+	for _, s := range t.all {
+		if t.Settled(s.ID) {
+			settled = append(settled, s.ID)
+		}
+	}
+	t.Retire(settled)
+	for _, s := range t.all {
+		t.step(s) // the version before may be among them
+	}
+	return settled
+}
+
+func (t *Table) drop(s *slot) {
+	if s.winner != nil {
+		t.unlisted--
+	}
+	s.gone = true
+	delete(t.slots, s.ID)
+}
+
+// sweep lets go of the bundles that no slot needs, and then of the rumours that no bundle tells of.
+func (t *Table) sweep() {
+	t.sweeps++
+	t.sweptAt = t.Now
+	t.sweepBundles()
+	t.all = slices.DeleteFunc(t.all, func(s *slot) bool {
+		if !s.gone && s.seen != t.sweeps && !s.engaged() {
+			t.drop(s)
+		}
+		return s.gone
+	})
+}

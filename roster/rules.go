@@ -1,0 +1,52 @@
+package roster
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ark-registry/ark/internal/codec"
+)
+
+// Rules are the settings that all operators must share. They are part of the roster, so they change as a seat does: by the
+// offline keys of a quorum. None of them bears on safety.
+type Rules struct {
+	// NoticeMS is how old a claim's notice must be before the claim is valid, in milliseconds. With 0 there are no notices,
+	// and whoever sees a claim first can race it.
+	NoticeMS int `json:"notice_ms"`
+	// ClaimBytes and UpdateBytes are how much each seat may add to each shard in a second, in first versions and in later
+	// ones. A record counts as its length, and 256 more for each signature. Names are free, so this is all that keeps a lying
+	// seat from filling the registry.
+	ClaimBytes  int `json:"claim_bytes_per_s"`
+	UpdateBytes int `json:"update_bytes_per_s"`
+	// BurstSeconds is how many seconds' worth of each a seat can save up.
+	BurstSeconds int `json:"burst_s"`
+}
+
+// MaxNotice bounds the wait of a claim, well within the time for which a notice is kept.
+const MaxNotice = 5 * time.Second
+
+// DefaultRules carry 20,000 claims and 2,000 updates a second on 9 seats, with room for some seats to be busier than others.
+func DefaultRules() Rules {
+	return Rules{NoticeMS: 1300, ClaimBytes: 2_500_000, UpdateBytes: 500_000, BurstSeconds: 2}
+}
+
+// Notice returns NoticeMS as a duration.
+func (r Rules) Notice() time.Duration { return time.Duration(r.NoticeMS) * time.Millisecond }
+
+func (r *Rules) layout(c *codec.Codec) {
+	c.Int(&r.NoticeMS)
+	c.Int(&r.ClaimBytes)
+	c.Int(&r.UpdateBytes)
+	c.Int(&r.BurstSeconds)
+}
+
+// leastBytes keeps the rules from starving the very change of roster that would mend them.
+const leastBytes = 10_000
+
+func (r Rules) check() error {
+	if r.Notice() > MaxNotice || min(r.ClaimBytes, r.UpdateBytes) < leastBytes || r.BurstSeconds == 0 {
+		return fmt.Errorf("%w: the rules need a notice of at most %v, budgets of at least %d bytes a second, and a burst",
+			ErrBadRoster, MaxNotice, leastBytes)
+	}
+	return nil
+}
