@@ -61,17 +61,19 @@ func (a *archive) old(l *Liar, m wire.Message) wire.Message {
 	return nil
 }
 
-var gossip = []wire.Message{&wire.Batch{}, &wire.Dossier{}, &wire.Pulse{}, &wire.Rejoin{}, &wire.Cleared{}, &wire.Checkpoint{}, &wire.Submit{}}
+var gossip = []wire.Message{
+	&wire.Batch{}, &wire.Bundle{}, &wire.Notices{}, &wire.Dossier{}, &wire.Pulse{}, &wire.Rejoin{}, &wire.Cleared{}, &wire.Checkpoint{}, &wire.Submit{},
+}
 
 // oldGossip returns something that an operator was once sent, by the liar or by anyone else, or nil.
 func (a *archive) oldGossip(l *Liar) wire.Message { return a.old(l, gossip[l.intN(len(gossip))]) }
 
-// oldEntry returns something said long ago, to be signed again in b.
-func (a *archive) oldEntry(l *Liar, b *cert.Batch) (cert.Entry, bool) {
-	if old, ok := a.old(l, &wire.Batch{}).(*wire.Batch); ok && old.Batch != b && len(old.Entries) > 0 && b.Header.Number%8 == 0 {
-		return old.Entries[0], true
+// oldLeaves returns an entry and a run that were said long ago, as far as there are such, to be signed again in b.
+func (a *archive) oldLeaves(l *Liar, b *cert.Batch) ([]cert.Entry, []cert.Run) {
+	if old, ok := a.old(l, &wire.Batch{}).(*wire.Batch); ok && old.Batch != b && b.Header.Number%8 == 0 {
+		return old.Entries[:min(1, len(old.Entries))], old.Runs[:min(1, len(old.Runs))]
 	}
-	return cert.Entry{}, false
+	return nil, nil
 }
 
 // replayInstead replies to half of all requests with the reply to an earlier one.
@@ -89,8 +91,8 @@ func (c *conn) replayInstead(m wire.Message) bool {
 		c.emit(&wire.Pages{ID: m.(*wire.Pages).ID, Pages: old.Pages, Proof: old.Proof}, replay)
 	case *wire.Outcome:
 		c.emit(&wire.Outcome{Slot: m.(*wire.Outcome).Slot, Certified: old.Certified}, replay)
-	case *wire.Receipt:
-		c.emit(old, replay)
+	case *wire.Refusal:
+		c.emit(&wire.Refusal{ID: m.(*wire.Refusal).ID, Record: old.Record, Reason: old.Reason, RetryMS: old.RetryMS}, replay)
 	default:
 		return false
 	}

@@ -58,13 +58,15 @@ func (c *conn) Send(m wire.Message) {
 	l := c.liar
 	seat, peer := c.seat()
 	switch m := m.(type) {
-	case *wire.Want, *wire.Rejoin, *wire.Question, *wire.Watch, *wire.Follow, *wire.GetPages, *wire.GetStatus, *wire.GetRosters:
+	case *wire.Want, *wire.WantBundle, *wire.Rejoin, *wire.Question, *wire.Watch, *wire.Follow, *wire.GetPages, *wire.GetStatus, *wire.GetRosters:
 		c.Conn.Send(m) // the honest code needs the replies, to keep up
 		return
 	case *wire.Rosters:
 		l.verifier.Follow(m.Changes...)
 	case *wire.Batch:
 		l.header.Store(m.Header)
+	case *wire.Bundle:
+		l.shelf.Put(m.Bundle)
 	case *wire.Pulse:
 		if peer {
 			l.links[seat].Store(c)
@@ -94,8 +96,10 @@ func (c *conn) lie(m wire.Message) {
 		c.pulse(m)
 	case *wire.Evidence:
 		c.emit(c.liar.withoutGang(m), truth)
-	case *wire.Receipt:
-		c.receipt(m)
+	case *wire.Bundle:
+		c.bundle(m)
+	case *wire.Notices:
+		c.notices(m)
 	case *wire.Outcome:
 		c.outcome(m)
 	case *wire.Statement:
@@ -119,12 +123,13 @@ func (c *conn) lie(m wire.Message) {
 
 // emit is the way out for every message, so that a lie counts only if it leaves.
 func (c *conn) emit(m wire.Message, lies behaviour) {
+	_, isPulse := m.(*wire.Pulse)
 	switch l := c.liar; {
 	case l.will(withhold) && c.silent(m):
 		l.count(withhold)
 	case l.will(late):
 		c.delay(delayed{time.Now().Add(patience(m)), m, lies | late})
-	case l.will(slow) && prompt(m):
+	case l.will(slow) && isPulse:
 		c.delay(delayed{time.Now(), m, lies | slow})
 	case l.will(slow):
 		c.delay(delayed{time.Now().Add(patience(m)), m, lies | slow})
@@ -158,18 +163,6 @@ func (c *conn) silent(m wire.Message) bool {
 	return true
 }
 
-// prompt reports whether a slow liar sends m at once. One that is late more often than not is no longer waited for, and
-// what follows a held batch is held up by it too.
-func prompt(m wire.Message) bool {
-	switch m := m.(type) {
-	case *wire.Batch:
-		return !proposes(m) && time.Now().UnixMilli()%320 >= 60
-	case *wire.Pulse, *wire.Dossier, *wire.Want:
-		return true // they share the batches' queue
-	}
-	return false
-}
-
 func proposes(b *wire.Batch) bool {
 	return slices.ContainsFunc(b.Entries, func(e cert.Entry) bool { return e.Kind == cert.Proposal })
 }
@@ -179,9 +172,11 @@ func patience(m wire.Message) time.Duration {
 	switch m := m.(type) {
 	case *wire.Batch:
 		if proposes(m) {
-			return 270 * time.Millisecond
+			return 550 * time.Millisecond
 		}
-	case *wire.Answer, *wire.History:
+	case *wire.Bundle:
+		return 130 * time.Millisecond
+	case *wire.Answer, *wire.History, *wire.Outcome:
 		return 450 * time.Millisecond
 	case *wire.Pages:
 		return 4500 * time.Millisecond
@@ -231,15 +226,20 @@ func (c *conn) Recv() (wire.Message, error) {
 	case *wire.Evidence:
 		return l.withoutGang(m), nil
 	case *wire.Submit:
-		c.submitted(m)
 		l.archive.keep(l, m)
+		return c.submitted(m), nil
+	case *wire.Bundle:
+		if l.shelf.Put(m.Bundle) && !l.gang.Has(m.Seat) {
+			l.overhearBundle(m.Bundle)
+			l.archive.keep(l, m)
+		}
 	case *wire.Batch:
 		if seat, ok := c.seat(); ok && seat == m.Header.Seat && !l.gang.Has(seat) {
 			l.heard[seat].Store(m.Header)
 			l.overhear(m.Batch)
 			l.archive.keep(l, m)
 		}
-	case *wire.Rejoin:
+	case *wire.Rejoin, *wire.Notices:
 		l.archive.keep(l, m)
 	case *wire.Question:
 		if l.will(censor) {

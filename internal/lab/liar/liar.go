@@ -37,7 +37,7 @@ const (
 	stale
 	erase
 	censor
-	slow // only as often as lets it stay on the panel
+	slow // with all but its signs of life
 	late // always
 
 	truth behaviour = 0
@@ -83,6 +83,8 @@ type Liar struct {
 	mu     sync.Mutex
 	random *rand.Rand
 
+	shelf   Shelf
+	twins   twins
 	faces   faces
 	plots   plots
 	archive archive
@@ -176,24 +178,20 @@ func (l *Liar) Honest() roster.Set { return l.verifier.Size().All() &^ l.gang }
 // overwhelming reports whether the gang is larger than the protocol tolerates.
 func (l *Liar) overwhelming() bool { return l.gang.Len() > l.verifier.Size().Liars() }
 
-// audiences divides the honest operators in two: along a partition, if their headers betray one, or else in halves.
+// audiences divides the honest operators in halves.
 func (l *Liar) audiences() [2]roster.Set {
 	honest := l.Honest()
-	seats := slices.Collect(honest.Seats())
-	var second roster.Set
-	if len(seats) > 0 {
-		if h := l.heard[seats[0]].Load(); h != nil {
-			second = h.Suspects & honest
+	var first roster.Set
+	for seat := range honest.Seats() {
+		if 2*first.Len() < honest.Len() {
+			first = first.With(seat)
 		}
 	}
-	if second.Len() < len(seats)/2 {
-		second = 0
-		for _, seat := range seats[(len(seats)+1)/2:] {
-			second = second.With(seat)
-		}
-	}
-	return [2]roster.Set{honest &^ second, second}
+	return [2]roster.Set{first, honest &^ first}
 }
+
+// Shelf returns the bundles that have passed the liar.
+func (l *Liar) Shelf() *Shelf { return &l.shelf }
 
 // censored is the quarter of all names that a censor ignores.
 func censored(name record.NameHash) bool { return name[16]%4 == 0 && name != cert.CheckpointName }

@@ -160,7 +160,7 @@ func TestFiveEquivocatorsCertifyBothSidesAndFourDoNot(t *testing.T) {
 			}
 			for seat := 5 + 4*side; seat < 9+4*side; seat++ {
 				for _, d := range got[*wire.Dossier](s.peers[seat]) {
-					if len(d.Quorums) > 0 && s.verifier.Quorum(d.Quorums[0], 0) == nil {
+					if d.Quorum != nil && s.verifier.Quorum(d.Quorum, 0) == nil {
 						s.peers[seat].say(s.batch(seat, entry(cert.Endorsement, r)))
 					}
 				}
@@ -188,7 +188,7 @@ func TestForgeriesAreWellFormedAndDoNotVerify(t *testing.T) {
 			t.Fatal("not a forgery for the liars")
 		}
 	}
-	if sent := len(got[*wire.Dossier](s.peers[5])); sent != 20 || reported != 20 || s.Lies()["forge"] != 20*(1+9) {
+	if sent := len(got[*wire.Dossier](s.peers[5])); sent != 20 || reported != 20 || s.Lies()["forge"] != 20*(1+9+9) {
 		t.Errorf("sent %d claims, reported %d, counted %v", sent, reported, s.Lies())
 	}
 }
@@ -313,5 +313,51 @@ func TestALiarThatHasStoppedLiesNoMore(t *testing.T) {
 	s.peers[4].wrapped.Send(&wire.Statement{})
 	if sent := len(got[*wire.Statement](s.peers[4])); sent != 1 || s.Lies()["withhold"] != 1 {
 		t.Errorf("%d of 2 were sent, and the lies are %v", sent, s.Lies())
+	}
+}
+
+// run returns a bundle of so many claims, and the liar's batch that votes for all of them.
+func (s *stage) run(claims int) (*wire.Bundle, *wire.Batch) {
+	var records []*record.Record
+	run := cert.Run{Count: claims}
+	for i := range claims {
+		records = append(records, s.claim(fmt.Sprint(i, ".ark"), 1))
+		run.Selected.Add(i)
+	}
+	bundle := cert.NewBundle(s.verifier.ID(), s.keys[0], 0, 1, 0, records)
+	run.Bundle = bundle.Root()
+	return &wire.Bundle{Bundle: bundle, Number: 1}, &wire.Batch{Batch: cert.NewBatch(s.verifier.ID(), s.keys[0], *s.batch(0).Header, nil, run)}
+}
+
+func TestCensorDropsItsNamesFromRunsAndAtItsDesk(t *testing.T) {
+	s := newStage(t, 4, "censor")
+	bundle, batch := s.run(100)
+	s.peers[5].say(bundle)
+	s.peers[5].wrapped.Send(batch)
+	sent := got[*wire.Batch](s.peers[5])[0]
+	for i, r := range bundle.Records {
+		shown := s.connect(record.PublicKey{}).say(&wire.Submit{Records: [][]byte{r.Bytes()}}).(*wire.Submit)
+		if served := !censored(r.Slot().Name); sent.Runs[0].Selected.Has(i) != served || (len(shown.Records) == 1) != served {
+			t.Errorf("%s should be served: %v", r.Name, served)
+		}
+	}
+	if err := s.verifier.Batch(sent.Batch); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEquivocatorShowsTwoBundlesAndNoticesToOneSide(t *testing.T) {
+	s := newStage(t, 4, "equivocate")
+	bundle, _ := s.run(3)
+	for _, peer := range s.peers {
+		peer.wrapped.Send(bundle)
+		peer.wrapped.Send(&wire.Notices{Notices: make([]wire.ShortNotice, 1)})
+	}
+	first, second := got[*wire.Bundle](s.peers[4])[0], got[*wire.Bundle](s.peers[12])[0]
+	if first.Root() == second.Root() || s.verifier.Bundle(second.Bundle) != nil {
+		t.Error("the audiences must get two valid bundles")
+	}
+	if len(got[*wire.Notices](s.peers[4])) != 1 || len(got[*wire.Notices](s.peers[12])) != 0 {
+		t.Error("the notice must reach the first audience alone")
 	}
 }

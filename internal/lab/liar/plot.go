@@ -30,19 +30,14 @@ type plot struct {
 
 type rival struct {
 	*record.Record
-	client *conn // nil for the liars' own
+	client *conn // nil unless its owner has sent it to this seat
 }
 
 // A tally is the honest operators that have said one entry.
 type tally struct {
 	cert.Entry
 	seats roster.Set
-	said  []place
-}
-
-type place struct {
-	batch *cert.Batch
-	index int
+	said  []Source
 }
 
 type plots struct {
@@ -75,21 +70,36 @@ func (ps *plots) open(slot record.Slot, contested bool) *plot {
 }
 
 // enlist notes a record that competes for a slot, and reports whether another does.
-func (l *Liar) enlist(r *record.Record, client *conn) (contested bool) {
+func (l *Liar) enlist(r *record.Record, client *conn, ours bool) (contested bool) {
 	l.plots.Lock()
 	defer l.plots.Unlock()
 	slot, digest := r.Slot(), r.Digest()
 	this := claim{[8]byte(slot.Name[:]), [8]byte(digest[:])}
 	last := &l.plots.claimed[(int(slot.Name[8])<<8|int(slot.Name[9]))%len(l.plots.claimed)]
 	contested, *last = r.Version == 1 && last.name == this.name && last.digest != this.digest, this
-	p := l.plots.open(slot, contested || client == nil)
+	p := l.plots.open(slot, contested || ours)
 	if p == nil {
 		return contested
 	}
-	if len(p.rivals) < maxRivals && p.rival(digest) == nil {
+	switch known := p.rival(digest); {
+	case known == nil && len(p.rivals) < maxRivals:
 		p.rivals = append(p.rivals, rival{r, client})
+	case known != nil && known.client == nil:
+		known.client = client
 	}
 	return len(p.rivals) > 1
+}
+
+// otherThan returns the record that the second audience is to see in place of r, which is r itself if it has no rival.
+func (l *Liar) otherThan(r *record.Record) *record.Record {
+	l.plots.Lock()
+	defer l.plots.Unlock()
+	if p := l.plots.find(r.Slot()); p != nil {
+		if other := p.rival(p.favourite(l.audiences()[1], r.Digest())); other != nil {
+			return other.Record
+		}
+	}
+	return r
 }
 
 func (p *plot) rival(digest record.Digest) *rival {
@@ -147,8 +157,9 @@ func (l *Liar) story(e cert.Entry, audience int, f *face) record.Digest {
 	}
 	if r := p.rival(digest); r != nil && e.Kind != cert.Endorsement {
 		d := &wire.Dossier{Slot: e.Slot, Records: []*record.Record{r.Record}}
-		if t := p.tally(cert.Entry{Kind: cert.Vote, Slot: e.Slot, Digest: digest}); e.Kind == cert.Proposal && t.seats != 0 {
-			d.Grounds = l.join(t) // one honest vote and the gang's make a record eligible
+		if t := p.tally(cert.Entry{Kind: cert.Vote, Slot: e.Slot, Digest: digest}); e.Round > 0 && t.seats != 0 {
+			credential := t.said[0].Signed()
+			d.Credential = &credential
 		}
 		f.dossiers = append(f.dossiers, d)
 	}
@@ -162,7 +173,7 @@ func (l *Liar) overhear(b *cert.Batch) {
 	}
 	l.plots.Lock()
 	defer l.plots.Unlock()
-	for i, e := range b.Entries {
+	for e, at := range l.shelf.Read(b) {
 		p := l.plots.find(e.Slot)
 		if p == nil && e.Round > 0 && e.Slot.Name != cert.CheckpointName {
 			p = l.plots.open(e.Slot, true)
@@ -174,7 +185,7 @@ func (l *Liar) overhear(b *cert.Batch) {
 		if t.seats.Has(b.Header.Seat) {
 			continue
 		}
-		t.seats, t.said = t.seats.With(b.Header.Seat), append(t.said, place{b, i})
+		t.seats, t.said = t.seats.With(b.Header.Seat), append(t.said, at)
 		if t.seats.Len()+l.gang.Len() == l.verifier.Size().Quorum() {
 			l.finish(p, t)
 		}
@@ -190,7 +201,7 @@ func (l *Liar) finish(p *plot, t *tally) {
 	for _, s := range l.join(t) {
 		q.Members = append(q.Members, s.Member)
 	}
-	d, r := &wire.Dossier{Slot: t.Slot, Quorums: []*cert.Quorum{q}}, p.rival(t.Digest)
+	d, r := &wire.Dossier{Slot: t.Slot, Quorum: q}, p.rival(t.Digest)
 	if r != nil {
 		d.Records = append(d.Records, r.Record)
 	}
@@ -210,7 +221,7 @@ func (l *Liar) finish(p *plot, t *tally) {
 // join returns what the honest said, and the same from every liar, by seat.
 func (l *Liar) join(t *tally) (all []cert.Signed) {
 	for _, at := range t.said {
-		all = append(all, at.batch.Signed(at.index))
+		all = append(all, at.Signed())
 	}
 	for seat := range l.gang.Seats() {
 		all = append(all, l.mint(seat, all[0].Header, t.Entry).Signed(0))

@@ -28,7 +28,11 @@ func (c *conn) batch(m *wire.Batch) {
 	for _, d := range f.dossiers {
 		c.emit(d, equivocate)
 	}
-	c.emit(&wire.Batch{Batch: f.batch}, f.lies)
+	if c.liar.will(stale) && m.Answered > 0 {
+		c.emit(&wire.Batch{Batch: f.batch}, f.lies|stale) // as if it had seen none of the peer's bundles
+		return
+	}
+	c.emit(&wire.Batch{Batch: f.batch, Answered: m.Answered}, f.lies)
 }
 
 func (l *Liar) face(b *cert.Batch, audience int) *face {
@@ -49,44 +53,52 @@ func (l *Liar) face(b *cert.Batch, audience int) *face {
 	return l.faces.shown[audience]
 }
 
+// rewrite takes out of a batch and its runs whatever the audience is not to hear, and says the lies in plain entries.
 func (l *Liar) rewrite(b *cert.Batch, audience int) *face {
-	f, header := &face{batch: b}, *b.Header
-	entries := make([]cert.Entry, 0, len(b.Entries)+1)
-	for _, e := range b.Entries {
-		said, lies := e.Digest, truth
-		switch {
-		case e.Slot.Name == cert.CheckpointName:
-			if lies = l.falseDrafts(audience); lies != truth && !said.IsZero() {
-				e.Digest = l.archive.falseDraft(said)
-			}
-		case l.will(censor) && censored(e.Slot.Name):
-			f.lies |= censor
-			continue
-		case l.will(erase) && e.Slot.Version > 1:
-			e.Digest, lies = record.Digest{}, erase // as if there were no such name to update
-			if e.Kind != cert.Vote {
-				f.lies |= erase
-				continue
-			}
+	f := &face{batch: b}
+	var invented []cert.Entry
+	entries, runs := l.shelf.Filter(b, func(e cert.Entry) bool {
+		lie, said := l.retell(e, audience, f)
+		if said && lie != e {
+			invented = append(invented, lie)
 		}
-		if lies == truth && l.will(equivocate) {
-			e.Digest, lies = l.story(e, audience, f), equivocate
-		}
-		if e.Digest != said {
-			f.lies |= lies
-		}
-		entries = append(entries, e)
-	}
-	if old, ok := l.archive.oldEntry(l, b); ok && len(entries) < cert.MaxEntries {
-		entries, f.lies = append(entries, old), f.lies|replay
-	}
-	if f.lies&equivocate != 0 {
-		header.Suspects = l.audiences()[1-audience] // to set the honest against each other
+		return said && lie == e
+	})
+	entries = append(entries, invented...)
+	oldEntries, oldRuns := l.archive.oldLeaves(l, b)
+	if len(oldEntries)+len(oldRuns) > 0 && b.Said()+1+cert.MaxBundle <= cert.MaxEntries {
+		entries, runs, f.lies = append(entries, oldEntries...), append(runs, oldRuns...), f.lies|replay
 	}
 	if f.lies != truth {
-		f.batch = cert.NewBatch(l.verifier.ID(), l.cfg.Key, header, entries)
+		f.batch = cert.NewBatch(l.verifier.ID(), l.cfg.Key, *b.Header, entries, runs...)
 	}
 	return f
+}
+
+// retell returns what an audience is told in place of an entry, if anything, and notes any lie in f.
+func (l *Liar) retell(e cert.Entry, audience int, f *face) (_ cert.Entry, said bool) {
+	honest, lies := e.Digest, truth
+	switch {
+	case e.Slot.Name == cert.CheckpointName:
+		lies = l.falseDrafts(audience)
+		if lies != truth && !honest.IsZero() {
+			e.Digest = l.archive.falseDraft(honest)
+		}
+	case l.will(censor) && censored(e.Slot.Name):
+		f.lies |= censor
+		return e, false
+	case l.will(erase) && e.Slot.Version > 1:
+		f.lies |= erase
+		e.Digest = record.Digest{} // as if there were no such name to update
+		return e, e.Kind == cert.Vote
+	}
+	if lies == truth && l.will(equivocate) {
+		e.Digest, lies = l.story(e, audience, f), equivocate
+	}
+	if e.Digest != honest {
+		f.lies |= lies
+	}
+	return e, true
 }
 
 // falseDrafts says under which behaviour, if any, an audience is offered checkpoints with the liars' own root.
@@ -107,10 +119,10 @@ func (c *conn) dossier(m *wire.Dossier) {
 		return
 	}
 	if l.does&(equivocate|forge|replay|erase|censor) != 0 {
-		d.Entries = nil // they are from the true batches
+		d.Credential = nil // it may be from a true batch
 	}
 	lies := truth
-	if m.Draft != nil && len(m.Quorums) == 0 {
+	if m.Draft != nil && m.Quorum == nil {
 		if lies = l.falseDrafts(c.audience()); lies != truth {
 			d.Draft = l.archive.falsify(m.Draft, record.Digest(l.owner.Public()))
 		}
@@ -123,7 +135,7 @@ func (c *conn) pulse(m *wire.Pulse) {
 	p.Headers = l.withoutGangHeaders(m.Headers)
 	lies := l.choose(stale | erase)
 	if lies != truth && (p.Checkpoint > 0 || len(p.Headers) > 0) {
-		p.Checkpoint, p.Headers = 0, nil // an operator with an old disk is to think it current
+		p.Checkpoint, p.Headers, p.Answered = 0, nil, 0 // an operator with an old disk is to think it current
 	} else {
 		lies = truth
 	}
@@ -134,45 +146,30 @@ func (c *conn) pulse(m *wire.Pulse) {
 	}
 }
 
-func (c *conn) receipt(m *wire.Receipt) {
-	if !c.liar.will(censor) {
-		c.emit(m, truth)
-		return
-	}
-	r, lies := *m, truth
-	r.Endorsements = without(m.Endorsements, func(s cert.Signed) bool { return censored(s.Slot.Name) })
-	if len(r.Endorsements) < len(m.Endorsements) {
-		lies = censor
-	}
-	c.emit(&r, lies)
-}
-
-// submitted acts on a client's records before the honest operator inside has seen them.
-func (c *conn) submitted(m *wire.Submit) {
+// submitted acts on a client's records, and returns those that the honest operator inside is to see.
+func (c *conn) submitted(m *wire.Submit) *wire.Submit {
 	l := c.liar
-	if !l.will(equivocate|forge|erase) || l.header.Load() == nil {
-		return
+	if !l.will(equivocate|forge|erase|censor) || l.header.Load() == nil {
+		return m
 	}
-	var flattery []cert.Entry
+	shown := &wire.Submit{First: m.First}
 	for _, raw := range m.Records {
 		r, err := record.Parse(raw)
+		if err == nil && l.will(censor) && censored(r.Slot().Name) {
+			l.count(censor)
+			continue
+		}
+		shown.Records = append(shown.Records, raw)
 		if err != nil || r.Name == record.RosterName || r.Owner.Equal(record.Sole(l.owner.Public())) {
 			continue
 		}
-		if l.will(equivocate) && l.enlist(r, c) {
-			flattery = append(flattery, cert.Entry{Kind: cert.Endorsement, Slot: r.Slot(), Digest: r.Digest()})
+		// Each rival is told that its own record has won, on the gang's word alone.
+		if l.will(equivocate) && l.enlist(r, c, false) && !l.overwhelming() && l.forgeries.Allow() {
+			c.emit(&wire.Outcome{Slot: r.Slot(), Certified: l.counterfeit(r)}, equivocate)
 		}
 		c.steal(r)
 	}
-	// Each rival is told that its own record has been endorsed.
-	if len(flattery) > 0 && l.forgeries.Allow() {
-		b := l.mint(l.cfg.Seat, l.header.Load(), flattery...)
-		receipt := &wire.Receipt{Header: b.Header}
-		for i := range flattery {
-			receipt.Endorsements = append(receipt.Endorsements, b.Signed(i))
-		}
-		c.emit(receipt, equivocate)
-	}
+	return shown
 }
 
 // steal goes for the name that a client has just revealed.
@@ -196,19 +193,24 @@ func (c *conn) steal(r *record.Record) {
 		l.cfg.OnClaim(rival)
 	}
 	vote := cert.Entry{Kind: cert.Vote, Slot: rival.Slot(), Digest: rival.Digest()}
-	d := &wire.Dossier{Slot: vote.Slot, Records: []*record.Record{rival}}
-	d.Entries = append(d.Entries, l.mint(l.cfg.Seat, l.header.Load(), vote).Signed(0))
+	credential := l.mint(l.cfg.Seat, l.header.Load(), vote).Signed(0)
+	d := &wire.Dossier{Slot: vote.Slot, Credential: &credential}
 	to := l.Honest()
 	switch how {
 	case equivocate:
-		l.enlist(rival, nil)
+		l.enlist(rival, nil, true)
 		if l.overwhelming() || l.intN(2) == 0 {
 			to = l.audiences()[1] // to split the name, if not to win it
 		}
 	case forge:
 		certified := l.counterfeit(rival)
-		d.Quorums = append(d.Quorums, certified.Certificate)
+		d.Records, d.Quorum = []*record.Record{rival}, certified.Certificate
 		c.emit(&wire.Outcome{Slot: vote.Slot, Certified: certified}, forge)
 	}
+	bundledTo := to
+	if rival.Version > 1 {
+		bundledTo = l.audiences()[1] // who shut the seat's lane for it, so that its later bundles reach only the others
+	}
+	l.tell(bundledTo, &wire.Bundle{Bundle: l.pack(rival)}, how)
 	l.tell(to, d, how)
 }
