@@ -1,7 +1,10 @@
 // Package client writes to and reads from a .ark registry, and verifies every answer against the genesis file.
 //
-// A write goes to all operators at once and ends with a certificate: of the record submitted, or of the rival that won
-// its slot. A lookup goes to one mirror, which is trusted for nothing, and ends with the word of 9 operators that the
+// A write goes to the nearest few seats and ends with a certificate: of the record submitted, or of the rival that won
+// its slot. A new name is first announced by a notice that hides it, and waits about a second, so that nobody who sees
+// the claim can take the name; [Client.Prepare] does that ahead of time.
+//
+// A lookup goes to one mirror, which is trusted for nothing, and ends with the word of 9 operators that the
 // record is the newest. A server that lies, drags or stays silent is left for another. Shards and changes to the roster
 // are handled here and do not show.
 //
@@ -41,6 +44,11 @@ type Config struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// MaxPending bounds the lookups, and separately the writes, under way in one shard. The default is 65,536.
 	MaxPending int
+	// Seats is how many operators each write is sent to. The default is one more than can lie, which is 5 of 13. With fewer,
+	// a claim may be stolen; more cost more, and help only in a race for a name that others can guess.
+	Seats int
+	// Progress, if set, is told of each change in how a write stands. It must not block.
+	Progress func(Progress)
 	// BeforeSend, if set, is shown each record that Claim, Set, Transfer, Release or Save is about to send. A program that
 	// stores the record can give it to Save after a crash, and so learn what became of it. An error refuses the write.
 	BeforeSend func(*record.Record) error
@@ -51,6 +59,8 @@ type Client struct {
 	verifier   *cert.Verifier
 	dialer     transport.Dialer
 	maxPending int
+	width      int // Config.Seats
+	progress   func(Progress)
 	beforeSend func(*record.Record) error
 	shards     []*shard
 	lastID     atomic.Uint64
@@ -83,8 +93,11 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		verifier:   cert.NewVerifier(cfg.Genesis),
 		dialer:     transport.Dialer{Registry: cfg.Genesis.ID(), TCP: cfg.Dial},
 		maxPending: cmp.Or(cfg.MaxPending, 1<<16),
+		progress:   cfg.Progress,
 		beforeSend: cfg.BeforeSend,
 	}
+	size := c.verifier.Size()
+	c.width = min(cmp.Or(max(cfg.Seats, 0), size.OneHonest()), int(size))
 	if err := c.verifier.Follow(cfg.RosterChanges...); err != nil {
 		return nil, err
 	}
@@ -143,13 +156,24 @@ func (c *Client) Connect(ctx context.Context) error {
 		sh.start()
 	}
 	for _, sh := range c.shards {
-		for !sh.writes.ready() {
+		for !sh.ready() {
 			if err := c.sleep(ctx, 5*time.Millisecond); err != nil {
 				return unavailable(err)
 			}
 		}
 	}
 	return nil
+}
+
+// ready reports whether enough seats are connected for a claim.
+func (sh *shard) ready() bool {
+	usable := 0
+	for _, s := range sh.operators {
+		if link := s.link(); link.conn != nil && !link.unready {
+			usable++
+		}
+	}
+	return usable >= sh.writes.safeWidth()
 }
 
 // Close fails what is pending, and closes the connections. It must not be called from a done function.

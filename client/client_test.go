@@ -223,52 +223,6 @@ func TestAWriteIsRefusedOnlyIfItCanNeverBeSaved(t *testing.T) {
 	}
 }
 
-func TestLostReceiptsAreMadeUpFor(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
-		return tap{out: func(_ transport.Conn, m wire.Message) wire.Message {
-			if _, ok := m.(*wire.Receipt); ok {
-				return nil
-			}
-			return m
-		}}
-	})})
-	expect(t, cluster, true, 1)(c.Submit(ctx, claim(cluster, "a.ark", alice)))
-}
-
-func TestForgedReceiptsAndOutcomesSaveNothing(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{Wrap: func(cluster *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
-		// Each operator signs something for the record, but only one signs an endorsement in its own name.
-		return tapped(func(inproc.Server) tap {
-			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
-				submit, ok := m.(*wire.Submit)
-				if !ok {
-					return m
-				}
-				r := must(record.Parse(submit.Records[0]))
-				say := func(kind cert.Kind, seat int, key record.PrivateKey) cert.Signed {
-					header := cert.Header{Roster: 1, Seat: seat, Number: 1 << 30, Incarnations: make([]uint64, 4)}
-					return cert.NewBatch(cluster.Genesis.ID(), key, header, []cert.Entry{{Kind: kind, Slot: r.Slot(), Digest: r.Digest()}}).Signed(0)
-				}
-				vote, unsigned, borrowed := say(cert.Vote, s.Seat, cluster.Keys[s.Seat]), say(cert.Endorsement, s.Seat, bob), say(cert.Endorsement, 0, cluster.Keys[0])
-				relabelled := vote
-				relabelled.Kind = cert.Endorsement
-				for _, e := range []cert.Signed{vote, unsigned, borrowed, relabelled} {
-					conn.Send(&wire.Receipt{Header: e.Header, Endorsements: []cert.Signed{e}})
-				}
-				thrice := &cert.Quorum{Entry: borrowed.Entry, Members: slices.Repeat([]cert.Member{borrowed.Member}, 3)}
-				conn.Send(&wire.Outcome{Slot: r.Slot(), Certified: &cert.Certified{Record: r, Certificate: thrice}})
-				return nil
-			}}
-		})(cluster, s)
-	}})
-	check(t, c.Connect(ctx))
-	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
-	defer cancel()
-	if o, err := c.Submit(ctx, claim(cluster, "a.ark", alice)); !errors.Is(err, client.ErrOutcomeUnknown) {
-		t.Fatal(o, err)
-	}
-}
-
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

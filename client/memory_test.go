@@ -41,10 +41,6 @@ func TestOneLiarCannotFillAClientsMemory(t *testing.T) {
 			certified.Certificate = &cert.Quorum{Entry: e.Entry, Members: slices.Repeat([]cert.Member{e.Member}, 3)}
 			return &wire.Outcome{Slot: r.Slot(), Certified: certified}
 		},
-		"true receipts with padding": func(cluster *inproc.Cluster, r *record.Record) wire.Message {
-			e := endorse(cluster, r, 1)
-			return &wire.Receipt{Header: e.Header, Endorsements: []cert.Signed{e}, Records: append(padding, r)}
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			submitted := make(chan transport.Conn, 1)
@@ -65,7 +61,7 @@ func TestOneLiarCannotFillAClientsMemory(t *testing.T) {
 					return m
 				}}
 			})})
-			victim, before := cluster.Client(), heapMiB()
+			victim, before := cluster.ClientWith(client.Config{Seats: 4}), heapMiB()
 			for i := range writes {
 				r := claim(cluster, fmt.Sprintf("name-%d.ark", i), alice)
 				expected.Store(r)

@@ -18,7 +18,9 @@ import (
 const (
 	noSeat = -1
 	// pingEvery also keeps a connection from being closed as idle.
-	pingEvery   = 10 * time.Second
+	pingEvery = 10 * time.Second
+	// pingUnready is how often an operator that cannot take writes is asked again.
+	pingUnready = 250 * time.Millisecond
 	callTimeout = 3 * time.Second
 	// maxParkedBytes bounds one server's messages that wait for the roster that they were signed under. What does not fit
 	// is dropped, and asked for again like any reply that is lost.
@@ -33,13 +35,15 @@ type server struct {
 	seat  int    // noSeat for a mirror
 	addr  string // a mirror's; an operator's is in the roster
 
-	mu        sync.Mutex
-	conn      transport.Conn // nil while there is none
-	dialErr   error          // why there is none; nil until the first attempt has ended
-	roundTrip time.Duration  // the shortest seen on this connection
-	pingID    uint64
-	pinged    time.Time
-	calls     map[uint64]chan wire.Message
+	mu         sync.Mutex
+	conn       transport.Conn // nil while there is none
+	dialErr    error          // why there is none; nil until the first attempt has ended
+	roundTrip  time.Duration  // the shortest seen on this connection
+	unready    bool           // its last word was that it is not live, or has no quorum
+	rechecking bool           // it will soon be asked again
+	pingID     uint64
+	pinged     time.Time
+	calls      map[uint64]chan wire.Message
 
 	doubted  atomic.Bool // it has been probed, and has said nothing since
 	parked   parking     // only the reading goroutine uses it
@@ -61,7 +65,7 @@ func (s *server) dial(ctx context.Context) (transport.Conn, error) {
 	began := time.Now()
 	conn, err := s.shard.dialer.Dial(ctx, addr, s.shard.number, pin)
 	s.mu.Lock()
-	s.conn, s.dialErr, s.roundTrip = conn, err, time.Since(began)
+	s.conn, s.dialErr, s.roundTrip, s.unready = conn, err, time.Since(began), false
 	s.mu.Unlock()
 	return conn, err
 }
@@ -72,7 +76,7 @@ func (s *server) use(conn transport.Conn) {
 	defer close(hungUp)
 	go s.ping(conn, hungUp)
 	s.shard.reads.loop.Wake()
-	s.shard.writes.connected(s)
+	s.shard.writes.stir()
 	for {
 		m, err := conn.Recv()
 		if err != nil {
@@ -94,6 +98,7 @@ func (s *server) use(conn transport.Conn) {
 	}
 	s.mu.Unlock()
 	s.shard.reads.lost(s)
+	s.shard.writes.lost(s)
 }
 
 // checkSeat hangs up if the seat has gone to another key. The next attempt reaches the newcomer.
@@ -108,6 +113,26 @@ func (s *server) state() (transport.Conn, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.conn, s.dialErr
+}
+
+// A link is how a server's connection stands.
+type link struct {
+	conn      transport.Conn
+	err       error
+	roundTrip time.Duration
+	unready   bool
+}
+
+func (s *server) link() link {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return link{s.conn, s.dialErr, s.roundTrip, s.unready}
+}
+
+func (s *server) hangUp() {
+	if conn, _ := s.state(); conn != nil {
+		conn.Close()
+	}
 }
 
 func (s *server) distance() (roundTrip time.Duration, connected bool) {
@@ -142,10 +167,27 @@ func (s *server) pong(m *wire.Status) {
 	if m.ID == s.pingID {
 		s.roundTrip = min(s.roundTrip, time.Since(s.pinged))
 	}
+	was := s.unready
+	s.unready = s.seat != noSeat && (m.State != wire.Live || m.Present.Len() < s.shard.verifier.Size().Quorum())
+	recovered, recheck := was && !s.unready, s.unready && !s.rechecking
+	s.rechecking = s.rechecking || recheck
 	s.mu.Unlock()
+	if recovered {
+		s.shard.writes.stir()
+	}
+	if recheck {
+		time.AfterFunc(pingUnready, s.recheck)
+	}
 	if m.Roster > s.shard.verifier.Roster().Version() {
 		s.askRosters()
 	}
+}
+
+func (s *server) recheck() {
+	s.mu.Lock()
+	s.rechecking = false
+	s.mu.Unlock()
+	s.send(&wire.GetStatus{ID: s.shard.lastID.Add(1)})
 }
 
 // probe doubts the server until it says something.
@@ -166,10 +208,8 @@ func (s *server) receive(m wire.Message) (err error) {
 		if !s.reply(m.ID, m) {
 			err = s.shard.reads.answered(s, m)
 		}
-	case *wire.Receipt:
-		err = s.shard.writes.receipt(s, m)
 	case *wire.Outcome:
-		err = s.shard.writes.outcome(m)
+		err = s.shard.writes.outcome(s, m)
 	case *wire.Refusal:
 		if !m.Record.IsZero() {
 			s.shard.writes.refused(s, m)

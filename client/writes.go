@@ -1,65 +1,95 @@
 package client
 
 import (
+	"container/heap"
 	"context"
-	"math/rand/v2"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/record"
 )
 
 const (
-	// connectGrace is how long a first write waits for the other operators once a quorum is connected. Whoever hears of a
-	// name early can race for it, so it should reach all of them together.
-	connectGrace = 400 * time.Millisecond
-	// connectTimeout is when a write that could not be sent is refused, whatever its deadline.
+	// connectTimeout is when a write that no seat would take is refused, whatever its deadline.
 	connectTimeout = 5 * time.Second
-
-	firstResend, longestResend = time.Second, 4 * time.Second
-	sweepEvery                 = 50 * time.Millisecond
-	// maxSubmitBytes keeps a message well within what an operator takes from a client.
-	maxSubmitBytes = 128 << 10
+	// lookAgain is how soon a write is looked at again while it waits for something that has no set time.
+	lookAgain = 50 * time.Millisecond
+	// stepEvery lets the writes of a busy Client share messages. A write that comes alone leaves at once.
+	stepEvery = time.Millisecond
 )
 
-// A write is one caller's wait.
+var rosterName = record.HashName(record.RosterName)
+
+// A write is one caller's wait. A claim first waits for its notice to ripen (notice.go). Then it is revealed, as any other
+// record is at once, and delivered until a certificate comes (delivery.go).
 type write struct {
 	record   *record.Record
 	deadline time.Time // zero for none
 	done     func(*cert.Certified, error)
+	// preparedFor is set by Prepare. Such a write only tends its notice until that time, and is never revealed.
+	preparedFor time.Time
 
 	// The rest is guarded by the lock of writes.
-	began       time.Time
-	sent, ended bool
-	refusals    map[int]*wire.Refusal // the latest of each seat
+	wake       time.Time // when to look at it next
+	place      int       // in the agenda
+	ended      bool
+	stuckSince time.Time // zero unless too few seats will take it
+	reported   Progress
+	notice     *notice // nil unless it is a claim
+	delivery
 }
 
-// kind is 0 for a first claim and 1 for anything else. Operators turn claims away first.
-func (w *write) kind() int { return int(min(w.record.Version-1, 1)) }
+// An agenda is a heap of the writes under way, with the one to look at soonest on top.
+type agenda []*write
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].wake.Before(a[j].wake) }
+
+func (a agenda) Swap(i, j int) {
+	a[i], a[j] = a[j], a[i]
+	a[i].place, a[j].place = i, j
+}
+
+func (a *agenda) Push(x any) {
+	w := x.(*write)
+	w.place = len(*a)
+	*a = append(*a, w)
+}
+
+func (a *agenda) Pop() any {
+	last := len(*a) - 1
+	w := (*a)[last]
+	(*a)[last] = nil
+	*a = (*a)[:last]
+	return w
+}
 
 // writes carries the writes of one shard.
 type writes struct {
 	*shard
-	loop pace.Loop
+	woken chan struct{}
 
-	mu          sync.Mutex
-	closed      bool
-	pending     int
-	unsent      []*write
-	contests    map[record.Slot]*contest
-	byDigest    map[record.Digest]*contest // of the records sent
-	quorumSince time.Time
-	swept       time.Time
-	usual       time.Duration // how long outcomes have lately taken to come by themselves
-	throttles   [2]throttle   // by kind
+	mu       sync.Mutex
+	closed   bool
+	agenda   agenda
+	stirred  bool                     // a connection has come or gone, so every write is to be looked at
+	bySlot   map[record.Slot][]*write // of those revealed
+	byDigest map[record.Digest]record.Slot
+	notices  notices
+	seats    seats
+	firsts   firsts
+	retries  retryBudget
 }
 
 func newWrites(sh *shard) *writes {
-	return &writes{shard: sh, loop: pace.New(), contests: map[record.Slot]*contest{}, byDigest: map[record.Digest]*contest{}}
+	return &writes{
+		shard: sh, woken: make(chan struct{}, 1), seats: newSeats(sh),
+		bySlot: map[record.Slot][]*write{}, byDigest: map[record.Digest]record.Slot{},
+	}
 }
 
 func (ws *writes) locked(f func(then *after)) {
@@ -70,248 +100,289 @@ func (ws *writes) locked(f func(then *after)) {
 	then.run()
 }
 
-func (ws *writes) begin(w *write) {
-	var err error
-	w.began = time.Now()
-	ws.mu.Lock()
-	switch {
-	case ws.closed || ws.ctx.Err() != nil:
-		err = errClosed
-	case ws.pending >= ws.maxPending || ws.throttles[w.kind()].holdsBack(w.began):
-		err = errFull
+// wake asks for a step. It never blocks.
+func (ws *writes) wake() {
+	select {
+	case ws.woken <- struct{}{}:
 	default:
-		ws.pending++
-		if ws.unsent = append(ws.unsent, w); len(ws.unsent) == 1 {
-			ws.loop.Wake()
-		}
 	}
-	w.ended = err != nil
-	ws.mu.Unlock()
-	if err != nil {
+}
+
+// begin takes a write on. It calls done once, perhaps before it returns.
+func (ws *writes) begin(w *write) {
+	if err := ws.admit(w); err != nil {
 		w.done(nil, err)
 	}
 }
 
-func (ws *writes) end(w *write, shown *cert.Certified, err error, then *after) {
-	if !w.ended {
+func (ws *writes) admit(w *write) error {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	isClaim := w.record.Version == 1
+	switch {
+	case ws.closed || ws.ctx.Err() != nil:
 		w.ended = true
-		ws.pending--
-		then.add(func() { w.done(shown, err) })
+		return errClosed
+	case len(ws.agenda) >= ws.maxPending || isClaim && len(ws.notices.byDigest) >= noticesPerWrite*ws.maxPending:
+		w.ended = true
+		return errFull
+	}
+	if isClaim {
+		w.notice = ws.notices.join(w)
+	}
+	heap.Push(&ws.agenda, w)
+	ws.wake()
+	return nil
+}
+
+// hasten has a write looked at in the next step.
+func (ws *writes) hasten(w *write) {
+	w.wake = time.Time{}
+	heap.Fix(&ws.agenda, w.place)
+	ws.wake()
+}
+
+func (ws *writes) end(w *write, shown *cert.Certified, err error, then *after) {
+	if w.ended {
+		return
+	}
+	w.ended = true
+	heap.Remove(&ws.agenda, w.place)
+	if w.notice != nil {
+		ws.notices.leave(w, shown != nil)
+	}
+	if w.revealed() {
+		ws.unlist(w)
+	}
+	then.add(func() { w.done(shown, err) })
+}
+
+// list makes a revealed write known to the replies that concern it.
+func (ws *writes) list(w *write) {
+	slot := w.record.Slot()
+	ws.bySlot[slot] = append(ws.bySlot[slot], w)
+	ws.byDigest[w.record.Digest()] = slot
+}
+
+func (ws *writes) unlist(w *write) {
+	slot, digest := w.record.Slot(), w.record.Digest()
+	others := slices.DeleteFunc(ws.bySlot[slot], func(other *write) bool { return other == w })
+	if len(others) == 0 {
+		delete(ws.bySlot, slot)
+	} else {
+		ws.bySlot[slot] = others
+	}
+	if !slices.ContainsFunc(others, func(other *write) bool { return other.record.Digest() == digest }) {
+		delete(ws.byDigest, digest)
 	}
 }
 
-// giveUp ends a write without an outcome. It counts as refused only if the record never left: one operator that has it,
-// even one that said it had turned it away, can have it certified at any time.
+// giveUp ends a write without an outcome. It counts as refused only if the record never left: one seat that has it, even
+// one that said it had turned it away, can have it certified at any time.
 func (ws *writes) giveUp(w *write, cause error, then *after) {
-	if !w.sent {
+	if w.revealed() {
+		ws.end(w, nil, w.unknown(cause), then)
+	} else {
 		ws.end(w, nil, unavailable(cause), then)
-		return
 	}
-	err := &UnknownError{Reasons: []error{cause}}
-	for _, m := range w.refusals {
-		// Liars alone must not be able to tell an owner that a good record is bad.
-		if !m.Reason.Temporary() {
-			continue
-		}
-		if reason := m.Reason.Err(); !slices.Contains(err.Reasons, reason) {
-			err.Reasons = append(err.Reasons, reason)
-		}
-		if err.RetryAfter == 0 || retryTime(m) < err.RetryAfter {
-			err.RetryAfter = retryTime(m)
-		}
-	}
-	ws.end(w, nil, err, then)
 }
 
 func (ws *writes) run() {
-	ws.loop.Run(ws.ctx, func(now time.Time) (sent int, again bool) {
-		ready := ws.ready()
-		var records, reminders [][]byte
-		ws.locked(func(then *after) {
-			if now.Sub(ws.swept) >= sweepEvery {
-				ws.swept = now
-				records, reminders = ws.sweep(now, then)
-			}
-			if ready {
-				sent, records = len(ws.unsent), append(records, ws.reveal(now)...)
-			}
-			again = len(ws.unsent)+len(ws.contests) > 0
-		})
-		for _, s := range ws.operators {
-			s.submit(records)
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for ws.ctx.Err() == nil {
+		select {
+		case <-ws.ctx.Done():
+			continue
+		case <-ws.woken:
+		case <-timer.C:
 		}
-		if len(reminders) > 0 {
-			for _, seat := range rand.Perm(len(ws.operators))[:ws.verifier.Size().OneHonest()] {
-				ws.operators[seat].submit(reminders)
-			}
-		}
-		return sent, again
-	})
+		began := time.Now()
+		ws.locked(func(then *after) { timer.Reset(time.Until(ws.step(time.Now(), then))) })
+		time.Sleep(stepEvery - time.Since(began))
+	}
 	ws.locked(func(then *after) {
 		ws.closed = true
-		for _, w := range ws.unsent {
-			ws.giveUp(w, ErrClosed, then)
-		}
-		for _, c := range ws.contests {
-			for _, w := range c.writes {
-				ws.giveUp(w, ErrClosed, then)
-			}
+		for len(ws.agenda) > 0 {
+			ws.giveUp(ws.agenda[0], ErrClosed, then)
 		}
 	})
 }
 
-func (s *server) submit(records [][]byte) {
-	for len(records) > 0 {
-		n := 0
-		for size := 0; n < min(len(records), wire.MaxSubmit) && size < maxSubmitBytes; n++ {
-			size += len(records[n])
+// step looks at the writes that are due, sends what comes of that, and returns when the next step is due.
+func (ws *writes) step(now time.Time, then *after) (next time.Time) {
+	if ws.stirred {
+		ws.stirred = false
+		for _, w := range ws.agenda {
+			w.wake = time.Time{}
 		}
-		s.send(&wire.Submit{Records: records[:n]})
-		records = records[n:]
+	}
+	ws.seats.survey(now)
+	for len(ws.agenda) > 0 && !ws.agenda[0].wake.After(now) {
+		w := ws.agenda[0]
+		wake := ws.look(w, now, then)
+		if !w.ended {
+			w.wake = earliest(wake, w.deadline)
+			heap.Fix(&ws.agenda, w.place)
+		}
+	}
+	ws.seats.flush()
+	next = earliest(now.Add(time.Hour), ws.notices.sweep(now))
+	if len(ws.agenda) > 0 {
+		next = earliest(next, ws.agenda[0].wake)
+	}
+	return next
+}
+
+// earliest returns the earlier of a time and a limit, which is zero for none.
+func earliest(t, limit time.Time) time.Time {
+	if !limit.IsZero() && limit.Before(t) {
+		return limit
+	}
+	return t
+}
+
+// look does what is due for a write. Unless that ends the write, it returns a later time at which to look again.
+func (ws *writes) look(w *write, now time.Time, then *after) (wake time.Time) {
+	switch {
+	case !w.deadline.IsZero() && !now.Before(w.deadline):
+		ws.giveUp(w, context.DeadlineExceeded, then)
+		return now
+	case !w.preparedFor.IsZero():
+		return ws.prepare(w, now, then)
+	case w.revealed():
+		return ws.deliver(w, now, then)
+	}
+	to, at := ws.audience(w, now)
+	if to == 0 {
+		return ws.stuck(w, now, then)
+	}
+	w.stuckSince = time.Time{}
+	if now.Before(at) {
+		ws.report(w, Progress{Stage: Noticed, Seats: to.Len(), Until: at}, then)
+		return at
+	}
+	ws.reveal(w, to, now)
+	return ws.deliver(w, now, then)
+}
+
+// stuck deals with a write that too few seats will take. If some are overloaded it is refused at once, since its caller
+// may have something better to do than wait. Otherwise connections are given time to come.
+func (ws *writes) stuck(w *write, now time.Time, then *after) (wake time.Time) {
+	if w.stuckSince.IsZero() {
+		w.stuckSince = now
+	}
+	relief, overloaded := ws.seats.relief(w.class(), now)
+	switch {
+	case overloaded && !ws.seats.connecting:
+		ws.end(w, nil, &RefusedError{ErrOverloaded, max(relief, lookAgain)}, then)
+	case now.Sub(w.stuckSince) > connectTimeout:
+		ws.giveUp(w, context.DeadlineExceeded, then)
+	default:
+		ws.report(w, Progress{Stage: Connecting}, then)
+	}
+	return now.Add(lookAgain)
+}
+
+// report tells Config.Progress of a change in how a write stands.
+func (ws *writes) report(w *write, p Progress, then *after) {
+	if ws.progress == nil {
+		return
+	}
+	p.Record = w.record
+	if p != w.reported {
+		w.reported = p
+		then.add(func() { ws.progress(p) })
 	}
 }
 
-// ready reports whether a quorum is connected, and the other operators have had their chance.
-func (ws *writes) ready() bool {
-	var connected, connecting int
-	for _, s := range ws.operators {
-		if conn, err := s.state(); conn != nil {
-			connected++
-		} else if err == nil {
-			connecting++
-		}
-	}
-	if connected < ws.verifier.Size().Quorum() {
-		return false
-	}
+// stir has every write looked at, because a seat has become usable.
+func (ws *writes) stir() {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	if ws.quorumSince.IsZero() {
-		ws.quorumSince = time.Now()
-	}
-	return connecting == 0 || time.Since(ws.quorumSince) > connectGrace
-}
-
-// reveal opens contests for the new writes, and returns their records, which must then be sent.
-func (ws *writes) reveal(now time.Time) (records [][]byte) {
-	for _, w := range ws.unsent {
-		if w.ended {
-			continue
-		}
-		c := ws.contests[w.record.Slot()]
-		if c == nil {
-			c = &contest{slot: w.record.Slot(), askedAt: now}
-			ws.contests[c.slot] = c
-		}
-		w.sent, c.writes, ws.byDigest[w.record.Digest()] = true, append(c.writes, w), c
-		records = append(records, w.record.Bytes())
-	}
-	clear(ws.unsent)
-	ws.unsent = ws.unsent[:0]
-	return records
-}
-
-// sweep ends the writes whose time is up, and returns the records to submit again because an outcome is overdue.
-// Each operator may reply with a whole certificate, so the first time is only a reminder to a few.
-func (ws *writes) sweep(now time.Time, then *after) (records, reminders [][]byte) {
-	over := func(w *write) bool {
-		if !w.ended && (!w.deadline.IsZero() && now.After(w.deadline) || !w.sent && now.Sub(w.began) > connectTimeout) {
-			ws.giveUp(w, context.DeadlineExceeded, then)
-		}
-		return w.ended
-	}
-	ws.unsent = slices.DeleteFunc(ws.unsent, over)
-	for _, c := range ws.contests {
-		// The roster's own slots need no reply, and their certificates may hold the very key that they retire.
-		if c.slot.Name == rosterName && c.slot.Version > 1 {
-			if changes := ws.verifier.Changes(c.slot.Version - 1); len(changes) > 0 {
-				ws.settle(c.slot, changes[0], then)
-			}
-		}
-		ws.prune(c, over)
-		// While everything is slow, an outcome is not overdue, and asking again would only add to the load.
-		if len(c.writes) == 0 || now.Sub(c.askedAt) < min(max(firstResend, 2*ws.usual)<<min(c.resends, 2), longestResend) {
-			continue
-		}
-		if raw := c.writes[0].record.Bytes(); c.resends == 0 { // one record draws the outcome for all
-			reminders = append(reminders, raw)
-		} else {
-			records = append(records, raw)
-		}
-		c.askedAt, c.resends = now, c.resends+1
-	}
-	return records, reminders
-}
-
-// prune drops the writes that are over, and the contest with the last of them.
-func (ws *writes) prune(c *contest, over func(*write) bool) {
-	before := len(c.writes)
-	c.writes = slices.DeleteFunc(c.writes, func(w *write) bool {
-		if !over(w) {
-			return false
-		}
-		delete(ws.byDigest, w.record.Digest())
-		return true
-	})
-	if len(c.writes) == 0 {
-		delete(ws.contests, c.slot)
-	} else if len(c.writes) < before {
-		for _, w := range c.writes { // the same record may have been submitted twice
-			ws.byDigest[w.record.Digest()] = c
-		}
+	if len(ws.agenda) > 0 {
+		ws.stirred = true
+		ws.wake()
 	}
 }
 
-// connected tells an operator that has come back what is still open.
-func (ws *writes) connected(s *server) {
+// lost forgets all that was sent on a connection that has broken, since none of it need have arrived.
+func (ws *writes) lost(s *server) {
 	if s.seat == noSeat {
 		return
 	}
-	var records [][]byte
-	ws.locked(func(*after) {
-		for _, c := range ws.contests {
-			records = append(records, c.writes[0].record.Bytes())
-		}
-	})
-	s.submit(records)
-	ws.loop.Wake()
+	now := time.Now()
+	ws.mu.Lock()
+	for _, n := range ws.notices.byDigest {
+		n.withdraw(s.seat, now)
+	}
+	for _, w := range ws.agenda {
+		w.holders = w.holders.Without(s.seat)
+	}
+	ws.mu.Unlock()
+	ws.stir()
 }
 
+// refused takes a seat's refusal of a notice or of a record.
 func (ws *writes) refused(s *server, m *wire.Refusal) {
+	if s.seat == noSeat {
+		return
+	}
+	now := time.Now()
 	ws.locked(func(then *after) {
-		c := ws.byDigest[m.Record]
-		if c == nil || s.seat == noSeat {
+		if n := ws.notices.byDigest[m.Record]; n != nil {
+			ws.noticeRefused(n, s.seat, m, now)
 			return
 		}
-		for _, w := range c.writes {
-			if w.record.Digest() == m.Record && !w.ended {
-				ws.weigh(w, s.seat, m, then)
+		slot, listed := ws.byDigest[m.Record]
+		if !listed {
+			return
+		}
+		for _, w := range slices.Clone(ws.bySlot[slot]) {
+			if w.record.Digest() == m.Record {
+				ws.recordRefused(w, s.seat, m, now, then)
 			}
 		}
 	})
 }
 
-// weigh ends a write once so many have refused it for one reason that an honest operator is among them.
-func (ws *writes) weigh(w *write, seat int, m *wire.Refusal, then *after) {
-	if w.refusals == nil {
-		w.refusals = map[int]*wire.Refusal{}
+// awaits reports whether an outcome for a slot would be of use. Every seat that has a record returns its certificate, and
+// all but the first are dropped unread.
+func (ws *writes) awaits(slot record.Slot) bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return len(ws.bySlot[slot]) > 0
+}
+
+// outcome verifies a certificate, outside the lock, and ends the writes that it settles.
+func (ws *writes) outcome(s *server, m *wire.Outcome) error {
+	if s.seat == noSeat || !ws.awaits(m.Slot) {
+		return nil
 	}
-	w.refusals[seat] = m
-	agreeing, size := 0, ws.verifier.Size()
-	for _, other := range w.refusals {
-		if other.Reason == m.Reason {
-			agreeing++
-		}
+	arrived := time.Now()
+	err := cert.ErrInvalid
+	if shown := m.Certified.Record.Slot(); shown.Name == m.Slot.Name && shown.Version >= m.Slot.Version {
+		err = ws.verifier.Certified(m.Certified)
 	}
 	switch {
-	case agreeing < size.OneHonest():
-	case !m.Reason.Temporary():
-		// What one honest operator finds invalid all do, so it can never be certified.
-		ws.end(w, nil, &RefusedError{Reason: m.Reason.Err()}, then)
-	case m.Reason == wire.Overloaded:
-		ws.throttles[w.kind()].refused++
-		ws.giveUp(w, ErrOverloaded, then)
-	case m.Reason == wire.FutureVersion && agreeing >= size.Quorum():
-		ws.giveUp(w, ErrFutureVersion, then)
+	case err == nil:
+		ws.locked(func(then *after) { ws.settle(m.Slot, m.Certified, arrived, then) })
+	case errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired): // an honest seat can send either
+	default:
+		ws.locked(func(*after) { ws.seats.shun(s.seat, arrived) })
+		s.hangUp() // or it could keep this Client verifying forgeries
+	}
+	return err
+}
+
+// settle ends every write that waits on a slot, with the certificate of that slot or of a later version of its name.
+func (ws *writes) settle(slot record.Slot, shown *cert.Certified, now time.Time, then *after) {
+	waiting := ws.bySlot[slot]
+	delete(ws.bySlot, slot)
+	for _, w := range waiting {
+		if w.record.Digest() == shown.Record.Digest() {
+			ws.learn(w, shown, now)
+		}
+		ws.end(w, shown, nil, then)
 	}
 }

@@ -205,7 +205,7 @@ components:
             type: object
             description: Only `checkpoint.certified` can be verified. The rest is the operator's word.
             additionalProperties: false
-            required: [shard, seat, name, country, state, panel, convicted]
+            required: [shard, seat, name, country, state, present, convicted]
             properties:
               shard: { type: integer }
               seat: { type: integer }
@@ -217,7 +217,7 @@ components:
               roster: { type: integer, format: int64 }
               incarnation: { type: integer, format: int64 }
               open_slots: { type: integer }
-              panel: { $ref: "#/components/schemas/Seats" }
+              present: { $ref: "#/components/schemas/Seats" }
               convicted: { $ref: "#/components/schemas/Seats" }
               checkpoint:
                 type: object

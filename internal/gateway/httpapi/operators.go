@@ -48,7 +48,7 @@ type operatorView struct {
 	Roster      uint64          `json:"roster"`
 	Incarnation uint64          `json:"incarnation"`
 	OpenSlots   int             `json:"open_slots"`
-	Panel       []int           `json:"panel"`
+	Present     []int           `json:"present"`
 	Convicted   []int           `json:"convicted"`
 	Checkpoint  *checkpointView `json:"checkpoint,omitempty"`
 }
@@ -64,7 +64,7 @@ func viewOperator(s client.Status) operatorView {
 	view := operatorView{
 		seatView: seatView{s.Shard, s.Seat, s.Operator.Name, s.Operator.Country},
 		State:    s.State, RoundTripMS: float64(s.RoundTrip.Microseconds()) / 1000, Roster: s.Roster, Incarnation: s.Incarnation,
-		OpenSlots: s.OpenSlots, Panel: seats(s.Panel), Convicted: seats(s.Convicted),
+		OpenSlots: s.OpenSlots, Present: seats(s.Present), Convicted: seats(s.Convicted),
 	}
 	if s.Err != nil {
 		view.State, view.Error = "unreachable", s.Err.Error()

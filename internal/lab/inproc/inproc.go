@@ -28,12 +28,21 @@ import (
 // Options describe a cluster. The zero value is 4 operators, one shard and no mirror. Set ARK_TEST_LOG to see the logs.
 type Options struct {
 	Operators, Shards, Mirrors int
+	// Rules are the roster's. If nil, they are QuickRules.
+	Rules *roster.Rules
 	// Limits is the servers' policy. If nil, it is the default with loopback trusted.
 	Limits *admit.Limits
 	// Wrap is called as each server starts, and may return a wrapper for its connections.
 	Wrap func(c *Cluster, s Server) func(transport.Conn) transport.Conn
 	// Dial is called as each server starts, and may return its way to make connections.
 	Dial func(c *Cluster, s Server) transport.DialFunc
+}
+
+// QuickRules are the default rules with a notice so short that tests need not wait for it, though every claim still has one.
+func QuickRules() roster.Rules {
+	rules := roster.DefaultRules()
+	rules.NoticeMS = 10
+	return rules
 }
 
 // A Server is one shard of an operator, or else a mirror.
@@ -73,6 +82,10 @@ func New(options Options) (*Cluster, error) {
 		limits := admit.Default()
 		limits.Trusted, options.Limits = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, &limits
 	}
+	rules := QuickRules()
+	if options.Rules != nil {
+		rules = *options.Rules
+	}
 	n := options.Operators
 	c := &Cluster{
 		options: options, Keys: make([]record.PrivateKey, n), OfflineKeys: make([]record.PrivateKey, n),
@@ -85,7 +98,7 @@ func New(options Options) (*Cluster, error) {
 			check(operator.Init(fs))
 		}
 	}
-	c.Genesis = &roster.Genesis{Roster: must(roster.New("test", operators))}
+	c.Genesis = &roster.Genesis{Roster: must(roster.NewWithRules("test", rules, operators))}
 	for range options.Mirrors {
 		p := c.listen()
 		c.mirrors, c.Genesis.Mirrors = append(c.mirrors, p), append(c.Genesis.Mirrors, p.Addr().String())
@@ -194,8 +207,12 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 }
 
 // Client returns a new client, which is closed with the cluster.
-func (c *Cluster) Client() *client.Client {
-	made := must(client.Dial(context.Background(), client.Config{Genesis: c.Genesis}))
+func (c *Cluster) Client() *client.Client { return c.ClientWith(client.Config{}) }
+
+// ClientWith is Client with settings of the test's own. It fills in the genesis file.
+func (c *Cluster) ClientWith(cfg client.Config) *client.Client {
+	cfg.Genesis = c.Genesis
+	made := must(client.Dial(context.Background(), cfg))
 	c.closers = append(c.closers, func() { made.Close() })
 	return made
 }

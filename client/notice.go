@@ -1,0 +1,209 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A claim is valid only once its notice is old enough, so whoever learns the name from the claim starts too late to take
+// it. That protects the claimant only if an honest seat has passed the notice on. A claim therefore stays in this process
+// until more seats than can lie have had its notice for the whole wait. See journal/writing-through-seats.md.
+const (
+	// noticeStands is how long a notice is relied on. The rest of its life is for the claim to reach every operator.
+	noticeStands = wire.NoticeLife - 2*time.Second
+	// promptly is how soon a notice must be lost for one more seat to make up for it. After a later loss it goes to as many
+	// more as can lie, or liars who refused in turn at the last moment could each add a whole wait.
+	promptly = 400 * time.Millisecond
+	// laggardGrace is how long a claim that is safe to reveal waits for the rest of Config.Seats.
+	laggardGrace = 400 * time.Millisecond
+	// noticesPerWrite bounds the notices kept, which outlast a refused write, as a multiple of Config.MaxPending.
+	noticesPerWrite = 4
+)
+
+// A notice is what this Client has told the seats of one claim. It outlasts a write that fails, for the next attempt.
+type notice struct {
+	digest  record.Digest
+	writes  []*write
+	holders roster.Set                 // the seats that were given it, have not refused it, and are still connected
+	given   [roster.MaxSeats]time.Time // for each of the holders
+	began   time.Time
+	// unsent is set while the rules ask for no wait. The holders are then only the seats that are ready for the claim.
+	unsent bool
+	// hedged is set once a holder has been lost late.
+	hedged bool
+}
+
+// withdraw stops counting on a seat.
+func (n *notice) withdraw(seat int, now time.Time) {
+	if n.holders.Has(seat) {
+		n.holders = n.holders.Without(seat)
+		n.hedged = n.hedged || now.Sub(n.began) > promptly
+	}
+}
+
+// expire drops the holders that were given the notice too long ago.
+func (n *notice) expire(now time.Time) {
+	for seat := range n.holders.Seats() {
+		if now.Sub(n.given[seat]) >= noticeStands {
+			n.holders = n.holders.Without(seat)
+		}
+	}
+}
+
+// heldBy returns when the count-th holder was given the notice.
+func (n *notice) heldBy(count int) time.Time {
+	times := make([]time.Time, 0, roster.MaxSeats)
+	for seat := range n.holders.Seats() {
+		times = append(times, n.given[seat])
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[count-1]
+}
+
+// heldSince returns the holders that were given the notice no later than t.
+func (n *notice) heldSince(t time.Time) (seats roster.Set) {
+	for seat := range n.holders.Seats() {
+		if !n.given[seat].After(t) {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+// notices is the notices of one shard.
+type notices struct {
+	byDigest map[record.Digest]*notice
+	swept    time.Time
+}
+
+// join returns the notice of a claim, which is kept at least until the write leaves.
+func (ns *notices) join(w *write) *notice {
+	digest := w.record.Notice()
+	n := ns.byDigest[digest]
+	if n == nil {
+		if ns.byDigest == nil {
+			ns.byDigest = map[record.Digest]*notice{}
+		}
+		n = &notice{digest: digest}
+		ns.byDigest[digest] = n
+	}
+	n.writes = append(n.writes, w)
+	return n
+}
+
+func (ns *notices) leave(w *write, decided bool) {
+	n := w.notice
+	n.writes = slices.DeleteFunc(n.writes, func(other *write) bool { return other == w })
+	if len(n.writes) == 0 && (decided || n.holders == 0) {
+		delete(ns.byDigest, n.digest)
+	}
+}
+
+// sweep forgets the notices that are of no more use. It returns when to call it again, or zero if there is no need.
+func (ns *notices) sweep(now time.Time) (next time.Time) {
+	if len(ns.byDigest) == 0 {
+		return time.Time{}
+	}
+	if now.Sub(ns.swept) >= time.Second {
+		ns.swept = now
+		for digest, n := range ns.byDigest {
+			if len(n.writes) > 0 {
+				continue
+			}
+			n.expire(now)
+			if n.holders == 0 {
+				delete(ns.byDigest, digest)
+			}
+		}
+	}
+	return ns.swept.Add(time.Second)
+}
+
+// audience returns the seats that a write may be revealed to, and from when. There are none while too few will take it.
+func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time) {
+	if w.notice == nil {
+		return ws.seats.pick(updates, ws.width, 0), now
+	}
+	n, wait := w.notice, ws.verifier.Roster().Rules.Notice()
+	ws.give(n, wait, now)
+	holders, safe := n.holders.Len(), ws.safeWidth()
+	if holders < safe {
+		return 0, now
+	}
+	last := n.heldBy(safe).Add(laggardGrace)
+	if holders >= ws.width || !ws.seats.connecting {
+		last = earliest(last, n.heldBy(min(holders, ws.width)))
+	}
+	// An honest seat's refusal needs a round trip to come back, however short a wait the rules ask for.
+	if wait > 0 {
+		wait = max(wait, ws.seats.farthest(n.heldSince(last)))
+	}
+	at = last.Add(wait)
+	if now.Before(at) {
+		return n.heldSince(last), at
+	}
+	return n.heldSince(now.Add(-wait)), at
+}
+
+// safeWidth is the fewest seats that a claim may be revealed to: enough to include an honest one, unless the caller has
+// chosen to trust fewer.
+func (ws *writes) safeWidth() int { return min(ws.width, ws.verifier.Size().OneHonest()) }
+
+// give hands a notice to more seats, until it has as many holders as it needs.
+func (ws *writes) give(n *notice, wait time.Duration, now time.Time) {
+	n.expire(now)
+	if n.unsent && wait > 0 {
+		n.holders = 0 // the rules have changed
+	}
+	if n.holders == 0 {
+		n.began, n.hedged = now, false
+	}
+	n.unsent = wait == 0
+	want := ws.width
+	if n.hedged {
+		want += ws.verifier.Size().Liars()
+	}
+	more := ws.seats.pick(claims, want-n.holders.Len(), n.holders)
+	if (n.holders|more).Len() < ws.safeWidth() && !ws.seats.connecting {
+		return // it would only add to the load of the few that are left
+	}
+	for seat := range more.Seats() {
+		n.holders, n.given[seat] = n.holders.With(seat), now
+		if !n.unsent {
+			ws.seats.notify(seat, n.digest)
+		}
+	}
+}
+
+func (ws *writes) noticeRefused(n *notice, seat int, m *wire.Refusal, now time.Time) {
+	if !n.holders.Has(seat) {
+		return
+	}
+	ws.seats.refused(seat, claims, m, now)
+	n.withdraw(seat, now)
+	for _, w := range n.writes {
+		ws.hasten(w)
+	}
+}
+
+// prepare tends the notice of a claim that is to be submitted at a set time.
+func (ws *writes) prepare(w *write, now time.Time, then *after) (wake time.Time) {
+	// The notice leaves early enough to ripen a second time, in case a seat is lost at the last moment.
+	wait := ws.verifier.Roster().Rules.Notice()
+	lead := min(2*wait+time.Second, noticeStands-2*time.Second)
+	if from := w.preparedFor.Add(-lead); now.Before(from) {
+		return from
+	}
+	to, _ := ws.audience(w, now)
+	switch {
+	case !now.Before(w.preparedFor):
+		ws.end(w, nil, nil, then)
+	case to.Len() < ws.width:
+		return earliest(now.Add(lookAgain), w.preparedFor)
+	}
+	return w.preparedFor
+}

@@ -1,0 +1,209 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+const (
+	// longestRest bounds how long a seat's own word keeps writes away from it.
+	longestRest = 2 * time.Second
+	// A seat that has refused something is put behind the others for firstDoubt, and for longer if it does so again. One
+	// that has been caught lying starts at liarsDoubt.
+	firstDoubt, liarsDoubt, longestDoubt = time.Second, time.Minute, 5 * time.Minute
+	// maxSubmitBytes keeps a message well within what an operator takes from a client.
+	maxSubmitBytes = 128 << 10
+)
+
+// A class is a kind of write that seats turn away apart from the other. They refuse claims long before updates.
+type class int
+
+const (
+	claims class = iota
+	updates
+	classes
+)
+
+func (w *write) class() class {
+	if w.record.Version == 1 {
+		return claims
+	}
+	return updates
+}
+
+// A seat is what the Client thinks of an operator as a place to write, and what is about to be sent there.
+type seat struct {
+	// A seat that has refused a write rests: it is sent nothing new of that class until the time that it named.
+	restsUntil   [classes]time.Time
+	overloaded   [classes]bool // that was its reason
+	doubt        time.Duration
+	doubtedUntil time.Time
+
+	// As of the last survey.
+	conn      transport.Conn
+	roundTrip time.Duration
+	doubted   bool
+
+	notices         []record.Digest
+	firsts, backups [][]byte
+}
+
+// seats is the operators of one shard, as places to write. It is guarded by the lock of writes.
+type seats struct {
+	shard *shard
+	all   []seat
+
+	// As of the last survey.
+	order      []int               // of all the seats: the nearest first, and the doubted last
+	usable     [classes]roster.Set // connected, live and not resting
+	connecting bool                // more may be usable soon
+}
+
+func newSeats(sh *shard) seats {
+	ss := seats{shard: sh, all: make([]seat, len(sh.operators)), order: make([]int, len(sh.operators))}
+	for number := range ss.order {
+		ss.order[number] = number
+	}
+	return ss
+}
+
+// survey notes how the connections stand. Each step begins with one.
+func (ss *seats) survey(now time.Time) {
+	ss.usable, ss.connecting = [classes]roster.Set{}, false
+	for number := range ss.all {
+		s, link := &ss.all[number], ss.shard.operators[number].link()
+		s.conn, s.roundTrip, s.doubted = link.conn, link.roundTrip, now.Before(s.doubtedUntil)
+		ss.connecting = ss.connecting || link.conn == nil && link.err == nil
+		for c := range classes {
+			if link.conn != nil && !link.unready && !now.Before(s.restsUntil[c]) {
+				ss.usable[c] = ss.usable[c].With(number)
+			}
+		}
+	}
+	slices.SortFunc(ss.order, func(a, b int) int { return cmp.Compare(ss.all[a].remoteness(), ss.all[b].remoteness()) })
+}
+
+func (s *seat) remoteness() time.Duration {
+	if s.doubted {
+		return s.roundTrip + s.doubt
+	}
+	return s.roundTrip
+}
+
+// pick returns the best count of the seats that will take a class of write, apart from skip, or as many as there are.
+func (ss *seats) pick(c class, count int, skip roster.Set) (picked roster.Set) {
+	for _, number := range ss.rank(make([]int, 0, roster.MaxSeats), ss.usable[c]&^skip, count) {
+		picked = picked.With(number)
+	}
+	return picked
+}
+
+// rank appends the best count of some seats to an empty list, the best first.
+func (ss *seats) rank(list []int, among roster.Set, count int) []int {
+	for _, number := range ss.order {
+		if len(list) < count && among.Has(number) {
+			list = append(list, number)
+		}
+	}
+	return list
+}
+
+// trusted cuts the doubted seats off the end of a ranked list, but leaves at least one seat.
+func (ss *seats) trusted(ranked []int) []int {
+	for len(ranked) > 1 && ss.all[ranked[len(ranked)-1]].doubted {
+		ranked = ranked[:len(ranked)-1]
+	}
+	return ranked
+}
+
+// farthest returns the longest round trip to any of some seats.
+func (ss *seats) farthest(among roster.Set) (roundTrip time.Duration) {
+	for number := range among.Seats() {
+		roundTrip = max(roundTrip, ss.all[number].roundTrip)
+	}
+	return roundTrip
+}
+
+// relief reports whether more seats than can lie are too busy for a class of write, and how soon the first will have rested.
+func (ss *seats) relief(c class, now time.Time) (soonest time.Duration, overloaded bool) {
+	soonest, busy := longestRest, 0
+	for i := range ss.all {
+		if s := &ss.all[i]; s.overloaded[c] && now.Before(s.restsUntil[c]) {
+			soonest = min(soonest, s.restsUntil[c].Sub(now))
+			busy++
+		}
+	}
+	return soonest, busy >= ss.shard.verifier.Size().OneHonest()
+}
+
+// refused notes that a seat has turned a write away for now.
+func (ss *seats) refused(number int, c class, m *wire.Refusal, now time.Time) {
+	s := &ss.all[number]
+	if !now.Before(s.restsUntil[c]) {
+		s.restsUntil[c], s.overloaded[c] = now.Add(min(retryTime(m), longestRest)), m.Reason == wire.Overloaded
+	}
+	s.suspect(now, firstDoubt)
+}
+
+// shun notes that a seat has lied. It is still used if there are too few others, since it can do no harm then.
+func (ss *seats) shun(number int, now time.Time) { ss.all[number].suspect(now, liarsDoubt) }
+
+// suspect puts the seat behind the others, for four times as long as before if it has offended again soon after.
+func (s *seat) suspect(now time.Time, atLeast time.Duration) {
+	switch since := now.Sub(s.doubtedUntil); {
+	case since > 4*s.doubt:
+		s.doubt = 0
+	case since >= 0:
+		s.doubt *= 4
+	case s.doubt >= atLeast:
+		return
+	}
+	s.doubt = min(max(s.doubt, atLeast), longestDoubt)
+	s.doubtedUntil = now.Add(s.doubt)
+}
+
+func (ss *seats) notify(number int, notice record.Digest) {
+	s := &ss.all[number]
+	s.notices = append(s.notices, notice)
+}
+
+func (ss *seats) submit(number int, r *record.Record, first bool) {
+	if s := &ss.all[number]; first {
+		s.firsts = append(s.firsts, r.Bytes())
+	} else {
+		s.backups = append(s.backups, r.Bytes())
+	}
+}
+
+// flush sends what a step has gathered, on the connections that its survey found. If one has broken since, writes.lost
+// is still to come, and undoes what was counted on it.
+func (ss *seats) flush() {
+	for i := range ss.all {
+		s := &ss.all[i]
+		if s.conn != nil {
+			submit(s.conn, s.firsts, true)
+			submit(s.conn, s.backups, false)
+			for part := range slices.Chunk(s.notices, wire.MaxSubmit) {
+				s.conn.Send(&wire.Notify{Notices: part})
+			}
+		}
+		s.notices, s.firsts, s.backups = nil, nil, nil
+	}
+}
+
+func submit(conn transport.Conn, records [][]byte, first bool) {
+	for len(records) > 0 {
+		n := 0
+		for size := 0; n < min(len(records), wire.MaxSubmit) && size < maxSubmitBytes; n++ {
+			size += len(records[n])
+		}
+		conn.Send(&wire.Submit{First: first, Records: records[:n]})
+		records = records[n:]
+	}
+}
