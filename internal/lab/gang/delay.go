@@ -35,7 +35,7 @@ func (d delay) begin(ctx context.Context) {
 		go d.bait(ctx)
 	}
 	if !d.seated() {
-		d.stuff(ctx) // without a seat, all that can be done is to make the targets fetch every record
+		d.stuff(ctx) // without a seat, it can only have writes refused
 	}
 }
 

@@ -28,9 +28,9 @@ func newExhaust(a *aim) tactic { return exhaust{a} }
 func (e exhaust) begin(ctx context.Context) {
 	e.stuff(ctx)
 	e.voice.reincarnate()
-	for seat := range e.targets().Seats() {
-		for _, from := range e.mob() {
-			e.squat(ctx, from, seat)
+	for i, seat := range slices.Collect(e.targets().Seats()) {
+		if i == 0 { // squatting at more would use up this process's own file descriptors
+			e.squat(ctx, seat)
 		}
 		for _, from := range e.seat() {
 			e.launch(ctx, stream{from: from, to: seat, volley: e.hoard()})
@@ -39,9 +39,9 @@ func (e exhaust) begin(ctx context.Context) {
 	}
 }
 
-// squat holds all the connections that an address may have, and comes back whenever one is closed.
-func (e exhaust) squat(ctx context.Context, from source, seat int) {
-	for range admit.Default().ConnectionsPerSource - workingConnections {
+// squat holds all the connections that each address may have, and comes back whenever one is closed.
+func (e exhaust) squat(ctx context.Context, seat int) {
+	for _, from := range slices.Repeat(e.mob(), admit.Default().ConnectionsPerSource-workingConnections) {
 		go e.redial(ctx, from, seat, func(c transport.Conn) {
 			e.lies.Add(1)
 			e.listen(c, stream{}, nil)

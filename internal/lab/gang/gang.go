@@ -197,8 +197,12 @@ func (m *Member) active() []tactic {
 
 func (m *Member) seated() bool { return m.cfg.Seat >= 0 }
 
-// targets returns the fewest honest operators without whom the rest of the honest are no quorum.
+// targets returns the fewest honest operators without whom the rest of the honest are no quorum. A mob with no lying
+// operator must go for all of them: one that takes a client's record passes it on to the rest.
 func (m *Member) targets() (seats roster.Set) {
+	if m.honest == m.verifier.Size().All() {
+		return m.honest
+	}
 	for seat := range m.honest.Seats() {
 		if (m.honest &^ seats).Len() >= m.verifier.Size().Quorum() {
 			seats = seats.With(seat)

@@ -390,3 +390,14 @@ func TestAFrozenUpdateIsKeptFromTheCodeInsideUntilItIsCertified(t *testing.T) {
 		}
 	}
 }
+
+func TestTargets(t *testing.T) {
+	s := newStage(t, true, "exhaust")
+	if targets := s.member.targets(); targets.Len() != 1 || targets.Has(liarSeat) {
+		t.Errorf("a liar of four goes for the seats %04b", targets)
+	}
+	s = newStage(t, false, "exhaust")
+	if targets := s.member.targets(); targets.Len() != 4 {
+		t.Errorf("a mob alone goes for the seats %04b", targets)
+	}
+}
