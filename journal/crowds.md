@@ -49,6 +49,8 @@ than we had, so we ran `landrush.json` with 2 clients at 2/13 of it, which gives
 with emulated delays. By the same arithmetic, 13 clients meet their limit at 26,000 claims a second, and a standalone mirror meets its own at 100,000 lookups a second. Beyond
 those, give more `clients` or `--trusted`, or the limits are what is measured.
 
+**`overload.json` has no baseline yet.** Its first phase is the target rate, and we did not find the scale at which this machine only just holds it.
+
 ## Choices
 
 - **Poisson, with the count fixed.** A phase's times are uniform draws, made in order. Exponential gaps would do as well, but the count would then vary, and
