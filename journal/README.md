@@ -45,4 +45,5 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [determined-liars](determined-liars.md) | liars that mean to win, and a mob: the baseline under attack |
 | [independent-check](independent-check.md) | the promises, checked from the outside |
 | [bugs](bugs.md) | what was wrong, and what found it |
+| [missed](missed.md) | why all of those checks missed what a review then found |
 | [changed-tests](changed-tests.md) | each test that was changed after it failed, and a second opinion on it |
