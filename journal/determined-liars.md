@@ -1,0 +1,90 @@
+# Determined liars
+
+The [first liars](liars.md) lie in every role, but most are convicted within a second and are then only silent, and each tries 20 thefts a
+second. A review of 05ae98e showed that liars who want something can freeze a name, stall every write and steal claims, and leave no
+evidence. A benchmark without them would steer the redesign by the wrong numbers. So `internal/lab/gang` has five behaviours that are
+named by their aim. This page is their result against the first protocol: the baseline that the next must beat.
+
+## A frame that stays, and tactics that do not
+
+| Option | |
+|---|---|
+| More bits in package `liar` | It rewrites single messages. These attacks need connections, timers and a plan for each slot |
+| A separate attacker that holds the seats' keys | It would have to follow the protocol by itself, to be honest before `from_s` and after `until_s` |
+| **A second wrapper, around the first** | Chosen. The honest code inside keeps up for free, and old and new behaviours can be mixed |
+
+- **One voice.** From the start of an attack the seat's batches are signed anew, and all peers get the same. Each slot has one speaker, the
+  gang or the honest code inside, whichever came first. So no tactic has to think about evidence in the slots that it takes. The test holds all
+  that reaches the honest operators against all that has before. It found evidence when we let both speak, and when junk votes shared a round.
+- **No channel between the members.** All derive the same targets and outcasts from the list of liars and the distances, and sign the same claims.
+- **Streams.** A flood sends a volley every 100 ms, while fewer than 10 are unread. There is no limit on attempts, but a volley has a size: what
+  the tactic needs, or the operator's default budget. An attacker that ran flat out on the honest operators' own cores would measure the machine.
+- **The fewest targets.** When four liars do not help, every honest operator is needed, so one target is enough. A mob alone goes for all 13.
+
+| Aim | How, against this protocol |
+|---|---|
+| `delay` | Helps with nothing, but is heard at once in round 1,000,000 of every slot, which starts the timers. False complaints keep it on the panel, and two baited claims a second make the honest blame each other. Its mirrors answer after 450 ms |
+| `freeze` | Makes the target's lane for suspects grow without end, and keeps a bad record waiting there in each victim's next slot. It votes with the other eight, who lock on an update that never gets a certificate, so lookups fail too |
+| `exhaust` | The mob holds the target's 24,000 slots for clients, and its connections. The seats send 4 kB records that pass every bound, and batches whose every entry the target's loop must verify as a possible clash |
+| `steal` | Complaints shrink the panel to the gang and five more. The mob holds the target's slots, so it refuses the owner and votes for the gang's copy, which then has five of nine |
+| `rig` | The same, for the friend's claim |
+
+## The baseline
+
+One machine, shared with other work: 16 CPUs of an AMD EPYC, with `--wan wan.json --network packets --loss 0.1` under BBR, `--scale 0.02`,
+13 clients and 64 mob addresses. Each figure is of **one run**. The attack runs had 16 CPUs set aside for them, and kept 13 to 15 busy. The
+controls, `--liar none`, shared theirs with a heavy load, so their latencies are too high; the first phase of each attack run is the better
+comparison. The reports are in [docs/reports/baseline](../docs/reports/baseline), without their series and histograms.
+
+**`siege.json` at 00bde47**, with a `replace-key` of liar 10 added at 30 s. The attack covers phases 2 and 3.
+
+| | Control | Siege |
+|---|---|---|
+| Claims with an outcome | all 12,800 | 2 of 12,800 |
+| Updates with an outcome | all 1,600 | 1 of 1,600 |
+| Lookups of the 16 victims refused | 0 of 26,558 | 22,022 of 27,357 |
+| Uncontested claims that went, much later, to the rivals that `delay` votes for | 0 | 301 |
+| The change of roster | 1.5 s | given up after 169 s |
+| The largest honest operator | 316 MiB | 2,638 MiB |
+| Final lookups refused, after the attack | 0 | 507, of which 62 were of saved names |
+
+**`heist.json` at 00bde47.**
+
+| | Control | Heist, before the attack | Heist |
+|---|---|---|---|
+| Uncontested claims stolen | 0 of 9,000 | | 3,863 of 8,000 (48%) |
+| Races of three won by the friend | not counted | 76 of 200 (38%) | 1,033 of 1,200 (86%) |
+| Races of 300 won by the friend | not counted | | 1 of 4 |
+| p99 of uncontested claims, in phase 2 | 1,040 ms | 336 ms, in phase 1 | 21,758 ms |
+
+**One aim at a time, at 1dda100**, under the load of the siege's first phase. Each run had 5 calm seconds, the attack until its `until_s`, and
+10 or 15 s more.
+
+| | During the attack | After it |
+|---|---|---|
+| `freeze`, 25 s | 9 of 12 updates of victims had no outcome, and the rest took up to 21 s; 3,905 of their 8,515 lookups were refused. All claims went through, the uncontested with a p99 of 352 ms. A change of roster took 18 s, and ended only after the attack | 71% of the victims' lookups were still refused. The newcomer had not recovered after 64 s |
+| `delay`, 20 s | the p99 was 15 to 18 s in every class of write, in rounds up to 16 | uncontested claims and updates were back under 430 ms |
+| `exhaust` by the mob alone, 20 s, at five operators | nothing was refused, and the p99 of claims was 4.6 s. The load was short of CPU | 1.3 s |
+
+In no run was there evidence against a liar, a second certificate, an unsigned change, a stale read or a lost write. The siege and the freeze
+fail the benchmark all the same: saved names that cannot be read at the end are *unconfirmed*.
+
+## Where this falls short of the review
+
+- **Theft is 48%, and the review had 257 of 258.** The review stole 20 names a second, and this gang goes for all. In runs with a log of the
+  panel, on busy cores, the target was found late, which costs it its place there for 10 s and then ever longer; meanwhile a theft only drags the claim. We
+  think that is the cause here too, and have not shown it. A run of 23 s at 6bf93f1 and `--scale 0.05` stole 4,159 of 5,000 and won 595 of 600 races.
+  A gentler flood, or two targets, might do better.
+- **The mob alone refused nothing**, where the review's refused 597 of 600 writes. It had gone for only five operators, and the other eight passed the
+  records on. Since 27af11b it goes for all. That has not been measured.
+- `freeze` by a single liar was not measured, nor was any attack with shards or on separate machines.
+
+## What we got wrong
+
+- **The first freeze let a change of roster through in 1.3 s.** The honest code inside a liar heard eight endorsements, added its own, which never
+  left, and so had a certificate. It then announced the new roster to all. The update is now kept from that code until the honest have a quorum of their own.
+- **Stuffing stopped at 1,500 slots of 24,000, and no test noticed.** Its records had no valid signature, since a bad name used to be found first. When
+  that order changed, the senders became suspects. They now sign, and a test holds them to it. The tests show that a tactic acts, and on purpose not that
+  it wins, so **after a change of protocol, check by hand that each tactic still does what its comment says.**
+- We first had the thieves speak a round ahead, as `delay` does, and cast out the last seats of the roster. Both may make the honest blame each other,
+  which a thief does not want. We changed them together, and did not measure either alone.
