@@ -160,11 +160,16 @@ func (a *adversary) useRetiredKeys(o *operator) {
 	}
 }
 
-// inventCheckpoint forges a certificate of an old roster for a checkpoint that adds nothing to k. It signs with every key
-// that the roster had, retired or not, and so stands for any quorum that leaked keys could complete.
+// inventCheckpoint forges a certificate of an old roster for a checkpoint that adds nothing to k.
 func (a *adversary) inventCheckpoint(k cert.Checkpoint, version uint64) *cert.CertifiedCheckpoint {
 	k.Number, k.Prev = k.Number+1, record.Digest{1}
-	q := &cert.Quorum{Entry: cert.Entry{Kind: cert.Endorsement, Slot: k.Slot(), Digest: k.Digest()}}
+	return &cert.CertifiedCheckpoint{Checkpoint: k, Certificate: a.certifyUnder(version, k.Slot(), k.Digest())}
+}
+
+// certifyUnder makes a certificate of an old roster that holds the key which the next one retired. It signs with the
+// roster's other keys too, whoever has them, and so stands for any quorum that leaked keys could complete.
+func (a *adversary) certifyUnder(version uint64, id record.Slot, digest record.Digest) *cert.Quorum {
+	q := &cert.Quorum{Entry: cert.Entry{Kind: cert.Endorsement, Slot: id, Digest: digest}}
 	old, next := a.referee.rosters[version-1], a.referee.rosters[version]
 	signers := a.size.All()
 	for seat := 0; signers.Len() > a.size.Quorum(); seat++ {
@@ -177,7 +182,7 @@ func (a *adversary) inventCheckpoint(k cert.Checkpoint, version uint64) *cert.Ce
 		batch := cert.NewBatch(a.cast.genesis.ID(), a.cast.private(old.Operators[seat].Key), header, []cert.Entry{q.Entry})
 		q.Members = append(q.Members, batch.Signed(0).Member)
 	}
-	return &cert.CertifiedCheckpoint{Checkpoint: k, Certificate: q}
+	return q
 }
 
 // receiveFromAnyPeer delivers a message at once, even if no liar has a seat any more.

@@ -14,6 +14,20 @@ import (
 // shortCalm is how long the honest operators get, by themselves, to put everything right.
 const shortCalm = 20 * time.Second
 
+// amongFourLiars runs a script on 13 operators whose roster may change. The liars start out helpful.
+func amongFourLiars(t *testing.T, script func(w *world, liar *adversary)) {
+	w := newWorld(1, 13, nil)
+	w.verifier = nil
+	result := w.run(func() {
+		w.adversary.mood = helpful
+		w.boot(liars)
+		script(w, &w.adversary)
+	})
+	if result.Err != nil {
+		t.Fatalf("the attack worked %v", result.Err)
+	}
+}
+
 // helpIn has scripted liars second what the honest say, but only in some slots.
 func (w *world) helpIn(helps *func(record.Slot) bool) {
 	seen := map[*history]int{}
@@ -69,12 +83,7 @@ func (w *world) describe(t *testing.T) {
 // Afterwards the network is perfect, all 9 honest operators have their memory, and the 3 liars left say nothing.
 func retiredLock(t *testing.T, checkpoints uint64) {
 	t.Parallel()
-	w := newWorld(1, 13, nil)
-	w.verifier = nil
-	result := w.run(func() {
-		liar := &w.adversary
-		liar.mood = helpful
-		w.boot(liars)
+	amongFourLiars(t, func(w *world, liar *adversary) {
 		liar.mood = scripted
 		a, b := w.sign("a.ark", nil), w.sign("a.ark", nil)
 		s, victim, rest := w.referee.slot(a.Slot()), w.operators[0], w.operators[1:]
@@ -141,9 +150,6 @@ func retiredLock(t *testing.T, checkpoints uint64) {
 			t.Errorf("after restarting every operator: in the ledger: %v; %s", rest[0].holds(s.id), why)
 		}
 	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
 }
 
 // unreadableNow is unreadable, for any number of changes.
@@ -171,12 +177,7 @@ func TestALockIsFreedLongAfterAChange(t *testing.T) { retiredLock(t, 18) }
 // the changes and for no checkpoint. Then the operator comes back with its disk, and the liars that are left say nothing.
 func laggardAndChanges(t *testing.T, changes int) {
 	t.Parallel()
-	w := newWorld(1, 13, nil)
-	w.verifier = nil
-	result := w.run(func() {
-		liar := &w.adversary
-		liar.mood = helpful
-		w.boot(liars)
+	amongFourLiars(t, func(w *world, liar *adversary) {
 		liar.mood = scripted
 		helps := func(record.Slot) bool { return true }
 		w.helpIn(&helps)
@@ -205,9 +206,6 @@ func laggardAndChanges(t *testing.T, changes int) {
 			t.Error(why)
 		}
 	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
 }
 
 func TestALaggardReturnsAfterOneChange(t *testing.T)  { laggardAndChanges(t, 1) }
@@ -293,12 +291,7 @@ func TestALaggardIsShownAnOldCheckpointFirst(t *testing.T)     { fiveSeeds(t, 20
 // liars that are left say that the old rosters are open.
 func TestAttackOnALaggardWithRetiredKeys(t *testing.T) {
 	t.Parallel()
-	w := newWorld(1, 13, nil)
-	w.verifier = nil
-	result := w.run(func() {
-		liar := &w.adversary
-		liar.mood = helpful
-		w.boot(liars)
+	amongFourLiars(t, func(w *world, liar *adversary) {
 		w.settle(w.submit(w.sign("a.ark", nil), w.size.All(), 0))
 		laggard := w.operators[0]
 		left := laggard.checkpoint.Checkpoint
@@ -320,9 +313,6 @@ func TestAttackOnALaggardWithRetiredKeys(t *testing.T) {
 		}
 		w.calm()
 	})
-	if result.Err != nil {
-		t.Fatalf("the attack worked %v", result.Err)
-	}
 }
 
 // Four liars never say a word, so every quorum needs all 9 honest operators. Two of those change their keys in turn, amid
@@ -358,3 +348,73 @@ func TestHonestOperatorsChangeKeysAmongFourSilentLiars(t *testing.T) {
 		}
 	}
 }
+
+// In a shard that does not decide the roster, no write comes with a change. The liars say at once that they have settled
+// the old roster, so that the others might close it while their only checkpoint, which a laggard lacks, rests on its keys.
+func TestAttackOnAnIdleShardThatHearsOfAChange(t *testing.T) {
+	t.Parallel()
+	amongFourLiars(t, func(w *world, liar *adversary) {
+		w.operators[0].crash(15 * time.Second)
+		back := w.now + 15*time.Second
+		w.submit(w.sign("a.ark", nil), w.size.All(), 0)
+		w.pass(8 * time.Second)
+		if k := w.operators[1].checkpoint; k.Number == 0 || !k.Certificate.Signers().Has(1) {
+			t.Fatal("the attack did not get under way")
+		}
+
+		liar.mood = scripted
+		change, newcomer := w.nextChange(1)
+		w.referee.rosters = append(w.referee.rosters, must(w.referee.roster().Successor(change)))
+		certified := &cert.Certified{Record: change, Certificate: liar.certifyUnder(1, change.Slot(), change.Digest())}
+		liar.whisper(w.operators[1], 0, &wire.Rosters{Changes: []*cert.Certified{certified}})
+		w.pass(time.Second)
+		for _, o := range w.operators {
+			liar.whisper(o, 0, &wire.Pulse{Remembers: true, Live: true, Roster: 2, Open: 2, Unsettled: 2})
+		}
+		newcomer.join()
+		w.pass(back - w.now)
+		liar.mood = silent
+		w.await(w.unclosed)
+	})
+}
+
+// An operator votes where only the liar hears it, and is then replaced. Its new key is given a copy of the disk from before
+// that vote, and is asked for another. With viaOldKey, the old key has first been run on that copy, and has retired.
+func handOverAnOldCopy(t *testing.T, viaOldKey bool) {
+	w := newWorld(1, 4, nil)
+	w.verifier = nil
+	result := w.run(func() {
+		w.adversary.mood = helpful
+		w.boot(1 << 3)
+		v, a, b := w.operators[0], w.sign("a.ark", nil), w.sign("a.ark", nil)
+		w.pass(time.Second)
+		old := v.disk.Clone()
+		w.isolate(v)
+		w.submit(a, v.alone(), 0)
+		v.voted(w.referee.slot(a.Slot()), 0)
+		v.crash(time.Hour)
+
+		change, heir := w.nextChange(v.seat)
+		w.submit(change, w.size.All(), 0)
+		w.pass(5 * time.Second)
+		w.network.heal()
+		v.disk, v.lost, v.lastBatch = old, true, nil
+		if viaOldKey {
+			v.crash(0)
+			w.pass(5 * time.Second)
+			if v.stored().Roster != change.Version {
+				t.Fatal("the attack did not get under way")
+			}
+		}
+		v.key, v.lastBatch = heir.key, nil
+		v.crash(0)
+		w.await(w.notLive)
+		w.settle(w.submit(b, w.size.All(), 0))
+	})
+	if result.Err != nil {
+		t.Fatalf("the attack worked %v", result.Err)
+	}
+}
+
+func TestAttackByHandingOverAnOldCopy(t *testing.T)          { handOverAnOldCopy(t, false) }
+func TestAttackByHandingOverARestoredDirectory(t *testing.T) { handOverAnOldCopy(t, true) }
