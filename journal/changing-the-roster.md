@@ -74,7 +74,9 @@ one had two proofs in a round. That is what one liar too many can do, and only t
 
 ## What was run
 
-RUNS
+Seeds 1 to 16,000 had no failure, and 10 ended without a verdict. Nor did 6,000 further seeds that all change the roster (`-from 100009 -step 13`), of which 3 had no verdict. Those
+had 11,577 changes, 1,322 handovers and 57,186 forgeries with retired keys. **The million has not been run again.** With the count of 16 put back, the four scripts of the stalls
+fail and their three controls pass. Six new mutations are caught, five of them by scripted attacks.
 
 Under load, once, on 16 heavily shared cores of an AMD EPYC: 13 processes with emulated wide-area delays, about 200 writes and 500 lookups a second. One operator was killed at
 2 s. At 35 s a seat was replaced and three more operators were killed, which left 8. The first came back at 40 s, claims completed again by 42 s and lookups by 46 s, and the newcomer was in at 49 s.
