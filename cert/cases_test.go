@@ -19,7 +19,8 @@ import (
 func (w *world) vectors() []vector {
 	return slices.Concat(
 		integerVectors(), signatureVectors(), w.recordVectors(), w.claimVectors(), genesisVectors(), w.batchVectors(),
-		w.certifiedVectors(), w.checkpointVectors(), w.answerVectors(), w.rosterVectors(), w.historyVectors(), w.evidenceVectors(), w.fileVectors(),
+		w.bundleVectors(), w.certifiedVectors(), w.runVectors(), w.forgeryVectors(), w.checkpointVectors(), w.answerVectors(), w.rosterVectors(),
+		w.historyVectors(), w.evidenceVectors(), w.fileVectors(),
 	)
 }
 
@@ -381,10 +382,6 @@ func (w *world) certifiedVectors() (vectors []vector) {
 	}
 	raw := encode(w.certified(r, 1))
 	vectors = append(vectors, vector{Type: "certified", Name: "a malformed record", Verdict: malformed, Bytes: bytes.Replace(raw, []byte("alice"), []byte("Alice"), 1)})
-	// The suspects follow the number, 7, and 13 incarnations of 0.
-	beforeSuspects := slices.Concat([]byte{7, 13}, make([]byte, 13))
-	wide := bytes.Replace(raw, append(slices.Clone(beforeSuspects), 0), append(beforeSuspects, 0x80, 0x80, 4), 1)
-	vectors = append(vectors, vector{Type: "certified", Name: "seat 16 among the suspects", Verdict: malformed, Bytes: wide})
 
 	uncertified := byPath(w.chain[1], 5, w.names)
 	uncertified.Checkpoint.Certificate = nil
@@ -504,6 +501,7 @@ func (w *world) answerVectors() (vectors []vector) {
 // A draftRoster is a roster that need not be lawful.
 type draftRoster struct {
 	label     string
+	rules     roster.Rules
 	operators []roster.Operator
 }
 
@@ -514,6 +512,9 @@ func (d *draftRoster) content() record.Content {
 	}
 	content.Data = encode(codec.Func(func(c *codec.Codec) {
 		c.String(&d.label, 255)
+		for _, n := range []int{d.rules.NoticeMS, d.rules.ClaimBytes, d.rules.UpdateBytes, d.rules.BurstSeconds} {
+			c.Constant(uint64(n))
+		}
 		codec.List(c, &d.operators, roster.MaxSeats, (*roster.Operator).Code)
 	}))
 	return content
@@ -522,7 +523,7 @@ func (d *draftRoster) content() record.Content {
 // secondRoster is fully signed and certified, whatever the edits make of it.
 func (w *world) secondRoster(edit func(*draftRoster), after ...func(*record.Content)) *Certified {
 	first := w.genesis.Roster
-	draft := draftRoster{first.Label, slices.Clone(first.Operators)}
+	draft := draftRoster{first.Label, first.Rules, slices.Clone(first.Operators)}
 	edit(&draft)
 	next := draft.content()
 	next.Version, next.Prev = 2, first.Record.Digest()
@@ -541,6 +542,20 @@ func (w *world) rosterVectors() (vectors vectorList) {
 	moved := edited(func(d *draftRoster) { d.operators[2].Addrs = []string{"b:1", "b:2"} })
 	add("a seat changes hands", ok, w.changes[0])
 	add("an operator moves", ok, moved)
+	ruled := func(notice, claims, updates, burst int) *Certified {
+		rules := roster.Rules{NoticeMS: notice, ClaimBytes: claims, UpdateBytes: updates, BurstSeconds: burst}
+		return edited(func(d *draftRoster) { d.rules = rules })
+	}
+	const most = 1<<31 - 1
+	add("the lowest rules", ok, ruled(0, 10_000, 10_000, 1))
+	add("the highest rules", ok, ruled(5000, most, most, most))
+	add("a notice of 5001 ms", invalid, ruled(5001, 10_000, 10_000, 1))
+	add("9999 bytes of claims a second", invalid, ruled(0, 9999, 10_000, 1))
+	add("9999 bytes of updates a second", invalid, ruled(0, 10_000, 9999, 1))
+	add("no burst", invalid, ruled(0, 10_000, 10_000, 0))
+	add("2147483648 bytes of claims a second", invalid, ruled(0, most+1, 10_000, 1))
+	add("2147483648 bytes of updates a second", invalid, ruled(0, 10_000, most+1, 1))
+	add("a burst of 2147483648 seconds", invalid, ruled(0, 10_000, 10_000, most+1))
 	add("a rival of the change that is already known", invalid, moved).Follow = 1
 	add("certified by the roster that it makes", unknownRoster, w.certified(change, 2))
 	add("a version skipped", invalid, w.certified(w.changes[1].Record, 1))
@@ -616,6 +631,12 @@ func (w *world) evidenceVectors() (vectors []vector) {
 	add("two endorsements in one round", ok, true, a, w.say(1, 4, other, next))
 	add("one key, under two rosters", ok, true, a, w.say(2, 4, other, next))
 	add("by a key that has since been retired", ok, true, w.say(1, 0, one), w.say(1, 0, other, next))
+	b := w.bundle(w.claim(unclaimed, "bob"), w.chain[0])
+	byRun := w.runner(4, 8, endorsing(b, 1)).Selected(0, b, 1)
+	add("a run against a plain entry", ok, true, w.say(1, 4, other), byRun)
+	add("one entry, plain and by a run", invalid, true, a, byRun)
+	add("one entry, said again under the next roster", invalid, true, a, w.say(2, 4, one, next))
+	add("a record that the run leaves out", invalid, true, w.say(1, 4, other), w.runner(4, 8, endorsing(b, 0)).Selected(0, b, 1))
 	add("two batches under one number", ok, false, a, w.say(1, 4, nextSlot))
 	add("the same thing twice", invalid, true, a, w.say(1, 4, one, next))
 	add("a change of mind in a later round", invalid, true, a, w.say(1, 4, later, next))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A draftGenesis is a genesis file that need not be lawful.
@@ -28,14 +29,14 @@ func (d *draftGenesis) text() string {
 		codec.List(c, &d.imported, 255, (*record.Digest).Code)
 		codec.List(c, &d.mirrors, 255, func(addr *string, c *codec.Codec) { c.String(addr, 255) })
 	}))))
-	const layout = `{"format":"ark/genesis/1","id":"%v","label":%s,"operators":%s,"imported":%s,"mirrors":%s}`
+	const layout = `{"format":"ark/genesis/1","id":"%v","label":%s,"rules":%s,"operators":%s,"imported":%s,"mirrors":%s}`
 	quote := func(v any) []byte { return must(json.Marshal(v)) }
-	return fmt.Sprintf(layout, id, quote(d.label), quote(d.operators), quote(d.imported), quote(d.mirrors))
+	return fmt.Sprintf(layout, id, quote(d.label), quote(d.rules), quote(d.operators), quote(d.imported), quote(d.mirrors))
 }
 
 func genesisVectors() (vectors []vector) {
 	draft := func(seats int, edit func(*draftGenesis)) string {
-		d := draftGenesis{draftRoster{label: "\ufffd"}, []record.Digest{}, []string{}}
+		d := draftGenesis{draftRoster{label: "\ufffd", rules: roster.Rules{ClaimBytes: 20_000, UpdateBytes: 10_000, BurstSeconds: 1}}, []record.Digest{}, []string{}}
 		for seat := range seats {
 			d.operators = append(d.operators, operator(holder(1, seat)))
 		}
@@ -83,6 +84,7 @@ func genesisVectors() (vectors []vector) {
 	add("another label", invalid, edited("\ufffd", "other"))
 	add("another key", invalid, edited(firstKey, key("mallory").Public().String()))
 	add("another address", invalid, edited("a:1", "b:1"))
+	add("another rule", invalid, edited(`"notice_ms":0`, `"notice_ms":1`))
 	add("an import added", invalid, edited(`"imported":[]`, `"imported":`+imports))
 	add("a mirror added", invalid, edited(`"mirrors":[]`, `"mirrors":["m:1"]`))
 
@@ -94,6 +96,13 @@ func genesisVectors() (vectors []vector) {
 	add("an operator's unknown member", invalid, edited(`"name"`, `"note":"","name"`))
 	add("a missing list", invalid, edited(`"imported":[],`, ""))
 	add("a missing string", invalid, edited(`"country":"",`, ""))
+	add("a missing rule", invalid, edited(`"notice_ms":0,`, ""))
+	add("an unknown rule", invalid, edited(`"notice_ms"`, `"note":0,"notice_ms"`))
+	add("a string for a rule", invalid, edited(`"burst_s":1`, `"burst_s":"1"`))
+	add("a rule with a fraction", invalid, edited(`"burst_s":1`, `"burst_s":1.0`))
+	add("a rule with an exponent", invalid, edited(`"burst_s":1`, `"burst_s":1e0`))
+	add("a rule that is -256, for 0", invalid, edited(`"notice_ms":0`, `"notice_ms":-256`))
+	add("a rule of 400 digits", invalid, edited(`"burst_s":1`, `"burst_s":`+strings.Repeat("9", 400)))
 	add("a null list", invalid, edited(`"imported":[]`, `"imported":null`))
 	add("a null string", invalid, edited(`"country":""`, `"country":null`))
 	add("a null operator", invalid, edited(`"operators":[`, `"operators":[null,`))
@@ -108,6 +117,7 @@ func genesisVectors() (vectors []vector) {
 
 	add("3 operators", invalid, draft(3, same))
 	add("17 operators", invalid, draft(17, same))
+	add("no burst", invalid, draft(4, func(d *draftGenesis) { d.rules.BurstSeconds = 0 }))
 	add("no shards", invalid, draft(4, addrs()))
 	add("65 shards", invalid, draft(4, addrs(slices.Repeat([]string{"a"}, 65)...)))
 	add("an address of 256 bytes", invalid, draft(4, addrs(long(256))))

@@ -166,7 +166,8 @@ var checks = map[string]check{
 		}
 		return uint64(len(f.Certificates) + len(f.Lookups) + len(f.Evidence)), fork(v).File(&f)
 	},
-	"batch":  decoding(func(v *Verifier, _ *vector, b *Batch) (uint64, error) { return uint64(len(b.Entries)), v.Batch(b) }),
+	"batch":  decoding(func(v *Verifier, _ *vector, b *Batch) (uint64, error) { return uint64(b.Said()), v.Batch(b) }),
+	"bundle": decoding(func(v *Verifier, _ *vector, b *Bundle) (uint64, error) { return uint64(len(b.Records)), v.Bundle(b) }),
 	"signed": decoding(func(v *Verifier, _ *vector, s *Signed) (uint64, error) { return uint64(s.Header.Seat), v.Signed(s) }),
 	"quorum": decoding(func(v *Verifier, _ *vector, q *Quorum) (uint64, error) { return uint64(q.Kind), v.Quorum(q, 0) }),
 }

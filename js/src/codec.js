@@ -43,18 +43,18 @@ export const verifySignature = (key, message, signature) => ed25519.verify(signa
 
 export const parent = (left, right) => hash(hexToBytes(`01${left}${right}`));
 
-/** Reports whether path leads from the encoded item, at index among count, to root. */
-export function inList(root, item, index, count, path) {
-  if (index >= count) return false;
+/** Returns the root to which path leads from the encoded item, at index among count, or null if it leads to none. */
+export function climb(item, index, count, path) {
+  if (index >= count) return null;
   let digest = hash(Uint8Array.of(0), item);
   let used = 0;
   for (; count > 1; index >>= 1, count = (count + 1) >> 1) {
     if ((index ^ 1) >= count) continue;
-    if (used === path.length) return false;
+    if (used === path.length) return null;
     const sibling = path[used++];
     digest = index & 1 ? parent(sibling, digest) : parent(digest, sibling);
   }
-  return used === path.length && digest === root;
+  return used === path.length ? digest : null;
 }
 
 export function encodeInt(n) {

@@ -8,6 +8,7 @@ const FORMAT = 'ark/genesis/1';
 
 const isText = (value) => typeof value === 'string' && value.isWellFormed();
 const isHex = (value) => isText(value) && /^[0-9a-f]{64}$/.test(value);
+const isCount = (value) => Number.isInteger(value) && value >= 0;
 const isListOf = (isItem) => (value) => Array.isArray(value) && value.every(isItem);
 
 const isObjectOf = (members) => (value) =>
@@ -15,17 +16,22 @@ const isObjectOf = (members) => (value) =>
 
 const isOperator = isObjectOf({ name: isText, country: isText, key: isHex, offline_key: isHex, addrs: isListOf(isText) });
 
+const isRules = isObjectOf({ notice_ms: isCount, claim_bytes_per_s: isCount, update_bytes_per_s: isCount, burst_s: isCount });
+
 const isGenesis = isObjectOf({
   format: isText,
   id: isHex,
   label: isText,
+  rules: isRules,
   operators: isListOf(isOperator),
   imported: isListOf(isHex),
   mirrors: isListOf(isText),
 });
 
+const withoutStrings = (json) => json.replace(/"(?:[^"\\]|\\.)*"/g, '');
+
 // Outside its strings, JSON has one colon for each member.
-const countMembers = (json) => json.replace(/"(?:[^"\\]|\\.)*"/g, '').split(':').length - 1;
+const countMembers = (json) => withoutStrings(json).split(':').length - 1;
 
 function parseJSON(text) {
   try {
@@ -39,9 +45,10 @@ const encodeText = (text) => encodeBytes(utf8(text));
 
 const encodeKey = (digits) => concat(encodeInt(1), unhex(digits));
 
-function firstRecord({ label, operators }) {
+function firstRecord({ label, rules, operators }) {
   const operator = (o) => concat(encodeText(o.name), encodeText(o.country), encodeKey(o.key), encodeList(o.addrs, encodeText));
-  const data = concat(encodeText(label), encodeList(operators, operator));
+  const numbers = [rules.notice_ms, rules.claim_bytes_per_s, rules.update_bytes_per_s, rules.burst_s];
+  const data = concat(encodeText(label), ...numbers.map(encodeInt), encodeList(operators, operator));
   const owner = concat(encodeInt(quorumOf(operators.length)), encodeList(operators, (o) => encodeKey(o.offline_key)));
   return parseRecord(concat(encodeInt(1), encodeText(ROSTER), encodeInt(1), owner, encodeBytes(data), encodeInt(0)));
 }
@@ -54,6 +61,7 @@ export function parseGenesis(text) {
   need(isGenesis(file), 'a member of the genesis file is unknown, missing or of the wrong kind');
   // JSON.parse keeps the last of two members with one name, where another parser might keep the first.
   need(countMembers(text) === countMembers(JSON.stringify(file)), 'a member of the genesis file is repeated');
+  need(!/[.eE]/.test(withoutStrings(text)), 'a number in the genesis file has a fraction or an exponent');
 
   const roster = parseRoster(orInvalid(() => firstRecord(file)));
   const idWith = (imported) => hash(tag(FORMAT), unhex(roster.record.digest), encodeList(imported, unhex), encodeList(file.mirrors, encodeText));

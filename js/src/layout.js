@@ -1,6 +1,6 @@
 // The structures of sections 4 to 7 of docs/protocol.md. Decoding checks form and bounds; it verifies nothing.
 
-import { hash, tag, wellFormed } from './codec.js';
+import { hash, hex, tag, wellFormed } from './codec.js';
 import { parseRecord } from './record.js';
 
 const digests = (r) => r.list(32, () => r.digest());
@@ -20,7 +20,6 @@ function header(r) {
     ...origin(r),
     number: r.int(),
     incarnations: r.list(16, () => r.int()),
-    suspects: r.int(65535),
     count: r.int(16384),
     root: r.digest(),
   }));
@@ -28,9 +27,37 @@ function header(r) {
   return h;
 }
 
-const member = (r) => ({ header: header(r), index: r.int(16383), path: digests(r) });
+const place = (r) => r.keeping(() => ({ count: r.int(256), index: r.int(255), path: digests(r) }));
 
-const quorum = (r) => ({ entry: entry(r), members: r.list(16, member) });
+function selection(r, count) {
+  const bytes = r.fixed(Math.ceil(count / 8));
+  wellFormed(bytes[count >> 3] >> (count & 7) === 0, 'a selection goes beyond its bundle');
+  return bytes;
+}
+
+const PLAIN = 0;
+const NEW_PLACE = 1;
+
+/** Reads a member. One that is by a run has a place, which it need not spell if that is `last`, the latest in its quorum. */
+function member(r, last) {
+  const m = { header: header(r), index: r.int(16383), path: digests(r) };
+  const form = r.int(2);
+  if (form === PLAIN) return m;
+  m.place = form === NEW_PLACE ? place(r) : last;
+  wellFormed(m.place, 'a member has the place before, and there is none');
+  wellFormed(m.place === last || !last || hex(m.place.raw) !== hex(last.raw), 'a member repeats the place before');
+  return { ...m, selected: selection(r, m.place.count) };
+}
+
+function quorum(r) {
+  let last;
+  function next() {
+    const m = member(r, last);
+    last = m.place ?? last;
+    return m;
+  }
+  return { entry: entry(r), members: r.list(16, next) };
+}
 
 export function checkpoint(r) {
   const k = r.keeping(() => ({

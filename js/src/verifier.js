@@ -1,6 +1,6 @@
 // The checks of sections 3 to 7 of docs/protocol.md.
 
-import { concat, decode, encodeInt, hash, hex, inList, need, parent, tagged, unhex, verifySignature, ZERO } from './codec.js';
+import { climb, concat, decode, encodeInt, hash, hex, need, parent, tagged, unhex, verifySignature, ZERO } from './codec.js';
 import { parseFile } from './file.js';
 import { parseGenesis } from './genesis.js';
 import * as layout from './layout.js';
@@ -21,7 +21,19 @@ export function newAsk(name) {
 
 const same = (a, b) => a.nameHash === b.nameHash && a.version === b.version && a.digest === b.digest;
 
-const holds = ({ header, index, path }, entry) => inList(header.root, entry.raw, index, header.count, path);
+const [ENTRY_TAG, RUN_TAG, BUNDLE_TAG] = [0, 1, 2].map(encodeInt);
+
+/** Returns the run by which a member says an entry, or null if it cannot be saying that. */
+function runOf({ place, selected }, { kind, round, nameHash, version, digest }) {
+  const root = climb(concat(BUNDLE_TAG, unhex(nameHash), encodeInt(version), unhex(digest)), place.index, place.count, place.path);
+  const picked = (selected[place.index >> 3] >> (place.index & 7)) & 1;
+  return root && picked ? concat(RUN_TAG, encodeInt(kind), encodeInt(round), unhex(root), encodeInt(place.count), selected) : null;
+}
+
+function holds(member, entry) {
+  const item = member.place ? runOf(member, entry) : concat(ENTRY_TAG, entry.raw);
+  return item !== null && climb(item, member.index, member.header.count, member.path) === member.header.root;
+}
 
 /** Returns the name's leaf under root, or null if the name is proven absent. */
 function leafOf({ siblings, end }, root, nameHash) {
@@ -277,7 +289,7 @@ export class Verifier {
 
   #statement(s, ask, answer) {
     const relevant = s.shard === answer.checkpoint.shard && s.roster === answer.statements[0].roster;
-    need(relevant && inList(s.question, ask.raw, answer.index, s.asks, answer.path), `operator ${s.seat}'s statement answers another question`);
+    need(relevant && climb(ask.raw, answer.index, s.asks, answer.path) === s.question, `operator ${s.seat}'s statement answers another question`);
     const places = s.exceptions.map((e) => e.ask * 4096 + e.position);
     need(places.every((place, i) => i === 0 || places[i - 1] < place), 'exceptions are out of order');
     this.#signature('ark/statement', s);

@@ -23,7 +23,7 @@ const EXCUSES = {
     'layout.js record: raise', // a record's form has tighter limits than its layout
     'record.js content: raise',
     'record.js parseRecord: raise',
-    'roster.js parseRoster: raise r.list(16', // a roster has as many seats as its record has keys
+    'roster.js data: raise r.list(16', // a roster has as many seats as its record has keys
     'roster.js parseRoster: drop record.name', // a change must follow the current roster's record
     'verifier.js consistent: skip decide(slotOf(record.name, record.version - 1)', // a record must follow its parent
     "verifier.js file: never error.verdict !== 'retired'", // the error is thrown later instead

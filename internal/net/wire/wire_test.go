@@ -29,8 +29,13 @@ func fill(v reflect.Value) {
 				fill(field)
 			}
 		}
-		if c, ok := v.Addr().Interface().(*cert.Certified); ok {
-			c.Checkpoint, c.Path = nil, cert.Path{} // it has a certificate instead
+		switch filled := v.Addr().Interface().(type) {
+		case *cert.Certified:
+			filled.Checkpoint, filled.Path = nil, cert.Path{} // it has a certificate instead
+		case *cert.Member:
+			filled.Selected = cert.Selection{1} // its bundle has one record
+		case *cert.Run:
+			filled.Selected = cert.Selection{1}
 		}
 	case reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 2, 2))

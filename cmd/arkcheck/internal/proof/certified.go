@@ -4,9 +4,24 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 const endorsement = 1
+
+// The tags of the leaves of batches and bundles.
+const (
+	entryTag = iota
+	runTag
+	bundleTag
+)
+
+// The forms of a member.
+const (
+	plain = iota
+	newPlace
+	samePlace
+)
 
 // Certified checks an encoded Certified, and returns the record that it is about.
 func (g *Registry) Certified(raw []byte) (*Record, error) {
@@ -50,10 +65,11 @@ func leaf(name Digest, version uint64, digest Digest) []byte {
 func (g *Registry) certificate(r *reader, shard uint64, decision []byte) error {
 	mark := r.rest
 	kind, _ := r.int(2), r.int(1<<20)
+	said := &statement{kindAndRound: r.since(mark), decision: decision}
 	if !bytes.Equal(r.take(uint64(len(decision))), decision) || kind != endorsement {
 		return errors.New("the certificate is for something else")
 	}
-	entry, n := r.since(mark), len(g.rosters[0].signers)
+	n := len(g.rosters[0].signers)
 	if int(r.int(16)) != n-(n-1)/3 {
 		return errors.New("the certificate has no quorum")
 	}
@@ -63,7 +79,7 @@ func (g *Registry) certificate(r *reader, shard uint64, decision []byte) error {
 		if err != nil {
 			return err
 		}
-		if !h.holds(r, entry) {
+		if !said.by(r, h) {
 			return errors.New("a member did not endorse it")
 		}
 		for _, m := range members {
@@ -100,7 +116,6 @@ func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 	for range r.int(16) {
 		h.incarnations = append(h.incarnations, r.number())
 	}
-	r.int(65535)
 	h.count, h.root = r.int(16384), r.digest()
 	fields := r.since(mark)
 	signed := g.verify(g.id, keys[h.seat], "ark/batch", fields, r.take(64))
@@ -110,20 +125,86 @@ func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 	return h, nil
 }
 
-// holds reads a member's index and path.
-func (h header) holds(r *reader, entry []byte) bool {
-	index, siblings, node := r.int(16383), r.int(32), hash([]byte{0}, entry)
-	if index >= h.count {
-		return false
+// A statement is the entry of a quorum whose members are being read.
+type statement struct {
+	kindAndRound, decision []byte
+	place                  *place // the last that a member has spelt
+}
+
+// A place is where the decision is in a bundle.
+type place struct {
+	raw          []byte
+	count, index uint64
+	root         Digest
+	reached      bool // the path leads to some root
+}
+
+// by reads the rest of a member, and reports whether its header's signer made the statement.
+func (s *statement) by(r *reader, h header) bool {
+	index, path := r.int(16383), r.path()
+	item := slices.Concat([]byte{entryTag}, s.kindAndRound, s.decision)
+	switch r.int(samePlace) {
+	case newPlace:
+		before := s.place
+		s.place = s.readPlace(r)
+		if before != nil && bytes.Equal(before.raw, s.place.raw) {
+			return false
+		}
+		fallthrough
+	case samePlace:
+		item = s.run(r)
 	}
-	for count := h.count; count > 1; index, count = index/2, (count+1)/2 {
-		if index%2 == 1 {
-			node, siblings = parent(r.digest(), node), siblings-1
-		} else if index+1 < count {
-			node, siblings = parent(node, r.digest()), siblings-1
+	root, reached := climb(item, index, h.count, path)
+	return item != nil && reached && root == h.root
+}
+
+func (s *statement) readPlace(r *reader) *place {
+	mark := r.rest
+	p := &place{count: r.int(256), index: r.int(255)}
+	p.root, p.reached = climb(append([]byte{bundleTag}, s.decision...), p.index, p.count, r.path())
+	p.raw = r.since(mark)
+	return p
+}
+
+// run reads a selection, and returns the run that it makes with the last place, or nil if that does not select the decision.
+func (s *statement) run(r *reader) []byte {
+	p := s.place
+	if p == nil || !p.reached {
+		return nil
+	}
+	bits := r.take((p.count + 7) / 8)
+	beyond := p.count%8 != 0 && bits[p.count/8]>>(p.count%8) != 0
+	if beyond || bits[p.index/8]>>(p.index%8)&1 == 0 {
+		return nil
+	}
+	return slices.Concat([]byte{runTag}, s.kindAndRound, p.root[:], binary.AppendUvarint(nil, p.count), bits)
+}
+
+func (r *reader) path() (siblings []Digest) {
+	for range r.int(32) {
+		siblings = append(siblings, r.digest())
+	}
+	return siblings
+}
+
+// climb returns the root of a list of count items, given the one at index and its path, if the path has the right length.
+func climb(item []byte, index, count uint64, path []Digest) (root Digest, reached bool) {
+	node := hash([]byte{0}, item)
+	if index >= count {
+		return node, false
+	}
+	for ; count > 1; index, count = index/2, (count+1)/2 {
+		switch {
+		case index%2 == 0 && index+1 == count:
+		case len(path) == 0:
+			return node, false
+		case index%2 == 1:
+			node, path = parent(path[0], node), path[1:]
+		default:
+			node, path = parent(node, path[0]), path[1:]
 		}
 	}
-	return siblings == 0 && node == h.root
+	return node, len(path) == 0
 }
 
 // checkpointed reads a certified checkpoint and a path, which must end at decision.

@@ -37,7 +37,13 @@ type genesisFile struct {
 	ID            hex32
 	Imported      []hex32
 	Mirrors       []string
-	Operators     []struct {
+	Rules         struct {
+		Notice  int `json:"notice_ms"`
+		Claims  int `json:"claim_bytes_per_s"`
+		Updates int `json:"update_bytes_per_s"`
+		Burst   int `json:"burst_s"`
+	}
+	Operators []struct {
 		Name, Country string
 		Key           hex32
 		OfflineKey    hex32 `json:"offline_key"`
@@ -67,7 +73,8 @@ func NewRegistry(genesis []byte) (*Registry, error) {
 // firstRoster encodes version 1 of @roster.
 func (f *genesisFile) firstRoster() []byte {
 	seats, one := len(f.Operators), integer(1)
-	data, owner := slices.Concat(text(f.Label), integer(seats)), slices.Concat(integer(seats-(seats-1)/3), integer(seats))
+	rules := slices.Concat(integer(f.Rules.Notice), integer(f.Rules.Claims), integer(f.Rules.Updates), integer(f.Rules.Burst))
+	data, owner := slices.Concat(text(f.Label), rules, integer(seats)), slices.Concat(integer(seats-(seats-1)/3), integer(seats))
 	for _, o := range f.Operators {
 		data = slices.Concat(data, text(o.Name), text(o.Country), one, o.Key, texts(o.Addrs))
 		owner = slices.Concat(owner, one, o.OfflineKey)

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -19,6 +20,10 @@ type roster struct {
 func parseRoster(rec *Record) (*roster, error) {
 	r := &reader{rest: rec.data}
 	list := &roster{Record: rec, label: r.bytes(255)}
+	_, claims, updates, burst := r.int(5000), r.int(math.MaxInt32), r.int(math.MaxInt32), r.int(math.MaxInt32)
+	if claims < 10_000 || updates < 10_000 || burst == 0 {
+		return nil, errors.New("its rules are out of bounds")
+	}
 	for seat := range r.int(16) {
 		_, _ = r.bytes(64), r.bytes(8) // the name and the country
 		r.one()                        // the algorithm
