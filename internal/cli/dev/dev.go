@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -40,6 +41,8 @@ type Options struct {
 	Mirrors   int
 	Port      int // the first of those that a new registry takes
 	HTTP, DNS string
+	// Notice is how long a claim waits, or nil for as long as in the registry in Dir, or else under the default rules.
+	Notice *time.Duration
 }
 
 // A Cluster is a registry's directory, locked, and the processes that serve it.
@@ -80,6 +83,9 @@ func (c *Cluster) open() error {
 	}
 	if have := len(c.Genesis.Mirrors); c.Mirrors != 0 && c.Mirrors != have {
 		return fmt.Errorf("the registry in %s was made with --mirrors %d, which is fixed at genesis; remove it to start over, or use another --home", c.Dir, have)
+	}
+	if have := c.Genesis.Roster.Rules.Notice(); c.Notice != nil && c.Notice.Truncate(time.Millisecond) != have {
+		return fmt.Errorf("the registry in %s was made with --notice %v; remove it to start over, or use another --home", c.Dir, have)
 	}
 	c.Shards, c.Mirrors = c.Genesis.Roster.Shards(), len(c.Genesis.Mirrors)
 	first, err := netip.ParseAddrPort(c.Genesis.Roster.Operators[0].Addrs[0])
@@ -130,7 +136,11 @@ func (c *Cluster) create() (err error) {
 			return err
 		}
 	}
-	c.Genesis.Roster, err = roster.New("development", operators)
+	rules := roster.DefaultRules()
+	if c.Notice != nil {
+		rules.NoticeMS = int(c.Notice.Milliseconds())
+	}
+	c.Genesis.Roster, err = roster.NewWithRules("development", rules, operators)
 	return err
 }
 

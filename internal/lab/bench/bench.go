@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -43,6 +44,7 @@ type Config struct {
 	StartAt   time.Time // zero for as soon as possible
 	Tag       string
 	OneMirror bool // as in load.Config
+	Seats     int  // as in client.Config
 
 	HistoryPath   string
 	HistoryShare  float64
@@ -141,7 +143,7 @@ func (r *run) connect(ctx context.Context, links wan.Links) (err error) {
 	}
 	r.load, err = load.New(ctx, load.Config{
 		Workload: r.workload, Genesis: r.Genesis, Network: links.Network(r.Genesis), Part: r.Part, Tag: r.Tag, Shared: shared, OneMirror: r.OneMirror,
-		Checker: r.checker, History: r.history,
+		Seats: r.Seats, Checker: r.checker, History: r.history,
 	})
 	if err != nil {
 		return err
@@ -308,5 +310,9 @@ func (r *run) describe() {
 		out.Kinds[kind] = uint64(count)
 	}
 	out.Clients = r.workload.Clients
+	if rules := r.Genesis.Roster.Rules; rules != roster.DefaultRules() || r.Seats != 0 {
+		seats := cmp.Or(r.Seats, r.Genesis.Roster.Size().OneHonest())
+		out.Notes = append(out.Notes, fmt.Sprintf("not the defaults: writes went to %d seats, under the rules %+v", seats, rules))
+	}
 	r.load.Tally(out, liar.OwnerKey(r.Genesis).Public())
 }

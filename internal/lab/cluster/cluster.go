@@ -28,10 +28,11 @@ type Config struct {
 	Packets         bool    // the links go through a forwarder of packets, in the namespace that packets.Isolate has made
 	Loss            float64 // the percentage of the packets between cities that the forwarder loses
 	Shards, Mirrors int
-	Dir             string   // must be empty
-	PreloadCache    string   // where imports are kept; if "", they are built afresh
-	Procs           int      // GOMAXPROCS of each process; 0 for a share of the machine
-	Trusted         []string // networks with no limits for each source
+	Notice          time.Duration // how long a claim's notice must ripen; 0 for no notices
+	Dir             string        // must be empty
+	PreloadCache    string        // where imports are kept; if "", they are built afresh
+	Procs           int           // GOMAXPROCS of each process; 0 for a share of the machine
+	Trusted         []string      // networks with no limits for each source
 	// OnClaim hears of each record that a liar submits, and when.
 	OnClaim func(Claim, time.Time)
 }
@@ -98,7 +99,7 @@ func (c *Cluster) create(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Genesis, err = NewGenesis(c.Workload, slices.Collect(slices.Chunk(addrs[:operators], c.Shards)), addrs[operators:]); err != nil {
+	if c.Genesis, err = NewGenesis(c.Workload, c.Notice, slices.Collect(slices.Chunk(addrs[:operators], c.Shards)), addrs[operators:]); err != nil {
 		return err
 	}
 	c.clerk = newClerk(c.Genesis.Roster)

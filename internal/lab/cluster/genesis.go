@@ -37,8 +37,26 @@ func offlineKey(w *workload.Workload, seat int) record.PrivateKey {
 	return w.Key("@offline", uint64(seat))
 }
 
+// The default rules are made to carry this many claims and updates a second.
+const targetClaims, targetUpdates = 20_000, 2_000
+
+// RulesFor returns the default rules with a notice of one's own. A budget is raised only for a workload whose peak is beyond
+// what the default is made for, and then in proportion.
+func RulesFor(w *workload.Workload, notice time.Duration) roster.Rules {
+	claims, updates := 1.0, 1.0
+	for _, p := range w.Phases {
+		claims = max(claims, (p.FreshClaims+p.ContestedClaims)/targetClaims)
+		updates = max(updates, (p.Updates+p.Transfers)/targetUpdates)
+	}
+	rules := roster.DefaultRules()
+	rules.NoticeMS = int(notice.Milliseconds())
+	rules.ClaimBytes = int(claims * float64(rules.ClaimBytes))
+	rules.UpdateBytes = int(updates * float64(rules.UpdateBytes))
+	return rules
+}
+
 // NewGenesis derives a registry from the workload's seed and the addresses of each seat's shards. It has no import yet.
-func NewGenesis(w *workload.Workload, addrs [][]string, mirrors []string) (*roster.Genesis, error) {
+func NewGenesis(w *workload.Workload, notice time.Duration, addrs [][]string, mirrors []string) (*roster.Genesis, error) {
 	var operators []roster.Operator
 	for seat, country := range countries {
 		operators = append(operators, roster.Operator{
@@ -46,7 +64,7 @@ func NewGenesis(w *workload.Workload, addrs [][]string, mirrors []string) (*rost
 			Key: OperatorKey(w, seat).Public(), OfflineKey: offlineKey(w, seat).Public(),
 		})
 	}
-	first, err := roster.New("lab: "+w.Name, operators)
+	first, err := roster.NewWithRules("lab: "+w.Name, RulesFor(w, notice), operators)
 	return &roster.Genesis{Roster: first, Mirrors: mirrors}, err
 }
 

@@ -29,19 +29,25 @@ func (l *Load) Lead() time.Duration {
 // due, only for the prepared share of the claims, and nothing that it does is timed. It must not block. Whatever it does, any
 // other claim has to do after its clock has started.
 //
-// Today the protocol allows only connecting, which a long-lived client has done already.
+// The protocol allows connecting, and giving notice of the claim. Whatever of that is unfinished when the claim is due is timed.
 func (w *write) prepare() {
-	if !w.caller.oneShot {
-		return
+	switch {
+	case w.manner == garbling || w.manner == abandoning: // these do not go through a client
+	case w.caller.oneShot:
+		w.preparing.Go(func() {
+			if w.arrive(&w.caller) {
+				w.giveNotice()
+			}
+		})
+	default:
+		w.giveNotice()
 	}
-	w.preparing.Go(func() {
-		if !w.arrive(&w.caller) {
-			return
-		}
-		ctx, cancel := context.WithDeadline(context.Background(), w.start.Add(w.ticket.Due))
-		defer cancel()
-		_ = w.caller.client.Connect(ctx) // if this has not finished when the claim is due, the rest of it is timed
-	})
+}
+
+func (w *write) giveNotice() {
+	if err := w.caller.client.Prepare(w.record, w.start.Add(w.ticket.Due)); err != nil {
+		w.count("not_prepared")
+	}
 }
 
 // newSecret draws what an uncontested name is made from. The liars know the workload and its seed, so it must come from neither.

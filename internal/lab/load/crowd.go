@@ -59,7 +59,7 @@ func (l *Load) populate(ctx context.Context) error {
 		if l.OneMirror {
 			dial = only(mirrors[0], dial)
 		}
-		c, err := client.Dial(ctx, client.Config{Genesis: l.Genesis, Mirrors: mirrors, Dial: dial})
+		c, err := client.Dial(ctx, client.Config{Genesis: l.Genesis, Mirrors: mirrors, Seats: l.Seats, Dial: dial})
 		if err != nil {
 			return err
 		}
@@ -209,7 +209,7 @@ func (l *Load) arrive(c *caller) bool {
 	if !l.sockets.spare() {
 		return false
 	}
-	made, err := client.Dial(context.Background(), client.Config{Genesis: l.Genesis, Dial: l.newHost(c.city)})
+	made, err := client.Dial(context.Background(), client.Config{Genesis: l.Genesis, Seats: l.Seats, Dial: l.newHost(c.city)})
 	if err != nil {
 		panic(err) // the long-lived clients were made from the same genesis
 	}

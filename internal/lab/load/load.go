@@ -58,8 +58,10 @@ type Config struct {
 	Shared bool
 	// OneMirror lets each client reach one standalone mirror and nothing else, so that no lookup spills over to an operator.
 	OneMirror bool
-	Checker   *check.Checker
-	History   *check.History
+	// Seats is as in client.Config.
+	Seats   int
+	Checker *check.Checker
+	History *check.History
 }
 
 // A Load is a load generator.

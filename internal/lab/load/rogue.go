@@ -53,7 +53,7 @@ func (r *rogue) shard(rec *record.Record) int { return rec.Slot().Name.Shard(r.r
 
 func (r *rogue) send(shard, seat int, raw []byte) {
 	if conn := r.conns[shard][seat].Load(); conn != nil {
-		(*conn).Send(&wire.Submit{Records: [][]byte{raw}})
+		(*conn).Send(&wire.Submit{First: true, Records: [][]byte{raw}})
 	}
 }
 
@@ -80,7 +80,7 @@ func (r *rogue) abandon(rec *record.Record) {
 func (r *rogue) sendAndDie(from transport.Dialer, seat int, rec *record.Record) {
 	defer func() { <-r.dying }()
 	if conn, err := r.dial(from, r.shard(rec), seat); err == nil {
-		conn.Send(&wire.Submit{Records: [][]byte{rec.Bytes()}})
+		conn.Send(&wire.Submit{First: true, Records: [][]byte{rec.Bytes()}})
 		time.Sleep(20 * time.Millisecond) // Send only queues
 		conn.Close()
 	}
