@@ -22,6 +22,7 @@ const (
 type peer struct {
 	pulsedAt   time.Duration
 	live       bool
+	cut        bool // the link that carries notices and bundles to it is down
 	current    bool // it has been sent all that still matters
 	nextResend time.Duration
 }
@@ -31,7 +32,7 @@ func (n *Node) reviewPeers() {
 	w := n.world
 	w.Present = roster.Set(0).With(w.Self)
 	for seat := range w.Peers().Seats() {
-		if p := &n.peers[seat]; p.live && w.Now < p.pulsedAt+silentAfter {
+		if p := &n.peers[seat]; p.live && !p.cut && w.Now < p.pulsedAt+silentAfter {
 			w.Present = w.Present.With(seat)
 		}
 	}
@@ -92,9 +93,21 @@ func (n *Node) resend(seat int) {
 	}
 }
 
+// Disconnected tells the Node that one of its links to a peer is down. A peer that cannot be sent notices stops counting as
+// present at once: a seat that went on taking notices without a quorum to pass them to would be dropping them in silence.
+func (n *Node) Disconnected(seat int, channel wire.Channel) {
+	if channel == wire.Records && n.world.Begin() {
+		n.peers[seat].cut = true
+		n.world.Present = n.world.Present.Without(seat)
+	}
+}
+
 // Connected tells the Node that one of its links to a peer has come up, so that what it sent on it before may have been lost.
 func (n *Node) Connected(seat int, channel wire.Channel) {
 	n.world.Begin()
+	if channel == wire.Records {
+		n.peers[seat].cut = false
+	}
 	if channel == wire.Votes || channel == wire.Records {
 		n.peers[seat].current = false
 	}

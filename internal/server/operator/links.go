@@ -37,6 +37,11 @@ var linkQueues = [wire.Channels]int{wire.Votes: 8 << 20, wire.Records: 8 << 20, 
 func (o *Operator) keepLink(seat int, channel wire.Channel) {
 	limits := transport.Limits{Message: peerMessageBytes, Queue: linkQueues[channel]}
 	dial := func(ctx context.Context) (transport.Conn, error) { return o.dialWith(ctx, seat, limits) }
+	down := func() {
+		o.links[seat][channel] = nil
+		o.node.Disconnected(seat, channel)
+	}
+	o.post(o.urgent, down)
 	transport.Redial(o.ctx, dial, func(conn transport.Conn) {
 		o.post(o.urgent, func() {
 			o.links[seat][channel] = conn
@@ -48,7 +53,7 @@ func (o *Operator) keepLink(seat int, channel wire.Channel) {
 				break
 			}
 		}
-		o.post(o.urgent, func() { o.links[seat][channel] = nil })
+		o.post(o.urgent, down)
 	})
 }
 
