@@ -16,6 +16,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 var alice, bob = record.GenerateKey(), record.GenerateKey()
@@ -192,6 +193,7 @@ func TestAProofConvincesWhoeverDrewTheNonce(t *testing.T) {
 func TestAWriteIsRefusedOnlyIfItCanNeverBeSaved(t *testing.T) {
 	var refusers atomic.Int32
 	var reason atomic.Uint32
+	var twoFaced atomic.Bool // a seat that has refused a record takes it all the same
 	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
 		return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
 			submit, ok := m.(*wire.Submit)
@@ -201,7 +203,15 @@ func TestAWriteIsRefusedOnlyIfItCanNeverBeSaved(t *testing.T) {
 			for _, raw := range submit.Records {
 				conn.Send(&wire.Refusal{Record: record.Sum(raw), Reason: wire.Reason(reason.Load()), RetryMS: 700})
 			}
+			if twoFaced.Load() {
+				return m
+			}
 			return nil
+		}, out: func(_ transport.Conn, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Outcome); ok && twoFaced.Load() {
+				return nil
+			}
+			return m
 		}}
 	})})
 	_, err := c.Submit(ctx, must(record.Content{Name: "foreign.ark", Version: 1, Owner: sole(alice)}.Sign(record.Digest{1}, nil, alice)))
@@ -209,11 +219,15 @@ func TestAWriteIsRefusedOnlyIfItCanNeverBeSaved(t *testing.T) {
 
 	refusers.Store(1)
 	reason.Store(uint32(wire.BadSignature))
-	expect(t, cluster, true, 1)(c.Submit(ctx, claim(cluster, "slandered.ark", alice)))
+	expect(t, cluster, true, 1)(toAll(ctx, t, cluster).Submit(ctx, claim(cluster, "slandered.ark", alice)))
 
 	// Two of four say that they are overloaded, and the other two carry the write through all the same.
 	refusers.Store(2)
 	reason.Store(uint32(wire.Overloaded))
+	expect(t, cluster, true, 1)(toAll(ctx, t, cluster).Submit(ctx, claim(cluster, "carried.ark", alice)))
+
+	refusers.Store(4)
+	twoFaced.Store(true)
 	_, err = c.Submit(ctx, claim(cluster, "crowded.ark", alice))
 	if !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, client.ErrOverloaded) || client.RetryAfter(err) != 700*time.Millisecond {
 		t.Fatal(err)
@@ -221,6 +235,80 @@ func TestAWriteIsRefusedOnlyIfItCanNeverBeSaved(t *testing.T) {
 	for must(c.Lookup(ctx, "crowded.ark")).Record == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// toAll returns a client that is connected to every seat, and writes to them all.
+func toAll(ctx context.Context, t *testing.T, cluster *inproc.Cluster) *client.Client {
+	c := cluster.ClientWith(client.Config{Seats: roster.MaxSeats})
+	for _, s := range c.Status(ctx) {
+		check(t, s.Err)
+	}
+	return c
+}
+
+func TestALostOutcomeIsMadeUpFor(t *testing.T) {
+	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+		var lost atomic.Bool // each seat loses its first
+		return tap{out: func(_ transport.Conn, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Outcome); ok && !lost.Swap(true) {
+				return nil
+			}
+			return m
+		}}
+	})})
+	expect(t, cluster, true, 1)(c.Submit(ctx, claim(cluster, "a.ark", alice)))
+}
+
+func TestForgedOutcomesSaveNothing(t *testing.T) {
+	var forged atomic.Int32
+	ctx, cluster, c := start(t, inproc.Options{Wrap: func(cluster *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		return tapped(func(inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+				submit, ok := m.(*wire.Submit)
+				if !ok {
+					return m
+				}
+				// A client hangs up on a forger, so each connection tries one forgery.
+				all := forgeries(cluster, must(record.Parse(submit.Records[0])))
+				conn.Send(all[int(forged.Add(1))%len(all)])
+				return nil
+			}}
+		})(cluster, s)
+	}})
+	r := claim(cluster, "a.ark", alice)
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		for enough := 3 * len(forgeries(cluster, r)); int(forged.Load()) < enough && ctx.Err() == nil; {
+			time.Sleep(5 * time.Millisecond)
+		}
+		cancel()
+	}()
+	if o, err := c.Submit(ctx, r); !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, context.Canceled) {
+		t.Fatal(o, err)
+	}
+}
+
+// forgeries returns outcomes for a record in a cluster of four, each of which is a certificate but for one thing.
+func forgeries(cluster *inproc.Cluster, r *record.Record) (outcomes []*wire.Outcome) {
+	say := func(kind cert.Kind, of *record.Record, seat int, key record.PrivateKey) cert.Member {
+		header := cert.Header{Roster: 1, Seat: seat, Number: 1 << 30, Incarnations: make([]uint64, 4)}
+		return cert.NewBatch(cluster.Genesis.ID(), key, header, []cert.Entry{{Kind: kind, Slot: of.Slot(), Digest: of.Digest()}}).Signed(0).Member
+	}
+	three := func(kind cert.Kind, of *record.Record) []cert.Member {
+		return []cert.Member{say(kind, of, 0, cluster.Keys[0]), say(kind, of, 1, cluster.Keys[1]), say(kind, of, 2, cluster.Keys[2])}
+	}
+	add := func(kind cert.Kind, of *record.Record, members ...cert.Member) {
+		q := &cert.Quorum{Entry: cert.Entry{Kind: kind, Slot: of.Slot(), Digest: of.Digest()}, Members: members}
+		outcomes = append(outcomes, &wire.Outcome{Slot: r.Slot(), Certified: &cert.Certified{Record: of, Certificate: q}})
+	}
+	good, other := three(cert.Endorsement, r), claim(cluster, "other.ark", alice)
+	add(cert.Vote, r, three(cert.Vote, r)...)
+	add(cert.Endorsement, r, three(cert.Vote, r)...)
+	add(cert.Endorsement, r, good[0], good[1], say(cert.Endorsement, r, 2, bob))
+	add(cert.Endorsement, r, good[0], good[0], good[0])
+	add(cert.Endorsement, r, good[0], good[1])
+	add(cert.Endorsement, other, three(cert.Endorsement, other)...)
+	return outcomes
 }
 
 func check(t *testing.T, err error) {
@@ -232,7 +320,7 @@ func check(t *testing.T, err error) {
 
 func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
 	var revealed atomic.Int32
-	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+	ctx, cluster, c := start(t, inproc.Options{Rules: new(roster.DefaultRules()), Wrap: tapped(func(inproc.Server) tap {
 		return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
 			if submit, ok := m.(*wire.Submit); ok && must(record.Parse(submit.Records[0])).Name == "secret.ark" {
 				revealed.Add(1)

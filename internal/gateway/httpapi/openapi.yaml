@@ -250,11 +250,20 @@ components:
     Genesis:
       type: object
       additionalProperties: false
-      required: [format, id, label, operators, imported, mirrors]
+      required: [format, id, label, rules, operators, imported, mirrors]
       properties:
         format: { type: string, enum: [ark/genesis/1] }
         id: { $ref: "#/components/schemas/Hex32" }
         label: { type: string }
+        rules:
+          type: object
+          description: The settings that all operators share. A change of the roster can change them.
+          required: [notice_ms, claim_bytes_per_s, update_bytes_per_s, burst_s]
+          properties:
+            notice_ms: { type: integer, description: "How long a claim waits, so that nobody who sees it can take the name." }
+            claim_bytes_per_s: { type: integer }
+            update_bytes_per_s: { type: integer }
+            burst_s: { type: integer }
         operators:
           type: array
           items:
