@@ -74,8 +74,13 @@ func (s *Slot) Step(h Host, now time.Duration) (wake time.Duration) {
 	return Never
 }
 
-// Contested reports whether the operator holds two valid records, or has left round 0.
-func (s *Slot) Contested() bool { return len(s.valid) > 1 || s.current > 0 }
+// Contested reports whether the operator holds two valid records, or has left round 0, or has conceded.
+func (s *Slot) Contested() bool { return len(s.valid) > 1 || s.current > 0 || s.conceded }
+
+// Concede lets the operator follow those who have left round 0, though none of them has shown it a second record. An honest
+// one may have lost that in a restart. It can never come back to endorse in round 0, and the others may not finish without it.
+// A liar can pose as one, so this is only for a slot that has stalled, which liars cannot bring about.
+func (s *Slot) Concede() { s.conceded = s.Ahead() != 0 }
 
 // Quiet reports that Step has nothing to do about the entries just heard. That is so for most entries of most slots.
 func (s *Slot) Quiet() bool {
@@ -226,7 +231,7 @@ func (s *Slot) persuade(h Host, r *round) {
 
 // leaveAt returns when to leave a round in which this operator has voted.
 func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
-	if s.current == 0 && len(s.valid) < 2 {
+	if !s.Contested() {
 		// Whoever has moved on holds a second record, or lies. If it is honest, the others may not finish without it.
 		if s.Ahead() != 0 {
 			h.Need(record.Digest{})

@@ -59,6 +59,7 @@ type Slot struct {
 
 	view        *View
 	active      bool
+	conceded    bool // it will leave round 0 without a second record
 	current     uint32
 	proof       *quorum // the newest
 	certificate *quorum

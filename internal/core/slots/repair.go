@@ -235,6 +235,9 @@ func (t *Table) repair(s *slot, wait Wait) {
 	if o := s.find(s.Standing()); o != nil && s.Decided() == nil {
 		t.counters.Stalls++
 		t.Log.Debug("a slot has stalled", "name", o.record.Name, "slot", s.ID, "round", s.Round(), "waits_for", wait, "voters", s.Voters().Len())
+		if s.repaired > 1 { // saying it all again has not helped
+			s.Concede()
+		}
 		s.restate()
 		t.Desk.Adopt(o.record, s.lane)
 		t.ask(t.Draw(1, t.Present), &wire.Want{Slot: s.ID, OnlyOutcome: true})
