@@ -38,6 +38,7 @@ func (h host) ForgetSlots() {
 func (h host) Vacate(seat int) {
 	h.peers[seat] = peer{}
 	h.lanes[seat].Vacate()
+	h.slots.Vacate(seat)
 }
 
 func (h host) Restate() {

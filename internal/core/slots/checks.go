@@ -176,10 +176,20 @@ func (t *Table) bar(o *offer, verdict error) {
 	if errors.Is(verdict, record.ErrBadName) {
 		return
 	}
-	for seat := range (o.backers | o.namers).Without(t.Self).Seats() {
+	for seat := range o.backers.Without(t.Self).Seats() {
 		if !t.Lanes[seat].Barred(t.Now) {
 			t.Log.Warn("a peer has passed on an invalid record; its lane is shut for a while", "seat", seat, "err", verdict)
 		}
 		t.Lanes[seat].Bar(t.Now)
+	}
+}
+
+// Vacate forgets what a seat's last holder stood for, so that the next is not barred for it.
+func (t *Table) Vacate(seat int) {
+	t.checks.answered[seat] = 0
+	for _, s := range t.all {
+		for _, o := range s.offers {
+			o.backers = o.backers.Without(seat)
+		}
 	}
 }

@@ -51,7 +51,7 @@ func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
 // heard follows the counting of entries by which some operators have named a record. Its offer may be nil.
 func (t *Table) heard(s *slot, o *offer, namers roster.Set) {
 	if o != nil && o.state != valid {
-		o.namers |= namers
+		o.namers, o.backers = o.namers|namers, o.backers|namers
 		switch {
 		case o.namers.Len() >= t.Size.OneHonest():
 			o.wanted = o.wanted.With(t.Self) // it must not wait behind whatever else a liar has queued
