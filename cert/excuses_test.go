@@ -102,6 +102,10 @@ var excuses = map[string][]string{
 		"record.Record.layout: raise …",
 		"record.Record.Code: raise …",
 		"roster.Roster.layout: raise MaxSeats …",
+		// The rules of a roster are checked as they are decoded, and again for a program that builds them.
+		"codec.Codec.Int: raise …",
+		"roster.Rules.Check: drop r.NoticeMS < 0",
+		"roster.Rules.Check: never max(…",
 		// A seat needs an incarnation, and there are 16 at most.
 		"cert.Header.signed: raise roster.MaxSeats-1 …",
 		// A dot is not a letter.

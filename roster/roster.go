@@ -96,7 +96,7 @@ func Parse(rec *record.Record) (*Roster, error) {
 	if rec.Name != record.RosterName || r.Size() < 4 || len(rec.Owner.Keys) != len(r.Operators) || rec.Owner.Threshold != r.Size().Quorum() {
 		return nil, fmt.Errorf("%w: needs 4 to %d operators, and a quorum of their offline keys as its owner", ErrBadRoster, MaxSeats)
 	}
-	if err := r.Rules.check(); err != nil {
+	if err := r.Rules.Check(); err != nil {
 		return nil, err
 	}
 	for seat := range r.Operators {

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/ark-registry/ark/internal/codec"
@@ -43,10 +44,17 @@ func (r *Rules) layout(c *codec.Codec) {
 // leastBytes keeps the rules from starving the very change of roster that would mend them.
 const leastBytes = 10_000
 
-func (r Rules) check() error {
-	if r.Notice() > MaxNotice || min(r.ClaimBytes, r.UpdateBytes) < leastBytes || r.BurstSeconds == 0 {
-		return fmt.Errorf("%w: the rules need a notice of at most %v, budgets of at least %d bytes a second, and a burst",
-			ErrBadRoster, MaxNotice, leastBytes)
+// Check reports whether a roster may have these rules.
+func (r Rules) Check() error {
+	switch {
+	case r.NoticeMS < 0 || r.NoticeMS > int(MaxNotice.Milliseconds()):
+		return fmt.Errorf("%w: the wait after a notice must be from 0 to %v", ErrBadRoster, MaxNotice)
+	case min(r.ClaimBytes, r.UpdateBytes) < leastBytes:
+		return fmt.Errorf("%w: each budget must be at least %d bytes a second", ErrBadRoster, leastBytes)
+	case r.BurstSeconds < 1:
+		return fmt.Errorf("%w: the burst must be at least a second", ErrBadRoster)
+	case max(r.ClaimBytes, r.UpdateBytes, r.BurstSeconds) > math.MaxInt32:
+		return fmt.Errorf("%w: no rule may be above %d", ErrBadRoster, math.MaxInt32)
 	}
 	return nil
 }

@@ -98,26 +98,32 @@ func readSeat(path string) (o roster.Operator, err error) {
 
 func (a *app) genesisCreateCommand() *cobra.Command {
 	var label, out string
+	var flags ruleFlags
 	cmd := &cobra.Command{
 		Use:     "create SEAT-FILE...",
 		Short:   "Make the genesis file from the operators' public files",
-		Long:    "Make the genesis file. The same files, in any order, with the same label and mirrors give the same registry.\nAddresses given with --mirror are written into it, as hints for clients, and cannot be changed later.",
+		Long:    "Make the genesis file. The same files, in any order, with the same label, rules and mirrors give the same registry.\nAddresses given with --mirror are written into it, as hints for clients, and cannot be changed later.\nThe rules can be: see \"ark roster amend\".",
 		Example: "  ark genesis create seats/*.json --label ark-2027 --out genesis.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			first, err := firstRoster(label, args)
+			rules, err := flags.apply(roster.DefaultRules())
+			if err != nil {
+				return err
+			}
+			first, err := firstRoster(label, rules, args)
 			if err != nil {
 				return err
 			}
 			return a.writeGenesis(out, &roster.Genesis{Roster: first, Mirrors: a.mirrors})
 		},
 	}
+	flags.register(cmd, roster.DefaultRules())
 	cmd.Flags().StringVar(&label, "label", "", "`text` that tells this registry from others with the same operators")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write")
 	return required(cmd, "label", "out")
 }
 
-func firstRoster(label string, seatFiles []string) (*roster.Roster, error) {
+func firstRoster(label string, rules roster.Rules, seatFiles []string) (*roster.Roster, error) {
 	var operators []roster.Operator
 	for _, path := range seatFiles {
 		o, err := readSeat(path)
@@ -130,7 +136,7 @@ func firstRoster(label string, seatFiles []string) (*roster.Roster, error) {
 		operators = append(operators, o)
 	}
 	slices.SortFunc(operators, func(o, p roster.Operator) int { return cmp.Compare(o.Name, p.Name) })
-	return roster.New(label, operators)
+	return roster.NewWithRules(label, rules, operators)
 }
 
 func (a *app) writeGenesis(path string, genesis *roster.Genesis) error {
@@ -153,6 +159,8 @@ func (a *app) reportGenesis(genesis *roster.Genesis, seats bool) {
 		a.field("mirrors", strings.Join(genesis.Mirrors, ", "))
 		if seats {
 			a.printRecord(viewRecord(first.Record))
+		} else {
+			a.field("rules", describeRules(first.Rules))
 		}
 	})
 }

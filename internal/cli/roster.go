@@ -16,10 +16,10 @@ import (
 func (a *app) rosterCommand() *cobra.Command {
 	sign := a.signCommand()
 	sign.Example = "  ark roster sign change.json --review\n  ark roster sign change.json --key offline.key"
-	return group("roster", "Show the operators, or replace one", `The roster lists the operators. It changes one seat at a time, with the signatures of 9 of their
-offline keys: one party proposes, each signer works separately and offline, and anyone submits.
+	return group("roster", "Show the operators and the rules, or change them", `The roster lists the operators and their rules. It changes, one seat at a time, with the signatures
+of 9 of their offline keys: one party drafts, each signer works separately and offline, and anyone submits.
 docs/operating.md has the whole procedure.`,
-		a.rosterShowCommand(), a.rosterProposeCommand(), sign, a.submitCommand())
+		a.rosterShowCommand(), a.rosterProposeCommand(), a.rosterAmendCommand(), sign, a.submitCommand())
 }
 
 // newestRoster returns the roster, proven fresh.
@@ -103,8 +103,12 @@ func findSeat(r *roster.Roster, operator string) (int, error) {
 	return seat, nil
 }
 
-// printRosterChange shows every seat that differs at all: names and addresses may change in several at once.
+// printRosterChange shows all that differs: the rules, and names and addresses in several seats, may change along with a key.
 func (a *app) printRosterChange(before, after *roster.Roster) {
+	if before.Rules != after.Rules {
+		a.field("rules were", describeRules(before.Rules))
+		a.field("become", describeRules(after.Rules))
+	}
 	for seat, was := range before.Operators {
 		if now := after.Operators[seat]; fmt.Sprintf("%q", was) != fmt.Sprintf("%q", now) {
 			a.field(fmt.Sprint("seat ", seat, " was"), describeOperator(was))

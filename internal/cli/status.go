@@ -112,8 +112,9 @@ func (a *app) status(ctx context.Context, c *client.Client) error {
 	for shard := range v.Shards() {
 		shards = append(shards, viewShard(v.Roster(), shard, all))
 	}
-	a.report(map[string]any{"registry": v.ID(), "roster": v.Roster().Version(), "quorum": v.Size().Quorum(), "shards": shards}, func() {
+	a.report(map[string]any{"registry": v.ID(), "roster": v.Roster().Version(), "rules": v.Roster().Rules, "quorum": v.Size().Quorum(), "shards": shards}, func() {
 		a.printf("Registry %.16s (%s), roster %d", v.ID(), oneLine(v.Roster().Label), v.Roster().Version())
+		a.field("rules", describeRules(v.Roster().Rules))
 		for _, shard := range shards {
 			a.printShard(shard)
 		}

@@ -24,6 +24,7 @@ type recordView struct {
 	Data      string            `json:"data"`
 	Binary    []byte            `json:"binary,omitempty"`    // instead of Data, if it is not text
 	Operators []roster.Operator `json:"operators,omitempty"` // instead of Data, for the roster
+	Rules     *roster.Rules     `json:"rules,omitempty"`     // likewise
 }
 
 // An ownerView is an owner whose keys are written with their checksums, so that they can be given to another command.
@@ -64,7 +65,7 @@ func viewRecord(r *record.Record) *recordView {
 		view.Owner = &ownerView{r.Owner}
 	}
 	if list, err := roster.Parse(r); err == nil {
-		view.Operators = list.Operators
+		view.Operators, view.Rules = list.Operators, &list.Rules
 	} else if utf8.Valid(r.Data) {
 		view.Data = string(r.Data)
 	} else {
@@ -80,6 +81,9 @@ func (a *app) printRecord(r *recordView) {
 	a.field("data", r.Data)
 	if r.Binary != nil {
 		a.field("data", fmt.Sprintf("%q", r.Binary))
+	}
+	if r.Rules != nil {
+		a.field("rules", describeRules(*r.Rules))
 	}
 	for seat, o := range r.Operators {
 		a.field(fmt.Sprint("seat ", seat), describeOperator(o))
