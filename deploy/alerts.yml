@@ -80,6 +80,22 @@ groups:
           summary: "{{ $labels.instance }} refuses many writes."
           action: It is overloaded or being flooded. Check its CPU and disk, and [limits] in its configuration.
 
+      - alert: ArkSeatCongested
+        expr: avg_over_time(ark_operator_congested[5m]) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The peers are late with the bundles of {{ $labels.instance }}, so it refuses claims."
+          action: If no other seat is congested, check this one's link. See "Why a write waits" in docs/operating.md.
+
+      # A lane is barred for only a minute, so the alert is kept up for long enough to be seen.
+      - alert: ArkLaneBarred
+        expr: max_over_time(ark_operator_lane_barred[30m]) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "Seat {{ $labels.seat }} has passed an invalid record to {{ $labels.instance }}, which no honest operator does."
+          action: Tell that party and the others. If it cannot explain it, replace its key.
+
   - name: ark-mirror
     rules:
       - alert: ArkMirrorDown

@@ -27,6 +27,11 @@ tests:
       - {series: 'ark_operator_oldest_open_roster{instance="changing"}', values: 1x20}
       - {series: 'ark_operator_roster_version{instance="idle"}', values: 2x20}
       - {series: 'ark_operator_oldest_open_roster{instance="idle"}', values: 2x20}
+
+      - {series: 'ark_operator_congested{instance="slow-link"}', values: 0x5 1x15}
+      - {series: 'ark_operator_congested{instance="peaky"}', values: 0x17 1 0 1}
+      - {series: 'ark_operator_lane_barred{instance="lied-to", seat="3"}', values: 0x5 1 0x14}
+      - {series: 'ark_operator_lane_barred{instance="idle", seat="3"}', values: 0x20}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -37,3 +42,5 @@ tests:
           - {labels: '{alertname="ArkCheckpointsStalled", instance="stuck"}', value: 1}
           - {labels: '{alertname="ArkLittleMargin", instance="lonely"}', value: 1}
           - {labels: '{alertname="ArkOperatorRefusing", instance="flooded"}', value: 1}
+          - {labels: '{alertname="ArkSeatCongested", instance="slow-link"}', value: 1}
+          - {labels: '{alertname="ArkLaneBarred", instance="lied-to"}', value: 1}

@@ -82,6 +82,6 @@ two now have tests, and the first a mutation.
   with a bad signature, and its vote is then the fifth for the others. That needs a free name, which anyone may claim anyway.
 - Whoever sends many claims to only some operators makes them wait for the rest to fetch the bodies, and that wait counts as
   load. On a world-wide network with few other writes, it could have claims shed. Argued on paper, and not measured.
-- A liar's allowance of messages is far more CPU than an honest peer needs. See [the threat model](../docs/threat-model.md#floods).
+- A liar's allowance of messages is far more CPU than an honest peer needs. See [the threat model](../docs/threat-model.md#overload-and-floods).
 - One client can use up the slots kept for versions that come early. An owner who writes twice in quick succession may
   then be told to try again.

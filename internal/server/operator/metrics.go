@@ -47,7 +47,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "unlisted_slots", "Decided writes that wait for a checkpoint.", uint64(stats.Unlisted), nil)
 	emit(gauge, "waiting_clients", "Records and watches whose clients wait for an outcome.", uint64(stats.Outbox.Waiting), nil)
 	emit(gauge, "queued_records", "Clients' records that wait for room in a bundle.", uint64(stats.Outbox.Queued), nil)
-	emit(gauge, "answer_delay_milliseconds", "How long this seat's oldest bundle has waited for a quorum's answers.", uint64(stats.Outbox.Delay.Milliseconds()), nil)
+	delay := prometheus.NewDesc("ark_operator_answer_delay_seconds", "How long this seat's oldest bundle has waited for a quorum's answers.", nil, nil)
+	out <- prometheus.MustNewConstMetric(delay, gauge, stats.Outbox.Delay.Seconds())
 	emit(gauge, "congested", "1 while those answers are late, and the seat refuses notices.", flag(stats.Outbox.Congested), nil)
 	emit(gauge, "notices", "Notices of claims that are remembered.", uint64(stats.Notices), nil)
 	for seat := range int(c.o.verifier.Size()) {
