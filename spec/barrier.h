@@ -2,7 +2,7 @@
  *
  * Slots are one name's versions, 1 and up, and a checkpoint is known by the
  * newest version that it lists. The including model defines forget(i), which
- * erases what operator i holds in its slots.
+ * erases what operator i holds in its slots, and under -DRESTATE, restate(i).
  */
 byte ledger;          /* the newest certified checkpoint */
 byte reached[SEATS];  /* the checkpoint that each operator has reached */
@@ -53,7 +53,10 @@ inline vacate() {
 
 /* Peers 1 and 2 are interchangeable, so 1 hears first. */
 inline store(i) {
-	announced && !epoch[i] && (i == 1 || epoch[1]) -> epoch[i] = 1; noted[i] = spoke[i]
+	announced && !epoch[i] && (i == 1 || epoch[1]) -> epoch[i] = 1; noted[i] = spoke[i];
+#ifdef RESTATE
+	restate(i)
+#endif
 }
 
 inline answer(i) {

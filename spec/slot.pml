@@ -1,7 +1,8 @@
-/* One slot: no two records are ever certified, and the first claim wins.
+/* One slot: no two records are ever certified.
  *
  * An operator votes for anything that the safety rules allow and leaves a round
- * whenever it likes, which covers every timer, ranking, coordinator and panel.
+ * whenever it likes, which covers every timer, ranking and coordinator.
+ * Any valid record may have its vote. runs.pml shows that runs stand for entries.
  * A nil vote is in no proof, so it is the same as no vote.
  */
 #include "quorum.h"
@@ -33,24 +34,40 @@ inline forget(i) {
 	lockedIn[i] = 0; lockedOn[i] = 0
 }
 
+/* An operator says again, under its new header, what it has said. A signature only ever allows more, so doing that at once
+ * and for every round covers the code, which does it later and for one round. */
+#ifdef RESTATE
+#define again(set, i)  set = ((set) & (1 << (i)) -> (set) | signature(i) : (set)); set = (quorum(set) -> COMPLETE : set)
+
+inline restate(i) {
+	for (k : 0 .. ROUNDS * RECORDS - 1) {
+		again(votes[k], i);
+		again(endorsements[k], i);
+		certified = certified | (quorum(endorsements[k]) << (k % RECORDS))
+	}
+#ifdef RESTATED_IS_NEW
+	noted[i] = 0;
+#endif
+	promise(!two(certified))
+}
+#endif
+
 #include "barrier.h"
 
 #define deciding(i)    (serving(i) && reached[i] == 0)
 
-/* Eligibility only narrows the votes, so agreement is checked without it. */
-#ifdef FIRST_CLAIM
-byte first[RECORDS];       /* honest round-0 votes */
-#define unanimous(x)   (first[x] == SEATS)
-#define firstClaimWins (!unanimous(0) || certified <= 1)
+/* Notices give record 0 a head start: no rival is valid until so many honest operators have endorsed it in round 0. */
+#ifdef HEAD_START
+byte ahead;
+#define valid(x)       (x == 0 || ahead >= HEAD_START)
+#define claimWins      (certified <= 1)
 #else
-#define firstClaimWins true
+#define valid(x)       true
+#define claimWins      true
 #endif
 
-/* With the liar's vote: two for x, or three of which no two agree. */
-#if defined(FIRST_CLAIM) && !defined(NO_ELIGIBILITY)
-#define eligible(x)    (first[x] > 0 || (first[0] > 0) + (first[1] > 0) + (first[2] > 0) > 1)
-#else
-#define eligible(x)    true
+#ifdef COUNT_FIRST
+byte first;                /* honest round-0 votes for record 0 */
 #endif
 
 /* A round has proofs for one record at most. The other searches leave this out,
@@ -81,7 +98,7 @@ inline checkLock(i, x) {
 }
 
 inline vote(i, x) {
-	deciding(i) && !voted[i] && x <= seen && (round[i] == 0 || eligible(x)) ->
+	deciding(i) && !voted[i] && x <= seen && valid(x) ->
 	checkLock(i, x);
 	if
 	:: allowed ->
@@ -90,18 +107,19 @@ inline vote(i, x) {
 #ifndef VOTE_TWICE
 		voted[i] = true;
 #endif
-#ifdef FIRST_CLAIM
-		first[x] = first[x] + (round[i] == 0);
+#ifdef COUNT_FIRST
+		first = first + (round[i] == 0 && x == 0);
 #endif
 	:: else
 	fi;
-	promise(oneProof(round[i]) && firstClaimWins)
+	promise(oneProof(round[i]))
 }
 
 #ifdef ENDORSE_WITHOUT_PROOF
 #define justified(r, x) true
 #else
-#define justified(r, x) proof(r, x)
+/* One who learns of a round-0 certificate while still in round 0 endorses its record, with no proof in hand. */
+#define justified(r, x) (proof(r, x) || (r == 0 && quorum(endorsements[cell(0, x)])))
 #endif
 
 inline endorse(i, r, x) {
@@ -117,11 +135,32 @@ inline endorse(i, r, x) {
 	lockedIn[i] = r + 1;
 #endif
 	lockedOn[i] = x;
-	promise(!two(certified) && firstClaimWins)
+#ifdef HEAD_START
+	ahead = ahead + (r == 0 && x == 0);
+#endif
+	promise(!two(certified) && claimWins)
 }
 
+#ifdef FINISH_ANY_ROUND
+/* The mutation: it does so for a certificate of any round, wherever it is, and takes that for its lock. */
+inline finish(i, x) {
+	certified & (1 << x) -> sign(endorsements[cell(0, x)], i); lockedIn[i] = 1; lockedOn[i] = x
+}
+#endif
+
+#ifdef RESTATE_OLD_LOCK
+/* The mutation: in a slot that has stalled, it repeats its last endorsement as one of the round that it is in. */
+inline restateLock(i) {
+	lockedIn[i] && !endorsed[i] ->
+	k = cell(round[i], lockedOn[i]);
+	sign(endorsements[k], i);
+	certified = certified | (quorum(endorsements[k]) << lockedOn[i]);
+	promise(!two(certified))
+}
+#endif
+
 /* Signatures that can no longer become part of a quorum are dropped, to save states. */
-#if defined(ROSTER) || defined(ENDORSE_LEFT_ROUND)
+#if defined(ROSTER) || defined(ENDORSE_LEFT_ROUND) || defined(FINISH_ANY_ROUND)
 #define over(r)        false
 #elif defined(WIPE)
 #define over(r)        (epoch[0] && round[0] > r && round[1] > r && round[2] > r)
@@ -165,6 +204,12 @@ end:	do
 	:: d_step { endorse(i, 0, 0) }
 	:: d_step { endorse(i, 0, 1) }
 #endif
+#ifdef FINISH_ANY_ROUND
+	:: d_step { finish(i, 0) }
+#endif
+#ifdef RESTATE_OLD_LOCK
+	:: d_step { restateLock(i) }
+#endif
 	:: d_step { leave(i) }
 #if (defined(WIPE) || defined(ROSTER)) && !defined(ADOPT)
 	:: d_step { settle(i) }
@@ -173,7 +218,7 @@ end:	do
 }
 
 #ifdef HANDOVER
-/* Seat 0's new key carries on from the old key's memory, and casts its votes again.
+/* Seat 0's new key carries on from the old key's memory, and restates as any operator does.
  * closing.pml has what the old key can do if it leaks. */
 active proctype handOver() {
 end:	d_step {
@@ -181,13 +226,7 @@ end:	d_step {
 #ifdef HANDOVER_OLD_COPY
 		forget(0);
 #endif
-		for (k : 0 .. ROUNDS * RECORDS - 1) {
-			if
-			:: votes[k] & RETIRED_KEY -> sign(votes[k], 0)
-			:: else
-			fi
-		}
-		skip
+		restate(0)
 	}
 }
 #elif defined(ROSTER)
