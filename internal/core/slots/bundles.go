@@ -18,9 +18,11 @@ const (
 	// pastLife is how long at least the root of a bundle that was let go is remembered, so that late runs do not fetch it back.
 	pastLife = 5 * time.Second
 
-	// A run waits for its bundle for missingLife, and each voter may have maxWaiting such runs.
-	missingLife = 3 * time.Second
-	maxWaiting  = 4096
+	// A run waits for its bundle for missingLife, and each voter may have maxWaiting such runs. One keeps its whole batch in
+	// memory, so it counts once more for every leavesPerRun of that.
+	missingLife  = 3 * time.Second
+	maxWaiting   = 4096
+	leavesPerRun = 64
 )
 
 // bundles is those that the Table holds, and those that it has only heard of.
@@ -32,7 +34,7 @@ type bundles struct {
 	pastSince      time.Duration
 
 	missing map[record.Digest]*missing
-	waiting [roster.MaxSeats]int // runs, by voter
+	waiting [roster.MaxSeats]int // the weight of the runs, by voter
 	timers  world.Timers[*missing]
 }
 
@@ -70,6 +72,8 @@ type waitingRun struct {
 	batch *cert.Batch
 	index int
 }
+
+func (r waitingRun) weight() int { return 1 + r.batch.Header.Count/leavesPerRun }
 
 // HearBundle takes a verified bundle, from its signer or from a peer that was asked for it.
 func (t *Table) HearBundle(from int, m *wire.Bundle) {
@@ -200,7 +204,8 @@ func (t *Table) Pack(valid []*record.Record) *cert.Bundle {
 // await sets a run aside until its bundle comes. It holds up nothing else that its voter says.
 func (t *Table) await(batch *cert.Batch, index int) {
 	b, root, voter := &t.bundles, batch.Runs[index].Bundle, batch.Header.Seat
-	if b.past[root] || b.longPast[root] || b.waiting[voter] >= maxWaiting || voter == t.Self {
+	run := waitingRun{batch, index}
+	if b.past[root] || b.longPast[root] || b.waiting[voter]+run.weight() > maxWaiting || voter == t.Self {
 		return
 	}
 	m := b.missing[root]
@@ -209,8 +214,8 @@ func (t *Table) await(batch *cert.Batch, index int) {
 		b.missing[root] = m
 		b.timers.Set(t.Now+fetchAfter, m)
 	}
-	m.runs, m.voters = append(m.runs, waitingRun{batch, index}), m.voters.With(voter)
-	b.waiting[voter]++
+	m.runs, m.voters = append(m.runs, run), m.voters.With(voter)
+	b.waiting[voter] += run.weight()
 }
 
 // fetchBundle asks for a missing bundle: first two of those who have run on it, and then each of the others.
@@ -251,7 +256,7 @@ func (t *Table) found(m *missing) {
 
 func (t *Table) stopAwaiting(m *missing) {
 	for _, r := range m.runs {
-		t.bundles.waiting[r.batch.Header.Seat]--
+		t.bundles.waiting[r.batch.Header.Seat] -= r.weight()
 	}
 	m.runs = nil
 	delete(t.bundles.missing, m.root)

@@ -66,7 +66,7 @@ func (t *Table) checkBundles() error {
 	}
 	for _, m := range t.bundles.missing {
 		for _, r := range m.runs {
-			waiting[r.batch.Header.Seat]++
+			waiting[r.batch.Header.Seat] += r.weight()
 		}
 	}
 	for seat := range int(t.Size) {
