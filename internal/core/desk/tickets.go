@@ -23,7 +23,8 @@ const (
 )
 
 const (
-	// ticketLife is how long a client is waited with. If it still cares, it asks again.
+	// ticketLife is how long a client is waited with, unless this seat has voted in its slot, which is then sure to be decided.
+	// If the client still cares, it asks again.
 	ticketLife = 15 * time.Second
 	// earlyFor is how long a record waits for the version before it to be decided.
 	earlyFor = 2 * time.Second
@@ -155,6 +156,9 @@ func (d *Desk) turnAway(t *ticket, reason wire.Reason) {
 func (d *Desk) look(t *ticket) {
 	if t.ended || t.queuedAt != 0 {
 		return
+	}
+	if d.Now >= t.arrived+ticketLife && t.record != nil && d.Slots.Standing(t.record).Vote != nil {
+		t.arrived = d.Now
 	}
 	expiry := t.arrived + ticketLife
 	if d.Now >= expiry {
