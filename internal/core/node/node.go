@@ -41,6 +41,8 @@ type Config struct {
 	// Epoch should grow from one start to the next, as the time in seconds does. It helps to pick an unused incarnation.
 	Epoch uint64
 	Log   *slog.Logger
+	// SegmentBytes is the size of the log's files, or 0 for the usual one. The simulator's logs are too short to fill that.
+	SegmentBytes int64
 }
 
 // A Node is one operator of one shard.
@@ -68,7 +70,9 @@ func Open(cfg Config, env world.Env) (*Node, error) {
 	w := &world.World{Self: self, Shard: cfg.Shard, Size: cfg.Verifier.Size(), Verifier: cfg.Verifier, Ledger: cfg.Ledger, Log: cfg.Log}
 	n := &Node{world: w}
 	var memory signer.Memory
-	n.signer, memory, err = signer.Open(signer.Config{Registry: cfg.Verifier.ID(), Key: cfg.Key, Shard: cfg.Shard, Seat: self, FS: cfg.FS, Log: cfg.Log})
+	n.signer, memory, err = signer.Open(signer.Config{
+		Registry: cfg.Verifier.ID(), Key: cfg.Key, Shard: cfg.Shard, Seat: self, FS: cfg.FS, Log: cfg.Log, SegmentBytes: cfg.SegmentBytes,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -60,6 +60,8 @@ type Config struct {
 	Shard, Seat int
 	FS          disk.FS
 	Log         *slog.Logger
+	// SegmentBytes is the size of the log's files, or 0 for the usual one.
+	SegmentBytes int64
 }
 
 // Init records that an operator is starting for the first time. Without it, an empty directory means lost memory.
@@ -92,6 +94,9 @@ func Open(cfg Config) (*Signer, Memory, error) {
 	}
 	if err != nil {
 		return nil, Memory{}, err
+	}
+	if cfg.SegmentBytes != 0 {
+		log.LimitSegments(cfg.SegmentBytes)
 	}
 	last := Frame{Standing: Standing{Lost: true, Roster: 1, Open: 1}}
 	if len(frames) > 0 {

@@ -31,14 +31,24 @@ type adversary struct {
 	mood  mood
 
 	twoFaced bool    // it does not mind being convicted
+	reckless bool    // nor having its lanes shut
 	ambushes float64 // the chance that it strikes at an operator that has just spoken
 	plans    map[cert.Entry]plan
 
 	minted       map[mint]*cert.Batch
+	packed       map[packing]*cert.Bundle
+	junked       int
 	numbered     uint64
 	incarnations [roster.MaxSeats]uint64
 	bodies       map[record.Digest]*wire.Dossier
 	overheard    []wire.Message
+}
+
+func newAdversary(w *world) adversary {
+	return adversary{
+		world: w, plans: map[cert.Entry]plan{}, minted: map[mint]*cert.Batch{}, packed: map[packing]*cert.Bundle{},
+		bodies: map[record.Digest]*wire.Dossier{},
+	}
 }
 
 // A plan is how the liars vote in one round of one slot.
@@ -58,12 +68,12 @@ const (
 
 // scheme draws the adversary's character for a storm.
 func (a *adversary) scheme(length time.Duration) {
-	a.mood, a.twoFaced, a.ambushes = hostile, a.chance(0.7), oneOf(a.world, 0, 0, 0.05, 0.2)
+	a.mood, a.twoFaced, a.reckless, a.ambushes = hostile, a.chance(0.7), a.chance(0.3), oneOf(a.world, 0, 0, 0.05, 0.2)
 	if a.chance(0.08) || a.seats == 0 {
 		a.mood = silent
 		return
 	}
-	for _, attack := range []func(){a.flood, a.replay, a.replay, a.slander, a.reincarnate, a.proposeCheckpoint} {
+	for _, attack := range []func(){a.flood, a.overspend, a.respell, a.pester, a.replay, a.replay, a.reincarnate, a.proposeCheckpoint} {
 		for range oneOf(a.world, 0, 0, 1, 3) {
 			a.after(a.upTo(length), attack)
 		}
@@ -86,21 +96,32 @@ func (a *adversary) tell(o *operator, liar int, delay time.Duration, m wire.Mess
 	m = a.network.carry(m)
 	o.turn(delay, func() {
 		if a.mood == mood && mood != silent {
-			if d, ok := m.(*wire.Dossier); ok && a.trace != nil {
-				a.logDossier(o, d)
+			if a.trace != nil {
+				a.logLie(o, liar, m)
 			}
 			o.receive(liar, a.cast.keys[liar].Public(), m)
 		}
 	})
 }
 
-func (a *adversary) logDossier(o *operator, d *wire.Dossier) {
-	if len(d.Entries) > 0 {
-		e := d.Entries[0]
-		a.log("    liars to %v: %v %v round %d %x", o, e.Kind, e.Slot, e.Round, e.Digest[:3])
-	}
-	for _, q := range d.Quorums {
-		a.log("    liars to %v: quorum of %v %v round %d %x", o, q.Kind, q.Slot, q.Round, q.Digest[:3])
+func (a *adversary) logLie(o *operator, liar int, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Batch:
+		for _, e := range m.Entries[:min(1, len(m.Entries))] {
+			a.log("    liar %d to %v: %v %v round %d %x", liar, o, e.Kind, e.Slot, e.Round, e.Digest[:3])
+		}
+		for _, run := range m.Runs[:min(1, len(m.Runs))] {
+			a.log("    liar %d to %v: %v round %d of %b %s", liar, o, run.Kind, run.Round, run.Selected[0], spelt(a.referee.bundles[run.Bundle]))
+		}
+	case *wire.Bundle:
+		a.log("    liar %d to %v: %d records %s", liar, o, len(m.Records), spelt(m.Bundle))
+	case *wire.Dossier:
+		if q := m.Quorum; q != nil {
+			a.log("    liar %d to %v: quorum of %v %v round %d %x", liar, o, q.Kind, q.Slot, q.Round, q.Digest[:3])
+		}
+		if c := m.Credential; c != nil {
+			a.log("    liar %d to %v: credential of seat %d for %v %x", liar, o, c.Header.Seat, c.Slot, c.Digest[:3])
+		}
 	}
 }
 
@@ -157,7 +178,10 @@ func (a *adversary) pulse() {
 
 // pulseFor returns what the liars tell an operator of themselves. Hostile ones would have old rosters closed too soon.
 func (a *adversary) pulseFor(o *operator) *wire.Pulse {
-	pulse := &wire.Pulse{Remembers: true, Live: true, Roster: 1, Stamps: slices.Repeat([]uint64{uint64(a.now / ms)}, int(a.size))}
+	pulse := &wire.Pulse{Remembers: true, Live: true, Roster: 1, Answered: o.bundled}
+	if a.mood == hostile {
+		pulse.Answered = oneOf(a.world, 0, o.bundled, o.bundled+1, 1<<40)
+	}
 	if a.mood == hostile && a.twoFaced {
 		pulse.Checkpoint = 1 << 30
 	}
@@ -184,7 +208,7 @@ func (a *adversary) secondAgain(o *operator) {
 		if len(s.proofs) > 0 { // which may rest on a vote that only the liars remember
 			newest := slices.MaxFunc(s.proofs, func(p, q cert.Entry) int { return int(p.Round) - int(q.Round) })
 			d := a.body(s.id, newest.Digest)
-			d.Quorums = []*cert.Quorum{a.assemble(s, newest)}
+			d.Quorum = a.assemble(s, newest)
 			a.whisper(o, ms, d)
 		}
 	}
@@ -210,6 +234,16 @@ func (a *adversary) overhear(from *operator, to int, m wire.Message) {
 			a.tell(from, to, a.moment(), body)
 		}
 		return
+	case *wire.WantBundle:
+		if a.seats.Has(to) && a.mood == hostile {
+			a.answerWant(from, to, m.Root)
+		}
+		return
+	case *wire.Notices:
+		if a.seats.Has(to) && a.mood == hostile && a.chance(0.3) {
+			a.tell(a.anyone(), to, a.moment(), m)
+		}
+		return
 	case *wire.Batch:
 		return
 	}
@@ -221,7 +255,7 @@ func (a *adversary) overhear(from *operator, to int, m wire.Message) {
 // second has every liar tell an operator what it has just said itself.
 func (a *adversary) second(o *operator, e cert.Entry) {
 	if e.Kind != cert.Proposal {
-		a.whisper(o, ms, a.chorus(o, e))
+		a.chorus(o, ms, e)
 	}
 }
 
@@ -237,7 +271,7 @@ func (a *adversary) react(s *history, u utterance) {
 	case u.Kind == cert.Vote:
 		a.vote(s, u)
 	case u.Kind == cert.Endorsement && a.chance(0.4):
-		a.whisper(u.by, a.moment(), a.chorus(u.by, u.Entry))
+		a.chorus(u.by, a.moment(), u.Entry)
 	}
 }
 
@@ -267,7 +301,8 @@ func (a *adversary) vote(s *history, u utterance) {
 		} else if a.chance(0.5) {
 			p.digest = u.Digest
 		}
-		if a.plans[key] = p; u.Round+1 >= agree.FirstCoordinated && a.chance(0.6) {
+		a.plans[key] = p
+		if u.Round+1 >= agree.FirstCoordinated && a.chance(0.6) {
 			a.propose(s, u.Round+1)
 		}
 	}
@@ -279,7 +314,10 @@ func (a *adversary) vote(s *history, u utterance) {
 		e.Digest = a.anyDigest(s)
 	}
 	if p.targets.Has(u.by.seat) {
-		a.whisper(u.by, a.moment(), a.chorus(u.by, e))
+		a.chorus(u.by, a.moment(), e)
+	}
+	if u.Slot.Name != cert.CheckpointName && u.Round < agree.FirstCoordinated && a.chance(0.3) {
+		a.showCredential(oneOf(a.world, u.by, a.anyone()), s)
 	}
 }
 
@@ -290,33 +328,41 @@ func (a *adversary) anyDigest(s *history) record.Digest {
 	return oneOf(a.world, s.bodies...)
 }
 
-// propose has every liar propose, in case it is the coordinator, with the best grounds that there are and an old proof.
+// propose has every liar propose, in case it is the coordinator, perhaps with an old proof.
 func (a *adversary) propose(s *history, round uint32) {
 	e := cert.Entry{Kind: cert.Proposal, Round: round, Slot: s.id, Digest: a.anyDigest(s)}
 	for _, o := range a.operators {
 		if a.twoFaced && a.chance(0.5) {
 			e.Digest = a.anyDigest(s)
 		}
-		d := a.chorus(o, e)
-		if s.id.Name != cert.CheckpointName && a.twoFaced {
-			d.Grounds = a.grounds(o, s, e.Digest)
-		}
+		delay := a.upTo(a.network.latency)
 		if len(s.proofs) > 0 && a.chance(0.5) {
-			d.Quorums = []*cert.Quorum{a.assemble(s, oneOf(a.world, s.proofs...))}
+			a.whisper(o, delay, &wire.Dossier{Slot: s.id, Quorum: a.assemble(s, oneOf(a.world, s.proofs...))})
 		}
-		a.whisper(o, a.upTo(a.network.latency), d)
+		a.chorus(o, delay, e)
 	}
 }
 
-// grounds returns the honest operators' round-0 votes, forgotten ones too, with the liars' for digest.
-func (a *adversary) grounds(o *operator, s *history, digest record.Digest) []cert.Signed {
-	votes := a.chorus(o, cert.Entry{Kind: cert.Vote, Slot: s.id, Digest: digest}).Entries
-	for _, u := range s.said {
-		if u.Kind == cert.Vote && u.Round == 0 && len(votes) < roster.MaxSeats {
-			votes = append(votes, u.batch.Signed(u.index))
-		}
+// showCredential gives an operator another reason to change its favourite: a liar's round-0 vote, or an honest operator's,
+// which may be a forgotten one.
+func (a *adversary) showCredential(o *operator, s *history) {
+	liar, ok := a.anyLiar(o)
+	if !ok {
+		return
 	}
-	return votes
+	var credential cert.Signed
+	switch u := oneOf(a.world, s.said...); {
+	case a.twoFaced && a.chance(0.6):
+		credential = a.say(liar, o.verifier.Roster().Version(), cert.Entry{Slot: s.id, Digest: a.anyDigest(s)}).Signed(0)
+	case u.Kind == cert.Vote && u.Round == 0:
+		credential = u.signed()
+	default:
+		return
+	}
+	a.result.Counts["credentials shown"]++
+	d := oneOf(a.world, a.body(s.id, credential.Digest), &wire.Dossier{Slot: s.id})
+	d.Credential = &credential
+	a.tell(o, liar, a.moment(), d)
 }
 
 // reveal takes a proof or a certificate that only the adversary knows to exist, and shows it late, to some.
@@ -325,10 +371,10 @@ func (a *adversary) reveal(s *history, e cert.Entry) {
 		return
 	}
 	d := a.body(e.Slot, e.Digest)
-	d.Quorums = []*cert.Quorum{a.assemble(s, e)}
+	d.Quorum = a.assemble(s, e)
 	var m wire.Message = d
 	if e.Kind == cert.Endorsement && d.Draft != nil && a.chance(0.5) {
-		m = &wire.Checkpoint{Certified: &cert.CertifiedCheckpoint{Checkpoint: d.Draft.Checkpoint, Certificate: d.Quorums[0]}}
+		m = &wire.Checkpoint{Certified: &cert.CertifiedCheckpoint{Checkpoint: d.Draft.Checkpoint, Certificate: d.Quorum}}
 	}
 	for _, o := range a.operators {
 		if a.chance(0.5) {
@@ -337,17 +383,41 @@ func (a *adversary) reveal(s *history, e cert.Entry) {
 	}
 }
 
+// glimpse takes a record that a client has sent to some seats. A liar among those may bundle it for only a few operators.
+func (a *adversary) glimpse(r *record.Record, to roster.Set) {
+	if a.mood != hostile || r.Name == record.RosterName || a.referee.records[r.Digest()] == nil {
+		return
+	}
+	if to&a.seats != 0 && a.chance(0.5) {
+		a.note("records that a lying seat passed to some")
+		a.voteFirst(r, oneOf(a.world, 0.3, 0.7), oneOf(a.world, 0, grace))
+	}
+	if a.stormy && slices.Contains(names, r.Name) && len(a.referee.slot(r.Slot()).bodies) < 16 {
+		a.frontRun(r, a.referee.winner(record.Slot{Name: r.Slot().Name, Version: r.Version - 1}))
+	}
+}
+
 // frontRun answers a client's record with one of the liars' own: a valid rival if they can sign one, or else a forgery.
 func (a *adversary) frontRun(r, prev *record.Record) {
 	if a.mood != hostile || a.chance(0.5) {
 		return
 	}
-	rival := oneOf(a.world, a.sign, a.sign, a.forge)(r.Name, prev)
+	sign := a.sign
+	if a.reckless && a.chance(0.5) {
+		sign = a.forge
+	}
+	rival := sign(r.Name, prev)
 	a.learn(rival.Digest(), &wire.Dossier{Records: []*record.Record{rival}})
-	delay := oneOf(a.world, 0, 25*ms, grace)
+	a.voteFirst(rival, 0.7, oneOf(a.world, 0, 25*ms, grace))
+}
+
+// voteFirst bundles a record for a share of the operators, each within spread, and has the liars vote for it.
+func (a *adversary) voteFirst(r *record.Record, share float64, spread time.Duration) {
 	for _, o := range a.operators {
-		if a.chance(0.7) {
-			a.whisper(o, a.upTo(delay), a.chorus(o, cert.Entry{Kind: cert.Vote, Slot: r.Slot(), Digest: rival.Digest()}))
+		if a.chance(share) {
+			delay := a.upTo(spread)
+			a.slip(o, delay, r)
+			a.chorus(o, delay, cert.Entry{Kind: cert.Vote, Slot: r.Slot(), Digest: r.Digest()})
 		}
 	}
 }

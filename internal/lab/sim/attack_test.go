@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
 // attack scripts what takes too many right moves in a row for a storm to find. Seat 3 of 4 lies; v is its victim.
 func attack(t *testing.T, script func(w *world, v, p, q *operator)) {
-	w := newWorld(1, 4, nil)
+	w := newWorld(1, 4, roomy(0), nil)
 	result := w.run(func() {
 		w.adversary.mood = helpful
 		w.boot(1 << 3)
@@ -46,59 +48,105 @@ func (o *operator) voted(s *history, round uint32) utterance {
 	return s.said[at]
 }
 
-// The victim locks on a in round 0 and again later. In between, b gets a proof that only the liar knows of.
+// deliver has the network bring an operator one batch of a peer's, and the bundle that it needs, past any block.
+func (o *operator) deliver(u utterance) {
+	o.turn(0, func() {
+		o.receive(u.by.seat, u.by.key.Public(), &wire.Batch{Batch: u.batch})
+		if u.bundle != nil {
+			o.receive(u.by.seat, u.by.key.Public(), &wire.Bundle{Bundle: u.bundle})
+		}
+	})
+}
+
+// nameRankedFirstBy returns a name in whose first slot a seat has the best credential, and so coordinates first.
+func (w *world) nameRankedFirstBy(seat int) string {
+	for i := 0; ; i++ {
+		name := fmt.Sprintf("ranked-%d.ark", i)
+		if agree.Ranking(record.Slot{Name: record.HashName(name), Version: 1}, w.size)[0] == seat {
+			return name
+		}
+	}
+}
+
+// The victim locks on a in round 0 and again in round 2. In between, b gets a proof that only the liar knows of. The liar
+// proposes b with that proof in every later round.
 func TestAttackWithAProofBetweenTwoLocks(t *testing.T) {
 	attack(t, func(w *world, v, p, q *operator) {
-		liar, a, b := &w.adversary, w.sign("a.ark", nil), w.sign("a.ark", nil)
+		name := w.nameRankedFirstBy(q.seat)
+		liar, a, b := &w.adversary, w.sign(name, nil), w.sign(name, nil)
 		liar.mood = scripted
 		s, none := w.referee.slot(a.Slot()), record.Digest{}
 		for _, o := range w.operators {
 			o.block(w.size.All())
 		}
+		vote := func(round uint32, digest record.Digest) cert.Entry {
+			return cert.Entry{Kind: cert.Vote, Round: round, Slot: s.id, Digest: digest}
+		}
 		// show tells an operator of one honest vote and the liar's, which is enough for it to leave the round.
 		show := func(o, other *operator, round uint32, digest record.Digest) {
-			u := other.voted(s, round)
-			d := liar.chorus(o, cert.Entry{Kind: cert.Vote, Round: round, Slot: s.id, Digest: digest})
-			d.Entries, d.Records = append(d.Entries, u.batch.Signed(u.index)), []*record.Record{a, b}
-			liar.whisper(o, 0, d)
+			o.deliver(other.voted(s, round))
+			liar.whisper(o, 0, &wire.Dossier{Slot: s.id, Records: []*record.Record{a, b}})
+			liar.chorus(o, 0, vote(round, digest))
 		}
 		w.submit(a, v.alone()|p.alone(), 0)
 		w.submit(b, q.alone(), 0)
 		show(v, p, 0, a.Digest())
-		show(p, q, 0, b.Digest())
-		show(q, p, 0, b.Digest())
-		relocked := uint32(0)
+		show(p, q, 0, none)
+		show(q, p, 0, none)
+		q.voted(s, 1)
+		p.voted(s, 1)
+		liar.whisper(p, 0, &wire.Dossier{Slot: s.id, Quorum: liar.assemble(s, vote(0, a.Digest()))})
+		between := &wire.Dossier{Slot: s.id, Quorum: liar.assemble(s, vote(1, b.Digest()))}
 		for round := uint32(1); round < 12; round++ {
-			next, toVictim := cert.Entry{Kind: cert.Proposal, Round: round + 1, Slot: s.id, Digest: a.Digest()}, none
-			q.voted(s, round)
-			if v.voted(s, round).Digest == a.Digest() && p.voted(s, round).Digest == a.Digest() && relocked == 0 {
-				relocked, toVictim = round, a.Digest()
+			toVictim := none
+			if round == 2 {
+				toVictim = a.Digest()
 			}
 			show(v, p, round, toVictim)
-			w.pass(10 * ms)
-			if relocked == 0 {
-				for _, o := range []*operator{v, p} {
-					d := liar.chorus(o, next)
-					d.Grounds = liar.grounds(o, s, none)[1:3]
-					liar.whisper(o, 0, d)
-				}
-			} else {
-				next.Digest = b.Digest()
-				d := liar.chorus(v, next)
-				d.Quorums = []*cert.Quorum{liar.assemble(s, cert.Entry{Kind: cert.Vote, Round: 1, Slot: s.id, Digest: b.Digest()})}
-				liar.whisper(v, 0, d)
-			}
 			show(p, q, round, none)
-			show(q, p, round, none)
+			show(q, v, round, none)
+			if round >= 3 {
+				liar.whisper(v, 0, between)
+				liar.chorus(v, 0, cert.Entry{Kind: cert.Proposal, Round: round + 1, Slot: s.id, Digest: b.Digest()})
+			}
+			v.voted(s, round+1)
 		}
-		if relocked == 0 {
+		if !slices.ContainsFunc(s.said, func(u utterance) bool { return u.by == v && u.Kind == cert.Endorsement && u.Round == 2 }) {
 			t.Error("the attack never got under way")
 		}
 	})
 }
 
-// Every honest operator has a first. The liar keeps them from a proof until it coordinates, and then proposes b.
-func TestAttackOnTheFirstClaim(t *testing.T) {
+// The honest operators endorse the first two records of a liar's bundle of three. The path of the third is also that of the
+// second of two, so the liar passes their runs off as a certificate for it.
+func TestAttackByMiscountingABundle(t *testing.T) {
+	attack(t, func(w *world, v, _, _ *operator) {
+		liar, forgery := &w.adversary, w.forge("c.ark", nil)
+		b := liar.bundle(3, 1, w.sign("a.ark", nil), w.sign("b.ark", nil), forgery)
+		for _, o := range w.operators {
+			liar.tell(o, 3, 0, &wire.Bundle{Bundle: b})
+		}
+		w.pass(time.Second)
+		s := w.referee.slot(b.Records[1].Slot())
+		q := liar.assemble(s, *s.decided)
+		q.Slot, q.Digest = forgery.Slot(), forgery.Digest()
+		for i := range q.Members {
+			m := &q.Members[i]
+			if m.Header.Seat == 3 {
+				*m = liar.say(3, 1, q.Entry).Signed(0).Member
+			} else {
+				m.Place = &cert.Place{Count: 2, Index: 1, Path: b.Place(2).Path}
+			}
+		}
+		if v.verifier.Quorum(q, 0) == nil {
+			w.violate("a forgery has a certificate")
+		}
+	})
+}
+
+// The victim leaves round 0 on a rival that only it is shown, and loses that in a restart. The others then have a proof in
+// round 0, and need its endorsement.
+func TestAttackWithARivalThatIsForgotten(t *testing.T) {
 	attack(t, func(w *world, v, p, q *operator) {
 		liar, a, b := &w.adversary, w.sign("a.ark", nil), w.sign("a.ark", nil)
 		liar.mood = scripted
@@ -106,18 +154,15 @@ func TestAttackOnTheFirstClaim(t *testing.T) {
 		for _, o := range w.operators {
 			o.block(w.size.All())
 		}
-		w.submit(a, v.alone()|p.alone()|q.alone(), 0)
-		for round := uint32(0); round < 8 && v.voted(s, round).Digest != b.Digest(); round++ {
-			for i, o := range w.operators {
-				other := w.operators[(i+1)%len(w.operators)].voted(s, round)
-				proposal := liar.chorus(o, cert.Entry{Kind: cert.Proposal, Round: round + 1, Slot: s.id, Digest: b.Digest()})
-				proposal.Records = []*record.Record{b}
-				vote := liar.chorus(o, cert.Entry{Kind: cert.Vote, Round: round, Slot: s.id, Digest: b.Digest()})
-				vote.Entries = append(vote.Entries, other.batch.Signed(other.index))
-				liar.whisper(o, 0, proposal)
-				liar.whisper(o, 0, vote)
-			}
-		}
+		w.submit(a, w.size.All(), 0)
+		v.deliver(p.voted(s, 0))
+		liar.whisper(v, 0, &wire.Dossier{Slot: s.id, Records: []*record.Record{b}})
+		liar.chorus(v, 0, cert.Entry{Kind: cert.Vote, Slot: s.id})
+		v.voted(s, 1)
+		v.crash(0)
+		liar.mood = silent
+		w.network.heal()
+		w.await(w.referee.outstanding)
 	})
 }
 

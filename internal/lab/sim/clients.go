@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -13,11 +14,24 @@ import (
 
 // sign makes a valid record of a name, with an owner drawn at random, to follow prev.
 func (w *world) sign(name string, prev *record.Record) *record.Record {
+	return w.signPadded(name, prev, 0)
+}
+
+// bulk is the padding of a record of which a few spend a tight budget.
+const bulk = 4000
+
+// coin makes a bulky claim of a name that nobody else will want.
+func (w *world) coin() *record.Record {
+	w.coined++
+	return w.signPadded(fmt.Sprintf("coined-%d.ark", w.coined), nil, bulk)
+}
+
+func (w *world) signPadded(name string, prev *record.Record, padding int) *record.Record {
 	content := record.Content{Name: name, Version: 1}
 	if prev != nil {
 		content = prev.Next()
 	}
-	content.Owner, content.Data = record.Sole(oneOf(w, w.cast.owners...).Public()), fmt.Append(nil, w.Uint32())
+	content.Owner, content.Data = record.Sole(oneOf(w, w.cast.owners...).Public()), fmt.Append(make([]byte, padding), w.Uint32())
 	if prev != nil && !prev.Owner.IsNobody() && w.chance(0.1) {
 		content.Owner, content.Data = record.Owner{}, nil
 	}
@@ -38,93 +52,147 @@ func (w *world) forge(name string, prev *record.Record) *record.Record {
 	return r
 }
 
-// write has one or more clients race for a name's next version. Some die before they have reached every operator.
+// write has one or more clients race for a name's next version. Some go by the book, some name every seat first or give no
+// notice, and some die before they have reached the seats that they meant to.
 func (w *world) write(name string) {
 	prev := w.referee.newest(name)
 	rivals := oneOf(w, 1, 1, 2, 2, 2, 3, 4)
 	w.note("writes", name, rivals)
 	for range rivals {
-		to := w.size.All()
-		if w.chance(0.3) {
-			to = w.someOf(to)
-		}
 		r := w.sign(name, prev)
-		w.submit(r, to, oneOf(w, 0, 20*ms, 20*ms, 300*ms))
-		w.adversary.frontRun(r, prev)
+		switch seats, spread := w.Perm(int(w.size)), oneOf(w, 0, 20*ms, 20*ms, 300*ms); w.IntN(5) {
+		case 0, 1:
+			w.send(r, setOf(seats[:w.size.OneHonest()]...), seats[0])
+		case 2:
+			w.submit(r, w.size.All(), spread)
+		case 3:
+			w.submit(r, w.someOf(w.size.All()), spread)
+		default:
+			w.newClient(r).reveal(w.someOf(w.size.All()), w.someOf(w.someOf(w.size.All())), spread)
+		}
 	}
 	if w.chance(0.1) {
 		w.submit(w.forge(name, prev), w.size.All(), 0)
 	}
 }
 
-// A client has submitted a record, once. It is a node.Client.
-type client struct {
-	*world
-	record   *record.Record
-	receipts map[cert.Entry]*[roster.MaxSeats]*cert.Header
-	winner   record.Digest // once it holds a certificate
+// rush sends one seat, and its backups, more claims at once than tight rules have room for.
+func (w *world) rush() {
+	w.note("rushes")
+	seats := w.Perm(int(w.size))
+	for range 2 + w.IntN(7) {
+		w.send(w.coin(), setOf(seats[:w.size.OneHonest()]...), seats[0])
+	}
 }
 
-// submit sends a record to some seats, each within spread.
-func (w *world) submit(r *record.Record, to roster.Set, spread time.Duration) *client {
-	c := &client{world: w, record: r, receipts: map[cert.Entry]*[roster.MaxSeats]*cert.Header{}}
-	c.send(to, spread)
+// look has a client peek at a name, and watch its next version.
+func (w *world) look(name string) {
+	c, o := w.newClient(nil), w.anyone()
+	next := record.Slot{Name: record.HashName(name), Version: 1}
+	if newest := w.referee.newest(name); newest != nil {
+		next.Version = newest.Version + w.Uint64N(2)
+	}
+	o.turn(0, func() {
+		o.node.Desk().Peek(c, &wire.Peek{Name: next.Name})
+		o.node.Desk().Watch(c, next)
+	})
+}
+
+func setOf(seats ...int) (set roster.Set) {
+	for _, seat := range seats {
+		set = set.With(seat)
+	}
+	return set
+}
+
+// A client submits a record once, and never again. It is a desk.Client.
+type client struct {
+	*world
+	record  *record.Record // nil if it only looks
+	refused int            // times that its record was
+	winner  record.Digest  // once it holds a certificate
+}
+
+func (w *world) newClient(r *record.Record) *client { return &client{world: w, record: r} }
+
+// send writes by the book: a claim's notice goes to some seats, and the record follows when that is old enough.
+func (w *world) send(r *record.Record, to roster.Set, first int) *client {
+	c, wait := w.newClient(r), w.referee.roster().Rules.Notice()
+	if r.Version > 1 || wait == 0 {
+		c.reveal(to, setOf(first), w.network.latency)
+		return c
+	}
+	w.note("notices")
+	c.reach(to, w.network.latency, func(o *operator) { o.node.Desk().Notify(c, r.Notice()) })
+	w.after(wait, func() { c.reveal(to, setOf(first), w.network.latency) })
 	return c
 }
 
-func (c *client) send(to roster.Set, spread time.Duration) {
+// submit sends a record to some seats, each within spread, with no notice. It names them all first.
+func (w *world) submit(r *record.Record, to roster.Set, spread time.Duration) *client {
+	c := w.newClient(r)
+	c.reveal(to, to, spread)
+	return c
+}
+
+func (c *client) reveal(to, first roster.Set, spread time.Duration) {
+	c.reach(to, spread, func(o *operator) { o.node.Desk().Submit(c, c.record, first.Has(o.seat)) })
+	c.adversary.glimpse(c.record, to)
+}
+
+func (c *client) reach(to roster.Set, spread time.Duration, do func(*operator)) {
 	for _, o := range c.operators {
 		if to.Has(o.seat) {
-			o.turn(c.upTo(spread), func() { o.node.Submit(c, c.record) })
+			o.turn(c.upTo(spread), func() { do(o) })
 		}
 	}
 }
 
-func (c *client) Forged()       {}
-func (c *client) Suspect() bool { return false }
+func (c *client) Source() desk.Source { return c }
+
+func (c *client) Forged() {
+	if c.referee.records[c.record.Digest()] != nil {
+		c.violate("a valid record of %s is taken for a forgery", c.record.Name)
+	}
+}
 
 func (c *client) Send(m wire.Message) {
-	for _, o := range c.operators { // a client hears at once, in the middle of the sender's turn
-		if o.node != nil {
-			o.showUnsent()
-		}
-	}
 	switch m := m.(type) {
-	case *wire.Receipt:
-		for _, e := range m.Endorsements {
-			c.count(e)
-		}
 	case *wire.Outcome:
-		c.saved(m.Certified.Record.Slot(), m.Certified.Record.Digest())
+		c.saved(m)
+	case *wire.Answer:
+		if r := m.Items[0].Record; r != nil {
+			c.mustHaveWon(r)
+		}
 	case *wire.Refusal:
+		c.note("refusals: " + m.Reason.Err().Error())
+		if c.record != nil && m.Record == c.record.Digest() {
+			c.refused++
+		}
 		if !m.Reason.Temporary() && c.referee.records[c.record.Digest()] != nil {
 			c.violate("a valid record of %s is refused for good: %v", c.record.Name, m.Reason.Err())
 		}
 	}
 }
 
-func (c *client) count(e cert.Signed) {
-	if c.receipts[e.Entry] == nil {
-		c.receipts[e.Entry] = new([roster.MaxSeats]*cert.Header)
+func (c *client) saved(m *wire.Outcome) {
+	r := m.Certified.Record
+	c.mustHaveWon(r)
+	if r.Slot().Name != m.Slot.Name || r.Version < m.Slot.Version || c.record != nil && m.Slot != c.record.Slot() {
+		c.violate("a client is told of %v as the outcome of %v", r.Slot(), m.Slot)
 	}
-	headers := c.receipts[e.Entry]
-	headers[e.Header.Seat] = e.Header
-	var seats roster.Set
-	for seat, h := range headers {
-		if h != nil {
-			seats = seats.With(seat)
+	if c.verifier != nil && c.winner.IsZero() {
+		if err := c.verifier.Certified(m.Certified); err != nil {
+			c.violate("a client cannot verify the outcome of %v: %v", m.Slot, err)
 		}
 	}
-	if cert.Assemble(c.size, seats, headers) != 0 {
-		c.saved(e.Slot, e.Digest)
-	}
+	c.winner = r.Digest()
 }
 
-func (c *client) saved(id record.Slot, digest record.Digest) {
-	if winner := c.referee.winner(id); winner == nil || winner.Digest() != digest {
-		c.violate("a client is told of a winner of %v that is not certified", id)
+func (c *client) mustHaveWon(r *record.Record) {
+	if winner := c.referee.winner(r.Slot()); winner == nil || winner.Digest() != r.Digest() {
+		c.violate("a client is told of a winner of %v that is not certified", r.Slot())
 	}
-	c.winner = digest
 }
 
 // A read is one fresh lookup, and the honest statements gathered for it.

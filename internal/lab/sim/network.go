@@ -7,7 +7,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// The network joins the honest operators. As with TCP, a link keeps its order, and loses messages only by breaking.
+// The network joins the honest operators. As with TCP, a link keeps its order, and loses messages only by breaking. There is
+// a link for each wire.Channel, and each is delayed and broken by itself.
 type network struct {
 	*world
 	latency  time.Duration
@@ -17,10 +18,11 @@ type network struct {
 	blocked  [roster.MaxSeats]roster.Set
 }
 
-// A link is the connection on which one operator speaks to a seat.
+// A link is one of the connections on which one operator speaks to a seat.
 type link struct {
 	from     *operator
 	seat     int
+	channel  wire.Channel
 	to       *operator // nil while it is down
 	stranger bool      // the other end did not know the caller's key
 	session  int
@@ -57,10 +59,11 @@ func (l *link) redial(within time.Duration) {
 			return
 		}
 		_, known := to.verifier.Roster().Seat(from.key.Public())
-		if l.to, l.stranger, l.busyTill = to, !known, 0; l.stranger {
+		l.to, l.stranger, l.busyTill = to, !known, 0
+		if l.stranger {
 			from.verifier.Follow(to.verifier.Changes(1)...)
 		}
-		from.node.Connected(l.seat)
+		from.node.Connected(l.seat, l.channel)
 	})
 }
 
@@ -90,9 +93,10 @@ func (n *network) carry(m wire.Message) wire.Message {
 // cut breaks some links, and loses what is on its way over them.
 func (n *network) cut(which func(*link) bool) {
 	for _, o := range n.operators {
-		for _, l := range o.links {
-			if l != nil && l.to != nil && which(l) {
+		for l := range o.linksTo(n.size.All()) {
+			if l.to != nil && which(l) {
 				l.to, l.session = nil, l.session+1
+				o.turn(0, func() { o.node.Disconnected(l.seat, l.channel) })
 				l.redial(50 * ms)
 			}
 		}
@@ -104,15 +108,27 @@ func (n *network) reset() {
 	n.cut(func(*link) bool { return n.chance(0.4) })
 }
 
-func (n *network) stall() { n.hold(n.anyone(), n.someOf(n.size.All()), n.upTo(1500*ms)) }
+// stall holds up an operator's links to some seats: all of them, or those of one channel, which the others then overtake.
+func (n *network) stall() {
+	from, to, length := n.anyone(), n.someOf(n.size.All()), n.upTo(1500*ms)
+	if n.chance(0.5) {
+		n.hold(from, to, length)
+		return
+	}
+	channel := wire.Channel(n.IntN(int(wire.Channels)))
+	n.note("stall of one channel", from, channel, length)
+	for l := range from.linksTo(to) {
+		if l.channel == channel {
+			l.busyTill = max(l.busyTill, n.now+length)
+		}
+	}
+}
 
 // hold delays, and does not lose, what an operator sends to some seats from now on.
 func (n *network) hold(from *operator, to roster.Set, length time.Duration) {
 	n.note("stall", from, length)
-	for seat := range to.Seats() {
-		if l := from.links[seat]; l != nil {
-			l.busyTill = max(l.busyTill, n.now+length)
-		}
+	for l := range from.linksTo(to) {
+		l.busyTill = max(l.busyTill, n.now+length)
 	}
 }
 
@@ -121,7 +137,8 @@ func (n *network) partition() {
 	side, oneWay := n.someOf(n.size.All()), n.chance(0.3)
 	n.note("partition", side, oneWay)
 	for seat := range int(n.size) {
-		if n.blocked[seat] = 0; side.Has(seat) {
+		n.blocked[seat] = 0
+		if side.Has(seat) {
 			n.blocked[seat] = n.size.All() &^ side
 		} else if !oneWay {
 			n.blocked[seat] = side

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/membership"
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/core/signer"
+	core "github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -18,9 +20,6 @@ import (
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
-
-// openSlots is small, so that a small flood meets the limit.
-const openSlots = 32
 
 // An operator is an honest operator's machine. It is its node's Env.
 type operator struct {
@@ -33,15 +32,14 @@ type operator struct {
 	node     *node.Node // nil while it is down
 	ledger   *ledger.Ledger
 	verifier *cert.Verifier
-	links    [roster.MaxSeats]*link
+	links    [roster.MaxSeats][wire.Channels]*link
 
 	life                int // counts its starts and crashes; what was scheduled in another life does not happen
 	wakeAt, pausedUntil time.Duration
 	failAt              int // the step at which its disk fails, or 0
 	roster              uint64
 	checkpoint          *cert.CertifiedCheckpoint
-	signed              uint64 // batches in this life, as of its last turn
-	sent                bool   // it has sent a batch in this turn
+	bundled             uint64 // the number of the last bundle that it has sent in this life
 
 	lost       bool         // its disk has been tampered with, and it has not been seen to get over that
 	lastBatch  *cert.Header // the newest that it has ever signed
@@ -72,7 +70,7 @@ func (o *operator) init() {
 
 func (o *operator) start() {
 	o.life++
-	o.wakeAt, o.checkpoint, o.signed = agree.Never, nil, 0
+	o.wakeAt, o.checkpoint, o.bundled = agree.Never, nil, 0
 	switch err := o.open(); {
 	case errors.Is(err, faultfs.ErrInjected) || errors.Is(err, membership.ErrNoSeat):
 		o.crash(200 * ms)
@@ -82,16 +80,38 @@ func (o *operator) start() {
 	}
 	o.roster = o.verifier.Roster().Version()
 	for seat := range o.size.All().Without(o.seat).Seats() {
-		o.links[seat] = &link{from: o, seat: seat}
-		o.links[seat].redial(10 * ms)
+		for channel := range wire.Channels {
+			o.links[seat][channel] = &link{from: o, seat: seat, channel: channel}
+			o.links[seat][channel].redial(10 * ms)
+		}
 	}
 	o.tick()
+}
+
+// linksTo yields the operator's links to some seats.
+func (o *operator) linksTo(seats roster.Set) iter.Seq[*link] {
+	return func(yield func(*link) bool) {
+		for seat := range seats.Seats() {
+			for _, l := range o.links[seat] {
+				if l != nil && !yield(l) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (o *operator) open() (err error) {
 	// A batch may have become durable without being sent. From now on it can be.
 	batches, _ := signer.Batches(o.disk.Clone())
 	o.onDisk, o.forgotten, o.reminded = nil, nil, false
+	if len(batches) == 0 { // the log may have been trimmed of them all
+		for _, h := range standingOn(o.disk.Clone()).Headers {
+			if o.referee.signerOf(h) == o.key.Public() {
+				o.onDisk = h
+			}
+		}
+	}
 	for _, b := range batches {
 		// Unless the disk is from a past that an earlier rollback undid. Then the peers must never be shown it.
 		if o.lost && o.referee.clashes(b.Header) {
@@ -120,7 +140,7 @@ func (o *operator) open() (err error) {
 	if o.ledger, err = ledger.Open(o.disk, o.verifier, 0); err != nil {
 		return err
 	}
-	cfg := node.Config{Verifier: o.verifier, Key: o.key, FS: o.disk, Ledger: o.ledger, OpenSlots: openSlots, Log: o.logger()}
+	cfg := node.Config{Verifier: o.verifier, Key: o.key, FS: o.disk, Ledger: o.ledger, Log: o.logger(), SegmentBytes: o.segmentBytes}
 	if !o.clockless {
 		cfg.Epoch = uint64(o.now / time.Second)
 	}
@@ -203,20 +223,7 @@ func (o *operator) turn(delay time.Duration, do func()) {
 	})
 }
 
-// showUnsent shows the referee a batch that went to no peer, since all seemed far behind. Clients have had its receipts,
-// and the peers may be sent it later.
-func (o *operator) showUnsent() {
-	signed := o.node.Counters().Batches
-	if signed > o.signed && !o.sent {
-		batches, _ := signer.Batches(o.disk.Clone())
-		o.referee.issue(o, batches[len(batches)-1])
-		o.note("batches sent to no peer", o)
-	}
-	o.signed, o.sent = signed, false
-}
-
 func (o *operator) tick() {
-	o.showUnsent()
 	wake := o.node.Tick()
 	if err := o.node.Err(); errors.Is(err, faultfs.ErrInjected) {
 		o.note("disk failure", o)
@@ -233,6 +240,9 @@ func (o *operator) tick() {
 			_, seated := o.verifier.Roster().Seat(l.from.key.Public())
 			return (l.from == o || l.to == o) && (l.stranger || l.to != l.callee()) || l.to == o && !seated
 		})
+	}
+	if wake <= o.now {
+		o.violate("%v asks to be woken at %v, which has come", o, wake)
 	}
 	if wake < o.wakeAt {
 		o.wakeAt = wake
@@ -266,22 +276,25 @@ func (o *operator) receive(seat int, key record.PublicKey, m wire.Message) error
 	return nil
 }
 
-// Now implements node.Env.
+// Now implements core.Env.
 func (o *operator) Now() time.Duration { return o.now }
 
-// Send implements node.Env. The adversary hears everything, whether or not it arrives.
+// Send implements core.Env. The adversary hears everything, whether or not it arrives.
 func (o *operator) Send(seat int, m wire.Message) {
 	if b, ok := m.(*wire.Batch); ok && b.Header != o.lastBatch {
 		o.referee.issue(o, b.Batch)
-		o.sent = true
+	}
+	if b, ok := m.(*wire.Bundle); ok && b.Number > o.bundled {
+		o.bundled = b.Number
+		o.referee.bundled(o, b.Bundle)
 	}
 	o.adversary.overhear(o, seat, m)
-	if l := o.links[seat]; l != nil && l.from.node != nil {
+	if l := o.links[seat][wire.ChannelOf(m)]; l != nil && l.from.node != nil {
 		l.send(m)
 	}
 }
 
-// Go implements node.Env. A crash may come before the work, or between it and the node's hearing of it.
+// Go implements core.Env. A crash may come before the work, or between it and the node's hearing of it.
 func (o *operator) Go(work func() (then func())) {
 	o.later(o.workTime(), func() { o.turn(o.workTime(), work()) })
 }
@@ -293,7 +306,7 @@ func (o *operator) workTime() time.Duration {
 	return o.upTo(2 * ms)
 }
 
-// CatchUp implements node.Env, a page or two at a time from anyone, liars included.
+// CatchUp implements core.Env, a page or two at a time from anyone, liars included.
 func (o *operator) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
 	o.catchUp(target, o.now, then)
 }
@@ -306,7 +319,7 @@ func (o *operator) catchUp(target *cert.CertifiedCheckpoint, lastPage time.Durat
 			if err = o.fetch(&target.Checkpoint); o.ledger.Held() > held {
 				lastPage = o.now
 			}
-			if err == nil && o.now < lastPage+node.CatchUpPatience {
+			if err == nil && o.now < lastPage+core.CatchUpPatience {
 				o.catchUp(target, lastPage, then)
 				return
 			}

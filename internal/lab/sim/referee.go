@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -21,6 +24,7 @@ type referee struct {
 	slots   map[record.Slot]*history
 	order   []*history
 	records map[record.Digest]*record.Record // the valid ones
+	bundles map[record.Digest]*cert.Bundle   // of the honest and of the liars, by root
 	past    []past                           // each checkpoint that a ledger has been seen at, in order
 
 	forgetful []record.PublicKey // the operators that have carried on after a rollback that nobody noticed
@@ -36,17 +40,33 @@ type batchID struct {
 type history struct {
 	id      record.Slot
 	bodies  []record.Digest // valid or not
-	said    []utterance
-	proofs  []cert.Entry // those that could be assembled
-	decided *cert.Entry  // the first certificate that could be
+	bundles []*cert.Bundle  // that have a record of it
+	said    []utterance     // but for repeats that could stand in no further quorum
+	proofs  []cert.Entry    // those that could be assembled
+	decided *cert.Entry     // the first certificate that could be
 }
 
+// An utterance is an entry of an honest operator's: a plain one, or one that a run selects.
 type utterance struct {
 	cert.Entry
 	by     *operator
 	batch  *cert.Batch
-	index  int
-	undone bool // by a rollback that nobody noticed
+	run    int
+	bundle *cert.Bundle // of the run; nil for a plain entry
+	index  int          // in the bundle, or else in the batch
+	undone bool         // by a rollback that nobody noticed
+}
+
+func (u *utterance) signed() cert.Signed {
+	if u.bundle != nil {
+		return u.batch.Selected(u.run, u.bundle, u.index)
+	}
+	return u.batch.Signed(u.index)
+}
+
+// repeats reports whether an operator is saying again what it remembers having said.
+func (u *utterance) repeats(before *utterance) bool {
+	return before.by == u.by && before.Entry == u.Entry && !before.undone && before.batch.Header.Incarnation() == u.batch.Header.Incarnation()
 }
 
 // A past is what a mirror could have kept of a checkpoint.
@@ -59,6 +79,7 @@ func newReferee(w *world) referee {
 	return referee{
 		world: w, rosters: []*roster.Roster{w.cast.genesis.Roster},
 		batches: map[batchID]record.Signature{}, slots: map[record.Slot]*history{}, records: map[record.Digest]*record.Record{},
+		bundles: map[record.Digest]*cert.Bundle{},
 	}
 }
 
@@ -75,8 +96,33 @@ func (r *referee) slot(id record.Slot) *history {
 // meet notes a record that someone has made.
 func (r *referee) meet(body *record.Record, valid bool) {
 	h := r.slot(body.Slot())
-	if h.bodies = append(h.bodies, body.Digest()); valid {
+	h.bodies = append(h.bodies, body.Digest())
+	if valid {
 		r.records[body.Digest()] = body
+	}
+}
+
+// meetBundle notes a bundle that someone has signed, so that runs on it can be read.
+func (r *referee) meetBundle(b *cert.Bundle) {
+	if r.bundles[b.Root()] != nil {
+		return
+	}
+	r.bundles[b.Root()] = b
+	for _, body := range b.Records {
+		if s := r.slots[body.Slot()]; s != nil {
+			s.bundles = append(s.bundles, b)
+		}
+	}
+}
+
+// bundled takes a bundle that an honest operator has signed.
+func (r *referee) bundled(o *operator, b *cert.Bundle) {
+	r.note("bundles", o, len(b.Records))
+	r.meetBundle(b)
+	for _, body := range b.Records {
+		if r.records[body.Digest()] == nil {
+			r.violate("%v bundles an invalid record of %v", o, body.Slot())
+		}
 	}
 }
 
@@ -128,18 +174,58 @@ func (r *referee) issue(o *operator, b *cert.Batch) {
 	if o.node != nil && o.node.Status().State == wire.Live && h.Number > 0 && o.forgotten == nil {
 		o.lost = false
 	}
-	for i, e := range b.Entries {
-		if r.trace != nil {
-			r.log("%v (roster %d, %v): %v %v round %d %x", o, h.Roster, h.Incarnations, e.Kind, e.Slot, e.Round, e.Digest[:3])
-		}
-		u, s := utterance{Entry: e, by: o, batch: b, index: i}, r.slot(e.Slot)
-		r.checkRules(s, u)
-		s.said = append(s.said, u)
-		if e.Kind != cert.Proposal && !e.Digest.IsZero() && r.assemble(s, e) != nil {
-			r.quorum(s, e)
-		}
-		r.adversary.react(s, u)
+	for _, u := range r.spellOut(o, b) {
+		r.hear(u)
 	}
+}
+
+// spellOut returns all that a batch says. A batch keeps no order, so it is read in the one that the rules allow.
+func (r *referee) spellOut(o *operator, b *cert.Batch) (said []utterance) {
+	for i, e := range b.Entries {
+		said = append(said, utterance{Entry: e, by: o, batch: b, index: i})
+	}
+	for i, run := range b.Runs {
+		bundle := r.bundles[run.Bundle]
+		if bundle == nil || run.Count != len(bundle.Records) {
+			r.violate("%v runs on a bundle that does not exist", o)
+		}
+		for index := range run.Selected.All() {
+			body := bundle.Records[index]
+			e := cert.Entry{Kind: run.Kind, Round: run.Round, Slot: body.Slot(), Digest: body.Digest()}
+			said = append(said, utterance{Entry: e, by: o, batch: b, run: i, bundle: bundle, index: index})
+		}
+		if r.adversary.seatsIn(r.rosters[bundle.Roster-1]).Has(bundle.Seat) {
+			r.result.Counts["runs on liars' bundles"]++
+		}
+	}
+	slices.SortStableFunc(said, func(a, b utterance) int { return cmp.Or(cmp.Compare(a.Round, b.Round), cmp.Compare(a.Kind, b.Kind)) })
+	return said
+}
+
+func (r *referee) hear(u utterance) {
+	s, h := r.slot(u.Slot), u.batch.Header
+	if r.trace != nil {
+		r.log("%v (roster %d, %v): %v %v round %d %x %s", u.by, h.Roster, h.Incarnations, u.Kind, u.Slot, u.Round, u.Digest[:3], spelt(u.bundle))
+	}
+	r.checkRules(s, u)
+	if slices.ContainsFunc(s.said, func(before utterance) bool { return u.repeats(&before) && before.batch.Header.Roster == h.Roster }) {
+		r.result.Counts["entries repeated"]++
+		return
+	}
+	s.said = append(s.said, u)
+	if u.Kind != cert.Proposal && !u.Digest.IsZero() && r.assemble(s, u.Entry) != nil {
+		r.quorum(s, u.Entry)
+	}
+	r.adversary.react(s, u)
+}
+
+// spelt names the bundle of a run, for a trace.
+func spelt(b *cert.Bundle) string {
+	if b == nil {
+		return ""
+	}
+	root := b.Root()
+	return fmt.Sprintf("on %x of seat %d", root[:3], b.Seat)
 }
 
 // checkRules holds an operator to the rules of package agree, which shows a broken rule long before it does harm.
@@ -153,11 +239,8 @@ func (r *referee) checkRules(s *history, u utterance) {
 	if u.Kind == cert.Endorsement && !proven(func(round uint32) bool { return round == u.Round }) {
 		r.violate("%v endorses without a proof in %v", u.by, u.Slot)
 	}
-	repeated := func(before utterance) bool {
-		return before.by == u.by && before.Entry == u.Entry && r.signerOf(before.batch.Header) != r.signerOf(u.batch.Header)
-	}
-	if u.Kind == cert.Vote && slices.ContainsFunc(s.said, repeated) {
-		return // it was checked when the operator cast it under its old key
+	if u.Kind == cert.Vote && slices.ContainsFunc(s.said, func(before utterance) bool { return u.repeats(&before) }) {
+		return // it was checked when it was first cast, and an endorsement may have followed it
 	}
 	for _, before := range s.said {
 		switch {
@@ -232,7 +315,7 @@ func (r *referee) quorum(s *history, e cert.Entry) {
 	if e.Slot.Name == cert.CheckpointName {
 		r.note("checkpoints", e.Slot.Version)
 	} else {
-		r.note(fmt.Sprint("decided in round ", []string{"0", "1", "2", "3+"}[min(e.Round, agree.FirstCoordinated+1)]), e.Slot)
+		r.note(fmt.Sprint("decided in round ", []string{"0", "1", "2", "3", "4", "5+"}[min(e.Round, agree.FirstCoordinated+1)]), e.Slot)
 		r.checkWinner(s)
 	}
 	r.adversary.reveal(s, e)
@@ -249,31 +332,17 @@ func (r *referee) checkWinner(s *history) {
 	}
 }
 
-// checkFirstClaim holds that a record wins if the honest operators all voted for it, and for nothing else, in round 0.
-func (r *referee) checkFirstClaim(s *history) {
-	var voters roster.Set
-	var first record.Digest
-	for _, u := range s.said {
-		if u.Kind == cert.Vote && u.Round == 0 {
-			if voters != 0 && u.Digest != first {
-				return
-			}
-			voters, first = voters.With(u.by.seat), u.Digest
-		}
-	}
-	if voters|r.adversary.seats == r.size.All() && s.decided.Digest != first {
-		r.breach("%v did not go to the record that every honest operator saw first", s.id)
-	}
-}
-
 // inspect looks an operator over after each of its turns.
 func (r *referee) inspect(o *operator) {
-	status := o.node.Status()
+	if err := o.node.Check(); err != nil {
+		r.violate("%v breaks an invariant: %v", o, err)
+	}
+	status, stats := o.node.Status(), o.node.Stats()
 	if o.forgotten != nil && status.State == wire.Live {
 		switch {
-		case status.Incarnation > o.forgotten.Incarnation() || o.forgotten.Number == 0 && o.node.Counters().Recoveries > 0:
+		case status.Incarnation > o.forgotten.Incarnation() || o.forgotten.Number == 0 && stats.Recoveries > 0:
 			r.note("recoveries", o)
-		case o.reminded || o.onDisk == nil && o.node.Counters().Recoveries > 0:
+		case o.reminded || o.onDisk == nil && stats.Recoveries > 0:
 			r.violate("%v takes part again in incarnation %d, which it has forgotten", o, status.Incarnation)
 		default:
 			r.overlookRollback(o)
@@ -292,12 +361,40 @@ func (r *referee) inspect(o *operator) {
 			r.violate("%v holds evidence against an honest operator: %v", o, e)
 		}
 	}
-	if limit := r.adversary.seats.Len()*openSlots + len(r.order) + 2; o.node.Slots() > limit {
-		r.violate("%v holds %d slots, over the bound of %d", o, o.node.Slots(), limit)
-	}
+	r.checkLanes(o, &stats)
 	if k := status.Checkpoint; k != o.checkpoint && k != nil {
 		r.checkLedger(o, k)
 		o.checkpoint = k
+	}
+}
+
+// checkLanes holds that an operator shuts no honest seat's lane, and opens no more slots for liars than they can pay for.
+func (r *referee) checkLanes(o *operator, stats *node.Stats) {
+	if stats.Barred != 0 {
+		if honest := stats.Barred &^ r.adversary.seatsIn(r.rosters[o.node.Status().Roster-1]); honest != 0 {
+			r.violate("%v has shut the lanes of the honest seats %b", o, honest)
+		}
+		r.result.Counts["runs in which a lane was shut"] = 1
+	}
+	if stats.Outbox.Congested {
+		r.result.Counts["runs in which a seat was congested"] = 1
+	}
+	if stats.Slots.Bundles[lanes.OverBudget] > 0 {
+		r.result.Counts["runs in which a lane was over its budget"] = 1
+	}
+	if stats.InMemory <= len(r.order)+2 {
+		return
+	}
+	const leastCost = 256
+	var perSecond, burst float64
+	for _, version := range r.rosters {
+		perSecond = max(perSecond, float64(version.Rules.ClaimBytes+version.Rules.UpdateBytes)/leastCost)
+		burst = max(burst, float64(version.Rules.BurstSeconds))
+	}
+	// A budget is full at each start, and the bundle that empties it may be of any size.
+	each := o.life*int(2*burst*perSecond+2*cert.MaxBundle) + int(1.1*perSecond*r.now.Seconds())
+	if limit := r.adversary.seats.Len()*each + len(r.order) + 2; stats.InMemory > limit {
+		r.violate("%v holds %d slots, over the bound of %d", o, stats.InMemory, limit)
 	}
 }
 
@@ -378,7 +475,6 @@ func (r *referee) outstanding() string {
 		if s.decided == nil {
 			return fmt.Sprintf("%v is undecided", s.id)
 		}
-		r.checkFirstClaim(s)
 		for _, o := range serving {
 			if o.node == nil || !o.holds(s.id) {
 				return fmt.Sprintf("%v is not in the ledger of %v", s.id, o)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -41,6 +42,10 @@ func (w *world) changeRoster() {
 		w.after(50*ms, w.changeRoster)
 		return
 	}
+	if w.chance(0.1) {
+		w.amendRules()
+		return
+	}
 	w.note("roster change", seat)
 	if len(w.changes) > 0 {
 		w.note("roster changes after the first")
@@ -56,6 +61,22 @@ func (w *world) changeRoster() {
 		newcomer.join()
 	}
 	w.submit(change, w.size.All(), 100*ms)
+}
+
+// amendRules submits a change of roster that leaves every seat as it is, and draws new rules.
+func (w *world) amendRules() {
+	w.note("changes of rules")
+	current := w.referee.roster()
+	content := must(current.Amend(oneOf(w, roomy(0), roomy(700*ms), tight(0), tight(300*ms))))
+	w.submit(w.signChange(content), w.size.All(), 100*ms)
+}
+
+// signChange signs the change that follows the newest certified roster.
+func (w *world) signChange(content record.Content) *record.Record {
+	change := must(content.Sign(w.cast.genesis.ID(), w.referee.roster().Record, w.cast.offline...))
+	w.referee.meet(change, true)
+	w.changes = append(w.changes, change)
+	return change
 }
 
 // holder returns the honest operator in a seat, or nil.
@@ -96,6 +117,10 @@ func (o *operator) handOver(version uint64) {
 func (o *operator) stored() signer.Standing {
 	disk := o.disk.Clone()
 	disk.Crash(nil)
+	return standingOn(disk)
+}
+
+func standingOn(disk *faultfs.Memory) signer.Standing {
 	_, memory, _ := signer.Open(signer.Config{FS: disk, Log: slog.New(slog.DiscardHandler)})
 	return memory.Standing
 }
@@ -103,10 +128,7 @@ func (o *operator) stored() signer.Standing {
 // nextChange signs the change that gives a seat to a newcomer, and returns it with that newcomer's machine.
 func (w *world) nextChange(seat int) (*record.Record, *operator) {
 	current, member := w.referee.roster(), int(w.size)+len(w.changes)
-	content := must(current.Replace(seat, w.cast.operator(member)))
-	change := must(content.Sign(w.cast.genesis.ID(), current.Record, w.cast.offline...))
-	w.referee.meet(change, true)
-	w.changes = append(w.changes, change)
+	change := w.signChange(must(current.Replace(seat, w.cast.operator(member))))
 	newcomer := newOperator(w, seat, w.cast.keys[member])
 	newcomer.lost = true
 	return change, newcomer
@@ -141,7 +163,7 @@ func (w *world) unclosed() string {
 		return why
 	}
 	for _, o := range w.serving() {
-		if open := o.node.OldestOpenRoster(); open < w.referee.roster().Version() {
+		if open := o.node.Stats().OpenRoster; open < w.referee.roster().Version() {
 			return fmt.Sprintf("%v has not closed roster %d", o, open)
 		}
 	}
@@ -154,7 +176,11 @@ func (a *adversary) useRetiredKeys(o *operator) {
 	if o.node == nil || o.checkpoint == nil {
 		return
 	}
-	for version := uint64(1); version < o.node.OldestOpenRoster(); version++ {
+	for version := uint64(1); version < o.node.Stats().OpenRoster; version++ {
+		sameKey := func(old, next roster.Operator) bool { return old.Key == next.Key }
+		if slices.EqualFunc(a.referee.rosters[version-1].Operators, a.referee.rosters[version].Operators, sameKey) {
+			continue // only the rules changed
+		}
 		a.note("forgeries with retired keys", o, version)
 		o.receiveFromAnyPeer(&wire.Checkpoint{Certified: a.inventCheckpoint(o.checkpoint.Checkpoint, version)})
 	}

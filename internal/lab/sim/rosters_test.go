@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/agree"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -16,7 +18,7 @@ const shortCalm = 20 * time.Second
 
 // amongFourLiars runs a script on 13 operators whose roster may change. The liars start out helpful.
 func amongFourLiars(t *testing.T, script func(w *world, liar *adversary)) {
-	w := newWorld(1, 13, nil)
+	w := newWorld(1, 13, roomy(0), nil)
 	w.verifier = nil
 	result := w.run(func() {
 		w.adversary.mood = helpful
@@ -92,17 +94,22 @@ func retiredLock(t *testing.T, checkpoints uint64) {
 		w.isolate(victim)
 
 		// Round 0: five vote a, four vote b. The victim alone is shown a proof for a, and locks.
-		for i, o := range w.operators {
-			w.submit(map[bool]*record.Record{true: a, false: b}[i < 5], o.alone(), 0)
+		ranking := agree.Ranking(s.id, w.size)
+		byRank := slices.SortedFunc(slices.Values(rest), func(p, q *operator) int {
+			return slices.Index(ranking[:], p.seat) - slices.Index(ranking[:], q.seat)
+		})
+		for i, o := range append(byRank, victim) {
+			w.network.hold(o, w.size.All(), 50*ms)
+			w.submit(map[bool]*record.Record{true: b, false: a}[i < 4], o.alone(), 0)
 		}
 		for _, o := range w.operators {
 			o.voted(s, 0)
 		}
 		d := liar.body(s.id, a.Digest())
-		d.Quorums = []*cert.Quorum{liar.assemble(s, cert.Entry{Kind: cert.Vote, Slot: s.id, Digest: a.Digest()})}
+		d.Quorum = liar.assemble(s, cert.Entry{Kind: cert.Vote, Slot: s.id, Digest: a.Digest()})
 		liar.whisper(victim, 0, d)
 		for _, o := range rest {
-			liar.whisper(o, 0, liar.chorus(o, cert.Entry{Kind: cert.Vote, Slot: s.id, Digest: b.Digest()}))
+			liar.chorus(o, 0, cert.Entry{Kind: cert.Vote, Slot: s.id, Digest: b.Digest()})
 		}
 		// Round 1: the other eight vote b. The liar that is about to be replaced is the ninth, so they lock on b.
 		const outgoing = 1
@@ -112,9 +119,14 @@ func retiredLock(t *testing.T, checkpoints uint64) {
 			}
 		}
 		for _, o := range rest {
-			liar.whisper(o, 0, &wire.Dossier{Slot: s.id, Entries: []cert.Signed{liar.say(outgoing, 1, cert.Entry{Kind: cert.Vote, Round: 1, Slot: s.id, Digest: b.Digest()})}})
+			liar.tell(o, outgoing, 0, &wire.Batch{Batch: liar.say(outgoing, 1, cert.Entry{Kind: cert.Vote, Round: 1, Slot: s.id, Digest: b.Digest()})})
 		}
 		w.pass(time.Second)
+		for _, o := range w.operators {
+			if !slices.ContainsFunc(s.said, func(u utterance) bool { return u.by == o && u.Kind == cert.Endorsement }) {
+				t.Fatalf("the attack did not get under way: %v is not locked", o)
+			}
+		}
 
 		// The liar is replaced, and ordinary writes go on.
 		from := rest[0].checkpoint.Number
@@ -217,7 +229,7 @@ func TestALaggardReturnsAfterTwoChanges(t *testing.T) { laggardAndChanges(t, 2) 
 //
 // With trap, a liar also shows it a genuine checkpoint that is not the newest, so that it never accepts the newest.
 func longAbsence(t *testing.T, seed, missed uint64, trap bool) {
-	w := newWorld(seed, 13, nil)
+	w := newWorld(seed, 13, roomy(0), nil)
 	w.verifier = nil
 	result := w.run(func() {
 		liar := &w.adversary
@@ -300,7 +312,7 @@ func TestAttackOnALaggardWithRetiredKeys(t *testing.T) {
 		w.replace(1)
 		w.replace(4)
 		w.pass(back - w.now - ms)
-		if open := w.operators[1].node.OldestOpenRoster(); open != 3 {
+		if open := w.operators[1].node.Stats().OpenRoster; open != 3 {
 			t.Fatalf("the attack did not get under way: roster %d is open", open)
 		}
 
@@ -320,7 +332,7 @@ func TestAttackOnALaggardWithRetiredKeys(t *testing.T) {
 func TestHonestOperatorsChangeKeysAmongFourSilentLiars(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
-		w := newWorld(seed, 13, nil)
+		w := newWorld(seed, 13, roomy(0), nil)
 		w.verifier = nil
 		result := w.run(func() {
 			w.network.latency, w.adversary.mood = 60*ms, silent
@@ -381,7 +393,7 @@ func TestAttackOnAnIdleShardThatHearsOfAChange(t *testing.T) {
 // An operator votes where only the liar hears it, and is then replaced. Its new key is given a copy of the disk from before
 // that vote, and is asked for another. With viaOldKey, the old key has first been run on that copy, and has retired.
 func handOverAnOldCopy(t *testing.T, viaOldKey bool) {
-	w := newWorld(1, 4, nil)
+	w := newWorld(1, 4, roomy(0), nil)
 	w.verifier = nil
 	result := w.run(func() {
 		w.adversary.mood = helpful

@@ -3,8 +3,10 @@ package sim
 import (
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -17,10 +19,12 @@ const (
 
 // scenario runs a script under many seeds, with silent liars and with hostile ones. No client ever retries, and the
 // referee demands exactly one certified record of each slot that an honest operator has voted in.
-func scenario(t *testing.T, script func(w *world)) {
+func scenario(t *testing.T, script func(w *world)) { scenarioUnder(t, roomy(0), script) }
+
+func scenarioUnder(t *testing.T, rules roster.Rules, script func(w *world)) {
 	t.Parallel()
 	for seed := range uint64(12) {
-		w := newWorld(seed, 13, nil)
+		w := newWorld(seed, 13, rules, nil)
 		result := w.run(func() {
 			w.network.latency, w.adversary.mood = 60*ms, helpful
 			w.boot(liars)
@@ -28,7 +32,7 @@ func scenario(t *testing.T, script func(w *world)) {
 			script(w)
 		})
 		if result.Err != nil {
-			t.Errorf("seed %d: %v", seed, result.Err)
+			t.Errorf("seed %d: the attack worked %v", seed, result.Err)
 		}
 	}
 }
@@ -48,8 +52,8 @@ func TestFiveFourSplit(t *testing.T) {
 		a, b := w.sign("a.ark", nil), w.sign("a.ark", nil)
 		first, second := w.submit(a, five, 0), w.submit(b, four, 0)
 		w.pass(10 * ms)
-		first.send(four, 0)
-		second.send(five, 0)
+		first.reveal(four, four, 0)
+		second.reveal(five, five, 0)
 		w.settle(first, second)
 		if w.adversary.mood == silent && w.result.Counts["decided in round 1"] != 1 {
 			w.violate("the resolution round did not settle it: %v", w.result.Counts)
@@ -84,26 +88,101 @@ func TestClientDiesHavingReachedOneOperator(t *testing.T) {
 	})
 }
 
-func TestFirstClaimWins(t *testing.T) {
-	scenario(t, func(w *world) {
-		claim := w.sign("a.ark", nil)
-		first := w.submit(claim, w.size.All(), 0)
-		w.pass(ms)
-		for range 8 {
-			w.adversary.frontRun(claim, nil)
+// A claimant goes by the book, and four of its five seats lie, the first among them. The liars, who are next door to every
+// operator, make a rival the moment that they see the claim. They pass on its notice, bundle it and vote for it.
+func TestAttackOnALoneClaim(t *testing.T) {
+	const notice = 1300 * ms
+	scenarioUnder(t, roomy(notice), func(w *world) {
+		liar, name := &w.adversary, w.nameRankedFirstBy(1)
+		w.pass(time.Second) // until every seat has heard that the others are live, it refuses notices
+		claim := w.sign(name, nil)
+		claimant := w.send(claim, liars|w.anyone().alone(), 1)
+		w.pass(notice)
+		if liar.mood == silent {
+			liar.mood = scripted
 		}
-		if w.settle(first); first.winner != claim.Digest() {
+		rival := w.sign(name, nil)
+		for _, o := range w.operators {
+			for seat := range liars.Seats() {
+				liar.tell(o, seat, 0, &wire.Notices{Notices: []wire.ShortNotice{wire.Shorten(rival.Notice())}})
+			}
+		}
+		w.submit(rival, w.size.All(), 0)
+		liar.voteFirst(rival, 1, 0)
+		w.settle(claimant)
+		if claimant.winner != claim.Digest() {
 			w.violate("the liars took the name")
 		}
 	})
 }
 
+// The first seat lies, and shows its bundle to the only honest backup alone, with four votes. No count of votes could tell
+// that seat that the others have never heard of the record.
+func TestAttackOnTheBackups(t *testing.T) {
+	scenario(t, func(w *world) {
+		liar, claim, backup := &w.adversary, w.sign("a.ark", nil), w.anyone()
+		liar.mood = scripted
+		claimant := w.send(claim, liars|backup.alone(), 1)
+		liar.slip(backup, 0, claim)
+		liar.chorus(backup, 0, cert.Entry{Kind: cert.Vote, Slot: claim.Slot(), Digest: claim.Digest()})
+		w.pass(1500 * ms) // sooner than a stalled slot is repaired
+		if claimant.winner.IsZero() {
+			w.violate("the claimant has no certificate")
+		}
+	})
+}
+
+// A lying seat bundles valid claims as fast as it can. It gets little more than its budget into the ledger, and an honest
+// seat's client is served meanwhile.
+func TestAttackByFillingTheRegistry(t *testing.T) {
+	const seconds = 10
+	w := newWorld(1, 4, tight(0), nil)
+	result := w.run(func() {
+		liar := &w.adversary
+		liar.mood = scripted
+		w.boot(1 << 3)
+		var claimant *client
+		for i := range 20 * seconds {
+			r := w.coin()
+			for _, o := range w.operators {
+				liar.slip(o, 0, r)
+			}
+			if i == 10*seconds {
+				claimant = w.send(w.sign("a.ark", nil), setOf(0, 3), 0)
+			}
+			w.pass(50 * ms)
+		}
+		if claimant.winner.IsZero() {
+			w.violate("the honest claim has no certificate")
+		}
+		w.await(w.referee.outstanding)
+		rules := w.referee.roster().Rules
+		if got, budget := w.result.Counts["decided in round 0"]*bulk, rules.ClaimBytes*(seconds+rules.BurstSeconds); got > budget*3/2 {
+			w.violate("a seat with a budget of %d bytes added %d", budget, got)
+		}
+	})
+	if result.Err != nil {
+		t.Fatalf("the attack worked %v", result.Err)
+	}
+}
+
 // An operator's count of slots is checked at every step of every run. This weighs all else that a flood could pile up.
 func TestFloodsLeaveMemoryBounded(t *testing.T) {
-	w := newWorld(1, 4, nil)
+	w := newWorld(1, 4, roomy(0), nil)
+	liar := &w.adversary
 	flood := func(batches int) uint64 {
 		for range batches {
-			w.adversary.toAll(func(h *cert.Header) *cert.Batch { return w.adversary.batch(h, w.adversary.inventions(2000)) })
+			liar.toAll(func(h *cert.Header) *cert.Batch {
+				return liar.batch(h, liar.inventions(2000), liar.inventedRuns(100)...)
+			})
+			junk := make([]*record.Record, 32)
+			for i := range junk {
+				junk[i] = liar.junk()
+			}
+			m := &wire.Bundle{Bundle: cert.NewBundle(w.cast.genesis.ID(), w.cast.keys[0], 0, 1, 0, junk)}
+			for _, o := range w.operators {
+				liar.tell(o, 0, 0, m)
+			}
 			w.pass(50 * ms)
 		}
 		var stats runtime.MemStats

@@ -44,6 +44,7 @@ func (w *world) storm() {
 		length = max(length, oneOf(w, 2*time.Second, 6*time.Second, 12*time.Second))
 	}
 	w.clockless, w.network.encodes, w.network.latency = w.chance(0.5), w.chance(0.1), oneOf(w, 1*ms, 20*ms, 100*ms)
+	w.segmentBytes = oneOf[int64](w, 0, 1, 1, 8<<10)
 	w.adversary.mood = helpful
 	w.boot(liars)
 
@@ -59,6 +60,8 @@ func (w *world) storm() {
 	w.write(inPlay[0])
 	repeat(oneOf(w, 0.5, 1, 2), func() { w.write(oneOf(w, inPlay...)) })
 	repeat(1, func() { w.read(oneOf(w, inPlay...)) })
+	repeat(0.5, func() { w.look(oneOf(w, inPlay...)) })
+	repeat(oneOf(w, 0, 0, 0, 0.5), w.rush)
 	for _, fault := range []func(){w.network.reset, w.network.stall, w.network.partition, w.crash, w.failDisk, w.pause, w.wipe, w.rollBack, w.corrupt} {
 		repeat(oneOf(w, 0, 0, 0, 0, 0.5, 1.5), fault)
 	}
@@ -102,7 +105,7 @@ func (w *world) calm() {
 	})
 	began := w.now
 	w.await(w.notLive)
-	w.settle(w.submit(w.sign("calm.ark", nil), w.size.All(), 0))
+	w.settle(w.send(w.sign("calm.ark", nil), w.size.All(), w.IntN(int(w.size))))
 	w.result.Calm = w.now - began
 	if len(w.changes) > 0 {
 		w.await(w.unclosed)
@@ -111,6 +114,21 @@ func (w *world) calm() {
 		}
 		w.pass(500 * ms)
 	}
+	if mood == silent && w.chance(0.1) {
+		w.note("calms that went on until nothing was held")
+		w.await(w.leftovers)
+	}
+}
+
+// leftovers names something that an operator still holds for a slot, a peer or a client, if there is anything.
+func (w *world) leftovers() string {
+	for _, o := range w.serving() {
+		stats := o.node.Stats()
+		if stats.InMemory > 0 || stats.Outbox.Waiting > 0 || stats.Notices > 0 || stats.Held != [roster.MaxSeats]int{} {
+			return fmt.Sprintf("%v still holds %+v", o, stats)
+		}
+	}
+	return ""
 }
 
 // tooManyFaults reports whether fewer than a quorum are honest and have their memory, so that no progress is promised.
@@ -134,7 +152,7 @@ func (w *world) settle(clients ...*client) {
 	w.await(func() string {
 		for _, c := range clients {
 			if c.winner.IsZero() {
-				return "a client has no certificate for " + c.record.Name
+				return fmt.Sprintf("a client has no certificate for %s, after %d refusals", c.record.Name, c.refused)
 			}
 		}
 		if what := w.referee.outstanding(); what != "" {

@@ -47,7 +47,8 @@ func Run(seed uint64, trace io.Writer) Result {
 	case seed%10 == 0, seed%(3*changesEvery) == 0: // with 4, only one seat at a time can be without its memory
 		size = 7
 	}
-	w := newWorld(seed, size, trace)
+	rules := [...]roster.Rules{roomy(0), roomy(0), roomy(0), roomy(1300 * ms), tight(0), tight(0), tight(300 * ms)}
+	w := newWorld(seed, size, rules[seed%uint64(len(rules))], trace)
 	if seed%changesEvery == 0 {
 		w.verifier = nil
 	}
@@ -75,14 +76,17 @@ type world struct {
 	stormy    bool
 	clockless bool             // operators get no help from the time of day
 	changes   []*record.Record // of the roster, as they were submitted
+	// segmentBytes is the size of the logs' files. With 1 each frame has its own, and so is deleted as soon as it is given up.
+	segmentBytes int64
+	coined       int // names that are written to only once
 }
 
-func newWorld(seed uint64, size roster.Size, trace io.Writer) *world {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 0xa12c)), trace: trace, now: time.Second, size: size, cast: castOf(size)}
+func newWorld(seed uint64, size roster.Size, rules roster.Rules, trace io.Writer) *world {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0xa12c)), trace: trace, now: time.Second, size: size, cast: castOf(size, rules), segmentBytes: 1}
 	w.result = Result{Size: size, Counts: map[string]int{}}
 	w.verifier = cert.NewVerifier(w.cast.genesis)
 	w.network = network{world: w, latency: 5 * ms}
-	w.adversary = adversary{world: w, minted: map[mint]*cert.Batch{}, plans: map[cert.Entry]plan{}}
+	w.adversary = newAdversary(w)
 	w.referee = newReferee(w)
 	return w
 }
@@ -176,7 +180,8 @@ func (w *world) pass(d time.Duration) {
 		e := heap.Pop(&w.events).(*event)
 		w.now = e.at
 		w.mix(uint64(e.at) ^ e.number<<40)
-		if e.do(); w.events.scheduled > maxEvents {
+		e.do()
+		if w.events.scheduled > maxEvents {
 			w.violate("the operators are spinning")
 		}
 	}

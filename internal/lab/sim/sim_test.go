@@ -24,6 +24,12 @@ var (
 	maxFailures = flag.Uint64("failures", 10, "stop after this many seeds have failed")
 )
 
+var hardCases = []string{
+	"decided in round 1", "decided in round 5+", "recoveries", "roster changes after the first", "forgeries with retired keys",
+	"directories handed over", "forged ranges", "stale answers offered", "notices", "runs on liars' bundles", "refusals: overloaded",
+	"runs in which a lane was shut", "runs in which a lane was over its budget", "runs in which a seat was congested",
+}
+
 func TestSeeds(t *testing.T) {
 	if *seed != 0 {
 		if err := Run(*seed, os.Stdout).Err; err != nil {
@@ -71,7 +77,7 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%10d %s", counts[what], what)
 	}
 	// A simulator that has stopped reaching the hard cases would pass for ever.
-	for _, what := range []string{"decided in round 1", "decided in round 3+", "recoveries", "roster changes after the first", "forgeries with retired keys", "directories handed over", "forged ranges", "stale answers offered"} {
+	for _, what := range hardCases {
 		if counts[what] == 0 && len(calms) >= 300 {
 			t.Errorf("no run had %s", what)
 		}

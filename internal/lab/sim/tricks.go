@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
@@ -16,65 +17,82 @@ func (a *adversary) header(liar int, roster uint64) *cert.Header {
 	return h
 }
 
-func (a *adversary) batch(h *cert.Header, entries []cert.Entry) *cert.Batch {
+func (a *adversary) batch(h *cert.Header, entries []cert.Entry, runs ...cert.Run) *cert.Batch {
 	a.numbered++
 	h.Number = a.numbered
-	return cert.NewBatch(a.cast.genesis.ID(), a.cast.keys[h.Seat], *h, entries)
+	return cert.NewBatch(a.cast.genesis.ID(), a.cast.keys[h.Seat], *h, entries, runs...)
 }
 
-// mintRounds is how many rounds of everything that a liar could say about one digest go under one signature, to save time.
-const mintRounds = 4
-
+// A mint is a batch in which a liar says one thing. It is signed only once, to save time.
 type mint struct {
-	first               cert.Entry
+	entry               cert.Entry
+	on                  *cert.Bundle // nil for a plain entry
 	liar                int
 	roster, incarnation uint64
 }
 
-func (a *adversary) say(liar int, roster uint64, e cert.Entry) cert.Signed {
-	const kinds = 3
-	key := mint{cert.Entry{Round: e.Round - e.Round%mintRounds, Slot: e.Slot, Digest: e.Digest}, liar, roster, a.incarnations[liar]}
-	if a.minted[key] == nil {
-		entries := make([]cert.Entry, kinds*mintRounds)
-		for i := range entries {
-			entries[i] = cert.Entry{Kind: cert.Kind(i % kinds), Round: key.first.Round + uint32(i/kinds), Slot: e.Slot, Digest: e.Digest}
-		}
-		a.minted[key] = a.batch(a.header(liar, roster), entries)
-	}
-	return a.minted[key].Signed(int(e.Round%mintRounds)*kinds + int(e.Kind))
+// say returns a batch in which a liar says a plain entry.
+func (a *adversary) say(liar int, roster uint64, e cert.Entry) *cert.Batch {
+	return a.mint(mint{e, nil, liar, roster, a.incarnations[liar]})
 }
 
-// chorus returns a dossier in which every liar says e, under the roster that an operator knows.
-func (a *adversary) chorus(o *operator, e cert.Entry) *wire.Dossier {
-	d := a.body(e.Slot, e.Digest)
-	if o.node != nil {
-		known := o.verifier.Roster()
-		for liar := range a.seatsIn(known).Seats() {
-			d.Entries = append(d.Entries, a.say(liar, known.Version(), e))
-		}
+func (a *adversary) mint(m mint) *cert.Batch {
+	if b := a.minted[m]; b != nil {
+		return b
 	}
-	return d
+	h := a.header(m.liar, m.roster)
+	h.Incarnations[m.liar] = m.incarnation
+	if m.on == nil {
+		a.minted[m] = a.batch(h, []cert.Entry{m.entry})
+	} else {
+		run := cert.Run{Kind: m.entry.Kind, Round: m.entry.Round, Bundle: m.on.Root(), Count: len(m.on.Records)}
+		run.Selected.Add(indexIn(m.on, m.entry.Digest))
+		a.minted[m] = a.batch(h, nil, run)
+	}
+	return a.minted[m]
+}
+
+// chorus has every liar tell an operator e, under the roster that it knows, and hands it the body. Hostile liars may say it
+// on any bundle, which they need not show, and in an incarnation that they have given up.
+func (a *adversary) chorus(o *operator, delay time.Duration, e cert.Entry) {
+	if o.node == nil {
+		return
+	}
+	var on *cert.Bundle
+	body := a.body(e.Slot, e.Digest)
+	if a.mood == hostile && len(body.Records) > 0 {
+		if a.chance(0.3) {
+			a.slip(o, delay, body.Records[0])
+		}
+		on = a.anySpelling(e)
+	}
+	if body.Size() > 0 && (on == nil || a.chance(0.5)) {
+		a.whisper(o, delay, body)
+	}
+	known := o.verifier.Roster()
+	for liar := range a.seatsIn(known).Seats() {
+		m := mint{e, on, liar, known.Version(), a.incarnations[liar]}
+		if a.mood == hostile && m.incarnation > 0 && a.chance(0.2) {
+			m.incarnation--
+		}
+		a.tell(o, liar, delay, &wire.Batch{Batch: a.mint(m)})
+	}
 }
 
 // assemble makes a quorum that the referee has found possible.
 func (a *adversary) assemble(s *history, e cert.Entry) *cert.Quorum {
 	parts, q := a.referee.assemble(s, e), &cert.Quorum{Entry: e}
 	for _, u := range parts.honest {
-		q.Members = append(q.Members, u.batch.Signed(u.index).Member)
+		q.Members = append(q.Members, u.signed().Member)
 	}
 	for liar := range parts.liars.Seats() {
-		q.Members = append(q.Members, a.say(liar, parts.roster, e).Member)
+		q.Members = append(q.Members, a.say(liar, parts.roster, e).Signed(0).Member)
 	}
 	slices.SortFunc(q.Members, func(a, b cert.Member) int { return a.Header.Seat - b.Header.Seat })
 	return q
 }
 
-func (a *adversary) learn(digest record.Digest, body *wire.Dossier) {
-	if a.bodies == nil {
-		a.bodies = map[record.Digest]*wire.Dossier{}
-	}
-	a.bodies[digest] = body
-}
+func (a *adversary) learn(digest record.Digest, body *wire.Dossier) { a.bodies[digest] = body }
 
 func (a *adversary) learnDraft(d *wire.Draft) {
 	if digest := d.Checkpoint.Digest(); a.bodies[digest] == nil {
@@ -120,14 +138,17 @@ func (a *adversary) proposeCheckpoint() {
 			}
 		}
 		if update, err := o.ledger.Prepare(records); err == nil {
-			if draft.Checkpoint = update.Checkpoint; a.chance(0.2) {
+			draft.Checkpoint = update.Checkpoint
+			if a.chance(0.2) {
 				draft.Checkpoint.Root[0]++
 			}
 			a.learnDraft(&draft)
 		}
 	}
 	a.note("liars' drafts")
-	a.propose(a.referee.slot(record.Slot{Name: cert.CheckpointName, Version: o.ledger.Checkpoint().Number + 1}), agree.FirstCoordinated)
+	next := a.referee.slot(record.Slot{Name: cert.CheckpointName, Version: o.ledger.Checkpoint().Number + 1})
+	a.propose(next, agree.FirstCoordinated)
+	a.propose(next, agree.FirstCoordinated+1)
 }
 
 // toAll has each liar send every operator a batch.
@@ -141,10 +162,10 @@ func (a *adversary) toAll(batch func(h *cert.Header) *cert.Batch) {
 	}
 }
 
-// flood invents more slots than an operator will hold, and far rounds of the real ones.
+// flood invents slots and bundles, far rounds of the real slots, and runs that miscount the real bundles.
 func (a *adversary) flood() {
 	a.note("floods")
-	a.toAll(func(h *cert.Header) *cert.Batch { return a.batch(h, a.inventions(3*openSlots)) })
+	a.toAll(func(h *cert.Header) *cert.Batch { return a.batch(h, a.inventions(96), a.inventedRuns(16)...) })
 }
 
 func (a *adversary) inventions(count int) []cert.Entry {
@@ -164,35 +185,51 @@ func (a *adversary) inventions(count int) []cert.Entry {
 	return entries
 }
 
-// slander complains about honest operators, to tilt the panel.
-func (a *adversary) slander() {
-	a.toAll(func(h *cert.Header) *cert.Batch {
-		h.Suspects = a.someOf(a.size.All() &^ a.seats)
-		return a.batch(h, nil)
-	})
-}
-
-// reincarnate has the liars claim to have lost their memory, which lets them say everything again without evidence.
+// reincarnate has the liars claim to have lost their memory, which lets them say everything again without evidence. They may
+// tell only some, or say that another has lost its own too.
 func (a *adversary) reincarnate() {
-	a.toAll(func(h *cert.Header) *cert.Batch {
-		a.incarnations[h.Seat]++
-		h.Incarnations[h.Seat]++
-		return cert.NewBatch(a.cast.genesis.ID(), a.cast.keys[h.Seat], *h, nil)
-	})
+	a.note("liars' new incarnations")
+	version, told := a.referee.roster(), oneOf(a.world, a.size.All(), a.someOf(a.size.All()))
+	for liar := range a.seatsIn(version).Seats() {
+		a.incarnations[liar]++
+		h := a.header(liar, version.Version())
+		if other := a.IntN(int(a.size)); other != liar && a.chance(0.3) {
+			h.Incarnations[other] = 1 << 40
+		}
+		m := &wire.Batch{Batch: cert.NewBatch(a.cast.genesis.ID(), a.cast.keys[liar], *h, nil)}
+		for _, o := range a.operators {
+			if told.Has(o.seat) {
+				a.tell(o, liar, a.upTo(a.network.latency), m)
+			}
+		}
+	}
 }
 
-// replay sends old messages again, and passes on entries that their signers may have forgotten.
+// replay sends old messages again, and passes on votes that their signers may have forgotten.
 func (a *adversary) replay() {
 	for range 8 {
 		if len(a.overheard) > 0 {
 			a.whisper(a.anyone(), a.moment(), oneOf(a.world, a.overheard...))
 		}
 		if s := oneOf(a.world, a.referee.order...); len(s.said) > 0 {
-			u := oneOf(a.world, s.said...)
-			d := a.body(s.id, u.Digest)
-			d.Entries = []cert.Signed{u.batch.Signed(u.index)}
-			a.whisper(a.anyone(), a.moment(), d)
+			a.showCredential(a.anyone(), s)
 		}
+	}
+}
+
+// pester asks for all that can be asked for, and passes on more notices than tight rules allow.
+func (a *adversary) pester() {
+	for range 8 {
+		o, s := a.anyone(), oneOf(a.world, a.referee.order...)
+		a.whisper(o, a.moment(), &wire.Want{Slot: s.id, Digest: a.anyDigest(s), OnlyOutcome: a.chance(0.3)})
+		if len(s.bundles) > 0 {
+			a.whisper(o, a.moment(), &wire.WantBundle{Root: oneOf(a.world, s.bundles...).Root()})
+		}
+		notices := &wire.Notices{Notices: make([]wire.ShortNotice, 64)}
+		for i := range notices.Notices {
+			notices.Notices[i] = wire.ShortNotice{byte(a.Uint32()), byte(i)}
+		}
+		a.whisper(o, a.moment(), notices)
 	}
 }
 

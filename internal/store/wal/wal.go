@@ -210,6 +210,9 @@ func (l *Log) append(frame []byte, mark uint64) error {
 	return nil
 }
 
+// LimitSegments makes segments end after so many bytes of frames, so that a test with a short log sees Trim delete some.
+func (l *Log) LimitSegments(bytes int64) { l.limit = bytes }
+
 // prepareSegment makes sure that the last segment has room, and a durable preamble.
 func (l *Log) prepareSegment() error {
 	if l.file == nil || l.file.Size()-sector >= l.limit {
