@@ -65,7 +65,8 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 
 // handlePeer verifies what another operator says, no faster than its budget allows, and passes it to the loop.
 func (o *Operator) handlePeer(s *session, m wire.Message) error {
-	if err := s.work[wire.ChannelOf(m)].WaitFor(o.ctx, work(m)); err != nil {
+	budget := s.work.of(wire.ChannelOf(m), o.verifier.Roster().Rules)
+	if err := budget.WaitFor(o.ctx, work(m)); err != nil {
 		return err
 	}
 	verified, err := o.node.Verify(s.seat, m)

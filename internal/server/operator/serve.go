@@ -11,7 +11,6 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/mirror"
-	"github.com/ark-registry/ark/roster"
 )
 
 // What a peer may send each second: several times what an honest one does at full load.
@@ -31,9 +30,9 @@ const (
 type session struct {
 	transport.Conn
 	*allowance
-	seat    int                          // if it is from an operator, or -1
-	work    *[wire.Channels]admit.Budget // that operator's
-	waiting chan struct{}                // holds a token for each of its events that the loop has yet to run
+	seat    int           // if it is from an operator, or -1
+	work    *workBudgets  // that operator's
+	waiting chan struct{} // holds a token for each of its events that the loop has yet to run
 }
 
 // How many events a connection may have waiting for the loop.
@@ -48,20 +47,20 @@ type allowance = admit.Source
 // A peer is what one seat may take, however many connections it makes. A liar is held to it as any client is.
 type peer struct {
 	source *admit.Source
-	work   [wire.Channels]admit.Budget
+	work   workBudgets
 	pool   *transport.Pool
 
 	mu       sync.Mutex
 	sessions []*session // oldest first
 }
 
-func newPeer(limits admit.Limits, rules roster.Rules) *peer {
+func newPeer(limits admit.Limits) *peer {
 	return &peer{
 		source: &admit.Source{
 			Requests: admit.NewBudget(peerMessages), Lookups: admit.NewBudget(peerLookups),
 			Claims: admit.NewBudget(limits.Claims), Notices: admit.NewBudget(limits.Claims), Updates: admit.NewBudget(limits.Updates),
 		},
-		work: newWorkBudgets(rules), pool: transport.NewPool(peerBufferBytes),
+		pool: transport.NewPool(peerBufferBytes),
 	}
 }
 
@@ -84,7 +83,7 @@ func (p *peer) leave(s *session) {
 func (o *Operator) serve() {
 	peers := make([]*peer, o.verifier.Size())
 	for seat := range peers {
-		peers[seat] = newPeer(o.cfg.Limits, o.verifier.Roster().Rules)
+		peers[seat] = newPeer(o.cfg.Limits)
 	}
 	clientLimits := transport.Limits{Message: 1 << 20, Queue: mirror.ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(o.cfg.Limits.BufferBytes)}
 	acceptor := transport.NewAcceptor(o.verifier.ID(), o.cfg.Key, []int{o.cfg.Shard}, func(r transport.Remote) transport.Limits {

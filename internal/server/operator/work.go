@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"sync"
+
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -12,6 +14,24 @@ import (
 
 // workBurst is how many seconds' worth a peer can save up. It covers what a link holds after a stall.
 const workBurst = 4
+
+// workBudgets is one peer's budgets. They follow the rules, or a roster that raised those would have honest peers throttled until
+// every operator had restarted.
+type workBudgets struct {
+	mu      sync.Mutex
+	rules   roster.Rules // that the budgets were made for
+	budgets [wire.Channels]admit.Budget
+}
+
+// of returns a channel's budget under the rules in force.
+func (w *workBudgets) of(channel wire.Channel, rules roster.Rules) admit.Budget {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if rules != w.rules {
+		w.rules, w.budgets = rules, newWorkBudgets(rules)
+	}
+	return w.budgets[channel]
+}
 
 // newWorkBudgets returns a peer's budgets, in microseconds a second. They are two to three times what an honest one needs at the
 // highest rate that the rules allow.
