@@ -152,3 +152,14 @@ These were changed along with [the formats](formats.md), since they spelled out 
   `TestTornTail` and `TestMissingFramesAreReported` cut at the new boundary of the first frame, and the former has one more case.
 - The transport's `TestLimits` sent one page of 1 MiB, which is over a page's limit and can no longer be sent. It sends four of 256 KiB.
 - `FuzzDecode` demanded that a message encodes back to all of its input. It now demands a prefix, since fields may follow, and passes over unknown types. `FuzzOneEncoding` still covers signed bytes.
+
+## Tests that followed bundles and runs
+
+No fault test is among these. Each named something that the protocol no longer has.
+
+- The vector "seat 16 among the suspects" is gone with the header's `suspects`. The vectors' drafts of rosters and genesis files now spell the rules.
+  A `batch` vector's value counts the entries that runs select as well.
+- The wire's tests filled every field with ones, which made a selection that goes beyond its bundle. They now select the bundle's one record.
+- The model's three `FIRST_CLAIM` cases checked eligibility, and a promise that [is withdrawn](runs.md). `HEAD_START` checks the one that replaces it, with a mutation.
+- The model's `slot WIPE`, `slot ROSTER` and `slot ROSTER HANDOVER` now run with `RESTATE`, at the same bounds. That only adds signatures. The handover
+  used to cast the old key's votes again, and now its endorsements too, as the code does.
