@@ -170,11 +170,14 @@ func (it *Item) Version() uint64 {
 }
 
 // Code is the binary layout.
-func (a *Answer) Code(c *codec.Codec) {
+func (a *Answer) Code(c *codec.Codec) { a.CodeAround(c, func() { codec.Pointer(&a.Checkpoint, c) }) }
+
+// CodeAround is the binary layout, with the checkpoint left to the caller.
+func (a *Answer) CodeAround(c *codec.Codec, checkpoint func()) {
 	codec.Uint(c, &a.Index, MaxQuestion-1)
 	codec.List(c, &a.Path, maxPath, (*record.Digest).Code)
 	codec.Pointers(c, &a.Statements, roster.MaxSeats)
-	codec.Pointer(&a.Checkpoint, c)
+	checkpoint()
 	codec.List(c, &a.Items, MaxQuestion, (*Item).Code)
 }
 

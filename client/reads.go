@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/record"
@@ -73,6 +74,7 @@ type ask struct {
 	to       candidate
 	queries  []*query // by position; nil once this server has answered
 	open     int
+	held     *cert.CertifiedCheckpoint // what its answers may leave out
 	sent     time.Time
 	patience time.Duration
 	race     bool // others were asked at the same moment
@@ -98,6 +100,9 @@ type reads struct {
 	allowance int
 	lastRace  time.Time
 	lastProbe time.Time
+	// checkpoint is the newest that an answer has shown, and checkedUnder the version of the roster at that time.
+	checkpoint   *cert.CertifiedCheckpoint
+	checkedUnder uint64
 }
 
 func newReads(sh *shard) *reads {
@@ -395,6 +400,10 @@ func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) {
 	} else {
 		rand.Read(a.Nonce[:])
 	}
+	// A change of roster may have retired the keys of its certificate.
+	if r.checkpoint != nil && r.checkedUnder == r.verifier.Roster().Version() {
+		a.held, a.Has = r.checkpoint, r.checkpoint.Number+1
+	}
 	r.asks[a.ID] = a
 	to.send(&a.Ask)
 }
@@ -441,6 +450,9 @@ func (r *reads) answered(s *server, m *wire.Answer) error {
 	if a == nil || a.to.server != s {
 		return nil
 	}
+	if m.Brief {
+		m.Checkpoint = a.held
+	}
 	vouchers, err := r.verifyAnswer(&a.Ask.Ask, &m.Answer)
 	switch {
 	case err == nil:
@@ -479,6 +491,12 @@ func (r *reads) verifyAnswer(ask *cert.Ask, answer *cert.Answer) ([]roster.Set, 
 func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived time.Time) {
 	results, ended := make([]Result, 0, len(m.Items)*5/4), make([]*lookup, 0, len(m.Items)*5/4)
 	r.mu.Lock()
+	if under := m.Statements[0].Roster; under > r.checkedUnder || m.Checkpoint.Number > r.checkpoint.Number {
+		own := new(cert.CertifiedCheckpoint) // a copy does not keep the rest of the message in memory
+		if codec.Decode(codec.Append(nil, m.Checkpoint), own) == nil {
+			r.checkpoint, r.checkedUnder = own, under
+		}
+	}
 	for i := range m.Items {
 		item := &m.Items[i]
 		q := a.queries[item.Position]

@@ -117,7 +117,7 @@ func (p *problems) limits(l admit.Limits) {
 	for _, s := range []setting[float64]{
 		{"connections", float64(l.Connections)}, {"connections_per_source", float64(l.ConnectionsPerSource)},
 		{"claims_per_source", l.Claims}, {"updates_per_source", l.Updates}, {"lookups_per_source", l.Lookups},
-		{"requests_per_source", l.Requests}, {"catch_up_bytes", l.CatchUpBytes},
+		{"requests_per_source", l.Requests}, {"bytes_per_source", l.Bytes}, {"catch_up_bytes", l.CatchUpBytes},
 		{"buffer_bytes", float64(l.BufferBytes)},
 	} {
 		p.require(s.value >= 1, "limits.%s must be at least 1; leave it out for the default", s.name)

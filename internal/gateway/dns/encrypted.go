@@ -57,7 +57,7 @@ func (c *Certificate) current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 // serveTLS serves DNS over TLS (RFC 7858).
 func (s *server) serveTLS(ctx context.Context, listener net.Listener) {
 	config := &tls.Config{GetCertificate: s.Certificate.current, NextProtos: []string{"dot"}}
-	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn net.Conn, _ *admit.Source) {
+	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn *admit.Conn) {
 		conn.SetDeadline(time.Now().Add(tcpPatience)) // for the handshake's writes
 		encrypted := tls.Server(conn, config)
 		defer encrypted.Close()

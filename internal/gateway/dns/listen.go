@@ -85,7 +85,7 @@ func duplicate(conn *net.UDPConn) (*net.UDPConn, error) {
 }
 
 func (s *server) serveTCP(ctx context.Context, listener net.Listener) {
-	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn net.Conn, _ *admit.Source) { s.serveConn(ctx, conn, overTCP) })
+	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn *admit.Conn) { s.serveConn(ctx, conn, overTCP) })
 }
 
 // serveConn replies to pipelined queries in whatever order they finish (RFC 7766). A peer that stops reading holds up

@@ -79,6 +79,7 @@ func (c *conn) answer(m *wire.Answer) {
 
 func (l *Liar) falseAnswer(m *wire.Answer, item cert.Item, how behaviour) *wire.Answer {
 	r, a := item.Record, *m
+	a.Brief = false // a lie may need another checkpoint than the reader has
 	if r == nil || r.Name == record.RosterName {
 		return nil
 	}

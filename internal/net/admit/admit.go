@@ -4,6 +4,8 @@ package admit
 
 import (
 	"context"
+	"encoding/binary"
+	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -19,6 +21,7 @@ type Limits struct {
 	Updates              float64 `toml:"updates_per_source"` // a budget of their own, so that claims cannot starve them
 	Lookups              float64 `toml:"lookups_per_source"`
 	Requests             float64 `toml:"requests_per_source"` // messages of any kind, and handshakes
+	Bytes                float64 `toml:"bytes_per_source"`    // of all that is read, whatever it means; 0 for no limit
 	// CatchUpBytes is shared by all sources.
 	CatchUpBytes float64 `toml:"catch_up_bytes"`
 	// BufferBytes bounds the messages, half received or waiting to be sent, of all clients together.
@@ -30,21 +33,64 @@ type Limits struct {
 // Default suits a server on the open Internet.
 func Default() Limits {
 	return Limits{
-		Connections: 4096, ConnectionsPerSource: 64,
-		Claims: 2_000, Updates: 2_000, Lookups: 100_000, Requests: 5_000,
+		Connections: 16_000, ConnectionsPerSource: 512,
+		Claims: 2_000, Updates: 2_000, Lookups: 100_000, Requests: 5_000, Bytes: 8 << 20,
 		CatchUpBytes: 48 << 20, BufferBytes: 256 << 20,
 	}
 }
 
 // A Source is the budget of one address.
 type Source struct {
-	Claims, Notices, Updates, Lookups, Requests Budget
+	// ID is the same for an address in every process, so that an operator can tell apart the sources behind its mirrors.
+	ID uint64
+
+	Claims, Notices, Updates, Lookups, Requests, Bytes Budget
 	// Asking counts its names that a mirror has yet to answer.
 	Asking atomic.Int64
+	// Turns holds a token for each of its requests that waits in a queue for all, however many connections it has.
+	Turns chan struct{}
 
 	// The rest is guarded by the Gate.
-	tickets  []*ticket // oldest first
-	lastSeen time.Time
+	placed            []*Conn // oldest first
+	dismissed, guests int     // its other connections
+	known             int     // exempt parties that last called from here
+	lastSeen          time.Time
+}
+
+const turns = 4
+
+// NewSource returns a source whose budgets are whole.
+func NewSource(l Limits) *Source {
+	s := &Source{
+		Claims: NewBudget(l.Claims), Notices: NewBudget(l.Claims), Updates: NewBudget(l.Updates),
+		Lookups: NewBudget(l.Lookups), Requests: NewBudget(l.Requests), Turns: make(chan struct{}, turns),
+	}
+	if l.Bytes > 0 {
+		s.Bytes = NewBudget(l.Bytes)
+	}
+	return s
+}
+
+// Unlimited returns a source that is trusted. Its ID is drawn from IPv6's multicast range, where nobody calls from.
+func Unlimited() *Source {
+	return &Source{ID: 0xff<<56 | rand.Uint64(), Turns: make(chan struct{}, turns)}
+}
+
+// idOf returns an IPv4 address, or an IPv6 /64, as a number.
+func idOf(prefix netip.Prefix) uint64 {
+	bytes := prefix.Addr().As16()
+	if prefix.Addr().Is4() {
+		return binary.BigEndian.Uint64(bytes[8:])
+	}
+	return binary.BigEndian.Uint64(bytes[:8])
+}
+
+// Writes returns the budget that pays for a record of some version.
+func (s *Source) Writes(version uint64) Budget {
+	if version == 1 {
+		return s.Claims
+	}
+	return s.Updates
 }
 
 // Trusted reports whether the source has no limits.
@@ -68,10 +114,15 @@ func (b Budget) WaitFor(ctx context.Context, n int) error {
 }
 
 // Charge pays for n that have been had already, with a debt if need be.
-func (b Budget) Charge(n int) {
-	if b.limiter != nil {
-		b.limiter.ReserveN(time.Now(), min(n, b.limiter.Burst()))
+func (b Budget) Charge(n int) { b.owe(n) }
+
+// owe is Charge, and returns how long the debt will last.
+func (b Budget) owe(n int) (debt time.Duration) {
+	if b.limiter == nil || n <= 0 {
+		return 0
 	}
+	now := time.Now()
+	return b.limiter.ReserveN(now, min(n, b.limiter.Burst())).DelayFrom(now)
 }
 
 // NewBudget returns a budget of perSecond, with a burst of one second.

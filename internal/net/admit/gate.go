@@ -2,6 +2,7 @@ package admit
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -9,140 +10,269 @@ import (
 	"time"
 )
 
-// handshakeCost is how many requests a TLS handshake counts as.
-const handshakeCost = 20
+const (
+	// handshakeCost is how many requests a TLS handshake counts as.
+	handshakeCost = 20
+	// greeting is how long a new connection is left alone, to shake hands and make its first request.
+	greeting = 2 * time.Second
+	// tenure is how long a source's only connection may go on beginning requests, though it has been dismissed.
+	tenure = 10 * time.Second
+	// keptFor is how long a place is kept for a newcomer, beyond the time at which it was told to return.
+	keptFor = 5 * time.Second
+	// leastRetry is the shortest time that a newcomer is told to stay away. Each is told up to twice that.
+	leastRetry = 500 * time.Millisecond
+	// lobbyStay is how long a connection without a place may last, and knownGuests is how many of them an operator's address
+	// can have that nobody displaces.
+	lobbyStay, knownGuests = 6 * time.Second, 16
+	// spareShare sizes the lobby, and the room for dismissed connections, as a part of Limits.Connections.
+	spareShare = 16
+	// draws is how many connections are looked at to find the one that must make room.
+	draws = 32
+)
 
-// A Gate applies Limits to a listener. When it is full a newcomer takes the place of another connection, since turning it
-// away would let whoever came first keep everyone else out, the other operators included.
+// A Gate shares the places of a listener among sources. See journal/mirrors-for-crowds.md.
+//
+// When every place is taken, a newcomer has a connection dismissed: one of a source that holds more than it does. That
+// connection begins no new request, and is closed when its old ones are over. The newcomer comes in at once if there is spare
+// room for both. Otherwise it is told when to return, and the place is kept for it, so that a mob cannot win it by being quick.
 type Gate struct {
+	// Lobby, if set before serving, lets in the connections that have no place too, so that the handler can tell them when to
+	// return, or find that they are operators. Otherwise they are closed without a word.
+	Lobby bool
+
 	limits Limits
 
-	mu      sync.Mutex
-	sources map[netip.Prefix]*Source
-	tickets map[net.Conn]*ticket
-	issued  uint64
-	swept   time.Time
+	mu        sync.Mutex
+	sources   map[netip.Prefix]*Source
+	placed    map[*Conn]struct{} // but not dismissed
+	lobby     map[*Conn]struct{}
+	lingering int                // dismissed connections whose places have been filled already
+	heirs     map[*Source]*place // at most one for each source
+	known     map[any]*Source    // where each exempt party last called from
+	swept     time.Time
 }
 
-// A ticket is a connection that counts against the limits.
-type ticket struct {
-	conn   net.Conn
-	source *Source
-	number uint64
+// A place is promised to a source that was turned away.
+type place struct {
+	holder *Conn // nil once it has left
+	due    time.Time
 }
 
 // NewGate returns a gate with no connections.
 func NewGate(limits Limits) *Gate {
-	return &Gate{limits: limits, sources: map[netip.Prefix]*Source{}, tickets: map[net.Conn]*ticket{}}
+	return &Gate{
+		limits: limits, sources: map[netip.Prefix]*Source{}, placed: map[*Conn]struct{}{}, lobby: map[*Conn]struct{}{},
+		heirs: map[*Source]*place{}, known: map[any]*Source{},
+	}
 }
 
-// Serve accepts connections until ctx ends, and runs handle for each one admitted. It returns when they all have.
-func (g *Gate) Serve(ctx context.Context, listener net.Listener, handle func(net.Conn, *Source)) {
+// Serve accepts connections until ctx ends, and runs handle for each one let in. It returns when they all have.
+func (g *Gate) Serve(ctx context.Context, listener net.Listener, handle func(*Conn)) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for ctx.Err() == nil {
-		conn, err := listener.Accept()
+		raw, err := listener.Accept()
 		if err != nil {
 			time.Sleep(10 * time.Millisecond) // out of descriptors, or closing
 			continue
 		}
-		source, displaced := g.enter(conn)
-		if displaced != nil {
-			displaced.Close()
-		}
-		if source == nil {
-			conn.Close()
+		c := g.enter(raw)
+		if c == nil {
+			raw.Close()
 			continue
 		}
 		handlers.Go(func() {
-			defer g.Release(conn)
-			defer conn.Close()
-			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			handle(conn, source)
+			defer c.Close()
+			defer context.AfterFunc(ctx, func() { c.Close() })()
+			handle(c)
 		})
 	}
 }
 
-// enter returns a connection's source, or nil if it is turned away, and the connection to be closed in its favour, if any.
-func (g *Gate) enter(conn net.Conn) (_ *Source, displaced net.Conn) {
-	addrPort, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
-	ip := addrPort.Addr().Unmap()
+// enter gives a connection a place, or else room in the lobby. It returns nil if the connection is to have neither.
+func (g *Gate) enter(raw net.Conn) *Conn {
+	addrPort, _ := netip.ParseAddrPort(raw.RemoteAddr().String())
+	ip, now := addrPort.Addr().Unmap(), time.Now()
+	c := &Conn{Conn: raw, gate: g, arrived: now, busyUntil: now.Add(greeting), closed: make(chan struct{})}
 	if slices.ContainsFunc(g.limits.Trusted, func(p netip.Prefix) bool { return p.Contains(ip) }) {
-		return &Source{}, nil
+		c.Source = Unlimited()
+		return c
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := g.source(ip)
-	if len(s.tickets) >= g.limits.ConnectionsPerSource || !s.Requests.Take(min(handshakeCost, int(g.limits.Requests))) {
-		return nil, nil
+	g.sweep(now)
+	s := g.source(ip, now)
+	if !s.Requests.Take(min(handshakeCost, int(g.limits.Requests))) {
+		return nil
 	}
-	if len(g.tickets) >= g.limits.Connections {
-		victim := g.victim()
-		if victim == nil || len(victim.source.tickets) <= len(s.tickets) {
-			return nil, nil
-		}
-		displaced = victim.conn
-		g.remove(victim)
+	c.Source, c.from = s, s
+	wait, found := g.findPlace(s, now)
+	switch {
+	case found:
+		c.standing, g.placed[c] = placed, struct{}{}
+		s.placed = append(s.placed, c)
+	case g.Lobby:
+		c.RetryAfter = wait + leastRetry + rand.N(leastRetry)
+		g.enterLobby(c)
+	default:
+		return nil
 	}
-	g.issued++
-	t := &ticket{conn, s, g.issued}
-	g.tickets[conn], s.tickets = t, append(s.tickets, t)
-	return s, displaced
+	return c
 }
 
-// victim draws some connections, and returns the oldest of the source among theirs that has the most. So a source with few
-// is all but safe from those with many, and a handshake has time to finish even if every source has one.
-func (g *Gate) victim() (worst *ticket) {
+func (g *Gate) spare() int { return max(g.limits.Connections/spareShare, knownGuests) }
+
+// findPlace reports whether a source can have one more connection now, and otherwise how long it must wait at least.
+func (g *Gate) findPlace(s *Source, now time.Time) (wait time.Duration, found bool) {
+	// A source that has just had to make room may not grow, or it would take back each place that others leave.
+	if len(s.placed) >= g.limits.ConnectionsPerSource || s.dismissed > 0 {
+		return 0, false
+	}
+	promised := g.heirs[s]
+	switch {
+	case promised != nil && promised.holder == nil:
+		delete(g.heirs, s)
+		return 0, true
+	case len(g.placed)+len(g.heirs) < g.limits.Connections:
+		return 0, true
+	case promised != nil:
+		return max(0, promised.due.Sub(now)), false
+	}
+	victim := g.victim(s)
+	if victim == nil {
+		return 0, false
+	}
+	wait = g.dismiss(victim, now)
+	if g.lingering < g.spare() {
+		g.lingering++
+		return 0, true
+	}
+	victim.inherited = &place{holder: victim, due: now.Add(wait)}
+	g.heirs[s] = victim.inherited
+	return wait, false
+}
+
+// victim draws some connections, and returns one that must yield to a source, or nil. It is the oldest connection of the source
+// that holds the most, and of equals the one that has been there longest.
+func (g *Gate) victim(newcomer *Source) (worst *Conn) {
 	drawn := 0
-	for _, t := range g.tickets { // from a random place
-		t = t.source.tickets[0]
-		if worst == nil {
-			worst = t
-		} else if more := len(t.source.tickets) - len(worst.source.tickets); more > 0 || more == 0 && t.number < worst.number {
-			worst = t
+	for c := range g.placed { // from a random place
+		c = c.from.placed[0]
+		lead := len(c.from.placed) - len(newcomer.placed)
+		yields := lead > 1 || len(newcomer.placed) == 0
+		if yields && (worst == nil || c.yieldsBefore(worst)) {
+			worst = c
 		}
-		if drawn++; drawn == 32 {
+		drawn++
+		if drawn == draws {
 			break
 		}
 	}
 	return worst
 }
 
-// Release stops counting a connection, which from then on is never displaced. It is for one that has proved to be from an
-// operator: the caller must bound those itself.
-func (g *Gate) Release(conn net.Conn) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if t := g.tickets[conn]; t != nil {
-		g.remove(t)
+func (c *Conn) yieldsBefore(other *Conn) bool {
+	more := len(c.from.placed) - len(other.from.placed)
+	return more > 0 || more == 0 && c.arrived.Before(other.arrived)
+}
+
+// dismiss takes a connection's place away, and returns how soon it may be closed.
+func (g *Gate) dismiss(c *Conn, now time.Time) time.Duration {
+	g.remove(c, now)
+	c.standing = dismissed
+	c.from.dismissed++
+	if len(c.from.placed) == 0 {
+		c.openUntil = c.arrived.Add(tenure)
 	}
+	wait := c.remaining(now)
+	c.closing = time.AfterFunc(wait, c.closeWhenOver)
+	return wait
 }
 
-func (g *Gate) remove(t *ticket) {
-	delete(g.tickets, t.conn)
-	t.source.tickets = slices.DeleteFunc(t.source.tickets, func(u *ticket) bool { return u == t })
-	t.source.lastSeen = time.Now()
-}
-
-func (g *Gate) source(ip netip.Addr) *Source {
-	now := time.Now()
-	if now.Sub(g.swept) > time.Second {
-		g.swept = now
-		for prefix, s := range g.sources {
-			if len(s.tickets) == 0 && now.Sub(s.lastSeen) > 2*time.Second {
-				delete(g.sources, prefix)
+// enterLobby lets a connection in without a place. A full lobby loses one of the source that has the most in it. Of equals it
+// is any, and not the oldest, or a fast enough mob would let no handshake finish.
+func (g *Gate) enterLobby(c *Conn) {
+	if len(g.lobby) >= g.spare() {
+		var worst *Conn
+		drawn := 0
+		for guest := range g.lobby {
+			if worst == nil || guest.from.crowding() > worst.from.crowding() {
+				worst = guest
+			}
+			drawn++
+			if drawn == draws {
+				break
 			}
 		}
+		g.remove(worst, c.arrived)
+		worst.Conn.Close()
 	}
+	c.standing, g.lobby[c] = guest, struct{}{}
+	c.from.guests++
+	c.closing = time.AfterFunc(lobbyStay, func() { c.Close() })
+}
+
+// crowding is how much of the lobby a source is blamed for.
+func (s *Source) crowding() int {
+	if s.known > 0 {
+		return s.guests - knownGuests
+	}
+	return s.guests
+}
+
+// remove stops counting a connection.
+func (g *Gate) remove(c *Conn, now time.Time) {
+	switch c.standing {
+	case uncounted:
+		return
+	case placed:
+		delete(g.placed, c)
+		c.from.placed = slices.DeleteFunc(c.from.placed, func(other *Conn) bool { return other == c })
+	case guest:
+		delete(g.lobby, c)
+		c.from.guests--
+	case dismissed:
+		c.from.dismissed--
+		if c.inherited != nil {
+			c.inherited.holder = nil
+			if now.After(c.inherited.due) {
+				c.inherited.due = now
+			}
+		} else {
+			g.lingering--
+		}
+	}
+	if c.closing != nil {
+		c.closing.Stop()
+	}
+	c.standing, c.from.lastSeen = uncounted, now
+}
+
+// sweep forgets, once a second, the places that nobody came back for and the sources whose budgets are whole again.
+func (g *Gate) sweep(now time.Time) {
+	if now.Sub(g.swept) < time.Second {
+		return
+	}
+	g.swept = now
+	for s, p := range g.heirs {
+		if p.holder == nil && now.Sub(p.due) > keptFor {
+			delete(g.heirs, s)
+		}
+	}
+	for prefix, s := range g.sources {
+		if len(s.placed)+s.dismissed+s.guests+s.known == 0 && g.heirs[s] == nil && now.Sub(s.lastSeen) > 2*time.Second {
+			delete(g.sources, prefix)
+		}
+	}
+}
+
+func (g *Gate) source(ip netip.Addr, now time.Time) *Source {
 	prefix, _ := ip.Prefix(min(64, ip.BitLen()))
 	s := g.sources[prefix]
 	if s == nil {
-		l := g.limits
-		s = &Source{
-			Claims: NewBudget(l.Claims), Notices: NewBudget(l.Claims), Updates: NewBudget(l.Updates),
-			Lookups: NewBudget(l.Lookups), Requests: NewBudget(l.Requests),
-		}
+		s = NewSource(g.limits)
+		s.ID = idOf(prefix)
 		g.sources[prefix] = s
 	}
 	s.lastSeen = now

@@ -14,19 +14,6 @@ func (g *Gate) Listen(ctx context.Context, listener net.Listener) net.Listener {
 	return a
 }
 
-// A Conn is a connection that a gate has let in.
-type Conn struct {
-	net.Conn
-	Source  *Source
-	release func()
-}
-
-// Close also gives up the connection's place in the gate.
-func (c *Conn) Close() error {
-	defer c.release()
-	return c.Conn.Close()
-}
-
 type admitted struct {
 	net.Listener
 	conns   chan *Conn
@@ -35,11 +22,10 @@ type admitted struct {
 }
 
 // offer returns when the server is done with c, since the gate counts it until then.
-func (a *admitted) offer(c net.Conn, source *Source) {
-	done := make(chan struct{})
+func (a *admitted) offer(c *Conn) {
 	select {
-	case a.conns <- &Conn{c, source, sync.OnceFunc(func() { close(done) })}:
-		<-done
+	case a.conns <- c:
+		<-c.closed
 	case <-a.closed:
 	}
 }

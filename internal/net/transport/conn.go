@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/ark-registry/ark/internal/net/warrant"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
@@ -41,6 +42,7 @@ type Remote struct {
 	Version int // of the protocol
 	Shard   int
 	Key     record.PublicKey // proved in the handshake; zero for an anonymous client
+	Warrant *warrant.Warrant // for that key, and verified; nil unless it is a certified mirror's
 }
 
 // Limits bound what one connection can make a process hold.
@@ -49,6 +51,7 @@ type Limits struct {
 	Queue   int           // bytes waiting to be sent
 	Idle    time.Duration // how long a message may take to come, or 0 for no limit
 	Pool    *Pool         // shared with other connections, or nil
+	Rate    int           // bytes read each second from a connection that was dialled, or 0 for no limit
 }
 
 // Generous suits a connection that this process chose to make, and one from an operator.
@@ -87,7 +90,15 @@ type corked struct {
 	mu   sync.Mutex
 	held *[]byte // nil unless corked
 
-	fruitless int // bytes read since TLS last gave any out; only the reader uses it
+	fruitless int           // bytes read since TLS last gave any out; only the reader uses it
+	budget    *rate.Limiter // of bytes read, or nil
+}
+
+// pace limits the bytes read each second, unless that is 0.
+func (c *corked) pace(perSecond int) {
+	if perSecond > 0 {
+		c.budget = rate.NewLimiter(rate.Limit(perSecond), perSecond)
+	}
 }
 
 func (c *corked) Read(p []byte) (int, error) {
@@ -96,6 +107,9 @@ func (c *corked) Read(p []byte) (int, error) {
 	}
 	n, err := c.Conn.Read(p)
 	c.fruitless += n
+	if c.budget != nil {
+		time.Sleep(c.budget.ReserveN(time.Now(), min(n, c.budget.Burst())).Delay())
+	}
 	return n, err
 }
 

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ark-registry/ark/internal/net/warrant"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -34,7 +35,7 @@ var (
 type DialFunc func(ctx context.Context, addr string) (net.Conn, error)
 
 // config holds what both ends share. Keys are pinned, so a certificate is only an envelope and nobody checks its chain.
-func config(key *record.PrivateKey, protocols ...string) *tls.Config {
+func config(key *record.PrivateKey, w *warrant.Warrant, protocols ...string) *tls.Config {
 	cfg := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  protocols,
@@ -46,7 +47,7 @@ func config(key *record.PrivateKey, protocols ...string) *tls.Config {
 	if key != nil {
 		seed := key.Seed()
 		private := ed25519.NewKeyFromSeed(seed[:])
-		template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+		template := &x509.Certificate{SerialNumber: big.NewInt(1), URIs: warrantURIs(w)}
 		der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 		if err != nil {
 			panic(err) // nothing above depends on input
@@ -56,7 +57,7 @@ func config(key *record.PrivateKey, protocols ...string) *tls.Config {
 	return cfg
 }
 
-func handshake(ctx context.Context, raw net.Conn, cfg *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, error) {
+func handshake(ctx context.Context, raw net.Conn, registry record.Digest, cfg *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	c := &conn{raw: raw, out: &corked{Conn: raw}, remote: Remote{Addr: raw.RemoteAddr()}, limits: Generous}
@@ -73,6 +74,7 @@ func handshake(ctx context.Context, raw net.Conn, cfg *tls.Config, side func(net
 	if len(state.PeerCertificates) > 0 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
 			c.remote.Key = record.PublicKey(key)
+			c.remote.Warrant = warrantIn(state.PeerCertificates[0], c.remote.Key, registry)
 		}
 	}
 	c.remote.Version, c.remote.Shard = parseProtocol(state.NegotiatedProtocol)
@@ -84,6 +86,7 @@ func handshake(ctx context.Context, raw net.Conn, cfg *tls.Config, side func(net
 type Dialer struct {
 	Registry record.Digest
 	Key      *record.PrivateKey // an operator's, to be known by its peers; nil to stay anonymous
+	Warrant  *warrant.Warrant   // for Key, if that is a certified mirror's
 	TCP      DialFunc           // nil for the system's
 	Log      *slog.Logger       // hears of servers of another version, for callers that only dial again; may be nil
 	Limits   Limits             // of each connection; Generous if zero
@@ -107,7 +110,7 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 	if versions == nil {
 		versions = spoken
 	}
-	c, err := handshake(ctx, raw, config(d.Key, protocols(d.Registry, versions, shard)...), tls.Client)
+	c, err := handshake(ctx, raw, d.Registry, config(d.Key, d.Warrant, protocols(d.Registry, versions, shard)...), tls.Client)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", addr, err)
 	}
@@ -116,6 +119,7 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 		return nil, fmt.Errorf("%s: %w", addr, ErrWrongKey)
 	}
 	c.limits = cmp.Or(d.Limits, Generous)
+	c.out.pace(c.limits.Rate)
 	if c.remote.Version == noVersion {
 		defer c.Close()
 		err := fmt.Errorf("%s: %w: it speaks %s, and this program %v; upgrade the older", addr, ErrOtherVersion, c.hearVersions(ctx), versions)
@@ -129,6 +133,8 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 
 // An Acceptor is the server's side of the handshake.
 type Acceptor struct {
+	registry record.Digest
+	key      record.PrivateKey
 	config   *tls.Config
 	versions []int
 	limits   func(Remote) Limits
@@ -140,12 +146,12 @@ func NewAcceptor(registry record.Digest, key record.PrivateKey, shards []int, li
 }
 
 func newAcceptor(registry record.Digest, key record.PrivateKey, versions, shards []int, limits func(Remote) Limits) *Acceptor {
-	return &Acceptor{config(&key, protocols(registry, versions, shards...)...), versions, limits}
+	return &Acceptor{registry, key, config(&key, nil, protocols(registry, versions, shards...)...), versions, limits}
 }
 
 // Accept shakes hands on a new TCP connection, which it closes on failure. Otherwise the caller must close the Conn.
 func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, error) {
-	c, err := handshake(ctx, raw, a.config, tls.Server)
+	c, err := handshake(ctx, raw, a.registry, a.config, tls.Server)
 	if err != nil {
 		return nil, err
 	}

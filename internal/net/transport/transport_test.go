@@ -83,11 +83,11 @@ func TestHandshake(t *testing.T) {
 // A certificate is public, so showing one must prove nothing without its private key.
 func TestBorrowedCertificate(t *testing.T) {
 	thief := record.GenerateKey()
-	cfg := config(&thief, protocol(registry, wire.Version, 0))
-	cfg.Certificates[0].Certificate = config(&serverKey).Certificates[0].Certificate
+	cfg := config(&thief, nil, protocol(registry, wire.Version, 0))
+	cfg.Certificates[0].Certificate = config(&serverKey, nil).Certificates[0].Certificate
 	near, far := net.Pipe()
 	go func() {
-		handshake(t.Context(), near, cfg, tls.Client)
+		handshake(t.Context(), near, registry, cfg, tls.Client)
 		io.Copy(io.Discard, near)
 	}()
 	if _, err := NewAcceptor(registry, serverKey, []int{0}, func(Remote) Limits { return Generous }).Accept(t.Context(), far); err == nil {

@@ -14,9 +14,11 @@ import (
 type Ask struct {
 	ID uint64
 	cert.Ask
+	// Has is one more than the number of a checkpoint that the reader holds, or 0. Answers leave that one out.
+	Has uint64
 }
 
-func (m *Ask) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Ask.Code(c) }
+func (m *Ask) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Ask.Code(c); c.Uint64(&m.Has) }
 
 // Peek requests the newest certified record that the server has, at once, in an Answer without statements.
 type Peek struct {
@@ -30,9 +32,19 @@ func (m *Peek) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Name.Code(c) }
 type Answer struct {
 	ID uint64
 	cert.Answer
+	// Brief leaves the checkpoint out of the encoding. The reader finds it nil, and puts back the one that its Ask named.
+	Brief bool
 }
 
-func (m *Answer) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Answer.Code(c) }
+func (m *Answer) Code(c *codec.Codec) {
+	c.Uint64(&m.ID)
+	c.Bool(&m.Brief)
+	m.Answer.CodeAround(c, func() {
+		if !m.Brief {
+			codec.Pointer(&m.Checkpoint, c)
+		}
+	})
+}
 
 // A Question requests a Statement from an operator.
 type Question struct {

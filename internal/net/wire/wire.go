@@ -36,6 +36,7 @@ var types = [...]Message{
 	19: &Follow{}, 20: &Checkpoint{}, 21: &GetPages{}, 22: &Pages{},
 	23: &Batch{}, 24: &Pulse{}, 25: &Dossier{}, 26: &Want{}, 27: &Rejoin{}, 28: &Cleared{},
 	29: &Notices{}, 30: &Bundle{}, 31: &WantBundle{},
+	32: &Full{}, 33: &Relay{}, 34: &Taken{}, 35: &GetWarrants{}, 36: &Warrants{},
 }
 
 var typeByte = func() map[reflect.Type]byte {
@@ -48,6 +49,17 @@ var typeByte = func() map[reflect.Type]byte {
 	return numbers
 }()
 
+// typeOf returns a message's type byte, or 0 if it has none.
+func typeOf(m Message) byte { return typeByte[reflect.TypeOf(m)] }
+
+// blank returns an empty message of a type, or nil if there is no such type.
+func blank(typ byte) Message {
+	if int(typ) >= len(types) || types[typ] == nil {
+		return nil
+	}
+	return reflect.New(reflect.TypeOf(types[typ]).Elem()).Interface().(Message)
+}
+
 // Unknown stands for a message of a type that this release does not know. It is handed to the receiver, and not skipped, so
 // that it counts against its sender's budget as any message does. It cannot be sent.
 type Unknown struct{ Type byte }
@@ -56,8 +68,8 @@ func (m *Unknown) Code(*codec.Codec) {}
 
 // Append appends the encoding of m to buf. If Decode would refuse that, it appends nothing and says why.
 func Append(buf []byte, m Message) ([]byte, error) {
-	typ, listed := typeByte[reflect.TypeOf(m)]
-	if !listed {
+	typ := typeOf(m)
+	if typ == 0 {
 		return buf, fmt.Errorf("%T: %w: it has no type byte", m, codec.ErrMalformed)
 	}
 	longer, err := codec.AppendChecked(append(buf, typ), m)
@@ -74,7 +86,7 @@ func Append(buf []byte, m Message) ([]byte, error) {
 func Keeps(typ byte) bool {
 	if int(typ) < len(types) {
 		switch types[typ].(type) {
-		case *Batch, *Pulse, *Question, *Statement, *Ask, *Watch, *Want, *Refusal, *Notify, *Notices, *WantBundle:
+		case *Batch, *Pulse, *Question, *Statement, *Ask, *Watch, *Want, *Refusal, *Notify, *Notices, *WantBundle, *Taken:
 			return false
 		}
 	}
@@ -87,10 +99,10 @@ func Decode(buf []byte) (Message, error) {
 		return nil, errNoType
 	}
 	typ := buf[0]
-	if int(typ) >= len(types) || types[typ] == nil {
+	m := blank(typ)
+	if m == nil {
 		return &Unknown{typ}, nil
 	}
-	m := reflect.New(reflect.TypeOf(types[typ]).Elem()).Interface().(Message)
 	newer, err := codec.DecodePrefix(buf[1:], m)
 	if err != nil {
 		return nil, fmt.Errorf("%T: %w", m, err)

@@ -32,6 +32,8 @@ func fill(v reflect.Value) {
 		switch filled := v.Addr().Interface().(type) {
 		case *cert.Certified:
 			filled.Checkpoint, filled.Path = nil, cert.Path{} // it has a certificate instead
+		case *Answer:
+			filled.Brief = false
 		case *cert.Member:
 			filled.Selected = cert.Selection{1} // its bundle has one record
 		case *cert.Run:
@@ -44,6 +46,8 @@ func fill(v reflect.Value) {
 		for i := range v.Len() {
 			fill(v.Index(i))
 		}
+	case reflect.Interface:
+		v.Set(reflect.ValueOf(&Notify{Notices: []record.Digest{{1}}}))
 	case reflect.Bool:
 		v.SetBool(true)
 	case reflect.String:

@@ -2,15 +2,25 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
 // keepAlive is well within the time after which an operator closes an idle connection.
 const keepAlive = 5 * time.Second
+
+// An operator may lie, so it is read no faster than an honest one speaks. Each message counts once, and each that fails to
+// verify, after the mirror has spent its time on it, so much that there can be twenty in a second.
+const linkMessages, forgeryCost = 40_000, 2_000
+
+// Link are the limits of a mirror's connection to an operator, for its questions.
+var Link = transport.Limits{Message: wire.MaxMessage, Queue: transport.Generous.Queue, Rate: 32 << 20}
 
 // A link is the connection to one operator.
 type link struct {
@@ -28,7 +38,7 @@ func (l *link) send(m wire.Message) {
 }
 
 func (l *link) run(ctx context.Context) {
-	s := l.service
+	s, budget := l.service, admit.NewBudget(linkMessages)
 	transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) { return s.Dial(ctx, l.seat) }, func(conn transport.Conn) {
 		l.conn.Store(&conn)
 		defer l.conn.Store(nil)
@@ -39,14 +49,30 @@ func (l *link) run(ctx context.Context) {
 			conn.Send(&wire.Follow{})
 		}
 		go l.keepUp(hungUp)
-		for {
+		for budget.Wait(ctx) == nil {
 			m, err := conn.Recv()
 			if err != nil {
 				return
 			}
-			l.receive(m)
+			if full, ok := m.(*wire.Full); ok {
+				l.conn.Store(nil)
+				stayAway(ctx, full.RetryAfter())
+				return
+			}
+			if err := l.receive(m); err != nil {
+				s.Log.Debug("an operator sent what does not verify", "seat", l.seat, "err", err)
+				budget.Charge(forgeryCost)
+			}
 		}
 	})
+}
+
+// stayAway waits until a full operator has a place.
+func stayAway(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
 }
 
 func (l *link) askRosters() { l.send(&wire.GetRosters{After: l.service.Verifier.Roster().Version()}) }
@@ -69,7 +95,7 @@ func (l *link) checkSeat() {
 	}
 }
 
-func (l *link) receive(m wire.Message) {
+func (l *link) receive(m wire.Message) (err error) {
 	s := l.service
 	switch m := m.(type) {
 	case *wire.Statement:
@@ -80,19 +106,21 @@ func (l *link) receive(m wire.Message) {
 	case *wire.Refusal:
 		l.forward(m.ID, reply{seat: l.seat, reason: m.Reason})
 	case *wire.Outcome:
-		s.recent.offer(s.Verifier, m)
+		err = s.recent.offer(s.Verifier, m)
 	case *wire.Checkpoint:
 		if s.announced != nil {
-			s.announced(m.Certified)
+			err = s.announced(m.Certified)
 		}
 	case *wire.Rosters:
-		if err := s.Verifier.Follow(m.Changes...); err != nil {
-			s.Log.Debug("an operator sent a roster that does not verify", "seat", l.seat, "err", err)
-		}
+		err = s.Verifier.Follow(m.Changes...)
 		for _, other := range s.links {
 			other.checkSeat()
 		}
 	}
+	if errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired) { // an honest operator can send either
+		return nil
+	}
+	return err
 }
 
 // forward hands a reply to its question, if that is still open and this operator owes it one.

@@ -13,12 +13,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/catchup"
+	"github.com/ark-registry/ark/internal/server/front"
+	"github.com/ark-registry/ark/internal/server/relay"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/members"
@@ -40,6 +43,7 @@ type Config struct {
 	Limits   admit.Limits
 
 	// The rest may be nil.
+	Seat    *relay.Seat // makes it a certified mirror, which takes writes for that seat
 	Dial    transport.DialFunc
 	Wrap    func(transport.Conn) transport.Conn // is given every connection, accepted or dialled
 	Log     *slog.Logger
@@ -59,6 +63,7 @@ type follower struct {
 	*Service
 	fs      disk.FS
 	fetcher *catchup.Fetcher
+	relay   *relay.Relay // nil unless the mirror is certified
 	wake    chan struct{}
 
 	targetMu sync.Mutex
@@ -83,15 +88,27 @@ func Run(ctx context.Context, cfg Config) error {
 	for _, f := range m.followers {
 		group.Go(func() error { f.Run(ctx); return nil })
 		group.Go(func() error { return f.follow(ctx) })
+		if f.relay != nil {
+			group.Go(func() error { m.keepUplink(ctx, f); return nil })
+		}
 	}
 	group.Go(func() error { m.awaitReady(ctx); return nil })
 	// A message has room for the largest ask.
 	readerLimits := transport.Limits{Message: 256 << 10, Queue: ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(m.Limits.BufferBytes)}
-	// Nobody pins a mirror's key: it is there only because TLS needs one.
-	acceptor := transport.NewAcceptor(m.Genesis.ID(), record.GenerateKey(), m.Shards, func(transport.Remote) transport.Limits { return readerLimits })
-	admit.NewGate(m.Limits).Serve(ctx, m.Listener, func(raw net.Conn, source *admit.Source) {
-		if conn, err := acceptor.Accept(ctx, raw); err == nil {
-			m.followers[conn.Remote().Shard].serve(ctx, m.Wrap(conn), source)
+	// Nobody pins the key of a mirror without a warrant: it is there only because TLS needs one.
+	key := record.GenerateKey()
+	if m.Seat != nil {
+		key = m.Seat.Key
+	}
+	acceptor := transport.NewAcceptor(m.Genesis.ID(), key, m.Shards, func(transport.Remote) transport.Limits { return readerLimits })
+	if m.Seat != nil {
+		acceptor.Show(m.Seat.Warrant)
+	}
+	gate := admit.NewGate(m.Limits)
+	gate.Lobby = true
+	gate.Serve(ctx, m.Listener, func(gated *admit.Conn) {
+		if conn, err := acceptor.Accept(ctx, gated); err == nil {
+			m.followers[conn.Remote().Shard].serve(ctx, gated, m.Wrap(conn))
 		}
 	})
 	return group.Wait()
@@ -126,8 +143,28 @@ func (m *standalone) open(shard int) (*follower, error) {
 		return nil, err
 	}
 	disk.WarnOfAside(fs, log)
-	dialer := transport.Dialer{Registry: m.Genesis.ID(), TCP: m.Dial, Log: log}
-	dial := func(ctx context.Context, seat int) (transport.Conn, error) {
+	f := &follower{
+		Service: NewService(ServiceConfig{m.verifier, shard, l, m.dialer(shard, Link), m.Limits.CatchUpBytes, log}),
+		fetcher: catchup.New(l, m.dialer(shard, transport.Generous), int(m.verifier.Size()), -1, log),
+		fs:      fs, wake: make(chan struct{}, 1),
+	}
+	f.announced = f.aim
+	if m.Seat != nil {
+		f.relay = m.Seat.Shards[shard]
+	}
+	if m.Metrics != nil {
+		prometheus.WrapRegistererWith(prometheus.Labels{"shard": strconv.Itoa(shard)}, m.Metrics).MustRegister(f.Collectors()...)
+	}
+	return f, nil
+}
+
+// dialer returns the way to connect to whoever holds a seat now. A certified mirror shows its warrant.
+func (m *standalone) dialer(shard int, limits transport.Limits) func(ctx context.Context, seat int) (transport.Conn, error) {
+	dialer := transport.Dialer{Registry: m.Genesis.ID(), TCP: m.Dial, Log: m.Log.With("shard", shard), Limits: limits}
+	if m.Seat != nil {
+		dialer.Key, dialer.Warrant = &m.Seat.Key, m.Seat.Warrant
+	}
+	return func(ctx context.Context, seat int) (transport.Conn, error) {
 		o := m.verifier.Roster().Operators[seat]
 		conn, err := dialer.Dial(ctx, o.Addrs[shard], shard, o.Key)
 		if err != nil {
@@ -135,16 +172,25 @@ func (m *standalone) open(shard int) (*follower, error) {
 		}
 		return m.Wrap(conn), nil
 	}
-	f := &follower{
-		Service: NewService(ServiceConfig{m.verifier, shard, l, dial, m.Limits.CatchUpBytes, log}),
-		fetcher: catchup.New(l, dial, int(m.verifier.Size()), -1, log),
-		fs:      fs, wake: make(chan struct{}, 1),
-	}
-	f.announced = f.aim
-	if m.Metrics != nil {
-		prometheus.WrapRegistererWith(prometheus.Labels{"shard": strconv.Itoa(shard)}, m.Metrics).MustRegister(f.Collectors()...)
-	}
-	return f, nil
+}
+
+var errUnseated = errors.New("the key that signed the mirror's warrant has no seat")
+
+// keepUplink keeps a shard's relay connected to the operator that has certified this mirror, for as long as the warrant holds.
+func (m *standalone) keepUplink(ctx context.Context, f *follower) {
+	w, dial, warnings := m.Seat.Warrant, m.dialer(f.Shard, relay.Uplink), rate.Sometimes{Interval: time.Minute}
+	transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) {
+		seat, seated := m.verifier.Roster().Seat(w.Operator)
+		err := w.Verify(m.verifier.ID(), time.Now())
+		if err == nil && !seated {
+			err = errUnseated
+		}
+		if err != nil {
+			warnings.Do(func() { f.Log.Warn("this mirror takes no writes; certify it again", "err", err) })
+			return nil, err
+		}
+		return dial(ctx, seat)
+	}, func(uplink transport.Conn) { f.relay.Serve(ctx, uplink) })
 }
 
 func (m *standalone) awaitReady(ctx context.Context) {
@@ -169,16 +215,21 @@ func (f *follower) newest() *cert.CertifiedCheckpoint {
 }
 
 // aim makes an announced checkpoint the target, if it is newer and verifies.
-func (f *follower) aim(k *cert.CertifiedCheckpoint) {
+func (f *follower) aim(k *cert.CertifiedCheckpoint) error {
 	f.targetMu.Lock()
 	defer f.targetMu.Unlock()
-	if (f.target == nil || k.Number > f.target.Number) && f.Verifier.Checkpoint(k, f.Shard) == nil {
-		f.target = k
-		select {
-		case f.wake <- struct{}{}:
-		default:
-		}
+	if f.target != nil && k.Number <= f.target.Number {
+		return nil
 	}
+	if err := f.Verifier.Checkpoint(k, f.Shard); err != nil {
+		return err
+	}
+	f.target = k
+	select {
+	case f.wake <- struct{}{}:
+	default:
+	}
+	return nil
 }
 
 func (f *follower) follow(ctx context.Context) (err error) {
@@ -213,24 +264,52 @@ func (f *follower) state() wire.State {
 	return wire.Live
 }
 
-func (f *follower) serve(ctx context.Context, conn transport.Conn, source *admit.Source) {
+// status is the mirror's account of itself. A certified one adds its operator's, by which clients judge whether to write there.
+func (f *follower) status(id uint64) *wire.Status {
+	status := &wire.Status{ID: id, State: f.state(), Roster: f.Verifier.Roster().Version(), Checkpoint: f.Ledger.Checkpoint()}
+	status.PagesHave, status.PagesWant, status.BytesFetched = f.fetcher.Progress()
+	if f.relay == nil {
+		return status
+	}
+	if o := f.relay.Operator(); o != nil && o.State == wire.Live {
+		status.Incarnation, status.OpenSlots, status.Present, status.Convicted = o.Incarnation, o.OpenSlots, o.Present, o.Convicted
+	}
+	return status
+}
+
+var errNotServed = errors.New("this mirror does not serve that request")
+
+func (f *follower) serve(ctx context.Context, gated *admit.Conn, conn transport.Conn) {
 	defer f.Forget(conn)
 	defer conn.Close()
-	for source.Requests.Wait(ctx) == nil {
-		m, err := conn.Recv()
-		if err != nil {
-			return
-		}
+	write := func(wire.Message) bool { return false }
+	if f.relay != nil {
+		caller := f.relay.Join(conn, gated.Source)
+		defer caller.Leave()
+		write = caller.Handle
+	}
+	_ = front.Converse(ctx, gated, conn, func(m wire.Message) error {
 		switch m := m.(type) {
 		case *wire.GetStatus:
-			status := &wire.Status{ID: m.ID, State: f.state(), Roster: f.Verifier.Roster().Version(), Checkpoint: f.Ledger.Checkpoint()}
-			status.PagesHave, status.PagesWant, status.BytesFetched = f.fetcher.Progress()
-			conn.Send(status)
+			conn.Send(f.status(m.ID))
+		case *wire.Rosters:
+			return f.hearRosters(m)
 		case *wire.Unknown:
 		default:
-			if !f.Handle(conn, source, m) {
-				return
+			if !f.Handle(conn, gated.Source, m) && !write(m) {
+				return errNotServed
 			}
 		}
+		return nil
+	})
+}
+
+// hearRosters follows the changes that a client brings, and passes them to the mirror's own operator if they are news.
+func (f *follower) hearRosters(m *wire.Rosters) error {
+	known := f.Verifier.Roster().Version()
+	err := f.Verifier.Follow(m.Changes...)
+	if news := f.Verifier.Changes(known); len(news) > 0 && f.relay != nil {
+		f.relay.Tell(&wire.Rosters{Changes: news})
 	}
+	return err
 }

@@ -21,6 +21,9 @@ const (
 	questionLife = 3 * time.Second
 	// retryEvery is how often a question goes again to those who refused it, or have reconnected.
 	retryEvery = 100 * time.Millisecond
+	// overloadPatience is how long a question is repeated to overloaded operators. Liars may all say so, and then one honest
+	// operator's passing refusal must not be the end of it.
+	overloadPatience = 5 * retryEvery
 	// firstHelpers is how many of the quickest operators are asked for a certificate that holds a name up. After
 	// retryEvery it is enough of them to include an honest one.
 	firstHelpers = 2
@@ -138,7 +141,8 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 		}
 		select {
 		case r := <-q.replies:
-			if q.hear(r); q.overloaded.Len() > size.Liars() {
+			q.hear(r)
+			if q.overloaded.Len() > size.Liars() && time.Since(began) > overloadPatience {
 				return wire.Overloaded
 			}
 		case <-newCheckpoint:
@@ -351,6 +355,7 @@ func (q *question) deliver(part []*entry) {
 	m := &wire.Answer{ID: q.asks[index].ID, Answer: cert.Answer{
 		Index: index, Path: q.tree.Path(index), Statements: q.needed(part), Checkpoint: part[0].checkpoint, Items: make([]cert.Item, len(part)),
 	}}
+	m.Brief = q.asks[index].Has == m.Checkpoint.Number+1
 	for i, e := range part {
 		m.Items[i] = e.item
 	}

@@ -106,13 +106,16 @@ func (r *recent) drop(slot record.Slot) {
 }
 
 // offer keeps an operator's outcome if it is still wanted, and verifies.
-func (r *recent) offer(v *cert.Verifier, m *wire.Outcome) {
+func (r *recent) offer(v *cert.Verifier, m *wire.Outcome) error {
 	shown := m.Certified.Record.Slot()
 	r.mu.Lock()
 	wanted := r.wants[m.Slot] != nil
 	r.mu.Unlock()
-	if !wanted || shown.Name != m.Slot.Name || shown.Version < m.Slot.Version || len(m.Certified.Later) > 0 || v.Certified(m.Certified) != nil {
-		return
+	if !wanted || shown.Name != m.Slot.Name || shown.Version < m.Slot.Version || len(m.Certified.Later) > 0 {
+		return nil
+	}
+	if err := v.Certified(m.Certified); err != nil {
+		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -121,6 +124,7 @@ func (r *recent) offer(v *cert.Verifier, m *wire.Outcome) {
 		close(r.arrival)
 		r.arrival = make(chan struct{})
 	}
+	return nil
 }
 
 // trim forgets what the ledger has reached.

@@ -65,7 +65,7 @@ type Service struct {
 	reading chan struct{} // holds a token for each read in its turn
 	proving chan struct{} // and for each question; few enough that an overload queues here, and not for the processor
 	// announced, if set before Run, is given the checkpoints that operators announce, unverified.
-	announced func(*cert.CertifiedCheckpoint)
+	announced func(*cert.CertifiedCheckpoint) error
 
 	answered, refused, asked atomic.Uint64 // names, names and questions
 	readAhead                atomic.Int64  // bytes of records that questions hold
@@ -133,7 +133,9 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 	case *wire.GetHistory:
 		s.inTurn(func() { conn.Send(s.history(m, source)) })
 	case *wire.GetRosters:
-		conn.Send(&wire.Rosters{ID: m.ID, Changes: s.Verifier.Changes(m.After)})
+		changes := s.Verifier.Changes(m.After)
+		source.Requests.Charge(len(changes))
+		conn.Send(&wire.Rosters{ID: m.ID, Changes: changes})
 	case *wire.Follow:
 		s.mu.Lock()
 		s.followers[conn] = true

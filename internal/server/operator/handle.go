@@ -1,12 +1,15 @@
 package operator
 
 import (
-	"bytes"
-	"math/rand/v2"
+	"errors"
 
+	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/internal/server/front"
 )
+
+var errNotOurs = errors.New("only this seat's own mirrors may relay")
 
 // watchCost is how many lookups a watched slot, or a peek, counts as: it takes the node's own time, and may take a read from disk.
 const watchCost = 8
@@ -28,17 +31,16 @@ func (o *Operator) request(s *session, queue chan func(), event func()) {
 func (o *Operator) handle(s *session, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Submit:
-		o.submit(s, m)
+		o.write(s, o.submit(s, s.allowance, m))
 	case *wire.Notify:
-		o.notify(s, m)
-	case *wire.Watch:
-		if s.Lookups.Take(watchCost * len(m.Slots)) {
-			o.request(s, o.requests, func() {
-				for _, id := range m.Slots {
-					o.node.Desk().Watch(s, id)
-				}
-			})
+		o.write(s, o.notify(s, s.allowance, m))
+	case *wire.Relay:
+		if !s.own {
+			return errNotOurs
 		}
+		o.relay(s, m)
+	case *wire.Watch:
+		o.watch(s, m)
 	case *wire.Peek:
 		if s.Lookups.Take(watchCost) {
 			o.request(s, o.requests, func() { o.node.Desk().Peek(s, m) })
@@ -46,13 +48,17 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 			s.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: 200})
 		}
 	case *wire.Question:
-		o.answer(s, m)
+		o.question(s, m)
 	case *wire.GetStatus:
 		status := o.Status()
 		status.ID = m.ID
 		s.Send(&status)
 	case *wire.GetEvidence:
-		s.Send(&wire.Evidence{ID: m.ID, Cases: o.snapshot.Load().evidence})
+		s.Send(o.evidence(m))
+	case *wire.GetWarrants:
+		warrants := o.mirrors.warrants()
+		s.Requests.Charge(len(warrants))
+		s.Send(&wire.Warrants{ID: m.ID, Warrants: warrants})
 	case *wire.Rosters:
 		return o.verifier.Follow(m.Changes...)
 	default:
@@ -81,71 +87,60 @@ func (o *Operator) handlePeer(s *session, m wire.Message) error {
 	return nil
 }
 
-// answer signs a statement for a mirror, without troubling the loop.
-func (o *Operator) answer(s *session, q *wire.Question) {
-	refusal := &wire.Refusal{ID: q.ID, Reason: wire.Overloaded, RetryMS: 200}
-	if s.Lookups.Take(q.Names()) {
-		if statement := o.node.Statement(&q.Question); statement != nil {
-			o.asked.Add(uint64(q.Names()))
-			s.Send(&wire.Statement{ID: q.ID, Statement: *statement})
-			return
-		}
-		refusal.Reason = wire.NotReady
-	}
-	s.Send(refusal)
+func (o *Operator) evidence(m *wire.GetEvidence) *wire.Evidence {
+	return &wire.Evidence{ID: m.ID, Cases: o.snapshot.Load().evidence}
 }
 
-// refusal refuses a record or a notice at a glance. Clients that are over their limits are told different times, or they would
-// all be back at once.
-func refusal(digest record.Digest, reason wire.Reason) *wire.Refusal {
-	m := &wire.Refusal{Record: digest, Reason: reason}
-	if reason.Temporary() {
-		m.RetryMS = 400 + rand.IntN(400)
-	}
-	return m
-}
-
-// notify passes a client's notices to the loop, or refuses them all.
-func (o *Operator) notify(s *session, m *wire.Notify) {
-	if !s.Notices.Take(len(m.Notices)) {
-		for _, notice := range m.Notices {
-			s.Send(refusal(notice, wire.Overloaded))
-		}
-		s.Requests.Charge(len(m.Notices)) // each refusal is as much work as a message
+// watch has the loop send a mirror the certificates that it lacks. A stranger's watch is dropped sooner than wait for the loop,
+// since the questions that follow it on its connection would wait too.
+func (o *Operator) watch(s *session, m *wire.Watch) {
+	if !s.Lookups.Take(watchCost*len(m.Slots)) || !s.watches.Take(1+len(m.Slots)) {
 		return
 	}
-	o.request(s, o.writes, func() {
-		desk := o.node.Desk()
-		for _, notice := range m.Notices {
-			desk.Notify(s, notice)
-		}
-	})
-}
-
-// submit refuses what can be refused at a glance, and passes the rest to the loop.
-func (o *Operator) submit(s *session, m *wire.Submit) {
-	records := make([]*record.Record, 0, len(m.Records))
-	for _, raw := range m.Records {
-		r, err := record.Parse(bytes.Clone(raw)) // a record that is kept must not keep its whole message
-		switch {
-		case err != nil:
-			s.Send(refusal(record.Sum(raw), wire.ReasonFor(err)))
-		case r.Slot().Name.Shard(o.verifier.Shards()) != o.cfg.Shard:
-			s.Send(refusal(r.Digest(), wire.WrongShard))
-		case r.Name == record.RosterName && r.Version == 1:
-			s.Send(refusal(r.Digest(), wire.BadRoster))
-		case r.Version == 1 && !s.Claims.Take(1) || r.Version > 1 && !s.Updates.Take(1):
-			s.Send(refusal(r.Digest(), wire.Overloaded))
-		default:
-			records = append(records, r)
+	event := func() {
+		for _, id := range m.Slots {
+			o.node.Desk().Watch(s, id)
 		}
 	}
-	s.Requests.Charge(len(m.Records) - len(records)) // each refusal is as much work as a message
-	if len(records) > 0 {
-		o.request(s, o.writes, func() {
-			for _, r := range records {
-				o.node.Desk().Submit(s, r, m.First)
-			}
-		})
+	if !s.stranger() {
+		o.request(s, o.urgent, event)
+		return
+	}
+	select {
+	case o.requests <- event:
+	default:
+	}
+}
+
+// write has the loop run what submit or notify has left for it, which may be nil.
+func (o *Operator) write(s *session, event func()) {
+	if event != nil {
+		o.request(s, o.writes, event)
+	}
+}
+
+// notify returns the event that gives a client's notices to the desk, or else refuses them all.
+func (o *Operator) notify(c desk.Client, source *admit.Source, m *wire.Notify) (event func()) {
+	if !source.Notices.Take(len(m.Notices)) {
+		front.Refuse(c, source, m, wire.Overloaded)
+		return nil
+	}
+	return func() {
+		for _, notice := range m.Notices {
+			o.node.Desk().Notify(c, notice)
+		}
+	}
+}
+
+// submit refuses what can be refused at a glance, and returns the event that gives the rest to the desk, if there is any.
+func (o *Operator) submit(c desk.Client, source *admit.Source, m *wire.Submit) (event func()) {
+	records := front.Shard{Number: o.cfg.Shard, Of: o.verifier.Shards()}.Screen(c, source, m)
+	if len(records) == 0 {
+		return nil
+	}
+	return func() {
+		for _, r := range records {
+			o.node.Desk().Submit(c, r, m.First)
+		}
 	}
 }

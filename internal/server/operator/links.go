@@ -71,7 +71,7 @@ func (o *Operator) rosterChanged(from uint64) {
 	o.accepted.Range(func(key, _ any) bool {
 		s := key.(*session)
 		s.Send(changes)
-		if seat, _ := current.Seat(s.Remote().Key); seat != s.seat {
+		if s.outdated(current) {
 			time.AfterFunc(time.Second, func() { s.Close() })
 		}
 		return true

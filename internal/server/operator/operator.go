@@ -51,12 +51,14 @@ func Init(fs disk.FS) error { return signer.Init(fs) }
 
 // An Operator is one seat of one shard.
 type Operator struct {
-	cfg      Config
-	verifier *cert.Verifier
-	ledger   *ledger.Ledger
-	node     *node.Node // only the loop may use it, but for Verify and Statement
-	reads    *mirror.Service
-	fetcher  atomic.Pointer[catchup.Fetcher]
+	cfg       Config
+	verifier  *cert.Verifier
+	ledger    *ledger.Ledger
+	node      *node.Node // only the loop may use it, but for Verify and Statement
+	reads     *mirror.Service
+	questions *questions
+	mirrors   *fleet // this seat's own
+	fetcher   atomic.Pointer[catchup.Fetcher]
 
 	ctx     context.Context
 	workers sync.WaitGroup
@@ -90,7 +92,7 @@ func New(cfg Config) (*Operator, error) {
 	if cfg.Shard < 0 || cfg.Shard >= cfg.Genesis.Roster.Shards() {
 		return nil, errors.New("the registry has no such shard")
 	}
-	o := &Operator{cfg: cfg, verifier: cert.NewVerifier(cfg.Genesis)}
+	o := &Operator{cfg: cfg, verifier: cert.NewVerifier(cfg.Genesis), questions: newQuestions(), mirrors: newFleet(cfg.Limits)}
 	o.urgent, o.writes, o.requests = make(chan func(), 4096), make(chan func(), 4096), make(chan func(), 4096)
 	err := members.LoadRosters(cfg.FS, o.verifier)
 	if err == nil {
@@ -104,7 +106,8 @@ func New(cfg Config) (*Operator, error) {
 	}
 	o.snapshot.Store(&snapshot{status: wire.Status{Checkpoint: o.ledger.Checkpoint()}})
 	o.reads = mirror.NewService(mirror.ServiceConfig{
-		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, Dial: o.dial, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
+		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
+		Dial: func(ctx context.Context, seat int) (transport.Conn, error) { return o.dialWith(ctx, seat, mirror.Link) },
 	})
 	if cfg.Metrics != nil {
 		for _, c := range append(o.reads.Collectors(), collector{o}) {

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -10,14 +9,22 @@ import (
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/server/front"
 	"github.com/ark-registry/ark/internal/server/mirror"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // What a peer may send each second: several times what an honest one does at full load.
 const (
 	peerMessages = 50_000
 	peerLookups  = 1_000_000
+	peerBytes    = 64 << 20
 )
+
+// A watched slot takes the loop's time. These are how many may be watched each second by a peer, or by a seat's mirrors, and by all
+// strangers together. A mirror whose watch is dropped waits for the next checkpoint.
+const seatWatches, strangersWatches = 20_000, 50_000
 
 // An honest peer has a connection for each channel, its mirror's and its catch-up's.
 const (
@@ -30,13 +37,30 @@ const (
 type session struct {
 	transport.Conn
 	*allowance
-	seat    int           // if it is from an operator, or -1
-	work    *workBudgets  // that operator's
+	seat    int          // if it is from an operator, or -1
+	work    *workBudgets // that operator's
+	watches admit.Budget
+	fleet   *fleet        // if it is from a certified mirror
+	own     bool          // that mirror is this seat's
 	waiting chan struct{} // holds a token for each of its events that the loop has yet to run
 }
 
-// How many events a connection may have waiting for the loop.
-const clientEvents, peerEvents = 2, 8
+// How many events a peer's connection may have waiting for the loop, and how many one that speaks for all of a mirror's clients.
+// A stranger's connections share their source's turns.
+const peerEvents, relayEvents = 8, 256
+
+// stranger reports whether nobody vouches for the other end.
+func (s *session) stranger() bool { return s.seat < 0 && s.fleet == nil && !s.Trusted() }
+
+// outdated reports whether a roster gives the other end another standing than it was accepted with.
+func (s *session) outdated(current *roster.Roster) bool {
+	if s.fleet != nil {
+		_, seated := current.Seat(s.Remote().Warrant.Operator)
+		return !seated
+	}
+	seat, _ := current.Seat(s.Remote().Key)
+	return seat != s.seat
+}
 
 // Source implements desk.Client.
 func (s *session) Source() desk.Source { return s.allowance }
@@ -46,21 +70,22 @@ type allowance = admit.Source
 
 // A peer is what one seat may take, however many connections it makes. A liar is held to it as any client is.
 type peer struct {
-	source *admit.Source
-	work   workBudgets
-	pool   *transport.Pool
+	source  *admit.Source
+	work    workBudgets
+	watches admit.Budget
+	pool    *transport.Pool
+	fleet   *fleet
 
 	mu       sync.Mutex
 	sessions []*session // oldest first
 }
 
 func newPeer(limits admit.Limits) *peer {
+	own := limits
+	own.Requests, own.Lookups, own.Bytes = peerMessages, peerLookups, peerBytes
 	return &peer{
-		source: &admit.Source{
-			Requests: admit.NewBudget(peerMessages), Lookups: admit.NewBudget(peerLookups),
-			Claims: admit.NewBudget(limits.Claims), Notices: admit.NewBudget(limits.Claims), Updates: admit.NewBudget(limits.Updates),
-		},
-		pool: transport.NewPool(peerBufferBytes),
+		source: admit.NewSource(own), watches: admit.NewBudget(seatWatches),
+		pool: transport.NewPool(peerBufferBytes), fleet: newFleet(limits),
 	}
 }
 
@@ -80,57 +105,103 @@ func (p *peer) leave(s *session) {
 	p.sessions = slices.DeleteFunc(p.sessions, func(t *session) bool { return t == s })
 }
 
+// A door is where the operator's connections come in, with what each kind may take.
+type door struct {
+	*Operator
+	peers   []*peer // by seat
+	clients transport.Limits
+	watches admit.Budget // of all strangers
+}
+
 func (o *Operator) serve() {
-	peers := make([]*peer, o.verifier.Size())
-	for seat := range peers {
-		peers[seat] = newPeer(o.cfg.Limits)
+	d := &door{
+		Operator: o, watches: admit.NewBudget(strangersWatches),
+		clients: transport.Limits{Message: 1 << 20, Queue: mirror.ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(o.cfg.Limits.BufferBytes)},
 	}
-	clientLimits := transport.Limits{Message: 1 << 20, Queue: mirror.ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(o.cfg.Limits.BufferBytes)}
-	acceptor := transport.NewAcceptor(o.verifier.ID(), o.cfg.Key, []int{o.cfg.Shard}, func(r transport.Remote) transport.Limits {
-		seat, ok := o.verifier.Roster().Seat(r.Key)
-		if !ok {
-			return clientLimits
-		}
-		limits := transport.Generous
-		limits.Message, limits.Pool = peerMessageBytes, peers[seat].pool
-		return limits
-	})
+	for range int(o.verifier.Size()) {
+		d.peers = append(d.peers, newPeer(o.cfg.Limits))
+	}
+	o.workers.Go(func() { o.questions.serve(o.ctx, o.answer) })
+	acceptor := transport.NewAcceptor(o.verifier.ID(), o.cfg.Key, []int{o.cfg.Shard}, d.limits)
 	gate := admit.NewGate(o.cfg.Limits)
-	gate.Serve(o.ctx, o.cfg.Listener, func(raw net.Conn, source *admit.Source) {
-		conn, err := acceptor.Accept(o.ctx, raw)
-		if err != nil {
-			return
+	gate.Lobby = true
+	gate.Serve(o.ctx, o.cfg.Listener, func(gated *admit.Conn) {
+		if conn, err := acceptor.Accept(o.ctx, gated); err == nil {
+			d.converse(gated, o.cfg.Wrap(conn))
 		}
-		s := &session{Conn: o.cfg.Wrap(conn), allowance: source, waiting: make(chan struct{}, clientEvents)}
-		s.seat, _ = o.verifier.Roster().Seat(conn.Remote().Key)
-		defer s.Close()
-		o.accepted.Store(s, nil)
-		defer o.accepted.Delete(s)
-		defer o.reads.Forget(s.Conn)
-		if s.seat >= 0 {
-			p := peers[s.seat]
-			s.allowance, s.work, s.waiting = p.source, &p.work, make(chan struct{}, peerEvents)
-			p.join(s)
-			defer p.leave(s)
-			gate.Release(raw)
-		} else if changes := o.verifier.Changes(1); len(changes) > 0 {
-			s.Send(&wire.Rosters{Changes: changes})
-		}
-		err = o.converse(s)
-		o.cfg.Log.Debug("connection ended", "from", conn.Remote().Addr, "seat", s.seat, "err", err)
 	})
 }
 
-// converse handles a session's messages, no faster than its budgets allow, until one is in error.
-func (o *Operator) converse(s *session) error {
-	for s.Requests.Wait(o.ctx) == nil {
-		m, err := s.Recv()
-		if err == nil {
-			err = o.handle(s, m)
-		}
-		if err != nil {
-			return err
-		}
+// patron returns the seat that has certified the other end as its mirror, or -1.
+func (d *door) patron(r transport.Remote) int {
+	if r.Warrant == nil {
+		return -1
 	}
-	return o.ctx.Err()
+	seat, _ := d.verifier.Roster().Seat(r.Warrant.Operator)
+	return seat
+}
+
+func (d *door) limits(r transport.Remote) transport.Limits {
+	limits := d.clients
+	if seat, seated := d.verifier.Roster().Seat(r.Key); seated {
+		limits = transport.Generous
+		limits.Message, limits.Pool = peerMessageBytes, d.peers[seat].pool
+	} else if patron := d.patron(r); patron >= 0 {
+		limits.Pool = d.peers[patron].fleet.pool
+	}
+	return limits
+}
+
+// converse serves a connection until it ends.
+func (d *door) converse(gated *admit.Conn, conn transport.Conn) {
+	defer conn.Close()
+	defer d.reads.Forget(conn)
+	s := &session{Conn: conn, allowance: gated.Source, waiting: gated.Source.Turns}
+	s.seat, _ = d.verifier.Roster().Seat(conn.Remote().Key)
+	switch patron := d.patron(conn.Remote()); {
+	case s.seat >= 0:
+		defer d.seatPeer(s, d.peers[s.seat], gated)()
+	case patron >= 0:
+		defer d.seatMirror(s, d.peers[patron].fleet, gated)()
+	case conn.Remote().Key != record.PublicKey{} && d.verifier.Roster().Version() > 1: // a retired operator may not know yet
+		s.Send(&wire.Rosters{Changes: d.verifier.Changes(1)})
+	}
+	if s.stranger() {
+		s.watches = d.watches
+	}
+	d.accepted.Store(s, nil)
+	defer d.accepted.Delete(s)
+	err := front.Converse(d.ctx, gated, conn, func(m wire.Message) error { return d.handle(s, m) })
+	d.cfg.Log.Debug("connection ended", "from", conn.Remote().Addr, "seat", s.seat, "err", err)
+}
+
+// seatPeer gives a session an operator's standing, and returns how to take that back.
+func (d *door) seatPeer(s *session, p *peer, gated *admit.Conn) (leave func()) {
+	s.allowance, s.work, s.watches, s.waiting = p.source, &p.work, p.watches, make(chan struct{}, peerEvents)
+	p.join(s)
+	gated.Exempt(p, s.allowance)
+	return func() { p.leave(s) }
+}
+
+// seatMirror gives a session a certified mirror's standing until its warrant expires, if there is room.
+func (d *door) seatMirror(s *session, f *fleet, gated *admit.Conn) (leave func()) {
+	w, room := s.Remote().Warrant, fleetConnections
+	own := w.Operator == d.cfg.Key.Public()
+	if own {
+		f, room = d.mirrors, ownConnections
+	}
+	if !f.join(s, room) {
+		return func() {}
+	}
+	s.fleet, s.own = f, own
+	s.allowance, s.watches, s.waiting = f.source, f.watches, make(chan struct{}, peerEvents)
+	if own {
+		s.allowance, s.watches, s.waiting = admit.Unlimited(), admit.Budget{}, make(chan struct{}, relayEvents)
+	}
+	gated.Exempt(f, s.allowance)
+	expiry := time.AfterFunc(time.Until(w.Expiry()), func() { s.Close() })
+	return func() {
+		expiry.Stop()
+		f.leave(s)
+	}
 }

@@ -1,0 +1,116 @@
+package admit
+
+import (
+	"net"
+	"time"
+)
+
+// A Conn is a connection that a gate has let in. Every byte read from it is paid for from its source's budget.
+type Conn struct {
+	net.Conn
+	Source *Source
+	// RetryAfter is zero unless the connection is in the lobby. Its handler must then serve nothing, and name this time.
+	RetryAfter time.Duration
+
+	gate    *Gate
+	from    *Source // whose places it counts among; Source too, until it is exempt
+	arrived time.Time
+	closed  chan struct{}
+
+	// The rest is guarded by the Gate.
+	standing  standing
+	busyUntil time.Time   // when the last of its requests will be over
+	openUntil time.Time   // until when it may begin any, once it is dismissed
+	closing   *time.Timer // once it is dismissed, or in the lobby
+	inherited *place      // if its place is promised to another
+}
+
+type standing uint8
+
+const (
+	uncounted standing = iota // trusted, exempt or closed
+	placed
+	dismissed
+	guest
+)
+
+// Read pauses while the source has sent more than its budget allows. It counts the bytes as they come from the socket, so
+// padding of any kind costs its sender what a request does.
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if delay := c.Source.Bytes.owe(n); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-c.closed:
+		}
+	}
+	return n, err
+}
+
+// NetConn returns the socket, for those who set its options.
+func (c *Conn) NetConn() net.Conn { return c.Conn }
+
+// Begin reports whether the connection may begin a request that lasts so long at most. If so, the gate will not close it before
+// then. If not, the handler must refuse the request: the connection has been dismissed, and will be gone sooner.
+func (c *Conn) Begin(life time.Duration) bool {
+	now := time.Now()
+	end := now.Add(life)
+	c.gate.mu.Lock()
+	defer c.gate.mu.Unlock()
+	if c.standing == dismissed && !now.Before(c.openUntil) {
+		return !end.After(c.busyUntil)
+	}
+	if end.After(c.busyUntil) {
+		c.busyUntil = end
+	}
+	return true
+}
+
+// remaining is how much longer a dismissed connection must be left open, as things stand.
+func (c *Conn) remaining(now time.Time) time.Duration {
+	return max(0, c.busyUntil.Sub(now), c.openUntil.Sub(now))
+}
+
+func (c *Conn) closeWhenOver() {
+	c.gate.mu.Lock()
+	wait, due := c.remaining(time.Now()), c.standing == dismissed
+	if due && wait > 0 {
+		c.closing.Reset(wait)
+	}
+	c.gate.mu.Unlock()
+	if due && wait == 0 {
+		c.Close()
+	}
+}
+
+// Exempt takes a connection out of the gate's count, even out of its lobby, and has it paid for by another source. It is for
+// one that has proved to be from a party such as an operator, whose connections the caller must bound itself. That party's
+// address is favoured in the lobby from then on. Only the goroutine that reads may call Exempt.
+func (c *Conn) Exempt(party any, source *Source) {
+	c.Source, c.RetryAfter = source, 0
+	if c.from == nil {
+		return
+	}
+	g := c.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.remove(c, time.Now())
+	if last := g.known[party]; last != nil {
+		last.known--
+	}
+	g.known[party] = c.from
+	c.from.known++
+}
+
+// Close also gives up the connection's place.
+func (c *Conn) Close() error {
+	c.gate.mu.Lock()
+	c.gate.remove(c, time.Now())
+	select {
+	case <-c.closed:
+	default:
+		close(c.closed)
+	}
+	c.gate.mu.Unlock()
+	return c.Conn.Close()
+}

@@ -1,0 +1,67 @@
+package wire
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/net/warrant"
+)
+
+// Full is all that a server says on a connection that it has no place for. It has acted on nothing that was sent.
+type Full struct{ RetryMS int }
+
+func (m *Full) Code(c *codec.Codec) { codec.Uint(c, &m.RetryMS, 60_000) }
+
+// RetryAfter is how long to stay away.
+func (m *Full) RetryAfter() time.Duration { return time.Duration(m.RetryMS) * time.Millisecond }
+
+// Relay carries a client's request from a certified mirror to its own operator, or a reply on its way back. The operator says
+// Taken for each request, once it has acted on it or refused it.
+type Relay struct {
+	Client uint64 // the mirror's number for the connection
+	Source uint64 // whom a request counts as: the same for all that come from one address
+	Number uint64 // of a request
+	// Message is a Notify, a Submit, a GetEvidence or a GetWarrants, or else a reply to one.
+	Message Message
+}
+
+var errNotRelayed = errors.New("a message of this type is not relayed")
+
+func (m *Relay) Code(c *codec.Codec) {
+	c.Uint64(&m.Client)
+	c.Uint64(&m.Source)
+	c.Uint64(&m.Number)
+	typ := typeOf(m.Message)
+	codec.Uint(c, &typ, 255)
+	if c.Reading() {
+		m.Message = blank(typ)
+	}
+	switch m.Message.(type) {
+	case *Notify, *Submit, *GetEvidence, *Outcome, *Refusal, *Evidence, *GetWarrants, *Warrants:
+		m.Message.Code(c)
+	default:
+		c.Fail(errNotRelayed)
+	}
+}
+
+// Taken replies to the Relay of that Number. From then on the operator answers for the request as for any client's.
+type Taken struct{ Number uint64 }
+
+func (m *Taken) Code(c *codec.Codec) { c.Uint64(&m.Number) }
+
+// MaxWarrants bounds a Warrants.
+const MaxWarrants = 256
+
+// GetWarrants asks an operator which certified mirrors are connected to it.
+type GetWarrants struct{ ID uint64 }
+
+func (m *GetWarrants) Code(c *codec.Codec) { c.Uint64(&m.ID) }
+
+// Warrants replies to GetWarrants.
+type Warrants struct {
+	ID       uint64
+	Warrants []*warrant.Warrant
+}
+
+func (m *Warrants) Code(c *codec.Codec) { c.Uint64(&m.ID); codec.Pointers(c, &m.Warrants, MaxWarrants) }

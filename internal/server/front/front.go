@@ -1,0 +1,139 @@
+// Package front is what operators and mirrors do alike with a client's connection, before any of its requests costs them much:
+// turn it away, wind it down, and hold its writes to its source's budgets.
+package front
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// The longest that requests take. A connection that has begun one is not closed to make room until then.
+const (
+	readLife  = 4 * time.Second
+	WriteLife = 15 * time.Second
+	// noticeLife covers the claim that follows a notice, on the same connection.
+	noticeLife = wire.NoticeLife + WriteLife
+)
+
+// A Sender is the way back to a client.
+type Sender interface{ Send(wire.Message) }
+
+// Converse hands a connection's messages to handle, no faster than its source's budget allows, until either fails. A
+// connection that is in the lobby is only told when to return.
+func Converse(ctx context.Context, gated *admit.Conn, conn transport.Conn, handle func(wire.Message) error) error {
+	if gated.RetryAfter > 0 {
+		conn.Send(&wire.Full{RetryMS: int(gated.RetryAfter.Milliseconds())})
+		// Hanging up at once would lose the message.
+		defer time.AfterFunc(time.Second, func() { conn.Close() }).Stop()
+		handle = func(wire.Message) error { return nil }
+	}
+	for gated.Source.Requests.Wait(ctx) == nil {
+		m, err := conn.Recv()
+		if err != nil {
+			return err
+		}
+		if life := lifeOf(m); life > 0 && !gated.Begin(life) {
+			Refuse(conn, gated.Source, m, wire.Overloaded)
+			continue
+		}
+		if err := handle(m); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// lifeOf returns how long a request may take, or 0 for a message that gives its connection no claim to stay.
+func lifeOf(m wire.Message) time.Duration {
+	switch m.(type) {
+	case *wire.Notify:
+		return noticeLife
+	case *wire.Submit:
+		return WriteLife
+	case *wire.Ask, *wire.Peek, *wire.Question, *wire.GetHistory, *wire.GetPages:
+		return readLife
+	}
+	return 0
+}
+
+// Refuse turns down all of a request. Each refusal is as much work as a message, and the source pays for it as for one.
+func Refuse(to Sender, source *admit.Source, m wire.Message, reason wire.Reason) {
+	var id uint64
+	switch m := m.(type) {
+	case *wire.Notify:
+		for _, notice := range m.Notices {
+			to.Send(refusal(0, notice, reason))
+		}
+		source.Requests.Charge(len(m.Notices))
+		return
+	case *wire.Submit:
+		for _, raw := range m.Records {
+			to.Send(refusal(0, digestOf(raw), reason))
+		}
+		source.Requests.Charge(len(m.Records))
+		return
+	case *wire.Ask:
+		id = m.ID
+	case *wire.Peek:
+		id = m.ID
+	case *wire.Question:
+		id = m.ID
+	case *wire.GetHistory:
+		id = m.ID
+	case *wire.GetPages:
+		id = m.ID
+	case *wire.GetWarrants:
+		id = m.ID
+	case *wire.GetEvidence:
+		id = m.ID
+	}
+	to.Send(refusal(id, record.Digest{}, reason))
+}
+
+func digestOf(raw []byte) record.Digest {
+	if r, err := record.Parse(raw); err == nil {
+		return r.Digest()
+	}
+	return record.Sum(raw)
+}
+
+// refusal tells each client a different time to wait, or they would all be back at once.
+func refusal(id uint64, digest record.Digest, reason wire.Reason) *wire.Refusal {
+	m := &wire.Refusal{ID: id, Record: digest, Reason: reason}
+	if reason.Temporary() {
+		m.RetryMS = 400 + rand.IntN(400)
+	}
+	return m
+}
+
+// A Shard says which records a server takes.
+type Shard struct{ Number, Of int }
+
+// Screen refuses those of a client's records that can be refused at a glance, and returns the rest.
+func (sh Shard) Screen(to Sender, source *admit.Source, m *wire.Submit) []*record.Record {
+	records := make([]*record.Record, 0, len(m.Records))
+	for _, raw := range m.Records {
+		r, err := record.Parse(bytes.Clone(raw)) // a record that is kept must not keep its whole message
+		switch {
+		case err != nil:
+			to.Send(refusal(0, record.Sum(raw), wire.ReasonFor(err)))
+		case r.Slot().Name.Shard(sh.Of) != sh.Number:
+			to.Send(refusal(0, r.Digest(), wire.WrongShard))
+		case r.Name == record.RosterName && r.Version == 1:
+			to.Send(refusal(0, r.Digest(), wire.BadRoster))
+		case !source.Writes(r.Version).Take(1):
+			to.Send(refusal(0, r.Digest(), wire.Overloaded))
+		default:
+			records = append(records, r)
+		}
+	}
+	source.Requests.Charge(len(m.Records) - len(records))
+	return records
+}

@@ -1,0 +1,109 @@
+package operator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/warrant"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// What another seat's certified mirrors may take together: rates for each second, and then amounts. Those that find no room are
+// served as strangers.
+const (
+	fleetMessages, fleetLookups, fleetBytes = 20_000, 1_000_000, 40 << 20
+	fleetConnections, fleetBufferBytes      = 128, 64 << 20
+	// ownConnections bounds those of this seat's own mirrors, which have three each and no other limit.
+	ownConnections = 3 * wire.MaxWarrants
+)
+
+// A fleet is the certified mirrors of one seat. They have places and budgets that no stranger and no other seat can take.
+type fleet struct {
+	source  *admit.Source
+	watches admit.Budget
+	pool    *transport.Pool
+
+	mu       sync.Mutex
+	sessions map[*session]*warrant.Warrant
+}
+
+func newFleet(limits admit.Limits) *fleet {
+	limits.Requests, limits.Lookups, limits.Bytes = fleetMessages, fleetLookups, fleetBytes
+	return &fleet{
+		source: admit.NewSource(limits), watches: admit.NewBudget(seatWatches),
+		pool: transport.NewPool(fleetBufferBytes), sessions: map[*session]*warrant.Warrant{},
+	}
+}
+
+// join reports whether there was room for a session among so many.
+func (f *fleet) join(s *session, room int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.sessions) >= room {
+		return false
+	}
+	f.sessions[s] = s.Remote().Warrant
+	return true
+}
+
+func (f *fleet) leave(s *session) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.sessions, s)
+}
+
+// warrants returns one for each mirror that is connected.
+func (f *fleet) warrants() []*warrant.Warrant {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	byKey := map[record.PublicKey]*warrant.Warrant{}
+	for _, w := range f.sessions {
+		byKey[w.Mirror] = w
+	}
+	all := slices.SortedFunc(maps.Values(byKey), func(a, b *warrant.Warrant) int { return cmp.Compare(a.Addr, b.Addr) })
+	return all[:min(len(all), wire.MaxWarrants)]
+}
+
+// A relayed is a client of one of this seat's own mirrors, which has held it to its budgets. The desk counts it as the address
+// that it calls from, whichever of the mirrors it calls.
+type relayed struct {
+	mirror *session
+	number uint64
+	source relayedSource
+}
+
+type relayedSource uint64
+
+func (r relayed) Send(m wire.Message) { r.mirror.Send(&wire.Relay{Client: r.number, Message: m}) }
+func (r relayed) Source() desk.Source { return r.source }
+
+// Forged does nothing, since the mirror fines the source when it sees the refusal.
+func (r relayed) Forged() {}
+
+// relay acts on a request that one of this seat's own mirrors has passed on, and then tells the mirror so.
+func (o *Operator) relay(s *session, m *wire.Relay) {
+	client := relayed{s, m.Client, relayedSource(m.Source)}
+	var act func()
+	switch request := m.Message.(type) {
+	case *wire.Notify:
+		act = o.notify(client, s.allowance, request)
+	case *wire.Submit:
+		act = o.submit(client, s.allowance, request)
+	case *wire.GetEvidence:
+		client.Send(o.evidence(request))
+	case *wire.GetWarrants:
+		client.Send(&wire.Warrants{ID: request.ID, Warrants: o.mirrors.warrants()})
+	}
+	o.request(s, o.writes, func() {
+		if act != nil {
+			act()
+		}
+		s.Send(&wire.Taken{Number: m.Number})
+	})
+}

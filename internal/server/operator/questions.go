@@ -1,0 +1,112 @@
+package operator
+
+import (
+	"context"
+	"sync"
+
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/server/front"
+)
+
+const (
+	// questionRequests is how many requests a question counts as, for its signature.
+	questionRequests = 5
+	// signatureNames is how many names take as long as that signature.
+	signatureNames = 100
+	// maxQueuedNames bounds the questions that wait, to some tenths of a second of work.
+	maxQueuedNames = 1 << 20
+)
+
+// question has a mirror's question answered or refused, without troubling the loop. Peers and certified mirrors have budgets that
+// nobody else can spend, and are answered at once. Anyone can be a stranger many times over, so those share one goroutine.
+func (o *Operator) question(s *session, q *wire.Question) {
+	s.Requests.Charge(questionRequests - 1)
+	switch {
+	case !s.Lookups.Take(q.Names()):
+		front.Refuse(s, s.allowance, q, wire.Overloaded)
+	case !s.stranger():
+		o.answer(s, q)
+	case !o.questions.push(s, q):
+		front.Refuse(s, s.allowance, q, wire.Overloaded)
+	}
+}
+
+func (o *Operator) answer(s *session, q *wire.Question) {
+	statement := o.node.Statement(&q.Question)
+	if statement == nil {
+		front.Refuse(s, s.allowance, q, wire.NotReady)
+		return
+	}
+	o.asked.Add(uint64(q.Names()))
+	s.Send(&wire.Statement{ID: q.ID, Statement: *statement})
+}
+
+// questions is those of strangers. Sources take turns by the work that they ask for, so a mob slows down only the mirrors that
+// ask for more than each of its own addresses does.
+type questions struct {
+	arrived chan struct{}
+
+	mu     sync.Mutex
+	queue  lanes.Fair[*admit.Source, asked]
+	shares map[*admit.Source]int // of the cost
+	cost   int
+}
+
+type asked struct {
+	session  *session
+	question *wire.Question
+	cost     int
+}
+
+func newQuestions() *questions {
+	return &questions{arrived: make(chan struct{}, 1), shares: map[*admit.Source]int{}}
+}
+
+// push reports whether there was room. No source may have more queued than is left for the others.
+func (qs *questions) push(s *session, q *wire.Question) bool {
+	cost := signatureNames + q.Names() + len(q.Asks)
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	own := qs.shares[s.allowance] + cost
+	if qs.cost+cost+own > maxQueuedNames {
+		return false
+	}
+	qs.shares[s.allowance], qs.cost = own, qs.cost+cost
+	qs.queue.Push(s.allowance, asked{s, q, cost}, cost)
+	select {
+	case qs.arrived <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (qs *questions) pop() (_ asked, found bool) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	if qs.queue.Len() == 0 {
+		return asked{}, false
+	}
+	source, next := qs.queue.Pop()
+	qs.cost -= next.cost
+	qs.shares[source] -= next.cost
+	if qs.shares[source] == 0 {
+		delete(qs.shares, source)
+	}
+	return next, true
+}
+
+// serve answers the questions in turn, until ctx ends.
+func (qs *questions) serve(ctx context.Context, answer func(*session, *wire.Question)) {
+	for ctx.Err() == nil {
+		if next, found := qs.pop(); found {
+			answer(next.session, next.question)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-qs.arrived:
+		}
+	}
+}
