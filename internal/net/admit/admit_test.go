@@ -170,7 +170,7 @@ func TestADismissedConnectionOnlyFinishes(t *testing.T) {
 func TestAnOperatorsHandshakeOutlastsAFloodOfTheLobby(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := small()
-		for i := range 256 {
+		for i := range 256 + g.spare() {
 			call(g, fmt.Sprintf("2001:db8:%x::1", i))
 		}
 		before := call(g, "198.51.100.1")
