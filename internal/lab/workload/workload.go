@@ -163,7 +163,7 @@ func (w *Workload) Check() error {
 	}
 	attack := func(a Attack, behaviours []string) {
 		for _, b := range a.Behaviours {
-			require(slices.Contains(behaviours, b), "unknown behaviour %q: choose from %v", b, behaviours)
+			require(slices.Contains(behaviours, gang.AimOf(b)), "unknown behaviour %q: choose from %v", b, behaviours)
 		}
 		require(a.Until == 0 || a.Until > a.From, "until_s must be later than from_s")
 	}
