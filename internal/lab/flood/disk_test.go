@@ -51,22 +51,17 @@ func (f unsyncableFile) Sync() error {
 	return f.File.Sync()
 }
 
-// tap notes the newest header that an operator has let out in a batch or a receipt.
+// tap notes the newest header that an operator has let out in a batch.
 type tap struct {
 	transport.Conn
 	newest *atomic.Pointer[cert.Header]
 }
 
 func (c tap) Send(m wire.Message) {
-	var h *cert.Header
-	switch m := m.(type) {
-	case *wire.Batch:
-		h = m.Header
-	case *wire.Receipt:
-		h = m.Header
-	}
-	if last := c.newest.Load(); h != nil && (last == nil || last.Compare(h) < 0) {
-		c.newest.Store(h)
+	if b, ok := m.(*wire.Batch); ok {
+		if last := c.newest.Load(); last == nil || last.Compare(b.Header) < 0 {
+			c.newest.Store(b.Header)
+		}
 	}
 	c.Conn.Send(m)
 }

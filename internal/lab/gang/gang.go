@@ -142,6 +142,7 @@ func (m *Member) Stop() {
 	if m.end == nil {
 		return
 	}
+	m.voice.end()
 	m.attacking.Store(false)
 	m.end()
 	m.liar.Stop()

@@ -21,6 +21,7 @@ type voice struct {
 	mu          sync.Mutex
 	incarnation uint64 // 0 until the attack starts
 	number      uint64
+	ended       bool
 
 	relayed, relayedAs *cert.Batch
 }
@@ -30,6 +31,12 @@ func (v *voice) start() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.incarnation = uint64(time.Now().UnixMilli())
+}
+
+func (v *voice) end() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.ended = true
 }
 
 // sign returns a batch of the seat's present incarnation.
@@ -69,7 +76,7 @@ func (v *voice) seal(header cert.Header, entries []cert.Entry, runs []cert.Run) 
 func (v *voice) relay(b *cert.Batch) *cert.Batch {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.incarnation == 0 {
+	if !v.ended || v.incarnation == 0 {
 		return b
 	}
 	if v.relayed != b {
