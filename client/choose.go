@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/ark-registry/ark/roster"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	operatorHandicap = 25 * time.Millisecond
 	// overdueHandicap puts a server that is behind with its answers after those that have yet to prove themselves.
 	overdueHandicap = 3 * firstPatience
+	// seekMirrorEvery is how often a reader that has no mirror dials the nearest.
+	seekMirrorEvery = time.Minute
 	// probeEvery is the least time between two checks of who is still there.
 	probeEvery = time.Second
 	// firstPatience is how long a server that has never answered is given, beyond its round trip.
@@ -110,4 +114,52 @@ func favourite(list []candidate) {
 	for ; best > 0; best-- {
 		list[best], list[best-1] = list[best-1], list[best]
 	}
+}
+
+// standby is how many servers a reader is connected to while all is well, and how many more it seeks when they fail it.
+const standby = 2
+
+// A census counts the servers of a shard, as sources of lookups.
+type census struct {
+	connected int
+	trusted   int  // of those, the ones that are not banned
+	untried   bool // some server that is not connected has not failed either
+	// enough is set if more operators are connected than can lie. If they all fail a lookup, others would too.
+	enough bool
+}
+
+func (c census) canGrow() bool { return c.untried && !c.enough }
+
+func (r *reads) census(now time.Time) (c census) {
+	operators := 0
+	for _, s := range r.servers {
+		conn, err := s.state()
+		if conn == nil {
+			c.untried = c.untried || err == nil
+			continue
+		}
+		c.connected++
+		if !now.Before(s.standing.bannedUntil) {
+			c.trusted++
+		}
+		// One that has left a probe unanswered may be beyond a break in the network.
+		if s.seat != noSeat && (!s.doubted.Load() || now.Sub(r.lastProbe) < firstPatience) {
+			operators++
+		}
+	}
+	c.enough = operators >= roster.Size(len(r.operators)).OneHonest()
+	return c
+}
+
+// recruit seeks so many more servers, unless there are enough.
+func (r *reads) recruit(c census, short int, now time.Time) {
+	if short > 0 && !c.enough {
+		r.connector.seek(reading, c.connected+short)
+	}
+	// Whoever keeps on reading should try a mirror, even if it is connected to operators for the sake of its writes.
+	if r.asked > racers && now.Sub(r.mirrorSought) > seekMirrorEvery {
+		r.mirrorSought = now
+		r.connector.seek(mirroring, 1)
+	}
+	r.connector.revisit(now)
 }

@@ -27,7 +27,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -57,7 +56,7 @@ type Config struct {
 // A Client is safe for concurrent use.
 type Client struct {
 	verifier   *cert.Verifier
-	dialer     transport.Dialer
+	dialTCP    func(ctx context.Context, addr string) (net.Conn, error)
 	maxPending int
 	width      int // Config.Seats
 	progress   func(Progress)
@@ -81,20 +80,23 @@ type shard struct {
 	operators []*server
 	reads     *reads
 	writes    *writes
-	start     func()
+	connector connector
 }
 
-// Dial returns a Client. It does not wait for connections: a shard's are made when it is first used, and then kept up.
+// Dial returns a Client. It makes no connection: each is made when it is needed, and dropped when it has long been idle.
 func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	if cfg.Genesis == nil {
 		return nil, errors.New("client: a genesis file is needed")
 	}
 	c := &Client{
 		verifier:   cert.NewVerifier(cfg.Genesis),
-		dialer:     transport.Dialer{Registry: cfg.Genesis.ID(), TCP: cfg.Dial},
+		dialTCP:    cfg.Dial,
 		maxPending: cmp.Or(cfg.MaxPending, 1<<16),
 		progress:   cfg.Progress,
 		beforeSend: cfg.BeforeSend,
+	}
+	if c.dialTCP == nil {
+		c.dialTCP = dialTCP
 	}
 	size := c.verifier.Size()
 	c.width = min(cmp.Or(max(cfg.Seats, 0), size.OneHonest()), int(size))
@@ -122,22 +124,12 @@ func (c *Client) newShard(number int, mirrors []string) *shard {
 		sh.servers = append(sh.servers, newServer(sh, noSeat, addr))
 	}
 	sh.reads, sh.writes = newReads(sh), newWrites(sh)
-	sh.start = sync.OnceFunc(func() {
-		for _, s := range sh.servers {
-			c.spawn(s.run)
-		}
-		c.spawn(sh.reads.run)
-		c.spawn(sh.writes.run)
-	})
+	sh.connector.shard = sh
 	return sh
 }
 
-// shardOf returns the shard that holds a name, with its connections started.
-func (c *Client) shardOf(name record.NameHash) *shard {
-	sh := c.shards[name.Shard(len(c.shards))]
-	sh.start()
-	return sh
-}
+// shardOf returns the shard that holds a name.
+func (c *Client) shardOf(name record.NameHash) *shard { return c.shards[name.Shard(len(c.shards))] }
 
 // spawn runs f in a goroutine that Close waits for. It reports false, and runs nothing, once the Client is closed.
 func (c *Client) spawn(f func()) bool {
@@ -150,30 +142,21 @@ func (c *Client) spawn(f func()) bool {
 	return true
 }
 
-// Connect opens the connections of every shard ahead of use, and waits until each is ready for writes.
+// Connect opens the connections that writes need, in every shard, and waits for them. Lookups can use them too. It is for
+// a program whose first write should not wait; connections that then go unused for two minutes are dropped again.
 func (c *Client) Connect(ctx context.Context) error {
-	for _, sh := range c.shards {
-		sh.start()
-	}
-	for _, sh := range c.shards {
-		for !sh.ready() {
-			if err := c.sleep(ctx, 5*time.Millisecond); err != nil {
-				return unavailable(err)
-			}
+	for {
+		ready := true
+		for _, sh := range c.shards {
+			ready = sh.writes.connect() && ready
+		}
+		if ready {
+			return nil
+		}
+		if err := c.sleep(ctx, 5*time.Millisecond); err != nil {
+			return unavailable(err)
 		}
 	}
-	return nil
-}
-
-// ready reports whether enough seats are connected for a claim.
-func (sh *shard) ready() bool {
-	usable := 0
-	for _, s := range sh.operators {
-		if link := s.link(); link.conn != nil && !link.unready {
-			usable++
-		}
-	}
-	return usable >= sh.writes.safeWidth()
 }
 
 // Close fails what is pending, and closes the connections. It must not be called from a done function.

@@ -105,11 +105,12 @@ func (ws *writes) deliver(w *write, now time.Time, then *after) (wake time.Time)
 	}
 	// A seat that is too busy for a record is not replaced before the next retry, or an overload would feed on itself.
 	missing := w.spread - (w.holders | w.refusers).Len()
-	for seat := range ws.seats.pick(w.class(), missing, w.holders|w.refusers).Seats() {
+	more := ws.seats.enlist(w.class(), missing, w.holders|w.refusers)
+	for seat := range more.Seats() {
 		ws.sendBackup(w, seat)
 	}
 	ws.report(w, Progress{Stage: Sent, Seats: w.holders.Len(), Retries: w.retries}, then)
-	if isChange || w.holders == 0 {
+	if isChange || more.Len() < missing && (w.holders == 0 || ws.seats.untried) {
 		return earliest(now.Add(lookAgain), w.retryAt)
 	}
 	return w.retryAt

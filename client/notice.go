@@ -35,6 +35,8 @@ type notice struct {
 	unsent bool
 	// hedged is set once a holder has been lost late.
 	hedged bool
+	// short is set while it needs more holders than there are seats to take it.
+	short bool
 }
 
 // withdraw stops counting on a seat.
@@ -126,7 +128,7 @@ func (ns *notices) sweep(now time.Time) (next time.Time) {
 // audience returns the seats that a write may be revealed to, and from when. There are none while too few will take it.
 func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time) {
 	if w.notice == nil {
-		return ws.seats.pick(updates, ws.width, 0), now
+		return ws.seats.enlist(updates, ws.width, 0), now
 	}
 	n, wait := w.notice, ws.verifier.Roster().Rules.Notice()
 	ws.give(n, wait, now)
@@ -135,7 +137,7 @@ func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time
 		return 0, now
 	}
 	last := n.heldBy(safe).Add(laggardGrace)
-	if holders >= ws.width || !ws.seats.connecting {
+	if holders >= ws.width || !ws.seats.untried || ws.seats.overloaded[claims] {
 		last = earliest(last, n.heldBy(min(holders, ws.width)))
 	}
 	// An honest seat's refusal needs a round trip to come back, however short a wait the rules ask for.
@@ -167,8 +169,10 @@ func (ws *writes) give(n *notice, wait time.Duration, now time.Time) {
 	if n.hedged {
 		want += ws.verifier.Size().Liars()
 	}
-	more := ws.seats.pick(claims, want-n.holders.Len(), n.holders)
-	if (n.holders|more).Len() < ws.safeWidth() && !ws.seats.connecting {
+	want = min(want, int(ws.verifier.Size()))
+	more := ws.seats.enlist(claims, want-n.holders.Len(), n.holders)
+	n.short = (n.holders | more).Len() < want
+	if (n.holders|more).Len() < ws.safeWidth() && ws.seats.overloaded[claims] {
 		return // it would only add to the load of the few that are left
 	}
 	for seat := range more.Seats() {
@@ -198,11 +202,11 @@ func (ws *writes) prepare(w *write, now time.Time, then *after) (wake time.Time)
 	if from := w.preparedFor.Add(-lead); now.Before(from) {
 		return from
 	}
-	to, _ := ws.audience(w, now)
+	ws.audience(w, now)
 	switch {
 	case !now.Before(w.preparedFor):
 		ws.end(w, nil, nil, then)
-	case to.Len() < ws.width:
+	case w.notice != nil && w.notice.short:
 		return earliest(now.Add(lookAgain), w.preparedFor)
 	}
 	return w.preparedFor

@@ -31,10 +31,9 @@ type Status struct {
 	PagesHave, PagesWant, BytesFetched uint64
 }
 
-// allOperators returns the operators of every shard, by shard and then seat, with their connections started.
+// allOperators returns the operators of every shard, by shard and then seat.
 func (c *Client) allOperators() (servers []*server) {
 	for _, sh := range c.shards {
-		sh.start()
 		servers = append(servers, sh.operators...)
 	}
 	return servers

@@ -62,6 +62,10 @@ func (q *query) waiting() bool {
 	return false
 }
 
+func (q *query) wentTo(s *server) bool {
+	return slices.ContainsFunc(q.asked, func(a *ask) bool { return a.to.server == s })
+}
+
 // A cohort is the queries made in one step. It stands in for a timer on each.
 type cohort struct {
 	queries  []*query
@@ -78,6 +82,7 @@ type ask struct {
 	sent     time.Time
 	patience time.Duration
 	race     bool // others were asked at the same moment
+	lone     bool // its server has yet to prove itself, and there was no other to race it against
 	heard    bool // most of it has been answered
 	overdue  bool
 	refused  bool
@@ -89,17 +94,20 @@ type reads struct {
 	*shard
 	loop pace.Loop
 
-	mu        sync.Mutex
-	closed    bool
-	pending   int
-	fresh     []*lookup // not in a query yet
-	waiting   []*query  // to be asked for, perhaps again
-	cohorts   []*cohort
-	asks      map[uint64]*ask
-	byName    map[record.NameHash]*query // scratch
-	allowance int
-	lastRace  time.Time
-	lastProbe time.Time
+	mu              sync.Mutex
+	started, closed bool
+	pending         int
+	fresh           []*lookup // not in a query yet
+	waiting         []*query  // to be asked for, perhaps again
+	cohorts         []*cohort
+	asks            map[uint64]*ask
+	byName          map[record.NameHash]*query // scratch
+	allowance       int
+	lastRace        time.Time
+	lastProbe       time.Time
+
+	asked        int // counts the asks sent
+	mirrorSought time.Time
 	// checkpoint is the newest that an answer has shown, and checkedUnder the version of the roster at that time.
 	checkpoint   *cert.CertifiedCheckpoint
 	checkedUnder uint64
@@ -112,6 +120,9 @@ func newReads(sh *shard) *reads {
 func (r *reads) begin(l *lookup) {
 	var err error
 	r.mu.Lock()
+	if !r.started {
+		r.started = r.spawn(r.run)
+	}
 	switch {
 	case r.closed || r.ctx.Err() != nil:
 		err = errClosed
@@ -230,6 +241,7 @@ func (r *reads) supervise(now time.Time) {
 	for _, s := range r.servers {
 		s.standing.overdue = false
 	}
+	rivalled := len(r.asks) > 0 && r.census(now).trusted > 1
 	for _, a := range r.asks {
 		age := now.Sub(a.sent)
 		switch {
@@ -238,6 +250,8 @@ func (r *reads) supervise(now time.Time) {
 			r.abandon(a.to.server)
 		case age > lookupTimeout:
 			r.forget(a)
+		case a.lone && rivalled && !a.backedUp && a.open <= r.allowance:
+			r.allowance -= r.backUp(a)
 		case age > a.patience:
 			if !a.heard && !a.refused {
 				if a.to.standing.overdue = true; !a.overdue {
@@ -256,7 +270,9 @@ func (r *reads) probe(now time.Time) {
 	if now.Sub(r.lastProbe) > probeEvery {
 		r.lastProbe = now
 		for _, s := range r.servers {
-			s.probe()
+			if _, connected := s.distance(); connected {
+				s.probe()
+			}
 		}
 	}
 }
@@ -319,21 +335,32 @@ func (r *reads) dispatch(now time.Time, then *after) {
 	if r.waiting = slices.DeleteFunc(r.waiting, func(q *query) bool { return !q.waiting() }); len(r.waiting) == 0 {
 		return
 	}
-	list := candidates(r.servers, now)
+	list, census := candidates(r.servers, now), r.census(now)
+	short := max(0, standby-census.trusted)
+	defer func() { r.recruit(census, short, now) }()
 	if len(list) == 0 {
-		if slices.ContainsFunc(r.servers, func(s *server) bool { return s.standing.overloaded && now.Before(s.standing.busyUntil) }) {
+		short = standby
+		if !census.canGrow() && slices.ContainsFunc(r.servers, func(s *server) bool { return s.standing.overloaded && now.Before(s.standing.busyUntil) }) {
 			r.failAll(r.waiting, errFull, then)
 		}
 		return
 	}
 	if list = slices.DeleteFunc(list, func(c candidate) bool { return c.doubted.Load() }); len(list) == 0 {
+		short = standby
 		return
 	}
 	favourite(list)
+	if list[0].standing.usual > list[0].roundTrip+firstPatience {
+		short = max(short, 1) // its rivals may be slow on purpose too
+	}
 	shares, queries := make([][]*query, len(list)), r.waiting
 	r.waiting = nil
 	for _, q := range queries {
-		switch i := r.next(list, q); {
+		i := r.next(list, q)
+		if i < 0 || q.wentTo(list[i].server) {
+			short = standby
+		}
+		switch {
 		case i < 0:
 			r.waiting = append(r.waiting, q)
 		case q.first.nonce != nil:
@@ -352,7 +379,7 @@ func (r *reads) dispatch(now time.Time, then *after) {
 // next returns the first candidate that q has not been to, or else the first that does not owe it, or -1.
 func (r *reads) next(list []candidate, q *query) int {
 	for i, c := range list {
-		if !slices.ContainsFunc(q.asked, func(a *ask) bool { return a.to.server == c.server }) {
+		if !q.wentTo(c.server) {
 			return i
 		}
 	}
@@ -381,10 +408,11 @@ func (r *reads) place(list []candidate, queries []*query, now time.Time) {
 			}
 		}
 	}
-	r.send(list[0], queries, now, len(shared) > 0)
+	a := r.send(list[0], queries, now, len(shared) > 0)
+	a.lone = len(rivals) == 0 && list[0].standing.usual == 0
 }
 
-func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) {
+func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) *ask {
 	a := &ask{to: to, queries: slices.Clone(queries), open: len(queries), sent: now, patience: to.patience(), race: race}
 	a.ID, a.Names = r.lastID.Add(1), make([]record.NameHash, len(queries))
 	only := []*ask{a}
@@ -405,7 +433,10 @@ func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) {
 		a.held, a.Has = r.checkpoint, r.checkpoint.Number+1
 	}
 	r.asks[a.ID] = a
+	r.asked++
+	to.used.Store(true)
 	to.send(&a.Ask)
+	return a
 }
 
 // refused turns to another server, which costs no allowance since this one did no work.

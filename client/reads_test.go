@@ -28,6 +28,7 @@ func TestLookupsGoFromASilentServerStraightToOneThatIsThere(t *testing.T) {
 		s.standing.observe(200*time.Millisecond+s.roundTrip, true)
 		sh.servers = append(sh.servers, s)
 	}
+	sh.connector.shard, sh.operators = sh, sh.servers
 	r := newReads(sh)
 	step := func(wait time.Duration, lookups int, want ...int) {
 		t.Helper()

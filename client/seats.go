@@ -62,7 +62,11 @@ type seats struct {
 	// As of the last survey.
 	order      []int               // of all the seats: the nearest first, and the doubted last
 	usable     [classes]roster.Set // connected, live and not resting
-	connecting bool                // more may be usable soon
+	overloaded [classes]bool       // more seats than can lie are resting for that reason
+	connected  int
+	untried    bool // some seat that is not connected has not failed either
+	// short is the most seats that any write of this step has wanted and not had.
+	short int
 }
 
 func newSeats(sh *shard) seats {
@@ -75,16 +79,22 @@ func newSeats(sh *shard) seats {
 
 // survey notes how the connections stand. Each step begins with one.
 func (ss *seats) survey(now time.Time) {
-	ss.usable, ss.connecting = [classes]roster.Set{}, false
+	ss.usable, ss.connected, ss.untried, ss.short = [classes]roster.Set{}, 0, false, 0
 	for number := range ss.all {
 		s, link := &ss.all[number], ss.shard.operators[number].link()
 		s.conn, s.roundTrip, s.doubted = link.conn, link.roundTrip, now.Before(s.doubtedUntil)
-		ss.connecting = ss.connecting || link.conn == nil && link.err == nil
+		ss.untried = ss.untried || link.conn == nil && link.err == nil
+		if link.conn != nil {
+			ss.connected++
+		}
 		for c := range classes {
 			if link.conn != nil && !link.unready && !now.Before(s.restsUntil[c]) {
 				ss.usable[c] = ss.usable[c].With(number)
 			}
 		}
+	}
+	for c := range classes {
+		_, ss.overloaded[c] = ss.relief(c, now)
 	}
 	slices.SortFunc(ss.order, func(a, b int) int { return cmp.Compare(ss.all[a].remoteness(), ss.all[b].remoteness()) })
 }
@@ -102,6 +112,24 @@ func (ss *seats) pick(c class, count int, skip roster.Set) (picked roster.Set) {
 		picked = picked.With(number)
 	}
 	return picked
+}
+
+// enlist is pick for a caller that needs them all. If there are too few, more seats are dialled, but not under overload: a crowd
+// that answered refusals with handshakes would make it worse.
+func (ss *seats) enlist(c class, count int, skip roster.Set) roster.Set {
+	picked := ss.pick(c, count, skip)
+	if !ss.overloaded[c] {
+		ss.short = max(ss.short, count-picked.Len())
+	}
+	return picked
+}
+
+// recruit seeks the connections that the writes of a step were short of.
+func (ss *seats) recruit(now time.Time) {
+	if ss.short > 0 {
+		ss.shard.connector.seek(writing, ss.connected+ss.short)
+	}
+	ss.shard.connector.revisit(now)
 }
 
 // rank appends the best count of some seats to an empty list, the best first.
@@ -186,7 +214,8 @@ func (ss *seats) submit(number int, r *record.Record, first bool) {
 func (ss *seats) flush() {
 	for i := range ss.all {
 		s := &ss.all[i]
-		if s.conn != nil {
+		if s.conn != nil && len(s.firsts)+len(s.backups)+len(s.notices) > 0 {
+			ss.shard.operators[i].used.Store(true)
 			submit(s.conn, s.firsts, true)
 			submit(s.conn, s.backups, false)
 			for part := range slices.Chunk(s.notices, wire.MaxSubmit) {

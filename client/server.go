@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,13 +13,14 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/record"
 )
 
 const (
 	noSeat = -1
 	// pingEvery also keeps a connection from being closed as idle.
 	pingEvery = 10 * time.Second
+	// maxIdleTicks is after how many of those intervals a connection that has carried no request is dropped.
+	maxIdleTicks = 12
 	// pingUnready is how often an operator that cannot take writes is asked again.
 	pingUnready = 250 * time.Millisecond
 	callTimeout = 3 * time.Second
@@ -27,7 +29,10 @@ const (
 	maxParkedBytes = 1 << 20
 )
 
-var errHungUp = errors.New("the connection was lost")
+var (
+	errHungUp = errors.New("the connection was lost")
+	errIdle   = errors.New("the connection was not in use")
+)
 
 // A server is the connection to one operator or mirror, in one shard.
 type server struct {
@@ -37,44 +42,50 @@ type server struct {
 
 	mu         sync.Mutex
 	conn       transport.Conn // nil while there is none
-	dialErr    error          // why there is none; nil until the first attempt has ended
+	dialErr    error          // why there is none; nil unless the last one, or the last attempt at one, failed
 	roundTrip  time.Duration  // the shortest seen on this connection
 	unready    bool           // its last word was that it is not live, or has no quorum
 	rechecking bool           // it will soon be asked again
+	ticker     *time.Timer
+	idleTicks  int
 	pingID     uint64
 	pinged     time.Time
 	calls      map[uint64]chan wire.Message
 
+	used     atomic.Bool // it has been sent a request since the last tick
+	attempt  attempt     // guarded by the lock of shard.connector
 	doubted  atomic.Bool // it has been probed, and has said nothing since
 	parked   parking     // only the reading goroutine uses it
 	standing standing    // guarded by the lock of shard.reads
 }
 
 func newServer(sh *shard, seat int, addr string) *server {
-	return &server{shard: sh, seat: seat, addr: addr, calls: map[uint64]chan wire.Message{}}
+	return &server{shard: sh, seat: seat, addr: addr}
 }
 
-func (s *server) run() { transport.Redial(s.shard.ctx, s.dial, s.use) }
-
-func (s *server) dial(ctx context.Context) (transport.Conn, error) {
-	addr, pin := s.addr, record.PublicKey{}
-	if s.seat != noSeat {
-		o := s.shard.verifier.Roster().Operators[s.seat]
-		addr, pin = o.Addrs[s.shard.number], o.Key
-	}
-	began := time.Now()
-	conn, err := s.shard.dialer.Dial(ctx, addr, s.shard.number, pin)
+// attach takes a new connection.
+func (s *server) attach(conn transport.Conn, roundTrip time.Duration) {
 	s.mu.Lock()
-	s.conn, s.dialErr, s.roundTrip, s.unready = conn, err, time.Since(began), false
-	s.mu.Unlock()
-	return conn, err
+	defer s.mu.Unlock()
+	s.conn, s.dialErr, s.roundTrip, s.unready, s.idleTicks = conn, nil, roundTrip, false, 0
+	s.doubted.Store(false)
 }
 
-func (s *server) use(conn transport.Conn) {
+// failed notes why there is no connection.
+func (s *server) failed(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dialErr = err
+}
+
+// use reads from the connection until it ends, and returns errIdle or errHungUp.
+func (s *server) use(conn transport.Conn) error {
+	defer conn.Close()
+	defer context.AfterFunc(s.shard.ctx, func() { conn.Close() })()
 	s.checkSeat()
-	hungUp := make(chan struct{})
-	defer close(hungUp)
-	go s.ping(conn, hungUp)
+	s.mu.Lock()
+	s.ticker = time.AfterFunc(pingEvery, func() { s.tick(conn) })
+	s.mu.Unlock()
 	s.shard.reads.loop.Wake()
 	s.shard.writes.stir()
 	for {
@@ -91,14 +102,20 @@ func (s *server) use(conn transport.Conn) {
 		}
 	}
 	s.mu.Lock()
-	s.conn, s.dialErr, s.parked = nil, errHungUp, parking{}
+	s.conn, s.parked = nil, parking{}
+	s.ticker.Stop()
 	for id, reply := range s.calls {
 		close(reply)
 		delete(s.calls, id)
 	}
+	wasIdle := s.idleTicks >= maxIdleTicks
 	s.mu.Unlock()
 	s.shard.reads.lost(s)
 	s.shard.writes.lost(s)
+	if wasIdle {
+		return errIdle
+	}
+	return errHungUp
 }
 
 // checkSeat hangs up if the seat has gone to another key. The next attempt reaches the newcomer.
@@ -108,7 +125,7 @@ func (s *server) checkSeat() {
 	}
 }
 
-// state returns the connection, or why there is none. Both are nil during the first attempt.
+// state returns the connection, or why there is none. Both are nil if it has not been needed.
 func (s *server) state() (transport.Conn, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -147,19 +164,24 @@ func (s *server) send(m wire.Message) {
 	}
 }
 
-func (s *server) ping(conn transport.Conn, hungUp <-chan struct{}) {
-	for {
-		id := s.shard.lastID.Add(1)
-		s.mu.Lock()
-		s.pingID, s.pinged = id, time.Now()
-		s.mu.Unlock()
-		conn.Send(&wire.GetStatus{ID: id})
-		select {
-		case <-hungUp:
-			return
-		case <-time.After(pingEvery):
-		}
+// tick pings the server, or hangs up if the connection has long been unused.
+func (s *server) tick(conn transport.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn != conn {
+		return
 	}
+	s.idleTicks++
+	if s.used.Swap(false) {
+		s.idleTicks = 0
+	}
+	if s.idleTicks >= maxIdleTicks {
+		conn.Close()
+		return
+	}
+	s.pingID, s.pinged = s.shard.lastID.Add(1), time.Now()
+	conn.Send(&wire.GetStatus{ID: s.pingID})
+	s.ticker.Reset(pingEvery)
 }
 
 func (s *server) pong(m *wire.Status) {
@@ -284,12 +306,15 @@ func (s *server) reply(id uint64, m wire.Message) bool {
 	return ok
 }
 
-// await waits for the first attempt to connect to end.
+// await connects to the server, unless it is connected or has only just failed.
 func (s *server) await(ctx context.Context) error {
 	for {
-		conn, err := s.state()
-		if conn != nil || err != nil {
-			return err
+		if conn, _ := s.state(); conn != nil {
+			return nil
+		}
+		if !s.shard.connector.dial(s) {
+			_, err := s.state()
+			return cmp.Or(err, ErrClosed)
 		}
 		if err := s.shard.sleep(ctx, 2*time.Millisecond); err != nil {
 			return err
@@ -306,9 +331,13 @@ func call[Reply wire.Message](ctx context.Context, s *server, request func(id ui
 	}
 	id, replies := s.shard.lastID.Add(1), make(chan wire.Message, 1)
 	s.mu.Lock()
+	if s.calls == nil {
+		s.calls = map[uint64]chan wire.Message{}
+	}
 	s.calls[id] = replies
 	s.mu.Unlock()
 	defer s.reply(id, nil)
+	s.used.Store(true)
 	s.send(request(id))
 	select {
 	case <-ctx.Done():

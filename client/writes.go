@@ -37,7 +37,7 @@ type write struct {
 	wake       time.Time // when to look at it next
 	place      int       // in the agenda
 	ended      bool
-	stuckSince time.Time // zero unless too few seats will take it
+	stuckSince time.Time // when too few seats would first take it
 	reported   Progress
 	notice     *notice // nil unless it is a claim
 	delivery
@@ -73,16 +73,16 @@ type writes struct {
 	*shard
 	woken chan struct{}
 
-	mu       sync.Mutex
-	closed   bool
-	agenda   agenda
-	stirred  bool                     // a connection has come or gone, so every write is to be looked at
-	bySlot   map[record.Slot][]*write // of those revealed
-	byDigest map[record.Digest]record.Slot
-	notices  notices
-	seats    seats
-	firsts   firsts
-	retries  retryBudget
+	mu              sync.Mutex
+	started, closed bool
+	agenda          agenda
+	stirred         bool                     // a connection has come or gone, so every write is to be looked at
+	bySlot          map[record.Slot][]*write // of those revealed
+	byDigest        map[record.Digest]record.Slot
+	notices         notices
+	seats           seats
+	firsts          firsts
+	retries         retryBudget
 }
 
 func newWrites(sh *shard) *writes {
@@ -118,6 +118,9 @@ func (ws *writes) begin(w *write) {
 func (ws *writes) admit(w *write) error {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
+	if !ws.started {
+		ws.started = ws.spawn(ws.run)
+	}
 	isClaim := w.record.Version == 1
 	switch {
 	case ws.closed || ws.ctx.Err() != nil:
@@ -227,6 +230,7 @@ func (ws *writes) step(now time.Time, then *after) (next time.Time) {
 		}
 	}
 	ws.seats.flush()
+	ws.seats.recruit(now)
 	next = earliest(now.Add(time.Hour), ws.notices.sweep(now))
 	if len(ws.agenda) > 0 {
 		next = earliest(next, ws.agenda[0].wake)
@@ -257,9 +261,11 @@ func (ws *writes) look(w *write, now time.Time, then *after) (wake time.Time) {
 	if to == 0 {
 		return ws.stuck(w, now, then)
 	}
-	w.stuckSince = time.Time{}
 	if now.Before(at) {
 		ws.report(w, Progress{Stage: Noticed, Seats: to.Len(), Until: at}, then)
+		if w.notice.short {
+			return earliest(at, now.Add(lookAgain))
+		}
 		return at
 	}
 	ws.reveal(w, to, now)
@@ -274,7 +280,7 @@ func (ws *writes) stuck(w *write, now time.Time, then *after) (wake time.Time) {
 	}
 	relief, overloaded := ws.seats.relief(w.class(), now)
 	switch {
-	case overloaded && !ws.seats.connecting:
+	case overloaded:
 		ws.end(w, nil, &RefusedError{ErrOverloaded, max(relief, lookAgain)}, then)
 	case now.Sub(w.stuckSince) > connectTimeout:
 		ws.giveUp(w, context.DeadlineExceeded, then)
@@ -296,7 +302,18 @@ func (ws *writes) report(w *write, p Progress, then *after) {
 	}
 }
 
-// stir has every write looked at, because a seat has become usable.
+// connect seeks the seats that a write would need, and reports whether it has them, or all that are to be had.
+func (ws *writes) connect() (ready bool) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	now := time.Now()
+	ws.seats.survey(now)
+	have := ws.seats.enlist(updates, ws.width, 0).Len()
+	ws.seats.recruit(now)
+	return have == ws.width || have >= ws.safeWidth() && !ws.seats.untried
+}
+
+// stir has every write looked at, because a seat has become usable, or has failed.
 func (ws *writes) stir() {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
@@ -346,8 +363,13 @@ func (ws *writes) refused(s *server, m *wire.Refusal) {
 	})
 }
 
-// awaits reports whether an outcome for a slot would be of use. Every seat that has a record returns its certificate, and
-// all but the first are dropped unread.
+// superfluous reports whether a message that begins with head is an outcome that nobody waits for. Every seat that has a
+// record returns its certificate, and all but the first are dropped unread.
+func (ws *writes) superfluous(head []byte) bool {
+	slot, isOutcome := wire.OutcomeSlot(head)
+	return isOutcome && !ws.awaits(slot)
+}
+
 func (ws *writes) awaits(slot record.Slot) bool {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
@@ -370,7 +392,7 @@ func (ws *writes) outcome(s *server, m *wire.Outcome) error {
 	case errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired): // an honest seat can send either
 	default:
 		ws.locked(func(*after) { ws.seats.shun(s.seat, arrived) })
-		s.hangUp() // or it could keep this Client verifying forgeries
+		ws.connector.shun(s, arrived.Add(liarsDoubt)) // or it could keep this Client verifying forgeries
 	}
 	return err
 }

@@ -72,6 +72,7 @@ type conn struct {
 	in     *bufio.Reader
 	remote Remote
 	limits Limits
+	skip   func(head []byte) bool
 
 	mu      sync.Mutex
 	queue   []*[]byte
@@ -284,6 +285,9 @@ func (c *conn) recv() (wire.Message, error) {
 	if c.limits.Idle > 0 {
 		c.raw.SetReadDeadline(time.Now().Add(c.limits.Idle))
 	}
+	if err := c.skipUnwanted(); err != nil {
+		return nil, err
+	}
 	prefix, err := c.in.Peek(5)
 	if err != nil {
 		return nil, err
@@ -314,6 +318,31 @@ func (c *conn) recv() (wire.Message, error) {
 		}
 	}
 	return wire.Decode(buf)
+}
+
+// SkipBytes is how much of a message Dialer.Skip is shown.
+const SkipBytes = 48
+
+// skipUnwanted discards messages until the next is one that is to be decoded.
+func (c *conn) skipUnwanted() error {
+	for c.skip != nil {
+		prefix, err := c.in.Peek(4)
+		if err != nil {
+			return err
+		}
+		size := int(binary.BigEndian.Uint32(prefix))
+		if size <= SkipBytes || size > c.limits.Message {
+			return nil
+		}
+		head, err := c.in.Peek(4 + SkipBytes)
+		if err != nil || !c.skip(head[4:]) {
+			return err
+		}
+		if _, err := c.in.Discard(4 + size); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *conn) isClosed() bool {

@@ -90,6 +90,9 @@ type Dialer struct {
 	TCP      DialFunc           // nil for the system's
 	Log      *slog.Logger       // hears of servers of another version, for callers that only dial again; may be nil
 	Limits   Limits             // of each connection; Generous if zero
+	// Skip, if set, is shown the first SkipBytes of each message that is longer. If it returns true, the message is dropped
+	// without being decoded or even copied.
+	Skip func(head []byte) bool
 
 	versions []int // nil for those that this release speaks
 }
@@ -118,7 +121,7 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 		c.Close()
 		return nil, fmt.Errorf("%s: %w", addr, ErrWrongKey)
 	}
-	c.limits = cmp.Or(d.Limits, Generous)
+	c.limits, c.skip = cmp.Or(d.Limits, Generous), d.Skip
 	c.out.pace(c.limits.Rate)
 	if c.remote.Version == noVersion {
 		defer c.Close()

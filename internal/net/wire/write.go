@@ -53,6 +53,15 @@ func (m *Outcome) Code(c *codec.Codec) {
 	codec.Pointer(&m.Certified, c)
 }
 
+// OutcomeSlot reports whether the message that begins with head is an Outcome, and for which slot.
+func OutcomeSlot(head []byte) (slot record.Slot, ok bool) {
+	if len(head) == 0 || head[0] != outcomeType {
+		return slot, false
+	}
+	_, err := codec.DecodePrefix(head[1:], &slot)
+	return slot, err == nil
+}
+
 // A Reason says why a request was refused.
 type Reason uint8
 

@@ -1,0 +1,296 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/record"
+)
+
+const (
+	// After a failure a server is not dialled for a time that doubles between these.
+	firstRedial, longestRedial = 25 * time.Millisecond, 500 * time.Millisecond
+	// handshakeSlack is how long a handshake may take, beyond two round trips, before another server is sought as well.
+	handshakeSlack = 250 * time.Millisecond
+	// shunnedHandicap lets any other server in the world win a race against one that has lied.
+	shunnedHandicap = 500 * time.Millisecond
+	// maxMirrorsRaced bounds a race, however many mirrors there are.
+	maxMirrorsRaced = 16
+	// revisitEvery is how often a Client that is in use dials the servers that have failed it. They may be its nearest.
+	revisitEvery = 5 * time.Second
+)
+
+var errOutrun = errors.New("nearer servers have connected")
+
+// A use is what connections are wanted for.
+type use int
+
+const (
+	writing   use = iota // which needs operators
+	reading              // for which any server will do
+	mirroring            // which needs a mirror
+	uses
+)
+
+// A phase is how far a server is from being connected.
+type phase uint8
+
+const (
+	unconnected phase = iota
+	racing            // its TCP connection is being made, and may yet be dropped
+	shaking           // hands
+	connected
+)
+
+// An attempt is the connector's state for one server.
+type attempt struct {
+	phase     phase
+	named     bool               // a caller wants this very server, so it cannot lose the race
+	withdraw  context.CancelFunc // from the race
+	stallsAt  time.Time          // when its handshake is no longer counted on
+	redial    time.Duration
+	notBefore time.Time
+	missed    bool // its last connection, or attempt at one, failed
+	shunned   time.Time
+}
+
+// A connector makes a shard's connections, as they are needed.
+//
+// A client that has only the genesis file does not know which servers are near, and a TLS handshake is the dearest thing that
+// it can ask of one. So the connector races TCP connections, which cost a server's kernel one packet, shakes hands with as many
+// of the first as are needed, and drops the rest before their servers have accepted them.
+type connector struct {
+	shard *shard
+
+	mu        sync.Mutex
+	targets   [uses]int // how many connections are sought; 0 once a race is over
+	revisited time.Time
+}
+
+func (s *server) serves(u use) bool { return u == reading || (u == mirroring) == (s.seat == noSeat) }
+
+// seek starts a race for the nearest servers, unless so many in all are connected or about to be. Whoever still has too few
+// must call it again from time to time, since that is when failed servers are tried again.
+func (c *connector) seek(u use, total int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	c.targets[u] = max(c.targets[u], total)
+	if c.open(u, now) > 0 {
+		c.race(u, now)
+	}
+	c.tidy(now)
+}
+
+// open returns how many more handshakes a use needs.
+func (c *connector) open(u use, now time.Time) int {
+	open := c.targets[u]
+	for _, s := range c.shard.servers {
+		if a := &s.attempt; s.serves(u) && (a.phase == connected || a.phase == shaking && now.Before(a.stallsAt)) {
+			open--
+		}
+	}
+	return open
+}
+
+func (c *connector) allOpen(now time.Time) (open [uses]int) {
+	for u := range uses {
+		open[u] = c.open(u, now)
+	}
+	return open
+}
+
+func (c *connector) race(u use, now time.Time) {
+	operators := c.shard.operators
+	mirrors, handicap := c.shard.servers[len(operators):], time.Duration(0)
+	if u != writing && len(mirrors) > 0 {
+		handicap = operatorHandicap
+		entrants := 0
+		for _, s := range mirrors {
+			if s.attempt.phase == racing {
+				entrants++
+			}
+		}
+		for _, i := range rand.Perm(len(mirrors)) {
+			if entrants < maxMirrorsRaced && c.enter(mirrors[i], 0, now) {
+				entrants++
+			}
+		}
+	}
+	if u == mirroring {
+		return
+	}
+	// Among equals the first to start wins, so each Client starts with another.
+	first := rand.IntN(len(operators))
+	for i := range operators {
+		c.enter(operators[(first+i)%len(operators)], handicap, now)
+	}
+}
+
+// enter starts to dial a server after a delay, and reports whether it did. It does not if the server has only just failed.
+func (c *connector) enter(s *server, delay time.Duration, now time.Time) bool {
+	a := &s.attempt
+	if a.phase != unconnected || now.Before(a.notBefore) {
+		return false
+	}
+	if now.Before(a.shunned) && !a.named {
+		delay += shunnedHandicap
+	}
+	ctx, withdraw := context.WithCancel(c.shard.ctx)
+	started := c.shard.spawn(func() {
+		defer withdraw()
+		c.run(ctx, s, delay)
+	})
+	if !started {
+		withdraw()
+		return false
+	}
+	a.phase, a.withdraw = racing, withdraw
+	return true
+}
+
+// tidy withdraws the racers that are no longer needed, and forgets the targets of races that are over.
+func (c *connector) tidy(now time.Time) {
+	var running [uses]bool
+	open := c.allOpen(now)
+	for _, s := range c.shard.servers {
+		a := &s.attempt
+		if a.phase == racing && !c.needs(s, open) {
+			a.withdraw()
+		}
+		for u := range uses {
+			running[u] = running[u] || s.serves(u) && (a.phase == racing || a.phase == shaking)
+		}
+	}
+	for u := range uses {
+		if !running[u] {
+			c.targets[u] = 0
+		}
+	}
+}
+
+func (c *connector) needs(s *server, open [uses]int) bool {
+	for u := range uses {
+		if open[u] > 0 && s.serves(u) {
+			return true
+		}
+	}
+	return s.attempt.named
+}
+
+// dial connects to one server in particular. It reports false if the server has only just failed.
+func (c *connector) dial(s *server) (underWay bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.attempt.named = true
+	c.enter(s, 0, time.Now())
+	s.attempt.named = s.attempt.phase == racing
+	return s.attempt.phase != unconnected
+}
+
+// revisit dials the servers that have failed, if it has not done so lately.
+func (c *connector) revisit(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Sub(c.revisited) < revisitEvery {
+		return
+	}
+	c.revisited = now
+	for _, s := range c.shard.servers {
+		if a := &s.attempt; a.missed && now.After(a.shunned) && c.enter(s, 0, now) {
+			a.named = true
+		}
+	}
+}
+
+// shun hangs up on a server that has lied, and lets it lose the races of the next while.
+func (c *connector) shun(s *server, until time.Time) {
+	c.mu.Lock()
+	s.attempt.shunned = until
+	c.mu.Unlock()
+	s.hangUp()
+}
+
+// run makes one connection and uses it until it ends. The context is the race's.
+func (c *connector) run(race context.Context, s *server, delay time.Duration) {
+	conn, err := c.connect(race, s, delay)
+	began := time.Now()
+	if err == nil {
+		err = s.use(conn)
+	}
+	c.mu.Lock()
+	a, now := &s.attempt, time.Now()
+	a.phase, a.named = unconnected, false
+	failed := err != errOutrun && err != errIdle
+	if failed {
+		if now.Sub(began) > longestRedial {
+			a.redial = 0
+		}
+		a.redial = min(max(2*a.redial, firstRedial), longestRedial)
+		a.notBefore, a.missed = now.Add(a.redial), true
+		s.failed(err)
+	}
+	c.tidy(now)
+	c.mu.Unlock()
+	if failed {
+		c.shard.reads.loop.Wake()
+		c.shard.writes.stir()
+	}
+}
+
+func (c *connector) connect(race context.Context, s *server, delay time.Duration) (transport.Conn, error) {
+	sh, addr, pin := c.shard, s.addr, record.PublicKey{}
+	if s.seat != noSeat {
+		o := sh.verifier.Roster().Operators[s.seat]
+		addr, pin = o.Addrs[sh.number], o.Key
+	}
+	if delay > 0 && sh.sleep(race, delay) != nil {
+		return nil, errOutrun
+	}
+	began := time.Now()
+	raw, err := sh.dialTCP(race, addr)
+	roundTrip := time.Since(began)
+	switch {
+	case err != nil && race.Err() != nil:
+		return nil, errOutrun
+	case err != nil:
+		return nil, err
+	case !c.place(s, roundTrip):
+		raw.Close()
+		return nil, errOutrun
+	}
+	began = time.Now()
+	dialer := transport.Dialer{Registry: sh.verifier.ID(), Skip: sh.writes.superfluous, TCP: func(context.Context, string) (net.Conn, error) { return raw, nil }}
+	conn, err := dialer.Dial(sh.ctx, addr, sh.number, pin)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.attempt.phase, s.attempt.missed = connected, false
+	s.attach(conn, max(roundTrip, time.Since(began)/2)) // through a proxy, TCP alone seems to take no time
+	c.tidy(time.Now())
+	return conn, nil
+}
+
+// place reports whether a server whose TCP connection is made is still needed, and counts on it if so.
+func (c *connector) place(s *server, roundTrip time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	if !c.needs(s, c.allOpen(now)) {
+		return false
+	}
+	s.attempt.phase, s.attempt.stallsAt = shaking, now.Add(2*roundTrip+handshakeSlack)
+	c.tidy(now)
+	return true
+}
+
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", addr)
+}
