@@ -113,7 +113,13 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 	if versions == nil {
 		versions = spoken
 	}
-	c, err := handshake(ctx, raw, d.Registry, config(d.Key, d.Warrant, protocols(d.Registry, versions, shard)...), tls.Client)
+	cfg := config(d.Key, d.Warrant, protocols(d.Registry, versions, shard)...)
+	if d.Key == nil {
+		// A crowd's handshakes are most of what it costs, and a post-quantum exchange adds a third and a second packet. It
+		// would hide nothing that the server is not told, and a claim is a secret only for a second.
+		cfg.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
+	}
+	c, err := handshake(ctx, raw, d.Registry, cfg, tls.Client)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", addr, err)
 	}
