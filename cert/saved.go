@@ -69,8 +69,12 @@ func (v *Verifier) asOf(version uint64) *Verifier {
 	if version == 0 || version >= uint64(len(chain)) {
 		return v
 	}
-	then := NewVerifier(v.genesis)
-	chain = chain[:version]
-	then.chain.Store(&chain)
-	return then
+	return v.knowing(chain[:version])
+}
+
+// knowing returns another Verifier of the same registry, which knows just these rosters.
+func (v *Verifier) knowing(chain []link) *Verifier {
+	other := &Verifier{genesis: v.genesis, id: v.id, good: map[record.Digest]struct{}{}}
+	other.chain.Store(&chain)
+	return other
 }

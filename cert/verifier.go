@@ -123,7 +123,8 @@ func (v *Verifier) Follow(changes ...*Certified) error {
 		}
 		next, err := current.Successor(change.Record)
 		if err == nil {
-			err = errors.Join(change.Record.Verify(v.ID(), current.Record), v.Certified(change))
+			// The certificate may hold the very key that it retires, and another goroutine may follow it meanwhile.
+			err = errors.Join(change.Record.Verify(v.ID(), current.Record), v.knowing(*chain).Certified(change))
 		}
 		if err != nil {
 			return fmt.Errorf("roster %d: %w", change.Record.Version, err)
