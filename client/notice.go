@@ -200,6 +200,7 @@ func (ws *writes) prepare(w *write, now time.Time, then *after) (wake time.Time)
 	wait := ws.verifier.Roster().Rules.Notice()
 	lead := min(2*wait+time.Second, noticeStands-2*time.Second)
 	if from := w.preparedFor.Add(-lead); now.Before(from) {
+		ws.seats.enlist(w.class(), ws.width, 0) // the seats tell of a newer roster, which may ask for a longer wait
 		return from
 	}
 	ws.audience(w, now)
