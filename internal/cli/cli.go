@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -26,9 +27,12 @@ type app struct {
 	timeout           time.Duration
 	json              bool
 
-	interrupted <-chan struct{}            // closed by Ctrl-C
-	opened      map[string]record.Signer   // keys, by file
-	beforeSend  func(*record.Record) error // of the command's write, if it makes one
+	interrupted  <-chan struct{}            // closed by Ctrl-C
+	opened       map[string]record.Signer   // keys, by file
+	beforeSend   func(*record.Record) error // of the command's write, if it makes one
+	onProgress   func(client.Progress)      // likewise
+	claimAt      time.Time                  // when to send the command's claim; zero for at once
+	lastProgress client.Progress            // that was shown
 
 	stdout, stderr io.Writer
 	began          bool // the command line was understood

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -143,6 +144,11 @@ func (a *app) claimChange(f *claimFlags, args []string) (ch change, err error) {
 	return ch, err
 }
 
+const noticeHelp = `
+
+A claim first sends a notice that hides the name, and waits about a second, so that nobody who
+sees the claim can take the name. With --at, that wait is over by the time given.`
+
 const rerunHelp = `
 
 The write is saved once 9 operators have certified it, and the certificate is kept in --home.
@@ -151,12 +157,14 @@ record, and never applies a change twice. If the keys needed are on several mach
 
 func (a *app) claimCommand() *cobra.Command {
 	var f claimFlags
+	var at string
 	cmd := &cobra.Command{
 		Use:   "claim NAME [LINE...]",
 		Short: "Register a name",
-		Long:  "Register a name that has no owner. Each LINE is a line of its zone file." + rerunHelp,
+		Long:  "Register a name that has no owner. Each LINE is a line of its zone file." + noticeHelp + rerunHelp,
 		Example: `  ark claim example '@ A 192.0.2.1' 'www CNAME @'
   ark claim example --import example.com.zone
+  ark claim example --at 2030-01-01T12:00:00Z
   ark claim example --key a.key --key b.key --owner a.pub,b.pub,c.pub --threshold 2`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -164,10 +172,18 @@ func (a *app) claimCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if at != "" {
+				a.claimAt, err = parseMoment(at, time.Now())
+				if err != nil {
+					return err
+				}
+			}
 			return a.write(cmd.Context(), &f.writeFlags, ch)
 		},
 	}
 	f.writeFlags.register(cmd)
+	cmd.Flags().StringVar(&at, "at", "", "send the claim at this `time`, as 2030-01-01T12:00:00Z or +90s, with its wait already behind it")
+	cmd.MarkFlagsMutuallyExclusive("at", "propose")
 	f.register(cmd)
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -199,14 +200,14 @@ func (a *app) writing(ctx context.Context, name string, intent record.Digest, ou
 		}
 	}
 	w := &writer{app: a, target: name, intent: intent, out: out}
-	a.beforeSend = w.remember
+	a.beforeSend, a.onProgress = w.beforeSending, a.showProgress
 	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
 		stopClock := func() {}
 		defer func() { stopClock() }()
 		w.client = c
 		w.restartClock = func() {
 			stopClock()
-			w.ctx, stopClock = context.WithTimeout(ctx, a.timeout)
+			w.ctx, stopClock = context.WithTimeout(ctx, max(time.Until(a.claimAt), 0)+a.timeout)
 		}
 		w.restartClock()
 		if err := files.MakeDir(w.path("")); err != nil {

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"strings"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+// showProgress tells the owner why a write is taking its time. One that is quick says nothing.
+func (a *app) showProgress(p client.Progress) {
+	const noticeable = 200 * time.Millisecond
+	last := a.lastProgress
+	switch {
+	case p.Stage == client.Noticed && time.Until(p.Until) > noticeable && p.Until.Sub(last.Until) > noticeable:
+		a.notef("%d operators have a notice of the claim; the name stays secret for another %.1f s", p.Seats, time.Until(p.Until).Seconds())
+	case p.Stage == client.Sent && p.Retries > last.Retries:
+		a.notef("no certificate yet; trying more operators")
+	case p.Stage == client.Sent && last.Stage == client.Noticed:
+		a.notef("the claim is with %d operators", p.Seats)
+	default:
+		return
+	}
+	a.lastProgress = p
+}
+
+// parseMoment reads the value of --at.
+func parseMoment(text string, now time.Time) (time.Time, error) {
+	if rest, relative := strings.CutPrefix(text, "+"); relative {
+		if d, err := time.ParseDuration(rest); err == nil && d >= 0 {
+			return now.Add(d), nil
+		}
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return at, fail(exitUsage, "--at %s: give a time with its zone, as in 2030-01-01T12:00:00Z, or one from now, as in +90s", text)
+	}
+	return at, nil
+}
+
+// storeAhead is how long before its time a claim is put on disk. Until then an interrupted command leaves nothing pending,
+// which the next would send at once.
+const storeAhead = 500 * time.Millisecond
+
+// beforeSending stores a signed record, and holds it back until the time of --at.
+func (w *writer) beforeSending(signed *record.Record) error {
+	if w.resuming || !time.Now().Before(w.claimAt) {
+		return w.remember(signed)
+	}
+	if err := w.client.Prepare(signed, w.claimAt); err != nil {
+		return err
+	}
+	w.notef("the claim is signed, and will be sent at %s by this machine's clock; keep this running", w.claimAt.Format(time.RFC3339))
+	if err := w.sleepUntil(w.claimAt.Add(-storeAhead)); err != nil {
+		return err
+	}
+	if err := w.remember(signed); err != nil {
+		return err
+	}
+	return w.sleepUntil(w.claimAt)
+}
+
+func (w *writer) sleepUntil(t time.Time) error {
+	select {
+	case <-time.After(time.Until(t)):
+		return nil
+	case <-w.ctx.Done():
+		return w.ctx.Err()
+	}
+}
