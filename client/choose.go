@@ -124,7 +124,7 @@ type census struct {
 	connected int
 	trusted   int  // of those, the ones that are not banned
 	untried   bool // some server that is not connected has not failed either
-	// enough is set if more operators are connected than can lie. If they all fail a lookup, others would too.
+	// enough is set if more operators are connected, or full, than can lie. If they all fail a lookup, others would too.
 	enough bool
 }
 
@@ -136,6 +136,9 @@ func (r *reads) census(now time.Time) (c census) {
 		conn, err := s.state()
 		if conn == nil {
 			c.untried = c.untried || err == nil
+			if s.seat != noSeat && s.standing.overloaded && now.Before(s.standing.busyUntil) {
+				operators++ // it is full
+			}
 			continue
 		}
 		c.connected++

@@ -208,6 +208,13 @@ func (c *connector) revisit(now time.Time) {
 	}
 }
 
+// postpone keeps a server from being dialled until a time.
+func (c *connector) postpone(s *server, until time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.attempt.notBefore = until
+}
+
 // shun hangs up on a server that has lied, and lets it lose the races of the next while.
 func (c *connector) shun(s *server, until time.Time) {
 	c.mu.Lock()
@@ -232,7 +239,10 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 			a.redial = 0
 		}
 		a.redial = min(max(2*a.redial, firstRedial), longestRedial)
-		a.notBefore, a.missed = now.Add(a.redial), true
+		a.missed = true
+		if next := now.Add(a.redial); next.After(a.notBefore) {
+			a.notBefore = next
+		}
 		s.failed(err)
 	}
 	c.tidy(now)

@@ -86,6 +86,7 @@ func (ss *seats) survey(now time.Time) {
 		ss.untried = ss.untried || link.conn == nil && link.err == nil
 		if link.conn != nil {
 			ss.connected++
+			ss.shard.operators[number].greet()
 		}
 		for c := range classes {
 			if link.conn != nil && !link.unready && !now.Before(s.restsUntil[c]) {

@@ -1,14 +1,364 @@
 package client_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
+
+// A visit is one message from a client to a seat.
+type visit struct {
+	seat    int
+	at      time.Time
+	message wire.Message
+}
+
+// A stage is a cluster whose seats note what clients send, and may deal with it themselves.
+type stage struct {
+	*inproc.Cluster
+	ctx context.Context
+
+	mu         sync.Mutex
+	visits     []visit
+	handshakes int
+	intercept  func(seat int, conn transport.Conn, m wire.Message) (dealtWith bool)
+}
+
+func newStage(t *testing.T, operators int, notice time.Duration) *stage {
+	s, rules := &stage{}, roster.DefaultRules()
+	rules.NoticeMS = int(notice.Milliseconds())
+	s.ctx, s.Cluster, _ = start(t, inproc.Options{Operators: operators, Rules: &rules, Wrap: s.wrap})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.visits, s.handshakes = nil, 0
+	return s
+}
+
+func (s *stage) wrap(_ *inproc.Cluster, server inproc.Server) func(transport.Conn) transport.Conn {
+	return func(conn transport.Conn) transport.Conn {
+		if conn.Remote().Key != (record.PublicKey{}) {
+			return conn
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.handshakes++
+		return &tap{Conn: conn, in: func(conn transport.Conn, m wire.Message) wire.Message {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.visits = append(s.visits, visit{server.Seat, time.Now(), m})
+			if s.intercept != nil && s.intercept(server.Seat, conn, m) {
+				return nil
+			}
+			return m
+		}}
+	}
+}
+
+// direct sets what the seats do with messages. It is called for one at a time.
+func (s *stage) direct(intercept func(seat int, conn transport.Conn, m wire.Message) (dealtWith bool)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.intercept = intercept
+}
+
+func (s *stage) shaken() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.handshakes
+}
+
+// seen returns the visits that carried messages of one type.
+func seen[M wire.Message](s *stage) (visits []visit) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.visits {
+		if _, ok := v.message.(M); ok {
+			visits = append(visits, v)
+		}
+	}
+	return visits
+}
+
+func seatsOf(visits []visit) (seats roster.Set) {
+	for _, v := range visits {
+		seats = seats.With(v.seat)
+	}
+	return seats
+}
+
+func refuseAll(conn transport.Conn, m wire.Message, reason wire.Reason) (dealtWith bool) {
+	var digests []record.Digest
+	switch m := m.(type) {
+	case *wire.Notify:
+		digests = m.Notices
+	case *wire.Submit:
+		for _, raw := range m.Records {
+			digests = append(digests, record.Sum(raw))
+		}
+	}
+	for _, digest := range digests {
+		conn.Send(&wire.Refusal{Record: digest, Reason: reason, RetryMS: 2000})
+	}
+	return len(digests) > 0
+}
+
+// A diary notes how a client's writes stand.
+type diary struct {
+	mu      sync.Mutex
+	entries []client.Progress
+}
+
+func (d *diary) note(p client.Progress) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.entries = append(d.entries, p)
+}
+
+// waits counts the times that a claim was held back for its notice.
+func (d *diary) waits() (n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, p := range d.entries {
+		if p.Stage == client.Noticed {
+			n++
+		}
+	}
+	return n
+}
 
 func TestThirteenCertifyAClaimAndAnUpdateUnderTheDefaultRules(t *testing.T) {
 	ctx, cluster, c := start(t, inproc.Options{Operators: 13, Rules: new(roster.DefaultRules())})
 	first := expect(t, cluster, true, 1)(c.Submit(ctx, claim(cluster, "a.ark", alice)))
 	expect(t, cluster, true, 2)(c.Set(ctx, first, []byte("b"), alice))
+}
+
+// Each case spoils the notice at the first seat that gets it. Whatever happens, the name must not be out before two other
+// seats of the four have had the notice, and have had time to pass it on.
+func TestAClaimIsRevealedOnlyWhenEnoughSeatsHaveKeptItsNotice(t *testing.T) {
+	t.Parallel()
+	const notice = 3 * time.Second
+	for name, spoil := range map[string]func(transport.Conn, wire.Message){
+		"refused": func(conn transport.Conn, m wire.Message) { refuseAll(conn, m, wire.Overloaded) },
+		"refused late": func(conn transport.Conn, m wire.Message) {
+			time.AfterFunc(notice/5, func() { refuseAll(conn, m, wire.NotReady) })
+		},
+		"cut off": func(conn transport.Conn, _ wire.Message) { time.AfterFunc(notice/5, func() { conn.Close() }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, spoilt := newStage(t, 4, notice), false
+			s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
+				if _, ok := m.(*wire.Notify); !ok || spoilt {
+					return false
+				}
+				spoilt = true
+				spoil(conn, m)
+				return true
+			})
+			expect(t, s.Cluster, true, 1)(s.Client().Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
+			revealed := seen[*wire.Submit](s)[0].at
+			ripe := slices.DeleteFunc(seen[*wire.Notify](s)[1:], func(v visit) bool { return revealed.Sub(v.at) < notice*3/10 })
+			if seatsOf(ripe).Len() < 2 {
+				t.Fatalf("the name was revealed when seats %b had had its notice", seatsOf(ripe))
+			}
+		})
+	}
+}
+
+func TestAClaimWhoseNoticeIsTurnedAwayIsRefusedAndGivesNothingAway(t *testing.T) {
+	s := newStage(t, 13, 3*time.Second)
+	s.direct(func(_ int, conn transport.Conn, m wire.Message) bool { return refuseAll(conn, m, wire.Overloaded) })
+	_, err := s.Client().Submit(s.ctx, claim(s.Cluster, "a.ark", alice))
+	wantRefused(t, err, client.ErrOverloaded)
+	if client.RetryAfter(err) == 0 || len(seen[*wire.Submit](s))+len(seen[*wire.Ask](s)) > 0 {
+		t.Fatalf("%v, after %d submissions", err, len(seen[*wire.Submit](s)))
+	}
+	if notified := seatsOf(seen[*wire.Notify](s)).Len(); notified > 9 {
+		t.Errorf("the client pressed %d overloaded seats", notified)
+	}
+}
+
+func TestAPreparedClaimWaitsForNothingAndIsNotRevealedAhead(t *testing.T) {
+	const notice = 500 * time.Millisecond
+	s, d := newStage(t, 4, notice), &diary{}
+	c, r := s.ClientWith(client.Config{Progress: d.note}), claim(s.Cluster, "a.ark", alice)
+	check(t, c.Prepare(r, time.Now().Add(3*time.Second)))
+	for seatsOf(seen[*wire.Notify](s)).Len() < 2 {
+		check(t, s.ctx.Err())
+		time.Sleep(5 * time.Millisecond)
+	}
+	time.Sleep(3 * time.Second)
+	if len(seen[*wire.Submit](s)) > 0 {
+		t.Fatal("Prepare revealed the name")
+	}
+	expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, r))
+	if d.waits() > 0 {
+		t.Fatal("the prepared claim waited")
+	}
+	expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, claim(s.Cluster, "b.ark", alice)))
+	if d.waits() == 0 {
+		t.Fatal("a claim that was not prepared did not wait")
+	}
+}
+
+func TestAClaimThatIsTriedAgainDoesNotWaitAgain(t *testing.T) {
+	s, d := newStage(t, 4, time.Second), &diary{}
+	s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
+		_, isRecord := m.(*wire.Submit)
+		return isRecord && refuseAll(conn, m, wire.Overloaded)
+	})
+	c, r := s.ClientWith(client.Config{Progress: d.note}), claim(s.Cluster, "a.ark", alice)
+	if _, err := c.Submit(s.ctx, r); !errors.Is(err, client.ErrOverloaded) || !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatal(err)
+	}
+	s.direct(nil)
+	before := d.waits()
+	expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, r))
+	if d.waits() != before {
+		t.Fatal("the second attempt waited for a notice that still stood")
+	}
+}
+
+// The first four seats that the client reaches lie.
+func TestFourLiarsAmongTheFiveDoNotStopAWrite(t *testing.T) {
+	s := newStage(t, 13, 50*time.Millisecond)
+	for name, lie := range map[string]func(transport.Conn, wire.Message) bool{
+		"silent":     func(transport.Conn, wire.Message) bool { return true },
+		"overloaded": func(conn transport.Conn, m wire.Message) bool { return refuseAll(conn, m, wire.Overloaded) },
+		"slanderous": func(conn transport.Conn, m wire.Message) bool { return refuseAll(conn, m, wire.BadSignature) },
+		"full":       func(conn transport.Conn, _ wire.Message) bool { conn.Send(&wire.Full{RetryMS: 60_000}); return true },
+	} {
+		var liars roster.Set
+		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+			if liars.Len() < 4 {
+				liars = liars.With(seat)
+			}
+			return liars.Has(seat) && lie(conn, m)
+		})
+		c := s.Client()
+		first := expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, claim(s.Cluster, name+".ark", alice)))
+		expect(t, s.Cluster, true, 2)(c.Submit(s.ctx, must(first.Next().Sign(s.Genesis.ID(), first, alice))))
+
+		_, err := c.Submit(s.ctx, must(record.Content{Name: "foreign.ark", Version: 1, Owner: sole(alice)}.Sign(record.Digest{1}, nil, alice)))
+		wantRefused(t, err, record.ErrBadSignature)
+	}
+}
+
+func TestAWriteThatItsSeatsIgnoreGoesToOthers(t *testing.T) {
+	s := newStage(t, 13, 0)
+	var deaf roster.Set
+	s.direct(func(seat int, _ transport.Conn, m wire.Message) bool {
+		if _, ok := m.(*wire.Submit); ok && deaf.Len() < 5 {
+			deaf = deaf.With(seat)
+		}
+		return deaf.Has(seat)
+	})
+	expect(t, s.Cluster, true, 1)(s.Client().Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
+}
+
+// spaced puts each seat a step farther from a client than the one before.
+func spaced(genesis *roster.Genesis, step time.Duration, dialled *atomic.Int32) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		seat := slices.IndexFunc(genesis.Roster.Operators, func(o roster.Operator) bool { return o.Addrs[0] == addr })
+		select {
+		case <-time.After(time.Duration(seat) * step):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		dialled.Add(1)
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+}
+
+// A machine that stalls can make a client seek more servers, as it should. So one cheap attempt out of several is enough.
+func TestAColdClientShakesHandsOnlyWithTheNearestThatItNeeds(t *testing.T) {
+	s := newStage(t, 13, 600*time.Millisecond)
+	cheap := func(want int, use func(c *client.Client, attempt int)) {
+		t.Helper()
+		for attempt := range 10 {
+			var dialled atomic.Int32
+			before, c := s.shaken(), s.ClientWith(client.Config{Dial: spaced(s.Genesis, 40*time.Millisecond, &dialled)})
+			use(c, attempt)
+			c.Close()
+			if s.shaken()-before <= want && int(dialled.Load()) <= want {
+				return
+			}
+		}
+		t.Errorf("no attempt made do with the nearest %d", want)
+	}
+	cheap(0, func(*client.Client, int) { time.Sleep(50 * time.Millisecond) })
+	cheap(2, func(c *client.Client, _ int) {
+		must(c.Lookup(s.ctx, "a.ark"))
+		time.Sleep(200 * time.Millisecond)
+	})
+	cheap(5, func(c *client.Client, attempt int) {
+		must(c.Submit(s.ctx, claim(s.Cluster, fmt.Sprintf("name-%d.ark", attempt), alice)))
+	})
+}
+
+func TestAColdReaderGetsPastFourServersThatFailIt(t *testing.T) {
+	s := newStage(t, 13, 0)
+	for _, lie := range []func(transport.Conn, *wire.Ask){
+		func(transport.Conn, *wire.Ask) {},
+		func(conn transport.Conn, _ *wire.Ask) { conn.Send(&wire.Full{RetryMS: 60_000}) },
+		func(conn transport.Conn, m *wire.Ask) {
+			conn.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: 1000})
+		},
+	} {
+		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+			ask, ok := m.(*wire.Ask)
+			if ok && seat < 4 {
+				lie(conn, ask)
+			}
+			return ok && seat < 4
+		})
+		c := s.ClientWith(client.Config{Dial: spaced(s.Genesis, 20*time.Millisecond, new(atomic.Int32))})
+		must(c.Lookup(s.ctx, "a.ark"))
+	}
+}
+
+func TestFullServersAreLeftAloneForTheTimeThatTheyName(t *testing.T) {
+	s := newStage(t, 4, time.Second)
+	s.direct(func(_ int, conn transport.Conn, _ wire.Message) bool {
+		conn.Send(&wire.Full{RetryMS: 60_000})
+		return true
+	})
+	c := s.Client()
+	_, err := c.Submit(s.ctx, claim(s.Cluster, "a.ark", alice))
+	wantRefused(t, err, client.ErrOverloaded)
+	for range 10 {
+		_, err = c.Lookup(s.ctx, "a.ark")
+		wantRefused(t, err, client.ErrOverloaded)
+		time.Sleep(50 * time.Millisecond)
+	}
+	if s.shaken() > 4 {
+		t.Fatalf("%d handshakes with 4 full servers", s.shaken())
+	}
+}
+
+func TestAnIdleConnectionIsDroppedAndMadeAgain(t *testing.T) {
+	s := newStage(t, 4, 0)
+	c := s.Client()
+	must(c.Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
+	for c.LetTimePass() > 0 {
+		check(t, s.ctx.Err())
+		time.Sleep(time.Millisecond)
+	}
+	before := s.shaken()
+	must(c.Submit(s.ctx, claim(s.Cluster, "b.ark", alice)))
+	if s.shaken() == before {
+		t.Fatal("no connection was made")
+	}
 }

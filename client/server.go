@@ -67,7 +67,7 @@ func newServer(sh *shard, seat int, addr string) *server {
 func (s *server) attach(conn transport.Conn, roundTrip time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.conn, s.dialErr, s.roundTrip, s.unready, s.idleTicks = conn, nil, roundTrip, false, 0
+	s.conn, s.dialErr, s.roundTrip, s.unready, s.idleTicks, s.pingID = conn, nil, roundTrip, false, 0, 0
 	s.doubted.Store(false)
 }
 
@@ -179,9 +179,24 @@ func (s *server) tick(conn transport.Conn) {
 		conn.Close()
 		return
 	}
-	s.pingID, s.pinged = s.shard.lastID.Add(1), time.Now()
-	conn.Send(&wire.GetStatus{ID: s.pingID})
+	s.ping()
 	s.ticker.Reset(pingEvery)
+}
+
+// greet pings a connection, unless it has been pinged. A writer needs to know whether the seat is live, and of a newer roster,
+// whose rules may differ. A reader learns both from its answers.
+func (s *server) greet() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn != nil && s.pingID == 0 {
+		s.ping()
+	}
+}
+
+// ping asks for the server's status. The caller holds the lock.
+func (s *server) ping() {
+	s.pingID, s.pinged = s.shard.lastID.Add(1), time.Now()
+	s.conn.Send(&wire.GetStatus{ID: s.pingID})
 }
 
 func (s *server) pong(m *wire.Status) {
@@ -247,8 +262,27 @@ func (s *server) receive(m wire.Message) (err error) {
 		s.reply(m.ID, m)
 	case *wire.Rosters:
 		s.rosters(m)
+	case *wire.Full:
+		s.full(m.RetryAfter())
 	}
 	return err
+}
+
+// full takes a server's word that it has no place for this connection. It counts as overloaded, and is left alone meanwhile.
+func (s *server) full(retryAfter time.Duration) {
+	now, refusal := time.Now(), &wire.Refusal{Reason: wire.Overloaded, RetryMS: int(retryAfter.Milliseconds())}
+	until := now.Add(retryTime(refusal))
+	s.shard.connector.postpone(s, until)
+	s.shard.reads.locked(func(*after) { s.standing.busyUntil, s.standing.overloaded = until, true })
+	if s.seat != noSeat {
+		ws := s.shard.writes
+		ws.locked(func(*after) {
+			for c := range classes {
+				ws.seats.refused(s.seat, c, refusal, now)
+			}
+		})
+	}
+	s.hangUp()
 }
 
 func (s *server) rosters(m *wire.Rosters) {

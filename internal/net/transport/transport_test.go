@@ -130,3 +130,22 @@ func TestLimits(t *testing.T) {
 		t.Error("a client that does not read:", err)
 	}
 }
+
+func TestUnwantedMessagesAreSkipped(t *testing.T) {
+	notify := func(first byte, count int) *wire.Notify {
+		return &wire.Notify{Notices: slices.Repeat([]record.Digest{{first}}, count)}
+	}
+	unwanted := func(head []byte) bool { return slices.Contains(head, 0xee) }
+	client, server, err := connect(t, Dialer{Registry: registry, Skip: unwanted}, 2, record.PublicKey{}, Generous)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range []*wire.Notify{notify(0xee, 1000), notify(1, 2), notify(0xee, 2), notify(0xee, 1)} {
+		server.Send(m)
+	}
+	for _, want := range []*wire.Notify{notify(1, 2), notify(0xee, 1)} { // the last is too short to be shown
+		if m, err := client.Recv(); err != nil || !slices.Equal(m.(*wire.Notify).Notices, want.Notices) {
+			t.Fatal(m, err)
+		}
+	}
+}
