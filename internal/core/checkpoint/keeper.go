@@ -119,7 +119,14 @@ func (k *Keeper) find(number uint64) *slot {
 
 // slot finds a checkpoint's slot, or opens it. It returns nil for one that is in the ledger, or too far ahead of it.
 func (k *Keeper) slot(number uint64) *slot {
-	if s := k.find(number); s != nil || number <= k.Checkpoint() || number > k.Checkpoint()+ahead {
+	if number > k.Checkpoint()+ahead {
+		return k.find(number)
+	}
+	return k.slotAtAnyDistance(number)
+}
+
+func (k *Keeper) slotAtAnyDistance(number uint64) *slot {
+	if s := k.find(number); s != nil || number <= k.Checkpoint() {
 		return s
 	}
 	s := &slot{keeper: k, wake: world.Never}
@@ -275,7 +282,7 @@ func (k *Keeper) HearWant(seat int, w *wire.Want) {
 		return
 	}
 	reply := &wire.Dossier{Slot: s.ID, Quorum: s.Certificate()}
-	if d := s.find(w.Digest); d != nil && d.state == valid {
+	if d := s.find(w.Digest); d != nil && (d.state == valid || d.stored) { // after a restart, a stored one is unchecked again
 		reply.Draft = d.Draft
 	}
 	if reply.Size() > 0 && lane.TakeReply(k.Now, reply.Size()) {
@@ -316,7 +323,7 @@ func (k *Keeper) restore(id record.Slot, f *signer.Frame) *slot {
 	if id.Name != cert.CheckpointName {
 		return nil
 	}
-	s := k.slot(id.Version)
+	s := k.slotAtAnyDistance(id.Version) // a ledger that was lost may be fetched only part of the way back
 	if s != nil && s.since == 0 {
 		s.since = f.Number
 	}
