@@ -56,7 +56,7 @@ type barrier struct {
 func (m *Membership) hearOwnHeader(h *cert.Header) {
 	own := m.peers[m.self].newest
 	inherited := own != nil && m.cfg.Verifier.Key(own) != m.cfg.Key // then this key has signed nothing, as far as the log knows
-	if own != nil && !inherited && (h.Compare(own) < 0 || h.Signature == own.Signature) {
+	if own != nil && !inherited && (h.Compare(own) < 0 && !m.logContradicts(h) || h.Signature == own.Signature) {
 		return
 	}
 	r := &m.recovery
@@ -67,6 +67,14 @@ func (m *Membership) hearOwnHeader(h *cert.Header) {
 	}
 	m.cfg.Log.Warn("the peers hold a batch of this operator's that its disk does not", "incarnation", h.Incarnation(), "number", h.Number)
 	m.loseMemory()
+}
+
+// logContradicts reports whether the log, as it was found, has another batch under the number of one of this operator's. The
+// disk is then from a past that an earlier rollback undid, however far it goes.
+func (m *Membership) logContradicts(h *cert.Header) bool {
+	return slices.ContainsFunc(m.recovery.frames, func(f signer.Frame) bool {
+		return f.Batch != nil && h.Number > 0 && f.Batch.Header.Compare(h) == 0 && f.Batch.Header.Signature != h.Signature
+	})
 }
 
 // loseMemory drops all that the operator thinks it has said, since that is only a part.
