@@ -37,6 +37,9 @@ func (d *Desk) Congested() bool { return d.outbox.window.Congested(d.Now) }
 // Answered notes that a peer has dealt with this seat's bundles up to a number.
 func (d *Desk) Answered(seat int, number uint64) { d.outbox.window.Answer(d.Now, d.Size, seat, number) }
 
+// Excuse notes that a peer may have lost some of this seat's bundles. It will never answer those, and that is no congestion.
+func (d *Desk) Excuse(seat int) { d.outbox.window.Excuse(d.Now, d.Size, seat) }
+
 // A parcel is the records that are taken up for one bundle.
 type parcel struct {
 	tickets []*ticket

@@ -63,6 +63,11 @@ func (w *Window) Answer(now time.Duration, size roster.Size, seat int, number ui
 	}
 }
 
+// Excuse stops waiting for a seat's answers to the bundles sent so far.
+func (w *Window) Excuse(now time.Duration, size roster.Size, seat int) {
+	w.Answer(now, size, seat, w.last)
+}
+
 func (w *Window) answerers(number uint64) (count int) {
 	for _, answer := range w.answers {
 		if answer >= number {

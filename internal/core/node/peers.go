@@ -85,6 +85,7 @@ func (n *Node) hearPulse(seat int, m *wire.Pulse) {
 // resend repeats what still matters to a peer that has been deaf: it was not live, or a link was down.
 func (n *Node) resend(seat int) {
 	n.slots.Resend(seat)
+	n.desk.Excuse(seat)
 	for _, b := range n.signer.Issued(n.floor()) {
 		const headerBytes, leafBytes = 160, 64
 		if n.lanes[seat].TakeReply(n.world.Now, headerBytes+leafBytes*b.Header.Count) {

@@ -83,7 +83,7 @@ func (t *Table) HearBundle(from int, m *wire.Bundle) {
 	}
 	held := t.bundles.byRoot[b.Root()]
 	if held == nil || !held.signers.Has(b.Seat) {
-		if !t.admit(b, awaited) {
+		if !t.admit(from, b, awaited) {
 			return
 		}
 	}
@@ -93,7 +93,7 @@ func (t *Table) HearBundle(from int, m *wire.Bundle) {
 }
 
 // admit charges a bundle to its signer and takes it in, unless the signer's lane has no room.
-func (t *Table) admit(b *cert.Bundle, awaited *missing) bool {
+func (t *Table) admit(from int, b *cert.Bundle, awaited *missing) bool {
 	lane, load := &t.Lanes[b.Seat], lanes.LoadOf(b.Records)
 	retired := t.Verifier.Retired(&cert.Header{Roster: b.Roster, Seat: b.Seat})
 	verdict := lane.Judge(t.Now, t.Rules(), load)
@@ -112,10 +112,12 @@ func (t *Table) admit(b *cert.Bundle, awaited *missing) bool {
 		}
 		return false
 	}
-	// A bundle whose slots are all settled is free, or a liar could spend an honest seat's budget by replaying its old ones.
+	// A copy of a bundle whose slots are all settled is free, or a liar could spend an honest seat's budget on its old ones.
 	held := t.hold(b)
-	if held != nil && !retired {
+	if !retired && (held != nil || from == b.Seat) {
 		lane.Charge(t.Now, t.Rules(), load)
+	}
+	if !retired && held != nil {
 		t.bring(held, b.Seat)
 	}
 	t.found(awaited)

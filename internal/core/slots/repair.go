@@ -29,6 +29,9 @@ const (
 	// liar's private bundle can make honest votes unreadable in each round anew.
 	stalledAfter     = 2 * time.Second
 	raceStalledAfter = 700 * time.Millisecond
+	// A race whose rounds go on for this long has stalled too. Liars that pose as far ahead keep the rounds turning, while
+	// an honest operator that is needed may never have been sent a bundle of the slot.
+	longRace = 4 * time.Second
 	// earlyAfter is when a record whose predecessor is unknown first asks for that.
 	earlyAfter = 250 * time.Millisecond
 	// The pause before each further repair of a slot doubles, so many times.
@@ -214,7 +217,7 @@ func (t *Table) repairAt(s *slot, wait Wait) time.Duration {
 	case wait == ForPredecessor:
 		patience = earlyAfter
 	case s.Active() && !s.idle:
-		return world.Never
+		return max(s.lastAt, t.quorateSince) + longRace<<min(s.repaired, maxDoublings)
 	case wait == ForRace:
 		patience = raceStalledAfter
 	}
