@@ -16,20 +16,21 @@ import (
 // A transcript has one event on each line, then "=>", and then all that the operator does about it. Operators are named by
 // their rank in the slot, and records by a letter.
 //
-//	begin A               it has validated its first record
+//	holds A B             it has these bodies, and has found them valid in this order
 //	0-6 vote 1 A          it hears these operators in round 1; likewise "endorsement" and "proposal"
-//	proof 1 A             it is shown a whole proof
-//	grounds 0-4 A         it is shown round-0 votes, with a proposal
-//	lacks A, holds A      it has not, or has now, the body; it starts with all
+//	proof 1 A             it is shown a whole proof; likewise "certificate"
 //	wipe 0                that operator has a new incarnation, which all list from now on
-//	panel without 0-3     these are neither ranked nor waited for
-//	restart               it keeps only what it has said
+//	reseat                all sign under the next roster from now on
+//	absent 0-3            these are not heard from; "convicted" are also known to lie
+//	concede               the slot has stalled
+//	restart               it keeps only what it has said, and the bodies
 //	wait 200ms
-//	blamed 8-11           checks whom it has blamed so far
+//
+// It is shown to need a body only the first time that it does.
 func play(t *testing.T, transcript string) {
 	t.Helper()
-	p := &player{now: time.Second, lacking: map[record.Digest]bool{}, incarnations: make([]uint64, thirteen)}
-	p.view = View{Size: thirteen, Panel: thirteen.All(), Awaited: thirteen.All(), Grace: 200 * time.Millisecond}
+	p := &player{now: time.Second, roster: 1, incarnations: make([]uint64, thirteen)}
+	p.view = View{Size: thirteen, Grace: 200 * time.Millisecond}
 	p.restart()
 	p.view.Self = p.seat(12)
 	for line := range strings.Lines(strings.TrimSpace(transcript)) {
@@ -50,19 +51,37 @@ type player struct {
 	slot         *Slot
 	view         View
 	now          time.Duration
-	lacking      map[record.Digest]bool
+	roster       uint64
+	held, needed []record.Digest
 	incarnations []uint64
 
 	said    []cert.Entry
 	echoed  int // how much of that has come back durable
-	blamed  roster.Set
 	decided bool
 	did     []string
 }
 
-func (p *player) Holds(d record.Digest) bool { return !p.lacking[d] }
-func (p *player) Draft() record.Digest       { return record.Digest{} }
-func (p *player) Blame(seats roster.Set)     { p.blamed |= seats }
+func (p *player) Draft() record.Digest { return record.Digest{} }
+
+func (p *player) Need(d record.Digest) {
+	if !slices.Contains(p.needed, d) {
+		p.needed, p.did = append(p.needed, d), append(p.did, "need "+strings.Replace(letter(d), "nil", "another", 1))
+	}
+}
+
+func (p *player) Show(to roster.Set, proof *cert.Quorum, credential *cert.Signed) {
+	var ranks []int
+	for rank := range int(thirteen) {
+		if to.Has(p.seat(rank)) {
+			ranks = append(ranks, rank)
+		}
+	}
+	if proof != nil {
+		p.did = append(p.did, fmt.Sprint("show proof ", proof.Round, " ", letter(proof.Digest), " to ", ranks))
+	} else {
+		p.did = append(p.did, fmt.Sprint("show credential ", letter(credential.Digest), " to ", ranks))
+	}
+}
 
 func (p *player) Say(e cert.Entry) {
 	p.said, p.did = append(p.said, e), append(p.did, fmt.Sprint(e.Kind, " ", e.Round, " ", letter(e.Digest)))
@@ -70,35 +89,34 @@ func (p *player) Say(e cert.Entry) {
 
 func (p *player) apply(words []string) {
 	switch words[0] {
-	case "begin":
-		p.slot.Begin(p, digest(words[1]))
+	case "holds":
+		for _, word := range words[1:] {
+			p.held = append(p.held, digest(word))
+			p.slot.Hold(digest(word))
+		}
 	case "proof":
 		p.slot.HearQuorum(&cert.Quorum{Entry: p.entry("vote", words[1], words[2])})
-	case "grounds":
-		var votes []cert.Signed
-		for seat := range p.seats(words[1]).Seats() {
-			votes = append(votes, *p.signed(seat, p.entry("vote", "0", words[2])))
-		}
-		p.slot.HearGrounds(votes)
-	case "lacks", "holds":
-		p.lacking[digest(words[1])] = words[0] == "lacks"
+	case "certificate":
+		p.slot.HearQuorum(&cert.Quorum{Entry: p.entry("endorsement", words[1], words[2])})
 	case "wipe":
 		p.incarnations[p.seat(number(words[1]))]++
-	case "panel":
-		p.view.Panel &^= p.seats(words[2])
-		p.view.Awaited = p.view.Panel
+	case "reseat":
+		p.roster++
+	case "convicted":
+		p.view.Convicted |= p.seats(words[1])
+		p.view.Absent |= p.view.Convicted
+	case "absent":
+		p.view.Absent |= p.seats(words[1])
+	case "concede":
+		p.slot.Concede()
 	case "restart":
 		p.restart()
 	case "wait":
 		d, _ := time.ParseDuration(words[1])
 		p.now += d
-	case "blamed":
-		if want := p.seats(words[1]); p.blamed != want {
-			p.did = append(p.did, fmt.Sprintf("blamed seats %b, not %b", p.blamed, want))
-		}
 	default:
 		for seat := range p.seats(words[0]).Seats() {
-			if _, clash := p.slot.HearSigned(p.signed(seat, p.entry(words[1], words[2], words[3]))); clash != nil {
+			if clash := p.slot.HearSigned(p.signed(seat, p.entry(words[1], words[2], words[3]))); clash != nil {
 				p.did = append(p.did, "clash "+words[0])
 			}
 		}
@@ -119,6 +137,9 @@ func (p *player) settle() {
 func (p *player) restart() {
 	p.slot, p.echoed = new(Slot), 0
 	p.slot.Init(record.Slot{Name: record.HashName("example.ark"), Version: 1}, &p.view, false)
+	for _, d := range p.held {
+		p.slot.Hold(d)
+	}
 	for i := range p.said {
 		p.slot.Restore(&p.said[i])
 	}
@@ -131,10 +152,10 @@ func (p *player) entry(kind, round, record string) cert.Entry {
 
 // signed needs no signature: a Slot is given only what has been verified.
 func (p *player) signed(seat int, e cert.Entry) *cert.Signed {
-	return &cert.Signed{Entry: e, Member: cert.Member{Header: &cert.Header{Roster: 1, Seat: seat, Incarnations: slices.Clone(p.incarnations)}}}
+	return &cert.Signed{Entry: e, Member: cert.Member{Header: &cert.Header{Roster: p.roster, Seat: seat, Incarnations: slices.Clone(p.incarnations)}}}
 }
 
-func (p *player) seat(rank int) int { return p.slot.ranking()[rank] }
+func (p *player) seat(rank int) int { return Ranking(p.slot.ID, thirteen)[rank] }
 
 func (p *player) seats(ranks string) (seats roster.Set) {
 	first, last, ok := strings.Cut(ranks, "-")
@@ -184,8 +205,7 @@ func TestEveryOperatorRanksFirstAsOften(t *testing.T) {
 	const slots = 13_000
 	var first [thirteen]int
 	for version := range uint64(slots) {
-		s := Slot{ID: record.Slot{Version: version}, view: &View{Size: thirteen}}
-		first[s.highest(thirteen.All())]++
+		first[Ranking(record.Slot{Version: version}, thirteen)[0]]++
 	}
 	if slices.Min(first[:]) < 880 || slices.Max(first[:]) > 1120 {
 		t.Errorf("of %d slots, each seat ranks first in %v", slots, first)

@@ -11,34 +11,22 @@ import (
 // proof for A, too late to endorse, and that must not make it forget B's.
 func TestANewerHiddenProofDoesNotBlockAnUnlock(t *testing.T) {
 	play(t, `
-		begin A                  => vote 0 A
+		holds A B                => vote 0 A
 		0-7 vote 0 A             => endorsement 0 A
-		0-4 vote 3 B             =>
-		grounds 0-4 B            =>
+		0-4 vote 5 B             => show proof 0 A to [1]
 		proof 2 A                =>
 		proof 1 B                =>
-		1 proposal 3 B           => vote 3 B`)
-}
-
-// The control: the same without the newer proof.
-func TestUnlockControl(t *testing.T) {
-	play(t, `
-		begin A                  => vote 0 A
-		0-7 vote 0 A             => endorsement 0 A
-		0-4 vote 3 B             =>
-		grounds 0-4 B            =>
-		proof 1 B                =>
-		1 proposal 3 B           => vote 3 B`)
+		1 proposal 5 B           => vote 5 B`)
 }
 
 func TestAProofOutlastsANewerOneForAnotherRecord(t *testing.T) {
 	play(t, `
-		begin A                  => vote 0 A
+		holds A B                => vote 0 A
 		0-7 vote 0 A             => endorsement 0 A
-		0-4 vote 3 B             =>
+		0-4 vote 5 B             => show proof 0 A to [1]
 		proof 1 B                =>
 		proof 2 C                =>
-		1 proposal 3 B           => vote 3 B`)
+		1 proposal 5 B           => vote 5 B`)
 }
 
 func TestASlotKeepsOnlyItsNewestProofs(t *testing.T) {

@@ -1,0 +1,194 @@
+package agree
+
+import "testing"
+
+// These are the rules of progress, in the notation of transcript_test.go. The grace is 200 ms.
+
+func TestOneRecordNeverLeavesRoundZero(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		0-3 vote 0 B             =>
+		4-7 vote 0 A             =>
+		wait 1m                  =>
+		holds B                  =>
+		wait 200ms               => vote 1 B`)
+}
+
+func TestFourCannotDragItIntoALaterRound(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		0-3 vote 9 B             => need another
+		4-7 vote 0 A             =>
+		wait 1m                  =>
+		4 vote 2 A               => vote 2 A`)
+}
+
+func TestAStalledSlotFollowsAPeerThatIsAhead(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		0-7 vote 0 A             => endorsement 0 A
+		concede                  =>
+		wait 1m                  =>
+		8 vote 1 A               => need another
+		wait 1m                  =>
+		concede                  =>
+		wait 200ms               => vote 1 A`)
+}
+
+// Liars may have completed the certificate for this operator alone, and the others then need its word.
+func TestItStillEndorsesAfterACertificateOfRoundZero(t *testing.T) {
+	play(t, `
+		certificate 0 A          => need A, decided 0 A
+		holds A                  => vote 0 A, endorsement 0 A
+		wait 1m                  =>`)
+}
+
+func TestItSaysNothingAfterACertificateOfALaterRound(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		certificate 1 A          => decided 1 A`)
+}
+
+func TestFiveFourSplitWithFourSilent(t *testing.T) {
+	play(t, `
+		holds B A                => vote 0 B
+		0-2 vote 0 B             =>
+		3-7 vote 0 A             =>
+		wait 199ms               =>
+		wait 1ms                 => vote 1 B
+		0-7 vote 1 B             => endorsement 1 B
+		0-7 endorsement 1 B      => decided 1 B`)
+}
+
+// So a bloc of four does not win a crowded name.
+func TestAHopelessRoundEndsOnceTheBestCredentialIsIn(t *testing.T) {
+	play(t, `
+		holds D A B C E          => vote 0 D
+		8-11 vote 0 A            =>
+		1-2 vote 0 C             =>
+		3-4 vote 0 E             =>
+		0 vote 0 B               => vote 1 B`)
+}
+
+func TestNobodyWaitsForTheCredentialOfTheAbsent(t *testing.T) {
+	play(t, `
+		absent 0                 =>
+		holds D A C E            => vote 0 D
+		8-11 vote 0 A            =>
+		1-2 vote 0 C             =>
+		3-4 vote 0 E             => vote 1 C`)
+}
+
+func TestAConvictedVoteIsNoCredential(t *testing.T) {
+	play(t, `
+		convicted 0              =>
+		holds A B                => vote 0 A
+		0 vote 0 B               =>
+		1-4 vote 0 A             =>
+		5-7 vote 0 B             =>
+		wait 200ms               => vote 1 A`)
+}
+
+func TestACredentialForABodyThatItLacksIsNotWaitedFor(t *testing.T) {
+	play(t, `
+		holds A B                => vote 0 A
+		0 vote 0 C               =>
+		1-4 vote 0 B             =>
+		5-7 vote 0 A             =>
+		wait 200ms               => vote 1 B`)
+}
+
+func TestDissentersAreShownTheCredentialOnce(t *testing.T) {
+	play(t, `
+		holds A B                => vote 0 A
+		0 vote 0 B               =>
+		1-5 vote 1 B             => vote 1 B
+		6-7 vote 1 A             => show credential B to [6 7]
+		8 vote 1 A               => show credential B to [8]
+		9 vote 1 B               =>`)
+}
+
+func TestDissentersAreShownTheProof(t *testing.T) {
+	play(t, `
+		holds A B                => vote 0 A
+		0-7 vote 0 A             => endorsement 0 A
+		0-4 vote 1 B             => vote 1 A, show proof 0 A to [0 1 2 3 4]`)
+}
+
+func TestItStandsByALockWhoseProofItHasLost(t *testing.T) {
+	play(t, `
+		holds A B                => vote 0 A
+		0-7 vote 0 A             => endorsement 0 A
+		restart                  =>
+		0 vote 0 B               =>
+		0-4 vote 1 B             => vote 1 A`)
+}
+
+func TestTheLastRoundWithoutACoordinatorIsNeverCutShort(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		0-4 vote 1 A             => vote 1 A
+		0-7 vote 2 nil           => vote 2 A, show credential A to [0 1 2 3 4 5 6 7], vote 3 A
+		0-7 vote 3 nil           => show credential A to [0 1 2 3 4 5 6 7]
+		0 proposal 4 A           =>
+		wait 199ms               =>
+		wait 1ms                 => vote 4 A`)
+}
+
+func TestOnlyTheCoordinatorProposes(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		0-4 vote 4 A             =>
+		5 proposal 4 A           =>
+		wait 999ms               =>
+		wait 1ms                 => vote 4 nil`)
+}
+
+func TestACoordinatedRoundLastsSixGraces(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		0-7 vote 4 nil           =>
+		1 proposal 5 A           =>
+		wait 1s                  => vote 4 nil
+		wait 199ms               =>
+		wait 1ms                 => vote 5 A`)
+}
+
+func TestAnAbsentCoordinatorIsSkipped(t *testing.T) {
+	play(t, `
+		absent 0                 =>
+		holds A                  => vote 0 A
+		1-5 vote 2 A             => vote 2 A
+		1-8 vote 4 nil           => vote 4 nil
+		1 proposal 5 A           => vote 5 A`)
+}
+
+// The fault may be with this operator's own link.
+func TestNoCoordinatorIsSkippedOnTheSecondLap(t *testing.T) {
+	play(t, `
+		absent 0                 =>
+		holds A                  => vote 0 A
+		1-8 vote 17 nil          =>
+		0 proposal 17 A          => vote 17 A`)
+}
+
+// Its first turn is round 16, by when timers are five times as long.
+func TestACoordinatorProposesTheNewestProof(t *testing.T) {
+	play(t, `
+		holds A B                => vote 0 A
+		0-7 vote 0 A             => endorsement 0 A
+		0-4 vote 16 nil          => show proof 0 A to [12]
+		proof 15 B               =>
+		wait 1999ms              =>
+		wait 1ms                 => proposal 16 B, vote 16 B`)
+}
+
+// Liars choose when it learns of a better credential.
+func TestACoordinatorWithoutAProofStandsByItsOwnVote(t *testing.T) {
+	play(t, `
+		holds A B                => vote 0 A
+		1-5 vote 3 nil           => vote 3 A
+		0 vote 0 B               =>
+		1-5 vote 16 nil          =>
+		wait 2s                  => proposal 16 A, vote 16 A`)
+}

@@ -1,0 +1,129 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// These test package checkpoint.
+
+func TestLiarsCannotSteerWhomALaggardAsks(t *testing.T) {
+	r := newRig(t)
+	for _, pulse := range r.pulses {
+		pulse.Checkpoint = 100
+	}
+	for i := range 100 {
+		r.batch(1<<9, nil, voteOn(r.pack(9, r.claim(i)))) // so that the last peer asked for anything is always this one
+		r.pass(40 * ms)
+	}
+	asked := r.askedFor(thirteen.All()&^liars, wire.Want{Slot: record.Slot{Name: cert.CheckpointName}})
+	r.expect(asked > 0, "in four seconds it asked only liars for the checkpoint")
+}
+
+func TestACheckpointThatNobodyServesDoesNotHideAnOlderOne(t *testing.T) {
+	r := newRig(t)
+	r.hear(9, r.checkpoint(6))
+	r.pass(world.CatchUpPatience)
+	r.expect(len(sentTo[*wire.Checkpoint](r, nine)) > 0, "it did not show the certificate to its peers, who may be waiting for it")
+	r.caughtUp(nil)
+	r.hear(9, r.checkpoint(6))
+	r.hear(1, r.checkpoint(5))
+	r.expect(r.target == 5, "it is still fetching checkpoint %d", r.target)
+}
+
+var firstCheckpoint = record.Slot{Name: cert.CheckpointName, Version: 1}
+
+// checkpointEntries returns what the node has said about the first checkpoint.
+func (r *rig) checkpointEntries() (entries []cert.Entry) {
+	for _, b := range sentTo[*wire.Batch](r, 1<<12) {
+		entries = append(entries, b.Entries...)
+	}
+	return slices.DeleteFunc(entries, func(e cert.Entry) bool { return e.Slot != firstCheckpoint })
+}
+
+// propose has the first checkpoint's first coordinator propose to add a record.
+func (r *rig) propose(winner *record.Record) (coordinator int, digest record.Digest) {
+	draft := &wire.Draft{Checkpoint: must(r.cfg.Ledger.Prepare([]*record.Record{winner})).Checkpoint, Slots: []record.Slot{winner.Slot()}}
+	coordinator, digest = agree.Ranking(firstCheckpoint, thirteen)[0], draft.Checkpoint.Digest()
+	r.hear(coordinator, &wire.Dossier{Slot: firstCheckpoint, Draft: draft})
+	r.batch(1<<coordinator, []cert.Entry{{Kind: cert.Proposal, Round: agree.FirstCoordinated, Slot: firstCheckpoint, Digest: digest}})
+	return coordinator, digest
+}
+
+// The simulator took a million seeds to find this.
+func TestARestoredDraftOutlivesTheOperatorsNext(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.decide(claim)
+	_, old := r.propose(claim)
+	r.pass(200 * ms)
+	r.restart()
+
+	// It coordinates, and so drafts anew, before it has decided again the slot that the old draft lists.
+	r.decide(r.claim(2))
+	ranking := agree.Ranking(firstCheckpoint, thirteen)
+	own := uint32(agree.FirstCoordinated + slices.Index(ranking[:], 0))
+	r.batch(nine, []cert.Entry{{Round: own, Slot: firstCheckpoint}})
+	r.pass(2 * time.Second)
+	r.expect(slices.ContainsFunc(r.checkpointEntries(), func(e cert.Entry) bool { return e.Kind == cert.Proposal }), "it made no draft")
+
+	r.decide(claim)
+	r.hear(1, &wire.Dossier{Slot: firstCheckpoint, Quorum: r.certify(firstCheckpoint, old)})
+	r.pass(100 * ms)
+	r.expect(r.world.Settled(claim.Slot()), "it has lost the old draft")
+}
+
+func TestNobodyWaitsForADraftFromAnOperatorThatIsRecovering(t *testing.T) {
+	r := newRig(t)
+	r.pulses[agree.Ranking(firstCheckpoint, thirteen)[0]].Live = false
+	r.decide(r.claim(1))
+	r.pass(300 * ms)
+	entries := r.checkpointEntries()
+	r.expect(len(entries) == 1 && entries[0].Digest.IsZero(), "it has said %v, and should have voted nil", entries)
+}
+
+func TestTheSlotsThatADraftListsAreAskedFor(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	coordinator, _ := r.propose(claim)
+	r.pass(400 * ms)
+	r.expect(r.askedFor(1<<coordinator, wire.Want{Slot: claim.Slot(), OnlyOutcome: true}) == 1, "it did not ask")
+}
+
+func TestAStalledCheckpointIsSaidAgain(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.decide(claim)
+	r.propose(claim)
+	r.pass(2 * time.Second)
+	entries := r.checkpointEntries()
+	r.expect(len(entries) == 2 && entries[0] == entries[1], "it has said %v", entries)
+}
+
+// The peer may have the certificate, and so take no further part, while all who hold the draft have restarted.
+func TestADraftIsServedAfterARestart(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.decide(claim)
+	_, digest := r.propose(claim)
+	r.pass(200 * ms)
+	r.restart()
+	r.hear(12, &wire.Want{Slot: firstCheckpoint, Digest: digest})
+	replies := sentTo[*wire.Dossier](r, 1<<12)
+	r.expect(len(replies) == 1 && replies[0].Draft != nil, "it did not serve the draft that it voted for")
+}
+
+func TestARestartRemembersAVoteOnACheckpointFarBeyondItsLedger(t *testing.T) {
+	r := newRig(t)
+	vote := cert.Entry{Round: agree.FirstCoordinated, Slot: record.Slot{Name: cert.CheckpointName, Version: 100}}
+	r.checkpoints.Replay([]*signer.Frame{{Number: 1, Batch: cert.NewBatch(r.cfg.Verifier.ID(), r.keys[0], r.last[0], []cert.Entry{vote})}})
+	r.expect(r.checkpoints.Len() == 1, "it has forgotten the vote")
+}

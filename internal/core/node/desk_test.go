@@ -1,0 +1,222 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// These test package desk: what a seat does for its clients.
+
+func TestTheFirstSeatBundlesAtOnceAndTellsTheOutcome(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	claim := r.claim(1)
+	r.Desk().Submit(c, claim, true)
+	r.pass(20 * ms)
+	r.expect(r.bundled(claim) && r.votedFor(claim), "it has not bundled the claim and voted for it")
+	r.say(nine, cert.Endorsement, 0, claim)
+	r.expect(c.outcomes == 1 && r.Stats().Outbox.Waiting == 0, "%d outcomes were sent", c.outcomes)
+
+	r.Desk().Submit(c, r.rival(1, 0), true)
+	r.settle(claim)
+	r.Desk().Submit(c, r.rival(1, 1), true)
+	r.pass(20 * ms)
+	r.expect(c.outcomes == 3, "of two who came late, %d were told", c.outcomes-1)
+}
+
+func TestABackupStepsInUnlessAPeerHasBroughtTheRecord(t *testing.T) {
+	r := newRig(t)
+	dropped, brought, certified := r.claim(1), r.claim(2), r.claim(3)
+	for _, claim := range []*record.Record{dropped, brought, certified} {
+		r.Desk().Submit(new(caller), claim, false)
+	}
+	r.bundle(9, brought, certified)
+	r.say(liars|0b1110, cert.Vote, 0, brought)
+	r.pass(140 * ms)
+	r.expect(!r.bundled(dropped), "it did not wait for the first seat")
+	r.pass(40 * ms)
+	r.expect(r.bundled(dropped) && !r.bundled(brought), "it should have bundled only what no peer has")
+	r.say(nine, cert.Endorsement, 0, certified)
+	r.pass(340 * ms)
+	r.expect(r.bundled(brought) && !r.bundled(certified), "it should have bundled what is overdue, whatever the votes")
+}
+
+func TestHavingVotedASeatBundlesNoRival(t *testing.T) {
+	r := newRig(t)
+	first, rival := r.claim(1), r.rival(1, 0)
+	r.bundle(9, first)
+	r.pass(20 * ms)
+	r.Desk().Submit(new(caller), rival, true)
+	r.pass(time.Second)
+	r.expect(r.bundled(first) && !r.bundled(rival), "it should have bundled the record that it voted for")
+}
+
+func TestForgeriesLeaveNothingInAnIdleOperator(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	for i := range 50 {
+		r.Desk().Submit(c, forge(claimOf(i), 0), true)
+	}
+	r.pass(100 * ms)
+	stats := r.Stats()
+	r.expect(c.refused[wire.BadSignature] == 50 && c.forged == 50, "%d were refused", c.refused[wire.BadSignature])
+	r.expect(stats.InMemory == 0 && stats.Outbox.Waiting == 0 && len(sentTo[*wire.Bundle](r, nine)) == 0, "something is left: %+v", stats)
+}
+
+func TestARecordWaitsAWhileForTheVersionBefore(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	claim := r.claim(1)
+	soon, never := r.update(claim), r.update(r.claim(2))
+	r.Desk().Submit(c, soon, true)
+	r.Desk().Submit(c, never, true)
+	r.pass(200 * ms)
+	r.decide(claim)
+	r.pass(3 * time.Second)
+	r.expect(r.bundled(soon) && !r.bundled(never) && c.refused[wire.FutureVersion] == 1, "refusals: %v", c.refused)
+}
+
+// Garbage from nine addresses once took every place, and so refused all other writes.
+func TestAFloodIsRefusedAtItsOwnCost(t *testing.T) {
+	r, flood, other := newRigUnder(t, tight), new(caller), new(caller)
+	claim, claims := r.claim(0), r.claims(1, 100)
+	for _, claim := range claims {
+		r.Desk().Submit(flood, claim, true)
+	}
+	r.Desk().Submit(other, claim, true)
+	r.pass(600 * ms)
+	bundled := len(slices.DeleteFunc(claims, func(claim *record.Record) bool { return !r.bundled(claim) }))
+	r.expect(r.bundled(claim) && other.refused[wire.Overloaded] == 0, "the other client was not served")
+	r.expect(bundled+flood.refused[wire.Overloaded] == 100, "%d were bundled and %d refused", bundled, flood.refused[wire.Overloaded])
+	r.expect(bundled*lanes.Cost(claim) < 2*tight.ClaimBytes, "the seat has overspent, with %d claims", bundled)
+}
+
+func TestClaimsDoNotCrowdOutUpdates(t *testing.T) {
+	r, c := newRigUnder(t, tight), new(caller)
+	claim := r.claim(0)
+	r.decide(claim)
+	for _, claim := range r.claims(1, 100) {
+		r.Desk().Submit(c, claim, true)
+	}
+	r.pass(100 * ms)
+	update := r.update(claim)
+	r.Desk().Submit(c, update, true)
+	r.pass(20 * ms)
+	r.expect(r.bundled(update), "the update waits behind the claims")
+}
+
+// congest has the peers stop answering, and waits until the seat has noticed.
+func (r *rig) congest() {
+	r.deaf = true
+	r.Desk().Submit(new(caller), r.claim(0), true)
+	r.pass(time.Second)
+	r.expect(r.Stats().Outbox.Congested, "the seat is not congested")
+}
+
+func TestACongestedSeatAddsNoWorkThatItCanPutOff(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	backup, first, stalled := r.claim(1), r.claim(2), r.claim(3)
+	r.congest()
+	r.bundle(9, stalled)
+	r.Desk().Notify(c, r.claim(4).Notice())
+	r.Desk().Submit(c, backup, false)
+	r.Desk().Submit(c, first, true)
+	r.pass(3 * time.Second)
+	r.expect(c.refused[wire.Overloaded] == 1, "it did not refuse the notice")
+	r.expect(r.bundled(first) && !r.bundled(backup) && !r.bundled(stalled), "it should have bundled only as the first seat")
+
+	r.deaf = false
+	for _, pulse := range r.pulses {
+		pulse.Answered = 2
+	}
+	r.pass(400 * ms)
+	r.expect(r.bundled(backup) && r.bundled(stalled), "it has not made up for that")
+}
+
+func TestACongestedSeatKeepsToItsWindow(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	r.congest()
+	for _, claim := range r.claims(1, 100) {
+		r.Desk().Submit(c, claim, true)
+	}
+	r.pass(600 * ms)
+	r.expect(c.refused[wire.Overloaded] > 50, "it refused only %d", c.refused[wire.Overloaded])
+}
+
+// The copy that follows a lost bundle has no number, so nothing would ever answer it.
+func TestABundleLostWithALinkIsNoCongestion(t *testing.T) {
+	r := newRig(t)
+	r.pass(resendEvery)
+	r.congest()
+	for seat := range nine.Seats() {
+		r.Connected(seat, wire.Records)
+	}
+	r.pass(100 * ms)
+	r.expect(!r.Stats().Outbox.Congested, "the seat still refuses notices")
+}
+
+func TestEveryNoticeIsPassedOnOrRefusedSoon(t *testing.T) {
+	const count = 500
+	r, c := newRigUnder(t, tight), new(caller)
+	for i := range count {
+		r.Desk().Notify(c, record.Digest{byte(i), byte(i >> 8)})
+	}
+	r.pass(220 * ms)
+	for seat := range thirteen.All().Without(0).Seats() {
+		passed, refused := 0, c.refused[wire.Overloaded]
+		for _, m := range sentTo[*wire.Notices](r, 1<<seat) {
+			passed += len(m.Notices)
+		}
+		r.expect(passed > 0 && refused > 0 && passed+refused == count, "%d went to seat %d, and %d were refused", passed, seat, refused)
+	}
+}
+
+func TestWithoutAQuorumNoticesAreRefused(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	for seat := range liars.With(1).Seats() {
+		r.Disconnected(seat, wire.Records)
+	}
+	r.Desk().Notify(c, record.Digest{1})
+	r.expect(c.refused[wire.NotReady] == 1, "it took a notice that it cannot pass on")
+}
+
+func TestAClaimWithoutANoticeServesAsItsOwn(t *testing.T) {
+	r := newRigUnder(t, roster.DefaultRules())
+	prepared, sudden := r.claim(1), r.claim(2)
+	r.Desk().Notify(new(caller), prepared.Notice())
+	r.pass(r.world.Rules().Notice())
+	r.Desk().Submit(new(caller), prepared, true)
+	r.Desk().Submit(new(caller), sudden, true)
+	r.pass(r.world.Rules().Notice() - 40*ms)
+	r.expect(r.bundled(prepared) && !r.bundled(sudden), "it should have bundled only the claim whose notice is old enough")
+	r.expect(len(sentTo[*wire.Notices](r, 1<<1)) == 2, "the peers were not given both notices")
+	r.pass(60 * ms)
+	r.expect(r.bundled(sudden), "it has not bundled the other")
+}
+
+func TestAClientIsWaitedWithForAsLongAsItsSlotIsSureToBeDecided(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	claim := r.claim(1)
+	r.Desk().Submit(c, claim, true)
+	r.Desk().Watch(c, r.claim(2).Slot())
+	r.pass(40 * time.Second)
+	r.say(nine, cert.Endorsement, 0, claim)
+	r.pass(20 * ms)
+	r.expect(c.outcomes == 1 && r.Stats().Outbox.Waiting == 0, "%d outcomes, and %d still waiting", c.outcomes, r.Stats().Outbox.Waiting)
+}
+
+func TestAClientIsToldOfASlotThatTheLedgerGainsByCatchingUp(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	claim := r.claim(1)
+	r.Desk().Submit(c, claim, true)
+	update := must(r.cfg.Ledger.Prepare([]*record.Record{claim}))
+	k := &cert.CertifiedCheckpoint{Checkpoint: update.Checkpoint, Certificate: r.certify(update.Checkpoint.Slot(), update.Checkpoint.Digest())}
+	r.hear(1, &wire.Checkpoint{Certified: k})
+	r.caughtUp(r.cfg.Ledger.Commit(update, k.Certificate))
+	r.pass(20 * ms)
+	r.expect(c.outcomes == 1, "%d outcomes were sent", c.outcomes)
+}
