@@ -8,13 +8,13 @@ export PATH := $(PATH):/usr/sbin
 RACE := ./client/... ./internal/net/admit/... ./internal/net/transport/... ./internal/store/wal/... ./internal/server/catchup/... \
 	./internal/server/mirror/... ./internal/gateway/dns/...
 
-.PHONY: build test deps lint model test-go test-race test-js
+.PHONY: build test deps lint model test-go test-mutations test-race test-js
 .NOTPARALLEL:
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
-test: deps lint model test-go test-race test-js
+test: deps lint model test-go test-mutations test-race test-js
 
 deps: js/node_modules/.package-lock.json
 	go mod download
@@ -36,6 +36,10 @@ model:
 
 test-go:
 	$(GOTEST) ./...
+
+# Breaks the core on purpose, one rule or mechanism at a time, and demands that a test notices.
+test-mutations:
+	$(GOTEST) ./internal/lab/sim -run Mutations -mutate -parallel $(CORES)
 
 test-race:
 	$(GOTEST) -race -short $(RACE)

@@ -117,6 +117,30 @@ func TestAttackWithAProofBetweenTwoLocks(t *testing.T) {
 	})
 }
 
+// The victim locks on a in round 0, and restarts. The liar then gives b the best credential, and moves it on to round 1.
+func TestAttackOnALockAcrossARestart(t *testing.T) {
+	attack(t, func(w *world, v, p, q *operator) {
+		name := w.nameRankedFirstBy(3)
+		liar, a, b := &w.adversary, w.sign(name, nil), w.sign(name, nil)
+		liar.mood = scripted
+		s := w.referee.slot(a.Slot())
+		v.block(w.size.All())
+		p.block(q.alone())
+		w.submit(a, v.alone()|p.alone(), 0)
+		p.voted(s, 0)
+		liar.chorus(v, 0, cert.Entry{Kind: cert.Vote, Slot: s.id, Digest: a.Digest()})
+		w.pass(100 * ms)
+		if !slices.ContainsFunc(s.said, func(u utterance) bool { return u.by == v && u.Kind == cert.Endorsement }) {
+			t.Error("the attack never got under way")
+		}
+		v.crash(0)
+		w.await(w.notLive)
+		v.deliver(p.voted(s, 0))
+		liar.chorus(v, 0, cert.Entry{Kind: cert.Vote, Slot: s.id, Digest: b.Digest()})
+		v.voted(s, 1)
+	})
+}
+
 // The honest operators endorse the first two records of a liar's bundle of three. The path of the third is also that of the
 // second of two, so the liar passes their runs off as a certificate for it.
 func TestAttackByMiscountingABundle(t *testing.T) {

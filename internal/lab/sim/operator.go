@@ -116,6 +116,10 @@ func (o *operator) open() (err error) {
 		// Unless the disk is from a past that an earlier rollback undid. Then the peers must never be shown it.
 		if o.lost && o.referee.clashes(b.Header) {
 			o.note("disks from another past", o)
+			if shared := *b.Header; o.onDisk == nil { // the log has been trimmed of the last batch that the two pasts share
+				shared.Number--
+				o.onDisk = &shared
+			}
 			break
 		}
 		o.referee.issue(o, b)

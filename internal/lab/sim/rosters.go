@@ -98,12 +98,14 @@ func (o *operator) join() {
 // handOver waits until the operator's disk knows of the change that retires it, and then starts the heir's key on that
 // disk. To the referee it is the same operator as before, bound by all that it has said.
 func (o *operator) handOver(version uint64) {
-	if o.node == nil || o.node.Status().State != wire.Retired || o.stored().Roster < version {
+	stranded := o.lost && o.referee.roster().Version() >= version && o.knowsNobody()
+	if !stranded && (o.node == nil || o.node.Status().State != wire.Retired || o.stored().Roster < version) {
 		o.after(20*ms, func() { o.handOver(version) })
 		return
 	}
 	heir := o.heir
-	if o.heir = nil; o.lost || o.stored().Lost {
+	o.heir = nil
+	if o.lost || o.stored().Lost {
 		o.note("directories not worth handing over", o)
 		heir.join()
 		return
@@ -111,6 +113,20 @@ func (o *operator) handOver(version uint64) {
 	o.note("directories handed over", o)
 	o.key, o.lastBatch = heir.key, nil
 	o.crash(o.upTo(300 * ms))
+}
+
+// knowsNobody reports whether every honest peer in the operator's roster has since changed its key. If its own is retired as
+// well, it can call nobody and nobody calls it, so it cannot learn of that.
+func (o *operator) knowsNobody() bool {
+	if o.node == nil {
+		return false
+	}
+	for l := range o.linksTo(o.size.All()) {
+		if l.callee() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // stored returns what the operator would find in its log after a power cut.
