@@ -86,8 +86,13 @@ func TestUnfinishedMessages(t *testing.T) {
 	})
 }
 
-// submit sends what next returns, from each of a few sources, to every operator.
+// submit sends the records that next returns, from each of a few sources, to every operator, and names each of them first.
 func (r *rig) submit(sources int, next func() [][]byte) {
+	r.broadcast(sources, func() wire.Message { return &wire.Submit{First: true, Records: next()} })
+}
+
+// broadcast sends what next returns, from each of a few sources, to every operator.
+func (r *rig) broadcast(sources int, next func() wire.Message) {
 	for source := range sources {
 		var conns []net.Conn
 		for _, addr := range r.operators {
@@ -99,7 +104,7 @@ func (r *rig) submit(sources int, next func() [][]byte) {
 		}
 		r.attackers.Go(func() {
 			for r.ctx.Err() == nil {
-				message := frames(&wire.Submit{Records: next()})
+				message := frames(next())
 				for _, conn := range conns {
 					r.write(conn, message)
 				}
@@ -140,6 +145,19 @@ func TestValidClaims(t *testing.T) {
 	})
 	r.survive(160 << 20)
 	t.Logf("%d hostile claims", made.Load())
+}
+
+// The sources offer more notices than a seat may pass on, and operators may evict none.
+func TestNotices(t *testing.T) {
+	r := newRig(t)
+	r.broadcast(16, func() wire.Message {
+		m := &wire.Notify{Notices: make([]record.Digest, 48)}
+		for i := range m.Notices {
+			rand.Read(m.Notices[i][:])
+		}
+		return m
+	})
+	r.survive(160 << 20)
 }
 
 func TestReads(t *testing.T) {

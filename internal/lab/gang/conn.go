@@ -54,9 +54,6 @@ func (c *conn) Send(message wire.Message) {
 			return
 		}
 	}
-	if b, ok := message.(*wire.Batch); ok {
-		message = &wire.Batch{Batch: m.voice.relay(b.Batch), Answered: b.Answered}
-	}
 	c.Conn.Send(message)
 }
 
@@ -77,6 +74,10 @@ func (c *conn) intercept(message wire.Message) (kept bool) {
 		m.verifier.Follow(message.Changes...)
 	case *wire.Submit:
 		m.submitted(message)
+	case *wire.Pulse:
+		if h := m.farewell.Swap(nil); h != nil {
+			message.Headers = append(message.Headers, h)
+		}
 	}
 	for _, mv := range m.active() {
 		kept = mv.incoming(c, message) || kept

@@ -89,6 +89,7 @@ type Member struct {
 	serial  atomic.Uint64                         // numbers the names that the member makes up
 
 	attacking atomic.Bool
+	farewell  atomic.Pointer[cert.Header] // for the honest code inside, in the next pulse that it hears
 	mu        sync.Mutex
 	end       context.CancelFunc // nil until the attack starts
 }
@@ -135,14 +136,16 @@ func (m *Member) Start(ctx context.Context) {
 	}
 }
 
-// Stop ends the attack for good. The mob hangs up, and the seat says again what the honest code inside does.
+// Stop ends the attack for good. The mob hangs up, and the honest code inside rejoins, as it would after a lost disk.
 func (m *Member) Stop() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.end == nil {
 		return
 	}
-	m.voice.end()
+	if m.attacking.Load() && m.seated() && len(m.moves) > 0 {
+		m.farewell.Store(m.voice.farewell())
+	}
 	m.attacking.Store(false)
 	m.end()
 	m.liar.Stop()

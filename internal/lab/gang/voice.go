@@ -10,7 +10,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A voice signs all that a seat says once the attack has begun.
+// A voice signs all that a seat says during the attack.
 //
 // Two entries are evidence only if they are of one incarnation, and a seat may claim a new one whenever it likes. So the gang
 // speaks under incarnations of its own, far above that of the honest code inside, and takes a fresh one for whatever it means to
@@ -21,9 +21,6 @@ type voice struct {
 	mu          sync.Mutex
 	incarnation uint64 // 0 until the attack starts
 	number      uint64
-	ended       bool
-
-	relayed, relayedAs *cert.Batch
 }
 
 // start takes an incarnation from the clock, so that none is used again after a restart.
@@ -31,12 +28,6 @@ func (v *voice) start() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.incarnation = uint64(time.Now().UnixMilli())
-}
-
-func (v *voice) end() {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.ended = true
 }
 
 // sign returns a batch of the seat's present incarnation.
@@ -71,23 +62,15 @@ func (v *voice) seal(header cert.Header, entries []cert.Entry, runs []cert.Run) 
 	return &wire.Batch{Batch: cert.NewBatch(v.member.verifier.ID(), v.member.cfg.Key, header, entries, runs...)}
 }
 
-// relay returns what leaves in place of a batch from the honest code inside, which offers it once for each peer. After an attack
-// the peers know of a later incarnation than that code does, so its batches are signed again under one that no move has used.
-func (v *voice) relay(b *cert.Batch) *cert.Batch {
+// farewell returns a header of a later incarnation than any that the moves have used, or will while they are being stopped.
+// Shown it, the honest code inside takes itself to have lost its memory, and rejoins under a still later one.
+func (v *voice) farewell() *cert.Header {
+	const margin = 1000
 	v.mu.Lock()
-	defer v.mu.Unlock()
-	if !v.ended || v.incarnation == 0 {
-		return b
-	}
-	if v.relayed != b {
-		const afterAttack = 1 << 20 // more than the moves can use up while they are being stopped
-		header := *b.Header
-		v.number++
-		header.Number, header.Incarnations = v.number, slices.Clone(header.Incarnations)
-		header.Incarnations[header.Seat] += v.incarnation + afterAttack
-		v.relayed, v.relayedAs = b, v.seal(header, b.Entries, b.Runs).Batch
-	}
-	return v.relayedAs
+	header := v.nextHeader()
+	v.mu.Unlock()
+	header.Incarnations[header.Seat] += margin
+	return v.seal(header, nil, nil).Header
 }
 
 // say tells some operators plain entries, in as many batches as that takes.
