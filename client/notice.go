@@ -28,23 +28,26 @@ const (
 type notice struct {
 	digest  record.Digest
 	writes  []*write
-	holders roster.Set                 // the seats that were given it, have not refused it, and are still connected
+	holders roster.Set                 // the seats that were given it, and neither refused it nor were lost in time
 	given   [roster.MaxSeats]time.Time // for each of the holders
 	began   time.Time
-	// unsent is set while the rules ask for no wait. The holders are then only the seats that are ready for the claim.
-	unsent bool
+	// wait is what the rules ask for. While it is 0 nothing is sent, and the holders are only the seats that are ready for the claim.
+	wait time.Duration
 	// hedged is set once a holder has been lost late.
 	hedged bool
 	// short is set while it needs more holders than there are seats to take it.
 	short bool
 }
 
-// withdraw stops counting on a seat.
-func (n *notice) withdraw(seat int, now time.Time) {
-	if n.holders.Has(seat) {
-		n.holders = n.holders.Without(seat)
-		n.hedged = n.hedged || now.Sub(n.began) > promptly
+// withdraw stops counting on a seat, and reports whether it did. It does not if the seat has had the notice for the whole
+// wait: a claim that was not prepared would be out by then, and a liar could otherwise spoil any preparation by hanging up.
+func (n *notice) withdraw(seat int, now time.Time) bool {
+	if !n.holders.Has(seat) || n.wait > 0 && now.Sub(n.given[seat]) >= n.wait {
+		return false
 	}
+	n.holders = n.holders.Without(seat)
+	n.hedged = n.hedged || now.Sub(n.began) > promptly
+	return true
 }
 
 // expire drops the holders that were given the notice too long ago.
@@ -158,13 +161,13 @@ func (ws *writes) safeWidth() int { return min(ws.width, ws.verifier.Size().OneH
 // give hands a notice to more seats, until it has as many holders as it needs.
 func (ws *writes) give(n *notice, wait time.Duration, now time.Time) {
 	n.expire(now)
-	if n.unsent && wait > 0 {
+	if n.wait == 0 && wait > 0 {
 		n.holders = 0 // the rules have changed
 	}
 	if n.holders == 0 {
 		n.began, n.hedged = now, false
 	}
-	n.unsent = wait == 0
+	n.wait = wait
 	want := ws.width
 	if n.hedged {
 		want += ws.verifier.Size().Liars()
@@ -177,7 +180,7 @@ func (ws *writes) give(n *notice, wait time.Duration, now time.Time) {
 	}
 	for seat := range more.Seats() {
 		n.holders, n.given[seat] = n.holders.With(seat), now
-		if !n.unsent {
+		if wait > 0 {
 			ws.seats.notify(seat, n.digest)
 		}
 	}
@@ -191,6 +194,21 @@ func (ws *writes) noticeRefused(n *notice, seat int, m *wire.Refusal, now time.T
 	n.withdraw(seat, now)
 	for _, w := range n.writes {
 		ws.hasten(w)
+	}
+}
+
+// withdrawNotices stops counting on a seat whose connection has broken, unless this Client broke it for a forgery. That seat
+// is then one of the liars, and the other holders still include an honest one.
+func (ws *writes) withdrawNotices(number int, now time.Time) {
+	s := &ws.seats.all[number]
+	if s.expelled {
+		s.expelled = false
+		return
+	}
+	for _, n := range ws.notices.byDigest {
+		if n.withdraw(number, now) {
+			s.suspect(now, firstDoubt)
+		}
 	}
 }
 

@@ -44,6 +44,7 @@ type seat struct {
 	overloaded   [classes]bool // that was its reason
 	doubt        time.Duration
 	doubtedUntil time.Time
+	expelled     bool // its connection is being closed for a forgery
 
 	// As of the last survey.
 	conn      transport.Conn
@@ -63,7 +64,7 @@ type seats struct {
 	order      []int               // of all the seats: the nearest first, and the doubted last
 	usable     [classes]roster.Set // connected, live and not resting
 	overloaded [classes]bool       // more seats than can lie are resting for that reason
-	connected  int
+	connected  roster.Set
 	untried    bool // some seat that is not connected has not failed either
 	// short is the most seats that any write of this step has wanted and not had.
 	short int
@@ -85,7 +86,7 @@ func (ss *seats) survey(now time.Time) {
 		s.conn, s.roundTrip, s.doubted = link.conn, link.roundTrip, now.Before(s.doubtedUntil)
 		ss.untried = ss.untried || link.conn == nil && link.err == nil
 		if link.conn != nil {
-			ss.connected++
+			ss.connected = ss.connected.With(number)
 			ss.shard.operators[number].greet()
 		}
 		for c := range classes {
@@ -128,7 +129,7 @@ func (ss *seats) enlist(c class, count int, skip roster.Set) roster.Set {
 // recruit seeks the connections that the writes of a step were short of.
 func (ss *seats) recruit(now time.Time) {
 	if ss.short > 0 {
-		ss.shard.connector.seek(writing, ss.connected+ss.short)
+		ss.shard.connector.seek(writing, ss.connected.Len()+ss.short)
 	}
 	ss.shard.connector.revisit(now)
 }
@@ -182,6 +183,12 @@ func (ss *seats) refused(number int, c class, m *wire.Refusal, now time.Time) {
 
 // shun notes that a seat has lied. It is still used if there are too few others, since it can do no harm then.
 func (ss *seats) shun(number int, now time.Time) { ss.all[number].suspect(now, liarsDoubt) }
+
+// expel shuns a seat that has sent a forgery, and is about to be hung up on.
+func (ss *seats) expel(number int, now time.Time) {
+	ss.shun(number, now)
+	ss.all[number].expelled = true
+}
 
 // suspect puts the seat behind the others, for four times as long as before if it has offended again soon after.
 func (s *seat) suspect(now time.Time, atLeast time.Duration) {

@@ -362,3 +362,62 @@ func TestAnIdleConnectionIsDroppedAndMadeAgain(t *testing.T) {
 		t.Fatal("no connection was made")
 	}
 }
+
+// Otherwise one liar among the seats could make every prepared claim wait after all.
+func TestASeatThatLeavesOnceANoticeIsRipeDoesNotDelayTheClaim(t *testing.T) {
+	const notice = 500 * time.Millisecond
+	s, d := newStage(t, 4, notice), &diary{}
+	given := make(chan transport.Conn, 16)
+	s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
+		if _, ok := m.(*wire.Notify); ok {
+			given <- conn
+		}
+		return false
+	})
+	c, r := s.ClientWith(client.Config{Progress: d.note}), claim(s.Cluster, "a.ark", alice)
+	check(t, c.Prepare(r, time.Now().Add(2*time.Second)))
+	liar, _ := <-given, <-given
+	time.Sleep(2 * notice)
+	refuseAll(liar, &wire.Notify{Notices: []record.Digest{r.Notice()}}, wire.Overloaded)
+	time.Sleep(notice / 10)
+	liar.Close()
+	time.Sleep(notice / 10)
+	expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, r))
+	if d.waits() > 0 {
+		t.Fatal("the prepared claim waited")
+	}
+}
+
+// A seat that is caught forging is one of the liars, so the other holders of a notice still include an honest seat.
+func TestHangingUpOnAForgerCostsNoClaimItsNotice(t *testing.T) {
+	s := newStage(t, 4, 2*time.Second)
+	c := s.Client()
+	first := must(c.Submit(s.ctx, claim(s.Cluster, "a.ark", alice))).Certified.Record
+	update, waiting := must(first.Next().Sign(s.Genesis.ID(), first, alice)), claim(s.Cluster, "b.ark", alice)
+	var holders roster.Set
+	notices, forged, noticed := 0, false, make(chan struct{})
+	s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Notify:
+			holders = holders.With(seat)
+			if notices++; notices == 2 {
+				close(noticed)
+			}
+		case *wire.Submit:
+			if !forged && holders.Has(seat) {
+				forged = true
+				conn.Send(forgeries(s.Cluster, update)[0])
+			}
+		}
+		return false
+	})
+	saved := make(chan error, 1)
+	c.SubmitAsync(waiting, time.Time{}, func(_ *client.Outcome, err error) { saved <- err })
+	<-noticed
+	expect(t, s.Cluster, true, 2)(c.Submit(s.ctx, update))
+	check(t, <-saved)
+	s.direct(nil)
+	if !forged || notices != 2 {
+		t.Fatalf("forged: %t, and the notice was given %d times", forged, notices)
+	}
+}

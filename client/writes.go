@@ -268,6 +268,14 @@ func (ws *writes) look(w *write, now time.Time, then *after) (wake time.Time) {
 		}
 		return at
 	}
+	// Those that had the notice may have left since, and then any seat will do.
+	to &= ws.seats.connected
+	if to == 0 {
+		to = ws.seats.enlist(w.class(), ws.width, 0)
+	}
+	if to == 0 {
+		return ws.stuck(w, now, then)
+	}
 	ws.reveal(w, to, now)
 	return ws.deliver(w, now, then)
 }
@@ -330,9 +338,7 @@ func (ws *writes) lost(s *server) {
 	}
 	now := time.Now()
 	ws.mu.Lock()
-	for _, n := range ws.notices.byDigest {
-		n.withdraw(s.seat, now)
-	}
+	ws.withdrawNotices(s.seat, now)
 	for _, w := range ws.agenda {
 		w.holders = w.holders.Without(s.seat)
 	}
@@ -391,7 +397,7 @@ func (ws *writes) outcome(s *server, m *wire.Outcome) error {
 		ws.locked(func(then *after) { ws.settle(m.Slot, m.Certified, arrived, then) })
 	case errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired): // an honest seat can send either
 	default:
-		ws.locked(func(*after) { ws.seats.shun(s.seat, arrived) })
+		ws.locked(func(*after) { ws.seats.expel(s.seat, arrived) })
 		ws.connector.shun(s, arrived.Add(liarsDoubt)) // or it could keep this Client verifying forgeries
 	}
 	return err
