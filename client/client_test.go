@@ -31,7 +31,9 @@ func must[T any](value T, err error) T {
 }
 
 func start(t *testing.T, options inproc.Options) (context.Context, *inproc.Cluster, *client.Client) {
-	t.Parallel()
+	if options.Operators < 13 { // those make 800 connections as they start, which is all that a small machine can take
+		t.Parallel()
+	}
 	cluster := inproc.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
 	t.Cleanup(cancel)
