@@ -421,3 +421,24 @@ func TestHangingUpOnAForgerCostsNoClaimItsNotice(t *testing.T) {
 		t.Fatalf("forged: %t, and the notice was given %d times", forged, notices)
 	}
 }
+
+// A connection can die without a word, and a notice written to it would count for nothing.
+func TestASeatThatAnswersNoPingIsPassedOver(t *testing.T) {
+	s, mute := newStage(t, 4, 10*time.Millisecond), -1
+	s.direct(func(seat int, _ transport.Conn, _ wire.Message) bool {
+		if mute < 0 {
+			mute = seat
+		}
+		return seat == mute
+	})
+	c := s.Client()
+	must(c.Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
+	c.LetTimePass()
+	second := claim(s.Cluster, "b.ark", alice)
+	must(c.Submit(s.ctx, second))
+	for _, v := range seen[*wire.Notify](s) {
+		if v.seat == mute && slices.Contains(v.message.(*wire.Notify).Notices, second.Notice()) {
+			t.Fatal("the mute seat was counted on")
+		}
+	}
+}

@@ -44,11 +44,12 @@ type server struct {
 	conn       transport.Conn // nil while there is none
 	dialErr    error          // why there is none; nil unless the last one, or the last attempt at one, failed
 	roundTrip  time.Duration  // the shortest seen on this connection
-	unready    bool           // its last word was that it is not live, or has no quorum
+	unready    bool           // it has said that it is not live or has no quorum, or has ignored a ping
 	rechecking bool           // it will soon be asked again
 	ticker     *time.Timer
 	idleTicks  int
 	pingID     uint64
+	unanswered bool // the last ping
 	pinged     time.Time
 	calls      map[uint64]chan wire.Message
 
@@ -67,7 +68,8 @@ func newServer(sh *shard, seat int, addr string) *server {
 func (s *server) attach(conn transport.Conn, roundTrip time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.conn, s.dialErr, s.roundTrip, s.unready, s.idleTicks, s.pingID = conn, nil, roundTrip, false, 0, 0
+	s.conn, s.dialErr, s.roundTrip, s.unready, s.idleTicks = conn, nil, roundTrip, false, 0
+	s.pingID, s.unanswered = 0, false
 	s.doubted.Store(false)
 }
 
@@ -179,6 +181,7 @@ func (s *server) tick(conn transport.Conn) {
 		conn.Close()
 		return
 	}
+	s.unready = s.unready || s.unanswered
 	s.ping()
 	s.ticker.Reset(pingEvery)
 }
@@ -195,7 +198,7 @@ func (s *server) greet() {
 
 // ping asks for the server's status. The caller holds the lock.
 func (s *server) ping() {
-	s.pingID, s.pinged = s.shard.lastID.Add(1), time.Now()
+	s.pingID, s.pinged, s.unanswered = s.shard.lastID.Add(1), time.Now(), true
 	s.conn.Send(&wire.GetStatus{ID: s.pingID})
 }
 
@@ -204,6 +207,7 @@ func (s *server) pong(m *wire.Status) {
 	if m.ID == s.pingID {
 		s.roundTrip = min(s.roundTrip, time.Since(s.pinged))
 	}
+	s.unanswered = false
 	was := s.unready
 	s.unready = s.seat != noSeat && (m.State != wire.Live || m.Present.Len() < s.shard.verifier.Size().Quorum())
 	recovered, recheck := was && !s.unready, s.unready && !s.rechecking

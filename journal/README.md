@@ -18,6 +18,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [retired-keys](retired-keys.md) | why a certificate can go out of date |
 | [changing-the-roster](changing-the-roster.md) | when an old roster stops counting, and handing a seat over |
 | [genesis-id](genesis-id.md) | one id for the whole genesis file, imports included |
+| [writing-through-seats](writing-through-seats.md) | which seats a client picks, when it lets a name out, and finding them with few handshakes |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
 | [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
 

@@ -163,3 +163,19 @@ No fault test is among these. Each named something that the protocol no longer h
 - The model's three `FIRST_CLAIM` cases checked eligibility, and a promise that [is withdrawn](runs.md). `HEAD_START` checks the one that replaces it, with a mutation.
 - The model's `slot WIPE`, `slot ROSTER` and `slot ROSTER HANDOVER` now run with `RESTATE`, at the same bounds. That only adds signatures. The handover
   used to cast the old key's votes again, and now its endorsements too, as the code does.
+
+## The client's tests, once it wrote through seats
+
+No other reader has checked these yet.
+
+- `TestAWriteIsRefusedOnlyIfItCanNeverBeSaved` failed. It demanded an unknown outcome when two seats of four said "overloaded", and the client now waits for
+  the other two. It demands that this write is saved. The unknown outcome, its time to retry, and the record being certified all the same are now demanded
+  when all four refuse and yet take the record. Its slanderer and its two busy seats meet a client that writes to all four, so that they are sure to be asked.
+- `TestLostReceiptsAreMadeUpFor` and `TestForgedReceiptsAndOutcomesSaveNothing` no longer compiled, since receipts are gone. `TestALostOutcomeIsMadeUpFor` loses each seat's first
+  outcome. `TestForgedOutcomesSaveNothing` puts the old lies in outcomes (votes, relabelled votes, a stranger's signature, one signer three times), adds two
+  (too few signers, another name), and runs until each has been sent three times, where it used to run for 1.5 s.
+- `TestOneLiarCannotFillAClientsMemory` lost its case of padded receipts. Its client writes to all four seats, so that the liar hears of every write.
+- `TestWithoutAQuorumOnlyStaleLookupsWork` failed, and the operator [was mended](writing-through-seats.md#what-went-wrong). The test now names the default rules, which it
+  had run under before the tests' clusters were given a notice of 10 ms.
+- `TestLookupsGoFromASilentServerStraightToOneThatIsThere` builds a shard by hand, and fills in two more fields.
+- The tests with 13 operators no longer run side by side. Under the race detector, on a machine with a load of over 100, five such clusters at once did not start in 30 s.
