@@ -20,6 +20,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -36,6 +37,9 @@ type Config struct {
 	Genesis *roster.Genesis
 	// Mirrors are addresses to try for lookups, besides the operators themselves. If there are none, those in Genesis are tried.
 	Mirrors []string
+	// Relays are, for each seat, addresses of mirrors that it has certified: see CertifiedMirrors. One of them is used in place
+	// of the operator, and counts as that seat if its warrant verifies. The operator is dialled only when they have all failed.
+	Relays map[int][]string
 	// RosterChanges are those remembered from an earlier Verifier().Changes(0). Enough retired keys can fool a client
 	// that knows only the first roster.
 	RosterChanges []*cert.Certified
@@ -109,15 +113,19 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	mirrors := slices.Compact(slices.Sorted(slices.Values(cfg.Mirrors)))
 	for number := range c.verifier.Shards() {
-		c.shards = append(c.shards, c.newShard(number, mirrors))
+		c.shards = append(c.shards, c.newShard(number, mirrors, cfg.Relays))
 	}
 	return c, nil
 }
 
-func (c *Client) newShard(number int, mirrors []string) *shard {
+func (c *Client) newShard(number int, mirrors []string, relays map[int][]string) *shard {
 	sh := &shard{Client: c, number: number}
 	for seat := range c.verifier.Size().All().Seats() {
-		sh.servers = append(sh.servers, newServer(sh, seat, ""))
+		s := newServer(sh, seat, "")
+		for _, i := range rand.Perm(len(relays[seat])) { // so that a crowd spreads over them
+			s.relays = append(s.relays, relays[seat][i])
+		}
+		sh.servers = append(sh.servers, s)
 	}
 	sh.operators = sh.servers
 	for _, addr := range mirrors {

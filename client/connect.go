@@ -57,6 +57,7 @@ type attempt struct {
 	notBefore time.Time
 	missed    bool // its last connection, or attempt at one, failed
 	shunned   time.Time
+	route     int // counts its failures, to try a seat's mirrors and its operator in turn; it changes only between attempts
 }
 
 // A connector makes a shard's connections, as they are needed.
@@ -240,6 +241,7 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 		}
 		a.redial = min(max(2*a.redial, firstRedial), longestRedial)
 		a.missed = true
+		a.route++
 		if next := now.Add(a.redial); next.After(a.notBefore) {
 			a.notBefore = next
 		}
@@ -258,6 +260,9 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 	if s.seat != noSeat {
 		o := sh.verifier.Roster().Operators[s.seat]
 		addr, pin = o.Addrs[sh.number], o.Key
+		if turn := s.attempt.route % (len(s.relays) + 1); turn < len(s.relays) {
+			addr = s.relays[turn]
+		}
 	}
 	if delay > 0 && sh.sleep(race, delay) != nil {
 		return nil, errOutrun
@@ -276,7 +281,11 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 	}
 	began = time.Now()
 	dialer := transport.Dialer{Registry: sh.verifier.ID(), Skip: sh.writes.superfluous, TCP: func(context.Context, string) (net.Conn, error) { return raw, nil }}
-	conn, err := dialer.Dial(sh.ctx, addr, sh.number, pin)
+	dial := dialer.DialSeat
+	if s.seat == noSeat {
+		dial = dialer.Dial
+	}
+	conn, err := dial(sh.ctx, addr, sh.number, pin)
 	if err != nil {
 		return nil, err
 	}

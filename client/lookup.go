@@ -213,35 +213,59 @@ func footprint(records []*record.Record) (bytes int64) {
 
 // versions returns a name's records from version oldest up to newest, which is trusted: the hash links prove the rest.
 func (c *Client) versions(ctx context.Context, oldest uint64, newest *record.Record) ([]*record.Record, error) {
-	sh, chain := c.shardOf(newest.Slot().Name), []*record.Record{newest}
+	chain := []*record.Record{newest}
 	var held int64
 	defer func() { c.historyBytes.Add(-held) }()
-	for progress := time.Now(); chain[len(chain)-1].Version > oldest; {
-		if older := sh.older(ctx, chain[len(chain)-1]); len(older) > 0 {
-			size := footprint(older)
-			held += size
-			total := c.historyBytes.Add(size)
-			if total > maxHistoryBytes {
-				return nil, errHistoryTooLong
-			}
-			chain, progress = append(chain, older...), time.Now()
-			continue
+	for last := newest; last.Version > oldest; last = chain[len(chain)-1] {
+		older, err := c.page(ctx, record.Slot{Name: last.Slot().Name, Version: last.Version - 1}, last.Prev)
+		if err != nil {
+			return nil, err
 		}
-		// Servers have history only as far as their checkpoint, which is about a second behind.
-		if err := c.sleep(ctx, 200*time.Millisecond); err != nil {
-			return nil, unavailable(err)
+		size := footprint(older)
+		held += size
+		total := c.historyBytes.Add(size)
+		if total > maxHistoryBytes {
+			return nil, errHistoryTooLong
 		}
-		if time.Since(progress) > lookupTimeout {
-			return nil, errLookupTimeout
-		}
+		chain = append(chain, older...)
 	}
 	chain = chain[:newest.Version-oldest+1]
 	slices.Reverse(chain)
 	return chain, nil
 }
 
-// older returns some of the versions before r, newest first. It asks the nearest servers first, a few at a time.
-func (sh *shard) older(ctx context.Context, r *record.Record) []*record.Record {
+// Versions returns a page of a name's history, newest first: the record with a version and a digest, and some of those before
+// it. The hash links prove them, so they are as trustworthy as the digest, which is usually the Prev of a record in hand.
+func (c *Client) Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error) {
+	name, err := record.Canonical(name)
+	if err != nil {
+		return nil, &RefusedError{Reason: err}
+	}
+	first := c.verifier.Genesis().Roster.Record // it is in no ledger
+	if name == first.Name && version == 1 && digest == first.Digest() {
+		return []*record.Record{first}, nil
+	}
+	return c.page(ctx, record.Slot{Name: record.HashName(name), Version: version}, digest)
+}
+
+// page is Versions, from the ledger alone.
+func (c *Client) page(ctx context.Context, from record.Slot, digest record.Digest) ([]*record.Record, error) {
+	sh := c.shardOf(from.Name)
+	for began := time.Now(); time.Since(began) < lookupTimeout; {
+		if records := sh.older(ctx, from, digest); len(records) > 0 {
+			return records, nil
+		}
+		// Servers have history only as far as their checkpoint, which is about a second behind.
+		if err := c.sleep(ctx, 200*time.Millisecond); err != nil {
+			return nil, unavailable(err)
+		}
+	}
+	return nil, errLookupTimeout
+}
+
+// older is one attempt at a page. It asks the nearest servers first, a few at a time.
+func (sh *shard) older(ctx context.Context, from record.Slot, digest record.Digest) []*record.Record {
+	sh.connector.seek(reading, racers)
 	var servers []*server
 	sh.reads.locked(func(*after) {
 		for _, c := range candidates(sh.servers, time.Now()) {
@@ -250,7 +274,7 @@ func (sh *shard) older(ctx context.Context, r *record.Record) []*record.Record {
 	})
 	for few := range slices.Chunk(servers, racers) {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		found, _ := poll(ctx, few, 1, 0, func(ctx context.Context, s *server) ([]*record.Record, error) { return s.older(ctx, r) })
+		found, _ := poll(ctx, few, 1, 0, func(ctx context.Context, s *server) ([]*record.Record, error) { return s.older(ctx, from, digest) })
 		if cancel(); len(found) > 0 {
 			return found[0]
 		}
@@ -258,8 +282,7 @@ func (sh *shard) older(ctx context.Context, r *record.Record) []*record.Record {
 	return nil
 }
 
-func (s *server) older(ctx context.Context, r *record.Record) ([]*record.Record, error) {
-	from := record.Slot{Name: r.Slot().Name, Version: r.Version - 1}
+func (s *server) older(ctx context.Context, from record.Slot, digest record.Digest) ([]*record.Record, error) {
 	m, err := call[*wire.History](ctx, s, func(id uint64) wire.Message { return &wire.GetHistory{ID: id, Slot: from} })
 	if err != nil {
 		return nil, err
@@ -267,7 +290,11 @@ func (s *server) older(ctx context.Context, r *record.Record) ([]*record.Record,
 	if len(m.Records) == 0 {
 		return nil, ErrUnavailable
 	}
-	for _, older := range m.Records {
+	r := m.Records[0]
+	if r.Slot() != from || r.Digest() != digest {
+		return nil, record.ErrWrongParent
+	}
+	for _, older := range m.Records[1:] {
 		if err := r.Follows(older); err != nil {
 			return nil, err
 		}

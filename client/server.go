@@ -36,9 +36,10 @@ var (
 
 // A server is the connection to one operator or mirror, in one shard.
 type server struct {
-	shard *shard
-	seat  int    // noSeat for a mirror
-	addr  string // a mirror's; an operator's is in the roster
+	shard  *shard
+	seat   int      // noSeat for a mirror
+	addr   string   // a mirror's; an operator's is in the roster
+	relays []string // the seat's certified mirrors, which are tried first
 
 	mu         sync.Mutex
 	conn       transport.Conn // nil while there is none
@@ -122,7 +123,7 @@ func (s *server) use(conn transport.Conn) error {
 
 // checkSeat hangs up if the seat has gone to another key. The next attempt reaches the newcomer.
 func (s *server) checkSeat() {
-	if conn, _ := s.state(); conn != nil && s.seat != noSeat && conn.Remote().Key != s.shard.verifier.Roster().Operators[s.seat].Key {
+	if conn, _ := s.state(); conn != nil && s.seat != noSeat && !conn.Remote().Serves(s.shard.verifier.Roster().Operators[s.seat].Key) {
 		conn.Close()
 	}
 }
@@ -261,6 +262,8 @@ func (s *server) receive(m wire.Message) (err error) {
 		s.pong(m)
 		s.reply(m.ID, m)
 	case *wire.History:
+		s.reply(m.ID, m)
+	case *wire.Warrants:
 		s.reply(m.ID, m)
 	case *wire.Evidence:
 		s.reply(m.ID, m)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/gateway/dns"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -20,6 +22,7 @@ import (
 
 type mirrorFlags struct {
 	listen, http, admin, data, limits string
+	key, warrant, tlsCert, tlsKey     string
 	shards                            []int
 }
 
@@ -29,7 +32,9 @@ func (a *app) mirrorCommand() *cobra.Command {
 		Use:   "mirror",
 		Short: "Run a mirror, with the web page, HTTP API and RDAP",
 		Long: `Run a mirror: it fetches every name, follows the operators, and answers lookups with proofs.
-It needs no key and nobody's permission, since clients trust it for nothing.`,
+It needs no key and nobody's permission, since clients trust it for nothing.
+
+With a key and a warrant from "ark operator certify", it also takes writes for that operator's seat.`,
 		Example: "  ark mirror --genesis genesis.json --data /var/lib/ark-mirror --listen :7300 --http :8300",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return a.mirror(cmd.Context(), f) },
@@ -40,6 +45,12 @@ It needs no key and nobody's permission, since clients trust it for nothing.`,
 	flags.StringVar(&f.http, "http", "127.0.0.1:8300", "`address` for the web page, HTTP API and RDAP; empty for none")
 	flags.StringVar(&f.limits, "limits", "", "a TOML `file` with a [limits] table, as in an operator's configuration")
 	flags.IntSliceVar(&f.shards, "shard", nil, "serve only these shards")
+	flags.StringVar(&f.key, "key", "", "the key `file` of a certified mirror")
+	flags.StringVar(&f.warrant, "warrant", "", "its warrant `file`")
+	flags.StringVar(&f.tlsCert, "tls-cert", "", "a PEM `file` with a certificate, to serve --http over TLS; it is read again when renewed")
+	flags.StringVar(&f.tlsKey, "tls-key", "", "a PEM `file` with that certificate's key")
+	cmd.MarkFlagsRequiredTogether("key", "warrant")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	registerAdmin(cmd, &f.admin)
 	return cmd
 }
@@ -61,6 +72,19 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 	}
 	if slices.ContainsFunc(f.shards, func(shard int) bool { return shard < 0 || shard >= v.Shards() }) {
 		return fail(exitUsage, "the registry's shards are 0 to %d", v.Shards()-1)
+	}
+	if f.warrant != "" {
+		if settings.Seat, err = readWarrant(v, f.key, f.warrant); err != nil {
+			return fail(exitUsage, "%w", err)
+		}
+	}
+	var https *tls.Config
+	if f.tlsCert != "" {
+		certificate, err := dns.LoadCertificate(f.tlsCert, f.tlsKey)
+		if err != nil {
+			return fail(exitUsage, "%w", err)
+		}
+		https = &tls.Config{GetCertificate: certificate.Current}
 	}
 	if f.data == "" {
 		f.data = a.registryPath(v, "mirror")
@@ -90,7 +114,7 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 			settings.FS = func(shard int) disk.FS { return dirs[shard] }
 			settings.Log, settings.Metrics, settings.Ready = s.log, s.metrics, func() { ready.Store(true) }
 			s.tasks.Go(func() error { return mirror.Run(s.ctx, settings) })
-			if err := s.serveHTTP("web page, API and RDAP", f.http, httpapi.New(c), settings.Limits); err != nil {
+			if err := s.serveHTTP("web page, API and RDAP", f.http, httpapi.NewCertified(c, settings.Seat), settings.Limits, https); err != nil {
 				return err
 			}
 			return s.serveAdmin(f.admin, readyWhen(&ready, "catching up"))

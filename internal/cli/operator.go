@@ -40,6 +40,7 @@ directory empty and recovers safely from the other operators.`,
 		a.operatorSeatCommand(),
 		configured(&cobra.Command{Use: "check", Short: "Check the configuration file, the key and the genesis file"}, a.checkOperator),
 		initialise,
+		a.certifyCommand(),
 		configured(&cobra.Command{Use: "run", Short: "Serve until interrupted"}, a.runOperator))
 }
 

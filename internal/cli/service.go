@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -56,7 +57,7 @@ func (s *service) serveAdmin(addr string, ready func() error) error {
 		}
 		fmt.Fprintln(w, "ready")
 	})
-	return s.serveHTTP("admin", addr, mux, admit.Default())
+	return s.serveHTTP("admin", addr, mux, admit.Default(), nil)
 }
 
 func readyWhen(flag *atomic.Bool, otherwise string) func() error {
@@ -68,8 +69,8 @@ func readyWhen(flag *atomic.Bool, otherwise string) func() error {
 	}
 }
 
-// serveHTTP serves handler at addr, if there is one.
-func (s *service) serveHTTP(what, addr string, handler http.Handler, limits admit.Limits) error {
+// serveHTTP serves handler at addr, if there is one, and over TLS unless config is nil.
+func (s *service) serveHTTP(what, addr string, handler http.Handler, limits admit.Limits, config *tls.Config) error {
 	if addr == "" {
 		return nil
 	}
@@ -78,6 +79,6 @@ func (s *service) serveHTTP(what, addr string, handler http.Handler, limits admi
 		return err
 	}
 	s.log.Info("serving HTTP", "for", what, "addr", listener.Addr().String())
-	s.tasks.Go(func() error { return httpapi.Serve(s.ctx, listener, handler, limits) })
+	s.tasks.Go(func() error { return httpapi.ServeTLS(s.ctx, listener, handler, limits, config) })
 	return nil
 }

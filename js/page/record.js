@@ -31,10 +31,24 @@ async function verifiedChain(verifier, newest, listed) {
   return chain;
 }
 
+const MAX_PAGES = 10;
+
+/** Returns the first pages of a name's history, unverified, as far as the mirror gives them. */
+async function listVersions(name) {
+  const listed = [];
+  for (let pages = 0, path = `names/${name}/history`; path && pages < MAX_PAGES; pages++) {
+    const page = await get(path).catch(() => null);
+    if (!Array.isArray(page?.records)) break;
+    listed.push(...page.records);
+    path = typeof page.older === 'string' && page.older.replace('/v1/', '');
+  }
+  return listed;
+}
+
 export async function showHistory(into, verifier, newest) {
-  const reply = newest.version > 1 ? await get(`names/${newest.name}/history`).catch(() => null) : null;
+  const listed = newest.version > 1 ? await listVersions(newest.name) : [];
   try {
-    const chain = await verifiedChain(verifier, newest, reply?.records ?? []);
+    const chain = await verifiedChain(verifier, newest, listed);
     const versions = chain.map((record, i) => {
       const summary = h('summary', h('b', `v${record.version}`), change(record, chain[i + 1]), h('code', short(record.digest)));
       return h('li', h('details', summary, showOwner(record), showData(record)));

@@ -42,7 +42,7 @@ func LoadCertificate(certFile, keyFile string) (*Certificate, error) {
 }
 
 // current keeps the last good pair while the files do not match, as they do not in the middle of a renewal.
-func (c *Certificate) current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+func (c *Certificate) Current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Since(c.read) > time.Second {
@@ -56,7 +56,7 @@ func (c *Certificate) current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 
 // serveTLS serves DNS over TLS (RFC 7858).
 func (s *server) serveTLS(ctx context.Context, listener net.Listener) {
-	config := &tls.Config{GetCertificate: s.Certificate.current, NextProtos: []string{"dot"}}
+	config := &tls.Config{GetCertificate: s.Certificate.Current, NextProtos: []string{"dot"}}
 	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn *admit.Conn) {
 		conn.SetDeadline(time.Now().Add(tcpPatience)) // for the handshake's writes
 		encrypted := tls.Server(conn, config)
@@ -71,7 +71,7 @@ func (s *server) serveHTTPS(ctx context.Context, listener net.Listener) {
 	mux.HandleFunc("GET "+dohPath, s.serveRequest)
 	mux.HandleFunc("POST "+dohPath, s.serveRequest)
 	server := &http.Server{
-		Handler: mux, TLSConfig: &tls.Config{GetCertificate: s.Certificate.current},
+		Handler: mux, TLSConfig: &tls.Config{GetCertificate: s.Certificate.Current},
 		ReadTimeout: tcpPatience, WriteTimeout: tcpPatience + s.Timeout + resolveTimeout, IdleTimeout: 3 * tcpPatience,
 		MaxHeaderBytes: 4 * maxQuery, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxPipelined},
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),

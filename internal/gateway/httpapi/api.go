@@ -17,32 +17,40 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/rdap"
 	"github.com/ark-registry/ark/internal/gateway/web"
+	"github.com/ark-registry/ark/internal/server/front"
+	"github.com/ark-registry/ark/internal/server/relay"
 )
 
 //go:embed openapi.yaml
 var description []byte
 
-const (
-	// patience is how long a request waits for the registry.
-	patience = 5 * time.Second
-	// Requests of each kind that may be in hand at once. A history can be long.
-	maxRequests, maxHistories = 1024, 8
-)
+// How long a read waits for the registry, and how long a write does. A connection has one request in hand at a time, so the
+// gate's fair share of connections bounds those too.
+const patience, writePatience = 5 * time.Second, front.WriteLife
 
 type api struct {
-	client           *client.Client
-	status, evidence shared
+	client                    *client.Client
+	seat                      *relay.Seat   // nil unless the mirror is certified
+	histories                 chan struct{} // holds a token for each page being fetched
+	status, evidence, mirrors shared
 }
 
 // New returns the handler for /v1/, /rdap/ and the page. Serve runs it with the timeouts that it relies on.
-func New(c *client.Client) http.Handler {
-	a := &api{client: c}
+func New(c *client.Client) http.Handler { return NewCertified(c, nil) }
+
+// NewCertified is New for a mirror that may stand for a seat, and then takes notices and records for it.
+func NewCertified(c *client.Client, seat *relay.Seat) http.Handler {
+	a := &api{client: c, seat: seat, histories: make(chan struct{}, maxHistories)}
 	endpoints := http.NewServeMux()
 	endpoints.Handle("/v1/names/{name}", only(http.MethodGet, endpoint(a.lookup)))
-	endpoints.Handle("/v1/names/{name}/history", only(http.MethodGet, atMost(maxHistories, endpoint(a.history))))
+	endpoints.Handle("/v1/names/{name}/history", only(http.MethodGet, endpoint(a.history)))
+	endpoints.Handle("/v1/names/{name}/history/{version}/{digest}", only(http.MethodGet, endpoint(a.olderHistory)))
 	endpoints.Handle("/v1/records", only(http.MethodPost, endpoint(a.submit)))
-	endpoints.Handle("/v1/status", only(http.MethodGet, a.status.endpoint(a.gatherStatus)))
-	endpoints.Handle("/v1/evidence", only(http.MethodGet, a.evidence.endpoint(a.gatherEvidence)))
+	endpoints.Handle("/v1/seat/notices", only(http.MethodPost, endpoint(a.notify)))
+	endpoints.Handle("/v1/seat/records", only(http.MethodPost, endpoint(a.submitToSeat)))
+	endpoints.Handle("/v1/mirrors", only(http.MethodGet, a.share(&a.mirrors, a.gatherMirrors)))
+	endpoints.Handle("/v1/status", only(http.MethodGet, a.share(&a.status, a.gatherStatus)))
+	endpoints.Handle("/v1/evidence", only(http.MethodGet, a.share(&a.evidence, a.gatherEvidence)))
 	endpoints.Handle("/v1/genesis", only(http.MethodGet, endpoint(func(*http.Request) (any, error) { return c.Verifier().Genesis(), nil })))
 	endpoints.Handle("/v1/openapi.yaml", only(http.MethodGet, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/yaml")
@@ -53,7 +61,7 @@ func New(c *client.Client) http.Handler {
 	}))
 	endpoints.Handle("/rdap/", rdap.New(c))
 
-	mux, public := http.NewServeMux(), open(atMost(maxRequests, endpoints))
+	mux, public := http.NewServeMux(), open(endpoints)
 	mux.Handle("/v1/", public)
 	mux.Handle("/rdap/", public)
 	mux.Handle("/", web.Handler())
@@ -69,18 +77,24 @@ func New(c *client.Client) http.Handler {
 // open lets any origin call, which is safe where there are no cookies, and bounds the wait.
 func open(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Access-Control-Allow-Origin", "*")
+		allowAnyOrigin(w)
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		if r.Method == http.MethodOptions {
 			w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+			w.Header().Set("Access-Control-Max-Age", "86400")
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), patience)
+		ctx, cancel := context.WithTimeout(r.Context(), patienceFor(r))
 		defer cancel()
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
+}
+
+func allowAnyOrigin(w http.ResponseWriter) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
 }
 
 // only is a ServeMux pattern's method, with the error in our own format.
@@ -95,17 +109,11 @@ func only(method string, next http.Handler) http.Handler {
 	})
 }
 
-func atMost(n int, next http.Handler) http.Handler {
-	inHand := make(chan struct{}, n)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		select {
-		case inHand <- struct{}{}:
-			defer func() { <-inHand }()
-			next.ServeHTTP(w, r)
-		default:
-			fail(w, r, problem{http.StatusServiceUnavailable, "the mirror is busy"})
-		}
-	})
+func patienceFor(r *http.Request) time.Duration {
+	if r.Method == http.MethodPost {
+		return writePatience
+	}
+	return patience
 }
 
 // An endpoint returns what to send as JSON.

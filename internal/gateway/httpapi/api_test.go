@@ -98,6 +98,9 @@ var badRequests = []struct {
 	{"GET /v1/names/a?nonce=%zz", "", 400},
 	{"GET /v1/names/a/history?nonce=" + strings.Repeat("g", 32), "", 400},
 	{"GET /v1/names/a?stale=perhaps", "", 400},
+	{"GET /v1/names/a?roster=-1", "", 400},
+	{"GET /v1/names/a?checkpoint=x", "", 400},
+	{"GET /v1/names/a/history/0/00", "", 400},
 	{"GET /page%b4", "", 400},
 	{"GET /v1/names/", "", 404},
 	{"DELETE /v1/names/a", "", 405},
@@ -163,11 +166,12 @@ func TestOneSourceIsHeldToItsShare(t *testing.T) {
 			t.Fatal("never refused")
 		}
 	}
+	time.Sleep(400 * time.Millisecond) // until the source can pay for a connection, so that only their number stands in its way
 	third := must(net.Dial("tcp", addr))
 	defer third.Close()
 	io.WriteString(third, "GET /v1/genesis HTTP/1.0\r\n\r\n")
-	if reply, _ := io.ReadAll(third); len(reply) > 0 {
-		t.Errorf("a third connection was served: %s", reply)
+	if reply, _ := io.ReadAll(third); !bytes.HasPrefix(reply, []byte("HTTP/1.0 503")) || !bytes.Contains(reply, []byte("Retry-After: ")) {
+		t.Errorf("a third connection was not turned away with a time to retry: %s", reply)
 	}
 	stalled.SetDeadline(time.Now().Add(time.Minute))
 	if _, err := io.ReadAll(stalled); err != nil {

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
@@ -20,10 +21,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-const (
-	maxVersions = 1000
-	maxBody     = 2 * record.MaxSize // room for base64
-)
+const maxBody = 2 * record.MaxSize // room for base64
 
 type recordView struct {
 	Encoded []byte        `json:"encoded"`
@@ -41,26 +39,31 @@ func viewRecord(r *record.Record) *recordView {
 }
 
 type lookupView struct {
-	Name          string      `json:"name"`
-	Unicode       string      `json:"unicode"`
-	Warning       string      `json:"warning,omitempty"`
-	State         string      `json:"state"`
-	Fresh         bool        `json:"fresh"`
-	Vouchers      []int       `json:"vouchers"`
-	Checkpoint    uint64      `json:"checkpoint"`
-	Record        *recordView `json:"record,omitempty"`
-	Nonce         string      `json:"nonce"`
-	Answer        []byte      `json:"answer"`
-	RosterChanges [][]byte    `json:"roster_changes"`
+	Name             string      `json:"name"`
+	Unicode          string      `json:"unicode"`
+	Warning          string      `json:"warning,omitempty"`
+	State            string      `json:"state"`
+	Fresh            bool        `json:"fresh"`
+	Vouchers         []int       `json:"vouchers"`
+	Checkpoint       uint64      `json:"checkpoint"`
+	Record           *recordView `json:"record,omitempty"`
+	Nonce            string      `json:"nonce"`
+	Answer           []byte      `json:"answer"`
+	CheckpointAt     int         `json:"checkpoint_at"`
+	CheckpointLength int         `json:"checkpoint_length"`
+	RosterChanges    [][]byte    `json:"roster_changes"`
 }
 
-func (a *api) viewLookup(result *client.Result) lookupView {
+func (a *api) viewLookup(result *client.Result, has holdings) lookupView {
 	ask, answer := result.Proof()
 	view := lookupView{
 		Name: result.Name, Unicode: lookalike.Unicode(result.Name), Warning: lookalike.Warning(result.Name),
 		State: "absent", Fresh: result.Fresh, Vouchers: seats(result.Vouchers), Checkpoint: answer.Checkpoint.Number,
-		Nonce: hex.EncodeToString(ask.Nonce[:]), Answer: codec.Append(nil, answer), RosterChanges: a.rosterChanges(),
+		Nonce: hex.EncodeToString(ask.Nonce[:]), RosterChanges: a.rosterChanges(has.roster),
 	}
+	// A checkpoint that was certified under a roster since replaced may be certified anew, so the caller's copy may not do.
+	brief := has.checkpoint == answer.Checkpoint.Number+1 && len(view.RosterChanges) == 0
+	view.Answer, view.CheckpointAt, view.CheckpointLength = encodeAnswer(answer, brief)
 	if result.Record != nil {
 		view.State, view.Record = "owned", viewRecord(result.Record)
 		if result.Record.Owner.IsNobody() {
@@ -70,24 +73,79 @@ func (a *api) viewLookup(result *client.Result) lookupView {
 	return view
 }
 
+// encodeAnswer returns an answer's encoding, and where its checkpoint is in it, or would be if that were not left out.
+func encodeAnswer(answer *cert.Answer, brief bool) (encoded []byte, at, length int) {
+	encoded = codec.Append(make([]byte, 0, 4<<10), codec.Func(func(c *codec.Codec) {
+		answer.CodeAround(c, func() {
+			at = c.Written()
+			if !brief {
+				answer.Checkpoint.Code(c)
+			}
+			length = c.Written() - at
+		})
+	}))
+	return encoded, at, length
+}
+
 func seats(set roster.Set) []int { return slices.AppendSeq([]int{}, set.Seats()) }
 
 // rosterChanges must be called after the answer that they go with has been verified, so that none is missing.
-func (a *api) rosterChanges() [][]byte {
+func (a *api) rosterChanges(after uint64) [][]byte {
 	changes := [][]byte{}
-	for _, change := range a.client.Verifier().Changes(0) {
+	for _, change := range a.client.Verifier().Changes(after) {
 		changes = append(changes, codec.Append(nil, change))
 	}
 	return changes
 }
 
-// find makes the lookup that a request describes.
-func (a *api) find(r *http.Request) (*client.Result, error) {
-	name, err := record.Canonical(r.PathValue("name"))
-	if err != nil {
-		return nil, badRequest("%v", err)
+// holdings is what a caller says that it has already.
+type holdings struct {
+	roster     uint64 // the version
+	checkpoint uint64 // one more than the number, or 0
+}
+
+// number returns a parameter that is a whole number, or 0 if there is none.
+func number(query url.Values, name string) (uint64, error) {
+	if !query.Has(name) {
+		return 0, nil
 	}
+	n, err := strconv.ParseUint(query.Get(name), 10, 63)
+	if err != nil {
+		return 0, badRequest("%s must be a whole number", name)
+	}
+	return n, nil
+}
+
+func rosterKnown(r *http.Request) (version uint64, err error) { return number(r.URL.Query(), "roster") }
+
+func readHoldings(query url.Values) (holdings, error) {
+	roster, rosterErr := number(query, "roster")
+	checkpoint, checkpointErr := number(query, "checkpoint")
+	if query.Has("checkpoint") {
+		checkpoint++
+	}
+	return holdings{roster, checkpoint}, cmp.Or(rosterErr, checkpointErr)
+}
+
+// find makes the lookup that a request describes, and returns the record too, if there is one.
+func (a *api) find(r *http.Request) (lookupView, *record.Record, error) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return lookupView{}, nil, badRequest("%v", err)
+	}
+	has, err := readHoldings(query)
+	if err != nil {
+		return lookupView{}, nil, err
+	}
+	result, err := a.ask(r.Context(), r.PathValue("name"), query)
+	if err != nil {
+		return lookupView{}, nil, err
+	}
+	return a.viewLookup(result, has), result.Record, nil
+}
+
+func (a *api) ask(ctx context.Context, typed string, query url.Values) (*client.Result, error) {
+	name, err := record.Canonical(typed)
 	if err != nil {
 		return nil, badRequest("%v", err)
 	}
@@ -104,44 +162,14 @@ func (a *api) find(r *http.Request) (*client.Result, error) {
 	case err != nil:
 		return nil, badRequest("stale must be true or false")
 	case stale:
-		return a.client.LookupStale(r.Context(), name)
+		return a.client.LookupStale(ctx, name)
 	}
-	return a.client.LookupWithNonce(r.Context(), name, nonce)
+	return a.client.LookupWithNonce(ctx, name, nonce)
 }
 
 func (a *api) lookup(r *http.Request) (any, error) {
-	result, err := a.find(r)
-	if err != nil {
-		return nil, err
-	}
-	return a.viewLookup(result), nil
-}
-
-type historyView struct {
-	Lookup  lookupView    `json:"lookup"`
-	Records []*recordView `json:"records"`
-}
-
-func (a *api) history(r *http.Request) (any, error) {
-	result, err := a.find(r)
-	if err != nil {
-		return nil, err
-	}
-	view := historyView{a.viewLookup(result), []*recordView{}}
-	if result.Record == nil {
-		return view, nil
-	}
-	records, err := a.client.History(r.Context(), result.Name)
-	if err != nil {
-		return nil, err
-	}
-	for _, rec := range slices.Backward(records) {
-		// The name may have moved on since the lookup, whose proof would not cover that.
-		if rec.Version <= result.Record.Version && len(view.Records) < maxVersions {
-			view.Records = append(view.Records, viewRecord(rec))
-		}
-	}
-	return view, nil
+	view, _, err := a.find(r)
+	return view, err
 }
 
 type outcomeView struct {
@@ -151,22 +179,40 @@ type outcomeView struct {
 	RosterChanges [][]byte    `json:"roster_changes"`
 }
 
-func (a *api) viewOutcome(saved bool, certified *cert.Certified) outcomeView {
-	return outcomeView{saved, viewRecord(certified.Record), codec.Append(nil, certified), a.rosterChanges()}
+func (a *api) viewOutcome(known uint64, saved bool, certified *cert.Certified) outcomeView {
+	return outcomeView{saved, viewRecord(certified.Record), codec.Append(nil, certified), a.rosterChanges(known)}
 }
 
+// submit writes on the caller's behalf. The seats see all such writes as the gateway's, so it holds each caller to its own budget.
 func (a *api) submit(r *http.Request) (any, error) {
-	rec, err := readRecord(r)
+	known, err := rosterKnown(r)
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := a.client.Submit(r.Context(), rec)
+	rec, _, err := readRecord(r)
+	if err != nil {
+		return nil, err
+	}
+	source := sourceOf(r.Context())
+	if !source.Writes(rec.Version).Take(1) {
+		return nil, errTooMany
+	}
+	view, err := a.write(r.Context(), known, rec)
+	if p, ok := err.(problem); ok && p.status == http.StatusUnprocessableEntity {
+		source.Forged()
+	}
+	return view, err
+}
+
+// write sends a record through the gateway's own client, with a notice first if it is a claim.
+func (a *api) write(ctx context.Context, known uint64, rec *record.Record) (any, error) {
+	outcome, err := a.client.Submit(ctx, rec)
 	if lost, ok := errors.AsType[*client.LostError](err); ok {
-		return a.viewOutcome(false, lost.Certified), nil
+		return a.viewOutcome(known, false, lost.Certified), nil
 	}
 	switch {
 	case err == nil:
-		return a.viewOutcome(true, outcome.Certified), nil
+		return a.viewOutcome(known, true, outcome.Certified), nil
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return nil, problem{http.StatusGatewayTimeout, err.Error()}
 	case errors.Is(err, client.ErrOverloaded), errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrClosed):
@@ -175,23 +221,31 @@ func (a *api) submit(r *http.Request) (any, error) {
 	return nil, problem{http.StatusUnprocessableEntity, err.Error()}
 }
 
-func readRecord(r *http.Request) (*record.Record, error) {
+func readJSON(r *http.Request, into any) error {
 	text, err := io.ReadAll(io.LimitReader(r.Body, maxBody+1))
 	if len(text) > maxBody {
-		return nil, problem{http.StatusRequestEntityTooLarge, record.ErrTooLarge.Error()}
+		return problem{http.StatusRequestEntityTooLarge, record.ErrTooLarge.Error()}
 	}
+	if err := cmp.Or(err, json.Unmarshal(text, into)); err != nil {
+		return badRequest("the body is not the JSON that /v1/openapi.yaml describes: %v", err)
+	}
+	return nil
+}
+
+func readRecord(r *http.Request) (_ *record.Record, first bool, _ error) {
 	var body struct {
 		Record []byte `json:"record"`
+		First  bool   `json:"first"`
 	}
-	if err := cmp.Or(err, json.Unmarshal(text, &body)); err != nil {
-		return nil, badRequest(`send {"record": "<base64>"}: %v`, err)
+	if err := readJSON(r, &body); err != nil {
+		return nil, false, err
 	}
 	switch rec, err := record.Parse(body.Record); {
 	case errors.Is(err, record.ErrTooLarge):
-		return nil, problem{http.StatusRequestEntityTooLarge, err.Error()}
+		return nil, false, problem{http.StatusRequestEntityTooLarge, err.Error()}
 	case err != nil:
-		return nil, badRequest("%v", err)
+		return nil, false, badRequest("%v", err)
 	default:
-		return rec, nil
+		return rec, body.First, nil
 	}
 }

@@ -19,6 +19,8 @@ paths:
         reader's rule to `answer`.
       parameters:
         - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Roster"
+        - $ref: "#/components/parameters/Checkpoint"
         - name: nonce
           in: query
           description: 16 random bytes, drawn just now. Without it the mirror draws one, and you cannot tell the answer from a replay.
@@ -36,9 +38,13 @@ paths:
     get:
       operationId: history
       summary: The versions of a name
-      description: The first record is the one that `lookup` proves. Each of the others is proven by the `prev` of the one before it in the list.
+      description: |
+        The first record is the one that `lookup` proves. Each of the others is proven by the `prev` of the one before it in
+        the list. A page ends at 100 versions or about 128 KiB, and `older` leads to the next.
       parameters:
         - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Roster"
+        - $ref: "#/components/parameters/Checkpoint"
         - name: nonce
           in: query
           description: As for a lookup.
@@ -48,13 +54,38 @@ paths:
           description: The versions, newest first.
           content: { application/json: { schema: { $ref: "#/components/schemas/History" } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/names/{name}/history/{version}/{digest}:
+    get:
+      operationId: olderHistory
+      summary: A later page of a name's history
+      description: The first record has that digest, which is the `prev` of the last on the page before.
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - { name: version, in: path, required: true, schema: { type: integer, format: int64, minimum: 1 } }
+        - { name: digest, in: path, required: true, schema: { $ref: "#/components/schemas/Hex32" } }
+      responses:
+        "200":
+          description: The versions, newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [records]
+                properties:
+                  records: { $ref: "#/components/schemas/Records" }
+                  older: { $ref: "#/components/schemas/Older" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/records:
     post:
       operationId: submit
-      summary: Submit a signed record
+      summary: Have this mirror write a signed record for you
       description: |
-        Submitting again is harmless. A *claim* sent this way is at the mirror's mercy, since it sees the name before any
-        operator does; to claim a name that others want, use a client that sends to all the operators at once.
+        The mirror does all that a native client does: it gives a claim's notice to several seats, waits, and then submits.
+        Submitting again is harmless. A *claim* sent this way is at this mirror's mercy, since it sees the name before the
+        notice has left. Unless the mirror is your own, use `/v1/seat/notices`.
+      parameters:
+        - $ref: "#/components/parameters/Roster"
       requestBody:
         required: true
         content:
@@ -66,16 +97,89 @@ paths:
               properties:
                 record: { type: string, format: byte, description: The encoded record. }
       responses:
+        "200": { $ref: "#/components/responses/Saved" }
+        "409": { $ref: "#/components/responses/Lost" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/mirrors:
+    get:
+      operationId: mirrors
+      summary: The certified mirrors that are running, gathered at most once a second
+      description: |
+        A lying mirror could list five of its own. Check each `warrant` against the roster that follows from your genesis
+        file, and take `seat` and `url` from the warrant.
+      parameters:
+        - $ref: "#/components/parameters/Roster"
+      responses:
         "200":
-          description: Saved.
-          content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
-        "409":
-          description: Another record has that version of the name. The certificate is the winner's.
-          content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
+          description: The mirrors, by seat.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Mirrors" } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/seat/notices:
+    post:
+      operationId: notify
+      summary: Give a claim's notice to this mirror's seat
+      description: |
+        Only a certified mirror serves this. To claim a name without showing it to anyone who could take it:
+
+        1. Post the notice to mirrors of 5 different seats at once (one more than can lie). Do not look the name up first.
+        2. Wait until **all 5** have replied with 200. An honest mirror replies only once the notice is ripe. For one that
+           fails or is late, post the notice to another seat's, and wait for that.
+        3. Within 6 seconds of the first reply, or its `stands_ms` if less, post the claim to `/v1/seat/records` at the same 5.
+           Otherwise begin again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [notice]
+              properties:
+                notice: { $ref: "#/components/schemas/Hex32" }
+                shard: { type: integer, minimum: 0, default: 0, description: That of the name. }
+      responses:
+        "200":
+          description: The seat has passed the notice on, and has had it for as long as the rules ask.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [seat, stands_ms]
+                properties:
+                  seat: { type: integer }
+                  stands_ms: { type: integer, description: For how much longer the notice can be relied on. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/seat/records:
+    post:
+      operationId: submitToSeat
+      summary: Submit a signed record to this mirror's seat
+      description: |
+        Only a certified mirror serves this. Post the record to mirrors of 5 different seats at once, with `first` for the
+        nearest, and take the first certificate that verifies. An update needs no notice. A refusal is one seat's word: any
+        seat that has had the record can still have it certified.
+      parameters:
+        - $ref: "#/components/parameters/Roster"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [record]
+              properties:
+                record: { type: string, format: byte, description: The encoded record. }
+                first: { type: boolean, default: false, description: "Bundle it at once, and not only if no other seat does." }
+      responses:
+        "200": { $ref: "#/components/responses/Saved" }
+        "409": { $ref: "#/components/responses/Lost" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/status:
     get:
       operationId: status
+      parameters:
+        - $ref: "#/components/parameters/Roster"
       summary: Every operator's account of itself, gathered at most once a second
       responses:
         "200":
@@ -85,6 +189,8 @@ paths:
   /v1/evidence:
     get:
       operationId: evidence
+      parameters:
+        - $ref: "#/components/parameters/Roster"
       summary: Evidence against operators that have lied, gathered at most once a second
       responses:
         "200":
@@ -119,11 +225,30 @@ components:
       required: true
       description: Such as `example.ark`, `example` or `bücher.ark`.
       schema: { type: string }
+    Roster:
+      name: roster
+      in: query
+      description: The version of the roster that you have. `roster_changes` then holds only the later ones.
+      schema: { type: integer, format: int64, minimum: 0 }
+    Checkpoint:
+      name: checkpoint
+      in: query
+      description: |
+        The number of a checkpoint of the name's shard that you have kept from an answer under that `roster`. If this answer
+        rests on the same one, it is left out: put your bytes back into `answer` at `checkpoint_at`, and verify as ever.
+      schema: { type: integer, format: int64, minimum: 0 }
   responses:
+    Saved:
+      description: Saved.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
+    Lost:
+      description: Another record has that version of the name. The certificate is the winner's.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
     Problem:
       description: |
         400 malformed, 404 no such path, 405 wrong method, 413 too large, 422 refused by the operators, 429 too many
-        requests, 503 could not be proven now or too busy, 504 a write whose outcome is unknown (submit it again).
+        requests, 503 could not be proven now or too busy, 504 a write whose outcome is unknown (submit it again). With 429
+        and 503, `Retry-After` says when to return.
       content:
         application/problem+json:
           schema:
@@ -140,7 +265,7 @@ components:
     Seats: { type: array, items: { type: integer } }
     RosterChanges:
       type: array
-      description: The certified `@roster` records since genesis, oldest first, each an encoded `Certified`.
+      description: The certified `@roster` records since genesis, or since `roster`, oldest first, each an encoded `Certified`.
       items: { type: string, format: byte }
     Record:
       type: object
@@ -163,13 +288,15 @@ components:
     Lookup:
       type: object
       additionalProperties: false
-      required: [name, unicode, nonce, answer, roster_changes, state, fresh, vouchers, checkpoint]
+      required: [name, unicode, nonce, answer, checkpoint_at, checkpoint_length, roster_changes, state, fresh, vouchers, checkpoint]
       properties:
         name: { type: string, description: The canonical name. }
         unicode: { type: string, description: The name as people write it. }
         warning: { type: string, description: Present if the name could be taken for another. }
         nonce: { $ref: "#/components/schemas/Nonce" }
         answer: { type: string, format: byte, description: "An encoded `Answer` with one item, to the ask of this nonce and this one name." }
+        checkpoint_at: { type: integer, description: "Where in `answer` the checkpoint begins, in bytes." }
+        checkpoint_length: { type: integer, description: "How many bytes it has there: 0 if it is left out." }
         roster_changes: { $ref: "#/components/schemas/RosterChanges" }
         state: { type: string, enum: [owned, released, absent] }
         fresh: { type: boolean }
@@ -182,7 +309,28 @@ components:
       required: [lookup, records]
       properties:
         lookup: { $ref: "#/components/schemas/Lookup" }
-        records: { type: array, maxItems: 1000, description: The newest 1000 at most., items: { $ref: "#/components/schemas/Record" } }
+        records: { $ref: "#/components/schemas/Records" }
+        older: { $ref: "#/components/schemas/Older" }
+    Records: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/Record" } }
+    Older: { type: string, description: The path of the next page. The last page has none. }
+    Mirrors:
+      type: object
+      additionalProperties: false
+      required: [mirrors, roster_changes]
+      properties:
+        roster_changes: { $ref: "#/components/schemas/RosterChanges" }
+        mirrors:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [warrant, seat, addr, url, expires]
+            properties:
+              warrant: { type: string, format: byte, description: "An encoded `Warrant`, of which the rest is a reading." }
+              seat: { type: integer }
+              addr: { type: string, description: For native clients; may be empty. }
+              url: { type: string, description: Of this API; may be empty. }
+              expires: { type: integer, format: int64, description: In seconds since 1970. }
     Outcome:
       type: object
       additionalProperties: false

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"sync"
 	"time"
@@ -15,21 +16,35 @@ import (
 type shared struct {
 	mu      sync.Mutex
 	expires time.Time
-	body    any
+	body    map[string]any
 	err     error
 }
 
-func (s *shared) endpoint(gather func(context.Context) (any, error)) endpoint {
-	return func(*http.Request) (any, error) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if time.Now().After(s.expires) {
-			ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second) // not one caller's, who may hang up
-			defer cancel()
-			s.body, s.err = gather(ctx)
-			s.expires = time.Now().Add(time.Second)
+func (s *shared) get(gather func(context.Context) (map[string]any, error)) (map[string]any, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Now().After(s.expires) {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second) // not one caller's, who may hang up
+		defer cancel()
+		s.body, s.err = gather(ctx)
+		s.expires = time.Now().Add(time.Second)
+	}
+	return maps.Clone(s.body), s.err
+}
+
+// share serves a shared answer, with the changes to the roster that each caller lacks.
+func (a *api) share(s *shared, gather func(context.Context) (map[string]any, error)) endpoint {
+	return func(r *http.Request) (any, error) {
+		known, err := rosterKnown(r)
+		if err != nil {
+			return nil, err
 		}
-		return s.body, s.err
+		body, err := s.get(gather)
+		if err != nil {
+			return nil, err
+		}
+		body["roster_changes"] = a.rosterChanges(known)
+		return body, nil
 	}
 }
 
@@ -75,12 +90,12 @@ func viewOperator(s client.Status) operatorView {
 	return view
 }
 
-func (a *api) gatherStatus(ctx context.Context) (any, error) {
+func (a *api) gatherStatus(ctx context.Context) (map[string]any, error) {
 	operators := []operatorView{}
 	for _, s := range a.client.Status(ctx) {
 		operators = append(operators, viewOperator(s))
 	}
-	return map[string]any{"registry": a.client.Verifier().ID(), "operators": operators, "roster_changes": a.rosterChanges()}, nil
+	return map[string]any{"registry": a.client.Verifier().ID(), "operators": operators}, nil
 }
 
 type caseView struct {
@@ -89,7 +104,7 @@ type caseView struct {
 	Evidence []byte `json:"evidence"`
 }
 
-func (a *api) gatherEvidence(ctx context.Context) (any, error) {
+func (a *api) gatherEvidence(ctx context.Context) (map[string]any, error) {
 	evidence, err := a.client.Evidence(ctx)
 	if err != nil {
 		return nil, err
@@ -100,5 +115,5 @@ func (a *api) gatherEvidence(ctx context.Context) (any, error) {
 		accused := a.client.Verifier().RosterAt(h.Roster).Operators[h.Seat] // who held the seat then
 		cases = append(cases, caseView{seatView{h.Shard, h.Seat, accused.Name, accused.Country}, e.String(), codec.Append(nil, e)})
 	}
-	return map[string]any{"cases": cases, "roster_changes": a.rosterChanges()}, nil
+	return map[string]any{"cases": cases}, nil
 }

@@ -2,10 +2,14 @@ package httpapi
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"time"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/net/admit"
 )
 
@@ -15,16 +19,29 @@ const requestCost = 10
 // Serve runs handler until ctx ends, and then lets the requests in hand finish. A slow or greedy caller is held to
 // timeouts and to its own share of limits.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, limits admit.Limits) error {
+	return ServeTLS(ctx, listener, handler, limits, nil)
+}
+
+// ServeTLS is Serve over HTTPS, unless config is nil. A proxy in front would make all callers one source.
+func ServeTLS(ctx context.Context, listener net.Listener, handler http.Handler, limits admit.Limits, config *tls.Config) error {
 	gated, closeAll := context.WithCancel(context.Background())
 	defer closeAll()
-	queue := admit.NewGate(limits).Listen(gated, listener)
+	gate := admit.NewGate(limits)
+	gate.Lobby = true
+	queue := gate.Listen(gated, listener)
+	if config != nil {
+		queue = tls.NewListener(queue, config)
+	}
 
 	server := &http.Server{
 		Handler:           metered(handler),
 		ReadHeaderTimeout: 5 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 30 * time.Second,
-		MaxHeaderBytes: 16 << 10,
+		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, sourceKey{}, c.(*admit.Conn).Source)
+			if encrypted, ok := c.(*tls.Conn); ok {
+				c = encrypted.NetConn()
+			}
+			return context.WithValue(ctx, connKey{}, c)
 		},
 	}
 	failed := make(chan error, 1)
@@ -40,14 +57,37 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, lim
 	return nil
 }
 
-type sourceKey struct{}
+type connKey struct{}
+
+// sourceOf returns whom a request counts as. One that came through no gate has no limits.
+func sourceOf(ctx context.Context) *admit.Source {
+	if conn, ok := ctx.Value(connKey{}).(*admit.Conn); ok {
+		return conn.Source
+	}
+	return admit.Unlimited()
+}
+
+var (
+	errTooMany = problem{http.StatusTooManyRequests, "too many requests from your address"}
+	errFull    = errors.New("the mirror is full")
+)
+
+// toSend is how long a reply is given to leave, before its connection may be closed to make room.
+const toSend = time.Second
 
 func metered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !r.Context().Value(sourceKey{}).(*admit.Source).Requests.Take(requestCost) {
-			fail(w, r, problem{http.StatusTooManyRequests, "too many requests from your address"})
-			return
+		conn := r.Context().Value(connKey{}).(*admit.Conn)
+		switch {
+		case conn.RetryAfter > 0 || !conn.Begin(patienceFor(r)+toSend):
+			w.Header().Set("Connection", "close")
+			allowAnyOrigin(w)
+			fail(w, r, &client.RefusedError{Reason: errFull, RetryAfter: conn.RetryAfter})
+		case !conn.Source.Requests.Take(requestCost):
+			allowAnyOrigin(w)
+			fail(w, r, errTooMany)
+		default:
+			next.ServeHTTP(w, r)
 		}
-		next.ServeHTTP(w, r)
 	})
 }

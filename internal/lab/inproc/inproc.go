@@ -18,8 +18,10 @@ import (
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/warrant"
 	"github.com/ark-registry/ark/internal/server/mirror"
 	"github.com/ark-registry/ark/internal/server/operator"
+	"github.com/ark-registry/ark/internal/server/relay"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -28,6 +30,8 @@ import (
 // Options describe a cluster. The zero value is 4 operators, one shard and no mirror. Set ARK_TEST_LOG to see the logs.
 type Options struct {
 	Operators, Shards, Mirrors int
+	// Certified has mirror i certified by seat i, or by that modulo the number of seats.
+	Certified bool
 	// Rules are the roster's. If nil, they are QuickRules.
 	Rules *roster.Rules
 	// Limits is the servers' policy. If nil, it is the default with loopback trusted.
@@ -56,6 +60,8 @@ type Cluster struct {
 	Genesis           *roster.Genesis
 	Keys, OfflineKeys []record.PrivateKey // by seat
 	Disks             [][]*faultfs.Memory // by seat, then shard; replace one while its operator is stopped
+
+	Seats []*relay.Seat // by mirror, if they are certified
 
 	options Options
 	ports   [][]*port // by seat, then shard
@@ -176,6 +182,12 @@ func (c *Cluster) startMirror(ctx context.Context, i int) error {
 	cfg := mirror.Config{
 		Genesis: c.Genesis, FS: func(int) disk.FS { return faultfs.NewMemory() }, Listener: c.mirrors[i].open(), Limits: *c.options.Limits,
 		Dial: c.dial(s), Wrap: c.wrap(s), Log: logger("mirror", i), Ready: func() { close(ready) },
+	}
+	if c.options.Certified {
+		key := record.GenerateKey()
+		w := warrant.Warrant{Mirror: key.Public(), Expires: uint64(time.Now().AddDate(0, 0, 1).Unix()), Addr: c.Genesis.Mirrors[i]}
+		cfg.Seat = relay.NewSeat(key, w.Sign(c.Genesis.ID(), c.Keys[i%len(c.Keys)]), c.options.Shards)
+		c.Seats = append(c.Seats, cfg.Seat)
 	}
 	c.closers = append(c.closers, launch(func(ctx context.Context) error { return mirror.Run(ctx, cfg) }))
 	select {

@@ -4,8 +4,7 @@ package admit
 
 import (
 	"context"
-	"encoding/binary"
-	"math/rand/v2"
+	"crypto/rand"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -42,7 +41,7 @@ func Default() Limits {
 // A Source is the budget of one address.
 type Source struct {
 	// ID is the same for an address in every process, so that an operator can tell apart the sources behind its mirrors.
-	ID uint64
+	ID [8]byte
 
 	Claims, Notices, Updates, Lookups, Requests, Bytes Budget
 	// Asking counts its names that a mirror has yet to answer.
@@ -73,16 +72,18 @@ func NewSource(l Limits) *Source {
 
 // Unlimited returns a source that is trusted. Its ID is drawn from IPv6's multicast range, where nobody calls from.
 func Unlimited() *Source {
-	return &Source{ID: 0xff<<56 | rand.Uint64(), Turns: make(chan struct{}, turns)}
+	s := &Source{ID: [8]byte{0xff}, Turns: make(chan struct{}, turns)}
+	rand.Read(s.ID[1:])
+	return s
 }
 
-// idOf returns an IPv4 address, or an IPv6 /64, as a number.
-func idOf(prefix netip.Prefix) uint64 {
+// idOf returns the bytes of an IPv4 address, or of an IPv6 /64.
+func idOf(prefix netip.Prefix) [8]byte {
 	bytes := prefix.Addr().As16()
 	if prefix.Addr().Is4() {
-		return binary.BigEndian.Uint64(bytes[8:])
+		return [8]byte(bytes[8:])
 	}
-	return binary.BigEndian.Uint64(bytes[:8])
+	return [8]byte(bytes[:8])
 }
 
 // Writes returns the budget that pays for a record of some version.

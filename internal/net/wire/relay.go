@@ -19,9 +19,9 @@ func (m *Full) RetryAfter() time.Duration { return time.Duration(m.RetryMS) * ti
 // Relay carries a client's request from a certified mirror to its own operator, or a reply on its way back. The operator says
 // Taken for each request, once it has acted on it or refused it.
 type Relay struct {
-	Client uint64 // the mirror's number for the connection
-	Source uint64 // whom a request counts as: the same for all that come from one address
-	Number uint64 // of a request
+	Client uint64  // the mirror's number for the connection
+	Source [8]byte // whom a request counts as: the same for all that come from one address
+	Number uint64  // of a request
 	// Message is a Notify, a Submit, a GetEvidence or a GetWarrants, or else a reply to one.
 	Message Message
 }
@@ -30,7 +30,7 @@ var errNotRelayed = errors.New("a message of this type is not relayed")
 
 func (m *Relay) Code(c *codec.Codec) {
 	c.Uint64(&m.Client)
-	c.Uint64(&m.Source)
+	c.Fixed(m.Source[:])
 	c.Uint64(&m.Number)
 	typ := typeOf(m.Message)
 	codec.Uint(c, &typ, 255)

@@ -37,7 +37,9 @@ const (
 	fewNames = 16
 	// historyCost is how many lookups a request for history counts as, besides one for each record returned.
 	historyCost = 32
-	retryMS     = 250
+	// historyBytes is where a page of history ends, if its records are large.
+	historyBytes = 256 << 10
+	retryMS      = 250
 	// shedRetryMS is short, or the queue would run dry while every reader stays away.
 	shedRetryMS = 50
 )
@@ -329,6 +331,14 @@ func (s *Service) history(m *wire.GetHistory, source *admit.Source) wire.Message
 		return refusal(m.ID, wire.NotReady)
 	}
 	source.Lookups.Charge(len(records))
+	bytes := 0
+	for i, r := range records {
+		if bytes >= historyBytes {
+			records = records[:i]
+			break
+		}
+		bytes += len(r.Bytes())
+	}
 	return &wire.History{ID: m.ID, Records: records}
 }
 

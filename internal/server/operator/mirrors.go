@@ -78,7 +78,7 @@ type relayed struct {
 	source relayedSource
 }
 
-type relayedSource uint64
+type relayedSource [8]byte
 
 func (r relayed) Send(m wire.Message) { r.mirror.Send(&wire.Relay{Client: r.number, Message: m}) }
 func (r relayed) Source() desk.Source { return r.source }

@@ -84,12 +84,22 @@ type Caller struct {
 	relay  *Relay
 	client Client
 	source *admit.Source
-	number uint64 // 0 until something of it has been passed on; guarded by the Relay
+
+	// The rest is guarded by the Relay.
+	number  uint64 // 0 until something of it has been passed on
+	untaken int    // its requests on their way to the operator
 }
 
 // Join returns a Caller, which must Leave when its client has gone.
 func (r *Relay) Join(client Client, source *admit.Source) *Caller {
 	return &Caller{relay: r, client: client, source: source}
+}
+
+// Taken reports whether the operator has taken all that was passed on for the caller, and is still connected.
+func (c *Caller) Taken() bool {
+	c.relay.mu.Lock()
+	defer c.relay.mu.Unlock()
+	return c.untaken == 0 && c.relay.callers[c.number] == c
 }
 
 // Leave stops the replies.
@@ -148,6 +158,7 @@ func (r *Relay) send(c *Caller, m wire.Message, cost int) (_ wire.Reason, sent b
 	if c.number == 0 {
 		c.number = r.numbered
 	}
+	c.untaken++
 	notify, _ := m.(*wire.Notify)
 	r.callers[c.number], r.requests[r.numbered] = c, &request{c, cost, time.Now(), notify}
 	r.shares[c.source], r.cost = own, r.cost+cost
@@ -239,6 +250,7 @@ func (r *Relay) taken(number uint64) {
 		return
 	}
 	delete(r.requests, number)
+	q.caller.untaken--
 	r.cost -= q.cost
 	r.shares[q.caller.source] -= q.cost
 	if r.shares[q.caller.source] == 0 {

@@ -1,0 +1,89 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// onlyMirrors dials the cluster's mirrors, and cannot reach its operators.
+func onlyMirrors(cluster *inproc.Cluster) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		if !slices.Contains(cluster.Genesis.Mirrors, addr) {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+}
+
+func TestCertifiedMirrorsStandInForTheirSeats(t *testing.T) {
+	t.Parallel()
+	cluster, key := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 4, Certified: true}), record.GenerateKey()
+	relays := map[int][]string{}
+	for _, m := range must(cluster.Client().CertifiedMirrors(t.Context())) {
+		relays[m.Seat] = append(relays[m.Seat], m.Addr)
+	}
+	c := cluster.ClientWith(client.Config{Relays: relays, Dial: onlyMirrors(cluster)})
+	claim := must(c.Claim(t.Context(), "a.ark", record.Sole(key.Public()), nil, key)).Certified.Record
+	for seat := range 4 { // whichever operator dies behind its mirror
+		cluster.Stop(seat)
+		claim = must(c.Set(t.Context(), claim, []byte{byte('a' + seat)}, key)).Certified.Record
+		cluster.Restart(seat)
+		if err := cluster.AwaitLive(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(c.Evidence(t.Context()))
+}
+
+func TestOneSeatsMirrorCannotPassForAnothers(t *testing.T) {
+	t.Parallel()
+	cluster, key := inproc.Start(t, inproc.Options{Mirrors: 1, Certified: true}), record.GenerateKey()
+	one := cluster.Genesis.Mirrors
+	c := cluster.ClientWith(client.Config{Relays: map[int][]string{0: one, 1: one, 2: one, 3: one}, Dial: onlyMirrors(cluster)})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := c.Claim(ctx, "a.ark", record.Sole(key.Public()), nil, key)
+	if _, refused := err.(*client.RefusedError); !refused {
+		t.Fatalf("the claim was shown to one seat alone: %v", err)
+	}
+}
+
+// A briefCounter counts the answers that leave their checkpoint out.
+type briefCounter struct {
+	transport.Conn
+	count *atomic.Int64
+}
+
+func (c briefCounter) Send(m wire.Message) {
+	if answer, ok := m.(*wire.Answer); ok && answer.Brief {
+		c.count.Add(1)
+	}
+	c.Conn.Send(m)
+}
+
+func TestAReaderIsNotSentItsCheckpointAgain(t *testing.T) {
+	t.Parallel()
+	var brief atomic.Int64
+	cluster, key := inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+		return func(conn transport.Conn) transport.Conn { return briefCounter{conn, &brief} }
+	}}), record.GenerateKey()
+	c := cluster.Client()
+	must(c.Claim(t.Context(), "a.ark", record.Sole(key.Public()), nil, key))
+	for range 50 {
+		ask, answer := must(c.Lookup(t.Context(), "a.ark")).Proof()
+		must(c.Verifier().Answer(ask, answer))
+	}
+	if brief.Load() < 25 {
+		t.Errorf("%d of 50 answers were brief", brief.Load())
+	}
+}

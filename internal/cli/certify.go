@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/net/warrant"
+	"github.com/ark-registry/ark/internal/server/relay"
+)
+
+// A warrantFile is what "ark operator certify" writes, and "ark mirror" reads.
+type warrantFile struct {
+	Format  string           `json:"format"`
+	Warrant *warrant.Warrant `json:"warrant"`
+}
+
+const warrantFormat = "ark/warrant/1"
+
+type certifyFlags struct {
+	mirrorKey, addr, url, out string
+	days                      int
+}
+
+func (a *app) certifyCommand() *cobra.Command {
+	var f certifyFlags
+	cmd := configured(&cobra.Command{
+		Use:   "certify",
+		Short: "Let a mirror take writes for your seat",
+		Long: `Sign a warrant for a mirror's key. Clients will count that mirror as your seat, and your operator will trust it
+to limit them, so certify only machines that you run, near your operator. It gets no vote.
+
+A warrant cannot be taken back. It ends when it expires, or when your seat's key is replaced.`,
+		Example: `  ark operator certify --config operator.toml --mirror-key mirror.pub \
+    --addr m1.example.no:7300 --url https://m1.example.no --out m1.warrant`,
+	}, func(_ context.Context, s *operatorSetup) error { return a.certify(s, f) })
+	flags := cmd.Flags()
+	flags.StringVar(&f.mirrorKey, "mirror-key", "", "the mirror's public `key`, or its .pub file")
+	flags.StringVar(&f.addr, "addr", "", "its public `host:port`, for native clients")
+	flags.StringVar(&f.url, "url", "", "the public `address` of its HTTP API, for browsers")
+	flags.IntVar(&f.days, "days", 90, "for how many days the warrant holds")
+	flags.StringVarP(&f.out, "out", "o", "", "the `file` to write")
+	return required(cmd, "mirror-key", "out")
+}
+
+func (f certifyFlags) check() error {
+	const longest = 255
+	_, _, addrErr := net.SplitHostPort(f.addr)
+	u, urlErr := url.Parse(f.url)
+	switch {
+	case f.days < 1 || f.days > 3660:
+		return fail(exitUsage, "--days must be 1 to 3660")
+	case f.addr != "" && addrErr != nil || len(f.addr) > longest:
+		return fail(exitUsage, "--addr must be a host and a port, such as m1.example.no:7300")
+	case f.url != "" && (urlErr != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http") || len(f.url) > longest:
+		return fail(exitUsage, "--url must be like https://m1.example.no")
+	}
+	return nil
+}
+
+func (a *app) certify(s *operatorSetup, f certifyFlags) error {
+	if err := f.check(); err != nil {
+		return err
+	}
+	key, err := keyfile.Public(f.mirrorKey)
+	if err != nil {
+		return err
+	}
+	if key == s.key.Public() {
+		return fail(exitUsage, "that is the operator's own key. Make the mirror one of its own, with \"ark keygen\".")
+	}
+	expiry := time.Now().AddDate(0, 0, f.days)
+	w := warrant.Warrant{Mirror: key, Expires: uint64(expiry.Unix()), Addr: f.addr, URL: f.url}.Sign(s.genesis.ID(), s.key)
+	if err := files.WriteJSON(files.Replace, f.out, warrantFile{warrantFormat, w}); err != nil {
+		return err
+	}
+	a.report(map[string]any{"file": f.out, "mirror": key, "expires": w.Expiry()}, func() {
+		a.printf("Wrote %s, good until %s. It holds nothing secret. Next: ark mirror --key FILE --warrant %s", f.out, expiry.Format(time.DateOnly), f.out)
+	})
+	return nil
+}
+
+// parseRelays reads the values of --relay.
+func parseRelays(args []string, v *cert.Verifier) (map[int][]string, error) {
+	relays := map[int][]string{}
+	for _, arg := range args {
+		number, addr, _ := strings.Cut(arg, "=")
+		seat, err := strconv.Atoi(number)
+		if err != nil || seat < 0 || seat >= int(v.Size()) || addr == "" {
+			return nil, fail(exitUsage, "--relay takes a seat from 0 to %d and an address, as in 0=m1.example.no:7300", v.Size()-1)
+		}
+		relays[seat] = append(relays[seat], addr)
+	}
+	return relays, nil
+}
+
+// readWarrant reads a certified mirror's key and warrant.
+func readWarrant(v *cert.Verifier, keyPath, warrantPath string) (*relay.Seat, error) {
+	key, err := keyfile.Read(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	var file warrantFile
+	if err := files.ReadJSON(warrantPath, &file); err != nil {
+		return nil, err
+	}
+	switch w := file.Warrant; {
+	case file.Format != warrantFormat || w == nil:
+		return nil, fmt.Errorf("%s is not a warrant in the format %s", warrantPath, warrantFormat)
+	case w.Mirror != key.Public():
+		return nil, fmt.Errorf("%s certifies another key than the one in %s", warrantPath, keyPath)
+	}
+	if err := file.Warrant.Verify(v.ID(), time.Now()); err != nil {
+		return nil, fmt.Errorf("%s: %w. Make a new one with \"ark operator certify\"", warrantPath, err)
+	}
+	return relay.NewSeat(key, file.Warrant, v.Shards()), nil
+}

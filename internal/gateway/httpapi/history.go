@@ -1,0 +1,93 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/ark-registry/ark/record"
+)
+
+const (
+	// A page of history ends at so many versions, or with the record that takes it past so many bytes.
+	pageVersions, pageBytes = 100, 128 << 10
+	// maxHistories is how many pages are fetched at once.
+	maxHistories = 256
+)
+
+type pageView struct {
+	Records []*recordView `json:"records"`
+	Older   string        `json:"older,omitempty"`
+}
+
+type historyView struct {
+	Lookup lookupView `json:"lookup"`
+	pageView
+}
+
+// history returns a lookup, and the first page of the versions that it proves.
+func (a *api) history(r *http.Request) (any, error) {
+	lookup, newest, err := a.find(r)
+	if err != nil {
+		return nil, err
+	}
+	var records []*record.Record
+	if newest != nil {
+		records = append(records, newest)
+	}
+	if newest != nil && newest.Version > 1 {
+		older, err := a.versions(r.Context(), newest.Name, newest.Version-1, newest.Prev)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, older...)
+	}
+	return historyView{lookup, viewPage(records)}, nil
+}
+
+// olderHistory returns the page that begins with the record of a version and a digest.
+func (a *api) olderHistory(r *http.Request) (any, error) {
+	name, err := record.Canonical(r.PathValue("name"))
+	if err != nil {
+		return nil, badRequest("%v", err)
+	}
+	version, err := strconv.ParseUint(r.PathValue("version"), 10, 64)
+	var digest record.Digest
+	if err != nil || version == 0 || digest.UnmarshalText([]byte(r.PathValue("digest"))) != nil {
+		return nil, badRequest("use the path that the page before gives as older")
+	}
+	records, err := a.versions(r.Context(), name, version, digest)
+	if err != nil {
+		return nil, err
+	}
+	return viewPage(records), nil
+}
+
+// versions fetches some history in its turn. A source has only a few places in the queue, so none can fill it.
+func (a *api) versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error) {
+	for _, turns := range []chan struct{}{sourceOf(ctx).Turns, a.histories} {
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-ctx.Done():
+			return nil, problem{http.StatusServiceUnavailable, "the mirror is busy"}
+		}
+	}
+	return a.client.Versions(ctx, name, version, digest)
+}
+
+func viewPage(records []*record.Record) pageView {
+	page, bytes := pageView{Records: []*recordView{}}, 0
+	for _, r := range records {
+		if len(page.Records) == pageVersions || bytes >= pageBytes {
+			break
+		}
+		page.Records, page.Older = append(page.Records, viewRecord(r)), ""
+		bytes += len(r.Bytes())
+		if r.Version > 1 {
+			page.Older = fmt.Sprintf("/v1/names/%s/history/%d/%s", r.Name, r.Version-1, r.Prev)
+		}
+	}
+	return page
+}

@@ -1,0 +1,158 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/record"
+)
+
+// certifiedGateways starts a cluster with a certified mirror for each seat, and returns their HTTP addresses.
+func certifiedGateways(t *testing.T, noticeMS int) (*inproc.Cluster, []string) {
+	rules := inproc.QuickRules()
+	rules.NoticeMS = noticeMS
+	cluster := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 4, Certified: true, Rules: &rules})
+	var addrs []string
+	for _, seat := range cluster.Seats {
+		addrs = append(addrs, serve(t, NewCertified(cluster.Client(), seat), admit.Default()))
+	}
+	return cluster, addrs
+}
+
+func newClaim(cluster *inproc.Cluster, name string) *record.Record {
+	key := record.GenerateKey()
+	return must(record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public())}.Sign(cluster.Genesis.ID(), nil, key))
+}
+
+func noticeOf(r *record.Record) string {
+	return fmt.Sprintf(`{"notice": "%s", "shard": %d}`, r.Notice(), r.Slot().Name.Shard(2))
+}
+
+func asFirst(r *record.Record) string {
+	return strings.Replace(submission(r.Bytes()), "{", `{"first": true, `, 1)
+}
+
+// giveNotice does what a browser must: it asks again after a refusal, which a busy machine can cause.
+func giveNotice(addr string, r *record.Record) {
+	for range 20 {
+		response := must(http.Post("http://"+addr+"/v1/seat/notices", "application/json", strings.NewReader(noticeOf(r))))
+		response.Body.Close()
+		if response.StatusCode == http.StatusOK {
+			return
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	panic("the notice is always refused")
+}
+
+func TestAGatewayCannotTakeANameThatABrowserClaimsThroughSeveralSeats(t *testing.T) {
+	t.Parallel()
+	const wait = 2 * time.Second
+	cluster, addrs := certifiedGateways(t, int(wait.Milliseconds()))
+	thief, honest := addrs[0], addrs[1]
+	claim, rival := newClaim(cluster, "coveted.ark"), newClaim(cluster, "coveted.ark")
+
+	began := time.Now()
+	giveNotice(honest, claim) // and the thief only pretends to pass its own on
+	if took := time.Since(began); took < wait {
+		t.Fatalf("the mirror replied after %v, before the notice was ripe", took)
+	}
+	// The thief is shown the claim first, and has its rival on the way before the honest mirror is.
+	var theft sync.WaitGroup
+	defer theft.Wait()
+	theft.Go(func() { call(t, thief, "POST /v1/seat/records", asFirst(rival), 409, new(any)) })
+	time.Sleep(200 * time.Millisecond)
+	var view outcomeView
+	var certified cert.Certified
+	call(t, honest, "POST /v1/seat/records", submission(claim.Bytes()), 200, &view)
+	if err := cmp.Or(certified.UnmarshalBinary(view.Certified), cert.NewVerifier(cluster.Genesis).Certified(&certified)); err != nil || certified.Record.Digest() != claim.Digest() {
+		t.Fatalf("got %+v, %v", view, err)
+	}
+}
+
+func TestASeatsMirrorRelaysRefusals(t *testing.T) {
+	t.Parallel()
+	cluster, addrs := certifiedGateways(t, 10)
+	claim := newClaim(cluster, "a.ark")
+	var listed struct{ Mirrors []mirrorView }
+	if call(t, addrs[0], "GET /v1/mirrors", "", 200, &listed); len(listed.Mirrors) != 4 || listed.Mirrors[3].Seat != 3 || listed.Mirrors[3].Addr != cluster.Genesis.Mirrors[3] {
+		t.Errorf("got %+v", listed)
+	}
+	var notice noticeView
+	if call(t, addrs[2], "POST /v1/seat/notices", noticeOf(claim), 200, &notice); notice.Seat != 2 {
+		t.Errorf("got %+v", notice)
+	}
+	call(t, addrs[0], "POST /v1/seat/notices", `{"shard": 0}`, 400, new(any))
+	call(t, addrs[0], "POST /v1/seat/notices", strings.Replace(noticeOf(claim), `"shard": `, `"shard": 2`, 1), 400, new(any))
+	call(t, addrs[0], "POST /v1/seat/records", asFirst(must(claim.With([]record.Share{{}}))), 422, new(any))
+	call(t, serve(t, New(cluster.Client()), admit.Default()), "POST /v1/seat/notices", noticeOf(claim), 404, new(any))
+
+	cluster.Stop(0)
+	call(t, addrs[0], "POST /v1/seat/notices", noticeOf(claim), 503, new(any))
+	call(t, addrs[1], "POST /v1/seat/records", asFirst(claim), 200, new(any))
+}
+
+func TestAnAnswerLeavesOutWhatTheCallerHas(t *testing.T) {
+	t.Parallel()
+	cluster := inproc.Start(t, inproc.Options{})
+	c := cluster.Client()
+	addr, first := serve(t, New(c), admit.Default()), cluster.Genesis.Roster
+	moved := first.Operators[0]
+	moved.Name = "renamed"
+	must(c.ChangeRoster(t.Context(), must(must(first.Replace(0, moved)).Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...))))
+	const path = "GET /v1/names/a?nonce=00000000000000000000000000000000"
+	var whole, brief, behind lookupView
+	for whole.Checkpoint == 0 || whole.Checkpoint != brief.Checkpoint { // the registry falls quiet
+		call(t, addr, path, "", 200, &whole)
+		call(t, addr, fmt.Sprint(path, "&roster=2&checkpoint=", whole.Checkpoint), "", 200, &brief)
+	}
+	if len(whole.RosterChanges) != 1 || len(brief.RosterChanges) != 0 || brief.CheckpointLength != 0 {
+		t.Fatalf("got %+v", brief)
+	}
+	brief.Answer = slices.Insert(brief.Answer, brief.CheckpointAt, whole.Answer[whole.CheckpointAt:][:whole.CheckpointLength]...)
+	brief.RosterChanges = whole.RosterChanges
+	must(fresh(cluster.Genesis, "a.ark", [16]byte{}, brief))
+	if call(t, addr, fmt.Sprint(path, "&roster=1&checkpoint=", whole.Checkpoint), "", 200, &behind); behind.CheckpointLength == 0 {
+		t.Error("a checkpoint that was kept under an older roster is relied on")
+	}
+}
+
+func TestHistoryComesInPages(t *testing.T) {
+	t.Parallel()
+	cluster, key := inproc.Start(t, inproc.Options{}), record.GenerateKey()
+	c := cluster.Client()
+	newest := must(c.Claim(t.Context(), "long.ark", record.Sole(key.Public()), nil, key)).Certified.Record
+	for i := range pageVersions + 40 {
+		data := fmt.Append(nil, i)
+		if i < 40 {
+			data = append(data, bytes.Repeat([]byte{' '}, 4000)...)
+		}
+		newest = must(c.Set(t.Context(), newest, data, key)).Certified.Record
+	}
+	addr, want, pages := serve(t, New(c), admit.Default()), newest.Digest(), 0
+	for path := "/v1/names/long.ark/history"; path != ""; pages++ {
+		var page pageView
+		call(t, addr, "GET "+path, "", 200, &page)
+		for _, view := range page.Records {
+			r := must(record.Parse(view.Encoded))
+			if r.Digest() != want {
+				t.Fatalf("version %d is out of place", r.Version)
+			}
+			want = r.Prev
+		}
+		path = page.Older
+	}
+	if !want.IsZero() || pages != 3 {
+		t.Errorf("%d pages, of which one must end for its length and one for its bytes, lead back to %v", pages, want)
+	}
+}

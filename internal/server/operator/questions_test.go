@@ -1,0 +1,35 @@
+package operator
+
+import (
+	"testing"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+func TestAMobsQuestionsDoNotHoldUpAModestMirrors(t *testing.T) {
+	const mob = 50
+	of := func(names int) *wire.Question {
+		return &wire.Question{Question: cert.Question{Asks: []cert.Ask{{Names: make([]record.NameHash, names)}}}}
+	}
+	qs, large := newQuestions(), of(cert.MaxQuestion)
+	for range mob {
+		for s := (&session{allowance: admit.Unlimited()}); qs.push(s, large); {
+		}
+	}
+	modest := &session{allowance: admit.Unlimited()}
+	if !qs.push(modest, of(100)) {
+		t.Fatal("there is no room")
+	}
+	for before := 0; ; before++ {
+		next, _ := qs.pop()
+		if next.session == modest {
+			break
+		}
+		if before == 2 {
+			t.Fatal("it waits for the mob")
+		}
+	}
+}
