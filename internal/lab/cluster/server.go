@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/gang"
@@ -52,6 +53,7 @@ type Stats struct {
 	CPU        float64       `json:"cpu_s"`
 	PeakRSS    float64       `json:"peak_rss_mb"`
 	Lies       report.Counts `json:"lies,omitempty"`
+	Core       *node.Stats   `json:"core,omitempty"` // an operator's
 }
 
 // A Claim is a validly signed record that a liar is about to submit.
@@ -187,7 +189,7 @@ func (s *Server) Run(ctx context.Context) error {
 		return err
 	}
 	headroom.Reserve(s.Workload.Memory(45<<10, 1<<10) / s.Genesis.Roster.Shards())
-	go s.report(ctx, op.Status)
+	go s.report(ctx, op.Status, op.Stats)
 	return op.Run(ctx)
 }
 
@@ -207,7 +209,7 @@ func (s *Server) runMirror(ctx context.Context, listener net.Listener, wrap func
 			return wire.Status{State: wire.Live}
 		}
 		return wire.Status{State: wire.Recovering}
-	})
+	}, nil)
 	return mirror.Run(ctx, mirror.Config{
 		Genesis: s.Genesis, FS: func(shard int) disk.FS { return dirs[shard] }, Listener: listener,
 		Dial: s.network.Dialer(s.host()), Wrap: wrap, Limits: limits, Log: s.Log, Ready: func() { ready.Store(true) },
@@ -263,7 +265,7 @@ func (s *Server) emit(e event) {
 	s.Events.Write(append(line, '\n'))
 }
 
-func (s *Server) report(ctx context.Context, status func() wire.Status) {
+func (s *Server) report(ctx context.Context, status func() wire.Status, core func() node.Stats) {
 	every := time.Second
 	if s.Orders != nil {
 		every = 100 * time.Millisecond
@@ -276,6 +278,9 @@ func (s *Server) report(ctx context.Context, status func() wire.Status) {
 		}
 		if k := st.Checkpoint; k != nil {
 			stats.Checkpoint, stats.Digest, stats.Names = k.Number, k.Digest(), k.Names
+		}
+		if core != nil {
+			stats.Core = new(core())
 		}
 		if s.liar != nil {
 			stats.Lies = s.liar.Lies()

@@ -126,6 +126,9 @@ func (o *Operator) Status() wire.Status {
 	return status
 }
 
+// Stats returns what the operator has done since it started, and how its parts stand.
+func (o *Operator) Stats() node.Stats { return o.snapshot.Load().stats }
+
 // Run serves until ctx ends or storage fails. It closes the listener and the files.
 func (o *Operator) Run(ctx context.Context) error {
 	defer o.cfg.Listener.Close()
