@@ -9,9 +9,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A claim is valid only once its notice is old enough, so whoever learns the name from the claim starts too late to take
+// A claim is valid only if its notice came well before its name was out, so whoever learns the name from the claim starts too late to take
 // it. That protects the claimant only if an honest seat has passed the notice on. A claim therefore stays in this process
-// until more seats than can lie have had its notice for the whole wait. See journal/writing-through-seats.md.
+// until more seats than can lie have had its notice for long enough. See journal/writing-through-seats.md.
 const (
 	// noticeStands is how long a notice is relied on. The rest of its life is for the claim to reach every operator.
 	noticeStands = wire.NoticeLife - 2*time.Second
@@ -133,8 +133,8 @@ func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time
 	if w.notice == nil {
 		return ws.seats.enlist(updates, ws.width, 0), now
 	}
-	n, wait := w.notice, ws.verifier.Roster().Rules.Notice()
-	ws.give(n, wait, now)
+	n, rules := w.notice, ws.verifier.Roster().Rules
+	ws.give(n, rules.Notice(), now)
 	holders, safe := n.holders.Len(), ws.safeWidth()
 	if holders < safe {
 		return 0, now
@@ -143,11 +143,16 @@ func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time
 	if holders >= ws.width || !ws.seats.untried || ws.seats.overloaded[claims] {
 		last = earliest(last, n.heldBy(min(holders, ws.width)))
 	}
-	// An honest seat's refusal needs a round trip to come back, however short a wait the rules ask for.
+	// The last holder may be the only honest one, so it needs the lead and some to spare, and time for a refusal to come back.
+	// The whole wait is for a fair start among rivals, and can count from the first.
+	wait := (rules.Lead() + rules.Wait()) / 2
 	if wait > 0 {
 		wait = max(wait, ws.seats.farthest(n.heldSince(last)))
 	}
 	at = last.Add(wait)
+	if fair := n.heldBy(1).Add(rules.Wait()); at.Before(fair) {
+		at = fair
+	}
 	if now.Before(at) {
 		return n.heldSince(last), at
 	}
@@ -215,7 +220,7 @@ func (ws *writes) withdrawNotices(number int, now time.Time) {
 // prepare tends the notice of a claim that is to be submitted at a set time.
 func (ws *writes) prepare(w *write, now time.Time, then *after) (wake time.Time) {
 	// The notice leaves early enough to ripen a second time, in case a seat is lost at the last moment.
-	wait := ws.verifier.Roster().Rules.Notice()
+	wait := ws.verifier.Roster().Rules.Wait()
 	lead := min(2*wait+time.Second, noticeStands-2*time.Second)
 	if from := w.preparedFor.Add(-lead); now.Before(from) {
 		ws.seats.enlist(w.class(), ws.width, 0) // the seats tell of a newer roster, which may ask for a longer wait

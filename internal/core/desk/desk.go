@@ -32,7 +32,6 @@ type Source any
 
 // Slots is the operator's table of slots, as far as the desk uses it. The methods are those of slots.Table.
 type Slots interface {
-	RipeAt(*record.Record) (at time.Duration, noticed bool)
 	Standing(*record.Record) slots.Standing
 	Validate(records []*record.Record, then func([]error))
 	Pack(valid []*record.Record) *cert.Bundle
@@ -43,10 +42,10 @@ type Slots interface {
 // Parts are the rest of the operator, as far as a Desk uses it.
 type Parts struct {
 	*world.World
-	Slots   Slots
-	Lane    *lanes.Lane // this seat's own
-	Notices *lanes.Notices
-	Live    func() bool
+	Slots    Slots
+	Lane     *lanes.Lane // this seat's own
+	Ripeness *lanes.Ripeness
+	Live     func() bool
 }
 
 // A Cause is why this seat bundled a record.

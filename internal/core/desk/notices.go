@@ -27,9 +27,11 @@ type noticeBox struct {
 	due    time.Duration
 }
 
+// A notice is a client's, or else the flag of a claim that a client has revealed.
 type notice struct {
 	client  Client
 	digest  record.Digest
+	vigil   *vigil // of the flagged claim's slot; nil for a notice
 	arrived time.Duration
 }
 
@@ -46,7 +48,15 @@ func (d *Desk) Notify(c Client, digest record.Digest) {
 	case d.Congested() || queued && d.Now >= oldest.queuedAt+backedUp || !d.holdings.take(source, noticeBytes):
 		d.refuseNotice(c, digest, wire.Overloaded)
 	default:
-		d.notices.queue.Push(source, notice{c, digest, d.Now}, noticeCost)
+		d.notices.queue.Push(source, notice{client: c, digest: digest, arrived: d.Now}, noticeCost)
+	}
+}
+
+// flag tells the peers that a claim's name is out, even under overload: the client's other seats may be lying about it already.
+// Each claimant's flag waits in its own source's queue, so that a rival cannot hold it up, and the first to get through will do.
+func (d *Desk) flag(t *ticket) {
+	if v := d.vigils[t.slot]; !v.flagged && d.holdings.take(t.source, noticeBytes) {
+		d.notices.queue.Push(t.source, notice{client: t.client, digest: record.Digest(t.slot.Name), vigil: v, arrived: d.Now}, noticeCost)
 	}
 }
 
@@ -61,7 +71,9 @@ func (d *Desk) expireNotice(n notice) bool {
 		return false
 	}
 	d.holdings.give(n.client.Source(), noticeBytes)
-	d.refuseNotice(n.client, n.digest, wire.Overloaded)
+	if n.vigil == nil {
+		d.refuseNotice(n.client, n.digest, wire.Overloaded)
+	}
 	return true
 }
 
@@ -80,15 +92,21 @@ func (d *Desk) passNotices() (wake time.Duration) {
 	if count <= 0 {
 		return box.due
 	}
-	m := &wire.Notices{Notices: make([]wire.ShortNotice, count)}
-	for i := range m.Notices {
+	m := new(wire.Notices)
+	for range count {
 		source, n := box.queue.Pop()
 		d.holdings.give(source, noticeBytes)
-		m.Notices[i] = wire.Shorten(n.digest)
-		d.Notices.Note(n.arrived, m.Notices[i])
+		switch {
+		case n.vigil == nil:
+			m.Notices = append(m.Notices, wire.Shorten(n.digest))
+			d.Ripeness.Notice(n.arrived, wire.Shorten(n.digest))
+		case !n.vigil.flagged:
+			n.vigil.flagged = true
+			m.Flags = append(m.Flags, wire.Flag(n.digest[:]))
+		}
 	}
-	box.budget.Charge(d.Now, rate, count)
-	d.counters.Noticed += uint64(count)
+	box.budget.Charge(d.Now, rate, len(m.Notices)+len(m.Flags))
+	d.counters.Noticed += uint64(len(m.Notices))
 	d.SendTo(d.Peers(), m)
 	return box.due
 }

@@ -57,6 +57,7 @@ type ticketKey struct {
 type vigil struct {
 	tickets []*ticket // some of which may have ended
 	waiting int
+	flagged bool // the peers have been told that the name is out
 	inline  [1]*ticket
 }
 
@@ -75,9 +76,12 @@ func (d *Desk) Submit(c Client, r *record.Record, first bool) {
 		return
 	}
 	if t.record == nil {
-		ripeAt, noticed := d.Slots.RipeAt(r)
+		ripeAt, noticed := d.Ripeness.RipeAt(d.Now, d.Rules(), r)
 		if !noticed {
 			d.Notify(c, r.Notice()) // so that the peers' wait runs alongside this seat's, and not after it
+		}
+		if r.Version == 1 && d.Rules().Notice() > 0 {
+			d.flag(t)
 		}
 		t.record, t.ripeAt = r, max(ripeAt, d.Now)
 	}

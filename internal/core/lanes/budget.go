@@ -80,10 +80,10 @@ const signatureCost = 256
 // Cost returns what a record takes out of a budget: its bytes in the ledger, and more for each signature.
 func Cost(r *record.Record) int { return len(r.Bytes()) + signatureCost*len(r.Shares) }
 
-// NoticeRate returns how many notices a seat may pass on. Each claim's notice goes through several seats, so it is several
-// times the claims that the seat can bundle.
+// NoticeRate returns how many notices and flags a seat may send. Each claim has one of each, from several seats, so it is
+// many times the claims that the seat can bundle.
 func NoticeRate(rules roster.Rules) Rate {
-	const bytesPerNotice = 100
+	const bytesPerNotice = 60
 	perSecond := float64(rules.ClaimBytes) / bytesPerNotice
 	return Rate{perSecond, perSecond * float64(rules.BurstSeconds)}
 }

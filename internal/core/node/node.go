@@ -54,7 +54,7 @@ type Node struct {
 	checkpoints *checkpoint.Keeper
 	desk        *desk.Desk
 	lanes       [roster.MaxSeats]lanes.Lane
-	notices     lanes.Notices
+	ripeness    lanes.Ripeness
 
 	peers     [roster.MaxSeats]peer
 	nextPulse time.Duration
@@ -82,8 +82,8 @@ func Open(cfg Config, env world.Env) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	n.desk = desk.New(desk.Parts{World: w, Lane: &n.lanes[self], Notices: &n.notices, Live: n.live})
-	n.slots = slots.New(slots.Parts{World: w, Signer: n.signer, Members: n.members, Lanes: &n.lanes, Notices: &n.notices, Desk: n.desk})
+	n.desk = desk.New(desk.Parts{World: w, Lane: &n.lanes[self], Ripeness: &n.ripeness, Live: n.live})
+	n.slots = slots.New(slots.Parts{World: w, Signer: n.signer, Members: n.members, Lanes: &n.lanes, Ripeness: &n.ripeness, Desk: n.desk})
 	n.desk.Slots = n.slots
 	parts := checkpoint.Parts{World: w, Signer: n.signer, Members: n.members, Lanes: &n.lanes, Slots: n.slots, Leapt: n.desk.Leapt}
 	n.checkpoints = checkpoint.New(parts, memory.Checkpoint)
@@ -134,7 +134,7 @@ func (n *Node) review() {
 	n.reviewPeers()
 	n.members.Review(n.world.Now)
 	n.checkpoints.Review()
-	n.notices.Age(n.world.Now)
+	n.ripeness.Age(n.world.Now, n.world.Rules())
 	n.desk.Review()
 	if n.live() {
 		n.slots.Review()

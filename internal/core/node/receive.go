@@ -170,10 +170,14 @@ func (n *Node) hearBatch(b *cert.Batch) {
 }
 
 func (n *Node) hearNotices(seat int, m *wire.Notices) {
-	if n.lanes[seat].TakeNotices(n.world.Now, n.world.Rules(), len(m.Notices)) {
-		for _, notice := range m.Notices {
-			n.notices.Note(n.world.Now, notice)
-		}
+	if !n.lanes[seat].TakeNotices(n.world.Now, n.world.Rules(), len(m.Notices)+len(m.Flags)) {
+		return
+	}
+	for _, notice := range m.Notices {
+		n.ripeness.Notice(n.world.Now, notice)
+	}
+	for _, flag := range m.Flags {
+		n.ripeness.Flag(n.world.Now, flag)
 	}
 }
 

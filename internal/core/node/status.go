@@ -40,7 +40,7 @@ func (n *Node) Stats() Stats {
 	s := Stats{
 		Batches: n.batches, Recoveries: n.members.Recoveries(), Slots: n.slots.Counters(), Desk: n.desk.Counters(),
 		InMemory: n.slots.Len() + n.checkpoints.Len(), Unlisted: n.slots.Unlisted(), Waiting: n.slots.Waiting(),
-		Outbox: n.desk.Gauges(), Notices: n.notices.Len(), OpenRoster: n.members.OldestOpen(),
+		Outbox: n.desk.Gauges(), Notices: n.ripeness.Len(), OpenRoster: n.members.OldestOpen(),
 	}
 	for seat := range int(n.world.Size) {
 		s.Held[seat] = n.lanes[seat].Held()

@@ -77,23 +77,10 @@ func (s *slot) admit(r *record.Record) *offer {
 		return o
 	}
 	o := &offer{digest: r.Digest(), record: r, slot: s, namers: s.Backers(r.Digest())}
-	o.ripeAt, _ = s.table.RipeAt(r)
+	o.ripeAt, _ = s.table.Ripeness.RipeAt(s.table.Now, s.table.Rules(), r)
 	o.spellings = o.inline[:0]
 	s.offers = append(s.offers, o)
 	return o
-}
-
-// RipeAt returns from when a record that is first seen now may be voted for, and whether that is known from its notice. A claim
-// that comes without one serves as its own. Later versions need none: only the owner can sign them.
-func (t *Table) RipeAt(r *record.Record) (at time.Duration, noticed bool) {
-	wait := t.Rules().Notice()
-	if r.Version > 1 || wait == 0 {
-		return 0, true
-	}
-	if seen, ok := t.Notices.Seen(r); ok {
-		return seen + wait, true
-	}
-	return t.Now + wait, false
 }
 
 // spell adds a spelling, unless the seat has given one before. This operator then repeats what it has said about the record, in

@@ -41,11 +41,11 @@ type Desk interface {
 // Parts are the rest of the operator, as far as a Table uses it.
 type Parts struct {
 	*world.World
-	Signer  *signer.Signer
-	Members *membership.Membership
-	Lanes   *[roster.MaxSeats]lanes.Lane
-	Notices *lanes.Notices
-	Desk    Desk
+	Signer   *signer.Signer
+	Members  *membership.Membership
+	Lanes    *[roster.MaxSeats]lanes.Lane
+	Ripeness *lanes.Ripeness
+	Desk     Desk
 }
 
 // Counters only grow.

@@ -50,14 +50,27 @@ type ShortNotice [16]byte
 // Shorten returns the first half of a notice.
 func Shorten(notice record.Digest) ShortNotice { return ShortNotice(notice[:]) }
 
-// MaxNotices bounds a Notices.
+// A Flag says that a claim of some name has been revealed. It is the start of the name's hash.
+type Flag [8]byte
+
+// FlagOf returns the flag of a claim's name.
+func FlagOf(claim *record.Record) Flag {
+	name := claim.Slot().Name
+	return Flag(name[:])
+}
+
+// MaxNotices bounds each list of a Notices.
 const MaxNotices = 4096
 
-// Notices passes on what a seat's clients have given it in Notify.
-type Notices struct{ Notices []ShortNotice }
+// Notices passes on the notices that a seat's clients have given it, and flags the names that they have revealed to it.
+type Notices struct {
+	Notices []ShortNotice
+	Flags   []Flag
+}
 
 func (m *Notices) Code(c *codec.Codec) {
 	codec.List(c, &m.Notices, MaxNotices, func(n *ShortNotice, c *codec.Codec) { c.Fixed(n[:]) })
+	codec.List(c, &m.Flags, MaxNotices, func(f *Flag, c *codec.Codec) { c.Fixed(f[:]) })
 }
 
 // MaxBundleBytes bounds the records of a bundle, together. There is room for the largest record that can be.

@@ -63,7 +63,7 @@ func work(m wire.Message) int {
 		}
 		return message + signature + 2*len(m.Records) + bytes/500
 	case *wire.Notices:
-		return message + len(m.Notices)/10
+		return message + (len(m.Notices)+len(m.Flags))/10
 	case *wire.Pulse:
 		return message + signature*len(m.Headers)
 	case *wire.Dossier:

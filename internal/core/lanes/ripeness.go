@@ -1,0 +1,96 @@
+package lanes
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Ripeness decides from when a claim may be voted for, so that whoever learns a name from a claim starts too late to take it.
+// It goes by two kinds of sighting, each timed by this operator's own clock:
+//
+//   - the notice of a claim, which gives nothing away;
+//   - the first sign that the claim's name is out: any claim of it, or a seat's flag that it has been shown one.
+//
+// A claim whose notice came a good lead before the name was out cannot have been made on seeing another, and is ripe at once.
+// Any other waits until its notice is old enough for the first claim to have been decided, however the liars drag that.
+//
+// Flags are tiny, so every seat that is shown a claim sends one at once, and the lead need only cover their detour. A false flag
+// can make a claim wait the longer time, and can do nothing else. journal/notices.md has the figures.
+type Ripeness struct {
+	notices sightings[wire.ShortNotice]
+	names   sightings[wire.Flag]
+}
+
+// Notice records a sighting of a notice.
+func (r *Ripeness) Notice(now time.Duration, notice wire.ShortNotice) { r.notices.note(now, notice) }
+
+// Flag records a sign that a name is out.
+func (r *Ripeness) Flag(now time.Duration, flag wire.Flag) { r.names.note(now, flag) }
+
+// RipeAt returns from when a record that is seen now may be voted for, and whether its notice was known. A claim that comes
+// without one serves as its own. Later versions need none: only the owner can sign them.
+func (r *Ripeness) RipeAt(now time.Duration, rules roster.Rules, claim *record.Record) (at time.Duration, noticed bool) {
+	if claim.Version > 1 || rules.Notice() == 0 {
+		return 0, true
+	}
+	out := r.names.note(now, wire.FlagOf(claim))
+	seen, noticed := r.notices.first(wire.Shorten(claim.Notice()))
+	switch {
+	case !noticed:
+		return now + rules.Notice(), false
+	case seen+rules.Lead() <= out:
+		return out, true
+	}
+	return seen + rules.Notice(), true
+}
+
+// Age forgets the sightings that have had their time. A name's is of no more use once any later notice is ripe anyway.
+func (r *Ripeness) Age(now time.Duration, rules roster.Rules) {
+	r.notices.age(now, wire.NoticeLife)
+	r.names.age(now, rules.Notice())
+}
+
+// Len counts the sightings held.
+func (r *Ripeness) Len() int { return r.notices.len() + r.names.len() }
+
+// sightings remembers when each of some things was first seen, for one to two lifetimes since it was last seen. It evicts none
+// sooner: a notice dropped in silence is a stolen name. It is bounded because each seat's lane limits the rate of adding to it.
+type sightings[K comparable] struct {
+	current, previous map[K]time.Duration
+	since             time.Duration // when current was begun
+}
+
+// note records a sighting, and returns the time of the first.
+func (s *sightings[K]) note(now time.Duration, key K) (first time.Duration) {
+	if first, known := s.current[key]; known {
+		return first
+	}
+	first, known := s.previous[key]
+	if !known {
+		first = now
+	}
+	if s.current == nil {
+		s.current = make(map[K]time.Duration, len(s.previous))
+	}
+	s.current[key] = first
+	return first
+}
+
+func (s *sightings[K]) first(key K) (at time.Duration, known bool) {
+	if at, known := s.current[key]; known {
+		return at, true
+	}
+	at, known = s.previous[key]
+	return at, known
+}
+
+func (s *sightings[K]) age(now, life time.Duration) {
+	if now >= s.since+life {
+		s.current, s.previous, s.since = nil, s.current, now
+	}
+}
+
+func (s *sightings[K]) len() int { return len(s.current) + len(s.previous) }
