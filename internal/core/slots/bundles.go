@@ -234,7 +234,7 @@ func (t *Table) fetchBundle(m *missing) {
 			ask = t.Draw(2, ask)
 		}
 		m.asked |= ask
-		t.counters.Fetches += uint64(ask.Len())
+		t.counters.Fetches[ForBundle] += uint64(ask.Len())
 		t.SendTo(ask, &wire.WantBundle{Root: m.root})
 	}
 	t.bundles.timers.Set(t.Now+refetchAfter, m)

@@ -40,6 +40,19 @@ const (
 	sweepEvery = time.Second
 )
 
+// An Errand is a kind of thing that an operator asks its peers for.
+type Errand int
+
+const (
+	ForBundle Errand = iota
+	ForBody
+	ForRival // any second record
+	ForOutcome
+	Errands // how many there are
+)
+
+func (e Errand) String() string { return [...]string{"bundle", "body", "rival", "outcome"}[e] }
+
 // repairs is what a slot has asked for, and when.
 type repairs struct {
 	fetches []fetch
@@ -125,7 +138,13 @@ func (t *Table) askOutcome(s *slot) (wake time.Duration) {
 }
 
 func (t *Table) ask(seats roster.Set, m *wire.Want) {
-	t.counters.Fetches += uint64(seats.Without(t.Self).Len())
+	errand := ForBody
+	if m.OnlyOutcome {
+		errand = ForOutcome
+	} else if m.Digest.IsZero() {
+		errand = ForRival
+	}
+	t.counters.Fetches[errand] += uint64(seats.Without(t.Self).Len())
 	t.SendTo(seats, m)
 }
 

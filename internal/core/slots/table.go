@@ -54,7 +54,7 @@ type Counters struct {
 	Bundles [lanes.Verdicts]uint64 // of peers
 	Records uint64                 // in the bundles taken, this seat's own included
 	Checked uint64                 // records whose signatures were verified
-	Fetches uint64                 // requests for a bundle, a body or a certificate
+	Fetches [Errands]uint64        // requests sent
 	Stalls  uint64                 // times that a slot had to be said again
 }
 

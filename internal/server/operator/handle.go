@@ -2,6 +2,7 @@ package operator
 
 import (
 	"errors"
+	"time"
 
 	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -71,11 +72,11 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 
 // handlePeer verifies what another operator says, no faster than its budget allows, and passes it to the loop.
 func (o *Operator) handlePeer(s *session, m wire.Message) error {
-	budget := s.work.of(wire.ChannelOf(m), o.verifier.Roster().Rules)
-	if err := budget.WaitFor(o.ctx, work(m)); err != nil {
-		return err
-	}
+	began := time.Now()
 	verified, err := o.node.Verify(s.seat, m)
+	spent := min(int(time.Since(began).Microseconds()), verifying(m)) + hearing(m)
+	budget := s.work.of(wire.ChannelOf(m), o.verifier.Roster().Rules)
+	err = errors.Join(err, budget.WaitFor(o.ctx, spent))
 	if err != nil || verified == nil {
 		return err
 	}

@@ -64,7 +64,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	emit(counter, "copies_total", "Records in the bundles taken, this seat's own included.", stats.Slots.Records, nil)
 	emit(counter, "checked_total", "Records whose owners' signatures were verified.", stats.Slots.Checked, nil)
-	emit(counter, "fetches_total", "Requests for a missing bundle, record or certificate.", stats.Slots.Fetches, nil)
+	for errand := range slots.Errands {
+		emit(counter, "fetches_total", "Requests to peers, by what was missing.", stats.Slots.Fetches[errand], prometheus.Labels{"for": errand.String()})
+	}
 	emit(counter, "stalls_total", "Times that a stalled write had to be said again.", stats.Slots.Stalls, nil)
 	emit(counter, "noticed_total", "Clients' notices passed on.", stats.Desk.Noticed, nil)
 	emit(counter, "refused_notices_total", "Clients' notices refused.", stats.Desk.RefusedNotices, nil)

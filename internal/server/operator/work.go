@@ -9,8 +9,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Each peer has a budget of this operator's time, for each channel. A peer that overspends is simply read more slowly. The time
-// is estimated from the message and not measured, since on a busy machine a measurement would charge the honest for waiting.
+// Each peer has a budget of this operator's time, for each channel. A peer that overspends is simply read more slowly. A
+// measurement alone would charge the honest for waiting on a busy machine. An estimate alone would charge them for signatures that
+// had been seen before, and cost nothing. So verifying is charged at the lower of the two, and hearing by estimate.
 
 // workBurst is how many seconds' worth a peer can save up. It covers what a link holds after a stall.
 const workBurst = 4
@@ -44,41 +45,50 @@ func newWorkBudgets(rules roster.Rules) (budgets [wire.Channels]admit.Budget) {
 	return budgets
 }
 
-// work estimates the microseconds that a peer's message takes to verify and to hear.
-func work(m wire.Message) int {
-	const message, signature = 10, 50
-	signatures := func(q *cert.Quorum) int {
+// verifying returns the most microseconds that it should take to verify a peer's message.
+func verifying(m wire.Message) int {
+	const signature, hash = 60, 1
+	members := func(q *cert.Quorum) int {
 		if q == nil {
 			return 0
 		}
-		return signature * len(q.Members)
+		return len(q.Members)
 	}
 	switch m := m.(type) {
 	case *wire.Batch:
-		return message + signature + 2*(len(m.Entries)+len(m.Runs)) + m.Said()/20
+		return signature + hash*m.Header.Count
+	case *wire.Bundle:
+		return signature + hash*len(m.Records)
+	case *wire.Pulse:
+		return signature * len(m.Headers)
+	case *wire.Dossier:
+		return signature*(1+members(m.Quorum)) + m.Size()/500
+	case *wire.Checkpoint:
+		return signature * members(m.Certified.Certificate)
+	case *wire.Cleared:
+		return signature * (members(m.Checkpoint.Certificate) + len(m.Headers))
+	case *wire.Evidence:
+		return 2 * signature * len(m.Cases)
+	}
+	return signature
+}
+
+// hearing estimates the microseconds that a peer's message takes to decode, and in the loop.
+func hearing(m wire.Message) int {
+	const message = 10
+	switch m := m.(type) {
+	case *wire.Batch:
+		return message + len(m.Entries) + len(m.Runs) + m.Said()/10
 	case *wire.Bundle:
 		bytes := 0
 		for _, r := range m.Records {
 			bytes += len(r.Bytes())
 		}
-		return message + signature + 2*len(m.Records) + bytes/500
+		return message + 2*len(m.Records) + bytes/500
 	case *wire.Notices:
 		return message + (len(m.Notices)+len(m.Flags))/10
-	case *wire.Pulse:
-		return message + signature*len(m.Headers)
 	case *wire.Dossier:
-		if m.Credential != nil {
-			return message + signature + signatures(m.Quorum) + m.Size()/500
-		}
-		return message + signatures(m.Quorum) + m.Size()/500
-	case *wire.Checkpoint:
-		return message + signatures(m.Certified.Certificate)
-	case *wire.Cleared:
-		return message + signatures(m.Checkpoint.Certificate) + signature*len(m.Headers)
-	case *wire.Evidence:
-		return message + 2*signature*len(m.Cases)
-	case *wire.Rejoin:
-		return message + signature
+		return message + m.Size()/500
 	}
 	return message
 }
