@@ -7,17 +7,20 @@ that the headline is several times as long once the kernel meets a real delay. A
 
 ## The baseline
 
-`landrush.json --scale 0.25` with its four liars, on the protocol of 05ae98e. All 13 operators, the load and the forwarder shared 16 cores of an AMD EPYC
+`landrush.json --scale 0.25` with its four liars, on the first protocol, before its redesign. **44fb7dd is the baseline.** All 13 operators, the load and the forwarder shared 16 cores of an AMD EPYC
 virtual machine, whose other 16 cores were overloaded by other work. TCP was BBR, since this machine allows a namespace no other default. The reports are in
 [docs/reports/baseline](../docs/reports/baseline), without their series, histograms and cities.
 
 | Commit | Network | Worst claim p99 in phases 1, 2, 3 (ms) | Claims refused, of 250,000 | Forwarder: cores; lateness p99 |
 |---|---|---|--:|---|
+| 44fb7dd | emulated | 481, 406, 627 | 0 | |
+| 44fb7dd | packets, no loss | 1,417, 770, **3,850** | 11,327 | 2.0; 2.9 ms |
+| 44fb7dd | packets, 0.1% loss | 1,630, 860, **6,914** | 27,700 | 2.0; 2.6 ms |
 | ddbd265 | emulated | 786, 602, 754 | 0 | |
 | ddbd265 | packets, 0.1% loss | 1,688, 4,882, **10,355** | 85,522 | 1.9; 7.0 ms |
 
-The emulated figure is above the 500 ms that we had published. Arrivals are now Poisson, the clients meet the default limits, and the machine was busy; we did not
-tell these apart. The refusals make the headline over packets void, so the truth is worse than it.
+Each row is one run, and the machine was busiest during those of ddbd265. The refusals make every headline over packets void, so the truth is worse than it.
+Much of the harm needs no loss at all. Some of it may be want of CPU, since the processes kept about 14 of the 16 cores busy on either network.
 
 ## One namespace, not one for each host
 
@@ -36,7 +39,7 @@ It is a process of its own, so that the load's garbage collector cannot hold pac
 packet is lost. Its workers look at their queues once a tick. **Lateness** runs from the last moment at which the queue was seen empty, so it is an upper
 bound: two ticks for a packet that was truly about one tick late.
 
-These are on 16 cores with a load average near 90 from other work. The streams are 2,000 connections between cities, with 0.1% loss, for 4 s.
+The first rows are on 16 cores with a load average near 90 from other work. The streams are 2,000 connections between cities, with 0.1% loss, for 4 s.
 
 | Version | Traffic | Packets a second | Cores | Lateness p50, p99 (ms) |
 |---|---|--:|--:|---|
@@ -47,10 +50,16 @@ These are on 16 cores with a load average near 90 from other work. The streams a
 | 8 workers, tick 500 µs (44fb7dd) | none | 0 | 0.6 | 1.1, 1.2 |
 | | streams, 50 MB/s | 100,000 | 1.8 | 1.0, 1.6 |
 | | streams, 600 MB/s offered | 528,000 | 4.9 | 1.5, 110 |
+| the same, with the 16 cores to itself | streams, 600 MB/s offered | 710,000 | 6.5 | 2.1, 41 |
+| | `landrush.json --scale 0.25` | 175,000 | 2.0 | 1.0, 2.6 |
+| | 8 s of `crowd.json`'s third phase in full, 100,000 names | 202,000 | 2.9 | 1.2, **174** |
 
 **We guessed wrongly that four workers would do.** A profile puts 88% of the time in the kernel, most of it in receiving TCP inside each write, and in the sending that
 an acknowledgement sets off. So the cure was more workers, and fewer wake-ups, which cost about 35 µs each in this virtual machine. The forwarder is not cheap here: allow it a
 core for each 100,000 packets a second. A run in which it falls behind says so in a note.
+
+**It does not meet its aim at the full rate of `crowd.json` on these 16 cores.** It missed no packet, but was 174 ms late at the p99, and we have not found out why. That run is no
+fair test either way: the generator ran out of its 20,000 file descriptors, and the registry refused most of the load.
 
 ## Faults that kept their order, but not their times
 
