@@ -75,8 +75,9 @@ fail the benchmark all the same: saved names that cannot be read at the end are 
   panel, on busy cores, the target was found late, which costs it its place there for 10 s and then ever longer; meanwhile a theft only drags the claim. We
   think that is the cause here too, and have not shown it. A run of 23 s at 6bf93f1 and `--scale 0.05` stole 4,159 of 5,000 and won 595 of 600 races.
   A gentler flood, or two targets, might do better.
-- **The mob alone refused nothing**, where the review's refused 597 of 600 writes. It had gone for only five operators, and the other eight passed the
-  records on. Since 27af11b it goes for all. That has not been measured.
+- **The mob alone at first had nothing refused**, where the review's refused 597 of 600 writes. It had gone for only five operators, and the other eight passed the
+  records on. Since 27af11b it goes for all. Then 38% of uncontested claims were refused during the 20 s, and 80% in the 15 s after it had left, with
+  52% of updates. That run was short of CPU throughout: 13 clogged lanes are too much for 16 CPUs.
 - `freeze` by a single liar was not measured, nor was any attack with shards or on separate machines.
 
 ## What we got wrong
