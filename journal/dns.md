@@ -64,3 +64,41 @@ names with hostile data, and transfers the zone back. When it asked only `named-
 
 Fuzzing found nothing in DNS queries (506,000 inputs) or owners' text (220,000). In HTTP it found that a path which is
 not UTF-8 got status 500 from the file server; it now gets 400 (468,000 inputs after that).
+
+## Resolvers under a signed root
+
+The root proves that nothing lies between `archi` and `army`. Each recipe was run in the real program, after handing it that proof.
+
+| Recipe | Result |
+|---|---|
+| Unbound, a plain stub | every `.ark` name is a validated NXDOMAIN |
+| with `aggressive-nsec: no`, alone or with `harden-below-nxdomain: no` or `domain-insecure` | addresses resolve, but DS records are still denied. We took this for the cure until the test asked for a DS first |
+| with `stub-no-cache: yes` | right. Chosen |
+| BIND, `type forward` | SERVFAIL for delegated names |
+| BIND, `type static-stub` | right, but only on port 53. Chosen |
+| PowerDNS, `readTrustAnchorsFromFile` | `.ark` is right, and the rest of the DNS is no longer validated |
+| PowerDNS, `addTA` | right. Chosen |
+
+The tests run in user namespaces, because a delegation cannot name a port and a test cannot otherwise have port 53.
+
+Unbound 1.17 fails when one DNAME applies twice to a name. We guessed that a shorter reply would help, and it did not: it fails in the same
+way against Knot. That case is checked in the gateway's reply and through our own resolver.
+
+## A resolver for a laptop
+
+glibc follows no referral and no CNAME. Embedding a full resolver would bring the root, a cache and a validator, which the upstream has
+already; so `resolve` only walks down from an owner's delegation, and passes the rest on. It asks afresh whenever a CNAME leaves a server's
+own names, which is what keeps an upstream or an owner's server from speaking for the registry. It does not validate an owner's signed
+zone. That is the largest thing missing.
+
+## Zone transfers
+
+The usual primary keeps the zone and a journal of changes in memory. The ledger is already such a journal, so an edition of the zone is just
+a page count for each shard, and transfers read the pages. An IXFR removes and adds all of a changed name's records, which BIND, NSD and
+Knot accept. Auditing new pages needs a second tree of names in memory. The serial is not worked out from the checkpoints, as the file's
+is: after a restart with another apex, the same serial would stand for another zone. These choices were made by reasoning, and no rival was built.
+
+## Any type
+
+Checking every type as strictly as three servers do is a race that their next release wins. With the list in `portable.go` switched off,
+BIND refuses the test's zone. So the gateway serves any type, where a bad record hurts only its owner, and other servers get a list.
