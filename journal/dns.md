@@ -102,3 +102,25 @@ is: after a restart with another apex, the same serial would stand for another z
 
 Checking every type as strictly as three servers do is a race that their next release wins. With the list in `portable.go` switched off,
 BIND refuses the test's zone. So the gateway serves any type, where a bad record hurts only its owner, and other servers get a list.
+
+## Under load, with all of that
+
+Single runs of 3 s with dnsperf, over loopback, with 13 operators and no liars, on 16 of the same machine's 32 vCPUs. The machine was shared,
+with a load average of 41 to 51.
+
+| Answers a second (`bench.sh`, 200 names) | Before (e68ae43) | With the resolver, cookies, the limit and metrics |
+|---|---|---|
+| owned names | 61,167 | 52,629 |
+| owned names, DO bit | 71,586 | 56,915 |
+| absent names | 45,289 | 46,997 |
+| absent names, DO bit | 41,525 | 39,793 |
+
+One run each cannot tell a cost of 14 to 20% for owned names from the machine's noise. With 200 queries outstanding, the gateway passed 79,407 a
+second upstream, followed a delegation 7,756 times a second, and answered 4,032 a second over TLS, and lost none.
+
+Over HTTPS dnsperf counted 386 of 1,542 as lost, though the gateway's metrics show a reply to each. It loses none with one query outstanding.
+curl got 2,000 of 2,000 with 30 at once, and Go's client 1,600 of 1,600 with 32, so we take the fault to be dnsperf's, and have no figure for HTTPS.
+
+A flood of 30,000 signed denials in 3 s from one address got 79 answers, 14,961 truncated replies and nothing for the rest: 0.55 bytes for each byte sent.
+
+With 100,000 names in one shard of 4 operators, `ark zone serve`'s code downloaded and audited the ledger in 0.6 s, and a full transfer of 300,003 records took 1.9 and 1.8 s.

@@ -8,10 +8,12 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -44,7 +46,7 @@ func TestTLSAndHTTPS(t *testing.T) {
 		}
 
 		careless := &tls.Config{InsecureSkipVerify: true}
-		client, url := http.Client{Transport: &http.Transport{TLSClientConfig: careless}}, "https://"+doh+dohPath
+		client, url := http.Client{Transport: &http.Transport{TLSClientConfig: careless.Clone(), ForceAttemptHTTP2: true}}, "https://"+doh+dohPath
 		get := func(name string) *http.Response {
 			return must(client.Get(url + "?dns=" + base64.RawURLEncoding.EncodeToString(must(request(name, dns.TypeA).Pack()))))
 		}
@@ -60,6 +62,21 @@ func TestTLSAndHTTPS(t *testing.T) {
 				t.Errorf("got %q, want %q", got, want)
 			}
 		}
+
+		var streams sync.WaitGroup
+		for stream := range maxPipelined {
+			streams.Go(func() {
+				for i := range 50 {
+					name := fmt.Sprintf("%d-%d.wild.example.ark.", stream, i)
+					response, reply := get(name), new(dns.Msg)
+					err := reply.Unpack(must(io.ReadAll(response.Body)))
+					if err != nil || response.ProtoMajor != 2 || len(reply.Answer) != 1 || reply.Answer[0].Header().Name != name {
+						t.Errorf("%s over %s: %v, %v", name, response.Proto, reply, err)
+					}
+				}
+			})
+		}
+		streams.Wait()
 
 		os.WriteFile(path, selfSigned("renewed.test"), 0o600)
 		dnstest.Eventually(t, "the renewed certificate is served", func() bool {
