@@ -254,7 +254,7 @@ func TestVectors(t *testing.T) {
 func TestEveryByteMatters(t *testing.T) {
 	vectors, verifiers := published()
 	for _, good := range vectors {
-		if good.Verdict != ok || good.Type == "integer" || good.Type == "signature" || good.Follow > 1 || len(good.Bytes) > 4096 {
+		if good.Verdict != ok || good.Type == "integer" || good.Type == "signature" || good.Follow > 1 {
 			continue
 		}
 		t.Run(good.Type+" "+good.Name, func(t *testing.T) {
