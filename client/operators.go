@@ -110,10 +110,22 @@ func (c *Client) Evidence(ctx context.Context) ([]*cert.Evidence, error) {
 // It refuses to replace a key unless a quorum of the other operators is live in every shard. The newcomer can join only
 // with their help, and no further change could be certified to undo this one.
 func (c *Client) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, error) {
+	return c.changeRoster(ctx, r, false)
+}
+
+// HandOverSeat is Save for a change of roster whose new key will start from the outgoing operator's directory. That key
+// needs nobody to let it in, so the outgoing operator counts towards the quorum that must be live.
+func (c *Client) HandOverSeat(ctx context.Context, r *record.Record) (*Outcome, error) {
+	return persist(ctx, c, r, func(ctx context.Context, r *record.Record) (*Outcome, error) {
+		return c.changeRoster(ctx, r, true)
+	})
+}
+
+func (c *Client) changeRoster(ctx context.Context, r *record.Record, handover bool) (*Outcome, error) {
 	if r.Name != record.RosterName {
 		return nil, &RefusedError{Reason: roster.ErrBadRoster}
 	}
-	if err := c.canSpare(ctx, r); err != nil {
+	if err := c.canSpare(ctx, r, handover); err != nil {
 		return nil, err
 	}
 	shown, err := c.decide(ctx, r)
@@ -137,8 +149,9 @@ func (c *Client) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, 
 // rollCall is how long canSpare waits for operators that do not answer.
 const rollCall = 2 * time.Second
 
-// canSpare checks that the operators who stay after a change are a quorum by themselves.
-func (c *Client) canSpare(ctx context.Context, change *record.Record) error {
+// canSpare checks that the operators who stay after a change are a quorum by themselves. In a handover, the
+// outgoing operator stays, under its new key.
+func (c *Client) canSpare(ctx context.Context, change *record.Record, handover bool) error {
 	ctx, cancel := context.WithTimeout(ctx, rollCall)
 	defer cancel()
 	accounts := c.Status(ctx)
@@ -148,7 +161,7 @@ func (c *Client) canSpare(ctx context.Context, change *record.Record) error {
 	}
 	staying := make([]int, len(c.shards))
 	for _, a := range accounts {
-		if a.State == wire.Live.String() && a.Operator.Key == next.Operators[a.Seat].Key {
+		if a.State == wire.Live.String() && (handover || a.Operator.Key == next.Operators[a.Seat].Key) {
 			staying[a.Shard]++
 		}
 	}

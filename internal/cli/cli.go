@@ -29,6 +29,7 @@ type app struct {
 	interrupted <-chan struct{}            // closed by Ctrl-C
 	opened      map[string]record.Signer   // keys, by file
 	beforeSend  func(*record.Record) error // of the command's write, if it makes one
+	handover    bool                       // the write is a change of roster whose new key takes over the old key's directory
 
 	stdout, stderr io.Writer
 	began          bool // the command line was understood

@@ -244,5 +244,5 @@ func (a *app) submitDrafts(ctx context.Context, paths []string, out string) erro
 	if err != nil {
 		return err
 	}
-	return a.writing(ctx, signed.Name, d.fingerprint(), out, func(w *writer) error { return w.conclude(w.client.Save(w.ctx, signed)) })
+	return a.writing(ctx, signed.Name, d.fingerprint(), out, func(w *writer) error { return w.conclude(w.save(signed)) })
 }

@@ -16,10 +16,12 @@ import (
 func (a *app) rosterCommand() *cobra.Command {
 	sign := a.signCommand()
 	sign.Example = "  ark roster sign change.json --review\n  ark roster sign change.json --key offline.key"
+	submit := a.submitCommand()
+	submit.Flags().BoolVar(&a.handover, "handover", false, "the new key will start from the outgoing operator's directory, so count that operator among those who stay")
 	return group("roster", "Show the operators, or replace one", `The roster lists the operators. It changes one seat at a time, with the signatures of 9 of their
 offline keys: one party proposes, each signer works separately and offline, and anyone submits.
 docs/operating.md has the whole procedure.`,
-		a.rosterShowCommand(), a.rosterProposeCommand(), sign, a.submitCommand())
+		a.rosterShowCommand(), a.rosterProposeCommand(), sign, submit)
 }
 
 // newestRoster returns the roster, proven fresh.

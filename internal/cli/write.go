@@ -238,7 +238,7 @@ func (w *writer) resume() (done bool, err error) {
 	}
 	w.notef("finishing an earlier write of %s version %d", signed.Name, signed.Version)
 	w.resuming, w.replacesData = true, earlier.ReplacesData
-	result, certified, err := w.interpret(w.client.Save(w.ctx, signed))
+	result, certified, err := w.interpret(w.save(signed))
 	switch {
 	case err != nil:
 		return false, err
@@ -250,6 +250,14 @@ func (w *writer) resume() (done bool, err error) {
 	_, err = w.keep(result, certified)
 	w.resuming, w.replacesData = false, false
 	return false, errors.Join(err, w.forget())
+}
+
+// save sends a record that is already signed.
+func (w *writer) save(signed *record.Record) (*client.Outcome, error) {
+	if w.handover && signed.Name == record.RosterName {
+		return w.client.HandOverSeat(w.ctx, signed)
+	}
+	return w.client.Save(w.ctx, signed)
 }
 
 // remember puts a record on disk before the client sends it.
