@@ -20,12 +20,23 @@ import (
 // A draft is a record on its way from signer to signer. It holds nothing secret, and nothing that a signer has to take on
 // trust: the record names the one before it by digest.
 type draft struct {
+	Format     string                      `json:"format"`
 	Registry   record.Digest               `json:"registry"`
 	Previous   []byte                      `json:"previous,omitempty"`
 	Unsigned   []byte                      `json:"record"`
 	Signatures map[record.PublicKey][]byte `json:"signatures"`
 
 	previous, next *record.Record
+}
+
+const draftFormat = "ark/draft/1"
+
+// checkFormat refuses a file that names any format but the one that this program writes.
+func checkFormat(path, named, known string) error {
+	if named == known {
+		return nil
+	}
+	return fail(exitError, "%s has the format %q, and this program knows only %q. The file has been left as it is.", path, named, known)
 }
 
 // open parses and checks the draft.
@@ -107,6 +118,9 @@ func readDrafts(registry record.Digest, paths ...string) (pooled *draft, err err
 		if err := files.ReadJSON(path, d); err != nil {
 			return nil, err
 		}
+		if err := checkFormat(path, d.Format, draftFormat); err != nil {
+			return nil, err
+		}
 		if err := d.open(registry); err != nil {
 			return nil, fail(exitInvalid, "%s: %w", path, err)
 		}
@@ -126,7 +140,7 @@ func (a *app) propose(v *cert.Verifier, path string, next record.Content, previo
 	if err != nil {
 		return err
 	}
-	d := &draft{Registry: v.ID(), Unsigned: unsigned.Bytes()}
+	d := &draft{Format: draftFormat, Registry: v.ID(), Unsigned: unsigned.Bytes()}
 	if previous != nil {
 		d.Previous = previous.Bytes()
 	}

@@ -181,7 +181,10 @@ type writer struct {
 	resuming     bool // the record being sent is an earlier command's, so it may have left already
 }
 
+const pendingFormat = "ark/pending/1"
+
 type pending struct {
+	Format string        `json:"format"`
 	Intent record.Digest `json:"intent"`
 	Record []byte        `json:"record"`
 
@@ -232,6 +235,9 @@ func (w *writer) resume() (done bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
+	if err := checkFormat(w.path("pending"), earlier.Format, pendingFormat); err != nil {
+		return false, err
+	}
 	signed, err := record.Parse(earlier.Record)
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", w.path("pending"), err)
@@ -266,7 +272,7 @@ func (w *writer) remember(signed *record.Record) error {
 	if w.resuming {
 		return nil
 	}
-	err := files.WriteJSON(files.Replace, w.path("pending"), pending{w.intent, signed.Bytes(), w.claiming, w.replacesData})
+	err := files.WriteJSON(files.Replace, w.path("pending"), pending{pendingFormat, w.intent, signed.Bytes(), w.claiming, w.replacesData})
 	if err != nil {
 		return fail(exitError, "nothing was sent, since the signed record cannot be stored: %w", err)
 	}
