@@ -120,6 +120,16 @@ func TestServersLoadWhateverOwnersWrite(t *testing.T) {
 	})
 }
 
+// The test above needs namespaces. This one runs wherever BIND's checker does.
+func TestBINDsCheckerAcceptsWhateverOwnersWrite(t *testing.T) {
+	var zone bytes.Buffer
+	writeTop(&zone, record.Digest{}, Top{}, nil)
+	for i, data := range hostileData() {
+		writeName(&zone, fmt.Sprintf("n%d.ark", i), []byte(data))
+	}
+	checkZone(t, zone.Bytes(), "-i", "local") // "full" would look up the owners' hosts on the Internet
+}
+
 func sameRecords(t *testing.T, got, want []dns.RR) {
 	t.Helper()
 	index := func(records []dns.RR) map[string]dns.RR {
