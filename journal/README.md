@@ -29,6 +29,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [packets](packets.md) | real TCP beneath the benchmark, one supervisor, and one history for both checkers |
 | [crowds](crowds.md) | thousands of clients that share nothing, and the outage that they cause |
 | [baseline](baseline.md) | where the first working version stood |
+| [before-the-redesign](before-the-redesign.md) | the one commit that the redesign is measured against, its reports, and overload over packets |
 | [bottlenecks](bottlenecks.md) | what limited it, one after another |
 | [overload](overload.md) | slowing down instead of stopping |
 | [hostile-clients](hostile-clients.md) | floods, and what bounds them |

@@ -152,3 +152,34 @@ These were changed along with [the formats](formats.md), since they spelled out 
   `TestTornTail` and `TestMissingFramesAreReported` cut at the new boundary of the first frame, and the former has one more case.
 - The transport's `TestLimits` sent one page of 1 MiB, which is over a page's limit and can no longer be sent. It sends four of 256 KiB.
 - `FuzzDecode` demanded that a message encodes back to all of its input. It now demands a prefix, since fields may follow, and passes over unknown types. `FuzzOneEncoding` still covers signed bytes.
+
+## A second opinion on all that changed from 8b1401e to 25c5222
+
+A reader who wrote none of it went through that range's changes to tests and to the simulator, and ran the review's own tests of its part B against 25c5222, at their
+first lengths and seeds. Those all pass, but for `TestZZOneRetiredKeyIsEnough`, which the threat model now admits. The review's probes of formats pass while a fault is
+there: those for the log, the ledger and messages now fail. The one for a server of version 2 still passes, since its stand-in lacks the name by which a real one tells its versions.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `TestEveryByteMatters` skipped vectors over 4,096 bytes | **weaker**: it lost two answers that it had covered, the met exception and the claim since the checkpoint. It hid nothing | skip removed |
+| `TestServersLoadWhateverOwnersWrite` replaced the BIND test | stricter where it runs: three real servers, twice the names, and each record compared. **Weaker** without namespaces, where it skips | the same names also go to `named-checkzone` |
+| Unbound moved from the tools' test to `TestRecipesUnderASignedRoot` | stricter where it runs, with the same proofs and wrong anchor. Without namespaces only `delv` validates | kept |
+| The log's segments of three sectors, and its cuts | as strict: three frames to a segment, cuts at the same boundaries, and one more torn tail | kept |
+| `TestLimits`, with four pages | as strict: the same megabyte against the same limit | kept |
+| `FuzzDecode` demands a prefix | allows trailing bytes and unknown types, which the format now does. A second encoding of any field still fails | kept |
+| The late server's test counts asks for one name | as strict: the same limit, and it can no longer pass on counting nothing | kept |
+| The client's memory test, beside the review's | allows 16 MiB in place of 256, and has a second lie. Its messages are 4 MiB and not 31; the review's passes too | kept |
+| The client's other tests, for `LostError` and named versions | as strict: the same outcomes and versions, and each certificate still goes to a stranger | kept |
+| `keyfile_test` gives a checksummed key in place of hexadecimal | follows a change of behaviour; `owner.txtar` demands that the old form be refused | kept |
+| `DNAME` moved from refused to accepted data | follows a new feature, with its own cases | kept |
+| The roster scripts' calms: 20 s in place of 3 to 10 minutes | stricter as a deadline, and the verdict after restarting everyone now fails the test instead of being logged. They would miss a fault that comes late; at the first lengths there is none | kept |
+| Simulator: liars' pulses name the receiver's roster | right for helpful liars. **Weaker** for hostile ones, which no longer name an old roster after a change, and never a false `Unsettled` | to be tightened |
+| Simulator: the referee accepts an identical vote under a new key | needed, but **wider than it need be**: it also excuses the repeat of a vote that a rollback undid, or from an earlier incarnation | to be tightened |
+| Simulator: links hang up on a retired key | as the server does, but at once, where the server waits a second. So less is heard from a retired operator here | kept |
+| Simulator: the calm waits for handovers | stricter: it demands that they end, with no liar's help | kept |
+| Simulator: a run goes on after an unseen rollback | stricter: such runs used to end without a verdict | kept |
+| Two of the simulator's mutations lost their second edit | stricter: each must be caught alone, and is | kept |
+| The gang's test recruits its liar before any operator runs | as strict: only the order of setting up changed | kept |
+| `TestEachAimActsAndLeavesNoEvidence`, and the run of `determined.json` | new, so there is nothing to compare. Neither demands that an attack wins, and the second has no `exhaust`, nor a seated `freeze`. One run by hand with both added broke no promise | kept |
+
+With both of the simulator's weaker points tightened in a copy, 4,000 seeds that change the roster (`-from 13 -step 13`) passed, so they hid nothing there.

@@ -61,6 +61,9 @@ a liar plant locks in its successor. So the choice is left to people: a live ope
 The first try stalled in the seeds at once. Peers ignore the old key, so a slot in which only that key had voted was never heard of again. The new key now casts
 those votes again. It must not do so for endorsements, since a later replay would take an old one for the newest lock.
 
+A review then tried it on `ark dev` with four operators paused, and `ark roster submit` refused: only 8 of those who stay were live. The tests had all gone round that
+check, or not needed the handover. `--handover` now counts the outgoing operator, and `ceremony.txtar` submits with and without it.
+
 **What remains.** A newcomer that starts empty in an honest operator's seat, beside 4 silent liars, still stops the registry, and a handover cannot rescue it afterwards.
 
 ## The runs without a verdict
@@ -80,8 +83,9 @@ fail and their three controls pass. Six new mutations are caught, five of them b
 
 Under load, once, on 16 heavily shared cores of an AMD EPYC: 13 processes with emulated wide-area delays, about 200 writes and 500 lookups a second. One operator was killed at
 2 s. At 35 s a seat was replaced and three more operators were killed, which left 8. The first came back at 40 s, claims completed again by 42 s and lookups by 46 s, and the newcomer was in at 49 s.
-A second change at 52 s took 2 s. All 14,832 saved writes and 45,914 answered lookups passed `arkcheck`; 791 lookups were refused. A handover has run in the simulator and in one
-test with real connections, but not under load.
+A second change at 52 s took 2 s. All 14,832 saved writes and 45,914 answered lookups passed `arkcheck`; 791 lookups were refused. A handover has run in the simulator, in one
+test with real connections, and once on `ark dev` with 2 shards, four operators paused and a few claims a second: 177 were saved and 3 refused, and lookups
+afterwards agreed with each. It has not run under heavy load.
 
 The simulator changed after failures that were its own: its helpful liars claimed a roster that the operator did not know, it did not hang up on a retired key as the server does,
 its calm could begin before a handover had ended, and its referee took a vote cast again under a new key for a new vote.

@@ -2,8 +2,8 @@
 
 **Problem.** The benchmark had 13 clients, connected beforehand and exempt from the servers' limits. Each spread a handshake and every
 checked signature over thousands of operations, which no real owner can. A review of 05ae98e tried separate clients, and found an outage
-that the benchmark could not show. So the benchmark now has a crowd, and this page keeps what **61a8ba3** did under it: that is the
-baseline for any redesign.
+that the benchmark could not show. So the benchmark now has a crowd, and this page keeps what **61a8ba3** did under it. That commit has the
+protocol of [the baseline for the redesign](before-the-redesign.md).
 
 ## What it showed
 
@@ -49,7 +49,7 @@ than we had, so we ran `landrush.json` with 2 clients at 2/13 of it, which gives
 with emulated delays. By the same arithmetic, 13 clients meet their limit at 26,000 claims a second, and a standalone mirror meets its own at 100,000 lookups a second. Beyond
 those, give more `clients` or `--trusted`, or the limits are what is measured.
 
-**`overload.json` has no baseline yet.** Its first phase is the target rate, and we did not find the scale at which this machine only just holds it.
+`overload.json` was [run later](before-the-redesign.md#overload).
 
 ## Choices
 

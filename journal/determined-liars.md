@@ -3,7 +3,7 @@
 The [first liars](liars.md) lie in every role, but most are convicted within a second and are then only silent, and each tries 20 thefts a
 second. A review of 05ae98e showed that liars who want something can freeze a name, stall every write and steal claims, and leave no
 evidence. A benchmark without them would steer the redesign by the wrong numbers. So `internal/lab/gang` has five behaviours that are
-named by their aim. This page is their result against the first protocol: the baseline that the next must beat.
+named by their aim. This page is their result against the first protocol: [the baseline](before-the-redesign.md) that the next must beat.
 
 ## A frame that stays, and tactics that do not
 

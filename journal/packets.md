@@ -7,7 +7,7 @@ that the headline is several times as long once the kernel meets a real delay. A
 
 ## The baseline
 
-`landrush.json --scale 0.25` with its four liars, on the first protocol, before its redesign. **44fb7dd is the baseline.** All 13 operators, the load and the forwarder shared 16 cores of an AMD EPYC
+`landrush.json --scale 0.25` with its four liars, on the first protocol, before its redesign. [The baseline](before-the-redesign.md) is a later commit, with the same protocol. All 13 operators, the load and the forwarder shared 16 cores of an AMD EPYC
 virtual machine, whose other 16 cores were overloaded by other work. TCP was BBR, since this machine allows a namespace no other default. The reports are in
 [docs/reports/baseline](../docs/reports/baseline), without their series, histograms and cities.
 
