@@ -3,7 +3,7 @@
 The [first liars](liars.md) lie in every role, but most are convicted within a second and are then only silent, and each tries 20 thefts a
 second. A review of 05ae98e showed that liars who want something can freeze a name, stall every write and steal claims, and leave no
 evidence. A benchmark without them would steer the redesign by the wrong numbers. So `internal/lab/gang` has five behaviours that are
-named by their aim. This page is their result against the first protocol: the baseline that the next must beat.
+named by their aim. This page is their result against the first protocol: [the baseline](before-the-redesign.md) that the next must beat.
 
 ## A frame that stays, and tactics that do not
 
@@ -75,8 +75,9 @@ fail the benchmark all the same: saved names that cannot be read at the end are 
   panel, on busy cores, the target was found late, which costs it its place there for 10 s and then ever longer; meanwhile a theft only drags the claim. We
   think that is the cause here too, and have not shown it. A run of 23 s at 6bf93f1 and `--scale 0.05` stole 4,159 of 5,000 and won 595 of 600 races.
   A gentler flood, or two targets, might do better.
-- **The mob alone refused nothing**, where the review's refused 597 of 600 writes. It had gone for only five operators, and the other eight passed the
-  records on. Since 27af11b it goes for all. That has not been measured.
+- **The mob alone at first had nothing refused**, where the review's refused 597 of 600 writes. It had gone for only five operators, and the other eight passed the
+  records on. Since 27af11b it goes for all. Then 38% of uncontested claims were refused during the 20 s, and 80% in the 15 s after it had left, with
+  52% of updates. That run was short of CPU throughout: 13 clogged lanes are too much for 16 CPUs.
 - `freeze` by a single liar was not measured, nor was any attack with shards or on separate machines.
 
 ## What we got wrong

@@ -33,6 +33,7 @@ type app struct {
 	onProgress   func(client.Progress)      // likewise
 	claimAt      time.Time                  // when to send the command's claim; zero for at once
 	lastProgress client.Progress            // that was shown
+	handover     bool                       // the write is a change of roster whose new key takes over the old key's directory
 
 	stdout, stderr io.Writer
 	began          bool // the command line was understood

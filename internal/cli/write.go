@@ -182,7 +182,10 @@ type writer struct {
 	resuming     bool // the record being sent is an earlier command's, so it may have left already
 }
 
+const pendingFormat = "ark/pending/1"
+
 type pending struct {
+	Format string        `json:"format"`
 	Intent record.Digest `json:"intent"`
 	Record []byte        `json:"record"`
 
@@ -233,13 +236,16 @@ func (w *writer) resume() (done bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
+	if err := checkFormat(w.path("pending"), earlier.Format, pendingFormat); err != nil {
+		return false, err
+	}
 	signed, err := record.Parse(earlier.Record)
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", w.path("pending"), err)
 	}
 	w.notef("finishing an earlier write of %s version %d", signed.Name, signed.Version)
 	w.resuming, w.replacesData = true, earlier.ReplacesData
-	result, certified, err := w.interpret(w.client.Save(w.ctx, signed))
+	result, certified, err := w.interpret(w.save(signed))
 	switch {
 	case err != nil:
 		return false, err
@@ -253,13 +259,21 @@ func (w *writer) resume() (done bool, err error) {
 	return false, errors.Join(err, w.forget())
 }
 
+// save sends a record that is already signed.
+func (w *writer) save(signed *record.Record) (*client.Outcome, error) {
+	if w.handover && signed.Name == record.RosterName {
+		return w.client.HandOverSeat(w.ctx, signed)
+	}
+	return w.client.Save(w.ctx, signed)
+}
+
 // remember puts a record on disk before the client sends it.
 func (w *writer) remember(signed *record.Record) error {
 	w.sending = signed.Version
 	if w.resuming {
 		return nil
 	}
-	err := files.WriteJSON(files.Replace, w.path("pending"), pending{w.intent, signed.Bytes(), w.claiming, w.replacesData})
+	err := files.WriteJSON(files.Replace, w.path("pending"), pending{pendingFormat, w.intent, signed.Bytes(), w.claiming, w.replacesData})
 	if err != nil {
 		return fail(exitError, "nothing was sent, since the signed record cannot be stored: %w", err)
 	}
