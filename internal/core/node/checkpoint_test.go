@@ -127,3 +127,16 @@ func TestARestartRemembersAVoteOnACheckpointFarBeyondItsLedger(t *testing.T) {
 	r.checkpoints.Replay([]*signer.Frame{{Number: 1, Batch: cert.NewBatch(r.cfg.Verifier.ID(), r.keys[0], r.last[0], []cert.Entry{vote})}})
 	r.expect(r.checkpoints.Len() == 1, "it has forgotten the vote")
 }
+
+// The log may be of an older roster, or of the seat's last key, and then nothing in it can stand in a quorum.
+func TestARestartSaysAVoteAgainAtOnce(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.decide(claim)
+	r.propose(claim)
+	r.pass(200 * ms)
+	last := r.members.Newest(0).Number
+	r.restart()
+	again := slices.ContainsFunc(sentTo[*wire.Batch](r, 1<<1), func(b *wire.Batch) bool { return b.Header.Number > last && len(b.Entries) > 0 })
+	r.expect(again, "it has only sent its old batches")
+}

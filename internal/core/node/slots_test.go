@@ -279,36 +279,6 @@ func TestAPeerThatWasCutOffIsSentWhatItMissed(t *testing.T) {
 	r.expect(r.votedFor(claim), "the vote was not sent again")
 }
 
-// changeRoster gives a seat to a new key, and tells the node.
-func (r *rig) changeRoster(seat int) {
-	v, key := r.cfg.Verifier, record.KeyFromSeed([32]byte{3})
-	var offline []record.PrivateKey
-	for seat := range byte(thirteen) {
-		offline = append(offline, record.KeyFromSeed([32]byte{2, seat}))
-	}
-	newcomer := roster.Operator{Key: key.Public(), OfflineKey: record.KeyFromSeed([32]byte{4}).Public(), Addrs: []string{""}}
-	change := must(must(v.Roster().Replace(seat, newcomer)).Sign(v.ID(), v.Roster().Record, offline...))
-	r.hear(1, &wire.Rosters{Changes: []*cert.Certified{{Record: change, Certificate: r.certify(change.Slot(), change.Digest())}}})
-}
-
-func TestVotesAreSaidAgainUnderANewRoster(t *testing.T) {
-	r := newRig(t)
-	claim := r.claim(1)
-	r.bundle(1, claim)
-	r.pass(20 * ms)
-	r.changeRoster(9)
-	r.pass(40 * ms)
-	r.expect(len(r.said(cert.Vote, claim)) == 2, "its vote can stand in no quorum of the new roster")
-}
-
-func TestANewcomerIsNotBarredForItsSeatsLastHolder(t *testing.T) {
-	r := newRigUnder(t, roster.DefaultRules())
-	r.batch(1<<9, nil, voteOn(r.bundle(9, forge(claimOf(1), 0))))
-	r.changeRoster(9)
-	r.pass(2 * r.world.Rules().Notice())
-	r.expect(r.Stats().Slots.Checked == 1 && r.Stats().Barred == 0, "the lanes of %b are shut", r.Stats().Barred)
-}
-
 func TestARaceWhoseRoundsGoOnIsAdoptedToo(t *testing.T) {
 	r := newRig(t)
 	claim := r.claim(1)

@@ -87,9 +87,13 @@ func (t *Table) startJob() {
 	}
 	c.due = t.Now + min(time.Duration(len(offers))*gatherPerCheck, longestGather)
 	c.running++
+	version := t.Members.Roster()
 	t.Validate(records, func(errs []error) {
 		c.running--
 		for i, o := range offers {
+			if t.Members.Roster() != version {
+				o.backers = 0 // Vacate does not reach the losers of a slot that was decided meanwhile
+			}
 			t.checked(o, errs[i])
 		}
 		for seat, number := range answered {

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// These test what one operator does about a change of roster.
+
+// changeRoster gives a seat to a new key, and tells the node.
+func (r *rig) changeRoster(seat int) {
+	v, key := r.cfg.Verifier, record.KeyFromSeed([32]byte{3})
+	var offline []record.PrivateKey
+	for seat := range byte(thirteen) {
+		offline = append(offline, record.KeyFromSeed([32]byte{2, seat}))
+	}
+	newcomer := roster.Operator{Key: key.Public(), OfflineKey: record.KeyFromSeed([32]byte{4}).Public(), Addrs: []string{""}}
+	change := must(must(v.Roster().Replace(seat, newcomer)).Sign(v.ID(), v.Roster().Record, offline...))
+	r.hear(1, &wire.Rosters{Changes: []*cert.Certified{{Record: change, Certificate: r.certify(change.Slot(), change.Digest())}}})
+}
+
+func TestVotesAreSaidAgainUnderANewRoster(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.bundle(1, claim)
+	r.pass(20 * ms)
+	r.changeRoster(9)
+	r.pass(40 * ms)
+	r.expect(len(r.said(cert.Vote, claim)) == 2, "its vote can stand in no quorum of the new roster")
+}
+
+func TestANewcomerIsNotBarredForItsSeatsLastHolder(t *testing.T) {
+	r := newRigUnder(t, roster.DefaultRules())
+	r.batch(1<<9, nil, voteOn(r.bundle(9, forge(claimOf(1), 0))))
+	r.changeRoster(9)
+	r.pass(2 * r.world.Rules().Notice())
+	r.expect(r.Stats().Slots.Checked == 1 && r.Stats().Barred == 0, "the lanes of %b are shut", r.Stats().Barred)
+}
+
+func TestANewcomerIsNotBarredForAForgeryThatWasBeingChecked(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.bundle(9, forge(claimOf(1), 0))
+	r.idle(20 * ms)
+	r.bundle(1, claim)
+	r.say(nine, cert.Endorsement, 0, claim)
+	r.changeRoster(9)
+	r.pass(20 * ms)
+	r.expect(r.Stats().Barred == 0, "the lanes of %b are shut", r.Stats().Barred)
+}
+
+func TestARosterIsClosedOnlyOnceNineHaveSettledIt(t *testing.T) {
+	r := newRig(t)
+	r.changeRoster(9)
+	for seat := 1; seat < thirteen.Quorum(); seat++ {
+		r.pass(300 * ms)
+		r.expect(r.Stats().OpenRoster == 1, "it closed the roster when %d had settled it", seat)
+		r.pulses[seat].Roster, r.pulses[seat].Unsettled = 2, 2
+	}
+	r.pass(300 * ms)
+	r.expect(r.Stats().OpenRoster == 2, "it has not closed the roster")
+}
