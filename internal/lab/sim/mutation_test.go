@@ -37,7 +37,7 @@ func theAttack(name string) judge { return judge{".", "^TestAttack" + name + "$"
 // run returns the first failure that counts, or nil. A mutation can also derail an attack's script, or fail to compile, and
 // that is not catching it.
 func (j judge) run(flags ...string) (failure [][]byte, out []byte, _ error) {
-	args, counts := append([]string{"test", "-vet=off", "-ldflags=-s -w", "-run", j.tests}, flags...), unitFailure
+	args, counts := append([]string{"test", "-vet=off", "-ldflags=-s -w", "-timeout=10m", "-run", j.tests}, flags...), unitFailure
 	args = append(args, j.dir)
 	if j.dir == "." {
 		args, counts = append(args, "-seeds", "20000", "-failures", "1"), simulatedFailure

@@ -105,12 +105,8 @@ func (o *operator) open() (err error) {
 	// A batch may have become durable without being sent. From now on it can be.
 	batches, _ := signer.Batches(o.disk.Clone())
 	o.onDisk, o.forgotten, o.reminded = nil, nil, false
-	if len(batches) == 0 { // the log may have been trimmed of them all
-		for _, h := range standingOn(o.disk.Clone()).Headers {
-			if o.referee.signerOf(h) == o.key.Public() {
-				o.onDisk = h
-			}
-		}
+	if len(batches) == 0 {
+		o.onDisk = o.trimmedBatch()
 	}
 	for _, b := range batches {
 		// Unless the disk is from a past that an earlier rollback undid. Then the peers must never be shown it.
@@ -150,6 +146,20 @@ func (o *operator) open() (err error) {
 	}
 	o.node, err = node.Open(cfg, o)
 	return err
+}
+
+// trimmedBatch returns the newest batch that the operator's disk stands for, if its log has been trimmed of them all.
+func (o *operator) trimmedBatch() *cert.Header {
+	standing := standingOn(o.disk.Clone())
+	for _, h := range standing.Headers {
+		if o.referee.signerOf(h) == o.key.Public() {
+			return h
+		}
+	}
+	if !o.lost && o.referee.rosters[standing.Roster-1].Operators[o.seat].Key != o.key.Public() {
+		return o.lastBatch // it has retired, and drops its own header when the seat changes hands again
+	}
+	return nil
 }
 
 func (o *operator) logger() *slog.Logger {

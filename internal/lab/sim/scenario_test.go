@@ -116,14 +116,21 @@ func TestAttackOnALoneClaim(t *testing.T) {
 	})
 }
 
-// The first seat lies, and shows its bundle to the only honest backup alone, with four votes. No count of votes could tell
-// that seat that the others have never heard of the record.
+// The first seat lies. It has had its lane shut at every operator but the only honest backup, to which it shows its bundle,
+// with four votes. No count of votes could tell that seat that the others cannot read its own.
 func TestAttackOnTheBackups(t *testing.T) {
 	scenario(t, func(w *world) {
 		liar, claim, backup := &w.adversary, w.sign("a.ark", nil), w.anyone()
 		liar.mood = scripted
+		forged := &wire.Bundle{Bundle: liar.bundle(1, 1, w.forge("b.ark", nil))}
+		for _, o := range w.operators {
+			if o != backup {
+				liar.tell(o, 1, 0, forged)
+			}
+		}
+		w.pass(100 * ms)
 		claimant := w.send(claim, liars|backup.alone(), 1)
-		liar.slip(backup, 0, claim)
+		liar.tell(backup, 1, 0, &wire.Bundle{Bundle: liar.bundle(1, 1, claim)})
 		liar.chorus(backup, 0, cert.Entry{Kind: cert.Vote, Slot: claim.Slot(), Digest: claim.Digest()})
 		w.pass(1500 * ms) // sooner than a stalled slot is repaired
 		if claimant.winner.IsZero() {
