@@ -341,6 +341,7 @@ func TestFullServersAreLeftAloneForTheTimeThatTheyName(t *testing.T) {
 	for range 10 {
 		_, err = c.Lookup(s.ctx, "a.ark")
 		wantRefused(t, err, client.ErrOverloaded)
+		c.Status(s.ctx)
 		time.Sleep(50 * time.Millisecond)
 	}
 	if s.shaken() > 4 {
@@ -441,4 +442,46 @@ func TestASeatThatAnswersNoPingIsPassedOver(t *testing.T) {
 			t.Fatal("the mute seat was counted on")
 		}
 	}
+}
+
+func TestAClaimForEverySeatDoesNotNeedThemAll(t *testing.T) {
+	s := newStage(t, 4, time.Second)
+	s.Stop(0)
+	expect(t, s.Cluster, true, 1)(s.ClientWith(client.Config{Seats: 4}).Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
+	if notified := seatsOf(seen[*wire.Notify](s)); notified.Len() != 3 {
+		t.Fatalf("the notice went to seats %b", notified)
+	}
+}
+
+// One seat refuses the record for good, and the others say nothing. The third seat must not have to wait for a retry. On a
+// machine that stalls the retry may come first, so one attempt out of several is enough.
+func TestTheFirstRefusalForGoodWidensAWrite(t *testing.T) {
+	s := newStage(t, 4, 0)
+	for range 10 {
+		refused := false
+		s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
+			_, isRecord := m.(*wire.Submit)
+			if isRecord && !refused {
+				refused = refuseAll(conn, m, wire.BadSignature)
+			}
+			return isRecord
+		})
+		retried := make(chan struct{}, 16)
+		c := s.ClientWith(client.Config{Progress: func(p client.Progress) {
+			if p.Retries > 0 {
+				retried <- struct{}{}
+			}
+		}})
+		before := len(seen[*wire.Submit](s))
+		c.SubmitAsync(claim(s.Cluster, "a.ark", alice), time.Time{}, func(*client.Outcome, error) {})
+		for seatsOf(seen[*wire.Submit](s)[before:]).Len() < 3 {
+			check(t, s.ctx.Err())
+			time.Sleep(5 * time.Millisecond)
+		}
+		c.Close()
+		if len(retried) == 0 {
+			return
+		}
+	}
+	t.Fatal("the record reached a third seat only when it was overdue")
 }
