@@ -210,4 +210,3 @@ No other reader has checked these yet.
   had run under before the tests' clusters were given a notice of 10 ms.
 - `TestLookupsGoFromASilentServerStraightToOneThatIsThere` builds a shard by hand, and fills in two more fields.
 - The tests with 13 operators no longer run side by side. Under the race detector, on a machine with a load of over 100, five such clusters at once did not start in 30 s.
-  They have not been run under the race detector since; the rest of the client's tests have.
