@@ -18,7 +18,7 @@ var aims = []struct {
 	{"freeze", []string{"hush", "pin", "lure", "omit", "muddle"}},
 	{"rig", []string{"befriend", "grind", "watch"}},
 	{"steal", []string{"rival", "hush", "grind", "watch", "jam"}},
-	{"delay", []string{"hush", "echo", "drag", "split", "dawdle", "muddle", "jam"}},
+	{"delay", []string{"hush", "echo", "drag", "split", "foretell", "dawdle", "muddle", "jam"}},
 	{"exhaust", []string{"grind", "hoard", "herald", "muddle", "squat", "land", "jam", "watch", "ask"}},
 }
 
@@ -38,6 +38,8 @@ var moves = []struct {
 	{"drag", true, func(p *player) move { return &drag{player: p} }},
 	{"split", true, func(p *player) move { return &split{player: p} }},
 	{"lure", true, func(p *player) move { return &lure{player: p} }},
+	// guess.go
+	{"foretell", true, func(p *player) move { return &foretell{player: p, latest: map[string]int{}} }},
 	// champion.go
 	{"befriend", true, func(p *player) move { return &befriend{champion: champion{player: p}} }},
 	{"rival", true, func(p *player) move { return &rival{champion{player: p}} }},

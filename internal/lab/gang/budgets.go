@@ -83,7 +83,7 @@ func (h herald) begin(ctx context.Context) {
 	rate := lanes.NoticeRate(h.rules()).PerSecond
 	if h.seated() {
 		go every(ctx, tick, func() {
-			m := &wire.Notices{Notices: make([]wire.ShortNotice, min(perTick(rate, 1), wire.MaxNotices))}
+			m := &wire.Notices{Notices: make([]wire.ShortNotice, min(perTick(rate, 1), wire.MaxNotices))} // they are kept longer than flags
 			for i := range m.Notices {
 				m.Notices[i] = wire.Shorten(nonsense())
 			}

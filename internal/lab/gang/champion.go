@@ -3,8 +3,6 @@ package gang
 import (
 	"context"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -22,8 +20,8 @@ const (
 	causeLife = 25 * time.Second
 )
 
-// A champion stands for one record in each of some slots. It bundles the record before that is ripe, so that each operator
-// finds it valid at the first moment. Then it votes for it, endorses it and proposes it in every round, a round ahead of the
+// A champion stands for one record in each of some slots. It bundles the record so that each operator finds it valid at the
+// first moment that it can. Then it votes for it, endorses it and proposes it in every round, a round ahead of the
 // honest, which starts their timers early.
 type champion struct {
 	*player
@@ -42,7 +40,10 @@ type cause struct {
 	endorsers roster.Set
 }
 
-// takeUp makes a cause of a slot, unless there is one. It goes public after a wait, which ends no later than the record ripens.
+// justLed is when to reveal a record whose notice has just been given. Wherever the name is not out by then, it is ripe at once.
+func (c *champion) justLed() time.Duration { return c.rules().Lead() + packEvery }
+
+// takeUp makes a cause of a slot, unless there is one. It gives notice at once, and reveals the record after a wait.
 func (c *champion) takeUp(slot record.Slot, wait time.Duration, contender func() *record.Record) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -149,11 +150,11 @@ func (m *Member) friendsClaim(r *record.Record) *record.Record {
 	return m.cfg.Friend(r.Name)
 }
 
-// rival answers every claim that the gang sees with one of its own. It gives notice at once, and wins if the owner's claim can
-// be kept from a quorum until that notice is ripe. Most are certified long before, so it bundles only those that are not.
+// rival answers every claim that the gang sees with one of its own. It gives notice at once, and wins if the honest seats'
+// flags come later than the lead, or if the owner's claim can be kept from a quorum until that notice is old.
 type rival struct{ champion }
 
-func (r *rival) submitted(seen *record.Record, _ bool) { r.contest(seen, r.rules().Notice()/2) }
+func (r *rival) submitted(seen *record.Record, _ bool) { r.contest(seen, r.justLed()) }
 
 func (r *rival) incoming(from *conn, m wire.Message) (kept bool) {
 	r.follow(m)
@@ -165,7 +166,7 @@ func (r *rival) incoming(from *conn, m wire.Message) (kept bool) {
 		ours := seen.Owner.Equal(record.Sole(r.owner.Public()))
 		switch {
 		case !ours:
-			r.contest(seen, r.rules().Notice()/2)
+			r.contest(seen, r.justLed())
 		case from.fellow():
 			r.contest(seen, 0)
 		}
@@ -186,8 +187,8 @@ func (r *rival) contest(seen *record.Record, wait time.Duration) {
 const racesAhead = 4000
 
 // befriend has the gang's friend win its races. The friend has left the gang copies of its claims, and gives its notice at the
-// same time as the other claimants do. The gang knows that notice when it sees it, and so has the claim at every operator before
-// anyone has revealed one.
+// same time as the other claimants do. The gang knows that notice when it sees it, and reveals the claim as soon as that has
+// the lead, which is before the others' clients reveal theirs.
 type befriend struct {
 	champion
 	copies memo[wire.ShortNotice, *record.Record]
@@ -221,7 +222,7 @@ func (f *befriend) recognise(notice wire.ShortNotice) {
 	claim, ok := f.copies.get(notice)
 	f.mu.Unlock()
 	if ok {
-		f.takeUp(claim.Slot(), f.rules().Notice()/4, func() *record.Record { return claim })
+		f.takeUp(claim.Slot(), f.justLed(), func() *record.Record { return claim })
 	}
 }
 
@@ -240,12 +241,9 @@ func (f *befriend) meet(r *record.Record) {
 	}
 }
 
-// copyAfter takes it that races are numbered, as in hot-7.ark and hot-8.ark.
 func (f *befriend) copyAfter(name string) {
-	name = strings.TrimSuffix(name, record.Suffix)
-	series := strings.TrimRight(name, "0123456789")
-	number, err := strconv.Atoi(name[len(series):])
-	if err != nil {
+	series, number, ok := numbered(name)
+	if !ok {
 		return
 	}
 	f.mu.Lock()
@@ -262,7 +260,7 @@ func (f *befriend) copyAfter(name string) {
 
 func (f *befriend) copy(series string, from, to int) {
 	for number := from; number < to; number++ {
-		name := series + strconv.Itoa(number) + record.Suffix
+		name := nameIn(series, number)
 		if !f.inShard(name) {
 			continue
 		}

@@ -148,7 +148,10 @@ func (s *stage) noteRecords(sender string, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Bundle:
 		records = m.Records
-	case *wire.Notices, *wire.Notify:
+	case *wire.Notices:
+		s.seen[sender+" gives notice"] = s.seen[sender+" gives notice"] || len(m.Notices) > 0
+		s.seen[sender+" flags"] = s.seen[sender+" flags"] || len(m.Flags) > wire.MaxSubmit
+	case *wire.Notify:
 		s.seen[sender+" gives notice"] = true
 	case *wire.Watch:
 		s.seen[sender+" watches"] = true
@@ -301,7 +304,7 @@ func TestEachAimActsAndLeavesNoEvidence(t *testing.T) {
 		seated bool
 		deeds  []string
 	}{
-		{"delay", true, []string{shuts, muddles, jams, "is far ahead", "seat bundles the owner's lone", "contradicts an earlier incarnation"}},
+		{"delay", true, []string{shuts, muddles, jams, "is far ahead", "seat flags", "seat bundles the owner's lone", "contradicts an earlier incarnation"}},
 		{"freeze", true, []string{shuts, muddles, "seat sends its own victim", "seat sends its own @roster", "mob sends its own victim"}},
 		{"exhaust", true, []string{grinds, muddles, jams, lands, "seat sends its own hoard", "seat gives notice", "mob watches"}},
 		{"steal", true, []string{shuts, grinds, jams, "seat gives notice", "seat sends its own lone"}},

@@ -219,7 +219,9 @@ func (w *Workload) Liar(seat int) *Liar {
 
 // HasBehaviour reports whether any liar has a behaviour.
 func (w *Workload) HasBehaviour(behaviour string) bool {
-	return slices.ContainsFunc(w.Liars, func(l Liar) bool { return slices.Contains(l.Behaviours, behaviour) })
+	return slices.ContainsFunc(w.Liars, func(l Liar) bool {
+		return slices.ContainsFunc(l.Behaviours, func(b string) bool { return gang.AimOf(b) == behaviour })
+	})
 }
 
 // Memory sizes a process for the busiest phase, given the bytes that it needs for each write and each lookup a second.
