@@ -193,7 +193,11 @@ func TestAClaimWithoutANoticeServesAsItsOwn(t *testing.T) {
 	r.Desk().Submit(new(caller), sudden, true)
 	r.pass(r.world.Rules().Notice() - 40*ms)
 	r.expect(r.bundled(prepared) && !r.bundled(sudden), "it should have bundled only the claim whose notice is old enough")
-	r.expect(len(sentTo[*wire.Notices](r, 1<<1)) == 2, "the peers were not given both notices")
+	var notices, flags int
+	for _, m := range sentTo[*wire.Notices](r, 1<<1) {
+		notices, flags = notices+len(m.Notices), flags+len(m.Flags)
+	}
+	r.expect(notices == 2 && flags == 2, "the peers were given %d notices and %d flags", notices, flags)
 	r.pass(60 * ms)
 	r.expect(r.bundled(sudden), "it has not bundled the other")
 }

@@ -145,7 +145,8 @@ func TestALiarsNoticesAreBounded(t *testing.T) {
 	}
 	before := r.Stats().Notices
 	r.hear(1, &wire.Notices{Notices: []wire.ShortNotice{{15: 1}}})
-	r.expect(before < 300 && r.Stats().Notices == before+1, "it keeps %d of the liar's, or not the other peer's", before)
+	burst := int(lanes.NoticeRate(tight).Burst)
+	r.expect(before <= 2*burst+2 && r.Stats().Notices == before+1, "it keeps %d of the liar's, or not the other peer's", before)
 }
 
 func TestALiarCannotGrowAnIdleOperatorsLog(t *testing.T) {

@@ -173,18 +173,22 @@ func TestAnUpdateIsTakenOnNobodysWord(t *testing.T) {
 	r.expect(!r.votedFor(theft), "it voted for a forged update")
 }
 
-func TestAPeersClaimWaitsForItsNotice(t *testing.T) {
+func TestAPeersClaimWaitsUnlessItsNoticeHadALead(t *testing.T) {
 	r := newRigUnder(t, roster.DefaultRules())
-	noticed, sudden, wait := r.claim(1), r.claim(2), r.world.Rules().Notice()
-	r.hear(1, &wire.Notices{Notices: []wire.ShortNotice{wire.Shorten(noticed.Notice())}})
-	r.pass(wait / 2)
-	r.bundle(9, noticed, sudden)
-	r.pass(wait/2 - 40*ms)
-	r.expect(!r.votedFor(noticed), "it voted too soon")
+	senior, junior, sudden, rules := r.claim(1), r.claim(2), r.claim(3), r.world.Rules()
+	r.hear(1, &wire.Notices{Flags: []wire.Flag{wire.FlagOf(junior)}})
+	r.hear(9, &wire.Notices{Notices: []wire.ShortNotice{wire.Shorten(senior.Notice()), wire.Shorten(junior.Notice())}})
+	began := r.clock
+	r.pass(rules.Wait())
+	r.bundle(9, senior, junior, sudden)
+	r.pass(40 * ms)
+	r.expect(r.votedFor(senior), "it did not vote for the claim whose notice had a lead")
+	r.pass(began + rules.Notice() - 40*ms - r.clock)
+	r.expect(!r.votedFor(junior), "it voted too soon for a claim whose name was out before its notice")
 	r.pass(80 * ms)
-	r.expect(r.votedFor(noticed) && !r.votedFor(sudden), "it should have voted for the claim whose notice is old enough")
-	r.pass(wait / 2)
-	r.expect(r.votedFor(sudden), "the other claim did not serve as its own notice")
+	r.expect(r.votedFor(junior) && !r.votedFor(sudden), "it should have voted for the claim whose notice is old enough")
+	r.pass(rules.Wait())
+	r.expect(r.votedFor(sudden), "the last claim did not serve as its own notice")
 }
 
 func TestABundleIsAnsweredOnceItsRecordsAreChecked(t *testing.T) {

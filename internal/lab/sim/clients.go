@@ -117,7 +117,7 @@ func (w *world) newClient(r *record.Record) *client { return &client{world: w, r
 
 // send writes by the book: a claim's notice goes to some seats, and the record follows when that is old enough.
 func (w *world) send(r *record.Record, to roster.Set, first int) *client {
-	c, wait := w.newClient(r), w.referee.roster().Rules.Notice()
+	c, wait := w.newClient(r), w.referee.roster().Rules.Wait()
 	if r.Version > 1 || wait == 0 {
 		c.reveal(to, setOf(first), w.network.latency)
 		return c

@@ -39,8 +39,10 @@ var safety = []mutation{
 	{"statements that overlook runs", "signer/signer.go", theSeeds, []string{"s.note(e)\n\tpage, key :=", "page, key :="}},
 	{"a batch that says too much", "signer/signer.go", nodeTests, []string{".said == cert.MaxEntries", ".said < 0"}},
 
-	{"no wait for notices", "slots/offers.go", theAttack("OnALoneClaim"), []string{"wait == 0", "wait >= 0"}},
-	{"a claim without a notice", "slots/offers.go", nodeTests, []string{"return t.Now + wait, false", "return t.Now, false"}},
+	{"no wait for notices", "lanes/ripeness.go", theAttack("OnALoneClaim"), []string{"rules.Notice() == 0", "rules.Notice() >= 0"}},
+	{"a claim without a notice", "lanes/ripeness.go", nodeTests, []string{"now + rules.Notice()", "now"}},
+	{"a name that is not flagged", tickets, nodeTests, []string{"d.flag(t)", ""}},
+	{"a flag that is ignored", "node/receive.go", nodeTests, []string{"n.ripeness.Flag(n.world.Now, flag)", "_ = flag"}},
 	{"a notice that is not passed on", "desk/notices.go", theAttack("OnALoneClaim"), []string{"d.SendTo(d.Peers(), m)", ""}},
 	{"a notice dropped in silence", "desk/notices.go", nodeTests, []string{"d.refuseNotice(n.client, n.digest, wire.Overloaded)", ""}},
 	{"a claim on the liars' word", "slots/offers.go", theSeeds, []string{"Version == 1 && o.namers.Len() >= t.Size.OneHonest()", "Version == 1 && o.namers.Len() >= t.Size.Liars()"}},

@@ -89,23 +89,29 @@ func TestClientDiesHavingReachedOneOperator(t *testing.T) {
 }
 
 // A claimant goes by the book, and four of its five seats lie, the first among them. The liars, who are next door to every
-// operator, make a rival the moment that they see the claim. They pass on its notice, bundle it and vote for it.
-func TestAttackOnALoneClaim(t *testing.T) {
-	const notice = 1300 * ms
-	scenarioUnder(t, roomy(notice), func(w *world) {
+// operator, make a rival the moment that they see the claim, and pass on its notice. They show it at once, or when its notice
+// would have a lead if the name were still not out. They may also flag the name, to take the claim's own lead away.
+func loneClaim(t *testing.T, patient, flagged bool) {
+	rules := roster.DefaultRules()
+	scenarioUnder(t, rules, func(w *world) {
 		liar, name := &w.adversary, w.nameRankedFirstBy(1)
 		w.pass(time.Second) // until every seat has heard that the others are live, it refuses notices
 		claim := w.sign(name, nil)
 		claimant := w.send(claim, liars|w.anyone().alone(), 1)
-		w.pass(notice)
+		w.pass(rules.Wait())
 		if liar.mood == silent {
 			liar.mood = scripted
 		}
 		rival := w.sign(name, nil)
+		m := &wire.Notices{Notices: []wire.ShortNotice{wire.Shorten(rival.Notice())}}
+		if flagged {
+			m.Flags = []wire.Flag{wire.FlagOf(claim)}
+		}
 		for _, o := range w.operators {
-			for seat := range liars.Seats() {
-				liar.tell(o, seat, 0, &wire.Notices{Notices: []wire.ShortNotice{wire.Shorten(rival.Notice())}})
-			}
+			liar.whisper(o, 0, m)
+		}
+		if patient {
+			w.pass(rules.Lead())
 		}
 		w.submit(rival, w.size.All(), 0)
 		liar.voteFirst(rival, 1, 0)
@@ -115,6 +121,10 @@ func TestAttackOnALoneClaim(t *testing.T) {
 		}
 	})
 }
+
+func TestAttackOnALoneClaim(t *testing.T)           { loneClaim(t, false, false) }
+func TestAttackOnALoneClaimAfterALead(t *testing.T) { loneClaim(t, true, false) }
+func TestAttackOnALoneClaimWithAFlag(t *testing.T)  { loneClaim(t, false, true) }
 
 // The first seat lies. It has had its lane shut at every operator but the only honest backup, to which it shows its bundle,
 // with four votes. No count of votes could tell that seat that the others cannot read its own.

@@ -217,7 +217,7 @@ func (a *adversary) replay() {
 	}
 }
 
-// pester asks for all that can be asked for, and passes on more notices than tight rules allow.
+// pester asks for all that can be asked for, flags names that may not be out, and passes on more notices than tight rules allow.
 func (a *adversary) pester() {
 	for range 8 {
 		o, s := a.anyone(), oneOf(a.world, a.referee.order...)
@@ -225,7 +225,7 @@ func (a *adversary) pester() {
 		if len(s.bundles) > 0 {
 			a.whisper(o, a.moment(), &wire.WantBundle{Root: oneOf(a.world, s.bundles...).Root()})
 		}
-		notices := &wire.Notices{Notices: make([]wire.ShortNotice, 64)}
+		notices := &wire.Notices{Notices: make([]wire.ShortNotice, 64), Flags: []wire.Flag{wire.Flag(s.id.Name[:])}}
 		for i := range notices.Notices {
 			notices.Notices[i] = wire.ShortNotice{byte(a.Uint32()), byte(i)}
 		}
