@@ -210,3 +210,29 @@ No other reader has checked these yet.
   had run under before the tests' clusters were given a notice of 10 ms.
 - `TestLookupsGoFromASilentServerStraightToOneThatIsThere` builds a shard by hand, and fills in two more fields.
 - The tests with 13 operators no longer run side by side. Under the race detector, on a machine with a load of over 100, five such clusters at once did not start in 30 s.
+
+## The simulator, after bundles and runs
+
+Nobody else has judged these yet.
+
+**Gone with their mechanism.**
+
+- Eligibility: the referee's check of the first claim, `TestAttackOnTheFirstClaim`, both `FirstClaimWins`, `TestAnyRecordIsEligibleAfterATrueRace`,
+  `TestARetiredKeysVoteIsNoGrounds` and one mutation. The promise is now that of notices, and `TestAttackOnALoneClaim` and its two variants attack that.
+- The panel, blame, admission, declined records, receipts, and starving a peer that is far behind: their tests in `agree` and `node`.
+  The word of five may now put a rival first, so the test that it does not is gone too.
+- The referee's bound on open slots was a fixed number for each liar. It is now what their budgets allow, which is far looser under the default rules.
+
+**Scripted anew, to the same end.** Liars can no longer pass on an honest vote of a later round, so in `TestAttackWithAProofBetweenTwoLocks` the network
+delivers it; the three mutations of the lock are still caught by it. `retiredLock` gives the rival to the highest-ranked seats, and now checks that all are locked.
+
+**Changed after a failure.** No seed, limit or timing of a run was changed to make it pass.
+
+- The liars could go back an incarnation for good, which made their help useless and hid a quorum from the referee (seeds 4 and 49). They now do so for single messages.
+- Once trimming deleted frames, the referee took a log with no batch left for one that had lost it (seeds 10008 and 1378). It now reads the newest frame's header,
+  and excuses a retired operator whose seat has changed hands again, which keeps none.
+- A handover waited for the old key to learn that it had retired. In seed 144118 that key had been wiped, and every peer in its genesis file had changed keys, so it could
+  reach nobody. Such a directory is worth nothing, and the new key now starts afresh, as it did for any other that was lost.
+- `TestAttackOnALoneClaim` first gave its notice just after the start, when the seat refused it, and revealed anyway. It now begins a second later.
+- The ported liars made rivals in scenarios too, and with no notices won a name in `TestClientDiesHavingReachedOneOperator`. As before the port, they do so only in storms.
+- Two new unit tests followed the change that gave notices a lead, and a larger budget.

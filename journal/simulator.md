@@ -1,15 +1,15 @@
 # The simulator
 
-The [model](model.md) checks the rules. The simulator checks the code: `internal/core/node`, `agree`, `ledger`, `wal` and `cert`
+The [model](model.md) checks the rules. The simulator checks the code: all of `internal/core`, `ledger`, `wal` and `cert`
 as they ship, with real signatures, on disks in memory, in one goroutine.
 
     go test ./internal/lab/sim                                            # 3,000 seeds, scenarios, scripted attacks
     go test ./internal/lab/sim -run 'Seeds$' -seed 7459                   # one run, as a transcript
     go test ./internal/lab/sim -run 'Seeds$' -v -seeds 1000000 -timeout 0 # -from shares it between machines
-    go test ./internal/lab/sim -run Mutations -v -mutate
+    make test-mutations                                                   # part of make test
 
 A seed replays exactly on one commit; any change to the code or the simulator gives it another history. Of 50 seeds, about 44 have
-4 operators, 5 have 7 and one has 13.
+4 operators, 5 have 7 and one has 13. All but [the last part](#lanes-bundles-and-runs) of this page is from before bundles and runs.
 
 ## Decisions
 
@@ -111,3 +111,45 @@ At 2b6dcc1, with the four stalls fixed, **seeds 1 to 1,000,000 gave no failure**
 20 virtual machines of 8 cores (AMD EPYC), in 3.1 core-hours. They had 3,522,272 decided slots (777,354 after round 0), 3,563,284 crashes,
 528,771 recoveries and 42,156 changes of roster; 15,965 ended without a verdict. The slowest calm took 29.5 s of virtual time (seed 655092).
 A change to the code can give a seed another history, so this is a new search, and not itself the proof of those fixes.
+
+## Lanes, bundles and runs
+
+The core was rewritten, and the simulator was ported by someone who had not written it.
+
+- **Clients write through seats.** Some go by the book, some name every seat first, give no notice, or die halfway. They also watch and peek.
+- **Each of the four channels is a link of its own**, which stalls and breaks apart from the others.
+- **The referee reads runs for itself**, from the bundles that it has seen signed. An honest operator may repeat an entry; a repeated
+  endorsement is still held to every rule. It also fails a run if `Node.Check` does, after any turn, if an honest seat's lane is shut, or if an
+  outcome does not verify. One calm in ten with silent liars goes on until no slot, bundle, ticket or notice is left in memory.
+- **The liars** send bundles to few, spell a record in several ways, run on bundles that do not exist or with a wrong count, overspend at some
+  operators only, pad bundles with forgeries, show forgotten credentials, answer falsely, and speak in incarnations that they have given up.
+- **Three seeds in seven have the smallest budgets there are**, and two in seven have notices. Some changes of roster change the rules.
+- **Trimming now deletes.** The log's files hold 8 MB, so until now no run had ever lost a trimmed frame. In half the seeds each frame has a file.
+
+A seed costs about 50 ms, three times as much as before (Intel Xeon, heavily shared). A fifth of that is `Node.Check`.
+
+### What it found
+
+No run gave two certificates within the threat model, a stale read or an invalid record. Each fix has a test that fails without it.
+
+| Found | What | The fix |
+|---|---|---|
+| seed 1815, and 1 seed in 300 | **A name froze for good.** An operator left round 0 on a rival that only it was shown, and lost the rival in a restart. The others needed its round-0 endorsement, or else a second record. | A slot that has stalled follows a peer out of round 0 with one record. Storing the rival would not do: an operator can follow five into round 1 without it, and the honest one of those may be wiped. |
+| seed 122155 | **A race went on for ever.** A liar that poses as far ahead counts as heard in every round, so the slot was never idle and never repaired. The honest operator that was needed had no bundle of it. | A race is repaired after 4 s, whether or not its rounds turn. |
+| seed 103849 | **Checkpoints stopped.** One operator had the certificate and not the draft. Those who had the draft had restarted, and did not serve it until they had checked it again, which they had no cause to do. | A stored draft is served. |
+| seeds 132043, 138582 | After two rollbacks, a disk from another past passed for current because it went further than the peers' newest header. | A start compares that header with the log's batch of the same number. If the log has been trimmed of that, it still cannot tell. |
+| seeds 143, 263120 | A newcomer's lane was shut for a forgery that its seat's last holder had passed on. | A change of holder clears the seat's name from every offer, those being checked included. |
+| the flood scenario | Runs that wait for a bundle were bounded by number, but each keeps its batch of up to 1.4 MB. | They are weighed by their batch. |
+| the flood scenario | A client's ticket lapsed in silence after 15 s, so after a longer outage it was never told the outcome. | It lasts while the seat has a vote in the slot. |
+| reading | A bundle that was lost with a link was never answered, so among four silent liars an idle seat counted as congested for 5 s. A seat's bundles of settled slots cost it nothing. A replay dropped votes on a checkpoint more than two beyond the ledger. | Each at its cause. |
+
+Three failures were the simulator's own, and are in [changed-tests](changed-tests.md#the-simulator-after-bundles-and-runs).
+
+### Mutations
+
+`mutants_test.go` has two lists, and `make test` runs both. The first breaks one rule at a time on which a promise rests, those of runs and notices among
+them. The second switches off one mechanism of progress at a time. Each names the tests that must notice, which is what keeps the whole to some
+minutes. Most of the second list is judged by unit tests. Those show that a mechanism works, and not that the others could not do without it.
+
+Two were missed at first. *Bundling what is overdue* looked needless, because the peers fetch a liar's private bundle from whoever runs on it; it is
+needed when they have shut that liar's lane, and the script now arranges that. *Restating after a restart* only saves the 2 s until the slot counts as stalled.
