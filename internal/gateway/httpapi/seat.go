@@ -19,7 +19,7 @@ import (
 // mirrors of several seats, and shows the claim to none until all have replied. So no one of them learns the name early.
 
 // noticeHeard is the least time for which a notice is held. By then any refusal has come, of the relay or of the operator.
-const noticeHeard = 2 * relay.NoticePatience
+const noticeHeard = relay.NoticePatience + 300*time.Millisecond
 
 var (
 	errNoSeat = problem{http.StatusNotFound, "this mirror is not certified by a seat; /v1/mirrors lists those that are"}
@@ -97,7 +97,7 @@ func (a *api) notify(r *http.Request) (any, error) {
 	if body.Notice == nil || body.Shard >= uint(len(a.seat.Shards)) {
 		return nil, badRequest(`send {"notice": "<hex>", "shard": <0 to %d>}`, len(a.seat.Shards)-1)
 	}
-	wait := max(a.client.Verifier().Roster().Rules.Notice(), noticeHeard)
+	wait := max(a.client.Verifier().Roster().Rules.Wait(), noticeHeard)
 	e := a.tell(r.Context(), int(body.Shard), &wire.Notify{Notices: []record.Digest{*body.Notice}})
 	select {
 	case <-time.After(wait):

@@ -57,8 +57,8 @@ func giveNotice(addr string, r *record.Record) {
 
 func TestAGatewayCannotTakeANameThatABrowserClaimsThroughSeveralSeats(t *testing.T) {
 	t.Parallel()
-	const wait = 2 * time.Second
-	cluster, addrs := certifiedGateways(t, int(wait.Milliseconds()))
+	const wait = 2 * time.Second // half of the rules' notice
+	cluster, addrs := certifiedGateways(t, 2*int(wait.Milliseconds()))
 	thief, honest := addrs[0], addrs[1]
 	claim, rival := newClaim(cluster, "coveted.ark"), newClaim(cluster, "coveted.ark")
 

@@ -143,8 +143,14 @@ func (m *standalone) open(shard int) (*follower, error) {
 		return nil, err
 	}
 	disk.WarnOfAside(fs, log)
+	lookups := m.Limits.Lookups
+	if m.Seat != nil {
+		lookups = 0
+	}
 	f := &follower{
-		Service: NewService(ServiceConfig{m.verifier, shard, l, m.dialer(shard, Link), m.Limits.CatchUpBytes, log}),
+		Service: NewService(ServiceConfig{
+			Verifier: m.verifier, Shard: shard, Ledger: l, Dial: m.dialer(shard, Link), CatchUpBytes: m.Limits.CatchUpBytes, Lookups: lookups, Log: log,
+		}),
 		fetcher: catchup.New(l, m.dialer(shard, transport.Generous), int(m.verifier.Size()), -1, log),
 		fs:      fs, wake: make(chan struct{}, 1),
 	}

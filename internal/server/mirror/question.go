@@ -142,8 +142,11 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 		select {
 		case r := <-q.replies:
 			q.hear(r)
-			if q.overloaded.Len() > size.Liars() && time.Since(began) > overloadPatience {
-				return wire.Overloaded
+			if q.overloaded.Len() > size.Liars() {
+				q.ration.impose()
+				if time.Since(began) > overloadPatience {
+					return wire.Overloaded
+				}
 			}
 		case <-newCheckpoint:
 		case <-newRecord:

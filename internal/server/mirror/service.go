@@ -54,7 +54,9 @@ type ServiceConfig struct {
 	Dial func(ctx context.Context, seat int) (transport.Conn, error)
 	// CatchUpBytes limits the pages served each second, to all together. Zero means no limit.
 	CatchUpBytes float64
-	Log          *slog.Logger
+	// Lookups is how many a second the operators are taken to allow this mirror, if they limit it. Zero means that they do not.
+	Lookups float64
+	Log     *slog.Logger
 }
 
 // A Service serves one shard's reads.
@@ -70,7 +72,8 @@ type Service struct {
 	announced func(*cert.CertifiedCheckpoint) error
 
 	answered, refused, asked atomic.Uint64 // names, names and questions
-	readAhead                atomic.Int64  // bytes of records that questions hold
+	ration                   *ration
+	readAhead                atomic.Int64 // bytes of records that questions hold
 
 	mu        sync.Mutex
 	gathered  []*ask
@@ -93,7 +96,7 @@ func NewService(cfg ServiceConfig) *Service {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Service{
-		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(), pages: newPages(cfg.Ledger, cfg.CatchUpBytes),
+		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(), ration: newRation(cfg.Lookups), pages: newPages(cfg.Ledger, cfg.CatchUpBytes),
 		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{},
 		reading: make(chan struct{}, maxReading), proving: make(chan struct{}, min(maxReading, 2*runtime.GOMAXPROCS(0))),
 	}
@@ -212,7 +215,7 @@ func (s *Service) admit(a *ask) (wire.Reason, bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.hasRoom(a) {
+	if !s.hasRoom(a) || !s.ration.allows(a) {
 		return wire.Overloaded, false
 	}
 	s.names += len(a.Names)

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// NoticePatience is how long the operator has to take a notice. It must be well within the wait that the rules give a claim.
-	NoticePatience = 250 * time.Millisecond
+	// NoticePatience is how long the operator has to take a notice. It must be well within what a client waits beyond the rules' Lead.
+	NoticePatience = 150 * time.Millisecond
 	// reviewEvery is how often that is checked, and pingEvery how often the operator is asked how it stands.
 	reviewEvery, pingEvery = 25 * time.Millisecond, 250 * time.Millisecond
 	// window bounds what the operator has yet to take, in notices and small records, and so the queue on the way to it.

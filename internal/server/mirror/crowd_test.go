@@ -1,0 +1,113 @@
+package mirror_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// from connects to the mirror from another address of the loopback network.
+func (r *reader) from(host byte) transport.Conn {
+	dialer := transport.Dialer{Registry: r.cluster.Genesis.ID(), TCP: func(ctx context.Context, addr string) (net.Conn, error) {
+		return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, host)}}).DialContext(ctx, "tcp", addr)
+	}}
+	conn := must(dialer.Dial(r.Context(), r.cluster.Genesis.Mirrors[0], 0, record.PublicKey{}))
+	context.AfterFunc(r.Context(), func() { conn.Close() })
+	return conn
+}
+
+// flood sends a message every 10 ms until the test ends, and counts the refusals.
+func (r *reader) flood(host byte, refusals *atomic.Int64, next func() wire.Message) {
+	conn := r.from(host)
+	go func() {
+		for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
+			if _, refused := m.(*wire.Refusal); refused {
+				refusals.Add(1)
+			}
+		}
+	}()
+	go func() {
+		for ; r.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			conn.Send(next())
+		}
+	}()
+}
+
+func await(refusals *atomic.Int64, count int64) {
+	for refusals.Load() < count {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func TestLiarsAndOnePassingRefusalDoNotEndAQuestion(t *testing.T) {
+	var refusedOnce atomic.Bool
+	r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+		if m, ok := m.(*wire.Statement); ok && (s.Seat == 0 || s.Seat == 1 && !refusedOnce.Swap(true)) {
+			return &wire.Refusal{ID: m.ID, Reason: wire.Overloaded}
+		}
+		return m
+	})})
+	if _, refusal := r.ask("a.ark"); refusal != nil {
+		t.Fatalf("%+v", refusal)
+	}
+}
+
+func TestAMobCannotSpendAllThatTheOperatorsAllowAMirror(t *testing.T) {
+	limits := admit.Default()
+	limits.Lookups = 2000
+	r := start(t, inproc.Options{Limits: &limits})
+	var refusals atomic.Int64
+	for host := range byte(8) {
+		r.flood(host, &refusals, func() wire.Message { return &wire.Ask{ID: 1, Ask: cert.Ask{Names: make([]record.NameHash, 20)}} })
+	}
+	await(&refusals, 1500) // what was asked before the mirror knew its budget is over by then
+	for i := range 30 {
+		if _, refusal := r.ask("a.ark"); refusal != nil {
+			t.Fatalf("lookup %d: %+v", i, refusal)
+		}
+	}
+}
+
+func TestSourcesBehindOneMirrorTakeTurnsAtTheDesk(t *testing.T) {
+	limits, rules := admit.Default(), inproc.QuickRules()
+	rules.ClaimBytes, rules.NoticeMS = 20_000, 0 // some fifty claims a second
+	r := start(t, inproc.Options{Certified: true, Limits: &limits, Rules: &rules})
+	key, names := record.GenerateKey(), new(atomic.Int64)
+	claims := func(count int) *wire.Submit {
+		m := &wire.Submit{First: true}
+		for range count {
+			content := record.Content{Name: fmt.Sprintf("n%d.ark", names.Add(1)), Version: 1, Owner: record.Sole(key.Public())}
+			m.Records = append(m.Records, must(content.Sign(r.verifier.ID(), nil, key)).Bytes())
+		}
+		return m
+	}
+	var refusals atomic.Int64
+	r.flood(1, &refusals, func() wire.Message { return claims(10) })
+	await(&refusals, 1000)
+	saved := 0
+	for range 20 {
+		m := claims(1)
+		r.Send(m)
+		for decided := false; !decided; {
+			switch reply := must(r.Recv()).(type) {
+			case *wire.Outcome:
+				saved, decided = saved+1, true
+			case *wire.Refusal:
+				decided = reply.Record == record.Sum(m.Records[0])
+			}
+		}
+	}
+	if saved < 15 { // in one queue with the flood, it would be one in ten
+		t.Errorf("%d of 20 claims were saved", saved)
+	}
+}
