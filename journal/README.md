@@ -11,6 +11,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [split-votes](split-votes.md) | settling a race with no proposer, and the panel |
 | [batching](batching.md) | one signature and one fsync for many votes |
 | [fresh-reads](fresh-reads.md) | proving that an answer is the newest |
+| [mirrors-for-crowds](mirrors-for-crowds.md) | a full server, certified mirrors, and writing from a browser |
 | [storage](storage.md) | a log of pages, against Pebble |
 | [formats](formats.md) | files and messages that can change after a genesis |
 | [catch-up](catch-up.md) | fetching that log from peers that may lie |

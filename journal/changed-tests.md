@@ -236,3 +236,17 @@ delivers it; the three mutations of the lock are still caught by it. `retiredLoc
 - `TestAttackOnALoneClaim` first gave its notice just after the start, when the seat refused it, and revealed anyway. It now begins a second later.
 - The ported liars made rivals in scenarios too, and with no notices won a name in `TestClientDiesHavingReachedOneOperator`. As before the port, they do so only in storms.
 - Two new unit tests followed the change that gave notices a lead, and a larger budget.
+
+## Tests that followed the gate and the mirrors
+
+These went with [the new gate](mirrors-for-crowds.md). Nobody else has checked them yet.
+
+- `TestARelayedRivalDoesNotOvertakeAClaim` is gone. It held the operators' loops still, to see that a client's record went before a peer's; clients no longer
+  reach every operator, and notices protect a claim. `TestAGatewayCannotTakeANameThatABrowserClaimsThroughSeveralSeats` shows the rival to a seat first.
+- `TestFloodLeavesRoom` demanded that every newcomer evicts someone at once, which is what had to go. `TestAMobCannotKeepANewcomerOutForLong` demands a place within
+  28 s and no request cut off, against a mob that never rests, and `TestThoseWithManyMakeRoomFirst` keeps its other demand. The gate has 256 places there, not 4,096.
+- `TestBudgets` no longer asks about `Suspect`, which is gone. `TestWhatCountsAsOneSource` sets the 64 connections that used to be the default.
+- `TestOneSourceIsHeldToItsShare` demanded that a third connection gets no reply, and passed because the source could not pay for it. It now waits until the source can, and demands a 503 with a time to retry.
+- The HTTP API's `TestEvidence` lost a name to its liar once, under the race detector. It ran with a notice of 10 ms, which promises nothing on a busy machine. It now has the
+  default rules, and still demands that every claim is won and the liar convicted. Each of its 300 attempts takes 0.65 s longer.
+- `TestAnOperatorsHandshakeOutlastsAFloodOfTheLobby` failed after a fix to the gate, because its operator now got a place and never saw the lobby. It fills the spare room first, and demands the same.

@@ -128,7 +128,8 @@ func TestStatus(t *testing.T) {
 
 func TestEvidence(t *testing.T) {
 	var l *liar.Liar
-	cluster := inproc.Start(t, inproc.Options{Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+	rules := roster.DefaultRules() // the liar tries to take each name, and only a real notice protects it
+	cluster := inproc.Start(t, inproc.Options{Rules: &rules, Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 		if s.Seat != 3 {
 			return nil
 		}

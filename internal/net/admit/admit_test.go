@@ -179,8 +179,11 @@ func TestAnOperatorsHandshakeOutlastsAFloodOfTheLobby(t *testing.T) {
 		for i := range 5000 {
 			call(g, fmt.Sprintf("2001:db9:%x::1", i))
 		}
-		if hasPlace(again) || closed(again) || len(g.lobby) != g.spare() {
-			t.Errorf("closed: %v, with %d in the lobby", closed(again), len(g.lobby))
+		g.mu.Lock()
+		guests := len(g.lobby)
+		g.mu.Unlock()
+		if hasPlace(again) || closed(again) || guests != g.spare() {
+			t.Errorf("closed: %v, with %d in the lobby", closed(again), guests)
 		}
 		time.Sleep(2 * lobbyStay)
 		if closed(before) || !closed(again) {

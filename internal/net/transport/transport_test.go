@@ -149,3 +149,18 @@ func TestUnwantedMessagesAreSkipped(t *testing.T) {
 		}
 	}
 }
+
+func TestADialledConnectionIsReadAtItsRate(t *testing.T) {
+	limits := Generous
+	limits.Rate = 256 << 10
+	began := time.Now()
+	client, server, err := connect(t, Dialer{Registry: registry, Limits: limits}, 2, record.PublicKey{}, Generous)
+	if err != nil {
+		t.Fatal(err)
+	}
+	page := make([]byte, 192<<10)
+	server.Send(&wire.Pages{Pages: [][]byte{page, page}})
+	if _, err := client.Recv(); err != nil || time.Since(began) < 450*time.Millisecond {
+		t.Errorf("one and a half seconds' worth, of which one is the burst, came in %v: %v", time.Since(began), err)
+	}
+}

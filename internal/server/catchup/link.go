@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -68,6 +69,8 @@ func (f *Fetcher) serve(ctx context.Context, l *link) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	l.start(conn)
+	// What was not asked for may be large, and a liar could send it without end.
+	unasked := admit.NewBudgetWithBurst(1, 32)
 	for {
 		m, err := conn.Recv()
 		if err != nil {
@@ -95,6 +98,8 @@ func (f *Fetcher) serve(ctx context.Context, l *link) error {
 		}
 		if r.request != nil {
 			f.report(r)
+		} else if err := unasked.Wait(ctx); err != nil {
+			return err
 		}
 	}
 }

@@ -33,9 +33,12 @@ func (o *Operator) redial(ctx context.Context, seat int, use func(transport.Conn
 // again on the next.
 var linkQueues = [wire.Channels]int{wire.Votes: 8 << 20, wire.Records: 8 << 20, wire.Errands: 8 << 20, wire.Drafts: 4 << 20}
 
+// newsRate bounds the bytes read each second from a connection on which an honest peer sends only changes to the roster.
+const newsRate = 1 << 20
+
 // keepLink keeps up one of the connections on which this operator speaks to a peer. The peer speaks on its own.
 func (o *Operator) keepLink(seat int, channel wire.Channel) {
-	limits := transport.Limits{Message: peerMessageBytes, Queue: linkQueues[channel]}
+	limits := transport.Limits{Message: peerMessageBytes, Queue: linkQueues[channel], Rate: newsRate}
 	dial := func(ctx context.Context) (transport.Conn, error) { return o.dialWith(ctx, seat, limits) }
 	down := func() {
 		o.links[seat][channel] = nil

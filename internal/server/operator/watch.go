@@ -32,7 +32,9 @@ func (o *Operator) watchRoster() {
 // dialAsStranger connects to another shard without this operator's key, which that shard would take for its own peer's.
 func (o *Operator) dialAsStranger(ctx context.Context, seat, shard int) (transport.Conn, error) {
 	peer := o.verifier.Roster().Operators[seat]
-	conn, err := transport.Dialer{Registry: o.verifier.ID(), TCP: o.cfg.Dial}.Dial(ctx, peer.Addrs[shard], shard, peer.Key)
+	limits := transport.Generous
+	limits.Rate = newsRate
+	conn, err := transport.Dialer{Limits: limits, Registry: o.verifier.ID(), TCP: o.cfg.Dial}.Dial(ctx, peer.Addrs[shard], shard, peer.Key)
 	if err != nil {
 		return nil, err
 	}
