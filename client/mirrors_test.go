@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -85,5 +86,34 @@ func TestAReaderIsNotSentItsCheckpointAgain(t *testing.T) {
 	}
 	if brief.Load() < 25 {
 		t.Errorf("%d of 50 answers were brief", brief.Load())
+	}
+}
+
+func TestACrowdWritesThroughMirrorsWhileAnOperatorDies(t *testing.T) {
+	const clients, claimsEach = 20, 100
+	cluster, key := inproc.Start(t, inproc.Options{Mirrors: 4, Certified: true}), record.GenerateKey()
+	relays := map[int][]string{}
+	for seat, addr := range cluster.Genesis.Mirrors {
+		relays[seat] = []string{addr}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	ended := make(chan error, clients*claimsEach)
+	for i := range clients {
+		c := cluster.ClientWith(client.Config{Relays: relays, Dial: onlyMirrors(cluster)})
+		for j := range claimsEach {
+			time.AfterFunc(time.Duration(j)*10*time.Millisecond, func() {
+				_, err := c.Claim(ctx, fmt.Sprintf("n%d-%d.ark", i, j), record.Sole(key.Public()), nil, key)
+				ended <- err
+			})
+		}
+	}
+	for n := range cap(ended) {
+		if err := <-ended; err != nil {
+			t.Fatal(err)
+		}
+		if n == claimsEach {
+			cluster.Stop(0)
+		}
 	}
 }

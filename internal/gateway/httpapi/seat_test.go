@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -43,12 +44,13 @@ func asFirst(r *record.Record) string {
 }
 
 // giveNotice does what a browser must: it asks again after a refusal, which a busy machine can cause.
-func giveNotice(addr string, r *record.Record) {
+func giveNotice(addr string, r *record.Record) (view noticeView) {
 	for range 20 {
 		response := must(http.Post("http://"+addr+"/v1/seat/notices", "application/json", strings.NewReader(noticeOf(r))))
+		json.NewDecoder(response.Body).Decode(&view)
 		response.Body.Close()
 		if response.StatusCode == http.StatusOK {
-			return
+			return view
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -88,8 +90,7 @@ func TestASeatsMirrorRelaysRefusals(t *testing.T) {
 	if call(t, addrs[0], "GET /v1/mirrors", "", 200, &listed); len(listed.Mirrors) != 4 || listed.Mirrors[3].Seat != 3 || listed.Mirrors[3].Addr != cluster.Genesis.Mirrors[3] {
 		t.Errorf("got %+v", listed)
 	}
-	var notice noticeView
-	if call(t, addrs[2], "POST /v1/seat/notices", noticeOf(claim), 200, &notice); notice.Seat != 2 {
+	if notice := giveNotice(addrs[2], claim); notice.Seat != 2 {
 		t.Errorf("got %+v", notice)
 	}
 	call(t, addrs[0], "POST /v1/seat/notices", `{"shard": 0}`, 400, new(any))

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -192,10 +193,19 @@ func (c *Cluster) startMirror(ctx context.Context, i int) error {
 	c.closers = append(c.closers, launch(func(ctx context.Context) error { return mirror.Run(ctx, cfg) }))
 	select {
 	case <-ready:
-		return nil
+		return awaitUplinks(ctx, cfg.Seat)
 	case <-ctx.Done():
 		return fmt.Errorf("mirror %d is not ready: %w", i, ctx.Err())
 	}
+}
+
+// awaitUplinks waits until a certified mirror has reached its operator. The seat is nil for any other mirror.
+func awaitUplinks(ctx context.Context, seat *relay.Seat) error {
+	cutOff := func(r *relay.Relay) bool { return r.Operator() == nil }
+	for seat != nil && slices.ContainsFunc(seat.Shards, cutOff) && ctx.Err() == nil {
+		time.Sleep(5 * time.Millisecond)
+	}
+	return ctx.Err()
 }
 
 // AwaitLive waits until every operator that is running says that it is live.
