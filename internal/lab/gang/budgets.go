@@ -2,7 +2,9 @@ package gang
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/lanes"
@@ -23,43 +25,63 @@ const (
 
 // grind takes the one goroutine that runs a target's node. The gang fills some slots with records whose predecessors do not
 // exist, which can be neither checked nor refused. Then each seat votes in them over and over, in full batches of runs that take
-// a few kilobytes. It also runs on bundles that do not exist.
+// a few kilobytes. Each run is in a later round than the last, so that none can be passed over as old news. The seat also runs
+// on bundles that do not exist.
 type grind struct{ *player }
 
 func (g grind) begin(ctx context.Context) {
 	for seat := range g.targets().Seats() {
-		g.launch(ctx, stream{from: g.seat(), to: seat, volley: g.millstone()})
+		stone := &millstone{player: g.player}
+		g.launch(ctx, stream{from: g.seat(), to: seat, volley: stone.turn})
 	}
 }
 
-func (g grind) millstone() func(int) []wire.Message {
-	var bundles []wire.Message
-	var batch wire.Message
-	return func(ticks int) []wire.Message {
-		if ticks == 0 { // the roster may have changed
-			bundles, batch = g.prepare()
-		}
-		ghosts := make([]cert.Run, ghostRuns)
-		for i := range ghosts {
-			ghosts[i] = cert.Run{Bundle: nonsense(), Count: 1, Selected: cert.Selection{1}}
-		}
-		// A bundle is let go after some seconds, and costs nothing to send again before then.
-		messages := []wire.Message{bundles[ticks%len(bundles)], g.voice.sign(nil, ghosts...)}
-		return append(messages, slices.Repeat([]wire.Message{batch}, grindBatches)...)
-	}
+// millstoneLife is how long the gang keeps to the same slots, which is less than it takes to use up their rounds.
+const millstoneLife = 100 * time.Second
+
+type millstone struct {
+	*player
+	made    time.Time
+	bundles []*wire.Bundle
+	round   uint32
 }
 
-func (g grind) prepare() (bundles []wire.Message, batch wire.Message) {
-	names := g.sharedNames("grind", cert.MaxBundle)
+func (s *millstone) turn(ticks int) []wire.Message {
+	if ticks == 0 { // the roster may have changed
+		s.dress()
+	}
+	ghosts := make([]cert.Run, ghostRuns)
+	for i := range ghosts {
+		ghosts[i] = cert.Run{Bundle: nonsense(), Count: 1, Selected: cert.Selection{1}}
+	}
+	// A bundle is let go after some seconds, and costs nothing to send again before then.
+	messages := []wire.Message{s.bundles[ticks%len(s.bundles)], s.voice.sign(nil, ghosts...)}
+	run := runOn(s.bundles[0].Bundle, 0)
+	for range grindBatches {
+		runs := slices.Repeat([]cert.Run{run}, cert.MaxEntries/cert.MaxBundle)
+		for i := range runs {
+			s.round++
+			runs[i].Round = s.round
+		}
+		messages = append(messages, s.voice.sign(nil, runs...))
+	}
+	return messages
+}
+
+// dress signs the bundles. All the members turn to the same new slots at the same time.
+func (s *millstone) dress() {
+	if made := time.Now().Truncate(millstoneLife); !made.Equal(s.made) {
+		s.made, s.round = made, 0
+	}
+	names := s.sharedNames(fmt.Sprint("grind-", s.made.Unix()), cert.MaxBundle)
+	s.bundles = nil
 	for variant := range grindVariants {
 		records := make([]*record.Record, len(names))
 		for i, name := range names {
-			records[i] = g.light(name, 2, grindVariants*g.cfg.Seat+variant)
+			records[i] = s.light(name, 2, grindVariants*s.cfg.Seat+variant)
 		}
-		bundles = append(bundles, g.lane.sign(records))
+		s.bundles = append(s.bundles, s.lane.sign(records))
 	}
-	run := runOn(bundles[0].(*wire.Bundle).Bundle, 1)
-	return bundles, g.voice.sign(nil, slices.Repeat([]cert.Run{run}, cert.MaxEntries/cert.MaxBundle)...)
 }
 
 // hoard fills the seat's lane at the targets with valid claims that the other operators cannot have. A target checks each, stores

@@ -195,7 +195,7 @@ func (s *stage) noteEntries(m wire.Message) {
 			s.t.Errorf("evidence: two batches have the number %d", h.Number)
 		}
 		s.batches[number] = h.Signature
-		s.seen["repeats itself"] = s.seen["repeats itself"] || len(entries) == cert.MaxEntries && entries[0] == entries[cert.MaxBundle]
+		s.seen["repeats itself"] = s.seen["repeats itself"] || len(entries) == cert.MaxEntries && entries[0].Slot == entries[cert.MaxBundle].Slot
 		for _, e := range entries {
 			u := utterance{e.Kind, e.Round, e.Slot, 1 + h.Incarnation()}
 			if before, ok := s.said[u]; ok && before != e.Digest {
