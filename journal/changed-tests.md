@@ -250,3 +250,15 @@ These went with [the new gate](mirrors-for-crowds.md). Nobody else has checked t
 - The HTTP API's `TestEvidence` lost a name to its liar once, under the race detector. It ran with a notice of 10 ms, which promises nothing on a busy machine. It now has the
   default rules, and still demands that every claim is won and the liar convicted. Each of its 300 attempts takes 0.65 s longer.
 - `TestAnOperatorsHandshakeOutlastsAFloodOfTheLobby` failed after a fix to the gate, because its operator now got a place and never saw the lobby. It fills the spare room first, and demands the same.
+
+## The lab's liars, after lanes
+
+Nobody else has checked these yet.
+
+- `gang`: `TestEachAimActsAndLeavesNoEvidence` lists the new moves' deeds, reads runs when it looks for evidence, and now also demands that the seat is of use after its attack. That
+  demand failed at first; the gang was mended, and the test waits for the seat to rejoin. It gives the roster small budgets, since the moves spend them all. `TestASlotHasOneSpeaker`,
+  `TestOpenersAreRefusedForTheirNamesAlone` and `TestAFrozenUpdateIsKeptFromTheCodeInsideUntilItIsCertified` went with the mechanisms that they tested.
+  `TestTheGangNeverSharesAnIncarnationWithTheCodeInside` stands in for the first.
+- `liar`: `TestForgeriesAreWellFormedAndDoNotVerify` counts nine more lies for each theft, which are its bundles. `slow` is now late with all but its pulses, since there is no panel to
+  stay on. An equivocator no longer learns a partition from the honest operators' complaints, which are gone; it divides them in halves.
+- `flood`: the limits are the same. Hostile writers name every seat first, there are no receipts to tap, and `TestNotices` is new.

@@ -4,6 +4,7 @@ The [first liars](liars.md) lie in every role, but most are convicted within a s
 second. A review of 05ae98e showed that liars who want something can freeze a name, stall every write and steal claims, and leave no
 evidence. A benchmark without them would steer the redesign by the wrong numbers. So `internal/lab/gang` has five behaviours that are
 named by their aim. This page is their result against the first protocol: [the baseline](before-the-redesign.md) that the next must beat.
+[The round against lanes](#the-round-against-lanes), at the end, is about the protocol that replaced it; the sections before that describe the gang as it then was.
 
 ## A frame that stays, and tactics that do not
 
@@ -89,3 +90,82 @@ fail the benchmark all the same: saved names that cannot be read at the end are 
   it wins, so **after a change of protocol, check by hand that each tactic still does what its comment says.**
 - We first had the thieves speak a round ahead, as `delay` does, and cast out the last seats of the roster. Both may make the honest blame each other,
   which a thief does not want. We changed them together, and did not measure either alone.
+
+## The round against lanes
+
+The tactics were written again by someone who had not written the new core, from reading it. An aim is now a list of *moves*, and each can be
+played alone, as in `exhaust:grind`. With all of them at once the registry only collapsed, which says nothing about what to mend.
+
+**The frame became simpler.** Only entries of one incarnation are evidence, and a seat may claim a new one at will. So the gang speaks under
+incarnations of its own, the honest code inside is silenced, and nothing has to track who spoke in which slot. We first signed that code's batches
+again after the attack. It then could not count its own votes, and a quorum that needed the seat never formed. Now it is shown a later header, and rejoins.
+
+| Move | What it does | The review's attack |
+|---|---|---|
+| `silence` | takes notices and records without a word, answers no bundle, says that it is ahead, and sits out its turns as a coordinator, of checkpoints too. It never agrees to close a roster | |
+| `hush` | has its own lane shut at five operators, by a bad signature. Its bundles are then private, and hold a client's backups for 500 ms. It does so for one write in five, or clients would turn from it | 1 |
+| `pin`, `lure`, `omit` | bad records in the victims' next slots; votes that make one operator endorse early; answers without the victims | 1, 2 |
+| `hoard` | valid claims up to its budget, to one operator alone, who must then bundle them all again | 3 |
+| `echo` | private copies of every honest bundle, on which honest operators make runs that the others cannot read | 4 |
+| `drag`, `split` | is in a far round of every slot; where it ranks first, shows two credentials, under a new incarnation every 30 ms | 4 |
+| `befriend` | knows the friend's notice, and reveals its claim as soon as that has the lead | 5 |
+| `rival` | gives notice of its own claim on seeing one, and stands for it in every round | 6 |
+| `land`, `herald` | the mob's valid claims at every desk; notices of nothing | 7, 9 |
+| `grind` | full batches of runs, of 4.5 kB each, on slots that can be neither checked nor refused | 8 |
+| `jam`, `watch`, `ask`, `squat` | forgeries from addresses that leave until their fines are forgotten; watches; lookups; connections | 9 |
+| `foretell`, `muddle`, `dawdle` | false flags on guessable names; an exception for every name; answers after 450 ms | |
+
+### Each move, against the core as first written
+
+16 CPUs of an AMD EPYC, set aside on a machine whose load was 70 to 110. `--wan wan.json --network packets --loss 0.1` under BBR, the
+siege's first phase at `--scale 0.05`, 12 s of attack. At 0.25 these CPUs gave lookups a p99 of 2.3 s with no liars at all, and at 0.1 one of 1.3 s with
+four silent. Each row is **one run**, and gives p99 in ms. The attackers share the operators' CPUs.
+
+| With the core of 28e92ae to 346d076, when a claimant waited 1,300 ms | Lone claim | Contested | Update | Lookup | MiB | |
+|---|--:|--:|--:|--:|--:|---|
+| `silence` | 2,179 | 2,605 | 958 | 518 | 291 | the control |
+| `grind`, then in one round | **28,442** | **27,656** | **25,427** | 493 | 291 | 39 unresolved |
+| `hoard` | **10,878** | 8,290 | **4,947** | **1,003** | **1,604** | still slow 8 s later |
+| `echo` | **3,489** | 3,817 | 1,875 | **864** | 434 | |
+| `watch` | 2,850 | 3,014 | 1,433 | 348 | **698** | |
+| `jam` | 2,195 | 2,867 | 897 | 344 | 324 | |
+| `split` | 2,129 | 6,422 | 790 | 350 | 290 | up to round 8 |
+| `drag` | 2,113 | 4,882 | 790 | 325 | 291 | up to round 6 |
+| `muddle` | 2,007 | 2,506 | 737 | 505 | 290 | |
+| all of `freeze` | 2,228 | 2,670 | 958 | 581 | 295 | victims: updates 956, lookups 741 |
+| all of `delay` | **4,521** | **11,534** | **2,621** | **1,114** | 414 | up to round 10 |
+| `steal` and `rig` | 8,912 | 9,240 | 11,862 | 1,368 | 443 | **2,450 names stolen**, 593 of 600 races |
+| **With a notice's lead, and a wait of 650 ms** | | | | | | |
+| `befriend` | 1,523 | 1,589 | 815 | 305 | 294 | **579 of 600 races** |
+| `steal` without `grind` | 2,539 | 6,291 | 1,679 | 593 | 651 | **2 of 3,000 stolen** |
+| `foretell` | 1,433 | 2,572 | 749 | 284 | 291 | |
+| `land`, by the mob alone | **6,356** | 6,225 | **4,014** | **2,007** | **792** | **18% of lone claims refused** |
+
+The causes below are from reading the code, and were not profiled.
+
+- **An entry in a run was priced at 0.05 µs,** and could be made to cost far more. With four silent, one halted loop halts every write.
+- **One late operator cost claimants their names.** A claim with eight votes and no proof lost to the rival once that was ripe.
+- **Whoever revealed at the lead beat all who waited longer,** and would need no liar for that.
+- **A lane's budget did not bound what an operator held,** since a claim that only one operator has voted for can never be dropped.
+
+### In full, at 28ad972
+
+Both workloads failed, at `--scale 0.05`. The siege and the control have a `replace-key` of seat 10 added at 30 s. The figures are of the second phase, but for the last four rows.
+The reports are in [docs/reports/baseline](../docs/reports/baseline).
+
+| | No liars | `siege.json` | `heist.json` |
+|---|---|---|---|
+| Lone claims with an outcome, of 15,000 | all, p99 1,028 ms | 6 | 13,157 |
+| Updates with an outcome, of about 3,000 | all, p99 360 ms | 29 | 36 |
+| Lookups refused, of 300,000 | 0 | 6,341 | 26,618 |
+| Races won by the friend | not counted | not counted | 3,000 of 3,000 |
+| Lone claims stolen, of 22,500 | 0 | 0 | 18,781 |
+| The change of roster | 1.2 s | given up after 174 s | |
+| The largest honest operator | 332 MiB | 2,323 MiB | 917 MiB |
+| Saved names that could not be read at the end | 0 | 70 | 2,545 |
+
+In no run was there evidence against a liar, a second certificate, an unsigned change or a stale read. Whether the names that could not be read were
+behind a backlog or stuck for good was not shown. A seat that is rejoining stays silent until such a backlog is in a checkpoint.
+
+Not measured: one liar alone, shards, separate machines, theft without loss, and names noticed in advance. A mob that has no lying operator runs in the load's
+process. With all of `exhaust` it took 5 cores and 3.9 GB there, so that run says little, and is left out.
