@@ -235,6 +235,7 @@ delivers it; the three mutations of the lock are still caught by it. `retiredLoc
   reach nobody. Such a directory is worth nothing, and the new key now starts afresh, as it did for any other that was lost.
 - `TestAttackOnALoneClaim` first gave its notice just after the start, when the seat refused it, and revealed anyway. It now begins a second later.
 - The ported liars made rivals in scenarios too, and with no notices won a name in `TestClientDiesHavingReachedOneOperator`. As before the port, they do so only in storms.
+- *Closing a roster alone* is now judged by a unit test, and no longer by the seeds. `TestFingerprint` runs only on request, since `TestSeeds` judges the same seeds.
 - Two new unit tests followed the change that gave notices a lead, and a larger budget.
 
 ## Tests that followed the gate and the mirrors

@@ -6,6 +6,7 @@ as they ship, with real signatures, on disks in memory, in one goroutine.
     go test ./internal/lab/sim                                            # 3,000 seeds, scenarios, scripted attacks
     go test ./internal/lab/sim -run 'Seeds$' -seed 7459                   # one run, as a transcript
     go test ./internal/lab/sim -run 'Seeds$' -v -seeds 1000000 -timeout 0 # -from shares it between machines
+    go test ./internal/lab/sim -run Fingerprint -v -fingerprint           # one hash, which a refactoring must not change
     make test-mutations                                                   # part of make test
 
 A seed replays exactly on one commit; any change to the code or the simulator gives it another history. Of 50 seeds, about 44 have
@@ -128,6 +129,19 @@ The core was rewritten, and the simulator was ported by someone who had not writ
 
 A seed costs about 50 ms, three times as much as before (Intel Xeon, heavily shared). A fifth of that is `Node.Check`.
 
+### What was run
+
+The core was still changing, so no one commit has had all of these.
+
+| Seeds | At | Failed |
+|---|---|---|
+| 100,001 to 160,000 | c118f3d | 8: two stalls, five disks from another past (two of them traced), and one of the simulator's own |
+| 200,001 to 300,000 | 6439fcd | 1, seed 263120 |
+| 1 to 20,000 | f19cb4b | none |
+
+The second run had 638,235 decided slots (72,704 after round 0), 413,844 crashes, 55,306 recoveries and 12,720 changes of seat; 41 ended without a
+verdict. The calm settled everything in 1 s of virtual time at the median, 5.2 s at p99 and 17.5 s at worst.
+
 ### What it found
 
 No run gave two certificates within the threat model, a stale read or an invalid record. Each fix has a test that fails without it.
@@ -151,5 +165,6 @@ Three failures were the simulator's own, and are in [changed-tests](changed-test
 them. The second switches off one mechanism of progress at a time. Each names the tests that must notice, which is what keeps the whole to some
 minutes. Most of the second list is judged by unit tests. Those show that a mechanism works, and not that the others could not do without it.
 
-Two were missed at first. *Bundling what is overdue* looked needless, because the peers fetch a liar's private bundle from whoever runs on it; it is
+At f19cb4b all 90 are caught, in 7 minutes of processor time with part of the builds cached. Four were missed at first. One was aimed badly, and *closing a roster alone*, which had survived 1,378 seeds, got a unit test.
+*Bundling what is overdue* looked needless, because the peers fetch a liar's private bundle from whoever runs on it; it is
 needed when they have shut that liar's lane, and the script now arranges that. *Restating after a restart* only saves the 2 s until the slot counts as stalled.
