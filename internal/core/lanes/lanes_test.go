@@ -207,21 +207,21 @@ func TestANoticeKeepsItsFirstTimeAndIsNeverEvictedEarly(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, first := range []time.Duration{time.Second, wire.NoticeLife - 100*ms} {
-		var n Notices
+		var n Ripeness
 		for now := first; now <= first+2*wire.NoticeLife; now += 100 * ms {
 			if now <= first+200*ms {
-				n.Note(now, wire.Shorten(claim.Notice()))
+				n.Notice(now, wire.Shorten(claim.Notice()))
 			}
 			for i := range byte(100) {
-				n.Note(now, wire.ShortNotice{i, byte(now / (100 * ms))})
+				n.Notice(now, wire.ShortNotice{i, byte(now / (100 * ms))})
 			}
-			if at, ok := n.Seen(claim); now <= first+wire.NoticeLife && (!ok || at != first) {
+			if at, ok := n.notices.first(wire.Shorten(claim.Notice())); now <= first+wire.NoticeLife && (!ok || at != first) {
 				t.Fatalf("at %v, the notice of %v is known: %v, from %v", now, first, ok, at)
 			}
-			n.Age(now)
+			n.Age(now, roster.DefaultRules())
 		}
-		n.Age(time.Minute)
-		n.Age(time.Hour)
+		n.Age(time.Minute, roster.DefaultRules())
+		n.Age(time.Hour, roster.DefaultRules())
 		if n.Len() != 0 {
 			t.Errorf("%d notices are never forgotten", n.Len())
 		}
