@@ -167,5 +167,15 @@ The reports are in [docs/reports/baseline](../docs/reports/baseline).
 In no run was there evidence against a liar, a second certificate, an unsigned change or a stale read. Whether the names that could not be read were
 behind a backlog or stuck for good was not shown. A seat that is rejoining stays silent until such a backlog is in a checkpoint.
 
+### Against a first draft of the mends
+
+The draft passed over entries that are no news, charged a peer for the time that its messages took, kept a late rival from ripening by time alone, and shut a lane whose slots
+nobody else votes in. `grind` was then made to vote in ever later rounds. Single runs again, of 10 or 12 s:
+
+- `grind` alone no longer won (updates 692 ms), `befriend` fell to 371 of 500 races, and `delay` kept within the limits but for lookups, at 708 ms.
+- `hoard` still gave updates 3,211 ms, and twice the memory. The whole siege gave them 16,711 ms, left a quarter of the lone claims without an outcome, and took 1,519 MiB.
+- **Names were still stolen:** 1,749 and 17 in two runs of `steal` with `rig`, and 206 by `steal`. Three smaller sets of its moves stole none. We think that one honest operator
+  that lacks the owner's claim votes for the rival, which with the liars is the word of five. That was not shown.
+
 Not measured: one liar alone, shards, separate machines, theft without loss, and names noticed in advance. A mob that has no lying operator runs in the load's
 process. With all of `exhaust` it took 5 cores and 3.9 GB there, so that run says little, and is left out.
