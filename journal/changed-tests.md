@@ -263,3 +263,9 @@ Nobody else has checked these yet.
 - `liar`: `TestForgeriesAreWellFormedAndDoNotVerify` counts nine more lies for each theft, which are its bundles. `slow` is now late with all but its pulses, since there is no panel to
   stay on. An equivocator no longer learns a partition from the honest operators' complaints, which are gone; it divides them in halves.
 - `flood`: the limits are the same. Hostile writers name every seat first, there are no receipts to tap, and `TestNotices` is new.
+
+## A slow seat that is not busy takes notices
+
+`TestSmoke/wan` failed once on a starved machine: a seat whose answers were late refused every notice, at 100 writes a second. The system was changed, and that
+test was not: a congested seat now refuses notices only while its window is full. The unit test `TestACongestedSeatAddsNoWorkThatItCanPutOff` had demanded the old
+behaviour, so its line on notices moved to `TestACongestedSeatKeepsToItsWindow`, which now tests both sides of the new rule.

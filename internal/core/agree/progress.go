@@ -79,8 +79,8 @@ func (s *Slot) Contested() bool { return len(s.valid) > 1 || s.current > 0 || s.
 
 // Concede lets the operator follow those who have left round 0, though none of them has shown it a second record. An honest
 // one may have lost that in a restart. It can never come back to endorse in round 0, and the others may not finish without it.
-// A liar can pose as one, so this is only for a slot that has stalled, which liars cannot bring about.
-func (s *Slot) Concede() { s.conceded = s.Ahead() != 0 }
+// A liar can pose as one, so this is only for a slot that is long overdue.
+func (s *Slot) Concede() { s.conceded = s.conceded || s.Ahead() != 0 }
 
 // Quiet reports that Step has nothing to do about the entries just heard. That is so for most entries of most slots.
 func (s *Slot) Quiet() bool {
@@ -187,7 +187,7 @@ func (s *Slot) favourite() (record.Digest, int) {
 func (s *Slot) best() (record.Digest, int) {
 	ranking := Ranking(s.ID, s.view.Size)
 	for _, seat := range ranking[:s.view.Size] {
-		if digest := s.zero.votes.of(seat); s.Holds(digest) && !s.view.Convicted.Has(seat) {
+		if digest := s.zero.votes.of(seat); s.Holds(digest) && !(s.view.Convicted | s.fickle).Has(seat) {
 			return digest, seat
 		}
 	}
@@ -245,7 +245,7 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 	if r.quorate == 0 {
 		r.quorate = now
 	}
-	hopeless := r.votes.heard.Len()-r.votes.most() >= s.view.Size.OneHonest()
+	hopeless := s.hopeless(r)
 	switch {
 	case s.current >= FirstCoordinated && hopeless && s.skipped():
 		return now
@@ -256,6 +256,14 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 	}
 	return r.quorate + s.view.Grace
 }
+
+// hopeless reports whether five of a round's votes stand against every record, so that none can have a proof in it.
+func (s *Slot) hopeless(r *round) bool {
+	return r.votes.heard.Len()-r.votes.most() >= s.view.Size.OneHonest()
+}
+
+// Split reports whether round 0 is hopeless. Liars alone cannot make it so: honest operators have voted for different records.
+func (s *Slot) Split() bool { return s.hopeless(&s.zero) }
 
 // Ranking returns a slot's own order of the operators, highest first.
 func Ranking(id record.Slot, size roster.Size) (order [roster.MaxSeats]int) {

@@ -59,7 +59,8 @@ type Slot struct {
 
 	view        *View
 	active      bool
-	conceded    bool // it will leave round 0 without a second record
+	fickle      roster.Set // those that have changed their word by way of a new incarnation, and so give no credential
+	conceded    bool       // it will leave round 0 without a second record
 	current     uint32
 	proof       *quorum // the newest
 	certificate *quorum
@@ -142,15 +143,16 @@ func (r *round) ballot(kind cert.Kind) *ballot {
 	return r.proposals
 }
 
-// Hear counts a verified entry. It returns evidence if the same operator has said otherwise, and is not yet convicted.
-func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (clash *cert.Evidence) {
+// Hear counts a verified entry, and reports whether that has changed anything. It returns evidence if the same operator has said
+// otherwise, and is not yet convicted.
+func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (news bool, clash *cert.Evidence) {
 	seat := from.header.Seat
-	if e.Round > 0 && e.Kind != cert.Proposal {
-		s.reached[seat] = max(s.reached[seat], e.Round)
+	if e.Round > s.reached[seat] && e.Kind != cert.Proposal {
+		s.reached[seat], news = e.Round, true
 	}
 	if e.Round > s.current+roundsAhead {
 		s.round(1) // so that the slot is no longer Quiet
-		return nil
+		return news, nil
 	}
 	b := s.round(e.Round).ballot(e.Kind)
 	if b.heard.Has(seat) {
@@ -158,9 +160,12 @@ func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (clash *cert.Evidenc
 		// An entry under a later roster or incarnation takes the place of the one before, with which it could make no quorum.
 		if old.Roster >= header.Roster && old.Incarnation() >= header.Incarnation() {
 			if old.Incarnation() == header.Incarnation() && !b.naming(e.Digest).Has(seat) && !s.view.Convicted.Has(seat) {
-				return &cert.Evidence{A: b.signed(seat), B: from.signed(index), Entries: true}
+				clash = &cert.Evidence{A: b.signed(seat), B: from.signed(index), Entries: true}
 			}
-			return nil
+			return news, clash
+		}
+		if !b.naming(e.Digest).Has(seat) {
+			s.fickle = s.fickle.With(seat)
 		}
 	}
 	t := b.add(e.Digest, from, index)
@@ -169,12 +174,13 @@ func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (clash *cert.Evidenc
 			s.adopt(q)
 		}
 	}
-	return nil
+	return true, nil
 }
 
 // HearSigned is Hear for an entry that came alone.
 func (s *Slot) HearSigned(e *cert.Signed) (clash *cert.Evidence) {
-	return s.Hear(&e.Entry, &Source{header: e.Header, single: e}, 0)
+	_, clash = s.Hear(&e.Entry, &Source{header: e.Header, single: e}, 0)
+	return clash
 }
 
 // HearQuorum takes a verified proof or certificate as a whole: it may hold a vote that a liar showed only to others.

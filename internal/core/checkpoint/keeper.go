@@ -245,8 +245,9 @@ func (k *Keeper) HearBatch(b *cert.Batch) {
 			continue
 		}
 		if s := k.slot(e.Slot.Version); s != nil && s.winner == nil {
-			k.Members.Accuse(s.Hear(e, from, i))
-			heard = true
+			news, clash := s.Hear(e, from, i)
+			k.Members.Accuse(clash)
+			heard = heard || news
 		}
 	}
 	if heard {

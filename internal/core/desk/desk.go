@@ -107,6 +107,7 @@ func (d *Desk) Gauges() Gauges {
 func (d *Desk) Tick() (wake time.Duration) {
 	d.timers.Run(d.Now, func(at time.Duration, t *ticket) {
 		if at == t.wake {
+			t.wake = 0
 			d.look(t)
 		}
 	})

@@ -45,7 +45,9 @@ func (d *Desk) Notify(c Client, digest record.Digest) {
 	switch {
 	case !d.Live() || !d.Quorate():
 		d.refuseNotice(c, digest, wire.NotReady)
-	case d.Congested() || queued && d.Now >= oldest.queuedAt+backedUp || !d.holdings.take(source, noticeBytes):
+	case d.Congested() && d.outbox.window.Room(d.Rules(), lanes.Claims) <= 0:
+		d.refuseNotice(c, digest, wire.Overloaded)
+	case queued && d.Now >= oldest.queuedAt+backedUp || !d.holdings.take(source, noticeBytes):
 		d.refuseNotice(c, digest, wire.Overloaded)
 	default:
 		d.notices.queue.Push(source, notice{client: c, digest: digest, arrived: d.Now}, noticeCost)

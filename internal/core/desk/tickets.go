@@ -43,7 +43,7 @@ type ticket struct {
 	arrived  time.Duration
 	ripeAt   time.Duration
 	queuedAt time.Duration // 0 unless it is in the outbox, or being checked
-	wake     time.Duration // of its timer
+	wake     time.Duration // of its earliest timer, or 0
 	ended    bool
 }
 
@@ -76,14 +76,14 @@ func (d *Desk) Submit(c Client, r *record.Record, first bool) {
 		return
 	}
 	if t.record == nil {
-		ripeAt, noticed := d.Ripeness.RipeAt(d.Now, d.Rules(), r)
-		if !noticed {
+		ripening := d.Ripeness.Of(d.Now, d.Rules(), r)
+		if !ripening.Noticed {
 			d.Notify(c, r.Notice()) // so that the peers' wait runs alongside this seat's, and not after it
 		}
 		if r.Version == 1 && d.Rules().Notice() > 0 {
 			d.flag(t)
 		}
-		t.record, t.ripeAt = r, max(ripeAt, d.Now)
+		t.record, t.ripeAt = r, max(ripening.At, d.Now)
 	}
 	t.first = t.first || first
 	d.look(t)
@@ -176,8 +176,15 @@ func (d *Desk) look(t *ticket) {
 	case next.record != nil:
 		d.enqueue(t)
 	default:
-		t.wake = min(next.at, expiry)
-		d.timers.Set(t.wake, t)
+		d.wakeBy(t, min(next.at, expiry))
+	}
+}
+
+// wakeBy sees to it that a ticket is looked at by then. A client that asks again and again adds no timer each time.
+func (d *Desk) wakeBy(t *ticket, at time.Duration) {
+	if t.wake == 0 || at < t.wake {
+		t.wake = at
+		d.timers.Set(at, t)
 	}
 }
 

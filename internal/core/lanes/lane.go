@@ -12,6 +12,9 @@ const (
 	BundleEvery = 8 * time.Millisecond
 	// MaxHeld bounds the bytes of one seat's bundles that wait to be decided, or for a checkpoint. A seat stops at half of it.
 	MaxHeld = 64 << 20
+	// maxLonely bounds a seat's slots in which next to nobody votes. They come of bundles that it sent to few, or of records
+	// that follow nothing, and whoever has voted in one must carry it in its own lane in the end.
+	maxLonely = 256
 	// barFor is how long a lane is shut after a bad signature, which no honest seat passes on.
 	barFor = time.Minute
 )
@@ -28,7 +31,7 @@ var (
 type Lane struct {
 	records                           [Classes]Budget
 	bundles, notices, bodies, replies Budget
-	held                              int
+	held, lonely                      int
 	barredUntil                       time.Duration
 }
 
@@ -66,7 +69,7 @@ func (l *Lane) Judge(now time.Duration, rules roster.Rules, load Load) Verdict {
 	switch {
 	case l.Barred(now):
 		return Barred
-	case l.held >= MaxHeld:
+	case l.held >= MaxHeld || l.lonely > maxLonely:
 		return Full
 	case l.bundles.Left(now, bundleRate) <= 0:
 		return OverBudget
@@ -89,6 +92,14 @@ func (l *Lane) Charge(now time.Duration, rules roster.Rules, load Load) {
 
 // Hold adds to the bytes that are held for the lane, or with a negative number, gives them back.
 func (l *Lane) Hold(bytes int) { l.held += bytes }
+
+// SetLonely tells the lane how many of its slots are lonely.
+func (l *Lane) SetLonely(slots int) { l.lonely = slots }
+
+// Shut reports whether the lane would refuse some bundle, however small.
+func (l *Lane) Shut(now time.Duration, rules roster.Rules) bool {
+	return l.Judge(now, rules, Load{Cost: [Classes]int{1, 1}}) != Taken
+}
 
 // Held returns the bytes that are held for the lane.
 func (l *Lane) Held() int { return l.held }

@@ -14,11 +14,11 @@ import (
 //   - the notice of a claim, which gives nothing away;
 //   - the first sign that the claim's name is out: any claim of it, or a seat's flag that it has been shown one.
 //
-// A claim whose notice came a good lead before the name was out cannot have been made on seeing another, and is ripe at once.
-// Any other waits until its notice is old enough for the first claim to have been decided, however the liars drag that.
+// A claim whose notice came a good lead before the name was out cannot have been made on seeing another, and is ripe after the
+// short wait. Any other is junior, and waits until its notice is old enough for the first claim to have been decided, however the liars drag that.
 //
 // Flags are tiny, so every seat that is shown a claim sends one at once, and the lead need only cover their detour. A false flag
-// can make a claim wait the longer time, and can do nothing else. journal/notices.md has the figures.
+// can make a claim junior, and can do nothing else. journal/notices.md has the figures.
 type Ripeness struct {
 	notices sightings[wire.ShortNotice]
 	names   sightings[wire.Flag]
@@ -30,21 +30,28 @@ func (r *Ripeness) Notice(now time.Duration, notice wire.ShortNotice) { r.notice
 // Flag records a sign that a name is out.
 func (r *Ripeness) Flag(now time.Duration, flag wire.Flag) { r.names.note(now, flag) }
 
-// RipeAt returns from when a record that is seen now may be voted for, and whether its notice was known. A claim that comes
-// without one serves as its own. Later versions need none: only the owner can sign them.
-func (r *Ripeness) RipeAt(now time.Duration, rules roster.Rules, claim *record.Record) (at time.Duration, noticed bool) {
+// A Ripening is when a record may be voted for.
+type Ripening struct {
+	At      time.Duration
+	Noticed bool // its notice was known; a claim that comes without one serves as its own
+	Junior  bool // its notice had no lead, so it may have been made on seeing another claim
+}
+
+// Of returns the ripening of a record that is seen now. Later versions wait for nothing: only the owner can sign them, unless
+// the name has been released.
+func (r *Ripeness) Of(now time.Duration, rules roster.Rules, claim *record.Record) Ripening {
 	if claim.Version > 1 || rules.Notice() == 0 {
-		return 0, true
+		return Ripening{Noticed: true}
 	}
 	out := r.names.note(now, wire.FlagOf(claim))
 	seen, noticed := r.notices.first(wire.Shorten(claim.Notice()))
 	switch {
 	case !noticed:
-		return now + rules.Notice(), false
-	case seen+rules.Lead() <= out:
-		return out, true
+		return Ripening{At: now + rules.Notice(), Junior: true}
+	case seen+rules.Lead() > out:
+		return Ripening{At: seen + rules.Notice(), Noticed: true, Junior: true}
 	}
-	return seen + rules.Notice(), true
+	return Ripening{At: seen + rules.Wait(), Noticed: true} // or whoever waited less than the others would win every race
 }
 
 // Age forgets the sightings that have had their time. A name's is of no more use once any later notice is ripe anyway.

@@ -122,11 +122,9 @@ func TestACongestedSeatAddsNoWorkThatItCanPutOff(t *testing.T) {
 	backup, first, stalled := r.claim(1), r.claim(2), r.claim(3)
 	r.congest()
 	r.bundle(9, stalled)
-	r.Desk().Notify(c, r.claim(4).Notice())
 	r.Desk().Submit(c, backup, false)
 	r.Desk().Submit(c, first, true)
 	r.pass(3 * time.Second)
-	r.expect(c.refused[wire.Overloaded] == 1, "it did not refuse the notice")
 	r.expect(r.bundled(first) && !r.bundled(backup) && !r.bundled(stalled), "it should have bundled only as the first seat")
 
 	r.deaf = false
@@ -140,11 +138,15 @@ func TestACongestedSeatAddsNoWorkThatItCanPutOff(t *testing.T) {
 func TestACongestedSeatKeepsToItsWindow(t *testing.T) {
 	r, c := newRig(t), new(caller)
 	r.congest()
+	early, late := new(caller), new(caller)
+	r.Desk().Notify(early, r.claim(200).Notice())
 	for _, claim := range r.claims(1, 100) {
 		r.Desk().Submit(c, claim, true)
 	}
 	r.pass(600 * ms)
 	r.expect(c.refused[wire.Overloaded] > 50, "it refused only %d", c.refused[wire.Overloaded])
+	r.Desk().Notify(late, r.claim(201).Notice())
+	r.expect(early.refused[wire.Overloaded] == 0 && late.refused[wire.Overloaded] == 1, "it must refuse notices once its window is full, and not before")
 }
 
 // The copy that follows a lost bundle has no number, so nothing would ever answer it.

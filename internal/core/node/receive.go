@@ -150,7 +150,7 @@ func (n *Node) Receive(seat int, m wire.Message) {
 	case *wire.Want:
 		n.hearWant(seat, m)
 	case *wire.WantBundle:
-		n.slots.HearWantBundle(seat, m.Root)
+		n.slots.HearWantBundle(seat, m)
 	case *wire.Rejoin:
 		n.members.HearRejoin(m.Header)
 	case *wire.Cleared:

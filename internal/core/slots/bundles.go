@@ -34,7 +34,8 @@ type bundles struct {
 	pastSince      time.Duration
 
 	missing map[record.Digest]*missing
-	waiting [roster.MaxSeats]int // the weight of the runs, by voter
+	waiting [roster.MaxSeats]int        // the weight of the runs, by voter
+	awaited [roster.MaxSeats][]*missing // and what they wait for, oldest first
 	timers  world.Timers[*missing]
 }
 
@@ -65,7 +66,8 @@ type missing struct {
 	runs          []waitingRun
 	voters, asked roster.Set
 	since         time.Duration
-	refused       bool // it came once, and its signer's lane had no room
+	vouched       bool // five have run on it, so it is taken whatever its signer has spent
+	ended         bool
 }
 
 type waitingRun struct {
@@ -107,9 +109,6 @@ func (t *Table) admit(from int, b *cert.Bundle, awaited *missing) bool {
 	t.counters.Bundles[verdict]++
 	if verdict != lanes.Taken {
 		t.Log.Debug("dropping a bundle", "seat", b.Seat, "why", verdict)
-		if awaited != nil {
-			awaited.refused, awaited.asked = true, 0
-		}
 		return false
 	}
 	// A copy of a bundle whose slots are all settled is free, or a liar could spend an honest seat's budget on its old ones.
@@ -206,10 +205,11 @@ func (t *Table) Pack(valid []*record.Record) *cert.Bundle {
 // await sets a run aside until its bundle comes. It holds up nothing else that its voter says.
 func (t *Table) await(batch *cert.Batch, index int) {
 	b, root, voter := &t.bundles, batch.Runs[index].Bundle, batch.Header.Seat
-	run := waitingRun{batch, index}
-	if b.past[root] || b.longPast[root] || b.waiting[voter]+run.weight() > maxWaiting || voter == t.Self {
+	if b.past[root] || b.longPast[root] || voter == t.Self {
 		return
 	}
+	run := waitingRun{batch, index}
+	t.makeRoom(voter, run.weight())
 	m := b.missing[root]
 	if m == nil {
 		m = &missing{root: root, since: t.Now}
@@ -218,26 +218,67 @@ func (t *Table) await(batch *cert.Batch, index int) {
 	}
 	m.runs, m.voters = append(m.runs, run), m.voters.With(voter)
 	b.waiting[voter] += run.weight()
+	b.awaited[voter] = append(b.awaited[voter], m)
+}
+
+// makeRoom drops a voter's oldest waiting runs until there is room for so much more. Liars can fill an honest voter's share, by
+// sending it bundles that nobody else takes, and its newest runs are the ones that have only overtaken an honest bundle.
+func (t *Table) makeRoom(voter, weight int) {
+	b := &t.bundles
+	for len(b.awaited[voter]) > 0 {
+		oldest := b.awaited[voter][0]
+		if !oldest.ended && b.waiting[voter]+weight <= maxWaiting && len(b.awaited[voter]) < maxWaiting {
+			return
+		}
+		b.awaited[voter][0] = nil
+		b.awaited[voter] = b.awaited[voter][1:]
+		oldest.runs = slices.DeleteFunc(oldest.runs, func(r waitingRun) bool {
+			own := r.batch.Header.Seat == voter
+			if own {
+				b.waiting[voter] -= r.weight()
+			}
+			return own
+		})
+		if len(oldest.runs) == 0 && !oldest.ended {
+			t.stopAwaiting(oldest)
+		}
+	}
 }
 
 // fetchBundle asks for a missing bundle: first two of those who have run on it, and then each of the others.
 func (t *Table) fetchBundle(m *missing) {
-	switch {
-	case t.bundles.missing[m.root] != m:
+	if m.ended {
 		return
-	case t.Now > m.since+missingLife:
+	}
+	if t.Now > m.since+missingLife {
 		t.stopAwaiting(m)
 		return
-	case !m.refused || m.voters.Len() >= t.Size.OneHonest():
-		ask := m.voters &^ m.asked
+	}
+	if !m.vouched && m.voters.Len() >= t.Size.OneHonest() {
+		m.vouched, m.asked = true, 0 // those who were asked before may have held it back
+	}
+	if ask := m.voters &^ m.asked; ask != 0 {
 		if m.asked == 0 {
 			ask = t.Draw(2, ask)
 		}
+		want := &wire.WantBundle{Root: m.root}
+		if !m.vouched {
+			want.Unless = t.shutLanes()
+		}
 		m.asked |= ask
 		t.counters.Fetches[ForBundle] += uint64(ask.Len())
-		t.SendTo(ask, &wire.WantBundle{Root: m.root})
+		t.SendTo(ask, want)
 	}
 	t.bundles.timers.Set(t.Now+refetchAfter, m)
+}
+
+func (t *Table) shutLanes() (seats roster.Set) {
+	for seat := range t.Peers().Seats() {
+		if t.Lanes[seat].Shut(t.Now, t.Rules()) {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
 }
 
 // found hears the runs that waited for a bundle. There may be none.
@@ -260,13 +301,13 @@ func (t *Table) stopAwaiting(m *missing) {
 	for _, r := range m.runs {
 		t.bundles.waiting[r.batch.Header.Seat] -= r.weight()
 	}
-	m.runs = nil
+	m.runs, m.ended = nil, true
 	delete(t.bundles.missing, m.root)
 }
 
 // HearWantBundle serves a bundle to a peer.
-func (t *Table) HearWantBundle(seat int, root record.Digest) {
-	if b := t.bundles.byRoot[root]; b != nil && t.Lanes[seat].TakeReply(t.Now, b.bytes) {
+func (t *Table) HearWantBundle(seat int, m *wire.WantBundle) {
+	if b := t.bundles.byRoot[m.Root]; b != nil && !m.Unless.Has(b.Seat) && t.Lanes[seat].TakeReply(t.Now, b.bytes) {
 		t.Send(seat, &wire.Bundle{Bundle: b.Bundle})
 	}
 }

@@ -166,8 +166,7 @@ func (t *Table) checked(o *offer, verdict error) {
 		t.approve(o)
 		t.step(o.slot)
 	case ErrEarly: // the ledger is catching up
-		o.state, o.queued, o.slot.parked = unchecked, 0, true
-		t.wakeBy(o.slot, t.Now+refetchAfter)
+		o.state, o.queued, o.slot.early = unchecked, 0, true
 	default:
 		o.state = invalid
 		t.bar(o, verdict)

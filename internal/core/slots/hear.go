@@ -21,8 +21,11 @@ func (t *Table) HearBatch(b *cert.Batch) {
 	for i := range b.Entries {
 		e := &b.Entries[i]
 		if s := t.slots[e.Slot]; s != nil && s.winner == nil {
-			t.Members.Accuse(s.Hear(e, from, i))
-			t.heard(s, s.find(e.Digest), roster.Set(0).With(b.Header.Seat))
+			news, clash := s.Hear(e, from, i)
+			t.Members.Accuse(clash)
+			if news {
+				t.heard(s, s.find(e.Digest), roster.Set(0).With(b.Header.Seat))
+			}
 		}
 	}
 }
@@ -40,7 +43,11 @@ func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
 			continue
 		}
 		e := run.Entry(b.Records[i])
-		t.Members.Accuse(s.Hear(&e, from, i))
+		news, clash := s.Hear(&e, from, i)
+		t.Members.Accuse(clash)
+		if !news && at.offer != nil {
+			continue
+		}
 		if at.offer == nil {
 			at.offer = s.offer(b.Records[i], voter)
 		}

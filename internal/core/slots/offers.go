@@ -1,6 +1,7 @@
 package slots
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,11 +31,11 @@ type offer struct {
 	record *record.Record
 	slot   *slot
 
-	backers roster.Set    // those that have bundled it, handed it over or named it, and so say that it is valid
-	namers  roster.Set    // those that have named it in an entry
-	wanted  roster.Set    // the lanes in which it is to be checked
-	queued  roster.Set    // and those in whose queues it is
-	ripeAt  time.Duration // when its notice is old enough
+	backers  roster.Set // those that have bundled it, handed it over or named it, and so say that it is valid
+	namers   roster.Set // those that have named it in an entry
+	wanted   roster.Set // the lanes in which it is to be checked
+	queued   roster.Set // and those in whose queues it is
+	ripening lanes.Ripening
 
 	spellings []spelling
 	inline    [1]spelling
@@ -77,7 +78,7 @@ func (s *slot) admit(r *record.Record) *offer {
 		return o
 	}
 	o := &offer{digest: r.Digest(), record: r, slot: s, namers: s.Backers(r.Digest())}
-	o.ripeAt, _ = s.table.Ripeness.RipeAt(s.table.Now, s.table.Rules(), r)
+	o.ripening = s.table.Ripeness.Of(s.table.Now, s.table.Rules(), r)
 	o.spellings = o.inline[:0]
 	s.offers = append(s.offers, o)
 	return o
@@ -126,13 +127,7 @@ func (t *Table) advance(o *offer) (approved bool) {
 	if o.state != unchecked || o.wanted&^o.queued == 0 {
 		return false
 	}
-	if t.Now < o.ripeAt {
-		s.parked = true
-		t.wakeBy(s, o.ripeAt)
-		return false
-	}
-	if _, known := t.predecessor(s.ID); !known {
-		s.parked = true // the slot is stepped when that is decided
+	if t.park(o) {
 		return false
 	}
 	for lane := range (o.wanted &^ o.queued).Seats() {
@@ -142,8 +137,47 @@ func (t *Table) advance(o *offer) (approved bool) {
 	return false
 }
 
+// parking is why some of a slot's offers cannot be checked yet.
+type parking struct {
+	unripeUntil time.Duration // when the next claim ripens; 0 if none is waiting to
+	early       bool          // the version before is not known to be decided
+	outranked   bool          // a junior claim is ripe, but has come too late
+}
+
+// park reports whether an offer must wait, and notes for what.
+func (t *Table) park(o *offer) bool {
+	s := o.slot
+	switch {
+	case t.Now < o.ripening.At:
+		s.unripeUntil = min(cmp.Or(s.unripeUntil, world.Never), o.ripening.At)
+		t.wakeBy(s, s.unripeUntil)
+		return true
+	case o.ripening.Junior && s.Active() && !s.Split():
+		// Time alone must not make a thief's claim valid, or any honest operator that is late would cost a claimant the name. If
+		// the honest really are divided, some record has five of their votes, or else every record has five against it.
+		s.outranked = true
+		t.wakeBy(s, t.Now)
+		return true
+	case !s.early:
+		_, known := t.predecessor(s.ID)
+		s.early = !known
+	}
+	return s.early
+}
+
+// reviewParking takes a slot's offers up again if what they wait for has come. For the version before, see unpark.
+func (t *Table) reviewParking(s *slot) {
+	if s.unripeUntil != 0 && t.Now >= s.unripeUntil || s.outranked && s.Split() {
+		t.unpark(s)
+	}
+	if s.outranked {
+		s.Concede() // an honest operator that has moved on may hold the junior claim as its second record
+	}
+}
+
+// unpark takes a slot's offers up again. It is called when the version before may have been decided.
 func (t *Table) unpark(s *slot) {
-	s.parked = false
+	s.parking = parking{}
 	for _, o := range s.offers {
 		if o.state != valid {
 			t.advance(o)

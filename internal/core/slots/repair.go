@@ -37,6 +37,9 @@ const (
 	// The pause before each further repair of a slot doubles, so many times.
 	maxDoublings = 2
 
+	// A slot is lonely if fewer than five have voted in it after this long. The honest vote in every slot of an honest lane.
+	lonelyAfter = time.Second
+
 	sweepEvery = time.Second
 )
 
@@ -201,9 +204,9 @@ func (t *Table) wait(s *slot) Wait {
 		return ForEndorsements
 	case s.Active():
 		return ForVotes
-	case s.parked && s.ID.Version == 1:
+	case s.unripeUntil != 0:
 		return ForNotice
-	case s.parked:
+	case s.early:
 		return ForPredecessor
 	}
 	return ForRecord
@@ -221,12 +224,19 @@ func (t *Table) Review() {
 	t.undecided = slices.DeleteFunc(t.undecided, func(s *slot) bool { return s.gone || s.winner != nil })
 	t.waits = [Waits]int{}
 	congested := t.Desk.Congested()
+	var lonely [roster.MaxSeats]int
 	for _, s := range t.undecided {
 		wait := t.wait(s)
 		t.waits[wait]++
 		if t.Now >= t.repairAt(s, wait) && !congested {
 			t.repair(s, wait)
 		}
+		if t.Now >= s.openedAt+lonelyAfter && wait != ForNotice && s.Voters().Len() < t.Size.OneHonest() {
+			lonely[s.lane]++
+		}
+	}
+	for seat, count := range lonely {
+		t.Lanes[seat].SetLonely(count)
 	}
 }
 
@@ -264,7 +274,7 @@ func (t *Table) repair(s *slot, wait Wait) {
 		t.Desk.Adopt(o.record, s.lane)
 		t.ask(t.Draw(1, t.Present), &wire.Want{Slot: s.ID, OnlyOutcome: true})
 	}
-	t.step(s)
+	t.resume(s)
 }
 
 // Resend repeats this seat's bundles to a peer that may have missed some. It can fetch the others' from those who run on them.

@@ -87,15 +87,16 @@ type slot struct {
 	agree.Slot
 	table *Table
 
-	offers  []*offer // in order of arrival
-	inline  [1]*offer
-	places  [roster.MaxSeats]uint8 // how many of the offers each seat has brought
-	parked  bool                   // an offer waits for its notice to age, or for the version before
-	outcome *cert.Certified        // the winner's, if anyone has asked
+	offers []*offer // in order of arrival
+	inline [1]*offer
+	places [roster.MaxSeats]uint8 // how many of the offers each seat has brought
+	parking
+	outcome *cert.Certified // the winner's, if anyone has asked
 
-	lane  int    // whose bundle opened it
-	since uint64 // the first frame of the log that it needs; 0 for none
-	seen  uint64 // the last sweep that found a bundle which holds it
+	lane     int // whose bundle opened it
+	openedAt time.Duration
+	since    uint64 // the first frame of the log that it needs; 0 for none
+	seen     uint64 // the last sweep that found a bundle which holds it
 
 	wake time.Duration // of its earliest timer
 	repairs
@@ -142,7 +143,7 @@ func (t *Table) open(id record.Slot, lane int) *slot {
 	if t.Settled(id) {
 		return nil
 	}
-	s := &slot{table: t, lane: lane, wake: world.Never, repairs: repairs{lastAt: t.Now}}
+	s := &slot{table: t, lane: lane, openedAt: t.Now, wake: world.Never, repairs: repairs{lastAt: t.Now}}
 	s.Init(id, &t.view, false)
 	s.offers = s.inline[:0]
 	t.slots[id] = s
@@ -179,9 +180,7 @@ func (t *Table) step(s *slot) {
 	if s.gone || s.winner != nil {
 		return
 	}
-	if s.parked {
-		t.unpark(s)
-	}
+	t.reviewParking(s)
 	wake := s.Step(s, t.Now)
 	s.idle = wake == agree.Never
 	if decided := s.Decided(); decided != nil && s.Holds(decided.Digest) {
@@ -189,6 +188,14 @@ func (t *Table) step(s *slot) {
 		return
 	}
 	t.wakeBy(s, min(wake, t.fetchBodies(s), t.askOutcome(s)))
+}
+
+// resume steps a slot whose predecessor may have been decided.
+func (t *Table) resume(s *slot) {
+	if s.early {
+		t.unpark(s)
+	}
+	t.step(s)
 }
 
 // decide acts on a certificate whose body is valid.
@@ -205,7 +212,7 @@ func (t *Table) decide(s *slot, winner *offer) {
 	}
 	t.Desk.Announce(s.ID)
 	if next := t.slots[record.Slot{Name: s.ID.Name, Version: s.ID.Version + 1}]; next != nil {
-		t.step(next)
+		t.resume(next)
 	}
 }
 
@@ -273,7 +280,7 @@ func (t *Table) RetireSettled() (settled []record.Slot) {
 	}
 	t.Retire(settled)
 	for _, s := range t.all {
-		t.step(s) // the version before may be among them
+		t.resume(s) // the version before may be among them
 	}
 	return settled
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,6 +37,7 @@ const (
 // connection begins no new request, and is closed when its old ones are over. The newcomer comes in at once if there is spare
 // room for both. Otherwise it is told when to return, and the place is kept for it, so that a mob cannot win it by being quick.
 type Gate struct {
+	sockets int // the most that may be open, whatever the limits say
 	// Lobby, if set before serving, lets in the connections that have no place too, so that the handler can tell them when to
 	// return, or find that they are operators. Otherwise they are closed without a word.
 	Lobby bool
@@ -61,7 +63,7 @@ type place struct {
 // NewGate returns a gate with no connections.
 func NewGate(limits Limits) *Gate {
 	return &Gate{
-		limits: limits, sources: map[netip.Prefix]*Source{}, placed: map[*Conn]struct{}{}, lobby: map[*Conn]struct{}{},
+		sockets: mostSockets(openFiles()), limits: limits, sources: map[netip.Prefix]*Source{}, placed: map[*Conn]struct{}{}, lobby: map[*Conn]struct{}{},
 		heirs: map[*Source]*place{}, known: map[any]*Source{},
 	}
 }
@@ -71,18 +73,24 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, handle func(*Co
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	var open atomic.Int64
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
 			time.Sleep(10 * time.Millisecond) // out of descriptors, or closing
 			continue
 		}
-		c := g.enter(raw)
+		var c *Conn
+		if int(open.Load()) < g.sockets {
+			c = g.enter(raw)
+		}
 		if c == nil {
 			raw.Close()
 			continue
 		}
+		open.Add(1)
 		handlers.Go(func() {
+			defer open.Add(-1)
 			defer c.Close()
 			defer context.AfterFunc(ctx, func() { c.Close() })()
 			handle(c)

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"math"
+
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
@@ -89,9 +91,16 @@ func (m *Bundle) Code(c *codec.Codec) {
 }
 
 // WantBundle asks an operator for a bundle that it has named in a run.
-type WantBundle struct{ Root record.Digest }
+type WantBundle struct {
+	Root record.Digest
+	// Unless holds the seats whose lanes are shut at the sender. A bundle that one of them signed would only be dropped.
+	Unless roster.Set
+}
 
-func (m *WantBundle) Code(c *codec.Codec) { m.Root.Code(c) }
+func (m *WantBundle) Code(c *codec.Codec) {
+	m.Root.Code(c)
+	codec.Uint(c, &m.Unless, math.MaxUint16)
+}
 
 // A Batch goes from its signer to every other operator.
 type Batch struct {

@@ -81,9 +81,12 @@ func (o *Operator) handlePeer(s *session, m wire.Message) error {
 		return err
 	}
 	o.request(s, o.urgent, func() {
-		if o.verifier.Roster().Operators[s.seat].Key == s.Remote().Key {
-			o.node.Receive(s.seat, verified)
+		if o.verifier.Roster().Operators[s.seat].Key != s.Remote().Key {
+			return
 		}
+		began := time.Now()
+		o.node.Receive(s.seat, verified)
+		budget.Charge(max(0, min(int(time.Since(began).Microseconds()), dearest*hearing(m))-hearing(m)))
 	})
 	return nil
 }

@@ -11,7 +11,11 @@ import (
 
 // Each peer has a budget of this operator's time, for each channel. A peer that overspends is simply read more slowly. A
 // measurement alone would charge the honest for waiting on a busy machine. An estimate alone would charge them for signatures that
-// had been seen before, and cost nothing. So verifying is charged at the lower of the two, and hearing by estimate.
+// had been seen before, and cost nothing. So verifying is charged at the lower of the two, and hearing by estimate, and
+// afterwards by measurement too, up to the most that a liar could make it take.
+
+// dearest is how many times its estimate the hearing of a message can be charged.
+const dearest = 30
 
 // workBurst is how many seconds' worth a peer can save up. It covers what a link holds after a stall.
 const workBurst = 4

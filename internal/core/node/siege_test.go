@@ -1,0 +1,97 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Each of these is an attack that the lab's gang once won with: journal/lanes.md.
+
+func (r *rig) notice(seat int, claim *record.Record) {
+	r.hear(seat, &wire.Notices{Notices: []wire.ShortNotice{wire.Shorten(claim.Notice())}})
+}
+
+// lateTheft has the node vote for a claim, and then be shown a rival that was noticed only when the name was out.
+func lateTheft(t *testing.T) (r *rig, claim, theft *record.Record) {
+	r = newRigUnder(t, roster.DefaultRules())
+	claim, theft = r.claim(1), r.rival(1, 1)
+	r.notice(1, claim)
+	r.pass(r.world.Rules().Wait())
+	r.bundle(1, claim)
+	r.notice(9, theft)
+	r.bundle(9, theft)
+	r.pass(2 * r.world.Rules().Notice())
+	r.expect(r.votedFor(claim), "it did not vote for the claim")
+	return r, claim, theft
+}
+
+func TestTimeAloneDoesNotLetAThiefsClaimIn(t *testing.T) {
+	r, claim, theft := lateTheft(t)
+	r.say(0b1111_1110, cert.Vote, 0, claim) // one honest operator is late
+	r.say(liars, cert.Vote, 0, theft)
+	r.say(liars, cert.Vote, 1, theft)
+	r.pass(time.Second)
+	r.expect(r.Stats().Slots.Checked == 1 && !r.votedFor(theft), "it has taken the thief's claim up")
+}
+
+func TestAJuniorClaimIsLetInOnceTheHonestAreDivided(t *testing.T) {
+	r, _, theft := lateTheft(t)
+	r.say(0b0000_1110, cert.Vote, 0, theft)
+	r.say(0b1111_0000, cert.Vote, 0, r.rival(1, 2))
+	r.say(1<<8, cert.Vote, 0, r.rival(1, 3))
+	r.pass(100 * ms)
+	r.expect(r.Stats().Slots.Checked == 2, "with five votes against every record, the junior claim must become valid")
+}
+
+func TestRevealingEarlyGainsNothing(t *testing.T) {
+	r := newRigUnder(t, roster.DefaultRules())
+	claim, rules := r.claim(1), r.world.Rules()
+	r.notice(9, claim)
+	r.pass(rules.Lead() + 20*ms)
+	r.bundle(9, claim)
+	r.pass(rules.Wait() - rules.Lead() - 80*ms)
+	r.expect(!r.votedFor(claim), "it voted before the others' wait was over")
+	r.pass(120 * ms)
+	r.expect(r.votedFor(claim), "it never voted")
+}
+
+func TestALaneWhoseSlotsNobodyElseVotesInIsShut(t *testing.T) {
+	r := newRig(t)
+	r.bundle(9, r.claims(0, 200)...)
+	r.bundle(9, r.claims(200, 200)...)
+	r.pass(1200 * ms)
+	more, honest := r.claim(500), r.claim(501)
+	r.bundle(9, more)
+	r.bundle(1, honest)
+	r.pass(100 * ms)
+	r.expect(!r.votedFor(more) && r.Stats().Slots.Bundles[lanes.Full] == 1, "it goes on taking the liar's private claims")
+	r.expect(r.votedFor(honest), "another lane has paid for it")
+
+	r.batch(1<<2, nil, voteOn(r.pack(9, r.claim(502))))
+	r.pass(100 * ms)
+	wants := sentTo[*wire.WantBundle](r, 1<<2)
+	r.expect(len(wants) == 1 && wants[0].Unless == 1<<9, "it asks for bundles that it would drop")
+}
+
+func TestUnreadableRunsDoNotCrowdOutAVotersNext(t *testing.T) {
+	r := newRig(t)
+	for i := range 100 {
+		runs := make([]cert.Run, 50)
+		for j := range runs {
+			runs[j] = cert.Run{Bundle: record.Digest{1, byte(i), byte(j)}, Count: 1, Selected: cert.Selection{1}}
+		}
+		r.batch(thirteen.All()&^liars, nil, runs...)
+	}
+	claim := r.claim(1)
+	b := r.pack(1, claim)
+	r.batch(thirteen.All()&^liars, nil, voteOn(b)) // the votes overtake the bundle
+	r.hear(1, &wire.Bundle{Bundle: b})
+	r.pass(100 * ms)
+	r.expect(len(r.said(cert.Endorsement, claim)) > 0, "the votes were dropped")
+}
