@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/agree"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -47,6 +48,22 @@ func TestAJuniorClaimIsLetInOnceTheHonestAreDivided(t *testing.T) {
 	r.say(1<<8, cert.Vote, 0, r.rival(1, 3))
 	r.pass(100 * ms)
 	r.expect(r.Stats().Slots.Checked == 2, "with five votes against every record, the junior claim must become valid")
+}
+
+// The votes that would show the division may have been lost with their voters.
+func TestAJuniorClaimIsLetInOnceARepairHasNotHelped(t *testing.T) {
+	r, _, _ := lateTheft(t)
+	r.pass(10 * time.Second)
+	r.expect(r.Stats().Slots.Checked == 2, "the slot is frozen")
+}
+
+func TestAProposalOfAJuniorClaimDoesNotSpinTheLoop(t *testing.T) {
+	r, claim, theft := lateTheft(t)
+	coordinator := agree.Ranking(claim.Slot(), thirteen)[1]
+	r.batch(nine, []cert.Entry{{Round: agree.FirstCoordinated + 1, Slot: claim.Slot()}})
+	r.say(1<<coordinator, cert.Proposal, agree.FirstCoordinated+1, theft)
+	r.pass(40 * ms)
+	r.expect(r.Tick() > r.clock+1, "it asks to be woken at once, again and again")
 }
 
 func TestRevealingEarlyGainsNothing(t *testing.T) {

@@ -67,7 +67,7 @@ func (t *Table) heard(s *slot, o *offer, namers roster.Set) {
 		}
 		t.advance(o)
 	}
-	if !s.Quiet() {
+	if !s.Quiet() || s.outranked { // any vote may show that round 0 is split
 		t.step(s)
 	}
 }

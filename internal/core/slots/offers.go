@@ -152,11 +152,13 @@ func (t *Table) park(o *offer) bool {
 		s.unripeUntil = min(cmp.Or(s.unripeUntil, world.Never), o.ripening.At)
 		t.wakeBy(s, s.unripeUntil)
 		return true
-	case o.ripening.Junior && s.Active() && !s.Split():
+	case o.ripening.Junior && s.Active() && !s.admitsJuniors():
 		// Time alone must not make a thief's claim valid, or any honest operator that is late would cost a claimant the name. If
 		// the honest really are divided, some record has five of their votes, or else every record has five against it.
+		if !s.outranked {
+			t.wakeBy(s, t.Now)
+		}
 		s.outranked = true
-		t.wakeBy(s, t.Now)
 		return true
 	case !s.early:
 		_, known := t.predecessor(s.ID)
@@ -165,9 +167,13 @@ func (t *Table) park(o *offer) bool {
 	return s.early
 }
 
+// admitsJuniors reports whether a slot that has a valid claim takes junior ones too. One that a repair has not helped does:
+// the round-0 votes that would show a split may have been lost with their voters.
+func (s *slot) admitsJuniors() bool { return s.Split() || s.repaired > 1 }
+
 // reviewParking takes a slot's offers up again if what they wait for has come. For the version before, see unpark.
 func (t *Table) reviewParking(s *slot) {
-	if s.unripeUntil != 0 && t.Now >= s.unripeUntil || s.outranked && s.Split() {
+	if s.unripeUntil != 0 && t.Now >= s.unripeUntil || s.outranked && s.admitsJuniors() {
 		t.unpark(s)
 	}
 	if s.outranked {
