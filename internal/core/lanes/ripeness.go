@@ -33,8 +33,9 @@ func (r *Ripeness) Flag(now time.Duration, flag wire.Flag) { r.names.note(now, f
 // A Ripening is when a record may be voted for.
 type Ripening struct {
 	At      time.Duration
-	Noticed bool // its notice was known; a claim that comes without one serves as its own
-	Junior  bool // its notice had no lead, so it may have been made on seeing another claim
+	Seen    time.Duration // when its notice was first seen
+	Noticed bool          // its notice was known; a claim that comes without one serves as its own
+	Junior  bool          // its notice had no lead, so it may have been made on seeing another claim
 }
 
 // Of returns the ripening of a record that is seen now. Later versions wait for nothing: only the owner can sign them, unless
@@ -47,11 +48,11 @@ func (r *Ripeness) Of(now time.Duration, rules roster.Rules, claim *record.Recor
 	seen, noticed := r.notices.first(wire.Shorten(claim.Notice()))
 	switch {
 	case !noticed:
-		return Ripening{At: now + rules.Notice(), Junior: true}
+		return Ripening{Seen: now, At: now + rules.Notice(), Junior: true}
 	case seen+rules.Lead() > out:
-		return Ripening{At: seen + rules.Notice(), Noticed: true, Junior: true}
+		return Ripening{Seen: seen, At: seen + rules.Notice(), Noticed: true, Junior: true}
 	}
-	return Ripening{At: seen + rules.Wait(), Noticed: true} // or whoever waited less than the others would win every race
+	return Ripening{Seen: seen, At: seen + rules.Wait(), Noticed: true} // or whoever waited less than the others would win every race
 }
 
 // Age forgets the sightings that have had their time. A name's is of no more use once any later notice is ripe anyway.

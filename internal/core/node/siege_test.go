@@ -112,3 +112,16 @@ func TestUnreadableRunsDoNotCrowdOutAVotersNext(t *testing.T) {
 	r.pass(100 * ms)
 	r.expect(len(r.said(cert.Endorsement, claim)) > 0, "the votes were dropped")
 }
+
+func TestOneLateOperatorAndTheLiarsDoNotLetAThiefsClaimIn(t *testing.T) {
+	r, claim, theft := lateTheft(t)
+	r.say(0b1111_1110, cert.Vote, 0, claim)
+	for round := range uint32(2) {
+		r.say(liars.With(8), cert.Vote, round, theft)
+	}
+	r.pass(time.Second)
+	r.expect(r.Stats().Slots.Checked == 1 && !r.votedFor(theft), "it has taken the thief's claim up")
+	r.say(0b1111_1110, cert.Vote, 1, theft)
+	r.pass(time.Second)
+	r.expect(r.votedFor(theft), "with a proof, even a copycat must be followed")
+}

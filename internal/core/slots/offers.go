@@ -120,11 +120,11 @@ func (t *Table) pursue(o *offer, lane int) {
 func (t *Table) advance(o *offer) (approved bool) {
 	s := o.slot
 	// One of five is honest. A change to a name is never taken on trust, so that not even five liars can forge one.
-	if s.ID.Version == 1 && o.namers.Len() >= t.Size.OneHonest() {
+	if s.ID.Version == 1 && o.namers.Len() >= t.Size.OneHonest() && !t.copycat(o) {
 		t.approve(o)
 		return true
 	}
-	if o.state != unchecked || o.wanted&^o.queued == 0 {
+	if o.state != unchecked || o.wanted&^o.queued == 0 || t.copycat(o) {
 		return false
 	}
 	if t.park(o) {
@@ -135,6 +135,29 @@ func (t *Table) advance(o *offer) (approved bool) {
 	}
 	o.queued = o.wanted
 	return false
+}
+
+// copycatsFor is how long a slot holds out against a copycat. Liars can time the notices of two claims of their own so that each
+// looks like one to some operators, and that slot must be decided too.
+const copycatsFor = 8 * time.Second
+
+// copycat reports whether a claim was noticed well after the one that this operator and four others have voted for. Then not even
+// the word of five lets it in, since that takes only the liars and one honest operator that was late to hear of the first.
+func (t *Table) copycat(o *offer) bool {
+	s := o.slot
+	if !o.ripening.Junior || !s.Active() || o.namers.Len() >= t.Size.Quorum() || t.Now >= s.openedAt+copycatsFor || s.Split() {
+		return false
+	}
+	first := s.find(s.Valid()[0])
+	if o.ripening.Seen < first.ripening.Seen+t.Rules().Lead() || s.Backers(first.digest).Len() < t.Size.OneHonest() {
+		return false
+	}
+	if o.namers.Len() >= t.Size.OneHonest() {
+		s.outranked = true
+	}
+	s.unripeUntil = min(cmp.Or(s.unripeUntil, world.Never), s.openedAt+copycatsFor)
+	t.wakeBy(s, s.unripeUntil)
+	return true
 }
 
 // parking is why some of a slot's offers cannot be checked yet.
