@@ -229,7 +229,8 @@ func (s *Slot) persuade(h Host, r *round) {
 	}
 }
 
-// leaveAt returns when to leave a round in which this operator has voted.
+// leaveAt returns when to leave a round in which this operator has voted. Timers begin anew at each start, so a round from
+// before a restart is given only a grace: operators that keep restarting would never outlive a coordinator's.
 func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 	if !s.Contested() {
 		// Whoever has moved on holds a second record, or lies. If it is honest, the others may not finish without it.
@@ -249,7 +250,7 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 	switch {
 	case s.current >= FirstCoordinated && hopeless && s.skipped():
 		return now
-	case s.current >= FirstCoordinated:
+	case s.current >= FirstCoordinated && !r.restored:
 		return r.entered + s.timer(length)
 	case hopeless && s.current < FirstCoordinated-1 && (s.current > 0 || !s.betterMissing()):
 		return now
@@ -290,9 +291,10 @@ func (s *Slot) skipped() bool {
 }
 
 // propose says the coordinator's choice once it is time and it holds the body, and returns when to try again. Without a proof
-// it stands by its own last vote: the best record can change under it, and liars would choose the moment.
+// it stands by its own last vote: the best record can change under it, and liars would choose the moment. A restart in the
+// round before counts as having waited.
 func (s *Slot) propose(h Host, r *round, now time.Duration) (wake time.Duration) {
-	eager := s.view.Eager && s.current <= lastSteady
+	eager := s.view.Eager && s.current <= lastSteady || s.round(s.current-1).restored
 	if at := r.entered + s.timer(patience); now < at && !eager {
 		return at
 	}

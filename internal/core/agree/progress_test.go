@@ -154,6 +154,28 @@ func TestACoordinatedRoundLastsSixGraces(t *testing.T) {
 		wait 1ms                 => vote 5 A`)
 }
 
+// Timers begin anew at each start, so operators that keep restarting would otherwise stay in one round for ever.
+func TestARestartedOperatorDoesNotSitOutItsRoundAgain(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		0-7 vote 4 nil           =>
+		wait 1s                  => vote 4 nil
+		restart                  =>
+		0-7 vote 4 nil           =>
+		1 proposal 5 A           =>
+		wait 199ms               =>
+		wait 1ms                 => vote 5 A`)
+}
+
+func TestARestartedCoordinatorProposesAtOnce(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		0-4 vote 15 nil          =>
+		11 proposal 15 A         => vote 15 A
+		restart                  =>
+		0-4 vote 16 nil          => proposal 16 A, vote 16 A`)
+}
+
 func TestAnAbsentCoordinatorIsSkipped(t *testing.T) {
 	play(t, `
 		absent 0                 =>

@@ -49,6 +49,7 @@ type round struct {
 	proposals           *ballot
 	// What this operator has said. It counts its own entries only when they come back, durable.
 	voted, endorsed, proposed bool
+	restored                  bool          // it had said some of that before a restart
 	entered, quorate          time.Duration // when it came to this round, and first had 9 of its votes; 0 for not yet
 	persuaded                 roster.Set    // those that have been shown why they should vote otherwise
 }
@@ -228,6 +229,7 @@ func (s *Slot) adopt(q *quorum) {
 func (s *Slot) Restore(e *cert.Entry) {
 	s.active, s.current = true, max(s.current, e.Round)
 	s.note(e)
+	s.round(e.Round).restored = true
 }
 
 // note records what this operator says. A batch does not keep the order of its entries, so a replay may bring an earlier

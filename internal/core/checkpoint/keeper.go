@@ -219,7 +219,8 @@ func (k *Keeper) retire() {
 	// After a single step, the list says which slots are settled. After a leap, only the ledger does.
 	last := k.find(number)
 	stepped := number == k.reached+1 && last != nil && last.winner != nil
-	k.reached, k.due, k.lag.behindFrom = number, k.Now+pause, 0
+	k.reached, k.due = number, k.Now+pause
+	k.lag.behindFrom, k.lag.restarted = 0, false
 	if stepped {
 		k.Slots.Retire(last.winner.Slots)
 		k.Signer.Land(number, last.winner.Slots)
@@ -293,7 +294,7 @@ func (k *Keeper) HearWant(seat int, w *wire.Want) {
 
 // Replay opens again the checkpoints that frames tell of, with all that the operator had said about them.
 func (k *Keeper) Replay(frames []*signer.Frame) {
-	k.reached = k.Checkpoint()
+	k.reached, k.lag.restarted = k.Checkpoint(), len(frames) > 0
 	for _, f := range frames {
 		for _, d := range f.Drafts {
 			if s := k.restore(d.Checkpoint.Slot(), f); s != nil {

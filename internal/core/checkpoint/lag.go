@@ -30,6 +30,7 @@ type lag struct {
 	shunned      uint64                    // the last that nobody served
 	shunnedUntil time.Duration
 	behindFrom   time.Duration
+	restarted    bool // and has reached no checkpoint since, so it may have been behind for long
 }
 
 // HearPulse takes a peer's word on the checkpoint that it has.
@@ -58,7 +59,7 @@ func (k *Keeper) reviewLag() {
 	switch ahead := k.holders(wanted); {
 	case ahead == 0:
 		l.behindFrom = 0
-	case !k.live() || l.behindFrom != 0 && k.Now > l.behindFrom+maxLag:
+	case !k.live() || l.restarted || l.behindFrom != 0 && k.Now > l.behindFrom+maxLag:
 		k.SendTo(k.Draw(1, ahead), &wire.Want{Slot: record.Slot{Name: cert.CheckpointName}})
 	case l.behindFrom == 0:
 		l.behindFrom = k.Now

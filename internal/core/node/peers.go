@@ -14,7 +14,7 @@ const (
 	silentAfter = time.Second
 	// gossipTo is how many peers are shown a sample of the headers that came and went between two pulses.
 	gossipTo = 3
-	// resendEvery bounds what a peer can draw by pretending to restart.
+	// resendEvery bounds what a peer can draw by pretending to restart. Two may come at once, since an operator's own start uses one.
 	resendEvery = 2 * time.Second
 )
 
@@ -77,7 +77,7 @@ func (n *Node) hearPulse(seat int, m *wire.Pulse) {
 	p := &n.peers[seat]
 	p.pulsedAt, p.live, p.current = n.world.Now, m.Live, p.current && m.Live
 	if m.Live && !p.current && n.live() && n.world.Now >= p.nextResend {
-		p.current, p.nextResend = true, n.world.Now+resendEvery
+		p.current, p.nextResend = true, max(p.nextResend, n.world.Now-resendEvery)+resendEvery
 		n.resend(seat)
 	}
 }
