@@ -321,17 +321,25 @@ func check(t *testing.T, err error) {
 }
 
 func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
-	var revealed atomic.Int32
-	ctx, cluster, c := start(t, inproc.Options{Rules: new(roster.DefaultRules()), Wrap: tapped(func(inproc.Server) tap {
+	var revealed, announcer atomic.Int32
+	ctx, cluster, c := start(t, inproc.Options{Rules: new(roster.DefaultRules()), Wrap: tapped(func(server inproc.Server) tap {
 		return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
 			if submit, ok := m.(*wire.Submit); ok && must(record.Parse(submit.Records[0])).Name == "secret.ark" {
 				revealed.Add(1)
 			}
 			return m
+		}, out: func(_ transport.Conn, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Outcome); ok {
+				announcer.Store(int32(server.Seat))
+			}
+			return m
 		}}
 	})})
 	must(c.Submit(ctx, claim(cluster, "a.ark", alice)))
-	cluster.Stop(0, 1)
+	// A seat that has announced the outcome stays up. The others may not have the certificate yet.
+	stays := int(announcer.Load())
+	stopped := []int{(stays + 1) % 4, (stays + 2) % 4}
+	cluster.Stop(stopped...)
 	c = cluster.Client()
 	if r := must(c.LookupStale(ctx, "a.ark")); r.Fresh || r.Record == nil {
 		t.Fatalf("%+v", r)
@@ -346,7 +354,7 @@ func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
 	if wantRefused(t, <-written, client.ErrUnavailable); revealed.Load() > 0 {
 		t.Fatal("the name was revealed to a minority")
 	}
-	cluster.Restart(0, 1)
+	cluster.Restart(stopped...)
 	check(t, cluster.AwaitLive(ctx))
 	expect(t, cluster, true, 2)(c.Set(ctx, must(c.Lookup(ctx, "a.ark")).Record, []byte("back"), alice))
 }

@@ -368,17 +368,24 @@ func TestAnIdleConnectionIsDroppedAndMadeAgain(t *testing.T) {
 func TestASeatThatLeavesOnceANoticeIsRipeDoesNotDelayTheClaim(t *testing.T) {
 	const notice = 500 * time.Millisecond
 	s, d := newStage(t, 4, notice), &diary{}
-	given := make(chan transport.Conn, 16)
-	s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
+	var given sync.Map // the connection on which each seat had the notice
+	s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
 		if _, ok := m.(*wire.Notify); ok {
-			given <- conn
+			given.Store(seat, conn)
 		}
 		return false
 	})
 	c, r := s.ClientWith(client.Config{Progress: d.note}), claim(s.Cluster, "a.ark", alice)
-	check(t, c.Prepare(r, time.Now().Add(2*time.Second)))
-	liar, _ := <-given, <-given
-	time.Sleep(2 * notice)
+	// A busy seat may refuse the notice, so it is not ripe at any set time.
+	var liar transport.Conn
+	for ; liar == nil; time.Sleep(notice / 10) {
+		check(t, errors.Join(s.ctx.Err(), c.Prepare(r, time.Now().Add(2*time.Second))))
+		for seat := range c.HoldersFor(r, 2*notice).Seats() {
+			if conn, ok := given.Load(seat); ok {
+				liar = conn.(transport.Conn)
+			}
+		}
+	}
 	refuseAll(liar, &wire.Notify{Notices: []record.Digest{r.Notice()}}, wire.Overloaded)
 	time.Sleep(notice / 10)
 	liar.Close()

@@ -76,6 +76,20 @@ two now have tests, and the first a mutation.
 |---|---|---|---|
 | 15 | Every decoding of a record applied the IDNA tables, which come with the compiler. An operator built with an older Go would take a newer name in its own ledger for damage, and stop. | Only a first claim is held to the tables, when it is verified. | Every test runs one build. |
 
+## Found by restarting the operators in turn
+
+`TestRacingEditsLoseNothingWhileOperatorsRestart` lets each of four operators live for half a second. It ran into its deadline in 6 of 91 runs on a loaded machine. The same schedule in the
+simulator (`TestRacesAreSettledWhileOperatorsRestartInTurn`) stalled in 29 of 32 seeds, and showed three timers that began anew at each start and outlasted the operator. With all three
+mended, 400 seeds of 400 pass; the client's test, which is unchanged, passed 192 runs of 192 with the first two. The simulator had missed them because it demands progress only after the faults have ended.
+
+| The bug | The fix |
+|---|---|
+| A laggard waited 600 ms for a decision of its own before it fetched a checkpoint, and so never did. | After a restart it fetches at once. |
+| A coordinator's round lasts 1.2 s or more from entering it, so nobody left one that had failed. | A round from before a restart lasts one grace, and its next coordinator, if it has restarted too, proposes at once. |
+| Batches were sent again to a peer once in 2 s, and the sender's own start used up that once. | Two may come at once. The rate is the same. |
+
+Operators that all live for less than a few round trips and a grace can still stall, until they stop restarting.
+
 ## Looked at and left
 
 - An operator that has not heard of a change of roster takes the retired key and 4 liars for five. It would vote for a claim

@@ -269,3 +269,14 @@ Nobody else has checked these yet.
 `TestSmoke/wan` failed once on a starved machine: a seat whose answers were late refused every notice, at 100 writes a second. The system was changed, and that
 test was not: a congested seat now refuses notices only while its window is full. The unit test `TestACongestedSeatAddsNoWorkThatItCanPutOff` had demanded the old
 behaviour, so its line on notices moved to `TestACongestedSeatKeepsToItsWindow`, which now tests both sides of the new rule.
+
+## Tests that assumed a quick machine
+
+Nobody else has checked these yet.
+
+- `TestWithoutAQuorumOnlyStaleLookupsWork` failed once under the race detector, on a loaded machine. It stopped seats 0 and 1 the moment that its claim was saved, and then demanded
+  the record from the other two. They need not have had the certificate yet, and a stale lookup does not promise it. It now keeps up a seat that has announced the outcome. It
+  waits for nothing more, and its demands are the same.
+- `TestASeatThatLeavesOnceANoticeIsRipeDoesNotDelayTheClaim` failed once under load. It took the notice for ripe a second after the first two seats had it, which is untrue if
+  one of them refuses it. That cause was argued, and not reproduced. It now waits until the client's holders have had the notice for that second, and one of those leaves. The demand is the same.
+- The mutation "an update on the word of five" no longer compiled, and so was not caught. It is spelt another way, with the same effect.

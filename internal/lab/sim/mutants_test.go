@@ -46,7 +46,7 @@ var safety = []mutation{
 	{"a notice that is not passed on", "desk/notices.go", theAttack("OnALoneClaim"), []string{"d.SendTo(d.Peers(), m)", ""}},
 	{"a notice dropped in silence", "desk/notices.go", nodeTests, []string{"d.refuseNotice(n.client, n.digest, wire.Overloaded)", ""}},
 	{"a claim on the liars' word", "slots/offers.go", theSeeds, []string{"Version == 1 && o.namers.Len() >= t.Size.OneHonest()", "Version == 1 && o.namers.Len() >= t.Size.Liars()"}},
-	{"an update on the word of five", "slots/offers.go", nodeTests, []string{"s.ID.Version == 1 && o.namers", "o.namers"}},
+	{"an update on the word of five", "slots/offers.go", nodeTests, []string{"s.ID.Version == 1 && o.namers", "s.ID.Version >= 1 && o.namers"}},
 	{"a seat that bundles what it has not checked", outbox, theSeeds, []string{"case verdict == nil && d.Live():", "case d.Live():"}},
 	{"an unchecked owner signature", "../../record/verify.go", theSeeds, []string{"return ErrBadSignature\n", "continue\n"}},
 
