@@ -173,8 +173,8 @@ there: those for the log, the ledger and messages now fail. The one for a server
 | `keyfile_test` gives a checksummed key in place of hexadecimal | follows a change of behaviour; `owner.txtar` demands that the old form be refused | kept |
 | `DNAME` moved from refused to accepted data | follows a new feature, with its own cases | kept |
 | The roster scripts' calms: 20 s in place of 3 to 10 minutes | stricter as a deadline, and the verdict after restarting everyone now fails the test instead of being logged. They would miss a fault that comes late; at the first lengths there is none | kept |
-| Simulator: liars' pulses name the receiver's roster | right for helpful liars. **Weaker** for hostile ones, which no longer name an old roster after a change, and never a false `Unsettled` | to be tightened |
-| Simulator: the referee accepts an identical vote under a new key | needed, but **wider than it need be**: it also excuses the repeat of a vote that a rollback undid, or from an earlier incarnation | to be tightened |
+| Simulator: liars' pulses name the receiver's roster | right for helpful liars. **Weaker** for hostile ones, which no longer name an old roster after a change, and never a false `Unsettled` | tightened |
+| Simulator: the referee accepts an identical vote under a new key | needed, but **wider than it need be**: it also excuses the repeat of a vote that a rollback undid, or from an earlier incarnation | tightened |
 | Simulator: links hang up on a retired key | as the server does, but at once, where the server waits a second. So less is heard from a retired operator here | kept |
 | Simulator: the calm waits for handovers | stricter: it demands that they end, with no liar's help | kept |
 | Simulator: a run goes on after an unseen rollback | stricter: such runs used to end without a verdict | kept |
@@ -197,8 +197,6 @@ No fault test is among these. Each named something that the protocol no longer h
 
 ## The client's tests, once it wrote through seats
 
-No other reader has checked these yet.
-
 - `TestAWriteIsRefusedOnlyIfItCanNeverBeSaved` failed. It demanded an unknown outcome when two seats of four said "overloaded", and the client now waits for
   the other two. It demands that this write is saved. The unknown outcome, its time to retry, and the record being certified all the same are now demanded
   when all four refuse and yet take the record. Its slanderer and its two busy seats meet a client that writes to all four, so that they are sure to be asked.
@@ -212,8 +210,6 @@ No other reader has checked these yet.
 - The tests with 13 operators no longer run side by side. Under the race detector, on a machine with a load of over 100, five such clusters at once did not start in 30 s.
 
 ## The simulator, after bundles and runs
-
-Nobody else has judged these yet.
 
 **Gone with their mechanism.**
 
@@ -240,7 +236,7 @@ delivers it; the three mutations of the lock are still caught by it. `retiredLoc
 
 ## Tests that followed the gate and the mirrors
 
-These went with [the new gate](mirrors-for-crowds.md). Nobody else has checked them yet.
+These went with [the new gate](mirrors-for-crowds.md).
 
 - `TestARelayedRivalDoesNotOvertakeAClaim` is gone. It held the operators' loops still, to see that a client's record went before a peer's; clients no longer
   reach every operator, and notices protect a claim. `TestAGatewayCannotTakeANameThatABrowserClaimsThroughSeveralSeats` shows the rival to a seat first.
@@ -253,8 +249,6 @@ These went with [the new gate](mirrors-for-crowds.md). Nobody else has checked t
 - `TestAnOperatorsHandshakeOutlastsAFloodOfTheLobby` failed after a fix to the gate, because its operator now got a place and never saw the lobby. It fills the spare room first, and demands the same.
 
 ## The lab's liars, after lanes
-
-Nobody else has checked these yet.
 
 - `gang`: `TestEachAimActsAndLeavesNoEvidence` lists the new moves' deeds, reads runs when it looks for evidence, and now also demands that the seat is of use after its attack. That
   demand failed at first; the gang was mended, and the test waits for the seat to rejoin. It gives the roster small budgets, since the moves spend them all. `TestASlotHasOneSpeaker`,
@@ -272,11 +266,62 @@ behaviour, so its line on notices moved to `TestACongestedSeatKeepsToItsWindow`,
 
 ## Tests that assumed a quick machine
 
-Nobody else has checked these yet.
-
 - `TestWithoutAQuorumOnlyStaleLookupsWork` failed once under the race detector, on a loaded machine. It stopped seats 0 and 1 the moment that its claim was saved, and then demanded
   the record from the other two. They need not have had the certificate yet, and a stale lookup does not promise it. It now keeps up a seat that has announced the outcome. It
   waits for nothing more, and its demands are the same.
 - `TestASeatThatLeavesOnceANoticeIsRipeDoesNotDelayTheClaim` failed once under load. It took the notice for ripe a second after the first two seats had it, which is untrue if
   one of them refuses it. That cause was argued, and not reproduced. It now waits until the client's holders have had the notice for that second, and one of those leaves. The demand is the same.
 - The mutation "an update on the word of five" no longer compiled, and so was not caught. It is spelt another way, with the same effect.
+
+## A second opinion on the redesign
+
+A reader who wrote none of it compared every test that was changed or deleted from 10ee9ae to 215b7c8 with what it replaced. That covers the sections above, from *bundles and runs* on.
+A star marks a change that they had left out. A verdict comes from reading, unless it says what was run.
+
+### Weaker than they needed to be
+
+| Change | What was lost | Now |
+|---|---|---|
+| The referee's bound on open slots | It had almost no teeth. With a core in which any plain entry opens a slot, 1,000 seeds passed | no more than the liars have bundled, either; that core fails seed 2 |
+| Hostile liars' pulses, from the review before | Old rosters and a false `Unsettled` | tightened. The referee's excuse for repeated votes already had been |
+| The failing disk's tap lost its receipts | A signature now reaches a client in an outcome, which was not tapped | outcomes are tapped, and the client writes to that seat |
+| The gang's witness reads runs | It passed over a run that overtook its bundle, and any evidence in it | read when the bundle comes |
+| \* `TestTargets` was deleted | Its mechanism remains | half restored; see below |
+| \* `TestAForgeryCheckedAfterTheDecisionIsUncountedOnce` was deleted | The race remains, at the desk | `TestAForgeryCheckedAfterTheDecisionLeavesNothing` |
+| Two tests of forgers and `TestLiarsCannotMakeItShed` went with admission | Their promises remain | `TestForgersKeepNobodyFromASlotOrFromTheSeat`, `TestLiarsCannotCongestASeat` |
+| \* `TestAnUpdateIsTakenOnNobodysWord` | That a client's forgery is refused, though every peer votes for it | demanded again |
+| \* `TestVotesOnceInARound`, and the test of a late proof | The ninth vote heard; a proof made of late votes, and not shown whole | both restored |
+| The congested seat's notices | The new rule is tested on both sides, but a notice that was dropped in silence would have passed | it must be passed on |
+| `TestFloodLeavesRoom` | A gate of the default size, and a mob with more addresses than places | both added. Room at once for everyone is rightly gone |
+| `TestBudgets` without `Suspect` | Nothing there showed that a forgery costs anything | the fine is demanded |
+| \* The wire's samples never set `Brief` | That field's round trip, and its truncations | a brief answer is a sample |
+| The mutation *an update on the word of five* | It no longer compiled, so the run of mutations failed | mended, and caught |
+
+All of these pass, so none hid a fault of the registry's. The tighter simulator passed 3,000 seeds, and 1,500 that change the roster. The roster scripts also passed once with calms of 3 minutes.
+
+### As strict, or rightly gone
+
+| Change | Verdict |
+|---|---|
+| Client: refused only if it can never be saved | stricter: two busy seats must not stop the write, and the unknown outcome is still demanded |
+| Client: lost and forged outcomes | as strict. It fails if the client verifies nothing, takes another name, or counts one signer three times; each was tried |
+| Client: padded receipts; no quorum; the shard built by hand | the first is rightly gone, and the others demand what they did |
+| Client: a seat that announced the outcome stays up | as strict: that any two seats know at once was never promised. The other that stays may still be behind, and be the one to answer |
+| Client: the seat that leaves once a notice is ripe | as strict: it is now sure to be a holder. The wait trusts the client's own count of them |
+| Clusters of 13 start one at a time | the same demands and deadlines, with less chance load beside them |
+| \* Tests' clusters have a notice of 10 ms, and `TestEvidence` the default | as strict: no promise about rivals rests on the short one |
+| Vectors; \* new excuses in `cert`'s mutations; \* JavaScript skips `bundle` vectors | one vector is rightly gone. The excuses are for new or renamed code, and only operators read a bundle |
+| The model: `RESTATE`, and `HEAD_START` for `FIRST_CLAIM` | the first only adds signatures, and the old mutations remain. The second checks a smaller promise, and assumes the head start that notices are to give |
+| Eligibility, the panel, blame, shedding, receipts, peers far behind; `TestARelayedRivalDoesNotOvertakeAClaim` | rightly gone. But the referee judged the first claim in every seed, and judges its successor in three scripts only |
+| \* The other transcripts of `agree`, and the tests that moved within `node` | as strict, with rounds renumbered. `TestUnlockControl` repeated `TestALaterProofUnlocks` |
+| \* The referee reads a batch in the order that the rules allow | as strict, since a batch is signed whole. *Endorsing a round already left* is still caught, when run |
+| The scripts that were written anew | as strict: the three mutations of the lock are caught, when run. `retiredLock` is stricter |
+| Liars' incarnations; trimmed logs; the stranded handover; the lone claim's start; rivals only in storms | each corrects the harness, and no wider than its case. The handover is excused only for a lost disk that knows no honest key |
+| Each mutation has one judge; `TestFingerprint` on request | 26 of the 27 mutations remain, and the other was of eligibility. *Closing a roster alone* is caught, when run, but no longer by a whole registry |
+| `TestOneSourceIsHeldToItsShare`; the lobby; `TestWhatCountsAsOneSource` | the first is stricter, and the others as strict |
+| `gang`'s deeds and three deleted tests; `liar`; `flood` | they follow the new moves. The seat's use afterwards is a new demand, and the floods' limits on memory are the same |
+| \* Scripts, settings and alerts that named `open_slots` or the panel | as strict, with another name |
+| The last reviewer's own: every byte of large vectors, `named-checkzone`, `--handover`, later formats | they only add demands |
+
+**A mob with no seat** went for every operator, and now goes for 5 of 13. That half of `TestTargets` fails, and was not restored. Clients can write
+through the other eight, so this mob may be a weaker attacker than before. That was not measured.

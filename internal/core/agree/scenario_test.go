@@ -19,7 +19,7 @@ func TestVotesOnceInARound(t *testing.T) {
 	play(t, `
 		holds A                  => vote 0 A
 		holds B                  =>
-		0-6 vote 0 B             =>
+		0-7 vote 0 B             =>
 		restart                  =>`)
 }
 
@@ -129,6 +129,16 @@ func TestALateProofIsNotEndorsedButIsFollowed(t *testing.T) {
 		0-2 vote 0 B             =>
 		wait 200ms               => vote 1 B
 		proof 0 A                =>
+		0-4 vote 2 A             => vote 2 A`)
+}
+
+func TestAProofOfLateVotesIsNotEndorsedButIsFollowed(t *testing.T) {
+	play(t, `
+		holds B A                => vote 0 B
+		3-7 vote 0 A             =>
+		0-2 vote 0 B             =>
+		wait 200ms               => vote 1 B
+		8-11 vote 0 A            =>
 		0-4 vote 2 A             => vote 2 A`)
 }
 

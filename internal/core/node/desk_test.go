@@ -68,6 +68,36 @@ func TestForgeriesLeaveNothingInAnIdleOperator(t *testing.T) {
 	r.expect(stats.InMemory == 0 && stats.Outbox.Waiting == 0 && len(sentTo[*wire.Bundle](r, nine)) == 0, "something is left: %+v", stats)
 }
 
+func TestAForgeryCheckedAfterTheDecisionLeavesNothing(t *testing.T) {
+	r, forger := newRig(t), new(caller)
+	claim := r.claim(1)
+	r.Desk().Submit(forger, forge(claimOf(1), 0), true)
+	r.idle(20 * ms)
+	slow := r.work
+	r.work = nil
+	r.expect(len(slow) > 0, "the forgery is not being checked")
+	r.decide(claim)
+	r.expect(r.slots.Winner(claim.Slot()) == claim, "the slot is not decided")
+	r.work = append(r.work, slow...)
+	r.pass(100 * ms) // which recounts all that the desk and the slots count
+	r.expect(forger.outcomes == 1 && forger.refused[wire.BadSignature] == 0, "it was told %+v", forger)
+	r.expect(r.Stats().Outbox.Waiting == 0 && len(sentTo[*wire.Bundle](r, nine)) == 0, "something is left: %+v", r.Stats())
+}
+
+func TestForgersKeepNobodyFromASlotOrFromTheSeat(t *testing.T) {
+	r, forger, honest := newRig(t), new(caller), new(caller)
+	besieged, other := r.claim(1), r.claim(-1)
+	for i := range 2048 {
+		r.Desk().Submit(forger, forge(claimOf(1), i), true)
+		r.Desk().Submit(forger, forge(claimOf(2+i), 0), true)
+	}
+	r.idle(time.Second) // they come faster than they can be checked
+	r.Desk().Submit(honest, besieged, true)
+	r.Desk().Submit(honest, other, true)
+	r.pass(100 * ms)
+	r.expect(r.votedFor(besieged) && r.votedFor(other) && *honest == caller{}, "it has not voted for both, and the owner was told %+v", honest)
+}
+
 func TestARecordWaitsAWhileForTheVersionBefore(t *testing.T) {
 	r, c := newRig(t), new(caller)
 	claim := r.claim(1)
@@ -117,6 +147,18 @@ func (r *rig) congest() {
 	r.expect(r.Stats().Outbox.Congested, "the seat is not congested")
 }
 
+func TestLiarsCannotCongestASeat(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	for _, claim := range r.claims(1, 100) {
+		for seat := range liars.Seats() {
+			r.pulses[seat].Answered = 0
+		}
+		r.Desk().Submit(c, claim, true)
+		r.pass(20 * ms)
+		r.expect(r.bundled(claim) && !r.Stats().Outbox.Congested, "four who answer no bundle hold the seat up")
+	}
+}
+
 func TestACongestedSeatAddsNoWorkThatItCanPutOff(t *testing.T) {
 	r, c := newRig(t), new(caller)
 	backup, first, stalled := r.claim(1), r.claim(2), r.claim(3)
@@ -147,6 +189,8 @@ func TestACongestedSeatKeepsToItsWindow(t *testing.T) {
 	r.expect(c.refused[wire.Overloaded] > 50, "it refused only %d", c.refused[wire.Overloaded])
 	r.Desk().Notify(late, r.claim(201).Notice())
 	r.expect(early.refused[wire.Overloaded] == 0 && late.refused[wire.Overloaded] == 1, "it must refuse notices once its window is full, and not before")
+	passedOn := func(m *wire.Notices) bool { return slices.Contains(m.Notices, wire.Shorten(r.claim(200).Notice())) }
+	r.expect(slices.ContainsFunc(sentTo[*wire.Notices](r, 1<<1), passedOn), "it took a notice, and did not pass it on")
 }
 
 // The copy that follows a lost bundle has no number, so nothing would ever answer it.

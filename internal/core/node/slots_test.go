@@ -164,13 +164,14 @@ func TestAClaimIsTakenOnTheWordOfFive(t *testing.T) {
 }
 
 func TestAnUpdateIsTakenOnNobodysWord(t *testing.T) {
-	r := newRig(t)
+	r, c := newRig(t), new(caller)
 	claim := r.claim(1)
 	r.decide(claim)
 	theft := forge(claim.Next(), 0)
 	r.batch(thirteen.All(), nil, voteOn(r.bundle(9, theft)))
-	r.pass(100 * ms)
-	r.expect(!r.votedFor(theft), "it voted for a forged update")
+	r.Desk().Submit(c, theft, true)
+	r.pass(time.Second)
+	r.expect(!r.votedFor(theft) && c.refused[wire.BadSignature] == 1, "it voted for a forged update, or did not refuse it: %v", c.refused)
 }
 
 func TestAPeersClaimWaitsUnlessItsNoticeHadALead(t *testing.T) {

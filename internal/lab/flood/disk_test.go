@@ -51,19 +51,33 @@ func (f unsyncableFile) Sync() error {
 	return f.File.Sync()
 }
 
-// tap notes the newest header that an operator has let out in a batch.
+// tap notes the newest header that an operator has let out in a batch, or in an outcome. The operator is in seat 0.
 type tap struct {
 	transport.Conn
 	newest *atomic.Pointer[cert.Header]
 }
 
 func (c tap) Send(m wire.Message) {
-	if b, ok := m.(*wire.Batch); ok {
-		if last := c.newest.Load(); last == nil || last.Compare(b.Header) < 0 {
-			c.newest.Store(b.Header)
+	switch m := m.(type) {
+	case *wire.Batch:
+		c.note(m.Header)
+	case *wire.Outcome:
+		if m.Certified != nil && m.Certified.Certificate != nil {
+			for _, member := range m.Certified.Certificate.Members {
+				c.note(member.Header)
+			}
 		}
 	}
 	c.Conn.Send(m)
+}
+
+func (c tap) note(h *cert.Header) {
+	for h.Seat == 0 {
+		last := c.newest.Load()
+		if last != nil && last.Compare(h) >= 0 || c.newest.CompareAndSwap(last, h) {
+			return
+		}
+	}
 }
 
 // relayed sends calls for seat 0 to another address, while there is one: the test runs that operator itself.
@@ -93,7 +107,7 @@ func TestAFailingDiskStopsTheOperator(t *testing.T) {
 			}))
 			ended := make(chan error, 1)
 			go func() { ended <- op.Run(t.Context()) }()
-			owner, key := c.Client(), record.GenerateKey()
+			owner, key := c.ClientWith(client.Config{Seats: 4}), record.GenerateKey() // so that seat 0 has outcomes to send
 			claim := func(name string) func(context.Context) error {
 				return func(ctx context.Context) error {
 					return saved(owner.Claim(ctx, name, record.Sole(key.Public()), nil, key))

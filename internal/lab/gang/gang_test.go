@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -46,7 +47,8 @@ type stage struct {
 	seen    map[string]bool // as the witness describes what it has seen
 	said    map[utterance]record.Digest
 	shelf   liar.Shelf
-	batches map[[2]uint64]record.Signature // by incarnation and number
+	unread  map[record.Digest][]*wire.Batch // the liar's batches, by the bundles that they run on and that are yet to be seen
+	batches map[[2]uint64]record.Signature  // by incarnation and number
 }
 
 // An utterance is something that a seat may say only once.
@@ -62,6 +64,7 @@ func newStage(t *testing.T, seated bool, aim string) *stage {
 		t.Skip("only Linux answers at every loopback address")
 	}
 	s := &stage{t: t, began: time.Now(), seen: map[string]bool{}, said: map[utterance]record.Digest{}, batches: map[[2]uint64]record.Signature{}}
+	s.unread = map[record.Digest][]*wire.Batch{}
 	limits, rules := admit.Default(), inproc.QuickRules()
 	rules.ClaimBytes, rules.NoticeMS = 100_000, 400 // the moves spend whole budgets, and time themselves by the notice
 	s.Cluster = inproc.Start(t, inproc.Options{Limits: &limits, Rules: &rules, Wrap: func(c *inproc.Cluster, server inproc.Server) func(transport.Conn) transport.Conn {
@@ -133,6 +136,11 @@ func (w witness) Recv() (wire.Message, error) {
 	defer s.mu.Unlock()
 	if b, ok := m.(*wire.Bundle); ok {
 		s.shelf.Put(b.Bundle)
+		overtook := s.unread[b.Root()]
+		delete(s.unread, b.Root())
+		for _, batch := range overtook {
+			s.noteEntries(batch)
+		}
 	}
 	if strings.HasPrefix(w.Remote().Addr.String(), "127.9.") {
 		s.noteRecords("mob", m)
@@ -217,6 +225,11 @@ func (s *stage) noteEntries(m wire.Message) {
 			entries = append(entries, e)
 		}
 		note(m.Header, entries...)
+		for _, run := range m.Runs {
+			if s.shelf.Get(run.Bundle) == nil && !slices.Contains(s.unread[run.Bundle], m) {
+				s.unread[run.Bundle] = append(s.unread[run.Bundle], m)
+			}
+		}
 	case *wire.Dossier:
 		if e := m.Credential; e != nil {
 			note(e.Header, e.Entry)
@@ -393,5 +406,12 @@ func TestEveryMoveBelongsToAnAimAndCanBePlayedAlone(t *testing.T) {
 	}
 	if len(played) != len(moves) || IsAim("steal:hoard") {
 		t.Error("an aim has a move that is not its own")
+	}
+}
+
+func TestTargets(t *testing.T) {
+	s := newStage(t, true, "exhaust")
+	if targets := s.member.targets(); targets.Len() != 1 || targets.Has(liarSeat) {
+		t.Errorf("a liar of four goes for the seats %04b", targets)
 	}
 }

@@ -189,6 +189,7 @@ func (a *adversary) pulseFor(o *operator) *wire.Pulse {
 		pulse.Roster, pulse.Open, pulse.Unsettled = known, 1, known
 		if a.mood == hostile {
 			pulse.Open, pulse.Checkpoint = oneOf(a.world, 1, known), oneOf(a.world, 0, pulse.Checkpoint)
+			pulse.Roster, pulse.Unsettled = oneOf(a.world, 1, known, known+1), oneOf(a.world, 0, 1, known, known+1)
 		}
 	}
 	return pulse

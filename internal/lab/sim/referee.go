@@ -368,7 +368,7 @@ func (r *referee) inspect(o *operator) {
 	}
 }
 
-// checkLanes holds that an operator shuts no honest seat's lane, and opens no more slots for liars than they can pay for.
+// checkLanes holds that an operator shuts no honest seat's lane, and opens no more slots for liars than they have bundled and can pay for.
 func (r *referee) checkLanes(o *operator, stats *node.Stats) {
 	if stats.Barred != 0 {
 		if honest := stats.Barred &^ r.adversary.seatsIn(r.rosters[o.node.Status().Roster-1]); honest != 0 {
@@ -393,7 +393,8 @@ func (r *referee) checkLanes(o *operator, stats *node.Stats) {
 	}
 	// A budget is full at each start, and the bundle that empties it may be of any size.
 	each := o.life*int(2*burst*perSecond+2*cert.MaxBundle) + int(1.1*perSecond*r.now.Seconds())
-	if limit := r.adversary.seats.Len()*each + len(r.order) + 2; stats.InMemory > limit {
+	// Only a record opens a slot, so the liars' invented entries and runs add nothing to the bound.
+	if limit := min(r.adversary.seats.Len()*each, r.adversary.junked) + len(r.order) + 2; stats.InMemory > limit {
 		r.violate("%v holds %d slots, over the bound of %d", o, stats.InMemory, limit)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -105,7 +106,7 @@ func (m *mob) press(d time.Duration) {
 }
 
 func TestAMobCannotKeepANewcomerOutForLong(t *testing.T) {
-	for _, addresses := range []int{10, 60, 256} {
+	for _, addresses := range []int{10, 60, 256, 400} {
 		synctest.Test(t, func(t *testing.T) {
 			m := &mob{t, small(), addresses, map[*Conn]time.Time{}}
 			m.press(2 * time.Second)
@@ -219,6 +220,9 @@ func TestBudgets(t *testing.T) {
 			t.Error("claims should run out, and leave updates alone")
 		}
 		s.Forged()
+		if s.Updates.Take(int(limits.Updates) - 1) {
+			t.Error("a forgery costs nothing")
+		}
 		conn.Close()
 		conn = call(g, "192.0.2.1")
 		if s = conn.Source; s.Claims.Take(1) {
@@ -232,6 +236,21 @@ func TestBudgets(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		if call(g, "192.0.2.2"); len(g.sources) != 1 {
 			t.Error("an idle source is remembered")
+		}
+	})
+}
+
+func TestAGateOfTheDefaultSizeKeepsToIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := Default()
+		g, placed := NewGate(limits), []*Conn{}
+		for i := range 2 * limits.Connections {
+			if c := call(g, fmt.Sprintf("2001:%x:%x::1", 0xdb8+i>>16, i&0xffff)); hasPlace(c) {
+				placed = append(placed, c)
+			}
+		}
+		if open := len(slices.DeleteFunc(placed, closed)); open < limits.Connections || open > limits.Connections+g.spare() {
+			t.Errorf("%d connections, for a limit of %d", open, limits.Connections)
 		}
 	})
 }

@@ -63,7 +63,10 @@ func samples() (messages []Message) {
 		fill(m.Elem())
 		messages = append(messages, m.Interface().(Message))
 	}
-	return messages
+	brief := new(Answer)
+	fill(reflect.ValueOf(brief).Elem())
+	brief.Brief, brief.Checkpoint = true, nil
+	return append(messages, brief)
 }
 
 func encode(m Message) []byte {
