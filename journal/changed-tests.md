@@ -261,7 +261,7 @@ These went with [the new gate](mirrors-for-crowds.md).
 ## A slow seat that is not busy takes notices
 
 `TestSmoke/wan` failed once on a starved machine: a seat whose answers were late refused every notice, at 100 writes a second. The system was changed, and that
-test was not: a congested seat now refuses notices only while its window is full. The unit test `TestACongestedSeatAddsNoWorkThatItCanPutOff` had demanded the old
+test was not: a seat now refuses a source's notices only if that source has a backlog, or it has had to refuse a source with none. The unit test `TestACongestedSeatAddsNoWorkThatItCanPutOff` had demanded the old
 behaviour, so its line on notices moved to `TestACongestedSeatKeepsToItsWindow`, which now tests both sides of the new rule.
 
 ## Tests that assumed a quick machine

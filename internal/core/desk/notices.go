@@ -39,13 +39,14 @@ type notice struct {
 // go on to reveal a name that anyone could then take.
 //
 // Under overload notices are the first to be refused, since a claim that is turned away before it is revealed gives nothing away.
+// Those of a source with a backlog go first, and everyone's only when there is no room even for a source that asks for little.
 func (d *Desk) Notify(c Client, digest record.Digest) {
 	source := c.Source()
 	oldest, queued := d.outbox.queues[lanes.Claims].Oldest(source)
 	switch {
 	case !d.Live() || !d.Quorate():
 		d.refuseNotice(c, digest, wire.NotReady)
-	case d.Congested() && d.outbox.window.Room(d.Rules(), lanes.Claims) <= 0:
+	case d.Now < d.outbox.crowdedUntil:
 		d.refuseNotice(c, digest, wire.Overloaded)
 	case queued && d.Now >= oldest.queuedAt+backedUp || !d.holdings.take(source, noticeBytes):
 		d.refuseNotice(c, digest, wire.Overloaded)

@@ -21,14 +21,18 @@ type outbox struct {
 	window   lanes.Window
 	checking bool          // the next bundle's records are being verified
 	due      time.Duration // when the one after may be begun
-	warned   bool          // of the present congestion
+	// crowdedUntil is set when a claim is refused although its source had nothing else queued.
+	crowdedUntil time.Duration
+	warned       bool // of the present congestion
 }
 
 func (o *outbox) len() int { return o.queues[lanes.Claims].Len() + o.queues[lanes.Updates].Len() }
 
 func (d *Desk) enqueue(t *ticket) {
+	queue := &d.outbox.queues[lanes.ClassOf(t.record)]
+	_, t.behind = queue.Oldest(t.source)
 	t.queuedAt = d.Now
-	d.outbox.queues[lanes.ClassOf(t.record)].Push(t.source, t, lanes.Cost(t.record))
+	queue.Push(t.source, t, lanes.Cost(t.record))
 }
 
 // Congested implements slots.Desk.
@@ -142,6 +146,9 @@ func (d *Desk) reviewOutbox() {
 	for class := range lanes.Classes {
 		o.queues[class].Trim(func(_ Source, t *ticket) bool {
 			if d.Now >= t.queuedAt+patience[class] {
+				if class == lanes.Claims && !t.ended && !t.behind {
+					o.crowdedUntil = d.Now + patience[class]
+				}
 				d.turnAway(t, wire.Overloaded)
 			}
 			return t.ended

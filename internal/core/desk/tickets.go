@@ -44,6 +44,7 @@ type ticket struct {
 	ripeAt   time.Duration
 	queuedAt time.Duration // 0 unless it is in the outbox, or being checked
 	wake     time.Duration // of its earliest timer, or 0
+	behind   bool          // it was queued behind another of its source
 	ended    bool
 }
 

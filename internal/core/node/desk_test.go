@@ -187,10 +187,14 @@ func TestACongestedSeatKeepsToItsWindow(t *testing.T) {
 	}
 	r.pass(600 * ms)
 	r.expect(c.refused[wire.Overloaded] > 50, "it refused only %d", c.refused[wire.Overloaded])
-	r.Desk().Notify(late, r.claim(201).Notice())
-	r.expect(early.refused[wire.Overloaded] == 0 && late.refused[wire.Overloaded] == 1, "it must refuse notices once its window is full, and not before")
 	passedOn := func(m *wire.Notices) bool { return slices.Contains(m.Notices, wire.Shorten(r.claim(200).Notice())) }
 	r.expect(slices.ContainsFunc(sentTo[*wire.Notices](r, 1<<1), passedOn), "it took a notice, and did not pass it on")
+	r.Desk().Notify(early, r.claim(201).Notice())
+	r.expect(early.refused[wire.Overloaded] == 0, "one source's excess has cost another its notice")
+	r.Desk().Submit(new(caller), r.claim(202), true)
+	r.pass(600 * ms)
+	r.Desk().Notify(late, r.claim(203).Notice())
+	r.expect(late.refused[wire.Overloaded] == 1, "it takes notices although it has no room for anyone's claim")
 }
 
 // The copy that follows a lost bundle has no number, so nothing would ever answer it.
