@@ -325,3 +325,8 @@ All of these pass, so none hid a fault of the registry's. The tighter simulator 
 
 **A mob with no seat** went for every operator, and now goes for 5 of 13. That half of `TestTargets` fails, and was not restored. Clients can write
 through the other eight, so this mob may be a weaker attacker than before. That was not measured.
+
+`TestASecondRecordIsAskedOfWhoeverHasLeftRoundZero` demanded the request within 100 ms. The request now waits 400 ms on purpose ([lanes](lanes.md)), so the test demands
+none by 300 ms and one by 460.
+`TestAClaimIsTakenOnTheWordOfFive` used a claim with no notice, which the word of five now leaves to wait ([notices](notices.md)). Its claim has a notice now; its
+assertions are the same.

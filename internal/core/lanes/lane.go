@@ -23,16 +23,18 @@ var (
 	bundleRate = Rate{float64(time.Second / BundleEvery), 500}.lenient()
 	// bodyRate is for the records that a peer hands over apart from bundles. They open no slot, so add nothing to the ledger.
 	bodyRate = Rate{512 << 10, 2 << 20}
-	// replyRate is for all that a peer can draw out of this operator by asking, or by voting against it.
+	// replyRate is for what a peer can draw out of this operator by asking, or by voting against it. It has as much again for
+	// copies of bundles, without which it cannot read votes, so that its need for certificates never costs it those.
 	replyRate = Rate{2 << 20, 8 << 20}
 )
 
 // A Lane is what one seat may take of this operator. The zero Lane has taken nothing.
 type Lane struct {
-	records                           [Classes]Budget
-	bundles, notices, bodies, replies Budget
-	held, lonely                      int
-	barredUntil                       time.Duration
+	records                  [Classes]Budget
+	bundles, notices, bodies Budget
+	replies, copies          Budget
+	held, lonely             int
+	barredUntil              time.Duration
 }
 
 // A Load is what a bundle asks of its lane.
@@ -93,8 +95,22 @@ func (l *Lane) Charge(now time.Duration, rules roster.Rules, load Load) {
 // Hold adds to the bytes that are held for the lane, or with a negative number, gives them back.
 func (l *Lane) Hold(bytes int) { l.held += bytes }
 
-// SetLonely tells the lane how many of its slots are lonely.
-func (l *Lane) SetLonely(slots int) { l.lonely = slots }
+// SetLonely tells each lane how many of its slots are lonely. If more lanes have too many than there can be liars, it is this
+// operator that is behind with the votes, and shutting lanes would only put it further behind.
+func SetLonely(lanes *[roster.MaxSeats]Lane, size roster.Size, slots [roster.MaxSeats]int) {
+	many := 0
+	for _, count := range slots {
+		if count > maxLonely/4 {
+			many++
+		}
+	}
+	for seat, count := range slots {
+		lanes[seat].lonely = count
+		if many > size.Liars() {
+			lanes[seat].lonely = 0
+		}
+	}
+}
 
 // Shut reports whether the lane would refuse some bundle, however small.
 func (l *Lane) Shut(now time.Duration, rules roster.Rules) bool {
@@ -118,6 +134,11 @@ func (l *Lane) TakeNotices(now time.Duration, rules roster.Rules, count int) boo
 // TakeBody reports whether the seat may hand over a record outside a bundle.
 func (l *Lane) TakeBody(now time.Duration, r *record.Record) bool {
 	return !l.Barred(now) && l.bodies.Take(now, bodyRate, Cost(r))
+}
+
+// TakeCopy reports whether the seat may be sent a copy of a bundle of so many bytes.
+func (l *Lane) TakeCopy(now time.Duration, bytes int) bool {
+	return l.copies.Take(now, replyRate, bytes)
 }
 
 // TakeReply reports whether the seat may be sent so many more bytes on its own prompting.

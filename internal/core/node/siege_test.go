@@ -125,3 +125,42 @@ func TestOneLateOperatorAndTheLiarsDoNotLetAThiefsClaimIn(t *testing.T) {
 	r.pass(time.Second)
 	r.expect(r.votedFor(theft), "with a proof, even a copycat must be followed")
 }
+
+func TestTheWordOfFiveDoesNotPutAThiefFirst(t *testing.T) {
+	r := newRigUnder(t, roster.DefaultRules())
+	claim, theft, rules := r.claim(1), r.rival(1, 1), r.world.Rules()
+	r.notice(1, claim)
+	r.pass(rules.Wait())
+	r.hear(1, &wire.Notices{Flags: []wire.Flag{wire.FlagOf(claim)}})
+	r.notice(9, theft)
+	r.pass(rules.Wait())
+	r.batch(liars.With(8), nil, voteOn(r.bundle(9, theft))) // seat 8 had the flag too late
+	r.pass(100 * ms)
+	r.bundle(1, claim)
+	r.pass(100 * ms)
+	r.expect(r.votedFor(claim) && !r.votedFor(theft), "it has followed the one operator that was fooled")
+}
+
+func TestAPeersNeedForCertificatesDoesNotCostItBundles(t *testing.T) {
+	r := newRig(t)
+	decided, b := r.claim(1), r.bundle(1, r.claim(2))
+	r.decide(decided)
+	for range 5000 {
+		r.hear(2, &wire.Want{Slot: decided.Slot(), OnlyOutcome: true})
+	}
+	r.hear(2, &wire.WantBundle{Root: b.Root()})
+	r.expect(len(sentTo[*wire.Dossier](r, 1<<2)) < 5000 && len(sentTo[*wire.Bundle](r, 1<<2)) == 1, "the two do not have budgets of their own")
+}
+
+func TestAnOperatorThatIsBehindWithEveryLaneShutsNone(t *testing.T) {
+	r := newRig(t)
+	for seat := 1; seat <= 5; seat++ {
+		r.bundle(seat, r.claims(400*seat, 200)...)
+		r.bundle(seat, r.claims(400*seat+200, 200)...)
+	}
+	r.pass(1200 * ms)
+	claim := r.claim(1)
+	r.bundle(1, claim)
+	r.pass(100 * ms)
+	r.expect(r.votedFor(claim), "it has shut an honest lane")
+}

@@ -150,6 +150,8 @@ func TestAProofThatCanFreeALockOutlastsARestart(t *testing.T) {
 func TestAClaimIsTakenOnTheWordOfFive(t *testing.T) {
 	r := newRigUnder(t, roster.DefaultRules())
 	claim := forge(claimOf(1), 0) // a good one would not show whether it had been checked
+	r.notice(1, claim)
+	r.pass(r.world.Rules().Lead() + 20*ms) // so that it is no junior, and not yet ripe
 	r.bundle(9, claim)
 	for _, kind := range []cert.Kind{cert.Vote, cert.Endorsement, cert.Proposal} {
 		for round := range uint32(3) {
@@ -238,7 +240,9 @@ func TestASecondRecordIsAskedOfWhoeverHasLeftRoundZero(t *testing.T) {
 	claim := r.claim(1)
 	r.bundle(1, claim)
 	r.say(1<<2, cert.Vote, 1, claim)
-	r.pass(100 * ms)
+	r.pass(300 * ms)
+	r.expect(r.askedFor(1<<2, wire.Want{Slot: claim.Slot()}) == 0, "it asked while most slots are still being decided")
+	r.pass(160 * ms)
 	r.expect(r.askedFor(1<<2, wire.Want{Slot: claim.Slot()}) == 1, "it did not ask")
 
 	r.hear(2, &wire.Dossier{Slot: claim.Slot(), Records: []*record.Record{r.rival(1, 0)}})

@@ -307,7 +307,7 @@ func (t *Table) stopAwaiting(m *missing) {
 
 // HearWantBundle serves a bundle to a peer.
 func (t *Table) HearWantBundle(seat int, m *wire.WantBundle) {
-	if b := t.bundles.byRoot[m.Root]; b != nil && !m.Unless.Has(b.Seat) && t.Lanes[seat].TakeReply(t.Now, b.bytes) {
+	if b := t.bundles.byRoot[m.Root]; b != nil && !m.Unless.Has(b.Seat) && t.Lanes[seat].TakeCopy(t.Now, b.bytes) {
 		t.Send(seat, &wire.Bundle{Bundle: b.Bundle})
 	}
 }

@@ -141,21 +141,31 @@ func (t *Table) advance(o *offer) (approved bool) {
 // looks like one to some operators, and that slot must be decided too.
 const copycatsFor = 8 * time.Second
 
-// copycat reports whether a claim was noticed well after the one that this operator and four others have voted for. Then not even
-// the word of five lets it in, since that takes only the liars and one honest operator that was late to hear of the first.
+// copycat reports whether a junior claim may have been made on seeing another, so that not even the word of five lets it in yet.
+// Those five need only be the liars and one honest operator, which was late to hear that the name was out or of the first claim.
 func (t *Table) copycat(o *offer) bool {
 	s := o.slot
-	if !o.ripening.Junior || !s.Active() || o.namers.Len() >= t.Size.Quorum() || t.Now >= s.openedAt+copycatsFor || s.Split() {
+	if !o.ripening.Junior || o.namers.Len() >= t.Size.Quorum() || s.Split() {
 		return false
 	}
-	first := s.find(s.Valid()[0])
-	if o.ripening.Seen < first.ripening.Seen+t.Rules().Lead() || s.Backers(first.digest).Len() < t.Size.OneHonest() {
+	until := o.ripening.At // the first claim may still be on its way
+	if s.Active() {
+		first := s.find(s.Valid()[0])
+		if o.ripening.Seen < first.ripening.Seen+t.Rules().Lead() {
+			return false
+		}
+		if s.Backers(first.digest).Len() >= t.Size.OneHonest() {
+			until = s.openedAt + copycatsFor
+		}
+		s.outranked = s.outranked || o.namers.Len() >= t.Size.OneHonest() && t.Now >= o.ripening.At
+	}
+	if t.Now >= until {
 		return false
 	}
-	if o.namers.Len() >= t.Size.OneHonest() {
-		s.outranked = true
+	if t.Now < o.ripening.At {
+		until = o.ripening.At
 	}
-	s.unripeUntil = min(cmp.Or(s.unripeUntil, world.Never), s.openedAt+copycatsFor)
+	s.unripeUntil = min(cmp.Or(s.unripeUntil, world.Never), until)
 	t.wakeBy(s, s.unripeUntil)
 	return true
 }

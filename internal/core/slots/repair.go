@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -19,8 +20,10 @@ const (
 	// fetchAfter lets what is merely on a longer way arrive by itself.
 	fetchAfter   = 50 * time.Millisecond
 	refetchAfter = 200 * time.Millisecond
-	fetchTries   = 4
-	maxFetches   = roster.MaxSeats
+	// rivalAfter is longer, since any liar can have a second record asked for in every slot, and most are decided by then.
+	rivalAfter = 400 * time.Millisecond
+	fetchTries = 4
+	maxFetches = roster.MaxSeats
 
 	// outcomeOverdue is how long after five endorsements in a contested slot the certificate is asked for.
 	outcomeOverdue = 300 * time.Millisecond
@@ -36,6 +39,8 @@ const (
 	earlyAfter = 250 * time.Millisecond
 	// The pause before each further repair of a slot doubles, so many times.
 	maxDoublings = 2
+	// repairsEach is how many of one lane's slots are repaired in one review. After an overload they are all due at once.
+	repairsEach = 32
 
 	// A slot is lonely if fewer than five have voted in it after this long. The honest vote in every slot of an honest lane.
 	lonelyAfter = time.Second
@@ -89,7 +94,11 @@ func (s *slot) Need(digest record.Digest) {
 		return
 	}
 	if len(s.fetches) < maxFetches && !slices.ContainsFunc(s.fetches, func(f fetch) bool { return f.digest == digest }) {
-		s.fetches = append(s.fetches, fetch{digest: digest, at: t.Now + fetchAfter})
+		at := t.Now + fetchAfter
+		if digest.IsZero() {
+			at = t.Now + rivalAfter
+		}
+		s.fetches = append(s.fetches, fetch{digest: digest, at: at})
 	}
 }
 
@@ -107,7 +116,7 @@ func (t *Table) fetchBodies(s *slot) (wake time.Duration) {
 			if f.digest.IsZero() {
 				holders = s.Ahead()
 			}
-			if f.tries == 0 {
+			if f.tries == 0 || f.digest.IsZero() && f.tries < fetchTries-1 {
 				holders = t.Draw(2, holders)
 			}
 			t.ask(holders, &wire.Want{Slot: s.ID, Digest: f.digest})
@@ -129,12 +138,13 @@ func (t *Table) askOutcome(s *slot) (wake time.Duration) {
 		s.askAt = t.Now + outcomeOverdue
 	}
 	if t.Now >= s.askAt {
-		asked := t.Present
-		if s.asks == 0 {
-			asked = t.Draw(2, s.Endorsers())
+		// Never all: each reply is a whole certificate, and liars can make an operator need one in every race.
+		asked := t.Draw(2, t.Present)
+		if s.asks > 1 && t.Desk.Congested() {
+			asked = t.Draw(1, t.Present)
 		}
 		t.ask(asked, &wire.Want{Slot: s.ID, OnlyOutcome: true})
-		s.askAt = t.Now + outcomeOverdue<<min(s.asks, maxDoublings)
+		s.askAt = t.Now + outcomeOverdue<<min(s.asks/2, 2*maxDoublings)
 		s.asks++
 	}
 	return s.askAt
@@ -224,20 +234,19 @@ func (t *Table) Review() {
 	t.undecided = slices.DeleteFunc(t.undecided, func(s *slot) bool { return s.gone || s.winner != nil })
 	t.waits = [Waits]int{}
 	congested := t.Desk.Congested()
-	var lonely [roster.MaxSeats]int
+	var lonely, repairs [roster.MaxSeats]int
 	for _, s := range t.undecided {
 		wait := t.wait(s)
 		t.waits[wait]++
-		if t.Now >= t.repairAt(s, wait) && !congested {
+		if t.Now >= t.repairAt(s, wait) && !congested && repairs[s.lane] < repairsEach {
+			repairs[s.lane]++
 			t.repair(s, wait)
 		}
 		if t.Now >= s.openedAt+lonelyAfter && wait != ForNotice && s.Voters().Len() < t.Size.OneHonest() {
 			lonely[s.lane]++
 		}
 	}
-	for seat, count := range lonely {
-		t.Lanes[seat].SetLonely(count)
-	}
+	lanes.SetLonely(t.Lanes, t.Size, lonely)
 }
 
 func (t *Table) repairAt(s *slot, wait Wait) time.Duration {
@@ -281,7 +290,7 @@ func (t *Table) repair(s *slot, wait Wait) {
 func (t *Table) Resend(seat int) {
 	undecided := func(at spot) bool { return at.slot != nil && !at.slot.gone && at.slot.winner == nil }
 	for _, b := range t.bundles.all {
-		if b.Seat == t.Self && slices.ContainsFunc(b.spots, undecided) && t.Lanes[seat].TakeReply(t.Now, b.bytes) {
+		if b.Seat == t.Self && slices.ContainsFunc(b.spots, undecided) && t.Lanes[seat].TakeCopy(t.Now, b.bytes) {
 			t.Send(seat, &wire.Bundle{Bundle: b.Bundle})
 		}
 	}

@@ -17,8 +17,8 @@ type Channel int
 
 const (
 	Votes    Channel = iota // batches, pulses, and all that bears on membership
-	Records                 // the seat's own bundles and notices
-	Errands                 // what is asked for or shown because something went missing
+	Records                 // bundles and notices
+	Errands                 // what is asked for or shown about one slot
 	Drafts                  // checkpoints' lists, which can be megabytes
 	Channels                // how many there are
 )
@@ -28,19 +28,14 @@ func (c Channel) String() string { return [...]string{"votes", "records", "erran
 // ChannelOf returns the channel on which a message travels.
 func ChannelOf(m Message) Channel {
 	switch m := m.(type) {
-	case *Notices:
-		return Records
-	case *Bundle:
-		if m.Number == 0 {
-			return Errands
-		}
+	case *Notices, *Bundle, *WantBundle:
 		return Records
 	case *Dossier:
 		if m.Draft != nil {
 			return Drafts
 		}
 		return Errands
-	case *Want, *WantBundle, *Checkpoint:
+	case *Want, *Checkpoint:
 		return Errands
 	}
 	return Votes

@@ -2,12 +2,14 @@ package operator
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/front"
+	"github.com/ark-registry/ark/record"
 )
 
 var errNotOurs = errors.New("only this seat's own mirrors may relay")
@@ -101,6 +103,11 @@ func (o *Operator) watch(s *session, m *wire.Watch) {
 	if !s.Lookups.Take(watchCost*len(m.Slots)) || !s.watches.Take(1+len(m.Slots)) {
 		return
 	}
+	// A slot that is in the ledger draws a read of the disk, and a reply of a hundred times the request's size.
+	const proofCost = 24
+	m.Slots = slices.DeleteFunc(m.Slots, func(id record.Slot) bool {
+		return id.Version <= o.ledger.Newest(id.Name).Slot.Version && !s.watches.Take(proofCost)
+	})
 	event := func() {
 		for _, id := range m.Slots {
 			o.node.Desk().Watch(s, id)

@@ -42,7 +42,7 @@ func (w *workBudgets) of(channel wire.Channel, rules roster.Rules) admit.Budget 
 // highest rate that the rules allow.
 func newWorkBudgets(rules roster.Rules) (budgets [wire.Channels]admit.Budget) {
 	growing := float64(rules.ClaimBytes+rules.UpdateBytes) / 80
-	perSecond := [wire.Channels]float64{wire.Votes: 50_000 + growing, wire.Records: 20_000 + growing, wire.Errands: 60_000, wire.Drafts: 10_000}
+	perSecond := [wire.Channels]float64{wire.Votes: 50_000 + growing, wire.Records: 40_000 + growing, wire.Errands: 100_000, wire.Drafts: 10_000}
 	for channel := range budgets {
 		budgets[channel] = admit.NewBudgetWithBurst(perSecond[channel], workBurst*perSecond[channel])
 	}
