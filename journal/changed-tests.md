@@ -271,6 +271,10 @@ behaviour, so its line on notices moved to `TestACongestedSeatKeepsToItsWindow`,
   waits for nothing more, and its demands are the same.
 - `TestASeatThatLeavesOnceANoticeIsRipeDoesNotDelayTheClaim` failed once under load. It took the notice for ripe a second after the first two seats had it, which is untrue if
   one of them refuses it. That cause was argued, and not reproduced. It now waits until the client's holders have had the notice for that second, and one of those leaves. The demand is the same.
+- `flood`'s `TestReads` failed on two shared cores, with 337 MiB of growth where 301 were allowed, and ranged from 169 upwards. A heap profile showed 76 MiB of tickets, within their bound, and
+  mostly garbage for the rest, the attackers' own included: what is allocated while the collector marks counts as live. Making less garbage in `codec` and `record.Sum` changed nothing, and was dropped.
+  The measurement now gives the collector no slack, and reads 118 to 129 MiB. So that the tests are no weaker, the two whose readings fell are allowed less: `TestReads` 173 MiB, and `TestValidClaims`, whose
+  reading fell from 189 to 148, 261. Both had 301. The floods are the same.
 - The mutation "an update on the word of five" no longer compiled, and so was not caught. It is spelt another way, with the same effect.
 
 ## A second opinion on the redesign

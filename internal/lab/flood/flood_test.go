@@ -143,7 +143,7 @@ func TestValidClaims(t *testing.T) {
 		}
 		return records
 	})
-	r.survive(160 << 20)
+	r.survive(120 << 20)
 	t.Logf("%d hostile claims", made.Load())
 }
 
@@ -189,6 +189,6 @@ func TestReads(t *testing.T) {
 			r.attack(addr, 4, 4, r.repeat(next))
 		}
 		r.pause(time.Second)
-		r.survive(160 << 20)
+		r.survive(32 << 20)
 	})
 }

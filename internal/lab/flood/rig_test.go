@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
@@ -157,8 +158,10 @@ func (r *rig) survive(work int) {
 }
 
 // memory returns what the collector found in use. The heap's size would also count the garbage made since, which in a
-// flood can be twice as much.
+// flood can be twice as much. All that is allocated while the collector marks counts as in use too, so it is given no slack:
+// whoever allocates meanwhile must first help it to finish.
 func memory() uint64 {
+	defer debug.SetGCPercent(debug.SetGCPercent(1))
 	runtime.GC()
 	runtime.GC() // empties the pools
 	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
