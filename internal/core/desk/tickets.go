@@ -226,8 +226,9 @@ func (d *Desk) plan(t *ticket) plan {
 	case standing.Vote != nil:
 		next = plan{record: standing.Vote, cause: AsOverdue} // having voted, it bundles no rival
 	}
-	// While everything is late, backups would all step in, and make everything later still.
-	if d.Congested() {
+	// While everything is late, backups would all step in, and make everything later still. Updates are few and have
+	// their own budget, and an owner whose first seat lies must not have to wait for a landrush to end.
+	if d.Congested() && lanes.ClassOf(t.record) == lanes.Claims {
 		return plan{at: d.Now + backupAfter}
 	}
 	return next

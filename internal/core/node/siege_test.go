@@ -164,3 +164,14 @@ func TestAnOperatorThatIsBehindWithEveryLaneShutsNone(t *testing.T) {
 	r.pass(100 * ms)
 	r.expect(r.votedFor(claim), "it has shut an honest lane")
 }
+
+func TestACongestedSeatStillBacksUpAnUpdate(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.decide(claim)
+	update := r.update(claim)
+	r.congest()
+	r.Desk().Submit(new(caller), update, false)
+	r.pass(300 * ms)
+	r.expect(r.bundled(update), "the update waits for the congestion to end")
+}
