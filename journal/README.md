@@ -47,6 +47,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [simulator](simulator.md) | the code, under a seeded adversary |
 | [liars](liars.md) | liars that lie in every role |
 | [determined-liars](determined-liars.md) | liars that mean to win, and a mob: the baseline under attack |
+| [old-against-new](old-against-new.md) | the old protocol and the redesign, timed in turn: what each wins and loses |
 | [independent-check](independent-check.md) | the promises, checked from the outside |
 | [bugs](bugs.md) | what was wrong, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |

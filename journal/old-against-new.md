@@ -1,0 +1,52 @@
+# The old protocol against the redesign
+
+The old protocol is 9d29f01. The redesign has lanes, bundles and notices; each section names its commit. Both were built with
+`go build -o arklab ./cmd/arklab`, and run in turn, old first, three times each, with no warm-up. No run was left out.
+
+Each comparison had a fresh virtual machine that ran nothing else: 32 vCPUs (AMD EPYC), 126 GiB, Go 1.26.8. Its host had other tenants.
+All 13 operators, the clients and the network share those cores. The delays are `wan.json`'s, packets go under BBR, and the 4 liars are
+the workloads' careless ones, so **nothing here measures the determined attacks that the redesign is for**.
+Figures are medians, with the range of the three runs. Every run is in [docs/reports/redesign](../docs/reports/redesign).
+The history covered 1% of the names, and no run had a violation. The forwarder's lateness was kept only where its p99 passed 10 ms.
+
+## The crowd, at a tenth: too much for one machine
+
+    sudo ./arklab bench workloads/crowd.json --wan wan.json --network packets --loss 0.1 --scale 0.1 --history-share 0.01
+
+**All six headlines are void, and both protocols were short of CPU.** The generator sent most of its 1.94 million operations over 50 ms
+late, and ran out of its 18,976 sockets in every run, which by itself leaves operations unresolved. In the third pair the host withheld
+665 and 474 CPU seconds, and the forwarder's p99 was 16 and 15 ms late. The table shows how each behaves when starved, and is no measure of latency.
+
+| | old | new (254808e) |
+|---|---|---|
+| headline, void, s | 34.1 (30.1–51.1) | 11.2 (9.2–30.0) |
+| claims without an outcome, of 120,000 | 31,549 (27,233–46,010) | 4,593 (2,155–16,793) |
+| operations refused | 546,033 (101,373–784,064) | 33,938 (195–55,121) |
+| operations sent late, millions | 1.62 (1.43–1.72) | 1.39 (1.24–1.46) |
+| an operator's CPU for a write, µs | 709 (704–710) | 584 (555–597) |
+| between operators for a write, kB | 34.9 (33.7–36.8) | 25.4 (23.3–26.8) |
+| names stolen, in each run | 0, 0, 2 | 0, 0, 0 |
+
+## The landrush, at a quarter, over packets
+
+    sudo ./arklab bench workloads/landrush.json --wan wan.json --network packets --loss 0.1 --scale 0.25 --history-share 0.01
+
+Both hold this load: nothing was refused, unresolved or stolen. No claim is prepared, so the redesign's times include the wait after a notice.
+
+| ms, unless marked | old | new (fddec01) |
+|---|---|---|
+| **headline** | 1,786 (1,581–2,228) | 1,671 (1,671–1,737) |
+| uncontested, phase 2, p50 | 369 (364–375) | 991 (991–991) |
+| uncontested, phase 2, p99 | 518 (512–520) | 1,147 (1,139–1,147) |
+| won among 300, p50 | 471 (463–477) | 1,073 (1,065–1,081) |
+| won among 300, p99 | 1,663 (1,581–2,212) | 1,532 (1,516–1,540) |
+| won among 3, p50 | 651 (635–655) | 1,221 (1,196–1,245) |
+| won among 3, p99 | 1,540 (1,393–1,770) | 1,655 (1,647–1,712) |
+| update, p99 | 582 (545–635) | 524 (520–528) |
+| lookup, phase 1, p99 | 528 (504–541) | 514 (510–532) |
+| an operator's CPU for a write, µs | 244 (242–246) | 283 (279–283) |
+| between operators for a write, kB | 22.0 (22.0–23.0) | 11.1 (11.0–11.3) |
+
+**The headline shows no gain:** the new median lies inside the old range, though it varies less. **The redesign loses** about 0.6 s on the
+median claim of every class, and more than doubles an uncontested claim's p99. It costs 16% more of an operator's CPU, and convicted two of the liars where
+the old protocol convicted three. It halves the traffic between operators, and updates are a little faster.
