@@ -110,7 +110,7 @@ var progress = []mutation{
 
 	{"no backups", tickets, nodeTests, []string{"backupAfter = 150 * time.Millisecond", "backupAfter = time.Hour"}},
 	{"no bundling what is overdue", tickets, theAttack("OnTheBackups"), []string{"overdueAfter = 500 * time.Millisecond", "overdueAfter = time.Hour"}},
-	{"no postponing under congestion", tickets, nodeTests, []string{"if d.Congested() {", "if false {"}},
+	{"no postponing under congestion", tickets, nodeTests, []string{"if d.Congested() && ", "if false && "}},
 	{"no notice for a claim that lacks one", tickets, nodeTests, []string{"d.Notify(c, r.Notice())", ""}},
 	{"no waiting out an outage", tickets, nodeTests, []string{"d.Slots.Standing(t.record).Vote != nil", "false"}},
 	{"no window", outbox, nodeTests, []string{"o.window.Room(rules, class)-already", "1<<30-already"}},
