@@ -8,7 +8,10 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | | |
 |---|---|
 | [ordered-log](ordered-log.md) | the rival: the same registry on one BFT log |
-| [split-votes](split-votes.md) | settling a race with no proposer, and the panel |
+| [lanes](lanes.md) | a budget for each sender, and what still gets past it |
+| [notices](notices.md) | why asking does not give a name away, and how long that takes |
+| [rounds](rounds.md) | settling a race without a panel |
+| [split-votes](split-votes.md) | the panel, which those rounds replaced |
 | [batching](batching.md) | one signature and one fsync for many votes |
 | [fresh-reads](fresh-reads.md) | proving that an answer is the newest |
 | [mirrors-for-crowds](mirrors-for-crowds.md) | a full server, certified mirrors, and writing from a browser |
