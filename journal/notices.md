@@ -11,7 +11,7 @@ old enough. That wait is added to every claim that was not prepared, so it is mo
 |---|--:|---|---|
 | Every claim waits D = 1,300 ms (40ebd46) | 1,300 | 2,458, 1,868, 2,408 | D must cover the longest that liars can keep the *record* from an honest operator |
 | **A lead on the name** (254808e) | 650 | 1,573, 1,172, 1,647 | Chosen |
-| The same, two later runs (f9cc9f5) | 650 | 1,557, 1,245, 1,688; 1,565, 1,335, 1,925 | |
+| The same, two later runs (f9cc9f5) | 650 | 1,597, 1,245, 1,688; 1,614, 1,335, 1,925 | |
 | Every backup bundles at once | | not built | Five copies of every record: about 15 kB a write, by calculation |
 | The client writes to all 13 | | not measured | 13 handshakes for a client that makes one claim. `arklab bench --seats 13 --notice D` runs it |
 
