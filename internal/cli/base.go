@@ -3,13 +3,12 @@ package cli
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -65,8 +64,8 @@ func changesNothing(next record.Content, current *record.Record) bool {
 
 // lastSeen returns the newest version of a name whose data has been shown or written here, or 0 if there is none.
 func (a *app) lastSeen(v *cert.Verifier, name string) uint64 {
-	text, _ := os.ReadFile(a.registryPath(v, name, "seen"))
-	version, _ := strconv.ParseUint(string(bytes.TrimSpace(text)), 10, 64)
+	text, _ := readNote(a.registryPath(v, name, "seen"), seenFormat)
+	version, _ := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
 	return version
 }
 
@@ -74,6 +73,6 @@ func (a *app) lastSeen(v *cert.Verifier, name string) uint64 {
 // and a lookup has to work without a home that can be written to.
 func (a *app) noteSeen(v *cert.Verifier, r *record.Record) {
 	if r.Name != record.RosterName && r.Version > a.lastSeen(v, r.Name) {
-		_ = files.Replace(a.registryPath(v, r.Name, "seen"), fmt.Appendln(nil, r.Version), 0o644)
+		_ = writeNote(a.registryPath(v, r.Name, "seen"), seenFormat, fmt.Appendln(nil, r.Version))
 	}
 }

@@ -50,7 +50,7 @@ kept offline and signs changes to the roster.`,
 			if err := checkSeat(o); err != nil {
 				return err
 			}
-			if err := files.WriteJSON(files.Create, out, o); err != nil {
+			if err := files.WriteJSON(files.Create, out, seatFile{seatFormat, o}); err != nil {
 				return taken(err)
 			}
 			a.report(o, func() { a.printf("Wrote %s. It holds nothing secret: send it to the other parties.", out) })
@@ -86,10 +86,23 @@ func checkSeat(o roster.Operator) error {
 	return nil
 }
 
+// A seatFile is what one party sends the others, to be given a seat.
+type seatFile struct {
+	Format string `json:"format"`
+	roster.Operator
+}
+
+const seatFormat = "ark/seat/1"
+
 func readSeat(path string) (o roster.Operator, err error) {
-	if err := files.ReadJSON(path, &o); err != nil {
+	var file seatFile
+	if err := files.ReadJSON(path, &file); err != nil {
 		return o, err
 	}
+	if err := checkFormat(path, file.Format, seatFormat); err != nil {
+		return o, err
+	}
+	o = file.Operator
 	if err := checkSeat(o); err != nil {
 		return o, fmt.Errorf("%s: %w", path, err)
 	}

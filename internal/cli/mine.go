@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/record"
 )
@@ -32,7 +30,7 @@ func (a *app) noteMine(v *cert.Verifier, name string, keys []record.PublicKey) {
 	for _, key := range append(known, keys...) {
 		text = fmt.Appendln(text, key.Checksummed())
 	}
-	if err := files.Replace(a.registryPath(v, name, "keys"), text, 0o644); err != nil {
+	if err := writeNote(a.registryPath(v, name, "keys"), keysFormat, text); err != nil {
 		a.notef("warning: %s will be missing from \"ark list\": %v", name, err)
 	}
 }
@@ -46,8 +44,11 @@ func (a *app) noteIfMine(v *cert.Verifier, r *record.Record) {
 }
 
 func (a *app) keysFor(v *cert.Verifier, name string) (keys []record.PublicKey) {
-	text, _ := os.ReadFile(a.registryPath(v, name, "keys"))
-	for _, word := range strings.Fields(string(text)) {
+	text, err := readNote(a.registryPath(v, name, "keys"), keysFormat)
+	if err != nil {
+		a.notef("warning: %v", err)
+	}
+	for _, word := range strings.Fields(text) {
 		if key, err := record.ParsePublicKey(word); err == nil {
 			keys = append(keys, key)
 		}

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestFilesOfAnotherFormatAreRefusedAndLeftAlone(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	if err := writeNote(path, seenFormat, []byte("7\n")); err != nil {
+		t.Fatal(err)
+	}
+	if body, err := readNote(path, seenFormat); body != "7\n" || err != nil {
+		t.Errorf("read %q, %v", body, err)
+	}
+	for newer, use := range map[string]func() error{
+		"ark/seen/2\n7\n":                    func() error { return writeNote(path, seenFormat, []byte("8\n")) },
+		"ark/keys/2\n":                       func() error { _, err := readNote(path, keysFormat); return err },
+		`{"format":"ark/seat/2","name":"a"}`: func() error { _, err := readSeat(path); return err },
+	} {
+		if err := os.WriteFile(path, []byte(newer), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		err := use()
+		if after, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), "has the format") || string(after) != newer {
+			t.Errorf("%q: %v; the file now holds %q", newer, err, after)
+		}
+	}
+}
