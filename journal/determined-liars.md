@@ -5,6 +5,7 @@ second. A review of 05ae98e showed that liars who want something can freeze a na
 evidence. A benchmark without them would steer the redesign by the wrong numbers. So `internal/lab/gang` has five behaviours that are
 named by their aim. This page is their result against the first protocol: [the baseline](before-the-redesign.md) that the next must beat.
 [The round against lanes](#the-round-against-lanes), at the end, is about the protocol that replaced it; the sections before that describe the gang as it then was.
+[Lanes](lanes.md#where-it-stands) has the results since the mends.
 
 ## A frame that stays, and tactics that do not
 
@@ -20,7 +21,7 @@ named by their aim. This page is their result against the first protocol: [the b
 - **No channel between the members.** All derive the same targets and outcasts from the list of liars and the distances, and sign the same claims.
 - **Streams.** A flood sends a volley every 100 ms, while fewer than 10 are unread. There is no limit on attempts, but a volley has a size: what
   the tactic needs, or the operator's default budget. An attacker that ran flat out on the honest operators' own cores would measure the machine.
-- **The fewest targets.** When four liars do not help, every honest operator is needed, so one target is enough. A mob alone goes for all 13.
+- **The fewest targets.** When four liars do not help, every honest operator is needed, so one target is enough. A mob alone then went for all 13. It now goes for five, so its later figures may flatter.
 
 | Aim | How, against this protocol |
 |---|---|
@@ -177,5 +178,10 @@ nobody else votes in. `grind` was then made to vote in ever later rounds. Single
 - **Names were still stolen:** 1,749 and 17 in two runs of `steal` with `rig`, and 206 by `steal`. Three smaller sets of its moves stole none. We think that one honest operator
   that lacks the owner's claim votes for the rival, which with the liars is the word of five. That was not shown.
 
-Not measured: one liar alone, shards, separate machines, theft without loss, and names noticed in advance. A mob that has no lying operator runs in the load's
+### After the mends
+
+[Lanes](lanes.md#what-the-gang-then-won-with) and [notices](notices.md#three-wrong-guesses) have each cure, and single runs on separate machines, with a mob of four addresses. There no lone claim of 125,000 was
+stolen, the friend won 82% of three-way races, and the siege still missed its limits by far. The runs at 28ad972, on one machine with 64 addresses, have not been repeated.
+
+Not measured: one liar alone, shards, theft without loss, and names noticed in advance. A mob that has no lying operator runs in the load's
 process. With all of `exhaust` it took 5 cores and 3.9 GB there, so that run says little, and is left out.

@@ -1,7 +1,7 @@
 # Writing through seats
 
 A client used to connect to all 13 operators, send each of them every record, and put a certificate together from their receipts. With lanes it
-sends a record to a few seats, any of which returns the certificate, and it must keep a new name to itself until its notice is ripe. That leaves the client four
+sends a record to a few seats, any of which returns the certificate, and it must keep a new name to itself until its notice has a lead. That leaves the client four
 choices: which seats, which of them first, when to let the name out, and what to do when nothing comes back. And a [crowd](crowds.md) of clients that each made 13
 handshakes had been enough for an outage.
 
@@ -44,7 +44,10 @@ in a hundred, or they would be the p99. The rule has a unit test with made-up ti
 
 ## When to let the name out
 
-When more seats than can lie have had the notice for the whole wait. A seat that refuses it or is cut off is replaced by one other. If that happens late, the notice goes to four spare seats as well, since
+When the first seat has had the notice for 650 ms, and more seats than can lie have had it for 520 ms and a round trip. The last may be the only honest one, so it needs the
+[lead](notices.md) of 390 ms and some to spare; the 650 are for a fair start among rivals. At first all had to have it for 1,300 ms, and the figures below are of that time.
+
+A seat that refuses it or is cut off is replaced by one other. If that happens late, the notice goes to four spare seats as well, since
 four liars who refused in turn at the last moment would each add a whole wait. One liar can still add one wait to a claim that was not prepared. A long-lived client then puts that seat behind the others for a while.
 
 A client that knows only an old roster, whose rules ask for no wait, reveals its claim before it can hear of the new rules. One that is told of any wait at all hears in time if that is longer than a round trip.
@@ -78,7 +81,7 @@ and the generator got 3, ran out of sockets, and sent two thirds of its operatio
 - **A seat without a quorum took notices.** For a second after its links broke it still counted its peers as present, and what it sent them was dropped. The test of a cluster without a quorum saw the name revealed. A peer
   whose link is down now stops counting at once.
 - **Hanging up on a forger cost every prepared claim its notice.** In the first seconds after the bell a lying seat sent each client a forged certificate. The client hung up, counted the notices on that connection as lost, and
-  waited again: 1.6 s at p99 instead of 0.6. Any liar could have done the same by hanging up itself. Now a seat that has had a notice for the whole wait counts for good, and a proven liar's leaving changes nothing.
+  waited again: 1.6 s at p99 instead of 0.6. Any liar could have done the same by hanging up itself. Now a seat that has had a notice for the whole 1,300 ms counts for good, and a proven liar's leaving changes nothing.
 - **A write that no seat would take was refused after 15 s instead of 5**, since each refused notice restarted its clock.
 - **A client that had written never tried a mirror**, because its seats were enough for lookups. One that keeps reading now dials the nearest.
 - **Two goroutines following one change of roster** could find its certificate signed by a retired key. The race was old, and a certificate and the news of the change now arrive together.

@@ -11,8 +11,8 @@ import (
 // Rules are the settings that all operators must share. They are part of the roster, so they change as a seat does: by the
 // offline keys of a quorum. None of them bears on safety.
 type Rules struct {
-	// NoticeMS is how old a claim's notice must be before the claim is valid, in milliseconds, unless the notice had a Lead on
-	// the name. With 0 there are no notices, and whoever sees a claim first can race it.
+	// NoticeMS is how old a claim's notice must be before the claim is valid, in milliseconds. If the notice had a Lead on the
+	// name, the shorter Wait will do. With 0 there are no notices, and whoever sees a claim first can race it.
 	NoticeMS int `json:"notice_ms"`
 	// ClaimBytes and UpdateBytes are how much each seat may add to each shard in a second, in first versions and in later
 	// ones. A record counts as its length, and 256 more for each signature. Names are free, so this is all that keeps a lying
@@ -34,11 +34,11 @@ func DefaultRules() Rules {
 // Notice returns NoticeMS as a duration.
 func (r Rules) Notice() time.Duration { return time.Duration(r.NoticeMS) * time.Millisecond }
 
-// Lead is how long before an operator first hears of a name it must have had a claim's notice, for that claim to be valid at once.
+// Lead is how long before an operator first hears of a name it must have had a claim's notice, for the Wait to be enough.
 func (r Rules) Lead() time.Duration { return r.Notice() * 3 / 10 }
 
 // Wait is how long a claimant waits between giving its notice and revealing its claim. That is more than the Lead, so that
-// rivals who start together all have it, wherever they are.
+// rivals who start together all have it, wherever they are. Operators enforce it, so revealing sooner gains nothing.
 func (r Rules) Wait() time.Duration { return r.Notice() / 2 }
 
 func (r *Rules) layout(c *codec.Codec) {

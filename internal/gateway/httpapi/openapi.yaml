@@ -122,7 +122,7 @@ paths:
         Only a certified mirror serves this. To claim a name without showing it to anyone who could take it:
 
         1. Post the notice to mirrors of 5 different seats at once (one more than can lie). Do not look the name up first.
-        2. Wait until **all 5** have replied with 200. An honest mirror replies only once the notice is ripe. For one that
+        2. Wait until **all 5** have replied with 200. An honest mirror replies only after half of the rules' `notice_ms`. For one that
            fails or is late, post the notice to another seat's, and wait for that.
         3. Within 6 seconds of the first reply, or its `stands_ms` if less, post the claim to `/v1/seat/records` at the same 5.
            Otherwise begin again.
@@ -156,7 +156,7 @@ paths:
       summary: Submit a signed record to this mirror's seat
       description: |
         Only a certified mirror serves this. Post the record to mirrors of 5 different seats at once, with `first` for the
-        nearest, and take the first certificate that verifies. An update needs no notice. A refusal is one seat's word: any
+        nearest, and take the first certificate that verifies. An update needs no notice, and a claim after a release has none. A refusal is one seat's word: any
         seat that has had the record can still have it certified.
       parameters:
         - $ref: "#/components/parameters/Roster"
@@ -408,7 +408,7 @@ components:
           description: The settings that all operators share. A change of the roster can change them.
           required: [notice_ms, claim_bytes_per_s, update_bytes_per_s, burst_s]
           properties:
-            notice_ms: { type: integer, description: "How long a claim waits, so that nobody who sees it can take the name." }
+            notice_ms: { type: integer, description: "How long a claim that may be a copy of another waits after its notice. One whose notice came well before its name was out waits half as long." }
             claim_bytes_per_s: { type: integer }
             update_bytes_per_s: { type: integer }
             burst_s: { type: integer }

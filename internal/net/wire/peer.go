@@ -17,7 +17,7 @@ type Channel int
 
 const (
 	Votes    Channel = iota // batches, pulses, and all that bears on membership
-	Records                 // bundles and notices
+	Records                 // bundles, requests for them, notices and flags
 	Errands                 // what is asked for or shown about one slot
 	Drafts                  // checkpoints' lists, which can be megabytes
 	Channels                // how many there are
