@@ -50,3 +50,25 @@ Both hold this load: nothing was refused, unresolved or stolen. No claim is prep
 **The headline shows no gain:** the new median lies inside the old range, though it varies less. **The redesign loses** about 0.6 s on the
 median claim of every class, and more than doubles an uncontested claim's p99. It costs 16% more of an operator's CPU, and convicted two of the liars where
 the old protocol convicted three. It halves the traffic between operators, and updates are a little faster.
+
+## The old benchmark: the whole landrush, with emulated delays
+
+    ./arklab bench workloads/landrush.json --wan wan.json --trusted 0.0.0.0/0 --history-share 0.01
+
+| ms, unless marked | old | new (34da827) |
+|---|---|---|
+| **headline** | 762 (627–1,172) | 9,372 (7,176–9,699) |
+| won among 300 (phase 1), p99 | 598 (483–602) | 1,491 (1,450–1,507) |
+| uncontested, phase 2, p50 | 399 (391–465) | 1,917 (1,794–2,007) |
+| uncontested, phase 2, p99 | 475 (459–668) | 6,422 (5,767–6,848) |
+| update, p99 | 442 (379–465) | 418 (412–426) |
+| lookup, phase 2, p99 | 320 (317–338) | 1,802 (1,360–2,056) |
+| cores busy, operators | 19.2 (19.0–20.7) | 21.8 (21.8–21.8) |
+| an operator's CPU for a write, µs | 74 (74–81) | 89 (89–89) |
+| between operators for a write, kB | 15.0 (14.8–15.1) | 7.3 (7.1–7.4) |
+| names stolen, in each run | 0, 0, 0 | **3**, 0, 0 |
+
+**The redesign loses here, by twelve times.** The old protocol holds the full rate on 32 cores, and the new one does not. It keeps up with the first
+phase, at 2.5 times the old p99, and falls behind in the other two, where most claims are for different names. Nothing was refused or unresolved.
+A write costs 20% more CPU and the machine was nearly full, which is the likely cause; no profile was taken. In one run the careless liars
+**stole three names**, so notices did not protect every claim under this load.
