@@ -247,7 +247,8 @@ func (r *reads) supervise(now time.Time) {
 		switch {
 		case (a.race || a.backedUp) && a.outrun(now):
 			a.to.standing.strike(now, firstBan)
-			r.abandon(a.to.server)
+			r.turnFrom(a.to.server)
+			r.forget(a)
 		case age > lookupTimeout:
 			r.forget(a)
 		case a.lone && rivalled && !a.backedUp && a.open <= r.allowance:
@@ -305,6 +306,16 @@ func (r *reads) backUp(a *ask) (n int) {
 	}
 	r.loop.Wake()
 	return n
+}
+
+// turnFrom has other servers asked for all that s owes. Its asks stand, so that it is not put the same names again, and its
+// answers still count if they come first.
+func (r *reads) turnFrom(s *server) {
+	for _, a := range r.asks {
+		if a.to.server == s {
+			r.backUp(a)
+		}
+	}
 }
 
 // abandon gives up on everything that s was asked.
