@@ -48,7 +48,7 @@ its names from one run to the next. Remove that directory to start over.`,
 	flags := cmd.Flags()
 	flags.IntVar(&o.Shards, "shards", 0, "how many shards a new registry has (default 1)")
 	flags.IntVar(&o.Mirrors, "mirrors", 0, "how many mirrors a new registry has (default 1)")
-	flags.DurationVar(&notice, "notice", roster.DefaultRules().Notice(), "how long a claim waits in a new registry; a script may want 0")
+	flags.DurationVar(&notice, "notice", roster.DefaultRules().Notice(), "the longest that a claim waits in a new registry; a script may want 0")
 	flags.IntVar(&o.Port, "port", 7400, "a new registry takes two ports for each process, from this one up")
 	flags.StringVar(&o.HTTP, "http", "127.0.0.1:8300", "`address` for the web page, HTTP API and RDAP")
 	flags.StringVar(&o.DNS, "dns", "127.0.0.1:5300", "`address` for DNS")

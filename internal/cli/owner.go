@@ -146,7 +146,7 @@ func (a *app) claimChange(f *claimFlags, args []string) (ch change, err error) {
 
 const noticeHelp = `
 
-A claim first sends a notice that hides the name, and waits about a second, so that nobody who
+A claim first sends a notice that hides the name, and waits under a second, so that nobody who
 sees the claim can take the name. With --at, that wait is over by the time given.`
 
 const rerunHelp = `

@@ -22,7 +22,7 @@ type ruleFlags struct {
 // register adds the flags to a command. The defaults are only for its help to show.
 func (f *ruleFlags) register(cmd *cobra.Command, defaults roster.Rules) {
 	f.flags = cmd.Flags()
-	f.flags.DurationVar(&f.notice, "notice", defaults.Notice(), "the `time` for which a claim waits after its notice; 0 turns notices off")
+	f.flags.DurationVar(&f.notice, "notice", defaults.Notice(), "the `time` that a claim may have to wait after its notice; most wait half of it, and 0 turns notices off")
 	f.flags.IntVar(&f.claimBytes, "claim-bytes", defaults.ClaimBytes, "the `bytes` of claims that each seat may add to a shard in a second")
 	f.flags.IntVar(&f.updateBytes, "update-bytes", defaults.UpdateBytes, "the `bytes` of later versions that each seat may add to a shard in a second")
 	f.flags.DurationVar(&f.burst, "burst", time.Duration(defaults.BurstSeconds)*time.Second, "the `time` for which a seat can save up those budgets")
@@ -49,7 +49,7 @@ func (f *ruleFlags) apply(rules roster.Rules) (roster.Rules, error) {
 }
 
 func describeRules(r roster.Rules) string {
-	notice := fmt.Sprintf("a claim waits %v after its notice", r.Notice())
+	notice := fmt.Sprintf("a claim waits %v at most, and usually %v, after its notice", r.Notice(), r.Wait())
 	if r.NoticeMS == 0 {
 		notice = "no notices: whoever sees a claim can race it"
 	}

@@ -55,7 +55,8 @@ func (d *Desk) Notify(c Client, digest record.Digest) {
 	}
 }
 
-// flag tells the peers that a claim's name is out, even under overload: the client's other seats may be lying about it already.
+// flag tells the peers that a claim's name is out, even while the seat is congested: the client's other seats may be lying about it
+// already. A flag for which the seat's budget has no room in time is dropped, and the claim then depends on the other seats' flags.
 // Each claimant's flag waits in its own source's queue, so that a rival cannot hold it up, and the first to get through will do.
 func (d *Desk) flag(t *ticket) {
 	if v := d.vigils[t.slot]; !v.flagged && d.holdings.take(t.source, noticeBytes) {
