@@ -62,8 +62,10 @@ The reports are in [docs/reports/redesign](../docs/reports/redesign).
 **The siege still wins on time.** It no longer collapses the registry: checkpoints go on, the honest operators that we looked at stay under 1.2 GiB and 2 cores, and in the 10 s after it stops every write
 has an outcome and updates take 0.9 to 1.2 s. But the limits are missed by a wide margin, and letting backups step in for updates under congestion (f9cc9f5) did not clearly help.
 
-The cause is not shown. The median update takes 1.3 s and the tail ten times that, which looks like slots that wait for a repair: bundles are being dropped as `full`, and repairs are limited to 320 a second
-for each lane and put off under congestion. Next we would play the gang's moves one at a time on these machines, and give updates their own share of repairs.
+Lookups had not come back to their calm 330 ms in those 10 s.
+
+The cause is not shown. The median update takes 1.3 s, and the slowest of those sent between 10 and 22 s nearly all ended at about 26 s, which looks like one backlog that drained then. Our guess is the queue of repairs: an honest
+write whose slot a liar's bundle opened waits among that liar's junk, at 320 a second, and two of the five operators that we looked at had dropped 2,500 bundles as `full`. Next we would play the gang's moves one at a time on these machines, and give updates their own share of repairs.
 
 Two things cannot be cured that way. The default budgets let four liars add 26,000 valid claims a second, and a mob fill the honest lanes too, whatever the machines can carry. And a mob of valid
 claims is told from a crowd only by its rate. Both need names to cost something.
