@@ -90,6 +90,11 @@ mended, 400 seeds of 400 pass; the client's test, which is unchanged, passed 192
 
 Operators that all live for less than a few round trips and a grace can still stall, until they stop restarting.
 
+## Found by a test that failed 3 times in 128
+
+A reader that saw one ask to a server outrun forgot all its other asks to that server, and put the same names to it again. `TestALateServerIsNotAskedTwiceAndItsAnswerCounts` caught it
+only when two asks were in flight. Now the others stand and are backed up. The test is unchanged, and passed 480 runs of 480.
+
 ## Looked at and left
 
 - An operator that has not heard of a change of roster takes the retired key and 4 liars for five. It would vote for a claim
