@@ -35,6 +35,6 @@ After those, `steal` took **0 of 125,000** lone claims, with 0.1% loss (1a791e2;
 
 - The gang's friend won **82%** of three-way races in that run. The model gave 66% for a single wait. We have not found out how much of the difference the lead is to blame for.
 - It does not protect a claim while an honest operator is down beside 4 thieves: [85 of 89 were stolen](../docs/threat-model.md#overload-and-floods). Eight votes prove nothing, the repairs fail, and that lets the junior claim in.
-  The next thing to try is to keep it out for as long as five have voted for the senior one, so that the claim waits for the ninth operator.
+  The next thing to try is to keep it out for as long as five have voted for the senior one, so that the claim waits for the ninth operator. That one has missed the notice and takes both for junior, so it must also prefer the claim that five have voted for.
 - A name that can be guessed can be noticed in advance. We have not measured that for any k.
 - A claim after a release is not version 1, and has no notice.
