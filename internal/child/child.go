@@ -54,7 +54,7 @@ func Start(cmd *exec.Cmd, log string) (*Process, error) {
 	if cmd.SysProcAttr == nil {
 		cmd.SysProcAttr = new(syscall.SysProcAttr)
 	}
-	cmd.SysProcAttr.Setpgid = true
+	ownGroup(cmd.SysProcAttr)
 	dieWithParent(cmd.SysProcAttr)
 	p := &Process{cmd: cmd, ended: make(chan struct{})}
 	started := make(chan error)
@@ -106,7 +106,7 @@ func (p *Process) Paused() bool { return p.paused.Load() }
 func Pause(processes ...*Process) {
 	for _, p := range processes {
 		p.paused.Store(true)
-		p.cmd.Process.Signal(syscall.SIGSTOP) // fails only if it has ended
+		p.cmd.Process.Signal(pauseSignal) // fails only if it has ended
 	}
 	for _, p := range processes {
 		for still := false; !still; {
@@ -124,7 +124,7 @@ func Pause(processes ...*Process) {
 func Resume(processes ...*Process) {
 	for _, p := range processes {
 		p.paused.Store(false)
-		p.cmd.Process.Signal(syscall.SIGCONT)
+		p.cmd.Process.Signal(resumeSignal)
 	}
 }
 

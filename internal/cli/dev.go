@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/cli/dev"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -30,6 +31,9 @@ It lives in dev/ under --home, with each process's log, configuration and .pid f
 its names from one run to the next. Remove that directory to start over.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if !disk.CanSyncDirs {
+				return fail(exitUsage, "servers do not run on this system; use Linux")
+			}
 			if o.Shards < 0 || o.Shards > roster.MaxShards || o.Mirrors < 0 || o.Mirrors > dev.MaxMirrors {
 				return fail(exitUsage, "use 1 to %d shards, and 1 to %d mirrors", roster.MaxShards, dev.MaxMirrors)
 			}

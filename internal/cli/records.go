@@ -133,7 +133,7 @@ func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 
 // runEditor returns what a file holds once the user has edited it. The editor's name may be followed by arguments.
 func runEditor(path string) ([]byte, error) {
-	words := strings.Fields(cmp.Or(strings.TrimSpace(os.Getenv("VISUAL")), strings.TrimSpace(os.Getenv("EDITOR")), "vi"))
+	words := strings.Fields(cmp.Or(strings.TrimSpace(os.Getenv("VISUAL")), strings.TrimSpace(os.Getenv("EDITOR")), defaultEditor))
 	editor := exec.Command(words[0], append(words[1:], path)...)
 	editor.Stdin, editor.Stdout, editor.Stderr = os.Stdin, os.Stdout, os.Stderr
 	if err := editor.Run(); err != nil {

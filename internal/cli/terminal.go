@@ -91,7 +91,7 @@ func (a *app) readSecret(prompt string) (string, error) {
 	terminal := os.Stdin
 	if !term.IsTerminal(int(terminal.Fd())) {
 		var err error
-		terminal, err = os.Open("/dev/tty")
+		terminal, err = openTerminal()
 		if err != nil {
 			return "", fail(exitUsage, "there is no terminal to ask for a passphrase at; name a file that holds it in $%s", passphraseFile)
 		}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/ark-registry/ark/internal/store/disk"
 )
 
 // Create durably writes a new file. If there is one already, the error is fs.ErrExist and the file is untouched.
@@ -52,6 +54,9 @@ func MakeDir(dir string) error {
 }
 
 func syncDir(path string) error {
+	if !disk.CanSyncDirs {
+		return nil
+	}
 	dir, err := os.Open(path)
 	if err != nil {
 		return err

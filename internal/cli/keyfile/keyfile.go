@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 
 	"github.com/ark-registry/ark/internal/cli/files"
@@ -146,8 +147,9 @@ func (f *file) private(ask Prompt) (record.PrivateKey, error) {
 	if err != nil {
 		return record.PrivateKey{}, err
 	}
-	// The group's bits may only show an access list, as systemd's credentials have.
-	if info.Mode().Perm()&0o007 != 0 {
+	// The group's bits may only show an access list, as systemd's credentials have. Windows has only access lists,
+	// and reports every file as open to all.
+	if runtime.GOOS != "windows" && info.Mode().Perm()&0o007 != 0 {
 		return record.PrivateKey{}, fmt.Errorf("%s is open to every user of this machine; run: chmod 600 %[1]s", f.path)
 	}
 	var parsed any

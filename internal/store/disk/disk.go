@@ -12,9 +12,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
-	"syscall"
 )
 
 // An FS is a directory. Creating, renaming and removing are durable when they return.
@@ -90,36 +90,57 @@ func (a appender) Write(data []byte) (int, error) {
 }
 
 // A Dir is a real directory, locked against other processes until it is closed.
-type Dir struct{ dir *os.File }
+type Dir struct {
+	dir    *os.File
+	unlock func() error
+}
+
+// CanSyncDirs reports whether this system can make a change to a directory durable. Where it cannot, a Dir is only a lock,
+// and opens no files: an operator that lost a file in a power cut could contradict itself.
+const CanSyncDirs = runtime.GOOS != "windows"
 
 // OpenDir opens a directory, creating it if need be.
 func OpenDir(path string) (*Dir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	if parent, err := os.Open(filepath.Dir(path)); err == nil {
-		if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
-			return nil, err
-		}
+	if err := syncParent(path); err != nil {
+		return nil, err
 	}
 	dir, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	// Two operators on one directory would contradict each other.
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	unlock, err := lock(dir)
+	if err != nil {
 		dir.Close()
 		return nil, fmt.Errorf("%s is in use by another process: %w", path, err)
 	}
-	return &Dir{dir}, nil
+	return &Dir{dir, unlock}, nil
+}
+
+// syncParent makes a new directory durable. A parent that this process may not read is taken to be old.
+func syncParent(path string) error {
+	if !CanSyncDirs {
+		return nil
+	}
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return nil
+	}
+	return errors.Join(parent.Sync(), parent.Close())
 }
 
 // Close unlocks the directory.
-func (d *Dir) Close() error { return d.dir.Close() }
+func (d *Dir) Close() error { return errors.Join(d.unlock(), d.dir.Close()) }
 
 func (d *Dir) path(name string) string { return filepath.Join(d.dir.Name(), name) }
 
 func (d *Dir) Open(name string) (File, error) {
+	if !CanSyncDirs {
+		return nil, fmt.Errorf("a copy of the registry cannot be kept on %s; use Linux", runtime.GOOS)
+	}
 	f, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,13 @@
+//go:build unix
+
+package disk
+
+import (
+	"os"
+	"syscall"
+)
+
+// lock keeps other processes out of dir. The lock ends when dir is closed, so unlock has nothing to do.
+func lock(dir *os.File) (unlock func() error, err error) {
+	return func() error { return nil }, syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+}
