@@ -8,11 +8,15 @@ export PATH := $(PATH):/usr/sbin
 RACE := ./client/... ./internal/net/admit/... ./internal/net/transport/... ./internal/store/wal/... ./internal/server/catchup/... \
 	./internal/server/mirror/... ./internal/gateway/dns/...
 
-.PHONY: build test deps lint model test-go test-mutations test-race test-js
+.PHONY: build release test deps lint model test-go test-mutations test-race test-js
 .NOTPARALLEL:
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+# Builds the archives and Debian packages in dist/. The version comes from git, unless VERSION is given.
+release:
+	deploy/release/build
 
 test: deps lint model test-go test-mutations test-race test-js
 

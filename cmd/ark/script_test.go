@@ -44,7 +44,7 @@ func runScripts(t *testing.T, dir string) {
 			env.Setenv("DNS", strconv.Itoa(port+91))
 			return err
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "eventually": eventually, "get": get},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "eventually": eventually, "get": get, "dashboard": dashboard},
 	})
 }
 

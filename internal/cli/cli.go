@@ -20,6 +20,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
+// version is set by the linker in a release. Any other build reports the version that Go has recorded.
+var version string
+
 // An app is one run of the command: its global flags and its output.
 type app struct {
 	home, genesisPath string
@@ -77,7 +80,8 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 ` + exitHelp(),
 		SilenceUsage: true, SilenceErrors: true,
 	}
-	if info, ok := debug.ReadBuildInfo(); ok {
+	root.Version = version
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
 		root.Version = info.Main.Version
 	}
 	flags := root.PersistentFlags()
