@@ -7,7 +7,7 @@ Each comparison had a fresh virtual machine that ran nothing else: 32 vCPUs (AMD
 All 13 operators, the clients and the network share those cores. The delays are `wan.json`'s, packets go under BBR, and the 4 liars are
 the workloads' careless ones, so **nothing here measures the determined attacks that the redesign is for**.
 Figures are medians, with the range of the three runs. Every run is in [docs/reports/redesign](../docs/reports/redesign).
-The history covered 1% of the names, and no run had a violation. The forwarder's lateness was kept only where its p99 passed 10 ms.
+The history covered 1% of the names, and no run had a violation. But for the last section, the forwarder's lateness was kept only where its p99 passed 10 ms.
 
 ## The crowd, at a tenth: too much for one machine
 
@@ -72,3 +72,18 @@ the old protocol convicted three. It halves the traffic between operators, and u
 phase, at 2.5 times the old p99, and falls behind in the other two, where most claims are for different names. Nothing was refused or unresolved.
 A write costs 20% more CPU and the machine was nearly full, which is the likely cause; no profile was taken. In one run the careless liars
 **stole three names**, so notices did not protect every claim under this load.
+
+## The crowd, at 3%, on a busy host
+
+The first command again, with `--scale 0.03`. Every claim had an outcome, but **the host withheld 370 to 550 CPU seconds in every run**, and the
+generator was late with both protocols. The gain is therefore under a shortage of CPU, and may be much smaller on a quiet machine.
+
+| ms, unless marked | old | new (48d0c27) |
+|---|---|---|
+| **headline** | 6,783 (6,750–11,010) | 2,130 (2,089–2,343) |
+| prepared claims, p99 | 6,750 (3,818–11,010) | 1,057 (942–1,304) |
+| other claims, p99 | 5,079 (4,293–6,783) | 2,130 (2,089–2,343) |
+| update in the quiet first phase, p50 | 313 (313–320) | 420 (397–422) |
+| operations sent late, thousands | 278 (258–312) | 63 (39–72) |
+| an operator's CPU for a write, µs | 1,512 (1,499–1,519) | 1,624 (1,564–1,710) |
+| names stolen, in each run | 0, 2, 0 | 0, 0, 0 |
