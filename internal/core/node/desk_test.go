@@ -197,6 +197,20 @@ func TestACongestedSeatKeepsToItsWindow(t *testing.T) {
 	r.expect(late.refused[wire.Overloaded] == 1, "it takes notices although it has no room for anyone's claim")
 }
 
+func TestASourceWithABacklogIsRefusedItsNotices(t *testing.T) {
+	r, c, other := newRig(t), new(caller), new(caller)
+	r.congest()
+	for _, claim := range r.claims(1, 100) {
+		r.Desk().Submit(c, claim, true)
+	}
+	r.pass(300 * ms)
+	before := c.refused[wire.Overloaded]
+	r.Desk().Notify(c, r.claim(200).Notice())
+	r.Desk().Notify(other, r.claim(201).Notice())
+	r.expect(c.refused[wire.Overloaded] == before+1, "it invites a claim for which it has no room")
+	r.expect(other.refused[wire.Overloaded] == 0, "one source's backlog has cost another its notice")
+}
+
 // The copy that follows a lost bundle has no number, so nothing would ever answer it.
 func TestABundleLostWithALinkIsNoCongestion(t *testing.T) {
 	r := newRig(t)

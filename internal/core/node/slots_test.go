@@ -165,6 +165,16 @@ func TestAClaimIsTakenOnTheWordOfFive(t *testing.T) {
 	r.expect(r.votedFor(claim), "it did not vote on the word of five")
 }
 
+func TestAClaimWithNoNoticeIsTakenOnTheWordOfFiveOnceItIsRipe(t *testing.T) {
+	r := newRigUnder(t, roster.DefaultRules())
+	claim := forge(claimOf(1), 0) // a good one would not show whether it had been checked
+	r.batch(liars.With(1), nil, voteOn(r.bundle(9, claim)))
+	r.pass(r.world.Rules().Notice() - 100*ms)
+	r.expect(!r.votedFor(claim), "the word of five has cut its wait short")
+	r.pass(200 * ms)
+	r.expect(r.votedFor(claim), "it did not vote on the word of five")
+}
+
 func TestAnUpdateIsTakenOnNobodysWord(t *testing.T) {
 	r, c := newRig(t), new(caller)
 	claim := r.claim(1)
