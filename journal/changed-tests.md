@@ -334,3 +334,18 @@ through the other eight, so this mob may be a weaker attacker than before. That 
 none by 300 ms and one by 460.
 `TestAClaimIsTakenOnTheWordOfFive` used a claim with no notice, which the word of five now leaves to wait ([notices](notices.md)). Its claim has a notice now; its
 assertions are the same.
+
+## A third opinion, on the last of them
+
+From the author of [the check of the redesign](redesign-check.md), who wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| The congested seat's notices, as changed again in db6b1c3 | as strict for the new rule: it fails if nobody's notices are refused, or everyone's; both were run. But no test of `node` failed when a source with a backlog kept its notices. `TestASourceWithABacklogIsRefusedItsNotices` now does |
+| `TestASecondRecordIsAskedOfWhoeverHasLeftRoundZero` | the deadline is later, on purpose, and now bounded on both sides. It fails with a wait of 50 ms, and of 500; both were run |
+| `TestAClaimIsTakenOnTheWordOfFive` | it still fails on the word of four, or of six; both were run. It had lost the claim with no notice, which `TestAClaimWithNoNoticeIsTakenOnTheWordOfFiveOnceItIsRipe` restores |
+| The second reviewer's own, in d7acd1a | by reading, they only add demands, or tighten a bound. The liars' new pulses draw on the seed, so each seed is a different run than before |
+| `flood`'s measure of memory | a fair correction, by reading. The readings fell by 41 MiB or more and the limits by 40 and 128, which leaves about the same room above them, or less |
+| The mutation *no postponing under congestion* | spelt anew to follow the code, with the same effect, by reading |
+
+The two new tests were each seen to fail under the mutation that the old ones had let by.
