@@ -349,3 +349,18 @@ From the author of [the check of the redesign](redesign-check.md), who wrote non
 | The mutation *no postponing under congestion* | spelt anew to follow the code, with the same effect, by reading |
 
 The two new tests were each seen to fail under the mutation that the old ones had let by.
+
+## The *Roster* schedule
+
+[Its first run](redesign-check.md#what-falls-short) failed, and two schedules took its place. This is from someone who wrote none of them, and read that run's logs and history.
+
+**The failure was outside the promises.** Beside 3 liars, operator 3 was rolled back at 27 s. The change of key that was asked for at 6 s took effect only at 30 s, and retired an honest operator.
+From then on 8 honest operators had their memory, where progress is promised only with 9. The schedule was wrong, since it went by the clock: it also asked for its second change
+before the first newcomer was live, which [operating.md](../docs/operating.md#replacing-an-operator) says not to do.
+
+**That does not show that no bug lay beside it.** Both recovering operators reached the others' checkpoint, and were never let in. Only one of the liars was a withholder, and the logs do not say
+who had cleared them, or which slots were still open. Nor do they show that a busy machine was all that made the change slow.
+
+**The two replacements were weaker than they need be.** They keep the seed, the load and the times, and in neither can liars and lost memories come to more than four. But one drops a liar and the other the rollback, so
+no rolled-back operator had to return with only 9 honest ones to clear it. A third schedule restores that: the original without its first change of key. It was run once, at 9ffa525, with no violation, and the
+operator was back in 4.2 s. Still untested is a rollback to a disk from before a change, beside 3 liars. That needs a schedule that can wait for the newcomer. None of these schedules is kept in `workloads`.

@@ -27,8 +27,9 @@ On 16 cores of a shared machine, often several at once. Their times say little. 
 | `faults.json` at 0.2, packets | fddec01, 85d5e6e | no violation |
 | `blip.json` at 0.03, packets | fddec01 | no violation |
 | *Split*: 4 equivocators on both sides of two partitions, all killed twice, 5 paused; packets | fddec01, ab63ff2 | no violation, but 5,478 and 1,713 operations had no outcome in 30 s |
-| *Roster*: two changes of key amid kills, a partition and a rollback; 2 shards, 3 standalone mirrors, 3 liars | fddec01 | **failed**: [it stopped](#what-falls-short). No wrong answer |
+| *Roster*: two changes of key amid kills, a partition and a rollback; 2 shards, 3 standalone mirrors, 3 liars | fddec01 | **failed**: [it stalled](#what-falls-short). No wrong answer |
 | The same with 2 liars; and with 3 liars and no rollback | ab63ff2; ab63ff2, 85d5e6e | no violation |
+| The same with 3 liars and the rollback, but only the second change; run by [the reviewer](changed-tests.md#the-roster-schedule) | 9ffa525 | no violation |
 | *Thieves*: 4 liars with `delay`, `freeze`, `rig` and `steal`, while honest operators are killed, paused and cut off | fddec01 | no violation of safety; [claims stolen](#what-falls-short) |
 | 3 such liars, and one honest operator at a time killed, paused, cut off or wiped | 07b85b9 | no violation |
 
@@ -63,9 +64,10 @@ The counts are `arkcheck`'s comparisons in seeds 101 to 109. The other runs add 
   Seats go on taking notices, since the liars count as present. Careless liars took one the same way in seed 103, during a partition.
 - **A claim that is not made by the book is taken even in a calm.** Beside 3 thieves `arklab` counts 98 stolen. Of those, 27 were signed twice, 30 were abandoned with no notice, and 41 were never sent in a valid form.
   In seeds 101 to 103 the liars took 50 names of which a second version had been sent first.
-- **The first *Roster* run stopped, and had not resumed two minutes later.** The machine's load was 130, and a change of key that later took 1 to 4 s took about 20. So the newcomer was not yet in when another
-  operator was rolled back. With 3 liars that is five faults, and both were still recovering at the end. This matches [the documented limit](../docs/threat-model.md#a-wiped-operator-with-4-silent), though which liar
-  withheld what was not traced. Its last listings could not be read, so it says nothing of durability. The schedule was replaced by two that cannot exceed four faults. **Nobody else has checked that replacement.**
+- **The first *Roster* run stalled, and had not recovered two minutes after its load ended.** The machine's load was 130, and a change of key that later took 1 to 4 s took 24. So the newcomer was not yet in when another
+  operator was rolled back. With 3 liars that is five faults, and both were still recovering at the end. Some writes went on, and the second change was certified at 113 s, but no fresh lookup was answered from 30 s to 80 s, and only a quarter at the end.
+  This is like [the documented limit](../docs/threat-model.md#a-wiped-operator-with-4-silent), though why no ninth operator cleared them was not traced. The last listings showed 2,753 of the 5,199 names with a certified record, none of them out of date, and say nothing of the rest.
+  The schedule was replaced by two in which liars and lost memories cannot exceed four. [A review](changed-tests.md#the-roster-schedule) found those weaker than they need be, and added a third.
 - **A backlog clears slowly.** In *Split*, on starved cores, about half of the claims or more had no outcome. On the virtual machines 1,986 and 1,442 operations had no outcome in 30 s, of 1.6 million each, and 27,309 and 30,692 were refused.
 
 ## Not checked
