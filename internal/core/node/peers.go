@@ -42,15 +42,17 @@ func (n *Node) reviewPeers() {
 
 func (n *Node) sendPulses() {
 	w, overtaken := n.world, n.members.Overtaken()
-	shown := w.Draw(gossipTo, w.Present)
+	shown, dealt := w.Draw(gossipTo, w.Present), 0
 	for seat := range w.Peers().Seats() {
 		m := n.pulse(seat)
-		for len(overtaken) > 0 && len(m.Headers) < wire.MaxGossip && shown.Has(seat) {
-			// Liars cannot tell which of their headers will be compared.
-			i := w.Pick(len(overtaken))
-			m.Headers = append(m.Headers, overtaken[i])
-			overtaken[i] = overtaken[len(overtaken)-1]
-			overtaken = overtaken[:len(overtaken)-1]
+		// They are dealt in a random order, so liars cannot tell which will be compared, and dealt again while there is room.
+		for left := len(overtaken); left > 0 && len(m.Headers) < wire.MaxGossip && shown.Has(seat); left-- {
+			if rest := overtaken[min(dealt, len(overtaken)):]; len(rest) > 0 {
+				i := w.Pick(len(rest))
+				rest[0], rest[i] = rest[i], rest[0]
+			}
+			m.Headers = append(m.Headers, overtaken[dealt%len(overtaken)])
+			dealt++
 		}
 		w.Send(seat, m)
 	}
