@@ -364,3 +364,12 @@ who had cleared them, or which slots were still open. Nor do they show that a bu
 **The two replacements were weaker than they need be.** They keep the seed, the load and the times, and in neither can liars and lost memories come to more than four. But one drops a liar and the other the rollback, so
 no rolled-back operator had to return with only 9 honest ones to clear it. A third schedule restores that: the original without its first change of key. It was run once, at 9ffa525, with no violation, and the
 operator was back in 4.2 s. Still untested is a rollback to a disk from before a change, beside 3 liars. That needs a schedule that can wait for the newcomer. None of these schedules is kept in `workloads`.
+
+## `TestPage`, a third time
+
+It lost its first claim to a liar, once in the suite and then in 3 of 48 runs, 24 at a time. Its four liars race every claim, and it ran with a notice of 10 ms. It now has the default rules, and
+lost none of 48. **Verdict of another reader: the test was wrong, and this is as strict.**
+
+One of those 48 failed otherwise: a liar sent two batches under one number, and was never convicted. That demand stands, and the system was changed. A header that came and went was shown to one peer, and is now
+shown to all three while there is room. The cause was inferred and not traced, and the same reader found that **the miss is only made rarer**: a pulse has 7 spare places, and a header that arrives after
+a later one is never passed on. No promise rests on conviction, but this test does, so it can still fail on a starved machine.

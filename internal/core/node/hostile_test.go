@@ -176,3 +176,19 @@ func TestADiskFromAnotherPastIsLostMemory(t *testing.T) {
 	r.pass(400 * ms)
 	r.expect(r.members.State() == wire.Recovering, "it is %v", r.members.State())
 }
+
+// A liar follows a two-faced batch at once with an honest one, so that no pulse has the first as its newest.
+func TestAHeaderThatCameAndWentIsShownToSeveralPeers(t *testing.T) {
+	r := newRig(t)
+	liar := roster.Set(0).With(5)
+	r.batch(liar, nil)
+	r.batch(liar, nil)
+	r.pass(300 * ms)
+	times := 0
+	for _, h := range r.shown {
+		if h.Seat == 5 && h.Number == 1 {
+			times++
+		}
+	}
+	r.expect(times == gossipTo, "it was shown to %d peers", times)
+}

@@ -40,6 +40,7 @@ type rig struct {
 
 	work    []func() func()          // handed to Go
 	sent    [thirteen][]wire.Message // but for pulses
+	shown   []*cert.Header           // in pulses
 	bundles map[record.Digest]*cert.Bundle
 	deaf    bool                  // the peers do not answer its bundles
 	pulses  [thirteen]*wire.Pulse // nil for a silent peer
@@ -105,7 +106,9 @@ func (r *rig) Send(seat int, m wire.Message) {
 			pulse.Answered = max(pulse.Answered, b.Number)
 		}
 	}
-	if _, ok := m.(*wire.Pulse); !ok {
+	if pulse, ok := m.(*wire.Pulse); ok {
+		r.shown = append(r.shown, pulse.Headers...)
+	} else {
 		r.sent[seat] = append(r.sent[seat], m)
 	}
 }
