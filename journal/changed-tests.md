@@ -371,5 +371,5 @@ It lost its first claim to a liar, once in the suite and then in 3 of 48 runs, 2
 lost none of 48. **Verdict of another reader: the test was wrong, and this is as strict.**
 
 One of those 48 failed otherwise: a liar sent two batches under one number, and was never convicted. That demand stands, and the system was changed. A header that came and went was shown to one peer, and is now
-shown to all three while there is room. The cause was inferred and not traced, and the same reader found that **the miss is only made rarer**: a pulse has 7 spare places, and a header that arrives after
-a later one is never passed on. No promise rests on conviction, but this test does, so it can still fail on a starved machine.
+shown to all three while there is room. **That did not cure it: 1 of the next 48 failed in the same way.** The cause is not traced. The same reader found two gaps that remain: a pulse has only 7 spare places,
+and a header that arrives after a later one is never passed on. No promise rests on conviction, but this test does, so it can still fail on a starved machine.
