@@ -43,16 +43,22 @@ func (n *Node) reviewPeers() {
 func (n *Node) sendPulses() {
 	w, overtaken := n.world, n.members.Overtaken()
 	shown, dealt := w.Draw(gossipTo, w.Present), 0
+	// The headers are dealt in a random order, so that liars cannot tell which will be compared, and then round again.
+	deal := func() *cert.Header {
+		if dealt < len(overtaken) {
+			i := dealt + w.Pick(len(overtaken)-dealt)
+			overtaken[dealt], overtaken[i] = overtaken[i], overtaken[dealt]
+		}
+		h := overtaken[dealt%len(overtaken)]
+		dealt++
+		return h
+	}
 	for seat := range w.Peers().Seats() {
 		m := n.pulse(seat)
-		// They are dealt in a random order, so liars cannot tell which will be compared, and dealt again while there is room.
-		for left := len(overtaken); left > 0 && len(m.Headers) < wire.MaxGossip && shown.Has(seat); left-- {
-			if rest := overtaken[min(dealt, len(overtaken)):]; len(rest) > 0 {
-				i := w.Pick(len(rest))
-				rest[0], rest[i] = rest[i], rest[0]
+		if shown.Has(seat) {
+			for range min(len(overtaken), wire.MaxGossip-len(m.Headers)) {
+				m.Headers = append(m.Headers, deal())
 			}
-			m.Headers = append(m.Headers, overtaken[dealt%len(overtaken)])
-			dealt++
 		}
 		w.Send(seat, m)
 	}
