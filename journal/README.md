@@ -56,3 +56,4 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [bugs](bugs.md) | what was wrong, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |
 | [changed-tests](changed-tests.md) | each test that was changed after it failed, and a second opinion on it |
+| [steady](steady.md) | flaky tests, the faults behind them, and convicting two-faced batches for certain |

@@ -373,3 +373,11 @@ lost none of 48. **Verdict of another reader: the test was wrong, and this is as
 One of those 48 failed otherwise: a liar sent two batches under one number, and was never convicted. That demand stands, and the system was changed. A header that came and went was shown to one peer, and is now
 shown to all three while there is room. **That did not cure it: 1 of the next 48 failed in the same way.** The cause is not traced. The same reader found two gaps that remain: a pulse has only 7 spare places,
 and a header that arrives after a later one is never passed on. No promise rests on conviction, but this test does, so it can still fail on a starved machine.
+
+## Making the suite steady
+
+Each package's tests were run in many copies at once, on 2 or 8 shared vCPUs. These failed, and were changed. Faults of the system that the same runs found are in [steady](steady.md).
+
+| Test | Why it failed | The change |
+|---|---|---|
+| `TestRealSecondariesFollowTheRegistry` | 5 runs of 48. Its data had nine possible values, so 1 time in 12 the "one write" changed nothing. The zone then looked right before that write had been published, and the transfer was empty | every write's text is numbered. A write that changes nothing is now made on purpose, in every run |

@@ -123,8 +123,9 @@ func (p *Primary) Run(ctx context.Context) error {
 		p.followers = append(p.followers, follower)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return p.serve(ctx) })
-	tasks.Go(func() error { return p.follow(ctx) })
+	// Following makes the primary ready and sends NOTIFY, and neither may come before the port is open.
+	follow := func() { tasks.Go(func() error { return p.follow(ctx) }) }
+	tasks.Go(func() error { return p.serve(ctx, follow) })
 	for i, addr := range p.cfg.Secondaries {
 		tasks.Go(func() error { return p.keepNotified(ctx, addr, p.changed[i]) })
 	}

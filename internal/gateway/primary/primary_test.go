@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,12 +70,14 @@ func TestRealSecondariesFollowTheRegistry(t *testing.T) {
 		cluster := inproc.Start(t, inproc.Options{Shards: 2})
 		c, owner := cluster.Client(), record.GenerateKey()
 		saved := make([]*record.Record, 200)
+		// No two writes have the same text, so a zone that looks right has them all.
+		var writes atomic.Int64
 		write := func(writers int) {
 			var writing sync.WaitGroup
 			for i := range writers {
 				writing.Go(func() {
 					for range 1 + i%3 {
-						data := fmt.Appendf(nil, "@ TXT %s\n@ %d A 192.0.2.1\nw%d CNAME @\n_x A 192.0.2.1", strings.Repeat("x", 200), rand.IntN(3), rand.IntN(3))
+						data := fmt.Appendf(nil, "@ TXT %0200d\n@ %d A 192.0.2.1\nw%d CNAME @\n_x A 192.0.2.1", writes.Add(1), rand.IntN(3), rand.IntN(3))
 						switch {
 						case saved[i] == nil || saved[i].Owner.IsNobody():
 							saved[i] = must(c.Claim(t.Context(), fmt.Sprint("n", i), record.Sole(owner.Public()), data, owner)).Certified.Record
@@ -132,11 +136,15 @@ func TestRealSecondariesFollowTheRegistry(t *testing.T) {
 		before := p.published()[len(p.published())-1].serial
 		write(1)
 		agree("after one write")
-		if p.full.Load() > full {
-			t.Error("a secondary fell back on a full transfer")
-		}
 		if got := ixfr(before); len(got) > 10 || got[1].(*dns.SOA).Serial != uint32(before) {
 			t.Errorf("one write took a transfer of %d records", len(got))
+		}
+		unchanged := slices.IndexFunc(saved[1:], func(r *record.Record) bool { return len(r.Data) > 0 }) + 1
+		saved[unchanged] = must(c.Set(t.Context(), saved[unchanged], saved[unchanged].Data, owner)).Certified.Record
+		write(1)
+		agree("after a write that changes nothing, and another")
+		if p.full.Load() > full {
+			t.Error("a secondary fell back on a full transfer")
 		}
 
 		stop()
@@ -184,4 +192,18 @@ func TestOnlySecondariesWithTheKeyAreServed(t *testing.T) {
 			stop()
 		}
 	})
+}
+
+func TestNotifyCarriesTheSerial(t *testing.T) {
+	secondary := must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer secondary.Close()
+	p := New(Config{Top: must(zone.NewTop([]string{"a.example.org"}, ""))})
+	p.editions.Store(&[]edition{{serial: 6}, {serial: 7}})
+	changed := make(chan struct{}, 1)
+	changed <- struct{}{}
+	go p.keepNotified(t.Context(), secondary.LocalAddr().(*net.UDPAddr).AddrPort(), changed)
+	m := must((&dns.Conn{Conn: secondary}).ReadMsg())
+	if len(m.Answer) != 1 || m.Answer[0].(*dns.SOA).Serial != 7 {
+		t.Errorf("got %v", m)
+	}
 }

@@ -25,7 +25,8 @@ const (
 	notifyRetry = 2 * time.Second
 )
 
-func (p *Primary) serve(ctx context.Context) error {
+// serve answers until ctx ends. It calls listening once a secondary can connect.
+func (p *Primary) serve(ctx context.Context, listening func()) error {
 	tcp, err := net.Listen("tcp", p.cfg.Addr)
 	if err != nil {
 		return err
@@ -37,6 +38,7 @@ func (p *Primary) serve(ctx context.Context) error {
 	}
 	defer udp.Close()
 	p.cfg.Log.Info("serving zone transfers", "addr", tcp.Addr().String())
+	listening()
 	servers, ctx := errgroup.WithContext(ctx)
 	gated := admit.NewGate(admit.Limits{Connections: 256, ConnectionsPerSource: 16, Requests: 10_000}).Listen(ctx, tcp)
 	for _, server := range []*dns.Server{{PacketConn: udp}, {Listener: gated}} {
@@ -166,7 +168,9 @@ func (p *Primary) keepNotified(ctx context.Context, secondary netip.AddrPort, ch
 		case <-changed:
 		case <-retry:
 		}
-		m := new(dns.Msg).SetNotify(zone.Apex)
+		// NSD acknowledges a NOTIFY that comes during a transfer, and then forgets it, unless it names a newer serial.
+		m, editions := new(dns.Msg).SetNotify(zone.Apex), p.published()
+		m.Answer = []dns.RR{p.soa(editions[len(editions)-1])}
 		p.cfg.Key.sign(m)
 		reply, _, err := client.ExchangeContext(ctx, m, secondary.String())
 		wasSilent := retry != nil
