@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/ark-registry/ark/internal/codec"
@@ -273,17 +274,24 @@ func (s *Signed) Code(c *codec.Codec) {
 func (s *Signed) InBatch() bool { return s.holds(&s.Entry) }
 
 // Header checks an operator's signature on a batch. Headers that passed are remembered, so each costs one verification.
-func (v *Verifier) Header(h *Header) error {
-	if err := h.complete(); err != nil {
+func (v *Verifier) Header(h *Header) error { return v.headers(h) }
+
+// headers is Header for several at once. It reports ErrRetired only if all else is in order.
+func (v *Verifier) headers(headers ...*Header) error {
+	words := make([]word, 0, roster.MaxSeats)
+	for _, h := range headers {
+		if err := h.complete(); err != nil {
+			return err
+		}
+		if len(h.Incarnations) != int(v.Size()) {
+			return fmt.Errorf("%w: a header must list %d incarnations", ErrInvalid, v.Size())
+		}
+		words = append(words, word{h.Roster, h.Seat, h.Message(v.ID()), &h.Signature})
+	}
+	if err := v.signatures(words...); err != nil {
 		return err
 	}
-	if len(h.Incarnations) != int(v.Size()) {
-		return fmt.Errorf("%w: a header must list %d incarnations", ErrInvalid, v.Size())
-	}
-	if err := v.signature(h.Roster, h.Seat, h.Message(v.ID()), &h.Signature); err != nil {
-		return err
-	}
-	if v.Retired(h) {
+	if slices.ContainsFunc(headers, v.Retired) {
 		return ErrRetired
 	}
 	return nil

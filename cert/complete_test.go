@@ -81,7 +81,7 @@ func TestCarelessCallsFailWithoutPanicking(t *testing.T) {
 		v.Header(&Header{Seat: -1}),
 		v.Batch(new(Batch)),
 		v.Signed(new(Signed)),
-		v.Statement(&Statement{Roster: 1, Seat: -1}),
+		v.Statements(&Statement{Roster: 1, Seat: -1}),
 		v.Checkpoint(&CertifiedCheckpoint{Checkpoint: Checkpoint{Shard: -1}}, -1),
 		v.Evidence(nil),
 		v.Evidence(&Evidence{Entries: true}),

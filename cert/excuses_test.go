@@ -91,10 +91,10 @@ var excuses = map[string][]string{
 		"record.VerifyAll: always errs[i] != nil",
 		"record.VerifyAll: always !batch.VerifyBatchOnly(rand.Reader)",
 		"cert.Verifier.signedByOwner: drop err != nil",
-		"cert.Verifier.signature: never !known",
-		"cert.Verifier.signature: always !known",
-		"cert.Verifier.signature: never known",
-		"cert.Verifier.signature: … len(v.good) >= generation",
+		"record.VerifySeals: never len(seals) == 1",
+		"cert.Verifier.signatures: always !v.remembers(id)",
+		"cert.Verifier.remembers: never …",
+		"cert.Verifier.remember: … len(v.good) >= generation",
 	},
 	"another rule gives the same verdict, so it changes only the message": {
 		// A record's form has tighter limits than its layout. A roster has as many seats as its record has keys.

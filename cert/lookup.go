@@ -126,14 +126,18 @@ func (s *Statement) Exception(ask, position int) uint64 {
 	return 0
 }
 
-// Statement checks an operator's signature on s.
-func (v *Verifier) Statement(s *Statement) error {
-	for i := 1; i < len(s.Exceptions); i++ {
-		if s.Exceptions[i-1].compare(s.Exceptions[i]) >= 0 {
-			return fmt.Errorf("%w: exceptions out of order", ErrInvalid)
+// Statements checks the operators' signatures on some statements.
+func (v *Verifier) Statements(statements ...*Statement) error {
+	words := make([]word, 0, roster.MaxSeats)
+	for _, s := range statements {
+		for i := 1; i < len(s.Exceptions); i++ {
+			if s.Exceptions[i-1].compare(s.Exceptions[i]) >= 0 {
+				return fmt.Errorf("%w: exceptions out of order", ErrInvalid)
+			}
 		}
+		words = append(words, word{s.Roster, s.Seat, s.Message(v.ID()), &s.Signature})
 	}
-	return v.signature(s.Roster, s.Seat, s.Message(v.ID()), &s.Signature)
+	return v.signatures(words...)
 }
 
 // An Answer settles some of the names of an ask. A name that has to wait for a write comes in a later Answer.
@@ -220,13 +224,13 @@ func (v *Verifier) Answer(ask *Ask, a *Answer) (Reading, error) {
 		if s.Shard != a.Checkpoint.Shard || s.Roster != a.Statements[0].Roster || !merkle.Check(s.Question, leaf, a.Index, s.Asks, a.Path) {
 			return Reading{}, fmt.Errorf("%w: operator %d's statement answers another question", ErrInvalid, s.Seat)
 		}
-		if err := v.Statement(s); err != nil {
-			return Reading{}, err
-		}
-		// Keys retired one by one could add up to a quorum of an old roster.
-		if s.Roster < v.Roster().Version() {
-			return Reading{}, fmt.Errorf("%w: roster %d has been replaced", ErrNotFresh, s.Roster)
-		}
+	}
+	if err := v.Statements(a.Statements...); err != nil {
+		return Reading{}, err
+	}
+	// Keys retired one by one could add up to a quorum of an old roster.
+	if len(a.Statements) > 0 && a.Statements[0].Roster < v.Roster().Version() {
+		return Reading{}, fmt.Errorf("%w: roster %d has been replaced", ErrNotFresh, a.Statements[0].Roster)
 	}
 	return Reading{v, ask, a}, nil
 }

@@ -73,23 +73,25 @@ func (v *Verifier) Quorum(q *Quorum, shard int) error {
 	if len(q.Members) != v.Size().Quorum() || q.Digest.IsZero() {
 		return fmt.Errorf("%w: needs %d operators and a record, has %d", ErrInvalid, v.Size().Quorum(), len(q.Members))
 	}
-	var retired error // reported last, so that it vouches for all the rest
-	for i, m := range q.Members {
+	headers := make([]*Header, 0, roster.MaxSeats)
+	for _, m := range q.Members {
 		if m.Header.Shard != shard || !m.holds(&q.Entry) {
 			return fmt.Errorf("%w: operator %d did not say that, in this shard", ErrInvalid, m.Header.Seat)
 		}
-		if err := v.Header(m.Header); errors.Is(err, ErrRetired) {
-			retired = err
-		} else if err != nil {
-			return err
-		}
-		for _, earlier := range q.Members[:i] {
-			if earlier.Header.Seat >= m.Header.Seat || !compatible(earlier.Header, m.Header) {
-				return fmt.Errorf("%w: operators %d and %d cannot stand together", ErrInvalid, earlier.Header.Seat, m.Header.Seat)
+		headers = append(headers, m.Header)
+	}
+	standing := v.headers(headers...)
+	if standing != nil && !errors.Is(standing, ErrRetired) {
+		return standing
+	}
+	for i, h := range headers {
+		for _, earlier := range headers[:i] {
+			if earlier.Seat >= h.Seat || !compatible(earlier, h) {
+				return fmt.Errorf("%w: operators %d and %d cannot stand together", ErrInvalid, earlier.Seat, h.Seat)
 			}
 		}
 	}
-	return retired
+	return standing // ErrRetired is reported last, so that it vouches for all the rest
 }
 
 // certificate checks that q certifies digest for slot.

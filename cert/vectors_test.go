@@ -100,10 +100,11 @@ var checks = map[string]check{
 	"integer": decoding(func(_ *Verifier, _ *vector, n *integer) (uint64, error) { return uint64(*n), nil }),
 	"signature": func(_ *Verifier, vec *vector) (uint64, error) {
 		key, signature := record.PublicKey(vec.Key), (*record.Signature)(vec.Bytes)
-		// Owners' signatures are checked in the one way, and operators' in the other.
-		plain, prepared := key.Verify(vec.Message, signature), key.Verifier()(vec.Message, signature)
-		if plain != prepared {
-			panic("the two ways to verify a signature disagree")
+		// Owners' signatures are checked in the first way, and operators' in the others.
+		seal := record.Seal{Key: key.Prepare(), Message: vec.Message, Signature: signature}
+		plain := key.Verify(vec.Message, signature)
+		if plain != record.VerifySeals(seal) || plain != record.VerifySeals(seal, seal) {
+			panic("the ways to verify a signature disagree")
 		}
 		if !plain {
 			return 0, ErrInvalid

@@ -44,13 +44,13 @@ type Verifier struct {
 type link struct {
 	roster *roster.Roster
 	change *Certified // nil at genesis
-	verify []func([]byte, *record.Signature) bool
+	keys   []record.PreparedKey
 }
 
 func newLink(r *roster.Roster, change *Certified) link {
 	l := link{roster: r, change: change}
 	for _, o := range r.Operators {
-		l.verify = append(l.verify, o.Key.Verifier())
+		l.keys = append(l.keys, o.Key.Prepare())
 	}
 	return l
 }
@@ -139,33 +139,57 @@ func (v *Verifier) Follow(changes ...*Certified) error {
 // generation is how many good signatures are remembered at least: some ten seconds' worth, at full load.
 const generation = 1 << 14
 
-// signature verifies an operator's signature. The message must itself name the roster version and the seat.
-func (v *Verifier) signature(version uint64, seat int, message []byte, sig *record.Signature) error {
+// A word is a message that an operator is said to have signed. The message must itself name the roster version and the seat.
+type word struct {
+	roster    uint64
+	seat      int
+	message   []byte
+	signature *record.Signature
+}
+
+// signatures verifies operators' signatures. Those that have not passed before are verified together.
+func (v *Verifier) signatures(words ...word) error {
 	chain := *v.chain.Load()
-	if version > uint64(len(chain)) {
-		return fmt.Errorf("%w: version %d", ErrUnknownRoster, version)
+	var seals []record.Seal
+	var ids []record.Digest
+	var seats []int
+	for _, w := range words {
+		if w.roster > uint64(len(chain)) {
+			return fmt.Errorf("%w: version %d", ErrUnknownRoster, w.roster)
+		}
+		if w.roster == 0 || uint(w.seat) >= uint(v.Size()) {
+			return fmt.Errorf("%w: roster %d has no seat %d", ErrInvalid, w.roster, w.seat)
+		}
+		if id := sha256.Sum256(append(w.message, w.signature[:]...)); !v.remembers(id) {
+			seals = append(seals, record.Seal{Key: chain[w.roster-1].keys[w.seat], Message: w.message, Signature: w.signature})
+			ids, seats = append(ids, id), append(seats, w.seat)
+		}
 	}
-	if version == 0 || uint(seat) >= uint(v.Size()) {
-		return fmt.Errorf("%w: roster %d has no seat %d", ErrInvalid, version, seat)
+	if !record.VerifySeals(seals...) {
+		return fmt.Errorf("%w: a bad signature among those of operators %v", ErrInvalid, seats)
 	}
-	id := sha256.Sum256(append(message, sig[:]...))
+	for _, id := range ids {
+		v.remember(id)
+	}
+	return nil
+}
+
+func (v *Verifier) remembers(id record.Digest) bool {
 	v.mu.Lock()
-	_, known := v.good[id]
-	if !known {
-		_, known = v.before[id]
+	defer v.mu.Unlock()
+	_, lately := v.good[id]
+	if lately {
+		return true
 	}
-	v.mu.Unlock()
-	if known {
-		return nil
-	}
-	if !chain[version-1].verify[seat](message, sig) {
-		return fmt.Errorf("%w: bad signature of operator %d", ErrInvalid, seat)
-	}
+	_, earlier := v.before[id]
+	return earlier
+}
+
+func (v *Verifier) remember(id record.Digest) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if len(v.good) >= generation {
 		v.good, v.before = map[record.Digest]struct{}{}, v.good
 	}
 	v.good[id] = struct{}{}
-	return nil
 }

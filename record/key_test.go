@@ -61,3 +61,23 @@ func TestTheZeroKeyOwnsNothing(t *testing.T) {
 		t.Errorf("as the signer: %v", err)
 	}
 }
+
+func BenchmarkNineSignatures(b *testing.B) {
+	var seals []Seal
+	for range 9 {
+		key, message := GenerateKey(), make([]byte, 100)
+		seals = append(seals, Seal{key.Public().Prepare(), message, new(key.Sign(message))})
+	}
+	b.Run("apart", func(b *testing.B) {
+		for b.Loop() {
+			for _, seal := range seals {
+				VerifySeals(seal)
+			}
+		}
+	})
+	b.Run("together", func(b *testing.B) {
+		for b.Loop() {
+			VerifySeals(seals...)
+		}
+	})
+}

@@ -256,7 +256,7 @@ func TestLiesCountWhenTheyLeave(t *testing.T) {
 		s.peers[4].wrapped.Send(statement)
 		expect(170*time.Millisecond, "0 map[erase:0 slow:0 withhold:1]")
 		expect(20*time.Millisecond, "1 map[erase:1 slow:1 withhold:1]")
-		if err := s.verifier.Statement(&got[*wire.Statement](s.peers[4])[0].Statement); err != nil {
+		if err := s.verifier.Statements(&got[*wire.Statement](s.peers[4])[0].Statement); err != nil {
 			t.Fatal(err)
 		}
 	})

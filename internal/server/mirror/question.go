@@ -244,7 +244,7 @@ func (q *question) hear(r reply) {
 	if s.Seat != r.seat || !q.fits(s) || slices.ContainsFunc(q.statements, from(s.Seat)) {
 		return
 	}
-	if err := q.Verifier.Statement(s); err != nil {
+	if err := q.Verifier.Statements(s); err != nil {
 		if errors.Is(err, cert.ErrUnknownRoster) {
 			q.sentOn[r.seat] = nil
 		}
