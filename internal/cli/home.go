@@ -6,6 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -39,6 +42,23 @@ func (a *app) defaultKey() string { return filepath.Join(a.home, "owner.key") }
 // registryPath names a file that belongs to one registry.
 func (a *app) registryPath(v *cert.Verifier, parts ...string) string {
 	return filepath.Join(a.home, v.ID().String()[:16], filepath.Join(parts...))
+}
+
+// deviceName matches the names that Windows takes for devices, whatever follows the dot.
+var deviceName = regexp.MustCompile(`^(con|prn|aux|nul|com[0-9]|lpt[0-9])\.`)
+
+// fileName returns how a name is spelt at the start of a file's name. That is _con.ark for con.ark on every system, so that a
+// home can move between them.
+func fileName(name string) string {
+	if deviceName.MatchString(name) {
+		return "_" + name
+	}
+	return name
+}
+
+// namePath names a file in a name's directory.
+func (a *app) namePath(v *cert.Verifier, name, file string) string {
+	return a.registryPath(v, fileName(name), file)
 }
 
 func (a *app) genesis() (*roster.Genesis, error) {
@@ -110,9 +130,9 @@ func (a *app) briefly(ctx context.Context, use func(context.Context, *client.Cli
 
 // filesOf returns the files of a name in the home directory that match a pattern.
 func (a *app) filesOf(v *cert.Verifier, name, pattern string) (paths []string) {
-	matches, _ := fs.Glob(os.DirFS(a.registryPath(v, name)), pattern)
+	matches, _ := fs.Glob(os.DirFS(a.namePath(v, name, "")), pattern)
 	for _, match := range matches {
-		paths = append(paths, filepath.Join(a.registryPath(v, name), match))
+		paths = append(paths, a.namePath(v, name, match))
 	}
 	return paths
 }
@@ -121,9 +141,10 @@ func (a *app) filesOf(v *cert.Verifier, name, pattern string) (paths []string) {
 func (a *app) namesWith(v *cert.Verifier, pattern string) (names []string) {
 	entries, _ := os.ReadDir(a.registryPath(v))
 	for _, entry := range entries {
-		if len(a.filesOf(v, entry.Name(), pattern)) > 0 {
-			names = append(names, entry.Name())
+		if name := strings.TrimPrefix(entry.Name(), "_"); len(a.filesOf(v, name, pattern)) > 0 {
+			names = append(names, name)
 		}
 	}
+	slices.Sort(names)
 	return names
 }

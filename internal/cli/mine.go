@@ -30,7 +30,7 @@ func (a *app) noteMine(v *cert.Verifier, name string, keys []record.PublicKey) {
 	for _, key := range append(known, keys...) {
 		text = fmt.Appendln(text, key.Checksummed())
 	}
-	if err := writeNote(a.registryPath(v, name, "keys"), keysFormat, text); err != nil {
+	if err := writeNote(a.namePath(v, name, "keys"), keysFormat, text); err != nil {
 		a.notef("warning: %s will be missing from \"ark list\": %v", name, err)
 	}
 }
@@ -44,7 +44,7 @@ func (a *app) noteIfMine(v *cert.Verifier, r *record.Record) {
 }
 
 func (a *app) keysFor(v *cert.Verifier, name string) (keys []record.PublicKey) {
-	text, err := readNote(a.registryPath(v, name, "keys"), keysFormat)
+	text, err := readNote(a.namePath(v, name, "keys"), keysFormat)
 	if err != nil {
 		a.notef("warning: %v", err)
 	}

@@ -108,7 +108,7 @@ func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 	var path string // of the text, once there is one
 	ch := change{Verb: set, Name: name, Revision: []string{"edit"}, showsData: true}
 	ch.revise = func(from *record.Record) ([]byte, error) {
-		file, err := os.CreateTemp("", name+".*.zone")
+		file, err := os.CreateTemp("", fileName(name)+".*.zone")
 		if err != nil {
 			return nil, err
 		}

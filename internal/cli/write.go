@@ -193,7 +193,7 @@ type pending struct {
 	ReplacesData bool `json:"replaces_data,omitempty"`
 }
 
-func (w *writer) path(file string) string { return w.registryPath(w.client.Verifier(), w.target, file) }
+func (w *writer) path(file string) string { return w.namePath(w.client.Verifier(), w.target, file) }
 
 // writing settles whatever is pending for a name, and then runs write, unless what was pending had the same intent.
 func (a *app) writing(ctx context.Context, name string, intent record.Digest, out string, write func(*writer) error) error {
