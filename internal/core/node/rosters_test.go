@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -13,14 +14,40 @@ import (
 
 // changeRoster gives a seat to a new key, and tells the node.
 func (r *rig) changeRoster(seat int) {
-	v, key := r.cfg.Verifier, record.KeyFromSeed([32]byte{3})
+	key := record.KeyFromSeed([32]byte{3})
+	newcomer := roster.Operator{Key: key.Public(), OfflineKey: record.KeyFromSeed([32]byte{4}).Public(), Addrs: []string{""}}
+	r.enact(must(r.cfg.Verifier.Roster().Replace(seat, newcomer)))
+}
+
+// enact certifies the next roster, and tells the node.
+func (r *rig) enact(next record.Content) {
+	v := r.cfg.Verifier
 	var offline []record.PrivateKey
 	for seat := range byte(thirteen) {
 		offline = append(offline, record.KeyFromSeed([32]byte{2, seat}))
 	}
-	newcomer := roster.Operator{Key: key.Public(), OfflineKey: record.KeyFromSeed([32]byte{4}).Public(), Addrs: []string{""}}
-	change := must(must(v.Roster().Replace(seat, newcomer)).Sign(v.ID(), v.Roster().Record, offline...))
+	change := must(next.Sign(v.ID(), v.Roster().Record, offline...))
 	r.hear(1, &wire.Rosters{Changes: []*cert.Certified{{Record: change, Certificate: r.certify(change.Slot(), change.Digest())}}})
+}
+
+func TestNewRulesTakeEffectWithoutARestart(t *testing.T) {
+	r, rules := newRig(t), tight
+	before, after := r.claim(1), r.claim(2)
+	r.bundle(1, r.claims(100, 100)...)
+	r.bundle(1, before)
+	r.pass(100 * ms)
+	r.expect(r.votedFor(before), "under the first rules a claim needs no notice, and a seat has room for it")
+
+	rules.NoticeMS = 1000
+	r.enact(must(r.cfg.Verifier.Roster().Amend(rules)))
+	r.bundle(2, after)
+	r.pass(900 * ms)
+	r.expect(!r.votedFor(after), "the claim has not waited for the new notice")
+	r.pass(200 * ms)
+	r.expect(r.votedFor(after), "the claim has waited for longer than that")
+	r.bundle(3, r.claims(200, 100)...)
+	r.bundle(3, r.claim(3))
+	r.expect(r.Stats().Slots.Bundles[lanes.OverBudget] == 1, "the seat is not held to the new budget")
 }
 
 func TestVotesAreSaidAgainUnderANewRoster(t *testing.T) {
