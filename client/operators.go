@@ -29,6 +29,10 @@ type Status struct {
 	Convicted   roster.Set // those that it holds evidence against
 	// Progress of the current or last catch-up, in pages, and all that catching up has downloaded.
 	PagesHave, PagesWant, BytesFetched uint64
+
+	Version string // of its software
+	// Links holds the round trip from it to each seat. That is 0 for itself, and for a peer that it cannot reach.
+	Links []time.Duration
 }
 
 // allOperators returns the operators of every shard, by shard and then seat.
@@ -69,7 +73,12 @@ func (s *server) status(ctx context.Context) Status {
 		return Status{Err: err}
 	}
 	roundTrip, _ := s.distance()
+	var links []time.Duration
+	for _, microseconds := range m.Links {
+		links = append(links, time.Duration(microseconds)*time.Microsecond)
+	}
 	return Status{
+		Version: m.Release, Links: links,
 		RoundTrip: roundTrip, State: m.State.String(), Roster: m.Roster, Checkpoint: m.Checkpoint, Incarnation: m.Incarnation,
 		OpenSlots: m.OpenSlots, Present: m.Present, Convicted: m.Convicted,
 		PagesHave: m.PagesHave, PagesWant: m.PagesWant, BytesFetched: m.BytesFetched,

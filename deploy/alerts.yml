@@ -58,6 +58,14 @@ groups:
           summary: "Only {{ $value }} operators are prompt and honest, and 9 are needed."
           action: Put off any maintenance, and get in touch with those that "ark status" shows down.
 
+      - alert: ArkLinkDown
+        expr: ark_operator_link_up == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach seat {{ $labels.seat }}."
+          action: Its log says why. "ark status --links" shows whether the others can.
+
       - alert: ArkOperatorLostMemory
         expr: ark_operator_recoveries_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: ticket}

@@ -32,6 +32,8 @@ tests:
       - {series: 'ark_operator_congested{instance="peaky"}', values: 0x17 1 0 1}
       - {series: 'ark_operator_lane_barred{instance="lied-to", seat="3"}', values: 0x5 1 0x14}
       - {series: 'ark_operator_lane_barred{instance="idle", seat="3"}', values: 0x20}
+      - {series: 'ark_operator_link_up{instance="firewalled", seat="3"}', values: 0x20}
+      - {series: 'ark_operator_link_up{instance="idle", seat="3"}', values: 1x17 0x3}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -44,3 +46,4 @@ tests:
           - {labels: '{alertname="ArkOperatorRefusing", instance="flooded"}', value: 1}
           - {labels: '{alertname="ArkSeatCongested", instance="slow-link"}', value: 1}
           - {labels: '{alertname="ArkLaneBarred", instance="lied-to"}', value: 1}
+          - {labels: '{alertname="ArkLinkDown", instance="firewalled"}', value: 1}

@@ -381,3 +381,8 @@ Each package's tests were run in many copies at once, on 2 or 8 shared vCPUs. Th
 | Test | Why it failed | The change |
 |---|---|---|
 | `TestRealSecondariesFollowTheRegistry` | 5 runs of 48. Its data had nine possible values, so 1 time in 12 the "one write" changed nothing. The zone then looked right before that write had been published, and the transfer was empty | every write's text is numbered. A write that changes nothing is now made on purpose, in every run |
+
+## `TestEveryFieldTravels`
+
+It demands that no message decodes when it is cut short, and failed when `Status` gained its first fields behind `More`. The protocol says that such a message may end where it used to. The test now allows
+that one length, and demands that the result is the older message. Every other length must still fail.

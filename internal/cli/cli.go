@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
@@ -17,11 +16,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/buildinfo"
 	"github.com/ark-registry/ark/record"
 )
-
-// version is set by the linker in a release. Any other build reports the version that Go has recorded.
-var version string
 
 // An app is one run of the command: its global flags and its output.
 type app struct {
@@ -80,10 +77,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 ` + exitHelp(),
 		SilenceUsage: true, SilenceErrors: true,
 	}
-	root.Version = version
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		root.Version = info.Main.Version
-	}
+	root.Version = buildinfo.Version()
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.home, "home", defaultHome(), "`directory` for keys, certificates and the dev registry; also $ARK_HOME")
 	flags.StringVar(&a.genesisPath, "genesis", os.Getenv("ARK_GENESIS"), "genesis `file`; also $ARK_GENESIS (default: genesis.json in --home, or else the dev registry's)")

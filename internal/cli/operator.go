@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/buildinfo"
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
@@ -184,7 +185,7 @@ func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
 	defer listener.Close()
 	headroom.Tune()
 	return a.serve(ctx, setup.Log, func(s *service) error {
-		s.log.Info("starting", "registry", setup.genesis.ID(), "key", setup.key.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
+		s.log.Info("starting", "version", buildinfo.Version(), "registry", setup.genesis.ID(), "key", setup.key.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
 		o, err := operator.New(operator.Config{
 			Genesis: setup.genesis, Key: setup.key, Shard: setup.Shard, FS: data, Listener: listener,
 			Limits: setup.Limits, Log: s.log, Metrics: s.metrics,

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ark-registry/ark/internal/buildinfo"
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -36,6 +37,8 @@ func (a *app) serve(ctx context.Context, settings config.Log, start func(*servic
 		s.log = slog.New(slog.NewJSONHandler(a.stderr, options))
 	}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	build := prometheus.GaugeOpts{Name: "ark_build_info", Help: "1, with the version of the software.", ConstLabels: prometheus.Labels{"version": buildinfo.Version()}}
+	s.metrics.MustRegister(prometheus.NewGaugeFunc(build, func() float64 { return 1 }))
 	s.tasks, s.ctx = errgroup.WithContext(ctx)
 	s.tasks.Go(func() error { return start(s) })
 	if err := s.tasks.Wait(); err != nil && !errors.Is(err, context.Canceled) {

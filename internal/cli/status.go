@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -35,6 +36,9 @@ type operatorView struct {
 	PagesWant   uint64        `json:"pages_want"`
 	Fetched     uint64        `json:"bytes_fetched"`
 	Accuses     []string      `json:"accuses,omitempty"`
+	Version     string        `json:"version,omitempty"`
+	LinksMS     []float64     `json:"links_ms,omitempty"` // by seat; 0 for itself, and for those in CannotReach
+	CannotReach []string      `json:"cannot_reach,omitempty"`
 }
 
 type shardView struct {
@@ -51,7 +55,13 @@ func viewOperator(r *roster.Roster, s client.Status) operatorView {
 	view := operatorView{
 		Seat: s.Seat, Name: s.Operator.Name, Country: s.Operator.Country, State: s.State, RoundTripMS: s.RoundTrip.Seconds() * 1000,
 		Roster: s.Roster, Incarnation: s.Incarnation, OpenSlots: s.OpenSlots, Accuses: operatorNames(r, s.Convicted),
-		PagesHave: s.PagesHave, PagesWant: s.PagesWant, Fetched: s.BytesFetched,
+		PagesHave: s.PagesHave, PagesWant: s.PagesWant, Fetched: s.BytesFetched, Version: s.Version,
+	}
+	for seat, roundTrip := range s.Links[:min(len(s.Links), len(r.Operators))] {
+		view.LinksMS = append(view.LinksMS, roundTrip.Seconds()*1000)
+		if roundTrip == 0 && seat != s.Seat {
+			view.CannotReach = append(view.CannotReach, r.Operators[seat].Name)
+		}
 	}
 	if s.Err != nil {
 		view.State, view.Error = "unreachable", s.Err.Error()
@@ -87,11 +97,12 @@ func viewShard(r *roster.Roster, shard int, all []client.Status) shardView {
 }
 
 func (a *app) statusCommand() *cobra.Command {
-	return &cobra.Command{
+	var links bool
+	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show each operator's state and checkpoint",
-		Long: `Show each operator's state, its checkpoint, and how far it has caught up. Checkpoints are verified;
-the rest is each operator's own word.
+		Short: "Show each operator's state, version and checkpoint",
+		Long: `Show each operator's state, its version, its checkpoint, how far it has caught up, and the peers that
+it cannot reach. Checkpoints are verified; the rest is each operator's own word.
 
 It exits with 6 if a shard has fewer than 9 operators live, and with 8 if two certified
 checkpoints conflict, which takes more than 4 liars.`,
@@ -100,12 +111,14 @@ checkpoints conflict, which takes more than 4 liars.`,
 			if !cmd.Flags().Changed("timeout") {
 				a.timeout = statusWait
 			}
-			return a.briefly(cmd.Context(), a.status)
+			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.status(ctx, c, links) })
 		},
 	}
+	cmd.Flags().BoolVar(&links, "links", false, "also show the round trip from each operator to each other")
+	return cmd
 }
 
-func (a *app) status(ctx context.Context, c *client.Client) error {
+func (a *app) status(ctx context.Context, c *client.Client, links bool) error {
 	all := c.Status(ctx)
 	v := c.Verifier()
 	var shards []shardView
@@ -117,6 +130,9 @@ func (a *app) status(ctx context.Context, c *client.Client) error {
 		a.field("rules", describeRules(v.Roster().Rules))
 		for _, shard := range shards {
 			a.printShard(shard)
+			if links {
+				a.printLinks(shard)
+			}
 		}
 	})
 	for _, s := range shards {
@@ -134,13 +150,13 @@ func (a *app) status(ctx context.Context, c *client.Client) error {
 
 func (a *app) printShard(s shardView) {
 	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nSEAT\tOPERATOR\tSTATE\tCHECKPOINT\tNAMES\tROOT\tNOTES")
+	fmt.Fprintln(table, "\nSEAT\tOPERATOR\tSTATE\tCHECKPOINT\tNAMES\tROOT\tVERSION\tNOTES")
 	for _, o := range s.Operators {
 		checkpoint := "-\t-\t-"
 		if o.Checkpoint != nil {
 			checkpoint = fmt.Sprintf("%d\t%d\t%.12s", *o.Checkpoint, o.Names, o.Root)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", o.Seat, oneLine(o.Name+" ("+o.Country+")"), o.State, checkpoint, oneLine(o.notes()))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", o.Seat, oneLine(o.Name+" ("+o.Country+")"), o.State, checkpoint, oneLine(cmp.Or(o.Version, "-")), oneLine(o.notes()))
 	}
 	table.Flush()
 	verdict := "roots agree"
@@ -154,6 +170,30 @@ func (a *app) printShard(s shardView) {
 	a.printf("Shard %d: %d of %d live; %d at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
 }
 
+// printLinks prints a row for each operator, and a column for each of its peers.
+func (a *app) printLinks(s shardView) {
+	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprint(table, "\nMS TO\t")
+	for _, to := range s.Operators {
+		fmt.Fprintf(table, "%d\t", to.Seat)
+	}
+	for _, from := range s.Operators {
+		fmt.Fprintf(table, "\nfrom %d\t", from.Seat)
+		for to := range s.Operators {
+			switch {
+			case to == from.Seat || to >= len(from.LinksMS):
+				fmt.Fprint(table, "-\t")
+			case from.LinksMS[to] == 0:
+				fmt.Fprint(table, "down\t")
+			default:
+				fmt.Fprintf(table, "%.0f\t", from.LinksMS[to])
+			}
+		}
+	}
+	fmt.Fprintln(table)
+	table.Flush()
+}
+
 func (o operatorView) notes() string {
 	if o.Error != "" {
 		return o.Error
@@ -162,6 +202,9 @@ func (o operatorView) notes() string {
 	if o.PagesHave < o.PagesWant {
 		notes = append(notes, fmt.Sprintf("catching up: %d of %d pages (%.0f%%), %.1f MB fetched",
 			o.PagesHave, o.PagesWant, 100*float64(o.PagesHave)/float64(o.PagesWant), float64(o.Fetched)/1e6))
+	}
+	if len(o.CannotReach) > 0 {
+		notes = append(notes, "cannot reach "+strings.Join(o.CannotReach, ", "))
 	}
 	if len(o.Accuses) > 0 {
 		notes = append(notes, "claims evidence against "+strings.Join(o.Accuses, ", "))

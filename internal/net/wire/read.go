@@ -116,7 +116,14 @@ type Status struct {
 	Convicted   roster.Set // those that it holds evidence against
 	// Progress of the current or last catch-up, in pages, and all that catching up has downloaded since the start.
 	PagesHave, PagesWant, BytesFetched uint64
+
+	Release string // the version of its software
+	// Links holds the round trip of its link to each seat, in microseconds. That is 0 for itself, and for a link that is down.
+	Links []int
 }
+
+// MaxRelease bounds Status.Release.
+const MaxRelease = 64
 
 func (m *Status) Code(c *codec.Codec) {
 	c.Uint64(&m.ID)
@@ -130,6 +137,10 @@ func (m *Status) Code(c *codec.Codec) {
 	c.Uint64(&m.PagesHave)
 	c.Uint64(&m.PagesWant)
 	c.Uint64(&m.BytesFetched)
+	if c.More() {
+		c.String(&m.Release, MaxRelease)
+		codec.List(c, &m.Links, roster.MaxSeats, func(roundTrip *int, c *codec.Codec) { c.Int(roundTrip) })
+	}
 }
 
 // GetRosters requests the changes to the roster after a version.

@@ -85,11 +85,27 @@ func TestEveryFieldTravels(t *testing.T) {
 			t.Errorf("%T came back changed: %v", m, err)
 		}
 		for n := range raw {
-			if _, err := Decode(raw[:n]); err == nil {
+			got, err := Decode(raw[:n])
+			if older, size := beforeItGrew(m); n == size {
+				if err != nil || !reflect.DeepEqual(got, older) {
+					t.Errorf("%T of an older release came back changed: %v", m, err)
+				}
+			} else if err == nil {
 				t.Fatalf("%T decodes from %d of its %d bytes", m, n, len(raw))
 			}
 		}
 	}
+}
+
+// beforeItGrew returns m as an older release sends it, and the size of that, or -1 if its type has never grown.
+func beforeItGrew(m Message) (older Message, size int) {
+	status, grown := m.(*Status)
+	if !grown {
+		return nil, -1
+	}
+	before := *status
+	before.Release, before.Links = "", nil
+	return &before, len(encode(&before)) - 2 // the lengths of those two
 }
 
 func TestEveryMessageIsDocumented(t *testing.T) {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -39,7 +40,14 @@ const newsRate = 1 << 20
 // keepLink keeps up one of the connections on which this operator speaks to a peer. The peer speaks on its own.
 func (o *Operator) keepLink(seat int, channel wire.Channel) {
 	limits := transport.Limits{Message: peerMessageBytes, Queue: linkQueues[channel], Rate: newsRate}
-	dial := func(ctx context.Context) (transport.Conn, error) { return o.dialWith(ctx, seat, limits) }
+	health := &o.health[seat]
+	dial := func(ctx context.Context) (transport.Conn, error) {
+		conn, err := o.dialWith(ctx, seat, limits)
+		if err != nil {
+			health.down(channel, err)
+		}
+		return conn, err
+	}
 	down := func() {
 		o.links[seat][channel] = nil
 		o.node.Disconnected(seat, channel)
@@ -50,14 +58,27 @@ func (o *Operator) keepLink(seat int, channel wire.Channel) {
 			o.links[seat][channel] = conn
 			o.node.Connected(seat, channel)
 		})
-		// A peer that has taken this operator for a stranger, under a newer roster, sends that.
-		for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
-			if rosters, ok := m.(*wire.Rosters); ok && o.verifier.Follow(rosters.Changes...) != nil {
-				break
-			}
-		}
+		health.up(time.Now(), channel, conn)
+		err := o.listen(conn, health)
+		health.down(channel, fmt.Errorf("the connection ended: %w", err))
 		o.post(o.urgent, down)
 	})
+}
+
+// listen takes the little that comes back on a link, and returns why the link has ended.
+func (o *Operator) listen(conn transport.Conn, health *health) error {
+	for {
+		m, err := conn.Recv()
+		switch m := m.(type) {
+		case *wire.Status:
+			health.answered(time.Now(), m)
+		case *wire.Rosters: // The peer has taken this operator for a stranger, under a newer roster.
+			err = o.verifier.Follow(m.Changes...)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // rosterChanged tells everyone connected, and cuts the connections whose keys have come or gone.

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -55,6 +56,17 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		labels := prometheus.Labels{"seat": strconv.Itoa(seat)}
 		emit(gauge, "lane_held_bytes", "Bytes of a seat's bundles that are not yet in the ledger.", uint64(stats.Held[seat]), labels)
 		emit(gauge, "lane_barred", "1 while a seat's lane is shut for an invalid record.", flag(stats.Barred.Has(seat)), labels)
+	}
+	for seat, peer := range c.o.verifier.Roster().Operators {
+		if peer.Key == c.o.cfg.Key.Public() {
+			continue
+		}
+		roundTrip, version := c.o.health[seat].account(time.Now())
+		labels := prometheus.Labels{"seat": strconv.Itoa(seat)}
+		emit(gauge, "link_up", "1 while every connection to a peer is up, and the peer answers.", flag(roundTrip > 0), labels)
+		probe := prometheus.NewDesc("ark_operator_link_round_trip_seconds", "How long a peer took to answer the last probe, or 0 while its link is down.", nil, labels)
+		out <- prometheus.MustNewConstMetric(probe, gauge, roundTrip.Seconds())
+		emit(gauge, "peer_info", "1, with the version that a peer last said that it runs.", 1, prometheus.Labels{"seat": strconv.Itoa(seat), "version": version})
 	}
 	for verdict := range lanes.Verdicts {
 		emit(counter, "bundles_total", "Peers' bundles, by whether their lanes took them.", stats.Slots.Bundles[verdict], prometheus.Labels{"verdict": verdict.String()})

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/buildinfo"
 	"github.com/ark-registry/ark/internal/core/membership"
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/core/signer"
@@ -68,7 +70,8 @@ type Operator struct {
 	urgent, writes, requests chan func()
 
 	links    [roster.MaxSeats][wire.Channels]transport.Conn // for the loop
-	accepted sync.Map                                       // every *session
+	health   [roster.MaxSeats]health
+	accepted sync.Map // every *session
 	snapshot atomic.Pointer[snapshot]
 	asked    atomic.Uint64 // names in statements
 }
@@ -123,6 +126,11 @@ func (o *Operator) Status() wire.Status {
 	if f := o.fetcher.Load(); f != nil {
 		status.PagesHave, status.PagesWant, status.BytesFetched = f.Progress()
 	}
+	status.Release = fmt.Sprintf("%.*s", wire.MaxRelease, buildinfo.Version())
+	for seat := range int(o.verifier.Size()) {
+		roundTrip, _ := o.health[seat].account(time.Now())
+		status.Links = append(status.Links, int(min(roundTrip, time.Minute).Microseconds()))
+	}
 	return status
 }
 
@@ -150,6 +158,7 @@ func (o *Operator) Run(ctx context.Context) error {
 	o.workers.Go(func() { o.reads.Run(o.ctx) })
 	o.workers.Go(o.serve)
 	o.workers.Go(o.watchRoster)
+	o.workers.Go(o.watchLinks)
 	for seat := range o.verifier.Size().All().Without(o.node.Seat()).Seats() {
 		for channel := range wire.Channels {
 			o.workers.Go(func() { o.keepLink(seat, channel) })

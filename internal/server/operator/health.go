@@ -1,0 +1,129 @@
+package operator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+const (
+	// probeEvery is how often a peer is asked for its status, and how often its link is reviewed.
+	probeEvery = time.Second
+	// probePatience is how long it has to answer. TCP takes many minutes to give up on a path that only drops packets.
+	probePatience = 5 * time.Second
+	// complainAfter keeps a link that mends at once out of the log, and complainEvery one that stays down from filling it.
+	complainAfter, complainEvery = 2 * time.Second, time.Minute
+)
+
+var errSilent = errors.New("it is connected but does not answer: it has stalled, or packets are being dropped")
+
+// health is what an operator knows of its link to one peer. It is only for people to read, and no decision rests on it.
+type health struct {
+	mu         sync.Mutex
+	faults     [wire.Channels]error // why each channel's connection is down, or nil
+	probed     transport.Conn       // the connection that probes go on, while it is up
+	askedAt    time.Time            // when the probe that awaits its answer was sent, or zero
+	roundTrip  time.Duration        // of the last probe, or 0 if there has been none on this connection
+	release    string               // the peer's own word
+	downSince  time.Time
+	complained time.Time
+}
+
+// up notes that a channel has a connection.
+func (h *health) up(now time.Time, channel wire.Channel, conn transport.Conn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.faults[channel] = nil
+	if channel == wire.Errands {
+		h.probed = conn
+		h.probe(now)
+	}
+}
+
+// down notes why a channel has no connection.
+func (h *health) down(channel wire.Channel, why error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.faults[channel] = fmt.Errorf("%v: %w", channel, why)
+	if channel == wire.Errands {
+		h.probed, h.askedAt, h.roundTrip = nil, time.Time{}, 0
+	}
+}
+
+// probe asks the peer for its status, unless it still owes an answer. The caller holds the lock.
+func (h *health) probe(now time.Time) {
+	if h.probed != nil && h.askedAt.IsZero() {
+		h.askedAt = now
+		h.probed.Send(&wire.GetStatus{})
+	}
+}
+
+// answered takes the peer's reply to a probe.
+func (h *health) answered(now time.Time, m *wire.Status) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.askedAt.IsZero() {
+		h.roundTrip, h.askedAt = max(now.Sub(h.askedAt), time.Microsecond), time.Time{}
+		h.release = strings.ToValidUTF8(m.Release, "?") // Prometheus takes no other label.
+	}
+}
+
+// fault returns what is wrong with the link, or nil. The caller holds the lock.
+func (h *health) fault(now time.Time) error {
+	if !h.askedAt.IsZero() && now.Sub(h.askedAt) > probePatience {
+		return errSilent
+	}
+	return cmp.Or(h.faults[:]...)
+}
+
+// account returns the link's round trip, which is 0 unless the link is sound, and the release that the peer last named.
+func (h *health) account(now time.Time) (roundTrip time.Duration, release string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.fault(now) != nil {
+		return 0, h.release
+	}
+	return h.roundTrip, h.release
+}
+
+// review sends the next probe, and logs a fault that has lasted, or its end.
+func (h *health) review(now time.Time, log *slog.Logger) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.probe(now)
+	switch fault := h.fault(now); {
+	case fault == nil:
+		if !h.complained.IsZero() {
+			log.Info("a peer can be reached again", "after", now.Sub(h.downSince).Round(time.Second))
+		}
+		h.downSince, h.complained = time.Time{}, time.Time{}
+	case h.downSince.IsZero():
+		h.downSince = now
+	case now.Sub(h.downSince) >= complainAfter && now.Sub(h.complained) >= complainEvery:
+		h.complained = now
+		log.Warn("cannot reach a peer", "for", now.Sub(h.downSince).Round(time.Second), "why", fault)
+	}
+}
+
+// watchLinks reviews every peer's link until the operator stops.
+func (o *Operator) watchLinks() {
+	ticker := time.NewTicker(probeEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-o.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for seat, peer := range o.verifier.Roster().Operators {
+			o.health[seat].review(time.Now(), o.cfg.Log.With("peer", peer.Name, "addr", peer.Addrs[o.cfg.Shard]))
+		}
+	}
+}
