@@ -25,6 +25,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [writing-through-seats](writing-through-seats.md) | which seats a client picks, when it lets a name out, and finding them with few handshakes |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
 | [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
+| [packaging](packaging.md) | releases, what running them found, and the test of a rolling upgrade |
 
 ## Speed
 

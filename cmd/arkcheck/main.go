@@ -27,6 +27,7 @@ import (
 const usage = `Check the promises of a .ark registry, and exit with 1 if any is broken.
 
   arkcheck [--seed N] [--rounds N]                     start 13 operators with liars, and harm them under load
+  arkcheck --arklab OLD --upgrade-to NEW               the same, but upgrade them in turn, and take some back
   arkcheck --genesis FILE --duration D --record FILE   load a running cluster, while someone else harms it
   arkcheck RECORD...                                   check recordings again, or those of arklab bench --history-proofs
   arkcheck --genesis FILE RECORD...                    and also that the running cluster still holds all that they show
@@ -39,6 +40,7 @@ type options struct {
 	duration                     time.Duration
 	liars                        []int // nil: none, or drawn from the seed if the cluster is ours
 	genesis, record, dir, arklab string
+	upgradeTo                    string
 	out                          io.Writer
 }
 
@@ -53,6 +55,7 @@ func main() {
 	flag.StringVar(&o.record, "record", "", "write the recording to this `file` (default: in the directory)")
 	flag.StringVar(&o.dir, "dir", "", "keep data and logs in this new `directory` (default: a temporary one, kept on failure)")
 	flag.StringVar(&o.arklab, "arklab", "", "the arklab `program` (default: build it)")
+	flag.StringVar(&o.upgradeTo, "upgrade-to", "", "in place of the faults, upgrade each operator to this arklab `program`")
 	flag.Usage = func() { fmt.Fprint(os.Stderr, usage); flag.PrintDefaults() }
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -127,6 +130,14 @@ func (o options) ownCluster(ctx context.Context) (err error) {
 	if o.arklab, err = filepath.Abs(o.arklab); err != nil {
 		return err
 	}
+	script := func(s *schedule) { s.run(o.rounds) }
+	if o.upgradeTo != "" {
+		newer, err := filepath.Abs(o.upgradeTo)
+		if err != nil {
+			return err
+		}
+		script = func(s *schedule) { s.upgrade(o.arklab, newer) }
+	}
 	rng := rand.New(rand.NewPCG(o.seed, 0))
 	if o.liars == nil {
 		o.liars = rng.Perm(rig.Seats)[:tolerated-o.seed%3]
@@ -142,7 +153,7 @@ func (o options) ownCluster(ctx context.Context) (err error) {
 		cluster.OnCrash = func(seat int, err error) { rec.Note(history.Crash, "seat %d exited: %v", seat, err) }
 		s := &schedule{ctx: ctx, rng: rng, rig: cluster, load: l, rec: rec, log: o.out, liars: o.liars, latest: "the start"}
 		if s.heal() {
-			o.underLoad(ctx, l, func() { s.run(o.rounds) })
+			o.underLoad(ctx, l, func() { script(s) })
 		}
 	})
 	fmt.Fprintln(o.out, "Lies told:", cluster.Lies())

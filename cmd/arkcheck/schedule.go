@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -56,6 +57,26 @@ func (s *schedule) run(rounds int) {
 			if !s.heal() {
 				return
 			}
+		}
+	}
+}
+
+// upgrade moves every operator to the newer program in turn, and then two honest ones back. Writes must go on while each is down,
+// if the liars leave room for that, and once it has returned. It stops at a stall.
+func (s *schedule) upgrade(older, newer string) {
+	install := func(seat int, program string) bool {
+		s.rig.Install(seat, program)
+		s.note("stop %d, and install %s", seat, filepath.Base(program))
+		return (s.spare() == 0 || s.load.DemandProgress(s.ctx, "during "+s.latest)) && s.heal()
+	}
+	for _, seat := range s.anyone(rig.Seats) {
+		if !install(seat, newer) {
+			return
+		}
+	}
+	for _, seat := range s.honest(2) {
+		if !install(seat, older) {
+			return
 		}
 	}
 }

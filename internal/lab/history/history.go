@@ -92,6 +92,7 @@ type Operator struct {
 	Seat       int    `json:"seat"`
 	Shard      int    `json:"shard,omitempty"`
 	State      string `json:"state,omitempty"`
+	Version    string `json:"version,omitempty"` // of its software
 	Checkpoint uint64 `json:"checkpoint,omitempty"`
 	Digest     string `json:"digest,omitempty"` // of the checkpoint, which covers its roots
 	Convicted  []int  `json:"convicted,omitempty"`

@@ -181,7 +181,7 @@ func (l *Load) status(ctx context.Context) (operators []history.Operator) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	for _, s := range l.clients[Observer].Status(ctx) {
-		o := history.Operator{Seat: s.Seat, Shard: s.Shard, State: s.State, Convicted: slices.Collect(s.Convicted.Seats())}
+		o := history.Operator{Seat: s.Seat, Shard: s.Shard, State: s.State, Version: s.Version, Convicted: slices.Collect(s.Convicted.Seats())}
 		if s.Checkpoint != nil {
 			o.Checkpoint, o.Digest = s.Checkpoint.Number, s.Checkpoint.Digest().String()
 		}

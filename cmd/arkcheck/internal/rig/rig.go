@@ -3,6 +3,7 @@ package rig
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ark-registry/ark/internal/child"
 )
@@ -37,6 +39,7 @@ type operator struct {
 	process atomic.Pointer[child.Process] // nil when it is not meant to run
 	watched chan struct{}                 // closed once any crash of that process has been told
 	starts  int
+	program string // the arklab that it runs, if not the rig's
 }
 
 // New prepares a cluster in dir, in which the given seats tell the given lies. No operator runs yet.
@@ -53,7 +56,7 @@ func New(arklab, dir string, seed uint64, lies map[int][]string) (*Rig, error) {
 	}
 	workload, _ := json.Marshal(map[string]any{"name": "arkcheck", "seed": seed, "liars": liars})
 	r.try(os.WriteFile(r.path("workload.json"), workload, 0o644))
-	if out, err := r.command("genesis", "--hosts", r.host, "--port", fmt.Sprint(firstPort)).CombinedOutput(); err != nil {
+	if out, err := r.command(arklab, "genesis", "--hosts", r.host, "--port", fmt.Sprint(firstPort)).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("arklab genesis: %w: %s", err, out)
 	}
 	genesis, err := os.ReadFile(r.path("genesis.json"))
@@ -96,8 +99,8 @@ func (r *Rig) path(format string, args ...any) string {
 
 func (r *Rig) backDoor(seat int) string { return fmt.Sprintf("%s:%d", r.host, firstPort+Seats+seat) }
 
-func (r *Rig) command(verb string, args ...string) *exec.Cmd {
-	cmd := exec.Command(r.arklab, append([]string{verb, "workload.json"}, args...)...)
+func (r *Rig) command(program, verb string, args ...string) *exec.Cmd {
+	cmd := exec.Command(program, append([]string{verb, "workload.json"}, args...)...)
 	cmd.Dir, cmd.Env = r.dir, append(os.Environ(), "GOMAXPROCS=2")
 	return cmd
 }
@@ -123,7 +126,7 @@ func (r *Rig) Start(seats ...int) {
 }
 
 func (r *Rig) spawn(seat int, o *operator) error {
-	cmd := r.command("node", "--seat", fmt.Sprint(seat), "--dir", fmt.Sprintf("data-%d", seat), "--listen", r.backDoor(seat),
+	cmd := r.command(cmp.Or(o.program, r.arklab), "node", "--seat", fmt.Sprint(seat), "--dir", fmt.Sprintf("data-%d", seat), "--listen", r.backDoor(seat),
 		"--trusted", "127.0.0.0/8", // because everyone calls from the relay's address
 		fmt.Sprintf("--init=%t", o.starts == 0))
 	p, err := child.Start(cmd, r.path("operator-%d.%d.log", seat, o.starts))
@@ -152,6 +155,13 @@ func (r *Rig) Kill(seats ...int) {
 			o.process.Store(nil)
 		}
 	}
+}
+
+// Install stops a seat as systemd would, and has it run another program from its next start.
+func (r *Rig) Install(seat int, arklab string) {
+	child.Stop(30*time.Second, r.running(seat)...)
+	r.Kill(seat)
+	r.operators[seat].program = arklab
 }
 
 // Pause stops the seats, and waits until every thread has stopped.

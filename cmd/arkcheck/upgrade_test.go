@@ -1,0 +1,78 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/lab/history"
+)
+
+// nextRelease edits the sources into a release that has changed in each way that docs/protocol.md allows: it prefers a new version of
+// the protocol, its pulses and batches have a new field, and it sends its peers a new type of message.
+var nextRelease = map[string][]string{
+	"internal/buildinfo/buildinfo.go":   {"var version string", `var version = "next"`},
+	"internal/net/transport/version.go": {"[]int{wire.Version}", "[]int{wire.Version + 1, wire.Version}"},
+	"internal/net/wire/wire.go":         {"1: &Submit{},", "1: &Submit{}, 200: &News{},"},
+	"internal/net/wire/peer.go": {
+		"c.Uint64(&m.Answered)", "c.Uint64(&m.Answered); if added := uint64(7); c.More() { c.Uint64(&added) }",
+		"type Channel int", "type Channel int; type News struct{}; func (*News) Code(*codec.Codec) {}",
+	},
+	"internal/core/node/peers.go": {"m := n.pulse(seat)", "m := n.pulse(seat); w.Send(seat, &wire.News{})"},
+}
+
+func buildNextRelease(t *testing.T) (path string) {
+	dir, edited := t.TempDir(), map[string]string{}
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for file, edits := range nextRelease {
+		file = filepath.Join("../..", file)
+		source, err := os.ReadFile(file)
+		check(err)
+		for edit := range slices.Chunk(edits, 2) {
+			if !strings.Contains(string(source), edit[0]) {
+				t.Fatalf("%s no longer has %q", file, edit[0])
+			}
+		}
+		edited[file] = filepath.Join(dir, filepath.Base(file))
+		check(os.WriteFile(edited[file], []byte(strings.NewReplacer(edits...).Replace(string(source))), 0o644))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": edited})
+	check(err)
+	check(os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
+	path = filepath.Join(dir, "arklab-next")
+	if out, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", path, "../arklab").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return path
+}
+
+// Seed 1 has three liars, so that the operator whose turn it is makes the fourth fault.
+func TestARollingUpgradeUnderLoad(t *testing.T) {
+	o := options{seed: 1, rate: 40, out: t.Output(), arklab: buildArklab(t), record: filepath.Join(t.TempDir(), "record.jsonl")}
+	o.upgradeTo = buildNextRelease(t)
+	if err := o.run(t.Context(), nil); err != nil {
+		t.Fatal(err)
+	}
+	h, err := history.Read(o.record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var upgraded []int // honest operators, each time that all were live
+	for _, e := range h.Events {
+		if e.Kind == history.Recovered {
+			others := func(o history.Operator) bool { return o.Version != "next" || slices.Contains(h.Liars, o.Seat) }
+			upgraded = append(upgraded, len(slices.DeleteFunc(e.Operators, others)))
+		}
+	}
+	if want := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 9, 8}; !slices.Equal(slices.Compact(upgraded), want) {
+		t.Errorf("the numbers of honest operators on the next release were %v, want %v", upgraded, want)
+	}
+}
