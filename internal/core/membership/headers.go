@@ -8,13 +8,10 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// recentHeaders is how many of a peer's headers are kept, to compare with those that others were shown.
-const recentHeaders = 128
-
 // A peer is what this operator knows of one seat's holder.
 type peer struct {
-	newest *cert.Header
-	recent [recentHeaders]*cert.Header
+	newest    *cert.Header
+	sightings sightings
 
 	barrier     barrier
 	rejoining   bool // it waits to be cleared
@@ -52,8 +49,8 @@ func (m *Membership) Incarnations() []uint64 {
 	return incarnations
 }
 
-// Pulse returns the part of a pulse that says where this operator stands.
-func (m *Membership) Pulse() *wire.Pulse {
+// Pulse returns the part of a pulse that says where this operator stands, with any headers that a peer is owed.
+func (m *Membership) Pulse(seat int) *wire.Pulse {
 	p := &wire.Pulse{Remembers: !m.recovery.lost, Live: m.state == wire.Live, Roster: m.roster, Open: m.open, Headers: m.Headers()}
 	if p.Live {
 		p.Unsettled = m.unsettled
@@ -61,20 +58,14 @@ func (m *Membership) Pulse() *wire.Pulse {
 		// A restored disk may hold a batch that was never sent, whose number has since been used again. That would convict.
 		p.Headers = slices.DeleteFunc(p.Headers, func(h *cert.Header) bool { return h.Seat == m.self })
 	}
+	p.Headers = append(p.Headers, m.rebuttals(seat)...)
 	return p
-}
-
-// Overtaken returns the headers that came and went since the last call. Some peers must be shown them, or a liar could
-// hide a two-faced batch by following it at once with an honest one.
-func (m *Membership) Overtaken() []*cert.Header {
-	headers := m.overtaken
-	m.overtaken = nil
-	return headers
 }
 
 // HearPulse takes a peer's word on where it stands. The pulse's headers go to HearHeader first.
 func (m *Membership) HearPulse(now time.Duration, seat int, pulse *wire.Pulse) {
 	m.peers[seat].report.hear(pulse, m.roster)
+	m.compare(seat, pulse.Sightings)
 	if p := &m.peers[seat]; pulse.Roster < m.roster && now >= p.nextRosters {
 		p.nextRosters = now + time.Second
 		m.SendRosters(seat, pulse.Roster)
@@ -88,20 +79,12 @@ func (m *Membership) HearPulse(now time.Duration, seat int, pulse *wire.Pulse) {
 // HearHeader takes a verified header, from its signer or from anyone else.
 func (m *Membership) HearHeader(h *cert.Header) {
 	p := &m.peers[h.Seat]
-	switch seen := p.recent[h.Number%recentHeaders]; {
+	switch {
 	case h.Roster > m.roster || m.cfg.Verifier.Retired(h):
 	case h.Seat == m.self:
 		m.hearOwnHeader(h)
-	case seen != nil && seen.Compare(h) == 0:
-		if seen.Signature != h.Signature {
-			var e cert.Evidence
-			e.A.Header, e.B.Header = seen, h
-			m.Accuse(&e)
-		}
 	default:
-		if seen == nil || seen.Compare(h) < 0 {
-			p.recent[h.Number%recentHeaders] = h
-		}
+		m.sight(h)
 		if p.newest == nil || p.newest.Compare(h) < 0 {
 			m.advance(p, h)
 		}
@@ -112,9 +95,6 @@ func (m *Membership) HearHeader(h *cert.Header) {
 func (m *Membership) advance(p *peer, h *cert.Header) {
 	if h.Incarnation() > p.incarnation() {
 		m.signer.Speak()
-	}
-	if p.newest != nil && len(m.overtaken) < recentHeaders && !m.Convicted().Has(h.Seat) {
-		m.overtaken = append(m.overtaken, p.newest)
 	}
 	m.Adopt(h)
 	m.unsaved = true

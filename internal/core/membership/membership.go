@@ -67,9 +67,8 @@ type Membership struct {
 	open      uint64 // the oldest roster that it has not closed; see closing.go
 	unsettled uint64 // the oldest roster that is unsettled for it, as of its last review while live
 
-	peers     [roster.MaxSeats]peer
-	overtaken []*cert.Header // headers seen since the last pulse that are no longer their signers' newest
-	unsaved   bool           // a header has come since the last were stored
+	peers   [roster.MaxSeats]peer
+	unsaved bool // a header has come since the last were stored
 
 	recovery   recovery
 	recoveries uint64

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -177,18 +178,41 @@ func TestADiskFromAnotherPastIsLostMemory(t *testing.T) {
 	r.expect(r.members.State() == wire.Recovering, "it is %v", r.members.State())
 }
 
-// A liar follows a two-faced batch at once with an honest one, so that no pulse has the first as its newest.
-func TestAHeaderThatCameAndWentIsShownToSeveralPeers(t *testing.T) {
+// A liar hides a two-faced batch among many honest ones, and it comes late, so that no pulse has it as the newest. Each peer
+// must still be told enough to notice, and be shown the header once it tells of the other.
+func TestOneTwoFacedBatchIsEnoughToConvict(t *testing.T) {
 	r := newRig(t)
-	liar := roster.Set(0).With(5)
-	r.batch(liar, nil)
-	r.batch(liar, nil)
-	r.pass(300 * ms)
-	times := 0
-	for _, h := range r.shown {
-		if h.Seat == 5 && h.Number == 1 {
-			times++
-		}
+	sign := func(number uint64, entries ...cert.Entry) *cert.Batch {
+		header := r.last[9]
+		header.Number = number
+		return cert.NewBatch(r.cfg.Verifier.ID(), r.keys[9], header, entries)
 	}
-	r.expect(times == gossipTo, "it was shown to %d peers", times)
+	sighting := func(b *cert.Batch) wire.Sighting {
+		mark := record.Sum(b.Header.Message(r.cfg.Verifier.ID()))
+		return wire.Sighting{Seat: 9, Number: b.Header.Number, Mark: [16]byte(mark[:])}
+	}
+	ours, theirs := sign(1), sign(1, cert.Entry{})
+	for range 2 * wire.MaxSightings {
+		r.batch(1<<10, nil) // an accomplice's flood takes only its own places
+	}
+	for number := range uint64(100) {
+		r.hear(9, &wire.Batch{Batch: sign(2 + number)})
+	}
+	r.hear(9, &wire.Batch{Batch: ours})
+	r.pass(pulseEvery)
+	for seat := range r.world.Peers().Seats() {
+		told := r.pulsed[seat].Sightings
+		r.expect(slices.Contains(told, sighting(ours)) && len(told) == 101+wire.MaxSightings, "peer %d was not told, or of %d", seat, len(told))
+	}
+
+	r.hear(1, &wire.Pulse{Live: true, Roster: 1, Sightings: []wire.Sighting{sighting(theirs)}})
+	r.hear(2, &wire.Pulse{Live: true, Roster: 1, Sightings: []wire.Sighting{sighting(ours)}})
+	r.pass(pulseEvery)
+	shown := func(seat int) bool { return slices.Contains(r.pulsed[seat].Headers, ours.Header) }
+	r.expect(shown(1) && !shown(2), "the header must go to the peer that saw another, and only to that one")
+	r.pass(pulseEvery)
+	r.expect(!shown(1) && len(r.pulsed[1].Sightings) == 0, "it repeats itself")
+
+	r.hear(1, &wire.Pulse{Live: true, Roster: 1, Headers: []*cert.Header{theirs.Header}})
+	r.expect(r.members.Convicted() == 1<<9, "%b are convicted", r.members.Convicted())
 }

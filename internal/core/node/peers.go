@@ -12,8 +12,6 @@ const (
 	pulseEvery = 100 * time.Millisecond
 	// silentAfter is long enough for a lost packet to be sent again across the world.
 	silentAfter = time.Second
-	// gossipTo is how many peers are shown a sample of the headers that came and went between two pulses.
-	gossipTo = 3
 	// resendEvery bounds what a peer can draw by pretending to restart. Two may come at once, since an operator's own start uses one.
 	resendEvery = 2 * time.Second
 )
@@ -41,31 +39,16 @@ func (n *Node) reviewPeers() {
 }
 
 func (n *Node) sendPulses() {
-	w, overtaken := n.world, n.members.Overtaken()
-	shown, dealt := w.Draw(gossipTo, w.Present), 0
-	// The headers are dealt in a random order, so that liars cannot tell which will be compared, and then round again.
-	deal := func() *cert.Header {
-		if dealt < len(overtaken) {
-			i := dealt + w.Pick(len(overtaken)-dealt)
-			overtaken[dealt], overtaken[i] = overtaken[i], overtaken[dealt]
-		}
-		h := overtaken[dealt%len(overtaken)]
-		dealt++
-		return h
-	}
-	for seat := range w.Peers().Seats() {
+	sightings := n.members.Sightings()
+	for seat := range n.world.Peers().Seats() {
 		m := n.pulse(seat)
-		if shown.Has(seat) {
-			for range min(len(overtaken), wire.MaxGossip-len(m.Headers)) {
-				m.Headers = append(m.Headers, deal())
-			}
-		}
-		w.Send(seat, m)
+		m.Sightings = sightings
+		n.world.Send(seat, m)
 	}
 }
 
 func (n *Node) pulse(seat int) *wire.Pulse {
-	m := n.members.Pulse()
+	m := n.members.Pulse(seat)
 	m.Checkpoint, m.Answered = n.world.Checkpoint(), n.slots.Answered(seat)
 	return m
 }

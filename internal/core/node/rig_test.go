@@ -40,7 +40,7 @@ type rig struct {
 
 	work    []func() func()          // handed to Go
 	sent    [thirteen][]wire.Message // but for pulses
-	shown   []*cert.Header           // in pulses
+	pulsed  [thirteen]*wire.Pulse    // the last to each
 	bundles map[record.Digest]*cert.Bundle
 	deaf    bool                  // the peers do not answer its bundles
 	pulses  [thirteen]*wire.Pulse // nil for a silent peer
@@ -107,7 +107,7 @@ func (r *rig) Send(seat int, m wire.Message) {
 		}
 	}
 	if pulse, ok := m.(*wire.Pulse); ok {
-		r.shown = append(r.shown, pulse.Headers...)
+		r.pulsed[seat] = pulse
 	} else {
 		r.sent[seat] = append(r.sent[seat], m)
 	}

@@ -108,9 +108,6 @@ func (w *World) Draw(count int, among roster.Set) (drawn roster.Set) {
 	return drawn
 }
 
-// Pick returns one of the numbers below n, at random.
-func (w *World) Pick(n int) int { return w.dice.IntN(n) }
-
 // Jitter returns a random time from d to twice d.
 func (w *World) Jitter(d time.Duration) time.Duration {
 	return d + time.Duration(w.dice.Int64N(int64(d)))

@@ -109,11 +109,25 @@ func (m *Batch) Code(c *codec.Codec) {
 	c.Uint64(&m.Answered)
 }
 
-// MaxGossip bounds Pulse.Headers: the newest of each seat, and a few from before.
-const MaxGossip = roster.MaxSeats + 4
+// A Sighting stands for a header that the sender has seen, in a sixth of its bytes. It proves nothing.
+type Sighting struct {
+	Seat                int
+	Incarnation, Number uint64
+	Mark                [16]byte // the first half of the hash of what was signed
+}
+
+func (s *Sighting) Code(c *codec.Codec) {
+	codec.Uint(c, &s.Seat, roster.MaxSeats-1)
+	c.Uint64(&s.Incarnation)
+	c.Uint64(&s.Number)
+	c.Fixed(s.Mark[:])
+}
+
+// MaxSightings bounds those of one seat's headers in a Pulse. An honest seat takes over a second to sign so many.
+const MaxSightings = 128
 
 // A Pulse goes to every peer several times a second. Its headers tell a restarted operator whether its disk is current,
-// and expose an operator that shows different batches to different peers.
+// and its sightings expose an operator that shows different batches to different peers.
 type Pulse struct {
 	Remembers bool // the sender has not lost its memory, as far as it knows
 	Live      bool // it takes part; until then it ignores batches
@@ -122,8 +136,9 @@ type Pulse struct {
 	// Checkpoint does not settle, or 0 if it cannot tell. Package membership explains both.
 	Open, Unsettled uint64
 	Checkpoint      uint64
-	Headers         []*cert.Header // the newest that the sender has seen of each operator, and maybe some before
+	Headers         []*cert.Header // the newest that the sender has seen of each operator, and any that belie the receiver's sightings
 	Answered        uint64         // as in a Batch
+	Sightings       []Sighting     // of the headers that were new to the sender since its last Pulse
 }
 
 func (m *Pulse) Code(c *codec.Codec) {
@@ -133,8 +148,9 @@ func (m *Pulse) Code(c *codec.Codec) {
 	c.Uint64(&m.Open)
 	c.Uint64(&m.Unsettled)
 	c.Uint64(&m.Checkpoint)
-	codec.Pointers(c, &m.Headers, MaxGossip)
+	codec.Pointers(c, &m.Headers, 2*roster.MaxSeats)
 	c.Uint64(&m.Answered)
+	codec.List(c, &m.Sightings, MaxSightings*roster.MaxSeats, (*Sighting).Code)
 }
 
 // MaxListed bounds the slots that one checkpoint adds, and so the time to check it. A backlog takes several.

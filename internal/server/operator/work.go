@@ -89,6 +89,8 @@ func hearing(m wire.Message) int {
 			bytes += len(r.Bytes())
 		}
 		return message + 2*len(m.Records) + bytes/500
+	case *wire.Pulse:
+		return message + len(m.Sightings)/10
 	case *wire.Notices:
 		return message + (len(m.Notices)+len(m.Flags))/10
 	case *wire.Dossier:
