@@ -47,6 +47,7 @@ answer, check the promises, and stop the cluster. The exit status is not 0 if th
 	flags.StringVar(&f.part, "part", "0/1", "with --genesis, offer only part `I/N` of the load, I from 0")
 	flags.Float64Var(&f.startAt, "start-at", 0, "begin the first phase at this `UNIXTIME`, as the other parts do")
 	flags.IntSliceVar(&f.Cities, "city", nil, "with --genesis, this machine is in the city of this `SEAT`, and so are all its clients")
+	statedFlag(cmd, &f.Stated)
 	flags.IntVar(&f.Seats, "seats", 0, "how many operators a client sends each write to (default: the client's own, 5)")
 	flags.BoolVar(&f.OneMirror, "one-mirror", false, "with --genesis, let each client reach one standalone mirror and no operator: for lookups only")
 	return cmd
@@ -67,8 +68,8 @@ func (f *benchFlags) complete(args []string) (err error) {
 	}
 	f.Scale, f.StartAt, f.Tag = f.workload.scale, unixTime(f.startAt), "0"
 	if f.genesis == "" {
-		if f.OneMirror || len(f.Cities) > 0 {
-			return errors.New("--one-mirror and --city need --genesis")
+		if f.OneMirror || len(f.Cities) > 0 || f.Stated {
+			return errors.New("--one-mirror, --city and --stated-addresses need --genesis")
 		}
 		return nil
 	}

@@ -37,6 +37,10 @@ func (f networkFlag) Set(kind string) error {
 	return nil
 }
 
+func statedFlag(cmd *cobra.Command, stated *bool) {
+	cmd.Flags().BoolVar(stated, "stated-addresses", false, "on separate machines, have each client tell the servers an address of its own; give it to all or none")
+}
+
 const (
 	// isolatedVariable tells the copy of arklab that runs inside a network namespace not to make another.
 	isolatedVariable = "ARKLAB_ISOLATED"

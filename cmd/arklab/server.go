@@ -146,6 +146,7 @@ func (f *serverFlags) command(use, short string) *cobra.Command {
 	flags.StringVar(&f.cache, "preload-cache", "", "with --init, copy the preload from `DIR`, building it there if need be (default: fetch it from peers)")
 	flags.StringVar(&f.wan, "wan", "", "delay the links that it dials by the round trips in `FILE`")
 	flags.Var(networkFlag{&f.Links.Packets}, "network", "packets: delay nothing, and dial from the lab's addresses in 10.0.0.0/8")
+	statedFlag(cmd, &f.Links.Stated)
 	flags.StringVar(&f.Listen, "listen", "", "listen at `ADDR` (default: as in the genesis file)")
 	flags.StringSliceVar(&f.trusted, "trusted", nil, "`NETWORKS` with no limits for each source")
 	flags.Float64Var(&f.startAt, "start-at", 0, "a liar's from_s counts from this `UNIXTIME` (default: now)")

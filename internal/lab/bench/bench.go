@@ -41,6 +41,7 @@ type Config struct {
 	Genesis   *roster.Genesis
 	Part      load.Part
 	Cities    []int     // where this machine is, if the links have real delays; if empty, it plays every city
+	Stated    bool      // as in wan.Links
 	StartAt   time.Time // zero for as soon as possible
 	Tag       string
 	OneMirror bool // as in load.Config
@@ -101,7 +102,7 @@ func Run(ctx context.Context, cfg Config) (*report.Report, error) {
 	if faults := r.workload.Faults; len(faults) > 0 && faults[len(faults)-1].At.Duration() > r.workload.Duration() {
 		r.report.Notes = append(r.report.Notes, "the faults after the last phase were not done")
 	}
-	if err := r.connect(ctx, wan.Links{Matrix: matrix, Packets: cfg.Cluster.Packets, Cities: cfg.Cities}); err != nil {
+	if err := r.connect(ctx, wan.Links{Matrix: matrix, Packets: cfg.Cluster.Packets, Stated: cfg.Stated, Cities: cfg.Cities}); err != nil {
 		return nil, err
 	}
 	if err := r.raiseMob(ctx); err != nil {

@@ -5,6 +5,7 @@ package wan
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -70,6 +71,8 @@ type Links struct {
 	Matrix *Matrix
 	// Packets means that something beneath TCP makes the delays, and routes the hosts' addresses in 10.0.0.0/8.
 	Packets bool
+	// Stated means that hosts share a machine's address, and tell the servers their own. See stated.go.
+	Stated bool
 	// Cities are those in which the process can have hosts. If there are none, it can have them in all.
 	Cities []int
 }
@@ -169,6 +172,11 @@ func (n *Network) Dialer(from Host) func(ctx context.Context, addr string) (net.
 		raw, err := n.dialerFor(from, addr).DialContext(ctx, "tcp", addr)
 		if err != nil {
 			return nil, err
+		}
+		if n.links.Stated {
+			if err := state(raw, from); err != nil {
+				return nil, errors.Join(err, raw.Close())
+			}
 		}
 		l := &link{Conn: raw, network: n, city: to, closed: make(chan struct{})}
 		if roundTrip == 0 {
