@@ -82,9 +82,12 @@ func (s *Slot) Contested() bool { return len(s.valid) > 1 || s.current > 0 || s.
 // A liar can pose as one, so this is only for a slot that is long overdue.
 func (s *Slot) Concede() { s.conceded = s.conceded || s.Ahead() != 0 }
 
+// Dispute lets the operator leave round 0, because it knows of an honest vote for a record that it will not take.
+func (s *Slot) Dispute() { s.conceded = true }
+
 // Quiet reports that Step has nothing to do about the entries just heard. That is so for most entries of most slots.
 func (s *Slot) Quiet() bool {
-	return s.zero.voted && s.later == nil && len(s.valid) == 1 && s.certificate == nil && s.zero.endorsed == (s.proof != nil)
+	return s.zero.voted && s.later == nil && !s.conceded && len(s.valid) == 1 && s.certificate == nil && s.zero.endorsed == (s.proof != nil)
 }
 
 // Entered returns when the operator came to the round that it is in.
@@ -229,6 +232,14 @@ func (s *Slot) persuade(h Host, r *round) {
 	}
 }
 
+// Confront shows those who are against a record all its credentials. Liars may have told each side that they are with it.
+func (s *Slot) Confront(h Host, digest record.Digest) {
+	for seat := range s.zero.votes.naming(digest).Seats() {
+		credential := s.zero.votes.signed(seat)
+		h.Show(s.Against(digest).Without(s.view.Self), nil, &credential)
+	}
+}
+
 // leaveAt returns when to leave a round in which this operator has voted. Timers begin anew at each start, so a round from
 // before a restart is given only a grace: operators that keep restarting would never outlive a coordinator's.
 func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
@@ -262,9 +273,6 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 func (s *Slot) hopeless(r *round) bool {
 	return r.votes.heard.Len()-r.votes.most() >= s.view.Size.OneHonest()
 }
-
-// Split reports whether round 0 is hopeless. Liars alone cannot make it so: honest operators have voted for different records.
-func (s *Slot) Split() bool { return s.hopeless(&s.zero) }
 
 // Ranking returns a slot's own order of the operators, highest first.
 func Ranking(id record.Slot, size roster.Size) (order [roster.MaxSeats]int) {

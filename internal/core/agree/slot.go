@@ -60,7 +60,7 @@ type Slot struct {
 
 	view        *View
 	active      bool
-	fickle      roster.Set // those that have changed their word by way of a new incarnation, and so give no credential
+	fickle      roster.Set // those that have said two things, if only under two incarnations, and so give no credential
 	conceded    bool       // it will leave round 0 without a second record
 	current     uint32
 	proof       *quorum // the newest
@@ -158,15 +158,16 @@ func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (news bool, clash *c
 	b := s.round(e.Round).ballot(e.Kind)
 	if b.heard.Has(seat) {
 		old, header := b.source[seat].header, from.header
+		changed := !b.naming(e.Digest).Has(seat)
+		if changed && !s.fickle.Has(seat) {
+			s.fickle, news = s.fickle.With(seat), true
+		}
 		// An entry under a later roster or incarnation takes the place of the one before, with which it could make no quorum.
 		if old.Roster >= header.Roster && old.Incarnation() >= header.Incarnation() {
-			if old.Incarnation() == header.Incarnation() && !b.naming(e.Digest).Has(seat) && !s.view.Convicted.Has(seat) {
+			if old.Incarnation() == header.Incarnation() && changed && !s.view.Convicted.Has(seat) {
 				clash = &cert.Evidence{A: b.signed(seat), B: from.signed(index), Entries: true}
 			}
 			return news, clash
-		}
-		if !b.naming(e.Digest).Has(seat) {
-			s.fickle = s.fickle.With(seat)
 		}
 	}
 	t := b.add(e.Digest, from, index)
@@ -339,18 +340,33 @@ func (s *Slot) Active() bool { return s.active }
 // Round returns the round that this operator is in.
 func (s *Slot) Round() uint32 { return s.current }
 
-// Backers returns the operators that have named digest, and so should hold its body.
-func (s *Slot) Backers(digest record.Digest) (seats roster.Set) {
-	named := func(r *round) {
-		for _, b := range []*ballot{&r.votes, &r.endorsements, r.proposals} {
-			if b != nil {
-				seats |= b.naming(digest)
-			}
+// ballots yields every ballot of every round, in no order.
+func (s *Slot) ballots(yield func(*ballot) bool) {
+	each := func(r *round) bool {
+		return yield(&r.votes) && yield(&r.endorsements) && (r.proposals == nil || yield(r.proposals))
+	}
+	if !each(&s.zero) {
+		return
+	}
+	for _, r := range s.later {
+		if !each(r) {
+			return
 		}
 	}
-	named(&s.zero)
-	for _, r := range s.later {
-		named(r)
+}
+
+// Against returns the operators that have named any record but one.
+func (s *Slot) Against(digest record.Digest) (seats roster.Set) {
+	for b := range s.ballots {
+		seats |= b.heard &^ b.naming(digest) &^ b.naming(record.Digest{})
+	}
+	return seats | s.fickle
+}
+
+// Backers returns the operators that have named digest, and so should hold its body.
+func (s *Slot) Backers(digest record.Digest) (seats roster.Set) {
+	for b := range s.ballots {
+		seats |= b.naming(digest)
 	}
 	for _, q := range []*quorum{s.proofOf(digest), s.certificate} {
 		if q != nil && q.Digest == digest {

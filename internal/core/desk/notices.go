@@ -41,18 +41,22 @@ type notice struct {
 // Under overload notices are the first to be refused, since a claim that is turned away before it is revealed gives nothing away.
 // Those of a source with a backlog go first, and everyone's only when there is no room even for a source that asks for little.
 func (d *Desk) Notify(c Client, digest record.Digest) {
+	if !d.Live() || !d.Quorate() {
+		d.refuseNotice(c, digest, wire.NotReady)
+	} else if !d.takeNotice(c, digest) {
+		d.refuseNotice(c, digest, wire.Overloaded)
+	}
+}
+
+// takeNotice queues a notice, and reports whether there was room for it and for the claim that will follow.
+func (d *Desk) takeNotice(c Client, digest record.Digest) bool {
 	source := c.Source()
 	oldest, queued := d.outbox.queues[lanes.Claims].Oldest(source)
-	switch {
-	case !d.Live() || !d.Quorate():
-		d.refuseNotice(c, digest, wire.NotReady)
-	case d.Now < d.outbox.crowdedUntil:
-		d.refuseNotice(c, digest, wire.Overloaded)
-	case queued && d.Now >= oldest.queuedAt+backedUp || !d.holdings.take(source, noticeBytes):
-		d.refuseNotice(c, digest, wire.Overloaded)
-	default:
-		d.notices.queue.Push(source, notice{client: c, digest: digest, arrived: d.Now}, noticeCost)
+	if d.Now < d.outbox.crowdedUntil || queued && d.Now >= oldest.queuedAt+backedUp || !d.holdings.take(source, noticeBytes) {
+		return false
 	}
+	d.notices.queue.Push(source, notice{client: c, digest: digest, arrived: d.Now}, noticeCost)
+	return true
 }
 
 // flag tells the peers that a claim's name is out, even while the seat is congested: the client's other seats may be lying about it

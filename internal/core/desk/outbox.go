@@ -23,6 +23,7 @@ type outbox struct {
 	due      time.Duration // when the one after may be begun
 	// crowdedUntil is set when a claim is refused although its source had nothing else queued.
 	crowdedUntil time.Duration
+	claimsTurn   bool // the last bundle was of updates alone
 	warned       bool // of the present congestion
 }
 
@@ -62,8 +63,13 @@ func (d *Desk) bundle() (wake time.Duration) {
 	}
 	o.due = d.Now + lanes.BundleEvery
 	var p parcel
-	if d.Lane.Held() < lanes.MaxHeld/2 { // or else checkpoints are far behind
-		spent := d.fill(&p, lanes.Updates, 0)
+	// A lane that holds much has checkpoints far behind. Where claims queue, updates go in a bundle apart, which will not.
+	apart, spent := o.window.Lateness(d.Now) > 0, 0
+	if d.Lane.Held() < lanes.MaxHeld/2 && !(apart && o.claimsTurn) {
+		spent = d.fill(&p, lanes.Updates, 0)
+	}
+	o.claimsTurn = apart && spent > 0
+	if d.Lane.Held() < lanes.MaxHeld*3/8 && !o.claimsTurn {
 		d.fill(&p, lanes.Claims, spent)
 	}
 	if len(p.records) == 0 {

@@ -45,6 +45,7 @@ type ticket struct {
 	queuedAt time.Duration // 0 unless it is in the outbox, or being checked
 	wake     time.Duration // of its earliest timer, or 0
 	behind   bool          // it was queued behind another of its source
+	expected bool          // a peer's bundle has brought the record, and waits to be opened
 	ended    bool
 }
 
@@ -78,8 +79,11 @@ func (d *Desk) Submit(c Client, r *record.Record, first bool) {
 	}
 	if t.record == nil {
 		ripening := d.Ripeness.Of(d.Now, d.Rules(), r)
-		if !ripening.Noticed {
-			d.Notify(c, r.Notice()) // so that the peers' wait runs alongside this seat's, and not after it
+		// The notice makes the peers' wait run alongside this seat's. Without it they would answer the bundle and do the work
+		// much later, and the window would be steered blind.
+		if !ripening.Noticed && !d.takeNotice(c, r.Notice()) {
+			d.turnAway(t, wire.Overloaded)
+			return
 		}
 		if r.Version == 1 && d.Rules().Notice() > 0 {
 			d.flag(t)
@@ -205,6 +209,11 @@ func (d *Desk) plan(t *ticket) plan {
 		return plan{record: t.record, cause: AsAdopter}
 	}
 	backupAt, overdueAt := t.ripeAt+backupAfter, t.ripeAt+overdueAfter
+	// While everything is late, backups would all step in, and make everything later still. They must not stay out for good,
+	// or a mob that keeps the seat busy would stop every claim whose first seat lies. Updates pass the queues, and are not late.
+	if lanes.ClassOf(t.record) == lanes.Claims {
+		overdueAt += 2 * d.outbox.window.Lateness(d.Now)
+	}
 	if d.Now < t.ripeAt && t.first {
 		return plan{at: t.ripeAt}
 	}
@@ -219,19 +228,27 @@ func (d *Desk) plan(t *ticket) plan {
 		return plan{refuse: waited >= earlyFor, at: d.Now + 20*time.Millisecond + waited/4}
 	case standing.Bundled || standing.Contested: // in a race, the rounds and their repairs take it from here
 		return plan{at: world.Never}
+	case standing.Proven: // five of the voters are honest, so everyone will fetch a bundle that they have run on
+		return plan{at: world.Never}
 	case standing.Vote == nil && t.first:
 		return plan{record: t.record, cause: AsFirst}
-	case (standing.Vote != nil || standing.Brought) && d.Now < overdueAt:
+	case (standing.Vote != nil || standing.Brought || t.expected) && d.Now < overdueAt:
 		return plan{at: overdueAt}
 	case standing.Vote != nil:
 		next = plan{record: standing.Vote, cause: AsOverdue} // having voted, it bundles no rival
 	}
-	// While everything is late, backups would all step in, and make everything later still. Updates are few and have
-	// their own budget, and an owner whose first seat lies must not have to wait for a landrush to end.
-	if d.Congested() && lanes.ClassOf(t.record) == lanes.Claims {
-		return plan{at: d.Now + backupAfter}
-	}
 	return next
+}
+
+// Expect implements slots.Desk.
+func (d *Desk) Expect(records []*record.Record) {
+	for _, r := range records {
+		if v := d.vigils[r.Slot()]; v != nil {
+			for _, t := range v.tickets {
+				t.expected = t.expected || t.digest == r.Digest()
+			}
+		}
+	}
 }
 
 // Adopt implements slots.Desk.

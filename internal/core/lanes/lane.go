@@ -15,6 +15,8 @@ const (
 	// maxLonely bounds a seat's slots in which next to nobody votes. They come of bundles that it sent to few, or of records
 	// that follow nothing, and whoever has voted in one must carry it in its own lane in the end.
 	maxLonely = 256
+	// queuedWindows bounds a seat's claims that wait to be opened. Only an operator that is far behind a quorum has more than one.
+	queuedWindows = 4
 	// barFor is how long a lane is shut after a bad signature, which no honest seat passes on.
 	barFor = time.Minute
 )
@@ -33,7 +35,7 @@ type Lane struct {
 	records                  [Classes]Budget
 	bundles, notices, bodies Budget
 	replies, copies          Budget
-	held, lonely             int
+	held, queued, lonely     int
 	barredUntil              time.Duration
 }
 
@@ -71,7 +73,7 @@ func (l *Lane) Judge(now time.Duration, rules roster.Rules, load Load) Verdict {
 	switch {
 	case l.Barred(now):
 		return Barred
-	case l.held >= MaxHeld || l.lonely > maxLonely:
+	case l.held >= MaxHeld || l.lonely > maxLonely || load.Cost[Claims] > 0 && float64(l.queued) > queuedWindows*widest(rules):
 		return Full
 	case l.bundles.Left(now, bundleRate) <= 0:
 		return OverBudget
@@ -94,6 +96,19 @@ func (l *Lane) Charge(now time.Duration, rules roster.Rules, load Load) {
 
 // Hold adds to the bytes that are held for the lane, or with a negative number, gives them back.
 func (l *Lane) Hold(bytes int) { l.held += bytes }
+
+// Queue counts a bundle that begins to wait for its turn, or with a sign of -1, that ceases to.
+func (l *Lane) Queue(load Load, sign int) {
+	l.held += sign * load.Bytes
+	l.queued += sign * load.Cost[Claims]
+}
+
+// MaxUnseconded bounds a lane's slots in which fewer than five have voted so far. It is about twice what an honest seat has when it
+// spends all its budget on small claims.
+func MaxUnseconded(rules roster.Rules) int { return 2*maxLonely + rules.ClaimBytes/800 }
+
+// Suspect reports whether the lane is shut for what its seat has done, and not merely full.
+func (l *Lane) Suspect(now time.Duration) bool { return l.Barred(now) || l.lonely > maxLonely }
 
 // SetLonely tells each lane how many of its slots are lonely. If more lanes have too many than there can be liars, it is this
 // operator that is behind with the votes, and shutting lanes would only put it further behind.

@@ -95,9 +95,14 @@ func (w *Window) Congested(now time.Duration) bool {
 	return w.lateSince != 0 && now >= w.lateSince+lateFor
 }
 
-// widest is a second of the seat's budget.
+// Lateness returns by how much the oldest unanswered bundle has waited longer than a world-wide network explains.
+func (w *Window) Lateness(now time.Duration) time.Duration {
+	return max(0, w.Delay(now)-promptAnswer*3/4)
+}
+
+// widest is what the seat's budget allows in the time of a prompt answer.
 func widest(rules roster.Rules) float64 {
-	return max(leastWindow, float64(rules.ClaimBytes+rules.UpdateBytes))
+	return max(leastWindow, float64(rules.ClaimBytes+rules.UpdateBytes)*promptAnswer.Seconds())
 }
 
 // Room returns how much more of a class may be sent. Updates may fill the window twice, so that claims give way first.

@@ -159,22 +159,53 @@ func TestLiarsCannotCongestASeat(t *testing.T) {
 	}
 }
 
-func TestACongestedSeatAddsNoWorkThatItCanPutOff(t *testing.T) {
+func TestACongestedSeatPutsOffOnlyWhatAPeerMayHaveInHand(t *testing.T) {
 	r, c := newRig(t), new(caller)
-	backup, first, stalled := r.claim(1), r.claim(2), r.claim(3)
+	backup, first, brought := r.claim(1), r.claim(2), r.claim(3)
 	r.congest()
-	r.bundle(9, stalled)
+	r.bundle(9, brought)
 	r.Desk().Submit(c, backup, false)
+	r.Desk().Submit(c, brought, false)
 	r.Desk().Submit(c, first, true)
-	r.pass(3 * time.Second)
-	r.expect(r.bundled(first) && !r.bundled(backup) && !r.bundled(stalled), "it should have bundled only as the first seat")
+	r.pass(1500 * ms)
+	r.expect(r.bundled(first) && r.bundled(backup), "a mob that congests the seat can stop a claim")
+	r.expect(!r.bundled(brought), "it takes a claim for overdue that is only as late as everything else")
+	r.pass(time.Second)
+	r.expect(r.bundled(brought), "a mob that congests the seat can stop every repair")
+}
 
-	r.deaf = false
-	for _, pulse := range r.pulses {
-		pulse.Answered = 2
+func TestACongestedSeatBundlesUpdatesApart(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	owned := r.claim(1)
+	r.decide(owned)
+	r.congest()
+	update, claim := r.update(owned), r.claim(2)
+	r.Desk().Submit(c, claim, true)
+	r.Desk().Submit(c, update, true)
+	r.pass(100 * ms)
+	r.expect(r.bundled(update) && r.bundled(claim), "it has left one out")
+	for _, b := range sentTo[*wire.Bundle](r, 1<<1) {
+		r.expect(len(b.Records) == 1, "the update will wait with the claim")
 	}
-	r.pass(400 * ms)
-	r.expect(r.bundled(backup) && r.bundled(stalled), "it has not made up for that")
+}
+
+func TestAClaimIsRefusedIfItsNoticeWouldBe(t *testing.T) {
+	r, c := newRigUnder(t, roster.DefaultRules()), new(caller)
+	r.deaf = true
+	for _, claim := range r.claims(1, 3000) {
+		r.Desk().Submit(c, claim, true)
+		if c.refused[wire.Overloaded] > 0 {
+			t.Fatal("it is refused too soon")
+		}
+	}
+	r.pass(r.world.Rules().Notice() + 20*ms)
+	for _, claim := range r.claims(3001, 100) {
+		r.Desk().Submit(c, claim, true)
+	}
+	r.pass(r.world.Rules().Notice() + 300*ms)
+	before := c.refused[wire.Overloaded]
+	r.Desk().Submit(c, r.claim(0), true)
+	r.expect(c.refused[wire.Overloaded] == before+1, "it will bundle a claim that its peers cannot vote on")
 }
 
 func TestACongestedSeatKeepsToItsWindow(t *testing.T) {

@@ -37,8 +37,8 @@ func (h host) ForgetSlots() {
 
 func (h host) Vacate(seat int) {
 	h.peers[seat] = peer{}
-	h.lanes[seat].Vacate()
 	h.slots.Vacate(seat)
+	h.lanes[seat].Vacate()
 }
 
 func (h host) Restate() {

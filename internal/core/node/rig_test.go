@@ -134,13 +134,19 @@ func (r *rig) pass(d time.Duration) {
 
 // idle is pass, but that no background work gets done.
 func (r *rig) idle(d time.Duration) {
-	for end := r.clock + d; r.clock < end; r.Tick() {
+	for end := r.clock + d; r.clock < end; r.catchUp() {
 		r.clock += 20 * ms
 		for seat, pulse := range r.pulses {
 			if pulse != nil {
 				r.Receive(seat, pulse)
 			}
 		}
+	}
+}
+
+// catchUp ticks for as long as the node asks to be woken at once, within reason.
+func (r *rig) catchUp() {
+	for ticks := 0; r.Tick() <= r.clock+1 && ticks < 100; ticks++ {
 	}
 }
 

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -38,7 +40,7 @@ func TestTimeAloneDoesNotLetAThiefsClaimIn(t *testing.T) {
 	r.say(liars, cert.Vote, 0, theft)
 	r.say(liars, cert.Vote, 1, theft)
 	r.pass(time.Second)
-	r.expect(r.Stats().Slots.Checked == 1 && !r.votedFor(theft), "it has taken the thief's claim up")
+	r.expect(!r.holds(theft) && !r.votedFor(theft), "it has taken the thief's claim up")
 }
 
 func TestAJuniorClaimIsLetInOnceTheHonestAreDivided(t *testing.T) {
@@ -50,11 +52,65 @@ func TestAJuniorClaimIsLetInOnceTheHonestAreDivided(t *testing.T) {
 	r.expect(r.Stats().Slots.Checked == 2, "with five votes against every record, the junior claim must become valid")
 }
 
-// The votes that would show the division may have been lost with their voters.
-func TestAJuniorClaimIsLetInOnceARepairHasNotHelped(t *testing.T) {
-	r, _, _ := lateTheft(t)
-	r.pass(10 * time.Second)
-	r.expect(r.Stats().Slots.Checked == 2, "the slot is frozen")
+// An honest operator is down, and the liars keep the rounds turning.
+func TestNoWaitLetsAThiefsClaimIn(t *testing.T) {
+	r, claim, theft := lateTheft(t)
+	for round := range uint32(20) {
+		r.say(0b1111_1110, cert.Vote, round, claim)
+		r.say(liars, cert.Vote, round, theft)
+		r.pass(3 * time.Second)
+	}
+	r.expect(!r.holds(theft) && !r.votedFor(theft), "it has taken the thief's claim up")
+}
+
+// Five honest operators may have seen the notices in the other order, and they would hold out for as long.
+func TestAJuniorClaimThatFiveStandForIsLetInOnceCoordinatorsHaveFailed(t *testing.T) {
+	r, claim, other := lateTheft(t)
+	for round := range uint32(agree.FirstCoordinated + 6) {
+		r.expect(round > agree.FirstCoordinated+4 || !r.holds(other), "it gave way in round %d", round)
+		r.say(0b0_0000_1110, cert.Vote, round, claim)
+		r.say(0b1_1111_0000, cert.Vote, round, other)
+		r.pass(100 * ms)
+	}
+	r.expect(r.holds(other), "the slot is frozen")
+}
+
+func TestAnOperatorThatKeepsAClaimOutLeavesRoundZeroOnceFiveAreAgainstIt(t *testing.T) {
+	r, claim, other := lateTheft(t)
+	r.say(0b0_0000_1110, cert.Vote, 0, claim)
+	r.say(0b1_1111_0000, cert.Vote, 0, other)
+	r.pass(400 * ms)
+	r.expect(r.slots.Standing(claim).Contested && !r.holds(other), "each side waits for the other to move")
+}
+
+func TestAnOperatorThatMissedTheNoticesFollowsThoseWhoDidNot(t *testing.T) {
+	r := newRigUnder(t, roster.DefaultRules())
+	claim, theft := r.claim(1), r.rival(1, 1)
+	r.batch(liars, nil, voteOn(r.bundle(9, theft)))
+	r.pass(time.Second)
+	r.batch(0b11_1110, nil, voteOn(r.bundle(1, claim)))
+	r.pass(time.Second)
+	r.expect(!r.holds(theft), "it has put the thief first")
+	r.batch(0b1100_0000, nil, voteOn(r.pack(1, claim)))
+	r.pass(40 * ms)
+	r.expect(r.votedFor(claim), "it waits although a majority has voted")
+	r.pass(3 * time.Second)
+	r.expect(!r.holds(theft), "it takes the thief for an equal")
+}
+
+func TestARestartDoesNotMakeAThiefAnEqual(t *testing.T) {
+	r, _, theft := lateTheft(t)
+	r.restart()
+	r.batch(liars, nil, voteOn(r.bundle(9, theft)))
+	r.pass(3 * time.Second)
+	r.expect(!r.holds(theft), "it has taken the thief's claim up")
+}
+
+// holds reports whether the node would hand a record to a peer, as it does any that it has found valid.
+func (r *rig) holds(body *record.Record) bool {
+	r.sent[12] = nil
+	r.hear(12, &wire.Want{Slot: body.Slot(), Digest: body.Digest()})
+	return slices.ContainsFunc(sentTo[*wire.Dossier](r, 1<<12), func(d *wire.Dossier) bool { return slices.Contains(d.Records, body) })
 }
 
 func TestAProposalOfAJuniorClaimDoesNotSpinTheLoop(t *testing.T) {
@@ -120,7 +176,7 @@ func TestOneLateOperatorAndTheLiarsDoNotLetAThiefsClaimIn(t *testing.T) {
 		r.say(liars.With(8), cert.Vote, round, theft)
 	}
 	r.pass(time.Second)
-	r.expect(r.Stats().Slots.Checked == 1 && !r.votedFor(theft), "it has taken the thief's claim up")
+	r.expect(!r.holds(theft) && !r.votedFor(theft), "it has taken the thief's claim up")
 	r.say(0b1111_1110, cert.Vote, 1, theft)
 	r.pass(time.Second)
 	r.expect(r.votedFor(theft), "with a proof, even a copycat must be followed")
@@ -174,4 +230,80 @@ func TestACongestedSeatStillBacksUpAnUpdate(t *testing.T) {
 	r.Desk().Submit(new(caller), update, false)
 	r.pass(300 * ms)
 	r.expect(r.bundled(update), "the update waits for the congestion to end")
+}
+
+// backlog fills the intake with more claims than the next few Ticks will open.
+func (r *rig) backlog() {
+	for seat := 1; seat <= 4; seat++ {
+		for i := range 2 {
+			r.bundle(seat, r.claims(1000*seat+i*cert.MaxBundle, cert.MaxBundle)...)
+		}
+	}
+}
+
+func TestUpdatesPassTheClaimsThatWaitToBeOpened(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.decide(claim)
+	r.backlog()
+	update, later := r.update(claim), r.claim(2)
+	r.bundle(1, later)
+	r.bundle(1, update)
+	r.expect(r.slots.Standing(update).Brought && !r.slots.Standing(later).Brought, "they should have changed places")
+	r.pass(100 * ms)
+	r.expect(r.votedFor(later), "the claim was never opened")
+}
+
+func TestABundleThatWaitsToBeOpenedIsNeitherFetchedNorBackedUp(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.Desk().Submit(new(caller), claim, false)
+	r.backlog()
+	r.batch(1<<2, nil, voteOn(r.bundle(1, claim)))
+	for range 2 {
+		r.clock += 100 * ms
+		r.Tick()
+	}
+	r.expect(r.Stats().Desk.Bundled[desk.AsBackup] == 0, "the backup has stepped in")
+	r.expect(len(sentTo[*wire.WantBundle](r, 1<<2)) == 0, "it asks for what it has")
+}
+
+func TestALiarCanLeaveAnOperatorWithOnlySoManyPrivateClaims(t *testing.T) {
+	rules := roster.DefaultRules()
+	rules.ClaimBytes, rules.BurstSeconds = 400_000, 10
+	r := newRigUnder(t, rules)
+	for i := range 16 {
+		r.bundle(9, r.claims(i*cert.MaxBundle, cert.MaxBundle)...)
+		r.pass(20 * ms)
+	}
+	r.pass(4 * time.Second)
+	stats := r.Stats()
+	r.expect(stats.InMemory <= lanes.MaxUnseconded(rules)+cert.MaxBundle, "it has voted in %d slots", stats.InMemory)
+}
+
+func TestClaimsThatHaveJustRipenedAreNotLonely(t *testing.T) {
+	r := newRigUnder(t, roster.DefaultRules())
+	r.bundle(1, r.claims(0, 200)...)
+	r.bundle(1, r.claims(200, 200)...)
+	r.pass(r.world.Rules().Notice() + 200*ms)
+	r.bundle(1, r.claim(500))
+	r.expect(r.Stats().Slots.Bundles[lanes.Full] == 0, "it has shut an honest lane")
+}
+
+func TestAnHonestRecordIsNotRepairedBehindALiarsJunk(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(0)
+	r.bundle(9, append(r.claims(1, cert.MaxBundle-1), claim)...)
+	r.bundle(1, claim)
+	r.pass(2200 * ms)
+	r.expect(r.bundled(claim), "it waits for the liar's share of repairs")
+}
+
+func TestABackupThatHasSeenAProofStaysOut(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.Desk().Submit(new(caller), claim, false)
+	r.batch(nine, nil, voteOn(r.bundle(1, claim)))
+	r.pass(time.Second)
+	r.expect(!r.bundled(claim), "it has bundled a record that everyone can get")
 }

@@ -80,47 +80,58 @@ func (r waitingRun) weight() int { return 1 + r.batch.Header.Count/leavesPerRun 
 // HearBundle takes a verified bundle, from its signer or from a peer that was asked for it.
 func (t *Table) HearBundle(from int, m *wire.Bundle) {
 	b, awaited := m.Bundle, t.bundles.missing[m.Root()]
-	if from != b.Seat && awaited == nil {
-		return
+	a := arrival{bundle: b, load: lanes.LoadOf(b.Records)}
+	if from == b.Seat {
+		a.number = m.Number
 	}
-	held := t.bundles.byRoot[b.Root()]
-	if held == nil || !held.signers.Has(b.Seat) {
-		if !t.admit(from, b, awaited) {
-			return
+	switch held := t.bundles.byRoot[b.Root()]; {
+	case from != b.Seat && awaited == nil:
+	case held != nil && held.signers.Has(b.Seat) || t.intake.signers[b.Root()].Has(b.Seat):
+		if a.number != 0 {
+			t.enqueue(b.Seat, arrival{number: a.number})
 		}
-	}
-	if from == b.Seat && m.Number != 0 {
-		t.checks.queue.Push(turn{from, lanes.Claims}, check{answers: m.Number}, 0)
+	case !t.hasRoom(a, awaited):
+	case t.retired(b):
+		t.unpack(b)
+	case from != b.Seat && !slices.ContainsFunc(b.Records, func(r *record.Record) bool { return !t.Settled(r.Slot()) }):
+		t.unpack(b) // it is free, or a liar could spend an honest seat's budget on its old bundles
+	default:
+		t.Lanes[b.Seat].Charge(t.Now, t.Rules(), a.load)
+		t.enqueue(b.Seat, a)
 	}
 }
 
-// admit charges a bundle to its signer and takes it in, unless the signer's lane has no room.
-func (t *Table) admit(from int, b *cert.Bundle, awaited *missing) bool {
-	lane, load := &t.Lanes[b.Seat], lanes.LoadOf(b.Records)
-	retired := t.Verifier.Retired(&cert.Header{Roster: b.Roster, Seat: b.Seat})
-	verdict := lane.Judge(t.Now, t.Rules(), load)
-	if retired {
+func (t *Table) retired(b *cert.Bundle) bool {
+	return t.Verifier.Retired(&cert.Header{Roster: b.Roster, Seat: b.Seat})
+}
+
+// hasRoom reports whether a bundle's lane takes it, and counts the verdict.
+func (t *Table) hasRoom(a arrival, awaited *missing) bool {
+	lane := &t.Lanes[a.bundle.Seat]
+	verdict := lane.Judge(t.Now, t.Rules(), a.load)
+	if t.retired(a.bundle) {
 		verdict = lanes.Barred
 	}
-	// Once five have run on it, an honest operator has, and a liar must not keep that vote from being read by overspending.
-	if awaited != nil && awaited.voters.Len() >= t.Size.OneHonest() && lane.Held() < 2*lanes.MaxHeld {
+	if t.vouched(awaited) && lane.Held() < 2*lanes.MaxHeld {
 		verdict = lanes.Taken
 	}
 	t.counters.Bundles[verdict]++
 	if verdict != lanes.Taken {
-		t.Log.Debug("dropping a bundle", "seat", b.Seat, "why", verdict)
-		return false
+		t.Log.Debug("dropping a bundle", "seat", a.bundle.Seat, "why", verdict)
 	}
-	// A copy of a bundle whose slots are all settled is free, or a liar could spend an honest seat's budget on its old ones.
-	held := t.hold(b)
-	if !retired && (held != nil || from == b.Seat) {
-		lane.Charge(t.Now, t.Rules(), load)
-	}
-	if !retired && held != nil {
+	return verdict == lanes.Taken
+}
+
+// vouched reports whether five have run on a missing bundle, which may be nil. An honest operator has then, and a liar must not
+// keep that vote from being read by overspending.
+func (t *Table) vouched(m *missing) bool { return m != nil && m.voters.Len() >= t.Size.OneHonest() }
+
+// unpack opens a bundle's slots, offers them its records, and hears the runs that have waited for it.
+func (t *Table) unpack(b *cert.Bundle) {
+	if held := t.hold(b); held != nil && !t.retired(b) {
 		t.bring(held, b.Seat)
 	}
-	t.found(awaited)
-	return true
+	t.found(t.bundles.missing[b.Root()])
 }
 
 // hold keeps a bundle, and opens its slots. It returns nil if they are all settled.
@@ -250,11 +261,16 @@ func (t *Table) fetchBundle(m *missing) {
 	if m.ended {
 		return
 	}
+	if t.intake.signers[m.root] != 0 {
+		m.since = t.Now
+		t.bundles.timers.Set(t.Now+refetchAfter, m)
+		return
+	}
 	if t.Now > m.since+missingLife {
 		t.stopAwaiting(m)
 		return
 	}
-	if !m.vouched && m.voters.Len() >= t.Size.OneHonest() {
+	if !m.vouched && t.vouched(m) {
 		m.vouched, m.asked = true, 0 // those who were asked before may have held it back
 	}
 	if ask := m.voters &^ m.asked; ask != 0 {

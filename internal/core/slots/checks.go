@@ -190,6 +190,7 @@ func (t *Table) bar(o *offer, verdict error) {
 // Vacate forgets what a seat's last holder stood for, so that the next is not barred for it.
 func (t *Table) Vacate(seat int) {
 	t.checks.answered[seat] = 0
+	t.clearIntake(seat)
 	for _, s := range t.all {
 		for _, o := range s.offers {
 			o.backers = o.backers.Without(seat)

@@ -67,7 +67,7 @@ func (t *Table) heard(s *slot, o *offer, namers roster.Set) {
 		}
 		t.advance(o)
 	}
-	if !s.Quiet() || s.outranked { // any vote may show that round 0 is split
+	if !s.Quiet() || s.outranked { // any vote may be the one that makes it yield
 		t.step(s)
 	}
 }

@@ -64,6 +64,13 @@ func (t *Table) checkBundles() error {
 		}
 		held[b.Seat] += b.bytes
 	}
+	for seat, line := range t.intake.lines {
+		for _, a := range line.waiting {
+			if a.bundle != nil {
+				held[seat] += a.load.Bytes
+			}
+		}
+	}
 	for _, m := range t.bundles.missing {
 		for _, r := range m.runs {
 			waiting[r.batch.Header.Seat] += r.weight()

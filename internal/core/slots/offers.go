@@ -119,12 +119,15 @@ func (t *Table) pursue(o *offer, lane int) {
 // advance queues an offer to be checked once that can be done, and reports whether it has become valid without.
 func (t *Table) advance(o *offer) (approved bool) {
 	s := o.slot
+	if o.ripening.Junior && t.holdBack(o) {
+		return false
+	}
 	// One of five is honest. A change to a name is never taken on trust, so that not even five liars can forge one.
-	if s.ID.Version == 1 && o.namers.Len() >= t.Size.OneHonest() && !t.copycat(o) {
+	if s.ID.Version == 1 && o.namers.Len() >= t.Size.OneHonest() {
 		t.approve(o)
 		return true
 	}
-	if o.state != unchecked || o.wanted&^o.queued == 0 || t.copycat(o) {
+	if o.state != unchecked || o.wanted&^o.queued == 0 {
 		return false
 	}
 	if t.park(o) {
@@ -135,39 +138,6 @@ func (t *Table) advance(o *offer) (approved bool) {
 	}
 	o.queued = o.wanted
 	return false
-}
-
-// copycatsFor is how long a slot holds out against a copycat. Liars can time the notices of two claims of their own so that each
-// looks like one to some operators, and that slot must be decided too.
-const copycatsFor = 8 * time.Second
-
-// copycat reports whether a junior claim may have been made on seeing another, so that not even the word of five lets it in yet.
-// Those five need only be the liars and one honest operator, which was late to hear that the name was out or of the first claim.
-func (t *Table) copycat(o *offer) bool {
-	s := o.slot
-	if !o.ripening.Junior || o.namers.Len() >= t.Size.Quorum() || s.Split() {
-		return false
-	}
-	until := o.ripening.At // the first claim may still be on its way
-	if s.Active() {
-		first := s.find(s.Valid()[0])
-		if o.ripening.Seen < first.ripening.Seen+t.Rules().Lead() {
-			return false
-		}
-		if s.Backers(first.digest).Len() >= t.Size.OneHonest() {
-			until = s.openedAt + copycatsFor
-		}
-		s.outranked = s.outranked || o.namers.Len() >= t.Size.OneHonest() && t.Now >= o.ripening.At
-	}
-	if t.Now >= until {
-		return false
-	}
-	if t.Now < o.ripening.At {
-		until = o.ripening.At
-	}
-	s.unripeUntil = min(cmp.Or(s.unripeUntil, world.Never), until)
-	t.wakeBy(s, s.unripeUntil)
-	return true
 }
 
 // parking is why some of a slot's offers cannot be checked yet.
@@ -182,16 +152,7 @@ func (t *Table) park(o *offer) bool {
 	s := o.slot
 	switch {
 	case t.Now < o.ripening.At:
-		s.unripeUntil = min(cmp.Or(s.unripeUntil, world.Never), o.ripening.At)
-		t.wakeBy(s, s.unripeUntil)
-		return true
-	case o.ripening.Junior && s.Active() && !s.admitsJuniors():
-		// Time alone must not make a thief's claim valid, or any honest operator that is late would cost a claimant the name. If
-		// the honest really are divided, some record has five of their votes, or else every record has five against it.
-		if !s.outranked {
-			t.wakeBy(s, t.Now)
-		}
-		s.outranked = true
+		t.awaitRipeness(s, o.ripening.At)
 		return true
 	case !s.early:
 		_, known := t.predecessor(s.ID)
@@ -200,13 +161,15 @@ func (t *Table) park(o *offer) bool {
 	return s.early
 }
 
-// admitsJuniors reports whether a slot that has a valid claim takes junior ones too. One that a repair has not helped does:
-// the round-0 votes that would show a split may have been lost with their voters.
-func (s *slot) admitsJuniors() bool { return s.Split() || s.repaired > 1 }
+// awaitRipeness has a slot's offers taken up again at some time.
+func (t *Table) awaitRipeness(s *slot, at time.Duration) {
+	s.unripeUntil = min(cmp.Or(s.unripeUntil, world.Never), at)
+	t.wakeBy(s, s.unripeUntil)
+}
 
 // reviewParking takes a slot's offers up again if what they wait for has come. For the version before, see unpark.
 func (t *Table) reviewParking(s *slot) {
-	if s.unripeUntil != 0 && t.Now >= s.unripeUntil || s.outranked && s.admitsJuniors() {
+	if s.unripeUntil != 0 && t.Now >= s.unripeUntil || s.outranked && t.yields(s) {
 		t.unpark(s)
 	}
 	if s.outranked {
@@ -255,6 +218,7 @@ type Standing struct {
 	Vote      *record.Record // the record that this operator stands for, or nil
 	Bundled   bool           // this seat has bundled that
 	Contested bool           // it holds two valid records
+	Proven    bool           // it has seen nine votes for one
 }
 
 // Standing returns how far this operator has come in a record's slot, which must not be decided.
@@ -272,6 +236,6 @@ func (t *Table) Standing(r *record.Record) (standing Standing) {
 		standing.Vote = o.record
 		standing.Bundled = slices.ContainsFunc(o.spellings, func(at spelling) bool { return at.bundle.signers.Has(t.Self) })
 	}
-	standing.Contested = s.Contested()
+	standing.Contested, standing.Proven = s.Contested(), !s.Lock().Digest.IsZero()
 	return standing
 }

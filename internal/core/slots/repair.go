@@ -40,7 +40,8 @@ const (
 	// The pause before each further repair of a slot doubles, so many times.
 	maxDoublings = 2
 	// repairsEach is how many of one lane's slots are repaired in one review. After an overload they are all due at once.
-	repairsEach = 32
+	// While this seat is congested, most are only late. But a mob can keep it so, and some must go on even then.
+	repairsEach, repairsCongested = 32, 4
 
 	// A slot is lonely if fewer than five have voted in it after this long. The honest vote in every slot of an honest lane.
 	lonelyAfter = time.Second
@@ -233,20 +234,53 @@ func (t *Table) Review() {
 	}
 	t.undecided = slices.DeleteFunc(t.undecided, func(s *slot) bool { return s.gone || s.winner != nil })
 	t.waits = [Waits]int{}
-	congested := t.Desk.Congested()
-	var lonely, repairs [roster.MaxSeats]int
+	allowance := repairsEach
+	if t.Desk.Congested() {
+		allowance = repairsCongested
+	}
+	var lonely, unseconded, repairs [roster.MaxSeats]int
 	for _, s := range t.undecided {
 		wait := t.wait(s)
 		t.waits[wait]++
-		if t.Now >= t.repairAt(s, wait) && !congested && repairs[s.lane] < repairsEach {
-			repairs[s.lane]++
-			t.repair(s, wait)
+		if t.Now >= t.repairAt(s, wait) {
+			if lane := s.payer(&repairs); repairs[lane] < allowance {
+				repairs[lane]++
+				t.repair(s, wait, lane)
+			}
 		}
-		if t.Now >= s.openedAt+lonelyAfter && wait != ForNotice && s.Voters().Len() < t.Size.OneHonest() {
-			lonely[s.lane]++
+		if s.Voters().Len() < t.Size.OneHonest() {
+			unseconded[s.lane]++
+			if wait != ForNotice && t.Now >= max(s.openedAt, s.ripeAt())+lonelyAfter {
+				lonely[s.lane]++
+			}
 		}
 	}
 	lanes.SetLonely(t.Lanes, t.Size, lonely)
+	for seat, count := range unseconded {
+		t.intake.lines[seat].unseconded = count
+	}
+}
+
+// payer returns the lane that has had fewest repairs, of those that have brought the record that this operator stands for. An honest
+// record must not wait among the junk of a liar who happened to bring it first.
+func (s *slot) payer(repairs *[roster.MaxSeats]int) int {
+	lane := s.lane
+	if o := s.find(s.Standing()); o != nil {
+		for _, at := range o.spellings {
+			if at.seat != s.table.Self && repairs[at.seat] < repairs[lane] {
+				lane = at.seat
+			}
+		}
+	}
+	return lane
+}
+
+// ripeAt returns from when others could have voted in the slot.
+func (s *slot) ripeAt() time.Duration {
+	if len(s.offers) == 0 {
+		return 0
+	}
+	return s.offers[0].ripening.At
 }
 
 func (t *Table) repairAt(s *slot, wait Wait) time.Duration {
@@ -262,7 +296,7 @@ func (t *Table) repairAt(s *slot, wait Wait) time.Duration {
 	return max(s.lastAt, s.Entered(), t.quorateSince) + patience<<min(s.repaired, maxDoublings)
 }
 
-func (t *Table) repair(s *slot, wait Wait) {
+func (t *Table) repair(s *slot, wait Wait, lane int) {
 	s.lastAt = t.Now
 	s.repaired++
 	if _, known := t.predecessor(s.ID); !known {
@@ -279,8 +313,11 @@ func (t *Table) repair(s *slot, wait Wait) {
 		if s.repaired > 1 { // saying it all again has not helped
 			s.Concede()
 		}
+		if s.outranked {
+			s.Confront(s, s.eldest().digest)
+		}
 		s.restate()
-		t.Desk.Adopt(o.record, s.lane)
+		t.Desk.Adopt(o.record, lane)
 		t.ask(t.Draw(1, t.Present), &wire.Want{Slot: s.ID, OnlyOutcome: true})
 	}
 	t.resume(s)

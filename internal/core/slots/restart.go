@@ -12,7 +12,7 @@ func (t *Table) Replay(frames []*signer.Frame) {
 		t.replayFrame(f)
 	}
 	for _, b := range t.bundles.all {
-		if !t.Verifier.Retired(&cert.Header{Roster: b.Roster, Seat: b.Seat}) {
+		if !t.retired(b.Bundle) {
 			t.bring(b, b.Seat)
 		}
 	}
@@ -71,6 +71,7 @@ func (t *Table) replayRun(batch *cert.Batch, index int) {
 // restoreBody takes a record that the operator had found valid, from a frame that must therefore be kept.
 func (t *Table) restoreBody(o *offer, frame uint64) {
 	t.approve(o)
+	o.ripening.Seen = longAgo
 	o.storedIn = frame
 	o.slot.needFrame(frame)
 }

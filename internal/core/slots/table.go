@@ -4,8 +4,8 @@
 // A slot is opened only by a bundle, which its signer pays for, or by a certificate. So whatever a peer makes this package
 // hold or do is bounded by that peer's lane, and a client can make it hold nothing at all.
 //
-//   - bundles.go takes bundles in, and fetches those that runs name;
-//   - offers.go and checks.go find out which records are valid;
+//   - bundles.go takes bundles in, and fetches those that runs name; intake.go has them wait their turn;
+//   - offers.go, juniors.go and checks.go find out which records are valid;
 //   - hear.go counts entries, and speak.go says this operator's;
 //   - repair.go gets what is missing;
 //   - restart.go replays the log, and invariants.go recounts everything for the simulator.
@@ -32,6 +32,8 @@ const Grace = 200 * time.Millisecond
 type Desk interface {
 	// Announce tells whoever waits for a slot that it is decided.
 	Announce(record.Slot)
+	// Expect tells of records that a peer's bundle has brought, but whose slots will not be opened just yet.
+	Expect([]*record.Record)
 	// Adopt asks for a record to be bundled by this seat, as if the seat whose lane brought it were a client.
 	Adopt(r *record.Record, lane int)
 	// Congested reports whether the peers are behind with this seat's bundles.
@@ -71,6 +73,7 @@ type Table struct {
 	timers    world.Timers[*slot]
 	waits     [Waits]int
 
+	intake  intake
 	bundles bundles
 	checks  checks
 
@@ -91,6 +94,7 @@ type slot struct {
 	inline [1]*offer
 	places [roster.MaxSeats]uint8 // how many of the offers each seat has brought
 	parking
+	yieldIn uint32          // the round from which it takes any junior claim; 0 until an honest operator has stood for one
 	outcome *cert.Certified // the winner's, if anyone has asked
 
 	lane     int // whose bundle opened it
@@ -118,7 +122,10 @@ func (t *Table) Forget() {
 		t.release(b)
 	}
 	t.slots, t.all, t.undecided, t.unlisted = map[record.Slot]*slot{}, nil, nil, 0
-	t.bundles = newBundles()
+	for seat := range int(t.Size) {
+		t.clearIntake(seat)
+	}
+	t.bundles, t.intake = newBundles(), intake{signers: map[record.Digest]roster.Set{}}
 }
 
 // Counters returns what the Table has done.
@@ -163,7 +170,8 @@ func (t *Table) Tick() (wake time.Duration) {
 		}
 	})
 	t.bundles.timers.Run(t.Now, func(_ time.Duration, m *missing) { t.fetchBundle(m) })
-	return min(t.dispatchChecks(), t.timers.Next(), t.bundles.timers.Next())
+	wake = t.serveIntake()
+	return min(wake, t.dispatchChecks(), t.timers.Next(), t.bundles.timers.Next())
 }
 
 // wakeBy sees to it that a slot is stepped by then.
@@ -186,6 +194,9 @@ func (t *Table) step(s *slot) {
 	if decided := s.Decided(); decided != nil && s.Holds(decided.Digest) {
 		t.decide(s, s.find(decided.Digest))
 		return
+	}
+	if s.outranked && t.yields(s) { // it has just entered the round for that
+		wake = t.Now
 	}
 	t.wakeBy(s, min(wake, t.fetchBodies(s), t.askOutcome(s)))
 }

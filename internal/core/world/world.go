@@ -49,6 +49,8 @@ type World struct {
 	Now time.Duration
 	// Present is the operator and the live peers that it has heard from lately. It serves progress only.
 	Present roster.Set
+	// Pressed is set while what honest peers have said is waiting to be heard, so that new work had better wait too.
+	Pressed bool
 
 	env    Env
 	dice   *rand.Rand

@@ -6,6 +6,7 @@ const (
 	closing, recovery   = "membership/closing.go", "membership/recovery.go"
 	speak, repair       = "slots/speak.go", "slots/repair.go"
 	bundles, restart    = "slots/bundles.go", "slots/restart.go"
+	juniors, intake     = "slots/juniors.go", "slots/intake.go"
 	tickets, outbox     = "desk/tickets.go", "desk/outbox.go"
 	keeper, handingOver = "checkpoint/keeper.go", "membership/rosters.go"
 )
@@ -85,7 +86,7 @@ var progress = []mutation{
 	{"no restating in a stall", repair, nodeTests, []string{"s.restate()", ""}},
 	{"no restating under a new roster", handingOver, nodeTests, []string{"m.host.Restate()", ""}},
 	{"no restating after a restart", "node/host.go", nodeTests, []string{"\th.Restate()", "\t"}},
-	{"no adopting", repair, nodeTests, []string{"t.Desk.Adopt(o.record, s.lane)", ""}},
+	{"no adopting", repair, nodeTests, []string{"t.Desk.Adopt(o.record, lane)", ""}},
 	{"no repairing a long race", repair, nodeTests, []string{"longRace = 4 * time.Second", "longRace = time.Hour"}},
 	{"no asking for the outcome of a race", repair, nodeTests, []string{"t.ask(asked, &wire.Want{Slot: s.ID, OnlyOutcome: true})", "_ = asked"}},
 	{"no asking for the outcome in a stall", repair, nodeTests, []string{"t.ask(t.Draw(1, t.Present), &wire.Want{Slot: s.ID, OnlyOutcome: true})", ""}},
@@ -98,11 +99,22 @@ var progress = []mutation{
 	{"no keeping proofs", speak, nodeTests, []string{"t.Signer.KeepProof(s.ProofOf(e.Digest))", ""}},
 	{"no exception for five voters", bundles, nodeTests, []string{"\t\tverdict = lanes.Taken\n", ""}},
 	{"no budget for a lane", "lanes/lane.go", theAttack("ByFillingTheRegistry"), []string{"load.Cost[class] > 0 &&", "false &&"}},
-	{"no charge for settled bundles", bundles, nodeTests, []string{"(held != nil || from == b.Seat)", "held != nil"}},
+	{"no charge for settled bundles", bundles, nodeTests, []string{"case from != b.Seat && !slices", "case !slices"}},
 	{"no weighing of waiting runs", bundles, nodeTests, []string{"1 + r.batch.Header.Count/leavesPerRun", "1"}},
 	{"no limit on a seat's places", "slots/offers.go", nodeTests, []string{"const placesEach = 4", "const placesEach = 255"}},
-	{"no junior claims after a repair", "slots/offers.go", nodeTests, []string{" || s.repaired > 1", ""}},
-	{"a wake for every junior claim that is needed", "slots/offers.go", nodeTests, []string{"if !s.outranked {", "if true {"}},
+	{"no yielding to a junior claim", juniors, nodeTests, []string{" || s.Round() >= s.yieldIn", ""}},
+	{"no disputing", juniors, nodeTests, []string{"s.Dispute()", ""}},
+	{"no confronting", repair, theSeeds, []string{"s.Confront(s, s.eldest().digest)", ""}},
+	{"no following the witnesses", juniors, nodeTests, []string{"return i >= 0", "return false"}},
+	{"no benefit of the doubt after an absence", juniors, nodeTests, []string{"o.ripening.Seen = longAgo", ""}},
+	{"no benefit of the doubt after a restart", "slots/restart.go", nodeTests, []string{"o.ripening.Seen = longAgo", ""}},
+	{"no passing for updates", intake, nodeTests, []string{"a.load.Cost[lanes.Claims] == 0", "false"}},
+	{"no pausing a lane", intake, nodeTests, []string{"unseconded > lanes.MaxUnseconded(t.Rules())", "unseconded < 0"}},
+	{"no expecting", intake, nodeTests, []string{"t.Desk.Expect(a.bundle.Records)", ""}},
+	{"no waiting for a bundle that is queued", bundles, nodeTests, []string{"t.intake.signers[m.root] != 0", "false"}},
+	{"no repairing in another lane", repair, nodeTests, []string{"lane = at.seat", ""}},
+	{"no allowing for ripeness in loneliness", repair, nodeTests, []string{"max(s.openedAt, s.ripeAt())", "s.openedAt"}},
+	{"a wake for every junior claim that is needed", juniors, nodeTests, []string{"if !s.outranked {", "if true {"}},
 	{"no noticing a split in a quiet slot", "slots/hear.go", nodeTests, []string{" || s.outranked", ""}},
 	{"no barring", "slots/checks.go", nodeTests, []string{"t.Lanes[seat].Bar(t.Now)", ""}},
 	{"no pardon in a check under way", "slots/checks.go", nodeTests, []string{"t.Members.Roster() != version", "version == 0"}},
@@ -110,8 +122,10 @@ var progress = []mutation{
 
 	{"no backups", tickets, nodeTests, []string{"backupAfter = 150 * time.Millisecond", "backupAfter = time.Hour"}},
 	{"no bundling what is overdue", tickets, theAttack("OnTheBackups"), []string{"overdueAfter = 500 * time.Millisecond", "overdueAfter = time.Hour"}},
-	{"no postponing under congestion", tickets, nodeTests, []string{"if d.Congested() && ", "if false && "}},
-	{"no notice for a claim that lacks one", tickets, nodeTests, []string{"d.Notify(c, r.Notice())", ""}},
+	{"no postponing under congestion", tickets, nodeTests, []string{"overdueAt += 2 * ", "overdueAt += 0 * "}},
+	{"no notice for a claim that lacks one", tickets, nodeTests, []string{"!ripening.Noticed && ", "false && "}},
+	{"no staying out after a proof", tickets, nodeTests, []string{"case standing.Proven:", "case false:"}},
+	{"no bundling updates apart", outbox, nodeTests, []string{"o.claimsTurn = apart && spent > 0", ""}},
 	{"no waiting out an outage", tickets, nodeTests, []string{"d.Slots.Standing(t.record).Vote != nil", "false"}},
 	{"no window", outbox, nodeTests, []string{"o.window.Room(rules, class)-already", "1<<30-already"}},
 

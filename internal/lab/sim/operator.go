@@ -238,6 +238,7 @@ func (o *operator) turn(delay time.Duration, do func()) {
 }
 
 func (o *operator) tick() {
+	o.node.Press(o.stormy && o.now/(300*ms)%4 == time.Duration(o.seat%4)) // now and then it has more to hear than it can
 	wake := o.node.Tick()
 	if err := o.node.Err(); errors.Is(err, faultfs.ErrInjected) {
 		o.note("disk failure", o)
