@@ -42,18 +42,19 @@ type Orders struct {
 
 // Stats are a process's account of itself.
 type Stats struct {
-	State      string        `json:"state"`
-	Checkpoint uint64        `json:"checkpoint,omitzero"`
-	Digest     record.Digest `json:"digest,omitzero"` // of the checkpoint, and so of its roots
-	Names      uint64        `json:"names,omitzero"`
-	OpenSlots  int           `json:"open_slots"`
-	Convicted  roster.Set    `json:"convicted"`
-	Fetched    uint64        `json:"fetched_bytes"`
-	Wire       uint64        `json:"wire_bytes"`
-	CPU        float64       `json:"cpu_s"`
-	PeakRSS    float64       `json:"peak_rss_mb"`
-	Lies       report.Counts `json:"lies,omitempty"`
-	Core       *node.Stats   `json:"core,omitempty"` // an operator's
+	State      string           `json:"state"`
+	Checkpoint uint64           `json:"checkpoint,omitzero"`
+	Digest     record.Digest    `json:"digest,omitzero"` // of the checkpoint, and so of its roots
+	Names      uint64           `json:"names,omitzero"`
+	OpenSlots  int              `json:"open_slots"`
+	Convicted  roster.Set       `json:"convicted"`
+	Fetched    uint64           `json:"fetched_bytes"`
+	Wire       uint64           `json:"wire_bytes"`
+	CPU        float64          `json:"cpu_s"`
+	PeakRSS    float64          `json:"peak_rss_mb"`
+	Lies       report.Counts    `json:"lies,omitempty"`
+	Core       *node.Stats      `json:"core,omitempty"` // an operator's
+	Strain     *operator.Strain `json:"strain,omitempty"`
 }
 
 // A Claim is a validly signed record that a liar is about to submit.
@@ -137,19 +138,19 @@ func (s *Server) host() wan.Host {
 func (s *Server) listen() (net.Listener, error) {
 	switch {
 	case s.Listen != "":
-		return net.Listen("tcp", s.Listen)
+		return s.Links.Listen(s.Listen)
 	case s.Mirror >= 0:
-		return listenAt(s.Genesis.Mirrors[s.Mirror])
+		return s.listenAt(s.Genesis.Mirrors[s.Mirror])
 	}
-	return listenAt(s.Genesis.Roster.Operators[s.Seat].Addrs[s.Shard])
+	return s.listenAt(s.Genesis.Roster.Operators[s.Seat].Addrs[s.Shard])
 }
 
 // listenAt takes every interface for a host name, which the host itself may resolve to loopback.
-func listenAt(addr string) (net.Listener, error) {
+func (s *Server) listenAt(addr string) (net.Listener, error) {
 	if host, port, err := net.SplitHostPort(addr); err == nil && host != "localhost" && net.ParseIP(host) == nil {
 		addr = ":" + port
 	}
-	return net.Listen("tcp", addr)
+	return s.Links.Listen(addr)
 }
 
 // Run serves until ctx ends.
@@ -189,7 +190,7 @@ func (s *Server) Run(ctx context.Context) error {
 		return err
 	}
 	headroom.Reserve(s.Workload.Memory(45<<10, 1<<10) / s.Genesis.Roster.Shards())
-	go s.report(ctx, op.Status, op.Stats)
+	go s.report(ctx, op.Status, op)
 	return op.Run(ctx)
 }
 
@@ -265,7 +266,7 @@ func (s *Server) emit(e event) {
 	s.Events.Write(append(line, '\n'))
 }
 
-func (s *Server) report(ctx context.Context, status func() wire.Status, core func() node.Stats) {
+func (s *Server) report(ctx context.Context, status func() wire.Status, op *operator.Operator) {
 	every := time.Second
 	if s.Orders != nil {
 		every = 100 * time.Millisecond
@@ -279,8 +280,8 @@ func (s *Server) report(ctx context.Context, status func() wire.Status, core fun
 		if k := st.Checkpoint; k != nil {
 			stats.Checkpoint, stats.Digest, stats.Names = k.Number, k.Digest(), k.Names
 		}
-		if core != nil {
-			stats.Core = new(core())
+		if op != nil {
+			stats.Core, stats.Strain = new(op.Stats()), new(op.Strain())
 		}
 		if s.liar != nil {
 			stats.Lies = s.liar.Lies()

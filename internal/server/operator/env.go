@@ -21,12 +21,12 @@ func (e env) Send(seat int, m wire.Message) {
 	}
 }
 
-func (e env) Go(work func() (then func())) { e.workers.Go(func() { e.post(e.urgent, work()) }) }
+func (e env) Go(work func() (then func())) { e.workers.Go(func() { e.post(work()) }) }
 
 func (e env) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
 	e.workers.Go(func() {
 		if err := e.reach(target); e.ctx.Err() == nil {
-			e.post(e.urgent, func() { then(err) })
+			e.post(func() { then(err) })
 		}
 	})
 }

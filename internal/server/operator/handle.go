@@ -19,10 +19,10 @@ const watchCost = 8
 
 // request has the loop run a session's event. A session may have only a few events waiting, and is not read meanwhile, so
 // connections take turns and none can fill a queue.
-func (o *Operator) request(s *session, queue chan func(), event func()) {
+func (o *Operator) request(s *session, items int, event func()) {
 	select {
 	case s.waiting <- struct{}{}:
-		o.post(queue, func() {
+		o.agenda.add(s.party, s.sender(), items, func() {
 			event()
 			<-s.waiting
 		})
@@ -34,9 +34,9 @@ func (o *Operator) request(s *session, queue chan func(), event func()) {
 func (o *Operator) handle(s *session, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Submit:
-		o.write(s, o.submit(s, s.allowance, m))
+		o.write(s, len(m.Records), o.submit(s, s.allowance, m))
 	case *wire.Notify:
-		o.write(s, o.notify(s, s.allowance, m))
+		o.write(s, len(m.Notices), o.notify(s, s.allowance, m))
 	case *wire.Relay:
 		if !s.own {
 			return errNotOurs
@@ -46,7 +46,7 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 		o.watch(s, m)
 	case *wire.Peek:
 		if s.Lookups.Take(watchCost) {
-			o.request(s, o.requests, func() { o.node.Desk().Peek(s, m) })
+			o.request(s, watchCost, func() { o.node.Desk().Peek(s, m) })
 		} else {
 			s.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: 200})
 		}
@@ -78,11 +78,13 @@ func (o *Operator) handlePeer(s *session, m wire.Message) error {
 	verified, err := o.node.Verify(s.seat, m)
 	spent := min(int(time.Since(began).Microseconds()), verifying(m)) + hearing(m)
 	budget := s.work.of(wire.ChannelOf(m), o.verifier.Roster().Rules)
+	began = time.Now()
 	err = errors.Join(err, budget.WaitFor(o.ctx, spent))
+	o.throttled[wire.ChannelOf(m)].Add(int64(time.Since(began).Truncate(time.Millisecond)))
 	if err != nil || verified == nil {
 		return err
 	}
-	o.request(s, o.urgent, func() {
+	o.request(s, 1, func() {
 		if o.verifier.Roster().Operators[s.seat].Key != s.Remote().Key {
 			return
 		}
@@ -97,8 +99,8 @@ func (o *Operator) evidence(m *wire.GetEvidence) *wire.Evidence {
 	return &wire.Evidence{ID: m.ID, Cases: o.snapshot.Load().evidence}
 }
 
-// watch has the loop send a mirror the certificates that it lacks. A stranger's watch is dropped sooner than wait for the loop,
-// since the questions that follow it on its connection would wait too.
+// watch has the loop send a mirror the certificates that it lacks. It never waits for the loop, since the questions that follow
+// on the connection would wait too. A watch that finds no room is dropped.
 func (o *Operator) watch(s *session, m *wire.Watch) {
 	if !s.Lookups.Take(watchCost*len(m.Slots)) || !s.watches.Take(1+len(m.Slots)) {
 		return
@@ -108,25 +110,17 @@ func (o *Operator) watch(s *session, m *wire.Watch) {
 	m.Slots = slices.DeleteFunc(m.Slots, func(id record.Slot) bool {
 		return id.Version <= o.ledger.Newest(id.Name).Slot.Version && !s.watches.Take(proofCost)
 	})
-	event := func() {
+	o.agenda.offer(s.party, s.sender(), len(m.Slots), func() {
 		for _, id := range m.Slots {
 			o.node.Desk().Watch(s, id)
 		}
-	}
-	if !s.stranger() {
-		o.request(s, o.urgent, event)
-		return
-	}
-	select {
-	case o.requests <- event:
-	default:
-	}
+	})
 }
 
 // write has the loop run what submit or notify has left for it, which may be nil.
-func (o *Operator) write(s *session, event func()) {
+func (o *Operator) write(s *session, items int, event func()) {
 	if event != nil {
-		o.request(s, o.writes, event)
+		o.request(s, items, event)
 	}
 }
 

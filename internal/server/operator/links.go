@@ -52,16 +52,16 @@ func (o *Operator) keepLink(seat int, channel wire.Channel) {
 		o.links[seat][channel] = nil
 		o.node.Disconnected(seat, channel)
 	}
-	o.post(o.urgent, down)
+	o.post(down)
 	transport.Redial(o.ctx, dial, func(conn transport.Conn) {
-		o.post(o.urgent, func() {
+		o.post(func() {
 			o.links[seat][channel] = conn
 			o.node.Connected(seat, channel)
 		})
 		health.up(time.Now(), channel, conn)
 		err := o.listen(conn, health)
 		health.down(channel, fmt.Errorf("the connection ended: %w", err))
-		o.post(o.urgent, down)
+		o.post(down)
 	})
 }
 

@@ -50,6 +50,14 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "queued_records", "Clients' records that wait for room in a bundle.", uint64(stats.Outbox.Queued), nil)
 	delay := prometheus.NewDesc("ark_operator_answer_delay_seconds", "How long this seat's oldest bundle has waited for a quorum's answers.", nil, nil)
 	out <- prometheus.MustNewConstMetric(delay, gauge, stats.Outbox.Delay.Seconds())
+	strain := c.o.Strain()
+	busy := prometheus.NewDesc("ark_operator_loop_busy_seconds_total", "Time for which the one goroutine that decides writes was at work.", nil, nil)
+	out <- prometheus.MustNewConstMetric(busy, counter, strain.Busy)
+	for channel := range wire.Channels {
+		labels := prometheus.Labels{"channel": channel.String()}
+		throttled := prometheus.NewDesc("ark_operator_throttled_seconds_total", "Time for which peers were not read, having spent their budgets.", nil, labels)
+		out <- prometheus.MustNewConstMetric(throttled, counter, strain.Throttled[channel])
+	}
 	emit(gauge, "congested", "1 while those answers are late, and the seat refuses notices.", flag(stats.Outbox.Congested), nil)
 	emit(gauge, "notices", "Notices of claims that are remembered.", uint64(stats.Notices), nil)
 	for seat := range int(c.o.verifier.Size()) {

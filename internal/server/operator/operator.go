@@ -66,14 +66,15 @@ type Operator struct {
 	workers sync.WaitGroup
 	started time.Time
 	now     time.Duration
-	// What peers say and what finishes in the background goes ahead of what clients write and ask.
-	urgent, writes, requests chan func()
+	agenda  *agenda
 
-	links    [roster.MaxSeats][wire.Channels]transport.Conn // for the loop
-	health   [roster.MaxSeats]health
-	accepted sync.Map // every *session
-	snapshot atomic.Pointer[snapshot]
-	asked    atomic.Uint64 // names in statements
+	links     [roster.MaxSeats][wire.Channels]transport.Conn // for the loop
+	health    [roster.MaxSeats]health
+	accepted  sync.Map // every *session
+	snapshot  atomic.Pointer[snapshot]
+	busy      atomic.Int64                // the time that the loop has not been waiting
+	throttled [wire.Channels]atomic.Int64 // the time for which peers were not read, having spent their budgets
+	asked     atomic.Uint64               // names in statements
 }
 
 // A snapshot is the node's state, for other goroutines to read.
@@ -96,7 +97,7 @@ func New(cfg Config) (*Operator, error) {
 		return nil, errors.New("the registry has no such shard")
 	}
 	o := &Operator{cfg: cfg, verifier: cert.NewVerifier(cfg.Genesis), questions: newQuestions(), mirrors: newFleet(cfg.Limits)}
-	o.urgent, o.writes, o.requests = make(chan func(), 4096), make(chan func(), 4096), make(chan func(), 4096)
+	o.agenda = newAgenda()
 	err := members.LoadRosters(cfg.FS, o.verifier)
 	if err == nil {
 		o.ledger, err = ledger.Open(cfg.FS, o.verifier, cfg.Shard)
@@ -136,6 +137,21 @@ func (o *Operator) Status() wire.Status {
 
 // Stats returns what the operator has done since it started, and how its parts stand.
 func (o *Operator) Stats() node.Stats { return o.snapshot.Load().stats }
+
+// Strain says whether an operator has time to spare. Its seconds only grow.
+type Strain struct {
+	Busy      float64                // of its loop, which is full when this grows by one in each
+	Throttled [wire.Channels]float64 // for which peers were not read, having spent their budgets of its time
+}
+
+// Strain returns how hard the operator has worked since it started.
+func (o *Operator) Strain() Strain {
+	s := Strain{Busy: time.Duration(o.busy.Load()).Seconds()}
+	for channel := range wire.Channels {
+		s.Throttled[channel] = time.Duration(o.throttled[channel].Load()).Seconds()
+	}
+	return s
+}
 
 // Run serves until ctx ends or storage fails. It closes the listener and the files.
 func (o *Operator) Run(ctx context.Context) error {
@@ -186,42 +202,51 @@ func (o *Operator) openNode() (err error) {
 
 // loop is the one goroutine in which the node runs.
 func (o *Operator) loop() error {
-	const (
-		burst        = 64 // events between ticks, so that neither timers nor clients starve
-		publishEvery = 20 * time.Millisecond
-	)
+	const publishEvery = 20 * time.Millisecond
 	timer := time.NewTimer(0)
 	var published time.Duration
-	for o.node.Err() == nil {
-		var event func()
-		select {
-		case <-o.ctx.Done():
-			return nil
-		case event = <-o.urgent:
-		case event = <-o.writes:
-		case event = <-o.requests:
-		case <-timer.C:
-			event = func() {}
-		}
-		o.run(event)
-		for _, queue := range []chan func(){o.urgent, o.writes, o.requests, o.urgent} {
-			for range min(len(queue), burst) {
-				o.run(<-queue)
-			}
-		}
+	for o.node.Err() == nil && o.ctx.Err() == nil {
+		began := o.clock()
+		o.work()
+		seats, anyone := o.agenda.waiting()
+		o.node.Press(seats >= o.verifier.Size().OneHonest())
 		wake := o.node.Tick()
-		timer.Reset(min(wake-o.now, time.Second))
 		if o.now >= published+publishEvery {
 			published = o.now
 			o.publish()
+		}
+		o.busy.Add(int64(o.clock() - began))
+		if anyone || wake <= o.now {
+			continue
+		}
+		timer.Reset(min(wake-o.now, time.Second))
+		select {
+		case <-o.ctx.Done():
+		case <-o.agenda.ready:
+		case <-timer.C:
 		}
 	}
 	return o.node.Err()
 }
 
-func (o *Operator) run(event func()) {
-	o.now = time.Second + time.Since(o.started) // to the node, time 0 means "not yet"
-	event()
+// work runs the events that are waiting, but stops in time for the node's timers.
+func (o *Operator) work() {
+	const tickEvery = 3 * time.Millisecond
+	for until := o.now + tickEvery; o.now < until; {
+		party, event := o.agenda.next()
+		if event == nil {
+			return
+		}
+		began := o.now
+		event()
+		o.agenda.charge(party, o.clock()-began)
+	}
+}
+
+// clock brings the node's time up to date, and returns it. To the node, time 0 means "not yet".
+func (o *Operator) clock() time.Duration {
+	o.now = time.Second + time.Since(o.started)
+	return o.now
 }
 
 func (o *Operator) publish() {
@@ -231,10 +256,5 @@ func (o *Operator) publish() {
 	}
 }
 
-// post has the loop run event. It waits for room, which slows a peer down to what this operator can take.
-func (o *Operator) post(queue chan func(), event func()) {
-	select {
-	case queue <- event:
-	case <-o.ctx.Done():
-	}
-}
+// post has the loop run an event of the operator's own.
+func (o *Operator) post(event func()) { o.agenda.add(itself, nil, 0, event) }

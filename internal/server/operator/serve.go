@@ -40,8 +40,9 @@ type session struct {
 	seat    int          // if it is from an operator, or -1
 	work    *workBudgets // that operator's
 	watches admit.Budget
-	fleet   *fleet        // if it is from a certified mirror
-	own     bool          // that mirror is this seat's
+	fleet   *fleet // if it is from a certified mirror
+	own     bool   // that mirror is this seat's
+	party   party
 	waiting chan struct{} // holds a token for each of its events that the loop has yet to run
 }
 
@@ -51,6 +52,14 @@ const peerEvents, relayEvents = 8, 256
 
 // stranger reports whether nobody vouches for the other end.
 func (s *session) stranger() bool { return s.seat < 0 && s.fleet == nil && !s.Trusted() }
+
+// sender returns what takes turns with the others of the session's party. A client counts as one, however many connections it has.
+func (s *session) sender() any {
+	if s.party == clients {
+		return s.allowance
+	}
+	return s
+}
 
 // outdated reports whether a roster gives the other end another standing than it was accepted with.
 func (s *session) outdated(current *roster.Roster) bool {
@@ -156,13 +165,13 @@ func (d *door) limits(r transport.Remote) transport.Limits {
 func (d *door) converse(gated *admit.Conn, conn transport.Conn) {
 	defer conn.Close()
 	defer d.reads.Forget(conn)
-	s := &session{Conn: conn, allowance: gated.Source, waiting: gated.Source.Turns}
+	s := &session{Conn: conn, allowance: gated.Source, party: clients, waiting: gated.Source.Turns}
 	s.seat, _ = d.verifier.Roster().Seat(conn.Remote().Key)
 	switch patron := d.patron(conn.Remote()); {
 	case s.seat >= 0:
 		defer d.seatPeer(s, d.peers[s.seat], gated)()
 	case patron >= 0:
-		defer d.seatMirror(s, d.peers[patron].fleet, gated)()
+		defer d.seatMirror(s, patron, gated)()
 	case conn.Remote().Key != record.PublicKey{} && d.verifier.Roster().Version() > 1: // a retired operator may not know yet
 		s.Send(&wire.Rosters{Changes: d.verifier.Changes(1)})
 	}
@@ -178,14 +187,15 @@ func (d *door) converse(gated *admit.Conn, conn transport.Conn) {
 // seatPeer gives a session an operator's standing, and returns how to take that back.
 func (d *door) seatPeer(s *session, p *peer, gated *admit.Conn) (leave func()) {
 	s.allowance, s.work, s.watches, s.waiting = p.source, &p.work, p.watches, make(chan struct{}, peerEvents)
+	s.party = party(s.seat)
 	p.join(s)
 	gated.Exempt(p, s.allowance)
 	return func() { p.leave(s) }
 }
 
 // seatMirror gives a session a certified mirror's standing until its warrant expires, if there is room.
-func (d *door) seatMirror(s *session, f *fleet, gated *admit.Conn) (leave func()) {
-	w, room := s.Remote().Warrant, fleetConnections
+func (d *door) seatMirror(s *session, patron int, gated *admit.Conn) (leave func()) {
+	w, f, room := s.Remote().Warrant, d.peers[patron].fleet, fleetConnections
 	own := w.Operator == d.cfg.Key.Public()
 	if own {
 		f, room = d.mirrors, ownConnections
@@ -193,9 +203,10 @@ func (d *door) seatMirror(s *session, f *fleet, gated *admit.Conn) (leave func()
 	if !f.join(s, room) {
 		return func() {}
 	}
-	s.fleet, s.own = f, own
+	s.fleet, s.own, s.party = f, own, party(patron)
 	s.allowance, s.watches, s.waiting = f.source, f.watches, make(chan struct{}, peerEvents)
 	if own {
+		s.party = ownMirrors
 		s.allowance, s.watches, s.waiting = admit.Unlimited(), admit.Budget{}, make(chan struct{}, relayEvents)
 	}
 	gated.Exempt(f, s.allowance)

@@ -1,0 +1,107 @@
+package operator
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A party is whom the loop's time is shared among: each seat, with its certified mirrors, and then these.
+type party int
+
+const (
+	ownMirrors party = roster.MaxSeats + iota
+	clients          // all of them together, so that no mob outweighs the peers
+	itself           // what has finished in the background, which goes first
+	parties          // how many there are
+)
+
+// An agenda is the events that wait for the loop. The party that has had least of the loop's time goes next, and within a party
+// its senders take turns. So when the loop is full, it is those who fill it that wait. It is safe for concurrent use.
+type agenda struct {
+	ready chan struct{} // has a token whenever an event has been added
+
+	mu    sync.Mutex
+	lines [parties]agendaLine
+	turn  time.Duration // the used of the line that went last
+}
+
+type agendaLine struct {
+	events lanes.Fair[any, func()]
+	used   time.Duration // but for when it had nothing waiting
+}
+
+// itemCost gives a sender some thirty records, notices or watches in each of its turns.
+const itemCost = 16
+
+func newAgenda() *agenda { return &agenda{ready: make(chan struct{}, 1)} }
+
+// add queues an event that deals with so many items. It never waits: the callers bound what each sender has queued.
+func (a *agenda) add(p party, sender any, items int, event func()) {
+	a.mu.Lock()
+	line := &a.lines[p]
+	if line.events.Len() == 0 {
+		line.used = max(line.used, a.turn)
+	}
+	line.events.Push(sender, event, itemCost*items)
+	a.mu.Unlock()
+	select {
+	case a.ready <- struct{}{}:
+	default:
+	}
+}
+
+// offer is add for an event that may be dropped, as it is if the party has very many waiting.
+func (a *agenda) offer(p party, sender any, items int, event func()) {
+	const crowded = 4096
+	a.mu.Lock()
+	full := a.lines[p].events.Len() >= crowded
+	a.mu.Unlock()
+	if !full {
+		a.add(p, sender, items, event)
+	}
+}
+
+// next returns the event whose turn it is, or nil.
+func (a *agenda) next() (party, func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	next := itself
+	if a.lines[itself].events.Len() == 0 {
+		for p := range itself {
+			if a.lines[p].events.Len() > 0 && (next == itself || a.lines[p].used < a.lines[next].used) {
+				next = p
+			}
+		}
+		if next == itself {
+			return itself, nil
+		}
+		a.turn = a.lines[next].used
+	}
+	_, event := a.lines[next].events.Pop()
+	return next, event
+}
+
+// charge counts the time that a party's event took.
+func (a *agenda) charge(p party, took time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.lines[p].used += took
+}
+
+// waiting returns how many seats have events waiting, and whether anyone has.
+func (a *agenda) waiting() (seats int, anyone bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for p := range parties {
+		if a.lines[p].events.Len() > 0 {
+			anyone = true
+			if p < ownMirrors {
+				seats++
+			}
+		}
+	}
+	return seats, anyone
+}

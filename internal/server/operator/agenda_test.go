@@ -1,0 +1,70 @@
+package operator
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// ranBefore runs an agenda, in which each event of a party takes as long as given, and counts the events that go before one.
+func ranBefore(a *agenda, took map[party]time.Duration, done *bool) (count int) {
+	for !*done {
+		p, event := a.next()
+		event()
+		a.charge(p, took[p])
+		count++
+	}
+	return count - 1
+}
+
+func TestThoseWhoFillTheLoopAreTheOnesWhoWait(t *testing.T) {
+	const liar, honest = party(1), party(2)
+	a, done := newAgenda(), false
+	for sender := range 100 {
+		a.add(liar, sender, 1, func() {})
+		a.add(clients, sender, 1, func() {})
+	}
+	for i := range 20 {
+		a.add(honest, nil, 1, func() { done = i == 19 })
+	}
+	took := map[party]time.Duration{liar: time.Millisecond, clients: time.Millisecond, honest: 10 * time.Microsecond}
+	if others := ranBefore(a, took, &done) - 19; others > 2 {
+		t.Errorf("%d slow events went before a peer's quick ones", others)
+	}
+}
+
+func TestAPartyThatWasIdleHasSavedNothingUp(t *testing.T) {
+	const busy, idle = party(1), party(2)
+	a, done := newAgenda(), false
+	a.charge(busy, time.Hour)
+	a.add(busy, nil, 1, func() {})
+	a.next()
+	for range 100 {
+		a.add(idle, nil, 1, func() {})
+	}
+	a.add(busy, nil, 1, func() { done = true })
+	if others := ranBefore(a, map[party]time.Duration{idle: time.Millisecond}, &done); others > 1 {
+		t.Errorf("%d events went first", others)
+	}
+}
+
+func TestAModestClientPassesAMob(t *testing.T) {
+	a, done := newAgenda(), false
+	for sender := range slices.Values(slices.Repeat([]int{1, 2, 3, 4}, 4)) {
+		a.add(clients, sender, 256, func() {})
+	}
+	a.add(clients, "owner", 1, func() { done = true })
+	if others := ranBefore(a, nil, &done); others > 0 {
+		t.Errorf("%d events went first", others)
+	}
+}
+
+func TestOfferedEventsAreBounded(t *testing.T) {
+	a := newAgenda()
+	for range 10_000 {
+		a.offer(clients, nil, 1, func() {})
+	}
+	if waiting := a.lines[clients].events.Len(); waiting == 0 || waiting == 10_000 {
+		t.Errorf("%d wait", waiting)
+	}
+}
