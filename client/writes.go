@@ -18,8 +18,9 @@ const (
 	connectTimeout = 5 * time.Second
 	// lookAgain is how soon a write is looked at again while it waits for something that has no set time.
 	lookAgain = 50 * time.Millisecond
-	// stepEvery lets the writes of a busy Client share messages. A write that comes alone leaves at once.
-	stepEvery = time.Millisecond
+	// stepEvery lets the writes of a busy Client share messages, each of which costs a seat more than a write does. A write
+	// that comes alone leaves at once.
+	stepEvery = 6 * time.Millisecond
 )
 
 var rosterName = record.HashName(record.RosterName)

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	noticesEvery = 8 * time.Millisecond
+	// noticesEvery is a little longer than the pause between bundles, so that a busy seat's notices leave with those.
+	noticesEvery = gatherFor + 4*time.Millisecond
 	// noticePatience is how long a notice waits for the seat's budget. A client counts on its notice having gone out unless it
 	// hears otherwise, so it must hear long before it reveals its claim.
 	noticePatience = 100 * time.Millisecond

@@ -11,6 +11,10 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
+// gatherFor is how long records gather after a bundle that was not full. Whatever its size, a bundle costs every peer a
+// signature to check, and two runs from each of the others: see journal/cost-of-a-write.md.
+const gatherFor = 20 * time.Millisecond
+
 // patience is how long a record of each class waits for room in a bundle before it is refused.
 var patience = [lanes.Classes]time.Duration{lanes.Claims: 400 * time.Millisecond, lanes.Updates: 800 * time.Millisecond}
 
@@ -52,6 +56,10 @@ type parcel struct {
 	bytes   int
 }
 
+func (p *parcel) full() bool {
+	return len(p.records) == cert.MaxBundle || p.bytes > wire.MaxBundleBytes-record.MaxSize
+}
+
 // bundle starts on the next bundle if it is time, and returns when to try again.
 func (d *Desk) bundle() (wake time.Duration) {
 	o := &d.outbox
@@ -75,6 +83,9 @@ func (d *Desk) bundle() (wake time.Duration) {
 	if len(p.records) == 0 {
 		return o.due
 	}
+	if !p.full() {
+		o.due = d.Now + gatherFor
+	}
 	o.checking = true
 	d.Slots.Validate(p.records, func(verdicts []error) {
 		o.checking = false
@@ -87,7 +98,7 @@ func (d *Desk) bundle() (wake time.Duration) {
 func (d *Desk) fill(p *parcel, class lanes.Class, already int) (cost int) {
 	o, rules := &d.outbox, d.Rules()
 	room := min(o.window.Room(rules, class)-already, int(o.budgets[class].Left(d.Now, class.Rate(rules))))
-	for cost < room && o.queues[class].Len() > 0 && len(p.records) < cert.MaxBundle && p.bytes <= wire.MaxBundleBytes-record.MaxSize {
+	for cost < room && o.queues[class].Len() > 0 && !p.full() {
 		_, t := o.queues[class].Pop()
 		if t.ended {
 			continue
@@ -135,6 +146,8 @@ func (d *Desk) send(p *parcel, verdicts []error) {
 		}
 		number := o.window.Send(d.Now, load.Cost[lanes.Claims]+load.Cost[lanes.Updates])
 		d.Answered(d.Self, number)
+		d.notices.due = 0 // so that the waiting notices share the bundle's packets
+		d.passNotices()
 		d.SendTo(d.Peers(), &wire.Bundle{Bundle: b, Number: number})
 	}
 	for _, t := range p.tickets {

@@ -22,7 +22,7 @@ import (
 // Each batch costs every peer a signature to verify, so a busy operator pauses after each. One that has been idle may sign
 // batchBurst at once: enough for a lone write never to wait.
 const (
-	batchEvery = 12 * time.Millisecond
+	batchEvery = 18 * time.Millisecond
 	batchBurst = 3
 )
 

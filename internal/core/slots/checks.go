@@ -12,12 +12,12 @@ import (
 
 // Owners' signatures are verified in jobs, since many together take less than half the time of each alone.
 const (
-	fullJob = 256
+	fullJob = 384
 	// After a job, the next gathers for longer the larger that one was.
 	gatherPerCheck = 150 * time.Microsecond
-	longestGather  = 6 * time.Millisecond
+	longestGather  = 10 * time.Millisecond
 	// One job at a time keeps up with a rush. More are started only for a queue that has not been empty for this long.
-	jobsOverdue = 15 * time.Millisecond
+	jobsOverdue = 20 * time.Millisecond
 	maxJobs     = 6
 )
 
