@@ -15,6 +15,7 @@ type Source struct {
 	run    int
 	bundle *cert.Bundle // that of the run
 	single *cert.Signed
+	member *cert.Member // of the run, without a place; made for the first quorum that needs it
 }
 
 // FromBatch returns the source of b's plain entries. An entry's index is its place among those.
@@ -35,6 +36,16 @@ func (s *Source) signed(index int) cert.Signed {
 	return s.batch.Signed(index)
 }
 
+// runMember shows that the source's run is about the record at a place. All the run's slots share its path in the batch.
+func (s *Source) runMember(place *cert.Place) cert.Member {
+	if s.member == nil {
+		s.member = new(s.batch.RunMember(s.run, nil))
+	}
+	member := *s.member
+	member.Place = place
+	return member
+}
+
 // A tally is the operators that named one digest.
 type tally struct {
 	digest record.Digest
@@ -43,11 +54,24 @@ type tally struct {
 
 // A ballot holds the entries of one kind in one round: the first from each operator. Paths are made only on demand.
 type ballot struct {
-	heard   roster.Set
 	tallies []tally
 	inline  [1]tally // room for the usual case, in which all agree
+	heard   roster.Set
 	index   [roster.MaxSeats]uint16
 	source  [roster.MaxSeats]*Source
+}
+
+// Warm reads, and returns a sum of, the memory that hearing a seat's entry of round 0 will need. The slots of a run are seldom
+// in the processor's cache. Warmed in one quick pass, they wait for memory together and not one after another.
+func (s *Slot) Warm(kind cert.Kind, seat int) (sum int) {
+	b := &s.zero.votes
+	if kind == cert.Endorsement {
+		b = &s.zero.endorsements
+	}
+	if b.source[seat] != nil || s.zero.voted {
+		sum++
+	}
+	return sum + int(s.current) + len(s.valid) + len(b.tallies) + int(b.heard) + int(b.index[seat])
 }
 
 // add counts an entry, and returns its tally.
@@ -157,7 +181,7 @@ func (q *quorum) export() *cert.Quorum {
 			if last == nil || last.bundle != from.bundle {
 				last, place = from, from.bundle.Place(index)
 			}
-			q.portable.Members = append(q.portable.Members, from.batch.RunMember(from.run, place))
+			q.portable.Members = append(q.portable.Members, from.runMember(place))
 		}
 	}
 	return q.portable

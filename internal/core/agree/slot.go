@@ -45,13 +45,14 @@ const roundsAhead = 2
 const maxOutdone = 16
 
 type round struct {
-	votes, endorsements ballot
-	proposals           *ballot
 	// What this operator has said. It counts its own entries only when they come back, durable.
 	voted, endorsed, proposed bool
 	restored                  bool          // it had said some of that before a restart
 	entered, quorate          time.Duration // when it came to this round, and first had 9 of its votes; 0 for not yet
 	persuaded                 roster.Set    // those that have been shown why they should vote otherwise
+
+	proposals           *ballot
+	votes, endorsements ballot
 }
 
 // A Slot is one operator's part in deciding one version of one name.
@@ -67,14 +68,15 @@ type Slot struct {
 	certificate *quorum
 	later       map[uint32]*round
 	zero        round
-	reached     [roster.MaxSeats]uint32 // the latest round in which each operator has been heard
+
+	valid  []record.Digest  // the bodies that the operator holds and knows to be valid, in the order in which it learned that
+	inline [1]record.Digest // room for the usual case, in which there is one
+
+	reached [roster.MaxSeats]uint32 // the latest round in which each operator has been heard
 
 	// outdone holds the newest proof of each other record, newest first. Any of them can free a lock, so liars cannot keep
 	// an operator locked by showing it a newer proof for a third record.
 	outdone []*quorum
-
-	valid  []record.Digest  // the bodies that the operator holds and knows to be valid, in the order in which it learned that
-	inline [1]record.Digest // room for the usual case, in which there is one
 
 	lock       cert.Entry // the latest endorsement; its digest is zero if there is none
 	voted      cert.Entry // the latest vote
@@ -148,7 +150,7 @@ func (r *round) ballot(kind cert.Kind) *ballot {
 // otherwise, and is not yet convicted.
 func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (news bool, clash *cert.Evidence) {
 	seat := from.header.Seat
-	if e.Round > s.reached[seat] && e.Kind != cert.Proposal {
+	if e.Round > 0 && e.Round > s.reached[seat] && e.Kind != cert.Proposal {
 		s.reached[seat], news = e.Round, true
 	}
 	if e.Round > s.current+roundsAhead {

@@ -56,8 +56,9 @@ type bundle struct {
 
 // A spot is what one of a bundle's records is to this operator. Having it at hand spares a lookup for every entry heard.
 type spot struct {
-	slot  *slot  // nil if it was settled when the bundle came
-	offer *offer // nil if the record has no place in the slot
+	slot   *slot  // nil if it was settled when the bundle came
+	offer  *offer // nil if the record has no place in the slot
+	digest record.Digest
 }
 
 // A missing is a bundle that runs have named, and that has not come.
@@ -142,7 +143,7 @@ func (t *Table) hold(b *cert.Bundle) *bundle {
 	held := &bundle{Bundle: b, spots: make([]spot, len(b.Records)), arrived: t.Now}
 	t.Ledger.Warm(b.Records)
 	for i, r := range b.Records {
-		held.spots[i].slot = t.open(r.Slot(), b.Seat)
+		held.spots[i] = spot{slot: t.open(r.Slot(), b.Seat), digest: r.Digest()}
 	}
 	if !slices.ContainsFunc(held.spots, func(at spot) bool { return at.slot != nil }) {
 		t.bundles.past[b.Root()] = true

@@ -1,6 +1,8 @@
 package slots
 
 import (
+	"runtime"
+
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -35,6 +37,7 @@ func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
 	if run.Count != len(b.spots) {
 		return // it is about no bundle that can exist
 	}
+	b.warm(run, voter)
 	from := agree.FromRun(batch, index, b.Bundle)
 	for i := range run.Selected.All() {
 		at := &b.spots[i]
@@ -42,7 +45,7 @@ func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
 		if s == nil || s.winner != nil || s.gone {
 			continue
 		}
-		e := run.Entry(b.Records[i])
+		e := cert.Entry{Kind: run.Kind, Round: run.Round, Slot: s.ID, Digest: at.digest}
 		news, clash := s.Hear(&e, from, i)
 		t.Members.Accuse(clash)
 		if !news && at.offer != nil {
@@ -53,6 +56,17 @@ func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
 		}
 		t.heard(s, at.offer, roster.Set(0).With(voter))
 	}
+}
+
+// warm brings what hearRun will read into the processor's cache: see agree.Slot.Warm.
+func (b *bundle) warm(run *cert.Run, voter int) {
+	sum := 0
+	for i := range run.Selected.All() {
+		if at := &b.spots[i]; at.offer != nil {
+			sum += int(at.offer.state) + int(at.slot.ID.Version) + at.slot.Warm(run.Kind, voter)
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // heard follows the counting of entries by which some operators have named a record. Its offer may be nil.

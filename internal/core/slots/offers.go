@@ -142,9 +142,9 @@ func (t *Table) advance(o *offer) (approved bool) {
 
 // parking is why some of a slot's offers cannot be checked yet.
 type parking struct {
-	unripeUntil time.Duration // when the next claim ripens; 0 if none is waiting to
 	early       bool          // the version before is not known to be decided
 	outranked   bool          // a junior claim is ripe, but has come too late
+	unripeUntil time.Duration // when the next claim ripens; 0 if none is waiting to
 }
 
 // park reports whether an offer must wait, and notes for what.

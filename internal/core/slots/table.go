@@ -87,15 +87,15 @@ type slot struct {
 	// These few are read for every entry heard, so they share the first cache line with the slot's id.
 	winner *offer // set once the slot is decided and its body is valid
 	gone   bool
+	parking
 	agree.Slot
 	table *Table
 
-	offers []*offer // in order of arrival
-	inline [1]*offer
-	places [roster.MaxSeats]uint8 // how many of the offers each seat has brought
-	parking
-	yieldIn uint32          // the round from which it takes any junior claim; 0 until an honest operator has stood for one
-	outcome *cert.Certified // the winner's, if anyone has asked
+	offers  []*offer // in order of arrival
+	inline  [1]*offer
+	places  [roster.MaxSeats]uint8 // how many of the offers each seat has brought
+	yieldIn uint32                 // the round from which it takes any junior claim; 0 until an honest operator has stood for one
+	outcome *cert.Certified        // the winner's, if anyone has asked
 
 	lane     int // whose bundle opened it
 	openedAt time.Duration
