@@ -292,14 +292,17 @@ func (v *Verifier) headers(headers ...*Header) error {
 		return err
 	}
 	if slices.ContainsFunc(headers, v.Retired) {
-		return ErrRetired
+		return cmp.Or(v.standing(headers[0].Roster), ErrRetired)
 	}
 	return nil
 }
 
-// Retired reports whether the key that signed a verified header has since left the roster. It is also true of a
+// Retired reports whether a verified header no longer counts: its key has left the roster, or there has been a rescue since.
+func (v *Verifier) Retired(h *Header) bool { return h.Roster < v.LastRescue() || v.Unseated(h) }
+
+// Unseated reports whether the key that signed a verified header has since left the roster. It is also true of a
 // header whose roster or seat is not known, so that such a header is never counted.
-func (v *Verifier) Retired(h *Header) bool {
+func (v *Verifier) Unseated(h *Header) bool {
 	key := v.Key(h)
 	return key == record.PublicKey{} || key != v.Roster().Operators[h.Seat].Key
 }

@@ -20,7 +20,7 @@ func (w *world) vectors() []vector {
 	return slices.Concat(
 		integerVectors(), signatureVectors(), w.recordVectors(), w.claimVectors(), genesisVectors(), w.batchVectors(),
 		w.bundleVectors(), w.certifiedVectors(), w.runVectors(), w.forgeryVectors(), w.checkpointVectors(), w.answerVectors(), w.rosterVectors(),
-		w.historyVectors(), w.evidenceVectors(), w.fileVectors(),
+		w.historyVectors(), w.evidenceVectors(), w.fileVectors(), w.rescueVectors(),
 	)
 }
 
@@ -385,7 +385,7 @@ func (w *world) certifiedVectors() (vectors []vector) {
 
 	uncertified := byPath(w.chain[1], 5, w.names)
 	uncertified.Checkpoint.Certificate = nil
-	add("a checkpoint without a certificate", invalid, 0, uncertified)
+	add("a checkpoint without a certificate", unknownRoster, 0, uncertified)
 	return vectors
 }
 

@@ -58,6 +58,7 @@ func ListDigest(slots []record.Slot) record.Digest {
 }
 
 // A CertifiedCheckpoint is a checkpoint with its certificate. Checkpoint 0 has none: the genesis file vouches for it.
+// Nor has one at which a Rescue restarts the shard.
 type CertifiedCheckpoint struct {
 	Checkpoint
 	Certificate *Quorum
@@ -74,6 +75,8 @@ func (v *Verifier) Checkpoint(k *CertifiedCheckpoint, shard int) error {
 	switch {
 	case k == nil || k.Shard != shard || uint(shard) >= uint(v.Shards()):
 		return fmt.Errorf("%w: no checkpoint of shard %d", ErrInvalid, shard)
+	case k.Number > 0 && k.Certificate == nil:
+		return v.restart(&k.Checkpoint)
 	case k.Number > 0:
 		return v.certificate(k.Certificate, shard, k.Slot(), k.Digest())
 	case k.Certificate != nil || k.Digest() != Start(v.genesis, shard):
@@ -161,16 +164,45 @@ type Certified struct {
 	Path        Path
 	// Later links an old version to the one that Certificate or Path is about. It holds the versions after Record.
 	Later []*record.Record
+	// Rescue takes the place of both proofs, in a change to the roster that is one. Only Verifier.Follow accepts it.
+	Rescue *Rescue
 }
+
+// The forms of the proof in a Certified.
+const (
+	pathForm uint8 = iota
+	certificateForm
+	rescueForm
+)
 
 // Code is the binary layout.
 func (r *Certified) Code(c *codec.Codec) {
 	codec.Pointer(&r.Record, c)
 	codec.Pointers(c, &r.Later, 1<<20)
-	if codec.Optional(&r.Certificate, c); r.Certificate == nil {
+	form := r.form()
+	codec.Uint(c, &form, rescueForm)
+	if c.Reading() {
+		*r = Certified{Record: r.Record, Later: r.Later}
+	}
+	switch form {
+	case pathForm:
 		codec.Pointer(&r.Checkpoint, c)
 		r.Path.Code(c)
+	case certificateForm:
+		codec.Pointer(&r.Certificate, c)
+	default:
+		codec.Pointer(&r.Rescue, c)
 	}
+}
+
+func (r *Certified) form() uint8 {
+	switch {
+	case r.Rescue != nil:
+		return rescueForm
+	case r.Certificate != nil:
+		return certificateForm
+	}
+	return pathForm
 }
 
 // MarshalBinary returns the encoding.

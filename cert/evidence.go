@@ -66,7 +66,7 @@ func (v *Verifier) Evidence(e *Evidence) error {
 	if e.Entries {
 		clash = e.A.Kind == e.B.Kind && e.A.Slot == e.B.Slot && e.A.Round == e.B.Round && e.A.Digest != e.B.Digest
 	}
-	if !clash || a.Seat != b.Seat || v.Key(a) != v.Key(b) || a.Shard != b.Shard || a.Incarnation() != b.Incarnation() {
+	if !clash || a.Seat != b.Seat || v.Key(a) != v.Key(b) || a.Shard != b.Shard || a.Incarnation() != b.Incarnation() || v.acrossRescue(a, b) {
 		return fmt.Errorf("%w: an honest operator could have signed both", ErrInvalid)
 	}
 	return nil

@@ -25,6 +25,8 @@ var excuses = map[string][]string{
 		"roster.Roster.Seat: …",
 		"roster.Roster.Replace: …",
 		"roster.Roster.followedBy: …",
+		"roster.Roster.Rescue: …",
+		"cert.Verifier.RestartBetween: …",
 		"cert.Batch.Code: drop c.Reading()",
 		"cert.Member.codeAfter: never m.Place != nil",
 		"cert.Member.codeAfter: never m.Place.equal(last)",
@@ -67,8 +69,7 @@ var excuses = map[string][]string{
 		"cert.Verifier.Lookup: drop l.Answer == nil",
 		"cert.Verifier.Lookup: drop l.Answer.Statements[0] == nil",
 		"cert.Verifier.History: ignore intact(records...)",
-		"cert.Verifier.Retired: drop key == record.PublicKey{}",
-		"cert.Verifier.Checkpoint: drop k == nil",
+		"cert.Verifier.Unseated: drop key == record.PublicKey{}",
 		"cert.Verifier.RosterAt: …",
 		"cert.Verifier.Key: …",
 		"cert.Path.Check: drop len(p.Siblings) > 256*32",
@@ -79,9 +80,12 @@ var excuses = map[string][]string{
 		"cert.Verifier.Bundle: drop r == nil",
 		"cert.Selection.Has: drop uint(index) < MaxBundle",
 		"codec.Optional: never c.reading",
+		"cert.Certified.Code: never c.Reading()",
+	},
+	"it guards against another goroutine, and a vector is judged by one": {
+		"cert.Verifier.Answer: never v.LastRescue() != known",
 	},
 	"it changes the work done, and never the verdict": {
-		"codec.Codec.Reading: always c.reading",
 		"codec.Codec.Bool: always c.reading",
 		"codec.Optional: always c.reading",
 		"codec.List: drop n > 0",
@@ -122,12 +126,9 @@ var excuses = map[string][]string{
 		"roster.parseGenesis: never g.ID() != file.ID",
 		// A change must be valid after the current roster's record, and so follow it and have its name.
 		"roster.Parse: drop rec.Name != record.RosterName",
-		"roster.Roster.Successor: ignore rec.Follows(r.Record)",
 		"cert.Verifier.consistent: ignore decided.add(shardSlot{slot: before(r)}, r.Prev, r.Name)",
-		// These choose which of two errors to report.
+		// This chooses which of two errors to report.
 		"cert.Verifier.Certified: drop err == nil",
-		"cert.Verifier.File: always errors.Is(err, ErrRetired)",
-		"cert.Reading.Authentic: drop it.Certificate == nil (2)",
 	},
 	"operators refuse a claim of @roster before they would check it": {
 		"record.Content.checkNewName: drop t.Name == RosterName",

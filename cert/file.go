@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/record"
@@ -104,6 +103,8 @@ func (v *Verifier) File(f *File) error {
 		return err
 	}
 	var retired error // reported last, so that it vouches for all the rest
+	// What is from before a rescue is left out of these, since its slot may lawfully have been decided again.
+	var records []*Certified
 	for _, c := range f.Certificates {
 		err := v.Certified(c)
 		if errors.Is(err, ErrRetired) {
@@ -111,8 +112,10 @@ func (v *Verifier) File(f *File) error {
 		} else if err != nil {
 			return err
 		}
+		if !errors.Is(err, ErrRescued) {
+			records = append(records, c)
+		}
 	}
-	records := slices.Clone(f.Certificates)
 	for _, l := range f.Lookups {
 		_, err := v.Lookup(l)
 		if errors.Is(err, ErrOldRoster) {
@@ -120,7 +123,7 @@ func (v *Verifier) File(f *File) error {
 		} else if err != nil {
 			return err
 		}
-		if certified := l.Certified(); certified != nil {
+		if certified := l.Certified(); certified != nil && l.Answer.Statements[0].Roster >= v.LastRescue() {
 			certified.Checkpoint = l.Answer.Checkpoint // which has been verified, even if the record is newer
 			records = append(records, certified)
 		}

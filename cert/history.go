@@ -30,19 +30,26 @@ func (v *Verifier) History(records []*record.Record) error {
 	return nil
 }
 
-// signedByOwner checks the signatures on a certified record. The first roster has none, since the genesis file vouches for
-// it, and a first claim may have been imported.
+// signedByOwner checks the signatures on a certified record. The first roster and those of rescues have none, since the
+// genesis file or the rescue vouches for them, and a first claim may have been imported.
 func (v *Verifier) signedByOwner(r, prev *record.Record) error {
+	if v.IsRoster(r) && r.Follows(prev) == nil {
+		return nil
+	}
 	err := r.Authorised(v.id, prev)
-	if err != nil && prev == nil {
-		if r.Digest() == v.genesis.Roster.Record.Digest() || r.Authorised(v.genesis.EnrolmentID(), nil) == nil {
-			return nil
-		}
+	if err != nil && prev == nil && r.Authorised(v.genesis.EnrolmentID(), nil) == nil {
+		return nil
 	}
 	if err != nil {
 		return fmt.Errorf("%s version %d %w: %w", r.Name, r.Version, ErrInvalid, err)
 	}
 	return nil
+}
+
+// IsRoster reports whether r is the record of a roster that v has followed.
+func (v *Verifier) IsRoster(r *record.Record) bool {
+	known := v.RosterAt(r.Version)
+	return known != nil && known.Record.Digest() == r.Digest()
 }
 
 // decisions are the digests that some certificates vouch for, by slot.

@@ -216,6 +216,7 @@ func (v *Verifier) Answer(ask *Ask, a *Answer) (Reading, error) {
 	if err := a.complete(ask); err != nil {
 		return Reading{}, err
 	}
+	known := v.LastRescue()
 	if err := v.Checkpoint(a.Checkpoint, a.Checkpoint.Shard); err != nil {
 		return Reading{}, err
 	}
@@ -231,6 +232,10 @@ func (v *Verifier) Answer(ask *Ask, a *Answer) (Reading, error) {
 	// Keys retired one by one could add up to a quorum of an old roster.
 	if len(a.Statements) > 0 && a.Statements[0].Roster < v.Roster().Version() {
 		return Reading{}, fmt.Errorf("%w: roster %d has been replaced", ErrNotFresh, a.Statements[0].Roster)
+	}
+	// Another goroutine may have followed a rescue meanwhile, and statements from after it say nothing of a checkpoint from before.
+	if v.LastRescue() != known {
+		return Reading{}, ErrRescued
 	}
 	return Reading{v, ask, a}, nil
 }

@@ -96,7 +96,7 @@ func (v *Verifier) Quorum(q *Quorum, shard int) error {
 
 // certificate checks that q certifies digest for slot.
 func (v *Verifier) certificate(q *Quorum, shard int, slot record.Slot, digest record.Digest) error {
-	if q == nil || q.Kind != Endorsement || q.Slot != slot || q.Digest != digest {
+	if q.Kind != Endorsement || q.Slot != slot || q.Digest != digest {
 		return fmt.Errorf("%w: the certificate is for something else", ErrInvalid)
 	}
 	return v.Quorum(q, shard)

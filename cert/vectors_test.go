@@ -57,6 +57,7 @@ const (
 	invalid       = "invalid"
 	notFresh      = "not-fresh"
 	unknownRoster = "unknown-roster"
+	rescued       = "rescued"
 	retired       = "retired"
 )
 
@@ -197,6 +198,8 @@ func (vec *vector) judge(v *Verifier) (verdict string, value uint64) {
 		return notFresh, 0
 	case errors.Is(err, ErrUnknownRoster):
 		return unknownRoster, 0
+	case errors.Is(err, ErrRescued):
+		return rescued, 0
 	case errors.Is(err, ErrRetired), errors.Is(err, ErrOldRoster):
 		return retired, 0
 	}

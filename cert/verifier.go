@@ -42,13 +42,14 @@ type Verifier struct {
 }
 
 type link struct {
-	roster *roster.Roster
-	change *Certified // nil at genesis
-	keys   []record.PreparedKey
+	roster  *roster.Roster
+	change  *Certified // nil at genesis
+	rescued uint64     // the newest version up to this one that a rescue made, or 0
+	keys    []record.PreparedKey
 }
 
-func newLink(r *roster.Roster, change *Certified) link {
-	l := link{roster: r, change: change}
+func newLink(r *roster.Roster, change *Certified, rescued uint64) link {
+	l := link{roster: r, change: change, rescued: rescued}
 	for _, o := range r.Operators {
 		l.keys = append(l.keys, o.Key.Prepare())
 	}
@@ -58,7 +59,7 @@ func newLink(r *roster.Roster, change *Certified) link {
 // NewVerifier returns a Verifier that knows only the first roster. The genesis must not be modified afterwards.
 func NewVerifier(genesis *roster.Genesis) *Verifier {
 	v := &Verifier{genesis: genesis, id: genesis.ID(), good: map[record.Digest]struct{}{}}
-	v.chain.Store(&[]link{newLink(genesis.Roster, nil)})
+	v.chain.Store(&[]link{newLink(genesis.Roster, nil, 0)})
 	return v
 }
 
@@ -114,26 +115,39 @@ func (v *Verifier) Follow(changes ...*Certified) error {
 			return err
 		}
 		chain := v.chain.Load()
-		current := (*chain)[len(*chain)-1].roster
-		if version := change.Record.Version; version <= current.Version() {
-			if change.Record.Digest() != v.RosterAt(version).Record.Digest() {
+		if version := change.Record.Version; version <= uint64(len(*chain)) {
+			if !(*chain)[version-1].matches(change) {
 				return fmt.Errorf("%w: roster %d is not the one already known", ErrInvalid, version)
 			}
 			continue
 		}
-		next, err := current.Successor(change.Record)
-		if err == nil {
-			// The certificate may hold the very key that it retires, and another goroutine may follow it meanwhile.
-			err = errors.Join(change.Record.Verify(v.ID(), current.Record), v.knowing(*chain).Certified(change))
-		}
+		// The certificate may hold the very key that it retires, and another goroutine may follow it meanwhile.
+		next, err := v.knowing(*chain).nextLink(change)
 		if err != nil {
 			return fmt.Errorf("roster %d: %w", change.Record.Version, err)
 		}
 		// If this loses a race, the winner has added the same version: only one is ever certified.
-		longer := append(slices.Clip(*chain), newLink(next, change))
+		longer := append(slices.Clip(*chain), next)
 		v.chain.CompareAndSwap(chain, &longer)
 	}
 	return nil
+}
+
+// nextLink checks a change to the newest roster.
+func (v *Verifier) nextLink(change *Certified) (link, error) {
+	current := v.Roster()
+	if change.Rescue != nil {
+		next, err := v.rescued(current, change)
+		if err != nil {
+			return link{}, err
+		}
+		return newLink(next, change, next.Version()), nil
+	}
+	next, err := current.Successor(change.Record)
+	if err != nil {
+		return link{}, err
+	}
+	return newLink(next, change, v.LastRescue()), errors.Join(change.Record.Verify(v.ID(), current.Record), v.Certified(change))
 }
 
 // generation is how many good signatures are remembered at least: some ten seconds' worth, at full load.

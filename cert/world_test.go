@@ -14,7 +14,7 @@ import (
 // A world is a registry of 13 operators and 2 shards in which the test holds every key. It is deterministic.
 type world struct {
 	genesis *roster.Genesis
-	changes []*Certified // change i gives seat i to a new operator, and makes roster i+2
+	changes []*Certified // change i makes roster i+2: the first six give seat i to a new operator, and the last two are rescues
 
 	imported *record.Record   // in checkpoint 0
 	chain    []*record.Record // a claim and two updates; the checkpoint holds the second of the three
@@ -50,6 +50,7 @@ func key(label string) record.PrivateKey { return record.KeyFromSeed(sha256.Sum2
 
 // holder names the operator in a seat, under a version of the roster.
 func holder(version uint64, seat int) string {
+	version = min(version, 7)
 	if seat == 5 && version == 7 {
 		return holder(1, 0) // who left in the first change, and comes back in another seat
 	}
@@ -91,6 +92,11 @@ func newWorld() *world {
 		rec := w.signRoster(current, must(current.Replace(seat, operator(holder(current.Version()+1, seat)))))
 		w.changes = append(w.changes, w.certified(rec, current.Version()))
 		current = must(roster.Parse(rec))
+	}
+	for range 2 {
+		next := must(current.Rescue(current.Operators))
+		w.changes = append(w.changes, w.rescue(current, next.Record))
+		current = next
 	}
 	return w
 }

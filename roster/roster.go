@@ -127,9 +127,23 @@ func (r *Roster) Amend(rules Rules) (record.Content, error) {
 	return r.followedBy(&Roster{Label: r.Label, Rules: rules, Operators: r.Operators})
 }
 
-func (r *Roster) followedBy(next *Roster) (record.Content, error) {
+// Rescue returns the roster that a rescue makes, with these operators. Its record has no signatures: see cert.Rescue.
+func (r *Roster) Rescue(operators []Operator) (*Roster, error) {
+	rec, err := r.next(&Roster{Label: r.Label, Rules: r.Rules, Operators: operators}).With(nil)
+	if err != nil {
+		return nil, err
+	}
+	return r.SuccessorInRescue(rec)
+}
+
+func (r *Roster) next(next *Roster) record.Content {
 	content := next.content()
 	content.Version, content.Prev = r.Version()+1, r.Record.Digest()
+	return content
+}
+
+func (r *Roster) followedBy(next *Roster) (record.Content, error) {
+	content := r.next(next)
 	unsigned, err := content.With(nil)
 	if err == nil {
 		_, err = r.Successor(unsigned)
@@ -137,9 +151,8 @@ func (r *Roster) followedBy(next *Roster) (record.Content, error) {
 	return content, err
 }
 
-// Successor reads the roster in rec and checks that it may follow r: one seat changes, at most. It does not verify the
-// record's signatures.
-func (r *Roster) Successor(rec *record.Record) (*Roster, error) {
+// SuccessorInRescue is Successor for a rescue, in which any number of seats may change hands: keys may be lost with the disks.
+func (r *Roster) SuccessorInRescue(rec *record.Record) (*Roster, error) {
 	if err := rec.Follows(r.Record); err != nil {
 		return nil, err
 	}
@@ -149,6 +162,16 @@ func (r *Roster) Successor(rec *record.Record) (*Roster, error) {
 	}
 	if next.Label != r.Label || next.Size() != r.Size() || next.Shards() != r.Shards() {
 		return nil, fmt.Errorf("%w: the label, seats and shards are fixed at genesis", ErrBadRoster)
+	}
+	return next, nil
+}
+
+// Successor reads the roster in rec and checks that it may follow r: one seat changes, at most. It does not verify the
+// record's signatures.
+func (r *Roster) Successor(rec *record.Record) (*Roster, error) {
+	next, err := r.SuccessorInRescue(rec)
+	if err != nil {
+		return nil, err
 	}
 	changed := 0
 	for seat, o := range r.Operators {

@@ -46,7 +46,7 @@ func TestVerifyJudgesEveryPublishedFile(t *testing.T) {
 	t.Setenv("ARK_GENESIS", "")
 
 	codes := map[string]exit{
-		"ok": exitOK, "unsupported": exitError, "retired": exitRetired,
+		"ok": exitOK, "unsupported": exitError, "retired": exitRetired, "rescued": exitRetired,
 		"malformed": exitInvalid, "invalid": exitInvalid, "unknown-roster": exitInvalid, "not-fresh": exitInvalid,
 	}
 	files := map[string]string{}

@@ -79,8 +79,14 @@ function showOperators(verifier, statuses, convictions) {
     say('agreement', 'warn', 'The mirror is not answering.');
   } else {
     const where = verifier.shards > 1 ? `in ${verifier.shards} shards` : `at checkpoint ${newest[0].number}`;
-    say('agreement', agreeing < verifier.quorum ? 'warn' : '', `${agreeing} of ${verifier.seats} in step${checkpoints.length > 0 ? `, on ${names} ${where}` : ''}.`);
+    say('agreement', agreeing < verifier.quorum ? 'warn' : '', `${agreeing} of ${verifier.seats} in step${checkpoints.length > 0 ? `, on ${names} ${where}` : ''}.${rescued(verifier)}`);
   }
+}
+
+function rescued({ rescues }) {
+  if (rescues.length === 0) return '';
+  const { version, restarts } = rescues.at(-1);
+  return ` The registry was rescued at roster ${version}: writes after checkpoint ${restarts.map((r) => r.from).join(', ')} may have been given up.`;
 }
 
 function checked(verifier, checkpoint) {
@@ -94,7 +100,7 @@ function checked(verifier, checkpoint) {
 /** Returns the tone and the words for one operator in one shard. */
 function standing(report, newest) {
   if (['starting', 'recovering', 'retired'].includes(report?.state)) return ['warn', report.state];
-  if (report?.verdict === 'retired') return ['warn', 'on an old roster'];
+  if (['retired', 'rescued'].includes(report?.verdict)) return ['warn', 'on an old roster'];
   if (report?.verdict || (report?.verified && report.verified.shard !== report.shard)) return ['bad', 'false checkpoint'];
   if (report?.state !== 'live' || !report.verified) return ['idle', 'unreachable'];
   const { number, root } = report.verified;

@@ -7,10 +7,13 @@ import { get, unbase64 } from './registry.js';
 import { count, country, lookalike, short, unicode } from './text.js';
 
 const STEPS = {
-  roster: ['The roster follows from genesis', (r) => `version ${r.version}, with ${count(r.operators.length, 'operator')}`],
+  roster: [
+    'The roster follows from genesis',
+    (r, { verifier: { rescues } }) => `version ${r.version}, with ${count(r.operators.length, 'operator')}${rescues.length ? `, after ${count(rescues.length, 'rescue')}` : ''}`,
+  ],
   checkpoint: [
     'The checkpoint is certified',
-    (k) => (k.certificate ? `number ${k.number}, endorsed by ${k.certificate.members.length} operators` : 'number 0, fixed by the genesis file'),
+    (k) => (k.certificate ? `number ${k.number}, endorsed by ${k.certificate.members.length} operators` : `number ${k.number}, fixed by ${k.number ? 'a rescue' : 'the genesis file'}`),
   ],
   statements: ['The statements answer your nonce', (list, { ask }) => `${count(list.length, 'signature')} over ${short(ask.nonce)}`],
   path: [
@@ -52,7 +55,7 @@ function check(registry, name, ask, reply) {
     lookup.found.roster = lookup.verifier.roster;
     lookup.verifier.answer(ask.bytes, unbase64(reply.answer), (step, findings) => (lookup.found[step] = findings));
   } catch (error) {
-    Object.assign(lookup, { error, tone: ['not-fresh', 'retired'].includes(error.verdict) ? 'warn' : 'bad' });
+    Object.assign(lookup, { error, tone: ['not-fresh', 'retired', 'rescued'].includes(error.verdict) ? 'warn' : 'bad' });
   }
   return { ...lookup, ms: Math.ceil(performance.now() - began) };
 }
@@ -65,6 +68,7 @@ const verdict = (tone, title, detail, action) => h(`div.verdict.${tone}`, mark(t
 
 function summary(lookup) {
   const { tone, error, found, verifier, ms, tampered } = lookup;
+  if (error?.verdict === 'rescued') return verdict(tone, 'Out of date', 'The proof is from before the registry was rescued. Try again in a moment.');
   if (error?.verdict === 'retired') return verdict(tone, 'Out of date', 'The proof relies on an operator that has been replaced. Try again in a moment.');
   if (tone === 'warn') return verdict(tone, 'Not proven fresh', 'This was true once, but too few operators vouch that it still is.');
   if (tone === 'bad') {

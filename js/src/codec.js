@@ -6,7 +6,7 @@ import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from '@noble/hashes/
 
 export { bytesToHex as hex, hexToBytes as unhex, concatBytes as concat, utf8ToBytes as utf8 };
 
-/** Why something does not prove what it claims to. `verdict` is malformed, unsupported, invalid, not-fresh, retired or unknown-roster. */
+/** Why something does not prove what it claims to. `verdict` is malformed, unsupported, invalid, not-fresh, retired, rescued or unknown-roster. */
 export class ProofError extends Error {
   constructor(verdict, message) {
     super(message);

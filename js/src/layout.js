@@ -1,7 +1,7 @@
 // The structures of sections 4 to 7 of docs/protocol.md. Decoding checks form and bounds; it verifies nothing.
 
 import { hash, hex, tag, wellFormed } from './codec.js';
-import { parseRecord } from './record.js';
+import { parseRecord, share } from './record.js';
 
 const digests = (r) => r.list(32, () => r.digest());
 
@@ -59,7 +59,7 @@ function quorum(r) {
   return { entry: entry(r), members: r.list(16, next) };
 }
 
-export function checkpoint(r) {
+function bareCheckpoint(r) {
   const k = r.keeping(() => ({
     shard: r.int(63),
     number: r.int(),
@@ -70,14 +70,21 @@ export function checkpoint(r) {
     pages: r.int(),
     logRoot: r.digest(),
   }));
-  return { ...k, digest: hash(tag('ark/checkpoint'), k.raw), certificate: r.option(quorum) };
+  return { ...k, digest: hash(tag('ark/checkpoint'), k.raw) };
 }
+
+export const checkpoint = (r) => ({ ...bareCheckpoint(r), certificate: r.option(quorum) });
+
+const restart = (r) => ({ from: r.int(), kept: r.int(), checkpoint: bareCheckpoint(r) });
+
+const rescue = (r) => ({ ...r.keeping(() => ({ restarts: r.list(64, restart) })), shares: r.list(16, share) });
 
 const path = (r) => ({ siblings: r.bytes(8192), end: r.option(() => r.keeping(slotAndDigest)) });
 
 export function certified(r) {
-  const c = { record: record(r), later: r.list(2 ** 20, record), certificate: r.option(quorum) };
-  return c.certificate ? c : { ...c, checkpoint: checkpoint(r), path: path(r) };
+  const c = { record: record(r), later: r.list(2 ** 20, record), certificate: null };
+  const proofs = [() => ({ checkpoint: checkpoint(r), path: path(r) }), () => ({ certificate: quorum(r) }), () => ({ rescue: rescue(r) })];
+  return { ...c, ...proofs[r.int(2)]() };
 }
 
 export const ask = (r) => r.keeping(() => ({ nonce: r.fixed(16), names: r.list(4096, () => r.digest()) }));

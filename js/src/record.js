@@ -49,7 +49,7 @@ function content(r) {
   return { name, version, prev, owner, data: r.bytes(65536) };
 }
 
-function share(r) {
+export function share(r) {
   const key = r.int(15);
   r.known('key algorithm');
   return { key, signature: r.fixed(64) };

@@ -25,12 +25,12 @@ export function parseRoster(record) {
   return { version: record.version, label, rules, operators, shards, record };
 }
 
-/** Reads the roster in record, and checks that its contents may follow current's. */
-export function successor(current, record) {
+/** Reads the roster in record, and checks that its contents may follow current's. In a rescue, any seats may change hands. */
+export function successor(current, record, inRescue) {
   const next = parseRoster(record);
   const fixed = next.label === current.label && next.shards === current.shards && next.operators.length === current.operators.length;
   need(fixed, 'the label, seats and shards are fixed at genesis');
   const changed = next.operators.filter((o, seat) => o.key !== current.operators[seat].key || record.owner.keys[seat] !== current.record.owner.keys[seat]);
-  need(changed.length <= 1, 'seats change hands one at a time');
+  need(inRescue || changed.length <= 1, 'seats change hands one at a time');
   return next;
 }

@@ -66,13 +66,25 @@ export class Verifier {
     return this.#rosters.at(-1);
   }
 
+  /** The rescues known, oldest first. Each is {version, restarts, shares}: the roster that it made, and {from} for each shard. */
+  get rescues() {
+    return this.#rosters.filter((roster) => roster.rescue).map(({ version, rescue }) => ({ version, ...rescue }));
+  }
+
   /** Moves on through a change to the roster, and reports whether it was new. */
   follow(bytes) {
-    const { record } = decode(bytes, layout.certified);
+    const { record, later, rescue } = decode(bytes, layout.certified);
     const known = this.#rosters[record.version - 1];
     if (known) {
       need(record.digest === known.record.digest, `roster ${record.version} is not the one already known`);
+      need(!rescue || (known.rescue && hex(known.rescue.raw) === hex(rescue.raw)), `rescue ${record.version} is not the one already known`);
       return false;
+    }
+    if (rescue) {
+      need(later.length === 0 && follows(record, this.roster.record), 'a rescue does not follow the roster');
+      this.#rescue(rescue, record);
+      this.#rosters.push({ ...successor(this.roster, record, true), rescue });
+      return true;
     }
     verifyRecord(this.id, record, this.roster.record);
     const next = successor(this.roster, record);
@@ -93,7 +105,7 @@ export class Verifier {
       this.#certificate(certificate, shard, newest);
       return record;
     }
-    need(checkpoint.shard === shard, 'the name is in another shard');
+    need(checkpoint?.shard === shard, 'the name is in another shard');
     const leaf = leafOf(path, checkpoint.root, newest.nameHash);
     need(leaf && same(leaf, newest), 'the checkpoint does not hold this record');
     this.#checkpoint(checkpoint);
@@ -149,6 +161,7 @@ export class Verifier {
     }
     const [{ header: a, entry: x }, { header: b, entry: y }] = sides;
     const oneVoice = a.seat === b.seat && this.#signer(a).key === this.#signer(b).key && a.shard === b.shard && a.incarnations[a.seat] === b.incarnations[b.seat];
+    need(this.#lastRescue(a.roster) === this.#lastRescue(b.roster), 'a rescue came between the two');
     const clash = x
       ? x.kind === y.kind && x.nameHash === y.nameHash && x.version === y.version && x.round === y.round && x.digest !== y.digest
       : a.number === b.number && a.number > 0 && hex(a.raw) !== hex(b.raw);
@@ -177,20 +190,24 @@ export class Verifier {
     function allowingRetired(check) {
       try {
         check();
+        return 'ok';
       } catch (error) {
-        if (error.verdict !== 'retired') throw error;
+        if (error.verdict !== 'retired' && error.verdict !== 'rescued') throw error;
         retired = error;
+        return error.verdict;
       }
     }
     const certificates = file.certificates.map((bytes) => decode(bytes, layout.certified));
     const lookups = file.lookups.map((bytes) => decode(bytes, layout.lookup));
-    for (const bytes of file.certificates) allowingRetired(() => this.certified(bytes));
+    const verdicts = file.certificates.map((bytes) => allowingRetired(() => this.certified(bytes)));
     for (const lookup of lookups) allowingRetired(() => this.#lookup(lookup));
     const lies = file.evidence.map((bytes) => this.evidence(bytes));
 
-    const found = lookups.map(({ name, nonce, answer: { checkpoint, items: [item] } }) => ({ name, nonce: hex(nonce), checkpoint, ...item }));
+    // What is from before a rescue is left out, since its slot may lawfully have been decided again.
+    const standing = lookups.filter((l) => l.answer.statements[0].roster >= this.#lastRescue());
+    const found = standing.map(({ name, nonce, answer: { checkpoint, items: [item] } }) => ({ name, nonce: hex(nonce), checkpoint, ...item }));
     const shown = found.filter((l) => l.record).map((l) => ({ record: l.record, later: [], checkpoint: l.checkpoint }));
-    this.#consistent([...certificates, ...shown]);
+    this.#consistent([...certificates.filter((_, i) => verdicts[i] !== 'rescued'), ...shown]);
     if (retired) throw retired;
     return { records: certificates.map((c) => c.record), lookups: found.map(({ name, nonce, record }) => ({ name, nonce, record })), lies };
   }
@@ -233,9 +250,28 @@ export class Verifier {
     }
   }
 
-  // The first roster has no signatures, since the genesis file vouches for it, and a first claim may have been imported.
+  #rescue({ restarts, shares, raw }, record) {
+    const { keys } = this.roster.record.owner;
+    need(restarts.length === this.shards && shares.length === this.quorum, `a rescue needs a restart for each shard, and ${this.quorum} offline keys`);
+    const message = tagged('ark/rescue', this.id, concat(unhex(record.digest), raw));
+    shares.forEach(({ key, signature }, i) => {
+      need((i === 0 || shares[i - 1].key < key) && key < keys.length && verifySignature(keys[key], message, signature), `bad signature of offline key ${key}`);
+    });
+  }
+
+  // Returns the newest version of the roster, up to the given one, that a rescue made, or else 0.
+  #lastRescue(upTo = this.roster.version) {
+    return this.#rosters.slice(0, upTo).findLast((roster) => roster.rescue)?.version ?? 0;
+  }
+
+  #standing(version) {
+    need(version >= this.#lastRescue(), 'signed before the registry was rescued', 'rescued');
+  }
+
+  // The first roster and those of rescues have no signatures, and a first claim may have been imported.
   #signedByOwner(record, prev) {
-    if (!prev && (record.digest === this.#rosters[0].record.digest || isAuthorised(this.enrolmentID, record, null))) return;
+    if (record.digest === this.#rosters[record.version - 1]?.record.digest && follows(record, prev)) return;
+    if (!prev && isAuthorised(this.enrolmentID, record, null)) return;
     verifyRecord(this.id, record, prev);
   }
 
@@ -260,7 +296,7 @@ export class Verifier {
   }
 
   #certificate(quorum, shard, subject) {
-    need(quorum && KINDS[quorum.entry.kind] === 'endorsement' && same(quorum.entry, subject), 'the certificate is for something else');
+    need(KINDS[quorum.entry.kind] === 'endorsement' && same(quorum.entry, subject), 'the certificate is for something else');
     need(quorum.members.length === this.quorum, `a certificate needs ${this.quorum} operators, and this has ${quorum.members.length}`);
     const headers = quorum.members.map((member) => {
       need(member.header.shard === shard && holds(member, quorum.entry), `operator ${member.header.seat} did not say that, in this shard`);
@@ -272,13 +308,18 @@ export class Verifier {
       need(a.roster === headers[0].roster, 'a certificate mixes rosters');
       need(headers.every((b) => b.incarnations[a.seat] <= a.incarnations[a.seat]), `operator ${a.seat} has since lost its memory`);
     });
+    this.#standing(headers[0].roster);
     const seated = (h) => this.#signer(h).key === this.roster.operators[h.seat].key;
     need(headers.every(seated), 'signed by a key that has left the roster', 'retired');
   }
 
   #checkpoint(k) {
     need(k.shard < this.shards, `there is no shard ${k.shard}`);
-    if (k.number > 0) {
+    if (k.number > 0 && !k.certificate) {
+      const rescue = this.rescues.findLast(({ restarts }) => restarts[k.shard].checkpoint.digest === k.digest);
+      need(rescue, `checkpoint ${k.number} has no certificate, and is in no rescue known`, 'unknown-roster');
+      this.#standing(rescue.version);
+    } else if (k.number > 0) {
       this.#certificate(k.certificate, k.shard, { nameHash: CHECKPOINT, version: k.number, digest: k.digest });
     } else {
       const expected = this.imported.length > 0 ? k.digest === this.imported[k.shard] : k.raw.subarray(1).every((byte) => byte === 0);

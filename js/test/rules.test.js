@@ -26,7 +26,6 @@ const EXCUSES = {
     'roster.js data: raise r.list(16', // a roster has as many seats as its record has keys
     'roster.js parseRoster: drop record.name', // a change must follow the current roster's record
     'verifier.js consistent: skip decide(slotOf(record.name, record.version - 1)', // a record must follow its parent
-    "verifier.js file: never error.verdict !== 'retired'", // the error is thrown later instead
   ],
   'it bounds memory, and a vector that is over the bound would take from 260 kB to hundreds of megabytes': [
     'layout.js certified: raise r.list(2 ** 20',

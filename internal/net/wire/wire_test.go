@@ -31,7 +31,7 @@ func fill(v reflect.Value) {
 		}
 		switch filled := v.Addr().Interface().(type) {
 		case *cert.Certified:
-			filled.Checkpoint, filled.Path = nil, cert.Path{} // it has a certificate instead
+			filled.Checkpoint, filled.Path, filled.Rescue = nil, cert.Path{}, nil // it has a certificate instead
 		case *Answer:
 			filled.Brief = false
 		case *cert.Member:

@@ -41,7 +41,7 @@ func (g *Registry) Certified(raw []byte) (*Record, error) {
 	name := nameHash(newest.Name)
 	shard := uint64(binary.BigEndian.Uint32(name[28:])) % uint64(g.rosters[0].shards)
 	decision := leaf(name, newest.Version, newest.Digest)
-	if r.bool() {
+	if r.int(byCertificate) == byCertificate {
 		err = g.certificate(r, shard, decision)
 	} else {
 		err = g.checkpointed(r, shard, name, decision)
@@ -110,6 +110,9 @@ func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 	h.roster = r.number()
 	if h.roster == 0 || h.roster > uint64(len(g.rosters)) {
 		return h, errors.New("a header names an unknown roster")
+	}
+	if h.roster < g.rescue.roster {
+		return h, errors.New("a header is from before a rescue")
 	}
 	keys := g.rosters[h.roster-1].signers
 	h.seat, _ = r.int(uint64(len(keys)-1)), r.number()
@@ -209,21 +212,20 @@ func climb(item []byte, index, count uint64, path []Digest) (root Digest, reache
 
 // checkpointed reads a certified checkpoint and a path, which must end at decision.
 func (g *Registry) checkpointed(r *reader, shard uint64, name Digest, decision []byte) error {
-	mark := r.rest
-	itsShard, number := r.int(63), r.number()
-	_, _, _ = r.digest(), r.digest(), r.number()
-	root := r.digest()
-	_, _ = r.number(), r.digest()
-	digest := hash([]byte("ark/checkpoint\x00"), r.since(mark))
-	if itsShard != shard || r.bool() != (number > 0) {
+	itsShard, number, root, digest := r.checkpoint()
+	switch certified := r.bool(); {
+	case itsShard != shard || certified && number == 0:
 		return errors.New("the checkpoint is not certified for this shard")
-	}
-	if number == 0 {
-		if shard >= uint64(len(g.imported)) || !bytes.Equal(g.imported[shard], digest[:]) {
-			return errors.New("checkpoint 0 is not the import")
+	case certified:
+		if err := g.certificate(r, shard, leaf(nameHash("@checkpoint"), number, digest)); err != nil {
+			return err
 		}
-	} else if err := g.certificate(r, shard, leaf(nameHash("@checkpoint"), number, digest)); err != nil {
-		return err
+	case number > 0:
+		if !slices.Contains(g.rescue.checkpoints, digest) {
+			return errors.New("the checkpoint has no certificate, and is not the newest rescue's")
+		}
+	case shard >= uint64(len(g.imported)) || !bytes.Equal(g.imported[shard], digest[:]):
+		return errors.New("checkpoint 0 is not the import")
 	}
 	siblings := r.bytes(8192)
 	if len(siblings)%32 != 0 || !r.bool() || !bytes.Equal(r.take(uint64(len(decision))), decision) {

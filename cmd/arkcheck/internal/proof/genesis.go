@@ -14,6 +14,7 @@ type Registry struct {
 	id        Digest
 	enrolment Digest    // the id that imported claims are signed for
 	rosters   []*roster // by version, from 1
+	rescue    rescue
 	imported  []hex32
 	signed    map[Digest]bool // signatures that passed
 }
@@ -67,7 +68,7 @@ func NewRegistry(genesis []byte) (*Registry, error) {
 	if err != nil || file.Format != "ark/genesis/1" || !bytes.Equal(id[:], file.ID) {
 		return nil, errGenesis
 	}
-	return &Registry{id, file.id(rec.Digest, nil), []*roster{first}, file.Imported, map[Digest]bool{}}, nil
+	return &Registry{id, file.id(rec.Digest, nil), []*roster{first}, rescue{}, file.Imported, map[Digest]bool{}}, nil
 }
 
 // firstRoster encodes version 1 of @roster.

@@ -45,12 +45,18 @@ func parseRoster(rec *Record) (*roster, error) {
 
 // Change checks an encoded Certified of the next roster, after which that roster's certificates verify too.
 func (g *Registry) Change(raw []byte) error {
-	rec, err := g.Certified(raw)
+	r, present, rescued := &reader{rest: raw}, g.rosters[len(g.rosters)-1], g.rescue
+	rec, err := ParseRecord(r.bytes(65536))
 	if err != nil {
 		return err
 	}
-	present := g.rosters[len(g.rosters)-1]
-	if err := g.Valid(rec, present.Record); err != nil {
+	if r.number() == 0 && r.number() == byRescue { // it has no later versions
+		rescued, err = g.readRescue(r, present, rec)
+	} else {
+		_, err = g.Certified(raw)
+		err = errors.Join(err, g.Valid(rec, present.Record))
+	}
+	if err != nil {
 		return err
 	}
 	next, err := parseRoster(rec)
@@ -66,9 +72,9 @@ func (g *Registry) Change(raw []byte) error {
 			changed++
 		}
 	}
-	if changed > 1 {
+	if changed > 1 && rescued.roster != rec.Version {
 		return fmt.Errorf("%d seats change hands at once", changed)
 	}
-	g.rosters = append(g.rosters, next)
+	g.rosters, g.rescue = append(g.rosters, next), rescued
 	return nil
 }

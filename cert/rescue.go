@@ -1,0 +1,141 @@
+package cert
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// ErrRescued means that all is in order, but that the registry has been rescued since it was signed. The record may have been
+// carried over, or given up and its slot decided again: only today's operators can tell. It also matches ErrRetired.
+var ErrRescued error = rescuedError{}
+
+type rescuedError struct{}
+
+func (rescuedError) Error() string { return "signed before the registry was rescued" }
+func (rescuedError) Unwrap() error { return ErrRetired }
+
+// A Rescue restarts a registry whose operators can no longer certify anything. It stands in place of the certificate of a
+// change to the roster, and nothing that operators signed under an earlier roster counts after it.
+//
+// The signatures are here and not in the roster's record. A record's digest covers its signatures, so anyone who held ten of
+// them could make two records of one rescue, and no operators are left to choose between those.
+type Rescue struct {
+	Restarts []Restart      // by shard
+	Shares   []record.Share // by the offline keys of the roster before, ascending
+}
+
+// A Restart is where one shard goes on from.
+type Restart struct {
+	From uint64 // the number of the last certified checkpoint that is kept
+	Kept uint64 // how many pages that one has
+	// Checkpoint adds the records that are carried over. Its number is far above any that the shard had reached.
+	Checkpoint Checkpoint
+}
+
+func (r *Restart) code(c *codec.Codec) {
+	c.Uint64(&r.From)
+	c.Uint64(&r.Kept)
+	r.Checkpoint.Code(c)
+}
+
+func (r *Rescue) signed(c *codec.Codec) {
+	codec.List(c, &r.Restarts, roster.MaxShards, (*Restart).code)
+}
+
+// Code is the binary layout.
+func (r *Rescue) Code(c *codec.Codec) {
+	r.signed(c)
+	codec.List(c, &r.Shares, roster.MaxSeats, (*record.Share).Code)
+}
+
+// Message returns the bytes that the offline keys sign, to make next the roster.
+func (r *Rescue) Message(registry record.Digest, next *record.Record) []byte {
+	digest := next.Digest()
+	return codec.Append(append(record.Tagged("ark/rescue", registry, 256), digest[:]...), codec.Func(r.signed))
+}
+
+// rescued checks a change that is a rescue, and returns the roster that it makes.
+func (v *Verifier) rescued(current *roster.Roster, change *Certified) (*roster.Roster, error) {
+	r, offline := change.Rescue, current.Record.Owner
+	if len(change.Later) > 0 || len(r.Restarts) != v.Shards() || len(r.Shares) != offline.Threshold {
+		return nil, fmt.Errorf("%w: a rescue needs one record, a restart for each shard, and %d offline keys", ErrInvalid, offline.Threshold)
+	}
+	message, last := r.Message(v.ID(), change.Record), -1
+	for _, share := range r.Shares {
+		if share.Key <= last || share.Key >= len(offline.Keys) || !offline.Keys[share.Key].Verify(message, &share.Signature) {
+			return nil, fmt.Errorf("%w: bad signature of offline key %d", ErrInvalid, share.Key)
+		}
+		last = share.Key
+	}
+	return current.SuccessorInRescue(change.Record)
+}
+
+// matches reports whether a change says nothing against the one that made this link. A rescue's record is in the ledger too,
+// so it may also come with an ordinary proof.
+func (l *link) matches(change *Certified) bool {
+	if change.Record.Digest() != l.roster.Record.Digest() {
+		return false
+	}
+	if change.Rescue == nil {
+		return true
+	}
+	return l.rescued == l.roster.Version() && bytes.Equal(change.Rescue.restarts(), l.change.Rescue.restarts())
+}
+
+func (r *Rescue) restarts() []byte { return codec.Append(nil, codec.Func(r.signed)) }
+
+// Rescues returns the changes to the roster that were rescues, oldest first.
+func (v *Verifier) Rescues() (rescues []*Certified) {
+	for _, change := range v.Changes(0) {
+		if change.Rescue != nil {
+			rescues = append(rescues, change)
+		}
+	}
+	return rescues
+}
+
+// LastRescue returns the version of the roster that the newest rescue made, or 0 if there has been none.
+func (v *Verifier) LastRescue() uint64 {
+	chain := *v.chain.Load()
+	return chain[len(chain)-1].rescued
+}
+
+// RestartBetween returns the first restart that lies on a shard's way from one checkpoint to another, or nil.
+func (v *Verifier) RestartBetween(shard int, from, to uint64) *Restart {
+	for _, change := range v.Rescues() {
+		if r := &change.Rescue.Restarts[shard]; from < r.Checkpoint.Number && r.Checkpoint.Number <= to {
+			return r
+		}
+	}
+	return nil
+}
+
+// restart checks a checkpoint that comes with no certificate, and is not the first.
+func (v *Verifier) restart(k *Checkpoint) error {
+	err := fmt.Errorf("%w: checkpoint %d has no certificate, and is in no rescue known", ErrUnknownRoster, k.Number)
+	for _, change := range v.Rescues() {
+		if change.Rescue.Restarts[k.Shard].Checkpoint == *k {
+			err = v.standing(change.Record.Version)
+		}
+	}
+	return err
+}
+
+// standing returns ErrRescued if there has been a rescue since a version of the roster.
+func (v *Verifier) standing(version uint64) error {
+	if version < v.LastRescue() {
+		return ErrRescued
+	}
+	return nil
+}
+
+// acrossRescue reports whether a rescue came between two verified headers. Operators start afresh at one, so they may
+// contradict what they said before it.
+func (v *Verifier) acrossRescue(a, b *Header) bool {
+	chain := *v.chain.Load()
+	return chain[a.Roster-1].rescued != chain[b.Roster-1].rescued
+}

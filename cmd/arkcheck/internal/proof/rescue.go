@@ -1,0 +1,53 @@
+package proof
+
+import (
+	"errors"
+	"slices"
+)
+
+// The forms of the proof in a Certified.
+const (
+	byPath = iota
+	byCertificate
+	byRescue
+)
+
+// A rescue is the newest restart by the offline keys. Nothing that was signed under an earlier roster counts.
+type rescue struct {
+	roster      uint64
+	checkpoints []Digest // by shard
+}
+
+// checkpoint reads one, and returns what a verifier needs of it.
+func (r *reader) checkpoint() (shard, number uint64, root, digest Digest) {
+	mark := r.rest
+	shard, number = r.int(63), r.number()
+	_, _, _ = r.digest(), r.digest(), r.number()
+	root = r.digest()
+	_, _ = r.number(), r.digest()
+	return shard, number, root, hash([]byte("ark/checkpoint\x00"), r.since(mark))
+}
+
+// readRescue reads a Rescue that must make next the roster after present.
+func (g *Registry) readRescue(r *reader, present *roster, next *Record) (rescue, error) {
+	found, mark := rescue{roster: next.Version}, r.rest
+	for range r.int(64) {
+		_, _ = r.number(), r.number()
+		_, _, _, digest := r.checkpoint()
+		found.checkpoints = append(found.checkpoints, digest)
+	}
+	signed := slices.Concat(next.Digest[:], r.since(mark))
+	count, last := int(r.int(16)), -1
+	for range count {
+		key := int(r.int(15))
+		r.one() // the algorithm
+		if key <= last || key >= len(present.keys) || !g.verify(g.id, present.keys[key], "ark/rescue", signed, r.take(64)) {
+			return found, errors.New("an offline key's signature is bad")
+		}
+		last = key
+	}
+	if !r.done() || count != present.threshold || len(found.checkpoints) != present.shards || !next.follows(present.Record) {
+		return found, errors.New("it is no rescue of this roster")
+	}
+	return found, nil
+}
