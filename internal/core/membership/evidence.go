@@ -33,7 +33,7 @@ func (m *Membership) Evidence() []*cert.Evidence { return m.evidence }
 // Convicted returns the seats against whose present holders there is evidence.
 func (m *Membership) Convicted() (seats roster.Set) {
 	for _, e := range m.evidence {
-		if !m.cfg.Verifier.Retired(e.A.Header) {
+		if !m.cfg.Verifier.Unseated(e.A.Header) {
 			seats = seats.With(e.Seat())
 		}
 	}

@@ -18,19 +18,28 @@ func (m *Membership) SendRosters(seat int, after uint64) {
 // FollowRoster moves on to the newest roster that the Verifier knows, from whomever it learned it. Locks and rounds stay.
 func (m *Membership) FollowRoster() {
 	v := m.cfg.Verifier
-	newest := v.Roster()
+	newest, rescue := v.Roster(), uint64(0)
 	if m.roster == newest.Version() {
 		return
+	}
+	for _, change := range v.Rescues() {
+		if change.Record.Version <= newest.Version() { // another goroutine may have followed one more
+			rescue = change.Record.Version
+		}
 	}
 	for seat := range int(m.size) {
 		m.SendRosters(seat, m.roster)
 		m.peers[seat].report.open = 0 // it may date from long before the change
 	}
+	// An operator that has applied a rescue starts under its roster. One that only hears of it joins as if it had lost its
+	// memory, since nothing that it remembers counts any more, and its ledger may hold what the rescue gave up.
+	rescued := m.roster < rescue
+	m.open = max(m.open, rescue)
 	lost := false
 	for ; m.roster < newest.Version(); m.roster++ {
 		for seat, o := range v.RosterAt(m.roster + 1).Operators {
 			outgoing := v.RosterAt(m.roster).Operators[seat].Key
-			if o.Key == outgoing || seat == m.self && m.canHandOver(outgoing) {
+			if !rescued && (o.Key == outgoing || seat == m.self && m.canHandOver(outgoing)) {
 				continue
 			}
 			m.peers[seat] = peer{}

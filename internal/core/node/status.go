@@ -19,6 +19,17 @@ func (n *Node) Status() wire.Status {
 // Evidence returns the evidence held, one case for each key. It must not be modified.
 func (n *Node) Evidence() []*cert.Evidence { return n.members.Evidence() }
 
+// Outcomes returns the certificates of the slots that wait for a checkpoint, if too few operators are present to make one.
+func (n *Node) Outcomes() (outcomes []*cert.Certified) {
+	if n.world.Quorate() {
+		return nil
+	}
+	for _, r := range n.slots.Winners(n.slots.Unlisted()) {
+		outcomes = append(outcomes, n.slots.Outcome(r.Slot()))
+	}
+	return outcomes
+}
+
 // Stats are what the operator has done since it started, and how its parts stand.
 type Stats struct {
 	Batches, Recoveries uint64

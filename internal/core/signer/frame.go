@@ -65,7 +65,18 @@ type Config struct {
 }
 
 // Init records that an operator is starting for the first time. Without it, an empty directory means lost memory.
-func Init(fs disk.FS) error {
+func Init(fs disk.FS) error { return begin(fs, Standing{Roster: 1, Open: 1}) }
+
+// Restart replaces the log with that of an operator which has signed nothing under the roster of a rescue. It will take part
+// once its ledger has reached the checkpoint.
+func Restart(fs disk.FS, roster, checkpoint uint64) error {
+	if err := wal.Discard(fs); err != nil {
+		return err
+	}
+	return begin(fs, Standing{Roster: roster, Open: roster, Checkpoint: checkpoint})
+}
+
+func begin(fs disk.FS, standing Standing) error {
 	log, frames, err := wal.Open(fs)
 	if err != nil {
 		return err
@@ -73,7 +84,7 @@ func Init(fs disk.FS) error {
 	if len(frames) > 0 {
 		return errors.Join(errors.New("the directory already holds an operator"), log.Close())
 	}
-	first := &Frame{Number: 1, Standing: Standing{Roster: 1, Open: 1}}
+	first := &Frame{Number: 1, Standing: standing}
 	return errors.Join(log.Append(codec.Append(nil, first), 1), log.Close())
 }
 
@@ -135,16 +146,22 @@ func (s *Signer) Replay(f *Frame) {
 	}
 }
 
-// Batches returns the batches that a stopped operator's log holds, oldest first.
-func Batches(fs disk.FS) (batches []*cert.Batch, _ error) {
+// Frames returns what a stopped operator's log holds, oldest first.
+func Frames(fs disk.FS) ([]Frame, error) {
 	log, frames, err := readLog(fs)
 	if err != nil {
 		return nil, err
 	}
+	return frames, log.Close()
+}
+
+// Batches returns the batches among the Frames.
+func Batches(fs disk.FS) (batches []*cert.Batch, _ error) {
+	frames, err := Frames(fs)
 	for i := range frames {
 		if b := frames[i].Batch; b != nil {
 			batches = append(batches, b)
 		}
 	}
-	return batches, log.Close()
+	return batches, err
 }

@@ -65,6 +65,7 @@ type Primary struct {
 	dir       disk.FS
 	last      serial // the newest ever given out from this directory
 	followers []*audit.Follower
+	reached   []uint64                  // the number of each one's checkpoint
 	editions  atomic.Pointer[[]edition] // since the start, oldest first; nil before the first
 	trouble   atomic.Pointer[error]     // from the last look at the registry
 	changed   []chan struct{}           // by secondary
@@ -120,7 +121,7 @@ func (p *Primary) Run(ctx context.Context) error {
 			return err
 		}
 		defer follower.Close()
-		p.followers = append(p.followers, follower)
+		p.followers, p.reached = append(p.followers, follower), append(p.reached, 0)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	// Following makes the primary ready and sends NOTIFY, and neither may come before the port is open.
@@ -158,7 +159,7 @@ func (p *Primary) advance(ctx context.Context) error {
 		copy(pages, editions[len(editions)-1].pages)
 	}
 	var unreachable error
-	grown := false
+	grown, rescued := false, false
 	for shard, follower := range p.followers {
 		k, err := follower.Advance(ctx, nil)
 		if err != nil {
@@ -169,9 +170,14 @@ func (p *Primary) advance(ctx context.Context) error {
 			continue
 		}
 		grown, pages[shard] = grown || k.Pages > pages[shard], k.Pages
+		rescued = rescued || p.cfg.Verifier.RestartBetween(shard, p.reached[shard], k.Number) != nil
+		p.reached[shard] = k.Number
+	}
+	if rescued {
+		editions = nil // their pages may have been given up, so every secondary needs a full transfer
 	}
 	if grown || len(editions) == 0 {
-		if err := p.publish(pages); err != nil {
+		if err := p.publish(editions, pages); err != nil {
 			return err
 		}
 	}
@@ -181,12 +187,11 @@ func (p *Primary) advance(ctx context.Context) error {
 // publish gives an edition a serial that has never been used. One worked out from the checkpoints would come again after
 // a restart with another apex or other rules for owners' data, and a secondary would then apply changes to the wrong zone.
 // The serial is stored first, in case of a crash, and follows the clock, in case the directory is lost.
-func (p *Primary) publish(pages []uint64) error {
+func (p *Primary) publish(editions []edition, pages []uint64) error {
 	p.last = max(p.last+1, serial(time.Now().Unix()))
 	if err := serialFormat.Write(p.dir, &p.last); err != nil {
 		return err
 	}
-	editions := p.published()
 	editions = append(slices.Clone(editions[max(0, len(editions)+1-maxEditions):]), edition{p.last, pages})
 	p.editions.Store(&editions)
 	for _, changed := range p.changed {

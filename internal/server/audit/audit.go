@@ -90,6 +90,8 @@ func check(v *cert.Verifier, shard int, records, prevs []*record.Record) error {
 	for i, err := range record.VerifyAll(signedFor(v, records), records, prevs) {
 		r := records[i]
 		switch home := r.Slot().Name.Shard(v.Shards()); {
+		case v.IsRoster(r) && home == shard: // following it has checked as much, and that of a rescue has no signatures
+			err = nil
 		case err != nil:
 		case home != shard:
 			err = fmt.Errorf("%w: it belongs in shard %d", cert.ErrInvalid, home)

@@ -13,13 +13,14 @@ import (
 
 // A Follower keeps an audited copy of one shard, for a caller that wants the records too. Each page is audited once.
 //
-// The log of pages only grows, so a number of pages stands for the shard as it once was. Newest and Replaced can therefore
+// But for a rescue, the log of pages only grows, so a number of pages stands for the shard as it once was. Newest and Replaced can therefore
 // run in any goroutine while Advance goes on, over pages that it has already audited.
 type Follower struct {
 	verifier *cert.Verifier
 	shard    int
 	ledger   *ledger.Ledger
 	replayer *ledger.Replayer
+	audited  uint64 // the number of the checkpoint that the replayer is at
 }
 
 // Follow opens the copy in dir, which may be empty.
@@ -28,7 +29,7 @@ func Follow(dir disk.FS, v *cert.Verifier, shard int) (*Follower, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Follower{v, shard, l, l.Replayer(v)}, nil
+	return &Follower{v, shard, l, l.Replayer(v), 0}, nil
 }
 
 // Close closes the copy.
@@ -46,6 +47,10 @@ func (f *Follower) Advance(ctx context.Context, progress Progress) (*cert.Certif
 		return nil, err
 	}
 	k = f.ledger.Checkpoint()
+	if f.verifier.RestartBetween(f.shard, f.audited, k.Number) != nil {
+		f.replayer = f.ledger.Replayer(f.verifier)
+	}
+	f.audited = k.Number
 	_, err = verifyPages(ctx, f.verifier, k, progress, f.replayer.To)
 	return k, err
 }

@@ -68,6 +68,7 @@ type follower struct {
 
 	targetMu sync.Mutex
 	target   *cert.CertifiedCheckpoint
+	abandon  context.CancelFunc // ends the catch-up that is under way
 }
 
 // Run is a standalone mirror. It returns nil when ctx ends, or an error if its disk fails.
@@ -230,6 +231,9 @@ func (f *follower) aim(k *cert.CertifiedCheckpoint) error {
 	if err := f.Verifier.Checkpoint(k, f.Shard); err != nil {
 		return err
 	}
+	if f.abandon != nil && f.Verifier.RestartBetween(f.Shard, f.target.Number, k.Number) != nil {
+		f.abandon() // nobody may have the pages of a checkpoint that a rescue gave up
+	}
 	f.target = k
 	select {
 	case f.wake <- struct{}{}:
@@ -248,12 +252,26 @@ func (f *follower) follow(ctx context.Context) (err error) {
 		if version := f.Verifier.Roster().Version(); version > stored {
 			stored, err = version, members.SaveRosters(f.fs, f.Verifier.Changes(1))
 		}
-		err = errors.Join(err, f.fetcher.Reach(ctx, f.newest()))
+		err = errors.Join(err, f.reach(ctx))
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	return fmt.Errorf("shard %d: %w", f.Shard, err)
+}
+
+// reach brings the ledger to the target, unless aim abandons that for another.
+func (f *follower) reach(ctx context.Context) error {
+	ctx, abandon := context.WithCancel(ctx)
+	defer abandon()
+	f.targetMu.Lock()
+	target := f.target
+	f.abandon = abandon
+	f.targetMu.Unlock()
+	if err := f.fetcher.Reach(ctx, target); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
 }
 
 // maxLag is how many checkpoints a live mirror may be behind.

@@ -127,12 +127,16 @@ func (r *recent) offer(v *cert.Verifier, m *wire.Outcome) error {
 	return nil
 }
 
-// trim forgets what the ledger has reached.
-func (r *recent) trim(l *ledger.Ledger) {
+// trim forgets what the ledger has reached, and what is from before a rescue.
+func (r *recent) trim(l *ledger.Ledger, v *cert.Verifier) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.records, func(name record.NameHash, held *cert.Certified) bool {
-		return l.Newest(name).Slot.Version >= held.Record.Version
+		proof := held.Certificate
+		if proof == nil {
+			proof = held.Checkpoint.Certificate
+		}
+		return l.Newest(name).Slot.Version >= held.Record.Version || proof != nil && proof.Members[0].Header.Roster < v.LastRescue()
 	})
 	for slot := range r.wants {
 		if l.Newest(slot.Name).Slot.Version >= slot.Version {

@@ -362,7 +362,7 @@ func (s *Service) watchLedger(ctx context.Context) {
 		for _, conn := range followers {
 			s.announce(conn)
 		}
-		s.recent.trim(s.Ledger)
+		s.recent.trim(s.Ledger, s.Verifier)
 		select {
 		case <-ctx.Done():
 			return

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,6 +99,9 @@ func New(cfg Config) (*Operator, error) {
 	}
 	o := &Operator{cfg: cfg, verifier: cert.NewVerifier(cfg.Genesis), questions: newQuestions(), mirrors: newFleet(cfg.Limits)}
 	o.agenda = newAgenda()
+	if err := members.CheckNotHalted(cfg.FS); err != nil {
+		return nil, err
+	}
 	err := members.LoadRosters(cfg.FS, o.verifier)
 	if err == nil {
 		o.ledger, err = ledger.Open(cfg.FS, o.verifier, cfg.Shard)
@@ -180,7 +184,27 @@ func (o *Operator) Run(ctx context.Context) error {
 			o.workers.Go(func() { o.keepLink(seat, channel) })
 		}
 	}
-	return o.loop()
+	if err := o.loop(); err != nil {
+		return err
+	}
+	return o.keepOutcomes()
+}
+
+// keepOutcomes stores the certificates that may never reach a checkpoint, with any from an earlier run that still have not. The
+// log has only this operator's own part of them, and in a rescue that cannot always be told from a liar's.
+func (o *Operator) keepOutcomes() error {
+	outcomes := o.node.Outcomes()
+	if len(outcomes) == 0 {
+		return nil
+	}
+	earlier, err := members.LoadOutcomes(o.cfg.FS)
+	if err != nil {
+		return err
+	}
+	earlier = slices.DeleteFunc(earlier, func(c *cert.Certified) bool {
+		return c.Record.Version <= o.ledger.Newest(c.Record.Slot().Name).Slot.Version
+	})
+	return members.SaveOutcomes(o.cfg.FS, append(earlier, outcomes...))
 }
 
 // openNode waits, if this is a newcomer, until the roster has a seat for its key.

@@ -42,6 +42,7 @@ var (
 // A Ledger is safe for concurrent use. It keeps no goroutine and reads no clock.
 type Ledger struct {
 	fs       disk.FS
+	verifier *cert.Verifier // only for the rescues that it knows
 	registry record.Digest
 	// firstRoster is the digest of the one record that is in the genesis file and not in the ledger.
 	firstRoster record.Digest
@@ -54,6 +55,8 @@ type Ledger struct {
 	writing sync.Mutex
 	proving sync.RWMutex
 	finding sync.RWMutex
+	// paging is held by whoever reads whole pages, so that a rescue does not cut them off meanwhile.
+	paging sync.RWMutex
 
 	tree       *tree.Tree
 	milestones map[record.Slot]tree.Entry
@@ -87,7 +90,7 @@ func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Ledger{fs: fs, registry: v.ID(), log: log, damage: damage, headDamaged: damage != nil, tree: new(tree.Tree), rebuilding: true}
+	l := &Ledger{fs: fs, verifier: v, registry: v.ID(), log: log, damage: damage, headDamaged: damage != nil, tree: new(tree.Tree), rebuilding: true}
 	l.firstRoster = v.Genesis().Roster.Record.Digest()
 	l.current.Store(&state{replaced: make(chan struct{})})
 	if err := l.restore(k); err != nil {

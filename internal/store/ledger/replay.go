@@ -75,6 +75,8 @@ func (p *Replayer) To(k *cert.CertifiedCheckpoint, visit func(records, prevs []*
 
 // Page returns the records in one page of the checkpoint, oldest first.
 func (l *Ledger) Page(i uint64) (records []*record.Record, _ error) {
+	l.paging.RLock()
+	defer l.paging.RUnlock()
 	if k := l.Checkpoint(); k == nil || i >= k.Pages {
 		return nil, ErrIncomplete
 	}

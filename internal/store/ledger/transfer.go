@@ -18,6 +18,8 @@ const (
 
 // Pages serves a request with as many pages as fit in a reply. It has none if the checkpoint is too old for the request.
 func (l *Ledger) Pages(request *wire.GetPages) *wire.Pages {
+	l.paging.RLock()
+	defer l.paging.RUnlock()
 	reply, first, size := &wire.Pages{ID: request.ID}, request.First, request.Size
 	if k := l.Checkpoint(); k == nil || size > k.Pages || first >= size {
 		return reply
@@ -94,6 +96,9 @@ func (l *Ledger) Extend(r Range) error {
 func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	if l.failed == nil {
+		l.failed = l.rewind(target)
+	}
 	now := l.Checkpoint()
 	switch {
 	case l.failed != nil:
@@ -118,6 +123,26 @@ func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
 		l.failed = err
 	}
 	return err
+}
+
+// rewind sets aside the pages that a rescue on the way to target has given up. If the checkpoint covers any of them, the ledger
+// is then without one, as after damage. A crash leaves it so too.
+func (l *Ledger) rewind(target *cert.CertifiedCheckpoint) error {
+	now := l.current.Load()
+	if now.checkpoint == nil {
+		return nil
+	}
+	restart := l.verifier.RestartBetween(target.Shard, now.checkpoint.Number, target.Number)
+	if restart == nil || now.checkpoint.Pages <= restart.Kept {
+		return nil
+	}
+	l.paging.Lock()
+	defer l.paging.Unlock()
+	l.exclusively(func() {
+		l.tree, l.milestones, l.indexed, l.rebuilding = new(tree.Tree), nil, 0, true
+		l.current.Store(&state{replaced: now.replaced})
+	})
+	return l.log.setAside(restart.Kept)
 }
 
 // follow moves to target in one step.

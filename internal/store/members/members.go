@@ -20,9 +20,11 @@ var (
 	evidenceFormat = disk.Format{Kind: "evidence", Version: 1}
 )
 
-type changeList []*cert.Certified
+type certifiedList []*cert.Certified
 
-func (l *changeList) Code(c *codec.Codec) { codec.Pointers(c, (*[]*cert.Certified)(l), math.MaxInt32) }
+func (l *certifiedList) Code(c *codec.Codec) {
+	codec.Pointers(c, (*[]*cert.Certified)(l), math.MaxInt32)
+}
 
 type caseList []*cert.Evidence
 
@@ -30,12 +32,12 @@ func (l *caseList) Code(c *codec.Codec) { codec.Pointers(c, (*[]*cert.Evidence)(
 
 // SaveRosters durably stores all the changes of roster since the genesis, oldest first.
 func SaveRosters(fs disk.FS, changes []*cert.Certified) error {
-	return rostersFormat.Write(fs, (*changeList)(&changes))
+	return rostersFormat.Write(fs, (*certifiedList)(&changes))
 }
 
 // LoadRosters has v follow the stored changes of roster.
 func LoadRosters(fs disk.FS, v *cert.Verifier) error {
-	var changes changeList
+	var changes certifiedList
 	if err := rostersFormat.ReadOrSetAside(fs, &changes); err != nil {
 		return err
 	}

@@ -264,3 +264,12 @@ func (l *Log) Close() error {
 	}
 	return file.Close()
 }
+
+// Discard deletes the log. A crash may leave a part of it, so the caller must see to it that such a part is never used.
+func Discard(fs disk.FS) error {
+	names, err := list(fs)
+	for _, name := range names {
+		err = errors.Join(err, fs.Remove(name))
+	}
+	return err
+}

@@ -1,0 +1,35 @@
+package inproc
+
+import (
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/record"
+)
+
+// Rescue has a quorum of operators halt, plan from their own disks, sign, apply and start again. The others are left as they are.
+func (c *Cluster) Rescue(seats ...int) *rescue.Plan {
+	c.Stop(seats...)
+	v := cert.NewVerifier(c.Genesis)
+	var sources rescue.Sources
+	for _, seat := range seats {
+		for shard, fs := range c.Disks[seat] {
+			survey := must(rescue.Halt(fs, c.Genesis, shard, c.Keys[seat]))
+			check(v.Follow(survey.Changes...))
+			sources.Surveys, sources.Ledgers = append(sources.Surveys, survey), append(sources.Ledgers, fs)
+		}
+	}
+	sources.Operators = v.Roster().Operators
+	plan := must(rescue.NewPlan(v, sources))
+	signed := &cert.Rescue{Restarts: plan.Restarts}
+	for _, seat := range seats {
+		signed.Shares = append(signed.Shares, record.Share{Key: seat, Signature: c.OfflineKeys[seat].Sign(signed.Message(v.ID(), plan.Roster.Record))})
+	}
+	check(v.Follow(&cert.Certified{Record: plan.Roster.Record, Rescue: signed}))
+	for _, seat := range seats {
+		for shard, fs := range c.Disks[seat] {
+			must(rescue.Apply(fs, v, shard, plan.Carried[shard], nil))
+		}
+	}
+	c.Restart(seats...)
+	return plan
+}

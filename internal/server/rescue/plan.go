@@ -1,0 +1,196 @@
+package rescue
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// leap keeps a restart's number above that of any checkpoint which it gives up: the shard would have had to run on for two
+// months. Servers can then go on telling the newer of two checkpoints by its number.
+const leap = 10_000_000
+
+// A Plan is a rescue that has yet to be signed.
+type Plan struct {
+	Roster   *roster.Roster
+	Restarts []cert.Restart     // by shard, as are the rest
+	Carried  [][]*record.Record // what each restart adds to the checkpoint that is kept
+	Accounts []Account
+}
+
+// An Account tells the signers what a plan rests on in one shard, and what it gives up.
+type Account struct {
+	Surveyed   roster.Set `json:"surveyed"`
+	Remembered roster.Set `json:"remembered"` // those of them that still had a log
+	// Certified and Unproven count the writes that are carried over: those known to have been saved, and those that may have been.
+	Certified int    `json:"certified"`
+	Unproven  int    `json:"unproven"`
+	GivenUp   []Loss `json:"given_up"`
+}
+
+// A Loss is a write that may have been saved, and that a plan does not carry over.
+type Loss struct {
+	Name    string `json:"name"`
+	Version uint64 `json:"version"`
+	Why     string `json:"why"`
+}
+
+func (a *Account) giveUp(r *record.Record, why string) {
+	a.GivenUp = append(a.GivenUp, Loss{r.Name, r.Version, why})
+}
+
+// noteRosters warns of a change to the roster that was under way. One that v has followed is always carried over.
+func (a *Account) noteRosters(v *cert.Verifier, rivals []*record.Record) {
+	if slices.ContainsFunc(rivals, func(r *record.Record) bool { return r.Verify(v.ID(), v.Roster().Record) == nil }) {
+		a.giveUp(rivals[0], "a change of roster was under way; a client that holds its certificate will refuse this rescue")
+	}
+}
+
+// Sources are all that a plan is made from. The same sources, in any order, give the same plan.
+type Sources struct {
+	Surveys []*Survey
+	// Certificates are any that owners have handed in.
+	Certificates []*cert.Certified
+	// Ledgers are data directories, or copies of their ledgers, from anyone. Each shard's newest checkpoint is kept.
+	Ledgers []disk.FS
+	// Operators are those of the new roster, by seat.
+	Operators []roster.Operator
+}
+
+// NewPlan works out a rescue. v must have followed the surveys' changes to the roster.
+func NewPlan(v *cert.Verifier, from Sources) (*Plan, error) {
+	next, err := v.Roster().Rescue(from.Operators)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Roster: next}
+	for shard := range v.Shards() {
+		if err := p.addShard(v, shard, from); err != nil {
+			return nil, fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	return p, nil
+}
+
+func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
+	l, err := newestLedger(v, shard, from.Ledgers)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	base, t := l.Checkpoint(), newTally(v, shard)
+	var account Account
+	for _, s := range from.Surveys {
+		if s.Shard != shard {
+			continue
+		}
+		seat, err := p.checkSurvey(v, s, base)
+		if err != nil {
+			return err
+		}
+		account.Surveyed = account.Surveyed.With(seat)
+		if s.Remembers {
+			account.Remembered = account.Remembered.With(seat)
+		}
+		t.addSurvey(s)
+	}
+	// Five of these are honest and have halted, so the old roster can certify nothing more, and vouch for no lookup.
+	if have, need := account.Surveyed.Len(), v.Size().Quorum(); have < need {
+		return fmt.Errorf("%d operators have halted and given a survey, and %d must", have, need)
+	}
+	t.addCertificates(from.Certificates)
+	carried, err := t.carry(l, &account)
+	if err != nil {
+		return err
+	}
+	carried = append(carried, p.missingRosters(v, l)...)
+	slices.SortFunc(carried, func(a, b *record.Record) int { return a.Slot().Compare(b.Slot()) })
+	update, err := prepare(l, carried)
+	if err != nil {
+		return err
+	}
+	p.Restarts = append(p.Restarts, cert.Restart{From: base.Number, Kept: base.Pages, Checkpoint: update.Checkpoint})
+	p.Carried, p.Accounts = append(p.Carried, carried), append(p.Accounts, account)
+	return nil
+}
+
+// checkSurvey returns the seat whose survey it is, under the old roster or the new.
+func (p *Plan) checkSurvey(v *cert.Verifier, s *Survey, base *cert.CertifiedCheckpoint) (int, error) {
+	seat, seated := v.Roster().Seat(s.Operator)
+	if !seated {
+		seat, seated = p.Roster.Seat(s.Operator)
+	}
+	if !seated || !s.Operator.Verify(s.message(v.ID()), &s.Signature) {
+		return 0, fmt.Errorf("the survey of %v is not signed by an operator of this registry", s.Operator.Checksummed())
+	}
+	if k := s.Checkpoint; k != nil && k.Number > base.Number && usable(v, k, base.Shard) {
+		return 0, fmt.Errorf("%q has checkpoint %d, and the newest sound ledger here has %d: get a copy of its ledger. If it gives none, leave its survey out",
+			p.Roster.Operators[seat].Name, k.Number, base.Number)
+	}
+	return seat, nil
+}
+
+// missingRosters returns the rosters that a ledger lacks, the new one included, if it is of their shard.
+func (p *Plan) missingRosters(v *cert.Verifier, l *ledger.Ledger) (records []*record.Record) {
+	name := p.Roster.Record.Slot().Name
+	if name.Shard(v.Shards()) != l.Checkpoint().Shard {
+		return nil
+	}
+	for _, change := range v.Changes(l.Newest(name).Slot.Version) {
+		records = append(records, change.Record)
+	}
+	return append(records, p.Roster.Record)
+}
+
+// prepare works out the checkpoint at which a ledger restarts.
+func prepare(l *ledger.Ledger, carried []*record.Record) (*ledger.Update, error) {
+	update, err := l.Prepare(carried)
+	if err == nil {
+		update.Checkpoint.Number = (update.Checkpoint.Number/leap + 2) * leap
+	}
+	return update, err
+}
+
+// newestLedger opens the sound ledger with a shard's newest checkpoint. Opening checks every page against that, and any
+// directory may be a liar's, so those that fail are passed over. checkSurvey notices if one of them mattered.
+func newestLedger(v *cert.Verifier, shard int, dirs []disk.FS) (*ledger.Ledger, error) {
+	claimed := map[disk.FS]uint64{} // an empty shard has no checkpoint stored, and counts as 0
+	for _, fs := range dirs {
+		if k, err := ledger.Stored(fs, v); err == nil {
+			claimed[fs] = k.Number
+		}
+	}
+	newestFirst := func(a, b disk.FS) int { return cmp.Compare(claimed[b], claimed[a]) }
+	for _, fs := range slices.SortedFunc(slices.Values(dirs), newestFirst) {
+		l, err := ledger.Open(fs, v, shard)
+		if err != nil {
+			continue
+		}
+		if k := l.Checkpoint(); k != nil && usable(v, k, shard) {
+			return l, nil
+		}
+		l.Close()
+	}
+	return nil, errors.New("no ledger here is sound, and has a certified checkpoint from since the last rescue or the genesis")
+}
+
+// usable reports whether a rescue may start from a checkpoint. It never undoes an earlier rescue.
+func usable(v *cert.Verifier, k *cert.CertifiedCheckpoint, shard int) bool {
+	err := v.Checkpoint(k, shard)
+	return (err == nil || retiredLately(v, err, k.Certificate)) && v.RestartBetween(shard, k.Number, math.MaxUint64) == nil
+}
+
+// retiredLately reports whether all that a verdict has against a quorum is the key that the last change retired. The disks may
+// have been lost just after that change, and one key more is too few to forge a quorum with.
+func retiredLately(v *cert.Verifier, verdict error, q *cert.Quorum) bool {
+	return errors.Is(verdict, cert.ErrRetired) && !errors.Is(verdict, cert.ErrRescued) &&
+		q != nil && q.Members[0].Header.Roster+1 == v.Roster().Version()
+}

@@ -1,0 +1,190 @@
+package rescue_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// In these scenes, seats 0 to 3 are honest and have their disks, 4 to 8 have lost theirs, and 9 to 12 lie.
+var survivors, liars, quorum = []int{0, 1, 2, 3}, []int{9, 10, 11, 12}, []int{4, 5, 6, 7, 8, 9, 10, 11, 12}
+
+// A scene is what a plan is made from. The test holds every key.
+type scene struct {
+	rescue.Sources
+	v    *cert.Verifier
+	keys []record.PrivateKey
+}
+
+func newScene() *scene {
+	s := new(scene)
+	for seat := range 13 {
+		s.keys = append(s.keys, record.GenerateKey())
+		s.Operators = append(s.Operators, roster.Operator{
+			Name: fmt.Sprint(seat), Key: s.keys[seat].Public(), OfflineKey: record.GenerateKey().Public(), Addrs: []string{"a:1"},
+		})
+		s.Surveys = append(s.Surveys, new(rescue.Survey))
+	}
+	s.v = cert.NewVerifier(&roster.Genesis{Roster: must(roster.New("test", s.Operators))})
+	s.Ledgers = []disk.FS{faultfs.NewMemory()}
+	return s
+}
+
+// claim returns the versions of a name, by a new owner.
+func (s *scene) claim(versions int) []*record.Record {
+	key := record.GenerateKey()
+	chain := []*record.Record{must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(key.Public())}.Sign(s.v.ID(), nil, key))}
+	for i := range versions - 1 {
+		chain = append(chain, must(chain[i].Next().Sign(s.v.ID(), chain[i], key)))
+	}
+	return chain
+}
+
+func (s *scene) batch(seat int, e cert.Entry) *cert.Batch {
+	return cert.NewBatch(s.v.ID(), s.keys[seat], cert.Header{Roster: 1, Seat: seat, Incarnations: make([]uint64, 13)}, []cert.Entry{e})
+}
+
+// say puts an entry for r in some seats' surveys.
+func (s *scene) say(kind cert.Kind, round uint32, r *record.Record, seats ...int) {
+	for _, seat := range seats {
+		survey := s.Surveys[seat]
+		survey.Batches = append(survey.Batches, s.batch(seat, cert.Entry{Kind: kind, Round: round, Slot: r.Slot(), Digest: r.Digest()}))
+		survey.Records = append(survey.Records, r)
+	}
+}
+
+func (s *scene) certificate(slot record.Slot, digest record.Digest, seats []int) *cert.Quorum {
+	q := &cert.Quorum{Entry: cert.Entry{Kind: cert.Endorsement, Slot: slot, Digest: digest}}
+	for _, seat := range seats {
+		q.Members = append(q.Members, s.batch(seat, q.Entry).Signed(0).Member)
+	}
+	return q
+}
+
+func (s *scene) handIn(r *record.Record, seats []int) {
+	s.Certificates = append(s.Certificates, &cert.Certified{Record: r, Certificate: s.certificate(r.Slot(), r.Digest(), seats)})
+}
+
+// ledgerOf returns a directory whose checkpoint 1 holds r, and that checkpoint.
+func (s *scene) ledgerOf(r *record.Record, seats []int) (disk.FS, *cert.CertifiedCheckpoint) {
+	fs := faultfs.NewMemory()
+	l := must(ledger.Open(fs, s.v, 0))
+	defer l.Close()
+	update := must(l.Prepare([]*record.Record{r}))
+	must(0, l.Commit(update, s.certificate(update.Checkpoint.Slot(), update.Checkpoint.Digest(), seats)))
+	return fs, l.Checkpoint()
+}
+
+func (s *scene) plan() (*rescue.Plan, error) {
+	for seat, survey := range s.Surveys {
+		survey.Sign(s.v.ID(), s.keys[seat])
+	}
+	return rescue.NewPlan(s.v, s.Sources)
+}
+
+func TestWhatIsCarriedOver(t *testing.T) {
+	const vote, endorse = cert.Vote, cert.Endorsement
+	for _, test := range []struct {
+		name             string
+		carried, givenUp int // versions of the true chain; no other record may be carried
+		set              func(s *scene, own []*record.Record, rival *record.Record)
+	}{
+		{"one survivor's vote, with no rival", 1, 0, func(s *scene, own []*record.Record, _ *record.Record) { s.say(vote, 0, own[0], 0) }},
+		{"a record that is only held", 0, 0, func(s *scene, own []*record.Record, _ *record.Record) { s.Surveys[0].Records = own }},
+		{"four against four", 0, 2, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(endorse, 0, own[0], survivors...)
+			s.say(endorse, 0, own[1], survivors...)
+			s.say(endorse, 9, rival, liars...)
+		}},
+		{"one vote against four endorsements", 0, 1, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(vote, 0, own[0], 0)
+			s.say(endorse, 0, rival, liars...)
+		}},
+		{"five against four, who say it often", 1, 0, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(endorse, 0, own[0], 0, 1, 2, 3, 4)
+			s.say(endorse, 9, rival, append(liars, liars...)...)
+			s.say(endorse, 8, rival, liars...)
+			s.say(vote, 9, rival, 0, 9, 10, 11, 12)
+		}},
+		{"five in a later round", 1, 0, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(endorse, 0, rival, 0, 9, 10, 11, 12)
+			s.say(endorse, 1, own[0], 0, 1, 2, 3, 4)
+		}},
+		{"a fifth endorsement that is forged", 0, 1, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(endorse, 0, own[0], survivors...)
+			s.say(endorse, 0, rival, append(liars, 4)...)
+			s.Surveys[4].Batches[0].Header.Signature[0]++
+		}},
+		{"a rival that its owner did not sign", 1, 0, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(endorse, 0, own[0], 0)
+			s.say(endorse, 0, must(rival.With(own[0].Shares)), liars...)
+		}},
+		{"an owner's certificate, which settles the version before too", 2, 0, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.Surveys[0].Records = []*record.Record{own[0]}
+			s.say(endorse, 0, rival, 0, 9, 10, 11, 12)
+			s.handIn(own[1], quorum)
+		}},
+		{"a certificate of eight", 1, 0, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(endorse, 0, own[0], 0)
+			s.handIn(rival, quorum[1:])
+		}},
+		{"a certificate whose version before is gone", 0, 1, func(s *scene, own []*record.Record, _ *record.Record) { s.handIn(own[1], quorum) }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newScene()
+			own := s.claim(2)
+			test.set(s, own, s.claim(1)[0])
+			p := must(s.plan())
+			carried := slices.DeleteFunc(p.Carried[0], func(r *record.Record) bool { return r.Name == record.RosterName })
+			if !slices.Equal(carried, own[:test.carried]) || len(p.Accounts[0].GivenUp) != test.givenUp {
+				t.Errorf("%d records are carried over: %+v", len(carried), p.Accounts[0])
+			}
+			slices.Reverse(s.Surveys)
+			if again := must(rescue.NewPlan(s.v, s.Sources)); again.Restarts[0] != p.Restarts[0] {
+				t.Error("the plan depends on the order of the surveys")
+			}
+		})
+	}
+}
+
+func TestLiarsCannotChooseTheCheckpoint(t *testing.T) {
+	s := newScene()
+	refused := func(why string) {
+		t.Helper()
+		if _, err := s.plan(); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("want a refusal with %q, got %v", why, err)
+		}
+	}
+	invented, inventedHead := s.ledgerOf(s.claim(1)[0], liars)
+	s.Ledgers, s.Surveys[9].Checkpoint = append(s.Ledgers, invented), inventedHead
+	if p := must(s.plan()); p.Restarts[0].From != 0 {
+		t.Error("the plan starts from an invented checkpoint")
+	}
+
+	newest, head := s.ledgerOf(s.claim(1)[0], quorum)
+	s.Surveys[0].Checkpoint = head
+	refused("get a copy of its ledger")
+	pageless := faultfs.NewMemory()
+	must(0, disk.WriteFile(pageless, "ledger-checkpoint", must(disk.ReadFile(newest, "ledger-checkpoint"))))
+	s.Ledgers = append(s.Ledgers, pageless)
+	refused("get a copy of its ledger")
+	s.Ledgers = append(s.Ledgers, newest, invented, faultfs.NewMemory())
+	if p := must(s.plan()); p.Restarts[0].Checkpoint.Prev != head.Digest() {
+		t.Error("the plan does not start from the newest checkpoint")
+	}
+
+	s.keys[8] = s.keys[7]
+	s.Surveys = s.Surveys[:9]
+	refused("8 operators have halted")
+	s.keys[8] = record.GenerateKey()
+	refused("not signed by an operator")
+}

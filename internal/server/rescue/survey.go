@@ -1,0 +1,101 @@
+// Package rescue restarts a registry that can no longer certify anything, because too many operators have lost their memory.
+//
+// Each operator stops for good under the old roster, and publishes a Survey of its disk. From the same surveys, every party
+// works out the same Plan for itself: the newest certified checkpoint, and on top of it the writes that the surveys still show.
+// Nine offline keys sign that, and each operator applies it. journal/rescue.md has the argument.
+package rescue
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Survey is what one operator's disk holds of one shard, but for the ledger's pages. It may be a liar's, so only what is
+// signed inside it is believed.
+type Survey struct {
+	Operator     record.PublicKey
+	Shard        int
+	Remembers    bool // the log is there, and the operator does not know it to be incomplete
+	Changes      []*cert.Certified
+	Checkpoint   *cert.CertifiedCheckpoint // nil if there is none
+	Certificates []*cert.Certified
+	Batches      []*cert.Batch
+	Bundles      []*cert.Bundle
+	Records      []*record.Record
+	Signature    record.Signature
+}
+
+func (s *Survey) signed(c *codec.Codec) {
+	s.Operator.Code(c)
+	codec.Uint(c, &s.Shard, roster.MaxShards-1)
+	c.Bool(&s.Remembers)
+	codec.Pointers(c, &s.Changes, math.MaxInt32)
+	codec.Optional(&s.Checkpoint, c)
+	codec.Pointers(c, &s.Certificates, math.MaxInt32)
+	codec.Pointers(c, &s.Batches, math.MaxInt32)
+	codec.Pointers(c, &s.Bundles, math.MaxInt32)
+	codec.Pointers(c, &s.Records, math.MaxInt32)
+}
+
+// Code is the binary layout.
+func (s *Survey) Code(c *codec.Codec) {
+	s.signed(c)
+	c.Fixed(s.Signature[:])
+}
+
+func (s *Survey) message(registry record.Digest) []byte {
+	sum := sha256.Sum256(codec.Append(nil, codec.Func(s.signed)))
+	return append(record.Tagged("ark/survey", registry, len(sum)), sum[:]...)
+}
+
+// Sign makes the survey that of the operator with this key.
+func (s *Survey) Sign(registry record.Digest, key record.PrivateKey) {
+	s.Operator = key.Public()
+	s.Signature = key.Sign(s.message(registry))
+}
+
+// Halt keeps the operator in fs from starting until a rescue is applied, and returns its survey. A damaged part of the
+// directory counts as lost.
+func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey) (*Survey, error) {
+	v := cert.NewVerifier(genesis)
+	if err := members.LoadRosters(fs, v); err != nil {
+		return nil, err
+	}
+	k, err := ledger.Stored(fs, v)
+	if err != nil && !errors.Is(err, ledger.ErrNoCheckpoint) && !errors.Is(err, ledger.ErrCorrupt) {
+		return nil, err
+	}
+	if k != nil && k.Shard != shard {
+		return nil, fmt.Errorf("%w: it holds shard %d", ledger.ErrForeign, k.Shard)
+	}
+	frames, err := signer.Frames(fs)
+	if err != nil && !errors.Is(err, wal.ErrCorrupt) {
+		return nil, err
+	}
+	s := &Survey{Shard: shard, Changes: v.Changes(0), Checkpoint: k}
+	for _, f := range frames {
+		s.Remembers = !f.Lost
+		s.Bundles, s.Records = append(s.Bundles, f.Bundles...), append(s.Records, f.Records...)
+		if f.Batch != nil {
+			s.Batches = append(s.Batches, f.Batch)
+		}
+	}
+	s.Certificates, err = members.LoadOutcomes(fs)
+	if err != nil {
+		return nil, err
+	}
+	s.Sign(v.ID(), key)
+	return s, members.Halt(fs)
+}
