@@ -99,7 +99,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	add("Keys:", a.keygenCommand(), a.pubkeyCommand(), a.passphraseCommand(), a.signCommand(), a.submitCommand())
 	add("Read and check:", a.lookupCommand(), a.historyCommand(), a.verifyCommand(), a.renewCommand(), a.statusCommand(), a.evidenceCommand(), a.auditCommand(), a.zoneCommand())
 	add("Serve:", a.dnsCommand(), a.mirrorCommand(), a.operatorCommand())
-	add("Govern:", a.genesisCommand(), a.rosterCommand())
+	add("Govern:", a.genesisCommand(), a.rosterCommand(), a.rescueCommand())
 	a.markBeginnings(root)
 	return root
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -39,7 +40,7 @@ var exits = [...]struct{ kind, meaning string }{
 	exitUnavailable: {"unavailable", "too few operators answered; nothing was changed"},
 	exitUnknown:     {"unknown", "the write may or may not be saved; run the same command again"},
 	exitInvalid:     {"invalid", "something does not verify"},
-	exitRetired:     {"retired", "a proof is in order, but the roster has changed since it was signed; see \"ark renew\""},
+	exitRetired:     {"retired", "a proof is in order, but there has been a change of roster or a rescue since it was signed; see \"ark renew\""},
 }
 
 func exitHelp() string {
@@ -73,7 +74,7 @@ func exitCode(err error) exit {
 		return exitUnavailable
 	case isAny(err, cert.ErrInvalid, cert.ErrUnknownRoster):
 		return exitInvalid
-	case isAny(err, record.ErrBadName, record.ErrBadOwner, record.ErrBadKey, record.ErrTooLarge, roster.ErrBadRoster, disk.ErrUnknownFormat):
+	case isAny(err, record.ErrBadName, record.ErrBadOwner, record.ErrBadKey, record.ErrTooLarge, roster.ErrBadRoster, disk.ErrUnknownFormat, members.ErrHalted):
 		return exitUsage
 	}
 	return exitError

@@ -23,8 +23,9 @@ import (
 //	owner.key, owner.pub  the key to sign with when none is named
 //	dev/                  the registry of "ark dev"
 //	ID/rosters            the certified changes to that registry's roster, as far as they have been seen
+//	ID/rescue-N-KEY       the fingerprint of the one rescue to roster N that an offline key has signed here
 //	ID/NAME/N.cert        the certificate of version N of a name
-//	ID/NAME/seen          the newest version whose data has been shown or written here
+//	ID/NAME/seen          the newest version whose data has been shown or written here; seen-N after a rescue to roster N
 //	ID/NAME/keys          the public keys that have been used here for a name, which is then one of "ark list"
 //	ID/NAME/pending       a signed record whose outcome is not known yet
 
@@ -92,8 +93,12 @@ func (a *app) rememberRoster(v *cert.Verifier) {
 		return
 	}
 	// Another command may have seen a newer one meanwhile.
-	if known, err := a.verifier(); err == nil && known.Roster().Version() >= v.Roster().Version() {
+	known, err := a.verifier()
+	if err == nil && known.Roster().Version() >= v.Roster().Version() {
 		return
+	}
+	if rescues := viewRescues(v); err == nil && known.LastRescue() < v.LastRescue() {
+		a.notef("the registry has been rescued, %v.\nThe last writes before that may have been given up. \"ark renew\" checks yours.", rescues[len(rescues)-1])
 	}
 	if err := writeProofs(v, a.registryPath(v, "rosters"), cert.File{}); err != nil {
 		a.notef("warning: cannot remember roster %d: %v", v.Roster().Version(), err)

@@ -75,6 +75,9 @@ func readProofs(v *cert.Verifier, paths ...string) (all cert.File, err error) {
 	}
 	names := strings.Join(paths, " with ")
 	switch err := v.File(&all); {
+	case errors.Is(err, cert.ErrRescued):
+		return all, fail(exitRetired, "%s is in order, but was %w, so the write may have been given up.\n"+
+			"\"ark renew\" finds out, and replaces the certificate if it was not.", names, cert.ErrRescued)
 	case errors.Is(err, cert.ErrRetired):
 		return all, fail(exitRetired, "%s is in order, but was %w. Nobody guards such a key.\n"+
 			"For a certificate from today's operators, use \"ark renew\".", names, cert.ErrRetired)

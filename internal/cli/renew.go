@@ -18,7 +18,8 @@ func (a *app) renewCommand() *cobra.Command {
 each with one from today's operators, for the same version of the same name. It needs no key, and
 writes nothing to the registry. Without FILE it renews all the certificates in --home.
 
-The name itself is never affected: names do not expire.`,
+The name itself is never affected: names do not expire. A rescue of the registry also ends every
+certificate, and may have given up the last writes before it. This then exits with 3, and names them.`,
 		Example: "  ark renew\n  ark renew example.cert",
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.renew(ctx, c, paths) })
@@ -79,8 +80,12 @@ func (a *app) renewFile(ctx context.Context, c *client.Client, path string) (cha
 		if !errors.Is(err, cert.ErrRetired) {
 			return false, fail(exitInvalid, "%s is not valid in registry %.16s: %w", path, v.ID(), err)
 		}
+		rescued := errors.Is(err, cert.ErrRescued)
 		file.Certificates[i], err = c.Renew(ctx, old.Record)
-		if isAny(err, client.ErrLost, client.ErrNotCertified) {
+		if gone := isAny(err, client.ErrLost, client.ErrNotCertified); gone && rescued {
+			return false, fail(exitLost, "%s version %d was given up when the registry was rescued, and %s is left as it is.\n"+
+				"See \"ark lookup %[1]s\", and make the change again.", old.Record.Name, old.Record.Version, path)
+		} else if gone {
 			return false, fail(exitInvalid, "%s is left as it is, because the registry contradicts it: %w.\n%s", path, err, brokenRegistry(v))
 		} else if err != nil {
 			return false, fail(exitUnavailable, "%s cannot be renewed now: %w\nSee \"ark status\".", path, err)

@@ -125,9 +125,12 @@ func (a *app) status(ctx context.Context, c *client.Client, links bool) error {
 	for shard := range v.Shards() {
 		shards = append(shards, viewShard(v.Roster(), shard, all))
 	}
-	a.report(map[string]any{"registry": v.ID(), "roster": v.Roster().Version(), "rules": v.Roster().Rules, "quorum": v.Size().Quorum(), "shards": shards}, func() {
+	a.report(map[string]any{"registry": v.ID(), "roster": v.Roster().Version(), "rules": v.Roster().Rules, "quorum": v.Size().Quorum(), "rescues": viewRescues(v), "shards": shards}, func() {
 		a.printf("Registry %.16s (%s), roster %d", v.ID(), oneLine(v.Roster().Label), v.Roster().Version())
 		a.field("rules", describeRules(v.Roster().Rules))
+		for _, rescue := range viewRescues(v) {
+			a.field("rescued", rescue)
+		}
 		for _, shard := range shards {
 			a.printShard(shard)
 			if links {

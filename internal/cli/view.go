@@ -110,7 +110,7 @@ func describeOperator(o roster.Operator) string {
 
 type certificateView struct {
 	Record     *recordView `json:"record"`
-	Signers    []string    `json:"signers"`              // none for a name imported at genesis
+	Signers    []string    `json:"signers"`              // none for a name imported at genesis, or shown by a rescue
 	Checkpoint *uint64     `json:"checkpoint,omitempty"` // if the signers certified a checkpoint that holds the record
 	File       string      `json:"file,omitempty"`
 }
@@ -118,7 +118,7 @@ type certificateView struct {
 func viewCertificate(v *cert.Verifier, c *cert.Certified, path string) certificateView {
 	view := certificateView{Record: viewRecord(c.Record), File: path}
 	quorum := c.Certificate
-	if quorum == nil {
+	if c.Checkpoint != nil {
 		quorum, view.Checkpoint = c.Checkpoint.Certificate, &c.Checkpoint.Number
 	}
 	if quorum != nil {
@@ -131,6 +131,8 @@ func (a *app) printCertificate(c certificateView) {
 	a.printRecord(c.Record)
 	signers := fmt.Sprintf("by %d operators: %s", len(c.Signers), strings.Join(c.Signers, ", "))
 	switch {
+	case len(c.Signers) == 0 && (c.Checkpoint == nil || *c.Checkpoint > 0):
+		a.field("certified", "by the offline keys, in a rescue")
 	case c.Checkpoint == nil:
 		a.field("certified", signers)
 	case *c.Checkpoint == 0:

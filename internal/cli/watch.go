@@ -94,6 +94,11 @@ func (a *app) watch(ctx context.Context, c *client.Client, names []string, every
 
 // reportVersions reports each version up to newest, so that a change which was undone between two looks shows too.
 func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, newest *record.Record) error {
+	if w.last != nil && (newest == nil || newest.Version <= w.version && newest.Digest() != w.last.Digest()) {
+		s := sighting{Time: time.Now(), Name: w.name, Event: "given up in a rescue", Record: viewRecord(w.last)}
+		a.report(s, func() { a.printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, w.version, s.Event) })
+		w.version, w.last = 0, nil
+	}
 	if newest == nil {
 		w.started = true
 		return nil

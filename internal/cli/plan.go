@@ -1,0 +1,209 @@
+package cli
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A plan is a rescue on its way from the server that worked it out to an offline key, and on to every operator.
+type plan struct {
+	Format     string                      `json:"format"`
+	Registry   record.Digest               `json:"registry"`
+	Accounts   []rescue.Account            `json:"shards"`
+	Signatures map[record.PublicKey][]byte `json:"signatures"`
+	Changes    [][]byte                    `json:"roster_changes"` // all since the genesis
+	Unsigned   []byte                      `json:"rescue"`
+	Carried    [][][]byte                  `json:"carried"` // records, by shard
+
+	verifier      *cert.Verifier
+	change        *cert.Certified
+	before, after *roster.Roster
+}
+
+const planFormat = "ark/rescue/1"
+
+func newPlan(v *cert.Verifier, made *rescue.Plan) *plan {
+	change := &cert.Certified{Record: made.Roster.Record, Rescue: &cert.Rescue{Restarts: made.Restarts}}
+	p := &plan{
+		Format: planFormat, Registry: v.ID(), Accounts: made.Accounts, Signatures: map[record.PublicKey][]byte{},
+		Unsigned: codec.Append(nil, change), Carried: make([][][]byte, v.Shards()),
+		verifier: v, change: change, before: v.Roster(), after: made.Roster,
+	}
+	for _, earlier := range v.Changes(0) {
+		p.Changes = append(p.Changes, codec.Append(nil, earlier))
+	}
+	for shard, records := range made.Carried {
+		for _, r := range records {
+			p.Carried[shard] = append(p.Carried[shard], r.Bytes())
+		}
+	}
+	return p
+}
+
+// open parses and checks the plan, and moves v on to the roster before it.
+func (p *plan) open(v *cert.Verifier) (err error) {
+	if p.Registry != v.ID() {
+		return fmt.Errorf("it is for registry %.16s, not %.16s", p.Registry, v.ID())
+	}
+	for _, raw := range p.Changes {
+		earlier := new(cert.Certified)
+		if err := earlier.UnmarshalBinary(raw); err != nil {
+			return err
+		}
+		if err := v.Follow(earlier); err != nil {
+			return err
+		}
+	}
+	p.verifier, p.before, p.change = v, v.Roster(), new(cert.Certified)
+	if err := p.change.UnmarshalBinary(p.Unsigned); err != nil {
+		return err
+	}
+	if r := p.change.Rescue; r == nil || len(r.Restarts) != v.Shards() || len(p.Accounts) != v.Shards() || len(p.Carried) != v.Shards() || p.Signatures == nil {
+		return errors.New("a part of it is missing")
+	}
+	p.after, err = p.before.SuccessorInRescue(p.change.Record)
+	if err != nil {
+		return fmt.Errorf("it does not follow roster %d, the newest known here: %w", p.before.Version(), err)
+	}
+	for key, signature := range p.Signatures {
+		if !slices.Contains(p.before.Record.Owner.Keys, key) || len(signature) != len(record.Signature{}) || !key.Verify(p.message(), (*record.Signature)(signature)) {
+			return fmt.Errorf("the signature of %v is bad", key)
+		}
+	}
+	return nil
+}
+
+// readPlans reads copies of one plan, and pools their signatures.
+func readPlans(v *cert.Verifier, paths ...string) (pooled *plan, _ error) {
+	for _, path := range paths {
+		p := new(plan)
+		if err := files.ReadJSON(path, p); err != nil {
+			return nil, err
+		}
+		if err := checkFormat(path, p.Format, planFormat); err != nil {
+			return nil, err
+		}
+		if err := p.open(v); err != nil {
+			return nil, fail(exitInvalid, "%s: %w", path, err)
+		}
+		if pooled == nil {
+			pooled = p
+		} else if !bytes.Equal(p.message(), pooled.message()) {
+			return nil, fail(exitUsage, "%s and %s are different plans", paths[0], path)
+		}
+		maps.Copy(pooled.Signatures, p.Signatures)
+	}
+	return pooled, nil
+}
+
+func (p *plan) message() []byte { return p.change.Rescue.Message(p.Registry, p.change.Record) }
+
+// fingerprint is for the parties to compare by another channel.
+func (p *plan) fingerprint() record.Digest { return sha256.Sum256(p.message()) }
+
+// follow has the plan's verifier follow the rescue, if there are signatures enough.
+func (p *plan) follow() error {
+	offline := p.before.Record.Owner
+	var shares []record.Share
+	for seat, key := range offline.Keys {
+		if signature, ok := p.Signatures[key]; ok {
+			shares = append(shares, record.Share{Key: seat, Signature: record.Signature(signature)})
+		}
+	}
+	if len(shares) < offline.Threshold {
+		return fail(exitRefused, "the plan has %d of the %d signatures needed. Have more keys sign it, and name all the signed copies.", len(shares), offline.Threshold)
+	}
+	p.change.Rescue.Shares = shares[:offline.Threshold]
+	return p.verifier.Follow(p.change)
+}
+
+func (p *plan) records(shard int) (records []*record.Record, _ error) {
+	for _, raw := range p.Carried[shard] {
+		r, err := record.Parse(raw)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, r)
+	}
+	return records, nil
+}
+
+func (a *app) reportPlan(p *plan, path string) {
+	have, need := len(p.Signatures), p.before.Size().Quorum()
+	result := map[string]any{
+		"file": path, "fingerprint": p.fingerprint(), "roster": p.after.Version(), "from_checkpoints": keptCheckpoints(p.change),
+		"shards": p.Accounts, "signatures": have, "needed": need,
+	}
+	a.report(result, func() {
+		a.printf("Plan of a rescue that makes roster %d, in %s.", p.after.Version(), path)
+		a.printRosterChange(p.before, p.after)
+		for shard, account := range p.Accounts {
+			a.printAccount(p.after, p.change.Rescue.Restarts[shard], account)
+		}
+		a.printf("Every certificate that owners hold will need \"ark renew\".")
+		a.field("fingerprint", p.fingerprint())
+		a.field("signatures", fmt.Sprintf("%d of the %d needed", have, need))
+		if have == 0 {
+			a.printf("Next, compare the fingerprint with every other party's. Then, offline: ark rescue sign %s --key FILE", path)
+		} else {
+			a.printf("Next, with %d signatures among them: ark rescue apply SIGNED-COPIES... --config FILE", need)
+		}
+	})
+}
+
+func (a *app) printAccount(r *roster.Roster, restart cert.Restart, account rescue.Account) {
+	list := func(seats roster.Set) string { return oneLine(strings.Join(operatorNames(r, seats), ", ")) }
+	a.printf("Shard %d keeps all up to checkpoint %d, and restarts with %d names.", restart.Checkpoint.Shard, restart.From, restart.Checkpoint.Names)
+	a.field("carries over", fmt.Sprintf("%d later writes that were saved, and %d that may have been", account.Certified, account.Unproven))
+	a.field("gives up", fmt.Sprintf("%d that the surveys show", len(account.GivenUp)))
+	for _, loss := range account.GivenUp {
+		a.field("", oneLine(fmt.Sprintf("%s version %d: %s", loss.Name, loss.Version, loss.Why)))
+	}
+	a.field("and any", "later write that no survey shows. An owner's certificate saves one: see --certificate")
+	a.field("with a log", list(account.Remembered))
+	a.field("without", list(account.Surveyed&^account.Remembered))
+	a.field("no survey", list(^account.Surveyed))
+}
+
+func keptCheckpoints(change *cert.Certified) (numbers []uint64) {
+	for _, restart := range change.Rescue.Restarts {
+		numbers = append(numbers, restart.From)
+	}
+	return numbers
+}
+
+type rescueView struct {
+	Roster  uint64   `json:"roster"`
+	From    []uint64 `json:"from_checkpoints"` // by shard
+	Signers []string `json:"signers"`
+}
+
+func (r rescueView) String() string {
+	return fmt.Sprintf("at roster %d, from checkpoint %s, by the offline keys of %s",
+		r.Roster, strings.ReplaceAll(strings.Trim(fmt.Sprint(r.From), "[]"), " ", ", "), oneLine(strings.Join(r.Signers, ", ")))
+}
+
+func viewRescues(v *cert.Verifier) []rescueView {
+	views := []rescueView{}
+	for _, change := range v.Rescues() {
+		var signers roster.Set
+		for _, share := range change.Rescue.Shares {
+			signers = signers.With(share.Key)
+		}
+		version := change.Record.Version
+		views = append(views, rescueView{version, keptCheckpoints(change), operatorNames(v.RosterAt(version-1), signers)})
+	}
+	return views
+}

@@ -1,0 +1,333 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+func (a *app) rescueCommand() *cobra.Command {
+	return group("rescue", "Restart a registry that has lost five disks", `When too many operators have lost their disks at once, nothing more can be certified. Nine offline
+keys can then restart the registry, under the same id, from its newest certified checkpoint and the
+writes that the surviving disks show. Each party runs these four commands, in this order.
+docs/operating.md has the whole procedure.`,
+		a.rescueHaltCommand(), a.rescuePlanCommand(), a.rescueSignCommand(), a.rescueApplyCommand())
+}
+
+const surveyFormat = "ark/survey/1"
+
+type surveyFile struct {
+	Format string `json:"format"`
+	Survey []byte `json:"survey"`
+}
+
+func (a *app) rescueHaltCommand() *cobra.Command {
+	var out string
+	cmd := configured(&cobra.Command{
+		Use:   "halt",
+		Short: "Keep a stopped operator from starting, and write a survey of its disk",
+		Long: `Keep a stopped operator from starting until a rescue is applied, and write a survey of what its disk
+holds. Run it for each shard, on an empty directory too, and publish the surveys. They hold nothing secret.`,
+		Example: "  ark rescue halt --config 0.toml --out norway-0.survey",
+	}, func(_ context.Context, s *operatorSetup) error { return a.halt(s, out) })
+	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the survey to")
+	return required(cmd, "out")
+}
+
+func (a *app) halt(s *operatorSetup, out string) error {
+	data, err := disk.OpenDir(s.Data)
+	if err != nil {
+		return fail(exitError, "%w\nStop the operator first.", err)
+	}
+	defer data.Close()
+	survey, err := rescue.Halt(data, s.genesis, s.Shard, s.key)
+	if err != nil {
+		return err
+	}
+	if err := files.WriteJSON(files.Create, out, surveyFile{surveyFormat, codec.Append(nil, survey)}); err != nil {
+		return taken(err)
+	}
+	var checkpoint uint64
+	if survey.Checkpoint != nil {
+		checkpoint = survey.Checkpoint.Number
+	}
+	a.report(map[string]any{"file": out, "shard": s.Shard, "remembers": survey.Remembers, "checkpoint": checkpoint}, func() {
+		a.printf("Halted shard %d, whose ledger is at checkpoint %d. Publish %s, and the files ledger-* in %s.", s.Shard, checkpoint, out, s.Data)
+	})
+	return nil
+}
+
+func readSurvey(path string) (*rescue.Survey, error) {
+	var file surveyFile
+	if err := files.ReadJSON(path, &file); err != nil {
+		return nil, err
+	}
+	if err := checkFormat(path, file.Format, surveyFormat); err != nil {
+		return nil, err
+	}
+	survey := new(rescue.Survey)
+	if err := codec.Decode(file.Survey, survey); err != nil {
+		return nil, fail(exitInvalid, "%s: %w", path, err)
+	}
+	return survey, nil
+}
+
+// planFlags name what a plan is made from, besides the surveys.
+type planFlags struct{ ledgers, certificates, replacements []string }
+
+func (a *app) rescuePlanCommand() *cobra.Command {
+	var flags planFlags
+	var out string
+	cmd := &cobra.Command{
+		Use:   "plan SURVEY... --ledger DIRECTORY --out PLAN",
+		Short: "Work out a rescue, and show what it would give up",
+		Long: `Work out a rescue from the operators' surveys, and show what it would give up. It signs nothing.
+
+Each party makes the plan for itself, from the same files, and all compare its fingerprint.
+A plan says who owns every name, and only making it shows that it is true.`,
+		Example: "  ark rescue plan surveys/* --ledger /var/lib/ark/0 --ledger from-kenya --out plan.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    func(_ *cobra.Command, args []string) error { return a.planRescue(args, flags, out) },
+	}
+	cmd.Flags().StringArrayVar(&flags.ledgers, "ledger", nil, "a `directory` with a shard's ledger-* files, from any operator or mirror; the newest of each shard is used")
+	cmd.Flags().StringArrayVar(&flags.certificates, "certificate", nil, "a certificate `file` that an owner has handed in; its record is carried over")
+	cmd.Flags().StringArrayVar(&flags.replacements, "replace", nil, "give a seat new keys or addresses, as `OPERATOR=SEAT-FILE`")
+	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the plan to")
+	return required(cmd, "ledger", "out")
+}
+
+func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
+	v, err := a.verifier()
+	if err != nil {
+		return err
+	}
+	sources, err := a.readSources(v, surveys, flags.certificates)
+	if err != nil {
+		return err
+	}
+	sources.Operators, err = replaceSeats(v.Roster(), flags.replacements)
+	if err != nil {
+		return err
+	}
+	for _, path := range flags.ledgers {
+		dir, err := openExisting(path)
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		sources.Ledgers = append(sources.Ledgers, dir)
+	}
+	made, err := rescue.NewPlan(v, sources)
+	if err != nil {
+		return fail(exitRefused, "%w", err)
+	}
+	p := newPlan(v, made)
+	if err := files.WriteJSON(files.Create, out, p); err != nil {
+		return taken(err)
+	}
+	a.reportPlan(p, out)
+	return nil
+}
+
+// readSources reads surveys and certificate files, and moves v on through the changes to the roster in them.
+func (a *app) readSources(v *cert.Verifier, surveys, certificates []string) (sources rescue.Sources, _ error) {
+	follow := func(path string, changes []*cert.Certified) {
+		if err := v.Follow(changes...); err != nil {
+			a.notef("warning: %s has a change to the roster that is false: %v", path, err)
+		}
+	}
+	for _, path := range surveys {
+		survey, err := readSurvey(path)
+		if err != nil {
+			return sources, err
+		}
+		follow(path, survey.Changes)
+		sources.Surveys = append(sources.Surveys, survey)
+	}
+	for _, path := range certificates {
+		file, err := parseProofs(path)
+		if err != nil {
+			return sources, err
+		}
+		follow(path, file.Changes)
+		sources.Certificates = append(sources.Certificates, file.Certificates...)
+	}
+	return sources, nil
+}
+
+func replaceSeats(current *roster.Roster, replacements []string) ([]roster.Operator, error) {
+	operators := slices.Clone(current.Operators)
+	for _, replacement := range replacements {
+		name, path, _ := strings.Cut(replacement, "=")
+		seat, err := findSeat(current, name)
+		if err != nil {
+			return nil, err
+		}
+		if path == "" || seat < 0 || seat >= len(operators) {
+			return nil, fail(exitUsage, "--replace takes OPERATOR=SEAT-FILE, and %q is not that", replacement)
+		}
+		operators[seat], err = readSeat(path)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return operators, nil
+}
+
+func openExisting(path string) (*disk.Dir, error) {
+	if _, err := os.Stat(path); err != nil {
+		return nil, err
+	}
+	return disk.OpenDir(path)
+}
+
+func (a *app) rescueSignCommand() *cobra.Command {
+	var keyFiles []string
+	var review bool
+	cmd := &cobra.Command{
+		Use:   "sign PLAN",
+		Short: "Sign the plan that you made, offline",
+		Long: `Add your offline key's signature to a plan. It needs the genesis file, and no network.
+
+Sign only a plan that you made yourself, and only once all have the same fingerprint. A signature
+cannot be taken back, and two rescues would split the registry, so a key signs only one.`,
+		Example: "  ark rescue sign plan.json --review\n  ark rescue sign plan.json --key offline.key",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(_ *cobra.Command, args []string) error { return a.signPlan(args[0], keyFiles, review) },
+	}
+	registerKeys(cmd, &keyFiles)
+	cmd.Flags().BoolVar(&review, "review", false, "show what would be signed, and sign nothing")
+	return cmd
+}
+
+func (a *app) signPlan(path string, keyFiles []string, review bool) error {
+	v, err := a.verifier()
+	if err != nil {
+		return err
+	}
+	p, err := readPlans(v, path)
+	if err != nil {
+		return err
+	}
+	if review {
+		a.reportPlan(p, path)
+		return nil
+	}
+	keys, err := a.keys(keyFiles)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if err := a.signPlanWith(p, key); err != nil {
+			return err
+		}
+	}
+	if err := files.WriteJSON(files.Replace, path, p); err != nil {
+		return err
+	}
+	a.reportPlan(p, path)
+	return nil
+}
+
+func (a *app) signPlanWith(p *plan, key record.Signer) error {
+	seat := slices.Index(p.before.Record.Owner.Keys, key.Public())
+	if seat < 0 {
+		return fail(exitRefused, "%v is not an offline key of roster %d", key.Public().Checksummed(), p.before.Version())
+	}
+	if slices.ContainsFunc(p.Accounts, func(account rescue.Account) bool { return !account.Surveyed.Has(seat) }) {
+		return fail(exitRefused, "the plan lacks a survey of %s, so it may give up what your disks hold. Halt every shard, and make the plan again.",
+			oneLine(p.before.Operators[seat].Name))
+	}
+	// The note is durable before the signature exists.
+	note := a.registryPath(p.verifier, fmt.Sprintf("rescue-%d-%.16s", p.after.Version(), key.Public()))
+	fingerprint := p.fingerprint().String() + "\n"
+	err := files.Create(note, []byte(fingerprint), 0o644)
+	if errors.Is(err, os.ErrExist) {
+		var signed []byte
+		signed, err = os.ReadFile(note)
+		if err == nil && string(signed) != fingerprint {
+			return fail(exitRefused, "this key has signed another rescue of roster %d, %.16s, as %s records. Two would split the registry.", p.before.Version(), signed, note)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	signature, err := key.SignMessage(p.message())
+	p.Signatures[key.Public()] = signature[:]
+	return err
+}
+
+func (a *app) rescueApplyCommand() *cobra.Command {
+	var copied string
+	cmd := &cobra.Command{
+		Use:   "apply PLAN...",
+		Short: "Prepare a halted operator to start from a signed plan",
+		Long: `Pool the signatures in copies of one plan, and prepare the data directory to start from it.
+
+Like "ark operator init", it declares that this key has signed nothing since. Never use it once the
+operator has run again, not even after losing another disk: just use "ark operator run".`,
+		Example: "  ark rescue apply signed/*.json --config 0.toml --ledger from-kenya",
+	}
+	configured(cmd, func(_ context.Context, s *operatorSetup) error { return a.applyPlan(s, cmd.Flags().Args(), copied) })
+	cmd.Args = cobra.MinimumNArgs(1)
+	cmd.Flags().StringVar(&copied, "ledger", "", "the `directory` with the ledger that the plan starts from, if that is not this operator's own")
+	return cmd
+}
+
+func (a *app) applyPlan(s *operatorSetup, paths []string, copied string) error {
+	v := cert.NewVerifier(s.genesis)
+	p, err := readPlans(v, paths...)
+	if err != nil {
+		return err
+	}
+	if err := p.follow(); err != nil {
+		return err
+	}
+	if _, seated := p.after.Seat(s.key.Public()); !seated {
+		return fail(exitUsage, "the key in %s has no seat in the rescue's roster", s.Key)
+	}
+	carried, err := p.records(s.Shard)
+	if err != nil {
+		return fail(exitInvalid, "%s: %w", paths[0], err)
+	}
+	data, err := disk.OpenDir(s.Data)
+	if err != nil {
+		return fail(exitError, "%w\nStop the operator first.", err)
+	}
+	defer data.Close()
+	var source disk.FS
+	if copied != "" {
+		dir, err := openExisting(copied)
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		source = dir
+	}
+	reached, err := rescue.Apply(data, v, s.Shard, carried, source)
+	if errors.Is(err, rescue.ErrApplied) {
+		return fail(exitRefused, "%w. Use \"ark operator run\".", err)
+	} else if err != nil {
+		return err
+	}
+	a.report(map[string]any{"data": s.Data, "roster": p.after.Version(), "has_ledger": reached}, func() {
+		if !reached {
+			a.printf("The ledger is not at the checkpoint that the plan starts from. It will be fetched from the operators that have it.")
+		}
+		a.printf("Prepared %s for roster %d. Next: ark operator run", s.Data, p.after.Version())
+	})
+	return nil
+}
