@@ -19,6 +19,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [formats](formats.md) | files and messages that can change after a genesis |
 | [catch-up](catch-up.md) | fetching that log from peers that may lie |
 | [recovery](recovery.md) | coming back from lost memory |
+| [rescue](rescue.md) | restarting after five lost disks, and what that may give up |
 | [retired-keys](retired-keys.md) | why a certificate can go out of date |
 | [changing-the-roster](changing-the-roster.md) | when an old roster stops counting, and handing a seat over |
 | [genesis-id](genesis-id.md) | one id for the whole genesis file, imports included |

@@ -387,3 +387,12 @@ Each package's tests were run in many copies at once, on 2 or 8 shared vCPUs. Th
 
 It demands that no message decodes when it is cut short, and failed when `Status` gained its first fields behind `More`. The protocol says that such a message may end where it used to. The test now allows
 that one length, and demands that the result is the older message. Every other length must still fail.
+
+## With rescues
+
+| Test | Why it failed | The change |
+|---|---|---|
+| The vector "a checkpoint without a certificate" | Such a checkpoint may now be a rescue's that the reader has yet to hear of, and a reader that took it for a forgery would ban an honest mirror | its verdict is `unknown-roster`, and was `invalid`. Both refuse it |
+| `TestEveryFieldTravels`, `TestNewFieldsAreSkippedAndNotKept` | They filled in all three proofs of a `Certified`, which holds one | they clear the new one, as they did the checkpoint. The vectors carry it |
+| `TestCertifiedVectors` | The second checker takes each change once, and two new vectors show one that is known | it skips those two |
+| `TestRescue`, before it was first committed | 2 runs of 24, three at a time on 2 vCPUs: a liar won the race for the name whose certificate is renewed at the end. The notice is 10 ms, so nothing promises otherwise | that one claim is made before the liars start. The load, the faults and the checks are the same |

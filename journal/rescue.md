@@ -1,0 +1,50 @@
+# A rescue after five lost disks
+
+**The problem.** An operator that has lost its memory needs 9 others to let it in ([recovery](recovery.md)). Five at once leave 8, for good. The only way on was a new genesis,
+with a new id, for which every owner would have had to sign again.
+
+**What cannot be had.** A certificate can be five lost disks and four liars. No procedure can then know that it existed, so a rescue may lose a saved write, and must say so.
+
+## The design
+
+A rescue is the next version of `@roster`, with the offline keys' signatures where the operators' certificate would be. It names a checkpoint for each shard, which then plays the part of
+an import at genesis. Most of the rest was there already:
+
+| Need | Met by |
+|---|---|
+| The news reaches everyone | changes to the roster already travel in messages, files and HTTP |
+| The two certificates of a slot are told apart | headers name their roster; one from before a rescue counts as retired, and `ark renew` replaces it |
+| An operator that took no part comes back | it has lost its memory |
+| An empty disk gets the ledger | catching up, as for an import |
+
+New are the rule for accepting it, one clause each for checkpoints, evidence and files, a ledger that can go back, and the commands.
+
+## Options
+
+None was measured; these are arguments.
+
+| Question | Options | Why |
+|---|---|---|
+| Where the signatures go | in the record, as for any change; **beside it** | A digest covers the signatures. With ten of them, a liar could make two records of one rescue and split the clients. Operators settle that for an ordinary change, and here there are none. It also lets the record be in the checkpoint that the signatures cover |
+| Where later writes go | submitted again after the restart; **in the restart's checkpoint** | Their names are out, so submitting them again is a race with thieves |
+| Who checks that checkpoint | the offline machine; **each party's server** | It takes the whole ledger. The ceremony already has each party make the import and compare |
+| Which record of a slot | the most endorsed; **a certificate, or 5 endorsers, or no rival** | With 4 survivors and 4 liars, a count would award names to thieves. A tie is listed and given up |
+| Whether survivors have certificates | the log has only their own votes; **they store them when stopped with no quorum** | It costs nothing while the registry runs, and settles those ties |
+| The restart's number | the next; **ten million on** | Mirrors, `ark status` and zone serials compare numbers, and a mirror may be past the checkpoint |
+| Not convicting the honest | new incarnations; **a rule of the verifier** | A lost disk does not know its last incarnation |
+| Fencing the old roster | by the runbook; **a file that keeps the operator from starting** | Five survivors and four liars are still a quorum, and could save writes after the surveys |
+
+## What we got wrong
+
+- The first design had the signatures in the record, and forked as above. That was seen on paper.
+- Counting all old headers as retired also pardoned every convicted liar, for good, since one case is kept for each key. A conviction now goes by the key alone.
+- A checkpoint with no certificate was a forgery, so a client that had not heard would have banned the first honest mirror to answer it.
+- The first plan counted only endorsements. A survivor's vote is also a sign that a write may have been saved, and without it a liar's rival would have been carried over unlisted.
+
+## What falls short
+
+[The threat model](../docs/threat-model.md#a-rescue) lists it. The worst is a change of roster that is certified just as the disks are lost, and that no survivor knows of. A rescue that could
+overrule a change would close that, and would also let the keys of any old roster overrule the present one.
+
+If the signers split between two plans, neither may get 9, and `ark` lets no key sign again. The parties must then establish that one plan has fewer than 5 signatures, so that liars cannot complete it,
+before those signers delete their notes. Comparing fingerprints first avoids it.
