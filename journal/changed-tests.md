@@ -396,3 +396,9 @@ that one length, and demands that the result is the older message. Every other l
 | `TestEveryFieldTravels`, `TestNewFieldsAreSkippedAndNotKept` | They filled in all three proofs of a `Certified`, which holds one | they clear the new one, as they did the checkpoint. The vectors carry it |
 | `TestCertifiedVectors` | The second checker takes each change once, and two new vectors show one that is known | it skips those two |
 | `TestRescue`, before it was first committed | 2 runs of 24, three at a time on 2 vCPUs: a liar won the race for the name whose certificate is renewed at the end. The notice is 10 ms, so nothing promises otherwise | that one claim is made before the liars start. The load, the faults and the checks are the same |
+
+## arkcheck's relays
+
+Three copies of the upgrade test at once, on 2 cores that other work shared, all hung, two of them before any operator was live. To tell who was calling, a relay searched the file descriptors of all 13
+processes, for each of some 800 connections. Once that took longer than a handshake may, the operators dialled again, and the searches piled up. A relay now tells the caller by its source address. No limit,
+timing, load or seed has changed, and a connection from any other address is still dropped.

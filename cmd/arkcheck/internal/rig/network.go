@@ -1,15 +1,10 @@
 package rig
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
-	"fmt"
 	"net"
-	"os"
 	"slices"
 	"sync"
-	"syscall"
 )
 
 // A Party is an operator's seat, or what Client returns.
@@ -98,7 +93,7 @@ func (r *Rig) serve(seat int, listener net.Listener) {
 			server, err := net.Dial("tcp", r.backDoor(seat))
 			if err != nil {
 				peer.Close()
-			} else if from, ok := r.caller(peer); ok {
+			} else if from, ok := caller(peer); ok {
 				r.relay(peer, server, from, seat)
 			} else {
 				peer.Close()
@@ -108,44 +103,9 @@ func (r *Rig) serve(seat int, listener net.Listener) {
 	}
 }
 
-// caller finds the operator that holds the other end of conn, since TLS hides that from a relay.
-func (r *Rig) caller(conn net.Conn) (seat int, ok bool) {
-	socket := fmt.Sprintf("socket:[%d]", inode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)))
-	for seat := range Seats {
-		p := r.operators[seat].process.Load()
-		if p == nil {
-			continue
-		}
-		dir := fmt.Sprintf("/proc/%d/fd/", p.Pid())
-		fds, _ := os.ReadDir(dir)
-		for _, fd := range fds {
-			if target, _ := os.Readlink(dir + fd.Name()); target == socket {
-				return seat, true
-			}
-		}
-	}
-	return 0, false
-}
-
-// inode asks the kernel for one socket's inode, or returns 0: see sock_diag(7). Reading /proc/net/tcp is too slow.
-func inode(local, remote *net.TCPAddr) uint32 {
-	const byFamily, requestSize, inodeOffset = 20, 72, 84
-	fd, err := syscall.Socket(syscall.AF_NETLINK, syscall.SOCK_DGRAM|syscall.SOCK_CLOEXEC, syscall.NETLINK_INET_DIAG)
-	if err != nil {
-		return 0
-	}
-	defer syscall.Close(fd)
-	request, _ := binary.Append(nil, binary.NativeEndian, syscall.NlMsghdr{Len: requestSize, Type: byFamily, Flags: syscall.NLM_F_REQUEST})
-	request = append(request, syscall.AF_INET, syscall.IPPROTO_TCP, 0, 0, 0xff, 0xff, 0xff, 0xff) // in any state
-	request = binary.BigEndian.AppendUint32(request, uint32(local.Port<<16|remote.Port))
-	request = slices.Concat(request, local.IP.To4(), make([]byte, 12), remote.IP.To4(), make([]byte, 12),
-		make([]byte, 4), bytes.Repeat([]byte{0xff}, 8)) // on any interface, with no cookie
-	if _, err := syscall.Write(fd, request); err != nil {
-		return 0
-	}
-	reply := make([]byte, 1024)
-	if n, _ := syscall.Read(fd, reply); n < inodeOffset+4 || binary.NativeEndian.Uint16(reply[4:]) != byFamily {
-		return 0
-	}
-	return binary.NativeEndian.Uint32(reply[inodeOffset:])
+// caller tells which operator is at the other end of conn, which TLS hides from a relay. "arklab node" dials from 127.(16 × seat).1.1.
+func caller(conn net.Conn) (seat int, ok bool) {
+	from := conn.RemoteAddr().(*net.TCPAddr).IP.To4()
+	seat = int(from[1]) / 16
+	return seat, from.Equal(net.IPv4(127, byte(16*seat), 1, 1))
 }
