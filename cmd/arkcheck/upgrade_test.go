@@ -22,7 +22,7 @@ var nextRelease = map[string][]string{
 		"c.Uint64(&m.Answered)", "c.Uint64(&m.Answered); if added := uint64(7); c.More() { c.Uint64(&added) }",
 		"type Channel int", "type Channel int; type News struct{}; func (*News) Code(*codec.Codec) {}",
 	},
-	"internal/core/node/peers.go": {"m := n.pulse(seat)", "m := n.pulse(seat); w.Send(seat, &wire.News{})"},
+	"internal/server/operator/health.go": {"h.probed.Send(", "h.probed.Send(&wire.News{}); h.probed.Send("},
 }
 
 func buildNextRelease(t *testing.T) (path string) {
