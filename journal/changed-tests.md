@@ -402,3 +402,6 @@ that one length, and demands that the result is the older message. Every other l
 Three copies of the upgrade test at once, on 2 cores that other work shared, all hung, two of them before any operator was live. To tell who was calling, a relay searched the file descriptors of all 13
 processes, for each of some 800 connections. Once that took longer than a handshake may, the operators dialled again, and the searches piled up. A relay now tells the caller by its source address. No limit,
 timing, load or seed has changed, and a connection from any other address is still dropped.
+
+The test's "next release" also broke twice, when other commits changed the lines that it edits. Once it did not compile. Once its new field landed in the middle of a pulse, which had grown, and the test rightly found
+that the upgraded operator never came back. The field now goes at the end of every message, which is stricter.

@@ -32,7 +32,7 @@ healthy when the peer's process has stalled. The probe decides nothing: a link t
 ## The upgrade test
 
 Two builds that differ only in their label would prove little, and a build of an old commit needs the history, which an archive of the source lacks. So the test compiles a "next release" from today's
-sources with a few edits: it prefers a new version of the protocol, adds a field to pulses and batches, and sends a message that the others do not know. All 13 processes move to it in turn, and two move back, under
+sources with a few edits: it prefers a new version of the protocol, adds a field to every message, and sends a message that the others do not know. All 13 processes move to it in turn, and two move back, under
 load. Three liars leave exactly nine honest operators during each turn, who must go on writing, and `arkcheck` judges the history. No file's format differs between the two, since each has had only one.
 
 The same was run once from the real 764b7f5 to the commit that added the test, which gave `Status` its first new fields: 4,003 certificates and 8,087 fresh answers, and no promise broken.

@@ -13,14 +13,14 @@ import (
 )
 
 // nextRelease edits the sources into a release that has changed in each way that docs/protocol.md allows: it prefers a new version of
-// the protocol, its pulses and batches have a new field, and it sends its peers a new type of message.
+// the protocol, all its messages have a new field, and it sends its peers a new type of message.
 var nextRelease = map[string][]string{
 	"internal/buildinfo/buildinfo.go":   {"var version string", `var version = "next"`},
 	"internal/net/transport/version.go": {"[]int{wire.Version}", "[]int{wire.Version + 1, wire.Version}"},
-	"internal/net/wire/wire.go":         {"1: &Submit{},", "1: &Submit{}, 200: &News{},"},
-	"internal/net/wire/peer.go": {
-		"c.Uint64(&m.Answered)", "c.Uint64(&m.Answered); if added := uint64(7); c.More() { c.Uint64(&added) }",
-		"type Channel int", "type Channel int; type News struct{}; func (*News) Code(*codec.Codec) {}",
+	"internal/net/wire/wire.go": {
+		"return longer, nil", "return append(longer, 7), nil",
+		"1: &Submit{},", "1: &Submit{}, 200: &News{},",
+		"type Unknown ", "type News struct{}; func (*News) Code(*codec.Codec) {}; type Unknown ",
 	},
 	"internal/server/operator/health.go": {"h.probed.Send(", "h.probed.Send(&wire.News{}); h.probed.Send("},
 }
