@@ -17,7 +17,13 @@ func (l *Ledger) Newest(name record.NameHash) cert.Leaf { return l.find(name).Le
 func (l *Ledger) Warm(records []*record.Record) {
 	l.finding.RLock()
 	defer l.finding.RUnlock()
-	for range l.tree.Warming(len(records), func(i int) record.NameHash { return records[i].Slot().Name }) {
+	var taken []*record.Record
+	for _, r := range records {
+		if l.tree.MayHave(r.Slot().Name) {
+			taken = append(taken, r)
+		}
+	}
+	for range l.tree.Warming(len(taken), nameOf(taken)) {
 	}
 }
 

@@ -18,6 +18,7 @@ type part struct {
 	root   link
 	nodes  arena[node]
 	leaves arena[leaf]
+	taken  sieve
 }
 
 // A ref is n for the nth node, -n for the bucket that starts at the nth leaf, and 0 for nothing.
@@ -62,6 +63,9 @@ func (p *part) bucket(buf []Entry, r ref) []Entry {
 }
 
 func (p *part) get(name *record.NameHash) Entry {
+	if !p.taken.mayHave(name) {
+		return Entry{}
+	}
 	r := p.root.to
 	for depth := partBits; r > 0; depth++ {
 		r = p.node(r)[bit(name, depth)].to
@@ -121,6 +125,7 @@ func (p *part) put(e *Entry) {
 	}
 	p.leaf(added).set(e)
 	p.leaf(added).next, *from = *from, added
+	p.sift(name)
 	if size > bucketSize {
 		p.split(at, depth)
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -116,4 +117,25 @@ func TestMemory(t *testing.T) {
 		t.Errorf("%d bytes a name", each)
 	}
 	runtime.KeepAlive(tree)
+}
+
+func TestTheSieveHasEveryNameAndFewOthers(t *testing.T) {
+	const names = 20_000
+	var tree Tree
+	nameOf := func(i int) record.NameHash { return record.HashName(strconv.Itoa(i)) }
+	for i := range names {
+		tree.Load(Entry{Leaf: cert.Leaf{Slot: record.Slot{Name: nameOf(i), Version: 1}}})
+	}
+	mistaken := 0
+	for i := range names {
+		if tree.Get(nameOf(i)).Slot.Version != 1 {
+			t.Fatalf("name %d is lost", i)
+		}
+		if tree.MayHave(nameOf(names + i)) {
+			mistaken++
+		}
+	}
+	if mistaken > names/20 {
+		t.Errorf("%d of %d free names need a walk", mistaken, names)
+	}
 }

@@ -32,6 +32,9 @@ func (t *Tree) Warming(n int, name func(i int) record.NameHash) iter.Seq[int] {
 	}
 }
 
+// MayHave reports whether a name may be in the tree. It is wrong for a few in a hundred of those that are not.
+func (t *Tree) MayHave(name record.NameHash) bool { return t.parts[partOf(&name)].taken.mayHave(&name) }
+
 func (t *Tree) warm(names []record.NameHash) {
 	if len(names) < 2 {
 		return
