@@ -227,3 +227,22 @@ func TestANoticeKeepsItsFirstTimeAndIsNeverEvictedEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestSightingsKeepEachFirstTimeAsTheyGrowAndAge(t *testing.T) {
+	const many = 5000
+	var s sightings[int]
+	keys := make([]int, many)
+	for key := range keys {
+		keys[key] = key
+		s.note(time.Duration(1+key), key)
+	}
+	s.age(time.Second, time.Second)
+	s.noteAll(time.Second, keys[:many/2])
+	s.age(2*time.Second, time.Second)
+	for key := range keys {
+		at, known := s.first(key)
+		if seenAgain := key < many/2; known != seenAgain || known && at != time.Duration(1+key) {
+			t.Fatalf("key %d: first seen at %v, known: %v", key, at, known)
+		}
+	}
+}

@@ -24,11 +24,14 @@ type Ripeness struct {
 	names   sightings[wire.Flag]
 }
 
+// Hear records the sightings that a peer has passed on.
+func (r *Ripeness) Hear(now time.Duration, m *wire.Notices) {
+	r.notices.noteAll(now, m.Notices)
+	r.names.noteAll(now, m.Flags)
+}
+
 // Notice records a sighting of a notice.
 func (r *Ripeness) Notice(now time.Duration, notice wire.ShortNotice) { r.notices.note(now, notice) }
-
-// Flag records a sign that a name is out.
-func (r *Ripeness) Flag(now time.Duration, flag wire.Flag) { r.names.note(now, flag) }
 
 // A Ripening is when a record may be voted for.
 type Ripening struct {
@@ -63,42 +66,3 @@ func (r *Ripeness) Age(now time.Duration, rules roster.Rules) {
 
 // Len counts the sightings held.
 func (r *Ripeness) Len() int { return r.notices.len() + r.names.len() }
-
-// sightings remembers when each of some things was first seen, for one to two lifetimes since it was last seen. It evicts none
-// sooner: a notice dropped in silence is a stolen name. It is bounded because each seat's lane limits the rate of adding to it.
-type sightings[K comparable] struct {
-	current, previous map[K]time.Duration
-	since             time.Duration // when current was begun
-}
-
-// note records a sighting, and returns the time of the first.
-func (s *sightings[K]) note(now time.Duration, key K) (first time.Duration) {
-	if first, known := s.current[key]; known {
-		return first
-	}
-	first, known := s.previous[key]
-	if !known {
-		first = now
-	}
-	if s.current == nil {
-		s.current = make(map[K]time.Duration, len(s.previous))
-	}
-	s.current[key] = first
-	return first
-}
-
-func (s *sightings[K]) first(key K) (at time.Duration, known bool) {
-	if at, known := s.current[key]; known {
-		return at, true
-	}
-	at, known = s.previous[key]
-	return at, known
-}
-
-func (s *sightings[K]) age(now, life time.Duration) {
-	if now >= s.since+life {
-		s.current, s.previous, s.since = nil, s.current, now
-	}
-}
-
-func (s *sightings[K]) len() int { return len(s.current) + len(s.previous) }

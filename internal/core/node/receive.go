@@ -173,12 +173,7 @@ func (n *Node) hearNotices(seat int, m *wire.Notices) {
 	if !n.lanes[seat].TakeNotices(n.world.Now, n.world.Rules(), len(m.Notices)+len(m.Flags)) {
 		return
 	}
-	for _, notice := range m.Notices {
-		n.ripeness.Notice(n.world.Now, notice)
-	}
-	for _, flag := range m.Flags {
-		n.ripeness.Flag(n.world.Now, flag)
-	}
+	n.ripeness.Hear(n.world.Now, m)
 }
 
 func (n *Node) hearDossier(seat int, d *wire.Dossier) {

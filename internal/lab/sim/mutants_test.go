@@ -43,7 +43,7 @@ var safety = []mutation{
 	{"no wait for notices", "lanes/ripeness.go", theAttack("OnALoneClaim"), []string{"rules.Notice() == 0", "rules.Notice() >= 0"}},
 	{"a claim without a notice", "lanes/ripeness.go", nodeTests, []string{"now + rules.Notice()", "now"}},
 	{"a name that is not flagged", tickets, nodeTests, []string{"d.flag(t)", ""}},
-	{"a flag that is ignored", "node/receive.go", nodeTests, []string{"n.ripeness.Flag(n.world.Now, flag)", "_ = flag"}},
+	{"a flag that is ignored", "lanes/ripeness.go", nodeTests, []string{"r.names.noteAll(now, m.Flags)", ""}},
 	{"a notice that is not passed on", "desk/notices.go", theAttack("OnALoneClaim"), []string{"d.SendTo(d.Peers(), m)", ""}},
 	{"a notice dropped in silence", "desk/notices.go", nodeTests, []string{"d.refuseNotice(n.client, n.digest, wire.Overloaded)", ""}},
 	{"a claim on the liars' word", "slots/offers.go", theSeeds, []string{"Version == 1 && o.namers.Len() >= t.Size.OneHonest()", "Version == 1 && o.namers.Len() >= t.Size.Liars()"}},
