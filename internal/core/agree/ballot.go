@@ -2,6 +2,7 @@ package agree
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/record"
@@ -15,6 +16,8 @@ type Source struct {
 	run    int
 	bundle *cert.Bundle // that of the run
 	single *cert.Signed
+
+	once   sync.Once
 	member *cert.Member // of the run, without a place; made for the first quorum that needs it
 }
 
@@ -38,9 +41,7 @@ func (s *Source) signed(index int) cert.Signed {
 
 // runMember shows that the source's run is about the record at a place. All the run's slots share its path in the batch.
 func (s *Source) runMember(place *cert.Place) cert.Member {
-	if s.member == nil {
-		s.member = new(s.batch.RunMember(s.run, nil))
-	}
+	s.once.Do(func() { s.member = new(s.batch.RunMember(s.run, nil)) })
 	member := *s.member
 	member.Place = place
 	return member
@@ -161,28 +162,35 @@ type quorum struct {
 	seats    roster.Set
 	index    [roster.MaxSeats]uint16
 	source   [roster.MaxSeats]*Source
+	once     sync.Once
 	portable *cert.Quorum
 }
 
+// export is safe for concurrent use.
 func (q *quorum) export() *cert.Quorum {
 	if q == nil {
 		return nil
 	}
-	if q.portable == nil {
-		q.portable = &cert.Quorum{Entry: q.Entry, Members: make([]cert.Member, 0, q.seats.Len())}
-		var last *Source // most members have run on the same bundle, and so share the record's place in it
-		var place *cert.Place
-		for seat := range q.seats.Seats() {
-			from, index := q.source[seat], int(q.index[seat])
-			if from.bundle == nil {
-				q.portable.Members = append(q.portable.Members, from.signed(index).Member)
-				continue
-			}
-			if last == nil || last.bundle != from.bundle {
-				last, place = from, from.bundle.Place(index)
-			}
-			q.portable.Members = append(q.portable.Members, from.runMember(place))
-		}
-	}
+	q.once.Do(q.makePortable)
 	return q.portable
+}
+
+func (q *quorum) makePortable() {
+	if q.portable != nil {
+		return // it came whole
+	}
+	q.portable = &cert.Quorum{Entry: q.Entry, Members: make([]cert.Member, 0, q.seats.Len())}
+	var last *Source // most members have run on the same bundle, and so share the record's place in it
+	var place *cert.Place
+	for seat := range q.seats.Seats() {
+		from, index := q.source[seat], int(q.index[seat])
+		if from.bundle == nil {
+			q.portable.Members = append(q.portable.Members, from.signed(index).Member)
+			continue
+		}
+		if last == nil || last.bundle != from.bundle {
+			last, place = from, from.bundle.Place(index)
+		}
+		q.portable.Members = append(q.portable.Members, from.runMember(place))
+	}
 }

@@ -324,7 +324,7 @@ func (s *Slot) Decided() *cert.Entry {
 	return &s.certificate.Entry
 }
 
-// Certificate returns the certificate, or nil.
+// Certificate returns the certificate, or nil. Once there is one, it is safe for concurrent use.
 func (s *Slot) Certificate() *cert.Quorum { return s.certificate.export() }
 
 // Proof returns the newest proof, or nil.

@@ -78,8 +78,9 @@ type Desk struct {
 	timers   world.Timers[*ticket]
 	holdings holdings
 
-	outbox  outbox
-	notices noticeBox
+	outbox        outbox
+	notices       noticeBox
+	announcements []announcement
 }
 
 // New returns a Desk with no clients.

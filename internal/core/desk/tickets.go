@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/slots"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -261,13 +262,33 @@ func (d *Desk) Adopt(r *record.Record, lane int) {
 	}
 }
 
+// An announcement is an outcome that a client is yet to be sent.
+type announcement struct {
+	client   Client
+	slot     record.Slot
+	decision slots.Decision
+}
+
 // Announce implements slots.Desk.
-func (d *Desk) Announce(id record.Slot) {
-	if d.vigils[id] == nil {
+func (d *Desk) Announce(id record.Slot, decision slots.Decision) {
+	if d.vigils[id] != nil {
+		d.dismiss(id, func(c Client) { d.announcements = append(d.announcements, announcement{c, id, decision}) })
+	}
+}
+
+// SendOutcomes sends what has been announced. Putting certificates together and encoding them is done beside the core.
+func (d *Desk) SendOutcomes() {
+	due := d.announcements
+	if len(due) == 0 {
 		return
 	}
-	m := &wire.Outcome{Slot: id, Certified: d.Slots.Outcome(id)}
-	d.dismiss(id, func(c Client) { c.Send(m) })
+	d.announcements = nil
+	d.Background(func() error {
+		for _, a := range due {
+			a.client.Send(&wire.Outcome{Slot: a.slot, Certified: a.decision.Certified()})
+		}
+		return nil
+	}, nil)
 }
 
 // dismiss ends every ticket that waits for a slot, and has each client told, once.

@@ -21,6 +21,7 @@ func TestTheFirstSeatBundlesAtOnceAndTellsTheOutcome(t *testing.T) {
 	r.pass(20 * ms)
 	r.expect(r.bundled(claim) && r.votedFor(claim), "it has not bundled the claim and voted for it")
 	r.say(nine, cert.Endorsement, 0, claim)
+	r.pass(20 * ms)
 	r.expect(c.outcomes == 1 && r.Stats().Outbox.Waiting == 0, "%d outcomes were sent", c.outcomes)
 
 	r.Desk().Submit(c, r.rival(1, 0), true)

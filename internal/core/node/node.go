@@ -130,6 +130,7 @@ func (n *Node) Tick() (wake time.Duration) {
 	if n.live() {
 		wake = min(wake, n.slots.Tick(), n.checkpoints.Tick())
 	}
+	n.desk.SendOutcomes()
 	return min(wake, n.flush())
 }
 

@@ -56,9 +56,10 @@ type bundle struct {
 
 // A spot is what one of a bundle's records is to this operator. Having it at hand spares a lookup for every entry heard.
 type spot struct {
-	slot   *slot  // nil if it was settled when the bundle came
-	offer  *offer // nil if the record has no place in the slot
-	digest record.Digest
+	slot    *slot  // nil if it was settled when the bundle came
+	offer   *offer // nil if the record has no place in the slot
+	digest  record.Digest
+	decided bool // the record has won, so nothing more is to be heard of it
 }
 
 // A missing is a bundle that runs have named, and that has not come.

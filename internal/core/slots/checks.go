@@ -90,6 +90,7 @@ func (t *Table) startJob() {
 	version := t.Members.Roster()
 	t.Validate(records, func(errs []error) {
 		c.running--
+		warmWhole(offers)
 		for i, o := range offers {
 			if t.Members.Roster() != version {
 				o.backers = 0 // Vacate does not reach the losers of a slot that was decided meanwhile

@@ -1,8 +1,6 @@
 package slots
 
 import (
-	"runtime"
-
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -39,10 +37,11 @@ func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
 	}
 	b.warm(run, voter)
 	from := agree.FromRun(batch, index, b.Bundle)
+	moved := make([]*offer, 0, 64)
 	for i := range run.Selected.All() {
 		at := &b.spots[i]
 		s := at.slot
-		if s == nil || s.winner != nil || s.gone {
+		if s == nil || at.decided || s.winner != nil || s.gone {
 			continue
 		}
 		e := cert.Entry{Kind: run.Kind, Round: run.Round, Slot: s.ID, Digest: at.digest}
@@ -54,19 +53,16 @@ func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
 		if at.offer == nil {
 			at.offer = s.offer(b.Records[i], voter)
 		}
-		t.heard(s, at.offer, roster.Set(0).With(voter))
-	}
-}
-
-// warm brings what hearRun will read into the processor's cache: see agree.Slot.Warm.
-func (b *bundle) warm(run *cert.Run, voter int) {
-	sum := 0
-	for i := range run.Selected.All() {
-		if at := &b.spots[i]; at.offer != nil {
-			sum += int(at.offer.state) + int(at.slot.ID.Version) + at.slot.Warm(run.Kind, voter)
+		if at.offer == nil || at.offer.state != valid {
+			t.heard(s, at.offer, roster.Set(0).With(voter))
+		} else if s.restless() {
+			moved = append(moved, at.offer)
 		}
 	}
-	runtime.KeepAlive(sum)
+	warmWhole(moved)
+	for _, o := range moved {
+		t.step(o.slot)
+	}
 }
 
 // heard follows the counting of entries by which some operators have named a record. Its offer may be nil.
@@ -81,10 +77,13 @@ func (t *Table) heard(s *slot, o *offer, namers roster.Set) {
 		}
 		t.advance(o)
 	}
-	if !s.Quiet() || s.outranked { // any vote may be the one that makes it yield
+	if s.restless() {
 		t.step(s)
 	}
 }
+
+// restless reports whether the entries just heard may move the slot on. Any vote may be the one that makes it yield to a junior claim.
+func (s *slot) restless() bool { return !s.Quiet() || s.outranked }
 
 // HearDossier takes a verified dossier about a name.
 func (t *Table) HearDossier(seat int, d *wire.Dossier) {

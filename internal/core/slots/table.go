@@ -31,13 +31,19 @@ const Grace = 200 * time.Millisecond
 // A Desk is the side of the operator that faces its clients, and that decides what its own bundles carry.
 type Desk interface {
 	// Announce tells whoever waits for a slot that it is decided.
-	Announce(record.Slot)
+	Announce(record.Slot, Decision)
 	// Expect tells of records that a peer's bundle has brought, but whose slots will not be opened just yet.
 	Expect([]*record.Record)
 	// Adopt asks for a record to be bundled by this seat, as if the seat whose lane brought it were a client.
 	Adopt(r *record.Record, lane int)
 	// Congested reports whether the peers are behind with this seat's bundles.
 	Congested() bool
+}
+
+// A Decision is how a slot has ended.
+type Decision interface {
+	// Certified puts the winner's certificate together, which takes some work. It is safe for concurrent use.
+	Certified() *cert.Certified
 }
 
 // Parts are the rest of the operator, as far as a Table uses it.
@@ -95,7 +101,6 @@ type slot struct {
 	inline  [1]*offer
 	places  [roster.MaxSeats]uint8 // how many of the offers each seat has brought
 	yieldIn uint32                 // the round from which it takes any junior claim; 0 until an honest operator has stood for one
-	outcome *cert.Certified        // the winner's, if anyone has asked
 
 	lane     int // whose bundle opened it
 	openedAt time.Duration
@@ -213,31 +218,34 @@ func (t *Table) resume(s *slot) {
 func (t *Table) decide(s *slot, winner *offer) {
 	s.winner, s.fetches = winner, nil
 	s.offers = append(s.inline[:0], winner)
+	for _, at := range winner.spellings {
+		if !at.bundle.released {
+			at.bundle.spots[at.index].decided = true
+		}
+	}
 	t.unlisted++
 	t.counters.Decided[min(1, s.Decided().Round)+min(1, s.Decided().Round/agree.FirstCoordinated)]++
 	s.keep(winner) // so that a vote for a checkpoint that lists the record means that it is stored
 	if s.ID.Name == world.RosterName {
-		if err := t.Verifier.Follow(s.certified()); err != nil {
+		if err := t.Verifier.Follow(s.Certified()); err != nil {
 			t.Log.Warn("cannot follow the roster yet", "err", err)
 		}
 	}
-	t.Desk.Announce(s.ID)
+	t.Desk.Announce(s.ID, s)
 	if next := t.slots[record.Slot{Name: s.ID.Name, Version: s.ID.Version + 1}]; next != nil {
 		t.resume(next)
 	}
 }
 
-func (s *slot) certified() *cert.Certified {
-	if s.outcome == nil {
-		s.outcome = &cert.Certified{Record: s.winner.record, Certificate: s.Certificate()}
-	}
-	return s.outcome
+// Certified implements Decision.
+func (s *slot) Certified() *cert.Certified {
+	return &cert.Certified{Record: s.winner.record, Certificate: s.Certificate()}
 }
 
 // Outcome returns the certified record of a slot that is decided and not yet forgotten, or nil.
 func (t *Table) Outcome(id record.Slot) *cert.Certified {
 	if s := t.slots[id]; s != nil && s.winner != nil {
-		return s.certified()
+		return s.Certified()
 	}
 	return nil
 }
