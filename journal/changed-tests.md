@@ -382,6 +382,8 @@ Each package's tests were run in many copies at once, on 2 or 8 shared vCPUs. Th
 |---|---|---|
 | `TestRealSecondariesFollowTheRegistry` | 5 runs of 48. Its data had nine possible values, so 1 time in 12 the "one write" changed nothing. The zone then looked right before that write had been published, and the transfer was empty | every write's text is numbered. A write that changes nothing is now made on purpose, in every run |
 | `TestTheCertificateOfARaceIsAskedForSoon` | it demanded that two *endorsers* be asked. Since 1a791e2 the rule, in the code and the protocol, is any two who are present, and the test passed by the luck of the dice: 10 pairs in 66. An unrelated change drew other numbers | it demands two in all, where it had set no bound on the others, and that neither is one of four silent peers. The deadline is the same |
+| `TestExport`, and the script `names` | 2 runs of 8. `named-checkzone` looked the zone's name servers up through the machine's own resolver, at 5 s for each lost query, which used up the test's 30 s | `-i local`, as the documents advise and the other test of zones had. It leaves out only those lookups |
+| `TestScripts` | 2 runs of 8. Two copies found the same block of ports free before either had used it | a script holds its block's last port for as long as it runs |
 
 ## `TestEveryFieldTravels`
 

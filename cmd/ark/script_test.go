@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,7 +31,7 @@ func runScripts(t *testing.T, dir string) {
 	testscript.Run(t, testscript.Params{
 		Dir: dir,
 		Setup: func(env *testscript.Env) error {
-			port, err := freePorts()
+			port, err := freePorts(env)
 			env.Setenv("HOME", filepath.Join(env.WorkDir, "home"))
 			env.Setenv("REPO", repo)
 			env.Setenv("PORT", strconv.Itoa(port))
@@ -48,23 +46,26 @@ func runScripts(t *testing.T, dir string) {
 	})
 }
 
-// Blocks of ports come from below the range that the kernel hands out, starting anywhere, so that runs seldom meet.
-const blockSize, blocks, firstPort = 100, 100, 10_000
+// Blocks of ports come from below the range that the kernel hands out.
+const blockSize, firstPort, lastPort = 100, 10_000, 19_000
 
-var nextBlock atomic.Int64
-
-func init() { nextBlock.Store(rand.Int64N(blocks)) }
-
-func freePorts() (int, error) {
+// freePorts returns the first of a block. Listening on its last port until the script ends keeps other scripts out of it, in
+// this process and in any other.
+func freePorts(env *testscript.Env) (int, error) {
+	listen := func(port int) (net.Listener, error) { return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)) }
 search:
-	for range blocks {
-		first := firstPort + blockSize*int(nextBlock.Add(1)%blocks)
-		for port := first; port < first+blockSize; port++ {
-			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+	for first := firstPort; first < lastPort; first += blockSize {
+		guard, err := listen(first + blockSize - 1)
+		if err != nil {
+			continue
+		}
+		env.Defer(func() { guard.Close() })
+		for port := first; port < first+blockSize-1; port++ {
+			probe, err := listen(port)
 			if err != nil {
 				continue search
 			}
-			listener.Close()
+			probe.Close()
 		}
 		return first, nil
 	}

@@ -27,7 +27,7 @@ func (a *app) zoneCommand() *cobra.Command {
 		Short: "Export every name as a DNS zone file",
 		Long: `Download the newest checkpoint of every shard, audit it, and write it as one zone file for an
 ordinary name server. It is a snapshot: nothing proves it fresh.`,
-		Example: "  ark zone --out ark.zone && named-checkzone ark ark.zone",
+		Example: "  ark zone --out ark.zone && named-checkzone -i local ark ark.zone",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			top, err := top.parse()

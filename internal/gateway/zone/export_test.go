@@ -15,7 +15,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-func checkZone(t *testing.T, zone []byte, options ...string) {
+// checkZone checks the zone by itself. Without "-i local", named-checkzone would also look its hosts up on the Internet.
+func checkZone(t *testing.T, zone []byte) {
 	t.Helper()
 	if _, err := exec.LookPath("named-checkzone"); err != nil {
 		t.Skip("named-checkzone is not installed")
@@ -24,7 +25,7 @@ func checkZone(t *testing.T, zone []byte, options ...string) {
 	if err := os.WriteFile(path, zone, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if out, err := exec.Command("named-checkzone", append(options, "ark", path)...).CombinedOutput(); err != nil {
+	if out, err := exec.Command("named-checkzone", "-i", "local", "ark", path).CombinedOutput(); err != nil {
 		t.Errorf("%v:\n%s", err, out)
 	}
 }

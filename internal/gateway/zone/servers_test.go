@@ -127,7 +127,7 @@ func TestBINDsCheckerAcceptsWhateverOwnersWrite(t *testing.T) {
 	for i, data := range hostileData() {
 		writeName(&zone, fmt.Sprintf("n%d.ark", i), []byte(data))
 	}
-	checkZone(t, zone.Bytes(), "-i", "local") // "full" would look up the owners' hosts on the Internet
+	checkZone(t, zone.Bytes())
 }
 
 func sameRecords(t *testing.T, got, want []dns.RR) {

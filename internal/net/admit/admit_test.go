@@ -138,6 +138,14 @@ func TestAMobCannotKeepANewcomerOutForLong(t *testing.T) {
 	}
 }
 
+func TestAClosedConnectionBeginsNothing(t *testing.T) {
+	c := call(small(), "192.0.2.1")
+	c.Close()
+	if c.Begin(time.Second) {
+		t.Error("the gate promised not to close it")
+	}
+}
+
 func TestThoseWithManyMakeRoomFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := small()

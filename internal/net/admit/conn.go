@@ -51,12 +51,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 func (c *Conn) NetConn() net.Conn { return c.Conn }
 
 // Begin reports whether the connection may begin a request that lasts so long at most. If so, the gate will not close it before
-// then. If not, the handler must refuse the request: the connection has been dismissed, and will be gone sooner.
+// then. If not, the handler must refuse the request: the connection has been dismissed, and will be gone sooner or is already.
 func (c *Conn) Begin(life time.Duration) bool {
 	now := time.Now()
 	end := now.Add(life)
 	c.gate.mu.Lock()
 	defer c.gate.mu.Unlock()
+	select {
+	case <-c.closed: // the request was read just before
+		return false
+	default:
+	}
 	if c.standing == dismissed && !now.Before(c.openUntil) {
 		return !end.After(c.busyUntil)
 	}
