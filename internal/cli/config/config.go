@@ -118,7 +118,7 @@ func (p *problems) limits(l admit.Limits) {
 		{"connections", float64(l.Connections)}, {"connections_per_source", float64(l.ConnectionsPerSource)},
 		{"claims_per_source", l.Claims}, {"updates_per_source", l.Updates}, {"lookups_per_source", l.Lookups},
 		{"requests_per_source", l.Requests}, {"bytes_per_source", l.Bytes}, {"catch_up_bytes", l.CatchUpBytes},
-		{"buffer_bytes", float64(l.BufferBytes)},
+		{"buffer_bytes", float64(l.BufferBytes)}, {"handshakes_per_core", l.Handshakes},
 	} {
 		p.require(s.value >= 1, "limits.%s must be at least 1; leave it out for the default", s.name)
 	}

@@ -5,6 +5,7 @@ package admit
 import (
 	"context"
 	"crypto/rand"
+	"math"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ type Limits struct {
 	Lookups              float64 `toml:"lookups_per_source"`
 	Requests             float64 `toml:"requests_per_source"` // messages of any kind, and handshakes
 	Bytes                float64 `toml:"bytes_per_source"`    // of all that is read, whatever it means; 0 for no limit
+	// Handshakes is how many connections may begin each second, for each core, from all sources together; 0 for no limit.
+	Handshakes float64 `toml:"handshakes_per_core"`
 	// CatchUpBytes is shared by all sources.
 	CatchUpBytes float64 `toml:"catch_up_bytes"`
 	// BufferBytes bounds the messages, half received or waiting to be sent, of all clients together.
@@ -34,6 +37,7 @@ func Default() Limits {
 	return Limits{
 		Connections: 16_000, ConnectionsPerSource: 512,
 		Claims: 2_000, Updates: 2_000, Lookups: 100_000, Requests: 5_000, Bytes: 8 << 20,
+		Handshakes:   1_250, // about a quarter of each core
 		CatchUpBytes: 48 << 20, BufferBytes: 256 << 20,
 	}
 }
@@ -49,6 +53,8 @@ type Source struct {
 	// Turns holds a token for each of its requests that waits in a queue for all, however many connections it has.
 	Turns chan struct{}
 
+	shaking chan struct{} // holds a token while one of its connections queues for a handshake
+
 	// The rest is guarded by the Gate.
 	placed            []*Conn // oldest first
 	dismissed, guests int     // its other connections
@@ -62,7 +68,7 @@ const turns = 4
 func NewSource(l Limits) *Source {
 	s := &Source{
 		Claims: NewBudget(l.Claims), Notices: NewBudget(l.Claims), Updates: NewBudget(l.Updates),
-		Lookups: NewBudget(l.Lookups), Requests: NewBudget(l.Requests), Turns: make(chan struct{}, turns),
+		Lookups: NewBudget(l.Lookups), Requests: NewBudget(l.Requests), Turns: make(chan struct{}, turns), shaking: make(chan struct{}, 1),
 	}
 	if l.Bytes > 0 {
 		s.Bytes = NewBudget(l.Bytes)
@@ -102,6 +108,14 @@ type Budget struct{ limiter *rate.Limiter }
 
 // Take reports whether n more are allowed now.
 func (b Budget) Take(n int) bool { return b.limiter == nil || b.limiter.AllowN(time.Now(), n) }
+
+// Left returns how much is allowed now. It is negative during a debt.
+func (b Budget) Left() int {
+	if b.limiter == nil {
+		return math.MaxInt
+	}
+	return int(b.limiter.Tokens())
+}
 
 // Wait blocks until one more is allowed.
 func (b Budget) Wait(ctx context.Context) error { return b.WaitFor(ctx, 1) }

@@ -42,7 +42,8 @@ type Gate struct {
 	// return, or find that they are operators. Otherwise they are closed without a word.
 	Lobby bool
 
-	limits Limits
+	limits     Limits
+	handshakes Budget
 
 	mu        sync.Mutex
 	sources   map[netip.Prefix]*Source
@@ -63,7 +64,8 @@ type place struct {
 // NewGate returns a gate with no connections.
 func NewGate(limits Limits) *Gate {
 	return &Gate{
-		sockets: mostSockets(openFiles()), limits: limits, sources: map[netip.Prefix]*Source{}, placed: map[*Conn]struct{}{}, lobby: map[*Conn]struct{}{},
+		sockets: mostSockets(openFiles()), limits: limits, handshakes: newHandshakes(limits),
+		sources: map[netip.Prefix]*Source{}, placed: map[*Conn]struct{}{}, lobby: map[*Conn]struct{}{},
 		heirs: map[*Source]*place{}, known: map[any]*Source{},
 	}
 }
@@ -93,7 +95,9 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, handle func(*Co
 			defer open.Add(-1)
 			defer c.Close()
 			defer context.AfterFunc(ctx, func() { c.Close() })()
-			handle(c)
+			if c.awaitTurn(ctx) {
+				handle(c)
+			}
 		})
 	}
 }
@@ -114,7 +118,7 @@ func (g *Gate) enter(raw net.Conn) *Conn {
 	if !s.Requests.Take(min(handshakeCost, int(g.limits.Requests))) {
 		return nil
 	}
-	c.Source, c.from = s, s
+	c.Source, c.from, c.favoured = s, s, s.known > 0
 	wait, found := g.findPlace(s, now)
 	switch {
 	case found:

@@ -53,8 +53,18 @@ func config(key *record.PrivateKey, w *warrant.Warrant, protocols ...string) *tl
 			panic(err) // nothing above depends on input
 		}
 		cfg.Certificates = []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}
+		// A server counts its handshakes, so a caller must not be able to choose one that is many times as dear.
+		cfg.CurvePreferences, cfg.VerifyConnection = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}, onlyEd25519
 	}
 	return cfg
+}
+
+// onlyEd25519 is called before the other end's signature is verified.
+func onlyEd25519(state tls.ConnectionState) error {
+	if len(state.PeerCertificates) > 0 && state.PeerCertificates[0].PublicKeyAlgorithm != x509.Ed25519 {
+		return ErrWrongKey
+	}
+	return nil
 }
 
 func handshake(ctx context.Context, raw net.Conn, registry record.Digest, cfg *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, error) {
@@ -117,7 +127,7 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 	if d.Key == nil {
 		// A crowd's handshakes are most of what it costs, and a post-quantum exchange adds a third and a second packet. It
 		// would hide nothing that the server is not told, and a claim is a secret only for a second.
-		cfg.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
+		cfg.CurvePreferences = []tls.CurveID{tls.CurveP256} // which Go computes faster than X25519
 	}
 	c, err := handshake(ctx, raw, d.Registry, cfg, tls.Client)
 	if err != nil {

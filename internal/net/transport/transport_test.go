@@ -2,9 +2,14 @@ package transport
 
 import (
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
+	"math/big"
 	"net"
 	"os"
 	"slices"
@@ -162,5 +167,25 @@ func TestADialledConnectionIsReadAtItsRate(t *testing.T) {
 	server.Send(&wire.Pages{Pages: [][]byte{page, page}})
 	if _, err := client.Recv(); err != nil || time.Since(began) < 450*time.Millisecond {
 		t.Errorf("one and a half seconds' worth, of which one is the burst, came in %v: %v", time.Since(began), err)
+	}
+}
+
+func TestACallerCannotChooseADearHandshake(t *testing.T) {
+	key, _ := ecdsa.GenerateKey(elliptic.P521(), rand.Reader)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	for what, choose := range map[string]func(*tls.Config){
+		"key exchange": func(c *tls.Config) { c.CurvePreferences = []tls.CurveID{tls.CurveP521} },
+		"signature":    func(c *tls.Config) { c.Certificates = []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}} },
+	} {
+		names := protocols(registry, spoken, 0)
+		caller := config(nil, nil, names...)
+		choose(caller)
+		near, far := net.Pipe()
+		go io.Copy(io.Discard, tls.Client(near, caller))
+		if _, err := handshake(t.Context(), far, registry, config(&serverKey, nil, names...), tls.Server); err == nil {
+			t.Errorf("a %s on P-521 is accepted", what)
+		}
+		near.Close()
 	}
 }

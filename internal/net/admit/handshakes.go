@@ -1,0 +1,43 @@
+package admit
+
+import (
+	"context"
+	"runtime"
+	"time"
+)
+
+const (
+	// handshakeBurst is the part of a second's handshakes that may begin at once.
+	handshakeBurst = 0.2
+	// handshakeWait is how long a connection may wait for its turn. Its client will not wait much longer.
+	handshakeWait = 3 * time.Second
+)
+
+func newHandshakes(l Limits) Budget {
+	if l.Handshakes <= 0 {
+		return Budget{}
+	}
+	perSecond := l.Handshakes * float64(runtime.GOMAXPROCS(0))
+	return NewBudgetWithBurst(perSecond, perSecond*handshakeBurst)
+}
+
+// awaitTurn waits until the server can afford the connection's handshake, and reports whether that came in time.
+//
+// Each source has one connection at most in the queue for the common budget, so sources take turns however many connections each
+// makes. Trusted addresses do not queue, and nor do those from which an exempt party has called.
+func (c *Conn) awaitTurn(ctx context.Context) bool {
+	if c.from == nil || c.favoured {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeWait)
+	defer cancel()
+	select {
+	case c.from.shaking <- struct{}{}:
+	case <-c.closed:
+		return false
+	case <-ctx.Done():
+		return false
+	}
+	defer func() { <-c.from.shaking }()
+	return c.gate.handshakes.Wait(ctx) == nil
+}
