@@ -17,12 +17,15 @@ const (
 	operatorHandicap = 25 * time.Millisecond
 	// overdueHandicap puts a server that is behind with its answers after those that have yet to prove themselves.
 	overdueHandicap = 3 * firstPatience
-	// seekMirrorEvery is how often a reader that has no mirror dials the nearest.
+	// seekMirrorEvery is how often a reader dials the mirrors again, if all have failed it.
 	seekMirrorEvery = time.Minute
 	// probeEvery is the least time between two checks of who is still there.
 	probeEvery = time.Second
 	// firstPatience is how long a server that has never answered is given, beyond its round trip.
 	firstPatience = 500 * time.Millisecond
+	// hush is how long a server may say nothing before an ask comes with a probe, and how long beyond a round trip it may then
+	// take to reply before others are asked too. That is far less than the wait for an answer.
+	hush = 60 * time.Millisecond
 
 	firstBan, longestBan = 2 * time.Second, 5 * time.Minute
 )
@@ -35,7 +38,9 @@ type standing struct {
 	// usual averages the time to answer any ask.
 	usual time.Duration
 
-	overdue     bool      // most of some ask is still unanswered, past its patience
+	heard       time.Time // when the latest ask that it has mostly answered was sent
+	overdue     bool      // most of a later ask is still unanswered, past its patience
+	probed      time.Time
 	busyUntil   time.Time // it refused, and named a time
 	overloaded  bool      // that was its reason
 	ban         time.Duration
@@ -76,6 +81,11 @@ func (c candidate) patience() time.Duration {
 	return c.roundTrip + firstPatience
 }
 
+// silent reports whether the server has left a probe unanswered for a round trip and so much more.
+func (c candidate) silent(now time.Time, grace time.Duration) bool {
+	return c.doubted.Load() && now.Sub(c.standing.probed) > c.roundTrip+grace
+}
+
 // candidates returns the servers that are connected and not busy, nearest first. The banned come last, since with
 // nobody else left they can do no harm.
 func candidates(servers []*server, now time.Time) (list []candidate) {
@@ -89,6 +99,9 @@ func candidates(servers []*server, now time.Time) (list []candidate) {
 			c.handicap += operatorHandicap
 		}
 		if s.standing.overdue {
+			c.handicap += overdueHandicap
+		}
+		if c.silent(now, hush) {
 			c.handicap += overdueHandicap
 		}
 		if now.Before(s.standing.bannedUntil) {
@@ -121,9 +134,11 @@ const standby = 2
 
 // A census counts the servers of a shard, as sources of lookups.
 type census struct {
-	connected int
-	trusted   int  // of those, the ones that are not banned
-	untried   bool // some server that is not connected has not failed either
+	connected     int
+	trusted       int  // of those, the ones that are not banned
+	untried       bool // some server that is not connected has not failed either
+	untriedMirror bool // and is a mirror
+	mirrors       int  // connected
 	// enough is set if more operators are connected, or full, than can lie. If they all fail a lookup, others would too.
 	enough bool
 }
@@ -136,17 +151,21 @@ func (r *reads) census(now time.Time) (c census) {
 		conn, err := s.state()
 		if conn == nil {
 			c.untried = c.untried || err == nil
+			c.untriedMirror = c.untriedMirror || err == nil && s.seat == noSeat
 			if s.seat != noSeat && s.standing.overloaded && now.Before(s.standing.busyUntil) {
 				operators++ // it is full
 			}
 			continue
 		}
 		c.connected++
+		if s.seat == noSeat {
+			c.mirrors++
+		}
 		if !now.Before(s.standing.bannedUntil) {
 			c.trusted++
 		}
 		// One that has left a probe unanswered may be beyond a break in the network.
-		if s.seat != noSeat && (!s.doubted.Load() || now.Sub(r.lastProbe) < firstPatience) {
+		if s.seat != noSeat && (!s.doubted.Load() || now.Sub(s.standing.probed) < firstPatience) {
 			operators++
 		}
 	}
@@ -160,7 +179,7 @@ func (r *reads) recruit(c census, short int, now time.Time) {
 		r.connector.seek(reading, c.connected+short)
 	}
 	// Whoever keeps on reading should try a mirror, even if it is connected to operators for the sake of its writes.
-	if r.asked > racers && now.Sub(r.mirrorSought) > seekMirrorEvery {
+	if r.asked > racers && c.mirrors == 0 && (c.untriedMirror || now.Sub(r.mirrorSought) > seekMirrorEvery) {
 		r.mirrorSought = now
 		r.connector.seek(mirroring, 1)
 	}

@@ -85,6 +85,7 @@ type shard struct {
 	reads     *reads
 	writes    *writes
 	connector connector
+	writing   atomic.Int64 // how many writes were under way at their last step
 }
 
 // Dial returns a Client. It makes no connection: each is made when it is needed, and dropped when it has long been idle.

@@ -247,6 +247,9 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 		}
 		s.failed(err)
 	}
+	if s.seat == noSeat && errors.Is(err, transport.ErrOtherRegistry) { // it follows other shards
+		a.notBefore = now.Add(longestBan)
+	}
 	c.tidy(now)
 	c.mu.Unlock()
 	if failed {
@@ -256,14 +259,7 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 }
 
 func (c *connector) connect(race context.Context, s *server, delay time.Duration) (transport.Conn, error) {
-	sh, addr, pin := c.shard, s.addr, record.PublicKey{}
-	if s.seat != noSeat {
-		o := sh.verifier.Roster().Operators[s.seat]
-		addr, pin = o.Addrs[sh.number], o.Key
-		if turn := s.attempt.route % (len(s.relays) + 1); turn < len(s.relays) {
-			addr = s.relays[turn]
-		}
-	}
+	sh, addr := c.shard, s.address()
 	if delay > 0 && sh.sleep(race, delay) != nil {
 		return nil, errOutrun
 	}
@@ -280,12 +276,7 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 		return nil, errOutrun
 	}
 	began = time.Now()
-	dialer := transport.Dialer{Registry: sh.verifier.ID(), Skip: sh.writes.superfluous, TCP: func(context.Context, string) (net.Conn, error) { return raw, nil }}
-	dial := dialer.DialSeat
-	if s.seat == noSeat {
-		dial = dialer.Dial
-	}
-	conn, err := dial(sh.ctx, addr, sh.number, pin)
+	conn, err := s.shakeHands(raw, addr)
 	if err != nil {
 		return nil, err
 	}
@@ -295,6 +286,38 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 	s.attach(conn, max(roundTrip, time.Since(began)/2)) // through a proxy, TCP alone seems to take no time
 	c.tidy(time.Now())
 	return conn, nil
+}
+
+// connectAgain makes one more connection to a server that is connected.
+func (c *connector) connectAgain(s *server) (transport.Conn, error) {
+	c.mu.Lock()
+	addr := s.address()
+	c.mu.Unlock()
+	raw, err := c.shard.dialTCP(c.shard.ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return s.shakeHands(raw, addr)
+}
+
+// address returns where the server's present attempt leads.
+func (s *server) address() string {
+	if s.seat == noSeat {
+		return s.addr
+	}
+	if turn := s.attempt.route % (len(s.relays) + 1); turn < len(s.relays) {
+		return s.relays[turn]
+	}
+	return s.shard.verifier.Roster().Operators[s.seat].Addrs[s.shard.number]
+}
+
+func (s *server) shakeHands(raw net.Conn, addr string) (transport.Conn, error) {
+	sh := s.shard
+	dialer := transport.Dialer{Registry: sh.verifier.ID(), Skip: sh.writes.superfluous, TCP: func(context.Context, string) (net.Conn, error) { return raw, nil }}
+	if s.seat == noSeat {
+		return dialer.Dial(sh.ctx, addr, sh.number, record.PublicKey{})
+	}
+	return dialer.DialSeat(sh.ctx, addr, sh.number, sh.verifier.Roster().Operators[s.seat].Key)
 }
 
 // place reports whether a server whose TCP connection is made is still needed, and counts on it if so.

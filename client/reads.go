@@ -11,6 +11,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/record"
@@ -24,10 +25,12 @@ const (
 	// slack is the delay that an honest server is forgiven.
 	slack = 100 * time.Millisecond
 
-	// Asking twice is paid for from an allowance, which holds enough to leave a dead server and is refilled by a tenth of
-	// what is asked. So when everything is slow, the Client does not make it slower. Races may spend only the upper half.
-	maxAllowance = 1 << 15
-	refillShare  = 10
+	// Asking twice runs up a debt, which a tenth of what is asked pays off. It may grow far enough to leave a dead server, but
+	// no further, so when everything is slow a crowd of Clients does not make it slower. Races may use only the first half.
+	leastCredit, creditPerPending = 256, 4
+	repaidShare                   = 10
+	// gatherShare is the part of an answer's usual time for which lookups may be gathered into one ask.
+	gatherShare = 8
 )
 
 // A lookup is one caller's wait.
@@ -76,6 +79,7 @@ type cohort struct {
 type ask struct {
 	wire.Ask
 	to       candidate
+	on       transport.Conn
 	queries  []*query // by position; nil once this server has answered
 	open     int
 	held     *cert.CertifiedCheckpoint // what its answers may leave out
@@ -84,7 +88,6 @@ type ask struct {
 	race     bool // others were asked at the same moment
 	lone     bool // its server has yet to prove itself, and there was no other to race it against
 	heard    bool // most of it has been answered
-	overdue  bool
 	refused  bool
 	backedUp bool // others have been asked, or soon will be, for all that is open
 }
@@ -102,7 +105,9 @@ type reads struct {
 	cohorts         []*cohort
 	asks            map[uint64]*ask
 	byName          map[record.NameHash]*query // scratch
-	allowance       int
+	debt            int                        // in names
+	rate            meter                      // of queries
+	usual           time.Duration              // of the favourite server
 	lastRace        time.Time
 	lastProbe       time.Time
 
@@ -114,7 +119,7 @@ type reads struct {
 }
 
 func newReads(sh *shard) *reads {
-	return &reads{shard: sh, loop: pace.New(), asks: map[uint64]*ask{}, byName: map[record.NameHash]*query{}, allowance: maxAllowance}
+	return &reads{shard: sh, loop: pace.New(), asks: map[uint64]*ask{}, byName: map[record.NameHash]*query{}}
 }
 
 func (r *reads) begin(l *lookup) {
@@ -166,16 +171,16 @@ func (r *reads) failAll(queries []*query, err error, then *after) {
 }
 
 func (r *reads) run() {
-	r.loop.Run(r.ctx, func(now time.Time) (sent int, again bool) {
+	r.loop.Run(r.ctx, func(now time.Time) (pause time.Duration, again bool) {
 		r.locked(func(then *after) {
-			sent = len(r.fresh)
+			pause = pace.After(len(r.fresh), r.usual/gatherShare)
 			r.gather(now)
 			r.expire(now, then)
 			r.supervise(now)
 			r.dispatch(now, then)
 			again = len(r.cohorts)+len(r.asks) > 0
 		})
-		return sent, again
+		return pause, again
 	})
 	r.locked(func(then *after) {
 		r.closed = true
@@ -212,7 +217,18 @@ func (r *reads) gather(now time.Time) {
 	clear(r.byName)
 	clear(r.fresh)
 	r.fresh, r.cohorts, r.waiting = r.fresh[:0], append(r.cohorts, c), append(r.waiting, c.queries...)
-	r.allowance = min(r.allowance+1+len(queries)/refillShare, maxAllowance)
+	r.debt = max(0, r.debt-1-len(queries)/repaidShare)
+	r.rate.add(len(queries), now)
+}
+
+// credit is how many names may be asked for twice, in all.
+func (r *reads) credit() int { return leastCredit + creditPerPending*r.pending }
+
+// hedge backs an ask up, if that can be afforded.
+func (r *reads) hedge(a *ask) {
+	if r.debt+a.open <= r.credit() {
+		r.debt += r.backUp(a)
+	}
 }
 
 // expire fails the lookups whose time is up, and forgets the cohorts that have ended.
@@ -251,17 +267,22 @@ func (r *reads) supervise(now time.Time) {
 			r.forget(a)
 		case age > lookupTimeout:
 			r.forget(a)
-		case a.lone && rivalled && !a.backedUp && a.open <= r.allowance:
-			r.allowance -= r.backUp(a)
 		case age > a.patience:
-			if !a.heard && !a.refused {
-				if a.to.standing.overdue = true; !a.overdue {
-					r.probe(now)
-				}
+			// A server that has answered a later ask is not to blame: a name may be waiting for a write.
+			if !a.heard && !a.refused && a.sent.After(a.to.standing.heard) {
+				a.to.standing.overdue = true
+			} else {
+				r.hedge(a)
 			}
-			if a.overdue = true; a.open <= r.allowance {
-				r.allowance -= r.backUp(a)
-			}
+		case a.lone && rivalled:
+			r.hedge(a)
+		}
+	}
+	// What a server that has stopped was asked since will not come either, and need not wait out its own patience.
+	for _, a := range r.asks {
+		if !a.heard && !a.backedUp && (a.to.standing.overdue || a.to.silent(now, hush)) {
+			r.probe(now)
+			r.hedge(a)
 		}
 	}
 }
@@ -272,7 +293,7 @@ func (r *reads) probe(now time.Time) {
 		r.lastProbe = now
 		for _, s := range r.servers {
 			if _, connected := s.distance(); connected {
-				s.probe()
+				s.probe(now)
 			}
 		}
 	}
@@ -356,11 +377,16 @@ func (r *reads) dispatch(now time.Time, then *after) {
 		}
 		return
 	}
-	if list = slices.DeleteFunc(list, func(c candidate) bool { return c.doubted.Load() }); len(list) == 0 {
+	if list = slices.DeleteFunc(list, func(c candidate) bool { return c.silent(now, firstPatience) }); len(list) == 0 {
 		short = standby
 		return
 	}
 	favourite(list)
+	favourite(list[1:])
+	r.usual = list[0].standing.usual
+	if len(list) > 1 { // the runner-up's stripes must be there before they are needed
+		list[1].widen(r.stripesFor(list[1]), now)
+	}
 	if list[0].standing.usual > list[0].roundTrip+firstPatience {
 		short = max(short, 1) // its rivals may be slow on purpose too
 	}
@@ -381,9 +407,18 @@ func (r *reads) dispatch(now time.Time, then *after) {
 		}
 	}
 	for i, share := range shares {
-		for part := range slices.Chunk(share, maxAsk) {
-			r.place(list[i:], part, now)
+		if len(share) > 0 {
+			r.spread(list[i:], share, now)
 		}
+	}
+}
+
+// spread divides queries among the stripes of list[0].
+func (r *reads) spread(list []candidate, queries []*query, now time.Time) {
+	stripes := max(1, list[0].widen(r.stripesFor(list[0]), now))
+	each := min(max((len(queries)+stripes-1)/stripes, stripeNames), maxAsk)
+	for part := range slices.Chunk(queries, each) {
+		r.place(list, part, now)
 	}
 }
 
@@ -405,9 +440,9 @@ func (r *reads) owes(s *server, q *query) bool {
 // place asks list[0] for queries, and its nearest rivals too if a race is due.
 func (r *reads) place(list []candidate, queries []*query, now time.Time) {
 	rivals, shared := list[1:min(racers, len(list))], queries[:0]
-	if cost := len(rivals) * len(queries); list[0].standing.raced == 0 && r.allowance-cost >= maxAllowance/2 {
+	if cost := len(rivals) * len(queries); list[0].standing.raced == 0 && r.debt+cost <= r.credit()/2 {
 		shared = queries
-		r.allowance -= cost
+		r.debt += cost
 	} else if now.Sub(r.lastRace) > raceEvery {
 		shared = queries[:1]
 	}
@@ -446,11 +481,17 @@ func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) *
 	r.asks[a.ID] = a
 	r.asked++
 	to.used.Store(true)
-	to.send(&a.Ask)
+	a.on = to.carrier()
+	if a.on != nil {
+		a.on.Send(&a.Ask)
+	}
+	if to.standing.usual > 0 && now.UnixNano()-to.spoke.Load() > int64(hush) {
+		to.probe(now)
+	}
 	return a
 }
 
-// refused turns to another server, which costs no allowance since this one did no work.
+// refused turns to another server, which runs up no debt since this one did no work.
 func (r *reads) refused(s *server, m *wire.Refusal) {
 	r.locked(func(then *after) {
 		a, now := r.asks[m.ID], time.Now()
@@ -560,6 +601,9 @@ func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived t
 	// The time that counts is when most has been answered: one quick name must not excuse the rest.
 	if !a.heard && 2*a.open < len(a.queries) {
 		a.heard = true
+		if a.sent.After(a.to.standing.heard) {
+			a.to.standing.heard = a.sent
+		}
 		a.to.standing.observe(arrived.Sub(a.sent), a.race)
 	}
 	if a.open == 0 {

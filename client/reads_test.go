@@ -1,11 +1,15 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A sink counts the names that it is asked for.
@@ -20,36 +24,138 @@ func (c *sink) Send(m wire.Message) {
 	}
 }
 
-func TestLookupsGoFromASilentServerStraightToOneThatIsThere(t *testing.T) {
-	sh, sinks, now := &shard{Client: &Client{}}, make([]sink, 6), time.Now()
-	for seat := range sinks {
+// A rig steps a reader by hand, under a clock of its own. Server i is 10(i+1) ms away, and answers in 200 ms more.
+type rig struct {
+	*testing.T
+	*reads
+	sinks []sink
+	now   time.Time
+	names int
+}
+
+func fourSeats(t *testing.T) *roster.Roster {
+	operators := make([]roster.Operator, 4)
+	for i := range operators {
+		name := fmt.Sprint("operator-", i)
+		operators[i] = roster.Operator{
+			Name: name, Country: "ZZ", Key: record.GenerateKey().Public(), OfflineKey: record.GenerateKey().Public(), Addrs: []string{name + ":1"},
+		}
+	}
+	r, err := roster.NewWithRules("test", roster.DefaultRules(), operators)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func newRig(t *testing.T, servers int) *rig {
+	sh := &shard{Client: &Client{verifier: cert.NewVerifier(&roster.Genesis{Roster: fourSeats(t)})}}
+	r := &rig{T: t, sinks: make([]sink, servers), now: time.Now()}
+	for seat := range servers {
 		s := newServer(sh, seat, "")
-		s.conn, s.roundTrip = &sinks[seat], time.Duration(1+seat)*10*time.Millisecond
+		s.conn, s.roundTrip = &r.sinks[seat], time.Duration(1+seat)*10*time.Millisecond
+		s.attempt.phase = connected
 		s.standing.observe(200*time.Millisecond+s.roundTrip, true)
 		sh.servers = append(sh.servers, s)
 	}
 	sh.connector.shard, sh.operators = sh, sh.servers
-	r := newReads(sh)
-	step := func(wait time.Duration, lookups int, want ...int) {
-		t.Helper()
-		now = now.Add(wait)
-		r.lastRace = now
-		for range lookups {
-			r.fresh = append(r.fresh, &lookup{})
-		}
-		r.gather(now)
-		r.supervise(now)
-		r.dispatch(now, nil)
-		for seat := range sinks {
-			if sinks[seat].names != want[seat] {
-				t.Fatalf("the servers were asked %+v, want %v", sinks, want)
-			}
+	sh.reads = newReads(sh)
+	r.reads = sh.reads
+	return r
+}
+
+// step lets time pass, begins some lookups, and checks how many names each server has been asked for in all.
+func (r *rig) step(wait time.Duration, lookups int, want ...int) {
+	r.Helper()
+	r.now = r.now.Add(wait)
+	r.lastRace = r.now
+	for range lookups {
+		r.names++
+		r.pending++
+		r.fresh = append(r.fresh, &lookup{hash: record.NameHash{byte(r.names), byte(r.names >> 8)}})
+	}
+	r.gather(r.now)
+	r.supervise(r.now)
+	r.dispatch(r.now, nil)
+	for seat := range want {
+		if r.sinks[seat].names != want[seat] {
+			r.Fatalf("the servers were asked %+v, want %v", r.sinks, want)
 		}
 	}
-	step(0, 1, 1, 0, 0, 0, 0, 0)
-	step(400*time.Millisecond, 1, 1, 0, 0, 0, 0, 0) // it is overdue, and nobody has answered the probe yet
-	sh.servers[4].doubted.Store(false)
-	step(50*time.Millisecond, 0, 1, 0, 0, 0, 2, 0)
-	sh.servers[0].doubted.Store(false) // answering probes is not enough
-	step(50*time.Millisecond, 1, 1, 0, 0, 0, 3, 0)
+}
+
+// speak has some servers reply to their probes.
+func (r *rig) speak(seats ...int) {
+	for _, seat := range seats {
+		r.servers[seat].doubted.Store(false)
+	}
+}
+
+func TestLookupsLeaveSilentServersLongBeforeAnAnswerIsDue(t *testing.T) {
+	r := newRig(t, 6)
+	r.step(0, 1, 1, 0, 0, 0, 0, 0)
+	r.step(80*time.Millisecond, 1, 1, 2, 0, 0, 0, 0) // the probe that came with the ask is unanswered, so all are probed
+	r.speak(4)
+	r.step(110*time.Millisecond, 0, 1, 2, 0, 0, 2, 0) // its neighbours are not tried in turn
+}
+
+func TestAnsweringProbesIsNotEnough(t *testing.T) {
+	r := newRig(t, 3)
+	r.step(0, 1, 1, 0, 0)
+	r.speak(0)
+	r.step(300*time.Millisecond, 1, 2, 0, 0)
+	r.speak(0)
+	r.step(20*time.Millisecond, 1, 2, 3, 0) // the first ask is overdue, and the second does not wait to be
+}
+
+func TestOneNameThatIsHeldUpDoesNotDriveAReaderAway(t *testing.T) {
+	r := newRig(t, 3)
+	r.step(0, 1, 1, 0, 0)
+	r.speak(0)
+	r.servers[0].standing.heard = r.now.Add(time.Millisecond) // it has answered a later ask
+	r.step(400*time.Millisecond, 1, 2, 1, 0)
+}
+
+func TestAColdReaderAsksASecondServerAsSoonAsItHasOne(t *testing.T) {
+	r := newRig(t, 2)
+	r.servers[0].standing, r.servers[1].standing, r.servers[1].conn = standing{}, standing{}, nil
+	r.servers[1].attempt.phase = shaking
+	r.step(0, 1, 1, 0)
+	r.servers[1].conn = &r.sinks[1]
+	r.step(time.Millisecond, 0, 1, 1)
+}
+
+func TestALightReaderCannotGoOnAskingTwice(t *testing.T) {
+	const rounds, each = 400, 10
+	r := newRig(t, 2)
+	for range rounds { // each lookup is answered, but only when it has become overdue
+		r.step(0, each)
+		r.speak(0, 1)
+		r.step(time.Second, 0)
+		r.speak(0, 1)
+		clear(r.asks)
+		r.pending = 0
+	}
+	if asked := r.sinks[0].names + r.sinks[1].names; asked > rounds*each*3/2 {
+		t.Fatalf("%d names were asked for %d lookups", asked, rounds*each)
+	}
+}
+
+func TestWhatAFullServerRefusesSpillsOverToAnother(t *testing.T) {
+	r := newRig(t, 3)
+	r.step(0, 5, 5, 0, 0)
+	r.speak(0)
+	r.refused(r.servers[0], &wire.Refusal{ID: 1, Reason: wire.Overloaded, RetryMS: 50})
+	r.step(0, 1, 5, 6, 0)
+	clear(r.asks)
+	r.now = r.servers[0].standing.busyUntil
+	r.step(time.Millisecond, 1, 6, 6, 0)
+}
+
+func TestWhatWasAskedOnALostStripeIsAskedAgainAtOnce(t *testing.T) {
+	r, stripe := newRig(t, 3), new(sink)
+	r.servers[0].stripes.conns = []transport.Conn{stripe}
+	r.step(0, 5, 0, 0, 0)
+	r.lostStripe(stripe)
+	r.step(0, 0, 0, 5, 0)
 }

@@ -53,12 +53,17 @@ type server struct {
 	unanswered bool // the last ping
 	pinged     time.Time
 	calls      map[uint64]chan wire.Message
+	parked     parking
+	stripes    stripes
 
-	used     atomic.Bool // it has been sent a request since the last tick
-	attempt  attempt     // guarded by the lock of shard.connector
-	doubted  atomic.Bool // it has been probed, and has said nothing since
-	parked   parking     // only the reading goroutine uses it
-	standing standing    // guarded by the lock of shard.reads
+	// answering is held while an answer is verified. Answers on different stripes share statements, which are then verified once.
+	answering sync.Mutex
+
+	used     atomic.Bool  // it has been sent a request since the last tick
+	attempt  attempt      // guarded by the lock of shard.connector
+	doubted  atomic.Bool  // it has been probed, and has said nothing since
+	spoke    atomic.Int64 // when it last said anything, in Unix nanoseconds
+	standing standing     // guarded by the lock of shard.reads
 }
 
 func newServer(sh *shard, seat int, addr string) *server {
@@ -96,17 +101,14 @@ func (s *server) use(conn transport.Conn) error {
 		if err != nil {
 			break
 		}
-		if s.doubted.Swap(false) {
-			s.shard.reads.loop.Wake()
-		}
-		if err := s.receive(m); errors.Is(err, cert.ErrUnknownRoster) {
-			s.parked.add(m)
-			s.askRosters()
-		}
+		s.take(m)
 	}
 	s.mu.Lock()
 	s.conn, s.parked = nil, parking{}
 	s.ticker.Stop()
+	for _, stripe := range s.stripes.conns {
+		stripe.Close()
+	}
 	for id, reply := range s.calls {
 		close(reply)
 		delete(s.calls, id)
@@ -119,6 +121,20 @@ func (s *server) use(conn transport.Conn) error {
 		return errIdle
 	}
 	return errHungUp
+}
+
+// take deals with a message from any of the server's connections.
+func (s *server) take(m wire.Message) {
+	s.spoke.Store(time.Now().UnixNano())
+	if s.doubted.Swap(false) {
+		s.shard.reads.loop.Wake()
+	}
+	if err := s.receive(m); errors.Is(err, cert.ErrUnknownRoster) {
+		s.mu.Lock()
+		s.parked.add(m)
+		s.mu.Unlock()
+		s.askRosters()
+	}
 }
 
 // checkSeat hangs up if the seat has gone to another key. The next attempt reaches the newcomer.
@@ -232,10 +248,11 @@ func (s *server) recheck() {
 	s.send(&wire.GetStatus{ID: s.shard.lastID.Add(1)})
 }
 
-// probe doubts the server until it says something.
-func (s *server) probe() {
+// probe doubts the server until it says something. The caller holds the lock of shard.reads.
+func (s *server) probe(now time.Time) {
 	if !s.doubted.Swap(true) {
-		s.send(&wire.GetStatus{ID: s.shard.lastID.Add(1)})
+		s.standing.probed = now
+		s.askRosters() // no reply is shorter
 	}
 }
 
@@ -248,6 +265,8 @@ func (s *server) receive(m wire.Message) (err error) {
 	switch m := m.(type) {
 	case *wire.Answer:
 		if !s.reply(m.ID, m) {
+			s.answering.Lock()
+			defer s.answering.Unlock()
 			err = s.shard.reads.answered(s, m)
 		}
 	case *wire.Outcome:
@@ -295,8 +314,10 @@ func (s *server) full(retryAfter time.Duration) {
 func (s *server) rosters(m *wire.Rosters) {
 	s.followCopies(m.Changes)
 	s.reply(m.ID, m)
+	s.mu.Lock()
 	parked := s.parked
 	s.parked = parking{}
+	s.mu.Unlock()
 	for _, encoded := range parked.messages {
 		if m, err := wire.Decode(encoded); err == nil {
 			_ = s.receive(m) // what still does not verify has had its chance

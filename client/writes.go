@@ -231,6 +231,7 @@ func (ws *writes) step(now time.Time, then *after) (next time.Time) {
 		}
 	}
 	ws.seats.flush()
+	ws.writing.Store(int64(len(ws.agenda)))
 	ws.seats.recruit(now)
 	next = earliest(now.Add(time.Hour), ws.notices.sweep(now))
 	if len(ws.agenda) > 0 {

@@ -28,8 +28,16 @@ func (l Loop) Wake() {
 	}
 }
 
-// Run calls step until ctx ends. A step returns how many requests it sent, and whether it needs to run again unasked.
-func (l Loop) Run(ctx context.Context, step func(now time.Time) (sent int, again bool)) {
+// After returns the pause that should follow a batch of so many requests. It is at least least, if that is not too long.
+func After(sent int, least time.Duration) time.Duration {
+	if sent == 0 {
+		return 0
+	}
+	return min(max(time.Duration(sent)*pausePerRequest, least), longestPause)
+}
+
+// Run calls step until ctx ends. A step returns how long the next must wait, and whether it needs to run again unasked.
+func (l Loop) Run(ctx context.Context, step func(now time.Time) (pause time.Duration, again bool)) {
 	timer := time.NewTimer(tick)
 	defer timer.Stop()
 	for {
@@ -40,8 +48,8 @@ func (l Loop) Run(ctx context.Context, step func(now time.Time) (sent int, again
 		case <-timer.C:
 		}
 		now := time.Now()
-		sent, again := step(now)
-		time.Sleep(min(time.Duration(sent)*pausePerRequest, longestPause) - time.Since(now))
+		pause, again := step(now)
+		time.Sleep(pause - time.Since(now))
 		if timer.Stop(); again {
 			timer.Reset(tick)
 		}

@@ -33,6 +33,8 @@ type Options struct {
 	Operators, Shards, Mirrors int
 	// Certified has mirror i certified by seat i, or by that modulo the number of seats.
 	Certified bool
+	// OneShardEach has mirror i follow only shard i, or that modulo the number of shards.
+	OneShardEach bool
 	// Rules are the roster's. If nil, they are QuickRules.
 	Rules *roster.Rules
 	// Limits is the servers' policy. If nil, it is the default with loopback trusted.
@@ -183,6 +185,9 @@ func (c *Cluster) startMirror(ctx context.Context, i int) error {
 	cfg := mirror.Config{
 		Genesis: c.Genesis, FS: func(int) disk.FS { return faultfs.NewMemory() }, Listener: c.mirrors[i].open(), Limits: *c.options.Limits,
 		Dial: c.dial(s), Wrap: c.wrap(s), Log: logger("mirror", i), Ready: func() { close(ready) },
+	}
+	if c.options.OneShardEach {
+		cfg.Shards = []int{i % c.options.Shards}
 	}
 	if c.options.Certified {
 		key := record.GenerateKey()

@@ -27,6 +27,13 @@ type link struct {
 	service *Service
 	seat    int
 	conn    atomic.Pointer[transport.Conn] // a new pointer for each connection
+	double  double
+	budget  admit.Budget  // of messages, on both connections
+	newest  atomic.Uint64 // the last question that the operator has made a statement on
+}
+
+func newLink(s *Service, seat int) *link {
+	return &link{service: s, seat: seat, double: double{wanted: make(chan struct{})}, budget: admit.NewBudget(linkMessages)}
 }
 
 func (l *link) current() *transport.Conn { return l.conn.Load() }
@@ -38,7 +45,7 @@ func (l *link) send(m wire.Message) {
 }
 
 func (l *link) run(ctx context.Context) {
-	s, budget := l.service, admit.NewBudget(linkMessages)
+	s := l.service
 	transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) { return s.Dial(ctx, l.seat) }, func(conn transport.Conn) {
 		l.conn.Store(&conn)
 		defer l.conn.Store(nil)
@@ -49,7 +56,7 @@ func (l *link) run(ctx context.Context) {
 			conn.Send(&wire.Follow{})
 		}
 		go l.keepUp(hungUp)
-		for budget.Wait(ctx) == nil {
+		for l.budget.Wait(ctx) == nil {
 			m, err := conn.Recv()
 			if err != nil {
 				return
@@ -61,7 +68,7 @@ func (l *link) run(ctx context.Context) {
 			}
 			if err := l.receive(m); err != nil {
 				s.Log.Debug("an operator sent what does not verify", "seat", l.seat, "err", err)
-				budget.Charge(forgeryCost)
+				l.budget.Charge(forgeryCost)
 			}
 		}
 	})
@@ -99,10 +106,7 @@ func (l *link) receive(m wire.Message) (err error) {
 	s := l.service
 	switch m := m.(type) {
 	case *wire.Statement:
-		if m.Roster > s.Verifier.Roster().Version() {
-			l.askRosters()
-		}
-		l.forward(m.ID, reply{seat: l.seat, statement: &m.Statement})
+		l.stated(m)
 	case *wire.Refusal:
 		l.forward(m.ID, reply{seat: l.seat, reason: m.Reason})
 	case *wire.Outcome:
@@ -121,6 +125,14 @@ func (l *link) receive(m wire.Message) (err error) {
 		return nil
 	}
 	return err
+}
+
+func (l *link) stated(m *wire.Statement) {
+	if m.Roster > l.service.Verifier.Roster().Version() {
+		l.askRosters()
+	}
+	l.newest.Store(m.ID)
+	l.forward(m.ID, reply{seat: l.seat, statement: &m.Statement})
 }
 
 // forward hands a reply to its question, if that is still open and this operator owes it one.

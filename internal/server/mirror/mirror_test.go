@@ -218,3 +218,35 @@ func TestAMirrorCanBeFollowedInTurn(t *testing.T) {
 	r.Send(&wire.GetPages{ID: 1, Count: k.Pages, Size: k.Pages})
 	must(ledger.Verify(&k.Checkpoint, 0, must(r.Recv()).(*wire.Pages)))
 }
+
+func TestWithNoOperatorToSpareAStalledConnectionDoesNotHoldALookupUp(t *testing.T) {
+	var stalled, twice atomic.Bool
+	var first atomic.Pointer[transport.Conn]
+	r := start(t, inproc.Options{Certified: true, Wrap: func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		return func(conn transport.Conn) transport.Conn {
+			return &filter{conn, func(m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Statement); !ok || s.Seat > 1 {
+					return m
+				}
+				if s.Seat == 0 { // it is silent, and seat 1 is far away
+					return nil
+				}
+				first.CompareAndSwap(nil, &conn)
+				if first.Load() != &conn {
+					twice.Store(true)
+				} else if stalled.Load() {
+					return nil
+				}
+				time.AfterFunc(150*time.Millisecond, func() { conn.Send(m) })
+				return nil
+			}}
+		}
+	}})
+	for !twice.Load() {
+		r.ask("a.ark")
+	}
+	stalled.Store(true)
+	if _, refusal := r.ask("a.ark"); refusal != nil {
+		t.Fatalf("%+v", refusal)
+	}
+}

@@ -74,6 +74,9 @@ type question struct {
 	owed    [roster.MaxSeats]atomic.Bool // each sending allows one reply, so no operator can crowd out another's
 	replies chan reply
 
+	began      time.Time
+	took       [roster.MaxSeats]time.Duration // each operator to reply, or 0 if it has not
+	reviewed   bool
 	sentOn     [roster.MaxSeats]*transport.Conn
 	statements []*cert.Statement // verified, of the newest roster, quickest first
 	overloaded roster.Set
@@ -98,7 +101,7 @@ func (q *question) begin() error {
 	if checkpoint == nil {
 		return ledger.ErrNotReady
 	}
-	q.message.Checkpoint = checkpoint.Number
+	q.message.Checkpoint, q.began = checkpoint.Number, time.Now()
 	q.send()
 	if q.tree = q.message.Tree(); q.readAhead.Load() >= maxReadAhead {
 		return nil
@@ -123,7 +126,7 @@ func (q *question) end(reason wire.Reason) {
 
 // answer returns when no name is open, or with the reason to refuse those that are.
 func (q *question) answer(ctx context.Context) wire.Reason {
-	size, began, helpers := q.Verifier.Size(), time.Now(), firstHelpers
+	size, helpers := q.Verifier.Size(), firstHelpers
 	ticker := time.NewTicker(retryEvery)
 	defer ticker.Stop()
 	for {
@@ -144,14 +147,14 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 			q.hear(r)
 			if q.overloaded.Len() > size.Liars() {
 				q.ration.impose()
-				if time.Since(began) > overloadPatience {
+				if time.Since(q.began) > overloadPatience {
 					return wire.Overloaded
 				}
 			}
 		case <-newCheckpoint:
 		case <-newRecord:
 		case now := <-ticker.C:
-			if now.Sub(began) > questionLife {
+			if now.Sub(q.began) > questionLife {
 				return wire.NotReady
 			}
 			if q.send(); quorum {
@@ -170,6 +173,7 @@ func (q *question) send() {
 			q.sentOn[seat] = conn
 			q.owed[seat].Store(true)
 			(*conn).Send(q.message)
+			l.double.ask(q.message)
 		}
 	}
 }
@@ -235,6 +239,7 @@ func (q *question) dropOutdated() int {
 
 func (q *question) hear(r reply) {
 	s := r.statement
+	q.took[r.seat] = max(1, time.Since(q.began))
 	if s == nil {
 		if q.sentOn[r.seat] = nil; r.reason == wire.Overloaded {
 			q.overloaded = q.overloaded.With(r.seat)
@@ -335,6 +340,10 @@ func (q *question) settle() {
 		ready = append(ready, e)
 		return true
 	})
+	if len(ready) > 0 && !q.reviewed {
+		q.reviewed = true
+		q.review(time.Now())
+	}
 	q.release(ready)
 	q.answered.Add(uint64(len(ready)))
 	slices.SortStableFunc(ready, compareParts)

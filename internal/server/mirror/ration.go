@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"maps"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -40,4 +42,56 @@ func (r *ration) allows(a *ask) bool {
 		return true
 	}
 	return int(a.source.Asking.Load())+len(a.Names) <= fewNames || r.heavy.Take(len(a.Names))
+}
+
+// A capacity keeps the mirror inside an operator from taking the processor that writes need. It is guarded by the Service's lock.
+//
+// No source may have used more lately than is left in the budget. As that drains, the sources that ask for most are refused first,
+// and at the limit they get equal shares.
+type capacity struct {
+	budget admit.Budget
+	used   map[*admit.Source]int // nil if there is no limit
+	faded  time.Time
+}
+
+const (
+	// askCost is how many names an ask counts as, besides its own.
+	askCost = 4
+	// fadeEvery is how often a tenth of what each source has used is forgotten.
+	fadeEvery = 50 * time.Millisecond
+)
+
+func newCapacity(perSecond float64) capacity {
+	if perSecond <= 0 {
+		return capacity{}
+	}
+	return capacity{budget: admit.NewBudgetWithBurst(perSecond, perSecond/2), used: map[*admit.Source]int{}}
+}
+
+// take reports whether an ask can be afforded, and pays for it if so.
+func (c *capacity) take(a *ask) bool {
+	if c.used == nil || a.source.Trusted() {
+		return true
+	}
+	c.fade(time.Now())
+	cost := askCost + len(a.Names)
+	if c.used[a.source]+cost > c.budget.Left() {
+		return false
+	}
+	c.used[a.source] += cost
+	c.budget.Charge(cost)
+	return true
+}
+
+func (c *capacity) fade(now time.Time) {
+	steps := now.Sub(c.faded) / fadeEvery
+	if steps == 0 {
+		return
+	}
+	c.faded = now
+	kept := math.Pow(0.9, float64(steps))
+	for source, used := range c.used {
+		c.used[source] = int(float64(used) * kept)
+	}
+	maps.DeleteFunc(c.used, func(_ *admit.Source, used int) bool { return used == 0 })
 }

@@ -56,7 +56,9 @@ type ServiceConfig struct {
 	CatchUpBytes float64
 	// Lookups is how many a second the operators are taken to allow this mirror, if they limit it. Zero means that they do not.
 	Lookups float64
-	Log     *slog.Logger
+	// Capacity is how many lookups a second it serves at most, to all untrusted sources together. Zero means no limit.
+	Capacity float64
+	Log      *slog.Logger
 }
 
 // A Service serves one shard's reads.
@@ -73,6 +75,7 @@ type Service struct {
 
 	answered, refused, asked atomic.Uint64 // names, names and questions
 	ration                   *ration
+	capacity                 capacity
 	readAhead                atomic.Int64 // bytes of records that questions hold
 
 	mu        sync.Mutex
@@ -96,12 +99,13 @@ func NewService(cfg ServiceConfig) *Service {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Service{
-		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(), ration: newRation(cfg.Lookups), pages: newPages(cfg.Ledger, cfg.CatchUpBytes),
+		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(), pages: newPages(cfg.Ledger, cfg.CatchUpBytes),
+		ration: newRation(cfg.Lookups), capacity: newCapacity(cfg.Capacity),
 		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{},
 		reading: make(chan struct{}, maxReading), proving: make(chan struct{}, min(maxReading, 2*runtime.GOMAXPROCS(0))),
 	}
 	for seat := range cfg.Verifier.Size().All().Seats() {
-		s.links = append(s.links, &link{service: s, seat: seat})
+		s.links = append(s.links, newLink(s, seat))
 	}
 	return s
 }
@@ -112,16 +116,18 @@ func (s *Service) Run(ctx context.Context) {
 	defer running.Wait()
 	for _, l := range s.links {
 		running.Go(func() { l.run(ctx) })
+		running.Go(func() { l.runDouble(ctx) })
 	}
 	running.Go(func() { s.pages.serve(ctx, &s.pages.newest) })
 	running.Go(func() { s.pages.serve(ctx, &s.pages.bulk) })
 	running.Go(func() { s.watchLedger(ctx) })
-	s.loop.Run(ctx, func(time.Time) (sent int, again bool) {
+	s.loop.Run(ctx, func(time.Time) (pause time.Duration, again bool) {
+		sent := 0
 		for _, asks := range s.gather() {
 			sent += countNames(asks)
 			running.Go(func() { s.serve(ctx, asks) })
 		}
-		return sent, false
+		return pace.After(sent, 0), false
 	})
 }
 
@@ -215,7 +221,7 @@ func (s *Service) admit(a *ask) (wire.Reason, bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.hasRoom(a) || !s.ration.allows(a) {
+	if !s.hasRoom(a) || !s.ration.allows(a) || !s.capacity.take(a) {
 		return wire.Overloaded, false
 	}
 	s.names += len(a.Names)

@@ -2,6 +2,8 @@ package mirror
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -48,4 +50,34 @@ func TestNoCertificateIsAskedForWhileTheLedgerIsFarBehind(t *testing.T) {
 	if len(r.claim(0, []record.Slot{slot})) != 1 {
 		t.Fatal("did not ask once the ledger had caught up")
 	}
+}
+
+func TestAtItsCapacityAMirrorRefusesThoseWhoAskForMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond, seconds, step = 50_000, 5, 20 * time.Millisecond
+		c, served := newCapacity(perSecond), 0
+		try := func(source *admit.Source, names int) bool {
+			if !c.take(&ask{Ask: &wire.Ask{Ask: cert.Ask{Names: make([]record.NameHash, names)}}, source: source}) {
+				return false
+			}
+			served += names
+			return true
+		}
+		mob, modest := make([]*admit.Source, 64), admit.NewSource(admit.Default())
+		for i := range mob {
+			mob[i] = admit.NewSource(admit.Default())
+		}
+		for range seconds * time.Second / step {
+			for _, source := range mob {
+				try(source, 100)
+				time.Sleep(step / time.Duration(len(mob)))
+			}
+			if !try(modest, 2) {
+				t.Fatal("a reader of 100 names a second is refused")
+			}
+		}
+		if served > perSecond*(seconds+1) || served < perSecond*(seconds-1) {
+			t.Errorf("%d names were served in %d s", served, seconds)
+		}
+	})
 }

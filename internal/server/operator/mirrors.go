@@ -19,8 +19,8 @@ import (
 const (
 	fleetMessages, fleetLookups, fleetBytes = 20_000, 1_000_000, 40 << 20
 	fleetConnections, fleetBufferBytes      = 128, 64 << 20
-	// ownConnections bounds those of this seat's own mirrors, which have three each and no other limit.
-	ownConnections = 3 * wire.MaxWarrants
+	// ownConnections bounds those of this seat's own mirrors, which have up to four each and no other limit.
+	ownConnections = 4 * wire.MaxWarrants
 )
 
 // A fleet is the certified mirrors of one seat. They have places and budgets that no stranger and no other seat can take.

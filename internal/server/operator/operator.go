@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -85,6 +86,10 @@ type snapshot struct {
 	evidence []*cert.Evidence
 }
 
+// The operator's own mirror serves so many lookups a second for each core, which takes about a fifth of it. More readers than that
+// need standalone mirrors.
+const lookupsPerCore, fewestCores = 20_000, 3
+
 // New reads the operator's directory, which takes about a second for each million names.
 func New(cfg Config) (*Operator, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
@@ -115,7 +120,8 @@ func New(cfg Config) (*Operator, error) {
 	o.snapshot.Store(&snapshot{status: wire.Status{Checkpoint: o.ledger.Checkpoint()}})
 	o.reads = mirror.NewService(mirror.ServiceConfig{
 		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
-		Dial: func(ctx context.Context, seat int) (transport.Conn, error) { return o.dialWith(ctx, seat, mirror.Link) },
+		Capacity: lookupsPerCore * float64(max(runtime.GOMAXPROCS(0), fewestCores)),
+		Dial:     func(ctx context.Context, seat int) (transport.Conn, error) { return o.dialWith(ctx, seat, mirror.Link) },
 	})
 	if cfg.Metrics != nil {
 		for _, c := range append(o.reads.Collectors(), collector{o}) {

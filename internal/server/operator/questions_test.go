@@ -33,3 +33,14 @@ func TestAMobsQuestionsDoNotHoldUpAModestMirrors(t *testing.T) {
 		}
 	}
 }
+
+func TestWatchesThatWaitForTheLoopDoNotHoldUpTheQuestionsBehindThem(t *testing.T) {
+	o := &Operator{ctx: t.Context(), agenda: newAgenda()} // its loop never runs
+	s := &session{allowance: admit.Unlimited(), waiting: make(chan struct{}, peerEvents)}
+	for range 2 * peerEvents {
+		o.watch(s, &wire.Watch{})
+	}
+	if _, waiting := o.agenda.waiting(); !waiting {
+		t.Fatal("they were dropped")
+	}
+}

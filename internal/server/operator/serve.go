@@ -26,9 +26,9 @@ const (
 // strangers together. A mirror whose watch is dropped waits for the next checkpoint.
 const seatWatches, strangersWatches = 20_000, 50_000
 
-// An honest peer has a connection for each channel, its mirror's and its catch-up's.
+// An honest peer has a connection for each channel, two for its mirror, and one for its catch-up.
 const (
-	peerConnections  = 2 * (int(wire.Channels) + 2)
+	peerConnections  = 2 * (int(wire.Channels) + 3)
 	peerMessageBytes = 4 << 20 // room for the largest draft
 	peerBufferBytes  = 128 << 20
 )

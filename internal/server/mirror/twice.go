@@ -1,0 +1,88 @@
+package mirror
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// While four operators give no useful statement, a question needs all the other nine, and a packet lost on the way to or from
+// any of them costs a round trip. The mirror then asks the far ones twice, on two connections. See journal/lookup-tail.md.
+const (
+	// twiceFor is how long it does so after a question that had no operator to spare.
+	twiceFor = 5 * time.Second
+	// nearby is a time to reply that can be spent a second time without harm.
+	nearby = 100 * time.Millisecond
+	// keepingUp is how many questions an operator may be behind the quorum, and still be one to spare.
+	keepingUp = 4
+)
+
+// A double is the second connection to an operator. It is made when it is first wanted, and carries only questions.
+type double struct {
+	conn    atomic.Pointer[transport.Conn]
+	until   atomic.Int64 // when it is no longer wanted, in Unix nanoseconds
+	wanted  chan struct{}
+	wanting sync.Once
+}
+
+func (d *double) want(now time.Time) {
+	d.until.Store(now.Add(twiceFor).UnixNano())
+	d.wanting.Do(func() { close(d.wanted) })
+}
+
+// ask repeats a question, if that is wanted.
+func (d *double) ask(m *wire.Question) {
+	if conn := d.conn.Load(); conn != nil && time.Now().UnixNano() < d.until.Load() {
+		(*conn).Send(m)
+	}
+}
+
+// runDouble keeps the second connection up while it is wanted. The operator closes it when it has been idle.
+func (l *link) runDouble(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-l.double.wanted:
+	}
+	dial := func(ctx context.Context) (transport.Conn, error) {
+		if time.Now().UnixNano() > l.double.until.Load() {
+			return nil, context.DeadlineExceeded
+		}
+		return l.service.Dial(ctx, l.seat)
+	}
+	transport.Redial(ctx, dial, func(conn transport.Conn) {
+		l.double.conn.Store(&conn)
+		defer l.double.conn.Store(nil)
+		for l.budget.Wait(ctx) == nil {
+			m, err := conn.Recv()
+			if err != nil {
+				return
+			}
+			if statement, ok := m.(*wire.Statement); ok {
+				l.stated(statement)
+			}
+		}
+	})
+}
+
+// review is called when a question's first name can be answered. It has the far operators asked twice from now on, unless one that
+// has not replied yet is close behind. A mirror that the operators limit cannot afford that.
+func (q *question) review(now time.Time) {
+	if q.Lookups > 0 {
+		return
+	}
+	for seat, l := range q.links {
+		if q.took[seat] == 0 && l.current() != nil && l.newest.Load()+keepingUp >= q.message.ID {
+			return
+		}
+	}
+	for seat, l := range q.links {
+		if q.took[seat] > max(nearby, now.Sub(q.began)/2) {
+			l.double.want(now)
+		}
+	}
+}
