@@ -166,6 +166,9 @@ func (ws *writes) safeWidth() int { return min(ws.width, ws.verifier.Size().OneH
 // give hands a notice to more seats, until it has as many holders as it needs.
 func (ws *writes) give(n *notice, wait time.Duration, now time.Time) {
 	n.expire(now)
+	for seat := range (n.holders & ws.seats.mute).Seats() {
+		n.withdraw(seat, n.given[seat]) // it may never have read the notice, however long ago that was sent
+	}
 	if n.wait == 0 && wait > 0 {
 		n.holders = 0 // the rules have changed
 	}

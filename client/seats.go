@@ -17,6 +17,9 @@ const (
 	// A seat that has refused something is put behind the others for firstDoubt, and for longer if it does so again. One
 	// that has been caught lying starts at liarsDoubt.
 	firstDoubt, liarsDoubt, longestDoubt = time.Second, time.Minute, 5 * time.Minute
+	// A seat does not acknowledge a notice, so one that is paused or cut off seems to take it. While others refuse, the Client would
+	// end up with only such seats and the liars. So for waryFor after a refusal it makes sure that the seats still answer.
+	waryFor = 2 * longestRest
 	// maxSubmitBytes keeps a message well within what an operator takes from a client.
 	maxSubmitBytes = 128 << 10
 )
@@ -57,15 +60,17 @@ type seat struct {
 
 // seats is the operators of one shard, as places to write. It is guarded by the lock of writes.
 type seats struct {
-	shard *shard
-	all   []seat
+	shard     *shard
+	all       []seat
+	waryUntil time.Time
 
 	// As of the last survey.
 	order      []int               // of all the seats: the nearest first, and the doubted last
 	usable     [classes]roster.Set // connected, live and not resting
 	overloaded [classes]bool       // more seats than can lie are resting for that reason
 	connected  roster.Set
-	untried    bool // some seat that is not connected has not failed either
+	mute       roster.Set // of those, the ones that have stopped answering while the Client is wary
+	untried    bool       // some seat that is not connected has not failed either
 	// short is the most seats that any write of this step has wanted and not had.
 	short int
 }
@@ -80,7 +85,7 @@ func newSeats(sh *shard) seats {
 
 // survey notes how the connections stand. Each step begins with one.
 func (ss *seats) survey(now time.Time) {
-	ss.usable, ss.connected, ss.untried, ss.short = [classes]roster.Set{}, 0, false, 0
+	ss.usable, ss.connected, ss.mute, ss.untried, ss.short = [classes]roster.Set{}, 0, 0, false, 0
 	for number := range ss.all {
 		s, link := &ss.all[number], ss.shard.operators[number].link()
 		s.conn, s.roundTrip, s.doubted = link.conn, link.roundTrip, now.Before(s.doubtedUntil)
@@ -88,6 +93,9 @@ func (ss *seats) survey(now time.Time) {
 		if link.conn != nil {
 			ss.connected = ss.connected.With(number)
 			ss.shard.operators[number].greet()
+			if now.Before(ss.waryUntil) && ss.shard.operators[number].sound(now) {
+				ss.mute = ss.mute.With(number)
+			}
 		}
 		for c := range classes {
 			if link.conn != nil && !link.unready && !now.Before(s.restsUntil[c]) {
@@ -95,6 +103,7 @@ func (ss *seats) survey(now time.Time) {
 			}
 		}
 	}
+	ss.usable[claims] &^= ss.mute
 	for c := range classes {
 		_, ss.overloaded[c] = ss.relief(c, now)
 	}
@@ -179,6 +188,7 @@ func (ss *seats) refused(number int, c class, m *wire.Refusal, now time.Time) {
 		s.restsUntil[c], s.overloaded[c] = now.Add(min(retryTime(m), longestRest)), m.Reason == wire.Overloaded
 	}
 	s.suspect(now, firstDoubt)
+	ss.waryUntil = now.Add(waryFor)
 }
 
 // shun notes that a seat has lied. It is still used if there are too few others, since it can do no harm then.

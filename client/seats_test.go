@@ -190,6 +190,19 @@ func TestAClaimWhoseNoticeIsTurnedAwayIsRefusedAndGivesNothingAway(t *testing.T)
 	}
 }
 
+func TestASeatThatHasStoppedAnsweringIsNotCountedOnWhileOthersRefuse(t *testing.T) {
+	const paused, liar = 0, 1
+	s := newStage(t, 4, roster.MaxNotice)
+	s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+		return seat == paused || seat != liar && refuseAll(conn, m, wire.Overloaded)
+	})
+	_, err := s.ClientWith(client.Config{Seats: 4}).Submit(s.ctx, claim(s.Cluster, "a.ark", alice))
+	wantRefused(t, err, client.ErrOverloaded)
+	if shown := seatsOf(seen[*wire.Submit](s)); shown != 0 {
+		t.Fatalf("the name was shown to %d seats", shown.Len())
+	}
+}
+
 func TestAPreparedClaimWaitsForNothingAndIsNotRevealedAhead(t *testing.T) {
 	const notice = 500 * time.Millisecond
 	s, d := newStage(t, 4, notice), &diary{}

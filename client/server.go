@@ -213,6 +213,17 @@ func (s *server) greet() {
 	}
 }
 
+// sound keeps pinging a connection, and reports whether the server has left a ping unanswered for too long.
+func (s *server) sound(now time.Time) (mute bool) {
+	const pause, grace = 200 * time.Millisecond, 300 * time.Millisecond
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn != nil && !s.unanswered && now.Sub(s.pinged) > pause {
+		s.ping()
+	}
+	return s.unanswered && now.Sub(s.pinged) > s.roundTrip+grace
+}
+
 // ping asks for the server's status. The caller holds the lock.
 func (s *server) ping() {
 	s.pingID, s.pinged, s.unanswered = s.shard.lastID.Add(1), time.Now(), true
