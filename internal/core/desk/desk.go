@@ -64,7 +64,7 @@ func (c Cause) String() string { return [...]string{"first", "backup", "overdue"
 // Counters only grow.
 type Counters struct {
 	Bundled                 [Causes]uint64 // records taken up for a bundle
-	Noticed                 uint64
+	Noticed, Pledged        uint64
 	Refused, RefusedNotices uint64
 }
 
@@ -81,6 +81,7 @@ type Desk struct {
 	outbox        outbox
 	notices       noticeBox
 	announcements []announcement
+	pledges       pledgeBox
 }
 
 // New returns a Desk with no clients.
@@ -118,6 +119,7 @@ func (d *Desk) Tick() (wake time.Duration) {
 // Review refuses what has waited too long, and adjusts the window. It is called several times a second.
 func (d *Desk) Review() {
 	d.reviewOutbox()
+	d.reviewPledges()
 	d.notices.queue.Trim(func(_ Source, n notice) bool { return d.expireNotice(n) })
 }
 

@@ -25,7 +25,7 @@ type outbox struct {
 	window   lanes.Window
 	checking bool          // the next bundle's records are being verified
 	due      time.Duration // when the one after may be begun
-	// crowdedUntil is set when a claim is refused although its source had nothing else queued.
+	// crowdedUntil is set when a claim has waited long although its source had nothing else queued.
 	crowdedUntil time.Duration
 	claimsTurn   bool // the last bundle was of updates alone
 	warned       bool // of the present congestion
@@ -162,15 +162,37 @@ func (d *Desk) reviewOutbox() {
 		o.warned = d.Congested()
 		d.Log.Info("the peers' answers to this seat's bundles have changed pace", "congested", o.warned, "queued", o.len())
 	}
+	d.Ripeness.Late(o.window.Lateness(d.Now))
+	var needless []*ticket
 	for class := range lanes.Classes {
 		o.queues[class].Trim(func(_ Source, t *ticket) bool {
-			if d.Now >= t.queuedAt+patience[class] {
-				if class == lanes.Claims && !t.ended && !t.behind {
-					o.crowdedUntil = d.Now + patience[class]
-				}
-				d.turnAway(t, wire.Overloaded)
+			if !t.ended && d.plan(t).record == nil { // another seat was quicker
+				needless = append(needless, t)
+				return true
 			}
+			d.reviewWait(t, class)
 			return t.ended
 		})
+	}
+	for _, t := range needless {
+		d.release(t)
+	}
+}
+
+// reviewWait refuses a record that has waited too long for a bundle. A claim that had the lead has given its name away, so it is
+// kept for as long as its rivals are kept waiting.
+func (d *Desk) reviewWait(t *ticket, class lanes.Class) {
+	limit := patience[class]
+	if t.ended || d.Now < t.queuedAt+limit {
+		return
+	}
+	if class == lanes.Claims && !t.behind {
+		d.outbox.crowdedUntil = d.Now + limit
+	}
+	if class == lanes.Claims && !t.ripening.Junior && d.Rules().Notice() > 0 {
+		limit = max(limit, d.Ripeness.Patience(d.Rules())-overdueAfter)
+	}
+	if d.Now >= t.queuedAt+limit {
+		d.turnAway(t, wire.Overloaded)
 	}
 }

@@ -42,7 +42,8 @@ type ticket struct {
 	bytes  int // among its source's holdings
 
 	arrived  time.Duration
-	ripeAt   time.Duration
+	ripening lanes.Ripening
+	ripeAt   time.Duration // or when it arrived, if that is later
 	queuedAt time.Duration // 0 unless it is in the outbox, or being checked
 	wake     time.Duration // of its earliest timer, or 0
 	behind   bool          // it was queued behind another of its source
@@ -78,21 +79,30 @@ func (d *Desk) Submit(c Client, r *record.Record, first bool) {
 		d.refuse(c, r.Digest(), wire.Overloaded)
 		return
 	}
-	if t.record == nil {
-		ripening := d.Ripeness.Of(d.Now, d.Rules(), r)
-		// The notice makes the peers' wait run alongside this seat's. Without it they would answer the bundle and do the work
-		// much later, and the window would be steered blind.
-		if !ripening.Noticed && !d.takeNotice(c, r.Notice()) {
-			d.turnAway(t, wire.Overloaded)
-			return
-		}
-		if r.Version == 1 && d.Rules().Notice() > 0 {
-			d.flag(t)
-		}
-		t.record, t.ripeAt = r, max(ripening.At, d.Now)
+	if t.record == nil && !d.receive(t, r) {
+		d.turnAway(t, wire.Overloaded)
+		return
 	}
 	t.first = t.first || first
 	d.look(t)
+}
+
+// receive gives a ticket its record, and tells the peers what they must know of it at once. It reports false if there is no room.
+func (d *Desk) receive(t *ticket, r *record.Record) bool {
+	t.ripening = d.Ripeness.Of(d.Now, d.Now, d.Rules(), r)
+	// The notice makes the peers' wait run alongside this seat's. Without it they would answer the bundle and do the work
+	// much later, and the window would be steered blind.
+	if !t.ripening.Noticed && !d.takeNotice(t.client, r.Notice()) {
+		return false
+	}
+	if r.Version == 1 && d.Rules().Notice() > 0 {
+		d.flag(t)
+		if !t.ripening.Junior {
+			d.pledges.revealed = append(d.pledges.revealed, revelation{t, d.Now})
+		}
+	}
+	t.record, t.ripeAt = r, max(t.ripening.At, d.Now)
+	return true
 }
 
 // Watch sends the client a slot's outcome when there is one.
@@ -208,6 +218,9 @@ func (d *Desk) plan(t *ticket) plan {
 		return plan{at: world.Never}
 	case t.client == nil:
 		return plan{record: t.record, cause: AsAdopter}
+	}
+	if t.ripening.Junior && d.Now < d.Ripeness.At(d.Rules(), t.ripening) {
+		return plan{at: d.Ripeness.Recheck(d.Now, d.Rules(), t.ripening)}
 	}
 	backupAt, overdueAt := t.ripeAt+backupAfter, t.ripeAt+overdueAfter
 	// While everything is late, backups would all step in, and make everything later still. They must not stay out for good,

@@ -87,3 +87,10 @@ func NoticeRate(rules roster.Rules) Rate {
 	perSecond := float64(rules.ClaimBytes) / bytesPerNotice
 	return Rate{perSecond, perSecond * float64(rules.BurstSeconds)}
 }
+
+// PledgeRate returns the cost of the claims that a seat may pledge. It is lower than what the seat may bundle, since pledges are
+// sent when the peers have too much to do already.
+func PledgeRate(rules roster.Rules) Rate {
+	claims := Claims.Rate(rules)
+	return Rate{claims.PerSecond / 2, claims.Burst / 2}
+}

@@ -34,7 +34,7 @@ var (
 type Lane struct {
 	records                  [Classes]Budget
 	bundles, notices, bodies Budget
-	replies, copies          Budget
+	pledges, replies, copies Budget
 	held, queued, lonely     int
 	barredUntil              time.Duration
 }
@@ -144,6 +144,11 @@ func (l *Lane) Barred(now time.Duration) bool { return now < l.barredUntil }
 // TakeNotices reports whether the seat may add so many notices.
 func (l *Lane) TakeNotices(now time.Duration, rules roster.Rules, count int) bool {
 	return l.notices.Take(now, NoticeRate(rules).lenient(), count)
+}
+
+// TakePledge reports whether the seat may pledge a claim.
+func (l *Lane) TakePledge(now time.Duration, rules roster.Rules, claim *record.Record) bool {
+	return l.pledges.Take(now, PledgeRate(rules).lenient(), Cost(claim))
 }
 
 // TakeBody reports whether the seat may hand over a record outside a bundle.

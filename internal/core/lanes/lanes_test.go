@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -243,6 +244,37 @@ func TestSightingsKeepEachFirstTimeAsTheyGrowAndAge(t *testing.T) {
 		at, known := s.first(key)
 		if seenAgain := key < many/2; known != seenAgain || known && at != time.Duration(1+key) {
 			t.Fatalf("key %d: first seen at %v, known: %v", key, at, known)
+		}
+	}
+}
+
+// Peers that get through 400 kB a second are offered all that the window lets by, but for an outage.
+func TestAFilledWindowSettlesAtWhatThePeersCanDo(t *testing.T) {
+	const capacity, roundTrip, step = 400_000, 250 * ms, 10 * ms
+	rules := roster.DefaultRules()
+	var w Window
+	var done []time.Duration // when each bundle is answered
+	free, sent := time.Second, 0
+	for now := time.Second; now < 30*time.Second; now += step {
+		if now == 20*time.Second {
+			free = now + 4*time.Second
+		}
+		if room := min(w.Room(rules, Claims), 30_000); room > 0 {
+			w.Send(now, room)
+			free = max(free, now) + time.Duration(room)*time.Second/capacity
+			done, sent = append(done, free+roundTrip), sent+room
+		}
+		answered, _ := slices.BinarySearch(done, now)
+		w.answerBy(9, now, uint64(answered))
+		if now%(100*ms) == 0 {
+			w.Review(now, rules)
+		}
+		settled := now > 8*time.Second && now < 20*time.Second || now > 26*time.Second
+		if now%time.Second == 0 {
+			if settled && (sent < capacity*8/10 || w.Delay(now) > promptAnswer+50*ms) {
+				t.Fatalf("at %v it sent %d in a second, and answers take %v", now, sent, w.Delay(now))
+			}
+			sent = 0
 		}
 	}
 }

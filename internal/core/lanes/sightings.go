@@ -34,6 +34,13 @@ func (s *sightings[K]) note(now time.Duration, key K) (first time.Duration) {
 	return first
 }
 
+// backdate is note for a sighting that may be earlier than the first on record.
+func (s *sightings[K]) backdate(at time.Duration, key K) {
+	if at < s.note(at, key) {
+		s.current.find(tagOf(key)).at = at
+	}
+}
+
 // noteAll records many sightings. It first reads where a few of them belong, so that they wait for memory together.
 func (s *sightings[K]) noteAll(now time.Duration, keys []K) {
 	for some := range slices.Chunk(keys, 64) {

@@ -15,8 +15,8 @@ const (
 	giveUpAfter = 5 * time.Second
 	// leastWindow is the cost of some thirty records. It lets a seat find out that the congestion is over.
 	leastWindow = 16 << 10
-	// growth is how much a window widens in a second in which answers are prompt, as a multiple of itself.
-	growth = 1.0
+	// calmFor is how long a narrowed window must have gone unfilled to be opened wide again.
+	calmFor = 2500 * time.Millisecond
 )
 
 // A Window limits a seat's bundles that a quorum has not yet answered, so that under overload the excess waits, or is refused,
@@ -28,6 +28,7 @@ type Window struct {
 	unanswered int // the cost of what has been sent
 
 	narrowed  float64       // the limit, or 0 while the window is as wide as it may be
+	filledAt  time.Duration // when it last had no room for claims
 	lateSince time.Duration // 0 while answers are prompt
 	answered  int           // the cost answered since the last review
 	rate      float64       // of that, each second
@@ -45,6 +46,9 @@ func (w *Window) Send(now time.Duration, cost int) uint64 {
 	w.last++
 	w.sent = append(w.sent, sent{w.last, now, cost})
 	w.unanswered += cost
+	if w.narrowed != 0 && float64(w.unanswered) >= w.narrowed {
+		w.filledAt = now
+	}
 	return w.last
 }
 
@@ -117,35 +121,41 @@ func (w *Window) Room(rules roster.Rules, class Class) int {
 	return int(limit) - w.unanswered
 }
 
-// Review narrows the window under congestion, to what the peers get through in the time of a prompt answer, and otherwise
-// widens it. It is called several times a second.
+// Review adjusts the window, and is called several times a second. Congestion narrows it to what the peers get through in a little
+// less than the time of a prompt answer. It stays so for as long as it is filled: it then grows by itself while answers are quicker
+// than that, and shrinks while they are slower. The constant part brings the seats to equal shares, as in FAST TCP (Wei et al., 2006).
 func (w *Window) Review(now time.Duration, rules roster.Rules) {
-	elapsed := (now - w.reviewed).Seconds()
+	elapsed := now - w.reviewed
 	if elapsed <= 0 {
 		return
 	}
-	w.rate += (float64(w.answered)/elapsed - w.rate) * min(1, 2*elapsed)
-	w.answered, w.reviewed = 0, now
 	for w.Delay(now) > giveUpAfter {
 		w.forgetOldest()
 	}
 	switch {
 	case w.Delay(now) <= promptAnswer:
 		w.lateSince = 0
-		w.widen(min(elapsed, 1), rules)
 	case w.lateSince == 0:
 		w.lateSince = now
-	case w.Congested(now):
-		w.narrowed = max(leastWindow, w.rate*promptAnswer.Seconds()*0.9)
+	}
+	if w.Congested(now) || w.narrowed != 0 && w.Room(rules, Claims) <= 0 {
+		w.filledAt = now
+	}
+	w.measure(now, elapsed)
+	w.narrowed = min(leastWindow+w.rate*promptAnswer.Seconds()*0.85, widest(rules))
+	if w.filledAt == 0 || now >= w.filledAt+calmFor {
+		w.narrowed = 0
 	}
 }
 
-func (w *Window) widen(seconds float64, rules roster.Rules) {
-	if w.narrowed == 0 {
-		return
+// measure updates the rate at which the peers answer. It learns nothing from a time in which a narrowed window was not needed, or
+// from an outage, after which the peers are as quick as before.
+func (w *Window) measure(now, elapsed time.Duration) {
+	sample := float64(w.answered) / elapsed.Seconds()
+	unneeded := w.narrowed != 0 && now > w.filledAt+promptAnswer && sample < w.rate
+	outage := w.answered == 0 && w.Congested(now)
+	if !unneeded && !outage {
+		w.rate += (sample - w.rate) * min(1, 2*elapsed.Seconds())
 	}
-	w.narrowed += (w.narrowed*growth + widest(rules)/16) * seconds
-	if w.narrowed >= widest(rules) {
-		w.narrowed = 0
-	}
+	w.answered, w.reviewed = 0, now
 }

@@ -190,23 +190,58 @@ func TestACongestedSeatBundlesUpdatesApart(t *testing.T) {
 	}
 }
 
-func TestAClaimIsRefusedIfItsNoticeWouldBe(t *testing.T) {
-	r, c := newRigUnder(t, roster.DefaultRules()), new(caller)
+// stall has a client reveal some claims that had the lead, just as the peers stop answering.
+func stall(t *testing.T) (r *rig, c *caller, claims []*record.Record) {
+	r, c = newRigUnder(t, roster.DefaultRules()), new(caller)
+	claims = r.claims(0, 1000)
+	for _, claim := range claims {
+		r.Desk().Notify(c, claim.Notice())
+	}
+	r.pass(r.world.Rules().Wait())
 	r.deaf = true
-	for _, claim := range r.claims(1, 3000) {
-		r.Desk().Submit(c, claim, true)
-		if c.refused[wire.Overloaded] > 0 {
-			t.Fatal("it is refused too soon")
-		}
-	}
-	r.pass(r.world.Rules().Notice() + 20*ms)
-	for _, claim := range r.claims(3001, 100) {
+	r.Desk().Submit(c, claims[0], true)
+	r.pass(time.Second)
+	for _, claim := range claims[1:] {
 		r.Desk().Submit(c, claim, true)
 	}
-	r.pass(r.world.Rules().Notice() + 300*ms)
-	before := c.refused[wire.Overloaded]
-	r.Desk().Submit(c, r.claim(0), true)
-	r.expect(c.refused[wire.Overloaded] == before+1, "it will bundle a claim that its peers cannot vote on")
+	r.pass(time.Second)
+	return r, c, claims
+}
+
+func TestAClaimIsRefusedIfItsNoticeWouldBe(t *testing.T) {
+	r, c, _ := stall(t)
+	r.Desk().Submit(c, r.claim(2000), true)
+	r.expect(c.refused[wire.Overloaded] == 1, "it will bundle a claim that its peers cannot vote on")
+}
+
+func TestAnOutageDelaysThievesForAsLongAsItDoesClaimants(t *testing.T) {
+	r, c, claims := stall(t)
+	last, thief := claims[len(claims)-1], new(caller)
+	theft := r.rival(len(claims)-1, 1)
+	r.notice(9, theft)
+	r.bundle(9, theft)
+	r.Desk().Submit(thief, theft, true)
+	r.pass(2500 * ms)
+	r.expect(!r.bundled(last) && c.refused[wire.Overloaded] == 0, "the claim should still be waiting")
+	r.deaf = false
+	for _, pulse := range r.pulses {
+		pulse.Answered = 2
+	}
+	r.pass(2 * time.Second)
+	r.expect(r.votedFor(last) && !r.holds(theft), "the name has gone to the thief")
+}
+
+func TestARecordThatAnotherSeatHasBundledLeavesTheQueue(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	r.congest()
+	claims := r.claims(1, 100)
+	for _, claim := range claims {
+		r.Desk().Submit(c, claim, true)
+	}
+	r.pass(100 * ms)
+	r.bundle(1, claims...)
+	r.pass(500 * ms)
+	r.expect(c.refused[wire.Overloaded] == 0, "it has refused a record that is on its way")
 }
 
 func TestACongestedSeatKeepsToItsWindow(t *testing.T) {

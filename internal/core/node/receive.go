@@ -41,7 +41,7 @@ func (n *Node) Verify(seat int, m wire.Message) (wire.Message, error) {
 		err = n.world.Verifier.Follow(m.Changes...)
 	case *wire.Bundle:
 		err = n.verifyBundle(m.Bundle)
-	case *wire.Want, *wire.WantBundle, *wire.Notices:
+	case *wire.Want, *wire.WantBundle, *wire.Notices, *wire.Pledges:
 	default:
 		return nil, nil
 	}
@@ -143,6 +143,8 @@ func (n *Node) Receive(seat int, m wire.Message) {
 		}
 	case *wire.Notices:
 		n.hearNotices(seat, m)
+	case *wire.Pledges:
+		n.hearPledges(seat, m)
 	case *wire.Pulse:
 		n.hearPulse(seat, m)
 	case *wire.Dossier:
@@ -174,6 +176,14 @@ func (n *Node) hearNotices(seat int, m *wire.Notices) {
 		return
 	}
 	n.ripeness.Hear(n.world.Now, m)
+}
+
+func (n *Node) hearPledges(seat int, m *wire.Pledges) {
+	for _, claim := range m.Claims {
+		if n.lanes[seat].TakePledge(n.world.Now, n.world.Rules(), claim) {
+			n.ripeness.Pledge(n.world.Now, claim)
+		}
+	}
 }
 
 func (n *Node) hearDossier(seat int, d *wire.Dossier) {

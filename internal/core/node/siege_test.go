@@ -307,3 +307,51 @@ func TestABackupThatHasSeenAProofStaysOut(t *testing.T) {
 	r.pass(time.Second)
 	r.expect(!r.bundled(claim), "it has bundled a record that everyone can get")
 }
+
+func TestASeatPledgesAClaimThatIsOverdue(t *testing.T) {
+	r, c := newRigUnder(t, roster.DefaultRules()), new(caller)
+	late, prompt := r.claim(1), r.claim(2)
+	r.Desk().Notify(c, late.Notice())
+	r.Desk().Notify(c, prompt.Notice())
+	r.pass(r.world.Rules().Wait())
+	r.Desk().Submit(c, late, false)
+	r.Desk().Submit(c, prompt, false)
+	r.batch(nine, nil, voteOn(r.bundle(1, prompt)))
+	r.pass(800 * ms)
+	var pledged []*record.Record
+	for _, m := range sentTo[*wire.Pledges](r, 1<<1) {
+		pledged = append(pledged, m.Claims...)
+	}
+	r.expect(slices.Equal(pledged, []*record.Record{late}), "it has pledged %d claims", len(pledged))
+}
+
+// A thief that waits until the flag is forgotten gains nothing by that.
+func TestAPledgeKeepsAThiefWaiting(t *testing.T) {
+	r := newRigUnder(t, roster.DefaultRules())
+	claim, prompt, patient, rules := r.claim(1), r.rival(1, 1), r.rival(1, 2), r.world.Rules()
+	r.notice(1, claim)
+	r.pass(rules.Wait())
+	r.notice(9, prompt)
+	r.hear(1, &wire.Pledges{Claims: []*record.Record{claim}})
+	r.bundle(9, prompt)
+	r.pass(2 * rules.Notice())
+	r.notice(9, patient)
+	r.pass(rules.Wait())
+	r.bundle(9, patient)
+	r.pass(rules.Notice())
+	r.expect(!r.holds(prompt) && !r.holds(patient), "the name has gone to the thief")
+	r.bundle(9, r.rival(1, 3))
+	r.pass(rules.Notice())
+	r.expect(r.holds(prompt), "a pledge of a claim that never comes has frozen the name")
+}
+
+func TestAThiefGainsNothingByWaitingUntilTheFlagIsForgotten(t *testing.T) {
+	r, _, _ := lateTheft(t)
+	r.pass(3 * r.world.Rules().Notice())
+	patient := r.rival(1, 2)
+	r.notice(9, patient)
+	r.pass(r.world.Rules().Wait())
+	r.bundle(9, patient)
+	r.pass(2 * r.world.Rules().Notice())
+	r.expect(!r.holds(patient), "it takes the thief for an equal")
+}

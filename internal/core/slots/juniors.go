@@ -13,15 +13,15 @@ import (
 
 // holdBack reports whether a junior claim must wait, and notes for what.
 func (t *Table) holdBack(o *offer) bool {
-	s := o.slot
+	s, ripeAt := o.slot, t.Ripeness.At(t.Rules(), o.ripening)
 	switch {
 	case o.namers.Len() >= t.majority():
-		if !s.Active() && t.Now < o.ripening.At {
+		if !s.Active() && t.Now < ripeAt {
 			o.ripening.Seen = longAgo // others saw it coming, and this operator may have been away
 		}
 		return false
-	case t.Now < o.ripening.At:
-		t.awaitRipeness(s, o.ripening.At)
+	case t.Now < ripeAt:
+		t.awaitRipeness(s, t.Ripeness.Recheck(t.Now, t.Rules(), o.ripening))
 		return true
 	case !s.Active():
 		// An operator that has missed the notices takes every claim for junior, and must not put the thief's first.
@@ -29,7 +29,7 @@ func (t *Table) holdBack(o *offer) bool {
 			return rival.ripening.Junior && rival.namers.Len() > max(o.namers.Len(), t.Size.Liars())
 		})
 		if i >= 0 {
-			t.awaitRipeness(s, s.offers[i].ripening.At)
+			t.awaitRipeness(s, t.Ripeness.Recheck(t.Now, t.Rules(), s.offers[i].ripening))
 		}
 		return i >= 0
 	}

@@ -78,7 +78,7 @@ func (s *slot) admit(r *record.Record) *offer {
 		return o
 	}
 	o := &offer{digest: r.Digest(), record: r, slot: s, namers: s.Backers(r.Digest())}
-	o.ripening = s.table.Ripeness.Of(s.table.Now, s.table.Rules(), r)
+	o.ripening = s.table.Ripeness.Of(s.table.Now, s.openedAt, s.table.Rules(), r)
 	o.spellings = o.inline[:0]
 	s.offers = append(s.offers, o)
 	return o

@@ -280,7 +280,7 @@ func (s *slot) ripeAt() time.Duration {
 	if len(s.offers) == 0 {
 		return 0
 	}
-	return s.offers[0].ripening.At
+	return max(s.offers[0].ripening.At, s.Entered())
 }
 
 func (t *Table) repairAt(s *slot, wait Wait) time.Duration {

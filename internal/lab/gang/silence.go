@@ -23,7 +23,7 @@ func (s silence) outgoing(_ *conn, m wire.Message) wire.Message {
 		const lead = 1000
 		s.lies.Add(1)
 		return &wire.Pulse{Remembers: true, Live: true, Roster: m.Roster, Open: 1, Checkpoint: m.Checkpoint + lead}
-	case *wire.Batch, *wire.Bundle, *wire.WantBundle, *wire.Notices, *wire.Dossier, *wire.Outcome, *wire.Cleared, *wire.Checkpoint, *wire.Pages:
+	case *wire.Batch, *wire.Bundle, *wire.WantBundle, *wire.Notices, *wire.Pledges, *wire.Dossier, *wire.Outcome, *wire.Cleared, *wire.Checkpoint, *wire.Pages:
 		s.lies.Add(1)
 		return nil
 	}

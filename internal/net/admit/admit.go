@@ -62,7 +62,8 @@ type Source struct {
 	lastSeen          time.Time
 }
 
-const turns = 4
+// turns is enough for a modest source's small messages to keep up while a mob makes each round of the queue long.
+const turns = 32
 
 // NewSource returns a source whose budgets are whole.
 func NewSource(l Limits) *Source {

@@ -28,7 +28,7 @@ func (c Channel) String() string { return [...]string{"votes", "records", "erran
 // ChannelOf returns the channel on which a message travels.
 func ChannelOf(m Message) Channel {
 	switch m := m.(type) {
-	case *Notices, *Bundle, *WantBundle:
+	case *Notices, *Pledges, *Bundle, *WantBundle:
 		return Records
 	case *Dossier:
 		if m.Draft != nil {
@@ -69,6 +69,11 @@ func (m *Notices) Code(c *codec.Codec) {
 	codec.List(c, &m.Notices, MaxNotices, func(n *ShortNotice, c *codec.Codec) { c.Fixed(n[:]) })
 	codec.List(c, &m.Flags, MaxNotices, func(f *Flag, c *codec.Codec) { c.Fixed(f[:]) })
 }
+
+// Pledges shows claims that a seat has been given and has not been able to see through yet. They are not checked, and open no slot.
+type Pledges struct{ Claims []*record.Record }
+
+func (m *Pledges) Code(c *codec.Codec) { codec.Pointers(c, &m.Claims, cert.MaxBundle) }
 
 // MaxBundleBytes bounds the records of a bundle, together. There is room for the largest record that can be.
 const MaxBundleBytes = 2 * record.MaxSize

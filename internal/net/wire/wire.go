@@ -39,6 +39,7 @@ var types = [...]Message{
 	23: &Batch{}, 24: &Pulse{}, 25: &Dossier{}, 26: &Want{}, 27: &Rejoin{}, 28: &Cleared{},
 	29: &Notices{}, 30: &Bundle{}, 31: &WantBundle{},
 	32: &Full{}, 33: &Relay{}, 34: &Taken{}, 35: &GetWarrants{}, 36: &Warrants{},
+	37: &Pledges{},
 }
 
 var typeByte = func() map[reflect.Type]byte {

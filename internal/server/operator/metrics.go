@@ -89,6 +89,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	emit(counter, "stalls_total", "Times that a stalled write had to be said again.", stats.Slots.Stalls, nil)
 	emit(counter, "noticed_total", "Clients' notices passed on.", stats.Desk.Noticed, nil)
+	emit(counter, "pledged_total", "Clients' claims that were overdue, and so were shown to the peers to keep thieves waiting.", stats.Desk.Pledged, nil)
 	emit(counter, "refused_notices_total", "Clients' notices refused.", stats.Desk.RefusedNotices, nil)
 	emit(counter, "batches_total", "Batches signed.", stats.Batches, nil)
 	emit(counter, "refused_total", "Well-formed records refused.", stats.Desk.Refused, nil)

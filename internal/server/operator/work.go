@@ -6,6 +6,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -84,17 +85,21 @@ func hearing(m wire.Message) int {
 	case *wire.Batch:
 		return message + len(m.Entries) + len(m.Runs) + m.Said()/10
 	case *wire.Bundle:
-		bytes := 0
-		for _, r := range m.Records {
-			bytes += len(r.Bytes())
-		}
-		return message + 2*len(m.Records) + bytes/500
-	case *wire.Pulse:
-		return message + len(m.Sightings)/10
+		return message + recordsHearing(m.Records)
 	case *wire.Notices:
 		return message + (len(m.Notices)+len(m.Flags))/10
+	case *wire.Pledges:
+		return message + recordsHearing(m.Claims)
 	case *wire.Dossier:
 		return message + m.Size()/500
 	}
 	return message
+}
+
+func recordsHearing(records []*record.Record) int {
+	bytes := 0
+	for _, r := range records {
+		bytes += len(r.Bytes())
+	}
+	return 2*len(records) + bytes/500
 }
