@@ -363,7 +363,7 @@ who had cleared them, or which slots were still open. Nor do they show that a bu
 
 **The two replacements were weaker than they need be.** They keep the seed, the load and the times, and in neither can liars and lost memories come to more than four. But one drops a liar and the other the rollback, so
 no rolled-back operator had to return with only 9 honest ones to clear it. A third schedule restores that: the original without its first change of key. It was run once, at 9ffa525, with no violation, and the
-operator was back in 4.2 s. Still untested is a rollback to a disk from before a change, beside 3 liars. That needs a schedule that can wait for the newcomer. None of these schedules is kept in `workloads`.
+operator was back in 4.2 s. A rollback to a disk from before a change, beside 3 liars, was [tested later](recovery.md#why-two-recovering-operators-were-never-let-in). None of these schedules is kept in `workloads`.
 
 ## `TestPage`, a third time
 

@@ -35,3 +35,20 @@ each voted within 2.1 s.
 
 The model and a paper attack found four holes in our first statement of it, before the code was written: see [bugs.md](bugs.md). The
 least obvious is that the nine answers must themselves be able to stand in one quorum, since one of the nine may be wiped next.
+
+## Why two recovering operators were never let in
+
+[A run](redesign-check.md#what-falls-short) with 3 liars and two operators without memory stalled, though some writes went on. Its logs did not say who had cleared whom, so both sides now say every 10 s what a
+recovery waits for. The like was then run again: 45 s of load, with one wipe and one rollback at once, one run each, on 8 vCPUs of a machine whose load was over 150.
+
+| Liars | Cleared by | Result |
+|---|---|---|
+| one equivocates and forges, one withholds, one erases updates | **nobody**, for 185 s: all 11 had spoken in a slot that was in no checkpoint | both stayed out, at the others' checkpoint |
+| one withholds, and two lie but still vote | enough | both were in after 17 s |
+
+So it is not a ninth that is missing. With 8 honest voters every slot needs a liar, and **one slot that the liars leave undecided holds up every honest operator's barrier**, however many others are decided.
+`TestOneStuckSlotKeepsTwoRecoveringOperatorsOut` shows that in the simulator, and that both come in when the liars relent. It is the barrier's price at five faults, and is not mended: the lost votes may have been in that very slot.
+The way out is now [a rescue](rescue.md).
+
+A rollback to a disk from before a change of roster, beside 3 liars, is four faults, and holds. With silent liars it is `TestARollbackToBeforeAChangeAmongThreeLiars`. With real processes and the first row's liars, the
+operator was back in 3.6 s. In an earlier run of that schedule, beside two other clusters on the same 8 vCPUs, the newcomer was not yet in at the rollback. That made five faults again, and they took 96 and 99 s. Neither run had a violation.

@@ -141,7 +141,7 @@ func (m *Membership) Review(now time.Duration) {
 	case wire.Recovering:
 		m.rejoin(now)
 	case wire.Live:
-		m.clearPeers()
+		m.clearPeers(now)
 		m.reviewClosing()
 	}
 }

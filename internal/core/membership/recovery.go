@@ -24,6 +24,8 @@ const (
 	// startGrace is how long a start waits for the rest, once enough peers have answered.
 	startGrace  = time.Second
 	rejoinEvery = 500 * time.Millisecond
+	// explainEvery is how often both sides of a recovery that drags on say what it waits for.
+	explainEvery = 10 * time.Second
 )
 
 type recovery struct {
@@ -38,6 +40,7 @@ type recovery struct {
 	seen uint64
 
 	nextRejoin time.Duration
+	explained  time.Duration // when the recovery began, or was last explained
 	cleared    [roster.MaxSeats]*clearance
 }
 
@@ -50,6 +53,7 @@ type clearance struct {
 type barrier struct {
 	incarnation uint64
 	frame       uint64 // the first whose batch knows of it
+	explained   time.Duration
 }
 
 // hearOwnHeader takes a header that was signed with this operator's key.
@@ -114,7 +118,7 @@ func (m *Membership) start(now time.Duration) {
 		return // a batch of the old incarnation
 	}
 	m.signer.Reincarnate(max(m.signer.Incarnation()+1, r.seen+1, m.cfg.Epoch))
-	m.state, r.frames = wire.Recovering, nil
+	m.state, r.frames, r.explained = wire.Recovering, nil, now
 	m.recoveries++
 	m.cfg.Log.Info("recovering from lost memory", "incarnation", m.signer.Incarnation())
 }
@@ -143,7 +147,14 @@ func (m *Membership) rejoin(now time.Duration) {
 	// The 9 must be able to stand in one quorum: one that has since lost its own memory has forgotten this promise too.
 	if cert.Assemble(m.size, reached, &headers) != 0 {
 		m.goLive(nil)
-	} else if now >= r.nextRejoin {
+		return
+	}
+	if now >= r.explained+explainEvery {
+		r.explained = now
+		m.cfg.Log.Warn("still recovering; a quorum of the others must clear this operator, at checkpoints that it has reached",
+			"cleared_by", slices.Collect(answered.Seats()), "reached", reached.Len(), "needed", m.size.Quorum())
+	}
+	if now >= r.nextRejoin {
 		r.nextRejoin = now + rejoinEvery
 		for seat := range (m.size.All() &^ answered).Seats() {
 			m.host.Send(seat, &wire.Rejoin{Header: own})
@@ -178,17 +189,24 @@ func (m *Membership) HearRejoin(h *cert.Header) {
 		p.rejoining = true
 		if p.barrier.incarnation != h.Incarnation() || p.barrier.frame == 0 {
 			// Entries that are waiting now go out under the new header, unless there are more than a batch holds.
-			p.barrier = barrier{h.Incarnation(), m.signer.NextFrame()}
+			p.barrier = barrier{incarnation: h.Incarnation(), frame: m.signer.NextFrame()}
 			m.signer.Speak()
 		}
 	}
 }
 
-func (m *Membership) clearPeers() {
+func (m *Membership) clearPeers(now time.Duration) {
 	for seat := range int(m.size) {
-		if p := &m.peers[seat]; p.rejoining && m.signer.Durable() >= p.barrier.frame && m.host.Floor() >= p.barrier.frame {
+		switch p := &m.peers[seat]; {
+		case !p.rejoining:
+		case m.signer.Durable() >= p.barrier.frame && m.host.Floor() >= p.barrier.frame:
 			p.rejoining = false
 			m.host.Send(seat, &wire.Cleared{Incarnation: p.barrier.incarnation, Checkpoint: m.host.Checkpoint(), Headers: m.Headers()})
+		case p.barrier.explained == 0:
+			p.barrier.explained = now
+		case now >= p.barrier.explained+explainEvery:
+			p.barrier.explained = now
+			m.cfg.Log.Warn("cannot clear a recovering peer yet; a slot in which this operator spoke before it asked is in no checkpoint", "seat", seat)
 		}
 	}
 }

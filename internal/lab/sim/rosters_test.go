@@ -8,6 +8,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -430,3 +431,80 @@ func handOverAnOldCopy(t *testing.T, viaOldKey bool) {
 
 func TestAttackByHandingOverAnOldCopy(t *testing.T)          { handOverAnOldCopy(t, false) }
 func TestAttackByHandingOverARestoredDirectory(t *testing.T) { handOverAnOldCopy(t, true) }
+
+// amongThreeLiars runs a script in which the liars second the honest operators only in the slots that helps picks.
+func amongThreeLiars(t *testing.T, seed uint64, script func(w *world, helps *func(record.Slot) bool)) {
+	w := newWorld(seed, 13, roomy(0), nil)
+	w.verifier = nil
+	result := w.run(func() {
+		w.network.latency, w.adversary.mood = 60*ms, helpful
+		w.boot(liars.Without(1))
+		w.adversary.mood = scripted
+		helps := func(record.Slot) bool { return false }
+		w.helpIn(&helps)
+		script(w, &helps)
+	})
+	if result.Err != nil {
+		t.Errorf("seed %d: %v", seed, result.Err)
+	}
+}
+
+// An operator's disk goes back to before a change of roster, amid contested writes. The liars are silent, so it needs every
+// other honest operator to clear it, and its disk does not know the key of one of them.
+func TestARollbackToBeforeAChangeAmongThreeLiars(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		amongThreeLiars(t, seed, func(w *world, _ *func(record.Slot) bool) {
+			victim := w.operators[0]
+			w.adversary.mood = silent
+			w.settle(w.submit(w.sign("early.ark", nil), w.size.All(), 0))
+			snapshot := victim.disk.Clone()
+			w.replace(w.operators[2].seat)
+			w.await(w.notLive)
+			if seed%2 == 1 {
+				w.await(w.unclosed)
+			}
+			for i := range 20 {
+				w.after(time.Duration(i)*100*ms, func() { w.write(oneOf(w, names...)) })
+			}
+			w.pass(time.Second)
+			victim.disk, victim.lost = snapshot, true
+			victim.crash(100 * ms)
+			w.pass(time.Second)
+			w.await(w.notLive)
+			w.settle(w.submit(w.sign("calm.ark", nil), w.size.All(), 0))
+			w.await(w.unclosed)
+			if victim.node.Stats().Recoveries != 1 {
+				t.Errorf("seed %d: the rollback went unnoticed", seed)
+			}
+		})
+	}
+}
+
+// Three liars and two lost disks are five faults. The liars help with everything but one slot, so writes go on. But each of the 8
+// honest operators has voted in that slot, and may clear nobody until it is in a checkpoint. When the liars relent, both come in.
+func TestOneStuckSlotKeepsTwoRecoveringOperatorsOut(t *testing.T) {
+	t.Parallel()
+	amongThreeLiars(t, 1, func(w *world, helps *func(record.Slot) bool) {
+		stuck, other := w.sign("a.ark", nil), w.sign("b.ark", nil)
+		*helps = func(id record.Slot) bool { return id != stuck.Slot() }
+		wiped := w.operators[:2]
+		for _, o := range wiped {
+			o.disk, o.lost = faultfs.NewMemory(), true
+			o.crash(2 * time.Second)
+		}
+		w.submit(stuck, w.size.All(), 0)
+		w.pass(shortCalm)
+		w.submit(other, w.size.All(), 0)
+		w.pass(shortCalm)
+		if w.operators[2].checkpoint.Names != 1 || wiped[0].node.Status().State != wire.Recovering || wiped[1].node.Status().State != wire.Recovering {
+			w.describe(t)
+			t.Error("want the other write in a checkpoint, and both operators still out")
+		}
+		w.adversary.mood = helpful
+		for _, o := range w.operators {
+			w.adversary.secondAgain(o)
+		}
+		w.await(w.notLive)
+	})
+}
