@@ -34,6 +34,18 @@ None was measured; these are arguments.
 | Not convicting the honest | new incarnations; **a rule of the verifier** | A lost disk does not know its last incarnation |
 | Fencing the old roster | by the runbook; **a file that keeps the operator from starting** | Five survivors and four liars are still a quorum, and could save writes after the surveys |
 
+## The drill
+
+`TestRescue` follows the runbook with 13 real processes, of which 4 lie. Owners write throughout, five honest operators are killed and lose their disks, and one of them its key. No owner hands in a certificate. These ran on a
+shared machine, over loopback, so they say nothing of time:
+
+| Runs | Saved before the rescue | Carried over | Listed as given up | Saved, and missing |
+|---|--:|--:|--:|--:|
+| one, with 2 shards and 500 writers | 10,346 | 1,874 | 7 | 0 |
+| 22, with 8 writers | about 160 each | | 3 in all | 0 |
+
+Those given up were claims that the liars had raced. A rescue has not been timed at 40 million names, nor tried on separate machines.
+
 ## What we got wrong
 
 - The first design had the signatures in the record, and forked as above. That was seen on paper.

@@ -54,7 +54,7 @@ func TestRescue(t *testing.T) {
 	d := newDrill(t)
 	honest, all := slices.Concat(survivors, wiped), slices.Concat(survivors, wiped, liars)
 	d.start(honest...)
-	d.eventually("claim", "early", "--key", "offline-0.key", "--out", "early.cert")
+	d.eventually("claim", "early", "@ TXT old", "--key", "offline-0.key", "--out", "early.cert")
 	d.start(liars...) // only now, since the notice is too short to keep them from racing that claim
 	load := startLoad(t, d.genesis)
 	load.await(20 * *rescueWriters)
@@ -118,6 +118,7 @@ func TestRescue(t *testing.T) {
 	}
 	d.ark(9, "verify", "early.cert")
 	d.eventually("renew", "early.cert")
+	d.awaitExit(3, "set", "early", "@ TXT new", "--key", "offline-0.key") // what was seen before a rescue may not be what is there
 	d.ark(0, "verify", "early.cert", "--home", "stranger")
 	d.eventually("audit", "--home", "auditor")
 	var found struct{ Evidence []struct{ Seat int } }
@@ -208,12 +209,17 @@ func (d *drill) ark(wantCode int, args ...string) []byte {
 // patience bounds each wait of the drill, so that a stall fails the test before "go test" gives up.
 const patience = 3 * time.Minute
 
-// eventually repeats a command for as long as too few operators answer it.
 func (d *drill) eventually(args ...string) []byte {
+	d.t.Helper()
+	return d.awaitExit(0, args...)
+}
+
+// awaitExit repeats a command for as long as too few operators answer it.
+func (d *drill) awaitExit(wantCode int, args ...string) []byte {
 	d.t.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
 		stdout, code, said := d.try(args...)
-		if code == 0 {
+		if code == wantCode {
 			return stdout
 		}
 		if code != 6 && code != 7 || time.Now().After(deadline) {

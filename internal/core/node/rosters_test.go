@@ -91,3 +91,20 @@ func TestARosterIsClosedOnlyOnceNineHaveSettledIt(t *testing.T) {
 	r.pass(300 * ms)
 	r.expect(r.Stats().OpenRoster == 2, "it has not closed the roster")
 }
+
+func TestAnOperatorThatOnlyHearsOfARescueStopsAndTrustsNothingOlder(t *testing.T) {
+	r := newRig(t)
+	v := r.cfg.Verifier
+	next, rescue := must(v.Roster().Rescue(v.Roster().Operators)).Record, &cert.Rescue{Restarts: make([]cert.Restart, 1)}
+	for seat := range byte(thirteen.Quorum()) {
+		signature := record.KeyFromSeed([32]byte{2, seat}).Sign(rescue.Message(v.ID(), next))
+		rescue.Shares = append(rescue.Shares, record.Share{Key: int(seat), Signature: signature})
+	}
+	r.bundle(1, r.claim(1))
+	r.pass(20 * ms)
+	r.hear(1, &wire.Rosters{Changes: []*cert.Certified{{Record: next, Rescue: rescue}}})
+	r.pass(300 * ms)
+	r.expect(!r.live() && r.Stats().InMemory == 0, "it carries on with what it knew before")
+	r.expect(r.Statement(&cert.Question{}) == nil, "it vouches for a ledger that may have been given up")
+	r.expect(r.Stats().OpenRoster == 2, "it would still honour a quorum from before")
+}

@@ -95,10 +95,10 @@ func awaitRecords(t *testing.T, c *client.Client, want ...*cert.Certified) {
 	}
 }
 
-// mirrorOnly returns a client that can reach nothing but the cluster's mirror.
-func mirrorOnly(c *inproc.Cluster) *client.Client {
+// mirrorOnly returns a client that can reach nothing but one of the cluster's mirrors.
+func mirrorOnly(c *inproc.Cluster, mirror int) *client.Client {
 	return c.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-		if addr != c.Genesis.Mirrors[0] {
+		if addr != c.Genesis.Mirrors[mirror] {
 			return nil, errors.New("unreachable")
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -107,8 +107,12 @@ func mirrorOnly(c *inproc.Cluster) *client.Client {
 
 func TestWhoeverWentPastTheCheckpointComesBack(t *testing.T) {
 	t.Parallel()
-	c := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 1})
-	owner, reader := c.Client(), mirrorOnly(c)
+	var starved atomic.Bool // the second mirror hears of checkpoints, but gets no pages
+	c := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 2, Wrap: dropping(func(s inproc.Server, m wire.Message) bool {
+		_, pages := m.(*wire.GetPages)
+		return s.Mirror == 1 && pages && starved.Load()
+	})})
+	owner, reader := c.Client(), mirrorOnly(c, 0)
 	auditor := must(audit.Follow(faultfs.NewMemory(), cert.NewVerifier(c.Genesis), 0))
 	defer auditor.Close()
 	audited := func(names uint64) func(context.Context) error {
@@ -128,6 +132,7 @@ func TestWhoeverWentPastTheCheckpointComesBack(t *testing.T) {
 
 	// The one disk that the rescue will have misses what follows. Operator 3, the mirror and the auditor do not.
 	c.Stop(0)
+	starved.Store(true)
 	lost := claimAll(t, owner, "lost")
 	awaitNames(t, owner, 3, 4)
 	eventually(t, audited(2))
@@ -149,6 +154,8 @@ func TestWhoeverWentPastTheCheckpointComesBack(t *testing.T) {
 	awaitRecords(t, reader, append(kept, again...)...)
 	awaitNames(t, owner, 3, 5) // with the roster
 	eventually(t, audited(2))
+	starved.Store(false)
+	awaitRecords(t, mirrorOnly(c, 1), append(kept, again...)...)
 
 	v := owner.Verifier()
 	if err := v.File(&cert.File{Certificates: append(lost, again...)}); !errors.Is(err, cert.ErrRescued) || errors.Is(err, cert.ErrRivals) {
@@ -169,7 +176,7 @@ func TestWhoeverWentPastTheCheckpointComesBack(t *testing.T) {
 	c.Stop(2)
 	c.Rescue(0, 1, 3)
 	c.Restart(2)
-	awaitRecords(t, mirrorOnly(c), append(kept, again...)...)
+	awaitRecords(t, mirrorOnly(c, 0), append(kept, again...)...)
 	awaitRecords(t, owner, again...)
 	amended := must(must(v.Roster().Amend(inproc.QuickRules())).Sign(v.ID(), v.Roster().Record, c.OfflineKeys[:3]...))
 	eventually(t, func(ctx context.Context) error {
@@ -195,15 +202,23 @@ func TestWhoeverWentPastTheCheckpointComesBack(t *testing.T) {
 	}
 }
 
-// draftless is a connection on which no checkpoint can be proposed while a flag is set.
-type draftless struct {
+// A lossy connection does not send some messages.
+type lossy struct {
 	transport.Conn
-	blocked *atomic.Bool
+	drops func(wire.Message) bool
 }
 
-func (d draftless) Send(m wire.Message) {
-	if dossier, ok := m.(*wire.Dossier); !ok || dossier.Draft == nil || !d.blocked.Load() {
-		d.Conn.Send(m)
+func (l *lossy) Send(m wire.Message) {
+	if !l.drops(m) {
+		l.Conn.Send(m)
+	}
+}
+
+func dropping(drops func(inproc.Server, wire.Message) bool) func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+	return func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		return func(conn transport.Conn) transport.Conn {
+			return &lossy{conn, func(m wire.Message) bool { return drops(s, m) }}
+		}
 	}
 }
 
@@ -211,9 +226,7 @@ func TestASurvivorKeepsTheCertificatesThatReachedNoCheckpoint(t *testing.T) {
 	t.Parallel()
 	var blocked atomic.Bool
 	blocked.Store(true)
-	c := inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
-		return func(conn transport.Conn) transport.Conn { return draftless{conn, &blocked} }
-	}})
+	c := inproc.Start(t, inproc.Options{Wrap: dropping(func(_ inproc.Server, m wire.Message) bool { return isDraft(m) && blocked.Load() })})
 	owner := c.Client()
 	c.Stop(3)
 	saved := claimAll(t, owner, "late")
@@ -265,4 +278,29 @@ func TestASurvivorKeepsTheCertificatesThatReachedNoCheckpoint(t *testing.T) {
 	if _, err := operator.New(operator.Config{Genesis: c.Genesis, Key: c.Keys[0], FS: fs}); !errors.Is(err, members.ErrHalted) {
 		t.Errorf("starting after a halt: %v", err)
 	}
+}
+
+func TestAMirrorForgetsTheCertificatesThatARescueGaveUp(t *testing.T) {
+	t.Parallel()
+	c := inproc.Start(t, inproc.Options{Mirrors: 1, Wrap: dropping(func(_ inproc.Server, m wire.Message) bool { return isDraft(m) })})
+	c.Stop(0)
+	lost, reader := claimAll(t, c.Client(), "lost"), mirrorOnly(c, 0)
+	awaitRecords(t, reader, lost...)
+	c.Wipe(1)
+	c.Wipe(2)
+	c.Stop(3)
+	c.Rescue(0, 1, 2)
+	eventually(t, func(ctx context.Context) error {
+		found, err := reader.LookupStale(ctx, lost[0].Record.Name)
+		if err == nil && found.Record != nil {
+			return errors.New("the mirror still shows the record")
+		}
+		return err
+	})
+}
+
+// isDraft picks the messages without which no checkpoint can be proposed.
+func isDraft(m wire.Message) bool {
+	dossier, ok := m.(*wire.Dossier)
+	return ok && dossier.Draft != nil
 }

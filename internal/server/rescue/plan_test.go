@@ -1,6 +1,7 @@
 package rescue_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,16 +22,16 @@ var survivors, liars, quorum = []int{0, 1, 2, 3}, []int{9, 10, 11, 12}, []int{4,
 // A scene is what a plan is made from. The test holds every key.
 type scene struct {
 	rescue.Sources
-	v    *cert.Verifier
-	keys []record.PrivateKey
+	v             *cert.Verifier
+	keys, offline []record.PrivateKey
 }
 
 func newScene() *scene {
 	s := new(scene)
 	for seat := range 13 {
-		s.keys = append(s.keys, record.GenerateKey())
+		s.keys, s.offline = append(s.keys, record.GenerateKey()), append(s.offline, record.GenerateKey())
 		s.Operators = append(s.Operators, roster.Operator{
-			Name: fmt.Sprint(seat), Key: s.keys[seat].Public(), OfflineKey: record.GenerateKey().Public(), Addrs: []string{"a:1"},
+			Name: fmt.Sprint(seat), Key: s.keys[seat].Public(), OfflineKey: s.offline[seat].Public(), Addrs: []string{"a:1"},
 		})
 		s.Surveys = append(s.Surveys, new(rescue.Survey))
 	}
@@ -187,4 +188,49 @@ func TestLiarsCannotChooseTheCheckpoint(t *testing.T) {
 	refused("8 operators have halted")
 	s.keys[8] = record.GenerateKey()
 	refused("not signed by an operator")
+}
+
+// The checkpoint and the owner's certificate are signed by the key that the change retires, and the ledger lacks the change.
+func TestTheDisksAreLostJustAfterAChangeOfRoster(t *testing.T) {
+	s := newScene()
+	own := s.claim(2)
+	newest, head := s.ledgerOf(own[0], quorum)
+	s.Ledgers = append(s.Ledgers, newest)
+	s.handIn(own[1], quorum)
+	newKey, first := record.GenerateKey(), s.v.Roster()
+	s.Operators = slices.Clone(s.Operators)
+	s.Operators[4].Key = newKey.Public()
+	change := must(must(first.Replace(4, s.Operators[4])).Sign(s.v.ID(), first.Record, s.offline...))
+	s.say(cert.Vote, 0, change, 0)
+	certified := &cert.Certified{Record: change, Certificate: s.certificate(change.Slot(), change.Digest(), quorum)}
+	if lost := must(s.plan()).Accounts[0].GivenUp; len(lost) != 1 || lost[0].Name != record.RosterName {
+		t.Errorf("without the change's certificate, the plan gives up %+v", lost)
+	}
+
+	must(0, s.v.Follow(certified))
+	s.keys[4] = newKey
+	p := must(s.plan())
+	if p.Restarts[0].Checkpoint.Prev != head.Digest() || len(p.Carried[0]) != 3 || len(p.Accounts[0].GivenUp) != 0 {
+		t.Errorf("from checkpoint %d, %d records are carried over: %+v", p.Restarts[0].From, len(p.Carried[0]), p.Accounts[0])
+	}
+}
+
+func TestARescueNeverUndoesAnEarlierOne(t *testing.T) {
+	s := newScene()
+	p := must(s.plan())
+	signed := &cert.Rescue{Restarts: p.Restarts}
+	for seat, key := range s.offline[:9] {
+		signed.Shares = append(signed.Shares, record.Share{Key: seat, Signature: key.Sign(signed.Message(s.v.ID(), p.Roster.Record))})
+	}
+	must(0, s.v.Follow(&cert.Certified{Record: p.Roster.Record, Rescue: signed}))
+	if _, err := s.plan(); err == nil {
+		t.Error("a second plan starts from the genesis")
+	}
+	if _, err := rescue.Apply(s.Ledgers[0], s.v, 0, nil, nil); !errors.Is(err, cert.ErrInvalid) {
+		t.Errorf("applying the first without its records: %v", err)
+	}
+	must(rescue.Apply(s.Ledgers[0], s.v, 0, p.Carried[0], nil))
+	if second := must(s.plan()).Restarts[0]; second.From != p.Restarts[0].Checkpoint.Number {
+		t.Errorf("the second plan starts from checkpoint %d", second.From)
+	}
 }
