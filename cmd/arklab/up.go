@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"time"
 
@@ -70,7 +71,7 @@ func up(cmd *cobra.Command, cfg cluster.Config) error {
 
 Ctrl-C stops them all.
 `, c.GenesisPath(), ark)
-	if err := c.Play(ctx, time.Now(), func(what string) { fmt.Fprintln(out, what) }); err != nil {
+	if err := c.Play(ctx, time.Now(), math.MaxInt64, func(what string) { fmt.Fprintln(out, what) }); err != nil {
 		return err
 	}
 	<-ctx.Done()

@@ -188,17 +188,17 @@ func (r *run) offer(ctx context.Context) {
 	tasks.Go(func() { r.progress(phases) })
 	if r.cluster != nil {
 		tasks.Go(func() {
-			faults = r.cluster.Play(phases, r.start, func(what string) {
+			faults = r.cluster.Play(ctx, r.start, r.workload.Duration(), func(what string) {
 				r.tell("%5.1f s  %s", time.Since(r.start).Seconds(), what)
 				r.record(history.Event{Kind: history.Fault, Note: what})
 			})
 		})
 	}
-	sleep(ctx, r.start)
+	cluster.Sleep(ctx, r.start)
 	stopProfiles := r.profile()
 	r.packets() // to leave out what came before the first phase
 	cpu, bytes := r.usage()
-	sleep(ctx, r.start.Add(r.workload.Duration()))
+	cluster.Sleep(ctx, r.start.Add(r.workload.Duration()))
 	cpuAfter, bytesAfter := r.usage()
 	r.report.CPU, r.report.Wire = cpuAfter.Minus(cpu), bytesAfter.Minus(bytes)
 	r.report.Packets = r.packets()
@@ -207,17 +207,8 @@ func (r *run) offer(ctx context.Context) {
 	r.problem(faults)
 }
 
-func sleep(ctx context.Context, until time.Time) bool {
-	select {
-	case <-time.After(time.Until(until)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func (r *run) progress(ctx context.Context) {
-	for at := time.Duration(0); sleep(ctx, r.start.Add(at+time.Second+progressLag)); at += time.Second {
+	for at := time.Duration(0); cluster.Sleep(ctx, r.start.Add(at+time.Second+progressLag)); at += time.Second {
 		r.tell("%3.0f+1 s%s", at.Seconds(), r.load.Recorder.Progress(at))
 	}
 }

@@ -17,19 +17,13 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Play starts the workload's liars and does its faults, each at its time after start. It tells of each as it comes.
-func (c *Cluster) Play(ctx context.Context, start time.Time, tell func(string)) error {
+// Play starts the workload's liars and does its faults, each at its time after start, but none whose time is after end. It tells
+// of each as it comes.
+func (c *Cluster) Play(ctx context.Context, start time.Time, end time.Duration, tell func(string)) error {
 	c.mu.Lock()
 	c.began = start
 	c.mu.Unlock()
-	reach := func(at workload.Seconds) bool {
-		select {
-		case <-time.After(time.Until(start.Add(at.Duration()))):
-			return true
-		case <-ctx.Done():
-			return false
-		}
-	}
+	reach := func(at workload.Seconds) bool { return at.Duration() <= end && Sleep(ctx, start.Add(at.Duration())) }
 	var liars sync.WaitGroup
 	defer liars.Wait()
 	for _, p := range c.processes {
@@ -44,16 +38,37 @@ func (c *Cluster) Play(ctx context.Context, start time.Time, tell func(string)) 
 			})
 		}
 	}
-	for _, f := range c.Workload.Faults {
-		if !reach(f.At) {
+	faults := slices.DeleteFunc(slices.Clone(c.Workload.Faults), func(f workload.Fault) bool { return f.At.Duration() > end })
+	return inTurn(ctx, start, faults, func(f workload.Fault) error {
+		tell(fmt.Sprint(f.Do, " ", f.Operators))
+		return c.do(f)
+	})
+}
+
+// inTurn does each fault at its time. On a starved machine some are late, and the next then still waits for half of the time
+// that was meant to lie between them. Otherwise a partition could shrink to nothing.
+func inTurn(ctx context.Context, start time.Time, faults []workload.Fault, do func(workload.Fault) error) error {
+	var last workload.Seconds
+	for _, f := range faults {
+		if !Sleep(ctx, time.Now().Add((f.At-last).Duration()/2)) || !Sleep(ctx, start.Add(f.At.Duration())) {
 			break
 		}
-		tell(fmt.Sprint(f.Do, " ", f.Operators))
-		if err := c.do(f); err != nil {
+		if err := do(f); err != nil {
 			return fmt.Errorf("%s at %g s: %w", f.Do, f.At, err)
 		}
+		last = f.At
 	}
 	return nil
+}
+
+// Sleep waits for a time, and reports whether that came before the end of ctx.
+func Sleep(ctx context.Context, until time.Time) bool {
+	select {
+	case <-time.After(time.Until(until)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func (c *Cluster) do(f workload.Fault) error {
