@@ -65,7 +65,7 @@ func (ws *writes) reveal(w *write, audience roster.Set, now time.Time) {
 	ws.list(w)
 	ws.retries.earn()
 	w.revealedAt, w.retryAt, w.spread = now, now.Add(firstRetry), ws.width
-	ranked := ws.seats.rank(make([]int, 0, roster.MaxSeats), audience, ws.width)
+	ranked := ws.seats.rank(make([]int, 0, roster.MaxSeats), audience, ws.width+(audience&ws.seats.passedOver(ws.width)).Len())
 	w.opener = ws.firsts.choose(ws.seats.trusted(ranked))
 	ws.nameFirst(w, w.opener)
 	for _, seat := range ranked {

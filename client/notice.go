@@ -183,6 +183,9 @@ func (ws *writes) give(n *notice, wait time.Duration, now time.Time) {
 	want = min(want, int(ws.verifier.Size()))
 	more := ws.seats.enlist(claims, want-n.holders.Len(), n.holders)
 	n.short = (n.holders | more).Len() < want
+	if n.holders == 0 {
+		more |= ws.seats.passedOver(ws.width)
+	}
 	if (n.holders|more).Len() < ws.safeWidth() && ws.seats.overloaded[claims] {
 		return // it would only add to the load of the few that are left
 	}

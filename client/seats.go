@@ -125,6 +125,23 @@ func (ss *seats) pick(c class, count int, skip roster.Set) (picked roster.Set) {
 	return picked
 }
 
+// passedOver returns those of the nearest count seats that will take a claim, but are doubted. Liars need never refuse anything, so
+// a Client that left out whoever does would end up with the liars and one busy honest seat.
+func (ss *seats) passedOver(count int) (seats roster.Set) {
+	for number := range ss.usable[claims].Seats() {
+		nearer := 0
+		for other := range ss.usable[claims].Seats() {
+			if ss.all[other].roundTrip < ss.all[number].roundTrip {
+				nearer++
+			}
+		}
+		if ss.all[number].doubted && nearer < count {
+			seats = seats.With(number)
+		}
+	}
+	return seats
+}
+
 // enlist is pick for a caller that needs them all. If there are too few, more seats are dialled, but not under overload: a crowd
 // that answered refusals with handshakes would make it worse.
 func (ss *seats) enlist(c class, count int, skip roster.Set) roster.Set {
