@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"maps"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -27,8 +28,9 @@ type outbox struct {
 	due      time.Duration // when the one after may be begun
 	// crowdedUntil is set when a claim has waited long although its source had nothing else queued.
 	crowdedUntil time.Duration
-	claimsTurn   bool // the last bundle was of updates alone
-	warned       bool // of the present congestion
+	forgers      map[Source]time.Duration // when each was last found out
+	claimsTurn   bool                     // the last bundle was of updates alone
+	warned       bool                     // of the present congestion
 }
 
 func (o *outbox) len() int { return o.queues[lanes.Claims].Len() + o.queues[lanes.Updates].Len() }
@@ -100,6 +102,9 @@ func (d *Desk) fill(p *parcel, class lanes.Class, already int) (cost int) {
 	room := min(o.window.Room(rules, class)-already, int(o.budgets[class].Left(d.Now, class.Rate(rules))))
 	for cost < room && o.queues[class].Len() > 0 && !p.full() {
 		_, t := o.queues[class].Pop()
+		if t.client != nil && t.arrived <= o.forgers[t.source] {
+			d.turnAway(t, wire.Overloaded)
+		}
 		if t.ended {
 			continue
 		}
@@ -135,7 +140,7 @@ func (d *Desk) send(p *parcel, verdicts []error) {
 		case verdict == nil || verdict == slots.ErrEarly:
 			d.turnAway(t, wire.NotReady)
 		case t.client != nil:
-			t.client.Forged()
+			d.noteForgery(t)
 			d.turnAway(t, wire.ReasonFor(verdict))
 		}
 	}
@@ -155,8 +160,18 @@ func (d *Desk) send(p *parcel, verdicts []error) {
 	}
 }
 
+// noteForgery has a source fined. All that it has handed over so far is refused unchecked, or it could send a great many at once.
+func (d *Desk) noteForgery(t *ticket) {
+	t.client.Forged()
+	if d.outbox.forgers == nil {
+		d.outbox.forgers = map[Source]time.Duration{}
+	}
+	d.outbox.forgers[t.source] = d.Now
+}
+
 func (d *Desk) reviewOutbox() {
 	o := &d.outbox
+	maps.DeleteFunc(o.forgers, func(_ Source, at time.Duration) bool { return d.Now > at+ticketLife })
 	o.window.Review(d.Now, d.Rules())
 	if d.Congested() != o.warned {
 		o.warned = d.Congested()

@@ -355,3 +355,16 @@ func TestAClientIsToldOfASlotThatTheLedgerGainsByCatchingUp(t *testing.T) {
 	r.pass(20 * ms)
 	r.expect(c.outcomes == 1, "%d outcomes were sent", c.outcomes)
 }
+
+func TestAForgersOtherRecordsAreRefusedUnchecked(t *testing.T) {
+	r, forger := newRig(t), new(caller)
+	for i := range 3 * cert.MaxBundle {
+		r.Desk().Submit(forger, forge(claimOf(i), 0), true)
+	}
+	r.pass(200 * ms)
+	r.expect(forger.forged <= cert.MaxBundle && r.Stats().Outbox.Waiting == 0, "it has checked %d forgeries", forger.forged)
+	claim := r.claim(1)
+	r.Desk().Submit(forger, claim, true)
+	r.pass(100 * ms)
+	r.expect(r.bundled(claim), "one mistake has shut a source out")
+}

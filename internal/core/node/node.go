@@ -112,7 +112,7 @@ func (n *Node) Desk() *desk.Desk {
 	return n.desk
 }
 
-// Press tells the Node whether five or more peers have messages waiting for it. It then begins few new claims.
+// Press tells the Node whether five or more peers have had messages waiting for it for a while. It then begins few new claims.
 func (n *Node) Press(pressed bool) { n.world.Pressed = pressed }
 
 // Tick does what is due, and returns when it must be called again if nothing else happens.

@@ -131,6 +131,7 @@ var progress = []mutation{
 	{"no remembering that an open slot's name is out", "slots/offers.go", nodeTests, []string{"s.table.Now, s.openedAt,", "s.table.Now, s.table.Now,"}},
 	{"no stretch for a claim that is out", outbox, nodeTests, []string{"limit = max(limit, ", "limit = min(limit, "}},
 	{"no leaving the queue", outbox, nodeTests, []string{"!t.ended && d.plan(t).record == nil", "false"}},
+	{"no refusing a forger's other records", outbox, nodeTests, []string{"d.outbox.forgers[t.source] = d.Now", ""}},
 	{"no staying out after a proof", tickets, nodeTests, []string{"case standing.Proven:", "case false:"}},
 	{"no bundling updates apart", outbox, nodeTests, []string{"o.claimsTurn = apart && spent > 0", ""}},
 	{"no waiting out an outage", tickets, nodeTests, []string{"d.Slots.Standing(t.record).Vote != nil", "false"}},

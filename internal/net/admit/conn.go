@@ -12,11 +12,12 @@ type Conn struct {
 	// RetryAfter is zero unless the connection is in the lobby. Its handler must then serve nothing, and name this time.
 	RetryAfter time.Duration
 
-	gate     *Gate
-	from     *Source // whose places it counts among; Source too, until it is exempt
-	arrived  time.Time
-	favoured bool // an exempt party had called from its address
-	closed   chan struct{}
+	gate      *Gate
+	from      *Source // whose places it counts among; Source too, until it is exempt
+	arrived   time.Time
+	oneOfMany bool // its source had manyConnections already
+	favoured  bool // an exempt party had called from its address
+	closed    chan struct{}
 
 	// The rest is guarded by the Gate.
 	standing  standing

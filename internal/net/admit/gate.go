@@ -42,8 +42,8 @@ type Gate struct {
 	// return, or find that they are operators. Otherwise they are closed without a word.
 	Lobby bool
 
-	limits     Limits
-	handshakes Budget
+	limits                        Limits
+	handshakes, furtherHandshakes Budget
 
 	mu        sync.Mutex
 	sources   map[netip.Prefix]*Source
@@ -64,7 +64,7 @@ type place struct {
 // NewGate returns a gate with no connections.
 func NewGate(limits Limits) *Gate {
 	return &Gate{
-		sockets: mostSockets(openFiles()), limits: limits, handshakes: newHandshakes(limits),
+		sockets: mostSockets(openFiles()), limits: limits, handshakes: newHandshakes(limits, 1), furtherHandshakes: newHandshakes(limits, manyShare),
 		sources: map[netip.Prefix]*Source{}, placed: map[*Conn]struct{}{}, lobby: map[*Conn]struct{}{},
 		heirs: map[*Source]*place{}, known: map[any]*Source{},
 	}
@@ -118,7 +118,7 @@ func (g *Gate) enter(raw net.Conn) *Conn {
 	if !s.Requests.Take(min(handshakeCost, int(g.limits.Requests))) {
 		return nil
 	}
-	c.Source, c.from, c.favoured = s, s, s.known > 0
+	c.Source, c.from, c.favoured, c.oneOfMany = s, s, s.known > 0, len(s.placed) >= manyConnections
 	wait, found := g.findPlace(s, now)
 	switch {
 	case found:

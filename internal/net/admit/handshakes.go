@@ -9,15 +9,18 @@ import (
 const (
 	// handshakeBurst is the part of a second's handshakes that may begin at once.
 	handshakeBurst = 0.2
+	// Sources that hold manyConnections already have only a part of the handshakes between them. Each connection takes memory,
+	// and taking much at once stalls a process in a virtual machine.
+	manyConnections, manyShare = 32, 0.125
 	// handshakeWait is how long a connection may wait for its turn. Its client will not wait much longer.
 	handshakeWait = 3 * time.Second
 )
 
-func newHandshakes(l Limits) Budget {
+func newHandshakes(l Limits, share float64) Budget {
 	if l.Handshakes <= 0 {
 		return Budget{}
 	}
-	perSecond := l.Handshakes * float64(runtime.GOMAXPROCS(0))
+	perSecond := share * l.Handshakes * float64(runtime.GOMAXPROCS(0))
 	return NewBudgetWithBurst(perSecond, perSecond*handshakeBurst)
 }
 
@@ -39,5 +42,8 @@ func (c *Conn) awaitTurn(ctx context.Context) bool {
 		return false
 	}
 	defer func() { <-c.from.shaking }()
+	if c.oneOfMany && c.gate.furtherHandshakes.Wait(ctx) != nil {
+		return false
+	}
 	return c.gate.handshakes.Wait(ctx) == nil
 }

@@ -80,6 +80,8 @@ type question struct {
 	sentOn     [roster.MaxSeats]*transport.Conn
 	statements []*cert.Statement // verified, of the newest roster, quickest first
 	overloaded roster.Set
+	sought     [2]int        // the statements and helpers of the last seek
+	wanted     []record.Slot // and its slots
 }
 
 func newQuestion(s *Service, asks []*ask) *question {
@@ -230,7 +232,7 @@ func (q *question) dropOutdated() int {
 	current := q.Verifier.Roster().Version()
 	q.statements = slices.DeleteFunc(q.statements, func(s *cert.Statement) bool {
 		if s.Roster < current {
-			q.sentOn[s.Seat] = nil
+			q.sentOn[s.Seat], q.sought = nil, [2]int{}
 		}
 		return s.Roster < current
 	})
@@ -285,7 +287,12 @@ func (q *question) watch(seat int, slots []record.Slot) {
 
 // seek asks the quickest operators for the certificates that hold names up.
 func (q *question) seek(helpers int) {
-	var slots []record.Slot
+	if q.sought == [2]int{len(q.statements), helpers} {
+		return // liars can make an exception of every name, so this must not be done at every event
+	}
+	q.sought = [2]int{len(q.statements), helpers}
+	slots := q.wanted[:0]
+	defer func() { q.wanted = slots }()
 	for _, e := range q.open {
 		if e.demands == nil {
 			continue

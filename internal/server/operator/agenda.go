@@ -13,7 +13,8 @@ type party int
 
 const (
 	ownMirrors party = roster.MaxSeats + iota
-	clients          // all of them together, so that no mob outweighs the peers
+	writers          // all clients together, so that no mob outweighs the peers
+	askers           // and likewise their watches and peeks
 	itself           // what has finished in the background, which goes first
 	parties          // how many there are
 )
@@ -29,9 +30,14 @@ type agenda struct {
 }
 
 type agendaLine struct {
-	events lanes.Fair[any, func()]
-	used   time.Duration // but for when it had nothing waiting
+	events  lanes.Fair[any, func()]
+	used    time.Duration // but for when it had nothing waiting
+	since   time.Duration // when it last had nothing waiting, roughly
+	drained bool          // since the loop last asked
 }
+
+// writersWeight gives the writers as much of a full loop as so many seats. A claim's flag leaves only once it has had its turn.
+const writersWeight = 4
 
 // itemCost gives a sender some thirty records, notices or watches in each of its turns.
 const itemCost = 16
@@ -43,7 +49,7 @@ func (a *agenda) add(p party, sender any, items int, event func()) {
 	a.mu.Lock()
 	line := &a.lines[p]
 	if line.events.Len() == 0 {
-		line.used = max(line.used, a.turn)
+		line.used, line.drained = max(line.used, a.turn), true
 	}
 	line.events.Push(sender, event, itemCost*items)
 	a.mu.Unlock()
@@ -88,19 +94,25 @@ func (a *agenda) next() (party, func()) {
 func (a *agenda) charge(p party, took time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if p == writers {
+		took /= writersWeight
+	}
 	a.lines[p].used += took
 }
 
-// waiting returns how many seats have events waiting, and whether anyone has.
-func (a *agenda) waiting() (seats int, anyone bool) {
+// waiting returns how many seats have had events waiting for a while, and whether anyone has any. Only the loop calls it.
+func (a *agenda) waiting(now time.Duration) (seats int, anyone bool) {
+	const while = 15 * time.Millisecond
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for p := range parties {
-		if a.lines[p].events.Len() > 0 {
-			anyone = true
-			if p < ownMirrors {
-				seats++
-			}
+		line := &a.lines[p]
+		if line.events.Len() == 0 || line.drained {
+			line.since, line.drained = now, false
+		}
+		anyone = anyone || line.events.Len() > 0
+		if p < ownMirrors && now >= line.since+while {
+			seats++
 		}
 	}
 	return seats, anyone

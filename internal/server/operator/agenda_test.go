@@ -22,12 +22,12 @@ func TestThoseWhoFillTheLoopAreTheOnesWhoWait(t *testing.T) {
 	a, done := newAgenda(), false
 	for sender := range 100 {
 		a.add(liar, sender, 1, func() {})
-		a.add(clients, sender, 1, func() {})
+		a.add(askers, sender, 1, func() {})
 	}
 	for i := range 20 {
 		a.add(honest, nil, 1, func() { done = i == 19 })
 	}
-	took := map[party]time.Duration{liar: time.Millisecond, clients: time.Millisecond, honest: 10 * time.Microsecond}
+	took := map[party]time.Duration{liar: time.Millisecond, askers: time.Millisecond, honest: 10 * time.Microsecond}
 	if others := ranBefore(a, took, &done) - 19; others > 2 {
 		t.Errorf("%d slow events went before a peer's quick ones", others)
 	}
@@ -51,9 +51,9 @@ func TestAPartyThatWasIdleHasSavedNothingUp(t *testing.T) {
 func TestAModestClientPassesAMob(t *testing.T) {
 	a, done := newAgenda(), false
 	for sender := range slices.Values(slices.Repeat([]int{1, 2, 3, 4}, 4)) {
-		a.add(clients, sender, 256, func() {})
+		a.add(askers, sender, 256, func() {})
 	}
-	a.add(clients, "owner", 1, func() { done = true })
+	a.add(askers, "owner", 1, func() { done = true })
 	if others := ranBefore(a, nil, &done); others > 0 {
 		t.Errorf("%d events went first", others)
 	}
@@ -62,9 +62,27 @@ func TestAModestClientPassesAMob(t *testing.T) {
 func TestOfferedEventsAreBounded(t *testing.T) {
 	a := newAgenda()
 	for range 10_000 {
-		a.offer(clients, nil, 1, func() {})
+		a.offer(askers, nil, 1, func() {})
 	}
-	if waiting := a.lines[clients].events.Len(); waiting == 0 || waiting == 10_000 {
+	if waiting := a.lines[askers].events.Len(); waiting == 0 || waiting == 10_000 {
 		t.Errorf("%d wait", waiting)
+	}
+}
+
+func TestOnlySeatsWhoseEventsNeverRunOutCountAsWaiting(t *testing.T) {
+	const flooding, steady = party(1), party(2)
+	a := newAgenda()
+	for range 100 {
+		a.add(flooding, nil, 1, func() {})
+	}
+	a.charge(flooding, time.Hour)
+	var seats int
+	for now := range 50 {
+		a.add(steady, nil, 1, func() {})
+		seats, _ = a.waiting(time.Duration(now) * time.Millisecond)
+		a.next()
+	}
+	if seats != 1 {
+		t.Errorf("%d seats count as waiting", seats)
 	}
 }

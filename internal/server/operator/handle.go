@@ -19,10 +19,10 @@ const watchCost = 8
 
 // request has the loop run a session's event. A session may have only a few events waiting, and is not read meanwhile, so
 // connections take turns and none can fill a queue.
-func (o *Operator) request(s *session, items int, event func()) {
+func (o *Operator) request(s *session, p party, items int, event func()) {
 	select {
 	case s.waiting <- struct{}{}:
-		o.agenda.add(s.party, s.sender(), items, func() {
+		o.agenda.add(p, s.sender(), items, func() {
 			event()
 			<-s.waiting
 		})
@@ -46,7 +46,7 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 		o.watch(s, m)
 	case *wire.Peek:
 		if s.Lookups.Take(watchCost) {
-			o.request(s, watchCost, func() { o.node.Desk().Peek(s, m) })
+			o.request(s, s.asking(), watchCost, func() { o.node.Desk().Peek(s, m) })
 		} else {
 			s.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: 200})
 		}
@@ -84,7 +84,7 @@ func (o *Operator) handlePeer(s *session, m wire.Message) error {
 	if err != nil || verified == nil {
 		return err
 	}
-	o.request(s, 1, func() {
+	o.request(s, s.party, 1, func() {
 		if o.verifier.Roster().Operators[s.seat].Key != s.Remote().Key {
 			return
 		}
@@ -110,7 +110,7 @@ func (o *Operator) watch(s *session, m *wire.Watch) {
 	m.Slots = slices.DeleteFunc(m.Slots, func(id record.Slot) bool {
 		return id.Version <= o.ledger.Newest(id.Name).Slot.Version && !s.watches.Take(proofCost)
 	})
-	o.agenda.offer(s.party, s.sender(), len(m.Slots), func() {
+	o.agenda.offer(s.asking(), s.sender(), len(m.Slots), func() {
 		for _, id := range m.Slots {
 			o.node.Desk().Watch(s, id)
 		}
@@ -120,7 +120,7 @@ func (o *Operator) watch(s *session, m *wire.Watch) {
 // write has the loop run what submit or notify has left for it, which may be nil.
 func (o *Operator) write(s *session, items int, event func()) {
 	if event != nil {
-		o.request(s, items, event)
+		o.request(s, s.party, items, event)
 	}
 }
 

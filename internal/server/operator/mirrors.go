@@ -100,7 +100,7 @@ func (o *Operator) relay(s *session, m *wire.Relay) {
 	case *wire.GetWarrants:
 		client.Send(&wire.Warrants{ID: request.ID, Warrants: o.mirrors.warrants()})
 	}
-	o.request(s, 1, func() {
+	o.request(s, s.party, 1, func() {
 		if act != nil {
 			act()
 		}

@@ -238,7 +238,7 @@ func (o *Operator) loop() error {
 	for o.node.Err() == nil && o.ctx.Err() == nil {
 		began := o.clock()
 		o.work()
-		seats, anyone := o.agenda.waiting()
+		seats, anyone := o.agenda.waiting(o.now)
 		o.node.Press(seats >= o.verifier.Size().OneHonest())
 		wake := o.node.Tick()
 		if o.now >= published+publishEvery {

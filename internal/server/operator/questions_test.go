@@ -40,7 +40,7 @@ func TestWatchesThatWaitForTheLoopDoNotHoldUpTheQuestionsBehindThem(t *testing.T
 	for range 2 * peerEvents {
 		o.watch(s, &wire.Watch{})
 	}
-	if _, waiting := o.agenda.waiting(); !waiting {
+	if _, waiting := o.agenda.waiting(0); !waiting {
 		t.Fatal("they were dropped")
 	}
 }

@@ -53,9 +53,17 @@ const peerEvents, relayEvents = 8, 256
 // stranger reports whether nobody vouches for the other end.
 func (s *session) stranger() bool { return s.seat < 0 && s.fleet == nil && !s.Trusted() }
 
+// asking returns the party of the session's watches and peeks.
+func (s *session) asking() party {
+	if s.party == writers {
+		return askers
+	}
+	return s.party
+}
+
 // sender returns what takes turns with the others of the session's party. A client counts as one, however many connections it has.
 func (s *session) sender() any {
-	if s.party == clients {
+	if s.party == writers {
 		return s.allowance
 	}
 	return s
@@ -165,7 +173,7 @@ func (d *door) limits(r transport.Remote) transport.Limits {
 func (d *door) converse(gated *admit.Conn, conn transport.Conn) {
 	defer conn.Close()
 	defer d.reads.Forget(conn)
-	s := &session{Conn: conn, allowance: gated.Source, party: clients, waiting: gated.Source.Turns}
+	s := &session{Conn: conn, allowance: gated.Source, party: writers, waiting: gated.Source.Turns}
 	s.seat, _ = d.verifier.Roster().Seat(conn.Remote().Key)
 	switch patron := d.patron(conn.Remote()); {
 	case s.seat >= 0:
