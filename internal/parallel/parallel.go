@@ -9,7 +9,12 @@ import (
 
 // For calls do(0) to do(n-1), and returns when all have returned. Unless the job is large enough to be worth it, no
 // goroutine is started.
-func For(n int, large bool, do func(i int)) {
+func For(n int, large bool, do func(i int)) { spread(runtime.GOMAXPROCS(0), n, large, do) }
+
+// Modestly is For on half of the cores, for a job that more urgent ones must not wait for.
+func Modestly(n int, large bool, do func(i int)) { spread(max(1, runtime.GOMAXPROCS(0)/2), n, large, do) }
+
+func spread(cores, n int, large bool, do func(i int)) {
 	var next atomic.Int64
 	work := func() {
 		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
@@ -18,7 +23,7 @@ func For(n int, large bool, do func(i int)) {
 	}
 	var workers sync.WaitGroup
 	if large {
-		for range min(n, runtime.GOMAXPROCS(0)) - 1 {
+		for range min(n, cores) - 1 {
 			workers.Go(work)
 		}
 	}

@@ -69,7 +69,9 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 		return nil, fmt.Errorf("a cluster has 1 to %d shards, and 0 or more mirrors", roster.MaxShards)
 	}
 	// Room for a burst, but not so many threads that they spend the machine looking for work.
-	cfg.Procs = cmp.Or(cfg.Procs, max(2, runtime.NumCPU()/(4*cfg.Shards)))
+	// Threads beyond a process's share of the cores would only spin, and wake each other.
+	processes := int(workload.Operators) * cfg.Shards
+	cfg.Procs = cmp.Or(cfg.Procs, max((runtime.NumCPU()+processes-1)/processes, min(3, max(2, runtime.NumCPU()/4))))
 	c := &Cluster{Config: cfg}
 	err := c.create(ctx)
 	if err == nil && c.Packets {

@@ -141,7 +141,7 @@ func (t *Tree) Prepare(entries []Entry) *Change {
 		}
 		c.parts[i].entries, entries = entries[:n], entries[n:]
 	}
-	parallel.For(parts, c.entries >= manyEntries, func(i int) {
+	parallel.Modestly(parts, c.entries >= manyEntries, func(i int) {
 		p, change := &t.parts[i], &c.parts[i]
 		change.hashes = make([]record.Digest, 0, 8*len(change.entries))
 		hash := change.hash(p, &p.root, partBits, change.entries)
