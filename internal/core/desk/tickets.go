@@ -18,6 +18,8 @@ import (
 const (
 	// backupAfter is when a backup bundles the record, unless a peer's bundle has brought it.
 	backupAfter = 150 * time.Millisecond
+	// backupPatience is how much longer it may wait with a claim while it is behind, and lookAgain how often it then looks.
+	backupPatience, lookAgain = 250 * time.Millisecond, 20 * time.Millisecond
 	// overdueAfter is when it does so anyway, unless it has the certificate. A liar may have sent its bundle to this seat alone,
 	// and no count of votes would show that, since four of them are the liars'.
 	overdueAfter = 500 * time.Millisecond
@@ -250,8 +252,19 @@ func (d *Desk) plan(t *ticket) plan {
 		return plan{at: overdueAt}
 	case standing.Vote != nil:
 		next = plan{record: standing.Vote, cause: AsOverdue} // having voted, it bundles no rival
+	case lanes.ClassOf(t.record) == lanes.Claims && d.Now < backupAt+d.leeway():
+		return plan{at: min(d.Now+lookAgain, backupAt+backupPatience)}
 	}
 	return next
+}
+
+// leeway is how late the first seat's bundle may be without a fault: it may be among what this operator has yet to hear, or as
+// late as this seat's own. Four backups that stepped in for nothing would add to the very load that has made it late.
+func (d *Desk) leeway() time.Duration {
+	if d.Pressed {
+		return backupPatience
+	}
+	return min(2*d.outbox.window.Lateness(d.Now), backupPatience)
 }
 
 // Expect implements slots.Desk.

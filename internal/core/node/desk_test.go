@@ -31,6 +31,19 @@ func TestTheFirstSeatBundlesAtOnceAndTellsTheOutcome(t *testing.T) {
 	r.expect(c.outcomes == 3, "of two who came late, %d were told", c.outcomes-1)
 }
 
+func TestABackupThatIsBehindWaitsALittleLonger(t *testing.T) {
+	r := newRig(t)
+	dropped, late := r.claim(1), r.claim(2)
+	r.Desk().Submit(new(caller), dropped, false)
+	r.Desk().Submit(new(caller), late, false)
+	r.Press(true)
+	r.pass(300 * ms)
+	r.expect(!r.bundled(dropped) && !r.bundled(late), "it stepped in with the first seat's bundle still unheard")
+	r.bundle(9, late)
+	r.pass(140 * ms)
+	r.expect(r.bundled(dropped) && !r.bundled(late), "however far behind, it should have bundled what no peer has, and only that")
+}
+
 func TestABackupStepsInUnlessAPeerHasBroughtTheRecord(t *testing.T) {
 	r := newRig(t)
 	dropped, brought, certified := r.claim(1), r.claim(2), r.claim(3)

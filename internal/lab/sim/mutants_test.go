@@ -121,6 +121,7 @@ var progress = []mutation{
 	{"no pardon for a newcomer", "node/host.go", nodeTests, []string{"h.slots.Vacate(seat)", ""}},
 
 	{"no backups", tickets, nodeTests, []string{"backupAfter = 150 * time.Millisecond", "backupAfter = time.Hour"}},
+	{"backups that step in while they are behind", tickets, nodeTests, []string{"backupAt+d.leeway()", "backupAt"}},
 	{"no bundling what is overdue", tickets, theAttack("OnTheBackups"), []string{"overdueAfter = 500 * time.Millisecond", "overdueAfter = time.Hour"}},
 	{"no postponing under congestion", tickets, nodeTests, []string{"overdueAt += 2 * ", "overdueAt += 0 * "}},
 	{"no notice for a claim that lacks one", tickets, nodeTests, []string{"!t.ripening.Noticed && ", "false && "}},
