@@ -12,7 +12,9 @@ import (
 func For(n int, large bool, do func(i int)) { spread(runtime.GOMAXPROCS(0), n, large, do) }
 
 // Modestly is For on half of the cores, for a job that more urgent ones must not wait for.
-func Modestly(n int, large bool, do func(i int)) { spread(max(1, runtime.GOMAXPROCS(0)/2), n, large, do) }
+func Modestly(n int, large bool, do func(i int)) {
+	spread(max(1, runtime.GOMAXPROCS(0)/2), n, large, do)
+}
 
 func spread(cores, n int, large bool, do func(i int)) {
 	var next atomic.Int64
