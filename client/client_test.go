@@ -185,7 +185,7 @@ func TestALookupSeesEveryWriteSavedBeforeItBegan(t *testing.T) {
 
 func TestAProofConvincesWhoeverDrewTheNonce(t *testing.T) {
 	ctx, cluster, c := start(t, inproc.Options{})
-	must(c.Submit(ctx, claim(cluster, "a.ark", alice)))
+	must(c.Save(ctx, claim(cluster, "a.ark", alice)))
 	nonce := [16]byte{1, 2, 3}
 	_, answer := must(c.LookupWithNonce(ctx, "a.ark", nonce)).Proof()
 	ask := &cert.Ask{Nonce: nonce, Names: []record.NameHash{record.HashName("a.ark")}}
@@ -335,7 +335,7 @@ func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
 			return m
 		}}
 	})})
-	must(c.Submit(ctx, claim(cluster, "a.ark", alice)))
+	must(c.Save(ctx, claim(cluster, "a.ark", alice)))
 	// A seat that has announced the outcome stays up. The others may not have the certificate yet.
 	stays := int(announcer.Load())
 	stopped := []int{(stays + 1) % 4, (stays + 2) % 4}
@@ -403,7 +403,7 @@ func TestABadMirrorIsLeft(t *testing.T) {
 					return nil
 				}}
 			})})
-			must(c.Submit(ctx, claim(cluster, "censored.ark", alice)))
+			must(c.Save(ctx, claim(cluster, "censored.ark", alice)))
 			// round looks up 20 names, and reports whether most of them went to the mirror.
 			round := func() bool {
 				before := asked.Load()
@@ -510,7 +510,7 @@ func TestClientsAndMirrorsFollowTheRoster(t *testing.T) {
 	ctx, cluster, c := start(t, inproc.Options{Shards: 2, Mirrors: 1})
 	bystander, names := cluster.Client(), []string{"one.ark", "two.ark", "three.ark", "four.ark"}
 	for _, name := range names {
-		must(bystander.Submit(ctx, claim(cluster, name, alice)))
+		must(bystander.Save(ctx, claim(cluster, name, alice)))
 	}
 	first, signers := cluster.Genesis.Roster, slices.Clone(cluster.OfflineKeys)
 	change := must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, signers...))

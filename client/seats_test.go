@@ -365,13 +365,13 @@ func TestFullServersAreLeftAloneForTheTimeThatTheyName(t *testing.T) {
 func TestAnIdleConnectionIsDroppedAndMadeAgain(t *testing.T) {
 	s := newStage(t, 4, 0)
 	c := s.Client()
-	must(c.Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
+	must(c.Save(s.ctx, claim(s.Cluster, "a.ark", alice)))
 	for c.LetTimePass() > 0 {
 		check(t, s.ctx.Err())
 		time.Sleep(time.Millisecond)
 	}
 	before := s.shaken()
-	must(c.Submit(s.ctx, claim(s.Cluster, "b.ark", alice)))
+	must(c.Save(s.ctx, claim(s.Cluster, "b.ark", alice)))
 	if s.shaken() == before {
 		t.Fatal("no connection was made")
 	}
@@ -413,7 +413,7 @@ func TestASeatThatLeavesOnceANoticeIsRipeDoesNotDelayTheClaim(t *testing.T) {
 func TestHangingUpOnAForgerCostsNoClaimItsNotice(t *testing.T) {
 	s := newStage(t, 4, 2*time.Second)
 	c := s.Client()
-	first := must(c.Submit(s.ctx, claim(s.Cluster, "a.ark", alice))).Certified.Record
+	first := must(c.Save(s.ctx, claim(s.Cluster, "a.ark", alice))).Certified.Record
 	update, waiting := must(first.Next().Sign(s.Genesis.ID(), first, alice)), claim(s.Cluster, "b.ark", alice)
 	var holders roster.Set
 	notices, forged, noticed := 0, false, make(chan struct{})
