@@ -14,12 +14,13 @@ import (
 var aims = []struct {
 	name  string
 	moves []string
+	apart []string // are played only when named, since they measure something else or would undo the others
 }{
-	{"freeze", []string{"hush", "pin", "lure", "omit", "muddle"}},
-	{"rig", []string{"befriend", "grind", "watch"}},
-	{"steal", []string{"rival", "hush", "grind", "watch", "jam"}},
-	{"delay", []string{"hush", "echo", "drag", "split", "foretell", "dawdle", "muddle", "jam"}},
-	{"exhaust", []string{"grind", "hoard", "herald", "muddle", "squat", "land", "jam", "watch", "ask"}},
+	{"freeze", []string{"hush", "pin", "lure", "omit", "muddle"}, []string{"strand"}},
+	{"rig", []string{"befriend", "grind", "watch"}, nil},
+	{"steal", []string{"rival", "hush", "grind", "watch", "jam"}, []string{"guess", "corner"}},
+	{"delay", []string{"hush", "echo", "drag", "split", "foretell", "dawdle", "muddle", "jam"}, nil},
+	{"exhaust", []string{"grind", "hoard", "herald", "muddle", "squat", "land", "jam", "watch", "ask"}, []string{"abet", "glut"}},
 }
 
 // moves lists every move. Where two of them want the same slot, the earlier has it.
@@ -40,12 +41,18 @@ var moves = []struct {
 	{"lure", true, func(p *player) move { return &lure{player: p} }},
 	// guess.go
 	{"foretell", true, func(p *player) move { return &foretell{player: p, latest: map[string]int{}} }},
+	{"guess", true, func(p *player) move { return &guess{champion: champion{player: p}} }},
+	{"corner", true, func(p *player) move { return &guess{champion: champion{player: p}, flags: true} }},
+	// strand.go
+	{"strand", true, func(p *player) move { return strand{p} }},
 	// champion.go
 	{"befriend", true, func(p *player) move { return &befriend{champion: champion{player: p}} }},
 	{"rival", true, func(p *player) move { return &rival{champion{player: p}} }},
 	// budgets.go
 	{"grind", true, func(p *player) move { return grind{p} }},
 	{"hoard", true, func(p *player) move { return hoard{p} }},
+	{"abet", true, func(p *player) move { return abet{p} }},
+	{"glut", true, func(p *player) move { return glut{p} }},
 	{"herald", false, func(p *player) move { return herald{p} }},
 	// mob.go
 	{"squat", false, func(p *player) move { return squat{p} }},
@@ -93,7 +100,7 @@ func movesOf(behaviour string) []string {
 			return append([]string{"silence"}, a.moves...)
 		case only == "silence":
 			return []string{"silence"}
-		case slices.Contains(a.moves, only):
+		case slices.Contains(a.moves, only) || slices.Contains(a.apart, only):
 			return []string{"silence", only}
 		}
 	}

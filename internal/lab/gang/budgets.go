@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -89,12 +90,45 @@ func (s *millstone) dress() {
 type hoard struct{ *player }
 
 func (h hoard) begin(ctx context.Context) {
+	h.spendOnClaims(ctx, "hoard", func(b *wire.Bundle) { h.tell(h.targets(), b) })
+}
+
+// spendOnClaims makes as many bundles of valid claims as the seat's budget allows, until ctx ends.
+func (p *player) spendOnClaims(ctx context.Context, prefix string, send func(*wire.Bundle)) {
 	go every(ctx, packEvery, func() {
-		for h.lane.hasRoom() && ctx.Err() == nil {
-			h.tell(h.targets(), h.lane.pack(h.newClaims("hoard", cert.MaxBundle)))
-			h.lies.Add(cert.MaxBundle)
+		for p.lane.hasRoom() && ctx.Err() == nil {
+			send(p.lane.pack(p.newClaims(prefix, cert.MaxBundle)))
+			p.lies.Add(cert.MaxBundle)
 		}
 	})
+}
+
+// abet is hoard, with the whole gang's votes for each claim. Those too go to the targets alone, who then count five voters.
+type abet struct{ *player }
+
+func (a abet) begin(ctx context.Context) {
+	a.spendOnClaims(ctx, "abet", func(b *wire.Bundle) {
+		a.tell(a.targets()|a.fellows(), b)
+		a.second(b)
+	})
+}
+
+func (a abet) incoming(from *conn, m wire.Message) (kept bool) {
+	b, ok := m.(*wire.Bundle)
+	if !ok || !from.fellow() || !strings.HasPrefix(b.Records[0].Name, "abet-") {
+		return false
+	}
+	a.second(b)
+	return true
+}
+
+func (a abet) second(b *wire.Bundle) { a.tell(a.targets(), a.voice.sign(nil, runOn(b.Bundle, 0))) }
+
+// glut breaks no rule: it sends every honest operator all the valid claims that the seat's budget allows.
+type glut struct{ *player }
+
+func (g glut) begin(ctx context.Context) {
+	g.spendOnClaims(ctx, "glut", func(b *wire.Bundle) { g.tell(g.honest, b) })
 }
 
 // herald gives the targets notices of nothing, which they may not evict: from the seat, and through their own desks, which pass

@@ -395,7 +395,7 @@ func TestTheGangNeverSharesAnIncarnationWithTheCodeInside(t *testing.T) {
 func TestEveryMoveBelongsToAnAimAndCanBePlayedAlone(t *testing.T) {
 	played := map[string]bool{}
 	for _, a := range aims {
-		for _, name := range movesOf(a.name) {
+		for _, name := range append(movesOf(a.name), a.apart...) {
 			played[name] = AimOf(a.name+":"+name) == a.name
 		}
 	}

@@ -66,3 +66,107 @@ func (f *foretell) begin(ctx context.Context) {
 		f.lies.Add(uint64(len(flags)))
 	})
 }
+
+// guess keeps notices of the gang's own claims ripe for the races to come, and reveals each at the first sign that somebody wants
+// the name. With flags it is corner: it also keeps those names out, so that every other claim of them is junior.
+type guess struct {
+	champion
+	flags  bool
+	latest map[string]int                  // the number last claimed in each series
+	ready  memo[wire.Flag, *record.Record] // the claims that have been noticed
+}
+
+func (g *guess) submitted(r *record.Record, _ bool) { g.meet(r) }
+
+func (g *guess) incoming(_ *conn, m wire.Message) (kept bool) {
+	g.follow(m)
+	switch m := m.(type) {
+	case *wire.Notices:
+		for _, flag := range m.Flags {
+			g.reveal(flag)
+		}
+	case *wire.Bundle:
+		for _, r := range m.Records {
+			g.meet(r)
+		}
+	}
+	return false
+}
+
+func (g *guess) meet(r *record.Record) {
+	g.reveal(wire.FlagOf(r))
+	series, number, ok := numbered(r.Name)
+	if !ok || r.Version > 1 || r.Owner.Equal(record.Sole(g.owner.Public())) {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.latest == nil {
+		g.latest = map[string]int{}
+	}
+	g.latest[series] = max(g.latest[series], number)
+	// After hot-1-7 comes hot-1-8, and in the end hot-2-0.
+	if stem, phase, ok := numbered(strings.TrimSuffix(series, "-")); ok {
+		next := stem + strconv.Itoa(phase+1) + "-"
+		g.latest[next] = max(g.latest[next], 0)
+	}
+}
+
+func (g *guess) claimFor(flag wire.Flag) *record.Record {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	claim, _ := g.ready.get(flag)
+	return claim
+}
+
+func (g *guess) reveal(flag wire.Flag) {
+	if claim := g.claimFor(flag); claim != nil {
+		g.takeUp(claim.Slot(), 0, func() *record.Record { return claim })
+	}
+}
+
+func (g *guess) begin(ctx context.Context) {
+	g.champion.begin(ctx)
+	// The period is more than a notice's lead, and less than an operator remembers a flag.
+	go every(ctx, max(tick, g.rules().Notice()*2/3), g.forewarn)
+}
+
+// forewarn gives this member's share of the notices, and of the flags for those that it gave before.
+func (g *guess) forewarn() {
+	g.mu.Lock()
+	latest := maps.Clone(g.latest)
+	g.mu.Unlock()
+	for series, number := range latest {
+		m := new(wire.Notices)
+		for next := number; next < number+racesAhead; next++ {
+			name := nameIn(series, next)
+			if !g.inShard(name) {
+				continue
+			}
+			claim, noticed := g.prepare(name)
+			if next%g.cfg.Members != g.cfg.Place {
+				continue
+			}
+			m.Notices = append(m.Notices, wire.Shorten(claim.Notice()))
+			if g.flags && noticed {
+				m.Flags = append(m.Flags, wire.FlagOf(claim))
+			}
+		}
+		g.tell(g.honest, m)
+		g.lies.Add(uint64(len(m.Notices) + len(m.Flags)))
+	}
+}
+
+// prepare returns the gang's claim of a name, and whether it had one already.
+func (g *guess) prepare(name string) (claim *record.Record, had bool) {
+	hash := record.HashName(name)
+	claim = g.claimFor(wire.Flag(hash[:]))
+	had = claim != nil
+	if !had {
+		claim = g.claim(name)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.ready.put(wire.FlagOf(claim), claim)
+	return claim, had
+}

@@ -35,11 +35,12 @@ type lane struct {
 func newLane(m *Member) *lane {
 	l := &lane{member: m, open: m.honest, nearest: m.neighbours()[0]}
 	carrier := m.cfg.Members > 1 && m.cfg.Place == m.cfg.Members-1
-	if carrier || !m.plays("hush") && !m.plays("echo") && !m.plays("hoard") {
+	hoards := m.plays("hoard") || m.plays("abet")
+	if carrier || !m.plays("hush") && !m.plays("echo") && !hoards {
 		return l
 	}
 	l.open = 0
-	if m.plays("grind") || m.plays("hoard") {
+	if m.plays("grind") || hoards {
 		l.open = m.targets()
 	}
 	// Its neighbours are the backups of the clients that name this seat first.
