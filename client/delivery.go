@@ -66,6 +66,9 @@ func (ws *writes) reveal(w *write, audience roster.Set, now time.Time) {
 	ws.retries.earn()
 	w.revealedAt, w.retryAt, w.spread = now, now.Add(firstRetry), ws.width
 	ranked := ws.seats.rank(make([]int, 0, roster.MaxSeats), audience, ws.width+(audience&ws.seats.passedOver(ws.width)).Len())
+	if now.Before(ws.seats.busyUntil) {
+		ws.firsts = firsts{} // times say nothing of a seat while all are busy
+	}
 	w.opener = ws.firsts.choose(ws.seats.trusted(ranked))
 	ws.nameFirst(w, w.opener)
 	for _, seat := range ranked {

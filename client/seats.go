@@ -47,6 +47,8 @@ type seat struct {
 	overloaded   [classes]bool // that was its reason
 	doubt        time.Duration
 	doubtedUntil time.Time
+	refusedAt    time.Time
+	shunned      bool // it has been caught lying
 	expelled     bool // its connection is being closed for a forgery
 
 	// As of the last survey.
@@ -63,6 +65,7 @@ type seats struct {
 	shard     *shard
 	all       []seat
 	waryUntil time.Time
+	busyUntil time.Time // more seats than can lie have lately refused
 
 	// As of the last survey.
 	order      []int               // of all the seats: the nearest first, and the doubted last
@@ -205,11 +208,35 @@ func (ss *seats) refused(number int, c class, m *wire.Refusal, now time.Time) {
 		s.restsUntil[c], s.overloaded[c] = now.Add(min(retryTime(m), longestRest)), m.Reason == wire.Overloaded
 	}
 	s.suspect(now, firstDoubt)
-	ss.waryUntil = now.Add(waryFor)
+	s.refusedAt, ss.waryUntil = now, now.Add(waryFor)
+	ss.pardon(now)
+}
+
+// pardon forgets the doubts of the seats that have lately refused, if there are more of them than can lie. The whole registry is
+// then busy, and once that is over the nearest seats will be the best again.
+func (ss *seats) pardon(now time.Time) {
+	var refusers roster.Set
+	for number := range ss.all {
+		if now.Sub(ss.all[number].refusedAt) < waryFor {
+			refusers = refusers.With(number)
+		}
+	}
+	if refusers.Len() < ss.shard.verifier.Size().OneHonest() {
+		return
+	}
+	ss.busyUntil = now.Add(waryFor)
+	for number := range refusers.Seats() {
+		if s := &ss.all[number]; !s.shunned {
+			s.doubt, s.doubtedUntil = 0, time.Time{}
+		}
+	}
 }
 
 // shun notes that a seat has lied. It is still used if there are too few others, since it can do no harm then.
-func (ss *seats) shun(number int, now time.Time) { ss.all[number].suspect(now, liarsDoubt) }
+func (ss *seats) shun(number int, now time.Time) {
+	ss.all[number].shunned = true
+	ss.all[number].suspect(now, liarsDoubt)
+}
 
 // expel shuns a seat that has sent a forgery, and is about to be hung up on.
 func (ss *seats) expel(number int, now time.Time) {
