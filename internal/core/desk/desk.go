@@ -120,7 +120,7 @@ func (d *Desk) Tick() (wake time.Duration) {
 func (d *Desk) Review() {
 	d.reviewOutbox()
 	d.reviewPledges()
-	d.notices.queue.Trim(func(_ Source, n notice) bool { return d.expireNotice(n) })
+	d.notices.urgent.Trim(func(_ Source, n notice) bool { return d.expireNotice(n) })
 }
 
 // retryAfter is the least that a refused client is told to wait. Each is told a different time, or they would all be back at once.

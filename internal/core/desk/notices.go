@@ -23,10 +23,14 @@ const (
 
 // noticeBox is the notices that this seat has yet to pass on.
 type noticeBox struct {
-	queue  lanes.Fair[Source, notice]
-	budget lanes.Budget
-	due    time.Duration
+	// The notices of claims to come are throttled under overload. Those of claims that are here already, and flags, go first.
+	ahead, urgent lanes.Fair[Source, notice]
+	throttle      lanes.Throttle
+	budget        lanes.Budget
+	due           time.Duration
 }
+
+func (b *noticeBox) len() int { return b.ahead.Len() + b.urgent.Len() }
 
 // A notice is a client's, or else the flag of a claim that a client has revealed.
 type notice struct {
@@ -44,19 +48,19 @@ type notice struct {
 func (d *Desk) Notify(c Client, digest record.Digest) {
 	if !d.Live() || !d.Quorate() {
 		d.refuseNotice(c, digest, wire.NotReady)
-	} else if !d.takeNotice(c, digest) {
+	} else if !d.takeNotice(&d.notices.ahead, c, digest) {
 		d.refuseNotice(c, digest, wire.Overloaded)
 	}
 }
 
 // takeNotice queues a notice, and reports whether there was room for it and for the claim that will follow.
-func (d *Desk) takeNotice(c Client, digest record.Digest) bool {
+func (d *Desk) takeNotice(queue *lanes.Fair[Source, notice], c Client, digest record.Digest) bool {
 	source := c.Source()
 	oldest, queued := d.outbox.queues[lanes.Claims].Oldest(source)
 	if d.Now < d.outbox.crowdedUntil || queued && d.Now >= oldest.queuedAt+backedUp || !d.holdings.take(source, noticeBytes) {
 		return false
 	}
-	d.notices.queue.Push(source, notice{client: c, digest: digest, arrived: d.Now}, noticeCost)
+	queue.Push(source, notice{client: c, digest: digest, arrived: d.Now}, noticeCost)
 	return true
 }
 
@@ -65,7 +69,7 @@ func (d *Desk) takeNotice(c Client, digest record.Digest) bool {
 // Each claimant's flag waits in its own source's queue, so that a rival cannot hold it up, and the first to get through will do.
 func (d *Desk) flag(t *ticket) {
 	if v := d.vigils[t.slot]; !v.flagged && d.holdings.take(t.source, noticeBytes) {
-		d.notices.queue.Push(t.source, notice{client: t.client, digest: record.Digest(t.slot.Name), vigil: v, arrived: d.Now}, noticeCost)
+		d.notices.urgent.Push(t.source, notice{client: t.client, digest: record.Digest(t.slot.Name), vigil: v, arrived: d.Now}, noticeCost)
 	}
 }
 
@@ -90,20 +94,28 @@ func (d *Desk) expireNotice(n notice) bool {
 func (d *Desk) passNotices() (wake time.Duration) {
 	box := &d.notices
 	switch {
-	case box.queue.Len() == 0:
+	case box.len() == 0:
 		return world.Never
 	case d.Now < box.due:
 		return box.due
 	}
 	box.due = d.Now + noticesEvery
 	rate := lanes.NoticeRate(d.Rules())
-	count := min(box.queue.Len(), wire.MaxNotices, int(box.budget.Left(d.Now, rate)))
-	if count <= 0 {
+	room := max(0, min(wire.MaxNotices, int(box.budget.Left(d.Now, rate))))
+	urgent := min(room, box.urgent.Len())
+	box.ahead.Trim(func(_ Source, n notice) bool { return d.expireNotice(n) })
+	ahead := box.throttle.Take(d.Now, min(room-urgent, box.ahead.Len()))
+	if urgent+ahead == 0 {
 		return box.due
 	}
+	box.throttle.Noticed += ahead
 	m := new(wire.Notices)
-	for range count {
-		source, n := box.queue.Pop()
+	for i := range urgent + ahead {
+		queue := &box.urgent
+		if i >= urgent {
+			queue = &box.ahead
+		}
+		source, n := queue.Pop()
 		d.holdings.give(source, noticeBytes)
 		switch {
 		case n.vigil == nil:

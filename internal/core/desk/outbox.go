@@ -179,6 +179,7 @@ func (d *Desk) reviewOutbox() {
 	}
 	d.Ripeness.Late(o.window.Lateness(d.Now))
 	var needless []*ticket
+	var waited, sources time.Duration
 	for class := range lanes.Classes {
 		o.queues[class].Trim(func(_ Source, t *ticket) bool {
 			if !t.ended && d.plan(t).record == nil { // another seat was quicker
@@ -186,9 +187,13 @@ func (d *Desk) reviewOutbox() {
 				return true
 			}
 			d.reviewWait(t, class)
+			if !t.ended && t.led() {
+				waited, sources = waited+d.Now-t.queuedAt, sources+1
+			}
 			return t.ended
 		})
 	}
+	d.notices.throttle.Review(d.Now, waited/max(1, sources))
 	for _, t := range needless {
 		d.release(t)
 	}
@@ -204,7 +209,7 @@ func (d *Desk) reviewWait(t *ticket, class lanes.Class) {
 	if class == lanes.Claims && !t.behind {
 		d.outbox.crowdedUntil = d.Now + limit
 	}
-	if class == lanes.Claims && !t.ripening.Junior && d.Rules().Notice() > 0 {
+	if t.led() {
 		limit = max(limit, d.Ripeness.Patience(d.Rules())-overdueAfter)
 	}
 	if d.Now >= t.queuedAt+limit {

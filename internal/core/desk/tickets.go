@@ -59,6 +59,9 @@ type ticketKey struct {
 	digest record.Digest
 }
 
+// led reports whether the ticket's record is a claim whose notice had the lead.
+func (t *ticket) led() bool { return t.ripening.At != 0 && !t.ripening.Junior }
+
 // A vigil is the tickets that wait for one slot.
 type vigil struct {
 	tickets []*ticket // some of which may have ended
@@ -94,12 +97,13 @@ func (d *Desk) receive(t *ticket, r *record.Record) bool {
 	t.ripening = d.Ripeness.Of(d.Now, d.Now, d.Rules(), r)
 	// The notice makes the peers' wait run alongside this seat's. Without it they would answer the bundle and do the work
 	// much later, and the window would be steered blind.
-	if !t.ripening.Noticed && !d.takeNotice(t.client, r.Notice()) {
+	if !t.ripening.Noticed && !d.takeNotice(&d.notices.urgent, t.client, r.Notice()) {
 		return false
 	}
 	if r.Version == 1 && d.Rules().Notice() > 0 {
 		d.flag(t)
-		if !t.ripening.Junior {
+		if t.led() {
+			d.notices.throttle.Revealed++
 			d.pledges.revealed = append(d.pledges.revealed, revelation{t, d.Now})
 		}
 	}
@@ -228,7 +232,7 @@ func (d *Desk) plan(t *ticket) plan {
 	// While everything is late, backups would all step in, and make everything later still. They must not stay out for good,
 	// or a mob that keeps the seat busy would stop every claim whose first seat lies. Updates pass the queues, and are not late.
 	if lanes.ClassOf(t.record) == lanes.Claims {
-		overdueAt += 2 * d.outbox.window.Lateness(d.Now)
+		overdueAt += 2 * (d.outbox.window.Lateness(d.Now) + d.notices.throttle.Wait())
 	}
 	if d.Now < t.ripeAt && t.first {
 		return plan{at: t.ripeAt}
@@ -253,18 +257,19 @@ func (d *Desk) plan(t *ticket) plan {
 	case standing.Vote != nil:
 		next = plan{record: standing.Vote, cause: AsOverdue} // having voted, it bundles no rival
 	case lanes.ClassOf(t.record) == lanes.Claims && d.Now < backupAt+d.leeway():
-		return plan{at: min(d.Now+lookAgain, backupAt+backupPatience)}
+		return plan{at: d.Now + max(lookAgain, (backupAt+d.leeway()-d.Now)/2)}
 	}
 	return next
 }
 
 // leeway is how late the first seat's bundle may be without a fault: it may be among what this operator has yet to hear, or as
-// late as this seat's own. Four backups that stepped in for nothing would add to the very load that has made it late.
+// late, and as long in a queue, as this seat's own. Four backups that stepped in for nothing would add to the very load that has made it late.
 func (d *Desk) leeway() time.Duration {
+	behind := min(2*d.outbox.window.Lateness(d.Now), backupPatience)
 	if d.Pressed {
-		return backupPatience
+		behind = backupPatience
 	}
-	return min(2*d.outbox.window.Lateness(d.Now), backupPatience)
+	return behind + 2*d.notices.throttle.Wait()
 }
 
 // Expect implements slots.Desk.
@@ -323,6 +328,9 @@ func (d *Desk) dismiss(id record.Slot, tell func(Client)) {
 	delete(d.vigils, id)
 	var last Client
 	for _, t := range v.tickets {
+		if !t.ended && t.led() {
+			d.notices.throttle.Decided++
+		}
 		if !t.ended && t.client != last {
 			last = t.client
 			tell(t.client)
@@ -357,7 +365,7 @@ func (d *Desk) Check() error {
 	for _, v := range d.vigils {
 		waiting -= v.waiting
 	}
-	if proofs := d.holdings.all - held - noticeBytes*d.notices.queue.Len(); waiting != 0 || proofs < 0 || proofs%proofBytes != 0 || d.holdings.all > maxHeld {
+	if proofs := d.holdings.all - held - noticeBytes*d.notices.len(); waiting != 0 || proofs < 0 || proofs%proofBytes != 0 || d.holdings.all > maxHeld {
 		return fmt.Errorf("the desk counts %d bytes for tickets of %d, and %d tickets wait in no vigil", d.holdings.all, held, waiting)
 	}
 	if held := d.Lane.Held(); held > lanes.MaxHeld {

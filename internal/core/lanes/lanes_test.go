@@ -278,3 +278,34 @@ func TestAFilledWindowSettlesAtWhatThePeersCanDo(t *testing.T) {
 		}
 	}
 }
+
+// A seat that can see 2,000 claims through in a second is offered five times as many notices, and then few again.
+func TestAThrottleTakesAsManyNoticesAsClaimsGetThrough(t *testing.T) {
+	const step, capacity, ripensAfter = 20 * ms, 40, 32 // claims in a step, and steps
+	var throttle Throttle
+	ripening, queued, decided := make([]int, ripensAfter), 0, 0
+	for now := time.Second; now < 30*time.Second; now += step {
+		offered := 5 * capacity
+		if now < 3*time.Second || now > 25*time.Second {
+			offered = capacity * 3 / 4
+		}
+		taken := throttle.Take(now, offered)
+		ripening = append(ripening, taken)
+		queued, throttle.Noticed, throttle.Revealed = queued+ripening[0], throttle.Noticed+taken, throttle.Revealed+ripening[0]
+		ripening = ripening[1:]
+		served := min(queued, capacity)
+		queued, decided, throttle.Decided = queued-served, decided+served, throttle.Decided+served
+		if now%(100*ms) == 0 {
+			throttle.Review(now, time.Duration(queued)*step/capacity)
+		}
+		if now%(5*time.Second) == 0 {
+			if now > 15*time.Second && now <= 25*time.Second && (decided < 250*capacity*9/10 || throttle.Wait() > 200*ms) {
+				t.Fatalf("at %v it has seen %d through in five seconds, and they wait %v", now, decided, throttle.Wait())
+			}
+			decided = 0
+		}
+		if now > 28*time.Second && taken < offered {
+			t.Fatalf("at %v it still holds notices back", now)
+		}
+	}
+}

@@ -381,3 +381,25 @@ func TestAForgersOtherRecordsAreRefusedUnchecked(t *testing.T) {
 	r.pass(100 * ms)
 	r.expect(r.bundled(claim), "one mistake has shut a source out")
 }
+
+func TestWhileClaimsQueueNoticesAreThrottledAndFlagsAreNot(t *testing.T) {
+	r, _, _ := stall(t)
+	r.deaf = false
+	for _, pulse := range r.pulses {
+		pulse.Answered = 2
+	}
+	for r.Stats().Outbox.Queued > 0 {
+		r.pass(20 * ms)
+	}
+	r.pass(500 * ms)
+	heavy, claim := new(caller), r.claim(2000)
+	for i := range 2000 {
+		r.Desk().Notify(heavy, record.Digest{1, byte(i), byte(i >> 8)})
+	}
+	r.Desk().Submit(heavy, claim, true)
+	r.pass(40 * ms)
+	flagged := func(m *wire.Notices) bool { return slices.Contains(m.Flags, wire.FlagOf(claim)) }
+	r.expect(slices.ContainsFunc(sentTo[*wire.Notices](r, 1<<1), flagged), "a flag waits behind notices")
+	r.pass(200 * ms)
+	r.expect(heavy.refused[wire.Overloaded] > 1000, "it refused only %v", heavy.refused)
+}

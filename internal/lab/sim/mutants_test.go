@@ -121,7 +121,7 @@ var progress = []mutation{
 	{"no pardon for a newcomer", "node/host.go", nodeTests, []string{"h.slots.Vacate(seat)", ""}},
 
 	{"no backups", tickets, nodeTests, []string{"backupAfter = 150 * time.Millisecond", "backupAfter = time.Hour"}},
-	{"backups that step in while they are behind", tickets, nodeTests, []string{"backupAt+d.leeway()", "backupAt"}},
+	{"backups that step in while they are behind", tickets, nodeTests, []string{"d.Now < backupAt+d.leeway()", "d.Now < backupAt"}},
 	{"no bundling what is overdue", tickets, theAttack("OnTheBackups"), []string{"overdueAfter = 500 * time.Millisecond", "overdueAfter = time.Hour"}},
 	{"no postponing under congestion", tickets, nodeTests, []string{"overdueAt += 2 * ", "overdueAt += 0 * "}},
 	{"no notice for a claim that lacks one", tickets, nodeTests, []string{"!t.ripening.Noticed && ", "false && "}},
@@ -133,6 +133,7 @@ var progress = []mutation{
 	{"no stretch for a claim that is out", outbox, nodeTests, []string{"limit = max(limit, ", "limit = min(limit, "}},
 	{"no leaving the queue", outbox, nodeTests, []string{"!t.ended && d.plan(t).record == nil", "false"}},
 	{"no refusing a forger's other records", outbox, nodeTests, []string{"d.outbox.forgers[t.source] = d.Now", ""}},
+	{"no throttle", "desk/outbox.go", nodeTests, []string{"waited/max(1, sources)", "0*waited*sources"}},
 	{"no staying out after a proof", tickets, nodeTests, []string{"case standing.Proven:", "case false:"}},
 	{"no bundling updates apart", outbox, nodeTests, []string{"o.claimsTurn = apart && spent > 0", ""}},
 	{"no waiting out an outage", tickets, nodeTests, []string{"d.Slots.Standing(t.record).Vote != nil", "false"}},
