@@ -19,6 +19,10 @@ const gatherFor = 20 * time.Millisecond
 // patience is how long a record of each class waits for room in a bundle before it is refused.
 var patience = [lanes.Classes]time.Duration{lanes.Claims: 400 * time.Millisecond, lanes.Updates: 800 * time.Millisecond}
 
+// juniorWeight makes a junior claim take so many of its source's turns. It has passed by the throttle on notices, so a mob of
+// them must not be able to keep the other claims waiting, and the throttle shut.
+const juniorWeight = 6
+
 // outbox is the records that this seat means to bundle. Sources take turns, and updates go before claims.
 type outbox struct {
 	queues   [lanes.Classes]lanes.Fair[Source, *ticket]
@@ -39,7 +43,11 @@ func (d *Desk) enqueue(t *ticket) {
 	queue := &d.outbox.queues[lanes.ClassOf(t.record)]
 	_, t.behind = queue.Oldest(t.source)
 	t.queuedAt = d.Now
-	queue.Push(t.source, t, lanes.Cost(t.record))
+	cost := lanes.Cost(t.record)
+	if t.ripening.Junior {
+		cost *= juniorWeight
+	}
+	queue.Push(t.source, t, cost)
 }
 
 // Congested implements slots.Desk.

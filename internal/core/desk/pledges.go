@@ -29,7 +29,7 @@ type revelation struct {
 // reviewPledges pledges the claims that are overdue, as far as the budget allows. Sources take turns.
 func (d *Desk) reviewPledges() {
 	box := &d.pledges
-	due := d.Now - pledgeAfter - d.outbox.window.Lateness(d.Now)/2
+	due := d.Now - pledgeAfter - min(d.outbox.window.Lateness(d.Now)/2, d.Rules().Notice()/4)
 	for len(box.revealed) > 0 && box.revealed[0].at <= due {
 		if t := box.revealed[0].ticket; d.needsPledge(t) {
 			box.overdue.Push(t.source, t, lanes.Cost(t.record))

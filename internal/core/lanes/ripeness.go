@@ -96,7 +96,8 @@ func (r *Ripeness) At(rules roster.Rules, ripening Ripening) time.Duration {
 	if elder, pledged := r.pledged.first(ripening.Name); pledged && elder+rules.Lead() <= ripening.Seen {
 		return ripening.At + r.Patience(rules)
 	}
-	return ripening.At + r.stretch()
+	// This is enough for a pledge that is late. Operators must not differ by much more, or one's bundles would clog its lane at another.
+	return ripening.At + min(r.stretch(), rules.Notice()*2/3)
 }
 
 // stretch outruns the clock in an outage, and wears off in a third of the time afterwards.

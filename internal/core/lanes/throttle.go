@@ -8,6 +8,8 @@ const (
 	// settlesIn is over how long an excess of waiting claims is worked off. It must be well above the time from a notice to its
 	// claim, or the rate would swing.
 	settlesIn = 1500 * time.Millisecond
+	// bestLasts is how long it takes to forget most of what the peers once managed, and mostDaring how far beyond that a seat goes.
+	bestLasts, mostDaring = 20 * time.Second, 4
 	// leastNotices a second let a seat find out that the overload is over.
 	leastNotices = 100
 )
@@ -19,6 +21,8 @@ type Throttle struct {
 	Noticed, Revealed, Decided int
 
 	noticed, revealed, decided float64 // each second, smoothed
+	best                       float64 // of decided, of late
+	daring                     float64 // how many times that it takes while no claim has to wait
 	wait                       time.Duration
 	neededAt                   time.Duration // when it last held a notice back, or claims waited long; 0 while it is off
 	reviewed                   time.Duration
@@ -37,11 +41,14 @@ func (t *Throttle) Review(now, wait time.Duration) {
 	smooth := func(rate *float64, count int) { *rate += (float64(count)/seconds - *rate) * min(1, seconds) }
 	smooth(&t.noticed, t.Noticed)
 	smooth(&t.revealed, t.Revealed)
-	if t.Decided > 0 || wait < promptAnswer { // after an outage, the peers are as quick as before
-		smooth(&t.decided, t.Decided)
-	}
+	smooth(&t.decided, t.Decided)
+	t.best = max(t.decided, t.best*(1-min(1, seconds/bestLasts.Seconds())))
 	t.Noticed, t.Revealed, t.Decided, t.reviewed = 0, 0, 0, now
 	t.wait = max(wait, (t.wait+wait)/2)
+	t.daring = min(t.daring*(1+seconds/2), mostDaring)
+	if t.wait >= aimedWait/2 || t.neededAt == 0 {
+		t.daring = 1
+	}
 	if wait > 2*aimedWait {
 		t.neededAt = now
 	} else if now > t.neededAt+calmFor {
@@ -56,11 +63,11 @@ func (t *Throttle) Take(now time.Duration, waiting int) int {
 	}
 	// A client needs five seats to take its notice, so when each refuses some, many that are taken lead to no claim.
 	perClaim := min(max(1, t.noticed/max(1, t.revealed)), 3)
-	change := 1 + (aimedWait-t.wait).Seconds()/settlesIn.Seconds()
+	claims := t.decided * max(0, 1+(aimedWait-t.wait).Seconds()/settlesIn.Seconds())
 	if t.wait < aimedWait/2 {
-		change = 1.3
+		claims = t.best * t.daring // after an outage, the peers are as quick as before
 	}
-	perSecond := leastNotices + t.decided*perClaim*max(0, change)
+	perSecond := leastNotices + claims*perClaim
 	rate := Rate{perSecond, perSecond / 10}
 	taken := min(waiting, max(0, int(t.budget.Left(now, rate))))
 	t.budget.Charge(now, rate, taken)
