@@ -152,7 +152,7 @@ func (r *run) connect(ctx context.Context, links wan.Links) (err error) {
 	if r.Part.Count == 1 { // so the load shares its cores with the operators
 		r.load.Presign()
 	}
-	headroom.Reserve(r.workload.Memory(50<<10, 4<<10) / r.Part.Count)
+	headroom.Reserve(r.load.Memory())
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	if err := r.load.Connect(connecting); err != nil {

@@ -80,6 +80,19 @@ func (l *Load) populate(ctx context.Context) error {
 	return nil
 }
 
+// Memory returns how much the generator should reserve. Real clients share no garbage collector, but here each collection holds up
+// the whole crowd. So there is room for some seconds of their garbage, within an eighth of the machine's memory.
+func (l *Load) Memory() (bytes int) {
+	const seconds, eachResident, eachOneShot = 10, 1 << 20, 400 << 10 // bytes each second, and for the whole visit
+	oneShots := 0.0
+	for _, p := range l.Workload.Phases {
+		writes := p.FreshClaims + p.ContestedClaims + p.Updates + p.Transfers
+		oneShots = max(oneShots, writes*p.OneShotWriteShare+p.Lookups*p.OneShotLookupShare)
+	}
+	garbage := seconds * (oneShots*eachOneShot + float64(max(0, l.Workload.Clients-len(l.places)))*eachResident) / float64(l.Part.Count)
+	return l.Workload.Memory(50<<10, 4<<10)/l.Part.Count + int(min(garbage, report.MemoryMiB()*(1<<20)/8))
+}
+
 // newHost returns the dialer of an address in a city that no other client has had, in this part or another.
 func (l *Load) newHost(city int) transport.DialFunc {
 	number := int(l.hosts.Add(1))*l.Part.Count + l.Part.Index

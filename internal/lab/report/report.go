@@ -206,8 +206,11 @@ func (r *Report) Write(path string) error {
 func Hardware() string {
 	cpu := "/proc/cpuinfo"
 	return fmt.Sprintf("%d CPUs (%s, model %s), %.0f GiB, %s/%s, %s", runtime.NumCPU(), procField(cpu, "model name"), procField(cpu, "model"),
-		procMiB("/proc/meminfo", "MemTotal")/1024, runtime.GOOS, runtime.GOARCH, runtime.Version())
+		MemoryMiB()/1024, runtime.GOOS, runtime.GOARCH, runtime.Version())
 }
+
+// MemoryMiB is how much memory this machine has, or 0 if that is not known.
+func MemoryMiB() float64 { return procMiB("/proc/meminfo", "MemTotal") }
 
 // procField reads one "name: value" line of a file in Linux's /proc.
 func procField(path, name string) string {
