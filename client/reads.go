@@ -263,6 +263,7 @@ func (r *reads) supervise(now time.Time) {
 		switch {
 		case (a.race || a.backedUp) && a.outrun(now):
 			a.to.standing.strike(now, firstBan)
+			a.to.closeStripes() // one may be dead without knowing it
 			r.turnFrom(a.to.server)
 			r.forget(a)
 		case age > lookupTimeout:

@@ -15,8 +15,11 @@ import (
 // A sink counts the names that it is asked for.
 type sink struct {
 	transport.Conn
-	names int
+	names  int
+	closed bool
 }
+
+func (c *sink) Close() error { c.closed = true; return nil }
 
 func (c *sink) Send(m wire.Message) {
 	if a, ok := m.(*wire.Ask); ok {
@@ -158,4 +161,18 @@ func TestWhatWasAskedOnALostStripeIsAskedAgainAtOnce(t *testing.T) {
 	r.step(0, 5, 0, 0, 0)
 	r.lostStripe(stripe)
 	r.step(0, 0, 0, 5, 0)
+}
+
+func TestAStripeThatOthersHaveOutrunIsClosed(t *testing.T) {
+	r, stripe := newRig(t, 3), new(sink)
+	r.servers[0].stripes.conns = []transport.Conn{stripe}
+	r.step(0, 1, 0, 0, 0)
+	r.step(400*time.Millisecond, 0, 0, 1, 0)
+	q := r.asks[1].queries[0]
+	q.answeredAt, q.answeredBy = r.now, q.asked[1]
+	r.now = r.now.Add(time.Second)
+	r.supervise(r.now)
+	if !stripe.closed {
+		t.Fatal("it would be used again")
+	}
 }

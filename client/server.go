@@ -106,15 +106,13 @@ func (s *server) use(conn transport.Conn) error {
 	s.mu.Lock()
 	s.conn, s.parked = nil, parking{}
 	s.ticker.Stop()
-	for _, stripe := range s.stripes.conns {
-		stripe.Close()
-	}
 	for id, reply := range s.calls {
 		close(reply)
 		delete(s.calls, id)
 	}
 	wasIdle := s.idleTicks >= maxIdleTicks
 	s.mu.Unlock()
+	s.closeStripes()
 	s.shard.reads.lost(s)
 	s.shard.writes.lost(s)
 	if wasIdle {

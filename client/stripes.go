@@ -82,6 +82,14 @@ func (s *server) carrier() transport.Conn {
 	return st.conns[st.turn%len(st.conns)]
 }
 
+func (s *server) closeStripes() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, conn := range s.stripes.conns {
+		conn.Close()
+	}
+}
+
 // runStripe makes a stripe and reads from it. It lasts no longer than the connection that it is beside.
 func (s *server) runStripe(beside transport.Conn) {
 	conn, err := s.shard.connector.connectAgain(s)

@@ -88,7 +88,7 @@ type snapshot struct {
 
 // The operator's own mirror serves so many lookups a second for each core, which takes about a fifth of it. More readers than that
 // need standalone mirrors.
-const lookupsPerCore, fewestCores = 20_000, 3
+const lookupsPerCore, fewestCores = 25_000, 3
 
 // New reads the operator's directory, which takes about a second for each million names.
 func New(cfg Config) (*Operator, error) {
