@@ -38,6 +38,8 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [baseline](baseline.md) | where the first working version stood |
 | [before-the-redesign](before-the-redesign.md) | the one commit that the redesign is measured against, its reports, and overload over packets |
 | [bottlenecks](bottlenecks.md) | what limited it, one after another |
+| [lookup-tail](lookup-tail.md) | why one lookup in a hundred was late: a cold connection, and the ninth statement |
+| [cost-of-a-crowd](cost-of-a-crowd.md) | signatures, handshakes, and keeping readers from starving an operator |
 | [overload](overload.md) | slowing down instead of stopping |
 | [hostile-clients](hostile-clients.md) | floods, and what bounds them |
 | [separate-machines](separate-machines.md) | scale, power cuts and replacement, with a machine for each operator |

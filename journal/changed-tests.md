@@ -408,3 +408,9 @@ timing, load or seed has changed, and a connection from any other address is sti
 
 The test's "next release" also broke twice, when other commits changed the lines that it edits. Once it did not compile. Once its new field landed in the middle of a pulse, which had grown, and the test rightly found
 that the upgraded operator never came back. The field now goes at the end of every message, which is stricter.
+
+## `TestLookupsGoFromASilentServerStraightToOneThatIsThere`
+
+It stepped a reader by hand, and demanded that an overdue lookup wait for a reply to a probe before it went anywhere. That wait was removed [on purpose](lookup-tail.md), and the test failed.
+Two tests replace it. `TestLookupsLeaveSilentServersLongBeforeAnAnswerIsDue` has the same four silent neighbours, allows one of them to be asked, and demands that the lookup reach the live server after 190 ms, where the old one allowed 450.
+`TestAnsweringProbesIsNotEnough` has its last step.
