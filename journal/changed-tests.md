@@ -385,6 +385,8 @@ Each package's tests were run in many copies at once, on 2 or 8 shared vCPUs. Th
 | `TestExport`, and the script `names` | 2 runs of 8. `named-checkzone` looked the zone's name servers up through the machine's own resolver, at 5 s for each lost query, which used up the test's 30 s | `-i local`, as the documents advise and the other test of zones had. It leaves out only those lookups |
 | `TestScripts` | 2 runs of 8. Two copies found the same block of ports free before either had used it | a script holds its block's last port for as long as it runs |
 | `TestWithoutAQuorumOnlyStaleLookupsWork` | 1 run of 30. The claim that only sets the scene was a single attempt, and was refused as overloaded. By reading, a seat that stalls for 100 ms must refuse the notices that it holds | that claim, and six like it in other tests of the client, use `Save`, which tries again. Writes whose single attempt is the point still use `Submit` |
+| `TestAMobsHandshakesAreBoundedAndANewcomerHasItsTurn` | 1 run of 32. All its connections arrive at one instant, and the scheduler let a source's later ones, which have a smaller budget, queue ahead of its first | each queues before the next arrives. The numbers and the limits are the same |
+| `TestLiarsAndOnePassingRefusalDoNotEndAQuestion` | the mirror was at fault | the old case is as it was, and one with a late refusal is added |
 
 ## `TestEveryFieldTravels`
 

@@ -46,6 +46,7 @@ func TestAMobsHandshakesAreBoundedAndANewcomerHasItsTurn(t *testing.T) {
 		})
 		for i := range addresses * each {
 			d.callers <- &caller{ip: fmt.Sprintf("2001:db8:%x::1", i%addresses)}
+			synctest.Wait() // so that each source's connections queue in the order in which they came
 		}
 		time.Sleep(time.Second)
 		if n := shaken.Load(); n < perSecond || n > perSecond*(1+handshakeBurst)+1 {

@@ -50,15 +50,23 @@ func await(refusals *atomic.Int64, count int64) {
 }
 
 func TestLiarsAndOnePassingRefusalDoNotEndAQuestion(t *testing.T) {
-	var refusedOnce atomic.Bool
-	r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
-		if m, ok := m.(*wire.Statement); ok && (s.Seat == 0 || s.Seat == 1 && !refusedOnce.Swap(true)) {
-			return &wire.Refusal{ID: m.ID, Reason: wire.Overloaded}
-		}
-		return m
-	})})
-	if _, refusal := r.ask("a.ark"); refusal != nil {
-		t.Fatalf("%+v", refusal)
+	for name, delay := range map[string]time.Duration{"prompt": 0, "later than the mirror's patience": 550 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			var refusedOnce atomic.Bool
+			r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+				statement, ok := m.(*wire.Statement)
+				switch {
+				case !ok || s.Seat > 1 || s.Seat == 1 && refusedOnce.Swap(true):
+					return m
+				case s.Seat == 1:
+					time.Sleep(delay)
+				}
+				return &wire.Refusal{ID: statement.ID, Reason: wire.Overloaded}
+			})})
+			if _, refusal := r.ask("a.ark"); refusal != nil {
+				t.Fatalf("%+v", refusal)
+			}
+		})
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 	// retryEvery is how often a question goes again to those who refused it, or have reconnected.
 	retryEvery = 100 * time.Millisecond
 	// overloadPatience is how long a question is repeated to overloaded operators. Liars may all say so, and then one honest
-	// operator's passing refusal must not be the end of it.
+	// operator's passing refusal must not be the end of it, however late it comes.
 	overloadPatience = 5 * retryEvery
 	// firstHelpers is how many of the quickest operators are asked for a certificate that holds a name up. After
 	// retryEvery it is enough of them to include an honest one.
@@ -80,6 +80,7 @@ type question struct {
 	sentOn     [roster.MaxSeats]*transport.Conn
 	statements []*cert.Statement // verified, of the newest roster, quickest first
 	overloaded roster.Set
+	insistent  roster.Set    // those of them that have said so again
 	sought     [2]int        // the statements and helpers of the last seek
 	wanted     []record.Slot // and its slots
 }
@@ -149,9 +150,9 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 			q.hear(r)
 			if q.overloaded.Len() > size.Liars() {
 				q.ration.impose()
-				if time.Since(q.began) > overloadPatience {
-					return wire.Overloaded
-				}
+			}
+			if q.insistent.Len() > size.Liars() && time.Since(q.began) > overloadPatience {
+				return wire.Overloaded
 			}
 		case <-newCheckpoint:
 		case <-newRecord:
@@ -244,6 +245,7 @@ func (q *question) hear(r reply) {
 	q.took[r.seat] = max(1, time.Since(q.began))
 	if s == nil {
 		if q.sentOn[r.seat] = nil; r.reason == wire.Overloaded {
+			q.insistent |= q.overloaded & roster.Set(0).With(r.seat)
 			q.overloaded = q.overloaded.With(r.seat)
 		}
 		return
@@ -257,7 +259,8 @@ func (q *question) hear(r reply) {
 		}
 		return
 	}
-	q.statements, q.overloaded = append(q.statements, s), q.overloaded.Without(s.Seat)
+	q.statements = append(q.statements, s)
+	q.overloaded, q.insistent = q.overloaded.Without(s.Seat), q.insistent.Without(s.Seat)
 	var lacking []record.Slot
 	for _, x := range s.Exceptions {
 		e := &q.byAsk[x.Ask][x.Position]
