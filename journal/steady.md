@@ -10,6 +10,7 @@ Tests that were wrong are in [changed-tests](changed-tests.md#making-the-suite-s
 | The gate cut off a request in flight, 3 runs in 48 | a connection that had just been closed could still begin one | `Begin` refuses |
 | `arklab` healed a partition as soon as it had begun, or never changed the roster: 2 runs of 8, with under a core for each | faults that were late came all at once, and were left out in silence if the phases had ended | every fault is done, and half of each gap is kept |
 | A mirror refused a lookup after one honest refusal, 1 run in 32 | its patience ran from the question, so a refusal that was slow to come was never retried | only operators that have refused twice count |
+| A mirror under a mob refused a modest reader, 3 runs in 40 | those runs outlasted the mirror's ration of 10 s. It ended all at once, and the mob then spent the mirror's budget at the operators | the ration is eased over 30 s |
 
 ## Convicting a two-faced batch
 

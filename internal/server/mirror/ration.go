@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// rationFor is how long a ration lasts after an honest operator has refused a question as overloaded.
+	// rationFor is how long a ration lasts after an honest operator has refused a question as overloaded. It then doubles in each
+	// such time, until it has done so easings times. If it ended at once, a mob would spend the whole budget before the mirror knew.
 	rationFor = 10 * time.Second
+	easings   = 3
 	// heavyShare is the part of the mirror's budget that goes to the sources that ask for much.
 	heavyShare = 0.75
 )
@@ -38,10 +40,12 @@ func (r *ration) impose() {
 
 // allows reports whether an ask may go to the operators.
 func (r *ration) allows(a *ask) bool {
-	if until := r.until.Load(); until == nil || time.Now().After(*until) {
+	until := r.until.Load()
+	if until == nil || int(a.source.Asking.Load())+len(a.Names) <= fewNames {
 		return true
 	}
-	return int(a.source.Asking.Load())+len(a.Names) <= fewNames || r.heavy.Take(len(a.Names))
+	eased := max(0, time.Since(*until).Seconds()/rationFor.Seconds())
+	return eased >= easings || r.heavy.Take(int(math.Ceil(float64(len(a.Names))/math.Exp2(eased))))
 }
 
 // A capacity keeps the mirror inside an operator from taking the processor that writes need. It is guarded by the Service's lock.

@@ -81,3 +81,28 @@ func TestAtItsCapacityAMirrorRefusesThoseWhoAskForMost(t *testing.T) {
 		}
 	})
 }
+
+func TestARationIsEasedAndNotLiftedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond = 2000
+		r, source := newRation(perSecond), admit.NewSource(admit.Default())
+		r.impose()
+		servedIn := func(d time.Duration) (names int) {
+			for range d / (10 * time.Millisecond) {
+				time.Sleep(10 * time.Millisecond)
+				if r.allows(&ask{Ask: &wire.Ask{Ask: cert.Ask{Names: make([]record.NameHash, 100)}}, source: source}) {
+					names += 100
+				}
+			}
+			return names
+		}
+		servedIn(rationFor)
+		if names := servedIn(time.Second); names > perSecond {
+			t.Errorf("a mob had %d names in the second after", names)
+		}
+		servedIn(easings * rationFor)
+		if names := servedIn(time.Second); names != 10_000 {
+			t.Errorf("in the end it still allows only %d", names)
+		}
+	})
+}
