@@ -67,7 +67,8 @@ func (s *schedule) upgrade(older, newer string) {
 	install := func(seat int, program string) bool {
 		s.rig.Install(seat, program)
 		s.note("stop %d, and install %s", seat, filepath.Base(program))
-		return (s.spare() == 0 || s.load.DemandProgress(s.ctx, "during "+s.latest)) && s.heal()
+		wentOn := s.spare() == 0 || s.load.DemandProgress(s.ctx, "during "+s.latest)
+		return s.heal() && wentOn
 	}
 	for _, seat := range s.anyone(rig.Seats) {
 		if !install(seat, newer) {
