@@ -276,10 +276,12 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 		return nil, errOutrun
 	}
 	began = time.Now()
-	conn, err := s.shakeHands(raw, addr)
+	notices := sh.writes.earlyNotices(s.seat)
+	conn, err := s.shakeHands(raw, addr, notices)
 	if err != nil {
 		return nil, err
 	}
+	sh.writes.gaveEarly(s.seat, notices, roundTrip, time.Since(began))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.attempt.phase, s.attempt.missed = connected, false
@@ -297,7 +299,7 @@ func (c *connector) connectAgain(s *server) (transport.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.shakeHands(raw, addr)
+	return s.shakeHands(raw, addr, nil)
 }
 
 // address returns where the server's present attempt leads.
@@ -311,9 +313,9 @@ func (s *server) address() string {
 	return s.shard.verifier.Roster().Operators[s.seat].Addrs[s.shard.number]
 }
 
-func (s *server) shakeHands(raw net.Conn, addr string) (transport.Conn, error) {
+func (s *server) shakeHands(raw net.Conn, addr string, notices []record.Digest) (transport.Conn, error) {
 	sh := s.shard
-	dialer := transport.Dialer{Registry: sh.verifier.ID(), Skip: sh.writes.superfluous, TCP: func(context.Context, string) (net.Conn, error) { return raw, nil }}
+	dialer := transport.Dialer{Registry: sh.verifier.ID(), Skip: sh.writes.superfluous, Notices: notices, TCP: func(context.Context, string) (net.Conn, error) { return raw, nil }}
 	if s.seat == noSeat {
 		return dialer.Dial(sh.ctx, addr, sh.number, record.PublicKey{})
 	}

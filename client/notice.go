@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -145,7 +146,7 @@ func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time
 	}
 	// The last holder may be the only honest one, so it needs the lead and some to spare, and time for a refusal to come back.
 	// The whole wait is for a fair start among rivals, and can count from the first.
-	wait := (rules.Lead() + rules.Wait()) / 2
+	wait := lastHoldersWait(rules)
 	if wait > 0 {
 		wait = max(wait, ws.seats.farthest(n.heldSince(last)))
 	}
@@ -158,6 +159,8 @@ func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time
 	}
 	return n.heldSince(now.Add(-wait)), at
 }
+
+func lastHoldersWait(rules roster.Rules) time.Duration { return (rules.Lead() + rules.Wait()) / 2 }
 
 // safeWidth is the fewest seats that a claim may be revealed to: enough to include an honest one, unless the caller has
 // chosen to trust fewer.
@@ -193,6 +196,40 @@ func (ws *writes) give(n *notice, wait time.Duration, now time.Time) {
 		n.holders, n.given[seat] = n.holders.With(seat), now
 		if wait > 0 {
 			ws.seats.notify(seat, n.digest)
+		}
+	}
+}
+
+// earlyNotices returns some notices that are short of holders, to go in the handshake with a server. A mirror gets none.
+func (ws *writes) earlyNotices(seat int) (digests []record.Digest) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	for _, n := range ws.notices.byDigest {
+		if seat == noSeat || len(digests) == transport.MaxEarlyNotices {
+			break
+		}
+		if n.short && n.wait > 0 && len(n.writes) > 0 && !n.holders.Has(seat) {
+			digests = append(digests, n.digest)
+		}
+	}
+	return digests
+}
+
+// earlyAge returns how old the notices in a handshake count as when it ends, from how long TCP and TLS took. The seat has had them as if
+// they had been sent a round trip ago. But it could not refuse them until now, so the claim must still wait a round trip more.
+func earlyAge(rules roster.Rules, tcp, tls time.Duration) time.Duration {
+	return max(0, min(tcp, tls, lastHoldersWait(rules)-max(tcp, tls)))
+}
+
+// gaveEarly counts on a seat for the notices in a handshake that has just ended. It must be called before the connection is read,
+// since a refusal may be on its way.
+func (ws *writes) gaveEarly(seat int, digests []record.Digest, tcp, tls time.Duration) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	age := earlyAge(ws.verifier.Roster().Rules, tcp, tls)
+	for _, digest := range digests {
+		if n := ws.notices.byDigest[digest]; n != nil && n.wait > 0 {
+			n.holders, n.given[seat] = n.holders.With(seat), time.Now().Add(-age)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -319,6 +320,37 @@ func TestAColdClientShakesHandsOnlyWithTheNearestThatItNeeds(t *testing.T) {
 	cheap(5, func(c *client.Client, attempt int) {
 		must(c.Submit(s.ctx, claim(s.Cluster, fmt.Sprintf("name-%d.ark", attempt), alice)))
 	})
+}
+
+// An overheard connection shows what is written to it.
+type overheard struct {
+	net.Conn
+	show func([]byte)
+}
+
+func (c overheard) Write(p []byte) (int, error) {
+	c.show(p)
+	return c.Conn.Write(p)
+}
+
+// A machine that stalls can make a client give a notice again, as it should. So one attempt out of several is enough.
+func TestAColdClaimsNoticeRidesInTheHandshakeAndIsNotGivenAgain(t *testing.T) {
+	s := newStage(t, 4, time.Second)
+	for attempt := range 10 {
+		r, before := claim(s.Cluster, fmt.Sprintf("name-%d.ark", attempt), alice), len(seen[*wire.Notify](s))
+		var early atomic.Int32
+		show := func(p []byte) { early.Add(int32(bytes.Count(p, []byte(r.Notice().String())))) }
+		c := s.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return overheard{conn, show}, err
+		}})
+		must(c.Submit(s.ctx, r))
+		if early.Load() == 2 && len(seen[*wire.Notify](s))-before == 2 {
+			return
+		}
+		t.Logf("%d hellos had the notice, and it was given %d times", early.Load(), len(seen[*wire.Notify](s))-before)
+	}
+	t.Error("no attempt gave each of two seats the notice once, in its hello")
 }
 
 func TestAColdReaderGetsPastFourServersThatFailIt(t *testing.T) {

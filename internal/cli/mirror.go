@@ -111,6 +111,7 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			s.log.Info("starting", "registry", v.ID(), "addr", settings.Listener.Addr().String(), "data", f.data)
+			s.warnOfSystem()
 			settings.FS = func(shard int) disk.FS { return dirs[shard] }
 			settings.Log, settings.Metrics, settings.Ready = s.log, s.metrics, func() { ready.Store(true) }
 			s.tasks.Go(func() error { return mirror.Run(s.ctx, settings) })

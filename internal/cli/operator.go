@@ -17,6 +17,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/headroom"
+	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/operator"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -92,6 +93,9 @@ func (a *app) checkOperator(_ context.Context, s *operatorSetup) error {
 			a.printf("The key is not in the genesis file, so \"run\" will wait for a roster that lists it.")
 		}
 	})
+	for _, advice := range transport.Advice() {
+		a.notef("warning: %s. See deploy/sysctl.conf.", advice)
+	}
 	return nil
 }
 
@@ -186,6 +190,7 @@ func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
 	headroom.Tune()
 	return a.serve(ctx, setup.Log, func(s *service) error {
 		s.log.Info("starting", "version", buildinfo.Version(), "registry", setup.genesis.ID(), "key", setup.key.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
+		s.warnOfSystem()
 		o, err := operator.New(operator.Config{
 			Genesis: setup.genesis, Key: setup.key, Shard: setup.Shard, FS: data, Listener: listener,
 			Limits: setup.Limits, Log: s.log, Metrics: s.metrics,

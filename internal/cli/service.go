@@ -19,6 +19,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
 )
 
 // A service is what the long-running commands share: a log, metrics, and tasks that end together.
@@ -46,6 +47,13 @@ func (a *app) serve(ctx context.Context, settings config.Log, start func(*servic
 	}
 	s.log.Info("stopped")
 	return nil
+}
+
+// warnOfSystem logs what in the system's settings would hold a server back.
+func (s *service) warnOfSystem() {
+	for _, advice := range transport.Advice() {
+		s.log.Warn("this system is not set up for a rush; see deploy/sysctl.conf", "advice", advice)
+	}
 }
 
 // serveAdmin serves metrics and health at addr, if there is one. ready says why the service should get no traffic.

@@ -224,6 +224,9 @@ func (l *link) Write(p []byte) (int, error) {
 	return l.Conn.Write(p)
 }
 
+// NetConn returns the socket, for those who set its options.
+func (l *link) NetConn() net.Conn { return l.Conn }
+
 func (l *link) Close() error {
 	l.once.Do(func() { close(l.closed) })
 	return l.Conn.Close()

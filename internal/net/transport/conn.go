@@ -52,6 +52,7 @@ type Limits struct {
 	Idle    time.Duration // how long a message may take to come, or 0 for no limit
 	Pool    *Pool         // shared with other connections, or nil
 	Rate    int           // bytes read each second from a connection that was dialled, or 0 for no limit
+	Warm    int           // bytes a second that a connection that was dialled is kept ready to send, or 0
 }
 
 // Generous suits a connection that this process chose to make, and one from an operator.
@@ -66,13 +67,16 @@ const (
 )
 
 type conn struct {
-	raw    net.Conn
-	out    *corked
-	tls    *tls.Conn
-	in     *bufio.Reader
-	remote Remote
-	limits Limits
-	skip   func(head []byte) bool
+	raw     net.Conn
+	out     *corked
+	tls     *tls.Conn
+	in      *bufio.Reader
+	remote  Remote
+	limits  Limits
+	skip    func(head []byte) bool
+	renewer renewer       // only the writer uses it
+	shaken  chan struct{} // closed when the handshake is over
+	first   wire.Message  // what came in the hello, until the reader takes it
 
 	mu      sync.Mutex
 	queue   []*[]byte
@@ -254,6 +258,8 @@ func recycle(buf *[]byte) {
 }
 
 func (c *conn) write(out []byte) error {
+	<-c.shaken
+	c.renewer.renew(time.Now())
 	for part := range slices.Chunk(out, step) {
 		c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
 		c.out.cork()
@@ -269,6 +275,11 @@ func (c *conn) write(out []byte) error {
 }
 
 func (c *conn) Recv() (wire.Message, error) {
+	if m := c.first; m != nil {
+		c.first = nil
+		return m, nil
+	}
+	<-c.shaken
 	m, err := c.recv()
 	if err != nil {
 		c.mu.Lock()

@@ -67,29 +67,41 @@ func onlyEd25519(state tls.ConnectionState) error {
 	return nil
 }
 
-func handshake(ctx context.Context, raw net.Conn, registry record.Digest, cfg *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, error) {
+func newConn(raw net.Conn, cfg *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) *conn {
+	c := &conn{raw: raw, out: &corked{Conn: raw}, limits: Generous, renewer: renewer{socketOf(raw), time.Now()}, shaken: make(chan struct{})}
+	c.tls, c.in = side(c.out, cfg), bufio.NewReader(plaintext{c})
+	return c
+}
+
+// shakeHands returns who is at the other end, or else closes the socket.
+func (c *conn) shakeHands(ctx context.Context, registry record.Digest) (Remote, error) {
+	defer close(c.shaken)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	c := &conn{raw: raw, out: &corked{Conn: raw}, remote: Remote{Addr: raw.RemoteAddr()}, limits: Generous}
-	c.tls = side(c.out, cfg)
 	err := c.tls.HandshakeContext(ctx)
 	state := c.tls.ConnectionState()
 	if err == nil && state.NegotiatedProtocol == "" || err != nil && strings.Contains(err.Error(), "no application protocol") {
 		err = ErrOtherRegistry
 	}
 	if err != nil {
-		raw.Close()
-		return nil, err
+		c.raw.Close()
+		return Remote{}, err
 	}
+	remote := Remote{Addr: c.raw.RemoteAddr()}
 	if len(state.PeerCertificates) > 0 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-			c.remote.Key = record.PublicKey(key)
-			c.remote.Warrant = warrantIn(state.PeerCertificates[0], c.remote.Key, registry)
+			remote.Key = record.PublicKey(key)
+			remote.Warrant = warrantIn(state.PeerCertificates[0], remote.Key, registry)
 		}
 	}
-	c.remote.Version, c.remote.Shard = parseProtocol(state.NegotiatedProtocol)
-	c.in = bufio.NewReader(plaintext{c})
-	return c, nil
+	remote.Version, remote.Shard = parseProtocol(state.NegotiatedProtocol)
+	return remote, nil
+}
+
+func handshake(ctx context.Context, raw net.Conn, registry record.Digest, cfg *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) (c *conn, err error) {
+	c = newConn(raw, cfg, side)
+	c.remote, err = c.shakeHands(ctx, registry)
+	return c, err
 }
 
 // A Dialer connects to the servers of one registry.
@@ -103,6 +115,9 @@ type Dialer struct {
 	// Skip, if set, is shown the first SkipBytes of each message that is longer. If it returns true, the message is dropped
 	// without being decoded or even copied.
 	Skip func(head []byte) bool
+	// Notices, of which there may be MaxEarlyNotices, reach the server as a Notify, a round trip before Dial returns. They travel in the
+	// clear, and the server then takes the client for anonymous.
+	Notices []record.Digest
 
 	versions []int // nil for those that this release speaks
 }
@@ -123,7 +138,7 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 	if versions == nil {
 		versions = spoken
 	}
-	cfg := config(d.Key, d.Warrant, protocols(d.Registry, versions, shard)...)
+	cfg := config(d.Key, d.Warrant, append(protocols(d.Registry, versions, shard), noticeProtocols(d.Notices)...)...)
 	if d.Key == nil {
 		// A crowd's handshakes are most of what it costs, and a post-quantum exchange adds a third and a second packet. It
 		// would hide nothing that the server is not told, and a claim is a secret only for a second.
@@ -146,6 +161,9 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 			versionWarnings.Do(func() { d.Log.Warn("cannot connect", "err", err) })
 		}
 		return nil, err
+	}
+	if s := c.renewer.socket; s != nil && c.limits.Warm > 0 {
+		go c.keepWarm(s)
 	}
 	return c, nil
 }
@@ -170,7 +188,7 @@ func newAcceptor(registry record.Digest, key record.PrivateKey, versions, shards
 
 // Accept shakes hands on a new TCP connection, which it closes on failure. Otherwise the caller must close the Conn.
 func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, error) {
-	c, err := handshake(ctx, raw, a.registry, a.config, tls.Server)
+	c, err := a.greet(ctx, raw)
 	if err != nil {
 		return nil, err
 	}
@@ -179,8 +197,10 @@ func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, error) {
 	}
 	c.limits = a.limits(c.remote)
 	c.limits.Pool.join(c)
-	if c.limits.Idle > 0 {
-		limitUnsent(raw)
+	if s := c.renewer.socket; s != nil && c.limits.Idle > 0 {
+		// Otherwise the kernel takes megabytes for a client that does not read, which no Pool would see. What is in flight does
+		// not count, so a long path loses no speed.
+		s.limitUnsent(step)
 	}
 	return c, nil
 }

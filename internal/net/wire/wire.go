@@ -13,6 +13,7 @@ package wire
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"reflect"
 
 	"github.com/ark-registry/ark/internal/codec"
@@ -39,7 +40,7 @@ var types = [...]Message{
 	23: &Batch{}, 24: &Pulse{}, 25: &Dossier{}, 26: &Want{}, 27: &Rejoin{}, 28: &Cleared{},
 	29: &Notices{}, 30: &Bundle{}, 31: &WantBundle{},
 	32: &Full{}, 33: &Relay{}, 34: &Taken{}, 35: &GetWarrants{}, 36: &Warrants{},
-	37: &Pledges{},
+	37: &Pledges{}, 38: &Padding{},
 }
 
 var typeByte = func() map[reflect.Type]byte {
@@ -69,6 +70,19 @@ type Unknown struct{ Type byte }
 
 func (m *Unknown) Code(*codec.Codec) {}
 
+// Padding means nothing. It is sent to open TCP's window before it is needed.
+type Padding struct{ Size uint16 }
+
+var zeros [math.MaxUint16]byte
+
+func (m *Padding) Code(c *codec.Codec) {
+	filler := zeros[:m.Size]
+	c.Bytes(&filler, len(zeros))
+	if size := uint16(len(filler)); size != m.Size { // A message that is being sent is not written to.
+		m.Size = size
+	}
+}
+
 // Append appends the encoding of m to buf. If Decode would refuse that, it appends nothing and says why.
 func Append(buf []byte, m Message) ([]byte, error) {
 	typ := typeOf(m)
@@ -89,7 +103,7 @@ func Append(buf []byte, m Message) ([]byte, error) {
 func Keeps(typ byte) bool {
 	if int(typ) < len(types) {
 		switch types[typ].(type) {
-		case *Batch, *Pulse, *Question, *Statement, *Ask, *Watch, *Want, *Refusal, *Notify, *Notices, *WantBundle, *Taken:
+		case *Batch, *Pulse, *Question, *Statement, *Ask, *Watch, *Want, *Refusal, *Notify, *Notices, *WantBundle, *Taken, *Padding:
 			return false
 		}
 	}

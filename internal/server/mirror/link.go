@@ -20,7 +20,7 @@ const keepAlive = 5 * time.Second
 const linkMessages, forgeryCost = 40_000, 2_000
 
 // Link are the limits of a mirror's connection to an operator, for its questions.
-var Link = transport.Limits{Message: wire.MaxMessage, Queue: transport.Generous.Queue, Rate: 32 << 20}
+var Link = transport.Limits{Message: wire.MaxMessage, Queue: transport.Generous.Queue, Rate: 32 << 20, Warm: 750_000}
 
 // A link is the connection to one operator.
 type link struct {

@@ -318,7 +318,7 @@ func (f *follower) serve(ctx context.Context, gated *admit.Conn, conn transport.
 			conn.Send(f.status(m.ID))
 		case *wire.Rosters:
 			return f.hearRosters(m)
-		case *wire.Unknown:
+		case *wire.Unknown, *wire.Padding:
 		default:
 			if !f.Handle(conn, gated.Source, m) && !write(m) {
 				return errNotServed

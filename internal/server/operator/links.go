@@ -34,12 +34,15 @@ func (o *Operator) redial(ctx context.Context, seat int, use func(transport.Conn
 // again on the next.
 var linkQueues = [wire.Channels]int{wire.Votes: 8 << 20, wire.Records: 8 << 20, wire.Errands: 8 << 20, wire.Drafts: 4 << 20}
 
+// linkRates are the bytes a second that each link is kept ready for, which is about what it carries at 20,000 writes a second.
+var linkRates = [wire.Channels]int{wire.Votes: 250_000, wire.Records: 750_000, wire.Errands: 250_000, wire.Drafts: 750_000}
+
 // newsRate bounds the bytes read each second from a connection on which an honest peer sends only changes to the roster.
 const newsRate = 1 << 20
 
 // keepLink keeps up one of the connections on which this operator speaks to a peer. The peer speaks on its own.
 func (o *Operator) keepLink(seat int, channel wire.Channel) {
-	limits := transport.Limits{Message: peerMessageBytes, Queue: linkQueues[channel], Rate: newsRate}
+	limits := transport.Limits{Message: peerMessageBytes, Queue: linkQueues[channel], Rate: newsRate, Warm: linkRates[channel]}
 	health := &o.health[seat]
 	dial := func(ctx context.Context) (transport.Conn, error) {
 		conn, err := o.dialWith(ctx, seat, limits)

@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// Our connections are long, mostly far below their path's capacity, and suddenly busy. Left alone, TCP serves that badly in three
+// ways, which this file mends as far as the system allows. journal/links.md has the measurements.
+//
+//   - A congestion control that takes every lost packet for congestion cannot carry a landrush across an ocean. So we ask for BBR.
+//   - Every ten seconds BBR all but stops for 200 ms and a round trip, to drain a queue that our traffic has not built. So a
+//     connection that has nothing waiting starts BBR afresh before then, which keeps its window.
+//   - A window grows only when it is used, and takes several round trips to do so. So a link fills it with padding beforehand.
+const (
+	renewEvery = 5 * time.Second
+	warmEvery  = time.Second
+	// warmings is how many windows of padding a link may send in a row. After that it may send one a minute, so that a path which
+	// is too slow for Limits.Warm is not burdened for ever.
+	warmings = 12
+	// paddingBytes is the size of one message of padding, which is well within what any server takes.
+	paddingBytes = 32 << 10
+)
+
+// A window is how a connection's sending stands in the kernel. The sizes are in bytes.
+type window struct {
+	size, inFlight, unsent int
+	roundTrip              time.Duration // the shortest
+}
+
+// A socket is the kernel's end of a TCP connection. Its methods report false where the system lacks or refuses them.
+type socket interface {
+	window() (window, bool)
+	useBBR() bool
+	restartBBR()
+	limitUnsent(bytes int)
+}
+
+// socketOf returns the socket beneath conn, or nil if there is none that can be tuned.
+func socketOf(conn net.Conn) socket {
+	switch conn := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		return socketOf(conn.NetConn())
+	case syscall.Conn:
+		if raw, err := conn.SyscallConn(); err == nil {
+			return systemSocket(raw)
+		}
+	}
+	return nil
+}
+
+// A renewer keeps a connection on BBR, and BBR from pausing. A connection that ends within renewEvery costs it nothing.
+type renewer struct {
+	socket socket // nil once there is nothing to be done
+	last   time.Time
+}
+
+// renew is called before each write.
+func (r *renewer) renew(now time.Time) {
+	if r.socket == nil || now.Sub(r.last) < renewEvery {
+		return
+	}
+	if !r.socket.useBBR() {
+		r.socket = nil
+		return
+	}
+	// A connection with bytes waiting may well have built a queue, so BBR is left to drain it.
+	if w, ok := r.socket.window(); ok && w.unsent == 0 {
+		r.socket.restartBBR()
+		r.last = now
+	}
+}
+
+// padding returns how many bytes to send now, for the window to grow towards one that carries a rate with room to spare. They
+// fit in the window, so a message that follows them waits for a fraction of a round trip at most.
+func (w window) padding(perSecond int) int {
+	wanted := 2 * int(float64(perSecond)*w.roundTrip.Seconds())
+	if w.size >= wanted || w.unsent > 0 {
+		return 0
+	}
+	return max(0, w.size*3/4-w.inFlight)
+}
+
+// keepWarm holds the window open for Limits.Warm, until the connection is closed.
+func (c *conn) keepWarm(s socket) {
+	if !s.useBBR() {
+		return // Any other would shrink the window again as soon as it went unused.
+	}
+	allowed := rate.NewLimiter(rate.Every(time.Minute), warmings)
+	for time.Sleep(warmEvery); !c.isClosed(); time.Sleep(warmEvery) {
+		for w, _ := s.window(); w.padding(c.limits.Warm) > 0 && allowed.Allow(); w, _ = s.window() {
+			for bytes := w.padding(c.limits.Warm); bytes > 0; bytes -= paddingBytes {
+				c.Send(&wire.Padding{Size: uint16(min(bytes, paddingBytes))})
+			}
+			time.Sleep(2 * w.roundTrip)
+		}
+	}
+}
