@@ -34,6 +34,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 |---|---|
 | [benchmark](benchmark.md) | measuring without flattering |
 | [packets](packets.md) | real TCP beneath the benchmark, one supervisor, and one history for both checkers |
+| [links](links.md) | what TCP does to a sudden rush, QUIC against it, and a notice in the hello |
 | [crowds](crowds.md) | thousands of clients that share nothing, and the outage that they cause |
 | [baseline](baseline.md) | where the first working version stood |
 | [before-the-redesign](before-the-redesign.md) | the one commit that the redesign is measured against, its reports, and overload over packets |
