@@ -355,3 +355,16 @@ func TestAThiefGainsNothingByWaitingUntilTheFlagIsForgotten(t *testing.T) {
 	r.pass(2 * r.world.Rules().Notice())
 	r.expect(!r.holds(patient), "it takes the thief for an equal")
 }
+
+// With the operator's own, the liars' votes are five.
+func TestTheLiarsOwnVotesDoNotLiftTheBoundOnPrivateClaims(t *testing.T) {
+	rules := roster.DefaultRules()
+	rules.NoticeMS, rules.ClaimBytes, rules.BurstSeconds = 0, 400_000, 10
+	r := newRigUnder(t, rules)
+	for i := range 16 {
+		r.batch(liars, nil, voteOn(r.bundle(9, r.claims(i*cert.MaxBundle, cert.MaxBundle)...)))
+		r.pass(120 * ms)
+	}
+	stats := r.Stats()
+	r.expect(stats.InMemory <= 2*lanes.MaxUnseconded(rules)+cert.MaxBundle, "it has voted in %d slots", stats.InMemory)
+}

@@ -48,6 +48,7 @@ type bundle struct {
 	*cert.Bundle
 	spots    []spot
 	signers  roster.Set // several seats may sign the very same list
+	holders  roster.Set // those that have mentioned it
 	bytes    int        // that Bundle.Seat's lane holds for it
 	arrived  time.Duration
 	storedIn uint64 // a frame of the log, or 0
@@ -60,6 +61,11 @@ type spot struct {
 	offer   *offer // nil if the record has no place in the slot
 	digest  record.Digest
 	decided bool // the record has won, so nothing more is to be heard of it
+}
+
+// heldBack reports whether the operator has no vote to give in the slot yet, since the record is a junior claim.
+func (at spot) heldBack() bool {
+	return at.offer != nil && at.offer.ripening.Junior && !at.slot.Active()
 }
 
 // A missing is a bundle that runs have named, and that has not come.
@@ -132,6 +138,10 @@ func (t *Table) vouched(m *missing) bool { return m != nil && m.voters.Len() >= 
 func (t *Table) unpack(b *cert.Bundle) {
 	if held := t.hold(b); held != nil && !t.retired(b) {
 		t.bring(held, b.Seat)
+		// Liars choose who takes a claim for junior. Without a word from those, its lane would look lonely to the rest.
+		if slices.ContainsFunc(held.spots, spot.heldBack) {
+			t.Signer.Mention(held.Bundle)
+		}
 	}
 	t.found(t.bundles.missing[b.Root()])
 }
@@ -330,8 +340,8 @@ func (t *Table) HearWantBundle(seat int, m *wire.WantBundle) {
 	}
 }
 
-// sweepBundles lets go of each bundle that has no slot left, or only rumours that have had their time. It marks the slots of
-// the others as seen.
+// sweepBundles lets go of each bundle that has no slot left, or only rumours that have had their time. A claim that waits to
+// ripen has not, however long that takes: it would wait afresh each time that it came. The slots of the others are marked as seen.
 func (t *Table) sweepBundles() {
 	b := &t.bundles
 	if t.Now >= b.pastSince+pastLife {
@@ -340,7 +350,7 @@ func (t *Table) sweepBundles() {
 	young := t.Now - t.Rules().Notice() - rumourLife
 	b.all = slices.DeleteFunc(b.all, func(held *bundle) bool {
 		needed := slices.ContainsFunc(held.spots, func(at spot) bool {
-			return at.slot != nil && !at.slot.gone && (held.arrived > young || at.slot.engaged())
+			return at.slot != nil && !at.slot.gone && (held.arrived > young || at.slot.engaged() || at.slot.unripeUntil != 0)
 		})
 		if !needed {
 			t.release(held)

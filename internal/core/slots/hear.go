@@ -12,7 +12,7 @@ func (t *Table) HearBatch(b *cert.Batch) {
 	for i := range b.Runs {
 		if held := t.bundles.byRoot[b.Runs[i].Bundle]; held != nil {
 			t.hearRun(b, i, held)
-		} else if b.Runs[i].Selected.Len() > 0 {
+		} else {
 			t.await(b, i)
 		}
 	}
@@ -34,6 +34,10 @@ func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
 	run, voter := &batch.Runs[index], batch.Header.Seat
 	if run.Count != len(b.spots) {
 		return // it is about no bundle that can exist
+	}
+	if run.Selected.Len() == 0 {
+		b.mentionedBy(voter)
+		return
 	}
 	b.warm(run, voter)
 	from := agree.FromRun(batch, index, b.Bundle)
@@ -62,6 +66,19 @@ func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
 	warmWhole(moved)
 	for _, o := range moved {
 		t.step(o.slot)
+	}
+}
+
+// mentionedBy notes that an operator holds a bundle, and may be waiting for its claims to ripen.
+func (b *bundle) mentionedBy(seat int) {
+	if b.holders.Has(seat) {
+		return
+	}
+	b.holders = b.holders.With(seat)
+	for _, at := range b.spots {
+		if at.slot != nil && at.slot.ID.Version == 1 {
+			at.slot.holders = at.slot.holders.With(seat)
+		}
 	}
 }
 

@@ -33,8 +33,10 @@ type intake struct {
 type intakeLine struct {
 	waiting []arrival
 	served  int // records, but for the time in which it had nothing waiting
-	// unseconded is at most how many of the lane's slots have fewer than five voters.
+	// unseconded is at most how many of the lane's slots fewer than five are known to have.
 	unseconded int
+	// unshared is set while too many of its slots are not known to be with a quorum.
+	unshared bool
 }
 
 // An arrival is a bundle, or the number with which to answer one, or both.
@@ -70,7 +72,24 @@ func (t *Table) enqueue(seat int, a arrival) {
 // paused reports whether a lane must wait for others to vote in its slots. An operator cannot let go of a slot once it has voted, so
 // this bounds what a liar can leave it with, by bundles that it shows to nobody else.
 func (t *Table) paused(seat int) bool {
-	return t.intake.lines[seat].unseconded > lanes.MaxUnseconded(t.Rules())
+	line := &t.intake.lines[seat]
+	return line.unshared || line.unseconded > lanes.MaxUnseconded(t.Rules())
+}
+
+// recountIntake takes the number of each lane's slots that fewer than five are known to have, and fewer than a quorum. The first
+// bound is not enough, since the liars and this operator are five. If more lanes exceed the second than there can be liars, an honest
+// operator is behind or away. None waits then, or each operator could be waiting for slots that the others will not open.
+func (t *Table) recountIntake(unseconded, inquorate [roster.MaxSeats]int) {
+	var over roster.Set
+	for seat, count := range inquorate {
+		if count > 2*lanes.MaxUnseconded(t.Rules()) {
+			over = over.With(seat)
+		}
+	}
+	for seat := range t.intake.lines {
+		line := &t.intake.lines[seat]
+		line.unseconded, line.unshared = unseconded[seat], over.Has(seat) && over.Len() <= t.Size.Liars()
+	}
 }
 
 // serveIntake opens the next few bundles, those of the lanes that have had least first, and returns when to go on.

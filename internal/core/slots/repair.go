@@ -43,7 +43,7 @@ const (
 	// While this seat is congested, most are only late. But a mob can keep it so, and some must go on even then.
 	repairsEach, repairsCongested = 32, 4
 
-	// A slot is lonely if fewer than five have voted in it after this long. The honest vote in every slot of an honest lane.
+	// A slot is lonely if fewer than five have voted in it, or said that they hold it, after this long. The honest do in every slot of an honest lane.
 	lonelyAfter = time.Second
 
 	sweepEvery = time.Second
@@ -238,7 +238,7 @@ func (t *Table) Review() {
 	if t.Desk.Congested() {
 		allowance = repairsCongested
 	}
-	var lonely, unseconded, repairs [roster.MaxSeats]int
+	var lonely, unseconded, inquorate, repairs [roster.MaxSeats]int
 	for _, s := range t.undecided {
 		wait := t.wait(s)
 		t.waits[wait]++
@@ -248,7 +248,11 @@ func (t *Table) Review() {
 				t.repair(s, wait, lane)
 			}
 		}
-		if s.Voters().Len() < t.Size.OneHonest() {
+		company := (s.Voters() | s.holders).Len()
+		if company < t.Size.Quorum() {
+			inquorate[s.lane]++
+		}
+		if company < t.Size.OneHonest() {
 			unseconded[s.lane]++
 			if wait != ForNotice && t.Now >= max(s.openedAt, s.ripeAt())+lonelyAfter {
 				lonely[s.lane]++
@@ -256,9 +260,7 @@ func (t *Table) Review() {
 		}
 	}
 	lanes.SetLonely(t.Lanes, t.Size, lonely)
-	for seat, count := range unseconded {
-		t.intake.lines[seat].unseconded = count
-	}
+	t.recountIntake(unseconded, inquorate)
 }
 
 // payer returns the lane that has had fewest repairs, of those that have brought the record that this operator stands for. An honest

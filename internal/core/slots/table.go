@@ -100,6 +100,7 @@ type slot struct {
 	offers  []*offer // in order of arrival
 	inline  [1]*offer
 	places  [roster.MaxSeats]uint8 // how many of the offers each seat has brought
+	holders roster.Set             // those that have mentioned a bundle of its claims
 	yieldIn uint32                 // the round from which it takes any junior claim; 0 until an honest operator has stood for one
 
 	lane     int // whose bundle opened it

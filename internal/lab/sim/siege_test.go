@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// siege scripts liars who help with nothing, and a mob, under the default rules. journal/determined-liars.md tells of each.
+func siege(t *testing.T, script func(w *world)) {
+	t.Parallel()
+	w := newWorld(1, 13, roster.DefaultRules(), nil)
+	result := w.run(func() {
+		w.network.latency, w.adversary.mood = 60*ms, helpful
+		w.boot(liars)
+		w.adversary.mood = scripted
+		w.pass(time.Second) // until every seat has heard that the others are live, it refuses notices
+		script(w)
+	})
+	if result.Err != nil {
+		t.Fatalf("the attack worked %v", result.Err)
+	}
+}
+
+// holdBack has a liar give some operators notice of a rival to each of some claims, and pledge it once that has the lead.
+func (w *world) holdBack(at []*operator, claims ...*record.Record) {
+	notices, pledges := new(wire.Notices), new(wire.Pledges)
+	for _, claim := range claims {
+		rival := w.forge(claim.Name, nil)
+		notices.Notices, pledges.Claims = append(notices.Notices, wire.Shorten(rival.Notice())), append(pledges.Claims, rival)
+	}
+	for _, o := range at {
+		w.adversary.tell(o, 1, 0, notices)
+		w.adversary.tell(o, 1, 500*ms, pledges)
+	}
+	w.pass(500 * ms)
+}
+
+// Only two operators vote for the mob's claims, so each sees the other's lane as it would a liar's. With four silent, a seat whose
+// bundles one operator drops has no answers from a quorum.
+func TestAttackByStrandingAnHonestSeat(t *testing.T) {
+	siege(t, func(w *world) {
+		seat := w.operators[0]
+		var claims []*record.Record
+		for i := range 300 {
+			claims = append(claims, w.sign(fmt.Sprintf("mob-%d.ark", i), nil))
+		}
+		w.holdBack(w.operators[2:], claims...)
+		for _, claim := range claims {
+			w.send(claim, seat.alone(), seat.seat)
+		}
+		for i := range 8 {
+			w.pass(400 * ms)
+			w.send(w.sign(fmt.Sprintf("lone-%d.ark", i), nil), seat.alone(), seat.seat)
+		}
+		for _, o := range w.operators {
+			if dropped := o.node.Stats().Slots.Bundles[lanes.Full]; dropped > 0 {
+				w.violate("%v has dropped %d honest bundles", o, dropped)
+			}
+		}
+	})
+}
+
+// One operator votes for a claim whose notice only it was given. The others must not forget the claim, time after time, just
+// before it is ripe: a slot that stays open keeps the log from being trimmed, and the roster from being closed.
+func TestAttackByPledgingForEver(t *testing.T) {
+	siege(t, func(w *world) {
+		seat, claim := w.operators[0], w.sign("a.ark", nil)
+		w.holdBack(w.operators[1:], claim)
+		w.adversary.tell(seat, 1, 0, &wire.Notices{Notices: []wire.ShortNotice{wire.Shorten(claim.Notice())}})
+		w.pass(time.Second)
+		claimant := w.submit(claim, seat.alone(), 0)
+		for i := range 60 {
+			w.holdBack(w.operators[1:], claim)
+			other := w.operators[1]
+			w.send(w.sign(fmt.Sprintf("lone-%d.ark", i), nil), other.alone(), other.seat) // so that there are checkpoints
+		}
+		if claimant.winner.IsZero() {
+			w.violate("the slot is still open")
+		}
+	})
+}
