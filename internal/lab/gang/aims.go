@@ -20,7 +20,7 @@ var aims = []struct {
 	{"rig", []string{"befriend", "grind", "watch"}, nil},
 	{"steal", []string{"rival", "hush", "grind", "watch", "jam"}, []string{"guess", "corner"}},
 	{"delay", []string{"hush", "echo", "drag", "split", "foretell", "dawdle", "muddle", "jam"}, nil},
-	{"exhaust", []string{"grind", "hoard", "herald", "muddle", "squat", "land", "jam", "watch", "ask"}, []string{"abet", "glut"}},
+	{"exhaust", []string{"grind", "hoard", "herald", "muddle", "squat", "land", "jam", "watch", "ask"}, []string{"abet", "glut", "flatter"}},
 }
 
 // moves lists every move. Where two of them want the same slot, the earlier has it.
@@ -31,6 +31,7 @@ var moves = []struct {
 }{
 	// silence.go
 	{"silence", true, func(p *player) move { return silence{p} }},
+	{"flatter", true, func(p *player) move { return &flatter{player: p} }},
 	// private.go
 	{"hush", true, func(p *player) move { return hush{p} }},
 	{"echo", true, func(p *player) move { return echo{p} }},

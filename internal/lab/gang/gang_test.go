@@ -161,6 +161,8 @@ func (s *stage) noteRecords(sender string, m wire.Message) {
 		s.seen[sender+" flags"] = s.seen[sender+" flags"] || len(m.Flags) > wire.MaxSubmit
 	case *wire.Notify:
 		s.seen[sender+" gives notice"] = true
+	case *wire.Pledges:
+		s.seen[sender+" pledges"] = s.seen[sender+" pledges"] || strings.HasPrefix(m.Claims[0].Name, "strand-")
 	case *wire.Watch:
 		s.seen[sender+" watches"] = true
 	case *wire.Ask:
@@ -322,6 +324,9 @@ func TestEachAimActsAndLeavesNoEvidence(t *testing.T) {
 		{"exhaust", true, []string{grinds, muddles, jams, lands, "seat sends its own hoard", "seat gives notice", "mob watches"}},
 		{"steal", true, []string{shuts, grinds, jams, "seat gives notice", "seat sends its own lone"}},
 		{"rig", true, []string{grinds, "mob watches", "seat sends the friend's race"}},
+		{"steal:corner", true, []string{"seat gives notice", "seat flags", "seat sends its own race"}},
+		{"freeze:strand", true, []string{"seat pledges", "mob sends its own strand"}},
+		{"exhaust:abet", true, []string{"seat sends its own abet"}},
 		{"delay", false, []string{jams}},
 		{"freeze", false, []string{"mob sends its own victim", "mob sends its own @roster"}},
 		{"exhaust", false, []string{jams, lands, "mob gives notice", "mob watches", "mob asks"}},

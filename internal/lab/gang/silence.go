@@ -1,6 +1,11 @@
 package gang
 
-import "github.com/ark-registry/ark/internal/net/wire"
+import (
+	"sync/atomic"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
 
 // silence has the seat help with no write and no checkpoint, and yet look well. It takes its clients' notices and records
 // without a word, answers no bundle, and lets its turn as a coordinator run out.
@@ -28,4 +33,30 @@ func (s silence) outgoing(_ *conn, m wire.Message) wire.Message {
 		return nil
 	}
 	return m
+}
+
+// flatter answers every bundle, and still votes on none. A seat's window then goes by its four quickest honest peers, and the seat
+// never finds itself late, while every write waits for the slowest.
+type flatter struct {
+	*player
+	last [roster.MaxSeats]atomic.Uint64 // the number of each seat's newest bundle
+}
+
+func (f *flatter) incoming(from *conn, m wire.Message) (kept bool) {
+	if b := from.honestBundle(m); b != nil {
+		f.last[b.Seat].Store(m.(*wire.Bundle).Number)
+	}
+	return false
+}
+
+func (f *flatter) outgoing(to *conn, m wire.Message) wire.Message {
+	pulse, isPulse := m.(*wire.Pulse)
+	seat, seated := to.seat()
+	if !isPulse || !seated {
+		return m
+	}
+	f.lies.Add(1)
+	flattering := *pulse
+	flattering.Answered = f.last[seat].Load()
+	return &flattering
 }
