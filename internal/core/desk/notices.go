@@ -17,13 +17,14 @@ const (
 	noticePatience = 100 * time.Millisecond
 	// backedUp is how long a source's claims may have waited for a bundle before its notices are refused.
 	backedUp = 200 * time.Millisecond
-	// noticeCost gives a source some thirty notices in each of its turns.
-	noticeCost, noticeBytes = 16, 64
+	// noticeCost gives a source one notice in each of its turns, so that a whole mob's turns are over within noticePatience.
+	noticeCost, noticeBytes = lanes.Quantum, 64
 )
 
 // noticeBox is the notices that this seat has yet to pass on.
 type noticeBox struct {
-	// The notices of claims to come are throttled under overload. Those of claims that are here already, and flags, go first.
+	// The notices of claims to come are throttled under overload. Those of claims that are here already, and flags, go first,
+	// but a mob can send those too, so they leave the others half of the budget.
 	ahead, urgent lanes.Fair[Source, notice]
 	throttle      lanes.Throttle
 	budget        lanes.Budget
@@ -102,9 +103,9 @@ func (d *Desk) passNotices() (wake time.Duration) {
 	box.due = d.Now + noticesEvery
 	rate := lanes.NoticeRate(d.Rules())
 	room := max(0, min(wire.MaxNotices, int(box.budget.Left(d.Now, rate))))
-	urgent := min(room, box.urgent.Len())
 	box.ahead.Trim(func(_ Source, n notice) bool { return d.expireNotice(n) })
-	ahead := box.throttle.Take(d.Now, min(room-urgent, box.ahead.Len()))
+	ahead := box.throttle.Take(d.Now, min(max(room/2, room-box.urgent.Len()), box.ahead.Len()))
+	urgent := min(room-ahead, box.urgent.Len())
 	if urgent+ahead == 0 {
 		return box.due
 	}

@@ -1,7 +1,7 @@
 package lanes
 
-// quantum is the cost that a sender may spend in one turn. It is about one record's.
-const quantum = 512
+// Quantum is the cost that a sender may spend in one turn. It is about one record's.
+const Quantum = 512
 
 // A Fair is a queue for each sender, served in turn by deficit round robin (Shreedhar and Varghese, 1995). A sender with a
 // long queue therefore holds up nobody but itself. The zero Fair is empty.
@@ -33,7 +33,7 @@ func (f *Fair[K, T]) Push(sender K, value T, cost int) {
 		if f.senders == nil {
 			f.senders = map[K]*line[K, T]{}
 		}
-		l = &line[K, T]{sender: sender, credit: quantum}
+		l = &line[K, T]{sender: sender, credit: Quantum}
 		f.senders[sender] = l
 		f.enqueue(l)
 	}
@@ -53,7 +53,7 @@ func (f *Fair[K, T]) Oldest(sender K) (value T, ok bool) {
 func (f *Fair[K, T]) Pop() (K, T) {
 	for f.first.credit < f.first.items[0].cost {
 		l := f.dequeue()
-		l.credit += quantum
+		l.credit += Quantum
 		f.enqueue(l)
 	}
 	l := f.first

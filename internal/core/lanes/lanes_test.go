@@ -112,7 +112,7 @@ func TestSendersShareAFairByCost(t *testing.T) {
 		}
 		next[sender]++
 		served[sender] += costs[sender]
-		if gap := served["small"] - served["large"]; max(gap, -gap) > costs["large"]+2*quantum {
+		if gap := served["small"] - served["large"]; max(gap, -gap) > costs["large"]+2*Quantum {
 			t.Fatalf("the senders have been served %v", served)
 		}
 	}
@@ -121,9 +121,9 @@ func TestSendersShareAFairByCost(t *testing.T) {
 func TestALongQueueDoesNotHoldUpANewSender(t *testing.T) {
 	var f Fair[string, int]
 	for i := range 1000 {
-		f.Push("flood", i, quantum)
+		f.Push("flood", i, Quantum)
 	}
-	f.Push("owner", 0, quantum)
+	f.Push("owner", 0, Quantum)
 	f.Pop()
 	if sender, _ := f.Pop(); sender != "owner" {
 		t.Error("the owner is not second")

@@ -117,7 +117,7 @@ func (r *Ripeness) Recheck(now time.Duration, rules roster.Rules, ripening Ripen
 	return now + max(leastWait, (r.At(rules, ripening)-now)/4)
 }
 
-// Late notes how late the answers to this seat's bundles are.
+// Late notes how late the answers to this seat's bundles are, or how late this operator is with its peers' bundles.
 func (r *Ripeness) Late(lateness time.Duration) { r.lateness = max(r.lateness, lateness) }
 
 // Age forgets the sightings that have had their time. A name's is of no more use once any later notice is ripe anyway.

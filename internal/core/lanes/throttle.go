@@ -71,7 +71,7 @@ func (t *Throttle) Take(now time.Duration, waiting int) int {
 	rate := Rate{perSecond, perSecond / 10}
 	taken := min(waiting, max(0, int(t.budget.Left(now, rate))))
 	t.budget.Charge(now, rate, taken)
-	if taken < waiting {
+	if taken < waiting && t.daring < mostDaring { // after so long with no claim waiting, the excess is notices of nothing
 		t.neededAt = now
 	}
 	return taken

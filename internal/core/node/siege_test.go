@@ -368,3 +368,95 @@ func TestTheLiarsOwnVotesDoNotLiftTheBoundOnPrivateClaims(t *testing.T) {
 	stats := r.Stats()
 	r.expect(stats.InMemory <= 2*lanes.MaxUnseconded(rules)+cert.MaxBundle, "it has voted in %d slots", stats.InMemory)
 }
+
+// mob returns so many addresses.
+func mob(count int) (callers []*caller) {
+	for range count {
+		callers = append(callers, new(caller))
+	}
+	return callers
+}
+
+// modestNotices lets a mob act every 20 ms, while a new client gives one notice every 200 ms. It returns how many of those were refused.
+func (r *rig) modestNotices(count int, act func()) (refused int) {
+	for range count {
+		modest := new(caller)
+		for step := range 10 {
+			act()
+			if step == 0 {
+				r.Desk().Notify(modest, record.Digest{2})
+			}
+			r.pass(20 * ms)
+		}
+		refused += modest.refused[wire.Overloaded]
+	}
+	return refused
+}
+
+// heralds ends an overload, and returns what a mob does to keep the throttle shut: it gives notices of nothing.
+func heralds(t *testing.T, addresses int) (r *rig, act func()) {
+	r, _, _ = stall(t)
+	r.deaf = false
+	for _, pulse := range r.pulses {
+		pulse.Answered = 2
+	}
+	for r.Stats().Outbox.Queued > 0 {
+		r.pass(20 * ms)
+	}
+	callers := mob(addresses)
+	return r, func() {
+		for _, c := range callers {
+			for range 8 {
+				r.Desk().Notify(c, record.Digest{1})
+			}
+		}
+	}
+}
+
+func TestNoticesOfNothingDoNotKeepTheThrottleShut(t *testing.T) {
+	r, act := heralds(t, 64)
+	r.modestNotices(35, act)
+	r.expect(r.modestNotices(10, act) == 0, "a mob that claims nothing keeps claimants out")
+}
+
+func TestAModestNoticePassesAMobsWhileTheThrottleIsShut(t *testing.T) {
+	r, act := heralds(t, 6)
+	r.modestNotices(3, act)
+	r.expect(r.modestNotices(10, act) == 0, "it has waited behind many notices of each address")
+}
+
+func TestClaimsWithoutNoticesLeaveRoomForOthersNotices(t *testing.T) {
+	rules := roster.DefaultRules()
+	rules.ClaimBytes, rules.BurstSeconds = 30_000, 1
+	r, next := newRigUnder(t, rules), 0
+	act := func() {
+		c := new(caller)
+		for range 12 {
+			next++
+			r.Desk().Submit(c, forge(claimOf(next), 0), true)
+		}
+	}
+	r.expect(r.modestNotices(6, act) == 0, "their flags and notices have taken the whole budget")
+}
+
+// The liars answer every bundle, so the claim's seat does not slow down for an operator that is behind.
+func TestAThiefDoesNotOvertakeAClaimThatWaitsToBeOpened(t *testing.T) {
+	rules := roster.DefaultRules()
+	rules.NoticeMS = 400
+	r := newRigUnder(t, rules)
+	claim, theft := r.claim(0), r.rival(0, 1)
+	r.notice(1, claim)
+	r.pass(rules.Wait())
+	r.Press(true)
+	for seat := 1; seat <= 5; seat++ {
+		for i := range 6 {
+			r.batch(0b1_1111_1110, nil, voteOn(r.bundle(seat, r.claims(10_000*seat+i*cert.MaxBundle, cert.MaxBundle)...)))
+		}
+	}
+	r.bundle(1, claim)
+	r.hear(1, &wire.Pledges{Claims: []*record.Record{claim}})
+	r.notice(9, theft)
+	r.bundle(9, theft)
+	r.pass(4 * time.Second)
+	r.expect(r.votedFor(claim) && !r.votedFor(theft), "it has voted for the thief")
+}

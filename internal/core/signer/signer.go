@@ -84,23 +84,21 @@ func (s *Signer) Say(e cert.Entry) {
 // seen to it that the log holds the bundle, or a restart could not tell what the run said.
 func (s *Signer) SayIn(b *cert.Bundle, index int, e cert.Entry) {
 	s.note(e)
-	s.run(runKey{b, e.Kind, e.Round}).Selected.Add(index)
-}
-
-// Mention adds a run that selects nothing to the next batch. It tells the peers that the operator holds the bundle, and says
-// nothing about any slot, so the log need not hold the bundle.
-func (s *Signer) Mention(b *cert.Bundle) { s.run(runKey{b, cert.Proposal, 0}) }
-
-// run returns one of the next batch's runs, which it begins if need be.
-func (s *Signer) run(key runKey) *cert.Run {
-	page := s.page()
+	page, key := s.page(), runKey{b, e.Kind, e.Round}
 	at, begun := page.runAt[key]
 	if !begun {
 		at = len(page.runs)
 		page.runAt[key] = at
-		page.runs = append(page.runs, cert.Run{Kind: key.kind, Round: key.round, Bundle: key.bundle.Root(), Count: len(key.bundle.Records)})
+		page.runs = append(page.runs, cert.Run{Kind: e.Kind, Round: e.Round, Bundle: b.Root(), Count: len(b.Records)})
 	}
-	return &page.runs[at]
+	page.runs[at].Selected.Add(index)
+}
+
+// Mention adds a run that selects nothing to the next batch. It tells the peers that the operator holds the bundle, and says
+// nothing about any slot, so the log need not hold the bundle.
+func (s *Signer) Mention(b *cert.Bundle) {
+	page := s.page()
+	page.runs = append(page.runs, cert.Run{Bundle: b.Root(), Count: len(b.Records)})
 }
 
 // page returns the unsigned batch that has room for one more entry, and counts that entry.

@@ -6,6 +6,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -37,6 +38,7 @@ type intakeLine struct {
 	unseconded int
 	// unshared is set while too many of its slots are not known to be with a quorum.
 	unshared bool
+	pausedAt time.Duration // the last review that found it paused
 }
 
 // An arrival is a bundle, or the number with which to answer one, or both.
@@ -44,6 +46,7 @@ type arrival struct {
 	bundle *cert.Bundle
 	load   lanes.Load
 	number uint64
+	at     time.Duration
 }
 
 // enqueue has a seat's arrival dealt with in its turn, which may be at once. Answers keep the order of the bundles.
@@ -61,6 +64,7 @@ func (t *Table) enqueue(seat int, a arrival) {
 			return
 		}
 	}
+	a.at = t.Now
 	line.waiting = append(line.waiting, a)
 	if a.bundle != nil {
 		in.signers[a.bundle.Root()] = in.signers[a.bundle.Root()].With(seat)
@@ -74,6 +78,21 @@ func (t *Table) enqueue(seat int, a arrival) {
 func (t *Table) paused(seat int) bool {
 	line := &t.intake.lines[seat]
 	return line.unshared || line.unseconded > lanes.MaxUnseconded(t.Rules())
+}
+
+// intakeDelay returns how long a bundle has waited for no reason but that this operator is behind. Its signer may not know of that,
+// if liars answer in this operator's place, so a claim can wait here for longer than its pledge would keep a thief waiting.
+func (t *Table) intakeDelay() (longest time.Duration) {
+	for seat := range t.intake.lines {
+		line := &t.intake.lines[seat]
+		if t.paused(seat) {
+			line.pausedAt = t.Now
+		}
+		if len(line.waiting) > 0 {
+			longest = max(longest, t.Now-max(line.waiting[0].at, line.pausedAt))
+		}
+	}
+	return min(longest, wire.NoticeLife/2)
 }
 
 // recountIntake takes the number of each lane's slots that fewer than five are known to have, and fewer than a quorum. The first

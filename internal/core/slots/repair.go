@@ -260,6 +260,7 @@ func (t *Table) Review() {
 		}
 	}
 	lanes.SetLonely(t.Lanes, t.Size, lonely)
+	t.Ripeness.Late(t.intakeDelay())
 	t.recountIntake(unseconded, inquorate)
 }
 
