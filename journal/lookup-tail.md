@@ -54,6 +54,9 @@ would nearly double what lookups cost between operators. Liars who send rubbish 
 The landrush's and the crowd's "after" also has other changes, which made writes a little cheaper. Four more runs of the crowd at 0.03, not in turn, gave 553 and 741 in their worst phases before, and
 496 and 395 after. A siege at 0.1 by `delay` and `freeze` gave 635, and 782 for the victims, in one run at a load average of 500.
 
+**With faults**, at load averages of 500 to 900. The crowd at 0.03 with two liars, while pairs of other operators were killed, paused and partitioned in turn: nothing was refused or unresolved, and the phases
+after the first gave 420, 549 and 512. `blip.json` at 0.1, twice: no lookup was refused, but they were back within 450 ms only 6 and 5 s after the operators, where the aim is 3. The forwarder fell behind in both, and 420 and 2 writes were refused.
+
 ## What is left
 
 - In the second in which four operators stop, a fifth of the lookups are late. In the second in which the liars turn, a tenth are.
