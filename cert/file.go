@@ -100,7 +100,7 @@ func (f *File) add(block *pem.Block) error {
 // it is a first claim or the record before it is at hand. Like Certified, it does not show that any record is the newest.
 func (v *Verifier) File(f *File) error {
 	if err := v.Follow(f.Changes...); err != nil {
-		return err
+		return retiredIsInvalid(err)
 	}
 	var retired error // reported last, so that it vouches for all the rest
 	// What is from before a rescue is left out of these, since its slot may lawfully have been decided again.
@@ -134,4 +134,13 @@ func (v *Verifier) File(f *File) error {
 		}
 	}
 	return cmp.Or(v.consistent(records), retired)
+}
+
+// retiredIsInvalid is for a change or a lookup that was already retired by the rosters of its own time, so that it never verified.
+// ErrRetired would tell the caller that all else is in order, although the checks stopped there.
+func retiredIsInvalid(err error) error {
+	if errors.Is(err, ErrRetired) {
+		return fmt.Errorf("%w: it was %v", ErrInvalid, err)
+	}
+	return err
 }

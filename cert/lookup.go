@@ -16,7 +16,7 @@ import (
 // MaxQuestion bounds the names in a question, and so in an ask.
 const MaxQuestion = 4096
 
-// ErrNotFresh means that an answer is authentic, but too few operators vouch that it is the newest.
+// ErrNotFresh means that too few operators vouch that an answer is the newest. Only Reading.Authentic shows that it is authentic.
 var ErrNotFresh = errors.New("not proven fresh")
 
 // An Ask is one reader's lookups in one shard. The nonce must be random, and drawn after those lookups began.

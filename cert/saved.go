@@ -54,13 +54,13 @@ func (v *Verifier) Lookup(l *Lookup) (roster.Set, error) {
 	then := v.asOf(l.Answer.Statements[0].Roster)
 	reading, err := then.Answer(&Ask{Nonce: l.Nonce, Names: []record.NameHash{record.HashName(l.Name)}}, l.Answer)
 	if err != nil {
-		return 0, err
+		return 0, retiredIsInvalid(err)
 	}
 	vouchers, err := reading.Fresh(&l.Answer.Items[0])
 	if err == nil && then != v {
 		return 0, ErrOldRoster
 	}
-	return vouchers, err
+	return vouchers, retiredIsInvalid(err)
 }
 
 // asOf returns a Verifier that knows no roster after the given version. That is v itself, unless v knows a later one.

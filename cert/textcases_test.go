@@ -160,6 +160,7 @@ func (w *world) fileVectors() (vectors []vector) {
 	otherRoster := w.secondRoster(func(d *draftRoster) { d.operators[2].Name = "renamed" })
 	unsignedRoster := w.certified(must(otherRoster.Record.With(nil)), 1)
 
+	add("no blocks", ok, "\n")
 	add("a certificate", ok, one)
 	add("evidence", ok, evidence)
 	add("a change, a certificate under it, and evidence", ok, change+of(w.certified(claim, 2))+evidence)
@@ -228,6 +229,13 @@ func (w *world) fileVectors() (vectors []vector) {
 	add("a lookup of a newer record, and a rival of its checkpoint", invalid, of(byPath(w.imported, 5, w.start))+saved(claimed, 1, newer))
 	add("a lookup, and a rival", invalid, certified(theft)+saved(claimed, 1))
 	add("a lookup under a replaced roster, and a rival", invalid, change+of(w.certified(theft, 2))+saved(claimed, 1))
+	// None of these may pass for a file that is in order but for a retired key. The first takes no key to make.
+	add("a forged lookup, under a checkpoint with a retired key", invalid, change+saved(claimed, 2, func(a *Answer) {
+		a.Checkpoint, a.Items[0].Record = w.checkpoint(5, w.names, 1), theft
+	}))
+	add("a lookup of a newer record that a retired key certifies", invalid, change+saved(claimed, 2, newer))
+	lateChange := text(File{Changes: []*Certified{w.certified(w.changes[1].Record, 1)}})
+	add("a change that a retired key certifies, and a forgery", invalid, change+lateChange+of(forged))
 	long := encode(&Lookup{Name: strings.Repeat("a", 256), Answer: &Answer{Checkpoint: new(CertifiedCheckpoint)}})
 	add("a lookup of a name of 256 bytes", malformed, string(pem.EncodeToMemory(&pem.Block{Type: "ARK LOOKUP V1", Bytes: long})))
 	return vectors

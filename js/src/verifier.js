@@ -48,6 +48,18 @@ function leafOf({ siblings, end }, root, nameHash) {
   return end?.nameHash === nameHash ? end : null;
 }
 
+const isRetired = (error) => error.verdict === 'retired' || error.verdict === 'rescued';
+
+/** A change or a lookup that was already retired by the rosters of its own time never verified, and its checks stopped there. */
+function retiredIsInvalid(check) {
+  try {
+    check();
+  } catch (error) {
+    need(!isRetired(error), error.message);
+    throw error;
+  }
+}
+
 /** Checks what the operators of one registry sign. Each method takes bytes, and returns what they prove or throws a ProofError. */
 export class Verifier {
   #rosters;
@@ -185,14 +197,14 @@ export class Verifier {
    */
   file(text) {
     const file = parseFile(text);
-    for (const bytes of file.changes) this.follow(bytes);
+    for (const bytes of file.changes) retiredIsInvalid(() => this.follow(bytes));
     let retired; // reported last, so that it vouches for all the rest
     function allowingRetired(check) {
       try {
         check();
         return 'ok';
       } catch (error) {
-        if (error.verdict !== 'retired' && error.verdict !== 'rescued') throw error;
+        if (!isRetired(error)) throw error;
         retired = error;
         return error.verdict;
       }
@@ -220,7 +232,7 @@ export class Verifier {
     const all = this.#rosters;
     try {
       this.#rosters = all.slice(0, version);
-      this.answer(encodeAsk(nonce, name), answer.raw);
+      retiredIsInvalid(() => this.answer(encodeAsk(nonce, name), answer.raw));
     } finally {
       this.#rosters = all;
     }
