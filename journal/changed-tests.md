@@ -372,7 +372,7 @@ lost none of 48. **Verdict of another reader: the test was wrong, and this is as
 
 One of those 48 failed otherwise: a liar sent two batches under one number, and was never convicted. That demand stands, and the system was changed. A header that came and went was shown to one peer, and is now
 shown to all three while there is room. **That did not cure it: 1 of the next 48 failed in the same way.** The cause is not traced. The same reader found two gaps that remain: a pulse has only 7 spare places,
-and a header that arrives after a later one is never passed on. No promise rests on conviction, but this test does, so it can still fail on a starved machine.
+and a header that arrives after a later one is never passed on. No promise rests on conviction, but this test does, so it could still fail on a starved machine. The sample has since been [replaced](steady.md#convicting-a-two-faced-batch).
 
 ## Making the suite steady
 
@@ -387,6 +387,8 @@ Each package's tests were run in many copies at once, on 2 or 8 shared vCPUs. Th
 | `TestWithoutAQuorumOnlyStaleLookupsWork` | 1 run of 30. The claim that only sets the scene was a single attempt, and was refused as overloaded. By reading, a seat that stalls for 100 ms must refuse the notices that it holds | that claim, and six like it in other tests of the client, use `Save`, which tries again. Writes whose single attempt is the point still use `Submit` |
 | `TestAMobsHandshakesAreBoundedAndANewcomerHasItsTurn` | 1 run of 32. All its connections arrive at one instant, and the scheduler let a source's later ones, which have a smaller budget, queue ahead of its first | each queues before the next arrives. The numbers and the limits are the same |
 | `TestLiarsAndOnePassingRefusalDoNotEndAQuestion` | the mirror was at fault | the old case is as it was, and one with a late refusal is added |
+| `TestPage` | 1 run of 48, 24 at a time on 6 busy cores. The one lookup that follows the change of roster was refused with a 503. By reading, nothing fresh can be shown until a checkpoint has been made without the retired key | it waits for the mirror to answer again before it reloads the page. **It no longer bounds that time by one lookup's patience**, but by a minute |
+| `TestAHeaderThatCameAndWentIsShownToSeveralPeers` | it did not fail, but its mechanism is gone | `TestOneTwoFacedBatchIsEnoughToConvict` demands that all 12 peers be told, where it demanded three, and of a header that came late |
 
 ## `TestEveryFieldTravels`
 

@@ -49,7 +49,7 @@ Both hold this load: nothing was refused, unresolved or stolen. No claim is prep
 
 **The headline shows no gain:** the new median lies inside the old range, though it varies less. **The redesign loses** about 0.6 s on the
 median claim of every class, and more than doubles an uncontested claim's p99. It costs 16% more of an operator's CPU, and convicted two of the liars where
-the old protocol convicted three. It halves the traffic between operators, and updates are a little faster.
+the old protocol convicted three, [by its accomplices' carelessness](steady.md#convicting-a-two-faced-batch). It halves the traffic between operators, and updates are a little faster.
 
 ## The old benchmark: the whole landrush, with emulated delays
 

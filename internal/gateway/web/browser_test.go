@@ -19,6 +19,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/lab/liar"
@@ -116,6 +117,7 @@ func TestPage(t *testing.T) {
 	}))
 	saved(t)(owner.ChangeRoster(t.Context(), must(next.Sign(cluster.Genesis.ID(), current.Record, cluster.OfflineKeys...))))
 	b.expect("#operators", "newcomer")
+	dnstest.Eventually(t, "a checkpoint has no retired key", func() bool { return m.ask("/v1/names/alice.ark")["answer"] != nil })
 	m.lie(".*", func(reply body) { delete(reply, "roster_changes") })
 	b.run(chromedp.Reload())
 	b.expect(".steps", "version 2, with 13 operators")
