@@ -30,7 +30,7 @@ type outbox struct {
 	window   lanes.Window
 	checking bool          // the next bundle's records are being verified
 	due      time.Duration // when the one after may be begun
-	// crowdedUntil is set when a claim has waited long although its source had nothing else queued.
+	// crowdedUntil is set when a claim has waited long although it is small, and its source had nothing else queued.
 	crowdedUntil time.Duration
 	forgers      map[Source]time.Duration // when each was last found out
 	claimsTurn   bool                     // the last bundle was of updates alone
@@ -41,12 +41,13 @@ func (o *outbox) len() int { return o.queues[lanes.Claims].Len() + o.queues[lane
 
 func (d *Desk) enqueue(t *ticket) {
 	queue := &d.outbox.queues[lanes.ClassOf(t.record)]
-	_, t.behind = queue.Oldest(t.source)
 	t.queuedAt = d.Now
 	cost := lanes.Cost(t.record)
 	if t.ripening.Junior {
 		cost *= juniorWeight
 	}
+	_, behind := queue.Oldest(t.source)
+	t.modest = !behind && cost <= 2*lanes.Quantum
 	queue.Push(t.source, t, cost)
 }
 
@@ -214,7 +215,7 @@ func (d *Desk) reviewWait(t *ticket, class lanes.Class) {
 	if t.ended || d.Now < t.queuedAt+limit {
 		return
 	}
-	if class == lanes.Claims && !t.behind {
+	if class == lanes.Claims && t.modest {
 		d.outbox.crowdedUntil = d.Now + limit
 	}
 	if t.led() {

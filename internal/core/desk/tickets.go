@@ -48,7 +48,7 @@ type ticket struct {
 	ripeAt   time.Duration // or when it arrived, if that is later
 	queuedAt time.Duration // 0 unless it is in the outbox, or being checked
 	wake     time.Duration // of its earliest timer, or 0
-	behind   bool          // it was queued behind another of its source
+	modest   bool          // when it was queued it needed two turns at most, and its source had no other there
 	expected bool          // a peer's bundle has brought the record, and waits to be opened
 	ended    bool
 }

@@ -460,3 +460,24 @@ func TestAThiefDoesNotOvertakeAClaimThatWaitsToBeOpened(t *testing.T) {
 	r.pass(4 * time.Second)
 	r.expect(r.votedFor(claim) && !r.votedFor(theft), "it has voted for the thief")
 }
+
+// A peer has passed the mob's notices on, so the seat cannot refuse those, and its queue never empties.
+func TestOneLargeClaimDoesNotMakeASeatRefuseEveryonesNotices(t *testing.T) {
+	rules := roster.DefaultRules()
+	rules.ClaimBytes, rules.BurstSeconds = 50_000, 1
+	r := newRigUnder(t, rules)
+	callers, claims, large := mob(8), r.claims(0, 1500), claimOf(2000)
+	for _, claim := range claims {
+		r.notice(9, claim)
+	}
+	r.pass(rules.Wait())
+	act := func() {
+		for range 5 {
+			r.Desk().Submit(callers[len(claims)%len(callers)], claims[0], true)
+			claims = claims[1:]
+		}
+	}
+	large.Data = make([]byte, 4000)
+	r.Desk().Submit(new(caller), must(large.Sign(r.cfg.Verifier.ID(), nil, owner)), true)
+	r.expect(r.modestNotices(20, act) == 0, "it takes a claim that needs fifty turns for a modest one")
+}

@@ -20,7 +20,7 @@ var aims = []struct {
 	{"rig", []string{"befriend", "grind", "watch"}, nil},
 	{"steal", []string{"rival", "hush", "grind", "watch", "jam"}, []string{"guess", "corner"}},
 	{"delay", []string{"hush", "echo", "drag", "split", "foretell", "dawdle", "muddle", "jam"}, nil},
-	{"exhaust", []string{"grind", "hoard", "herald", "muddle", "squat", "land", "jam", "watch", "ask"}, []string{"abet", "glut", "flatter"}},
+	{"exhaust", []string{"grind", "hoard", "herald", "muddle", "squat", "land", "jam", "watch", "ask"}, []string{"abet", "glut", "flatter", "bank"}},
 }
 
 // moves lists every move. Where two of them want the same slot, the earlier has it.
@@ -58,6 +58,7 @@ var moves = []struct {
 	// mob.go
 	{"squat", false, func(p *player) move { return squat{p} }},
 	{"land", false, func(p *player) move { return land{p} }},
+	{"bank", true, func(p *player) move { return bank{p} }},
 	{"jam", false, func(p *player) move { return jam{p} }},
 	{"watch", false, func(p *player) move { return watch{p} }},
 	{"ask", false, func(p *player) move { return ask{p} }},

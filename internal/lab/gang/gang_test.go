@@ -327,6 +327,7 @@ func TestEachAimActsAndLeavesNoEvidence(t *testing.T) {
 		{"steal:corner", true, []string{"seat gives notice", "seat flags", "seat sends its own race"}},
 		{"freeze:strand", true, []string{"seat pledges", "mob sends its own strand"}},
 		{"exhaust:abet", true, []string{"seat sends its own abet"}},
+		{"exhaust:bank", true, []string{"seat gives notice", "mob sends its own bank"}},
 		{"delay", false, []string{jams}},
 		{"freeze", false, []string{"mob sends its own victim", "mob sends its own @roster"}},
 		{"exhaust", false, []string{jams, lands, "mob gives notice", "mob watches", "mob asks"}},

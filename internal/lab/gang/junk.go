@@ -31,8 +31,10 @@ func (m *Member) sharedNames(prefix string, count int) (names []string) {
 }
 
 // claim returns the gang's claim to a name, which is the same whichever member signs it, and as small as a claim can be.
-func (m *Member) claim(name string) *record.Record {
-	content := record.Content{Name: name, Version: 1, Owner: record.Sole(m.owner.Public())}
+func (m *Member) claim(name string) *record.Record { return m.claimWith(name, nil) }
+
+func (m *Member) claimWith(name string, data []byte) *record.Record {
+	content := record.Content{Name: name, Version: 1, Owner: record.Sole(m.owner.Public()), Data: data}
 	return assemble(content, record.Share{Signature: m.owner.Sign(content.Message(m.verifier.ID()))})
 }
 

@@ -53,6 +53,34 @@ func (l land) begin(ctx context.Context) {
 	}
 }
 
+// bank fills every honest seat's budget with a few large claims that have the lead. The gang's seats pass their notices on, so no
+// desk can refuse those, and what a desk refuses instead is everyone else's.
+type bank struct{ *player }
+
+func (b bank) begin(ctx context.Context) {
+	data := make([]byte, 4000)
+	count := b.shareOf(1.5 * float64(b.rules().ClaimBytes) / float64(lanes.Cost(b.claimWith(b.newName("bank"), data))))
+	for seat := range b.honest.Seats() {
+		for _, from := range b.strangers() {
+			var ripening [][]*record.Record // one list for each tick, the oldest first
+			b.launch(ctx, stream{from: from, to: seat, volley: func(int) []wire.Message {
+				claims, m := make([]*record.Record, count), new(wire.Notices)
+				for i := range claims {
+					claims[i] = b.claimWith(b.newName("bank"), data)
+					m.Notices = append(m.Notices, wire.Shorten(claims[i].Notice()))
+				}
+				b.tell(b.honest, m)
+				ripening = append(ripening, claims)
+				if time.Duration(len(ripening))*tick <= b.rules().Notice() {
+					return nil
+				}
+				claims, ripening = ripening[0], ripening[1:]
+				return submit(claims...)
+			}})
+		}
+	}
+}
+
 const (
 	// jamRecords fill a desk's check for longer than it takes the next forger to come.
 	jamRecords = 400
