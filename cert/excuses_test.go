@@ -82,9 +82,6 @@ var excuses = map[string][]string{
 		"codec.Optional: never c.reading",
 		"cert.Certified.Code: never c.Reading()",
 	},
-	"it guards against another goroutine, and a vector is judged by one": {
-		"cert.Verifier.Answer: never v.LastRescue() != known",
-	},
 	"it changes the work done, and never the verdict": {
 		"codec.Codec.Bool: always c.reading",
 		"codec.Optional: always c.reading",

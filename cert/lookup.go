@@ -216,10 +216,6 @@ func (v *Verifier) Answer(ask *Ask, a *Answer) (Reading, error) {
 	if err := a.complete(ask); err != nil {
 		return Reading{}, err
 	}
-	known := v.LastRescue()
-	if err := v.Checkpoint(a.Checkpoint, a.Checkpoint.Shard); err != nil {
-		return Reading{}, err
-	}
 	leaf := ask.leaf()
 	for _, s := range a.Statements {
 		if s.Shard != a.Checkpoint.Shard || s.Roster != a.Statements[0].Roster || !merkle.Check(s.Question, leaf, a.Index, s.Asks, a.Path) {
@@ -229,13 +225,14 @@ func (v *Verifier) Answer(ask *Ask, a *Answer) (Reading, error) {
 	if err := v.Statements(a.Statements...); err != nil {
 		return Reading{}, err
 	}
+	// The checkpoint comes second. Another goroutine may follow a rescue meanwhile, and statements from after that say nothing of
+	// a checkpoint from before it.
+	if err := v.Checkpoint(a.Checkpoint, a.Checkpoint.Shard); err != nil {
+		return Reading{}, err
+	}
 	// Keys retired one by one could add up to a quorum of an old roster.
 	if len(a.Statements) > 0 && a.Statements[0].Roster < v.Roster().Version() {
 		return Reading{}, fmt.Errorf("%w: roster %d has been replaced", ErrNotFresh, a.Statements[0].Roster)
-	}
-	// Another goroutine may have followed a rescue meanwhile, and statements from after it say nothing of a checkpoint from before.
-	if v.LastRescue() != known {
-		return Reading{}, ErrRescued
 	}
 	return Reading{v, ask, a}, nil
 }

@@ -66,7 +66,7 @@ func (v *Verifier) Lookup(l *Lookup) (roster.Set, error) {
 // asOf returns a Verifier that knows no roster after the given version. That is v itself, unless v knows a later one.
 func (v *Verifier) asOf(version uint64) *Verifier {
 	chain := *v.chain.Load()
-	if version == 0 || version >= uint64(len(chain)) {
+	if version >= uint64(len(chain)) {
 		return v
 	}
 	return v.knowing(chain[:version])
