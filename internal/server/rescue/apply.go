@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -14,11 +15,16 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// ErrApplied means that the operator has already run under the rescue's roster. Starting it afresh would erase its votes.
-var ErrApplied = errors.New("this operator has already run since that rescue")
+var (
+	// ErrApplied means that the operator has already run under the rescue's roster. Starting it afresh would erase its votes.
+	ErrApplied = errors.New("this operator has already run since that rescue")
+	// ErrNotHalted means that nothing shows the operator not to have run since: its log may have been lost after the rescue.
+	ErrNotHalted = errors.New("this operator has not halted for a rescue")
+)
 
 // Apply starts an operator's directory afresh from the rescue that is v's newest change. Like a first start, it declares that
-// the key has signed nothing under that roster. It can be repeated until the operator has run.
+// the key has signed nothing under that roster. It can be repeated. Once the operator has run, it only supplies the ledger from
+// copied, and returns ErrApplied.
 //
 // The ledger is brought to the restart if it has the checkpoint that is kept, or if copied has, which may be nil. Otherwise
 // Apply reports false, and the operator will fetch the pages from its peers before it takes part.
@@ -26,17 +32,25 @@ func Apply(fs disk.FS, v *cert.Verifier, shard int, carried []*record.Record, co
 	version := v.Roster().Version()
 	restart := v.Changes(version - 1)[0].Rescue.Restarts[shard].Checkpoint
 	frames, err := signer.Frames(fs)
-	if err != nil && !errors.Is(err, wal.ErrCorrupt) {
+	damaged := errors.Is(err, wal.ErrCorrupt)
+	if err != nil && !damaged {
 		return false, err
 	}
-	if last := len(frames) - 1; last >= 0 && frames[last].Roster >= version && frames[last].Number > 1 {
-		return false, ErrApplied
+	var last signer.Frame
+	if len(frames) > 0 {
+		last = frames[len(frames)-1]
 	}
 	if err := members.LoadRosters(fs, v); err != nil {
 		return false, err
 	}
-	if v.Roster().Version() > version {
+	switch ran := last.Roster >= version && last.Number > 1; {
+	case v.Roster().Version() > version || ran && copied == nil:
 		return false, ErrApplied
+	case ran:
+		reached, err = restartLedger(fs, v, restart, carried, copied)
+		return reached, cmp.Or(err, ErrApplied)
+	case last.Roster < version && !errors.Is(members.CheckNotHalted(fs), members.ErrHalted):
+		return false, ErrNotHalted
 	}
 	// The operator stays halted until the last step, so a crash leaves nothing half done that could run.
 	if err := members.Halt(fs); err != nil {
@@ -48,6 +62,11 @@ func Apply(fs disk.FS, v *cert.Verifier, shard int, carried []*record.Record, co
 	reached, err = restartLedger(fs, v, restart, carried, copied)
 	if err != nil {
 		return false, err
+	}
+	if damaged {
+		if err := wal.SetAside(fs); err != nil {
+			return false, err
+		}
 	}
 	if err := signer.Restart(fs, version, restart.Number); err != nil {
 		return false, err

@@ -13,7 +13,7 @@ import (
 )
 
 // A rank is how well the surveys show that a record was saved. Above named, it is one more than the last round in which
-// five endorsed the record. One of those is honest and had a proof, so no rival can have been certified in an earlier round.
+// the record had a proof, after which no rival can have been certified in an earlier round. An honest endorser had one.
 type rank int
 
 const (
@@ -29,10 +29,11 @@ type tally struct {
 	records   map[record.Digest]*record.Record
 	ranks     map[record.Digest]rank
 	endorsers map[cert.Entry]roster.Set
+	succeeded map[record.Slot]bool // the next version shows which record was certified, which may itself be missing
 }
 
 func newTally(v *cert.Verifier, shard int) *tally {
-	return &tally{v, shard, map[record.Digest]*record.Record{}, map[record.Digest]rank{}, map[cert.Entry]roster.Set{}}
+	return &tally{v, shard, map[record.Digest]*record.Record{}, map[record.Digest]rank{}, map[cert.Entry]roster.Set{}, map[record.Slot]bool{}}
 }
 
 func (t *tally) rank(digest record.Digest) rank {
@@ -55,12 +56,18 @@ func (t *tally) addRecords(records ...*record.Record) {
 // addCertificates passes over those that do not verify, as addSurvey does over batches: a liar must not be able to stop a plan.
 func (t *tally) addCertificates(certificates []*cert.Certified) {
 	for _, c := range certificates {
-		err := t.verifier.Certified(c)
-		if err == nil || retiredLately(t.verifier, err, c.Certificate) {
-			for _, r := range append([]*record.Record{c.Record}, c.Later...) {
-				t.addRecords(r)
-				t.raise(r.Digest(), certified)
-			}
+		verdict, q, shown := t.verifier.Certified(c), c.Certificate, certified
+		if c.Checkpoint != nil {
+			q = c.Checkpoint.Certificate
+		} else if verdict != nil && q != nil {
+			shown = rank(q.Round) + 1 // retired keys could have completed it
+		}
+		if !hasHonestSigner(t.verifier, verdict, q) {
+			continue
+		}
+		for _, r := range append([]*record.Record{c.Record}, c.Later...) {
+			t.addRecords(r)
+			t.raise(r.Digest(), shown)
 		}
 	}
 }
@@ -68,34 +75,39 @@ func (t *tally) addCertificates(certificates []*cert.Certified) {
 func (t *tally) addSurvey(s *Survey) {
 	t.addCertificates(s.Certificates)
 	t.addRecords(s.Records...)
+	for _, proof := range s.Proofs {
+		if t.verifier.Quorum(proof, t.shard) == nil {
+			t.raise(proof.Digest, rank(proof.Round)+1)
+		}
+	}
 	bundles := map[record.Digest]*cert.Bundle{}
 	for _, b := range s.Bundles {
 		bundles[b.Root()] = b
 		t.addRecords(b.Records...)
 	}
 	for _, b := range s.Batches {
-		if b.Header.Shard != t.shard || t.verifier.Batch(b) != nil {
+		if b.Header.Shard != t.shard || !authentic(t.verifier.Batch(b)) {
 			continue
 		}
 		for _, e := range b.Entries {
-			t.addEntry(b.Header.Seat, e)
+			t.addEntry(b.Header, e)
 		}
 		for _, run := range b.Runs {
 			if bundle := bundles[run.Bundle]; bundle != nil && len(bundle.Records) == run.Count {
 				for i := range run.Selected.All() {
-					t.addEntry(b.Header.Seat, run.Entry(bundle.Records[i]))
+					t.addEntry(b.Header, run.Entry(bundle.Records[i]))
 				}
 			}
 		}
 	}
 }
 
-func (t *tally) addEntry(seat int, e cert.Entry) {
+func (t *tally) addEntry(h *cert.Header, e cert.Entry) {
 	t.raise(e.Digest, named)
-	if e.Kind != cert.Endorsement {
+	if e.Kind != cert.Endorsement || t.verifier.Unseated(h) {
 		return
 	}
-	t.endorsers[e] = t.endorsers[e].With(seat)
+	t.endorsers[e] = t.endorsers[e].With(h.Seat)
 	if t.endorsers[e].Len() >= t.verifier.Size().OneHonest() {
 		t.raise(e.Digest, rank(e.Round)+1)
 	}
@@ -109,10 +121,11 @@ func (t *tally) beyond(l *ledger.Ledger) []*record.Record {
 	slices.SortFunc(records, func(a, b *record.Record) int {
 		return cmp.Or(a.Slot().Compare(b.Slot()), slices.Compare(a.Bytes(), b.Bytes()))
 	})
-	// An honest operator endorses a record only after the version before it is certified.
+	// An honest operator votes for a record only after the version before it is certified.
 	for _, r := range slices.Backward(records) {
 		if t.rank(r.Digest()) > named {
 			t.raise(r.Prev, certified)
+			t.succeeded[record.Slot{Name: r.Slot().Name, Version: r.Version - 1}] = true
 		}
 	}
 	return slices.DeleteFunc(records, func(r *record.Record) bool { return t.rank(r.Digest()) == unnamed })
@@ -145,26 +158,32 @@ func (t *tally) carry(l *ledger.Ledger, a *Account) (carried []*record.Record, _
 	return carried, nil
 }
 
-// choose returns the winner among the records of one slot, or nil. prev is the newest record of their name that is kept.
+// choose returns the winner among the records of one slot, or nil. prev is the newest record of their name that is kept. Only a
+// certificate shows that the others were not saved, so without one the slot is listed even if it has a winner.
 func (t *tally) choose(prev *record.Record, rivals []*record.Record, a *Account) *record.Record {
 	first := rivals[0]
-	if first.Version > 1 && (prev == nil || prev.Version+1 < first.Version) {
-		a.giveUp(first, "the version before it is not carried over")
-		return nil
-	}
+	orphans := slices.ContainsFunc(rivals, func(r *record.Record) bool { return r.Follows(prev) != nil })
 	rivals = slices.DeleteFunc(rivals, func(r *record.Record) bool { return r.Verify(t.verifier.ID(), prev) != nil })
 	if len(rivals) == 0 {
+		if orphans {
+			a.giveUp(first, "the version before it is not carried over")
+		}
 		return nil
 	}
 	slices.SortStableFunc(rivals, func(a, b *record.Record) int { return cmp.Compare(t.rank(b.Digest()), t.rank(a.Digest())) })
 	switch best := t.rank(rivals[0].Digest()); {
 	case len(rivals) > 1 && t.rank(rivals[1].Digest()) == best:
-		a.giveUp(rivals[0], "it has rivals, and nothing shows which one won")
+		a.giveUp(first, "it has rivals, and nothing shows which one won")
 		return nil
 	case best == certified:
 		a.Certified++
-	default:
-		a.Unproven++
+		return rivals[0]
+	case t.succeeded[first.Slot()]:
+		a.giveUp(first, "the record that won is in no survey")
+		return nil
+	case len(rivals) > 1 || orphans:
+		a.giveUp(first, "it has rivals, and the likeliest is carried over without a certificate")
 	}
+	a.Unproven++
 	return rivals[0]
 }

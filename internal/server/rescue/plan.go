@@ -131,7 +131,7 @@ func (p *Plan) checkSurvey(v *cert.Verifier, s *Survey, base *cert.CertifiedChec
 	if !seated || !s.Operator.Verify(s.message(v.ID()), &s.Signature) {
 		return 0, fmt.Errorf("the survey of %v is not signed by an operator of this registry", s.Operator.Checksummed())
 	}
-	if k := s.Checkpoint; k != nil && k.Number > base.Number && usable(v, k, base.Shard) {
+	if k := s.Checkpoint; k != nil && k.Number > base.Number && authentic(v.Checkpoint(k, base.Shard)) {
 		return 0, fmt.Errorf("%q has checkpoint %d, and the newest sound ledger here has %d: get a copy of its ledger. If it gives none, leave its survey out",
 			p.Roster.Operators[seat].Name, k.Number, base.Number)
 	}
@@ -184,13 +184,20 @@ func newestLedger(v *cert.Verifier, shard int, dirs []disk.FS) (*ledger.Ledger, 
 
 // usable reports whether a rescue may start from a checkpoint. It never undoes an earlier rescue.
 func usable(v *cert.Verifier, k *cert.CertifiedCheckpoint, shard int) bool {
-	err := v.Checkpoint(k, shard)
-	return (err == nil || retiredLately(v, err, k.Certificate)) && v.RestartBetween(shard, k.Number, math.MaxUint64) == nil
+	return hasHonestSigner(v, v.Checkpoint(k, shard), k.Certificate) && v.RestartBetween(shard, k.Number, math.MaxUint64) == nil
 }
 
-// retiredLately reports whether all that a verdict has against a quorum is the key that the last change retired. The disks may
-// have been lost just after that change, and one key more is too few to forge a quorum with.
-func retiredLately(v *cert.Verifier, verdict error, q *cert.Quorum) bool {
-	return errors.Is(verdict, cert.ErrRetired) && !errors.Is(verdict, cert.ErrRescued) &&
-		q != nil && q.Members[0].Header.Roster+1 == v.Roster().Version()
+// authentic reports whether all that a verdict has against something is that keys have been retired. The disks may have been
+// lost just after a change of roster, and one shard can be stuck while the roster goes on changing in another.
+func authentic(verdict error) bool {
+	return verdict == nil || errors.Is(verdict, cert.ErrRetired) && !errors.Is(verdict, cert.ErrRescued)
+}
+
+// hasHonestSigner reports whether a quorum verifies, or else has more signers that are still seated than can be liars.
+func hasHonestSigner(v *cert.Verifier, verdict error, q *cert.Quorum) bool {
+	if verdict == nil || !authentic(verdict) {
+		return verdict == nil
+	}
+	seated := slices.DeleteFunc(slices.Clone(q.Members), func(m cert.Member) bool { return v.Unseated(m.Header) })
+	return len(seated) >= v.Size().OneHonest()
 }

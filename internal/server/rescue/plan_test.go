@@ -12,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -51,7 +52,7 @@ func (s *scene) claim(versions int) []*record.Record {
 }
 
 func (s *scene) batch(seat int, e cert.Entry) *cert.Batch {
-	return cert.NewBatch(s.v.ID(), s.keys[seat], cert.Header{Roster: 1, Seat: seat, Incarnations: make([]uint64, 13)}, []cert.Entry{e})
+	return cert.NewBatch(s.v.ID(), s.keys[seat], cert.Header{Roster: s.v.Roster().Version(), Seat: seat, Incarnations: make([]uint64, 13)}, []cert.Entry{e})
 }
 
 // say puts an entry for r in some seats' surveys.
@@ -64,7 +65,11 @@ func (s *scene) say(kind cert.Kind, round uint32, r *record.Record, seats ...int
 }
 
 func (s *scene) certificate(slot record.Slot, digest record.Digest, seats []int) *cert.Quorum {
-	q := &cert.Quorum{Entry: cert.Entry{Kind: cert.Endorsement, Slot: slot, Digest: digest}}
+	return s.quorum(cert.Entry{Kind: cert.Endorsement, Slot: slot, Digest: digest}, seats)
+}
+
+func (s *scene) quorum(e cert.Entry, seats []int) *cert.Quorum {
+	q := &cert.Quorum{Entry: e}
 	for _, seat := range seats {
 		q.Members = append(q.Members, s.batch(seat, q.Entry).Signed(0).Member)
 	}
@@ -110,13 +115,13 @@ func TestWhatIsCarriedOver(t *testing.T) {
 			s.say(vote, 0, own[0], 0)
 			s.say(endorse, 0, rival, liars...)
 		}},
-		{"five against four, who say it often", 1, 0, func(s *scene, own []*record.Record, rival *record.Record) {
+		{"five against four, who say it often", 1, 1, func(s *scene, own []*record.Record, rival *record.Record) {
 			s.say(endorse, 0, own[0], 0, 1, 2, 3, 4)
 			s.say(endorse, 9, rival, append(liars, liars...)...)
 			s.say(endorse, 8, rival, liars...)
 			s.say(vote, 9, rival, 0, 9, 10, 11, 12)
 		}},
-		{"five in a later round", 1, 0, func(s *scene, own []*record.Record, rival *record.Record) {
+		{"five in a later round", 1, 1, func(s *scene, own []*record.Record, rival *record.Record) {
 			s.say(endorse, 0, rival, 0, 9, 10, 11, 12)
 			s.say(endorse, 1, own[0], 0, 1, 2, 3, 4)
 		}},
@@ -137,6 +142,24 @@ func TestWhatIsCarriedOver(t *testing.T) {
 		{"a certificate of eight", 1, 0, func(s *scene, own []*record.Record, rival *record.Record) {
 			s.say(endorse, 0, own[0], 0)
 			s.handIn(rival, quorum[1:])
+		}},
+		{"a proof from a later round than the rival's five", 1, 1, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(endorse, 0, rival, 0, 9, 10, 11, 12)
+			s.say(endorse, 1, own[0], survivors...)
+			s.Surveys[0].Proofs = []*cert.Quorum{s.quorum(cert.Entry{Kind: vote, Round: 1, Slot: own[0].Slot(), Digest: own[0].Digest()}, quorum)}
+		}},
+		{"a proof of eight", 0, 1, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(endorse, 0, own[0], survivors...)
+			s.say(vote, 1, rival, liars...)
+			s.Surveys[9].Proofs = []*cert.Quorum{s.quorum(cert.Entry{Kind: vote, Round: 1, Slot: rival.Slot(), Digest: rival.Digest()}, quorum[1:])}
+		}},
+		{"a certificate whose version before is gone, but for a rival", 0, 2, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(vote, 0, rival, liars...)
+			s.handIn(own[1], quorum)
+		}},
+		{"an update of a claim that is not the one carried over", 1, 1, func(s *scene, own []*record.Record, _ *record.Record) {
+			s.say(vote, 0, own[0], liars...)
+			s.say(endorse, 0, s.claim(2)[1], survivors...)
 		}},
 		{"a certificate whose version before is gone", 0, 1, func(s *scene, own []*record.Record, _ *record.Record) { s.handIn(own[1], quorum) }},
 	} {
@@ -215,17 +238,53 @@ func TestTheDisksAreLostJustAfterAChangeOfRoster(t *testing.T) {
 	}
 }
 
-func TestARescueNeverUndoesAnEarlierOne(t *testing.T) {
+// rekey gives seats new keys, by one certified change for each.
+func (s *scene) rekey(seats ...int) {
+	for _, seat := range seats {
+		key, current := record.GenerateKey(), s.v.Roster()
+		s.Operators = slices.Clone(s.Operators)
+		s.Operators[seat].Key = key.Public()
+		change := must(must(current.Replace(seat, s.Operators[seat])).Sign(s.v.ID(), current.Record, s.offline...))
+		must(0, s.v.Follow(&cert.Certified{Record: change, Certificate: s.certificate(change.Slot(), change.Digest(), quorum)}))
+		s.keys[seat] = key
+	}
+}
+
+// A shard can be stuck while the roster's goes on. Its newest checkpoint then has retired keys, and checkpoint 0 has none.
+func TestChangesOfRosterDoNotTakeAPlanBack(t *testing.T) {
 	s := newScene()
-	p := must(s.plan())
+	own := s.claim(3)
+	newest, head := s.ledgerOf(own[0], quorum)
+	s.Ledgers, s.Surveys[0].Checkpoint = append(s.Ledgers, newest), head
+	s.handIn(own[1], quorum)
+	s.say(cert.Endorsement, 0, own[2], 0)
+	s.rekey(0, 4, 5, 6, 7)
+	if p := must(s.plan()); p.Restarts[0].Checkpoint.Prev != head.Digest() || p.Accounts[0].Certified+p.Accounts[0].Unproven != 2 {
+		t.Errorf("with five of the signers still seated, the plan starts from checkpoint %d: %+v", p.Restarts[0].From, p.Accounts[0])
+	}
+	s.rekey(8)
+	if p, err := s.plan(); err == nil {
+		t.Errorf("with only the liars still seated, the plan starts from checkpoint %d", p.Restarts[0].From)
+	}
+}
+
+// sign makes a plan the scene's newest change.
+func (s *scene) sign(p *rescue.Plan) {
 	signed := &cert.Rescue{Restarts: p.Restarts}
 	for seat, key := range s.offline[:9] {
 		signed.Shares = append(signed.Shares, record.Share{Key: seat, Signature: key.Sign(signed.Message(s.v.ID(), p.Roster.Record))})
 	}
 	must(0, s.v.Follow(&cert.Certified{Record: p.Roster.Record, Rescue: signed}))
+}
+
+func TestARescueNeverUndoesAnEarlierOne(t *testing.T) {
+	s := newScene()
+	p := must(s.plan())
+	s.sign(p)
 	if _, err := s.plan(); err == nil {
 		t.Error("a second plan starts from the genesis")
 	}
+	must(0, members.Halt(s.Ledgers[0]))
 	if _, err := rescue.Apply(s.Ledgers[0], s.v, 0, nil, nil); !errors.Is(err, cert.ErrInvalid) {
 		t.Errorf("applying the first without its records: %v", err)
 	}

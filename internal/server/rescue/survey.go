@@ -32,6 +32,7 @@ type Survey struct {
 	Checkpoint   *cert.CertifiedCheckpoint // nil if there is none
 	Certificates []*cert.Certified
 	Batches      []*cert.Batch
+	Proofs       []*cert.Quorum
 	Bundles      []*cert.Bundle
 	Records      []*record.Record
 	Signature    record.Signature
@@ -45,6 +46,7 @@ func (s *Survey) signed(c *codec.Codec) {
 	codec.Optional(&s.Checkpoint, c)
 	codec.Pointers(c, &s.Certificates, math.MaxInt32)
 	codec.Pointers(c, &s.Batches, math.MaxInt32)
+	codec.Pointers(c, &s.Proofs, math.MaxInt32)
 	codec.Pointers(c, &s.Bundles, math.MaxInt32)
 	codec.Pointers(c, &s.Records, math.MaxInt32)
 }
@@ -88,6 +90,7 @@ func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey)
 	for _, f := range frames {
 		s.Remembers = !f.Lost
 		s.Bundles, s.Records = append(s.Bundles, f.Bundles...), append(s.Records, f.Records...)
+		s.Proofs = append(s.Proofs, f.Proofs...)
 		if f.Batch != nil {
 			s.Batches = append(s.Batches, f.Batch)
 		}
