@@ -79,7 +79,10 @@ func TestRescue(t *testing.T) {
 	for _, seat := range all[:12] {
 		for shard := range *rescueShards {
 			survey := fmt.Sprintf("%d-%d.survey", seat, shard)
-			d.ark(0, "rescue", "halt", "-c", fmt.Sprintf("%d-%d.toml", seat, shard), "--out", survey)
+			said := d.ark(0, "rescue", "halt", "-c", fmt.Sprintf("%d-%d.toml", seat, shard), "--out", survey)
+			if slices.Contains(wiped, seat) && !bytes.Contains(said, []byte("no complete log")) {
+				t.Errorf("halting an empty directory says only: %s", said)
+			}
 			plan = append(plan, survey, "--ledger", d.data(seat, shard))
 		}
 	}
@@ -263,6 +266,7 @@ func (d *drill) apply(seats []int, shard int, from uint64, signed []string) {
 	for _, seat := range seats {
 		d.ark(0, args(seat)...)
 	}
+	d.ark(0, append(args(seats[0]), "--ledger", d.data(seats[0], shard))...) // as it was named for the plan
 }
 
 // A load is owners who each claim a name, update it twice, and go on to the next. They share a client, which nobody tells of the rescue.

@@ -23,7 +23,7 @@ import (
 //	owner.key, owner.pub  the key to sign with when none is named
 //	dev/                  the registry of "ark dev"
 //	ID/rosters            the certified changes to that registry's roster, as far as they have been seen
-//	ID/rescue-N-KEY       the fingerprint of the one rescue to roster N that an offline key has signed here
+//	ID/rescue-N-KEY       the fingerprint of the one plan for the registry's Nth rescue that an offline key has signed here
 //	ID/NAME/N.cert        the certificate of version N of a name
 //	ID/NAME/seen          the newest version whose data has been shown or written here; seen-N after a rescue to roster N
 //	ID/NAME/keys          the public keys that have been used here for a name, which is then one of "ark list"

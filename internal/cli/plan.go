@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -100,7 +101,7 @@ func readPlans(v *cert.Verifier, paths ...string) (pooled *plan, _ error) {
 		}
 		if pooled == nil {
 			pooled = p
-		} else if !bytes.Equal(p.message(), pooled.message()) {
+		} else if !bytes.Equal(p.message(), pooled.message()) || !reflect.DeepEqual(p.Carried, pooled.Carried) {
 			return nil, fail(exitUsage, "%s and %s are different plans", paths[0], path)
 		}
 		maps.Copy(pooled.Signatures, p.Signatures)
@@ -175,6 +176,10 @@ func (a *app) printAccount(r *roster.Roster, restart cert.Restart, account rescu
 	a.field("with a log", list(account.Remembered))
 	a.field("without", list(account.Surveyed&^account.Remembered))
 	a.field("no survey", list(^account.Surveyed))
+	if account.Remembered.Len() < r.Size().OneHonest() {
+		a.field("WARNING", fmt.Sprintf("those with a log could all be liars, and checkpoint %d any old one. Do not sign until you know it to be", restart.From))
+		a.field("", "the last, from your own disk, mirror or metrics, and have a survey from every party that says it has a disk")
+	}
 }
 
 func keptCheckpoints(change *cert.Certified) (numbers []uint64) {

@@ -66,6 +66,9 @@ func (a *app) halt(s *operatorSetup, out string) error {
 	}
 	a.report(map[string]any{"file": out, "shard": s.Shard, "remembers": survey.Remembers, "checkpoint": checkpoint}, func() {
 		a.printf("Halted shard %d, whose ledger is at checkpoint %d. Publish %s, and the files ledger-* in %s.", s.Shard, checkpoint, out, s.Data)
+		if !survey.Remembers {
+			a.printf("It has no complete log. If this is not one of the disks that were lost, check the directory, and halt again.")
+		}
 	})
 	return nil
 }
@@ -110,6 +113,9 @@ A plan says who owns every name, and only making it shows that it is true.`,
 }
 
 func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
+	if _, err := os.Stat(out); err == nil { // found out now, and not after the ledger has been read
+		return taken(fmt.Errorf("%s: %w", out, os.ErrExist))
+	}
 	v, err := a.verifier()
 	if err != nil {
 		return err
@@ -194,6 +200,12 @@ func openExisting(path string) (*disk.Dir, error) {
 	return disk.OpenDir(path)
 }
 
+func sameFile(a, b string) bool {
+	first, errA := os.Stat(a)
+	second, errB := os.Stat(b)
+	return errA == nil && errB == nil && os.SameFile(first, second)
+}
+
 func (a *app) rescueSignCommand() *cobra.Command {
 	var keyFiles []string
 	var review bool
@@ -251,15 +263,16 @@ func (a *app) signPlanWith(p *plan, key record.Signer) error {
 		return fail(exitRefused, "the plan lacks a survey of %s, so it may give up what your disks hold. Halt every shard, and make the plan again.",
 			oneLine(p.before.Operators[seat].Name))
 	}
-	// The note is durable before the signature exists.
-	note := a.registryPath(p.verifier, fmt.Sprintf("rescue-%d-%.16s", p.after.Version(), key.Public()))
+	// The note is durable before the signature exists. It binds the key until there has been a rescue, whatever else the roster
+	// has done: liars could otherwise have a second plan signed by showing a change that they had hidden.
+	note := a.registryPath(p.verifier, fmt.Sprintf("rescue-%d-%.16s", len(p.verifier.Rescues())+1, key.Public()))
 	fingerprint := p.fingerprint().String() + "\n"
 	err := files.Create(note, []byte(fingerprint), 0o644)
 	if errors.Is(err, os.ErrExist) {
 		var signed []byte
 		signed, err = os.ReadFile(note)
 		if err == nil && string(signed) != fingerprint {
-			return fail(exitRefused, "this key has signed another rescue of roster %d, %.16s, as %s records. Two would split the registry.", p.before.Version(), signed, note)
+			return fail(exitRefused, "this key has signed another plan, %.16s, as %s records. Two would split the registry.", signed, note)
 		}
 	}
 	if err != nil {
@@ -277,8 +290,8 @@ func (a *app) rescueApplyCommand() *cobra.Command {
 		Short: "Prepare a halted operator to start from a signed plan",
 		Long: `Pool the signatures in copies of one plan, and prepare the data directory to start from it.
 
-Like "ark operator init", it declares that this key has signed nothing since. Never use it once the
-operator has run again, not even after losing another disk: just use "ark operator run".`,
+Like "ark operator init", it declares that this key has signed nothing since. After losing another disk,
+do not halt and apply again: just use "ark operator run". To an operator that has run, it only adds --ledger.`,
 		Example: "  ark rescue apply signed/*.json --config 0.toml --ledger from-kenya",
 	}
 	configured(cmd, func(_ context.Context, s *operatorSetup) error { return a.applyPlan(s, cmd.Flags().Args(), copied) })
@@ -309,7 +322,7 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, copied string) error {
 	}
 	defer data.Close()
 	var source disk.FS
-	if copied != "" {
+	if copied != "" && !sameFile(copied, s.Data) {
 		dir, err := openExisting(copied)
 		if err != nil {
 			return err
@@ -318,14 +331,20 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, copied string) error {
 		source = dir
 	}
 	reached, err := rescue.Apply(data, v, s.Shard, carried, source)
-	if errors.Is(err, rescue.ErrApplied) {
+	switch {
+	case errors.Is(err, rescue.ErrApplied) && reached:
+		a.notef("%v, so only its ledger has been brought up", err)
+	case errors.Is(err, rescue.ErrApplied):
 		return fail(exitRefused, "%w. Use \"ark operator run\".", err)
-	} else if err != nil {
+	case errors.Is(err, rescue.ErrNotHalted):
+		return fail(exitRefused, "%w.\nIf it has run since the rescue, even on another disk, just start it. If not, use \"ark rescue halt\" first.", err)
+	case err != nil:
 		return err
 	}
 	a.report(map[string]any{"data": s.Data, "roster": p.after.Version(), "has_ledger": reached}, func() {
 		if !reached {
 			a.printf("The ledger is not at the checkpoint that the plan starts from. It will be fetched from the operators that have it.")
+			a.printf("If none serves it, stop the operator and apply again with --ledger.")
 		}
 		a.printf("Prepared %s for roster %d. Next: ark operator run", s.Data, p.after.Version())
 	})
