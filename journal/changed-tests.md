@@ -404,6 +404,20 @@ that one length, and demands that the result is the older message. Every other l
 | `TestCertifiedVectors` | The second checker takes each change once, and two new vectors show one that is known | it skips those two |
 | `TestRescue`, before it was first committed | 2 runs of 24, three at a time on 2 vCPUs: a liar won the race for the name whose certificate is renewed at the end. The notice is 10 ms, so nothing promises otherwise | that one claim is made before the liars start. The load, the faults and the checks are the same |
 
+**Verdicts of another reader:**
+
+| Change | Verdict |
+|---|---|
+| The vector | **As strict.** One exact verdict is still demanded, and it is a refusal. A liar gains nothing: it could always get that verdict by naming a roster that does not exist |
+| The wire's fixture | **As strict.** The value that travels is the one that did before. The third form is pinned byte for byte by the vectors, which three decoders read |
+| The second checker's two skips | **As strict.** Both are new, and both are `ok`, so the checker errs by refusing. It still runs the rival rescue and every `rescued` vector |
+| `TestRescue`'s first claim | **The test was wrong, and this is as strict about rescues.** It was the theft of a lone claim: a liar among the five seats makes a rival on seeing it, which waits only for the drill's notice of 10 ms, and a starved operator takes longer than that to vote. With the same cluster and liars, three at a time on 2 shared vCPUs, they won 55 of 288 lone claims at 10 ms, and 0 of 288 at the default 1.3 s. The drill's own writers are still exposed to that |
+| `rescued` is exit code 9 in `TestVerifyJudgesEveryPublishedFile` | **As strict.** It is a new verdict, of new vectors, and one exact code is demanded |
+| Four new excuses for mutants | **One was sound, and three hid untested rules.** `Roster.Rescue` only builds. `RestartBetween`'s bounds and the clearing of a reused `Certified` now have tests of their own. The guard in `Answer` against another goroutine could have none, so the checks are in an order that needs no guard, and its excuse is gone |
+
+Two cases of `TestWhatIsCarriedOver` now demand that a slot be listed, where they demanded that it not be: the rival in the first could have been saved. They demand the same records. `TestARescueNeverUndoesAnEarlierOne`
+halts its directory before it applies, as `apply` now requires. No other reader has checked these two changes.
+
 ## arkcheck's relays
 
 Three copies of the upgrade test at once, on 2 cores that other work shared, all hung, two of them before any operator was live. To tell who was calling, a relay searched the file descriptors of all 13

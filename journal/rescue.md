@@ -28,7 +28,7 @@ None was measured; these are arguments.
 | Where the signatures go | in the record, as for any change; **beside it** | A digest covers the signatures. With ten of them, a liar could make two records of one rescue and split the clients. Operators settle that for an ordinary change, and here there are none. It also lets the record be in the checkpoint that the signatures cover |
 | Where later writes go | submitted again after the restart; **in the restart's checkpoint** | Their names are out, so submitting them again is a race with thieves |
 | Who checks that checkpoint | the offline machine; **each party's server** | It takes the whole ledger. The ceremony already has each party make the import and compare |
-| Which record of a slot | the most endorsed; **a certificate, or 5 endorsers, or no rival** | With 4 survivors and 4 liars, a count would award names to thieves. A tie is listed and given up |
+| Which record of a slot | the most endorsed; **a certificate, or a proof or 5 endorsers, or no rival** | With 4 survivors and 4 liars, a count would award names to thieves. A tie is listed and given up |
 | Whether survivors have certificates | the log has only their own votes; **they store them when stopped with no quorum** | It costs nothing while the registry runs, and settles those ties |
 | The restart's number | the next; **ten million on** | Mirrors, `ark status` and zone serials compare numbers, and a mirror may be past the checkpoint |
 | Not convicting the honest | new incarnations; **a rule of the verifier** | A lost disk does not know its last incarnation |
@@ -53,10 +53,30 @@ Those given up were claims that the liars had raced. A rescue has not been timed
 - A checkpoint with no certificate was a forgery, so a client that had not heard would have banned the first honest mirror to answer it.
 - The first plan counted only endorsements. A survivor's vote is also a sign that a write may have been saved, and without it a liar's rival would have been carried over unlisted.
 
+## What an attack on it found
+
+A second reader tried to break it, with the source in hand. Each of these has a test that failed first.
+
+| The win | The cause | Now |
+|---|---|---|
+| A saved write that four survivors had endorsed went to a rival, unlisted | The rival had 5 endorsements in an earlier round, and surveys left out the later round's proof | Surveys hold the log's proofs. A slot with rivals is listed unless its winner has a certificate |
+| An owner's handed-in update was dropped unlisted, and a liar got the name | No survey had the claim before it, so the liar's was the only one, and the update passed for a forgery | A slot whose winner is known and missing goes to nobody. A record that follows another past is listed |
+| A plan went back to the genesis | A checkpoint counted only if it was one change of roster old, and checkpoint 0 always counts | It counts while 5 of its signers are seated. Past that, the plan is refused |
+| Liars and five wiped operators could choose any old checkpoint | "Each honest signer's checkpoint is kept" says nothing if they have none | **Only a warning.** Demanding 5 logs would let 4 liars block every rescue |
+| One honest key signed two rescues | Its note was for one version of the roster, and liars can show a hidden change between the two plans | The note holds until there has been a rescue |
+| `apply` hid the loss of a log after the rescue, and deleted a damaged log | It took an unreadable log for that of an operator which had not run | It needs the file `halted`, and sets a damaged log aside |
+| A registry that was started without `--ledger` stayed down if the ledger's holder lied | `apply` refused all work once the operator had run | It still supplies the ledger |
+| A liar's copy of the plan made `apply` fail, and was not named | The signatures do not cover the records in the file | Copies must agree in those too |
+
+It found no way to cause or replay a rescue, to carry over a forgery, or to pass old state for fresh, and no weaker check of ordinary certificates. Those were read, and not tested anew. A crash at each step of `apply` is now a test, and lost nothing.
+
 ## What falls short
 
-[The threat model](../docs/threat-model.md#a-rescue) lists it. The worst is a change of roster that is certified just as the disks are lost, and that no survivor knows of. A rescue that could
-overrule a change would close that, and would also let the keys of any old roster overrule the present one.
+[The threat model](../docs/threat-model.md#a-rescue) lists it. The worst is a change of roster that is certified just as the disks are lost, and that no survivor knows of. Three cures were weighed, and none is simple:
+
+- Building on the signed change fails, since liars can have it certified with other signatures, and so under another digest.
+- Letting a rescue overrule a change of the same version is safe if its signers are seated in both. But rosters are asked for and named by version alone, so that client would never ask for it.
+- A rescue could therefore skip a version, and replace what a verifier has there. Three verifiers and every server rely on a roster, once followed, never changing.
 
 If the signers split between two plans, neither may get 9, and `ark` lets no key sign again. The parties must then establish that one plan has fewer than 5 signatures, so that liars cannot complete it,
 before those signers delete their notes. Comparing fingerprints first avoids it.
