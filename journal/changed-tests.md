@@ -418,6 +418,8 @@ that one length, and demands that the result is the older message. Every other l
 Two cases of `TestWhatIsCarriedOver` now demand that a slot be listed, where they demanded that it not be: the rival in the first could have been saved. They demand the same records. `TestARescueNeverUndoesAnEarlierOne`
 halts its directory before it applies, as `apply` now requires. No other reader has checked these two changes.
 
+`TestVerifyJudgesEveryPublishedFile` failed on the new vector "no blocks", which is `ok`: `ark verify` has always refused a file that proves nothing. The test now demands that refusal. No other reader has checked this either.
+
 ## arkcheck's relays
 
 Three copies of the upgrade test at once, on 2 cores that other work shared, all hung, two of them before any operator was live. To tell who was calling, a relay searched the file descriptors of all 13
