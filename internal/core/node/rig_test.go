@@ -144,9 +144,11 @@ func (r *rig) idle(d time.Duration) {
 	}
 }
 
-// catchUp ticks for as long as the node asks to be woken at once, within reason.
+// catchUp ticks for as long as the node asks to be woken at once. That must come to an end.
 func (r *rig) catchUp() {
-	for ticks := 0; r.Tick() <= r.clock+1 && ticks < 100; ticks++ {
+	for ticks := 0; r.Tick() <= r.clock+1; ticks++ {
+		r.expect(ticks < 100, "the node spins")
+		r.clock++
 	}
 }
 

@@ -481,3 +481,12 @@ func TestOneLargeClaimDoesNotMakeASeatRefuseEveryonesNotices(t *testing.T) {
 	r.Desk().Submit(new(caller), must(large.Sign(r.cfg.Verifier.ID(), nil, owner)), true)
 	r.expect(r.modestNotices(20, act) == 0, "it takes a claim that needs fifty turns for a modest one")
 }
+
+func TestACongestedSeatRepairsOnlyAFewSlotsAtATime(t *testing.T) {
+	r := newRig(t)
+	r.congest()
+	r.bundle(9, r.claims(1, 200)...)
+	r.pass(2500 * ms)
+	stalls := r.Stats().Slots.Stalls
+	r.expect(stalls > 1 && stalls <= 30, "it has repaired %d slots in half a second", stalls)
+}

@@ -114,6 +114,7 @@ var progress = []mutation{
 	{"no mentioning", bundles, theAttack("ByStrandingAnHonestSeat"), []string{"t.Signer.Mention(held.Bundle)", ""}},
 	{"no keeping a claim until it is ripe", bundles, theAttack("ByPledgingForEver"), []string{" || at.slot.unripeUntil != 0", ""}},
 	{"no stretch for an operator that is behind", repair, nodeTests, []string{"t.Ripeness.Late(t.intakeDelay())", ""}},
+	{"no fewer repairs under congestion", repair, nodeTests, []string{"allowance = repairsCongested", ""}},
 	{"no expecting", intake, nodeTests, []string{"t.Desk.Expect(a.bundle.Records)", ""}},
 	{"no waiting for a bundle that is queued", bundles, nodeTests, []string{"t.intake.signers[m.root] != 0", "false"}},
 	{"no repairing in another lane", repair, nodeTests, []string{"lane = at.seat", ""}},

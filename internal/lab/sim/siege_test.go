@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -82,6 +83,33 @@ func TestAttackByPledgingForEver(t *testing.T) {
 		}
 		if claimant.winner.IsZero() {
 			w.violate("the slot is still open")
+		}
+	})
+}
+
+// The liars fill their places in the roster's next slot with forgeries, and name them in votes, again and again. So does a mob at every desk.
+func TestAttackOnAChangeOfRoster(t *testing.T) {
+	amongFourLiars(t, func(w *world, liar *adversary) {
+		liar.mood = scripted
+		change, _ := w.nextChange(1)
+		for i := range 15 {
+			content := change.Content
+			content.Data = fmt.Append(nil, i)
+			forgery := must(content.With([]record.Share{{}}))
+			w.referee.meet(forgery, false)
+			w.submit(forgery, w.size.All(), 0)
+			for _, o := range w.operators {
+				liar.slip(o, 0, forgery)
+				liar.whisper(o, 0, &wire.Dossier{Slot: change.Slot(), Records: []*record.Record{forgery}})
+				liar.chorus(o, 0, cert.Entry{Kind: cert.Vote, Round: uint32(i), Slot: change.Slot(), Digest: forgery.Digest()})
+			}
+			if i == 5 {
+				w.send(change, liars|w.operators[0].alone(), 1)
+			}
+			w.pass(100 * ms)
+		}
+		if w.referee.roster().Version() != change.Version {
+			w.violate("the change is not certified within a second")
 		}
 	})
 }
