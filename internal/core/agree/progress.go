@@ -87,8 +87,24 @@ func (s *Slot) Dispute() { s.conceded = true }
 
 // Quiet reports that Step has nothing to do about the entries just heard. That is so for most entries of most slots.
 func (s *Slot) Quiet() bool {
-	return s.zero.voted && s.later == nil && !s.conceded && len(s.valid) == 1 && s.certificate == nil && s.zero.endorsed == (s.proof != nil)
+	if s.certificate != nil || s.conceded {
+		return false
+	}
+	if !s.Contested() {
+		return s.zero.voted && s.later == nil && s.zero.endorsed == (s.proof != nil)
+	}
+	r := s.round(s.current)
+	switch {
+	case !r.voted || s.current >= FirstCoordinated || s.reaching(s.current+1).Len() >= s.view.Size.OneHonest():
+		return false
+	case s.proof != nil && s.proof.Round >= s.current:
+		return s.proof.Round == s.current && r.endorsed && r.quorate != 0
+	}
+	return s.heardIn(r).Len() < s.view.Size.Quorum() && (s.current == 0 || s.dissenters(r, s.voted.Digest) == 0)
 }
+
+// heardIn returns the operators that have voted in the current round, or have been heard in a later one.
+func (s *Slot) heardIn(r *round) roster.Set { return r.votes.heard | s.reaching(max(1, s.current)) }
 
 // Entered returns when the operator came to the round that it is in.
 func (s *Slot) Entered() time.Duration { return s.round(s.current).entered }
@@ -215,12 +231,11 @@ func (s *Slot) persuade(h Host, r *round) {
 	if s.current == 0 || s.current >= FirstCoordinated || s.proof != nil && s.proof.Round == s.current {
 		return
 	}
-	others := r.votes.heard.Without(s.view.Self) &^ r.persuaded &^ s.view.Convicted
-	if others&^r.votes.naming(s.voted.Digest) == 0 {
+	if s.dissenters(r, s.voted.Digest) == 0 {
 		return
 	}
 	favourite, seat := s.favourite()
-	dissenters := others &^ r.votes.naming(favourite)
+	dissenters := s.dissenters(r, favourite)
 	r.persuaded |= dissenters
 	switch {
 	case dissenters == 0:
@@ -230,6 +245,11 @@ func (s *Slot) persuade(h Host, r *round) {
 	case s.proof != nil:
 		h.Show(dissenters, s.Proof(), nil)
 	}
+}
+
+// dissenters returns those who have voted against a record in a round, and have not been shown why they should not.
+func (s *Slot) dissenters(r *round, digest record.Digest) roster.Set {
+	return r.votes.heard.Without(s.view.Self) &^ r.persuaded &^ s.view.Convicted &^ r.votes.naming(digest)
 }
 
 // Confront shows those who are against a record all its credentials. Liars may have told each side that they are with it.
@@ -250,8 +270,7 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 		}
 		return Never
 	}
-	heard := r.votes.heard | s.reaching(max(1, s.current))
-	if heard.Len() < s.view.Size.Quorum() {
+	if s.heardIn(r).Len() < s.view.Size.Quorum() {
 		return Never
 	}
 	if r.quorate == 0 {

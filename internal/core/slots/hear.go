@@ -100,7 +100,9 @@ func (t *Table) heard(s *slot, o *offer, namers roster.Set) {
 }
 
 // restless reports whether the entries just heard may move the slot on. Any vote may be the one that makes it yield to a junior claim.
-func (s *slot) restless() bool { return !s.Quiet() || s.outranked }
+func (s *slot) restless() bool {
+	return !s.Quiet() || s.outranked || s.Contested() && s.askAt == 0 && s.endorsedByFive()
+}
 
 // HearDossier takes a verified dossier about a name.
 func (t *Table) HearDossier(seat int, d *wire.Dossier) {

@@ -132,7 +132,7 @@ func (t *Table) fetchBodies(s *slot) (wake time.Duration) {
 // askOutcome asks for the certificate of a contested slot that five have endorsed, and returns when to ask again. Liars can
 // complete it for some operators alone, who then take no part in later rounds.
 func (t *Table) askOutcome(s *slot) (wake time.Duration) {
-	if s.Decided() != nil || s.askAt == 0 && (!s.Contested() || s.Endorsers().Len() < t.Size.OneHonest()) {
+	if s.Decided() != nil || s.askAt == 0 && (!s.Contested() || !s.endorsedByFive()) {
 		return world.Never
 	}
 	if s.askAt == 0 {
@@ -150,6 +150,8 @@ func (t *Table) askOutcome(s *slot) (wake time.Duration) {
 	}
 	return s.askAt
 }
+
+func (s *slot) endorsedByFive() bool { return s.Endorsers().Len() >= s.table.Size.OneHonest() }
 
 func (t *Table) ask(seats roster.Set, m *wire.Want) {
 	errand := ForBody
