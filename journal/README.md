@@ -14,6 +14,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [split-votes](split-votes.md) | the panel, which those rounds replaced |
 | [batching](batching.md) | one signature and one fsync for many votes |
 | [fresh-reads](fresh-reads.md) | proving that an answer is the newest |
+| [owning-in-a-browser](owning-in-a-browser.md) | a page that claims through five seats, keeps no key, and can be kept as a file |
 | [mirrors-for-crowds](mirrors-for-crowds.md) | a full server, certified mirrors, and writing from a browser |
 | [storage](storage.md) | a log of pages, against Pebble |
 | [formats](formats.md) | files and messages that can change after a genesis |

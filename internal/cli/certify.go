@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -55,13 +54,12 @@ A warrant cannot be taken back. It ends when it expires, or when your seat's key
 func (f certifyFlags) check() error {
 	const longest = 255
 	_, _, addrErr := net.SplitHostPort(f.addr)
-	u, urlErr := url.Parse(f.url)
 	switch {
 	case f.days < 1 || f.days > 3660:
 		return fail(exitUsage, "--days must be 1 to 3660")
 	case f.addr != "" && addrErr != nil || len(f.addr) > longest:
 		return fail(exitUsage, "--addr must be a host and a port, such as m1.example.no:7300")
-	case f.url != "" && (urlErr != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http") || len(f.url) > longest:
+	case f.url != "" && !isWebAddress(f.url) || len(f.url) > longest:
 		return fail(exitUsage, "--url must be like https://m1.example.no")
 	}
 	return nil

@@ -24,8 +24,8 @@ func (a *app) devCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a whole registry on this machine",
-		Long: `Run a whole registry on this machine until Ctrl-C: 13 operator processes for each shard, a mirror
-with the web page, HTTP API and RDAP, and a DNS gateway. The other commands find it without flags.
+		Long: `Run a whole registry on this machine until Ctrl-C: 13 operator processes for each shard, five seats'
+mirrors with the web page, HTTP API and RDAP, and a DNS gateway. The other commands find it without flags.
 
 It lives in dev/ under --home, with each process's log, configuration and .pid file, and keeps
 its names from one run to the next. Remove that directory to start over.`,
@@ -51,9 +51,9 @@ its names from one run to the next. Remove that directory to start over.`,
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&o.Shards, "shards", 0, "how many shards a new registry has (default 1)")
-	flags.IntVar(&o.Mirrors, "mirrors", 0, "how many mirrors a new registry has (default 1)")
+	flags.IntVar(&o.Mirrors, "mirrors", 0, "how many mirrors a new registry has (default 5)")
 	flags.DurationVar(&notice, "notice", roster.DefaultRules().Notice(), "the longest that a claim waits in a new registry; a script may want 0")
-	flags.IntVar(&o.Port, "port", 7400, "a new registry takes two ports for each process, from this one up")
+	flags.IntVar(&o.Port, "port", 7400, "a new registry takes two or three ports for each process, from this one up")
 	flags.StringVar(&o.HTTP, "http", "127.0.0.1:8300", "`address` for the web page, HTTP API and RDAP")
 	flags.StringVar(&o.DNS, "dns", "127.0.0.1:5300", "`address` for DNS")
 	return cmd

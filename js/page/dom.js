@@ -21,3 +21,11 @@ export function update(element, children) {
 export const mark = (tone) => h('span.mark', { good: '✓', warn: '!', bad: '✕' }[tone]);
 
 export const seat = (operator, tone) => Object.assign(h(`span.seat.${tone}`, operator.country), { title: operator.name });
+
+export const verdict = (tone, title, detail, action) => h(`div.verdict.${tone}`, mark(tone), h('b', title), h('p', detail), action);
+
+export const button = (selector, label, onclick) => Object.assign(h(selector, label), { type: 'button', onclick });
+
+/** Returns a link that saves text as a file. */
+export const download = (label, name, text) =>
+  Object.assign(h('a.button', label), { href: `data:application/octet-stream,${encodeURIComponent(text)}`, download: name });

@@ -1,7 +1,7 @@
 // The live view of the operators, and of the evidence against them.
 
 import { encodeFile } from '../src/index.js';
-import { $, h, seat, update } from './dom.js';
+import { $, download, h, seat, update } from './dom.js';
 import { get, unbase64 } from './registry.js';
 import { count, country, short } from './text.js';
 
@@ -12,7 +12,7 @@ const IN_STEP = 2;
 export async function watch(registry) {
   const convictions = new Map(); // by key, and kept: a mirror cannot take evidence back
   for (; ; await new Promise((wake) => setTimeout(wake, POLL_MS))) {
-    if (document.hidden) continue;
+    if (document.hidden || document.body.classList.contains('owning')) continue; // checking signatures must not hold a claim up
     const [status, evidence] = await Promise.all(['status', 'evidence'].map((path) => get(path).catch(() => null)));
     attempt(() => registry.follow(status.roster_changes));
     showEvidence(registry, evidence?.cases, convictions);
@@ -43,11 +43,7 @@ function showEvidence({ verifier, changes }, cases, convictions) {
   }
   const cards = [...convictions.values()].sort((a, b) => a.seat - b.seat).map(({ operator, lie, digests, evidence }) => {
     const file = encodeFile({ changes: changes.map(unbase64), evidence: [unbase64(evidence)] });
-    const save = Object.assign(h('a.button', 'Save'), {
-      href: `data:text/plain,${encodeURIComponent(file)}`,
-      download: `${operator.key.slice(0, 8)}.evidence`,
-      title: 'For ark verify',
-    });
+    const save = Object.assign(download('Save', `${operator.key.slice(0, 8)}.evidence`, file), { title: 'For ark verify' });
     return h('li.card', seat(operator, 'bad'), h('div', h('b', operator.name), ` ${lie}`, h('code', digests.map(short).join(' ≠ '))), save);
   });
   update($('evidence'), cards);

@@ -1,7 +1,7 @@
 // One lookup. Of the mirror's reply only the proof is read; everything shown comes out of the verifier.
 
 import { canonical, newAsk } from '../src/index.js';
-import { $, h, mark, seat } from './dom.js';
+import { $, h, mark, seat, verdict } from './dom.js';
 import { showData, showHistory, showOwner } from './record.js';
 import { get, unbase64 } from './registry.js';
 import { count, country, lookalike, short, unicode } from './text.js';
@@ -43,7 +43,7 @@ export async function lookUp(registry, typed) {
   }
 }
 
-export function showProblem(title, detail) {
+function showProblem(title, detail) {
   $('result').replaceChildren(verdict('warn', title, detail));
 }
 
@@ -63,8 +63,6 @@ function check(registry, name, ask, reply) {
 function show(lookup) {
   $('result').replaceChildren(summary(lookup), h('div.columns', facts(lookup), proof(lookup)));
 }
-
-const verdict = (tone, title, detail, action) => h(`div.verdict.${tone}`, mark(tone), h('b', title), h('p', detail), action);
 
 function summary(lookup) {
   const { tone, error, found, verifier, ms, tampered } = lookup;
@@ -92,7 +90,7 @@ function facts({ verifier, name, tone, found }) {
   const title = [h('h2', h('bdi', unicode(name))), unicode(name) !== name && h('code', name), warning && h('p.lookalike.warn', warning)];
   if (tone === 'bad' || !found.record) return h('div.facts', title, h('p', 'Nothing in this answer is shown, since none of it can be believed.'));
   const { record } = found.record;
-  if (!record) return h('div.facts', title, h('p', tone === 'good' ? 'Nobody has ever claimed this name.' : `Nobody had claimed this name by checkpoint ${found.checkpoint.number}.`));
+  if (!record) return h('div.facts', title, h('p', tone === 'good' ? 'Nobody has ever claimed this name. The mirror now knows that you asked, so claim it soon if you want it.' : `Nobody had claimed this name by checkpoint ${found.checkpoint.number}.`));
   const history = Object.assign(h('div'), { id: 'history' });
   showHistory(history, verifier, record);
   const contents = record.owner.keys.length > 0

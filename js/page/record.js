@@ -1,12 +1,13 @@
 // Showing a verified record, and the versions before it.
 
+import { checksummed } from '../owner/index.js';
 import { parseRecord, verifyRecord } from '../src/index.js';
 import { h } from './dom.js';
 import { get, unbase64 } from './registry.js';
 import { count, short, visible } from './text.js';
 
 export function showOwner({ owner: { threshold, keys } }) {
-  return h('ul.keys', keys.length > 1 && h('li', `Any ${threshold} of these ${keys.length} keys:`), keys.map((key) => h('li', h('code', key))));
+  return h('ul.keys', keys.length > 1 && h('li', `Any ${threshold} of these ${keys.length} keys:`), keys.map((key) => h('li', h('code', checksummed(key)))));
 }
 
 export const showData = ({ data }) => h('pre', visible(new TextDecoder().decode(data)).trimEnd() || '(none)');

@@ -46,3 +46,20 @@ export const country = (operator) => (/^[A-Za-z]{2}$/.test(operator.country) ? r
 export const count = (n, noun) => `${n.toLocaleString('en')} ${noun}${n === 1 ? '' : 's'}`;
 
 export const short = (digest) => `${digest.slice(0, 10)}…`;
+
+/** Returns the lines of two texts as [sign, line], where the sign is '-', '+' or ' ', by their longest common subsequence. */
+export function diff(before, after) {
+  const [a, b] = [before, after].map((text) => (text ? text.replace(/\n$/, '').split('\n') : []));
+  const common = Array.from({ length: a.length + 1 }, () => new Uint16Array(b.length + 1));
+  for (let i = a.length - 1; i >= 0; i--) {
+    for (let j = b.length - 1; j >= 0; j--) common[i][j] = a[i] === b[j] ? common[i + 1][j + 1] + 1 : Math.max(common[i + 1][j], common[i][j + 1]);
+  }
+  const lines = [];
+  for (let i = 0, j = 0; i < a.length || j < b.length; ) {
+    const sign = a[i] === b[j] ? ' ' : j === b.length || (i < a.length && common[i + 1][j] >= common[i][j + 1]) ? '-' : '+';
+    lines.push([sign, sign === '+' ? b[j] : a[i]]);
+    if (sign !== '+') i++;
+    if (sign !== '-') j++;
+  }
+  return lines;
+}

@@ -3,7 +3,7 @@ import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 
 import { bundle, outfile } from '../build.js';
-import { lookalike, visible } from '../page/text.js';
+import { diff, lookalike, visible } from '../page/text.js';
 import { canonical } from '../src/index.js';
 
 test('the committed bundle is what the sources build', () => {
@@ -19,4 +19,11 @@ test('look-alike names', () => {
 
 test('data cannot hide or reorder text', () => {
   assert.equal(visible('a\u202eb\r\n\tc'), 'a\\u{202e}b\\u{d}\n\tc');
+});
+
+test('a diff', () => {
+  const shown = (before, after) => diff(before, after).map((line) => line.join('')).join();
+  assert.equal(shown('a\nb\nc\n', 'a\nx\nc\nd'), ' a,-b,+x, c,+d');
+  assert.equal(shown('', 'a\n'), '+a');
+  assert.equal(shown('a', ''), '-a');
 });

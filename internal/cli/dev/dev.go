@@ -3,6 +3,7 @@
 package dev
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,12 @@ var seats = [...]struct{ name, country string }{
 	{"united-states", "US"},
 }
 
-// MaxMirrors bounds Options.Mirrors.
-const MaxMirrors = 16
+const (
+	// DefaultMirrors is as many as the web page needs to protect a claim: one more than there can be liars.
+	DefaultMirrors = 5
+	// MaxMirrors bounds Options.Mirrors.
+	MaxMirrors = 16
+)
 
 // Options describe a cluster.
 type Options struct {
@@ -102,6 +107,14 @@ func (c *Cluster) open() error {
 
 func (c *Cluster) operators() int { return len(seats) * c.Shards }
 
+// web returns where a mirror serves HTTP. The ports of all but the first come after those of addrs.
+func (c *Cluster) web(mirror int) string {
+	if mirror == 0 {
+		return c.HTTP
+	}
+	return "127.0.0.1:" + strconv.Itoa(c.Port+2*(c.operators()+c.Mirrors+1)+mirror-1)
+}
+
 // addrs gives each process two ports: operators first, then mirrors, then the DNS gateway.
 func (c *Cluster) addrs(process int) (listen, admin string) {
 	port := c.Port + 2*process
@@ -109,7 +122,10 @@ func (c *Cluster) addrs(process int) (listen, admin string) {
 }
 
 func (c *Cluster) checkAddrs() error {
-	wanted := []string{c.HTTP, c.DNS}
+	wanted := []string{c.DNS}
+	for i := range c.Mirrors {
+		wanted = append(wanted, c.web(i))
+	}
 	for i := range c.operators() + c.Mirrors + 1 {
 		listen, admin := c.addrs(i)
 		wanted = append(wanted, listen, admin)
@@ -125,7 +141,7 @@ func (c *Cluster) checkAddrs() error {
 }
 
 func (c *Cluster) create() (err error) {
-	c.Shards, c.Mirrors = max(c.Shards, 1), max(c.Mirrors, 1)
+	c.Shards, c.Mirrors = max(c.Shards, 1), cmp.Or(c.Mirrors, DefaultMirrors)
 	for i := range c.Mirrors {
 		listen, _ := c.addrs(c.operators() + i)
 		c.Genesis.Mirrors = append(c.Genesis.Mirrors, listen)
@@ -197,11 +213,11 @@ func (c *Cluster) Start(ctx context.Context, died func(error)) error {
 	for i := range c.Mirrors {
 		path := filepath.Join(c.Dir, "mirror-"+strconv.Itoa(i))
 		listen, admin := c.addrs(c.operators() + i)
-		web := ""
-		if i == 0 {
-			web = c.HTTP
+		if err := c.certify(i, path, listen); err != nil {
+			return err
 		}
-		mirrors = append(mirrors, &process{path: path, admin: admin, args: c.command("mirror", admin, "--listen", listen, "--data", path, "--http="+web)})
+		args := c.command("mirror", admin, "--listen", listen, "--data", path, "--http", c.web(i), "--key", path+".key", "--warrant", path+".warrant")
+		mirrors = append(mirrors, &process{path: path, admin: admin, args: args})
 	}
 	_, admin := c.addrs(c.operators() + c.Mirrors)
 	path := filepath.Join(c.Dir, "dns")
@@ -217,6 +233,21 @@ func (c *Cluster) Start(ctx context.Context, died func(error)) error {
 		if err := awaitReady(ctx, stage); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// certify has a seat sign a new warrant for a mirror, whose HTTP address may have changed since the last run.
+func (c *Cluster) certify(mirror int, path, listen string) error {
+	if _, err := keyfile.Generate(path + ".key"); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	operator := filepath.Join(c.Dir, seats[mirror%len(seats)].name, shardName(0)+".toml")
+	_, port, _ := net.SplitHostPort(c.web(mirror))
+	said, err := child.Self("operator", "certify", "--config", operator, "--mirror-key", keyfile.PublicPath(path+".key"),
+		"--addr", listen, "--url", "http://127.0.0.1:"+port, "--out", path+".warrant").CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("certifying mirror %d: %w: %s", mirror, err, said)
 	}
 	return nil
 }

@@ -48,6 +48,7 @@ func NewCertified(c *client.Client, seat *relay.Seat) http.Handler {
 	endpoints.Handle("/v1/records", only(http.MethodPost, endpoint(a.submit)))
 	endpoints.Handle("/v1/seat/notices", only(http.MethodPost, endpoint(a.notify)))
 	endpoints.Handle("/v1/seat/records", only(http.MethodPost, endpoint(a.submitToSeat)))
+	endpoints.Handle("/v1/advice", only(http.MethodPost, endpoint(advise)))
 	endpoints.Handle("/v1/mirrors", only(http.MethodGet, a.share(&a.mirrors, a.gatherMirrors)))
 	endpoints.Handle("/v1/status", only(http.MethodGet, a.share(&a.status, a.gatherStatus)))
 	endpoints.Handle("/v1/evidence", only(http.MethodGet, a.share(&a.evidence, a.gatherEvidence)))

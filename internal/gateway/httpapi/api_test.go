@@ -112,6 +112,8 @@ var badRequests = []struct {
 	{"POST /v1/records", submission([]byte("nonsense")), 400},
 	{"POST /v1/records", submission(make([]byte, record.MaxSize+1)), 413},
 	{"POST /v1/records", strings.Repeat(" ", maxBody+1), 413},
+	{"POST /v1/advice", `{"name": "a.b", "data": ""}`, 400},
+	{"POST /v1/advice", `{"name": "a", "data": "` + strings.Repeat(";", record.MaxData+1) + `"}`, 413},
 	{"GET /rdap/domain/a.b.ark", "", 400},
 	{"GET /rdap/domain/@roster", "", 400},
 	{"GET /rdap/nonsense", "", 400},
@@ -121,6 +123,15 @@ var badRequests = []struct {
 	{"GET /v1/names/a", "", 503},
 	{"GET /v1/names/a/history", "", 503},
 	{"GET /rdap/domain/a.ark", "", 503},
+}
+
+func TestAdvice(t *testing.T) {
+	addr := serve(t, New(cutOff()), admit.Default())
+	var view adviceView
+	call(t, addr, "POST /v1/advice", `{"name": "a", "data": "@ MX 10 192.0.2.1\n@ A nonsense"}`, 200, &view)
+	if view.Error == "" || len(view.Warnings) != 1 {
+		t.Errorf("got %+v", view)
+	}
 }
 
 func TestErrors(t *testing.T) {

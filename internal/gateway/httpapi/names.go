@@ -17,6 +17,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/gateway/lookalike"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -29,12 +30,21 @@ type recordView struct {
 	Version uint64        `json:"version"`
 	Digest  record.Digest `json:"digest"`
 	Prev    record.Digest `json:"prev"`
-	Owner   record.Owner  `json:"owner"`
+	Owner   ownerView     `json:"owner"`
 	Data    string        `json:"data"`
 }
 
+// An ownerView has its keys in the checksummed form, since people copy them from here.
+type ownerView struct {
+	Threshold int      `json:"threshold"`
+	Keys      []string `json:"keys"`
+}
+
 func viewRecord(r *record.Record) *recordView {
-	owner := record.Owner{Threshold: r.Owner.Threshold, Keys: append([]record.PublicKey{}, r.Owner.Keys...)}
+	owner := ownerView{r.Owner.Threshold, []string{}}
+	for _, key := range r.Owner.Keys {
+		owner.Keys = append(owner.Keys, key.Checksummed())
+	}
 	return &recordView{r.Bytes(), r.Name, r.Version, r.Digest(), r.Prev, owner, string(r.Data)}
 }
 
@@ -219,6 +229,31 @@ func (a *api) write(ctx context.Context, known uint64, rec *record.Record) (any,
 		return nil, err
 	}
 	return nil, problem{http.StatusUnprocessableEntity, err.Error()}
+}
+
+type adviceView struct {
+	Error    string   `json:"error,omitempty"`
+	Warnings []string `json:"warnings"`
+}
+
+// advise says of some data what "ark set" would, for a caller that has no parser of zone files.
+func advise(r *http.Request) (any, error) {
+	var body struct{ Name, Data string }
+	if err := readJSON(r, &body); err != nil {
+		return nil, err
+	}
+	name, err := record.Canonical(body.Name)
+	switch {
+	case err != nil:
+		return nil, badRequest("%v", err)
+	case len(body.Data) > record.MaxData:
+		return nil, problem{http.StatusRequestEntityTooLarge, record.ErrTooLarge.Error()}
+	}
+	view := adviceView{Warnings: append([]string{}, zone.Slips(name, []byte(body.Data))...)}
+	if err := zone.Check(name, []byte(body.Data)); err != nil {
+		view.Error = err.Error()
+	}
+	return view, nil
 }
 
 func readJSON(r *http.Request, into any) error {

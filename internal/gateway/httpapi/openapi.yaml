@@ -100,6 +100,35 @@ paths:
         "200": { $ref: "#/components/responses/Saved" }
         "409": { $ref: "#/components/responses/Lost" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/advice:
+    post:
+      operationId: advise
+      summary: Check a name's data before you sign it
+      description: This is only the mirror's word. It shows the mirror the name, so do not ask about one that you have yet to claim.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, data]
+              properties:
+                name: { type: string }
+                data: { type: string, description: Zone-file text of at most 4 KiB. }
+      responses:
+        "200":
+          description: What `ark set` would say of the data.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [warnings]
+                properties:
+                  error: { type: string, description: Present if a DNS gateway could not serve all of it. }
+                  warnings: { type: array, items: { type: string }, description: "Likely slips, such as a missing final dot." }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/mirrors:
     get:
       operationId: mirrors
@@ -126,6 +155,8 @@ paths:
            fails or is late, post the notice to another seat's, and wait for that.
         3. Within 6 seconds of the first reply, or its `stands_ms` if less, post the claim to `/v1/seat/records` at the same 5.
            Otherwise begin again.
+
+        In a browser, send the JSON as `text/plain`. A preflight would hold the claim back from an honest seat while a nearer liar has it.
       requestBody:
         required: true
         content:
@@ -261,7 +292,8 @@ components:
               detail: { type: string }
   schemas:
     Nonce: { type: string, pattern: "^[0-9a-fA-F]{32}$" }
-    Hex32: { type: string, pattern: "^[0-9a-f]{64}$", description: A digest or a public key. }
+    Hex32: { type: string, pattern: "^[0-9a-f]{64}$", description: "A digest, or an operator's key as the genesis file has it." }
+    Key: { type: string, pattern: "^ark1[a-z2-7]{64}$", description: "An owner's key, with its checksum. docs/protocol.md says how to check that." }
     Seats: { type: array, items: { type: integer } }
     RosterChanges:
       type: array
@@ -283,7 +315,7 @@ components:
           required: [threshold, keys]
           properties:
             threshold: { type: integer }
-            keys: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+            keys: { type: array, items: { $ref: "#/components/schemas/Key" } }
         data: { type: string, description: By convention zone-file text. Bytes that are not UTF-8 are replaced. }
     Lookup:
       type: object

@@ -102,7 +102,7 @@ func domain(result *client.Result, origin string) object {
 func registrant(owner record.Owner) object {
 	var keys []object
 	for _, key := range owner.Keys {
-		keys = append(keys, object{"type": "Ed25519 public key", "identifier": key})
+		keys = append(keys, object{"type": "Ed25519 public key", "identifier": key.Checksummed()})
 	}
 	return object{
 		"objectClassName": "entity", "roles": []string{"registrant"}, "publicIds": keys,

@@ -35,7 +35,7 @@ func TestOpenRDAP(t *testing.T) {
 
 	for args, wanted := range map[string][]string{
 		"EXAMPLE.ark": {
-			"Domain Name: example.ark", "Status: active", "Role: registrant", "Identifier: " + key.Public().String(), "Delegation Signed: true",
+			"Domain Name: example.ark", "Status: active", "Role: registrant", "Identifier: " + key.Public().Checksummed(), "Delegation Signed: true",
 			"Digest: " + digest, "Nameserver: ns.example.org", "IPv4: 192.0.2.53", "IPv6: 2001:db8::53", "/v1/names/example.ark",
 		},
 		"--whois example.ark": {"Name Server: ns.example.ark"},

@@ -62,7 +62,7 @@ func TestPage(t *testing.T) {
 
 	t.Log("honest answers")
 	b.lookUp("Alice", ".verdict.good", "Verified")
-	b.expect(".facts", bob.Public().String())
+	b.expect(".facts", bob.Public().Checksummed())
 	b.expect(".facts pre", hostile)
 	b.match("#history", "(?s)v3.*Transferred.*v2.*Updated.*v1.*Claimed.*Every hash link")
 	b.match(".ring", "(9|1[0-3])/13")
@@ -274,6 +274,7 @@ func openBrowser(t *testing.T) *browser {
 		t.Skip("needs chromium")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.Flag("no-sandbox", os.Getuid() == 0), chromedp.WindowSize(1280, 900))
+	options = append(options, chromedp.IgnoreCertErrors) // the mirrors' certificates are the test's own
 	ctx, cancel := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)

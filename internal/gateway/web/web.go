@@ -1,20 +1,29 @@
-// Package web holds the page on which a browser checks the registry's proofs for itself.
+// Package web holds the page on which a browser checks the registry's proofs for itself, and an owner claims, edits and transfers.
 //
 // static/app.js is built from js/ by `npm run build`, and committed so that building ark needs only Go.
 package web
 
 import (
+	"crypto/sha256"
 	"embed"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
 	"io/fs"
 	"net/http"
+	"strings"
 )
 
 //go:embed static
 var embedded embed.FS
 
-// policy lets the page load only its own files, and makes the browser refuse to turn any string into markup.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+// policy lets the page run only its own files, and makes the browser refuse to turn any string into markup. It may connect
+// anywhere, since only the seats' warrants say where their mirrors are.
+const (
+	commonPolicy = "default-src 'none'; connect-src http: https:; base-uri 'none'; form-action 'none'; " +
+		"require-trusted-types-for 'script'; trusted-types 'none'; "
+	policy = commonPolicy + "script-src 'self'; style-src 'self'; img-src 'self'; frame-ancestors 'none'"
+)
 
 // Handler serves the page and its assets. Mount it at "/", beside the HTTP API.
 func Handler() http.Handler {
@@ -29,4 +38,35 @@ func Handler() http.Handler {
 		files.ServeHTTP(w, r)
 	})
 	return mux
+}
+
+// Settings are what a page that is kept as a file carries with it.
+type Settings struct {
+	Gateway       string   `json:"gateway"` // the URL of the mirror that it asks
+	Genesis       string   `json:"genesis"` // the text of the genesis file
+	RosterChanges [][]byte `json:"roster_changes"`
+}
+
+// File returns the page as one file that loads no code from anywhere, so that no server can change what it does.
+func File(settings Settings) []byte {
+	encoded, _ := json.Marshal(settings) // cannot fail, and escapes every "<"
+	script, style := asset("app.js"), asset("style.css")
+	own := fmt.Sprintf("%sscript-src %s; style-src %s; img-src data:", commonPolicy, allow(script), allow(style))
+	return []byte(strings.NewReplacer(
+		`<title>`, `<meta http-equiv="Content-Security-Policy" content="`+own+`"><title>`,
+		`<link rel="stylesheet" href="style.css">`, `<style>`+style+`</style>`,
+		`<script type="module" src="app.js">`, `<script type="application/json" id="settings">`+string(encoded)+`</script><script type="module">`+script,
+		`icon.svg`, "data:image/svg+xml;base64,"+base64.StdEncoding.EncodeToString([]byte(asset("icon.svg"))),
+	).Replace(asset("index.html")))
+}
+
+func asset(name string) string {
+	text, _ := embedded.ReadFile("static/" + name)
+	return string(text)
+}
+
+// allow returns the words by which a policy lets in one inline script or style.
+func allow(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
 }

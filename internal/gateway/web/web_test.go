@@ -14,7 +14,7 @@ import (
 // This repeats the digest that js/build.js writes into the bundle. `npm test` goes further, and builds it again.
 func TestBundleIsCurrent(t *testing.T) {
 	sum := sha256.New()
-	for _, pattern := range []string{"build.js", "package-lock.json", "page/*", "src/*"} {
+	for _, pattern := range []string{"build.js", "package-lock.json", "owner/*", "page/*", "src/*"} {
 		paths, _ := filepath.Glob("../../../js/" + pattern)
 		for _, path := range paths {
 			source, err := os.ReadFile(path)

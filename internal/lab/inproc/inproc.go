@@ -35,6 +35,8 @@ type Options struct {
 	Certified bool
 	// OneShardEach has mirror i follow only shard i, or that modulo the number of shards.
 	OneShardEach bool
+	// URLs are where the warrants say that browsers reach the first mirrors. It is for the test to serve them.
+	URLs []string
 	// Rules are the roster's. If nil, they are QuickRules.
 	Rules *roster.Rules
 	// Limits is the servers' policy. If nil, it is the default with loopback trusted.
@@ -192,6 +194,9 @@ func (c *Cluster) startMirror(ctx context.Context, i int) error {
 	if c.options.Certified {
 		key := record.GenerateKey()
 		w := warrant.Warrant{Mirror: key.Public(), Expires: uint64(time.Now().AddDate(0, 0, 1).Unix()), Addr: c.Genesis.Mirrors[i]}
+		if i < len(c.options.URLs) {
+			w.URL = c.options.URLs[i]
+		}
 		cfg.Seat = relay.NewSeat(key, w.Sign(c.Genesis.ID(), c.Keys[i%len(c.Keys)]), c.options.Shards)
 		c.Seats = append(c.Seats, cfg.Seat)
 	}

@@ -1,0 +1,204 @@
+package web_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	downloads "github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/chromedp"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/gateway/web"
+	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/record"
+)
+
+// TestOwning makes a key, claims, edits and transfers in Chromium, in a den of thieves. Set ARK_SCREENSHOTS to a folder to see it.
+func TestOwning(t *testing.T) {
+	b, dir := openBrowser(t), t.TempDir()
+	d := openDen(t)
+	b.run(chromedp.Navigate(d.gateway + "/#own"))
+	must(chromedp.Call(b.ctx, downloads.SetDownloadBehavior, downloads.SetDownloadBehaviorParams{Behavior: downloads.SetDownloadBehaviorBehaviorAllow, DownloadPath: dir}))
+
+	t.Log("a new key is of no use until it has been saved, and the command line can read its file")
+	b.expect("#owner:enabled", "")
+	b.photograph("start")
+	b.fill("passphrase", "correct horse")
+	b.click("#make-key")
+	b.expect("#key-status", "Save it first")
+	b.holds(`document.getElementById('claim').matches(':disabled')`)
+	b.photograph("key")
+	path := b.downloaded(dir, "*.key")
+	must(0, os.Chmod(path, 0o600))
+	alice := must(keyfile.Open(path, func(string) (string, error) { return "correct horse", nil }))
+	b.openKey(path, "#key-status", "type the key’s passphrase first")
+	b.fill("passphrase", "correct horse")
+	b.openKey(path, "#keys", alice.Public().Checksummed())
+
+	t.Log("the thieves fail to take a claim, and their certificates are thrown away")
+	for _, member := range d.members {
+		member.Start(t.Context())
+	}
+	b.fill("wanted", "Lighthouse")
+	b.holds(`window.shown = '', new MutationObserver(() => shown += outcome.textContent).observe(outcome, {childList: true}), true`)
+	b.click("#claim")
+	b.photograph("claiming")
+	b.outcome("#claim", "Saved.*lighthouse.ark version 1 is certified by 9 of 13.*threw away [0-9]+ forged")
+	b.holds(`/Give notice, and wait: 0 of 5.*Give notice, and wait: 4 of 5/.test(shown)`)
+	first := d.newest("lighthouse.ark")
+	if !first.Owner.Equal(record.Sole(alice.Public())) {
+		t.Fatal("the owner is", first.Owner)
+	}
+	await(t, "the thieves' attempt", func() bool { return d.contested("lighthouse.ark") })
+	b.photograph("claimed")
+	b.click("#outcome a")
+	var file cert.File
+	must(0, file.UnmarshalText(must(os.ReadFile(b.downloaded(dir, "lighthouse.ark.1.cert")))))
+	if err := cert.NewVerifier(d.Genesis).File(&file); err != nil || file.Certificates[0].Record.Digest() != first.Digest() {
+		t.Fatal("the saved certificate is not good:", err)
+	}
+
+	t.Log("a name that is taken is lost, whatever the thieves say")
+	b.fill("wanted", "decoy")
+	b.click("#claim")
+	b.outcome("#claim", "Not yours.*"+liar.OwnerKey(d.Genesis).Public().Checksummed())
+	b.fill("wanted", "lighthouse")
+	b.click("#open-name")
+	b.outcome("#open-name", "Yours")
+
+	t.Log("an edit overwrites no other unseen")
+	saved(t)(d.client.Set(t.Context(), first, []byte("@ A 192.0.2.1\nmail A 192.0.2.25\n"), alice))
+	const edited = "@ A 192.0.2.1\nblog CNAME pages.example.net\n"
+	b.fill("data", edited)
+	b.agree("#review-edit", `\+ @ A 192.0.2.1\+ blog CNAME.*has no final dot`)
+	b.outcome("", "Nothing was written.*moved on to version 2")
+	b.agree("#review-edit", `  @ A 192.0.2.1- mail A 192.0.2.25\+ blog CNAME`)
+	b.outcome("", "Saved.*version 3")
+
+	t.Log("a transfer needs a sound key, and a yes")
+	bobsFile := filepath.Join(dir, "bob")
+	bob := must(keyfile.Generate(bobsFile)).Public()
+	for typed, complaint := range map[string]string{
+		bob.String():                        "starts with ark1",
+		bob.Checksummed()[:60] + "aaaaaaaa": "checksum fails",
+		record.PublicKey{2}.Checksummed():   "No private key belongs",
+	} {
+		b.fill("recipient", typed)
+		b.click("#review-transfer")
+		b.outcome("", complaint)
+	}
+	b.fill("recipient", record.GenerateKey().Public().Checksummed())
+	b.click("#review-transfer")
+	b.click("#review[open] .cancel")
+	b.fill("recipient", bob.Checksummed())
+	b.agree("#review-transfer", "From"+alice.Public().Checksummed()+"To"+bob.Checksummed()+"(?s:.*)Nobody can undo")
+	b.outcome("", "Saved.*version 4")
+	b.holds(`document.getElementById('mine').hidden`)
+	if last := d.newest("lighthouse.ark"); last.Version != 4 || !last.Owner.Equal(record.Sole(bob)) || string(last.Data) != edited {
+		t.Fatalf("the name is %+v", last.Content)
+	}
+
+	t.Log("the page as a file, with a key of the command line's, and a gateway that hides the honest mirror")
+	d.hidesHonest.Store(true)
+	page := filepath.Join(dir, "ark.html")
+	must(0, os.WriteFile(page, web.File(web.Settings{Gateway: d.gateway, Genesis: string(quote(d.Genesis))}), 0o600))
+	b.run(chromedp.Navigate("file://" + page + "#own"))
+	b.expect("#trusting", "Your own copy")
+	b.openKey(bobsFile, "#keys", bob.Checksummed())
+	b.fill("wanted", "lighthouse")
+	b.click("#open-name")
+	b.outcome("#open-name", "Yours")
+	b.fill("data", "")
+	b.agree("#review-edit", "- blog")
+	b.outcome("", "Not known.*a certificate did not verify") // the thieves may well pass it on, but they show no proof of that
+	b.fill("wanted", "harbour")
+	b.click("#claim")
+	b.outcome("", "Not sent.*5 seats, and the gateway has shown 4")
+
+	t.Log("an owner who is wrong to trust the gateway loses the name, and is not told that it is saved")
+	b.click("#outcome .anyway")
+	b.outcome("", "Not known.*a certificate did not verify")
+	if taken := d.newest("harbour.ark"); taken.Digest() != d.theirClaim("harbour.ark").Digest() {
+		t.Fatal("the gateway is no thief, so this test shows nothing")
+	}
+}
+
+func (b *browser) fill(id, text string) {
+	b.t.Helper()
+	b.expect("#"+id+":enabled", "")
+	b.run(chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`document.getElementById(%q).value = %q`, id, text)))
+}
+
+func (b *browser) click(selector string) {
+	b.t.Helper()
+	b.expect(selector+":not(:disabled)", "")
+	b.run(chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`document.querySelector(%q).click()`, selector)))
+}
+
+func (b *browser) openKey(path, selector, text string) {
+	b.t.Helper()
+	b.expect("#open-key:enabled", "")
+	b.run(chromedp.SetUploadFiles(chromedp.ID("open-key"), []string{path}))
+	b.expect(selector, text)
+}
+
+// agree presses a button, demands that the page shows what will happen, and says yes.
+func (b *browser) agree(button, pattern string) {
+	b.t.Helper()
+	b.click(button)
+	b.match("#review[open]", pattern)
+	b.photograph(button[1:])
+	b.click("#review[open] .primary")
+}
+
+// outcome waits for an action to end, and demands that it ends as the pattern says. A busy machine can make the one honest
+// mirror refuse a notice, or a lookup run out of time. The owner then presses the button again, if one is given.
+func (b *browser) outcome(again, pattern string) {
+	b.t.Helper()
+	for range 10 {
+		b.expect("#owner:enabled #outcome .verdict", "")
+		said := must(chromedp.Run(b.ctx, chromedp.Evaluate[string](`document.getElementById('outcome').textContent`)))
+		busy := strings.Contains(said, "took the notice") || strings.Contains(said, "could not be read") || strings.Contains(said, "No fresh answer")
+		if again == "" || !busy {
+			break
+		}
+		b.t.Log(said)
+		b.click(again)
+	}
+	b.match("#outcome", pattern)
+}
+
+func (b *browser) downloaded(dir, pattern string) (path string) {
+	b.t.Helper()
+	await(b.t, "the download of "+pattern, func() bool {
+		path = strings.Join(must(filepath.Glob(filepath.Join(dir, pattern))), "")
+		info, err := os.Stat(path)
+		return err == nil && info.Size() > 0
+	})
+	return path
+}
+
+func await(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for", what)
+		}
+	}
+}
+
+func (b *browser) photograph(name string) {
+	dir := os.Getenv("ARK_SCREENSHOTS")
+	if dir == "" {
+		return
+	}
+	for device, size := range map[string][2]int64{"phone": {390, 844}, "desktop": {1180, 900}} {
+		b.run(chromedp.EmulateViewport(size[0], size[1]), chromedp.Evaluate[chromedp.Void](`scrollTo(0, 0); if (outcome.textContent) outcome.scrollIntoView({block: 'nearest'})`))
+		must(0, os.WriteFile(filepath.Join(dir, name+"-"+device+".png"), must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o644))
+	}
+}

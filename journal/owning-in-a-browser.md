@@ -1,0 +1,51 @@
+# Owning a name in a browser
+
+## The problem
+
+The page could only read. A browser cannot reach the operators' own ports, and a claim that is posted to one gateway is that gateway's to take. The gateway also serves
+the page, so it may be a liar's twice over: in what it answers, and in the code that it sends.
+
+## Against a gateway that lies in its answers
+
+| Where the page learns the seats' addresses | |
+|---|---|
+| In the roster | Each new mirror would need nine offline keys. |
+| From the gateway's word | It could list five of its own. |
+| **From the gateway's list of [warrants](mirrors-for-crowds.md)**, each checked against the roster | Chosen. A liar can choose which seats, or show too few, but any five include an honest one. |
+
+- The notice goes to five seats at random, since a page does not know which are near. It goes to all the rest if those are 1.5 s late.
+- If fewer than five are shown, the claim is not sent. Falling back on the gateway would reward the one that hid them. The page offers that only for a gateway on the owner's own machine.
+- Requests are plain text, which needs no CORS preflight. A preflight would give a near liar the name one round trip before the honest seat had it.
+- No timer runs in a phone that sleeps, so the age of the notice is checked by the clock just before the claim is revealed.
+- A claim has no records. Checking them takes the gateway's parser, which would show it the name. A second parser of zone files, in JavaScript, did not seem worth its lines.
+
+## Against a gateway that sends other code
+
+Nothing in a page helps: a hash or a signature would be checked by the code in doubt. So `ark page` writes the page as one file, with the genesis file inside, whose policy allows
+only its own script. We did not add a button that saves the served page, since that would keep a liar's page just as well.
+
+## The key
+
+| | |
+|---|---|
+| In the browser's storage | It goes when the site's data is cleared, and tomorrow's page from that server can use it. |
+| A download, and a box to tick | It proves nothing. |
+| **A download that must be opened again** | Chosen. It shows that the file is there and that the passphrase is known, and it is how the key is used on every later day. |
+
+The file is the command line's. The script grew from 68 to 204 kB, most of it for [age](https://age-encryption.org), which a key with a passphrase needs.
+
+## How we know
+
+`TestOwning` runs Chromium against 13 operators. Four are thieves, their mirrors drop notices and forge certificates, and the gateway lists those, forged warrants, and one honest mirror.
+It failed with each of six rules taken out: five seats, distinct seats, the warrant's signature, no lookup first, the certificate's signatures, and its name. Its notice is of 5 s, to pass on a
+busy machine, so it shows the order of events and **not** that 650 ms is enough for a browser far away.
+
+The library also ran in Node against `ark dev`, on 8 cores of a shared and overloaded machine, over loopback. A lone claim took 745 ms at the median, of 9. Then 64 clients raced claims and edits on two shards for 45 s,
+while two operators and two mirrors were killed, and three operators and two mirrors paused. Of 476 names none had two winners, and no saved write was missing afterwards. One claim ended as unknown.
+Lone claims then took 1.8 s at the median, and up to 14 s, of which 8 had no quorum.
+
+## What falls short
+
+- A full mirror may close an idle connection between the notice and the claim. The claim then reaches that seat a handshake late, which a page cannot see. We have not measured what thieves gain by it.
+- A dead mirror among the five costs a claim one more wait, and a silent one 1.5 s besides.
+- It has run only in Chromium, and on no real phone.

@@ -1,0 +1,67 @@
+// Keys, in the files and in the checksummed form that the command line uses. A public key is otherwise hexadecimal, as in src/.
+
+import { ed25519 } from '@noble/curves/ed25519.js';
+import { base32nopad, base64 } from '@scure/base';
+import { armor, Decrypter, Encrypter } from 'age-encryption';
+
+import { concat, hash, hex, tag, unhex } from '../src/codec.js';
+
+/** Returns the form of a public key that people pass to each other. */
+export const checksummed = (key) => `ark1${base32nopad.encode(unhex(key + hash(tag('ark/key'), unhex(key)).slice(0, 16))).toLowerCase()}`;
+
+/** Reads what checksummed wrote, or the line of a .pub file. It throws for a key that is mistyped, or that nobody could sign with. */
+export function parsePublicKey(typed) {
+  const text = typed.trim().replace('ark/key/1 ed25519 ', '').toLowerCase();
+  if (!text.startsWith('ark1')) throw new Error('a public key starts with ark1');
+  const key = /^ark1[a-z2-7]{64}$/.test(text) && hex(base32nopad.decode(text.slice(4).toUpperCase())).slice(0, 64);
+  if (!key || checksummed(key) !== text) throw new Error('the key’s checksum fails, so a character is wrong, missing or extra');
+  if (!canSign(key)) throw new Error('no private key belongs to that public key');
+  return key;
+}
+
+/** Reports whether a key is a point of the curve's prime-order subgroup, and not one that anybody can sign for. */
+export function canSign(key) {
+  try {
+    const point = ed25519.Point.fromHex(key);
+    return point.isTorsionFree() && !point.isSmallOrder();
+  } catch {
+    return false;
+  }
+}
+
+// In PKCS #8, an Ed25519 key is these bytes and then its seed (RFC 8410).
+const PKCS8 = '302e020100300506032b657004220420';
+
+export const isEncrypted = (text) => text.includes('-----BEGIN AGE ENCRYPTED FILE-----');
+
+/** Makes a key, and returns {publicKey, text} with the text of its file. Only reading that file gives a key that can sign. */
+export async function newKeyFile(passphrase = '') {
+  const { secretKey, publicKey } = ed25519.keygen();
+  let text = `-----BEGIN PRIVATE KEY-----\n${base64.encode(concat(unhex(PKCS8), secretKey))}\n-----END PRIVATE KEY-----\n`;
+  if (passphrase) {
+    const encrypter = new Encrypter();
+    encrypter.setPassphrase(passphrase);
+    text = armor.encode(await encrypter.encrypt(text));
+  }
+  return { publicKey: hex(publicKey), text };
+}
+
+/** Returns {publicKey, sign} for the text of a key file. Any object with those two will do for a key, and sign may be async. */
+export async function readKeyFile(text, passphrase = '') {
+  const plain = isEncrypted(text) ? await decrypt(text, passphrase) : text;
+  const body = plain.match(/-----BEGIN PRIVATE KEY-----\s+([A-Za-z0-9+/]{64})\s+-----END/)?.[1];
+  const der = body ? hex(base64.decode(body)) : '';
+  if (!der.startsWith(PKCS8)) throw new Error('that is not a private key such as this page or “ark keygen” makes');
+  const seed = unhex(der.slice(PKCS8.length));
+  return { publicKey: hex(ed25519.getPublicKey(seed)), sign: (message) => ed25519.sign(message, seed) };
+}
+
+async function decrypt(text, passphrase) {
+  const decrypter = new Decrypter();
+  decrypter.addPassphrase(passphrase);
+  try {
+    return await decrypter.decrypt(armor.decode(text), 'text');
+  } catch (cause) {
+    throw new Error('the passphrase is wrong, or the file is damaged', { cause });
+  }
+}

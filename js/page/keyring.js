@@ -1,0 +1,55 @@
+// The owner's keys. They are kept in this tab's memory alone, and get there only from a file: a key that has just been made
+// cannot sign until the owner has shown, by opening it, that it is saved and that they know its passphrase.
+
+import { checksummed, isEncrypted, newKeyFile, readKeyFile } from '../owner/index.js';
+import { $, button, download, h, mark, verdict } from './dom.js';
+
+export const keys = [];
+
+const say = (...what) => $('key-status').replaceChildren(verdict(...what));
+
+/** Stretching a passphrase stops the page for seconds, so it says so first. */
+function announceWait() {
+  say('idle', 'Working', 'A passphrase takes a few seconds.');
+  return new Promise((wake) => setTimeout(wake, 50));
+}
+
+$('make-key').onclick = async () => {
+  const passphrase = $('passphrase').value;
+  if (passphrase) await announceWait();
+  const { publicKey, text } = await newKeyFile(passphrase);
+  $('passphrase').value = '';
+  const file = `${checksummed(publicKey).slice(0, 12)}.key`;
+  const next = `Put ${file} somewhere safe, and make a copy. Then ${passphrase ? 'type its passphrase again and ' : ''}open it here, to show that it is saved.`;
+  const link = download('Save the key', file, text);
+  say('warn', 'Save it first', next, link);
+  link.click();
+};
+
+$('open-key').onchange = async ({ target }) => {
+  try {
+    const text = await target.files[0].text();
+    const passphrase = $('passphrase').value;
+    if (isEncrypted(text) && !passphrase) throw new Error('type the key’s passphrase first, and then open it again');
+    if (isEncrypted(text)) await announceWait();
+    const key = await readKeyFile(text, passphrase);
+    if (!keys.some((held) => held.publicKey === key.publicKey)) keys.push(key);
+    $('passphrase').value = '';
+    show();
+  } catch (error) {
+    say('bad', 'Not opened', `The file was not used: ${error.message}.`);
+  }
+  target.value = ''; // so that the same file can be chosen again
+};
+
+function show() {
+  const another = button('button', 'Use another key too', () => {
+    $('key-help').hidden = false;
+    $('key-status').replaceChildren();
+  });
+  $('keys').replaceChildren(...keys.map(({ publicKey }) => h('li.good', mark('good'), h('code', checksummed(publicKey)))));
+  $('key-help').hidden = true;
+  const about = keys.length > 1 ? 'These can sign together. New names go to the first.' : 'That is your public key, which you can give to anyone.';
+  $('key-status').replaceChildren(h('p', about), h('p.actions', another));
+  $('naming').disabled = false;
+}
