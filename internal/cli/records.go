@@ -46,6 +46,9 @@ func (a *app) revisingCommand(cmd *cobra.Command, revise func(name string, data 
 	f.register(cmd)
 	f.base.register(cmd)
 	cmd.Args = cobra.MinimumNArgs(2)
+	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		return fmt.Errorf("%w\nIf that is part of a record, put that text in quotes: @ TXT 'v=spf1 -all'", err)
+	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		name, err := a.ownedName(args[0])
 		if err != nil {

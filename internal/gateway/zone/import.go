@@ -42,6 +42,9 @@ func Import(name string, file []byte, origin string) (data []byte, notes []strin
 			notes = append(notes, fmt.Sprintf("left out %s, which is outside %s", what, origin))
 			continue
 		}
+		if h.Ttl == 1 {
+			h.Ttl = DefaultTTL // Cloudflare writes 1 for "automatic"
+		}
 		line := relativeLine(rr, origin)
 		if err := moved.entry(line); err != nil {
 			notes = append(notes, fmt.Sprintf("left out %s: %v", what, err))
