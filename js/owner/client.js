@@ -144,8 +144,19 @@ export class Client {
     throw hasLeft ? new UnknownError(failure.message) : failure;
   }
 
+  /**
+   * A gateway could show the liars and one honest seat, on which all would then hang. So if it shows less than a quorum, the
+   * seats that it shows are asked for the rest. That can go on while a claim waits.
+   */
   async #findSeats() {
-    const reply = await this.#call(this.gateway, 'mirrors', AbortSignal.timeout(READ_MS)).catch(() => null);
+    await this.#learnFrom(this.gateway);
+    if (this.#seats.length >= this.verifier.quorum) return;
+    const asked = Promise.all(this.#seats.map(({ url }) => this.#learnFrom(url)));
+    if (this.#seats.length <= this.verifier.liars) await asked;
+  }
+
+  async #learnFrom(url) {
+    const reply = await this.#call(url, 'mirrors', AbortSignal.timeout(READ_MS)).catch(() => null);
     const found = Array.isArray(reply?.mirrors) ? seatMirrors(this.verifier, reply.mirrors) : [];
     this.#seats = [...found, ...this.#seats.filter(({ seat }) => !found.some((mirror) => mirror.seat === seat))];
   }
@@ -173,7 +184,7 @@ export class Client {
     if (holders.length < need) throw new RefusedError(`${holders.length} of the ${need} seats needed took the notice: ${reasons(errors)}`);
     // No timer runs while a device sleeps, and the notice may have lapsed meanwhile.
     if (Math.max(Date.now() - began.clock, performance.now() - began.ticks) > limitMS) throw new RefusedError('the notice has lapsed');
-    return [...holders, ...this.#seats.filter((mirror) => !holders.includes(mirror))];
+    return [...holders, ...this.#seats.filter(({ seat }) => !holders.some((holder) => holder.seat === seat))];
   }
 
   #reveal(record, audience, progress) {

@@ -11,7 +11,7 @@ import { concat, encodeBytes, encodeInt, tagged, unhex, utf8, ZERO } from '../sr
 
 const newKey = async () => readKeyFile((await newKeyFile()).text);
 const [owner, ...operators] = await Promise.all(Array.from({ length: 8 }, newKey));
-const verifier = { id: ZERO, liars: 2, shards: 1, roster: { rules: { noticeMS: 1300 }, operators: operators.map((key) => ({ key: key.publicKey })) } };
+const verifier = { id: ZERO, liars: 2, quorum: 5, shards: 1, roster: { rules: { noticeMS: 1300 }, operators: operators.map((key) => ({ key: key.publicKey })) } };
 
 function warrant(operator, url, expires = 2 ** 40) {
   const key = concat(encodeInt(1), unhex(operator.publicKey));
@@ -25,13 +25,14 @@ test('a mirror counts only if a seat has signed for it, lately, and with TLS', (
 });
 
 /** Claims a name, with serve(path, calls) standing for every seat. It returns the error, and the paths that were posted to. */
-async function claimAmong(t, serve) {
+async function claimAmong(t, serve, shownByGateway = 7) {
   const calls = [];
   t.mock.timers.enable({ apis: ['setTimeout', 'Date'] });
   t.mock.method(performance, 'now', () => 0);
   t.mock.method(globalThis, 'fetch', async (url) => {
     const path = url.split('/v1/')[1];
-    if (path === 'mirrors') return Response.json({ mirrors: operators.map((key, seat) => warrant(key, `https://seat${seat}`)) });
+    const shown = url.includes('gateway') ? operators.slice(0, shownByGateway) : operators;
+    if (path === 'mirrors') return Response.json({ mirrors: shown.map((key, seat) => warrant(key, `https://seat${seat}`)) });
     calls.push(path);
     return serve(path, calls);
   });
@@ -71,6 +72,11 @@ test('a refusal by only as many seats as can lie leaves the outcome unknown', as
   let reveals = 0;
   const { error } = await claimAmong(t, (path) => (path === 'seat/records' ? refusal(reveals++ % 7 < 2 ? 422 : 504) : taken()));
   assert.ok(error instanceof UnknownError, error);
+});
+
+test('a gateway cannot keep a claim to the few seats that it shows', async (t) => {
+  const { reveals } = await claimAmong(t, (path) => (path === 'seat/records' ? refusal(422) : taken()), 3);
+  assert.equal(reveals, 7);
 });
 
 test('two keys of three sign, and one does not', async () => {
