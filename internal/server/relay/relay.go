@@ -17,10 +17,12 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/front"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 const (
-	// NoticePatience is how long the operator has to take a notice. It must be well within what a client waits beyond the rules' Lead.
+	// NoticePatience is how long the operator has to take a notice, or a tenth of the rules' notice if that is longer. A refusal
+	// must come well within what a client waits.
 	NoticePatience = 150 * time.Millisecond
 	// reviewEvery is how often that is checked, and pingEvery how often the operator is asked how it stands.
 	reviewEvery, pingEvery = 25 * time.Millisecond, 250 * time.Millisecond
@@ -182,15 +184,15 @@ func (r *Relay) Operator() *wire.Status {
 	return r.operator
 }
 
-// Serve relays over a connection to the operator until that fails.
-func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) {
+// Serve relays over a connection to the operator until that fails. It calls current for the newest roster.
+func (r *Relay) Serve(ctx context.Context, uplink transport.Conn, current func() *roster.Roster) {
 	r.mu.Lock()
 	r.uplink = uplink
 	r.mu.Unlock()
 	defer r.hangUp()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go r.supervise(ctx, uplink)
+	go r.supervise(ctx, uplink, current)
 	for {
 		m, err := uplink.Recv()
 		if err != nil {
@@ -209,7 +211,7 @@ func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) {
 	}
 }
 
-func (r *Relay) supervise(ctx context.Context, uplink transport.Conn) {
+func (r *Relay) supervise(ctx context.Context, uplink transport.Conn, current func() *roster.Roster) {
 	ticker := time.NewTicker(reviewEvery)
 	defer ticker.Stop()
 	for pinged := (time.Time{}); ; {
@@ -217,7 +219,7 @@ func (r *Relay) supervise(ctx context.Context, uplink transport.Conn) {
 			pinged = time.Now()
 			uplink.Send(&wire.GetStatus{})
 		}
-		for _, late := range r.overdue() {
+		for _, late := range r.overdue(max(NoticePatience, current().Rules.Notice()/10)) {
 			front.Refuse(late.caller.client, late.caller.source, late.notify, wire.NotReady)
 		}
 		select {
@@ -229,12 +231,12 @@ func (r *Relay) supervise(ctx context.Context, uplink transport.Conn) {
 }
 
 // overdue returns the notices that the operator has been too slow to take, each once. They keep their part of the window.
-func (r *Relay) overdue() (late []request) {
+func (r *Relay) overdue(patience time.Duration) (late []request) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
 	for _, q := range r.requests {
-		if q.notify != nil && now.Sub(q.sent) > NoticePatience {
+		if q.notify != nil && now.Sub(q.sent) > patience {
 			late = append(late, *q)
 			q.notify = nil
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // An end is a client, or the operator, as the relay sees it.
@@ -54,9 +55,11 @@ func (e *end) take() (got []wire.Message) {
 	return got
 }
 
-func connected(t *testing.T) (*Relay, *end) {
+func connected(t *testing.T) (*Relay, *end) { return connectedUnder(t, roster.DefaultRules()) }
+
+func connectedUnder(t *testing.T, rules roster.Rules) (*Relay, *end) {
 	r, operator := NewSeat(record.PrivateKey{}, nil, 1).Shards[0], &end{says: make(chan wire.Message, 1)}
-	go r.Serve(t.Context(), operator)
+	go r.Serve(t.Context(), operator, func() *roster.Roster { return &roster.Roster{Rules: rules} })
 	t.Cleanup(func() { operator.says <- nil })
 	operator.says <- &wire.Status{State: wire.Live}
 	synctest.Wait()
@@ -98,6 +101,20 @@ func TestNoNoticeIsDroppedInSilence(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALongerNoticeGivesTheOperatorLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := connectedUnder(t, roster.Rules{NoticeMS: 5000})
+		writer := &end{}
+		r.Join(writer, admit.Unlimited()).Handle(notices(1))
+		time.Sleep(450 * time.Millisecond)
+		early := writer.take()
+		time.Sleep(100 * time.Millisecond)
+		if due := writer.take(); len(early) != 0 || len(due) != 1 {
+			t.Errorf("refused %v early, and %v when due", early, due)
+		}
+	})
 }
 
 func TestWithoutAnOperatorEverythingIsRefusedAtOnce(t *testing.T) {
