@@ -14,6 +14,7 @@ the page, so it may be a liar's twice over: in what it answers, and in the code 
 | **From the gateway's list of [warrants](mirrors-for-crowds.md)**, each checked against the roster | Chosen. A liar can choose which seats, or show too few, but any five include an honest one. |
 
 - The notice goes to five seats at random, since a page does not know which are near. It goes to all the rest if those are 1.5 s late.
+- A gateway that shows the liars and one honest seat would leave all to hang on that one. So when it shows fewer than nine, those seats are asked for the rest.
 - If fewer than five are shown, the claim is not sent. Falling back on the gateway would reward the one that hid them. The page offers that only for a gateway on the owner's own machine.
 - Requests are plain text, which needs no CORS preflight. A preflight would give a near liar the name one round trip before the honest seat had it.
 - No timer runs in a phone that sleeps, so the age of the notice is checked by the clock just before the claim is revealed.
@@ -39,6 +40,10 @@ The file is the command line's. The script grew from 68 to 204 kB, most of it fo
 `TestOwning` runs Chromium against 13 operators. Four are thieves, their mirrors drop notices and forge certificates, and the gateway lists those, forged warrants, and one honest mirror.
 It failed with each of six rules taken out: five seats, distinct seats, the warrant's signature, no lookup first, the certificate's signatures, and its name. Its notice is of 5 s, to pass on a
 busy machine, so it shows the order of events and **not** that 650 ms is enough for a browser far away.
+
+With five copies of the test on two busy cores, the thieves **took 3 claims of 77**, though the honest mirror had each within 0.6 s of them. Its operator, a backup, bundled it 3 to 7 s later,
+and by then the rival was let in. That was the operators' rule, which 20ec05e changed; after it they took none of 27 under a like load. The same runs showed a mirror refusing notices
+after 150 ms when the rules gave it seconds, and that the test waited 30 s for a page that may rightly take two minutes. We changed both, and none of the test's assertions.
 
 The library also ran in Node against `ark dev`, on 8 cores of a shared and overloaded machine, over loopback. A lone claim took 745 ms at the median, of 9. Then 64 clients raced claims and edits on two shards for 45 s,
 while two operators and two mirrors were killed, and three operators and two mirrors paused. Of 476 names none had two winners, and no saved write was missing afterwards. One claim ended as unknown.

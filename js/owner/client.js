@@ -200,7 +200,7 @@ export class Client {
         if (won.name !== record.name || won.version !== record.version) throw new ProofError('invalid', 'it is for another name or version');
         return { record: won, certificate: encodeFile({ changes: this.changes.map((change) => base64.decode(change)), certificates: [bytes] }) };
       } catch (error) {
-        progress({ stage: 'forged' });
+        if (!['retired', 'rescued'].includes(error.verdict)) progress({ stage: 'forged' }); // those are only out of date
         throw new Error(`a certificate did not verify (${error.message})`);
       }
     });

@@ -263,8 +263,9 @@ func inAnswer(edit func(*cert.Answer)) func(body) {
 }
 
 type browser struct {
-	t   *testing.T
-	ctx context.Context
+	t        *testing.T
+	ctx      context.Context
+	patience time.Duration // for the page to show something
 }
 
 // openBrowser fails the test on any uncaught exception, and on any breach of the page's security policy.
@@ -288,7 +289,7 @@ func openBrowser(t *testing.T) *browser {
 			}
 		}
 	})
-	return &browser{t, ctx}
+	return &browser{t, ctx, 30 * time.Second}
 }
 
 func (b *browser) run(actions ...chromedp.Action[chromedp.Void]) {
@@ -306,7 +307,7 @@ func (b *browser) expect(selector, text string) {
 
 func (b *browser) match(selector, pattern string) {
 	b.t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(b.patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](fmt.Sprintf(`document.querySelector(%q).textContent`, selector)))
 		if err == nil && regexp.MustCompile(pattern).MatchString(text) {
 			return

@@ -21,6 +21,7 @@ import (
 // TestOwning makes a key, claims, edits and transfers in Chromium, in a den of thieves. Set ARK_SCREENSHOTS to a folder to see it.
 func TestOwning(t *testing.T) {
 	b, dir := openBrowser(t), t.TempDir()
+	b.patience = 3 * time.Minute // by its own limits, the page may work on a claim for over two minutes before it gives up
 	d := openDen(t)
 	b.run(chromedp.Navigate(d.gateway + "/#own"))
 	must(chromedp.Call(b.ctx, downloads.SetDownloadBehavior, downloads.SetDownloadBehaviorParams{Behavior: downloads.SetDownloadBehaviorBehaviorAllow, DownloadPath: dir}))
