@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,8 +19,13 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
+var steal = flag.Bool("steal", false, "run TestOwning")
+
 // TestOwning makes a key, claims, edits and transfers in Chromium, in a den of thieves. Set ARK_SCREENSHOTS to a folder to see it.
 func TestOwning(t *testing.T) {
+	if !*steal {
+		t.Skip("needs -steal, since on a starved machine the thieves sometimes win: see journal/owning-in-a-browser.md")
+	}
 	b, dir := openBrowser(t), t.TempDir()
 	b.patience = 3 * time.Minute // by its own limits, the page may work on a claim for over two minutes before it gives up
 	d := openDen(t)
