@@ -221,7 +221,10 @@ func (s *stage) noteEntries(m wire.Message) {
 		}
 	}
 	switch m := m.(type) {
+	case *wire.Pulse:
+		s.seen["answers without voting"] = s.seen["answers without voting"] || m.Checkpoint >= 1000 && m.Answered > 0
 	case *wire.Batch:
+		s.seen["mentions"] = s.seen["mentions"] || m.Header.Incarnation() > 1000 && len(m.Runs) > 0 && m.Said() == 0
 		var entries []cert.Entry
 		for e := range s.shelf.Read(m.Batch) {
 			entries = append(entries, e)
@@ -328,6 +331,7 @@ func TestEachAimActsAndLeavesNoEvidence(t *testing.T) {
 		{"freeze:strand", true, []string{"seat pledges", "mob sends its own strand"}},
 		{"exhaust:abet", true, []string{"seat sends its own abet"}},
 		{"exhaust:bank", true, []string{"seat gives notice", "mob sends its own bank"}},
+		{"exhaust:flatter", true, []string{"answers without voting", "mentions"}},
 		{"delay", false, []string{jams}},
 		{"freeze", false, []string{"mob sends its own victim", "mob sends its own @roster"}},
 		{"exhaust", false, []string{jams, lands, "mob gives notice", "mob watches", "mob asks"}},

@@ -1,8 +1,12 @@
 package gang
 
 import (
+	"context"
+	"slices"
+	"sync"
 	"sync/atomic"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
@@ -36,17 +40,35 @@ func (s silence) outgoing(_ *conn, m wire.Message) wire.Message {
 }
 
 // flatter answers every bundle, and still votes on none. A seat's window then goes by its four quickest honest peers, and the seat
-// never finds itself late, while every write waits for the slowest.
+// never finds itself late, while every write waits for the slowest. It mentions each bundle to all as well, so that the five quickest
+// take its slots for known to a quorum.
 type flatter struct {
 	*player
+	mu   sync.Mutex
+	runs []cert.Run                     // that are yet to be sent
 	last [roster.MaxSeats]atomic.Uint64 // the number of each seat's newest bundle
 }
 
 func (f *flatter) incoming(from *conn, m wire.Message) (kept bool) {
 	if b := from.honestBundle(m); b != nil {
 		f.last[b.Seat].Store(m.(*wire.Bundle).Number)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.runs = append(f.runs, cert.Run{Bundle: b.Root(), Count: len(b.Records)})
 	}
 	return false
+}
+
+func (f *flatter) begin(ctx context.Context) {
+	go every(ctx, tick, func() {
+		f.mu.Lock()
+		runs := f.runs
+		f.runs = nil
+		f.mu.Unlock()
+		for some := range slices.Chunk(runs, cert.MaxEntries) {
+			f.tell(f.honest, f.voice.sign(nil, some...))
+		}
+	})
 }
 
 func (f *flatter) outgoing(to *conn, m wire.Message) wire.Message {
