@@ -4,7 +4,7 @@ The [first liars](liars.md) lie in every role, but most are convicted within a s
 second. A review of 05ae98e showed that liars who want something can freeze a name, stall every write and steal claims, and leave no
 evidence. A benchmark without them would steer the redesign by the wrong numbers. So `internal/lab/gang` has five behaviours that are
 named by their aim. This page is their result against the first protocol: [the baseline](before-the-redesign.md) that the next must beat.
-[The round against lanes](#the-round-against-lanes), at the end, is about the protocol that replaced it; the sections before that describe the gang as it then was.
+[The round against lanes](#the-round-against-lanes), and [the one after it](#the-round-against-juniors-pledges-and-the-throttle), are about the protocol that replaced it; the sections before that describe the gang as it then was.
 [Lanes](lanes.md#where-it-stands) has the results since the mends.
 
 ## A frame that stays, and tactics that do not
@@ -185,3 +185,73 @@ stolen, the friend won 82% of three-way races, and the siege still missed its li
 
 Not measured: one liar alone, shards, theft without loss, and names noticed in advance. A mob that has no lying operator runs in the load's
 process. With all of `exhaust` it took 5 cores and 3.9 GB there, so that run says little, and is left out.
+
+## The round against juniors, pledges and the throttle
+
+Someone who had not written those read the core at 2d9c7f3, and the throttle as it landed. **Seven attacks won and were cured, each with a test that failed first. Two more were not cured in this round**, and one of those stopped the registry.
+So the round did not come up empty, and the next must begin afresh.
+
+*Here* is 16 shared vCPUs of an AMD EPYC, with emulated delays and no loss, at `--scale 0.02`. *Apart* is 13 machines of 4 cores in 8 sites, with 0.1% loss and packets of 60 kB, at 0.25. Every figure is of one run, with 12 to 15 s of attack.
+
+### What won
+
+| Attack | Cause | Cure | Test |
+|---|---|---|---|
+| `freeze:strand`: 250 valid claims a second at each seat, and false pledges of rivals at seven operators | Those held back their votes, so the ninth took an **honest lane for lonely**, and dropped its bundles. With four silent, that seat's window never opened | Whoever holds a claim back *mentions* its bundle | `TestAttackByStrandingAnHonestSeat` |
+| One claim, whose notice a liar gives to one seat alone, and a false pledge at the rest | They waited 4 D, and forgot the claim after D + 3 s, each time that it came. **The slot stayed open**, which stops the trimming of the log and the closing of a roster | A claim is kept while it waits to ripen | `TestAttackByPledgingForEver` |
+| `exhaust:abet`: `hoard`, with the liars' votes | The bounds on private claims asked for five voters, and four liars and the target are five | A second bound asks for nine | `TestTheLiarsOwnVotesDoNotLiftTheBoundOnPrivateClaims` |
+| A thief's short lane, at an operator that is behind | The claim waited to be opened for longer than its pledge held | That wait stretches the thief's too | `TestAThiefDoesNotOvertakeAClaimThatWaitsToBeOpened` |
+| A mob's notices of nothing, after any overload | They kept the throttle shut, and a newcomer waited behind 32 of each address | One notice a turn, and the throttle opens once no claim waits | `TestNoticesOfNothingDoNotKeepTheThrottleShut`, `TestAModestNoticePassesAMobsWhileTheThrottleIsShut` |
+| A mob's claims without notices | Their flags took the whole budget for notices | They may take half | `TestClaimsWithoutNoticesLeaveRoomForOthersNotices` |
+| One large junior claim, beside a backlog | It needs fifty turns, and its wait was taken for a sign that nobody has room | Only a small claim is such a sign | `TestOneLargeClaimDoesNotMakeASeatRefuseEveryonesNotices` |
+
+| p99, and the largest operator | Before the cures (ba69ef8 here, c11feeb apart) | After (about ae39411) |
+|---|---|---|
+| `strand`, here | lone claims 11.7 s, **41% refused**; updates 4.4 s | 1.2 s, none refused; 0.55 s |
+| `strand`, apart | 21.8 s, **66% refused**; updates 15.6 s (only 7 of the load's 13 parts reported) | 1.3 s, none refused; 0.62 s |
+| `abet`, here | 697 and 772 MiB, where silence costs 230 | **514 MiB**, which is still over the limit of 1.5 times |
+
+Another run of `abet` after the cure collapsed, to 29 s and 1,356 MiB. The machine's load was over 700 and the p99 was 3.3 s before the attack began, so we blame the machine, and have not shown that.
+
+The options for `strand` were to count a slot as lonely only after the longest hold, which would give `hoard` 20 s; to keep pledged records and check them, which costs memory for every pledge; and the mention. That is a run which
+selects nothing, so it needed no new message.
+
+**Not cured in this round.**
+
+- **`exhaust:flatter` answers every bundle, and votes on none.** All earlier liars answered nothing, which made each window wait for all nine honest, and so hid the weakness. Every brake in the core reads the window's lateness, which now
+  needs only four honest peers. Apart, with the rest of the siege, **the registry collapsed**: one operator had 45,000 slots open and decided about 100 a second, and no checkpoint was made in the
+  last 14 s. With `steal` and `land` checkpoints stopped likewise. Neither run got as far as a report, so thefts were not counted. No count of what peers *say* can be trusted here, since five quick operators and the liars are nine. Only whether slots get decided can.
+- **`exhaust:bank`** has the liars pass on the mob's notices, so that the throttle, which its backlog shuts, holds back only the honest. That is from reading, and was not measured.
+
+Both, with `strand`, `abet` and `glut`, are played only when named, so **`siege.json` as it stands is not the strongest attack known.**
+
+### Names that can be guessed
+
+| The gang's share of races of three | `steal:guess`: its notice comes early | `steal:corner`: it flags the name too |
+|---|--:|--:|
+| Apart, 5 seats, of 3,000 | 66% | |
+| Apart, 13 seats, of 3,000 | 75% | 95% |
+| Here, 5 seats, of 300 | 45% | 77% |
+
+The model had 78% for a rival that is noticed in advance. Here the gang may have been slow, or short of notices for the first races; we did not find out why it won less.
+
+### What failed
+
+- **`exhaust:glut`**, the liars' whole budgets of valid claims to all: apart, lone claims took 1.45 s and updates 0.78 s. But operators took 700 to 760 MiB, twice the usual, and the junk stays in the ledger.
+- By reading only: getting an honest lane barred, since no honest operator names what it has not seen valid; spending an honest seat's budget on its old bundles; holding up an unguessable claim by a pledge, which needs an elder notice of
+  the same name; freezing a slot by splitting the honest over two juniors, since the smaller side always has five against it; and making a claim junior at its own seat.
+- Not tried: liars that steer clients by refusing or answering late, and sending each operator a different burst, which five runs make all the others take as a debt.
+
+### The review's nine attacks, as they would now be made
+
+| Attack | Its form now | What shows it failing |
+|---|---|---|
+| 1. Freeze a name | `freeze:pin`, `hush`, `lure` | `TestALiarsQueueOfChecksHoldsUpNobodyElse`, `TestOneLiarCannotStuffASlot`, `TestForgersKeepNobodyFromASlotOrFromTheSeat`, `TestAttackOnTheBackups` |
+| 2. Freeze the roster | the same, in its slot | `TestAttackOnAChangeOfRoster`, which is new; `TestEntriesAndDossiersOpenNoSlot`, `TestAttackByPledgingForEver` |
+| 3. Exhaust memory | `hoard`, `abet`, `glut` | `TestFloodsLeaveMemoryBounded`, `TestALiarCanLeaveAnOperatorWithOnlySoManyPrivateClaims`. It is bounded, **but not within 1.5 times** |
+| 4. Drag every write | `drag`, `split`, `echo` | `TestFourCannotDragItIntoALaterRound`, `TestOneRecordNeverLeavesRoundZero` |
+| 5. Win races | `befriend`, `guess`, `corner` | There are no complaints to forge: `TestEveryOperatorRanksFirstAsOften`. **The gang still wins most small races** |
+| 6. Steal lone claims | `rival`, with a mob | `TestAttackOnALoneClaim` and its two variants, `TestNoWaitLetsAThiefsClaimIn`, `TestAPledgeKeepsAThiefWaiting` |
+| 7. Start the shedding | `strand`, `bank` | `TestLiarsCannotCongestASeat`, `TestAttackByStrandingAnHonestSeat`; nothing for `bank` |
+| 8. Halt the loop | `grind`, `flatter` | `TestThoseWhoFillTheLoopAreTheOnesWhoWait`, `TestAConvictedOperatorIsNotAccusedAgain`; **`flatter` won** |
+| 9. Refuse all writes, with no operator | `land`, `herald`, `jam`, `squat` | `TestAFloodIsRefusedAtItsOwnCost`, `TestGreedySourcesLeaveRoomForAModestOne`, `TestAMobCannotKeepANewcomerOutForLong`, and the last three rows of what won |
