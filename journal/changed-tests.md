@@ -389,6 +389,7 @@ Each package's tests were run in many copies at once, on 2 or 8 shared vCPUs. Th
 | `TestLiarsAndOnePassingRefusalDoNotEndAQuestion` | the mirror was at fault | the old case is as it was, and one with a late refusal is added |
 | `TestPage` | 1 run of 48, 24 at a time on 6 busy cores. The one lookup that follows the change of roster was refused with a 503. By reading, nothing fresh can be shown until a checkpoint has been made without the retired key | it waits for the mirror to answer again before it reloads the page. **It no longer bounds that time by one lookup's patience**, but by a minute |
 | `TestAHeaderThatCameAndWentIsShownToSeveralPeers` | it did not fail, but its mechanism is gone | `TestOneTwoFacedBatchIsEnoughToConvict` demands that all 12 peers be told, where it demanded three, and of a header that came late |
+| `TestHangingUpOnAForgerCostsNoClaimItsNotice` | 2 runs of 240, 60 at a time, traced: a stalled seat had refused a notice, so a third was given *before* the forgery | the same demand, of one attempt in four, as its neighbours have. **That would miss a fault that comes only sometimes.** With the rule taken out of the client, it fails |
 
 ## `TestEveryFieldTravels`
 
