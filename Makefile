@@ -8,7 +8,7 @@ export PATH := $(PATH):/usr/sbin
 RACE := ./client/... ./internal/net/admit/... ./internal/net/transport/... ./internal/store/wal/... ./internal/server/catchup/... \
 	./internal/server/mirror/... ./internal/gateway/dns/...
 
-.PHONY: build release test deps lint model test-go test-mutations test-race test-js
+.PHONY: build release test deps lint model test-go test-mutations test-race test-js test-python
 .NOTPARALLEL:
 
 build:
@@ -18,7 +18,7 @@ build:
 release:
 	deploy/release/build
 
-test: deps lint model test-go test-mutations test-race test-js
+test: deps lint model test-go test-mutations test-race test-js test-python
 
 deps: js/node_modules/.package-lock.json
 	go mod download
@@ -50,3 +50,9 @@ test-race:
 
 test-js:
 	cd js && npm test
+
+# The system's own Python is the one that has the packages that .ci/install adds.
+PYTHON ?= $(firstword $(wildcard /usr/bin/python3) python3)
+
+test-python: build
+	cd python && $(PYTHON) -B -m unittest discover -s tests

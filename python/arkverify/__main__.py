@@ -1,0 +1,52 @@
+"""Looks a name up, or verifies a file, trusting only the genesis file. It writes JSON, and exits with 0 only if all is proven."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+
+from .files import CERTIFICATE, LOOKUP, check_file
+from .genesis import read_genesis
+from .live import look_up
+from .verdicts import Rejected, require
+from .wire import NAME
+
+
+def describe(name, record):
+    if record is None:
+        return {"name": name.decode(), "version": 0}
+    return {"name": name.decode(), "version": record.version, "threshold": record.threshold,
+            "keys": [key.hex() for key in record.keys], "data": record.data.decode(errors="replace")}
+
+
+def describe_block(kind, block):
+    if kind == CERTIFICATE:
+        return {"certified": describe(block.record.name, block.record)}
+    if kind == LOOKUP:
+        return {"was": describe(block.name, block.answer.items[0].record), "nonce": block.nonce.hex()}
+    return {"convicts": block.headers[0].seat}
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="arkverify", description=__doc__)
+    parser.add_argument("genesis", type=Path)
+    commands = parser.add_subparsers(dest="command", required=True)
+    commands.add_parser("lookup").add_argument("name", type=str.encode, help="in canonical form, such as example.ark")
+    commands.add_parser("verify").add_argument("file", type=Path)
+    args = parser.parse_args()
+    if args.command == "lookup" and not NAME.fullmatch(args.name):
+        parser.error("the name is not canonical")
+    try:
+        registry = read_genesis(args.genesis.read_bytes())
+        if args.command == "lookup":
+            results = [{"fresh": describe(args.name, look_up(registry, args.name))}]
+        else:
+            results = [describe_block(*block) for block in check_file(registry, args.file.read_bytes().decode("latin-1"))]
+        require(results, "the file proves nothing")
+    except (Rejected, OSError) as error:
+        sys.exit(f"arkverify: {error}")
+    for result in results:
+        print(json.dumps(result))
+
+
+main()

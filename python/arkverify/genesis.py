@@ -1,0 +1,68 @@
+"""The genesis file (section 3)."""
+
+import json
+import re
+
+from .hashes import hash_for
+from .registry import Registry, read_roster
+from .verdicts import Rejected, as_invalid, require
+from .wire import ROSTER, Reader, decode, put_bytes, put_int, put_list
+
+FORMAT = "ark/genesis/1"
+RULES = ("notice_ms", "claim_bytes_per_s", "update_bytes_per_s", "burst_s")
+SHAPE = {"format": str, "id": str, "label": str, "rules": dict.fromkeys(RULES, int),
+         "operators": [{"name": str, "country": str, "key": str, "offline_key": str, "addrs": [str]}],
+         "imported": [str], "mirrors": [str]}
+
+
+def read_genesis(data):
+    """Returns the Registry that these bytes found."""
+    try:
+        file = json.loads(data.decode(), object_pairs_hook=tuple)
+        form = dict(file).get("format") if isinstance(file, tuple) else None
+        require(form == FORMAT or not isinstance(form, str), "the genesis file needs an upgrade", "unsupported")
+        with as_invalid("malformed"):
+            return found(shaped(file, SHAPE))
+    except (ValueError, RecursionError) as error:
+        raise Rejected("invalid", f"the genesis file is not JSON in valid Unicode: {error}") from error
+
+
+def shaped(value, shape):
+    """Holds a value to its shape. An object comes as a tuple of pairs, so that a repeated member shows."""
+    if isinstance(shape, dict):
+        require(isinstance(value, tuple) and sorted(name for name, _ in value) == sorted(shape), f"expected the members {list(shape)}")
+        return {name: shaped(member, shape[name]) for name, member in value}
+    if isinstance(shape, list):
+        require(isinstance(value, list), "expected a list")
+        return [shaped(element, shape[0]) for element in value]
+    require(type(value) is shape, f"expected {shape.__name__}")
+    return value
+
+
+def found(file):
+    operators = file["operators"]
+    data = text(file["label"]) + b"".join(put_int(file["rules"][rule]) for rule in RULES) + put_list([
+        text(operator["name"]) + text(operator["country"]) + b"\1" + unhex(operator["key"]) + texts(operator["addrs"])
+        for operator in operators])
+    threshold = len(operators) - (len(operators) - 1) // 3
+    owner = put_int(threshold) + put_list([b"\1" + unhex(operator["offline_key"]) for operator in operators])
+    record = decode(b"\1" + put_bytes(ROSTER) + put_int(1) + owner + put_bytes(data) + put_list([]), Reader.bare_record)
+    roster = read_roster(record)
+    imported = [unhex(digest) for digest in file["imported"]]
+    require(len(imported) in (0, roster.shards), "the genesis file imports only some shards")
+    registry_id, enrolment_id = (hash_for(FORMAT, record.digest + put_list(each) + texts(file["mirrors"])) for each in (imported, []))
+    require(unhex(file["id"]) == registry_id, "the genesis file has the wrong id")
+    return Registry(registry_id, enrolment_id, imported, file["mirrors"], [roster])
+
+
+def text(string):
+    return put_bytes(string.encode())
+
+
+def texts(strings):
+    return put_list([text(string) for string in strings])
+
+
+def unhex(string):
+    require(re.fullmatch("[0-9a-f]{64}", string), "expected 32 bytes in lower-case hexadecimal")
+    return bytes.fromhex(string)

@@ -1,0 +1,83 @@
+"""Fresh lookups from a running registry (sections 8 and 9)."""
+
+import random
+import secrets
+import socket
+import ssl
+import time
+
+from .hashes import name_hash
+from .verdicts import Rejected, require
+from .wire import Reader, ask_for, expect, put_int
+
+REFUSAL, ASK, ANSWER, GET_ROSTERS, ROSTERS, FULL = 5, 6, 8, 15, 16, 32
+
+
+class Connection:
+    """A reader trusts no server, so it has no use for the server's key. One deadline covers all that it sends and reads."""
+
+    def __init__(self, registry, address, shard, patience):
+        self.deadline, self.last_id = time.monotonic() + patience, 0
+        protocols = [f"ark/{version}/{registry.id[:8].hex()}/{shard}" for version in (1, 0)]
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        tls.minimum_version, tls.check_hostname, tls.verify_mode = ssl.TLSVersion.TLSv1_3, False, ssl.CERT_NONE
+        tls.set_alpn_protocols(protocols)
+        host, _, port = address.rpartition(":")
+        self.socket = tls.wrap_socket(socket.create_connection((host.strip("[]"), port), patience))
+        if self.socket.selected_alpn_protocol() != protocols[0]:
+            self.socket.close()
+            raise ConnectionError("the server does not speak version 1")
+
+    def request(self, kind, fields, reply_kind):
+        """Returns a Reader at the field after the reply's id. Messages may grow, so nothing checks for bytes left over."""
+        self.last_id += 1
+        message = bytes([kind]) + put_int(self.last_id) + fields
+        self.socket.sendall(len(message).to_bytes(4, "big") + message)
+        while True:
+            size = int.from_bytes(self.receive(4), "big")
+            expect(size <= 32 << 20, "a message is too large")
+            reader = Reader(self.receive(size))
+            kind = reader.take(1)[0]
+            expect(kind != 0, "a message has type 0")
+            if kind == FULL or kind == REFUSAL and reader.int() == self.last_id:
+                raise ConnectionError("the server refused")
+            if kind == reply_kind and reader.int() == self.last_id:
+                return reader
+
+    def receive(self, size):
+        data = bytearray()
+        while len(data) < size:
+            left = self.deadline - time.monotonic()
+            if left <= 0:
+                raise TimeoutError("timed out")
+            self.socket.settimeout(left)
+            part = self.socket.recv(size - len(data))
+            if not part:
+                raise ConnectionError("the server hung up")
+            data += part
+        return bytes(data)
+
+
+def ask_server(registry, address, name, patience):
+    """Learns any new rosters from one server, and returns its fresh record of the name, or None if the name is absent."""
+    connection = Connection(registry, address, registry.shard_of(name_hash(name)), patience)
+    with connection.socket:
+        reply = connection.request(GET_ROSTERS, put_int(len(registry.rosters)), ROSTERS)
+        for change in reply.list(4096, reply.certified):
+            registry.accept(change)
+        ask = ask_for(name, secrets.token_bytes(16))
+        reply = connection.request(ASK, ask.bytes + put_int(0), ANSWER)
+        require(not reply.int(1), "an answer lacks its checkpoint")
+        return registry.check_answer(ask, reply.answer())
+
+
+def look_up(registry, name, patience=5):
+    """Tries each mirror and then each operator once, until one proves its answer."""
+    operators = [operator.addrs[registry.shard_of(name_hash(name))].decode() for operator in registry.newest.operators]
+    failures = []
+    for address in registry.mirrors + random.sample(operators, len(operators)):
+        try:
+            return ask_server(registry, address, name, patience)
+        except (Rejected, OSError) as error:
+            failures.append(f"{address}: {error}")
+    raise ConnectionError("no server proved an answer:\n" + "\n".join(failures))

@@ -1,0 +1,253 @@
+"""The encoding of every structure that a reader meets. Each method of Reader is one line of the document's grammar."""
+
+import re
+from collections import namedtuple
+from types import SimpleNamespace as Struct
+
+from .ed25519 import has_small_order
+from .hashes import hash_for, name_hash
+from .verdicts import require
+
+ROSTER = b"@roster"
+NAME = re.compile(rb"(?!-)(?:(?=xn--)|(?!..--))[a-z0-9-]{1,63}(?<!-)\.ark|@roster")
+INT31, INT53 = 2**31 - 1, 2**53 - 1
+
+Slot = namedtuple("Slot", "name version")
+
+
+def put_int(value):
+    require(0 <= value <= INT53, "an integer is out of range")
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + put_int(value >> 7)
+
+
+def put_bytes(data):
+    return put_int(len(data)) + data
+
+
+def put_list(items):
+    return put_int(len(items)) + b"".join(items)
+
+
+def put_slot(slot):
+    return slot.name + put_int(slot.version)
+
+
+def expect(condition, reason):
+    require(condition, reason, "malformed")
+
+
+def decode(data, structure):
+    """Reads the whole of data with a method of Reader."""
+    reader = Reader(data)
+    value = structure(reader)
+    expect(reader.at == len(data), "bytes are left over")
+    return value
+
+
+class Reader:
+    """Python evaluates arguments from left to right, so the fields of each Struct are read in the order written."""
+
+    def __init__(self, data):
+        self.data, self.at = data, 0
+
+    # Section 1.
+
+    def take(self, size):
+        expect(self.at + size <= len(self.data), "the input is cut short")
+        self.at += size
+        return self.data[self.at - size:self.at]
+
+    def int(self, limit=INT53):
+        value = 0
+        for shift in range(0, 56, 7):
+            byte = self.take(1)[0]
+            value |= (byte & 127) << shift
+            if byte < 128:
+                break
+        expect(byte < 128 and value <= limit, "an integer exceeds its limit")
+        expect(byte > 0 or shift == 0, "an integer is padded")
+        return value
+
+    def one(self):
+        require(self.int() == 1, "a format or an algorithm needs an upgrade", "unsupported")
+
+    def bytes(self, limit):
+        return self.take(self.int(limit))
+
+    def list(self, limit, element):
+        return [element() for _ in range(self.int(limit))]
+
+    def option(self, element):
+        return element() if self.int(1) else None
+
+    def digest(self):
+        return self.take(32)
+
+    def key(self):
+        self.one()
+        return self.take(32)
+
+    def keeping_bytes(self, read):
+        """Reads a Struct, and keeps its encoding with it for whatever hashes or signs it."""
+        start = self.at
+        struct = read()
+        struct.bytes = self.data[start:self.at]
+        return struct
+
+    def with_signature(self, read):
+        struct = self.keeping_bytes(read)
+        struct.signature = self.take(64)
+        return struct
+
+    # Section 2.
+
+    def slot(self):
+        return Slot(self.digest(), self.int())
+
+    def content(self):
+        self.one()
+        name, version = self.bytes(255), self.int()
+        return Struct(name=name, version=version, prev=self.digest() if version > 1 else None,
+                      threshold=self.int(INT31), keys=self.list(255, self.key), data=self.bytes(65536))
+
+    def share(self):
+        index = self.int(15)
+        self.one()
+        return Struct(index=index, signature=self.take(64))
+
+    def bare_record(self):
+        """A record with no length before it, which must be all of the input."""
+        expect(len(self.data) <= 65536, "a record is too large")
+        record = self.keeping_bytes(self.content)
+        record.shares = self.list(16, self.share)
+        record.slot = Slot(name_hash(record.name), record.version)
+        record.digest = hash_for("ark/digest", self.data)
+        keys = record.keys
+        expect(NAME.fullmatch(record.name) and record.version >= 1, "a record has a bad name or version")
+        expect(len(keys) <= (16 if record.name == ROSTER else 8), "a record has too many keys")
+        expect(len(record.data) <= 4096 or record.name == ROSTER, "a record has too much data")
+        expect(are_usable(keys), "a key is repeated or of small order")
+        is_release = not keys and record.threshold == 0 and not record.data and record.version > 1
+        expect(is_release or 1 <= record.threshold <= len(keys), "a record has a bad threshold")
+        expect(ascends([share.index for share in record.shares]), "a record's shares are out of order")
+        return record
+
+    def record(self):
+        return decode(self.bytes(65536), Reader.bare_record)
+
+    # Section 3.
+
+    def roster(self):
+        return Struct(label=self.bytes(255), notice_ms=self.int(5000), rates=[self.int(INT31), self.int(INT31)],
+                      burst_s=self.int(INT31), operators=self.list(16, self.operator))
+
+    def operator(self):
+        return Struct(name=self.bytes(64), country=self.bytes(8), key=self.key(), addrs=self.list(64, lambda: self.bytes(255)))
+
+    def rescue(self):
+        rescue = self.keeping_bytes(lambda: Struct(restarts=self.list(64, self.restart)))
+        rescue.shares = self.list(16, self.share)
+        return rescue
+
+    def restart(self):
+        return Struct(after=self.int(), kept=self.int(), checkpoint=self.checkpoint())
+
+    # Section 4.
+
+    def entry(self):
+        return self.keeping_bytes(lambda: Struct(kind=self.int(2), round=self.int(2**20), slot=self.slot(), digest=self.digest()))
+
+    def header(self):
+        header = self.with_signature(lambda: Struct(
+            shard=self.int(63), roster=self.int(), seat=self.int(15), number=self.int(),
+            incarnations=self.list(16, self.int), count=self.int(16384), root=self.digest()))
+        expect(header.seat < len(header.incarnations), "a header lacks its own incarnation")
+        return header
+
+    def member(self, last_place=None):
+        member = Struct(header=self.header(), index=self.int(16383), path=self.list(32, self.digest), place=None)
+        form = self.int(2)
+        if form == 1:
+            member.place = Struct(count=self.int(256), index=self.int(255), path=self.list(32, self.digest))
+            expect(member.place != last_place, "a place is spelt twice")
+        if form == 2:
+            member.place = last_place
+            expect(last_place, "a member refers to no place")
+        if member.place:
+            member.selection = self.take((member.place.count + 7) // 8)
+            expect(int.from_bytes(member.selection, "little") >> member.place.count == 0, "a selection is beyond its bundle")
+        return member
+
+    def quorum(self):
+        quorum, last_place = Struct(entry=self.entry(), members=[]), None
+        for _ in range(self.int(16)):
+            quorum.members.append(self.member(last_place))
+            last_place = quorum.members[-1].place or last_place
+        return quorum
+
+    # Section 5.
+
+    def checkpoint(self):
+        return self.keeping_bytes(lambda: Struct(
+            shard=self.int(63), number=self.int(), prev=self.digest(), listed=self.digest(),
+            names=self.int(), root=self.digest(), pages=self.int(), log_root=self.digest()))
+
+    def certified_checkpoint(self):
+        checkpoint = self.checkpoint()
+        checkpoint.digest = hash_for("ark/checkpoint", checkpoint.bytes)
+        checkpoint.certificate = self.option(self.quorum)
+        return checkpoint
+
+    def leaf(self):
+        return self.keeping_bytes(lambda: Struct(slot=self.slot(), digest=self.digest()))
+
+    def path(self):
+        siblings = self.bytes(8192)
+        return Struct(siblings=[siblings[at:at + 32] for at in range(0, len(siblings), 32)], end=self.option(self.leaf))
+
+    def certified(self):
+        record, later, form = self.record(), self.list(2**20, self.record), self.int(2)
+        return Struct(record=record, later=later,
+                      checkpoint=self.certified_checkpoint() if form == 0 else None, path=self.path() if form == 0 else None,
+                      certificate=self.quorum() if form == 1 else None,
+                      rescue=self.rescue() if form == 2 else None)
+
+    # Section 6.
+
+    def ask(self):
+        return self.keeping_bytes(lambda: Struct(nonce=self.take(16), names=self.list(4096, self.digest)))
+
+    def statement(self):
+        return self.with_signature(lambda: Struct(
+            shard=self.int(63), roster=self.int(), seat=self.int(15), asks=self.int(4096), question=self.digest(),
+            checkpoint=self.int(), exceptions=self.list(4096, lambda: ((self.int(4095), self.int(4095)), self.int()))))
+
+    def item(self):
+        return Struct(position=self.int(4095), path=self.path(), record=self.option(self.record), certificate=self.option(self.quorum))
+
+    def answer(self):
+        return Struct(index=self.int(4095), path=self.list(32, self.digest), statements=self.list(16, self.statement),
+                      checkpoint=self.certified_checkpoint(), items=self.list(4096, self.item))
+
+    def lookup(self):
+        return Struct(name=self.bytes(255), nonce=self.take(16), answer=self.answer())
+
+    # Section 7.
+
+    def evidence(self):
+        if self.int(1):
+            said = [(self.entry(), self.member()) for _ in range(2)]
+            return Struct(said=said, headers=[member.header for _, member in said])
+        return Struct(said=None, headers=[self.header(), self.header()])
+
+
+def ask_for(name, nonce):
+    return decode(nonce + put_list([name_hash(name)]), Reader.ask)
+
+
+def ascends(values):
+    return all(a < b for a, b in zip(values, values[1:]))
+
+
+def are_usable(keys):
+    return len(set(keys)) == len(keys) and not any(map(has_small_order, keys))

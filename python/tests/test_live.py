@@ -1,0 +1,102 @@
+"""Runs the verifier against 13 operator processes, of which 4 lie. It needs the programs that `make build` puts in bin/."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from arkverify.genesis import read_genesis
+from arkverify.live import ask_server
+from arkverify.verdicts import Rejected
+
+ROOT = Path(__file__).parents[2]
+LIARS = {0, 3, 7, 11}
+LOST, NO_OWNER = 3, 4  # Exit codes of ark.
+PATIENCE = 300  # Seconds. It only keeps a broken run from hanging.
+
+
+def until(condition):
+    deadline = time.monotonic() + PATIENCE
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{condition} never held")
+        time.sleep(0.05)
+    return result
+
+
+class Live(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.dir = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.genesis = cls.dir / "lab/genesis.json"
+        liars = [f"--liar={seat}=equivocate,forge,erase,stale" for seat in LIARS]
+        lab = cls.enterClassContext(subprocess.Popen([ROOT / "bin/arklab", "up", "--dir", cls.dir / "lab", *liars], stdout=subprocess.PIPE))
+        cls.addClassCleanup(lab.communicate)
+        cls.addClassCleanup(lab.terminate)
+        if b"ready" not in lab.stdout.readline():
+            raise RuntimeError("the cluster did not start")
+        cls.ark("keygen")
+        cls.name = until(cls.claim_a_name)
+        cls.ark("set", cls.name, "@ A 192.0.2.2")
+
+    @classmethod
+    def claim_a_name(cls):
+        """Returns None if the liars won the name, as they may on a machine that is starved."""
+        name = f"name-{time.monotonic_ns()}.ark"
+        return name if cls.ark("claim", name, "@ A 192.0.2.1", f"--out={name}.cert", allowing=LOST) == 0 else None
+
+    @classmethod
+    def ark(cls, *args, allowing=0):
+        environment = os.environ | {"ARK_HOME": str(cls.dir / "home"), "ARK_GENESIS": str(cls.genesis)}
+        done = subprocess.run([ROOT / "bin/ark", f"--timeout={PATIENCE}s", *args], cwd=cls.dir, env=environment, capture_output=True, text=True)
+        if done.returncode not in (0, allowing):
+            raise RuntimeError(done)
+        return done.returncode
+
+    def arkverify(self, *args):
+        done = subprocess.run([sys.executable, "-m", "arkverify", self.genesis, *args], cwd=ROOT / "python", stdout=subprocess.PIPE)
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def test_a_lookup_is_fresh(self):
+        [present] = until(lambda: self.arkverify("lookup", self.name))
+        self.assertEqual((present["fresh"]["version"], present["fresh"]["data"]), (2, "@ A 192.0.2.2\n"))
+        self.assertEqual(until(lambda: self.arkverify("lookup", "nobody.ark")), [{"fresh": {"name": "nobody.ark", "version": 0}}])
+
+    def test_the_honest_are_believed_and_the_liars_are_caught(self):
+        registry = read_genesis(self.genesis.read_bytes())
+
+        def shows_its_nature(seat):
+            with contextlib.suppress(OSError):
+                try:
+                    record = ask_server(registry, registry.newest.operators[seat].addrs[0].decode(), self.name.encode(), patience=10)
+                except Rejected as error:
+                    self.assertIn(seat, LIARS, error)
+                    return True
+                self.assertEqual(record.version, 2)
+                return seat not in LIARS
+
+        for seat in range(13):
+            until(lambda: shows_its_nature(seat))
+
+    def test_saved_files_verify(self):
+        self.ark("lookup", self.name, "--proof=present.proof", "--out=newest.cert")
+        self.ark("lookup", "nobody", "--proof=absent.proof", allowing=NO_OWNER)
+        expected = {f"{self.name}.cert": ("certified", 1), "newest.cert": ("certified", 2), "present.proof": ("was", 2), "absent.proof": ("was", 0)}
+        for file, (kind, version) in expected.items():
+            [result] = self.arkverify("verify", self.dir / file)
+            self.assertEqual(result[kind]["version"], version, file)
+
+    def test_evidence_convicts_only_liars(self):
+        def gathered():
+            self.claim_a_name()
+            self.ark("evidence", "--out=lies.pem")
+            return (self.dir / "lies.pem").exists()
+
+        until(gathered)
+        convicted = {result["convicts"] for result in self.arkverify("verify", self.dir / "lies.pem")}
+        self.assertTrue(convicted and convicted <= LIARS, convicted)
