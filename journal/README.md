@@ -52,6 +52,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 |---|---|
 | [model](model.md) | the rules, searched exhaustively |
 | [vectors](vectors.md) | taking each rule out of the verifiers |
+| [second-verifier](second-verifier.md) | a verifier written from the protocol alone, and where it had to guess |
 | [runs](runs.md) | what changed for safety when votes became runs over bundles, and how that is checked |
 | [simulator](simulator.md) | the code, under a seeded adversary |
 | [liars](liars.md) | liars that lie in every role |
