@@ -430,6 +430,9 @@ timing, load or seed has changed, and a connection from any other address is sti
 The test's "next release" also broke twice, when other commits changed the lines that it edits. Once it did not compile. Once its new field landed in the middle of a pulse, which had grown, and the test rightly found
 that the upgraded operator never came back. The field now goes at the end of every message, which is stricter.
 
+**It can still fail on a starved machine.** Two copies at once on 2 cores passed 2 runs, and then failed 4, while the whole suite with its browser had those cores too: a process took 20 s to restart, and writes outlasted the minute that
+`arkcheck` allows. No promise of safety was broken. That limit stands. With one copy on each of two pairs of cores, which other work shared, 20 runs of 20 passed.
+
 ## `TestLookupsGoFromASilentServerStraightToOneThatIsThere`
 
 It stepped a reader by hand, and demanded that an overdue lookup wait for a reply to a probe before it went anywhere. That wait was removed [on purpose](lookup-tail.md), and the test failed.

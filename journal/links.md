@@ -41,14 +41,16 @@ The builds were 92179fe without and with this change, in turn. These are the run
 
 | | Runs | Claims, first 2 s | Claims, next 20 s | Updates | Lookups |
 |---|--:|--:|--:|--:|--:|
-| before | 4 | 549 to 573 | 483 to 500 | 510 to 541 | 336 to 364 |
-| **after** | 3 | **524** | **457 to 463** | **465 to 500** | **328 to 340** |
+| before | 6 | 518 to 573 | 483 to 506 | 510 to 541 | 336 to 364 |
+| **after** | 4 | 524 to 549 | **457 to 467** | **465 to 500** | **322 to 340** |
 | after, with no loss | 1 | 518 | 418 | 418 | 315 |
 
-**The gain is some 30 ms, far less than on one link.** A quorum waits for its farthest members, so most links have time to spare, and the liars set the rest of the tail.
+**The gain is some 30 ms, far less than on one link.** A quorum waits for its farthest members, so most links have time to spare, and the liars set the rest of the tail. At the bell the gain is within the noise.
+In two runs each of `landrush.json --scale 0.1`, uncontested claims went from between 1,122 and 1,147 to between 1,081 and 1,114, over its three phases. **The headline did not move**: 1,696 and 1,704 before, 1,655 and 1,770 after. Races set it.
+The full rate, where the links carry more, has not been measured.
 
-**Other runs collapsed**, to a p99 of 1.3 to 28 s: of all 25, at this commit and earlier ones, 4 of 15 with the change and 1 of 10 without. In each the generator fell behind while our processes got less CPU than usual. We then
-watched the cores, and saw other work come and go on them. None of the 7 watched runs with the change collapsed, and the one without had such company. That is the likely cause, but it is not proved for the first four.
+**Other runs collapsed**, to a p99 of 1.3 to 28 s: of all 28, at this commit and earlier ones, 4 of 16 with the change and 1 of 12 without. In each the generator fell behind while our processes got less CPU than usual. We then
+watched the cores, and saw other work come and go on them. None of the 8 watched runs with the change collapsed, and the one without had such company. That is the likely cause, but it is not proved for the first four.
 
 **Sending twice was not built into the registry.** A run with no loss shows the most that it could gain: about 40 ms later on, and nothing at the bell. It would double the bytes and the system calls between operators, and the cores are
 what limits us at the full rate.
