@@ -431,7 +431,7 @@ The test's "next release" also broke twice, when other commits changed the lines
 that the upgraded operator never came back. The field now goes at the end of every message, which is stricter.
 
 **It can still fail on a starved machine.** Two copies at once on 2 cores passed 2 runs, and then failed 4, while the whole suite with its browser had those cores too: a process took 20 s to restart, and writes outlasted the minute that
-`arkcheck` allows. No promise of safety was broken. That limit stands. With one copy on each of two pairs of cores, which other work shared, 20 runs of 20 passed.
+`arkcheck` allows. That limit stands. Two of those runs also reported unequal roots, for the stopped operator, which the schedule then left down and now restarts. With one copy on each of two pairs of cores, which other work shared, 20 runs of 20 passed.
 
 ## `TestLookupsGoFromASilentServerStraightToOneThatIsThere`
 
