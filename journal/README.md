@@ -10,6 +10,8 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [ordered-log](ordered-log.md) | the rival: the same registry on one BFT log |
 | [lanes](lanes.md) | a budget for each sender, and what still gets past it |
 | [notices](notices.md) | why asking does not give a name away, and how long that takes |
+| [theft-under-load](theft-under-load.md) | keeping that so beside a mob, and while an honest operator is down |
+| [siege](siege.md) | which of the liars' moves stalled the registry, and why |
 | [rounds](rounds.md) | settling a race without a panel |
 | [split-votes](split-votes.md) | the panel, which those rounds replaced |
 | [batching](batching.md) | one signature and one fsync for many votes |
