@@ -54,6 +54,9 @@ func (d *Desk) enqueue(t *ticket) {
 // Congested implements slots.Desk.
 func (d *Desk) Congested() bool { return d.outbox.window.Congested(d.Now) }
 
+// Lateness implements slots.Desk.
+func (d *Desk) Lateness() time.Duration { return d.outbox.window.Lateness(d.Now) }
+
 // Answered notes that a peer has dealt with this seat's bundles up to a number.
 func (d *Desk) Answered(seat int, number uint64) { d.outbox.window.Answer(d.Now, d.Size, seat, number) }
 

@@ -94,10 +94,13 @@ func (s *slot) Need(digest record.Digest) {
 		}
 		return
 	}
+	if digest.IsZero() && len(s.offers) > 1 {
+		return // it has a second record, and keeps that out
+	}
 	if len(s.fetches) < maxFetches && !slices.ContainsFunc(s.fetches, func(f fetch) bool { return f.digest == digest }) {
 		at := t.Now + fetchAfter
 		if digest.IsZero() {
-			at = t.Now + rivalAfter
+			at = t.Now + rivalAfter + 2*t.Desk.Lateness()
 		}
 		s.fetches = append(s.fetches, fetch{digest: digest, at: at})
 	}
@@ -107,7 +110,7 @@ func (s *slot) Need(digest record.Digest) {
 func (t *Table) fetchBodies(s *slot) (wake time.Duration) {
 	wake = world.Never
 	s.fetches = slices.DeleteFunc(s.fetches, func(f fetch) bool {
-		arrived := s.find(f.digest) != nil || f.digest.IsZero() && s.Contested()
+		arrived := s.find(f.digest) != nil || f.digest.IsZero() && (s.Contested() || len(s.offers) > 1)
 		return arrived || f.tries == fetchTries && f.at <= t.Now // if it is still needed, the slot will say so again
 	})
 	for i := range s.fetches {

@@ -38,6 +38,8 @@ type Desk interface {
 	Adopt(r *record.Record, lane int)
 	// Congested reports whether the peers are behind with this seat's bundles.
 	Congested() bool
+	// Lateness returns by how much they are.
+	Lateness() time.Duration
 }
 
 // A Decision is how a slot has ended.
