@@ -200,7 +200,7 @@ func (d *Desk) reviewOutbox() {
 			}
 			d.reviewWait(t, class)
 			if !t.ended && t.led() {
-				waited, sources = waited+d.Now-t.queuedAt, sources+1
+				waited, sources = waited+t.shared(d.Now), sources+1
 			}
 			return t.ended
 		})
@@ -209,6 +209,15 @@ func (d *Desk) reviewOutbox() {
 	for _, t := range needless {
 		d.release(t)
 	}
+}
+
+// shared returns how much of a queued claim's wait could be shortened by taking fewer notices from everyone. A source that is backed
+// up is refused its notices anyway, and a mob can have liars pass them on instead.
+func (t *ticket) shared(now time.Duration) time.Duration {
+	if t.modest {
+		return now - t.queuedAt
+	}
+	return min(now-t.queuedAt, backedUp)
 }
 
 // reviewWait refuses a record that has waited too long for a bundle. A claim that had the lead has given its name away, so it is

@@ -43,6 +43,11 @@ func (t *Table) holdBack(o *offer) bool {
 	return true
 }
 
+// keepsOut reports whether the slot has a junior claim that it has not let in.
+func (s *slot) keepsOut() bool {
+	return slices.ContainsFunc(s.offers, func(o *offer) bool { return o.ripening.Junior && o.state == unchecked })
+}
+
 // longAgo is when the notice of a claim counts as having come, if the operator has reason to think it early and cannot tell.
 const longAgo time.Duration = 0
 

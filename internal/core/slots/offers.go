@@ -172,7 +172,7 @@ func (t *Table) reviewParking(s *slot) {
 	if s.unripeUntil != 0 && t.Now >= s.unripeUntil || s.outranked && t.yields(s) {
 		t.unpark(s)
 	}
-	if s.outranked {
+	if s.outranked && !t.behind {
 		s.Concede() // an honest operator that has moved on may hold the junior claim as its second record
 	}
 }

@@ -46,6 +46,10 @@ const (
 	// A slot is lonely if fewer than five have voted in it, or said that they hold it, after this long. The honest do in every slot of an honest lane.
 	lonelyAfter = time.Second
 
+	// When so many slots are overdue at once, some honest operator is merely late. Liars would have them all go through rounds that
+	// it is too late for, and those would make it later still. So the operator is slow to concede then.
+	manyOverdue = 256
+
 	sweepEvery = time.Second
 )
 
@@ -94,8 +98,8 @@ func (s *slot) Need(digest record.Digest) {
 		}
 		return
 	}
-	if digest.IsZero() && len(s.offers) > 1 {
-		return // it has a second record, and keeps that out
+	if digest.IsZero() && s.keepsOut() {
+		return // it will concede without
 	}
 	if len(s.fetches) < maxFetches && !slices.ContainsFunc(s.fetches, func(f fetch) bool { return f.digest == digest }) {
 		at := t.Now + fetchAfter
@@ -110,7 +114,7 @@ func (s *slot) Need(digest record.Digest) {
 func (t *Table) fetchBodies(s *slot) (wake time.Duration) {
 	wake = world.Never
 	s.fetches = slices.DeleteFunc(s.fetches, func(f fetch) bool {
-		arrived := s.find(f.digest) != nil || f.digest.IsZero() && (s.Contested() || len(s.offers) > 1)
+		arrived := s.find(f.digest) != nil || f.digest.IsZero() && (s.Contested() || s.keepsOut())
 		return arrived || f.tries == fetchTries && f.at <= t.Now // if it is still needed, the slot will say so again
 	})
 	for i := range s.fetches {
@@ -244,6 +248,7 @@ func (t *Table) Review() {
 		allowance = repairsCongested
 	}
 	var lonely, unseconded, inquorate, repairs [roster.MaxSeats]int
+	overdue := 0
 	for _, s := range t.undecided {
 		wait := t.wait(s)
 		t.waits[wait]++
@@ -254,6 +259,9 @@ func (t *Table) Review() {
 			}
 		}
 		company := (s.Voters() | s.holders).Len()
+		if company >= t.Size.OneHonest() && s.Active() && t.Now >= max(s.openedAt, s.ripeAt())+lonelyAfter {
+			overdue++
+		}
 		if company < t.Size.Quorum() {
 			inquorate[s.lane]++
 		}
@@ -266,6 +274,7 @@ func (t *Table) Review() {
 	}
 	lanes.SetLonely(t.Lanes, t.Size, lonely)
 	t.Ripeness.Late(t.intakeDelay())
+	t.behind = overdue > manyOverdue
 	t.recountIntake(unseconded, inquorate)
 }
 
@@ -318,7 +327,7 @@ func (t *Table) repair(s *slot, wait Wait, lane int) {
 	if o := s.find(s.Standing()); o != nil && s.Decided() == nil {
 		t.counters.Stalls++
 		t.Log.Debug("a slot has stalled", "name", o.record.Name, "slot", s.ID, "round", s.Round(), "waits_for", wait, "voters", s.Voters().Len())
-		if s.repaired > 1 { // saying it all again has not helped
+		if s.repaired > 1 && (!t.behind || s.repaired > 3) { // saying it all again has not helped
 			s.Concede()
 		}
 		if s.outranked {

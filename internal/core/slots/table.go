@@ -88,6 +88,7 @@ type Table struct {
 	sweeps       uint64
 	sweptAt      time.Duration
 	quorateSince time.Duration
+	behind       bool // many slots are overdue
 }
 
 // A slot stays in memory from when a bundle first brings a record of it until it is in the ledger.
