@@ -103,6 +103,9 @@ func (r *Ripeness) At(rules roster.Rules, ripening Ripening) time.Duration {
 // stretch outruns the clock in an outage, and wears off in a third of the time afterwards.
 func (r *Ripeness) stretch() time.Duration { return 3 * r.lateness }
 
+// Lag returns how much later than a busy registry explains the operator has lately been.
+func (r *Ripeness) Lag() time.Duration { return max(0, r.lateness-promptAnswer) }
+
 // Patience returns for how long it is worth keeping a pledged claim, since its rivals are kept waiting for longer.
 func (r *Ripeness) Patience(rules roster.Rules) time.Duration {
 	return pledgeLasts*rules.Notice() + r.stretch()

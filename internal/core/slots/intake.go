@@ -98,14 +98,14 @@ func (t *Table) intakeDelay() (longest time.Duration) {
 	return min(longest, wire.NoticeLife/2)
 }
 
-// recountIntake takes the number of each lane's slots that fewer than five are known to have, and fewer than a quorum. The first
+// recountIntake takes the number of each lane's slots that fewer than five are known to have, and fewer than a quorum in good time. The first
 // bound is not enough, since the liars and this operator are five. The second also keeps the quick operators from leaving the slow ones
 // behind, as they would if liars answered bundles in their place. If more lanes exceed it than there can be liars, they go on slowly,
 // or each operator could be waiting for slots that the others will not open.
 func (t *Table) recountIntake(unseconded, inquorate [roster.MaxSeats]int) {
 	var over roster.Set
 	for seat, count := range inquorate {
-		if count > lanes.MaxUnseconded(t.Rules()) {
+		if count > manyOverdue {
 			over = over.With(seat)
 		}
 	}

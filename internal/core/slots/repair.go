@@ -46,6 +46,9 @@ const (
 	// A slot is lonely if fewer than five have voted in it, or said that they hold it, after this long. The honest do in every slot of an honest lane.
 	lonelyAfter = time.Second
 
+	// quorateBy is when a quorum should be known to have a slot, though a packet was lost.
+	quorateBy = 600 * time.Millisecond
+
 	// When so many slots are overdue at once, some honest operator is merely late. Liars would have them all go through rounds that
 	// it is too late for, and those would make it later still. So the operator is slow to concede then.
 	manyOverdue = 256
@@ -143,7 +146,7 @@ func (t *Table) askOutcome(s *slot) (wake time.Duration) {
 		return world.Never
 	}
 	if s.askAt == 0 {
-		s.askAt = t.Now + outcomeOverdue
+		s.askAt = t.Now + outcomeOverdue + t.Ripeness.Lag()
 	}
 	if t.Now >= s.askAt {
 		// Never all: each reply is a whole certificate, and liars can make an operator need one in every race.
@@ -152,7 +155,7 @@ func (t *Table) askOutcome(s *slot) (wake time.Duration) {
 			asked = t.Draw(1, t.Present)
 		}
 		t.ask(asked, &wire.Want{Slot: s.ID, OnlyOutcome: true})
-		s.askAt = t.Now + outcomeOverdue<<min(s.asks/2, 2*maxDoublings)
+		s.askAt = t.Now + outcomeOverdue<<min(s.asks/2, 2*maxDoublings) + t.Ripeness.Lag()
 		s.asks++
 	}
 	return s.askAt
@@ -262,7 +265,7 @@ func (t *Table) Review() {
 		if company >= t.Size.OneHonest() && s.Active() && t.Now >= max(s.openedAt, s.ripeAt())+lonelyAfter {
 			overdue++
 		}
-		if company < t.Size.Quorum() {
+		if company < t.Size.Quorum() && t.Now >= s.openedAt+quorateBy {
 			inquorate[s.lane]++
 		}
 		if company < t.Size.OneHonest() {
@@ -275,6 +278,7 @@ func (t *Table) Review() {
 	lanes.SetLonely(t.Lanes, t.Size, lonely)
 	t.Ripeness.Late(t.intakeDelay())
 	t.behind = overdue > manyOverdue
+	t.view.Grace = Grace + t.Ripeness.Lag()/2
 	t.recountIntake(unseconded, inquorate)
 }
 

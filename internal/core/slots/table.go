@@ -25,7 +25,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Grace is how long a round of a contested slot lasts after its ninth vote.
+// Grace is how long a round of a contested slot lasts after its ninth vote, unless the operator lags. Rounds that are too short for
+// the slowest honest operator decide nothing, and add to its load.
 const Grace = 200 * time.Millisecond
 
 // A Desk is the side of the operator that faces its clients, and that decides what its own bundles carry.
