@@ -49,7 +49,7 @@ busy machine, so it shows the order of events and **not** that 650 ms is enough 
 | 20ec05e | 0 of about 50, then 1 of 9 | The cause was not recorded. |
 | f49f781 | 1 of 62 | Nor here. |
 
-In none was the name shown before an honest seat had the notice. Until the cause is known, the test is **not part of `make test`**. Run it, with its assertions unchanged, by
+In none was the name shown before an honest seat had the notice. Until the cause is known, `make test` runs it with the lying mirrors and gateway, but **without the operators' theft**. Run it with that by
 `go test ./internal/gateway/web -run Owning -steal`. The same runs showed a mirror refusing notices after 150 ms when the rules gave it seconds, which we mended, and the test waiting 30 s
 for a page that may rightly take two minutes, so it now waits three. The cluster also failed to start within its 30 s in from one run in sixteen to one in three, by the load.
 

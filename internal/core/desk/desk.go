@@ -81,6 +81,7 @@ type Desk struct {
 	outbox        outbox
 	notices       noticeBox
 	announcements []announcement
+	flights       flights
 	pledges       pledgeBox
 }
 
@@ -119,6 +120,7 @@ func (d *Desk) Tick() (wake time.Duration) {
 // Review refuses what has waited too long, and adjusts the window. It is called several times a second.
 func (d *Desk) Review() {
 	d.reviewOutbox()
+	d.reviewFlights()
 	d.reviewPledges()
 	d.notices.urgent.Trim(func(_ Source, n notice) bool { return d.expireNotice(n) })
 }

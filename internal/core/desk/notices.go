@@ -58,7 +58,7 @@ func (d *Desk) Notify(c Client, digest record.Digest) {
 func (d *Desk) takeNotice(queue *lanes.Fair[Source, notice], c Client, digest record.Digest) bool {
 	source := c.Source()
 	oldest, queued := d.outbox.queues[lanes.Claims].Oldest(source)
-	if d.Now < d.outbox.crowdedUntil || queued && d.Now >= oldest.queuedAt+backedUp || !d.holdings.take(source, noticeBytes) {
+	if d.Now < d.outbox.crowdedUntil || d.flights.full(source) || queued && d.Now >= oldest.queuedAt+backedUp || !d.holdings.take(source, noticeBytes) {
 		return false
 	}
 	queue.Push(source, notice{client: c, digest: digest, arrived: d.Now}, noticeCost)

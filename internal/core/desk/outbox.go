@@ -42,6 +42,7 @@ func (o *outbox) len() int { return o.queues[lanes.Claims].Len() + o.queues[lane
 func (d *Desk) enqueue(t *ticket) {
 	queue := &d.outbox.queues[lanes.ClassOf(t.record)]
 	t.queuedAt = d.Now
+	d.flights.board(t)
 	cost := lanes.Cost(t.record)
 	if t.ripening.Junior {
 		cost *= juniorWeight
@@ -86,7 +87,7 @@ func (d *Desk) bundle() (wake time.Duration) {
 	o.due = d.Now + lanes.BundleEvery
 	var p parcel
 	// A lane that holds much has checkpoints far behind. Where claims queue, updates go in a bundle apart, which will not.
-	apart, spent := o.window.Lateness(d.Now) > 0, 0
+	apart, spent := o.window.Lateness(d.Now) > 0 || len(d.flights.limits) > 0, 0
 	if d.Lane.Held() < lanes.MaxHeld/2 && !(apart && o.claimsTurn) {
 		spent = d.fill(&p, lanes.Updates, 0)
 	}
@@ -136,6 +137,9 @@ func (d *Desk) fill(p *parcel, class lanes.Class, already int) (cost int) {
 // release takes a ticket back from the outbox.
 func (d *Desk) release(t *ticket) {
 	t.queuedAt = 0
+	if t.bundledAt == 0 {
+		d.flights.land(t, d.Now)
+	}
 	if t.client == nil {
 		d.end(t)
 	}
@@ -149,6 +153,7 @@ func (d *Desk) send(p *parcel, verdicts []error) {
 		switch t := p.tickets[i]; {
 		case verdict == nil && d.Live():
 			valid = append(valid, p.records[i])
+			d.flights.depart(t, d.Now)
 		case verdict == nil || verdict == slots.ErrEarly:
 			d.turnAway(t, wire.NotReady)
 		case t.client != nil:

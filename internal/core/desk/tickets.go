@@ -38,16 +38,19 @@ const (
 // A ticket is a client's wait for a slot's outcome, or this seat's own wish to bundle a record.
 type ticket struct {
 	ticketKey
-	source Source
-	record *record.Record // nil if the client only watches
-	first  bool
-	bytes  int // among its source's holdings
+	source    Source
+	record    *record.Record // nil if the client only watches
+	first     bool
+	bundledAt time.Duration // 0 unless this seat has bundled it
+	bytes     int           // among its source's holdings
 
 	arrived  time.Duration
 	ripening lanes.Ripening
 	ripeAt   time.Duration // or when it arrived, if that is later
 	queuedAt time.Duration // 0 unless it is in the outbox, or being checked
 	wake     time.Duration // of its earliest timer, or 0
+	flight   *flight       // its source's, while it counts in that
+	late     bool          // it has been in flight for too long
 	modest   bool          // when it was queued it needed two turns at most, and its source had no other there
 	expected bool          // a peer's bundle has brought the record, and waits to be opened
 	ended    bool
@@ -155,6 +158,7 @@ func (d *Desk) end(t *ticket) {
 	if t.ended {
 		return
 	}
+	d.flights.land(t, d.Now)
 	t.ended, t.record = true, nil
 	delete(d.tickets, t.ticketKey)
 	d.holdings.give(t.source, t.bytes)
@@ -195,6 +199,8 @@ func (d *Desk) look(t *ticket) {
 	switch {
 	case next.refuse:
 		d.turnAway(t, wire.FutureVersion)
+	case next.record != nil && d.flights.full(t.source) && lanes.ClassOf(t.record) == lanes.Claims:
+		d.ground(t)
 	case next.record != nil:
 		d.enqueue(t)
 	default:

@@ -170,6 +170,7 @@ func TestLiarsCannotCongestASeat(t *testing.T) {
 		r.Desk().Submit(c, claim, true)
 		r.pass(20 * ms)
 		r.expect(r.bundled(claim) && !r.Stats().Outbox.Congested, "four who answer no bundle hold the seat up")
+		r.say(nine, cert.Endorsement, 0, claim)
 	}
 }
 
@@ -402,4 +403,45 @@ func TestWhileClaimsQueueNoticesAreThrottledAndFlagsAreNot(t *testing.T) {
 	r.expect(slices.ContainsFunc(sentTo[*wire.Notices](r, 1<<1), flagged), "a flag waits behind notices")
 	r.pass(200 * ms)
 	r.expect(heavy.refused[wire.Overloaded] > 1000, "it refused only %v", heavy.refused)
+}
+
+// Every bundle is answered, and nothing of the mob's is decided.
+func TestASourceWhoseClaimsAreLateIsLimitedAndNoOther(t *testing.T) {
+	r, mob, owner := newRig(t), new(caller), new(caller)
+	stuck := r.claims(0, 100)
+	for _, claim := range stuck {
+		r.Desk().Submit(mob, claim, true)
+	}
+	r.pass(1200 * ms)
+	more, wanted := r.claim(200), r.claim(201)
+	r.Desk().Submit(mob, more, true)
+	r.Desk().Notify(mob, more.Notice())
+	r.Desk().Submit(owner, wanted, true)
+	r.pass(40 * ms)
+	r.expect(!r.bundled(more) && mob.refused[wire.Overloaded] == 2, "answers alone keep the seat bundling")
+	r.expect(r.bundled(wanted), "another source has paid for it")
+
+	for _, claim := range stuck {
+		r.say(nine, cert.Endorsement, 0, claim)
+	}
+	r.pass(3 * time.Second)
+	for _, claim := range r.claims(300, 100) {
+		r.Desk().Submit(mob, claim, true)
+	}
+	r.pass(40 * ms)
+	r.expect(mob.refused[wire.Overloaded] == 2, "the source is still limited")
+}
+
+func TestRacesThatLiarsDragOutDoNotLimitASource(t *testing.T) {
+	r, c := newRig(t), new(caller)
+	for i, claim := range r.claims(0, 50) {
+		r.Desk().Submit(c, claim, true)
+		r.pass(20 * ms)
+		r.bundle(9, r.rival(i, 1))
+	}
+	r.pass(1200 * ms)
+	claim := r.claim(100)
+	r.Desk().Submit(c, claim, true)
+	r.pass(40 * ms)
+	r.expect(r.bundled(claim), "the liars have shut a source out")
 }

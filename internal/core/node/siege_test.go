@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/agree"
 	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/slots"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -489,4 +490,24 @@ func TestACongestedSeatRepairsOnlyAFewSlotsAtATime(t *testing.T) {
 	r.pass(2500 * ms)
 	stalls := r.Stats().Slots.Stalls
 	r.expect(stalls > 1 && stalls <= 30, "it has repaired %d slots in half a second", stalls)
+}
+
+// Liars pose as far ahead in every slot, while an honest operator is late for all of them.
+func TestAnOperatorWithManySlotsOverdueNeitherConcedesNorAsksForRivals(t *testing.T) {
+	r := newRig(t)
+	bundles := []*cert.Bundle{r.bundle(1, r.claims(0, 200)...), r.bundle(2, r.claims(200, 200)...)}
+	for _, b := range bundles {
+		r.batch(0b1111_1110, nil, voteOn(b))
+	}
+	r.pass(1200 * ms)
+	for _, b := range bundles {
+		ahead := voteOn(b)
+		ahead.Round = 1000
+		r.batch(liars, nil, ahead)
+	}
+	r.pass(10 * time.Second)
+	stats := r.Stats()
+	r.expect(stats.Waiting[slots.ForRace] == 0 && stats.Slots.Fetches[slots.ForRival] == 0, "it has added to the load: %+v", stats.Slots)
+	r.pass(20 * time.Second)
+	r.expect(r.Stats().Waiting[slots.ForRace] == 400, "liars can keep it from conceding for good")
 }

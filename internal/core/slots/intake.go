@@ -19,8 +19,7 @@ const (
 	// openEach is how many records' slots are opened for one Tick. All that they lead to takes some milliseconds.
 	openEach = 256
 	// openEvery is how often that many are opened while the operator is pressed.
-	openEvery    = 100 * time.Millisecond
-	trickleEvery = 500 * time.Millisecond
+	openEvery = 100 * time.Millisecond
 )
 
 // intake is the bundles that have been taken, and whose slots are yet to be opened.
@@ -39,8 +38,6 @@ type intakeLine struct {
 	unseconded int
 	// unshared is set while too many of its slots are not known to be with a quorum.
 	unshared bool
-	trickles bool          // it is then given a bundle now and then
-	openedAt time.Duration // when it was last given one
 	pausedAt time.Duration // the last review that found it paused
 }
 
@@ -80,7 +77,7 @@ func (t *Table) enqueue(seat int, a arrival) {
 // this bounds what a liar can leave it with, by bundles that it shows to nobody else.
 func (t *Table) paused(seat int) bool {
 	line := &t.intake.lines[seat]
-	return line.unshared && !(line.trickles && t.Now >= line.openedAt+trickleEvery) || line.unseconded > lanes.MaxUnseconded(t.Rules())
+	return line.unshared || line.unseconded > lanes.MaxUnseconded(t.Rules())
 }
 
 // intakeDelay returns how long a bundle has waited for no reason but that this operator is behind. Its signer may not know of that,
@@ -98,21 +95,19 @@ func (t *Table) intakeDelay() (longest time.Duration) {
 	return min(longest, wire.NoticeLife/2)
 }
 
-// recountIntake takes the number of each lane's slots that fewer than five are known to have, and fewer than a quorum in good time. The first
-// bound is not enough, since the liars and this operator are five. The second also keeps the quick operators from leaving the slow ones
-// behind, as they would if liars answered bundles in their place. If more lanes exceed it than there can be liars, they go on slowly,
-// or each operator could be waiting for slots that the others will not open.
+// recountIntake takes the number of each lane's slots that fewer than five are known to have, and fewer than a quorum. The first
+// bound is not enough, since the liars and this operator are five. If more lanes exceed the second than there can be liars, an honest
+// operator is behind or away. None waits then, or each operator could be waiting for slots that the others will not open.
 func (t *Table) recountIntake(unseconded, inquorate [roster.MaxSeats]int) {
 	var over roster.Set
 	for seat, count := range inquorate {
-		if count > manyOverdue {
+		if count > 2*lanes.MaxUnseconded(t.Rules()) {
 			over = over.With(seat)
 		}
 	}
 	for seat := range t.intake.lines {
 		line := &t.intake.lines[seat]
-		line.unseconded, line.unshared = unseconded[seat], over.Has(seat)
-		line.trickles = over.Len() > t.Size.Liars()
+		line.unseconded, line.unshared = unseconded[seat], over.Has(seat) && over.Len() <= t.Size.Liars()
 	}
 }
 
@@ -168,7 +163,7 @@ func (t *Table) serve(seat int, a arrival) {
 		line := &in.lines[seat]
 		in.turn = line.served
 		in.opened += count
-		line.served, line.openedAt = line.served+count, t.Now
+		line.served += count
 		line.unseconded += count
 		t.unpack(a.bundle)
 	}

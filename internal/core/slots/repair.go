@@ -40,14 +40,13 @@ const (
 	// The pause before each further repair of a slot doubles, so many times.
 	maxDoublings = 2
 	// repairsEach is how many of one lane's slots are repaired in one review. After an overload they are all due at once.
-	// While this seat is congested, most are only late. But a mob can keep it so, and some must go on even then.
-	repairsEach, repairsCongested = 32, 4
+	repairsEach = 32
+	// While this seat is congested or many slots are overdue, most are only late, and a copy from every operator would make them later.
+	// All but a few are then only said again, which takes a bit each. Some must be bundled even so, since a mob can keep it that way.
+	adoptionsWhenLate = 2
 
 	// A slot is lonely if fewer than five have voted in it, or said that they hold it, after this long. The honest do in every slot of an honest lane.
 	lonelyAfter = time.Second
-
-	// quorateBy is when a quorum should be known to have a slot, though a packet was lost.
-	quorateBy = 600 * time.Millisecond
 
 	// When so many slots are overdue at once, some honest operator is merely late. Liars would have them all go through rounds that
 	// it is too late for, and those would make it later still. So the operator is slow to concede then.
@@ -101,7 +100,7 @@ func (s *slot) Need(digest record.Digest) {
 		}
 		return
 	}
-	if digest.IsZero() && s.keepsOut() {
+	if digest.IsZero() && (s.keepsOut() || t.behind) {
 		return // it will concede without
 	}
 	if len(s.fetches) < maxFetches && !slices.ContainsFunc(s.fetches, func(f fetch) bool { return f.digest == digest }) {
@@ -117,7 +116,7 @@ func (s *slot) Need(digest record.Digest) {
 func (t *Table) fetchBodies(s *slot) (wake time.Duration) {
 	wake = world.Never
 	s.fetches = slices.DeleteFunc(s.fetches, func(f fetch) bool {
-		arrived := s.find(f.digest) != nil || f.digest.IsZero() && (s.Contested() || s.keepsOut())
+		arrived := s.find(f.digest) != nil || f.digest.IsZero() && (s.Contested() || s.keepsOut() || t.behind)
 		return arrived || f.tries == fetchTries && f.at <= t.Now // if it is still needed, the slot will say so again
 	})
 	for i := range s.fetches {
@@ -246,40 +245,74 @@ func (t *Table) Review() {
 	}
 	t.undecided = slices.DeleteFunc(t.undecided, func(s *slot) bool { return s.gone || s.winner != nil })
 	t.waits = [Waits]int{}
-	allowance := repairsEach
-	if t.Desk.Congested() {
-		allowance = repairsCongested
+	var counts census
+	repairs := repairCount{adoptions: repairsEach}
+	if t.Desk.Congested() || t.behind {
+		repairs.adoptions = adoptionsWhenLate
 	}
-	var lonely, unseconded, inquorate, repairs [roster.MaxSeats]int
-	overdue := 0
 	for _, s := range t.undecided {
 		wait := t.wait(s)
 		t.waits[wait]++
 		if t.Now >= t.repairAt(s, wait) {
-			if lane := s.payer(&repairs); repairs[lane] < allowance {
-				repairs[lane]++
-				t.repair(s, wait, lane)
-			}
+			t.repairIfRoom(s, wait, &repairs)
 		}
-		company := (s.Voters() | s.holders).Len()
-		if company >= t.Size.OneHonest() && s.Active() && t.Now >= max(s.openedAt, s.ripeAt())+lonelyAfter {
-			overdue++
-		}
-		if company < t.Size.Quorum() && t.Now >= s.openedAt+quorateBy {
-			inquorate[s.lane]++
-		}
-		if company < t.Size.OneHonest() {
-			unseconded[s.lane]++
-			if wait != ForNotice && t.Now >= max(s.openedAt, s.ripeAt())+lonelyAfter {
-				lonely[s.lane]++
-			}
-		}
+		t.count(s, wait, &counts)
 	}
-	lanes.SetLonely(t.Lanes, t.Size, lonely)
+	lanes.SetLonely(t.Lanes, t.Size, counts.lonely)
+	t.recountIntake(counts.unseconded, counts.inquorate)
+	t.behind = counts.overdue > manyOverdue
 	t.Ripeness.Late(t.intakeDelay())
-	t.behind = overdue > manyOverdue
 	t.view.Grace = Grace + t.Ripeness.Lag()/2
-	t.recountIntake(unseconded, inquorate)
+}
+
+// A census counts the undecided slots that are in each kind of trouble, by lane or in all.
+type census struct {
+	inquorate  [roster.MaxSeats]int // fewer than nine are known to have them
+	unseconded [roster.MaxSeats]int // fewer than five
+	lonely     [roster.MaxSeats]int // fewer than five, although there has been time
+	overdue    int                  // five or more, there has been time, and there is no race
+}
+
+// company counts the operators that are known to have the slot.
+func (s *slot) company() int { return (s.Voters() | s.holders).Len() }
+
+func (t *Table) count(s *slot, wait Wait, c *census) {
+	company, overdue := s.company(), t.Now >= s.overdueAt()
+	if company < t.Size.Quorum() {
+		c.inquorate[s.lane]++
+	}
+	switch {
+	case company < t.Size.OneHonest():
+		c.unseconded[s.lane]++
+		if overdue && wait != ForNotice {
+			c.lonely[s.lane]++
+		}
+	case overdue && (wait == ForVotes || wait == ForEndorsements):
+		c.overdue++
+	}
+}
+
+// A repairCount is what one review has done. Updates are counted apart, so that no flood of claims keeps an owner waiting.
+type repairCount struct {
+	done      [lanes.Classes][roster.MaxSeats]int
+	adoptions int // how many of each may bundle the record again
+}
+
+func (t *Table) repairIfRoom(s *slot, wait Wait, r *repairCount) {
+	done := &r.done[s.class()]
+	lane := s.payer(done)
+	adopt := done[lane] < r.adoptions
+	if adopt || done[lane] < repairsEach && s.company() >= t.Size.OneHonest() {
+		done[lane]++
+		t.repair(s, wait, lane, adopt)
+	}
+}
+
+func (s *slot) class() lanes.Class {
+	if s.ID.Version == 1 {
+		return lanes.Claims
+	}
+	return lanes.Updates
 }
 
 // payer returns the lane that has had fewest repairs, of those that have brought the record that this operator stands for. An honest
@@ -295,6 +328,8 @@ func (s *slot) payer(repairs *[roster.MaxSeats]int) int {
 	}
 	return lane
 }
+
+func (s *slot) overdueAt() time.Duration { return max(s.openedAt, s.ripeAt()) + lonelyAfter }
 
 // ripeAt returns from when others could have voted in the slot.
 func (s *slot) ripeAt() time.Duration {
@@ -317,7 +352,7 @@ func (t *Table) repairAt(s *slot, wait Wait) time.Duration {
 	return max(s.lastAt, s.Entered(), t.quorateSince) + patience<<min(s.repaired, maxDoublings)
 }
 
-func (t *Table) repair(s *slot, wait Wait, lane int) {
+func (t *Table) repair(s *slot, wait Wait, lane int, adopt bool) {
 	s.lastAt = t.Now
 	s.repaired++
 	if _, known := t.predecessor(s.ID); !known {
@@ -338,8 +373,10 @@ func (t *Table) repair(s *slot, wait Wait, lane int) {
 			s.Confront(s, s.eldest().digest)
 		}
 		s.restate()
-		t.Desk.Adopt(o.record, lane)
-		t.ask(t.Draw(1, t.Present), &wire.Want{Slot: s.ID, OnlyOutcome: true})
+		if adopt {
+			t.Desk.Adopt(o.record, lane)
+			t.ask(t.Draw(1, t.Present), &wire.Want{Slot: s.ID, OnlyOutcome: true})
+		}
 	}
 	t.resume(s)
 }

@@ -19,13 +19,11 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-var steal = flag.Bool("steal", false, "run TestOwning")
+// The operators' theft is a matter of time, and on a starved machine they sometimes win: see journal/owning-in-a-browser.md.
+var steal = flag.Bool("steal", false, "in TestOwning, have four operators try to steal the claim too, and not only their mirrors and the gateway lie")
 
 // TestOwning makes a key, claims, edits and transfers in Chromium, in a den of thieves. Set ARK_SCREENSHOTS to a folder to see it.
 func TestOwning(t *testing.T) {
-	if !*steal {
-		t.Skip("needs -steal, since on a starved machine the thieves sometimes win: see journal/owning-in-a-browser.md")
-	}
 	b, dir := openBrowser(t), t.TempDir()
 	b.patience = 3 * time.Minute // by its own limits, the page may work on a claim for over two minutes before it gives up
 	d := openDen(t)
@@ -49,7 +47,9 @@ func TestOwning(t *testing.T) {
 
 	t.Log("the thieves fail to take a claim, and their certificates are thrown away")
 	for _, member := range d.members {
-		member.Start(t.Context())
+		if *steal {
+			member.Start(t.Context())
+		}
 	}
 	b.fill("wanted", "Lighthouse")
 	b.holds(`window.shown = '', new MutationObserver(() => shown += outcome.textContent).observe(outcome, {childList: true}), true`)
@@ -61,7 +61,7 @@ func TestOwning(t *testing.T) {
 	if !first.Owner.Equal(record.Sole(alice.Public())) {
 		t.Fatal("the owner is", first.Owner)
 	}
-	await(t, "the thieves' attempt", func() bool { return d.contested("lighthouse.ark") })
+	await(t, "the thieves' attempt", func() bool { return !*steal || d.contested("lighthouse.ark") })
 	b.photograph("claimed")
 	b.click("#outcome a")
 	var file cert.File
