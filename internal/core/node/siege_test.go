@@ -326,6 +326,21 @@ func TestASeatPledgesAClaimThatIsOverdue(t *testing.T) {
 	r.expect(slices.Equal(pledged, []*record.Record{late}), "it has pledged %d claims", len(pledged))
 }
 
+// No bundle has opened the slot and the flag is forgotten, so only the pledge shows that the name is out.
+func TestAPledgeAloneMakesALaterClaimJunior(t *testing.T) {
+	r := newRigUnder(t, roster.DefaultRules())
+	claim, theft, rules := r.claim(1), r.rival(1, 1), r.world.Rules()
+	r.notice(1, claim)
+	r.pass(rules.Wait())
+	r.hear(1, &wire.Pledges{Claims: []*record.Record{claim}})
+	r.pass(2 * rules.Notice())
+	r.notice(9, theft)
+	r.pass(rules.Wait())
+	r.bundle(9, theft)
+	r.pass(rules.Notice())
+	r.expect(!r.holds(theft), "the name has gone to the thief")
+}
+
 // A thief that waits until the flag is forgotten gains nothing by that.
 func TestAPledgeKeepsAThiefWaiting(t *testing.T) {
 	r := newRigUnder(t, roster.DefaultRules())
