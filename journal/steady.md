@@ -32,3 +32,8 @@ In 48 runs of `TestPage`, 24 at a time, every liar was convicted. That is too fe
 three runs, the one over packets, for two round-0 votes on a contested claim, a kind of vote that it never falsifies. By reading, the only other source of such a vote is its accomplices, who sign with all the gang's keys:
 they sent votes as the *grounds* of a proposal, and operators counted each of those singly. One old report convicts liar 4 too, who only keeps silent. The redesign has no grounds, and takes a quorum as a whole,
 without comparing its members' votes with those that it has heard. Doing so would convict liars who finish quorums in secret. It was not tried.
+
+## What remains
+
+`TestSmoke` demands that nothing of a fixed load is refused. On 2 idle cores it passed 6 runs of 6. With about one core or less to itself it failed 7 of 9, by refusals and never by a wrong answer.
+It was left as it is. The whole suite, on 2 cores that others were using too, took 41 minutes.
