@@ -42,6 +42,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [baseline](baseline.md) | where the first working version stood |
 | [before-the-redesign](before-the-redesign.md) | the one commit that the redesign is measured against, its reports, and overload over packets |
 | [bottlenecks](bottlenecks.md) | what limited it, one after another |
+| [cost-of-a-write](cost-of-a-write.md) | the same after the redesign: a loop that waits for memory, and what is still missed |
 | [lookup-tail](lookup-tail.md) | why one lookup in a hundred was late: a cold connection, and the ninth statement |
 | [cost-of-a-crowd](cost-of-a-crowd.md) | signatures, handshakes, and keeping readers from starving an operator |
 | [overload](overload.md) | slowing down instead of stopping |

@@ -448,3 +448,8 @@ Each was checked by someone who had not changed it, by breaking the rule that it
 | `TestAJuniorClaimIsLetInOnceARepairHasNotHelped` became `TestNoWaitLetsAThiefsClaimIn` and `TestAJuniorClaimThatFiveStandForIsLetInOnceCoordinatorsHaveFailed` | **The old test was wrong, and the two are stricter.** It demanded that a thief be let in after 10 s although nobody else had voted. Putting that rule back fails the first. The second keeps the demand that no slot freezes, and fails if the operator gives way one round early or two late | kept |
 | `TestACongestedSeatAddsNoWorkThatItCanPutOff` became `TestACongestedSeatPutsOffOnlyWhatAPeerMayHaveInHand` | **The old test was wrong, but the new one lost a demand.** A mob can congest a seat for good, so backups and repairs must go on, and it fails if repairs stop. But no test failed when a congested seat repaired as many slots as any other | `TestACongestedSeatRepairsOnlyAFewSlotsAtATime` is added, and fails then |
 | The rig ticks again when the node asks to be woken at once | **Right, since the real loop does, but too kind.** It gave up in silence after 100 ticks. Its clock also stood still, so a timer for the next instant never came due, and at least eight tests ran into that limit | its clock moves with each tick, and a node that asks 100 times fails the test. None does |
+
+## With certificates made beside the core
+
+`TestTheFirstSeatBundlesAtOnceAndTellsTheOutcome` failed, because it expected the outcome in the very turn of the ninth endorsement. It now lets 20 ms of the rig's time
+pass first, and demands the same. The mutation "a flag that is ignored" follows its line to `lanes/ripeness.go`. Neither has had a second opinion yet.
