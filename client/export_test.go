@@ -19,9 +19,15 @@ func (c *Client) HistoryBytes() int64 { return c.historyBytes.Load() }
 // LetTimePass does for each connection what ten seconds would, and returns how many there are.
 func (c *Client) LetTimePass() (connections int) {
 	for _, s := range c.allOperators() {
-		if conn, _ := s.state(); conn != nil {
+		s.mu.Lock()
+		conn, ticking := s.conn, s.ticker != nil // a new connection has no timer until it is read
+		s.mu.Unlock()
+		if conn == nil {
+			continue
+		}
+		connections++
+		if ticking {
 			s.tick(conn)
-			connections++
 		}
 	}
 	return connections

@@ -30,7 +30,8 @@ type visit struct {
 // A stage is a cluster whose seats note what clients send, and may deal with it themselves.
 type stage struct {
 	*inproc.Cluster
-	ctx context.Context
+	ctx      context.Context
+	refusals atomic.Int32 // those that the seats send of their own accord
 
 	mu         sync.Mutex
 	visits     []visit
@@ -56,7 +57,7 @@ func (s *stage) wrap(_ *inproc.Cluster, server inproc.Server) func(transport.Con
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.handshakes++
-		return &tap{Conn: conn, in: func(conn transport.Conn, m wire.Message) wire.Message {
+		return &tap{Conn: conn, out: s.countRefusal, in: func(conn transport.Conn, m wire.Message) wire.Message {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.visits = append(s.visits, visit{server.Seat, time.Now(), m})
@@ -66,6 +67,13 @@ func (s *stage) wrap(_ *inproc.Cluster, server inproc.Server) func(transport.Con
 			return m
 		}}
 	}
+}
+
+func (s *stage) countRefusal(_ transport.Conn, m wire.Message) wire.Message {
+	if _, ok := m.(*wire.Refusal); ok {
+		s.refusals.Add(1)
+	}
+	return m
 }
 
 // direct sets what the seats do with messages. It is called for one at a time.
@@ -403,7 +411,7 @@ func TestAnIdleConnectionIsDroppedAndMadeAgain(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	before := s.shaken()
-	must(c.Save(s.ctx, claim(s.Cluster, "b.ark", alice)))
+	must(c.Submit(s.ctx, claim(s.Cluster, "b.ark", alice)))
 	if s.shaken() == before {
 		t.Fatal("no connection was made")
 	}
@@ -442,18 +450,21 @@ func TestASeatThatLeavesOnceANoticeIsRipeDoesNotDelayTheClaim(t *testing.T) {
 }
 
 // A seat that is caught forging is one of the liars, so the other holders of a notice still include an honest seat.
-// A seat that stalls refuses the notice, which is then given again as it should be. So one attempt out of several is enough.
+// On a machine that stalls a notice may be refused, or lapse, and is then rightly given again. Only those excuse an attempt.
 func TestHangingUpOnAForgerCostsNoClaimItsNotice(t *testing.T) {
 	s := newStage(t, 4, 2*time.Second)
 	for attempt := range 4 {
-		c := s.Client()
+		c, refusals, began := s.Client(), s.refusals.Load(), time.Now()
 		first := must(c.Save(s.ctx, claim(s.Cluster, fmt.Sprintf("a-%d.ark", attempt), alice))).Certified.Record
 		update, waiting := must(first.Next().Sign(s.Genesis.ID(), first, alice)), claim(s.Cluster, fmt.Sprintf("b-%d.ark", attempt), alice)
 		var holders roster.Set
 		notices, forged, noticed := 0, false, make(chan struct{})
 		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
-			switch m.(type) {
+			switch m := m.(type) {
 			case *wire.Notify:
+				if !slices.Contains(m.Notices, waiting.Notice()) {
+					break // a seat may be late to read the notice of an earlier claim
+				}
 				holders = holders.With(seat)
 				if notices++; notices == 2 {
 					close(noticed)
@@ -475,9 +486,11 @@ func TestHangingUpOnAForgerCostsNoClaimItsNotice(t *testing.T) {
 		if forged && notices == 2 {
 			return
 		}
-		t.Logf("forged: %t, and the notice was given %d times", forged, notices)
+		if s.refusals.Load() == refusals && time.Since(began) < wire.NoticeLife-2*time.Second {
+			t.Fatalf("forged: %t, and the notice was given %d times", forged, notices)
+		}
 	}
-	t.Error("no attempt kept its notice")
+	t.Error("the machine stalled in every attempt")
 }
 
 // A connection can die without a word, and a notice written to it would count for nothing.
