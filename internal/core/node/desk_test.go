@@ -21,7 +21,8 @@ func TestTheFirstSeatBundlesAtOnceAndTellsTheOutcome(t *testing.T) {
 	r.pass(20 * ms)
 	r.expect(r.bundled(claim) && r.votedFor(claim), "it has not bundled the claim and voted for it")
 	r.say(nine, cert.Endorsement, 0, claim)
-	r.pass(20 * ms)
+	r.Tick()
+	r.finishWork()
 	r.expect(c.outcomes == 1 && r.Stats().Outbox.Waiting == 0, "%d outcomes were sent", c.outcomes)
 
 	r.Desk().Submit(c, r.rival(1, 0), true)
@@ -170,7 +171,8 @@ func TestLiarsCannotCongestASeat(t *testing.T) {
 		r.Desk().Submit(c, claim, true)
 		r.pass(20 * ms)
 		r.expect(r.bundled(claim) && !r.Stats().Outbox.Congested, "four who answer no bundle hold the seat up")
-		r.say(nine, cert.Endorsement, 0, claim)
+		r.say(thirteen.All()&^liars, cert.Vote, 0, claim)
+		r.say(thirteen.All()&^liars, cert.Endorsement, 0, claim)
 	}
 }
 
@@ -224,6 +226,7 @@ func stall(t *testing.T) (r *rig, c *caller, claims []*record.Record) {
 
 func TestAClaimIsRefusedIfItsNoticeWouldBe(t *testing.T) {
 	r, c, _ := stall(t)
+	r.expect(c.refused[wire.Overloaded] == 0, "it refuses too soon")
 	r.Desk().Submit(c, r.claim(2000), true)
 	r.expect(c.refused[wire.Overloaded] == 1, "it will bundle a claim that its peers cannot vote on")
 }

@@ -121,14 +121,19 @@ func (r *rig) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
 func (r *rig) pass(d time.Duration) {
 	for end := r.clock + d; r.clock < end; {
 		r.idle(20 * ms)
-		for ; len(r.work) > 0; r.Tick() {
-			work := r.work[0]
-			r.work = r.work[1:]
-			work()()
-		}
+		r.finishWork()
 	}
 	if err := errors.Join(r.Err(), r.Check()); err != nil {
 		r.t.Fatal(err)
+	}
+}
+
+// finishWork does the node's background work, and lets no time go by.
+func (r *rig) finishWork() {
+	for ; len(r.work) > 0; r.Tick() {
+		work := r.work[0]
+		r.work = r.work[1:]
+		work()()
 	}
 }
 

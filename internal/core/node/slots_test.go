@@ -238,14 +238,16 @@ func TestTheCertificateOfARaceIsAskedForSoon(t *testing.T) {
 	r := newRig(t)
 	clear(r.pulses[2:6])
 	r.pass(silentAfter + pulseEvery)
-	claim := r.claim(1)
-	r.bundle(1, claim)
-	r.bundle(2, r.rival(1, 0))
-	r.pass(20 * ms)
-	r.say(liars.With(1), cert.Endorsement, 0, claim)
-	r.pass(340 * ms)
-	want := wire.Want{Slot: claim.Slot(), OnlyOutcome: true}
-	r.expect(r.askedFor(thirteen.All(), want) == 2 && r.askedFor(r.world.Present, want) == 2, "it did not ask two who are present, and no others")
+	for i := range 10 { // one draw could miss the silent by luck
+		claim := r.claim(i)
+		r.bundle(1, claim)
+		r.bundle(2, r.rival(i, 0))
+		r.pass(20 * ms)
+		r.say(liars.With(1), cert.Endorsement, 0, claim)
+		r.pass(340 * ms)
+		want := wire.Want{Slot: claim.Slot(), OnlyOutcome: true}
+		r.expect(r.askedFor(thirteen.All(), want) == 2 && r.askedFor(r.world.Present, want) == 2, "it did not ask two who are present, and no others")
+	}
 }
 
 func TestASecondRecordIsAskedOfWhoeverHasLeftRoundZero(t *testing.T) {
