@@ -417,9 +417,9 @@ that one length, and demands that the result is the older message. Every other l
 | Four new excuses for mutants | **One was sound, and three hid untested rules.** `Roster.Rescue` only builds. `RestartBetween`'s bounds and the clearing of a reused `Certified` now have tests of their own. The guard in `Answer` against another goroutine could have none, so the checks are in an order that needs no guard, and its excuse is gone |
 
 Two cases of `TestWhatIsCarriedOver` now demand that a slot be listed, where they demanded that it not be: the rival in the first could have been saved. They demand the same records. `TestARescueNeverUndoesAnEarlierOne`
-halts its directory before it applies, as `apply` now requires. No other reader has checked these two changes.
+halts its directory before it applies, as `apply` now requires.
 
-`TestVerifyJudgesEveryPublishedFile` failed on the new vector "no blocks", which is `ok`: `ark verify` has always refused a file that proves nothing. The test now demands that refusal. No other reader has checked this either.
+`TestVerifyJudgesEveryPublishedFile` failed on the new vector "no blocks", which is `ok`: `ark verify` has always refused a file that proves nothing. The test now demands that refusal.
 
 ## arkcheck's relays
 
@@ -452,4 +452,47 @@ Each was checked by someone who had not changed it, by breaking the rule that it
 ## With certificates made beside the core
 
 `TestTheFirstSeatBundlesAtOnceAndTellsTheOutcome` failed, because it expected the outcome in the very turn of the ninth endorsement. It now lets 20 ms of the rig's time
-pass first, and demands the same. The mutation "a flag that is ignored" follows its line to `lanes/ripeness.go`. Neither has had a second opinion yet.
+pass first, and demands the same. The mutation "a flag that is ignored" follows its line to `lanes/ripeness.go`.
+
+## A second opinion on the rest, from 764b7f5 to 2cc8fd6
+
+From a reader who wrote none of them. A verdict comes from reading, unless it says what was run. A star marks a change that this page had left out.
+
+### Weaker than they needed to be
+
+| Change | Verdict | Now |
+|---|---|---|
+| `TestHangingUpOnAForgerCostsNoClaimItsNotice`, one attempt in four | The old test was wrong, but this excused anything. With the rule broken half of the time, it failed 2 runs of 20 | An attempt is excused only if a seat refused something, or it took long enough for a notice to lapse. See below |
+| `TestTheCertificateOfARaceIsAskedForSoon` | The old test was wrong, but **this too passed by luck**: it still passed when the two were drawn from all peers, silent or not | It has ten races, and fails then |
+| Seven claims use `Save` | Six only set a scene. But the second claim of `TestAnIdleConnectionIsDroppedAndMadeAgain` is its point, and there are no notices to refuse | That one uses `Submit` again |
+| `TestTheFirstSeatBundlesAtOnceAndTellsTheOutcome` | It had to let background work be done, but 20 ms would also let the outcome wait for a timer | The work is done, and no time passes |
+| \* `TestLiarsCannotCongestASeat` certifies each claim | Right, since a source whose claims are never certified is now limited on purpose. But one of the nine endorsers was a liar | Only the honest vote and endorse. It fails if the window waits for ten answers |
+| \* `TestAClaimIsRefusedIfItsNoticeWouldBe` has a new scene | It fails with the refusal taken out. But it no longer told that refusal from an earlier one | It demands again that nothing was refused before |
+
+With only a refusal for an excuse, the forger's test failed 6 runs of 20 under the half-broken rule. But it also failed 1 run of 960 on correct code, 40 or 80 at a time on 2 vCPUs, in a run of 30 s.
+That did not recur with a trace on, so **its cause is a guess**: the notice lapsed, or a seat was late to read an earlier claim's. The first is now excused, and the second is not counted.
+These runs also found that `LetTimePass`, which only tests have, could panic on a connection that had no timer yet. That is mended. At 80 copies and more, clusters often miss their 30 s to start.
+
+### Weaker, and left so
+
+| Change | What was given up |
+|---|---|
+| \* `TestOwning`'s thieving operators run only under `-steal` | **The test was right, and the fault is still there.** With 3 copies on 2 vCPUs the thieves won 0 claims of 15, and with 6 they won [3 of 12](owning-in-a-browser.md#how-we-know). No routine run has a browser's claim meet thieving operators |
+| \* `TestOwning`'s other changes | Its 3 minutes bound no speed, and it presses a button up to ten times when the page says that it was refused. A name that is lost still fails it. Two assertions were changed before its first commit, so there is no diff to judge. As it stands, it demands that the thieves gave notice, and not that they sent their claim |
+| `TestPage` waits for a lookup after the change of roster | The wait is by [design](retired-keys.md), and the operators' guide now says so. This test would no longer notice if it grew to a minute |
+| \* Python's live test claims names until one is saved | It cannot notice theft. Its subject is the verifier, whose checks are all exact, and without notices nothing was promised |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| The two tests in place of `TestLookupsGoFromASilentServerStraightToOneThatIsThere` | They allow one silent neighbour to be asked, on purpose, and have an earlier deadline. One or the other fails with no probe of all, with no handicap for the silent, and with none for the overdue; all three were run |
+| `TestEveryFieldTravels` | The protocol allows that one length, and what it decodes to is compared |
+| `arkcheck`'s relays | Its liars have no mob, so they all dial from the address that is looked for. A wrong address would cut an operator off, and fail the run |
+| The upgrade's schedule, and its next release | A stall still fails it, and every message now has the new field |
+| Two cases of `TestWhatIsCarriedOver` | The same records, and one exact count of slots given up. To list a slot that may have been saved is the safe side |
+| `TestARescueNeverUndoesAnEarlierOne` | One more step to set the scene, and the same assertions |
+| `TestVerifyJudgesEveryPublishedFile` | One exact code, for a refusal that `ark verify` had before |
+| `TestRealSecondariesFollowTheRegistry`, `TestLiarsAndOnePassingRefusalDoNotEndAQuestion`, `TestOneTwoFacedBatchIsEnoughToConvict` | Stricter: each has a further case or demand |
+| `-i local`, the scripts' ports, and the order of the mob's handshakes | They take out the machine's resolver and its scheduler, and change no demand on our code |
+| The mutation "a flag that is ignored" | The same effect, where the line has gone |

@@ -41,13 +41,15 @@ The file is the command line's. The script grew from 68 to 204 kB, most of it fo
 It failed with each of six rules taken out: five seats, distinct seats, the warrant's signature, no lookup first, the certificate's signatures, and its name. Its notice is of 5 s, to pass on a
 busy machine, so it shows the order of events and **not** that 650 ms is enough for a browser far away.
 
-**On a starved machine the thieving operators still win now and then.** These runs had 3 to 5 copies of the test on each pair of cores, beside other work, at load averages of 180 to 390.
+**On a starved machine the thieving operators still win now and then.** These runs had 3 to 6 copies of the test on each pair of cores, beside other work, mostly at load averages of 180 to 390.
 
 | The operators' rules | Claims stolen | |
 |---|--:|---|
 | 764b7f5 | 1 of 6, and 3 of 77 | In the three, the honest mirror had the claim within 0.6 s of the thieves. Its operator, a backup, bundled it 3 to 7 s later. |
 | 20ec05e | 0 of about 50, then 1 of 9 | The cause was not recorded. |
 | f49f781 | 1 of 62 | Nor here. |
+| 2cc8fd6, 3 copies | 0 of 15 | Each run took 44 to 56 s. |
+| 2cc8fd6, 6 copies | **3 of 12** | Not traced. A run that passed took 144 to 235 s, and the honest mirror often refused notices. |
 
 In none was the name shown before an honest seat had the notice. Until the cause is known, `make test` runs it with the lying mirrors and gateway, but **without the operators' theft**. Run it with that by
 `go test ./internal/gateway/web -run Owning -steal`. The same runs showed a mirror refusing notices after 150 ms when the rules gave it seconds, which we mended, and the test waiting 30 s
