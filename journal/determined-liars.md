@@ -181,7 +181,7 @@ nobody else votes in. `grind` was then made to vote in ever later rounds. Single
 ### After the mends
 
 [Lanes](lanes.md#what-the-gang-then-won-with) and [notices](notices.md#three-wrong-guesses) have each cure, and single runs on separate machines, with a mob of four addresses. There no lone claim of 125,000 was
-stolen, the friend won 82% of three-way races, and the siege still missed its limits by far. The runs at 28ad972, on one machine with 64 addresses, have not been repeated.
+stolen, the friend won 82% of three-way races, and the siege still missed its limits by far. [The siege](siege.md#where-it-stands) has later runs with 64 addresses, on one machine too.
 
 Not measured: one liar alone, shards, theft without loss, and names noticed in advance. A mob that has no lying operator runs in the load's
 process. With all of `exhaust` it took 5 cores and 3.9 GB there, so that run says little, and is left out.
@@ -223,7 +223,7 @@ selects nothing, so it needed no new message.
   last 14 s. With `steal` and `land` checkpoints stopped likewise. Neither run got as far as a report, so thefts were not counted. No count of what peers *say* can be trusted here, since five quick operators and the liars are nine. Only whether slots get decided can.
 - **`exhaust:bank`** has the liars pass on the mob's notices, so that the throttle, which its backlog shuts, holds back only the honest. That is from reading, and was not measured.
 
-Both, with `strand`, `abet` and `glut`, are played only when named, so **`siege.json` as it stands is not the strongest attack known.**
+[The siege](siege.md#liars-who-answer) has what was then done about both. They, with `strand`, `abet` and `glut`, are played only when named, so **`siege.json` as it stands is not the strongest attack known.**
 
 ### Names that can be guessed
 
@@ -253,5 +253,5 @@ The model had 78% for a rival that is noticed in advance. Here the gang may have
 | 5. Win races | `befriend`, `guess`, `corner` | There are no complaints to forge: `TestEveryOperatorRanksFirstAsOften`. **The gang still wins most small races** |
 | 6. Steal lone claims | `rival`, with a mob | `TestAttackOnALoneClaim` and its two variants, `TestNoWaitLetsAThiefsClaimIn`, `TestAPledgeKeepsAThiefWaiting` |
 | 7. Start the shedding | `strand`, `bank` | `TestLiarsCannotCongestASeat`, `TestAttackByStrandingAnHonestSeat`; nothing for `bank` |
-| 8. Halt the loop | `grind`, `flatter` | `TestThoseWhoFillTheLoopAreTheOnesWhoWait`, `TestAConvictedOperatorIsNotAccusedAgain`; **`flatter` won** |
+| 8. Halt the loop | `grind`, `flatter` | `TestThoseWhoFillTheLoopAreTheOnesWhoWait`, `TestAConvictedOperatorIsNotAccusedAgain`; **`flatter` still makes claims take 24 s** |
 | 9. Refuse all writes, with no operator | `land`, `herald`, `jam`, `squat` | `TestAFloodIsRefusedAtItsOwnCost`, `TestGreedySourcesLeaveRoomForAModestOne`, `TestAMobCannotKeepANewcomerOutForLong`, and the last three rows of what won |

@@ -29,12 +29,11 @@ honest seat and one lost packet; the other 260 let rivals who start together on 
 3. **That the word of five is enough to let it in.** Five is four liars and one honest operator whose flag came late. That cost 46 of 125,000 names. Now it neither shortens a junior claim's wait, nor for 8 s
    overrides an earlier claim that five have voted for.
 
-After those, `steal` took **0 of 125,000** lone claims, with 0.1% loss (1a791e2; one run of 25 s, and a mob of four addresses). The run that lost 18,781, with 64 addresses on one machine, has not been repeated.
+After those, `steal` took **0 of 125,000** lone claims, with 0.1% loss (1a791e2; one run of 25 s, and a mob of four addresses). With 64 addresses on one machine, where 18,781 had been lost, it later took 0 of 27,500 (4fececd).
 
 ## What it does not do
 
 - The gang's friend won **82%** of three-way races in that run. The model gave 66% for a single wait. We have not found out how much of the difference the lead is to blame for.
-- It does not protect a claim while an honest operator is down beside 4 thieves: [85 of 89 were stolen](../docs/threat-model.md#overload-and-floods). Eight votes prove nothing, the repairs fail, and that lets the junior claim in.
-  The next thing to try is to keep it out for as long as five have voted for the senior one, so that the claim waits for the ninth operator. That one has missed the notice and takes both for junior, so it must also prefer the claim that five have voted for.
-- A name that can be guessed can be noticed in advance. We have not measured that for any k.
+- By itself it does not protect a claim beside a mob, or while an honest operator is down: 85 of 89 were stolen. [Theft under load](theft-under-load.md) has what was added for that.
+- A name that can be guessed can be noticed in advance, and [then the gang wins most races](determined-liars.md#names-that-can-be-guessed).
 - A claim after a release is not version 1, and has no notice.
