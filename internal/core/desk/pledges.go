@@ -41,8 +41,15 @@ func (d *Desk) reviewPledges() {
 	}
 }
 
+// needsPledge reports whether a claim could still be lost to a thief. A rival that is already valid here was not made on seeing it:
+// that is a race, which takes longer than a lone claim with nothing wrong, and whose pledges would only add to a landrush.
 func (d *Desk) needsPledge(t *ticket) bool {
-	return !t.ended && d.Slots.Winner(t.slot) == nil && !d.Slots.Standing(t.record).Proven
+	if t.ended || d.Slots.Winner(t.slot) != nil {
+		return false
+	}
+	s := d.Slots.Standing(t.record)
+	raced := s.Contested || s.Vote != nil && s.Vote.Digest() != t.record.Digest()
+	return !s.Proven && !raced
 }
 
 // sendPledges sends one message, and reports whether there was any to send.

@@ -326,6 +326,19 @@ func TestASeatPledgesAClaimThatIsOverdue(t *testing.T) {
 	r.expect(slices.Equal(pledged, []*record.Record{late}), "it has pledged %d claims", len(pledged))
 }
 
+func TestASeatDoesNotPledgeAClaimInARace(t *testing.T) {
+	r, c := newRigUnder(t, roster.DefaultRules()), new(caller)
+	claim, rival := r.claim(1), r.rival(1, 1)
+	r.Desk().Notify(c, claim.Notice())
+	r.notice(1, rival)
+	r.pass(r.world.Rules().Wait())
+	r.bundle(1, rival)
+	r.Desk().Submit(c, claim, false)
+	r.pass(800 * ms)
+	r.expect(r.votedFor(rival), "it did not vote for the rival")
+	r.expect(len(sentTo[*wire.Pledges](r, 1<<1)) == 0, "it has pledged a claim that no thief threatens")
+}
+
 // No bundle has opened the slot and the flag is forgotten, so only the pledge shows that the name is out.
 func TestAPledgeAloneMakesALaterClaimJunior(t *testing.T) {
 	r := newRigUnder(t, roster.DefaultRules())
