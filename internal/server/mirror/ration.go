@@ -48,6 +48,9 @@ func (r *ration) allows(a *ask) bool {
 	return eased >= easings || r.heavy.Take(int(math.Ceil(float64(len(a.Names))/math.Exp2(eased))))
 }
 
+// Yield tells the mirror inside an operator that writes are short of the processor. It then serves fewer lookups for a while.
+func (s *Service) Yield() { s.capacity.yield() }
+
 // A capacity keeps the mirror inside an operator from taking the processor that writes need. It is guarded by the Service's lock.
 //
 // No source may have used more lately than is left in the budget. As that drains, the sources that ask for most are refused first,
@@ -56,6 +59,9 @@ type capacity struct {
 	budget admit.Budget
 	used   map[*admit.Source]int // nil if there is no limit
 	faded  time.Time
+	// yielding is set, without the lock, whenever the operator is behind. The next ask turns it into a time.
+	yielding  atomic.Bool
+	yieldedAt time.Time
 }
 
 const (
@@ -63,22 +69,34 @@ const (
 	askCost = 4
 	// fadeEvery is how often a tenth of what each source has used is forgotten.
 	fadeEvery = 50 * time.Millisecond
+	// For yieldFor after the operator was behind, an ask costs yieldFactor times as much.
+	yieldFor, yieldFactor = time.Second, 4
 )
 
-func newCapacity(perSecond float64) capacity {
+func newCapacity(perSecond float64) *capacity {
 	if perSecond <= 0 {
-		return capacity{}
+		return &capacity{}
 	}
-	return capacity{budget: admit.NewBudgetWithBurst(perSecond, perSecond/2), used: map[*admit.Source]int{}}
+	return &capacity{budget: admit.NewBudgetWithBurst(perSecond, perSecond/2), used: map[*admit.Source]int{}}
 }
+
+func (c *capacity) yield() { c.yielding.Store(true) }
 
 // take reports whether an ask can be afforded, and pays for it if so.
 func (c *capacity) take(a *ask) bool {
 	if c.used == nil || a.source.Trusted() {
 		return true
 	}
-	c.fade(time.Now())
+	now := time.Now()
+	c.fade(now)
 	cost := askCost + len(a.Names)
+	yielding := c.yielding.Swap(false)
+	if yielding {
+		c.yieldedAt = now
+	}
+	if now.Sub(c.yieldedAt) < yieldFor {
+		cost *= yieldFactor
+	}
 	if c.used[a.source]+cost > c.budget.Left() {
 		return false
 	}

@@ -75,7 +75,7 @@ type Service struct {
 
 	answered, refused, asked atomic.Uint64 // names, names and questions
 	ration                   *ration
-	capacity                 capacity
+	capacity                 *capacity
 	readAhead                atomic.Int64 // bytes of records that questions hold
 
 	mu        sync.Mutex

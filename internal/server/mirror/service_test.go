@@ -82,6 +82,33 @@ func TestAtItsCapacityAMirrorRefusesThoseWhoAskForMost(t *testing.T) {
 	})
 }
 
+func TestAMirrorYieldsToItsOperatorAndThenResumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond, names = 50_000, 100
+		c, source := newCapacity(perSecond), admit.NewSource(admit.Default())
+		servedInASecond := func(pressed bool) (served int) {
+			for range 1000 {
+				time.Sleep(time.Millisecond)
+				if pressed {
+					c.yield()
+				}
+				if c.take(&ask{Ask: &wire.Ask{Ask: cert.Ask{Names: make([]record.NameHash, names)}}, source: source}) {
+					served += names
+				}
+			}
+			return served
+		}
+		servedInASecond(true)
+		if served := servedInASecond(true); served == 0 || served > perSecond/3 {
+			t.Errorf("it served %d names a second while the operator was behind", served)
+		}
+		servedInASecond(false)
+		if served := servedInASecond(false); served < perSecond*3/4 {
+			t.Errorf("it serves only %d names a second afterwards", served)
+		}
+	})
+}
+
 func TestARationIsEasedAndNotLiftedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const perSecond = 2000

@@ -239,7 +239,11 @@ func (o *Operator) loop() error {
 		began := o.clock()
 		o.work()
 		seats, anyone := o.agenda.waiting(o.now)
-		o.node.Press(seats >= o.verifier.Size().OneHonest())
+		pressed := seats >= o.verifier.Size().OneHonest()
+		o.node.Press(pressed)
+		if pressed {
+			o.reads.Yield()
+		}
 		wake := o.node.Tick()
 		if o.now >= published+publishEvery {
 			published = o.now
