@@ -62,7 +62,9 @@ for some 3,000 messages a second, and no cheaper write will cure that.
 
 - **The third phase is on the edge.** Two races in three split, and go to round 1. Whether it holds depends on the host's other tenants, and perhaps on whether liars stall a checkpoint, after which the next lists 65,000 slots at once.
 - **Pledges** are sent for races that are doing well, and cost 1 to 2 kB a write. Without them one run still tipped. So did one with a single job of checks and a looser intake. With all three changes
-  one run held, at 1,786 ms. That is too little to go by, and none of them was kept.
+  one run held, at 1,786 ms. That was too little to go by. On [separate machines](siege.md#the-machines), with 10 s of that phase, 24% of its lone claims were refused; with no pledges in races 7% and 10%;
+  and with a looser intake as well 14% and 15%. So only the first was kept (f457246). The loop is still full there, and at 0.8 of the rate the phase holds (1,622 ms; 2 of the load's 13 parts reported). Its profile is flat:
+  a race of three costs the loop about as much as four or five lone claims.
 - **Owners' signatures** take 23 to 27 µs each. Far operators could wait for the word of five, at the price of later votes. We found no well-kept Go library that uses AVX-512 IFMA.
 - **Five seats send each certificate.** We kept that, since the copies are what hides a lost packet.
 - Drafts are not compressed. They are about 0.4 kB of a write.

@@ -9,7 +9,7 @@ not a large one.
 
 Thirteen operators on 4 virtual cores each, and thirteen machines of 2 cores for the load, in 8 sites with the round trips of `wan.json` averaged between them. BBR, 0.1% loss, and packets of 60 kB, which flatter TCP.
 The traffic goes through a tunnel that runs on those same cores, and an operator never got more than about 2.7 of them. Every client and each of the mob's 64 addresses met the default limits (`--stated-addresses`).
-The workloads ran at a quarter, with 100,000 names and 15 s of attack, which is not scaled. So the attack's first seconds weigh four times as much in a p99 as they would in the workload's 60. All are single runs.
+The workloads ran at a quarter, with 100,000 names and 15 s of attack, which is not scaled. So the attack's first seconds weigh four times as much in a p99 as they would in the workload's 60. All are single runs; the last ones' reports are in [docs/reports/redesign](../docs/reports/redesign), without their histograms.
 
 ## Which moves hurt
 
@@ -66,3 +66,57 @@ Without `squat` and `ask`, those moves then gave 1,401, 1,720, 745 and 285 ms, w
 
 An on-off gate cannot work, since a claim comes 650 ms after its notice: each time it opens, seconds of work get in. The throttle made the siege worse at first, with 19% of claims refused, because a mob that skips notices kept
 the queue long and so shut the throttle on everyone else. A junior claim now takes six of its source's turns.
+
+## Liars who answer
+
+All of the above leaned on one sign, the ninth answer to a bundle. Silent liars make that the slowest honest operator's. [An attacker](determined-liars.md#the-round-against-juniors-pledges-and-the-throttle) had the liars
+answer everything and vote on nothing (`flatter`), and the seats ran at the pace of the five quickest until checkpoints stopped. Only a certificate cannot be faked, so the question was whom to slow down when certificates are late.
+
+| Option | Result |
+|---|---|
+| A peer pauses a lane whose slots are slow to reach a quorum (ca7886d) | Lanes stalled: each operator waited for slots that the others would not open |
+| Narrow the whole seat's window | Not built. A mob can make its own claims slow, and would so shut out everyone |
+| **Limit each source whose claims are late** ([flights.go](../internal/core/desk/flights.go)), and repair less while many slots are overdue | Checkpoints go on, and the registry recovers. Beside `steal` and the mob, 0 of 25,000 were stolen, and lone claims took 3,146 ms. The whole siege with it still takes them to 24 s |
+
+`bank`, in which the liars pass on the mob's notices, gave lone claims 2,687 ms with none refused, once no backed-up source could shut the throttle.
+
+## Readers against writes
+
+The whole siege still began with a stall of some 5 s at its target, after which a fifth of the claims were refused. Without `exhaust:ask` it did not (updates 1,475 and 2,245 ms), and without `squat` it did (3,031).
+The mob's lookups were within the bound on the operator's own mirror, but that bound is for a calm day.
+
+| The operator's own mirror | Updates, p99 in each run | Lone claims refused |
+|---|---|---|
+| As it was: 25,000 lookups a second for each core | 2,785; 10,486 | 17%; 29% |
+| With a fifth of the burst | 1,401; 6,095 | 0.4%; 25% |
+| 8,000 a second, always | 1,876; 1,810 | 0.6%; 5% |
+| **A quarter, for a second after the operator has been behind** (6d07ce1) | 1,630; 1,720; 1,917 | 3%; 1%; 7% |
+
+The third does as well as the last, but would refuse an honest crowd on a calm day. The last will refuse some of that crowd in an overload, which we have not measured.
+
+## Where it stands
+
+The p99 during the attack, in ms. *Apart* is [the machines above](#the-machines). *Together* is one machine of 32 EPYC vCPUs with `--network packets --loss 0.1`, also at a quarter, and 22 s of attack. There the run without liars
+already kept 26 of the vCPUs busy, and the attackers' own work had to fit in too.
+
+| | Lone claims | Refused | Contested | Updates | Victims' updates | Lookups |
+|---|--:|--:|--:|--:|--:|--:|
+| The aim | 3,300 | 0.1% | 10,000 | 2,000 | 2,000 | 600 |
+| Apart, 6d07ce1 | 6,160 | 3% | 10,879 | 1,630 | 1,734 | 549 |
+| again | 4,850 | 1% | 8,094 | 1,720 | 1,699 | 713 |
+| again | 4,620 | 7% | 7,406 | 1,917 | 1,873 | 688 |
+| with `flatter` (12 of the load's 13 parts) | 23,724 | 4%, and 0.2% unresolved | 25,821 | 3,146 | 5,657 | 1,057 |
+| Together, 4fececd, no liars | 991 | none | | 335 | | 286 |
+| Together, the siege | 28,700 | 39%, and 9% unresolved | | 9,700 | 9,200 | 1,700 |
+| again, with a change of roster, which took 3.1 s | 27,500 | 30% | | 7,200 | | |
+| Together, the mob alone | | | | 1,007 | | 1,761 |
+
+- **Owners keep their limit where operators have cores of their own. New claims do not**, and nothing does on one full machine.
+- The largest honest operator took 890 MB together, against 372 without liars: 2.4 times, where the aim is 1.5. Its CPU rose only 1.2 times, since there was no more.
+- In the 6 s after the attack, apart, 3 to 9% of lone claims were still refused, and in one run lookups took 1,663 ms. The aim is 5 s.
+- With the mob alone the load ran out of sockets and sent late, so that row blames the operators for too much.
+- An honest crowd at 55,000 claims a second saw 45% of them through, but updates took 2.0 s and lookups 1.4 to 1.6 s, and 17 to 27% were refused for 6 to 8 s afterwards. Clients ask again when a notice is refused, which makes three or four notices of each.
+- After 5 operators were paused for 5 s, the limits held again in 5 or 6 s, and not in 3.
+
+**What to try next.** Under `flatter` the slowest honest operators still fall behind, since no seat hears of them until its claims are 900 ms late. A Pulse could say how far behind its sender is, and a seat could heed
+the fifth worst; but four liars and one honest operator would then set the pace. And a mob's valid claims are real work that nobody can tell from a landrush, so its 64 addresses get 64 shares.

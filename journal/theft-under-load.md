@@ -16,6 +16,8 @@ The machines are those of [the siege](siege.md#the-machines). Each figure is one
 | 4. A source may have 32 events waiting, not 4; the client counts only on seats that still answer | 211 | 608 |
 | 5. Writers have their own share of the loop; seats that refused are still used; a forger's queue is dropped | | 47 |
 
+At 6d07ce1 the pause lost 140 of 12,692 (11 of the load's 13 parts reported), and the mob cost 3 of 18,750.
+
 ## What each step found
 
 **1. The rule that we had blamed was a small part.** A junior claim was let in after two failed repairs, or as soon as five votes stood against the first claim, which is the liars and one honest
