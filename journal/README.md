@@ -63,6 +63,7 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [old-against-new](old-against-new.md) | the old protocol and the redesign, timed in turn: what each wins and loses |
 | [independent-check](independent-check.md) | the promises, checked from the outside |
 | [redesign-check](redesign-check.md) | the same after the redesign, with power cuts, and what a fifth fault costs |
+| [check-after-the-siege](check-after-the-siege.md) | the same with shards, mirrors, changes of roster and overload, and checkpoints that stop on starved machines |
 | [bugs](bugs.md) | what was wrong, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |
 | [changed-tests](changed-tests.md) | each test that was changed after it failed, and a second opinion on it |
