@@ -64,7 +64,8 @@ for some 3,000 messages a second, and no cheaper write will cure that.
 - **Pledges** are sent for races that are doing well, and cost 1 to 2 kB a write. Without them one run still tipped. So did one with a single job of checks and a looser intake. With all three changes
   one run held, at 1,786 ms. That was too little to go by. On [separate machines](siege.md#the-machines), with 10 s of that phase, 24% of its lone claims were refused; with no pledges in races 7% and 10%;
   and with a looser intake as well 14% and 15%. So only the first was kept (f457246). The loop is still full there, and at 0.8 of the rate the phase holds (1,622 ms; 2 of the load's 13 parts reported). Its profile is flat:
-  a race of three costs the loop about as much as four or five lone claims.
+  a race of three costs the loop about as much as four or five lone claims. **On one machine it gained nothing that three alternating runs could show**: 3,654 ms (3,310 to 3,785) before and 3,506 (3,129 to 3,998) after,
+  with 1.4 to 5.6% and 1.2 to 4.6% of all claims refused. In one run of each the second phase slipped too, to 2.1 and 3.0 s.
 - **Owners' signatures** take 23 to 27 µs each. Far operators could wait for the word of five, at the price of later votes. We found no well-kept Go library that uses AVX-512 IFMA.
 - **Five seats send each certificate.** We kept that, since the copies are what hides a lost packet.
 - Drafts are not compressed. They are about 0.4 kB of a write.
