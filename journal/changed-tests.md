@@ -496,3 +496,11 @@ These runs also found that `LetTimePass`, which only tests have, could panic on 
 | `TestRealSecondariesFollowTheRegistry`, `TestLiarsAndOnePassingRefusalDoNotEndAQuestion`, `TestOneTwoFacedBatchIsEnoughToConvict` | Stricter: each has a further case or demand |
 | `-i local`, the scripts' ports, and the order of the mob's handshakes | They take out the machine's resolver and its scheduler, and change no demand on our code |
 | The mutation "a flag that is ignored" | The same effect, where the line has gone |
+
+## `split` saw only one side of each race
+
+`TestEachAimActsAndLeavesNoEvidence` once waited two minutes in vain for `delay` to contradict itself. The move `split` knew of a race only from two honest bundles, and a seat that has voted for one claim
+does not bundle its rival. With both racers on one client, and so on one first seat, 2 of 20 copies saw no such pair in 8 s. The failed run's own seats were not logged, so that is the likely cause and not a proven one.
+
+The move now also learns from what clients submit to the liar. That case of the test has one more client, which races through every seat; its other load, its limits and its demands are the same.
+The forced set-up then passed 60 of 60. The sieges in [the journal](siege.md) were measured with the weaker move.

@@ -280,6 +280,10 @@ func (s *stage) write(ctx context.Context, c *client.Client, r *record.Record) {
 // offerLoad updates the victim, and claims names alone and in races, until ctx ends.
 func (s *stage) offerLoad(ctx context.Context, victim *record.Record, writers *sync.WaitGroup) {
 	a, b := s.Client(), s.Client()
+	var open *client.Client // shows its races to every seat. The liar may never see both sides of the others
+	if s.member.cfg.Seat == liarSeat && slices.Contains(s.member.cfg.Behaviours, "delay") {
+		open = s.ClientWith(client.Config{Seats: len(s.Keys)})
+	}
 	update, err := victim.Next().Sign(s.Genesis.ID(), victim, ownerKey)
 	if err != nil {
 		s.t.Fatal(err)
@@ -293,6 +297,11 @@ func (s *stage) offerLoad(ctx context.Context, victim *record.Record, writers *s
 			writers.Go(func() { s.write(ctx, a, s.claim(fmt.Sprintf("lone-%d.ark", i), ownerKey)) })
 			writers.Go(func() { s.write(ctx, a, s.claim(race, ownerKey)) })
 			writers.Go(func() { s.write(ctx, b, s.claim(race, friendKey)) })
+			if open != nil {
+				for _, key := range []record.PrivateKey{ownerKey, friendKey} {
+					writers.Go(func() { s.write(ctx, open, s.claim(fmt.Sprintf("open-%d.ark", i), key)) })
+				}
+			}
 			time.Sleep(50 * time.Millisecond)
 		}
 	})

@@ -79,12 +79,13 @@ func (s *split) incoming(from *conn, m wire.Message) (kept bool) {
 		return false
 	}
 	for _, r := range b.Records {
-		if s.ranksFirst(r.Slot()) {
-			s.note(r)
-		}
+		s.note(r)
 	}
 	return false
 }
+
+// submitted finds the races whose second claim nobody bundles, because its seats have already voted for the first.
+func (s *split) submitted(r *record.Record, _ bool) { s.note(r) }
 
 // ranksFirst leaves the targets out of account if they are being ground, since their votes then come late.
 func (s *split) ranksFirst(slot record.Slot) bool {
@@ -94,6 +95,9 @@ func (s *split) ranksFirst(slot record.Slot) bool {
 }
 
 func (s *split) note(r *record.Record) {
+	if !s.ranksFirst(r.Slot()) {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch first, seen := s.first.get(r.Slot()); {
