@@ -504,3 +504,4 @@ does not bundle its rival. With both racers on one client, and so on one first s
 
 The move now also learns from what clients submit to the liar. That case of the test has one more client, which races through every seat; its other load, its limits and its demands are the same.
 The forced set-up then passed 60 of 60. The sieges in [the journal](siege.md) were measured with the weaker move.
+A second reader found the change sound, and weaker in one way: the test would now pass if `split` learned nothing from bundles, or if honest seats wrongly stopped bundling rivals.
