@@ -3,6 +3,7 @@ package zone
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -13,25 +14,25 @@ import (
 
 // A placed is one entry of the data, with the lines that it takes up.
 type placed struct {
-	first, end int    // indexes of its first line, and of the line after its last
-	text       string // as entries gives it
-	origin     string // in force after it
-	rr         dns.RR // nil for a directive, and for an entry that does not parse
-	host       string // "" for a directive
+	span
+	text   string // as entries gives it
+	origin string // in force after it
+	rr     dns.RR // nil for a directive, and for an entry that does not parse
+	host   string // "" for a directive
 }
 
 // inherits reports whether the entry leaves its host to the entry before.
 func (e placed) inherits() bool { return strings.HasPrefix(e.text, " ") }
 
-// place splits data into lines, and finds the entries among them.
-func place(name string, data []byte) (lines [][]byte, found []placed) {
+// place splits data into lines, and finds up to limit entries among them.
+func place(name string, data []byte, limit int) (lines [][]byte, found []placed) {
 	lines = slices.Collect(bytes.Lines(data))
 	p := newParser(name)
-	for line, text := range entries(data) {
-		e := placed{first: line - 1, end: line, text: text}
-		for e.end < len(lines) && firstEntry(bytes.Join(lines[e.first:e.end], nil)) != text {
-			e.end++
+	for at, text := range entries(data) {
+		if len(found) == limit {
+			break
 		}
+		e := placed{span: at, text: text}
 		p.records = nil // each entry is read alone, so that a duplicate is found too
 		if err := p.entry(text); err == nil && len(p.records) == 1 {
 			e.rr = p.records[0]
@@ -48,13 +49,6 @@ func place(name string, data []byte) (lines [][]byte, found []placed) {
 func newParser(name string) *parser {
 	top := name + "."
 	return &parser{top: top, origin: top, owner: top, ttl: DefaultTTL}
-}
-
-func firstEntry(data []byte) string {
-	for _, text := range entries(data) {
-		return text
-	}
-	return ""
 }
 
 // parseOne reads a line that holds one record, relative to the name.
@@ -85,7 +79,7 @@ func Add(name string, data []byte, line string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, found := place(name, data)
+	_, found := place(name, data, math.MaxInt)
 	if slices.ContainsFunc(found, func(e placed) bool { return e.rr != nil && sameRecord(e.rr, rr) }) {
 		return data, nil
 	}
@@ -106,7 +100,7 @@ func Remove(name string, data []byte, pattern string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	lines, found := place(name, data)
+	lines, found := place(name, data, math.MaxInt)
 	removed, hostRemoved := 0, false
 	for _, e := range found {
 		switch {

@@ -113,3 +113,22 @@ shop CNAME shops.example.net.`,
 		t.Error("a file was included")
 	}
 }
+
+// A mirror runs Slips on whatever a stranger posts. Allocations stand in for the work, since they do not depend on the machine.
+func TestSlipsDoesLittleWorkForHostileData(t *testing.T) {
+	for shape, data := range map[string]string{
+		"one entry of many lines": "(" + strings.Repeat("\n", 4095),
+		"many entries":            strings.Repeat("a\n", 2048),
+	} {
+		if allocations := testing.AllocsPerRun(1, func() { zone.Slips("a.ark", []byte(data)) }); allocations > 10_000 {
+			t.Errorf("%s took %.0f allocations", shape, allocations)
+		}
+	}
+}
+
+func TestImportLeavesOutWhatIsNoRecord(t *testing.T) {
+	data, notes, err := zone.Import("a.ark", []byte("$ORIGIN a.com.\n@ 300 TYPE41 \\# 0\n@ 300 A 192.0.2.1\n"), "")
+	if err != nil || string(data) != "@ 300 A 192.0.2.1\n" || len(notes) != 1 {
+		t.Errorf("%v, notes %q, data %q", err, notes, data)
+	}
+}

@@ -38,6 +38,9 @@ func Import(name string, file []byte, origin string) (data []byte, notes []strin
 		case slices.Contains(providersOwn, h.Rrtype), h.Name == origin && h.Rrtype == dns.TypeNS:
 			dropped = append(dropped, dns.Type(h.Rrtype).String())
 			continue
+		case h.Rrtype == dns.TypeOPT: // It has no text form for relativeLine to take apart.
+			notes = append(notes, fmt.Sprintf("left out %s, which is a part of DNS messages", what))
+			continue
 		case !Within(h.Name, origin):
 			notes = append(notes, fmt.Sprintf("left out %s, which is outside %s", what, origin))
 			continue

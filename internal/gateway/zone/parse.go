@@ -5,6 +5,7 @@
 package zone
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -35,7 +36,8 @@ func Parse(name string, data []byte) (Records, error) {
 	p := newParser(name)
 	var problems []error
 	count := 0
-	for line, text := range entries(data) {
+	for lines, text := range entries(data) {
+		line := lines.first + 1
 		if count++; count > maxEntries {
 			problems = append(problems, fmt.Errorf("line %d and after: a name has at most %d records", line, maxEntries))
 			break
@@ -48,16 +50,19 @@ func Parse(name string, data []byte) (Records, error) {
 	return records, errors.Join(append(problems, hidden...)...)
 }
 
-// entries yields each record or directive as one line, without comments or parentheses, and the line that it starts on.
+// A span is the indexes of an entry's first line, and of the line after its last.
+type span struct{ first, end int }
+
+// entries yields each record or directive as one line, without comments or parentheses, and the lines that it came from.
 // Splitting here lets one bad entry fail alone, and leaves no way to disguise a directive.
-func entries(data []byte) iter.Seq2[int, string] {
-	return func(yield func(int, string) bool) {
+func entries(data []byte) iter.Seq2[span, string] {
+	return func(yield func(span, string) bool) {
 		var text []byte
 		var quoted, escaped, comment bool
-		start, line, depth := 1, 1, 0
+		start, line, depth := 0, 0, 0 // line counts those that have ended
 		flush := func() bool {
 			entry := strings.TrimRight(string(text), " ")
-			return entry == "" || yield(start, entry)
+			return entry == "" || yield(span{start, line}, entry)
 		}
 		for _, b := range data {
 			switch {
@@ -65,11 +70,13 @@ func entries(data []byte) iter.Seq2[int, string] {
 				line, quoted, escaped, comment = line+1, false, false, false
 				if depth > 0 {
 					text = append(text, ' ')
-				} else if flush() {
-					text, start = text[:0], line
-				} else {
+					continue
+				}
+				more := flush()
+				if !more {
 					return
 				}
+				text, start = text[:0], line
 				continue
 			case comment:
 				continue
@@ -91,6 +98,9 @@ func entries(data []byte) iter.Seq2[int, string] {
 				b = ' '
 			}
 			text = append(text, b)
+		}
+		if !bytes.HasSuffix(data, []byte("\n")) {
+			line++
 		}
 		if depth > 0 {
 			text = append(text, '(') // still open, for the record's parser to object to

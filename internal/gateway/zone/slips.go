@@ -14,7 +14,7 @@ import (
 // Slips describes the records in a name's data that are valid, but are probably not what their owner meant.
 func Slips(name string, data []byte) (slips []string) {
 	records, _ := Parse(name, data)
-	lines, found := place(name, data)
+	lines, found := place(name, data, maxEntries)
 	for _, e := range found {
 		if e.rr == nil {
 			continue
