@@ -144,6 +144,18 @@ func TestErrors(t *testing.T) {
 	}
 }
 
+func TestACallerThatHangsUpIsNotFinedAsAForger(t *testing.T) {
+	key, source := record.GenerateKey(), admit.NewSource(admit.Limits{Claims: 0.001, Updates: 0.001})
+	claim := must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(key.Public())}.Sign(record.Digest{}, nil, key))
+	ctx, hangUp := context.WithCancel(context.WithValue(t.Context(), connKey{}, &admit.Conn{Source: source}))
+	hangUp()
+	w := httptest.NewRecorder()
+	New(cutOff()).ServeHTTP(w, httptest.NewRequestWithContext(ctx, "POST", "/v1/records", strings.NewReader(submission(claim.Bytes()))))
+	if w.Code != http.StatusServiceUnavailable || source.Updates.Left() < 1 {
+		t.Errorf("got %d, with %d updates left: %s", w.Code, source.Updates.Left(), w.Body)
+	}
+}
+
 func TestBrokenHTTP(t *testing.T) {
 	addr := serve(t, New(cutOff()), admit.Default())
 	for raw, want := range map[string]int{

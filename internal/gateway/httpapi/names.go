@@ -220,12 +220,13 @@ func (a *api) write(ctx context.Context, known uint64, rec *record.Record) (any,
 	if lost, ok := errors.AsType[*client.LostError](err); ok {
 		return a.viewOutcome(known, false, lost.Certified), nil
 	}
+	refusal, _ := errors.AsType[*client.RefusedError](err)
 	switch {
 	case err == nil:
 		return a.viewOutcome(known, true, outcome.Certified), nil
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return nil, problem{http.StatusGatewayTimeout, err.Error()}
-	case errors.Is(err, client.ErrOverloaded), errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrClosed):
+	case refusal != nil && refusal.Temporary():
 		return nil, err
 	}
 	return nil, problem{http.StatusUnprocessableEntity, err.Error()}
