@@ -69,7 +69,7 @@ type PreparedKey struct {
 	expanded *ed25519.ExpandedPublicKey // nil if the key is no point of the curve
 }
 
-// Prepare is for a key whose signatures will be verified many times.
+// Prepare returns a form of k that is quicker for verifying many signatures.
 func (k PublicKey) Prepare() PreparedKey {
 	expanded, _ := ed25519.NewExpandedPublicKey(k[:])
 	return PreparedKey{expanded}
@@ -82,7 +82,8 @@ type Seal struct {
 	Signature *Signature
 }
 
-// VerifySeals reports whether Verify would accept every one of seals. Nine together take a third less time than apart.
+// VerifySeals reports whether Verify would accept every one of seals. It verifies them together, which for nine takes a
+// third less time than one by one.
 func VerifySeals(seals ...Seal) bool {
 	if len(seals) == 1 {
 		s := seals[0]

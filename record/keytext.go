@@ -45,7 +45,8 @@ func ParsePublicKey(text string) (PublicKey, error) {
 }
 
 // Check returns an error unless k could have come from a private key: it must be a point of the curve, in the subgroup of
-// prime order, and not one that anybody can sign for. Operators check only the last, since the rest harms nobody else.
+// prime order, and not one that anybody can sign for. Operators check only the last of these, because a key that fails the
+// others harms nobody but its owner.
 func (k PublicKey) Check() error {
 	point, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&k))
 	if err != nil || k.SmallOrder() || !point.IsTorsionFree() {

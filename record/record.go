@@ -109,7 +109,7 @@ func (t *Content) check() error {
 	return t.Owner.check(maxKeys)
 }
 
-// checkNewName applies the whole rule for names, once, when a name is first claimed.
+// checkNewName applies the rules for international names, which only a name's first claim has to pass.
 func (t *Content) checkNewName() error {
 	if t.Version > 1 || t.Name == RosterName {
 		return nil
@@ -271,7 +271,8 @@ func Sum(raw []byte) Digest {
 // Code is the layout of a record inside another value: its length, then its bytes.
 func (r *Record) Code(c *codec.Codec) {
 	raw := r.raw
-	if c.Bytes(&raw, MaxSize); c.Reading() {
+	c.Bytes(&raw, MaxSize)
+	if c.Reading() {
 		c.Fail(r.parse(raw))
 	}
 }

@@ -68,7 +68,8 @@ func VerifyAll(registry Digest, records, prevs []*Record) []error {
 	batch := ed25519.NewBatchVerifierWithCapacity(len(records)).ForceNoPublicKeyExpansion()
 	for i, r := range records {
 		var signer Owner
-		if signer, errs[i] = r.signer(prevs[i]); errs[i] != nil {
+		signer, errs[i] = r.signer(prevs[i])
+		if errs[i] != nil {
 			continue
 		}
 		errs[i] = r.checkNewName()

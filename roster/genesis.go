@@ -80,7 +80,8 @@ func ParseGenesis(text []byte) (*Genesis, error) {
 	var head struct {
 		Format *string `json:"format"`
 	}
-	if json.Unmarshal(text, &head) == nil && head.Format != nil && *head.Format != genesisFormat {
+	err := json.Unmarshal(text, &head)
+	if err == nil && head.Format != nil && *head.Format != genesisFormat {
 		return nil, fmt.Errorf("the genesis file's format, %q, is %w", *head.Format, record.ErrUnsupported)
 	}
 	g, err := parseGenesis(text)

@@ -34,7 +34,8 @@ func DefaultRules() Rules {
 // Notice returns NoticeMS as a duration.
 func (r Rules) Notice() time.Duration { return time.Duration(r.NoticeMS) * time.Millisecond }
 
-// Lead is how long before an operator first hears of a name it must have had a claim's notice, for the Wait to be enough.
+// Lead is the head start that earns a claim the shorter Wait: an operator must have had the claim's notice this long before
+// it first heard of the name.
 func (r Rules) Lead() time.Duration { return r.Notice() * 3 / 10 }
 
 // Wait is how long a claimant waits between giving its notice and revealing its claim. That is more than the Lead, so that

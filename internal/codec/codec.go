@@ -151,7 +151,8 @@ func (c *Codec) Bool(v *bool) {
 	if *v {
 		b = 1
 	}
-	if Uint(c, &b, 1); c.reading {
+	Uint(c, &b, 1)
+	if c.reading {
 		*v = b == 1
 	}
 }
@@ -159,7 +160,8 @@ func (c *Codec) Bool(v *bool) {
 // Bytes codes up to limit bytes.
 func (c *Codec) Bytes(b *[]byte, limit int) {
 	n := len(*b)
-	if Uint(c, &n, limit); c.reading {
+	Uint(c, &n, limit)
+	if c.reading {
 		*b = c.take(n)
 	} else {
 		c.buf = append(c.buf, *b...)
@@ -169,7 +171,8 @@ func (c *Codec) Bytes(b *[]byte, limit int) {
 // String codes up to limit bytes.
 func (c *Codec) String(s *string, limit int) {
 	n := len(*s)
-	if Uint(c, &n, limit); c.reading {
+	Uint(c, &n, limit)
+	if c.reading {
 		*s = string(c.take(n))
 	} else {
 		c.buf = append(c.buf, *s...)
@@ -216,7 +219,8 @@ func Pointer[T any, P pointer[T]](p *P, c *Codec) {
 // Optional codes a flag, then the value if there is one.
 func Optional[T any, P pointer[T]](p *P, c *Codec) {
 	present := *p != nil
-	if c.Bool(&present); present {
+	c.Bool(&present)
+	if present {
 		Pointer(p, c)
 	} else if c.reading {
 		*p = nil
