@@ -201,7 +201,8 @@ type Member struct {
 	Selected Selection // by that run
 }
 
-// The forms of a member. Those of a quorum have mostly run on the same bundle, so they need not each repeat the place.
+// The forms in which a member is encoded. Most members of a quorum refer to the same place in the same bundle, so only the
+// first of them spells it out.
 const (
 	plainForm uint8 = iota
 	newPlaceForm
@@ -278,7 +279,7 @@ func (v *Verifier) Header(h *Header) error { return v.headers(h) }
 
 // headers is Header for several at once. It reports ErrRetired only if all else is in order.
 func (v *Verifier) headers(headers ...*Header) error {
-	words := make([]word, 0, roster.MaxSeats)
+	messages := make([]signedMessage, 0, roster.MaxSeats)
 	for _, h := range headers {
 		if err := h.complete(); err != nil {
 			return err
@@ -286,13 +287,13 @@ func (v *Verifier) headers(headers ...*Header) error {
 		if len(h.Incarnations) != int(v.Size()) {
 			return fmt.Errorf("%w: a header must list %d incarnations", ErrInvalid, v.Size())
 		}
-		words = append(words, word{h.Roster, h.Seat, h.Message(v.ID()), &h.Signature})
+		messages = append(messages, signedMessage{h.Roster, h.Seat, h.Message(v.ID()), &h.Signature})
 	}
-	if err := v.signatures(words...); err != nil {
+	if err := v.signatures(messages...); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(headers, v.Retired) {
-		return cmp.Or(v.standing(headers[0].Roster), ErrRetired)
+		return cmp.Or(v.rescuedSince(headers[0].Roster), ErrRetired)
 	}
 	return nil
 }

@@ -99,7 +99,7 @@ func (v *Verifier) Bundle(b *Bundle) error {
 	if len(slots) == 0 {
 		return fmt.Errorf("%w: an empty bundle", ErrInvalid)
 	}
-	if err := v.signatures(word{b.Roster, b.Seat, b.Message(v.ID()), &b.Signature}); err != nil {
+	if err := v.signatures(signedMessage{b.Roster, b.Seat, b.Message(v.ID()), &b.Signature}); err != nil {
 		return err
 	}
 	if v.Retired(&Header{Roster: b.Roster, Seat: b.Seat}) {

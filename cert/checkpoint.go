@@ -155,7 +155,7 @@ func (p *Path) Check(root record.Digest, name record.NameHash) (Leaf, error) {
 	return *p.End, nil
 }
 
-// A Certified is a record with what proves it to be the one record of its slot: its own certificate, or else a path to a
+// A Certified is a record with what shows it to be the one record of its slot: its own certificate, or else a path to a
 // certified checkpoint. It is what a write returns, and what a certificate file holds.
 type Certified struct {
 	Record      *record.Record
@@ -164,11 +164,11 @@ type Certified struct {
 	Path        Path
 	// Later links an old version to the one that Certificate or Path is about. It holds the versions after Record.
 	Later []*record.Record
-	// Rescue takes the place of both proofs, in a change to the roster that is one. Only Verifier.Follow accepts it.
+	// Rescue takes the place of Certificate and Path, in a change to the roster that is one. Only Verifier.Follow accepts it.
 	Rescue *Rescue
 }
 
-// The forms of the proof in a Certified.
+// The three ways in which a Certified can vouch for its record.
 const (
 	pathForm uint8 = iota
 	certificateForm
@@ -228,13 +228,13 @@ func (v *Verifier) Certified(r *Certified) error {
 	if r.Certificate != nil {
 		return v.certificate(r.Certificate, shard, slot, newest.Digest())
 	}
-	standing := v.Checkpoint(r.Checkpoint, shard)
-	if standing != nil && !errors.Is(standing, ErrRetired) {
-		return standing
+	verdict := v.Checkpoint(r.Checkpoint, shard) // ErrRetired is reported last, so that it vouches for all the rest
+	if verdict != nil && !errors.Is(verdict, ErrRetired) {
+		return verdict
 	}
 	leaf, err := r.Path.Check(r.Checkpoint.Root, slot.Name)
 	if err == nil && leaf != (Leaf{slot, newest.Digest()}) {
 		return fmt.Errorf("%w: the checkpoint does not hold this record", ErrInvalid)
 	}
-	return cmp.Or(err, standing)
+	return cmp.Or(err, verdict)
 }

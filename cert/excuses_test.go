@@ -95,7 +95,7 @@ var excuses = map[string][]string{
 		"record.VerifySeals: never len(seals) == 1",
 		"cert.Verifier.signatures: always !v.remembers(id)",
 		"cert.Verifier.remembers: never …",
-		"cert.Verifier.remember: … len(v.good) >= generation",
+		"cert.Verifier.remember: … len(v.passed) >= generation",
 	},
 	"another rule gives the same verdict, so it changes only the message": {
 		// A record's form has tighter limits than its layout. A roster has as many seats as its record has keys.

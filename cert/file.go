@@ -103,7 +103,8 @@ func (v *Verifier) File(f *File) error {
 		return retiredIsInvalid(err)
 	}
 	var retired error // reported last, so that it vouches for all the rest
-	// What is from before a rescue is left out of these, since its slot may lawfully have been decided again.
+	// These records are checked against each other. One from before a rescue is left out, since its slot may lawfully have been
+	// decided again.
 	var records []*Certified
 	for _, c := range f.Certificates {
 		err := v.Certified(c)

@@ -58,13 +58,22 @@ func (q *Question) Names() (n int) {
 	return n
 }
 
-// Tree returns the Merkle tree over the asks.
-func (q *Question) Tree() merkle.Tree {
+// An AskTree is the Merkle tree over the asks of a question.
+type AskTree struct{ tree merkle.Tree }
+
+// Root returns what a Statement names the question by.
+func (t AskTree) Root() record.Digest { return t.tree.Root() }
+
+// Path returns the Answer.Path for the ask at an index.
+func (t AskTree) Path(index int) []record.Digest { return t.tree.Path(index) }
+
+// Tree hashes the asks.
+func (q *Question) Tree() AskTree {
 	leaves := make([]record.Digest, len(q.Asks))
 	for i := range q.Asks {
 		leaves[i] = q.Asks[i].leaf()
 	}
-	return merkle.New(leaves)
+	return AskTree{merkle.New(leaves)}
 }
 
 // An Exception says that the name at Position in ask number Ask has been endorsed at Version, beyond the checkpoint.
@@ -128,16 +137,16 @@ func (s *Statement) Exception(ask, position int) uint64 {
 
 // Statements checks the operators' signatures on some statements.
 func (v *Verifier) Statements(statements ...*Statement) error {
-	words := make([]word, 0, roster.MaxSeats)
+	messages := make([]signedMessage, 0, roster.MaxSeats)
 	for _, s := range statements {
 		for i := 1; i < len(s.Exceptions); i++ {
 			if s.Exceptions[i-1].compare(s.Exceptions[i]) >= 0 {
 				return fmt.Errorf("%w: exceptions out of order", ErrInvalid)
 			}
 		}
-		words = append(words, word{s.Roster, s.Seat, s.Message(v.ID()), &s.Signature})
+		messages = append(messages, signedMessage{s.Roster, s.Seat, s.Message(v.ID()), &s.Signature})
 	}
-	return v.signatures(words...)
+	return v.signatures(messages...)
 }
 
 // An Answer settles some of the names of an ask. A name that has to wait for a write comes in a later Answer.

@@ -58,7 +58,8 @@ func Assemble(size roster.Size, candidates roster.Set, headers *[roster.MaxSeats
 			}
 			return Assemble(size, candidates.Without(b), headers)
 		}
-		if chosen = chosen.With(a); chosen.Len() == size.Quorum() {
+		chosen = chosen.With(a)
+		if chosen.Len() == size.Quorum() {
 			break
 		}
 	}
@@ -80,9 +81,9 @@ func (v *Verifier) Quorum(q *Quorum, shard int) error {
 		}
 		headers = append(headers, m.Header)
 	}
-	standing := v.headers(headers...)
-	if standing != nil && !errors.Is(standing, ErrRetired) {
-		return standing
+	verdict := v.headers(headers...)
+	if verdict != nil && !errors.Is(verdict, ErrRetired) {
+		return verdict
 	}
 	for i, h := range headers {
 		for _, earlier := range headers[:i] {
@@ -91,7 +92,7 @@ func (v *Verifier) Quorum(q *Quorum, shard int) error {
 			}
 		}
 	}
-	return standing // ErrRetired is reported last, so that it vouches for all the rest
+	return verdict // ErrRetired is reported last, so that it vouches for all the rest
 }
 
 // certificate checks that q certifies digest for slot.

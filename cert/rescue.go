@@ -74,9 +74,9 @@ func (v *Verifier) rescued(current *roster.Roster, change *Certified) (*roster.R
 	return current.SuccessorInRescue(change.Record)
 }
 
-// matches reports whether a change says nothing against the one that made this link. A rescue's record is in the ledger too,
-// so it may also come with an ordinary proof.
-func (l *link) matches(change *Certified) bool {
+// matches reports whether a change says nothing against the one that made this roster. A rescue's record is in the ledger
+// too, so it may also come with a path to a checkpoint.
+func (l *knownRoster) matches(change *Certified) bool {
 	if change.Record.Digest() != l.roster.Record.Digest() {
 		return false
 	}
@@ -119,14 +119,14 @@ func (v *Verifier) restart(k *Checkpoint) error {
 	err := fmt.Errorf("%w: checkpoint %d has no certificate, and is in no rescue known", ErrUnknownRoster, k.Number)
 	for _, change := range v.Rescues() {
 		if change.Rescue.Restarts[k.Shard].Checkpoint == *k {
-			err = v.standing(change.Record.Version)
+			err = v.rescuedSince(change.Record.Version)
 		}
 	}
 	return err
 }
 
-// standing returns ErrRescued if there has been a rescue since a version of the roster.
-func (v *Verifier) standing(version uint64) error {
+// rescuedSince returns ErrRescued if there has been a rescue since a version of the roster, and otherwise nil.
+func (v *Verifier) rescuedSince(version uint64) error {
 	if version < v.LastRescue() {
 		return ErrRescued
 	}

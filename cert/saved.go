@@ -28,10 +28,10 @@ func (l *Lookup) Code(c *codec.Codec) {
 	codec.Pointer(&l.Answer, c)
 }
 
-// Certified returns the record of a verified lookup with the proof that it is authentic, or nil if there is no record.
+// Certified returns the record of a verified lookup with what certifies it, or nil if there is no record.
 func (l *Lookup) Certified() *Certified { return l.Answer.Certified(&l.Answer.Items[0]) }
 
-// Certified returns the record of one of the answer's items with its proof, or nil if the item has no record.
+// Certified returns the record of one of the answer's items with what certifies it, or nil if the item has no record.
 func (a *Answer) Certified(it *Item) *Certified {
 	switch {
 	case it.Record == nil:
@@ -73,8 +73,8 @@ func (v *Verifier) asOf(version uint64) *Verifier {
 }
 
 // knowing returns another Verifier of the same registry, which knows just these rosters.
-func (v *Verifier) knowing(chain []link) *Verifier {
-	other := &Verifier{genesis: v.genesis, id: v.id, good: map[record.Digest]struct{}{}}
+func (v *Verifier) knowing(chain []knownRoster) *Verifier {
+	other := &Verifier{genesis: v.genesis, id: v.id, passed: map[record.Digest]struct{}{}}
 	other.chain.Store(&chain)
 	return other
 }

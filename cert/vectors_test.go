@@ -176,7 +176,7 @@ var checks = map[string]check{
 
 // fork returns a verifier that knows the same rosters as v, and can follow more without moving v.
 func fork(v *Verifier) *Verifier {
-	forked := &Verifier{genesis: v.genesis, id: v.id, good: map[record.Digest]struct{}{}}
+	forked := &Verifier{genesis: v.genesis, id: v.id, passed: map[record.Digest]struct{}{}}
 	forked.chain.Store(v.chain.Load())
 	return forked
 }

@@ -1,11 +1,14 @@
-// Package cert defines what operators sign, and checks it. With packages record and roster, it is all that a reader has
-// to trust. It does no I/O and reads no clock.
+// Package cert defines what operators sign, and checks it. With packages record and roster, it is all that a reader has to
+// trust. It does no I/O and reads no clock.
 //
-// An operator says everything in batches of entries, most of them as runs over a [Bundle] of records, signing only the header, which holds their Merkle root. Nine votes
-// for one record in one round are a proof, and nine endorsements are a certificate; both are a [Quorum]. A [Checkpoint] is
-// certified in the same way and holds the root of a tree of all names, so a [Path] can stand in for a record's own
-// certificate, or show that there is no record. Nine [Statement]s, signed after a reader's nonce was drawn, show that an
-// [Answer] is fresh. docs/protocol.md gives every byte.
+// Everything that an operator says about a slot is an [Entry]. It says many at once in a [Batch], and signs only the batch's
+// [Header], which holds their Merkle root. Most entries travel as a [Run], which says one thing about many records of a
+// [Bundle]. Nine votes for one record in one round are a proof, and nine endorsements are a certificate; both are a
+// [Quorum].
+//
+// A [Checkpoint] is certified in the same way and holds the root of a tree of all names, so a [Path] can stand in for a
+// record's own certificate, or show that there is no record. Nine [Statement]s, signed after a reader's nonce was drawn,
+// show that an [Answer] is fresh. docs/protocol.md gives every byte.
 package cert
 
 import (
@@ -35,21 +38,22 @@ var (
 type Verifier struct {
 	genesis *roster.Genesis
 	id      record.Digest
-	chain   atomic.Pointer[[]link] // chain[i] is roster version i+1
+	chain   atomic.Pointer[[]knownRoster] // chain[i] is roster version i+1
 
-	mu           sync.Mutex
-	good, before map[record.Digest]struct{} // signatures that passed, in two generations
+	mu                    sync.Mutex
+	passed, passedEarlier map[record.Digest]struct{} // signatures that passed, in two generations
 }
 
-type link struct {
+// A knownRoster is one version of the roster that a Verifier has followed.
+type knownRoster struct {
 	roster  *roster.Roster
 	change  *Certified // nil at genesis
 	rescued uint64     // the newest version up to this one that a rescue made, or 0
 	keys    []record.PreparedKey
 }
 
-func newLink(r *roster.Roster, change *Certified, rescued uint64) link {
-	l := link{roster: r, change: change, rescued: rescued}
+func newKnownRoster(r *roster.Roster, change *Certified, rescued uint64) knownRoster {
+	l := knownRoster{roster: r, change: change, rescued: rescued}
 	for _, o := range r.Operators {
 		l.keys = append(l.keys, o.Key.Prepare())
 	}
@@ -58,8 +62,8 @@ func newLink(r *roster.Roster, change *Certified, rescued uint64) link {
 
 // NewVerifier returns a Verifier that knows only the first roster. The genesis must not be modified afterwards.
 func NewVerifier(genesis *roster.Genesis) *Verifier {
-	v := &Verifier{genesis: genesis, id: genesis.ID(), good: map[record.Digest]struct{}{}}
-	v.chain.Store(&[]link{newLink(genesis.Roster, nil, 0)})
+	v := &Verifier{genesis: genesis, id: genesis.ID(), passed: map[record.Digest]struct{}{}}
+	v.chain.Store(&[]knownRoster{newKnownRoster(genesis.Roster, nil, 0)})
 	return v
 }
 
@@ -122,7 +126,7 @@ func (v *Verifier) Follow(changes ...*Certified) error {
 			continue
 		}
 		// The certificate may hold the very key that it retires, and another goroutine may follow it meanwhile.
-		next, err := v.knowing(*chain).nextLink(change)
+		next, err := v.knowing(*chain).nextRoster(change)
 		if err != nil {
 			return fmt.Errorf("roster %d: %w", change.Record.Version, err)
 		}
@@ -133,28 +137,29 @@ func (v *Verifier) Follow(changes ...*Certified) error {
 	return nil
 }
 
-// nextLink checks a change to the newest roster.
-func (v *Verifier) nextLink(change *Certified) (link, error) {
+// nextRoster checks a change to the newest roster.
+func (v *Verifier) nextRoster(change *Certified) (knownRoster, error) {
 	current := v.Roster()
 	if change.Rescue != nil {
 		next, err := v.rescued(current, change)
 		if err != nil {
-			return link{}, err
+			return knownRoster{}, err
 		}
-		return newLink(next, change, next.Version()), nil
+		return newKnownRoster(next, change, next.Version()), nil
 	}
 	next, err := current.Successor(change.Record)
 	if err != nil {
-		return link{}, err
+		return knownRoster{}, err
 	}
-	return newLink(next, change, v.LastRescue()), errors.Join(change.Record.Verify(v.ID(), current.Record), v.Certified(change))
+	return newKnownRoster(next, change, v.LastRescue()), errors.Join(change.Record.Verify(v.ID(), current.Record), v.Certified(change))
 }
 
-// generation is how many good signatures are remembered at least: some ten seconds' worth, at full load.
+// generation is how many good signatures a Verifier remembers at least: some ten seconds' worth, at full load.
 const generation = 1 << 14
 
-// A word is a message that an operator is said to have signed. The message must itself name the roster version and the seat.
-type word struct {
+// A signedMessage is one that an operator is said to have signed. The message must itself name the roster version and the
+// seat.
+type signedMessage struct {
 	roster    uint64
 	seat      int
 	message   []byte
@@ -162,12 +167,12 @@ type word struct {
 }
 
 // signatures verifies operators' signatures. Those that have not passed before are verified together.
-func (v *Verifier) signatures(words ...word) error {
+func (v *Verifier) signatures(messages ...signedMessage) error {
 	chain := *v.chain.Load()
 	var seals []record.Seal
 	var ids []record.Digest
 	var seats []int
-	for _, w := range words {
+	for _, w := range messages {
 		if w.roster > uint64(len(chain)) {
 			return fmt.Errorf("%w: version %d", ErrUnknownRoster, w.roster)
 		}
@@ -191,19 +196,19 @@ func (v *Verifier) signatures(words ...word) error {
 func (v *Verifier) remembers(id record.Digest) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	_, lately := v.good[id]
+	_, lately := v.passed[id]
 	if lately {
 		return true
 	}
-	_, earlier := v.before[id]
+	_, earlier := v.passedEarlier[id]
 	return earlier
 }
 
 func (v *Verifier) remember(id record.Digest) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if len(v.good) >= generation {
-		v.good, v.before = map[record.Digest]struct{}{}, v.good
+	if len(v.passed) >= generation {
+		v.passed, v.passedEarlier = map[record.Digest]struct{}{}, v.passed
 	}
-	v.good[id] = struct{}{}
+	v.passed[id] = struct{}{}
 }

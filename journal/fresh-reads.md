@@ -20,7 +20,7 @@ named changed, run alternately with it.
 |---|---|---|
 | as built | 301, 291, 320 | 1.8, 2.1, 1.7 |
 | gather for 2 ms, not 10 (`pace.longestPause`) | 422, 533 | 3.7, 2.5 |
-| fetch no certificates; wait for the checkpoint (`maxClaimed = 0`) | 754, 2,040 | 2.3, 1.6 |
+| fetch no certificates; wait for the checkpoint (`maxWantsPerSeat = 0`) | 754, 2,040 | 2.3, 1.6 |
 | no races (`racers = 1`) | 307, 311 | 1.9, 1.7 |
 
 | Clients start cold, without the benchmark's warm-up lookups | p99 of the first second | of the run |

@@ -15,11 +15,12 @@ import (
 // keepAlive is well within the time after which an operator closes an idle connection.
 const keepAlive = 5 * time.Second
 
-// An operator may lie, so it is read no faster than an honest one speaks. Each message counts once, and each that fails to
-// verify, after the mirror has spent its time on it, so much that there can be twenty in a second.
+// An operator may lie, so the mirror reads no more than linkMessages a second from it, which is more than an honest one
+// sends. A message that fails to verify has wasted the mirror's time, and counts as forgeryCost, which allows twenty a
+// second.
 const linkMessages, forgeryCost = 40_000, 2_000
 
-// Link are the limits of a mirror's connection to an operator, for its questions.
+// Link holds the limits of a mirror's connection to an operator, for its questions.
 var Link = transport.Limits{Message: wire.MaxMessage, Queue: transport.Generous.Queue, Rate: 32 << 20, Warm: 750_000}
 
 // A link is the connection to one operator.
@@ -140,7 +141,11 @@ func (l *link) forward(id uint64, r reply) {
 	l.service.mu.Lock()
 	q := l.service.questions[id]
 	l.service.mu.Unlock()
-	if q != nil && q.owed[l.seat].Swap(false) {
+	if q == nil {
+		return
+	}
+	owed := q.owed[l.seat].Swap(false)
+	if owed {
 		select {
 		case q.replies <- r:
 		default:

@@ -210,7 +210,8 @@ func (m *standalone) awaitReady(ctx context.Context) {
 			}
 		}
 	}
-	if m.Log.Info("the mirror is ready", "addr", m.Listener.Addr()); m.Ready != nil {
+	m.Log.Info("the mirror is ready", "addr", m.Listener.Addr())
+	if m.Ready != nil {
 		m.Ready()
 	}
 }
@@ -320,7 +321,11 @@ func (f *follower) serve(ctx context.Context, gated *admit.Conn, conn transport.
 			return f.hearRosters(m)
 		case *wire.Unknown, *wire.Padding:
 		default:
-			if !f.Handle(conn, gated.Source, m) && !write(m) {
+			served := f.Handle(conn, gated.Source, m)
+			if !served {
+				served = write(m)
+			}
+			if !served {
 				return errNotServed
 			}
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxSources         = 4096 // that wait in a lane
+	maxSources         = 4096 // that wait in one queue
 	maxQueuedPerSource = 32
 	maxQueuedPerConn   = 16
 	// longestDelay is how long a request is kept waiting rather than refused.
@@ -24,20 +24,20 @@ const (
 	newestCheckpoints = 8
 )
 
-// pages serves the ledger's pages within a budget. Those who follow the newest checkpoints have a lane of their own, and
-// bulk downloads get what they leave, or a quarter if that is more. Within a lane the sources take turns.
+// pages serves the ledger's pages within a budget. Those who follow the newest checkpoints have a queue of their own, and
+// bulk downloads get what they leave, or a quarter if that is more. Within a queue the sources take turns.
 type pages struct {
 	ledger       *ledger.Ledger
-	newest, bulk lane
+	newest, bulk pagesQueue
 
 	mu     sync.Mutex
 	queued map[transport.Conn]int
 	sizes  []uint64 // of the log at the last few checkpoints, oldest first
 }
 
-type lane struct {
+type pagesQueue struct {
 	waiting map[*admit.Source][]pagesRequest
-	turns   chan *admit.Source // each of those, once
+	turns   chan *admit.Source // holds each waiting source once
 	bytes   *rate.Limiter
 }
 
@@ -52,10 +52,10 @@ func newPages(l *ledger.Ledger, bytesPerSecond float64) *pages {
 	if bytesPerSecond > 0 {
 		limit = rate.Limit(bytesPerSecond)
 	}
-	newLane := func() lane {
-		return lane{map[*admit.Source][]pagesRequest{}, make(chan *admit.Source, maxSources), rate.NewLimiter(limit, ledger.MaxRange)}
+	newQueue := func() pagesQueue {
+		return pagesQueue{map[*admit.Source][]pagesRequest{}, make(chan *admit.Source, maxSources), rate.NewLimiter(limit, ledger.MaxRange)}
 	}
-	return &pages{ledger: l, newest: newLane(), bulk: newLane(), queued: map[transport.Conn]int{}}
+	return &pages{ledger: l, newest: newQueue(), bulk: newQueue(), queued: map[transport.Conn]int{}}
 }
 
 func (p *pages) advanced() {
@@ -76,7 +76,8 @@ func (p *pages) enqueue(conn transport.Conn, source *admit.Source, m *wire.GetPa
 	room := p.queued[conn] < maxQueuedPerConn && len(waiting) < maxQueuedPerSource && (len(waiting) > 0 || len(l.waiting) < maxSources)
 	if room {
 		p.queued[conn]++
-		if l.waiting[source] = append(waiting, pagesRequest{m, conn, time.Now()}); len(waiting) == 0 {
+		l.waiting[source] = append(waiting, pagesRequest{m, conn, time.Now()})
+		if len(waiting) == 0 {
 			l.turns <- source
 		}
 	}
@@ -87,11 +88,12 @@ func (p *pages) enqueue(conn transport.Conn, source *admit.Source, m *wire.GetPa
 }
 
 // dequeue takes the oldest request of a source whose turn has come, and reports whether its connection is still there.
-func (p *pages) dequeue(l *lane, source *admit.Source) (pagesRequest, bool) {
+func (p *pages) dequeue(l *pagesQueue, source *admit.Source) (pagesRequest, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r := l.waiting[source][0]
-	if l.waiting[source] = slices.Delete(l.waiting[source], 0, 1); len(l.waiting[source]) == 0 {
+	l.waiting[source] = slices.Delete(l.waiting[source], 0, 1)
+	if len(l.waiting[source]) == 0 {
 		delete(l.waiting, source)
 	} else {
 		l.turns <- source
@@ -109,8 +111,8 @@ func (p *pages) forget(conn transport.Conn) {
 	delete(p.queued, conn)
 }
 
-// serve answers one lane's requests in turn. A reply is paid for after it is sent, when its size is known.
-func (p *pages) serve(ctx context.Context, l *lane) {
+// serve answers one queue's requests in turn. A reply is paid for after it is sent, when its size is known.
+func (p *pages) serve(ctx context.Context, l *pagesQueue) {
 	for {
 		var source *admit.Source
 		select {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -40,8 +39,8 @@ type reply struct {
 	reason    wire.Reason
 }
 
-// An entry is one name of one ask, with the best that the mirror can show for it.
-type entry struct {
+// A lookup is one name of one ask, with the best that the mirror can show for it.
+type lookup struct {
 	name       record.NameHash
 	ask        int
 	checkpoint *cert.CertifiedCheckpoint
@@ -51,11 +50,12 @@ type entry struct {
 }
 
 // upgrade shows newer instead, if it is newer. It may be nil.
-func (e *entry) upgrade(newer *cert.Certified) {
+func (e *lookup) upgrade(newer *cert.Certified) {
 	if newer == nil || newer.Record.Version <= e.item.Version() {
 		return
 	}
-	if e.item.Record, e.item.Certificate = newer.Record, newer.Certificate; newer.Certificate == nil {
+	e.item.Record, e.item.Certificate = newer.Record, newer.Certificate
+	if newer.Certificate == nil {
 		e.checkpoint, e.item.Path = newer.Checkpoint, newer.Path
 	}
 }
@@ -65,35 +65,35 @@ type question struct {
 	*Service
 	message *wire.Question
 	asks    []*ask
-	tree    merkle.Tree
-	byAsk   [][]entry
-	open    []*entry // in the order of the asks
-	fetched bool     // their records have been read,
-	bytes   int64    // and are so large
+	tree    cert.AskTree
+	byAsk   [][]lookup
+	open    []*lookup // in the order of the asks
+	fetched bool      // the records have been read from the ledger
+	bytes   int64     // the size of those records
 
 	owed    [roster.MaxSeats]atomic.Bool // each sending allows one reply, so no operator can crowd out another's
 	replies chan reply
 
 	began      time.Time
-	took       [roster.MaxSeats]time.Duration // each operator to reply, or 0 if it has not
+	took       [roster.MaxSeats]time.Duration // how long each operator took to reply, or 0 if it has not
 	reviewed   bool
 	sentOn     [roster.MaxSeats]*transport.Conn
 	statements []*cert.Statement // verified, of the newest roster, quickest first
 	overloaded roster.Set
-	insistent  roster.Set    // those of them that have said so again
-	sought     [2]int        // the statements and helpers of the last seek
-	wanted     []record.Slot // and its slots
+	insistent  roster.Set    // those that have refused as overloaded more than once
+	sought     [2]int        // how many statements and helpers there were at the last seek
+	wanted     []record.Slot // the slots of the last seek, kept to reuse their memory
 }
 
 func newQuestion(s *Service, asks []*ask) *question {
-	q := &question{Service: s, message: &wire.Question{}, asks: asks, open: make([]*entry, 0, countNames(asks)), replies: make(chan reply, 2*roster.MaxSeats)}
+	q := &question{Service: s, message: &wire.Question{}, asks: asks, open: make([]*lookup, 0, countNames(asks)), replies: make(chan reply, 2*roster.MaxSeats)}
 	for i, a := range asks {
-		entries := make([]entry, len(a.Names))
+		lookups := make([]lookup, len(a.Names))
 		for j, name := range a.Names {
-			entries[j] = entry{name: name, ask: i, item: cert.Item{Position: j}}
-			q.open = append(q.open, &entries[j])
+			lookups[j] = lookup{name: name, ask: i, item: cert.Item{Position: j}}
+			q.open = append(q.open, &lookups[j])
 		}
-		q.message.Asks, q.byAsk = append(q.message.Asks, a.Ask.Ask), append(q.byAsk, entries)
+		q.message.Asks, q.byAsk = append(q.message.Asks, a.Ask.Ask), append(q.byAsk, lookups)
 	}
 	return q
 }
@@ -106,7 +106,8 @@ func (q *question) begin() error {
 	}
 	q.message.Checkpoint, q.began = checkpoint.Number, time.Now()
 	q.send()
-	if q.tree = q.message.Tree(); q.readAhead.Load() >= maxReadAhead {
+	q.tree = q.message.Tree()
+	if q.readAhead.Load() >= maxReadAhead {
 		return nil
 	}
 	return q.fetch()
@@ -127,7 +128,8 @@ func (q *question) end(reason wire.Reason) {
 	}
 }
 
-// answer returns when no name is open, or with the reason to refuse those that are.
+// answer answers names as statements come in. It returns when no name is open, and its result then means nothing, or else
+// with the reason to refuse those that still are.
 func (q *question) answer(ctx context.Context) wire.Reason {
 	size, helpers := q.Verifier.Size(), firstHelpers
 	ticker := time.NewTicker(retryEvery)
@@ -137,10 +139,11 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 		quorum := q.dropOutdated() >= size.Quorum()
 		if quorum {
 			newCheckpoint, newRecord = q.Ledger.Changed(), q.recent.changed()
-			if q.fetchLate() != nil {
+			if err := q.fetchLate(); err != nil {
 				return wire.NotReady
 			}
-			if q.settle(); len(q.open) == 0 {
+			q.settle()
+			if len(q.open) == 0 {
 				return 0
 			}
 			q.seek(helpers)
@@ -160,7 +163,8 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 			if now.Sub(q.began) > questionLife {
 				return wire.NotReady
 			}
-			if q.send(); quorum {
+			q.send()
+			if quorum {
 				helpers = size.OneHonest()
 			}
 		case <-ctx.Done():
@@ -185,7 +189,7 @@ func from(seat int) func(*cert.Statement) bool {
 	return func(s *cert.Statement) bool { return s.Seat == seat }
 }
 
-// fetch proves every entry for the first time.
+// fetch proves every lookup for the first time.
 func (q *question) fetch() error {
 	q.fetched = true
 	err := q.prove(q.open)
@@ -198,7 +202,7 @@ func (q *question) fetch() error {
 	return err
 }
 
-// fetchLate takes another turn, if there was no room to fetch at the beginning.
+// fetchLate waits for a turn at the ledger and fetches, if begin had no room to do so.
 func (q *question) fetchLate() error {
 	if q.fetched {
 		return nil
@@ -208,10 +212,10 @@ func (q *question) fetchLate() error {
 	return q.fetch()
 }
 
-// prove takes the entries' records and paths from the ledger's newest checkpoint.
-func (q *question) prove(entries []*entry) error {
-	names := make([]record.NameHash, len(entries))
-	for i, e := range entries {
+// prove takes the lookups' records and paths from the ledger's newest checkpoint.
+func (q *question) prove(lookups []*lookup) error {
+	names := make([]record.NameHash, len(lookups))
+	for i, e := range lookups {
 		names[i] = e.name
 	}
 	checkpoint, items, err := q.Ledger.Prove(names)
@@ -221,7 +225,7 @@ func (q *question) prove(entries []*entry) error {
 		}
 		return err
 	}
-	for i, e := range entries {
+	for i, e := range lookups {
 		items[i].Position = e.item.Position
 		e.checkpoint, e.item = checkpoint, items[i]
 	}
@@ -244,7 +248,8 @@ func (q *question) hear(r reply) {
 	s := r.statement
 	q.took[r.seat] = max(1, time.Since(q.began))
 	if s == nil {
-		if q.sentOn[r.seat] = nil; r.reason == wire.Overloaded {
+		q.sentOn[r.seat] = nil
+		if r.reason == wire.Overloaded {
 			q.insistent |= q.overloaded & roster.Set(0).With(r.seat)
 			q.overloaded = q.overloaded.With(r.seat)
 		}
@@ -267,12 +272,13 @@ func (q *question) hear(r reply) {
 		if e.demands == nil {
 			e.demands = new([roster.MaxSeats]uint64)
 		}
-		if e.demands[s.Seat] = x.Version; x.Version > e.item.Version() && x.Version > q.Ledger.Newest(e.name).Slot.Version {
+		e.demands[s.Seat] = x.Version
+		if x.Version > e.item.Version() && x.Version > q.Ledger.Newest(e.name).Slot.Version {
 			lacking = append(lacking, record.Slot{Name: e.name, Version: x.Version})
 		}
 	}
 	if len(lacking) > 0 {
-		q.watch(s.Seat, q.recent.claim(s.Seat, lacking))
+		q.watch(s.Seat, q.recent.request(s.Seat, lacking))
 	}
 }
 
@@ -312,7 +318,7 @@ func (q *question) seek(helpers int) {
 }
 
 // satisfied applies the reader's rule, cert.Answer.Vouchers, and notes who vouches.
-func (q *question) satisfied(e *entry) bool {
+func (q *question) satisfied(e *lookup) bool {
 	e.vouchers = 0
 	for _, s := range q.statements {
 		if s.Checkpoint <= e.checkpoint.Number && (e.demands == nil || e.demands[s.Seat] <= e.item.Version()) {
@@ -330,7 +336,7 @@ func (q *question) retired(c *cert.Quorum) bool {
 
 // settle answers the names that can be. A certificate costs far more than a path, so it is shown only where it must be.
 func (q *question) settle() {
-	var behind []*entry
+	var behind []*lookup
 	newest := q.Ledger.Checkpoint()
 	for _, e := range q.open {
 		if !q.satisfied(e) && newest != nil && newest.Number > e.checkpoint.Number {
@@ -340,10 +346,11 @@ func (q *question) settle() {
 	if len(behind) > 0 {
 		_ = q.prove(behind) // they keep what they had
 	}
-	ready := make([]*entry, 0, len(q.open))
-	q.open = slices.DeleteFunc(q.open, func(e *entry) bool {
+	ready := make([]*lookup, 0, len(q.open))
+	q.open = slices.DeleteFunc(q.open, func(e *lookup) bool {
 		if !q.satisfied(e) {
-			if e.upgrade(q.recent.get(e.name)); !q.satisfied(e) {
+			e.upgrade(q.recent.get(e.name))
+			if !q.satisfied(e) {
 				return false
 			}
 		}
@@ -367,12 +374,12 @@ func (q *question) settle() {
 	}
 }
 
-// compareParts brings together the entries that can share an answer.
-func compareParts(a, b *entry) int {
+// compareParts brings together the lookups that can share an answer.
+func compareParts(a, b *lookup) int {
 	return cmp.Or(cmp.Compare(a.ask, b.ask), cmp.Compare(a.checkpoint.Number, b.checkpoint.Number))
 }
 
-func (q *question) deliver(part []*entry) {
+func (q *question) deliver(part []*lookup) {
 	index := part[0].ask
 	m := &wire.Answer{ID: q.asks[index].ID, Answer: cert.Answer{
 		Index: index, Path: q.tree.Path(index), Statements: q.needed(part), Checkpoint: part[0].checkpoint, Items: make([]cert.Item, len(part)),
@@ -384,13 +391,14 @@ func (q *question) deliver(part []*entry) {
 	q.asks[index].conn.Send(m)
 }
 
-// needed returns enough statements for every entry, and no more: the reader verifies each. The longest go first.
-func (q *question) needed(part []*entry) []*cert.Statement {
+// needed returns enough statements for every lookup and no more, since the reader has to verify each. The statements with
+// the most exceptions are the first to be left out.
+func (q *question) needed(part []*lookup) []*cert.Statement {
 	quorum, kept := q.Verifier.Size().Quorum(), q.Verifier.Size().All()
 	statements := slices.Clone(q.statements)
 	slices.SortStableFunc(statements, func(a, b *cert.Statement) int { return len(b.Exceptions) - len(a.Exceptions) })
 	return slices.DeleteFunc(statements, func(s *cert.Statement) bool {
-		if slices.ContainsFunc(part, func(e *entry) bool { return (e.vouchers & kept.Without(s.Seat)).Len() < quorum }) {
+		if slices.ContainsFunc(part, func(e *lookup) bool { return (e.vouchers & kept.Without(s.Seat)).Len() < quorum }) {
 			return false
 		}
 		kept = kept.Without(s.Seat)

@@ -18,10 +18,10 @@ const (
 	// With maxRecent records that the ledger lacks, no more are asked for until it advances. Operators build certificates in
 	// the loop that makes checkpoints, so the later those are, the less they must be asked.
 	maxRecent = 4096
-	// maxClaimed bounds the wants that rest on one operator's word. A want that comes true is given back, so this is what
-	// inventing exceptions can cost in each wantLife.
-	maxClaimed = 256
-	wantLife   = 3 * time.Second
+	// maxWantsPerSeat bounds the wants that rest on one operator's word. A want stops counting when its certificate comes, so
+	// this bounds what a liar's invented exceptions can cost in each wantLife.
+	maxWantsPerSeat = 256
+	wantLife        = 3 * time.Second
 )
 
 // recent holds the certified records that statements have demanded and the ledger does not have yet.
@@ -29,16 +29,16 @@ type recent struct {
 	mu      sync.Mutex
 	records map[record.NameHash]*cert.Certified // the newest of each name
 	wants   map[record.Slot]*want
-	claimed [roster.MaxSeats]int
+	wantsOf [roster.MaxSeats]int
 	swept   time.Time
 	arrival chan struct{} // closed when a record is added
 }
 
 // A want is a slot whose certificate has been asked for.
 type want struct {
-	claimant int // the seat whose exception it was
-	asked    roster.Set
-	since    time.Time
+	seat  int // the seat whose exception it was
+	asked roster.Set
+	since time.Time
 }
 
 func newRecent() *recent {
@@ -63,8 +63,8 @@ func (r *recent) has(slot record.Slot) bool {
 	return held != nil && held.Record.Version >= slot.Version
 }
 
-// claim notes that an operator lists slots as exceptions, and returns those that are news, to be asked of it.
-func (r *recent) claim(seat int, slots []record.Slot) []record.Slot {
+// request notes that an operator lists slots as exceptions, and returns those that are news, to be asked of it.
+func (r *recent) request(seat int, slots []record.Slot) []record.Slot {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -77,10 +77,10 @@ func (r *recent) claim(seat int, slots []record.Slot) []record.Slot {
 		}
 	}
 	return slices.DeleteFunc(slots, func(slot record.Slot) bool {
-		if r.has(slot) || r.wants[slot] != nil || r.claimed[seat] >= maxClaimed || len(r.records) >= maxRecent {
+		if r.has(slot) || r.wants[slot] != nil || r.wantsOf[seat] >= maxWantsPerSeat || len(r.records) >= maxRecent {
 			return true
 		}
-		r.claimed[seat]++
+		r.wantsOf[seat]++
 		r.wants[slot] = &want{seat, roster.Set(0).With(seat), now}
 		return false
 	})
@@ -100,7 +100,7 @@ func (r *recent) widen(seat int, slots []record.Slot) (ask []record.Slot) {
 
 func (r *recent) drop(slot record.Slot) {
 	if w := r.wants[slot]; w != nil {
-		r.claimed[w.claimant]--
+		r.wantsOf[w.seat]--
 		delete(r.wants, slot)
 	}
 }
@@ -119,7 +119,8 @@ func (r *recent) offer(v *cert.Verifier, m *wire.Outcome) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.drop(m.Slot); !r.has(shown) {
+	r.drop(m.Slot)
+	if !r.has(shown) {
 		r.records[shown.Name] = m.Certified
 		close(r.arrival)
 		r.arrival = make(chan struct{})

@@ -33,7 +33,8 @@ const (
 	// maxWait is how long asks may wait for their turn to be proved. Refused so soon, they have cost next to nothing, and
 	// their readers can still turn elsewhere.
 	maxWait = 50 * time.Millisecond
-	// A source with so few names under way is served even beyond those bounds, up to twice, so that no flood shuts it out.
+	// A source with at most fewNames under way is served even beyond maxNames and maxQuestions, up to twice those, so that no
+	// flood shuts it out.
 	fewNames = 16
 	// historyCost is how many lookups a request for history counts as, besides one for each record returned.
 	historyCost = 32
@@ -69,11 +70,11 @@ type Service struct {
 	recent  *recent
 	pages   *pages
 	reading chan struct{} // holds a token for each read in its turn
-	proving chan struct{} // and for each question; few enough that an overload queues here, and not for the processor
+	proving chan struct{} // holds one for each question that reads the ledger, so that an overload queues here and not for the processor
 	// announced, if set before Run, is given the checkpoints that operators announce, unverified.
 	announced func(*cert.CertifiedCheckpoint) error
 
-	answered, refused, asked atomic.Uint64 // names, names and questions
+	answered, refused, asked atomic.Uint64 // names answered, names refused and questions asked
 	ration                   *ration
 	capacity                 *capacity
 	readAhead                atomic.Int64 // bytes of records that questions hold
@@ -216,12 +217,15 @@ func (s *Service) admit(a *ask) (wire.Reason, bool) {
 		return wire.WrongShard, false
 	case !s.ready():
 		return wire.NotReady, false
-	case !a.source.Lookups.Take(len(a.Names)):
+	}
+	paid := a.source.Lookups.Take(len(a.Names))
+	if !paid {
 		return wire.Overloaded, false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.hasRoom(a) || !s.ration.allows(a) || !s.capacity.take(a) {
+	admitted := s.hasRoom(a) && s.ration.allows(a) && s.capacity.take(a) // the last two charge for the ask
+	if !admitted {
 		return wire.Overloaded, false
 	}
 	s.names += len(a.Names)
@@ -271,7 +275,8 @@ func (s *Service) serve(ctx context.Context, asks []*ask) {
 	select {
 	case s.proving <- struct{}{}:
 	case <-time.After(maxWait):
-		if asks = slices.DeleteFunc(asks, s.shed); len(asks) == 0 {
+		asks = slices.DeleteFunc(asks, s.shed)
+		if len(asks) == 0 {
 			return
 		}
 		s.proving <- struct{}{}
@@ -306,33 +311,35 @@ func (s *Service) shed(a *ask) bool {
 }
 
 // release makes room for as many names as have been answered or refused.
-func (q *question) release(entries []*entry) {
-	for _, e := range entries {
+func (q *question) release(lookups []*lookup) {
+	for _, e := range lookups {
 		q.asks[e.ask].source.Asking.Add(-1)
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.names -= len(entries)
+	q.names -= len(lookups)
 }
 
 func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
-	switch {
-	case !s.holds(m.Name):
+	if !s.holds(m.Name) {
 		return refusal(m.ID, wire.WrongShard)
-	case !source.Lookups.Take(1):
+	}
+	paid := source.Lookups.Take(1)
+	if !paid {
 		return refusal(m.ID, wire.Overloaded)
 	}
 	checkpoint, items, err := s.Ledger.Prove([]record.NameHash{m.Name})
 	if err != nil {
 		return refusal(m.ID, wire.NotReady)
 	}
-	e := entry{checkpoint: checkpoint, item: items[0]}
+	e := lookup{checkpoint: checkpoint, item: items[0]}
 	e.upgrade(s.recent.get(m.Name))
 	return &wire.Answer{ID: m.ID, Answer: cert.Answer{Checkpoint: e.checkpoint, Items: []cert.Item{e.item}}}
 }
 
 func (s *Service) history(m *wire.GetHistory, source *admit.Source) wire.Message {
-	if !source.Lookups.Take(historyCost) {
+	paid := source.Lookups.Take(historyCost)
+	if !paid {
 		return refusal(m.ID, wire.Overloaded)
 	}
 	records, err := s.Ledger.History(m.Slot, wire.MaxHistory)

@@ -43,11 +43,11 @@ func TestNoCertificateIsAskedForWhileTheLedgerIsFarBehind(t *testing.T) {
 	for i := range maxRecent {
 		r.records[record.NameHash{byte(i), byte(i >> 8)}] = &cert.Certified{}
 	}
-	if len(r.claim(0, []record.Slot{slot})) != 0 {
+	if len(r.request(0, []record.Slot{slot})) != 0 {
 		t.Fatal("asked for one more")
 	}
 	clear(r.records)
-	if len(r.claim(0, []record.Slot{slot})) != 1 {
+	if len(r.request(0, []record.Slot{slot})) != 1 {
 		t.Fatal("did not ask once the ledger had caught up")
 	}
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// twiceFor is how long it does so after a question that had no operator to spare.
 	twiceFor = 5 * time.Second
-	// nearby is a time to reply that can be spent a second time without harm.
+	// An operator that replies within nearby is not asked twice, since a lost packet costs little on so short a path.
 	nearby = 100 * time.Millisecond
 	// keepingUp is how many questions an operator may be behind the quorum, and still be one to spare.
 	keepingUp = 4
