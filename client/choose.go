@@ -23,9 +23,10 @@ const (
 	probeEvery = time.Second
 	// firstPatience is how long a server that has never answered is given, beyond its round trip.
 	firstPatience = 500 * time.Millisecond
-	// hush is how long a server may say nothing before an ask comes with a probe, and how long beyond a round trip it may then
-	// take to reply before others are asked too. That is far less than the wait for an answer.
-	hush = 60 * time.Millisecond
+	// quietLimit is how long a server may say nothing before the next ask comes with a probe. It is also how long, beyond a
+	// round trip, the server may take to reply to the probe before others are asked too. That is far less than the wait for an
+	// answer.
+	quietLimit = 60 * time.Millisecond
 
 	firstBan, longestBan = 2 * time.Second, 5 * time.Minute
 )
@@ -41,8 +42,8 @@ type standing struct {
 	heard       time.Time // when the latest ask that it has mostly answered was sent
 	overdue     bool      // most of a later ask is still unanswered, past its patience
 	probed      time.Time
-	busyUntil   time.Time // it refused, and named a time
-	overloaded  bool      // that was its reason
+	busyUntil   time.Time // the time that it named when it last refused
+	overloaded  bool      // it gave overload as its reason then
 	ban         time.Duration
 	bannedUntil time.Time
 }
@@ -54,7 +55,7 @@ func (st *standing) observe(took time.Duration, race bool) {
 	}
 }
 
-// strike bans the server, for four times as long as the last time, unless that is long past.
+// strike bans the server. A ban lasts four times as long as the one before, unless that one ended long ago.
 func (st *standing) strike(now time.Time, atLeast time.Duration) {
 	if now.After(st.bannedUntil) {
 		if now.Sub(st.bannedUntil) > longestBan {
@@ -81,9 +82,9 @@ func (c candidate) patience() time.Duration {
 	return c.roundTrip + firstPatience
 }
 
-// silent reports whether the server has left a probe unanswered for a round trip and so much more.
+// silent reports whether the server has left a probe unanswered for longer than a round trip plus grace.
 func (c candidate) silent(now time.Time, grace time.Duration) bool {
-	return c.doubted.Load() && now.Sub(c.standing.probed) > c.roundTrip+grace
+	return c.unheard.Load() && now.Sub(c.standing.probed) > c.roundTrip+grace
 }
 
 // candidates returns the servers that are connected and not busy, nearest first. The banned come last, since with
@@ -101,7 +102,7 @@ func candidates(servers []*server, now time.Time) (list []candidate) {
 		if s.standing.overdue {
 			c.handicap += overdueHandicap
 		}
-		if c.silent(now, hush) {
+		if c.silent(now, quietLimit) {
 			c.handicap += overdueHandicap
 		}
 		if now.Before(s.standing.bannedUntil) {
@@ -113,8 +114,8 @@ func candidates(servers []*server, now time.Time) (list []candidate) {
 	return list
 }
 
-// favourite moves the candidate that has done best in races to the front, if any has proved itself.
-func favourite(list []candidate) {
+// promoteBest moves the candidate that has done best in races to the front, if any has proved itself.
+func promoteBest(list []candidate) {
 	score := func(c candidate) time.Duration {
 		return cmp.Or(c.standing.raced, c.roundTrip+2*firstPatience) + c.handicap
 	}
@@ -135,10 +136,10 @@ const standby = 2
 // A census counts the servers of a shard, as sources of lookups.
 type census struct {
 	connected     int
-	trusted       int  // of those, the ones that are not banned
+	unbanned      int  // those of them that are not banned
 	untried       bool // some server that is not connected has not failed either
-	untriedMirror bool // and is a mirror
-	mirrors       int  // connected
+	untriedMirror bool // one such server is a mirror
+	mirrors       int  // that are connected
 	// enough is set if more operators are connected, or full, than can lie. If they all fail a lookup, others would too.
 	enough bool
 }
@@ -162,10 +163,10 @@ func (r *reads) census(now time.Time) (c census) {
 			c.mirrors++
 		}
 		if !now.Before(s.standing.bannedUntil) {
-			c.trusted++
+			c.unbanned++
 		}
 		// One that has left a probe unanswered may be beyond a break in the network.
-		if s.seat != noSeat && (!s.doubted.Load() || now.Sub(s.standing.probed) < firstPatience) {
+		if s.seat != noSeat && (!s.unheard.Load() || now.Sub(s.standing.probed) < firstPatience) {
 			operators++
 		}
 	}
@@ -173,7 +174,7 @@ func (r *reads) census(now time.Time) (c census) {
 	return c
 }
 
-// recruit seeks so many more servers, unless there are enough.
+// recruit seeks connections to short more servers, unless the census says that there are enough.
 func (r *reads) recruit(c census, short int, now time.Time) {
 	if short > 0 && !c.enough {
 		r.connector.seek(reading, c.connected+short)

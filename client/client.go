@@ -76,7 +76,9 @@ type Client struct {
 	running sync.WaitGroup
 }
 
-// A shard is the connections to one shard's servers, and what is pending on them.
+// A shard is the connections to one shard's servers, and what is pending on them. It has three parts, each with a lock of
+// its own: the connector makes connections (connect.go), reads carries lookups (reads.go), and writes carries records
+// (writes.go).
 type shard struct {
 	*Client
 	number    int
@@ -215,12 +217,12 @@ func wait[T any](ctx context.Context, begin func(done func(T, error)) (giveUp fu
 	return result, err
 }
 
-// after holds what has to wait until a lock is released: the calls to done functions.
-type after []func()
+// callbacks holds the calls to done functions, which have to wait until a lock is released.
+type callbacks []func()
 
-func (a *after) add(f func()) { *a = append(*a, f) }
+func (a *callbacks) add(f func()) { *a = append(*a, f) }
 
-func (a *after) run() {
+func (a *callbacks) run() {
 	for _, f := range *a {
 		f()
 	}

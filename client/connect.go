@@ -31,9 +31,9 @@ var errOutrun = errors.New("nearer servers have connected")
 type use int
 
 const (
-	writing   use = iota // which needs operators
-	reading              // for which any server will do
-	mirroring            // which needs a mirror
+	writing   use = iota // Writing needs operators.
+	reading              // Any server will do for reading.
+	mirroring            // A reader that keeps on asking wants a mirror.
 	uses
 )
 
@@ -43,7 +43,7 @@ type phase uint8
 const (
 	unconnected phase = iota
 	racing            // its TCP connection is being made, and may yet be dropped
-	shaking           // hands
+	handshaking       // its TLS handshake is under way
 	connected
 )
 
@@ -75,37 +75,38 @@ type connector struct {
 
 func (s *server) serves(u use) bool { return u == reading || (u == mirroring) == (s.seat == noSeat) }
 
-// seek starts a race for the nearest servers, unless so many in all are connected or about to be. Whoever still has too few
-// must call it again from time to time, since that is when failed servers are tried again.
+// seek starts a race for the nearest servers, unless total of them are connected or about to be. A caller that still has too
+// few must call seek again from time to time, since that is when failed servers are tried again.
 func (c *connector) seek(u use, total int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
 	c.targets[u] = max(c.targets[u], total)
-	if c.open(u, now) > 0 {
+	if c.shortfall(u, now) > 0 {
 		c.race(u, now)
 	}
 	c.tidy(now)
 }
 
-// open returns how many more handshakes a use needs.
-func (c *connector) open(u use, now time.Time) int {
+// shortfall returns how many more handshakes a use needs.
+func (c *connector) shortfall(u use, now time.Time) int {
 	open := c.targets[u]
 	for _, s := range c.shard.servers {
-		if a := &s.attempt; s.serves(u) && (a.phase == connected || a.phase == shaking && now.Before(a.stallsAt)) {
+		if a := &s.attempt; s.serves(u) && (a.phase == connected || a.phase == handshaking && now.Before(a.stallsAt)) {
 			open--
 		}
 	}
 	return open
 }
 
-func (c *connector) allOpen(now time.Time) (open [uses]int) {
+func (c *connector) shortfalls(now time.Time) (open [uses]int) {
 	for u := range uses {
-		open[u] = c.open(u, now)
+		open[u] = c.shortfall(u, now)
 	}
 	return open
 }
 
+// race starts to dial every server that would do for a use. Mirrors get a head start, to keep readers off the operators.
 func (c *connector) race(u use, now time.Time) {
 	operators := c.shard.operators
 	mirrors, handicap := c.shard.servers[len(operators):], time.Duration(0)
@@ -118,7 +119,11 @@ func (c *connector) race(u use, now time.Time) {
 			}
 		}
 		for _, i := range rand.Perm(len(mirrors)) {
-			if entrants < maxMirrorsRaced && c.enter(mirrors[i], 0, now) {
+			if entrants >= maxMirrorsRaced {
+				break
+			}
+			entered := c.enter(mirrors[i], 0, now)
+			if entered {
 				entrants++
 			}
 		}
@@ -158,14 +163,14 @@ func (c *connector) enter(s *server, delay time.Duration, now time.Time) bool {
 // tidy withdraws the racers that are no longer needed, and forgets the targets of races that are over.
 func (c *connector) tidy(now time.Time) {
 	var running [uses]bool
-	open := c.allOpen(now)
+	open := c.shortfalls(now)
 	for _, s := range c.shard.servers {
 		a := &s.attempt
 		if a.phase == racing && !c.needs(s, open) {
 			a.withdraw()
 		}
 		for u := range uses {
-			running[u] = running[u] || s.serves(u) && (a.phase == racing || a.phase == shaking)
+			running[u] = running[u] || s.serves(u) && (a.phase == racing || a.phase == handshaking)
 		}
 	}
 	for u := range uses {
@@ -203,8 +208,9 @@ func (c *connector) revisit(now time.Time) {
 	}
 	c.revisited = now
 	for _, s := range c.shard.servers {
-		if a := &s.attempt; a.missed && now.After(a.shunned) && c.enter(s, 0, now) {
-			a.named = true
+		if a := &s.attempt; a.missed && now.After(a.shunned) {
+			entered := c.enter(s, 0, now)
+			a.named = a.named || entered
 		}
 	}
 }
@@ -258,10 +264,14 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 	}
 }
 
+// connect dials a server after a delay, and shakes hands if the server is still needed by then. Otherwise it returns
+// errOutrun.
 func (c *connector) connect(race context.Context, s *server, delay time.Duration) (transport.Conn, error) {
 	sh, addr := c.shard, s.address()
-	if delay > 0 && sh.sleep(race, delay) != nil {
-		return nil, errOutrun
+	if delay > 0 {
+		if err := sh.sleep(race, delay); err != nil {
+			return nil, errOutrun
+		}
 	}
 	began := time.Now()
 	raw, err := sh.dialTCP(race, addr)
@@ -271,7 +281,9 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 		return nil, errOutrun
 	case err != nil:
 		return nil, err
-	case !c.place(s, roundTrip):
+	}
+	kept := c.keepRacer(s, roundTrip)
+	if !kept {
 		raw.Close()
 		return nil, errOutrun
 	}
@@ -315,22 +327,25 @@ func (s *server) address() string {
 
 func (s *server) shakeHands(raw net.Conn, addr string, notices []record.Digest) (transport.Conn, error) {
 	sh := s.shard
-	dialer := transport.Dialer{Registry: sh.verifier.ID(), Skip: sh.writes.superfluous, Notices: notices, TCP: func(context.Context, string) (net.Conn, error) { return raw, nil }}
+	dialer := transport.Dialer{
+		Registry: sh.verifier.ID(), Skip: sh.writes.superfluous, Notices: notices,
+		TCP: func(context.Context, string) (net.Conn, error) { return raw, nil },
+	}
 	if s.seat == noSeat {
 		return dialer.Dial(sh.ctx, addr, sh.number, record.PublicKey{})
 	}
 	return dialer.DialSeat(sh.ctx, addr, sh.number, sh.verifier.Roster().Operators[s.seat].Key)
 }
 
-// place reports whether a server whose TCP connection is made is still needed, and counts on it if so.
-func (c *connector) place(s *server, roundTrip time.Duration) bool {
+// keepRacer reports whether a server whose TCP connection is made is still needed, and counts on it if so.
+func (c *connector) keepRacer(s *server, roundTrip time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	if !c.needs(s, c.allOpen(now)) {
+	if !c.needs(s, c.shortfalls(now)) {
 		return false
 	}
-	s.attempt.phase, s.attempt.stallsAt = shaking, now.Add(2*roundTrip+handshakeSlack)
+	s.attempt.phase, s.attempt.stallsAt = handshaking, now.Add(2*roundTrip+handshakeSlack)
 	c.tidy(now)
 	return true
 }

@@ -23,7 +23,7 @@ type delivery struct {
 	holders    roster.Set // the seats that were sent it, have not refused it, and are still connected
 	opener     int        // the seat that was named first to begin with
 	first      int        // the seat that was named first most lately
-	named      roster.Set // all that have been
+	named      roster.Set // all the seats that have been named first
 	refusals   map[int]*wire.Refusal
 	refusers   roster.Set // those that have refused it since the last retry, and are not asked again before the next
 	retries    int
@@ -67,9 +67,9 @@ func (ws *writes) reveal(w *write, audience roster.Set, now time.Time) {
 	w.revealedAt, w.retryAt, w.spread = now, now.Add(firstRetry), ws.width
 	ranked := ws.seats.rank(make([]int, 0, roster.MaxSeats), audience, ws.width+(audience&ws.seats.passedOver(ws.width)).Len())
 	if now.Before(ws.seats.busyUntil) {
-		ws.firsts = firsts{} // times say nothing of a seat while all are busy
+		ws.firsts = firsts{} // While all seats are busy, the times of writes say nothing about any one of them.
 	}
-	w.opener = ws.firsts.choose(ws.seats.trusted(ranked))
+	w.opener = ws.firsts.choose(ws.seats.withoutDemoted(ranked))
 	ws.nameFirst(w, w.opener)
 	for _, seat := range ranked {
 		if seat != w.opener {
@@ -89,9 +89,10 @@ func (ws *writes) sendBackup(w *write, seat int) {
 }
 
 // deliver sees to it that enough seats hold a revealed record and that one of them is first, and returns when to look again.
-func (ws *writes) deliver(w *write, now time.Time, then *after) (wake time.Time) {
+func (ws *writes) deliver(w *write, now time.Time, then *callbacks) (wake time.Time) {
 	slot := w.record.Slot()
-	// The roster's own slots need no reply, and their certificates may hold the very key that they retire.
+	// A change of roster is settled as soon as the Verifier has followed it. Its certificate may hold the very key that it
+	// retires, so a seat's outcome for it would no longer verify.
 	isChange := slot.Name == rosterName && slot.Version > 1
 	if isChange {
 		if changes := ws.verifier.Changes(slot.Version - 1); len(changes) > 0 {
@@ -121,7 +122,8 @@ func (ws *writes) deliver(w *write, now time.Time, then *after) (wake time.Time)
 
 // retry widens a delivery whose outcome is overdue, and reports whether the budget allowed that.
 func (ws *writes) retry(w *write, now time.Time) bool {
-	if !ws.retries.spend(now) {
+	allowed := ws.retries.spend(now)
+	if !allowed {
 		w.retryAt = now.Add(firstRetry)
 		return false
 	}
@@ -149,8 +151,9 @@ func (ws *writes) rename(w *write) {
 	}
 }
 
-// recordRefused weighs a seat's refusal. It is unsigned, so it is believed only from so many that one of them is honest.
-func (ws *writes) recordRefused(w *write, seat int, m *wire.Refusal, now time.Time, then *after) {
+// recordRefused weighs a seat's refusal of a record. Refusals are unsigned, so a reason is believed only when so many seats
+// give it that one of them is honest.
+func (ws *writes) recordRefused(w *write, seat int, m *wire.Refusal, now time.Time, then *callbacks) {
 	if !w.holders.Has(seat) {
 		return
 	}

@@ -36,7 +36,7 @@ var (
 // A LostError means that a write is not saved, because another record holds the name: a rival's claim, or an edit that
 // was made since the version that the write was made from. It matches ErrLost.
 type LostError struct {
-	Certified *cert.Certified // the other record, with its proof
+	Certified *cert.Certified // the other record, with what certifies it
 }
 
 func (e *LostError) Error() string {

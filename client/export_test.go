@@ -37,7 +37,7 @@ func (c *Client) LetTimePass() (connections int) {
 // round trip. Until then it returns none.
 func (c *Client) HoldersFor(r *record.Record, age time.Duration) (holders roster.Set) {
 	ws := c.shardOf(r.Slot().Name).writes
-	ws.locked(func(*after) {
+	ws.locked(func(*callbacks) {
 		n := ws.notices.byDigest[r.Notice()]
 		if n != nil && n.holders.Len() >= ws.width && time.Since(n.heldBy(n.holders.Len())) >= max(age, ws.seats.farthest(n.holders)) {
 			holders = n.holders

@@ -37,7 +37,7 @@ func (r *Result) Proof() (*cert.Ask, *cert.Answer) {
 	return r.ask, &answer
 }
 
-// Certified returns the record with the proof that it is authentic, or nil if there is no record.
+// Certified returns the record with what certifies it, or nil if there is no record.
 func (r *Result) Certified() *cert.Certified { return r.answer.Certified(r.item) }
 
 // Lookup returns a name's newest record, proven fresh, or else a *RefusedError within about five seconds.
@@ -102,7 +102,7 @@ func (c *Client) lookup(ctx context.Context, l *lookup) (*Result, error) {
 		r := c.beginLookup(l)
 		return func(cause error) {
 			if r != nil {
-				r.locked(func(then *after) { r.fail(l, unavailable(cause), then) })
+				r.locked(func(then *callbacks) { r.fail(l, unavailable(cause), then) })
 			}
 		}
 	})
@@ -267,7 +267,7 @@ func (c *Client) page(ctx context.Context, from record.Slot, digest record.Diges
 func (sh *shard) older(ctx context.Context, from record.Slot, digest record.Digest) []*record.Record {
 	sh.connector.seek(reading, racers)
 	var servers []*server
-	sh.reads.locked(func(*after) {
+	sh.reads.locked(func(*callbacks) {
 		for _, c := range candidates(sh.servers, time.Now()) {
 			servers = append(servers, c.server)
 		}
@@ -275,7 +275,8 @@ func (sh *shard) older(ctx context.Context, from record.Slot, digest record.Dige
 	for few := range slices.Chunk(servers, racers) {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		found, _ := poll(ctx, few, 1, 0, func(ctx context.Context, s *server) ([]*record.Record, error) { return s.older(ctx, from, digest) })
-		if cancel(); len(found) > 0 {
+		cancel()
+		if len(found) > 0 {
 			return found[0]
 		}
 	}

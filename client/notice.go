@@ -16,8 +16,8 @@ import (
 const (
 	// noticeStands is how long a notice is relied on. The rest of its life is for the claim to reach every operator.
 	noticeStands = wire.NoticeLife - 2*time.Second
-	// promptly is how soon a notice must be lost for one more seat to make up for it. After a later loss it goes to as many
-	// more as can lie, or liars who refused in turn at the last moment could each add a whole wait.
+	// A holder that is lost within promptly of the start is replaced by one more seat. After a later loss the notice goes to as
+	// many more seats as can lie. Otherwise liars who refused in turn, each at the last moment, could each add a whole wait.
 	promptly = 400 * time.Millisecond
 	// laggardGrace is how long a claim that is safe to reveal waits for the rest of Config.Seats.
 	laggardGrace = 400 * time.Millisecond
@@ -60,7 +60,7 @@ func (n *notice) expire(now time.Time) {
 	}
 }
 
-// heldBy returns when the count-th holder was given the notice.
+// heldBy returns the time from which count of the present holders have had the notice.
 func (n *notice) heldBy(count int) time.Time {
 	times := make([]time.Time, 0, roster.MaxSeats)
 	for seat := range n.holders.Seats() {
@@ -129,7 +129,8 @@ func (ns *notices) sweep(now time.Time) (next time.Time) {
 	return ns.swept.Add(time.Second)
 }
 
-// audience returns the seats that a write may be revealed to, and from when. There are none while too few will take it.
+// audience returns the seats that a write may be revealed to, and from what time. It returns no seats while too few will
+// take the write. For a claim, it first gives the notice to as many more seats as it needs.
 func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time) {
 	if w.notice == nil {
 		return ws.seats.enlist(updates, ws.width, 0), now
@@ -144,8 +145,9 @@ func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time
 	if holders >= ws.width || !ws.seats.untried || ws.seats.overloaded[claims] {
 		last = earliest(last, n.heldBy(min(holders, ws.width)))
 	}
-	// The last holder may be the only honest one, so it needs the lead and some to spare, and time for a refusal to come back.
-	// The whole wait is for a fair start among rivals, and can count from the first.
+	// The last holder may be the only honest one. It must have had the notice for the rules' Lead with some to spare, and for long
+	// enough that a refusal could have come back. The rules' full Wait is only there to give rivals a fair start, so it can
+	// count from the first holder.
 	wait := lastHoldersWait(rules)
 	if wait > 0 {
 		wait = max(wait, ws.seats.farthest(n.heldSince(last)))
@@ -160,6 +162,7 @@ func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time
 	return n.heldSince(now.Add(-wait)), at
 }
 
+// lastHoldersWait is how long a claim waits after the last of the seats that it needs was given its notice.
 func lastHoldersWait(rules roster.Rules) time.Duration { return (rules.Lead() + rules.Wait()) / 2 }
 
 // safeWidth is the fewest seats that a claim may be revealed to: enough to include an honest one, unless the caller has
@@ -215,8 +218,9 @@ func (ws *writes) earlyNotices(seat int) (digests []record.Digest) {
 	return digests
 }
 
-// earlyAge returns how old the notices in a handshake count as when it ends, from how long TCP and TLS took. The seat has had them as if
-// they had been sent a round trip ago. But it could not refuse them until now, so the claim must still wait a round trip more.
+// earlyAge returns how old the notices in a handshake count as when the handshake ends, given how long TCP and TLS took. The
+// seat has had them since a round trip ago. But it could not refuse them until now, so the claim must still wait a round
+// trip more.
 func earlyAge(rules roster.Rules, tcp, tls time.Duration) time.Duration {
 	return max(0, min(tcp, tls, lastHoldersWait(rules)-max(tcp, tls)))
 }
@@ -254,18 +258,19 @@ func (ws *writes) withdrawNotices(number int, now time.Time) {
 		return
 	}
 	for _, n := range ws.notices.byDigest {
-		if n.withdraw(number, now) {
-			s.suspect(now, firstDoubt)
+		withdrawn := n.withdraw(number, now)
+		if withdrawn {
+			s.demote(now, firstDemotion)
 		}
 	}
 }
 
 // prepare tends the notice of a claim that is to be submitted at a set time.
-func (ws *writes) prepare(w *write, now time.Time, then *after) (wake time.Time) {
+func (ws *writes) prepare(w *write, now time.Time, then *callbacks) (wake time.Time) {
 	// The notice leaves early enough to ripen a second time, in case a seat is lost at the last moment.
 	wait := ws.verifier.Roster().Rules.Wait()
-	lead := min(2*wait+time.Second, noticeStands-2*time.Second)
-	if from := w.preparedFor.Add(-lead); now.Before(from) {
+	ahead := min(2*wait+time.Second, noticeStands-2*time.Second)
+	if from := w.preparedFor.Add(-ahead); now.Before(from) {
 		ws.seats.enlist(w.class(), ws.width, 0) // the seats tell of a newer roster, which may ask for a longer wait
 		return from
 	}

@@ -54,7 +54,8 @@ func (c *Client) Status(ctx context.Context) []Status {
 			accounts[i].Shard, accounts[i].Seat, accounts[i].Operator = s.shard.number, s.seat, before.Operators[s.seat]
 		})
 	}
-	if calls.Wait(); c.verifier.Roster() != before {
+	calls.Wait()
+	if c.verifier.Roster() != before {
 		_ = c.sleep(ctx, stragglerGrace) // for the newcomer to be dialled
 		return c.Status(ctx)
 	}

@@ -25,8 +25,9 @@ const (
 	// slack is the delay that an honest server is forgiven.
 	slack = 100 * time.Millisecond
 
-	// Asking twice runs up a debt, which a tenth of what is asked pays off. It may grow far enough to leave a dead server, but
-	// no further, so when everything is slow a crowd of Clients does not make it slower. Races may use only the first half.
+	// Each name that is asked of a second server (a hedged request) adds one to a debt, and every repaidShare new names pay one
+	// off. The debt may grow far enough to move all pending lookups off a dead server, but no further, so that a crowd of Clients
+	// does not make a slow registry slower. Races may use only the first half of that credit.
 	leastCredit, creditPerPending = 256, 4
 	repaidShare                   = 10
 	// gatherShare is the part of an answer's usual time for which lookups may be gathered into one ask.
@@ -69,7 +70,7 @@ func (q *query) wentTo(s *server) bool {
 	return slices.ContainsFunc(q.asked, func(a *ask) bool { return a.to.server == s })
 }
 
-// A cohort is the queries made in one step. It stands in for a timer on each.
+// A cohort is the queries made in one step. They share one deadline check, which saves a timer for each.
 type cohort struct {
 	queries  []*query
 	deadline time.Time // the earliest
@@ -100,7 +101,7 @@ type reads struct {
 	mu              sync.Mutex
 	started, closed bool
 	pending         int
-	fresh           []*lookup // not in a query yet
+	arrived         []*lookup // not in a query yet
 	waiting         []*query  // to be asked for, perhaps again
 	cohorts         []*cohort
 	asks            map[uint64]*ask
@@ -135,7 +136,8 @@ func (r *reads) begin(l *lookup) {
 		err = errFull
 	default:
 		r.pending++
-		if r.fresh = append(r.fresh, l); len(r.fresh) == 1 {
+		r.arrived = append(r.arrived, l)
+		if len(r.arrived) == 1 {
 			r.loop.Wake()
 		}
 	}
@@ -146,15 +148,15 @@ func (r *reads) begin(l *lookup) {
 	}
 }
 
-func (r *reads) locked(f func(then *after)) {
-	var then after
+func (r *reads) locked(f func(then *callbacks)) {
+	var then callbacks
 	r.mu.Lock()
 	f(&then)
 	r.mu.Unlock()
 	then.run()
 }
 
-func (r *reads) fail(l *lookup, err error, then *after) {
+func (r *reads) fail(l *lookup, err error, then *callbacks) {
 	if !l.ended {
 		l.ended = true
 		r.pending--
@@ -162,7 +164,7 @@ func (r *reads) fail(l *lookup, err error, then *after) {
 	}
 }
 
-func (r *reads) failAll(queries []*query, err error, then *after) {
+func (r *reads) failAll(queries []*query, err error, then *callbacks) {
 	for _, q := range queries {
 		for l := q.first; l != nil; l = l.next {
 			r.fail(l, err, then)
@@ -172,9 +174,9 @@ func (r *reads) failAll(queries []*query, err error, then *after) {
 
 func (r *reads) run() {
 	r.loop.Run(r.ctx, func(now time.Time) (pause time.Duration, again bool) {
-		r.locked(func(then *after) {
-			pause = pace.After(len(r.fresh), r.usual/gatherShare)
-			r.gather(now)
+		r.locked(func(then *callbacks) {
+			pause = pace.After(len(r.arrived), r.usual/gatherShare)
+			r.makeQueries(now)
 			r.expire(now, then)
 			r.supervise(now)
 			r.dispatch(now, then)
@@ -182,23 +184,23 @@ func (r *reads) run() {
 		})
 		return pause, again
 	})
-	r.locked(func(then *after) {
+	r.locked(func(then *callbacks) {
 		r.closed = true
-		r.gather(time.Now())
+		r.makeQueries(time.Now())
 		for _, c := range r.cohorts {
 			r.failAll(c.queries, errClosed, then)
 		}
 	})
 }
 
-// gather turns the new lookups into queries, one for each name.
-func (r *reads) gather(now time.Time) {
-	if len(r.fresh) == 0 {
+// makeQueries turns the new lookups into queries, one for each name.
+func (r *reads) makeQueries(now time.Time) {
+	if len(r.arrived) == 0 {
 		return
 	}
-	queries, limit := make([]query, 0, len(r.fresh)), now.Add(lookupTimeout)
-	c := &cohort{queries: make([]*query, 0, len(r.fresh)), deadline: limit}
-	for _, l := range r.fresh {
+	queries, limit := make([]query, 0, len(r.arrived)), now.Add(lookupTimeout)
+	c := &cohort{queries: make([]*query, 0, len(r.arrived)), deadline: limit}
+	for _, l := range r.arrived {
 		if l.deadline.IsZero() || l.deadline.After(limit) {
 			l.deadline = limit
 		} else if l.deadline.Before(c.deadline) {
@@ -210,13 +212,14 @@ func (r *reads) gather(now time.Time) {
 		}
 		queries = append(queries, query{first: l})
 		q := &queries[len(queries)-1]
-		if c.queries = append(c.queries, q); l.nonce == nil {
+		c.queries = append(c.queries, q)
+		if l.nonce == nil {
 			r.byName[l.hash] = q
 		}
 	}
 	clear(r.byName)
-	clear(r.fresh)
-	r.fresh, r.cohorts, r.waiting = r.fresh[:0], append(r.cohorts, c), append(r.waiting, c.queries...)
+	clear(r.arrived)
+	r.arrived, r.cohorts, r.waiting = r.arrived[:0], append(r.cohorts, c), append(r.waiting, c.queries...)
 	r.debt = max(0, r.debt-1-len(queries)/repaidShare)
 	r.rate.add(len(queries), now)
 }
@@ -224,7 +227,7 @@ func (r *reads) gather(now time.Time) {
 // credit is how many names may be asked for twice, in all.
 func (r *reads) credit() int { return leastCredit + creditPerPending*r.pending }
 
-// hedge backs an ask up, if that can be afforded.
+// hedge has another server asked for all that is open in a, if the debt allows it.
 func (r *reads) hedge(a *ask) {
 	if r.debt+a.open <= r.credit() {
 		r.debt += r.backUp(a)
@@ -232,7 +235,7 @@ func (r *reads) hedge(a *ask) {
 }
 
 // expire fails the lookups whose time is up, and forgets the cohorts that have ended.
-func (r *reads) expire(now time.Time, then *after) {
+func (r *reads) expire(now time.Time, then *callbacks) {
 	r.cohorts = slices.DeleteFunc(r.cohorts, func(c *cohort) bool {
 		if now.After(c.deadline) {
 			for _, q := range c.queries {
@@ -257,7 +260,7 @@ func (r *reads) supervise(now time.Time) {
 	for _, s := range r.servers {
 		s.standing.overdue = false
 	}
-	rivalled := len(r.asks) > 0 && r.census(now).trusted > 1
+	rivalled := len(r.asks) > 0 && r.census(now).unbanned > 1
 	for _, a := range r.asks {
 		age := now.Sub(a.sent)
 		switch {
@@ -281,7 +284,7 @@ func (r *reads) supervise(now time.Time) {
 	}
 	// What a server that has stopped was asked since will not come either, and need not wait out its own patience.
 	for _, a := range r.asks {
-		if !a.heard && !a.backedUp && (a.to.standing.overdue || a.to.silent(now, hush)) {
+		if !a.heard && !a.backedUp && (a.to.standing.overdue || a.to.silent(now, quietLimit)) {
 			r.probe(now)
 			r.hedge(a)
 		}
@@ -357,19 +360,20 @@ func (r *reads) forget(a *ask) {
 }
 
 func (r *reads) lost(s *server) {
-	r.locked(func(*after) {
+	r.locked(func(*callbacks) {
 		s.standing.raced = 0
 		r.abandon(s)
 	})
 }
 
 // dispatch sends each waiting query to the next server for it.
-func (r *reads) dispatch(now time.Time, then *after) {
-	if r.waiting = slices.DeleteFunc(r.waiting, func(q *query) bool { return !q.waiting() }); len(r.waiting) == 0 {
+func (r *reads) dispatch(now time.Time, then *callbacks) {
+	r.waiting = slices.DeleteFunc(r.waiting, func(q *query) bool { return !q.waiting() })
+	if len(r.waiting) == 0 {
 		return
 	}
 	list, census := candidates(r.servers, now), r.census(now)
-	short := max(0, standby-census.trusted)
+	short := max(0, standby-census.unbanned)
 	defer func() { r.recruit(census, short, now) }()
 	if len(list) == 0 {
 		short = standby
@@ -378,12 +382,13 @@ func (r *reads) dispatch(now time.Time, then *after) {
 		}
 		return
 	}
-	if list = slices.DeleteFunc(list, func(c candidate) bool { return c.silent(now, firstPatience) }); len(list) == 0 {
+	list = slices.DeleteFunc(list, func(c candidate) bool { return c.silent(now, firstPatience) })
+	if len(list) == 0 {
 		short = standby
 		return
 	}
-	favourite(list)
-	favourite(list[1:])
+	promoteBest(list)
+	promoteBest(list[1:])
 	r.usual = list[0].standing.usual
 	if len(list) > 1 { // the runner-up's stripes must be there before they are needed
 		list[1].widen(r.stripesFor(list[1]), now)
@@ -402,7 +407,7 @@ func (r *reads) dispatch(now time.Time, then *after) {
 		case i < 0:
 			r.waiting = append(r.waiting, q)
 		case q.first.nonce != nil:
-			r.place(list[i:], []*query{q}, now)
+			r.askAndRace(list[i:], []*query{q}, now)
 		default:
 			shares[i] = append(shares[i], q)
 		}
@@ -419,7 +424,7 @@ func (r *reads) spread(list []candidate, queries []*query, now time.Time) {
 	stripes := max(1, list[0].widen(r.stripesFor(list[0]), now))
 	each := min(max((len(queries)+stripes-1)/stripes, stripeNames), maxAsk)
 	for part := range slices.Chunk(queries, each) {
-		r.place(list, part, now)
+		r.askAndRace(list, part, now)
 	}
 }
 
@@ -438,8 +443,8 @@ func (r *reads) owes(s *server, q *query) bool {
 	return slices.ContainsFunc(q.asked, func(a *ask) bool { return a.to.server == s && !a.refused && r.asks[a.ID] != nil })
 }
 
-// place asks list[0] for queries, and its nearest rivals too if a race is due.
-func (r *reads) place(list []candidate, queries []*query, now time.Time) {
+// askAndRace asks list[0] for queries, and its nearest rivals too if a race is due.
+func (r *reads) askAndRace(list []candidate, queries []*query, now time.Time) {
 	rivals, shared := list[1:min(racers, len(list))], queries[:0]
 	if cost := len(rivals) * len(queries); list[0].standing.raced == 0 && r.debt+cost <= r.credit()/2 {
 		shared = queries
@@ -464,7 +469,8 @@ func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) *
 	a.ID, a.Names = r.lastID.Add(1), make([]record.NameHash, len(queries))
 	only := []*ask{a}
 	for i, q := range queries {
-		if a.Names[i] = q.first.hash; q.asked == nil {
+		a.Names[i] = q.first.hash
+		if q.asked == nil {
 			q.asked = only // shared, and full: appending copies it
 		} else {
 			q.asked = append(q.asked, a)
@@ -486,21 +492,22 @@ func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) *
 	if a.on != nil {
 		a.on.Send(&a.Ask)
 	}
-	if to.standing.usual > 0 && now.UnixNano()-to.spoke.Load() > int64(hush) {
+	if to.standing.usual > 0 && now.UnixNano()-to.spoke.Load() > int64(quietLimit) {
 		to.probe(now)
 	}
 	return a
 }
 
-// refused turns to another server, which runs up no debt since this one did no work.
+// refused takes a server's refusal of an ask, and turns to another server. That adds no debt, since this one did no work.
 func (r *reads) refused(s *server, m *wire.Refusal) {
-	r.locked(func(then *after) {
+	r.locked(func(then *callbacks) {
 		a, now := r.asks[m.ID], time.Now()
 		if a == nil || a.to.server != s || a.refused {
 			return
 		}
 		// One that took its time to refuse is still held to the ask, so it is banned if another can answer.
-		if a.refused = true; now.Sub(a.sent) < a.to.roundTrip+slack {
+		a.refused = true
+		if now.Sub(a.sent) < a.to.roundTrip+slack {
 			defer r.forget(a)
 		}
 		s.standing.busyUntil, s.standing.overloaded = now.Add(min(retryTime(m), time.Second)), m.Reason == wire.Overloaded
@@ -514,12 +521,13 @@ func (r *reads) refused(s *server, m *wire.Refusal) {
 }
 
 // shed fails the queries that more servers have turned away than can be lying.
-func (r *reads) shed(a *ask, err error, then *after) {
+func (r *reads) shed(a *ask, err error, then *callbacks) {
 	for i, q := range a.queries {
 		if q == nil {
 			continue
 		}
-		if q.turnedAway++; q.turnedAway >= r.verifier.Size().OneHonest() {
+		q.turnedAway++
+		if q.turnedAway >= r.verifier.Size().OneHonest() {
 			r.failAll(a.queries[i:i+1], err, then)
 		}
 	}
@@ -541,12 +549,12 @@ func (r *reads) answered(s *server, m *wire.Answer) error {
 	switch {
 	case err == nil:
 		r.deliver(a, m, vouchers, arrived)
-	case errors.Is(err, cert.ErrUnknownRoster):
+	case errors.Is(err, cert.ErrUnknownRoster): // server.take parks the answer until the roster has been fetched.
 	case errors.Is(err, cert.ErrRetired) || len(m.Statements) > 0 && m.Statements[0].Roster < r.verifier.Roster().Version():
 		// An honest answer can be overtaken by a change to the roster.
 		r.refused(s, &wire.Refusal{ID: m.ID, Reason: wire.NotReady})
 	default:
-		r.locked(func(*after) {
+		r.locked(func(*callbacks) {
 			s.standing.strike(arrived, 16*firstBan)
 			r.abandon(s)
 		})
@@ -565,19 +573,21 @@ func (r *reads) verifyAnswer(ask *cert.Ask, answer *cert.Answer) ([]roster.Set, 
 	}
 	vouchers := make([]roster.Set, len(answer.Items))
 	for i := range answer.Items {
-		if vouchers[i], err = reading.Fresh(&answer.Items[i]); err != nil {
+		vouchers[i], err = reading.Fresh(&answer.Items[i])
+		if err != nil {
 			return nil, err
 		}
 	}
 	return vouchers, nil
 }
 
+// deliver ends the lookups that a verified answer settles, and notes how long the server took.
 func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived time.Time) {
 	results, ended := make([]Result, 0, len(m.Items)*5/4), make([]*lookup, 0, len(m.Items)*5/4)
 	r.mu.Lock()
 	if under := m.Statements[0].Roster; under > r.checkedUnder || m.Checkpoint.Number > r.checkpoint.Number {
 		own := new(cert.CertifiedCheckpoint) // a copy does not keep the rest of the message in memory
-		if codec.Decode(codec.Append(nil, m.Checkpoint), own) == nil {
+		if err := codec.Decode(codec.Append(nil, m.Checkpoint), own); err == nil {
 			r.checkpoint, r.checkedUnder = own, under
 		}
 	}
@@ -588,7 +598,8 @@ func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived t
 			continue
 		}
 		a.queries[item.Position] = nil
-		if a.open--; q.answeredBy == nil {
+		a.open--
+		if q.answeredBy == nil {
 			q.answeredAt, q.answeredBy = arrived, a
 		}
 		for l := q.first; l != nil; l = l.next {

@@ -75,9 +75,9 @@ func (r *rig) step(wait time.Duration, lookups int, want ...int) {
 	for range lookups {
 		r.names++
 		r.pending++
-		r.fresh = append(r.fresh, &lookup{hash: record.NameHash{byte(r.names), byte(r.names >> 8)}})
+		r.arrived = append(r.arrived, &lookup{hash: record.NameHash{byte(r.names), byte(r.names >> 8)}})
 	}
-	r.gather(r.now)
+	r.makeQueries(r.now)
 	r.supervise(r.now)
 	r.dispatch(r.now, nil)
 	for seat := range want {
@@ -90,7 +90,7 @@ func (r *rig) step(wait time.Duration, lookups int, want ...int) {
 // speak has some servers reply to their probes.
 func (r *rig) speak(seats ...int) {
 	for _, seat := range seats {
-		r.servers[seat].doubted.Store(false)
+		r.servers[seat].unheard.Store(false)
 	}
 }
 
@@ -122,7 +122,7 @@ func TestOneNameThatIsHeldUpDoesNotDriveAReaderAway(t *testing.T) {
 func TestAColdReaderAsksASecondServerAsSoonAsItHasOne(t *testing.T) {
 	r := newRig(t, 2)
 	r.servers[0].standing, r.servers[1].standing, r.servers[1].conn = standing{}, standing{}, nil
-	r.servers[1].attempt.phase = shaking
+	r.servers[1].attempt.phase = handshaking
 	r.step(0, 1, 1, 0)
 	r.servers[1].conn = &r.sinks[1]
 	r.step(time.Millisecond, 0, 1, 1)

@@ -14,9 +14,9 @@ import (
 const (
 	// longestRest bounds how long a seat's own word keeps writes away from it.
 	longestRest = 2 * time.Second
-	// A seat that has refused something is put behind the others for firstDoubt, and for longer if it does so again. One
-	// that has been caught lying starts at liarsDoubt.
-	firstDoubt, liarsDoubt, longestDoubt = time.Second, time.Minute, 5 * time.Minute
+	// A seat that has refused something is demoted, which puts it behind the others: for firstDemotion, and for longer if it
+	// refuses again. One that has been caught lying starts at liarsDemotion.
+	firstDemotion, liarsDemotion, longestDemotion = time.Second, time.Minute, 5 * time.Minute
 	// A seat does not acknowledge a notice, so one that is paused or cut off seems to take it. While others refuse, the Client would
 	// end up with only such seats and the liars. So for waryFor after a refusal it makes sure that the seats still answer.
 	waryFor = 2 * longestRest
@@ -45,8 +45,8 @@ type seat struct {
 	// A seat that has refused a write rests: it is sent nothing new of that class until the time that it named.
 	restsUntil   [classes]time.Time
 	overloaded   [classes]bool // that was its reason
-	doubt        time.Duration
-	doubtedUntil time.Time
+	demotion     time.Duration
+	demotedUntil time.Time
 	refusedAt    time.Time
 	shunned      bool // it has been caught lying
 	expelled     bool // its connection is being closed for a forgery
@@ -54,7 +54,7 @@ type seat struct {
 	// As of the last survey.
 	conn      transport.Conn
 	roundTrip time.Duration
-	doubted   bool
+	demoted   bool
 
 	notices         []record.Digest
 	firsts, backups [][]byte
@@ -68,7 +68,7 @@ type seats struct {
 	busyUntil time.Time // more seats than can lie have lately refused
 
 	// As of the last survey.
-	order      []int               // of all the seats: the nearest first, and the doubted last
+	order      []int               // of all the seats: the nearest first, and the demoted last
 	usable     [classes]roster.Set // connected, live and not resting
 	overloaded [classes]bool       // more seats than can lie are resting for that reason
 	connected  roster.Set
@@ -91,12 +91,15 @@ func (ss *seats) survey(now time.Time) {
 	ss.usable, ss.connected, ss.mute, ss.untried, ss.short = [classes]roster.Set{}, 0, 0, false, 0
 	for number := range ss.all {
 		s, link := &ss.all[number], ss.shard.operators[number].link()
-		s.conn, s.roundTrip, s.doubted = link.conn, link.roundTrip, now.Before(s.doubtedUntil)
+		s.conn, s.roundTrip, s.demoted = link.conn, link.roundTrip, now.Before(s.demotedUntil)
 		ss.untried = ss.untried || link.conn == nil && link.err == nil
 		if link.conn != nil {
 			ss.connected = ss.connected.With(number)
 			ss.shard.operators[number].greet()
-			if now.Before(ss.waryUntil) && ss.shard.operators[number].sound(now) {
+		}
+		if link.conn != nil && now.Before(ss.waryUntil) {
+			ignores := ss.shard.operators[number].ignoresPings(now)
+			if ignores {
 				ss.mute = ss.mute.With(number)
 			}
 		}
@@ -114,8 +117,8 @@ func (ss *seats) survey(now time.Time) {
 }
 
 func (s *seat) remoteness() time.Duration {
-	if s.doubted {
-		return s.roundTrip + s.doubt
+	if s.demoted {
+		return s.roundTrip + s.demotion
 	}
 	return s.roundTrip
 }
@@ -128,7 +131,7 @@ func (ss *seats) pick(c class, count int, skip roster.Set) (picked roster.Set) {
 	return picked
 }
 
-// passedOver returns those of the nearest count seats that will take a claim, but are doubted. Liars need never refuse anything, so
+// passedOver returns those of the nearest count seats that will take a claim, but are demoted. Liars need never refuse anything, so
 // a Client that left out whoever does would end up with the liars and one busy honest seat.
 func (ss *seats) passedOver(count int) (seats roster.Set) {
 	for number := range ss.usable[claims].Seats() {
@@ -138,15 +141,15 @@ func (ss *seats) passedOver(count int) (seats roster.Set) {
 				nearer++
 			}
 		}
-		if ss.all[number].doubted && nearer < count {
+		if ss.all[number].demoted && nearer < count {
 			seats = seats.With(number)
 		}
 	}
 	return seats
 }
 
-// enlist is pick for a caller that needs them all. If there are too few, more seats are dialled, but not under overload: a crowd
-// that answered refusals with handshakes would make it worse.
+// enlist is pick for a caller that needs all count seats. If there are too few, more are dialled at the end of the step, but
+// not under overload: a crowd that answered refusals with handshakes would make the overload worse.
 func (ss *seats) enlist(c class, count int, skip roster.Set) roster.Set {
 	picked := ss.pick(c, count, skip)
 	if !ss.overloaded[c] {
@@ -173,9 +176,9 @@ func (ss *seats) rank(list []int, among roster.Set, count int) []int {
 	return list
 }
 
-// trusted cuts the doubted seats off the end of a ranked list, but leaves at least one seat.
-func (ss *seats) trusted(ranked []int) []int {
-	for len(ranked) > 1 && ss.all[ranked[len(ranked)-1]].doubted {
+// withoutDemoted cuts the demoted seats off the end of a ranked list, but leaves at least one seat.
+func (ss *seats) withoutDemoted(ranked []int) []int {
+	for len(ranked) > 1 && ss.all[ranked[len(ranked)-1]].demoted {
 		ranked = ranked[:len(ranked)-1]
 	}
 	return ranked
@@ -207,12 +210,12 @@ func (ss *seats) refused(number int, c class, m *wire.Refusal, now time.Time) {
 	if !now.Before(s.restsUntil[c]) {
 		s.restsUntil[c], s.overloaded[c] = now.Add(min(retryTime(m), longestRest)), m.Reason == wire.Overloaded
 	}
-	s.suspect(now, firstDoubt)
+	s.demote(now, firstDemotion)
 	s.refusedAt, ss.waryUntil = now, now.Add(waryFor)
 	ss.pardon(now)
 }
 
-// pardon forgets the doubts of the seats that have lately refused, if there are more of them than can lie. The whole registry is
+// pardon lifts the demotions of the seats that have lately refused, if there are more of them than can lie. The whole registry is
 // then busy, and once that is over the nearest seats will be the best again.
 func (ss *seats) pardon(now time.Time) {
 	var refusers roster.Set
@@ -227,7 +230,7 @@ func (ss *seats) pardon(now time.Time) {
 	ss.busyUntil = now.Add(waryFor)
 	for number := range refusers.Seats() {
 		if s := &ss.all[number]; !s.shunned {
-			s.doubt, s.doubtedUntil = 0, time.Time{}
+			s.demotion, s.demotedUntil = 0, time.Time{}
 		}
 	}
 }
@@ -235,7 +238,7 @@ func (ss *seats) pardon(now time.Time) {
 // shun notes that a seat has lied. It is still used if there are too few others, since it can do no harm then.
 func (ss *seats) shun(number int, now time.Time) {
 	ss.all[number].shunned = true
-	ss.all[number].suspect(now, liarsDoubt)
+	ss.all[number].demote(now, liarsDemotion)
 }
 
 // expel shuns a seat that has sent a forgery, and is about to be hung up on.
@@ -244,18 +247,18 @@ func (ss *seats) expel(number int, now time.Time) {
 	ss.all[number].expelled = true
 }
 
-// suspect puts the seat behind the others, for four times as long as before if it has offended again soon after.
-func (s *seat) suspect(now time.Time, atLeast time.Duration) {
-	switch since := now.Sub(s.doubtedUntil); {
-	case since > 4*s.doubt:
-		s.doubt = 0
+// demote puts the seat behind the others, for four times as long as before if it has offended again soon after.
+func (s *seat) demote(now time.Time, atLeast time.Duration) {
+	switch since := now.Sub(s.demotedUntil); {
+	case since > 4*s.demotion:
+		s.demotion = 0
 	case since >= 0:
-		s.doubt *= 4
-	case s.doubt >= atLeast:
+		s.demotion *= 4
+	case s.demotion >= atLeast:
 		return
 	}
-	s.doubt = min(max(s.doubt, atLeast), longestDoubt)
-	s.doubtedUntil = now.Add(s.doubt)
+	s.demotion = min(max(s.demotion, atLeast), longestDemotion)
+	s.demotedUntil = now.Add(s.demotion)
 }
 
 func (ss *seats) notify(number int, notice record.Digest) {

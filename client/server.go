@@ -46,11 +46,11 @@ type server struct {
 	dialErr    error          // why there is none; nil unless the last one, or the last attempt at one, failed
 	roundTrip  time.Duration  // the shortest seen on this connection
 	unready    bool           // it has said that it is not live or has no quorum, or has ignored a ping
-	rechecking bool           // it will soon be asked again
+	rechecking bool           // a timer will soon ask it again whether it is ready
 	ticker     *time.Timer
 	idleTicks  int
 	pingID     uint64
-	unanswered bool // the last ping
+	unanswered bool // the last ping has had no reply
 	pinged     time.Time
 	calls      map[uint64]chan wire.Message
 	parked     parking
@@ -61,7 +61,7 @@ type server struct {
 
 	used     atomic.Bool  // it has been sent a request since the last tick
 	attempt  attempt      // guarded by the lock of shard.connector
-	doubted  atomic.Bool  // it has been probed, and has said nothing since
+	unheard  atomic.Bool  // it has been probed, and has said nothing since
 	spoke    atomic.Int64 // when it last said anything, in Unix nanoseconds
 	standing standing     // guarded by the lock of shard.reads
 }
@@ -76,7 +76,7 @@ func (s *server) attach(conn transport.Conn, roundTrip time.Duration) {
 	defer s.mu.Unlock()
 	s.conn, s.dialErr, s.roundTrip, s.unready, s.idleTicks = conn, nil, roundTrip, false, 0
 	s.pingID, s.unanswered = 0, false
-	s.doubted.Store(false)
+	s.unheard.Store(false)
 }
 
 // failed notes why there is no connection.
@@ -124,7 +124,8 @@ func (s *server) use(conn transport.Conn) error {
 // take deals with a message from any of the server's connections.
 func (s *server) take(m wire.Message) {
 	s.spoke.Store(time.Now().UnixNano())
-	if s.doubted.Swap(false) {
+	wasUnheard := s.unheard.Swap(false)
+	if wasUnheard {
 		s.shard.reads.loop.Wake()
 	}
 	if err := s.receive(m); errors.Is(err, cert.ErrUnknownRoster) {
@@ -189,7 +190,8 @@ func (s *server) tick(conn transport.Conn) {
 		return
 	}
 	s.idleTicks++
-	if s.used.Swap(false) {
+	used := s.used.Swap(false)
+	if used {
 		s.idleTicks = 0
 	}
 	if s.idleTicks >= maxIdleTicks {
@@ -211,8 +213,8 @@ func (s *server) greet() {
 	}
 }
 
-// sound keeps pinging a connection, and reports whether the server has left a ping unanswered for too long.
-func (s *server) sound(now time.Time) (mute bool) {
+// ignoresPings keeps pinging a connection, and reports whether the server has left a ping unanswered for too long.
+func (s *server) ignoresPings(now time.Time) (mute bool) {
 	const pause, grace = 200 * time.Millisecond, 300 * time.Millisecond
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -257,11 +259,12 @@ func (s *server) recheck() {
 	s.send(&wire.GetStatus{ID: s.shard.lastID.Add(1)})
 }
 
-// probe doubts the server until it says something. The caller holds the lock of shard.reads.
+// probe asks the server for a short reply, and counts it as unheard until it says something. The caller holds the lock of shard.reads.
 func (s *server) probe(now time.Time) {
-	if !s.doubted.Swap(true) {
+	alreadyProbed := s.unheard.Swap(true)
+	if !alreadyProbed {
 		s.standing.probed = now
-		s.askRosters() // no reply is shorter
+		s.askRosters() // No other request has a shorter reply.
 	}
 }
 
@@ -273,7 +276,8 @@ func (s *server) askRosters() {
 func (s *server) receive(m wire.Message) (err error) {
 	switch m := m.(type) {
 	case *wire.Answer:
-		if !s.reply(m.ID, m) {
+		called := s.reply(m.ID, m)
+		if !called {
 			s.answering.Lock()
 			defer s.answering.Unlock()
 			err = s.shard.reads.answered(s, m)
@@ -283,7 +287,10 @@ func (s *server) receive(m wire.Message) (err error) {
 	case *wire.Refusal:
 		if !m.Record.IsZero() {
 			s.shard.writes.refused(s, m)
-		} else if !s.reply(m.ID, m) {
+			break
+		}
+		called := s.reply(m.ID, m)
+		if !called {
 			s.shard.reads.refused(s, m)
 		}
 	case *wire.Status:
@@ -308,10 +315,10 @@ func (s *server) full(retryAfter time.Duration) {
 	now, refusal := time.Now(), &wire.Refusal{Reason: wire.Overloaded, RetryMS: int(retryAfter.Milliseconds())}
 	until := now.Add(retryTime(refusal))
 	s.shard.connector.postpone(s, until)
-	s.shard.reads.locked(func(*after) { s.standing.busyUntil, s.standing.overloaded = until, true })
+	s.shard.reads.locked(func(*callbacks) { s.standing.busyUntil, s.standing.overloaded = until, true })
 	if s.seat != noSeat {
 		ws := s.shard.writes
-		ws.locked(func(*after) {
+		ws.locked(func(*callbacks) {
 			for c := range classes {
 				ws.seats.refused(s.seat, c, refusal, now)
 			}
@@ -383,7 +390,8 @@ func (s *server) await(ctx context.Context) error {
 		if conn, _ := s.state(); conn != nil {
 			return nil
 		}
-		if !s.shard.connector.dial(s) {
+		underWay := s.shard.connector.dial(s)
+		if !underWay {
 			_, err := s.state()
 			return cmp.Or(err, ErrClosed)
 		}
@@ -439,8 +447,8 @@ func (s *server) getRosters(ctx context.Context, after uint64) (*wire.Rosters, e
 	return call[*wire.Rosters](ctx, s, func(id uint64) wire.Message { return &wire.GetRosters{ID: id, After: after} })
 }
 
-// poll puts one request to all of servers at once. It returns the results of those that succeed, without waiting longer
-// than grace after the enough-th of them.
+// poll puts one request to all of servers at once, and returns the results of those that succeed. Once enough have
+// succeeded, it waits at most grace for the rest.
 func poll[T any](ctx context.Context, servers []*server, enough int, grace time.Duration, request func(context.Context, *server) (T, error)) (results []T, lastErr error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -453,7 +461,10 @@ func poll[T any](ctx context.Context, servers []*server, enough int, grace time.
 			defer mu.Unlock()
 			if err != nil {
 				lastErr = err
-			} else if results = append(results, result); len(results) == enough {
+				return
+			}
+			results = append(results, result)
+			if len(results) == enough {
 				time.AfterFunc(grace, cancel)
 			}
 		})

@@ -17,7 +17,7 @@ const (
 	// stripeNames is how many answers a new connection can carry in its first round trip.
 	stripeNames = 12
 	maxStripes  = 8
-	// distant is the round trip from which that matters.
+	// distant is the shortest round trip for which stripes are worth their handshakes.
 	distant = 20 * time.Millisecond
 	// manyWrites is how many writes under way make a Client a heavy writer.
 	manyWrites = 32
@@ -44,7 +44,7 @@ func (m *meter) add(n int, now time.Time) {
 	m.at = now
 }
 
-// in returns how many come in a time.
+// in returns how many are expected in a time d, at the present rate.
 func (m *meter) in(d time.Duration) int { return int(m.count * float64(d) / float64(rateMemory)) }
 
 // stripesFor returns how many stripes the present load needs to a server.
@@ -124,7 +124,7 @@ func (s *server) readStripe(conn transport.Conn) {
 
 // lostStripe has what was asked on a connection asked again.
 func (r *reads) lostStripe(conn transport.Conn) {
-	r.locked(func(*after) {
+	r.locked(func(*callbacks) {
 		for _, a := range r.asks {
 			if a.on == conn {
 				r.backUp(a)

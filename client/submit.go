@@ -12,9 +12,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// An Outcome is the proof that a write is saved. A write that is not saved has an error instead.
+// An Outcome shows that a write is saved. A write that is not saved has an error instead.
 type Outcome struct {
-	// Certified is the record that holds the write, with its proof.
+	// Certified is the record that holds the write, with what certifies it.
 	Certified *cert.Certified
 	// Unchanged is set if the name was already as the caller asked, so that no new version was needed.
 	Unchanged bool
@@ -82,7 +82,7 @@ func (c *Client) decide(ctx context.Context, r *record.Record) (*cert.Certified,
 	return wait(ctx, func(done func(*cert.Certified, error)) func(error) {
 		w, ws := &write{record: r, done: done}, c.shardOf(r.Slot().Name).writes
 		ws.begin(w)
-		return func(cause error) { ws.locked(func(then *after) { ws.giveUp(w, cause, then) }) }
+		return func(cause error) { ws.locked(func(then *callbacks) { ws.giveUp(w, cause, then) }) }
 	})
 }
 
@@ -125,10 +125,13 @@ func persist[T any](ctx context.Context, c *Client, r *record.Record, send func(
 		if errors.Is(err, ErrOutcomeUnknown) {
 			unknown = err
 		}
-		if errors.Is(err, ErrOverloaded) && c.backOff(ctx, attempt, err) {
-			continue
+		if errors.Is(err, ErrOverloaded) {
+			inTime := c.backOff(ctx, attempt, err)
+			if inTime {
+				continue
+			}
 		}
-		// That a later attempt was turned away for now does not undo one that left.
+		// If the record left in an earlier attempt it may still be saved, even though this attempt was turned away.
 		if refused, ok := errors.AsType[*RefusedError](err); ok && refused.Temporary() && unknown != nil {
 			return none, unknown
 		}

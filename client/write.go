@@ -190,7 +190,11 @@ func (c *Client) sign(next record.Content, from *record.Record, keys []record.Si
 func (c *Client) lookupPatiently(ctx context.Context, name string) (*Result, error) {
 	for attempt := 0; ; attempt++ {
 		result, err := c.Lookup(ctx, name)
-		if RetryAfter(err) == 0 || !c.backOff(ctx, attempt, err) {
+		if RetryAfter(err) == 0 {
+			return result, err
+		}
+		inTime := c.backOff(ctx, attempt, err)
+		if !inTime {
 			return result, err
 		}
 	}

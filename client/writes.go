@@ -36,32 +36,32 @@ type write struct {
 
 	// The rest is guarded by the lock of writes.
 	wake       time.Time // when to look at it next
-	place      int       // in the agenda
+	index      int       // in the schedule
 	ended      bool
-	stuckSince time.Time // when too few seats would first take it
+	stuckSince time.Time // when it first found too few seats to take it
 	reported   Progress
 	notice     *notice // nil unless it is a claim
 	delivery
 }
 
-// An agenda is a heap of the writes under way, with the one to look at soonest on top.
-type agenda []*write
+// A schedule is a heap of the writes under way, with the one to look at soonest on top.
+type schedule []*write
 
-func (a agenda) Len() int           { return len(a) }
-func (a agenda) Less(i, j int) bool { return a[i].wake.Before(a[j].wake) }
+func (a schedule) Len() int           { return len(a) }
+func (a schedule) Less(i, j int) bool { return a[i].wake.Before(a[j].wake) }
 
-func (a agenda) Swap(i, j int) {
+func (a schedule) Swap(i, j int) {
 	a[i], a[j] = a[j], a[i]
-	a[i].place, a[j].place = i, j
+	a[i].index, a[j].index = i, j
 }
 
-func (a *agenda) Push(x any) {
+func (a *schedule) Push(x any) {
 	w := x.(*write)
-	w.place = len(*a)
+	w.index = len(*a)
 	*a = append(*a, w)
 }
 
-func (a *agenda) Pop() any {
+func (a *schedule) Pop() any {
 	last := len(*a) - 1
 	w := (*a)[last]
 	(*a)[last] = nil
@@ -76,7 +76,7 @@ type writes struct {
 
 	mu              sync.Mutex
 	started, closed bool
-	agenda          agenda
+	schedule        schedule
 	stirred         bool                     // a connection has come or gone, so every write is to be looked at
 	bySlot          map[record.Slot][]*write // of those revealed
 	byDigest        map[record.Digest]record.Slot
@@ -93,8 +93,8 @@ func newWrites(sh *shard) *writes {
 	}
 }
 
-func (ws *writes) locked(f func(then *after)) {
-	var then after
+func (ws *writes) locked(f func(then *callbacks)) {
+	var then callbacks
 	ws.mu.Lock()
 	f(&then)
 	ws.mu.Unlock()
@@ -127,14 +127,14 @@ func (ws *writes) admit(w *write) error {
 	case ws.closed || ws.ctx.Err() != nil:
 		w.ended = true
 		return errClosed
-	case len(ws.agenda) >= ws.maxPending || isClaim && len(ws.notices.byDigest) >= noticesPerWrite*ws.maxPending:
+	case len(ws.schedule) >= ws.maxPending || isClaim && len(ws.notices.byDigest) >= noticesPerWrite*ws.maxPending:
 		w.ended = true
 		return errFull
 	}
 	if isClaim {
 		w.notice = ws.notices.join(w)
 	}
-	heap.Push(&ws.agenda, w)
+	heap.Push(&ws.schedule, w)
 	ws.wake()
 	return nil
 }
@@ -142,16 +142,16 @@ func (ws *writes) admit(w *write) error {
 // hasten has a write looked at in the next step.
 func (ws *writes) hasten(w *write) {
 	w.wake = time.Time{}
-	heap.Fix(&ws.agenda, w.place)
+	heap.Fix(&ws.schedule, w.index)
 	ws.wake()
 }
 
-func (ws *writes) end(w *write, shown *cert.Certified, err error, then *after) {
+func (ws *writes) end(w *write, shown *cert.Certified, err error, then *callbacks) {
 	if w.ended {
 		return
 	}
 	w.ended = true
-	heap.Remove(&ws.agenda, w.place)
+	heap.Remove(&ws.schedule, w.index)
 	if w.notice != nil {
 		ws.notices.leave(w, shown != nil)
 	}
@@ -183,7 +183,7 @@ func (ws *writes) unlist(w *write) {
 
 // giveUp ends a write without an outcome. It counts as refused only if the record never left: one seat that has it, even
 // one that said it had turned it away, can have it certified at any time.
-func (ws *writes) giveUp(w *write, cause error, then *after) {
+func (ws *writes) giveUp(w *write, cause error, then *callbacks) {
 	if w.revealed() {
 		ws.end(w, nil, w.unknown(cause), then)
 	} else {
@@ -202,40 +202,40 @@ func (ws *writes) run() {
 		case <-timer.C:
 		}
 		began := time.Now()
-		ws.locked(func(then *after) { timer.Reset(time.Until(ws.step(time.Now(), then))) })
+		ws.locked(func(then *callbacks) { timer.Reset(time.Until(ws.step(time.Now(), then))) })
 		time.Sleep(stepEvery - time.Since(began))
 	}
-	ws.locked(func(then *after) {
+	ws.locked(func(then *callbacks) {
 		ws.closed = true
-		for len(ws.agenda) > 0 {
-			ws.giveUp(ws.agenda[0], ErrClosed, then)
+		for len(ws.schedule) > 0 {
+			ws.giveUp(ws.schedule[0], ErrClosed, then)
 		}
 	})
 }
 
 // step looks at the writes that are due, sends what comes of that, and returns when the next step is due.
-func (ws *writes) step(now time.Time, then *after) (next time.Time) {
+func (ws *writes) step(now time.Time, then *callbacks) (next time.Time) {
 	if ws.stirred {
 		ws.stirred = false
-		for _, w := range ws.agenda {
+		for _, w := range ws.schedule {
 			w.wake = time.Time{}
 		}
 	}
 	ws.seats.survey(now)
-	for len(ws.agenda) > 0 && !ws.agenda[0].wake.After(now) {
-		w := ws.agenda[0]
+	for len(ws.schedule) > 0 && !ws.schedule[0].wake.After(now) {
+		w := ws.schedule[0]
 		wake := ws.look(w, now, then)
 		if !w.ended {
 			w.wake = earliest(wake, w.deadline)
-			heap.Fix(&ws.agenda, w.place)
+			heap.Fix(&ws.schedule, w.index)
 		}
 	}
 	ws.seats.flush()
-	ws.writing.Store(int64(len(ws.agenda)))
+	ws.writing.Store(int64(len(ws.schedule)))
 	ws.seats.recruit(now)
 	next = earliest(now.Add(time.Hour), ws.notices.sweep(now))
-	if len(ws.agenda) > 0 {
-		next = earliest(next, ws.agenda[0].wake)
+	if len(ws.schedule) > 0 {
+		next = earliest(next, ws.schedule[0].wake)
 	}
 	return next
 }
@@ -249,7 +249,7 @@ func earliest(t, limit time.Time) time.Time {
 }
 
 // look does what is due for a write. Unless that ends the write, it returns a later time at which to look again.
-func (ws *writes) look(w *write, now time.Time, then *after) (wake time.Time) {
+func (ws *writes) look(w *write, now time.Time, then *callbacks) (wake time.Time) {
 	switch {
 	case !w.deadline.IsZero() && !now.Before(w.deadline):
 		ws.giveUp(w, context.DeadlineExceeded, then)
@@ -284,7 +284,7 @@ func (ws *writes) look(w *write, now time.Time, then *after) (wake time.Time) {
 
 // stuck deals with a write that too few seats will take. If some are overloaded it is refused at once, since its caller
 // may have something better to do than wait. Otherwise connections are given time to come.
-func (ws *writes) stuck(w *write, now time.Time, then *after) (wake time.Time) {
+func (ws *writes) stuck(w *write, now time.Time, then *callbacks) (wake time.Time) {
 	if w.stuckSince.IsZero() {
 		w.stuckSince = now
 	}
@@ -301,7 +301,7 @@ func (ws *writes) stuck(w *write, now time.Time, then *after) (wake time.Time) {
 }
 
 // report tells Config.Progress of a change in how a write stands.
-func (ws *writes) report(w *write, p Progress, then *after) {
+func (ws *writes) report(w *write, p Progress, then *callbacks) {
 	if ws.progress == nil {
 		return
 	}
@@ -327,7 +327,7 @@ func (ws *writes) connect() (ready bool) {
 func (ws *writes) stir() {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	if len(ws.agenda) > 0 {
+	if len(ws.schedule) > 0 {
 		ws.stirred = true
 		ws.wake()
 	}
@@ -341,7 +341,7 @@ func (ws *writes) lost(s *server) {
 	now := time.Now()
 	ws.mu.Lock()
 	ws.withdrawNotices(s.seat, now)
-	for _, w := range ws.agenda {
+	for _, w := range ws.schedule {
 		w.holders = w.holders.Without(s.seat)
 	}
 	ws.mu.Unlock()
@@ -354,7 +354,7 @@ func (ws *writes) refused(s *server, m *wire.Refusal) {
 		return
 	}
 	now := time.Now()
-	ws.locked(func(then *after) {
+	ws.locked(func(then *callbacks) {
 		if n := ws.notices.byDigest[m.Record]; n != nil {
 			ws.noticeRefused(n, s.seat, m, now)
 			return
@@ -396,17 +396,17 @@ func (ws *writes) outcome(s *server, m *wire.Outcome) error {
 	}
 	switch {
 	case err == nil:
-		ws.locked(func(then *after) { ws.settle(m.Slot, m.Certified, arrived, then) })
+		ws.locked(func(then *callbacks) { ws.settle(m.Slot, m.Certified, arrived, then) })
 	case errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired): // an honest seat can send either
 	default:
-		ws.locked(func(*after) { ws.seats.expel(s.seat, arrived) })
-		ws.connector.shun(s, arrived.Add(liarsDoubt)) // or it could keep this Client verifying forgeries
+		ws.locked(func(*callbacks) { ws.seats.expel(s.seat, arrived) })
+		ws.connector.shun(s, arrived.Add(liarsDemotion)) // or it could keep this Client verifying forgeries
 	}
 	return err
 }
 
 // settle ends every write that waits on a slot, with the certificate of that slot or of a later version of its name.
-func (ws *writes) settle(slot record.Slot, shown *cert.Certified, now time.Time, then *after) {
+func (ws *writes) settle(slot record.Slot, shown *cert.Certified, now time.Time, then *callbacks) {
 	waiting := ws.bySlot[slot]
 	delete(ws.bySlot, slot)
 	for _, w := range waiting {
