@@ -48,12 +48,13 @@ type Source struct {
 	ID [8]byte
 
 	Claims, Notices, Updates, Lookups, Requests, Bytes Budget
-	// Asking counts its names that a mirror has yet to answer.
+	// Asking counts the source's names that a mirror has yet to answer.
 	Asking atomic.Int64
-	// Turns holds a token for each of its requests that waits in a queue for all, however many connections it has.
+	// Turns holds a token for each of the source's requests that waits in a queue which all sources share. That bounds the
+	// source's part of the queue, however many connections it has.
 	Turns chan struct{}
 
-	shaking chan struct{} // holds a token while one of its connections queues for a handshake
+	handshakeTurn chan struct{} // holds a token while one of its connections queues for a handshake
 
 	// The rest is guarded by the Gate.
 	placed            []*Conn // oldest first
@@ -62,14 +63,15 @@ type Source struct {
 	lastSeen          time.Time
 }
 
-// turns is enough for a modest source's small messages to keep up while a mob makes each round of the queue long.
+// turns is the capacity of Source.Turns. It is enough for a modest source's small messages to keep up, even while a mob
+// makes the shared queue long.
 const turns = 32
 
 // NewSource returns a source whose budgets are whole.
 func NewSource(l Limits) *Source {
 	s := &Source{
 		Claims: NewBudget(l.Claims), Notices: NewBudget(l.Claims), Updates: NewBudget(l.Updates),
-		Lookups: NewBudget(l.Lookups), Requests: NewBudget(l.Requests), Turns: make(chan struct{}, turns), shaking: make(chan struct{}, 1),
+		Lookups: NewBudget(l.Lookups), Requests: NewBudget(l.Requests), Turns: make(chan struct{}, turns), handshakeTurn: make(chan struct{}, 1),
 	}
 	if l.Bytes > 0 {
 		s.Bytes = NewBudget(l.Bytes)
@@ -104,7 +106,7 @@ func (s *Source) Writes(version uint64) Budget {
 // Trusted reports whether the source has no limits.
 func (s *Source) Trusted() bool { return s.Requests.limiter == nil }
 
-// A Budget is a rate.
+// A Budget is a token bucket. The zero Budget has no limit.
 type Budget struct{ limiter *rate.Limiter }
 
 // Take reports whether n more are allowed now.
@@ -149,7 +151,8 @@ func NewBudgetWithBurst(perSecond, burst float64) Budget {
 	return Budget{rate.NewLimiter(rate.Limit(perSecond), max(1, int(burst)))}
 }
 
-// forgeryFine is how many writes an invalid record counts as. It has spoilt a check of many others' signatures.
+// forgeryFine is how many writes an invalid record counts as. Signatures are checked in groups, and one bad signature forces
+// its whole group to be checked again one by one.
 const forgeryFine = 200
 
 // Forged fines the source for an invalid record.

@@ -13,7 +13,7 @@ type Conn struct {
 	RetryAfter time.Duration
 
 	gate      *Gate
-	from      *Source // whose places it counts among; Source too, until it is exempt
+	from      *Source // the address that it came from, or nil if that is trusted; the same as Source until Exempt
 	arrived   time.Time
 	oneOfMany bool // its source had manyConnections already
 	favoured  bool // an exempt party had called from its address
@@ -24,16 +24,17 @@ type Conn struct {
 	busyUntil time.Time   // when the last of its requests will be over
 	openUntil time.Time   // until when it may begin any, once it is dismissed
 	closing   *time.Timer // once it is dismissed, or in the lobby
-	inherited *place      // if its place is promised to another
+	promised  *place      // if its place is promised to another
 }
 
+// A standing is how the Gate counts a connection.
 type standing uint8
 
 const (
 	uncounted standing = iota // trusted, exempt or closed
-	placed
-	dismissed
-	guest
+	placed                    // it holds one of Limits.Connections
+	dismissed                 // it has lost its place, and is finishing its requests
+	guest                     // it is in the lobby, only to be told when to return
 )
 
 // Read pauses while the source has sent more than its budget allows. It counts the bytes as they come from the socket, so

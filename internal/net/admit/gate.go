@@ -22,8 +22,8 @@ const (
 	keptFor = 5 * time.Second
 	// leastRetry is the shortest time that a newcomer is told to stay away. Each is told up to twice that.
 	leastRetry = 500 * time.Millisecond
-	// lobbyStay is how long a connection without a place may last, and knownGuests is how many of them an operator's address
-	// can have that nobody displaces.
+	// The lobby holds the connections that have no place, which are called guests. lobbyStay is how long a guest may stay.
+	// knownGuests is how many guests an operator's address can have without being the first to lose one.
 	lobbyStay, knownGuests = 6 * time.Second, 16
 	// spareShare sizes the lobby, and the room for dismissed connections, as a part of Limits.Connections.
 	spareShare = 16
@@ -50,7 +50,7 @@ type Gate struct {
 	placed    map[*Conn]struct{} // but not dismissed
 	lobby     map[*Conn]struct{}
 	lingering int                // dismissed connections whose places have been filled already
-	heirs     map[*Source]*place // at most one for each source
+	promises  map[*Source]*place // at most one for each source
 	known     map[any]*Source    // where each exempt party last called from
 	swept     time.Time
 }
@@ -66,7 +66,7 @@ func NewGate(limits Limits) *Gate {
 	return &Gate{
 		sockets: mostSockets(openFiles()), limits: limits, handshakes: newHandshakes(limits, 1), furtherHandshakes: newHandshakes(limits, manyShare),
 		sources: map[netip.Prefix]*Source{}, placed: map[*Conn]struct{}{}, lobby: map[*Conn]struct{}{},
-		heirs: map[*Source]*place{}, known: map[any]*Source{},
+		promises: map[*Source]*place{}, known: map[any]*Source{},
 	}
 }
 
@@ -95,7 +95,8 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, handle func(*Co
 			defer open.Add(-1)
 			defer c.Close()
 			defer context.AfterFunc(ctx, func() { c.Close() })()
-			if c.awaitTurn(ctx) {
+			inTime := c.awaitTurn(ctx)
+			if inTime {
 				handle(c)
 			}
 		})
@@ -115,7 +116,8 @@ func (g *Gate) enter(raw net.Conn) *Conn {
 	defer g.mu.Unlock()
 	g.sweep(now)
 	s := g.source(ip, now)
-	if !s.Requests.Take(min(handshakeCost, int(g.limits.Requests))) {
+	paid := s.Requests.Take(min(handshakeCost, int(g.limits.Requests)))
+	if !paid {
 		return nil
 	}
 	c.Source, c.from, c.favoured, c.oneOfMany = s, s, s.known > 0, len(s.placed) >= manyConnections
@@ -133,6 +135,7 @@ func (g *Gate) enter(raw net.Conn) *Conn {
 	return c
 }
 
+// spare is the size of the lobby, and also the number of dismissed connections that may linger.
 func (g *Gate) spare() int { return max(g.limits.Connections/spareShare, knownGuests) }
 
 // findPlace reports whether a source can have one more connection now, and otherwise how long it must wait at least.
@@ -141,12 +144,12 @@ func (g *Gate) findPlace(s *Source, now time.Time) (wait time.Duration, found bo
 	if len(s.placed) >= g.limits.ConnectionsPerSource || s.dismissed > 0 {
 		return 0, false
 	}
-	promised := g.heirs[s]
+	promised := g.promises[s]
 	switch {
 	case promised != nil && promised.holder == nil:
-		delete(g.heirs, s)
+		delete(g.promises, s)
 		return 0, true
-	case len(g.placed)+len(g.heirs) < g.limits.Connections:
+	case len(g.placed)+len(g.promises) < g.limits.Connections:
 		return 0, true
 	case promised != nil:
 		return max(0, promised.due.Sub(now)), false
@@ -160,8 +163,8 @@ func (g *Gate) findPlace(s *Source, now time.Time) (wait time.Duration, found bo
 		g.lingering++
 		return 0, true
 	}
-	victim.inherited = &place{holder: victim, due: now.Add(wait)}
-	g.heirs[s] = victim.inherited
+	victim.promised = &place{holder: victim, due: now.Add(wait)}
+	g.promises[s] = victim.promised
 	return wait, false
 }
 
@@ -202,8 +205,8 @@ func (g *Gate) dismiss(c *Conn, now time.Time) time.Duration {
 	return wait
 }
 
-// enterLobby lets a connection in without a place. A full lobby loses one of the source that has the most in it. Of equals it
-// is any, and not the oldest, or a fast enough mob would let no handshake finish.
+// enterLobby lets a connection in without a place. If the lobby is full, the source with the most guests loses one. Among
+// equals the loser is drawn at random: if it were the oldest, a fast enough mob would let no handshake finish.
 func (g *Gate) enterLobby(c *Conn) {
 	if len(g.lobby) >= g.spare() {
 		var worst *Conn
@@ -246,10 +249,10 @@ func (g *Gate) remove(c *Conn, now time.Time) {
 		c.from.guests--
 	case dismissed:
 		c.from.dismissed--
-		if c.inherited != nil {
-			c.inherited.holder = nil
-			if now.After(c.inherited.due) {
-				c.inherited.due = now
+		if c.promised != nil {
+			c.promised.holder = nil
+			if now.After(c.promised.due) {
+				c.promised.due = now
 			}
 		} else {
 			g.lingering--
@@ -267,13 +270,13 @@ func (g *Gate) sweep(now time.Time) {
 		return
 	}
 	g.swept = now
-	for s, p := range g.heirs {
+	for s, p := range g.promises {
 		if p.holder == nil && now.Sub(p.due) > keptFor {
-			delete(g.heirs, s)
+			delete(g.promises, s)
 		}
 	}
 	for prefix, s := range g.sources {
-		if len(s.placed)+s.dismissed+s.guests+s.known == 0 && g.heirs[s] == nil && now.Sub(s.lastSeen) > 2*time.Second {
+		if len(s.placed)+s.dismissed+s.guests+s.known == 0 && g.promises[s] == nil && now.Sub(s.lastSeen) > 2*time.Second {
 			delete(g.sources, prefix)
 		}
 	}

@@ -35,15 +35,17 @@ func (c *Conn) awaitTurn(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, handshakeWait)
 	defer cancel()
 	select {
-	case c.from.shaking <- struct{}{}:
+	case c.from.handshakeTurn <- struct{}{}:
 	case <-c.closed:
 		return false
 	case <-ctx.Done():
 		return false
 	}
-	defer func() { <-c.from.shaking }()
-	if c.oneOfMany && c.gate.furtherHandshakes.Wait(ctx) != nil {
-		return false
+	defer func() { <-c.from.handshakeTurn }()
+	if c.oneOfMany {
+		if err := c.gate.furtherHandshakes.Wait(ctx); err != nil {
+			return false
+		}
 	}
 	return c.gate.handshakes.Wait(ctx) == nil
 }

@@ -60,23 +60,24 @@ var Generous = Limits{Message: wire.MaxMessage, Queue: 64 << 20}
 
 const (
 	writeTimeout = 20 * time.Second
-	// step is the most that is allocated on the strength of a length alone.
-	step = 256 << 10
-	// maxFruitless is how much TLS may read for a handshake, or for one record. Left alone it gathers 256 KiB of certificates.
-	maxFruitless = 40 << 10
+	// chunkBytes is how much is written at a time, and the most that is allocated on the strength of a peer's length prefix
+	// alone.
+	chunkBytes = 256 << 10
+	// maxUndecrypted is how much TLS may read for a handshake, or for one record. Left alone it gathers 256 KiB of certificates.
+	maxUndecrypted = 40 << 10
 )
 
 type conn struct {
-	raw     net.Conn
-	out     *corked
-	tls     *tls.Conn
-	in      *bufio.Reader
-	remote  Remote
-	limits  Limits
-	skip    func(head []byte) bool
-	renewer renewer       // only the writer uses it
-	shaken  chan struct{} // closed when the handshake is over
-	first   wire.Message  // what came in the hello, until the reader takes it
+	raw        net.Conn
+	out        *corked
+	tls        *tls.Conn
+	in         *bufio.Reader
+	remote     Remote
+	limits     Limits
+	skip       func(head []byte) bool
+	renewer    renewer       // only the writer uses it
+	handshaken chan struct{} // closed when the handshake is over
+	first      wire.Message  // what came in the hello, until the reader takes it
 
 	mu      sync.Mutex
 	queue   []*[]byte
@@ -95,8 +96,8 @@ type corked struct {
 	mu   sync.Mutex
 	held *[]byte // nil unless corked
 
-	fruitless int           // bytes read since TLS last gave any out; only the reader uses it
-	budget    *rate.Limiter // of bytes read, or nil
+	undecrypted int           // bytes read since TLS last gave any out; only the reader uses it
+	budget      *rate.Limiter // of bytes read, or nil
 }
 
 // pace limits the bytes read each second, unless that is 0.
@@ -107,11 +108,11 @@ func (c *corked) pace(perSecond int) {
 }
 
 func (c *corked) Read(p []byte) (int, error) {
-	if c.fruitless > maxFruitless {
+	if c.undecrypted > maxUndecrypted {
 		return 0, fmt.Errorf("%w: a TLS message", record.ErrTooLarge)
 	}
 	n, err := c.Conn.Read(p)
-	c.fruitless += n
+	c.undecrypted += n
 	if c.budget != nil {
 		time.Sleep(c.budget.ReserveN(time.Now(), min(n, c.budget.Burst())).Delay())
 	}
@@ -122,7 +123,7 @@ func (c *corked) Read(p []byte) (int, error) {
 type plaintext struct{ *conn }
 
 func (c plaintext) Read(p []byte) (int, error) {
-	c.out.fruitless = 0
+	c.out.undecrypted = 0
 	return c.tls.Read(p)
 }
 
@@ -170,7 +171,7 @@ func (c *conn) Send(m wire.Message) {
 		c.shut()
 		return
 	}
-	if len(c.queue) == 0 || len(*c.queue[len(c.queue)-1]) >= step/4 {
+	if len(c.queue) == 0 || len(*c.queue[len(c.queue)-1]) >= chunkBytes/4 {
 		c.queue = append(c.queue, buffers.Get().(*[]byte))
 	} else {
 		c.room -= cap(*c.queue[len(c.queue)-1])
@@ -185,7 +186,8 @@ func (c *conn) Send(m wire.Message) {
 	}
 	binary.BigEndian.PutUint32((*buf)[start:], uint32(len(*buf)-start-4))
 	c.queued, c.room = c.queued+len(*buf)-start, c.room+cap(*buf)
-	if c.hold(&c.outgoing, c.room); !c.writing {
+	c.hold(&c.outgoing, c.room)
+	if !c.writing {
 		c.writing = true
 		go c.drain()
 	}
@@ -215,7 +217,8 @@ func (c *conn) drain() {
 		err := c.write(*buf)
 		c.sending(-cap(*buf))
 		recycle(buf)
-		if c.mu.Lock(); err != nil {
+		c.mu.Lock()
+		if err != nil {
 			c.shut()
 		}
 	}
@@ -252,22 +255,24 @@ func (c *conn) receiving(bytes int) {
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func recycle(buf *[]byte) {
-	if *buf = (*buf)[:0]; cap(*buf) <= 4*step {
+	*buf = (*buf)[:0]
+	if cap(*buf) <= 4*chunkBytes {
 		buffers.Put(buf)
 	}
 }
 
 func (c *conn) write(out []byte) error {
-	<-c.shaken
+	<-c.handshaken
 	c.renewer.renew(time.Now())
-	for part := range slices.Chunk(out, step) {
+	for part := range slices.Chunk(out, chunkBytes) {
 		c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
 		c.out.cork()
 		_, err := c.tls.Write(part)
 		sealed := c.out.size()
 		c.sending(sealed)
 		err = errors.Join(err, c.out.uncork())
-		if c.sending(-sealed); err != nil {
+		c.sending(-sealed)
+		if err != nil {
 			return err
 		}
 	}
@@ -279,7 +284,7 @@ func (c *conn) Recv() (wire.Message, error) {
 		c.first = nil
 		return m, nil
 	}
-	<-c.shaken
+	<-c.handshaken
 	m, err := c.recv()
 	if err != nil {
 		c.mu.Lock()
@@ -290,7 +295,8 @@ func (c *conn) Recv() (wire.Message, error) {
 }
 
 func (c *conn) recv() (wire.Message, error) {
-	if c.receiving(0); c.isClosed() {
+	c.receiving(0)
+	if c.isClosed() {
 		return nil, net.ErrClosed // what it sent ahead is not worth answering
 	}
 	if c.limits.Idle > 0 {
@@ -317,8 +323,9 @@ func (c *conn) recv() (wire.Message, error) {
 	reserved := 0
 	defer func() { c.limits.Pool.release(reserved) }()
 	for have := 0; have < size; have = len(buf) {
-		more := min(size-have, max(step, 4*have))
-		if !c.limits.Pool.reserve(more, c.isClosed) {
+		more := min(size-have, max(chunkBytes, 4*have))
+		stillOpen := c.limits.Pool.reserve(more, c.isClosed)
+		if !stillOpen {
 			return nil, net.ErrClosed
 		}
 		reserved += more

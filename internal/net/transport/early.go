@@ -36,8 +36,12 @@ type opening struct {
 func (a *Acceptor) openingOf(hello *tls.ClientHelloInfo) (o opening, ok bool) {
 	o.notify = new(wire.Notify)
 	for _, name := range hello.SupportedProtos {
+		text, isNotice := strings.CutPrefix(name, noticePrefix)
+		if !isNotice {
+			continue
+		}
 		var notice record.Digest
-		if text, is := strings.CutPrefix(name, noticePrefix); is && notice.UnmarshalText([]byte(text)) == nil {
+		if err := notice.UnmarshalText([]byte(text)); err == nil {
 			o.notify.Notices = append(o.notify.Notices, notice)
 		}
 	}

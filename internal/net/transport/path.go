@@ -65,7 +65,8 @@ func (r *renewer) renew(now time.Time) {
 	if r.socket == nil || now.Sub(r.last) < renewEvery {
 		return
 	}
-	if !r.socket.useBBR() {
+	allowed := r.socket.useBBR()
+	if !allowed {
 		r.socket = nil
 		return
 	}
@@ -88,8 +89,9 @@ func (w window) padding(perSecond int) int {
 
 // keepWarm holds the window open for Limits.Warm, until the connection is closed.
 func (c *conn) keepWarm(s socket) {
-	if !s.useBBR() {
-		return // Any other would shrink the window again as soon as it went unused.
+	hasBBR := s.useBBR()
+	if !hasBBR {
+		return // Any other congestion control would shrink the window again as soon as it went unused.
 	}
 	allowed := rate.NewLimiter(rate.Every(time.Minute), warmings)
 	for time.Sleep(warmEvery); !c.isClosed(); time.Sleep(warmEvery) {

@@ -44,7 +44,8 @@ func (p *Pool) set(h *holding, bytes int) {
 		return
 	}
 	before := h.bytes.Swap(int64(bytes))
-	if p.held.Add(int64(bytes) - before); before == 0 || int64(bytes) < before {
+	p.held.Add(int64(bytes) - before)
+	if before == 0 || int64(bytes) < before {
 		h.since.Store(int64(time.Since(epoch)))
 	}
 }
@@ -55,7 +56,7 @@ func (p *Pool) reserve(bytes int, closed func() bool) bool {
 	if p == nil {
 		return true
 	}
-	for bytes >= step/4 && p.reserved.Load() > p.limit+p.limit/4 {
+	for bytes >= chunkBytes/4 && p.reserved.Load() > p.limit+p.limit/4 {
 		if closed() {
 			return false
 		}

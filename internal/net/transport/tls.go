@@ -53,7 +53,7 @@ func config(key *record.PrivateKey, w *warrant.Warrant, protocols ...string) *tl
 			panic(err) // nothing above depends on input
 		}
 		cfg.Certificates = []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}
-		// A server counts its handshakes, so a caller must not be able to choose one that is many times as dear.
+		// A server budgets handshakes by their number, so a caller must not be able to choose a kind that costs many times as much.
 		cfg.CurvePreferences, cfg.VerifyConnection = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}, onlyEd25519
 	}
 	return cfg
@@ -68,14 +68,14 @@ func onlyEd25519(state tls.ConnectionState) error {
 }
 
 func newConn(raw net.Conn, cfg *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) *conn {
-	c := &conn{raw: raw, out: &corked{Conn: raw}, limits: Generous, renewer: renewer{socketOf(raw), time.Now()}, shaken: make(chan struct{})}
+	c := &conn{raw: raw, out: &corked{Conn: raw}, limits: Generous, renewer: renewer{socketOf(raw), time.Now()}, handshaken: make(chan struct{})}
 	c.tls, c.in = side(c.out, cfg), bufio.NewReader(plaintext{c})
 	return c
 }
 
 // shakeHands returns who is at the other end, or else closes the socket.
 func (c *conn) shakeHands(ctx context.Context, registry record.Digest) (Remote, error) {
-	defer close(c.shaken)
+	defer close(c.handshaken)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	err := c.tls.HandshakeContext(ctx)
@@ -200,7 +200,7 @@ func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, error) {
 	if s := c.renewer.socket; s != nil && c.limits.Idle > 0 {
 		// Otherwise the kernel takes megabytes for a client that does not read, which no Pool would see. What is in flight does
 		// not count, so a long path loses no speed.
-		s.limitUnsent(step)
+		s.limitUnsent(chunkBytes)
 	}
 	return c, nil
 }

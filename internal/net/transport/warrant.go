@@ -30,7 +30,7 @@ func warrantIn(c *x509.Certificate, key record.PublicKey, registry record.Digest
 	}
 	text, _ := strings.CutPrefix(c.URIs[0].Opaque, "v1,")
 	w := new(warrant.Warrant)
-	if w.UnmarshalText([]byte(text)) != nil || w.Mirror != key || w.Verify(registry, time.Now()) != nil {
+	if err := w.UnmarshalText([]byte(text)); err != nil || w.Mirror != key || w.Verify(registry, time.Now()) != nil {
 		return nil
 	}
 	return w

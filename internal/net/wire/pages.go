@@ -30,7 +30,7 @@ func (m *GetPages) Code(c *codec.Codec) {
 const MaxPages = 4096
 
 // Pages replies to GetPages with the first of the pages requested, or with none if the server's log is not that long.
-// Proof holds the roots of the largest subtrees to either side of them, from left to right.
+// Proof is their Merkle range proof: the roots of the largest subtrees to either side of them, from left to right.
 type Pages struct {
 	ID    uint64
 	Pages [][]byte

@@ -70,7 +70,8 @@ func (m *Notices) Code(c *codec.Codec) {
 	codec.List(c, &m.Flags, MaxNotices, func(f *Flag, c *codec.Codec) { c.Fixed(f[:]) })
 }
 
-// Pledges shows claims that a seat has been given and has not been able to see through yet. They are not checked, and open no slot.
+// Pledges shows claims that a seat has been given but has had to hold up, so that its peers keep later rivals waiting. The claims
+// are not checked, and open no slot.
 type Pledges struct{ Claims []*record.Record }
 
 func (m *Pledges) Code(c *codec.Codec) { codec.Pointers(c, &m.Claims, cert.MaxBundle) }
@@ -131,8 +132,8 @@ func (s *Sighting) Code(c *codec.Codec) {
 // MaxSightings bounds those of one seat's headers in a Pulse. An honest seat takes over a second to sign so many.
 const MaxSightings = 128
 
-// A Pulse goes to every peer several times a second. Its headers tell a restarted operator whether its disk is current,
-// and its sightings expose an operator that shows different batches to different peers.
+// A Pulse is the heartbeat that goes to every peer several times a second. Its headers tell a restarted operator whether its
+// disk is current, and its sightings expose an operator that shows different batches to different peers.
 type Pulse struct {
 	Remembers bool // the sender has not lost its memory, as far as it knows
 	Live      bool // it takes part; until then it ignores batches

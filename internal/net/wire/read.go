@@ -18,7 +18,11 @@ type Ask struct {
 	Has uint64
 }
 
-func (m *Ask) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Ask.Code(c); c.Uint64(&m.Has) }
+func (m *Ask) Code(c *codec.Codec) {
+	c.Uint64(&m.ID)
+	m.Ask.Code(c)
+	c.Uint64(&m.Has)
+}
 
 // Peek requests the newest certified record that the server has, at once, in an Answer without statements.
 type Peek struct {
