@@ -17,7 +17,8 @@ func (h *hashes) add(hash record.Digest) {
 			*h = append(*h, nil)
 		}
 		level := append((*h)[k], hash)
-		if (*h)[k] = level; len(level)%2 == 1 {
+		(*h)[k] = level
+		if len(level)%2 == 1 {
 			return
 		}
 		hash = merkle.Parent(&level[len(level)-2], &hash)
@@ -68,7 +69,8 @@ func provenRoot(size, first uint64, pages []page, proof []record.Digest) (root r
 	subtree = func(lo, hi uint64) record.Digest {
 		switch {
 		case hi <= first || lo >= first+uint64(len(pages)):
-			if used++; used > len(proof) {
+			used++
+			if used > len(proof) {
 				return record.Digest{}
 			}
 			return proof[used-1]

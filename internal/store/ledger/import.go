@@ -30,7 +30,8 @@ func NewImport(fs disk.FS, shard int) *Import {
 	case head != nil:
 		im.err = errors.New("the directory already holds a ledger")
 	default:
-		if im.log, im.err = openLog(fs); im.err == nil {
+		im.log, im.err = openLog(fs)
+		if im.err == nil {
 			im.err = im.log.truncate(0)
 		}
 	}

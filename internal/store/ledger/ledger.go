@@ -50,8 +50,9 @@ type Ledger struct {
 	damage      error
 	current     atomic.Pointer[state]
 
-	// Readers take one lock, and only to read memory. A writer holds writing throughout, and the other two just while it
-	// changes the tree. Those two are apart so that a long Prove, with a writer behind it, does not hold up Newest.
+	// A reader of the tree takes either proving or finding, and holds it over no I/O. A writer holds writing throughout, and both of
+	// the others just while it changes the tree. With one lock for all readers, a long Prove that had a writer waiting behind it
+	// would hold up Newest.
 	writing sync.Mutex
 	proving sync.RWMutex
 	finding sync.RWMutex
@@ -135,6 +136,7 @@ type rooted interface {
 	Root() (root record.Digest, names uint64)
 }
 
+// matches returns an error unless t has the root and the number of names that k certifies.
 func matches(t rooted, k *cert.CertifiedCheckpoint) error {
 	if root, names := t.Root(); root != k.Root || names != k.Names {
 		return fmt.Errorf("%w: the pages of checkpoint %d do not give its tree of names", cert.ErrInvalid, k.Number)

@@ -216,7 +216,8 @@ func (g *log) append(pages []page) error {
 		g.hashes.add(p.hash)
 	}
 	g.mu.Unlock()
-	if g.unsynced += size; g.unsynced >= syncEvery {
+	g.unsynced += size
+	if g.unsynced >= syncEvery {
 		return g.sync()
 	}
 	return nil

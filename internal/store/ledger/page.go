@@ -28,7 +28,7 @@ func span(p place) (offset int64, length int) {
 	return int64(p >> lengthBits), int(p & (1<<lengthBits - 1))
 }
 
-// A page is a run of rows, and its hash as a leaf of the log's tree.
+// A page is a series of rows, and its hash as a leaf of the log's tree.
 type page struct {
 	rows []byte
 	hash record.Digest

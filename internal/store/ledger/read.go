@@ -55,10 +55,12 @@ func (l *Ledger) Prove(names []record.NameHash) (*cert.CertifiedCheckpoint, []ce
 	for i := range items {
 		items[i].Position = i
 		if end := &ends[i]; end.Place != 0 {
-			if items[i].Path.End = &end.Leaf; end.Slot.Name != names[i] {
+			items[i].Path.End = &end.Leaf
+			if end.Slot.Name != names[i] {
 				continue
 			}
-			if items[i].Record, err = now.hot.read(l.log, end); err != nil {
+			items[i].Record, err = now.hot.read(l.log, end)
+			if err != nil {
 				return nil, nil, err
 			}
 		}
@@ -133,7 +135,7 @@ func (l *Ledger) mark(milestones []tree.Entry) {
 func (l *Ledger) nearest(slot record.Slot) tree.Entry {
 	l.finding.RLock()
 	defer l.finding.RUnlock()
-	slot.Version += -slot.Version % milestoneEvery
+	slot.Version += -slot.Version % milestoneEvery // rounds up, since the version is unsigned
 	if e, ok := l.milestones[slot]; ok {
 		return e
 	}

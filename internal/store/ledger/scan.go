@@ -5,7 +5,7 @@ import (
 	"github.com/ark-registry/ark/internal/store/tree"
 )
 
-// scanPages are read side by side.
+// scanPages is how many pages scan reads side by side.
 const scanPages = 64
 
 // scan checks pages first to end, and hands their entries to visit, if there is one, in order and many at a time. The
@@ -23,14 +23,16 @@ func (g *log) scan(first, end uint64, visit func([]tree.Entry)) (uint64, error) 
 		large := g.start(first+uint64(len(readers)))-g.start(first) > MaxPage
 		parallel.For(len(readers), large, func(i int) {
 			r, page := &readers[i], first+uint64(i)
-			if r.rows, r.err = g.readPage(r.rows, page); r.err == nil && visit != nil {
+			r.rows, r.err = g.readPage(r.rows, page)
+			if r.err == nil && visit != nil {
 				r.entries, r.err = appendEntries(r.entries[:0], r.rows, g.start(page))
 			}
 		})
 		var err error
 		entries = entries[:0]
 		for _, r := range readers {
-			if err = r.err; err != nil {
+			err = r.err
+			if err != nil {
 				break
 			}
 			entries, first = append(entries, r.entries...), first+1

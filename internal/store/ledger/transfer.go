@@ -38,7 +38,7 @@ func (l *Ledger) Pages(request *wire.GetPages) *wire.Pages {
 	return reply
 }
 
-// A Range is a run of pages that has been verified.
+// A Range is some consecutive pages that have been verified.
 type Range struct {
 	first uint64
 	pages []page
@@ -61,7 +61,8 @@ func Verify(target *cert.Checkpoint, first uint64, reply *wire.Pages) (Range, er
 		return Range{}, fmt.Errorf("%w: %d pages from %d on, of %d", cert.ErrInvalid, len(reply.Pages), first, target.Pages)
 	}
 	for _, rows := range reply.Pages {
-		if r.bytes += len(rows); r.bytes > MaxRange {
+		r.bytes += len(rows)
+		if r.bytes > MaxRange {
 			return Range{}, fmt.Errorf("%w: the range is too large", cert.ErrInvalid)
 		}
 		r.pages = append(r.pages, newPage(rows))
@@ -81,6 +82,7 @@ func (l *Ledger) Extend(r Range) error {
 	defer l.writing.Unlock()
 	switch held := l.log.len(); {
 	case l.failed != nil:
+		return l.failed
 	case r.first > held:
 		return ErrIncomplete
 	case r.End() > held:
@@ -161,7 +163,8 @@ func (l *Ledger) follow(target *cert.CertifiedCheckpoint) error {
 
 // rebuild moves to target bit by bit, with no memory beside the tree's own.
 func (l *Ledger) rebuild(target *cert.CertifiedCheckpoint) (err error) {
-	if l.indexed, err = l.log.scan(l.indexed, target.Pages, l.load); err != nil {
+	l.indexed, err = l.log.scan(l.indexed, target.Pages, l.load)
+	if err != nil {
 		return l.refetch(l.indexed, err)
 	}
 	l.tree.Rehash() // touches only hashes, which nobody reads while the tree is rebuilding

@@ -36,7 +36,8 @@ func (l *Ledger) Prepare(records []*record.Record) (*Update, error) {
 	entries, slots := make([]tree.Entry, len(records)), make([]record.Slot, len(records))
 	for i := range l.tree.Warming(len(records), nameOf(records)) {
 		r := records[i]
-		if slots[i] = r.Slot(); i > 0 && slots[i-1].Compare(slots[i]) >= 0 {
+		slots[i] = r.Slot()
+		if i > 0 && slots[i-1].Compare(slots[i]) >= 0 {
 			return nil, errors.New("records out of order")
 		}
 		var prev tree.Entry
@@ -89,7 +90,8 @@ func (l *Ledger) Commit(u *Update, certificate *cert.Quorum) error {
 	case l.rebuilding || u.base != l.Checkpoint():
 		return ErrStale
 	}
-	if l.failed = l.putPages(u.base.Pages, u.pages); l.failed == nil {
+	l.failed = l.putPages(u.base.Pages, u.pages)
+	if l.failed == nil {
 		l.failed = l.step(&cert.CertifiedCheckpoint{Checkpoint: u.Checkpoint, Certificate: certificate}, u.change, u.milestones)
 	}
 	return l.failed

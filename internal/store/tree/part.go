@@ -168,7 +168,7 @@ func (p *part) refresh(at *link, depth int, hash func(ref, int) record.Digest) {
 	at.hash = hash(at.to, depth)
 }
 
-// hash hashes a bucket, or a node whose links are fresh.
+// hash hashes a bucket, or a node whose links' hashes are up to date.
 func (p *part) hash(r ref, depth int) record.Digest {
 	if r > 0 {
 		return merkle.Parent(&p.node(r)[0].hash, &p.node(r)[1].hash)

@@ -6,8 +6,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A sieve has a word for every four to eight names of a part, in which each name sets three bits: a blocked Bloom filter. It shows
-// in one read of memory that a name is free, as nearly all that are claimed are. A walk down the tree takes about ten.
+// A sieve is a blocked Bloom filter over the names of a part. It has one word for every four to eight names, and each name
+// sets three bits in one word. So one read of memory shows that a name is free, as nearly all that are claimed are. A walk
+// down the tree takes about ten.
 type sieve []uint64
 
 const namesPerWord = 8

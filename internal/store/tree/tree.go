@@ -77,7 +77,8 @@ func (t *Tree) Path(buf []byte, name record.NameHash) ([]byte, Entry) {
 		buf = append(buf, t.top[at^1].hash[:]...)
 	}
 	for at < parts { // at most one name is left, in whichever part
-		if at *= 2; t.top[at].names == 0 {
+		at *= 2
+		if t.top[at].names == 0 {
 			at++
 		}
 	}

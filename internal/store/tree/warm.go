@@ -7,7 +7,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// warmGroup names are walked in step.
+// warmGroup is how many names Warming walks in step.
 const warmGroup = 32
 
 // Warming yields 0 to n-1, each once the part of the tree that its name leads through is in the processor's cache. It

@@ -1,10 +1,10 @@
-// Package wal is the log in which an operator stores what it is about to say.
+// Package wal is the write-ahead log in which an operator stores what it is about to say.
 //
-// The log is a run of segment files, each named after the number of its first frame, so that a missing frame shows. A
+// The log is a series of segment files, each named after the number of its first frame, so that a missing frame shows. A
 // segment is a sector that names the format, and then frames. A frame carries a mark, by which old segments are trimmed.
 //
-// The log tells a write that a crash cut short, which nobody was told about, from damage to a frame that may have been:
-// the first is cut off, the second is ErrCorrupt.
+// The log tells apart two kinds of bad frame. A write that a crash cut short was never announced to anyone, and is cut off. A
+// frame that was damaged after it was synced may have been announced, and gives ErrCorrupt.
 package wal
 
 import (
@@ -143,7 +143,8 @@ func (l *Log) replay(first uint64, last bool) (frames [][]byte, err error) {
 			return nil, err
 		}
 	}
-	if l.next = first + uint64(len(frames)); len(frames) > 0 {
+	l.next = first + uint64(len(frames))
+	if len(frames) > 0 {
 		l.segments = append(l.segments, segment{first, l.mark})
 	}
 	if last {
