@@ -13,8 +13,8 @@ import (
 
 // A Follower keeps an audited copy of one shard, for a caller that wants the records too. Each page is audited once.
 //
-// But for a rescue, the log of pages only grows, so a number of pages stands for the shard as it once was. Newest and Replaced can therefore
-// run in any goroutine while Advance goes on, over pages that it has already audited.
+// Unless there is a rescue, the log of pages only grows, so a count of pages stands for the shard as it once was. Newest and
+// Replaced can therefore run in any goroutine while Advance goes on, over pages that it has already audited.
 type Follower struct {
 	verifier *cert.Verifier
 	shard    int

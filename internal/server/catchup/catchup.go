@@ -35,7 +35,7 @@ type Fetcher struct {
 	turn     chan struct{} // holds a token while Reach runs, and guards the rest
 	peers    []*peer
 	lastID   uint64
-	pageSize int // of late, to size requests by
+	pageSize int // the average in the last reply, by which requests are sized
 }
 
 // New returns a Fetcher for the operators in so many seats, less self (-1 for none). It dials each when first needed.

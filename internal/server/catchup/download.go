@@ -27,7 +27,7 @@ type download struct {
 	next   uint64  // the page after the last part
 }
 
-// A part is a run of pages to be fetched in one reply.
+// A part is some consecutive pages, to be fetched in one reply.
 type part struct {
 	first, end uint64
 	request    *request      // the latest, unless it has failed
@@ -127,7 +127,10 @@ func (d *download) receive(r reply) {
 	}
 	if r.request == nil {
 		d.release(p.pending...)
-	} else if d.release(r.request); r.err == nil {
+	} else {
+		d.release(r.request)
+	}
+	if r.request != nil && r.err == nil {
 		d.accept(r.request.First, r.pages)
 	}
 	p.note(r, patience(d.peers))

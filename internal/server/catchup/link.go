@@ -84,15 +84,17 @@ func (f *Fetcher) serve(ctx context.Context, l *link) error {
 			for _, page := range m.Pages {
 				f.bytes.Add(uint64(len(page)))
 			}
-			if r.request = l.take(m.ID); r.request == nil {
+			r.request = l.take(m.ID)
+			if r.request == nil {
 				return errors.Join(cert.ErrInvalid, errors.New("pages that were not asked for"))
 			}
 			if len(m.Pages) > 0 {
-				if r.pages, r.err = ledger.Verify(r.request.target, r.request.First, m); r.err != nil {
+				r.pages, r.err = ledger.Verify(r.request.target, r.request.First, m)
+				if r.err != nil {
 					return r.err
 				}
 				if uint64(len(m.Pages)) < r.request.Count && !r.pages.Full() {
-					r.err = errRefused // or a peer could slow everything down, one true page at a time
+					r.err = errRefused // Otherwise a peer could slow everything down by sending one true page at a time.
 				}
 			}
 		}
@@ -117,7 +119,8 @@ func (l *link) start(conn transport.Conn) {
 func (l *link) send(r *request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting = append(l.waiting, r); l.conn != nil {
+	l.waiting = append(l.waiting, r)
+	if l.conn != nil {
 		l.conn.Send(&r.GetPages)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxWindow ranges a peer keep 16 MiB/s flowing from it over a round trip of 250 ms.
+	// maxWindow is how many ranges one peer may owe at once. That keeps 16 MiB/s flowing over a round trip of 250 ms.
 	maxWindow = 4
 	// congested is a reply time at which more requests would only queue.
 	congested = 2 * time.Second
@@ -30,11 +30,11 @@ type peer struct {
 	seat    int
 	link    *link         // nil when there is none
 	pending []*request    // oldest first
-	window  int           // how many may be
+	window  int           // how many requests may be pending
 	took    time.Duration // over its last request
 	replied time.Time
 	rest    time.Duration
-	resting time.Time // until
+	resting time.Time // when its rest ends
 }
 
 // free reports whether p may be sent a request.

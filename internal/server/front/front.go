@@ -39,9 +39,12 @@ func Converse(ctx context.Context, gated *admit.Conn, conn transport.Conn, handl
 		if err != nil {
 			return err
 		}
-		if life := lifeOf(m); life > 0 && !gated.Begin(life) {
-			Refuse(conn, gated.Source, m, wire.Overloaded)
-			continue
+		if life := lifeOf(m); life > 0 {
+			begun := gated.Begin(life)
+			if !begun {
+				Refuse(conn, gated.Source, m, wire.Overloaded)
+				continue
+			}
 		}
 		if err := handle(m); err != nil {
 			return err
@@ -75,7 +78,7 @@ func Refuse(to Sender, source *admit.Source, m wire.Message, reason wire.Reason)
 		return
 	case *wire.Submit:
 		for _, raw := range m.Records {
-			to.Send(refusal(0, digestOf(raw), reason))
+			to.Send(refusal(0, record.Sum(raw), reason))
 		}
 		source.Requests.Charge(len(m.Records))
 		return
@@ -97,14 +100,7 @@ func Refuse(to Sender, source *admit.Source, m wire.Message, reason wire.Reason)
 	to.Send(refusal(id, record.Digest{}, reason))
 }
 
-func digestOf(raw []byte) record.Digest {
-	if r, err := record.Parse(raw); err == nil {
-		return r.Digest()
-	}
-	return record.Sum(raw)
-}
-
-// refusal tells each client a different time to wait, or they would all be back at once.
+// refusal makes a Refusal with a random time to wait, so that refused clients do not all come back at once.
 func refusal(id uint64, digest record.Digest, reason wire.Reason) *wire.Refusal {
 	m := &wire.Refusal{ID: id, Record: digest, Reason: reason}
 	if reason.Temporary() {
@@ -128,10 +124,13 @@ func (sh Shard) Screen(to Sender, source *admit.Source, m *wire.Submit) []*recor
 			to.Send(refusal(0, r.Digest(), wire.WrongShard))
 		case r.Name == record.RosterName && r.Version == 1:
 			to.Send(refusal(0, r.Digest(), wire.BadRoster))
-		case !source.Writes(r.Version).Take(1):
-			to.Send(refusal(0, r.Digest(), wire.Overloaded))
 		default:
-			records = append(records, r)
+			paid := source.Writes(r.Version).Take(1)
+			if paid {
+				records = append(records, r)
+			} else {
+				to.Send(refusal(0, r.Digest(), wire.Overloaded))
+			}
 		}
 	}
 	source.Requests.Charge(len(m.Records) - len(records))

@@ -26,13 +26,13 @@ const (
 	NoticePatience = 150 * time.Millisecond
 	// reviewEvery is how often that is checked, and pingEvery how often the operator is asked how it stands.
 	reviewEvery, pingEvery = 25 * time.Millisecond, 250 * time.Millisecond
-	// window bounds what the operator has yet to take, in notices and small records, and so the queue on the way to it.
-	window = 16 << 10
+	// maxUntaken bounds what the operator has yet to take, in notices and small records, and so the queue on the way to it.
+	maxUntaken = 16 << 10
 	// unitBytes is how much of a record counts as one small one.
 	unitBytes = 512
 )
 
-// Uplink are the limits of the connection to the operator. One that has been silent for so many pings is dead.
+// Uplink holds the limits of the connection to the operator, which counts as dead after twenty pings with no reply.
 var Uplink = transport.Limits{Message: wire.MaxMessage, Queue: 64 << 20, Idle: 20 * pingEvery}
 
 // A Seat is a mirror's standing as one seat: its key, its warrant, and a Relay for each shard.
@@ -61,11 +61,11 @@ type Relay struct {
 	mu       sync.Mutex
 	uplink   transport.Conn // nil while there is none
 	operator *wire.Status   // its last word on that connection, or nil
-	numbered uint64         // callers and requests
+	numbered uint64         // the last number given to a caller or a request
 	callers  map[uint64]*Caller
 	requests map[uint64]*request   // that the operator has not taken
 	shares   map[*admit.Source]int // their cost, for each source
-	cost     int                   // and in all
+	cost     int                   // their cost in all
 }
 
 type request struct {
@@ -115,7 +115,8 @@ func (c *Caller) Leave() {
 func (c *Caller) Handle(m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Notify:
-		if c.source.Notices.Take(len(m.Notices)) {
+		paid := c.source.Notices.Take(len(m.Notices))
+		if paid {
 			c.pass(m, 1+len(m.Notices))
 		} else {
 			front.Refuse(c.client, c.source, m, wire.Overloaded)
@@ -145,7 +146,7 @@ func (c *Caller) pass(m wire.Message, cost int) {
 	}
 }
 
-// send puts a request on the uplink. No source may have more of the window than is left for the others.
+// send puts a request on the uplink. No source may have more of maxUntaken than is left for the others.
 func (r *Relay) send(c *Caller, m wire.Message, cost int) (_ wire.Reason, sent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -153,7 +154,7 @@ func (r *Relay) send(c *Caller, m wire.Message, cost int) (_ wire.Reason, sent b
 	switch {
 	case r.operator == nil:
 		return wire.NotReady, false
-	case r.cost+cost+own > window:
+	case r.cost+cost+own > maxUntaken:
 		return wire.Overloaded, false
 	}
 	r.numbered++
@@ -230,7 +231,7 @@ func (r *Relay) supervise(ctx context.Context, uplink transport.Conn, current fu
 	}
 }
 
-// overdue returns the notices that the operator has been too slow to take, each once. They keep their part of the window.
+// overdue returns the notices that the operator has been too slow to take, each once. They still count towards maxUntaken.
 func (r *Relay) overdue(patience time.Duration) (late []request) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -130,10 +130,10 @@ func TestOneSourceCannotTakeTheWindowOrPassItsBudget(t *testing.T) {
 		r, operator := connected(t)
 		greedy, limited, modest := &end{}, &end{}, &end{}
 		caller := r.Join(greedy, admit.Unlimited())
-		for range window {
+		for range maxUntaken {
 			caller.Handle(notices(1))
 		}
-		if passed, refused := len(operator.take()), len(greedy.take()); passed > window/4 || passed+refused != window {
+		if passed, refused := len(operator.take()), len(greedy.take()); passed > maxUntaken/4 || passed+refused != maxUntaken {
 			t.Errorf("%d were passed on, and %d refused", passed, refused)
 		}
 		limits := admit.Default()

@@ -12,8 +12,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A rank is how well the surveys show that a record was saved. Above named, it is one more than the last round in which
-// the record had a proof, after which no rival can have been certified in an earlier round. An honest endorser had one.
+// A rank is how well the surveys show that a record was saved. A rank between named and certified is one more than the last
+// round in which the record had a proof. By the lock rule, a proof shows that no rival was certified in an earlier round. An
+// endorsement by an honest operator shows that there was a proof in its round.
 type rank int
 
 const (
