@@ -84,9 +84,6 @@ func (p *Process) live(started chan<- error) {
 // Pid returns the process's id.
 func (p *Process) Pid() int { return p.cmd.Process.Pid }
 
-// Ended is closed once the process is gone.
-func (p *Process) Ended() <-chan struct{} { return p.ended }
-
 // Wait waits until the process is gone, and returns an error unless its exit status was 0.
 func (p *Process) Wait() error {
 	<-p.ended

@@ -32,7 +32,10 @@ var (
 // nothing if GOGC is set.
 func Tune() {
 	if os.Getenv("GOGC") == "" {
-		once.Do(func() { adviseHugePages(); adjust() })
+		once.Do(func() {
+			adviseHugePages()
+			adjust()
+		})
 	}
 }
 
@@ -58,7 +61,7 @@ func heap() (live, traced int64) {
 	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
 }
 
-// adjust runs again after each collection.
+// adjust sets the collector's target from the present heap, and arranges to be called again after the next collection.
 func adjust() {
 	live, traced := heap()
 	room := max(leastBytes, perTraced*traced, floor.Load()-live)

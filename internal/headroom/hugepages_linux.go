@@ -13,7 +13,7 @@ import (
 // keeps the advice after it is freed.
 func adviseHugePages() {
 	var system unix.Sysinfo_t
-	if unix.Sysinfo(&system) != nil {
+	if err := unix.Sysinfo(&system); err != nil {
 		return
 	}
 	space := make([]byte, min(uint64(system.Totalram)*uint64(system.Unit)/4, 6<<30))

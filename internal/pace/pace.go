@@ -1,4 +1,5 @@
-// Package pace turns a stream of requests into batches: one that comes alone leaves at once, and under load they gather.
+// Package pace groups a stream of requests: one that comes alone leaves at once, and under load they gather and leave
+// together.
 package pace
 
 import (
@@ -7,7 +8,7 @@ import (
 )
 
 const (
-	// The pause after a batch grows with its size, so above 500 requests a second it settles at the longest.
+	// The pause after a group grows with its size, so above 500 requests a second it settles at the longest.
 	pausePerRequest = 2 * time.Millisecond
 	longestPause    = 25 * time.Millisecond
 	// tick is how often a step runs while it has timeouts to watch.
@@ -28,7 +29,8 @@ func (l Loop) Wake() {
 	}
 }
 
-// After returns the pause that should follow a batch of so many requests. It is at least least, if that is not too long.
+// After returns the pause that should follow a group of sent requests. The pause is at least least, but never above
+// longestPause.
 func After(sent int, least time.Duration) time.Duration {
 	if sent == 0 {
 		return 0
@@ -50,7 +52,8 @@ func (l Loop) Run(ctx context.Context, step func(now time.Time) (pause time.Dura
 		now := time.Now()
 		pause, again := step(now)
 		time.Sleep(pause - time.Since(now))
-		if timer.Stop(); again {
+		timer.Stop()
+		if again {
 			timer.Reset(tick)
 		}
 	}
