@@ -47,6 +47,7 @@ test-mutations:
 
 test-race:
 	$(GOTEST) -race -short $(RACE)
+	$(GOTEST) -race ./internal/store/ledger -run Warming
 
 test-js:
 	cd js && npm test

@@ -243,3 +243,17 @@ func TestLongMoveGivesAWholeCheckpointOrNone(t *testing.T) {
 	g.Must(<-moved)
 	wantState(t, g, l, k, records)
 }
+
+// An operator's loop warms the tree whenever records come, also during a catch-up. Only the race detector can fail this test.
+func TestWarmingDoesNotRaceWithARebuild(t *testing.T) {
+	g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
+	g.Import(fs, 2000)
+	source, l := g.Open(fs), g.Open(faultfs.NewMemory())
+	records := g.Unsigned(0, 64, 1)
+	moved := make(chan error, 1)
+	go func() { moved <- ledgertest.Copy(l, source, source.Checkpoint()) }()
+	for len(moved) == 0 {
+		l.Warm(records)
+	}
+	g.Must(<-moved)
+}

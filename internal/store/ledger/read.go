@@ -17,6 +17,9 @@ func (l *Ledger) Newest(name record.NameHash) cert.Leaf { return l.find(name).Le
 func (l *Ledger) Warm(records []*record.Record) {
 	l.finding.RLock()
 	defer l.finding.RUnlock()
+	if l.rebuilding {
+		return // Warming reads the tree's hashes, which rebuild writes without a lock.
+	}
 	var taken []*record.Record
 	for _, r := range records {
 		if l.tree.MayHave(r.Slot().Name) {
