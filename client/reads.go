@@ -54,7 +54,7 @@ type query struct {
 	answeredAt time.Time
 	answeredBy *ask
 	asked      []*ask
-	turnedAway int // by overloaded servers
+	refusers   []*server // that have said that they are overloaded
 }
 
 func (q *query) waiting() bool {
@@ -523,11 +523,11 @@ func (r *reads) refused(s *server, m *wire.Refusal) {
 // shed fails the queries that more servers have turned away than can be lying.
 func (r *reads) shed(a *ask, err error, then *callbacks) {
 	for i, q := range a.queries {
-		if q == nil {
+		if q == nil || slices.Contains(q.refusers, a.to.server) {
 			continue
 		}
-		q.turnedAway++
-		if q.turnedAway >= r.verifier.Size().OneHonest() {
+		q.refusers = append(q.refusers, a.to.server)
+		if len(q.refusers) >= r.verifier.Size().OneHonest() {
 			r.failAll(a.queries[i:i+1], err, then)
 		}
 	}

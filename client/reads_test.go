@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -153,6 +154,29 @@ func TestWhatAFullServerRefusesSpillsOverToAnother(t *testing.T) {
 	clear(r.asks)
 	r.now = r.servers[0].standing.busyUntil
 	r.step(time.Millisecond, 1, 6, 6, 0)
+}
+
+func TestOneServerThatKeepsRefusingDoesNotEndALookup(t *testing.T) {
+	r := newRig(t, 2)
+	r.step(0, 1, 1, 0)
+	r.speak(0)
+	q := r.asks[1].queries[0]
+	var ended error
+	q.first.done = func(_ *Result, err error) { ended = err }
+	refuse := func(a *ask) { r.refused(a.to.server, &wire.Refusal{ID: a.ID, Reason: wire.Overloaded}) }
+	refuse(q.asked[0])
+	r.step(0, 0, 1, 1)
+	r.speak(1)
+	r.servers[0].standing.busyUntil = r.now
+	r.step(time.Second, 0, 2, 1) // the second server is late, so the first is asked again
+	refuse(q.asked[2])
+	if ended != nil {
+		t.Fatal("one server was enough:", ended)
+	}
+	refuse(q.asked[1])
+	if !errors.Is(ended, ErrOverloaded) {
+		t.Fatal("two servers of four were not enough:", ended)
+	}
 }
 
 func TestWhatWasAskedOnALostStripeIsAskedAgainAtOnce(t *testing.T) {
