@@ -167,10 +167,16 @@ func lies(source *ledger.Ledger) map[string]behaviour {
 	}
 }
 
+// The limits are for the whole state. The race detector would take minutes over that, and cannot change a simulated time,
+// so its short run only has to fetch a tenth of the state from the same liars.
 func TestLiarsCostLittle(t *testing.T) {
 	const names = 600_000
 	g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
-	g.Import(fs, names)
+	if testing.Short() {
+		g.Import(fs, names/10)
+	} else {
+		g.Import(fs, names)
+	}
 	source := g.Open(fs)
 	run := func(name string, n *network, limit time.Duration) {
 		t.Run(name, func(t *testing.T) {
@@ -181,7 +187,8 @@ func TestLiarsCostLittle(t *testing.T) {
 				took := reach(t, f, source.Checkpoint())
 				_, _, bytes := f.Progress()
 				ratio := float64(bytes) / float64(fs.Used())
-				if t.Logf("%v, %.2f times the state", took, ratio); took > limit || ratio > 1.3 {
+				t.Logf("%v, %.2f times the state", took, ratio)
+				if !testing.Short() && (took > limit || ratio > 1.3) {
 					t.Errorf("want at most %v, and 1.3 times", limit)
 				}
 			})
