@@ -1,12 +1,13 @@
-# Most tests start a registry of their own, so only a few packages run at once.
-CORES    := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-PACKAGES := $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) / 4 )))
-GOTEST   := go test -p $(PACKAGES) -timeout 20m
+CORES  := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+GOTEST := go test -timeout 20m
 export PATH := $(PATH):/usr/sbin
 
-# The race detector slows signatures tenfold, so it is kept for the packages that share memory between goroutines.
-RACE := ./client/... ./internal/net/admit/... ./internal/net/transport/... ./internal/store/wal/... ./internal/server/catchup/... \
-	./internal/server/mirror/... ./internal/gateway/dns/...
+# These packages' tests read no real clock, and take every core that they can get.
+CLOCKLESS := ./cert/... ./internal/core/... ./internal/lab/sim/... ./internal/server/catchup/... ./internal/store/...
+# Most other tests start a registry, whose clients give up in real time. They run apart from those, and few at once. Left to
+# itself, go test would run as many packages as there are cores, and in each of them as many tests. See journal/steady.md.
+CLOCKED := $$(go list ./... | grep -vxF "$$(go list $(CLOCKLESS))")
+FEW     := $(shell echo -p $$(( $(CORES) < 16 ? 1 : $(CORES) / 8 )) -parallel $$(( $(CORES) < 4 ? $(CORES) : 4 )))
 
 .PHONY: build release test deps lint model test-go test-mutations test-race test-js test-python
 .NOTPARALLEL:
@@ -39,15 +40,18 @@ model:
 	spec/check
 
 test-go:
-	$(GOTEST) ./...
+	$(GOTEST) $(CLOCKLESS)
+	$(GOTEST) $(FEW) $(CLOCKED)
 
 # Breaks the core on purpose, one rule or mechanism at a time, and demands that a test notices.
 test-mutations:
 	$(GOTEST) ./internal/lab/sim -run Mutations -mutate -parallel $(CORES)
 
+# The race detector slows signatures tenfold, so it is kept for the packages that share memory between goroutines.
 test-race:
-	$(GOTEST) -race -short $(RACE)
 	$(GOTEST) -race ./internal/store/ledger -run Warming
+	$(GOTEST) -race -short ./internal/server/catchup/... ./internal/store/wal/...
+	$(GOTEST) -race -short $(FEW) ./client/... ./internal/gateway/dns/... ./internal/net/admit/... ./internal/net/transport/... ./internal/server/mirror/...
 
 test-js:
 	cd js && npm test
