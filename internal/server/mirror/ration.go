@@ -33,10 +33,7 @@ func newRation(perSecond float64) *ration {
 	return r
 }
 
-func (r *ration) impose() {
-	until := time.Now().Add(rationFor)
-	r.until.Store(&until)
-}
+func (r *ration) impose() { r.until.Store(new(time.Now().Add(rationFor))) }
 
 // allows reports whether an ask may go to the operators.
 func (r *ration) allows(a *ask) bool {
@@ -59,9 +56,8 @@ type capacity struct {
 	budget admit.Budget
 	used   map[*admit.Source]int // nil if there is no limit
 	faded  time.Time
-	// yielding is set, without the lock, whenever the operator is behind. The next ask turns it into a time.
-	yielding  atomic.Bool
-	yieldedAt time.Time
+	// yieldUntil is moved on, without the lock, whenever the operator is behind.
+	yieldUntil atomic.Pointer[time.Time]
 }
 
 const (
@@ -80,7 +76,7 @@ func newCapacity(perSecond float64) *capacity {
 	return &capacity{budget: admit.NewBudgetWithBurst(perSecond, perSecond/2), used: map[*admit.Source]int{}}
 }
 
-func (c *capacity) yield() { c.yielding.Store(true) }
+func (c *capacity) yield() { c.yieldUntil.Store(new(time.Now().Add(yieldFor))) }
 
 // take reports whether an ask can be afforded, and pays for it if so.
 func (c *capacity) take(a *ask) bool {
@@ -90,11 +86,7 @@ func (c *capacity) take(a *ask) bool {
 	now := time.Now()
 	c.fade(now)
 	cost := askCost + len(a.Names)
-	yielding := c.yielding.Swap(false)
-	if yielding {
-		c.yieldedAt = now
-	}
-	if now.Sub(c.yieldedAt) < yieldFor {
+	if until := c.yieldUntil.Load(); until != nil && now.Before(*until) {
 		cost *= yieldFactor
 	}
 	if c.used[a.source]+cost > c.budget.Left() {

@@ -109,6 +109,18 @@ func TestAMirrorYieldsToItsOperatorAndThenResumes(t *testing.T) {
 	})
 }
 
+func TestAMirrorDoesNotYieldToAPressThatIsLongOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond = 1000
+		c := newCapacity(perSecond)
+		c.yield()
+		time.Sleep(yieldFor)
+		if !c.take(&ask{Ask: &wire.Ask{Ask: cert.Ask{Names: make([]record.NameHash, perSecond/4)}}, source: admit.NewSource(admit.Default())}) {
+			t.Error("after an idle spell it refused an ask that takes half of its budget")
+		}
+	})
+}
+
 func TestARationIsEasedAndNotLiftedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const perSecond = 2000
