@@ -56,9 +56,10 @@ type Node struct {
 	lanes       [roster.MaxSeats]lanes.Lane
 	ripeness    lanes.Ripeness
 
-	peers     [roster.MaxSeats]peer
-	nextPulse time.Duration
-	batches   uint64
+	peers      [roster.MaxSeats]peer
+	nextPulse  time.Duration
+	nextSurvey time.Duration
+	batches    uint64
 }
 
 // Open reads the operator's memory from cfg.FS. Call members.LoadRosters first.
@@ -136,14 +137,26 @@ func (n *Node) Tick() (wake time.Duration) {
 
 func (n *Node) review() {
 	n.reviewPeers()
-	n.members.Review(n.world.Now)
+	if n.world.Now >= n.nextSurvey {
+		n.survey()
+	}
 	n.checkpoints.Review()
 	n.ripeness.Age(n.world.Now, n.world.Rules())
 	n.desk.Review()
+	n.sendPulses()
+}
+
+// survey is the part of a review that visits every open slot. It rests for several times as long as it took. Otherwise an
+// operator with many open slots and little of the processor would have no time left to hear the votes that close them.
+func (n *Node) survey() {
+	const restFactor, longestRest = 4, time.Second
+	began := n.world.Now
+	n.members.Review(began)
 	if n.live() {
 		n.slots.Review()
 	}
-	n.sendPulses()
+	n.world.Begin()
+	n.nextSurvey = n.world.Now + min(restFactor*(n.world.Now-began), longestRest)
 }
 
 // flush writes the next frame of the log, if one is due.

@@ -37,6 +37,7 @@ type rig struct {
 	cfg   Config
 	keys  []record.PrivateKey
 	clock time.Duration
+	drag  time.Duration // that passes after the node has next looked at the clock
 
 	work    []func() func()          // handed to Go
 	sent    [thirteen][]wire.Message // but for pulses
@@ -96,7 +97,12 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func (r *rig) Now() time.Duration    { return r.clock }
+func (r *rig) Now() (now time.Duration) {
+	now = r.clock
+	r.clock, r.drag = r.clock+r.drag, 0
+	return now
+}
+
 func (r *rig) Go(work func() func()) { r.work = append(r.work, work) }
 
 func (r *rig) Send(seat int, m wire.Message) {

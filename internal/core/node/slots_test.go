@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/core/slots"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -314,4 +315,20 @@ func TestARaceWhoseRoundsGoOnIsAdoptedToo(t *testing.T) {
 		r.pass(time.Second)
 	}
 	r.expect(r.bundled(claim), "a peer that has not heard of the slot never will")
+}
+
+// On a starved machine a survey can take longer than the time between two, and leave the loop none for the peers.
+func TestASlowSurveyIsFollowedByARest(t *testing.T) {
+	r := newRig(t)
+	surveyed := func() bool { return r.Stats().Waiting[slots.ForVotes] > 0 }
+	r.clock += pulseEvery
+	r.drag = 200 * ms
+	r.Tick()
+	r.bundle(1, r.claim(1))
+	r.pulsed[1] = nil
+	r.pass(600 * ms)
+	r.expect(!surveyed(), "it did not rest")
+	r.expect(r.pulsed[1] != nil, "it sent no pulse while it rested")
+	r.pass(400 * ms)
+	r.expect(surveyed(), "it still rests")
 }

@@ -13,7 +13,7 @@ import (
 // env is the node's world.
 type env struct{ *Operator }
 
-func (e env) Now() time.Duration { return e.now }
+func (e env) Now() time.Duration { return e.clock() }
 
 func (e env) Send(seat int, m wire.Message) {
 	if link := e.links[seat][wire.ChannelOf(m)]; link != nil {
