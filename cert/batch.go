@@ -38,7 +38,7 @@ type Kind uint8
 const (
 	Vote        Kind = iota // a quorum of these is a proof
 	Endorsement             // a quorum of these is a certificate
-	Proposal                // the coordinator's suggestion, from round 4 on
+	Proposal                // the coordinator's suggestion, from round 4 on, or with the zero digest any operator's pass
 )
 
 func (k Kind) String() string {

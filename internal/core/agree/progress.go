@@ -1,6 +1,7 @@
 package agree
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
@@ -17,6 +18,9 @@ import (
 // record that the highest-ranked operator voted for in round 0. Such a vote is a record's credential. If liars spoil those
 // rounds too, coordinators take turns from round 4. Nothing that happens in one slot changes the timers of another.
 // journal/rounds.md has the alternatives.
+//
+// An operator that tires of waiting for a coordinator does not vote nil. It passes, by a proposal of nil, and can still vote.
+// With four faults a round needs all nine votes, so a nil from any one would spoil it: see journal/stalled-checkpoints.md.
 const (
 	// FirstCoordinated is the first round in which a coordinator proposes.
 	FirstCoordinated = 4
@@ -27,8 +31,8 @@ const (
 // A coordinated round's timers are these multiples of the grace, and run from entering it.
 const (
 	patience = 2 // the coordinator waits to be shown the others' proofs, and then proposes
-	timeout  = 5 // whoever has not voted votes nil
-	length   = 6 // the round ends
+	timeout  = 5 // whoever has not voted passes
+	length   = 6 // the round ends, if the ninth operator was heard at least a patience ago
 )
 
 // Never is a time that does not come.
@@ -47,6 +51,9 @@ type View struct {
 	Grace time.Duration
 	// Eager coordinators propose at once until timers begin to grow. It suits slots that have no rounds before theirs.
 	Eager bool
+	// Linger is for how many graces a round waits for the votes that an unopposed record lacks, or 0. It suits bodies that can take
+	// an operator long to validate.
+	Linger int
 }
 
 // Step says whatever can now be said, and returns when it must be called again if nothing is heard. Time starts above 0.
@@ -58,16 +65,14 @@ func (s *Slot) Step(h Host, now time.Duration) (wake time.Duration) {
 	for s.active {
 		r := s.enter(h, now)
 		s.endorse(h)
-		if !r.voted {
-			wake = s.choose(h, r, now)
-			if !r.voted {
-				return wake
-			}
+		wake = s.choose(h, r, now)
+		if !r.voted && !r.proposed {
+			return wake
 		}
 		s.persuade(h, r)
-		wake = s.leaveAt(h, r, now)
-		if now < wake {
-			return wake
+		leaveAt := s.leaveAt(h, r, now)
+		if now < leaveAt {
+			return min(wake, leaveAt)
 		}
 		s.current++
 	}
@@ -103,7 +108,7 @@ func (s *Slot) Quiet() bool {
 	return s.heardIn(r).Len() < s.view.Size.Quorum() && (s.current == 0 || s.dissenters(r, s.voted.Digest) == 0)
 }
 
-// heardIn returns the operators that have voted in the current round, or have been heard in a later one.
+// heardIn returns the operators that have been heard in the current round or a later one. In round 0 only a vote counts.
 func (s *Slot) heardIn(r *round) roster.Set { return r.votes.heard | s.reaching(max(1, s.current)) }
 
 // Entered returns when the operator came to the round that it is in.
@@ -142,35 +147,41 @@ func (s *Slot) reaching(round uint32) (seats roster.Set) {
 // Ahead returns the operators that have left round 0.
 func (s *Slot) Ahead() roster.Set { return s.reaching(1) }
 
-// choose votes if it can, and otherwise returns when to try again.
+// choose votes if it can, and otherwise gives up or returns when to try again.
 func (s *Slot) choose(h Host, r *round, now time.Duration) (wake time.Duration) {
+	if r.voted {
+		return Never
+	}
 	if s.current == 0 {
 		s.vote(h, s.valid[0])
 		return Never
 	}
-	giveUpAt := r.entered + s.timer(timeout)
-	wake = giveUpAt
+	wake = Never
 	var digest record.Digest
 	switch {
 	case s.proof != nil && s.proof.Round == s.current:
 		digest = s.proof.Digest
 	case s.current < FirstCoordinated:
 		digest, _ = s.favourite()
-	case s.skipped():
-		giveUpAt = now
 	default:
 		if s.coordinator() == s.view.Self && !r.proposed {
-			wake = min(wake, s.propose(h, r, now))
+			wake = s.propose(h, r, now)
 		}
-		digest = r.ballot(cert.Proposal).of(s.coordinator())
+		digest = cmp.Or(s.unopposed(r), r.ballot(cert.Proposal).of(s.coordinator()))
 	}
 	if !digest.IsZero() {
 		s.vote(h, digest)
 	}
-	if now >= giveUpAt {
+	switch giveUpAt := r.entered + s.timer(timeout); {
+	case r.voted || r.proposed:
+	case now < giveUpAt && !s.skipped():
+		return min(wake, giveUpAt)
+	case s.current < FirstCoordinated:
 		s.vote(h, record.Digest{})
+	default:
+		s.say(h, cert.Proposal, record.Digest{})
 	}
-	return wake
+	return Never
 }
 
 // timer returns a multiple of the grace, stretched in late rounds so that any network is timely in the end.
@@ -260,7 +271,7 @@ func (s *Slot) Confront(h Host, digest record.Digest) {
 	}
 }
 
-// leaveAt returns when to leave a round in which this operator has voted. Timers begin anew at each start, so a round from
+// leaveAt returns when to leave a round in which this operator has spoken. Timers begin anew at each start, so a round from
 // before a restart is given only a grace: operators that keep restarting would never outlive a coordinator's.
 func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 	if !s.Contested() {
@@ -276,16 +287,32 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 	if r.quorate == 0 {
 		r.quorate = now
 	}
-	hopeless := s.hopeless(r)
 	switch {
-	case s.current >= FirstCoordinated && hopeless && s.skipped():
+	case s.current >= FirstCoordinated && r.passers().Len() >= s.view.Size.Quorum():
 		return now
+	case !r.restored && !r.endorsed && !s.unopposed(r).IsZero():
+		return r.quorate + s.timer(s.view.Linger)
 	case s.current >= FirstCoordinated && !r.restored:
-		return r.entered + s.timer(length)
-	case hopeless && s.current < FirstCoordinated-1 && (s.current > 0 || !s.betterMissing()):
+		// An operator that came to the round long before the others must not leave it just as they vote.
+		return max(r.entered+s.timer(length), r.quorate+s.timer(patience))
+	case s.current < FirstCoordinated-1 && s.hopeless(r) && (s.current > 0 || !s.betterMissing()):
 		return now
 	}
 	return r.quorate + s.view.Grace
+}
+
+// unopposed returns the record that five have voted for in a round, if the slot lingers and no vote is against it. One of the five
+// is honest, so the rest can follow them whatever the coordinator has shown, and another round would only be a detour.
+func (s *Slot) unopposed(r *round) record.Digest {
+	if s.view.Linger == 0 || len(r.votes.tallies) != 1 || r.votes.most() < s.view.Size.OneHonest() {
+		return record.Digest{}
+	}
+	return r.votes.tallies[0].digest
+}
+
+// passers returns the operators that have passed in a round, and have not voted in it since.
+func (r *round) passers() roster.Set {
+	return r.ballot(cert.Proposal).naming(record.Digest{}) &^ r.votes.heard
 }
 
 // hopeless reports whether five of a round's votes stand against every record, so that none can have a proof in it.
@@ -311,10 +338,11 @@ func (s *Slot) coordinator() int {
 	return Ranking(s.ID, s.view.Size)[(s.current-FirstCoordinated)%uint32(s.view.Size)]
 }
 
-// skipped reports whether the current round's coordinator is not worth waiting for. From the second lap on everyone is, in
-// case this operator's own link is at fault.
+// skipped reports whether the current round has a coordinator that is not worth waiting for. From the second lap on everyone
+// is, in case this operator's own link is at fault.
 func (s *Slot) skipped() bool {
-	return s.current < FirstCoordinated+uint32(s.view.Size) && s.view.Absent.Has(s.coordinator())
+	firstLap := s.current >= FirstCoordinated && s.current < FirstCoordinated+uint32(s.view.Size)
+	return firstLap && s.view.Absent.Has(s.coordinator())
 }
 
 // propose says the coordinator's choice once it is time and it holds the body, and returns when to try again. Without a proof

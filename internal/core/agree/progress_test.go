@@ -141,17 +141,81 @@ func TestOnlyTheCoordinatorProposes(t *testing.T) {
 		0-4 vote 4 A             =>
 		5 proposal 4 A           =>
 		wait 999ms               =>
-		wait 1ms                 => vote 4 nil`)
+		wait 1ms                 => proposal 4 nil`)
 }
 
 func TestACoordinatedRoundLastsSixGraces(t *testing.T) {
 	play(t, `
 		holds A                  => vote 0 A
 		0-7 vote 4 nil           =>
+		0 proposal 4 A           => vote 4 A
 		1 proposal 5 A           =>
-		wait 1s                  => vote 4 nil
-		wait 199ms               =>
+		wait 1199ms              =>
 		wait 1ms                 => vote 5 A`)
+}
+
+// With four faults every vote is needed, and a starved operator takes one peer after another for absent.
+func TestAnOperatorThatHasPassedStillVotes(t *testing.T) {
+	play(t, `
+		absent 0                 =>
+		holds A                  => vote 0 A
+		1-5 vote 2 A             => vote 2 A
+		1-5 proposal 4 nil       => proposal 4 nil
+		restart                  =>
+		0 proposal 4 A           => vote 4 A
+		0-7 vote 4 A             => endorsement 4 A`)
+}
+
+func TestAPassIsTakenBackByAVote(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		1-5 vote 2 A             => vote 2 A
+		1-8 proposal 4 nil       =>
+		0 proposal 4 A           => vote 4 A
+		1 vote 4 A               =>
+		9 proposal 4 nil         =>
+		1 proposal 5 A           =>
+		10 proposal 4 nil        => vote 5 A`)
+}
+
+// It would otherwise be a whole round ahead for good, and never endorse with the rest.
+func TestAnOperatorThatCameEarlyStaysForTheVotes(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		7-11 vote 2 A            => vote 2 A
+		7-11 proposal 4 nil      =>
+		wait 1m                  => proposal 4 nil
+		0 proposal 4 A           => vote 4 A
+		0-2 vote 4 A             =>
+		wait 399ms               =>
+		3-7 vote 4 A             => endorsement 4 A
+		1 proposal 5 A           =>
+		wait 1ms                 => show proof 4 A to [1], vote 5 A`)
+}
+
+// The ninth may be fetching what a draft lists. It would only be late for the next round too.
+func TestARoundLingersForTheLastVote(t *testing.T) {
+	play(t, `
+		linger                   =>
+		holds A                  => vote 0 A
+		0-4 vote 2 A             => vote 2 A
+		0-6 vote 4 A             => vote 4 A
+		7 proposal 4 nil         =>
+		1 proposal 5 A           =>
+		wait 5999ms              =>
+		wait 1ms                 => vote 5 A`)
+}
+
+// A lying coordinator must not be able to hold a round open, by proposing two things.
+func TestARoundDoesNotLingerForARecordThatIsOpposed(t *testing.T) {
+	play(t, `
+		linger                   =>
+		holds A                  => vote 0 A
+		0-4 vote 2 A             => vote 2 A
+		0-6 vote 4 A             => vote 4 A
+		7 vote 4 B               =>
+		1 proposal 5 A           =>
+		wait 1200ms              => vote 5 A`)
 }
 
 // Timers begin anew at each start, so operators that keep restarting would otherwise stay in one round for ever.
@@ -159,7 +223,7 @@ func TestARestartedOperatorDoesNotSitOutItsRoundAgain(t *testing.T) {
 	play(t, `
 		holds A                  => vote 0 A
 		0-7 vote 4 nil           =>
-		wait 1s                  => vote 4 nil
+		wait 1s                  => proposal 4 nil
 		restart                  =>
 		0-7 vote 4 nil           =>
 		1 proposal 5 A           =>
@@ -181,8 +245,9 @@ func TestAnAbsentCoordinatorIsSkipped(t *testing.T) {
 		absent 0                 =>
 		holds A                  => vote 0 A
 		1-5 vote 2 A             => vote 2 A
-		1-8 vote 4 nil           => vote 4 nil
-		1 proposal 5 A           => vote 5 A`)
+		1-7 proposal 4 nil       => proposal 4 nil
+		1 proposal 5 A           =>
+		8 proposal 4 nil         => vote 5 A`)
 }
 
 // The fault may be with this operator's own link.

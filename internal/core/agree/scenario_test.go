@@ -67,7 +67,7 @@ func TestNilVotesAreNoProof(t *testing.T) {
 		holds A B                => vote 0 A
 		0-7 vote 0 A             => endorsement 0 A
 		0-8 vote 4 nil           => show proof 0 A to [0]
-		wait 1s                  => vote 4 nil`)
+		wait 1s                  => proposal 4 nil`)
 }
 
 func TestTheLockHoldsAgainstAProposal(t *testing.T) {
@@ -76,7 +76,7 @@ func TestTheLockHoldsAgainstAProposal(t *testing.T) {
 		0-7 vote 0 A             => endorsement 0 A
 		0-4 vote 4 B             => show proof 0 A to [0]
 		0 proposal 4 B           =>
-		wait 1s                  => vote 4 nil`)
+		wait 1s                  => proposal 4 nil`)
 }
 
 func TestTheLockSurvivesARestart(t *testing.T) {
@@ -86,7 +86,7 @@ func TestTheLockSurvivesARestart(t *testing.T) {
 		restart                  =>
 		0-4 vote 4 B             =>
 		0 proposal 4 B           =>
-		wait 1s                  => vote 4 nil`)
+		wait 1s                  => proposal 4 nil`)
 }
 
 func TestALaterProofUnlocks(t *testing.T) {
@@ -107,7 +107,7 @@ func TestAnOlderProofDoesNotUnlock(t *testing.T) {
 		0-4 vote 4 B             =>
 		proof 0 B                =>
 		0 proposal 4 B           =>
-		wait 1s                  => vote 4 nil`)
+		wait 1s                  => proposal 4 nil`)
 }
 
 func TestEachEndorsementMovesTheLock(t *testing.T) {
@@ -119,7 +119,7 @@ func TestEachEndorsementMovesTheLock(t *testing.T) {
 		0-4 vote 5 B             =>
 		proof 1 B                =>
 		1 proposal 5 B           =>
-		wait 1s                  => vote 5 nil`)
+		wait 1s                  => proposal 5 nil`)
 }
 
 func TestALateProofIsNotEndorsedButIsFollowed(t *testing.T) {

@@ -47,6 +47,7 @@ const maxOutdone = 16
 type round struct {
 	// What this operator has said. It counts its own entries only when they come back, durable.
 	voted, endorsed, proposed bool
+	passed                    bool          // its proposal was nil
 	restored                  bool          // it had said some of that before a restart
 	entered, quorate          time.Duration // when it came to this round, and first had 9 of its votes; 0 for not yet
 	persuaded                 roster.Set    // those that have been shown why they should vote otherwise
@@ -150,7 +151,7 @@ func (r *round) ballot(kind cert.Kind) *ballot {
 // otherwise, and is not yet convicted.
 func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (news bool, clash *cert.Evidence) {
 	seat := from.header.Seat
-	if e.Round > 0 && e.Round > s.reached[seat] && e.Kind != cert.Proposal {
+	if e.Round > 0 && e.Round > s.reached[seat] {
 		s.reached[seat], news = e.Round, true
 	}
 	if e.Round > s.current+roundsAhead {
@@ -253,7 +254,7 @@ func (s *Slot) note(e *cert.Entry) {
 			s.lock = *e
 		}
 	case cert.Proposal:
-		r.proposed = true
+		r.proposed, r.passed = true, e.Digest.IsZero()
 	}
 }
 
@@ -299,11 +300,13 @@ func (s *Slot) finish(h Host) {
 	}
 }
 
-// Said returns the vote and the endorsement that this operator has made in its current round, as far as it has.
+// Said returns the vote, or else the pass, and the endorsement that this operator has made in its current round, as far as it has.
 func (s *Slot) Said() (entries []cert.Entry) {
 	r := s.round(s.current)
 	if r.voted {
 		entries = append(entries, s.voted)
+	} else if r.passed {
+		entries = append(entries, cert.Entry{Kind: cert.Proposal, Round: s.current, Slot: s.ID})
 	}
 	if r.endorsed {
 		entries = append(entries, s.lock)

@@ -17,11 +17,12 @@ import (
 // their rank in the slot, and records by a letter.
 //
 //	holds A B             it has these bodies, and has found them valid in this order
-//	0-6 vote 1 A          it hears these operators in round 1; likewise "endorsement" and "proposal"
+//	0-6 vote 1 A          it hears these operators in round 1; likewise "endorsement" and "proposal", which for nil is a pass
 //	proof 1 A             it is shown a whole proof; likewise "certificate"
 //	wipe 0                that operator has a new incarnation, which all list from now on
 //	reseat                all sign under the next roster from now on
 //	absent 0-3            these are not heard from; "convicted" are also known to lie
+//	linger                it waits 30 graces for an unopposed record's votes, as for a checkpoint
 //	concede               the slot has stalled
 //	restart               it keeps only what it has said, and the bodies
 //	wait 200ms
@@ -107,6 +108,8 @@ func (p *player) apply(words []string) {
 		p.view.Absent |= p.view.Convicted
 	case "absent":
 		p.view.Absent |= p.seats(words[1])
+	case "linger":
+		p.view.Linger = 30
 	case "concede":
 		p.slot.Concede()
 	case "restart":

@@ -19,6 +19,9 @@ const (
 	// An operator that lacks many waits this long first. The others will likely do without it, and pages are ten times cheaper
 	// than certificates.
 	bulkPatience = 1500 * time.Millisecond
+	// Once all have been asked for, the replies are given replyPatience, and replyEach more for each. Asking again sooner would
+	// put more requests in front of the replies.
+	replyPatience, replyEach = 750 * time.Millisecond, 4 * time.Millisecond
 )
 
 type draftState uint8
@@ -42,7 +45,7 @@ type draft struct {
 
 	records []*record.Record // of the listed slots, as far as they are decided
 	asked   int              // how many of the slots have been considered for fetching
-	wants   int              // and how many asked for
+	wants   int              // and how many of those asked for
 	askedAt time.Duration
 }
 
@@ -54,7 +57,7 @@ func (s *slot) approve(d *draft, update *ledger.Update) {
 // Draft implements agree.Host. It lists the oldest of the slots decided so far.
 func (s *slot) Draft() record.Digest {
 	k := s.keeper
-	if s.ID.Version != k.Checkpoint()+1 || k.drafting {
+	if s.ID.Version != k.Checkpoint()+1 || k.drafting || len(k.retiring) > 0 {
 		return record.Digest{}
 	}
 	// The others have most likely checked it too, if only too late for its round.
@@ -109,7 +112,11 @@ func (k *Keeper) check(s *slot, d *draft) {
 	if d.state != unchecked || s.ID.Version != k.Checkpoint()+1 {
 		return // it is stepped again when the ledger moves
 	}
-	for len(d.records) < len(d.Slots) {
+	for turnEnds := len(d.records) + slotsEach; len(d.records) < len(d.Slots); {
+		if len(d.records) == turnEnds {
+			s.wakeBy(k.Now)
+			return
+		}
 		winner := k.Slots.Winner(d.Slots[len(d.records)])
 		if winner == nil {
 			k.wantListed(s, d)
@@ -147,8 +154,8 @@ func (k *Keeper) wantListed(s *slot, d *draft) {
 	if k.Now < d.arrived+draftPatience || k.Now < d.askedAt+draftRetry || d.wants >= 2*draftWants && k.Now < d.arrived+bulkPatience {
 		return
 	}
-	if d.asked == len(d.Slots) && k.Now > d.askedAt+bulkPatience/2 {
-		d.asked = 0
+	if d.asked == len(d.Slots) && k.Now > d.askedAt+replyPatience+replyEach*time.Duration(d.wants) {
+		d.asked, d.wants = 0, 0
 	}
 	backers := s.Backers(d.digest).With(d.seat).Without(k.Self)
 	if backers == 0 {

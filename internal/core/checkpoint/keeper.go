@@ -23,10 +23,14 @@ const (
 	pause = 400 * time.Millisecond
 	// grace is longer than a name's, since drafts are large and take time to check. A coordinator has five of them.
 	grace = 300 * time.Millisecond
+	// linger is how many graces the operators that have voted for a draft wait for one that is still fetching what it lists.
+	linger = 30
 	// restateAfter is how long a checkpoint's slot may stand still before the operator says its part again.
 	restateAfter = 1500 * time.Millisecond
 	// ahead is how many checkpoints beyond the ledger's the operator hears of.
 	ahead = 2
+	// slotsEach is how many of a draft's slots are looked up, or forgotten, in one turn. Each takes about a microsecond.
+	slotsEach = 2048
 )
 
 // Slots is the operator's table of names' slots, as far as checkpoints use it. The methods are those of slots.Table.
@@ -35,6 +39,7 @@ type Slots interface {
 	Winners(limit int) []*record.Record
 	Winner(record.Slot) *record.Record
 	Retire(listed []record.Slot)
+	Sweep()
 	RetireSettled() []record.Slot
 }
 
@@ -59,6 +64,7 @@ type Keeper struct {
 	due     time.Duration // when to start on the next
 	writing int           // commits and catch-ups under way
 
+	retiring []record.Slot // in the ledger, and yet to be forgotten
 	drafting bool
 	effort   time.Duration // how long the last draft took to make or check
 
@@ -68,7 +74,8 @@ type Keeper struct {
 
 // New returns a Keeper for an operator whose log says that it has retired the slots up to a checkpoint.
 func New(parts Parts, reached uint64) *Keeper {
-	return &Keeper{Parts: parts, reached: reached, view: agree.View{Size: parts.Size, Self: parts.Self, Grace: grace, Eager: true}}
+	view := agree.View{Size: parts.Size, Self: parts.Self, Grace: grace, Eager: true, Linger: linger}
+	return &Keeper{Parts: parts, reached: reached, view: view}
 }
 
 // Reached returns the checkpoint up to which slots have been forgotten.
@@ -145,8 +152,9 @@ func (k *Keeper) Review() {
 	}
 	k.reviewCoordinators()
 	next := k.Checkpoint() + 1
-	due := k.Now >= k.due || k.Slots.Unlisted() >= wire.MaxListed/8
-	if due && (k.Slots.Unlisted() > 0 || k.find(next) != nil || k.Members.Outdated(k.Ledger.Checkpoint())) {
+	unlisted := k.Slots.Unlisted() - len(k.retiring)
+	due := k.Now >= k.due || unlisted >= wire.MaxListed/8
+	if due && (unlisted > 0 || k.find(next) != nil || k.Members.Outdated(k.Ledger.Checkpoint())) {
 		if s := k.slot(next); s != nil {
 			s.Begin()
 		}
@@ -175,6 +183,10 @@ func (k *Keeper) reviewCoordinators() {
 // Tick does what is due, and returns when it must be called again if nothing else happens.
 func (k *Keeper) Tick() (wake time.Duration) {
 	wake = world.Never
+	if len(k.retiring) > 0 {
+		k.retireSome()
+		wake = k.Now + 1
+	}
 	for _, s := range k.open {
 		if s.wake <= k.Now {
 			k.step(s)
@@ -222,7 +234,8 @@ func (k *Keeper) retire() {
 	k.reached, k.due = number, k.Now+pause
 	k.lag.behindFrom, k.lag.restarted = 0, false
 	if stepped {
-		k.Slots.Retire(last.winner.Slots)
+		k.retiring = append(k.retiring, last.winner.Slots...)
+		k.retireSome()
 		k.Signer.Land(number, last.winner.Slots)
 	} else {
 		k.Signer.Land(number, k.Slots.RetireSettled())
@@ -234,6 +247,16 @@ func (k *Keeper) retire() {
 	})
 	for _, s := range k.open {
 		k.step(s)
+	}
+}
+
+// retireSome forgets the next few slots, and after the last of them lets go of their bundles.
+func (k *Keeper) retireSome() {
+	count := min(len(k.retiring), slotsEach)
+	k.Slots.Retire(k.retiring[:count])
+	k.retiring = k.retiring[count:]
+	if len(k.retiring) == 0 {
+		k.Slots.Sweep()
 	}
 }
 

@@ -63,10 +63,10 @@ func (s *slot) Say(e cert.Entry) {
 		k.Signer.KeepDraft(d.Draft)
 	}
 	k.Signer.Say(e)
-	switch e.Kind {
-	case cert.Endorsement:
+	switch {
+	case e.Kind == cert.Endorsement:
 		k.Signer.KeepProof(s.ProofOf(e.Digest)) // only this proof can free an operator that is locked from an earlier round
-	case cert.Proposal:
+	case e.Kind == cert.Proposal && d != nil:
 		k.SendTo(k.Peers(), &wire.Dossier{Slot: s.ID, Draft: d.Draft, Quorum: s.ProofOf(e.Digest)})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // These test package checkpoint.
@@ -49,9 +50,13 @@ func (r *rig) checkpointEntries() (entries []cert.Entry) {
 	return slices.DeleteFunc(entries, func(e cert.Entry) bool { return e.Slot != firstCheckpoint })
 }
 
-// propose has the first checkpoint's first coordinator propose to add a record.
-func (r *rig) propose(winner *record.Record) (coordinator int, digest record.Digest) {
-	draft := &wire.Draft{Checkpoint: must(r.cfg.Ledger.Prepare([]*record.Record{winner})).Checkpoint, Slots: []record.Slot{winner.Slot()}}
+// propose has the first checkpoint's first coordinator propose to add some records, which it sorts.
+func (r *rig) propose(winners ...*record.Record) (coordinator int, digest record.Digest) {
+	slices.SortFunc(winners, func(a, b *record.Record) int { return a.Slot().Compare(b.Slot()) })
+	draft := &wire.Draft{Checkpoint: must(r.cfg.Ledger.Prepare(winners)).Checkpoint}
+	for _, winner := range winners {
+		draft.Slots = append(draft.Slots, winner.Slot())
+	}
 	coordinator, digest = agree.Ranking(firstCheckpoint, thirteen)[0], draft.Checkpoint.Digest()
 	r.hear(coordinator, &wire.Dossier{Slot: firstCheckpoint, Draft: draft})
 	r.batch(1<<coordinator, []cert.Entry{{Kind: cert.Proposal, Round: agree.FirstCoordinated, Slot: firstCheckpoint, Digest: digest}})
@@ -87,7 +92,15 @@ func TestNobodyWaitsForADraftFromAnOperatorThatIsRecovering(t *testing.T) {
 	r.decide(r.claim(1))
 	r.pass(300 * ms)
 	entries := r.checkpointEntries()
-	r.expect(len(entries) == 1 && entries[0].Digest.IsZero(), "it has said %v, and should have voted nil", entries)
+	r.expect(len(entries) == 1 && entries[0].Digest.IsZero(), "it has said %v, and should have passed", entries)
+}
+
+func TestAPassIsSaidAgain(t *testing.T) {
+	r := newRig(t)
+	r.decide(r.claim(1))
+	r.pass(3 * time.Second)
+	entries := r.checkpointEntries()
+	r.expect(len(entries) > 1 && entries[0] == entries[1], "it has said %v", entries)
 }
 
 func TestTheSlotsThatADraftListsAreAskedFor(t *testing.T) {
@@ -96,6 +109,42 @@ func TestTheSlotsThatADraftListsAreAskedFor(t *testing.T) {
 	coordinator, _ := r.propose(claim)
 	r.pass(400 * ms)
 	r.expect(r.askedFor(1<<coordinator, wire.Want{Slot: claim.Slot(), OnlyOutcome: true}) == 1, "it did not ask")
+}
+
+func TestManyListedSlotsAreGivenTimeToCome(t *testing.T) {
+	r := newRig(t)
+	claims := r.claims(0, 1000)
+	coordinator, _ := r.propose(claims...)
+	asked := func() int { return r.askedFor(1<<coordinator, wire.Want{Slot: claims[0].Slot(), OnlyOutcome: true}) }
+	r.pass(5 * time.Second)
+	r.expect(asked() == 1, "it has asked %d times for a certificate that may still be on its way", asked())
+	r.pass(3 * time.Second)
+	r.expect(asked() == 2, "it has asked %d times, and should have tried again once", asked())
+}
+
+// Each slot takes the loop a microsecond to look up and another to forget, and a draft may list 65,536.
+func TestALongListIsSpreadOverTurns(t *testing.T) {
+	r := newRig(t)
+	claims := r.claims(0, 10*cert.MaxBundle)
+	for i, some := range slices.Collect(slices.Chunk(claims, cert.MaxBundle)) {
+		endorsements := voteOn(r.bundle(1+i, some...))
+		endorsements.Kind = cert.Endorsement
+		r.batch(nine, nil, endorsements)
+		r.pass(20 * ms)
+	}
+	_, digest := r.propose(claims...)
+	r.finishWork()
+	r.expect(!slices.ContainsFunc(r.checkpointEntries(), func(e cert.Entry) bool { return e.Digest == digest }), "it checked the draft at one go")
+	r.pass(40 * ms)
+
+	r.hear(1, &wire.Dossier{Slot: firstCheckpoint, Quorum: r.certify(firstCheckpoint, digest)})
+	commit := r.work[len(r.work)-1]
+	r.work = r.work[:len(r.work)-1]
+	commit()()
+	r.expect(r.checkpoints.Reached() == 1 && r.slots.Len() > 0, "it forgot all the slots at one go")
+	r.expect(len(r.slots.Winners(len(claims))) == r.slots.Len(), "it would list slots that it has forgotten")
+	r.pass(time.Second)
+	r.expect(r.Stats().InMemory == 0 && r.Stats().Held == [roster.MaxSeats]int{}, "it still holds %+v", r.Stats())
 }
 
 func TestAStalledCheckpointIsSaidAgain(t *testing.T) {

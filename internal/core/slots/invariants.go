@@ -15,9 +15,13 @@ func (t *Table) Check() error {
 }
 
 func (t *Table) checkSlots() error {
-	unlisted := 0
+	open, unlisted := 0, 0
 	for _, s := range t.all {
-		if s.gone || t.slots[s.ID] != s {
+		if s.gone {
+			continue // until the next sweep
+		}
+		open++
+		if t.slots[s.ID] != s {
 			return fmt.Errorf("slot %v is listed, but not in the table", s.ID)
 		}
 		if s.winner != nil {
@@ -27,8 +31,8 @@ func (t *Table) checkSlots() error {
 			return fmt.Errorf("slot %v: %w", s.ID, err)
 		}
 	}
-	if unlisted != t.unlisted || len(t.all) != len(t.slots) {
-		return fmt.Errorf("%d slots, %d of them decided, are counted as %d and %d", len(t.all), unlisted, len(t.slots), t.unlisted)
+	if unlisted != t.unlisted || open != len(t.slots) {
+		return fmt.Errorf("%d slots, %d of them decided, are counted as %d and %d", open, unlisted, len(t.slots), t.unlisted)
 	}
 	return nil
 }

@@ -237,7 +237,7 @@ func (t *Table) wait(s *slot) Wait {
 // Review repairs the slots that have stalled, and forgets old rumours. It is called several times a second.
 func (t *Table) Review() {
 	if t.Now >= t.sweptAt+sweepEvery {
-		t.sweep()
+		t.Sweep()
 	}
 	// Without a quorum nothing can be decided, and when it is back most slots need only what is already on its way.
 	if !t.Quorate() {

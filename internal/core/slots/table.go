@@ -267,7 +267,7 @@ func (t *Table) Winner(id record.Slot) *record.Record {
 func (t *Table) Winners(limit int) []*record.Record {
 	records := make([]*record.Record, 0, min(t.unlisted, limit))
 	for _, s := range t.all {
-		if s.winner != nil && len(records) < limit {
+		if s.winner != nil && !s.gone && len(records) < limit {
 			records = append(records, s.winner.record)
 		}
 	}
@@ -285,14 +285,13 @@ func (t *Table) Floor() uint64 {
 	return floor
 }
 
-// Retire forgets the slots that a checkpoint has listed.
+// Retire forgets the slots that a checkpoint has listed. Sweep must follow.
 func (t *Table) Retire(listed []record.Slot) {
 	for _, id := range listed {
 		if s := t.slots[id]; s != nil {
 			t.drop(s)
 		}
 	}
-	t.sweep()
 }
 
 // RetireSettled forgets every slot that the ledger has, after it has leapt ahead, and returns them.
@@ -303,6 +302,7 @@ func (t *Table) RetireSettled() (settled []record.Slot) {
 		}
 	}
 	t.Retire(settled)
+	t.Sweep()
 	for _, s := range t.all {
 		t.resume(s) // the version before may be among them
 	}
@@ -317,8 +317,8 @@ func (t *Table) drop(s *slot) {
 	delete(t.slots, s.ID)
 }
 
-// sweep lets go of the bundles that no slot needs, and then of the rumours that no bundle tells of.
-func (t *Table) sweep() {
+// Sweep lets go of the bundles that no slot needs, and then of the rumours that no bundle tells of.
+func (t *Table) Sweep() {
 	t.sweeps++
 	t.sweptAt = t.Now
 	t.sweepBundles()

@@ -164,7 +164,7 @@ func (c *conn) silent(m wire.Message) bool {
 }
 
 func proposes(b *wire.Batch) bool {
-	return slices.ContainsFunc(b.Entries, func(e cert.Entry) bool { return e.Kind == cert.Proposal })
+	return slices.ContainsFunc(b.Entries, func(e cert.Entry) bool { return e.Kind == cert.Proposal && !e.Digest.IsZero() })
 }
 
 // patience is a little less than the time for which the other end waits.

@@ -255,21 +255,26 @@ func (a *adversary) overhear(from *operator, to int, m wire.Message) {
 
 // second has every liar tell an operator what it has just said itself.
 func (a *adversary) second(o *operator, e cert.Entry) {
-	if e.Kind != cert.Proposal {
+	if e.Kind != cert.Proposal || isPass(e) {
 		a.chorus(o, ms, e)
 	}
 }
 
+func isPass(e cert.Entry) bool { return e.Kind == cert.Proposal && e.Digest.IsZero() }
+
 // react takes each entry that an honest operator issues.
 func (a *adversary) react(s *history, u utterance) {
-	if a.stormy && u.Kind != cert.Proposal && a.chance(a.ambushes) {
+	if a.stormy && (u.Kind != cert.Proposal || isPass(u.Entry)) && a.chance(a.ambushes) {
 		a.ambush(u.by)
 	}
 	switch {
 	case a.mood == helpful:
 		a.second(u.by, u.Entry)
 	case a.mood != hostile:
-	case u.Kind == cert.Vote:
+	case isPass(u.Entry) && a.chance(0.5):
+		a.chorus(u.by, a.moment(), u.Entry)
+	case u.Kind == cert.Vote || isPass(u.Entry):
+		u.Kind = cert.Vote
 		a.vote(s, u)
 	case u.Kind == cert.Endorsement && a.chance(0.4):
 		a.chorus(u.by, a.moment(), u.Entry)

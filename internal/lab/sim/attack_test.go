@@ -40,7 +40,9 @@ func (o *operator) block(seats roster.Set) {
 func (o *operator) voted(s *history, round uint32) utterance {
 	var at int
 	o.await(func() string {
-		if at = slices.IndexFunc(s.said, func(u utterance) bool { return u.by == o && u.Kind == cert.Vote && u.Round == round }); at < 0 {
+		if at = slices.IndexFunc(s.said, func(u utterance) bool {
+			return u.by == o && (u.Kind == cert.Vote || isPass(u.Entry)) && u.Round == round
+		}); at < 0 {
 			return fmt.Sprintf("%v has not voted in round %d", o, round)
 		}
 		return ""
