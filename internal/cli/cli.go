@@ -1,4 +1,6 @@
-// Package cli is the ark command. It reaches the registry only through the public client package.
+// Package cli is the ark command: its flags, its output, its exit codes and the files in its home directory. The commands
+// that write and look up names reach the registry only through the public client package. The others start a server or a
+// gateway, or work on a data directory.
 package cli
 
 import (
@@ -29,10 +31,10 @@ type app struct {
 
 	interrupted  <-chan struct{}            // closed by Ctrl-C
 	opened       map[string]record.Signer   // keys, by file
-	beforeSend   func(*record.Record) error // of the command's write, if it makes one
-	onProgress   func(client.Progress)      // likewise
+	beforeSend   func(*record.Record) error // client.Config.BeforeSend for the command's write, if it makes one
+	onProgress   func(client.Progress)      // the same, for its progress
 	claimAt      time.Time                  // when to send the command's claim; zero for at once
-	lastProgress client.Progress            // that was shown
+	lastProgress client.Progress            // the last that was shown
 	handover     bool                       // the write is a change of roster whose new key takes over the old key's directory
 
 	stdout, stderr io.Writer
@@ -165,8 +167,8 @@ func printField(out io.Writer, label string, value any) {
 // notef says something that is not part of the result.
 func (a *app) notef(format string, args ...any) { fmt.Fprintf(a.stderr, "ark: "+format+"\n", args...) }
 
-// taken explains the error of a write that would have replaced a file.
-func taken(err error) error {
+// explainExists explains the error of a write that would have replaced a file.
+func explainExists(err error) error {
 	if errors.Is(err, os.ErrExist) {
 		return fail(exitUsage, "%w, and is never overwritten; choose another name", err)
 	}

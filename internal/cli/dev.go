@@ -43,7 +43,8 @@ its names from one run to the next. Remove that directory to start over.`,
 			if cmd.Flags().Changed("notice") {
 				o.Notice = &notice
 			}
-			if o.Dir, err = filepath.Abs(a.devDir()); err != nil {
+			o.Dir, err = filepath.Abs(a.devDir())
+			if err != nil {
 				return err
 			}
 			return a.dev(cmd.Context(), o)
@@ -68,10 +69,12 @@ func (a *app) dev(ctx context.Context, o dev.Options) error {
 	a.notef("starting %d operator processes in %s", cluster.Shards*int(cluster.Genesis.Roster.Size()), o.Dir)
 	starting, cancel := context.WithTimeout(ctx, devStartLimit)
 	defer cancel()
-	if err := cluster.Start(starting, func(err error) { a.notef("%v", err) }); err != nil && ctx.Err() == nil {
-		return err
-	} else if err == nil {
+	err = cluster.Start(starting, func(err error) { a.notef("%v", err) })
+	switch {
+	case err == nil:
 		a.reportDev(cluster)
+	case ctx.Err() == nil: // It was not Ctrl-C that ended the start.
+		return err
 	}
 	<-ctx.Done()
 	a.notef("stopping; the names are kept")

@@ -66,14 +66,17 @@ With --upstream it needs none: make it the machine's only name server.`,
 }
 
 func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error) {
-	if f.Clients, err = parseNetworks(f.clients); err != nil {
+	f.Clients, err = parseNetworks(f.clients)
+	if err != nil {
 		return err
 	}
-	if f.Top, err = f.top.parse(); err != nil {
+	f.Top, err = f.top.parse()
+	if err != nil {
 		return err
 	}
 	if f.tlsCert != "" {
-		if f.Certificate, err = dns.LoadCertificate(f.tlsCert, f.tlsKey); err != nil {
+		f.Certificate, err = dns.LoadCertificate(f.tlsCert, f.tlsKey)
+		if err != nil {
 			return err
 		}
 	}
@@ -83,7 +86,8 @@ func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 	if err := files.MakeDir(filepath.Dir(f.key)); err != nil {
 		return err
 	}
-	if f.Key, err = dns.LoadKey(f.key); err != nil {
+	f.Key, err = dns.LoadKey(f.key)
+	if err != nil {
 		return err
 	}
 	if f.anchor != "" {

@@ -44,11 +44,13 @@ func (d *draft) open(registry record.Digest) (err error) {
 	if d.Registry != registry {
 		return fmt.Errorf("it is for registry %.16s, not %.16s; name the right genesis file with --genesis", d.Registry, registry)
 	}
-	if d.next, err = record.Parse(d.Unsigned); err != nil {
+	d.next, err = record.Parse(d.Unsigned)
+	if err != nil {
 		return err
 	}
 	if d.Previous != nil {
-		if d.previous, err = record.Parse(d.Previous); err != nil {
+		d.previous, err = record.Parse(d.Previous)
+		if err != nil {
 			return err
 		}
 	}
@@ -70,7 +72,8 @@ func (d *draft) rosters() (before, after *roster.Roster, err error) {
 	if d.previous == nil {
 		return nil, nil, roster.ErrBadRoster
 	}
-	if before, err = roster.Parse(d.previous); err == nil {
+	before, err = roster.Parse(d.previous)
+	if err == nil {
 		after, err = before.Successor(d.next)
 	}
 	return before, after, err
@@ -151,7 +154,7 @@ func (a *app) propose(v *cert.Verifier, path string, next record.Content, previo
 		return err
 	}
 	if err := files.WriteJSON(files.Create, path, d); err != nil {
-		return taken(err)
+		return explainExists(err)
 	}
 	a.noteMine(v, next.Name, publicHalves(keys))
 	a.reportDraft(d, path)

@@ -41,17 +41,19 @@ kept offline and signs changes to the roster.`,
     --key operator.pub --offline-key offline.pub --out norway.json`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) (err error) {
-			if o.Key, err = keyfile.Public(key); err != nil {
+			o.Key, err = keyfile.Public(key)
+			if err != nil {
 				return err
 			}
-			if o.OfflineKey, err = keyfile.Public(offlineKey); err != nil {
+			o.OfflineKey, err = keyfile.Public(offlineKey)
+			if err != nil {
 				return err
 			}
 			if err := checkSeat(o); err != nil {
 				return err
 			}
 			if err := files.WriteJSON(files.Create, out, seatFile{seatFormat, o}); err != nil {
-				return taken(err)
+				return explainExists(err)
 			}
 			a.report(o, func() { a.printf("Wrote %s. It holds nothing secret: send it to the other parties.", out) })
 			return nil
@@ -154,7 +156,7 @@ func firstRoster(label string, rules roster.Rules, seatFiles []string) (*roster.
 
 func (a *app) writeGenesis(path string, genesis *roster.Genesis) error {
 	if err := files.WriteJSON(files.Create, path, genesis); err != nil {
-		return taken(err)
+		return explainExists(err)
 	}
 	a.reportGenesis(genesis, false)
 	return nil

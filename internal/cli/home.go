@@ -82,7 +82,7 @@ func (a *app) verifier() (*cert.Verifier, error) {
 		return nil, err
 	}
 	v := cert.NewVerifier(genesis)
-	if _, err := readProofs(v, a.registryPath(v, "rosters")); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if _, err := readCertFiles(v, a.registryPath(v, "rosters")); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	return v, nil
@@ -100,7 +100,7 @@ func (a *app) rememberRoster(v *cert.Verifier) {
 	if rescues := viewRescues(v); err == nil && known.LastRescue() < v.LastRescue() {
 		a.notef("the registry has been rescued, %v.\nThe last writes before that may have been given up. \"ark renew\" checks yours.", rescues[len(rescues)-1])
 	}
-	if err := writeProofs(v, a.registryPath(v, "rosters"), cert.File{}); err != nil {
+	if err := writeCertFile(v, a.registryPath(v, "rosters"), cert.File{}); err != nil {
 		a.notef("warning: cannot remember roster %d: %v", v.Roster().Version(), err)
 	}
 }
@@ -126,7 +126,7 @@ func (a *app) connected(ctx context.Context, use func(context.Context, *client.C
 	return use(ctx, c)
 }
 
-// briefly is connected, for no longer than --timeout.
+// briefly is like connected, but lasts no longer than --timeout.
 func (a *app) briefly(ctx context.Context, use func(context.Context, *client.Client) error) error {
 	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()

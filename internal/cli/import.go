@@ -89,10 +89,11 @@ Give the --ledger directory to "ark operator init --import".`,
 				return err
 			}
 			if _, err := os.Lstat(out); err == nil {
-				return taken(fmt.Errorf("%s: %w", out, os.ErrExist))
+				return explainExists(fmt.Errorf("%s: %w", out, os.ErrExist))
 			}
 			im := importer{genesis: genesis}
-			if genesis.Imported, err = im.run(cmd.Context(), dir, args); err != nil {
+			genesis.Imported, err = im.run(cmd.Context(), dir, args)
+			if err != nil {
 				return err
 			}
 			a.notef("imported %d names into %s", im.names, dir)
@@ -115,8 +116,8 @@ type importer struct {
 }
 
 const (
-	importChunk  = 1024             // records verified in one batch
-	importWindow = 64 * importChunk // records held at once
+	importChunk = 1024             // records verified in one batch
+	importHeld  = 64 * importChunk // records held at once
 )
 
 // run returns the digest of each shard's checkpoint 0.
@@ -194,7 +195,8 @@ func (im *importer) add(r *record.Record) error {
 	if r.Name == record.RosterName || r.Version != 1 {
 		return fail(exitInvalid, "%s version %d is not a claim", r.Name, r.Version)
 	}
-	if im.waiting = append(im.waiting, r); len(im.waiting) < importWindow {
+	im.waiting = append(im.waiting, r)
+	if len(im.waiting) < importHeld {
 		return nil
 	}
 	return im.flush()

@@ -34,7 +34,7 @@ docs/owning.md shows both.`,
 			}
 			key, err := keyfile.GenerateEncrypted(path, choose)
 			if err != nil {
-				return taken(err)
+				return explainExists(err)
 			}
 			public := key.Public().Checksummed()
 			a.report(map[string]any{"public_key": public, "private_file": path, "public_file": keyfile.PublicPath(path)}, func() {

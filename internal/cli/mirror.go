@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/gateway/dns"
@@ -59,44 +61,56 @@ func registerAdmin(cmd *cobra.Command, addr *string) {
 	cmd.Flags().StringVar(addr, "admin", "", "`address` for /metrics, /healthz and /readyz")
 }
 
+// read checks the flags, and reads the files that they name. https is nil unless there is a certificate.
+func (f mirrorFlags) read(v *cert.Verifier) (settings mirror.Config, https *tls.Config, err error) {
+	settings = mirror.Config{Genesis: v.Genesis(), Shards: f.shards, Limits: admit.Default()}
+	if f.limits != "" {
+		settings.Limits, err = config.ReadLimits(f.limits)
+		if err != nil {
+			return settings, nil, err
+		}
+	}
+	if slices.ContainsFunc(f.shards, func(shard int) bool { return shard < 0 || shard >= v.Shards() }) {
+		return settings, nil, fmt.Errorf("the registry's shards are 0 to %d", v.Shards()-1)
+	}
+	if f.warrant != "" {
+		settings.Seat, err = readWarrant(v, f.key, f.warrant)
+		if err != nil {
+			return settings, nil, err
+		}
+	}
+	if f.tlsCert != "" {
+		certificate, err := dns.LoadCertificate(f.tlsCert, f.tlsKey)
+		if err != nil {
+			return settings, nil, err
+		}
+		https = &tls.Config{GetCertificate: certificate.Current}
+	}
+	return settings, https, nil
+}
+
 func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 	v, err := a.verifier()
 	if err != nil {
 		return err
 	}
-	settings := mirror.Config{Genesis: v.Genesis(), Shards: f.shards, Limits: admit.Default()}
-	if f.limits != "" {
-		if settings.Limits, err = config.ReadLimits(f.limits); err != nil {
-			return fail(exitUsage, "%w", err)
-		}
-	}
-	if slices.ContainsFunc(f.shards, func(shard int) bool { return shard < 0 || shard >= v.Shards() }) {
-		return fail(exitUsage, "the registry's shards are 0 to %d", v.Shards()-1)
-	}
-	if f.warrant != "" {
-		if settings.Seat, err = readWarrant(v, f.key, f.warrant); err != nil {
-			return fail(exitUsage, "%w", err)
-		}
-	}
-	var https *tls.Config
-	if f.tlsCert != "" {
-		certificate, err := dns.LoadCertificate(f.tlsCert, f.tlsKey)
-		if err != nil {
-			return fail(exitUsage, "%w", err)
-		}
-		https = &tls.Config{GetCertificate: certificate.Current}
+	settings, https, err := f.read(v)
+	if err != nil {
+		return fail(exitUsage, "%w", err)
 	}
 	if f.data == "" {
 		f.data = a.registryPath(v, "mirror")
 	}
 	dirs := make([]*disk.Dir, v.Shards())
 	for shard := range dirs {
-		if dirs[shard], err = disk.OpenDir(shardDir(f.data, shard)); err != nil {
+		dirs[shard], err = disk.OpenDir(shardDir(f.data, shard))
+		if err != nil {
 			return err
 		}
 		defer dirs[shard].Close()
 	}
-	if settings.Listener, err = net.Listen("tcp", f.listen); err != nil {
+	settings.Listener, err = net.Listen("tcp", f.listen)
+	if err != nil {
 		return err
 	}
 	defer settings.Listener.Close()
@@ -115,7 +129,7 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 			settings.FS = func(shard int) disk.FS { return dirs[shard] }
 			settings.Log, settings.Metrics, settings.Ready = s.log, s.metrics, func() { ready.Store(true) }
 			s.tasks.Go(func() error { return mirror.Run(s.ctx, settings) })
-			if err := s.serveHTTP("web page, API and RDAP", f.http, httpapi.NewCertified(c, settings.Seat), settings.Limits, https); err != nil {
+			if err := s.serveHTTP("web page, API and RDAP", f.http, httpapi.New(c, settings.Seat), settings.Limits, https); err != nil {
 				return err
 			}
 			return s.serveAdmin(f.admin, readyWhen(&ready, "catching up"))

@@ -68,13 +68,15 @@ func configured(cmd *cobra.Command, run func(context.Context, *operatorSetup) er
 
 func readOperatorSetup(path string) (s *operatorSetup, err error) {
 	s = &operatorSetup{genesis: new(roster.Genesis)}
-	if s.Operator, err = config.ReadOperator(path); err != nil {
+	s.Operator, err = config.ReadOperator(path)
+	if err != nil {
 		return nil, err
 	}
 	if err := files.ReadJSON(s.Genesis, s.genesis); err != nil {
 		return nil, fmt.Errorf("%s: genesis: %w", path, err)
 	}
-	if s.key, err = keyfile.Read(s.Key); err != nil {
+	s.key, err = keyfile.Read(s.Key)
+	if err != nil {
 		return nil, fmt.Errorf("%s: key: %w", path, err)
 	}
 	if last := s.genesis.Roster.Shards() - 1; s.Shard > last {

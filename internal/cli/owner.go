@@ -130,10 +130,12 @@ func (f *claimFlags) register(cmd *cobra.Command) {
 
 func (a *app) claimChange(f *claimFlags, args []string) (ch change, err error) {
 	ch.Verb = claim
-	if ch.Name, err = a.ownedName(args[0]); err != nil {
+	ch.Name, err = a.ownedName(args[0])
+	if err != nil {
 		return ch, err
 	}
-	if ch.Data, err = a.data(&f.dataFlags, ch.Name, args[1:]); err != nil {
+	ch.Data, err = a.data(&f.dataFlags, ch.Name, args[1:])
+	if err != nil {
 		return ch, err
 	}
 	signers, err := a.signers(&f.writeFlags)
@@ -202,10 +204,12 @@ func (a *app) setCommand() *cobra.Command {
 				return fail(exitUsage, "give the new data as lines, or with --file. To remove it all, use --file /dev/null.")
 			}
 			ch := change{Verb: set}
-			if ch.Name, err = a.ownedName(args[0]); err != nil {
+			ch.Name, err = a.ownedName(args[0])
+			if err != nil {
 				return err
 			}
-			if ch.Data, err = a.data(&data, ch.Name, args[1:]); err != nil {
+			ch.Data, err = a.data(&data, ch.Name, args[1:])
+			if err != nil {
 				return err
 			}
 			return a.write(cmd.Context(), &f, ch)

@@ -45,7 +45,7 @@ func (a *app) writePage(gateway, out string) error {
 		settings.RosterChanges = append(settings.RosterChanges, codec.Append(nil, change))
 	}
 	if err := files.Create(out, web.File(settings), 0o644); err != nil {
-		return taken(err)
+		return explainExists(err)
 	}
 	a.report(map[string]any{"file": out}, func() { a.printf("Wrote %s, for registry %.16s. Open it in a browser.", out, v.ID()) })
 	return nil

@@ -15,9 +15,13 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
+type lookupFlags struct {
+	allowStale            bool
+	out, proof, challenge string
+}
+
 func (a *app) lookupCommand() *cobra.Command {
-	var allowStale bool
-	var out, proof, challenge string
+	var f lookupFlags
 	cmd := &cobra.Command{
 		Use:   "lookup NAME",
 		Short: "Show a name's owner and data, proven fresh",
@@ -30,38 +34,41 @@ lookup began. That a name has no owner is proven in the same way.`,
 			if err != nil {
 				return err
 			}
-			if challenge != "" && proof == "" {
+			if f.challenge != "" && f.proof == "" {
 				return fail(exitUsage, "--challenge is for a proof that is saved; add --proof FILE")
 			}
-			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error {
-				var result *client.Result
-				if proof != "" {
-					result, err = a.prove(ctx, c, name, challenge, proof)
-				} else {
-					result, err = a.lookup(ctx, c, name, allowStale)
-				}
-				if err != nil {
-					return err
-				}
-				if out != "" && result.Record != nil {
-					if err := writeCertificate(c.Verifier(), out, result.Certified()); err != nil {
-						return err
-					}
-				}
-				if result.Record != nil {
-					a.noteSeen(c.Verifier(), result.Record)
-					a.noteIfMine(c.Verifier(), result.Record)
-				}
-				return a.reportLookup(c, result)
-			})
+			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.show(ctx, c, name, f) })
 		},
 	}
-	cmd.Flags().BoolVar(&allowStale, "allow-stale", false, "if freshness cannot be proven, accept a certified record that may be out of date")
-	cmd.Flags().StringVarP(&out, "out", "o", "", "write the record's certificate to this `file`")
-	cmd.Flags().StringVar(&proof, "proof", "", "write the whole proof, of absence too, to this `file`, for \"ark verify\"")
-	cmd.Flags().StringVar(&challenge, "challenge", "", "make the proof show that it was made after this `text` was known")
+	cmd.Flags().BoolVar(&f.allowStale, "allow-stale", false, "if freshness cannot be proven, accept a certified record that may be out of date")
+	cmd.Flags().StringVarP(&f.out, "out", "o", "", "write the record's certificate to this `file`")
+	cmd.Flags().StringVar(&f.proof, "proof", "", "write the whole proof, of absence too, to this `file`, for \"ark verify\"")
+	cmd.Flags().StringVar(&f.challenge, "challenge", "", "make the proof show that it was made after this `text` was known")
 	cmd.MarkFlagsMutuallyExclusive("proof", "allow-stale")
 	return cmd
+}
+
+// show looks a name up, saves what the flags ask for, and reports the result.
+func (a *app) show(ctx context.Context, c *client.Client, name string, f lookupFlags) (err error) {
+	var result *client.Result
+	if f.proof != "" {
+		result, err = a.prove(ctx, c, name, f.challenge, f.proof)
+	} else {
+		result, err = a.lookup(ctx, c, name, f.allowStale)
+	}
+	if err != nil {
+		return err
+	}
+	if f.out != "" && result.Record != nil {
+		if err := writeCertificate(c.Verifier(), f.out, result.Certified()); err != nil {
+			return err
+		}
+	}
+	if result.Record != nil {
+		a.noteSeen(c.Verifier(), result.Record)
+		a.noteIfMine(c.Verifier(), result.Record)
+	}
+	return a.reportLookup(c, result)
 }
 
 func (a *app) lookup(ctx context.Context, c *client.Client, name string, allowStale bool) (*client.Result, error) {
@@ -77,7 +84,8 @@ func (a *app) lookup(ctx context.Context, c *client.Client, name string, allowSt
 	if !allowStale {
 		return nil, fail(exitUnavailable, "no answer for %s can be proven fresh: %w\nSee \"ark status\", or use --allow-stale for a record that may be out of date.", name, err)
 	}
-	if result, err = try(c.LookupStale); err != nil {
+	result, err = try(c.LookupStale)
+	if err != nil {
 		return nil, fail(exitUnavailable, "no operator or mirror answers for %s: %w\nSee \"ark status\".", name, err)
 	}
 	return result, nil
@@ -91,7 +99,7 @@ func (a *app) prove(ctx context.Context, c *client.Client, name, challenge, path
 	if err != nil {
 		return nil, fail(exitUnavailable, "no answer for %s can be proven fresh: %w\nSee \"ark status\".", name, err)
 	}
-	return result, writeProofs(c.Verifier(), path, cert.File{Lookups: []*cert.Lookup{proof}})
+	return result, writeCertFile(c.Verifier(), path, cert.File{Lookups: []*cert.Lookup{proof}})
 }
 
 type lookupView struct {
@@ -173,7 +181,7 @@ func (a *app) reportHistory(name string, records []*record.Record) error {
 	a.report(map[string]any{"name": name, "versions": versions}, func() {
 		var previous record.Owner
 		for i, r := range records {
-			a.printf("%s version %d: %s", name, r.Version, event(previous, r))
+			a.printf("%s version %d: %s", name, r.Version, describeChange(previous, r))
 			a.printRecord(versions[i])
 			previous = r.Owner
 		}
@@ -181,7 +189,7 @@ func (a *app) reportHistory(name string, records []*record.Record) error {
 	return nil
 }
 
-func event(previous record.Owner, r *record.Record) string {
+func describeChange(previous record.Owner, r *record.Record) string {
 	switch {
 	case r.Name == record.RosterName:
 		return "the operators"

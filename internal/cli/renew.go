@@ -65,7 +65,7 @@ func (a *app) renewFile(ctx context.Context, c *client.Client, path string) (cha
 	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	v := c.Verifier()
-	file, err := parseProofs(path)
+	file, err := parseCertFile(path)
 	if err != nil {
 		return false, err
 	}
@@ -82,12 +82,13 @@ func (a *app) renewFile(ctx context.Context, c *client.Client, path string) (cha
 		}
 		rescued := errors.Is(err, cert.ErrRescued)
 		file.Certificates[i], err = c.Renew(ctx, old.Record)
-		if gone := isAny(err, client.ErrLost, client.ErrNotCertified); gone && rescued {
+		switch gone := isAny(err, client.ErrLost, client.ErrNotCertified); {
+		case gone && rescued:
 			return false, fail(exitLost, "%s version %d was given up when the registry was rescued, and %s is left as it is.\n"+
 				"See \"ark lookup %[1]s\", and make the change again.", old.Record.Name, old.Record.Version, path)
-		} else if gone {
+		case gone:
 			return false, fail(exitInvalid, "%s is left as it is, because the registry contradicts it: %w.\n%s", path, err, brokenRegistry(v))
-		} else if err != nil {
+		case err != nil:
 			return false, fail(exitUnavailable, "%s cannot be renewed now: %w\nSee \"ark status\".", path, err)
 		}
 		changed = true
@@ -95,5 +96,5 @@ func (a *app) renewFile(ctx context.Context, c *client.Client, path string) (cha
 	if !changed {
 		return false, nil
 	}
-	return true, writeProofs(v, path, file)
+	return true, writeCertFile(v, path, file)
 }

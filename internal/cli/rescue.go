@@ -58,7 +58,7 @@ func (a *app) halt(s *operatorSetup, out string) error {
 		return err
 	}
 	if err := files.WriteJSON(files.Create, out, surveyFile{surveyFormat, codec.Append(nil, survey)}); err != nil {
-		return taken(err)
+		return explainExists(err)
 	}
 	var checkpoint uint64
 	if survey.Checkpoint != nil {
@@ -114,7 +114,7 @@ A plan says who owns every name, and only making it shows that it is true.`,
 
 func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	if _, err := os.Stat(out); err == nil { // found out now, and not after the ledger has been read
-		return taken(fmt.Errorf("%s: %w", out, os.ErrExist))
+		return explainExists(fmt.Errorf("%s: %w", out, os.ErrExist))
 	}
 	v, err := a.verifier()
 	if err != nil {
@@ -142,7 +142,7 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	}
 	p := newPlan(v, made)
 	if err := files.WriteJSON(files.Create, out, p); err != nil {
-		return taken(err)
+		return explainExists(err)
 	}
 	a.reportPlan(p, out)
 	return nil
@@ -164,7 +164,7 @@ func (a *app) readSources(v *cert.Verifier, surveys, certificates []string) (sou
 		sources.Surveys = append(sources.Surveys, survey)
 	}
 	for _, path := range certificates {
-		file, err := parseProofs(path)
+		file, err := parseCertFile(path)
 		if err != nil {
 			return sources, err
 		}

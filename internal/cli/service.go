@@ -90,6 +90,6 @@ func (s *service) serveHTTP(what, addr string, handler http.Handler, limits admi
 		return err
 	}
 	s.log.Info("serving HTTP", "for", what, "addr", listener.Addr().String())
-	s.tasks.Go(func() error { return httpapi.ServeTLS(s.ctx, listener, handler, limits, config) })
+	s.tasks.Go(func() error { return httpapi.Serve(s.ctx, listener, handler, limits, config) })
 	return nil
 }

@@ -262,7 +262,7 @@ func (a *app) evidence(ctx context.Context, c *client.Client, out string) error 
 		return fail(exitUnavailable, "cannot gather evidence: %w\nSee \"ark status\".", err)
 	}
 	if out != "" && len(cases) > 0 {
-		if err := writeProofs(c.Verifier(), out, cert.File{Evidence: cases}); err != nil {
+		if err := writeCertFile(c.Verifier(), out, cert.File{Evidence: cases}); err != nil {
 			return err
 		}
 	}

@@ -152,7 +152,7 @@ func (a *app) writeRequest(path string, request *record.TransferRequest, keys []
 		file.Signatures[key.Public().Checksummed()] = signature[:]
 	}
 	if err := files.WriteJSON(files.Create, path, file); err != nil {
-		return taken(err)
+		return explainExists(err)
 	}
 	a.noteMine(v, request.Name, publicHalves(keys))
 	have, need := len(request.Signatures), request.Owner.Threshold

@@ -47,8 +47,8 @@ type watched struct {
 	unreadable bool
 }
 
-// A sighting is one thing that "ark watch" reports.
-type sighting struct {
+// A watchEvent is one thing that "ark watch" reports.
+type watchEvent struct {
 	Time   time.Time   `json:"time"` // of this machine, since the registry has no clock
 	Name   string      `json:"name"`
 	Event  string      `json:"event"`
@@ -95,7 +95,7 @@ func (a *app) watch(ctx context.Context, c *client.Client, names []string, every
 // reportVersions reports each version up to newest, so that a change which was undone between two looks shows too.
 func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, newest *record.Record) error {
 	if w.last != nil && (newest == nil || newest.Version <= w.version && newest.Digest() != w.last.Digest()) {
-		s := sighting{Time: time.Now(), Name: w.name, Event: "given up in a rescue", Record: viewRecord(w.last)}
+		s := watchEvent{Time: time.Now(), Name: w.name, Event: "given up in a rescue", Record: viewRecord(w.last)}
 		a.report(s, func() { a.printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, w.version, s.Event) })
 		w.version, w.last = 0, nil
 	}
@@ -135,7 +135,7 @@ func (a *app) reportVersion(previous, r *record.Record) {
 	if previous != nil {
 		before = previous.Content
 	}
-	s := sighting{Time: time.Now(), Name: r.Name, Event: event(before.Owner, r), Record: viewRecord(r), Diff: diff(before.Data, r.Data)}
+	s := watchEvent{Time: time.Now(), Name: r.Name, Event: describeChange(before.Owner, r), Record: viewRecord(r), Diff: diff(before.Data, r.Data)}
 	if previous == nil && r.Version > 1 {
 		s.Event = "changed"
 	}
@@ -154,7 +154,7 @@ func (a *app) reportReadability(w *watched, err error) {
 		return
 	}
 	w.unreadable = err != nil
-	s := sighting{Time: time.Now(), Name: w.name, Event: "readable again"}
+	s := watchEvent{Time: time.Now(), Name: w.name, Event: "readable again"}
 	if err != nil {
 		s.Event, s.Error = "unreadable", err.Error()
 	}

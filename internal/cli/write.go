@@ -109,7 +109,7 @@ func (w *writer) prepare(f *writeFlags, ch change, from *record.Record, keys []r
 	}
 	next, err := ch.draft(from)
 	if err != nil || !canSign || changesNothing(next, from) {
-		return ch, nil
+		return ch, nil // There is nothing to ask the owner. The client will meet the same case, and report it.
 	}
 	if err := w.checkBase(f.base, ch, from); err != nil {
 		return ch, err
@@ -184,6 +184,7 @@ type writer struct {
 
 const pendingFormat = "ark/pending/1"
 
+// A pending is the file that holds a signed record until its outcome is known.
 type pending struct {
 	Format string        `json:"format"`
 	Intent record.Digest `json:"intent"`
@@ -229,6 +230,7 @@ func (a *app) writing(ctx context.Context, name string, intent record.Digest, ou
 	})
 }
 
+// resume finishes the write that an earlier command left pending, if there is one. It reports done if that was this very write.
 func (w *writer) resume() (done bool, err error) {
 	var earlier pending
 	if err := files.ReadJSON(w.path("pending"), &earlier); errors.Is(err, os.ErrNotExist) {
@@ -310,7 +312,7 @@ func (w *writer) interpret(ended *client.Outcome, err error) (outcome, *cert.Cer
 		"Run the same command again. That is safe: it sends the same signed record.", w.target, w.sending, err)
 }
 
-// refusal gives an exit code to a refusal for good.
+// refusal gives an exit code to a refusal that is permanent.
 func refusal(refused *client.RefusedError) error {
 	if _, ok := errors.AsType[failure](refused); ok || exitCode(refused) == exitUsage {
 		return refused.Reason

@@ -100,7 +100,8 @@ func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 	if f.Interval < time.Second {
 		return errors.New("--interval must be at least 1s, or the serial would outrun the clock")
 	}
-	if f.Top, err = f.top.parse(); err != nil {
+	f.Top, err = f.top.parse()
+	if err != nil {
 		return err
 	}
 	for _, text := range f.secondaries {
@@ -115,11 +116,13 @@ func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 		if err != nil {
 			return err
 		}
-		if f.Key, err = primary.ParseKey(string(text)); err != nil {
+		f.Key, err = primary.ParseKey(string(text))
+		if err != nil {
 			return fmt.Errorf("%s: %w", f.key, err)
 		}
 	}
-	if f.Verifier, err = a.verifier(); err != nil {
+	f.Verifier, err = a.verifier()
+	if err != nil {
 		return err
 	}
 	defer a.rememberRoster(f.Verifier)
@@ -136,7 +139,7 @@ func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 func (a *app) zoneFile(ctx context.Context, path string, top zone.Top) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
-		return taken(err)
+		return explainExists(err)
 	}
 	if err := errors.Join(a.exportZone(ctx, f, top), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(path)) // part of a zone would deny the rest of the names

@@ -45,7 +45,8 @@ func ReadOperator(path string) (Operator, error) {
 	p := problems{path: path}
 	for _, s := range []setting[*string]{{"genesis", &c.Genesis}, {"key", &c.Key}, {"data", &c.Data}} {
 		p.require(*s.value != "", "%s is missing: give its path", s.name)
-		if *s.value = os.ExpandEnv(*s.value); !filepath.IsAbs(*s.value) {
+		*s.value = os.ExpandEnv(*s.value)
+		if !filepath.IsAbs(*s.value) {
 			*s.value = filepath.Join(filepath.Dir(path), *s.value)
 		}
 	}

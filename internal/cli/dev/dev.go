@@ -148,7 +148,8 @@ func (c *Cluster) create() (err error) {
 	}
 	operators := make([]roster.Operator, len(seats))
 	for seat := range seats {
-		if operators[seat], err = c.createOperator(seat); err != nil {
+		operators[seat], err = c.createOperator(seat)
+		if err != nil {
 			return err
 		}
 	}

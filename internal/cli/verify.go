@@ -17,9 +17,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// writeProofs writes a file of certificates or evidence, after all the changes to the roster that v knows. It may replace
+// writeCertFile writes a file of certificates or evidence, after all the changes to the roster that v knows. It may replace
 // an earlier such file, but nothing else: a slip must not cost a key.
-func writeProofs(v *cert.Verifier, path string, file cert.File) error {
+func writeCertFile(v *cert.Verifier, path string, file cert.File) error {
 	if err := checkReplaceable(path); err != nil {
 		return err
 	}
@@ -32,11 +32,11 @@ func writeProofs(v *cert.Verifier, path string, file cert.File) error {
 }
 
 func writeCertificate(v *cert.Verifier, path string, certified *cert.Certified) error {
-	return writeProofs(v, path, cert.File{Certificates: []*cert.Certified{certified}})
+	return writeCertFile(v, path, cert.File{Certificates: []*cert.Certified{certified}})
 }
 
 func checkReplaceable(path string) error {
-	_, err := parseProofs(path)
+	_, err := parseCertFile(path)
 	switch {
 	case err == nil || errors.Is(err, os.ErrNotExist):
 		return nil
@@ -46,7 +46,7 @@ func checkReplaceable(path string) error {
 	return fail(exitUsage, "%s exists and is damaged or holds something else; move it, or choose another name", path)
 }
 
-func parseProofs(path string) (file cert.File, err error) {
+func parseCertFile(path string) (file cert.File, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return file, err
@@ -61,10 +61,10 @@ func parseProofs(path string) (file cert.File, err error) {
 	return file, nil
 }
 
-// readProofs verifies all that is in some files, as if they were one, and moves v on through their changes to the roster.
-func readProofs(v *cert.Verifier, paths ...string) (all cert.File, err error) {
+// readCertFiles verifies all that is in some files, as if they were one, and moves v on through their changes to the roster.
+func readCertFiles(v *cert.Verifier, paths ...string) (all cert.File, err error) {
 	for _, path := range paths {
-		file, err := parseProofs(path)
+		file, err := parseCertFile(path)
 		if err != nil {
 			return all, err
 		}
@@ -147,7 +147,7 @@ func (a *app) verify(paths []string, challenge string) error {
 	if err != nil {
 		return err
 	}
-	found, err := readProofs(v, paths...)
+	found, err := readCertFiles(v, paths...)
 	if err != nil {
 		return err
 	}
@@ -160,6 +160,12 @@ func (a *app) verify(paths []string, challenge string) error {
 		}
 	}
 	a.rememberRoster(v)
+	a.reportVerified(v, found, challenge != "")
+	return nil
+}
+
+// reportVerified shows what was in some files that have been verified. challenged is set if their lookups answer a challenge.
+func (a *app) reportVerified(v *cert.Verifier, found cert.File, challenged bool) {
 	result := struct {
 		Valid        bool              `json:"valid"`
 		Certificates []certificateView `json:"certificates,omitempty"`
@@ -175,7 +181,7 @@ func (a *app) verify(paths []string, challenge string) error {
 	for _, l := range found.Lookups {
 		vouchers, _ := v.Lookup(l) // it has been verified
 		result.Lookups = append(result.Lookups, viewLookup(v, l.Name, l.Answer.Items[0].Record, vouchers))
-		if challenge == "" {
+		if !challenged {
 			moment, result.Warning = "when it was looked up", cmp.Or(result.Warning, notDated)
 		}
 	}
@@ -200,5 +206,4 @@ func (a *app) verify(paths []string, challenge string) error {
 			a.printf("%s", result.Warning)
 		}
 	})
-	return nil
 }
