@@ -45,7 +45,8 @@ func (s *signer) sign(set []dns.RR, now time.Time) *dns.RRSIG {
 	}
 	digest := sha256.Sum256(appendCanonical(zone.Rdata(sig), set))
 	var ok bool
-	if sig.Signature, ok = s.made.get(digest); !ok {
+	sig.Signature, ok = s.made.get(digest)
+	if !ok {
 		sig.Signature = s.key.sign(digest[:])
 		s.made.put(digest, sig.Signature)
 	}

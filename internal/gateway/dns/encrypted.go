@@ -41,7 +41,8 @@ func LoadCertificate(certFile, keyFile string) (*Certificate, error) {
 	return &Certificate{certFile: certFile, keyFile: keyFile, pair: &pair}, nil
 }
 
-// current keeps the last good pair while the files do not match, as they do not in the middle of a renewal.
+// Current is a tls.Config.GetCertificate. It keeps the last good pair while the two files do not match, as happens in the
+// middle of a renewal.
 func (c *Certificate) Current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -35,8 +35,8 @@ type verdict int
 
 const (
 	answered verdict = iota
-	slipped
-	dropped
+	slipped          // it gets a small reply that says to try again
+	dropped          // it gets no reply
 )
 
 func newLimiter(perSecond int) *limiter {
@@ -56,11 +56,13 @@ func (l *limiter) judge(addr netip.Addr, now time.Time) verdict {
 		if next > elapsed+time.Second {
 			break
 		}
-		if b.paidUntil.CompareAndSwap(paid, int64(next)) {
+		swapped := b.paidUntil.CompareAndSwap(paid, int64(next))
+		if swapped {
 			return answered
 		}
 	}
-	if b.refusals.Add(1)%2 == 1 {
+	refusals := b.refusals.Add(1)
+	if refusals%2 == 1 {
 		return slipped
 	}
 	return dropped

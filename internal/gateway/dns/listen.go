@@ -31,10 +31,12 @@ var connectionLimits = admit.Limits{Connections: 1024, ConnectionsPerSource: 128
 // listen opens one port for both protocols. A port that was free for TCP may be taken for UDP, so port 0 takes some tries.
 func listen(addr string) (udp *net.UDPConn, tcp net.Listener, err error) {
 	for range 10 {
-		if tcp, err = net.Listen("tcp", addr); err != nil {
+		tcp, err = net.Listen("tcp", addr)
+		if err != nil {
 			return nil, nil, err
 		}
-		if udp, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(tcp.Addr().(*net.TCPAddr).AddrPort())); err == nil {
+		udp, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(tcp.Addr().(*net.TCPAddr).AddrPort()))
+		if err == nil {
 			return udp, tcp, nil
 		}
 		tcp.Close()

@@ -5,7 +5,8 @@ import (
 	"sync"
 )
 
-// A memo remembers a bounded number of values. It is split, since behind one lock the workers mostly waited for each other.
+// A memo remembers a bounded number of values. It is split into parts with a lock each, because with one lock the workers
+// mostly waited for each other.
 type memo[K comparable, V any] struct {
 	seed  maphash.Seed
 	half  int // of what one part may hold
@@ -32,7 +33,8 @@ func (m *memo[K, V]) lock(key K) *part[K, V] {
 func (m *memo[K, V]) get(key K) (value V, ok bool) {
 	p := m.lock(key)
 	defer p.Unlock()
-	if value, ok = p.newer[key]; !ok {
+	value, ok = p.newer[key]
+	if !ok {
 		value, ok = p.older[key]
 	}
 	return value, ok

@@ -82,21 +82,7 @@ func (q *query) open(offerRecursion bool) bool {
 	}
 	opt := request.IsEdns0()
 	if opt != nil {
-		q.opt = &dns.OPT{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeOPT, Class: maxUDP}}
-		q.opt.SetDo(opt.Do())
-		q.room = min(max(int(opt.UDPSize()), dns.MinMsgSize), maxUDP)
-		for _, option := range opt.Option {
-			switch option := option.(type) {
-			case *dns.EDNS0_COOKIE:
-				q.cookie, wellFormed = parseCookie(option.Cookie)
-			case *dns.EDNS0_PADDING:
-				q.padded = q.from.transport == overTLS || q.from.transport == overHTTPS
-			}
-			if !wellFormed {
-				q.cookie = nil
-				break
-			}
-		}
+		wellFormed = q.readOptions(opt)
 	}
 	if q.from.transport != overUDP {
 		q.room = dns.MaxMsgSize
@@ -116,6 +102,27 @@ func (q *query) open(offerRecursion bool) bool {
 	return q.reply.Rcode == dns.RcodeSuccess
 }
 
+// readOptions takes in a request's EDNS options, and reports whether they are well formed.
+func (q *query) readOptions(opt *dns.OPT) bool {
+	q.opt = &dns.OPT{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeOPT, Class: maxUDP}}
+	q.opt.SetDo(opt.Do())
+	q.room = min(max(int(opt.UDPSize()), dns.MinMsgSize), maxUDP)
+	for _, option := range opt.Option {
+		switch option := option.(type) {
+		case *dns.EDNS0_COOKIE:
+			cookie, ok := parseCookie(option.Cookie)
+			if !ok {
+				q.cookie = nil
+				return false
+			}
+			q.cookie = cookie
+		case *dns.EDNS0_PADDING:
+			q.padded = q.from.transport == overTLS || q.from.transport == overHTTPS
+		}
+	}
+	return true
+}
+
 // unpack is stricter than Msg.Unpack, which forgives a message that ends early. It always fills in the header.
 func unpack(m *dns.Msg, packet []byte) bool {
 	count := func(section int) int { return int(binary.BigEndian.Uint16(packet[4+2*section:])) }
@@ -123,13 +130,14 @@ func unpack(m *dns.Msg, packet []byte) bool {
 		m.Unpack(packet[:headerSize])
 		return false
 	}
-	if m.Unpack(packet) != nil || len(m.Question) != count(0) || len(m.Ns) != count(2) || len(m.Extra) != count(3) {
+	if err := m.Unpack(packet); err != nil || len(m.Question) != count(0) || len(m.Ns) != count(2) || len(m.Extra) != count(3) {
 		return false
 	}
 	opts := 0
 	for _, rr := range m.Extra {
 		if h := rr.Header(); h.Rrtype == dns.TypeOPT {
-			if opts++; opts > 1 || h.Name != "." {
+			opts++
+			if opts > 1 || h.Name != "." {
 				return false
 			}
 		}
@@ -137,6 +145,7 @@ func unpack(m *dns.Msg, packet []byte) bool {
 	return len(m.Question) == 0 || m.Question[0].Qclass != 0
 }
 
+// admit takes in the question, and fails the query if it is of a kind that the gateway does not answer.
 func (q *query) admit(question dns.Question) {
 	q.name, q.qtype = strings.ToLower(question.Name), question.Qtype
 	q.unfinished = !zone.Within(q.name, zone.Apex)

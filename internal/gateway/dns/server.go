@@ -185,7 +185,8 @@ func (s *server) accept(packet []byte, from origin, send func([]byte)) {
 	case s.pending <- struct{}{}:
 		s.work <- q
 	default:
-		if s.open(q) {
+		answerable := s.open(q)
+		if answerable {
 			q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "the gateway is overloaded")
 		}
 		s.reply(q)
@@ -198,7 +199,8 @@ func (s *server) runWorker(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case q := <-s.work:
-			switch done := s.advance(q); {
+			done := s.advance(q)
+			switch {
 			case done && q.unfinished && q.recursive() && q.reply.Rcode == dns.RcodeSuccess:
 				s.recurse(ctx, q)
 			case done:
@@ -243,12 +245,14 @@ func (s *server) advance(q *query) (done bool) {
 		q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNoReachableAuthority, "no fresh proof: "+q.err.Error())
 		return true
 	}
-	for q.name == zone.Apex || s.hold(q, zone.Registered(q.name)) {
-		if s.answer(q) {
-			return true
+	for !done {
+		held := q.name == zone.Apex || s.hold(q, zone.Registered(q.name))
+		if !held {
+			return false
 		}
+		done = s.answer(q)
 	}
-	return false
+	return true
 }
 
 // hold makes q.holding that of name. If it returns false it has started a lookup, and q is no longer the caller's.
@@ -268,7 +272,8 @@ func (s *server) hold(q *query, name string) bool {
 		}
 	}
 	s.Client.LookupAsync(name, q.arrived.Add(s.Timeout), func(result *client.Result, err error) {
-		if q.holding, q.err = proven(name, result, err); q.err == nil && s.CacheFor > 0 {
+		q.holding, q.err = proven(name, result, err)
+		if q.err == nil && s.CacheFor > 0 {
 			q.holding.data = bytes.Clone(q.holding.data) // lets go of the rest of the mirror's message
 			s.cache.put(name, cached{q.holding, began.Add(s.CacheFor)})
 		}
@@ -277,6 +282,7 @@ func (s *server) hold(q *query, name string) bool {
 	return false
 }
 
+// proven turns the end of a lookup into a holding, or into an error unless the lookup is proven fresh.
 func proven(name string, result *client.Result, err error) (holding, error) {
 	switch {
 	case err != nil:

@@ -32,14 +32,13 @@ type api struct {
 	client                    *client.Client
 	seat                      *relay.Seat   // nil unless the mirror is certified
 	histories                 chan struct{} // holds a token for each page being fetched
-	status, evidence, mirrors shared
+	status, evidence, mirrors sharedAnswer
 }
 
 // New returns the handler for /v1/, /rdap/ and the page. Serve runs it with the timeouts that it relies on.
-func New(c *client.Client) http.Handler { return NewCertified(c, nil) }
-
-// NewCertified is New for a mirror that may stand for a seat, and then takes notices and records for it.
-func NewCertified(c *client.Client, seat *relay.Seat) http.Handler {
+//
+// seat is nil unless the mirror is certified. A certified mirror also takes notices and records for its seat.
+func New(c *client.Client, seat *relay.Seat) http.Handler {
 	a := &api{client: c, seat: seat, histories: make(chan struct{}, maxHistories)}
 	endpoints := http.NewServeMux()
 	endpoints.Handle("/v1/names/{name}", only(http.MethodGet, endpoint(a.lookup)))
@@ -62,7 +61,7 @@ func NewCertified(c *client.Client, seat *relay.Seat) http.Handler {
 	}))
 	endpoints.Handle("/rdap/", rdap.New(c))
 
-	mux, public := http.NewServeMux(), open(endpoints)
+	mux, public := http.NewServeMux(), publicAPI(endpoints)
 	mux.Handle("/v1/", public)
 	mux.Handle("/rdap/", public)
 	mux.Handle("/", web.Handler())
@@ -75,8 +74,8 @@ func NewCertified(c *client.Client, seat *relay.Seat) http.Handler {
 	})
 }
 
-// open lets any origin call, which is safe where there are no cookies, and bounds the wait.
-func open(next http.Handler) http.Handler {
+// publicAPI lets any origin call next, which is safe where there are no cookies, and bounds how long a request may wait.
+func publicAPI(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		allowAnyOrigin(w)
 		w.Header().Set("Cache-Control", "no-store")
@@ -98,7 +97,7 @@ func allowAnyOrigin(w http.ResponseWriter) {
 	w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
 }
 
-// only is a ServeMux pattern's method, with the error in our own format.
+// only refuses every method but one. A ServeMux pattern could do that too, but its error would not be in our own format.
 func only(method string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != method && (r.Method != http.MethodHead || method != http.MethodGet) {

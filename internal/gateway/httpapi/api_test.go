@@ -35,7 +35,7 @@ func must[T any](value T, err error) T {
 // serve runs handler until the test ends, and returns its address.
 func serve(t *testing.T, handler http.Handler, limits admit.Limits) string {
 	listener, stopped := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
-	go func() { stopped <- Serve(t.Context(), listener, handler, limits) }()
+	go func() { stopped <- Serve(t.Context(), listener, handler, limits, nil) }()
 	t.Cleanup(func() {
 		if err := <-stopped; err != nil {
 			t.Error(err)
@@ -126,7 +126,7 @@ var badRequests = []struct {
 }
 
 func TestAdvice(t *testing.T) {
-	addr := serve(t, New(cutOff()), admit.Default())
+	addr := serve(t, New(cutOff(), nil), admit.Default())
 	var view adviceView
 	call(t, addr, "POST /v1/advice", `{"name": "a", "data": "@ MX 10 192.0.2.1\n@ A nonsense"}`, 200, &view)
 	if view.Error == "" || len(view.Warnings) != 1 {
@@ -135,7 +135,7 @@ func TestAdvice(t *testing.T) {
 }
 
 func TestErrors(t *testing.T) {
-	addr := serve(t, New(cutOff()), admit.Default())
+	addr := serve(t, New(cutOff(), nil), admit.Default())
 	for _, bad := range badRequests {
 		var reply struct{ Status, ErrorCode int }
 		if call(t, addr, bad.request, bad.body, bad.status, &reply); reply.Status+reply.ErrorCode != bad.status {
@@ -150,14 +150,14 @@ func TestACallerThatHangsUpIsNotFinedAsAForger(t *testing.T) {
 	ctx, hangUp := context.WithCancel(context.WithValue(t.Context(), connKey{}, &admit.Conn{Source: source}))
 	hangUp()
 	w := httptest.NewRecorder()
-	New(cutOff()).ServeHTTP(w, httptest.NewRequestWithContext(ctx, "POST", "/v1/records", strings.NewReader(submission(claim.Bytes()))))
+	New(cutOff(), nil).ServeHTTP(w, httptest.NewRequestWithContext(ctx, "POST", "/v1/records", strings.NewReader(submission(claim.Bytes()))))
 	if w.Code != http.StatusServiceUnavailable || source.Updates.Left() < 1 {
 		t.Errorf("got %d, with %d updates left: %s", w.Code, source.Updates.Left(), w.Body)
 	}
 }
 
 func TestBrokenHTTP(t *testing.T) {
-	addr := serve(t, New(cutOff()), admit.Default())
+	addr := serve(t, New(cutOff(), nil), admit.Default())
 	for raw, want := range map[string]int{
 		"\x16\x03\x01 nonsense\r\n\r\n": 400,
 		"GET /%zz HTTP/1.1\r\n\r\n":     400,
@@ -176,7 +176,7 @@ func TestBrokenHTTP(t *testing.T) {
 func TestOneSourceIsHeldToItsShare(t *testing.T) {
 	limits := admit.Default()
 	limits.ConnectionsPerSource, limits.Requests = 2, 100
-	addr := serve(t, New(cutOff()), limits)
+	addr := serve(t, New(cutOff(), nil), limits)
 	stalled := must(net.Dial("tcp", addr))
 	defer stalled.Close()
 	io.WriteString(stalled, "GET / HT")
@@ -210,7 +210,7 @@ func FuzzRequest(f *testing.F) {
 	for _, bad := range badRequests {
 		f.Add(bad.request, bad.body[:min(len(bad.body), 100)])
 	}
-	handler := New(cutOff())
+	handler := New(cutOff(), nil)
 	f.Fuzz(func(t *testing.T, request, body string) {
 		r, err := http.ReadRequest(bufio.NewReader(strings.NewReader(request + " HTTP/1.1\r\nHost: a\r\n\r\n")))
 		if err != nil {

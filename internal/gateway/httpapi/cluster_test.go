@@ -42,7 +42,7 @@ func fresh(genesis *roster.Genesis, name string, nonce [16]byte, view lookupView
 
 func TestAnswersCarryTheirProofs(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 1})
-	addr, v := serve(t, New(cluster.Client()), admit.Default()), cert.NewVerifier(cluster.Genesis)
+	addr, v := serve(t, New(cluster.Client(), nil), admit.Default()), cert.NewVerifier(cluster.Genesis)
 	const name = "xn--pypal-4ve.ark"
 	lookup := func(state string, want *record.Record) {
 		t.Helper()
@@ -111,7 +111,7 @@ func TestStatus(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{Shards: 2})
 	cluster.Stop(2)
 	var status struct{ Operators []operatorView }
-	if call(t, serve(t, New(cluster.Client()), admit.Default()), "GET /v1/status", "", 200, &status); len(status.Operators) != 8 {
+	if call(t, serve(t, New(cluster.Client(), nil), admit.Default()), "GET /v1/status", "", 200, &status); len(status.Operators) != 8 {
 		t.Fatalf("got %+v", status)
 	}
 	for _, o := range status.Operators {
@@ -138,7 +138,7 @@ func TestEvidence(t *testing.T) {
 	}})
 	l.Start()
 	c, key := cluster.Client(), record.GenerateKey()
-	addr := serve(t, New(c), admit.Default())
+	addr := serve(t, New(c, nil), admit.Default())
 	var reply struct{ Cases []caseView }
 	for i := 0; len(reply.Cases) == 0; i++ {
 		if time.Sleep(100 * time.Millisecond); i == 300 {

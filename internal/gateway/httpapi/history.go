@@ -52,9 +52,10 @@ func (a *api) olderHistory(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, badRequest("%v", err)
 	}
-	version, err := strconv.ParseUint(r.PathValue("version"), 10, 64)
 	var digest record.Digest
-	if err != nil || version == 0 || digest.UnmarshalText([]byte(r.PathValue("digest"))) != nil {
+	digestErr := digest.UnmarshalText([]byte(r.PathValue("digest")))
+	version, err := strconv.ParseUint(r.PathValue("version"), 10, 64)
+	if err != nil || version == 0 || digestErr != nil {
 		return nil, badRequest("use the path that the page before gives as older")
 	}
 	records, err := a.versions(r.Context(), name, version, digest)

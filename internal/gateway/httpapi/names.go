@@ -64,7 +64,7 @@ type lookupView struct {
 	RosterChanges    [][]byte    `json:"roster_changes"`
 }
 
-func (a *api) viewLookup(result *client.Result, has holdings) lookupView {
+func (a *api) viewLookup(result *client.Result, has callerHas) lookupView {
 	ask, answer := result.Proof()
 	view := lookupView{
 		Name: result.Name, Unicode: lookalike.Unicode(result.Name), Warning: lookalike.Warning(result.Name),
@@ -108,8 +108,8 @@ func (a *api) rosterChanges(after uint64) [][]byte {
 	return changes
 }
 
-// holdings is what a caller says that it has already.
-type holdings struct {
+// callerHas is what a caller says that it has already.
+type callerHas struct {
 	roster     uint64 // the version
 	checkpoint uint64 // one more than the number, or 0
 }
@@ -128,13 +128,13 @@ func number(query url.Values, name string) (uint64, error) {
 
 func rosterKnown(r *http.Request) (version uint64, err error) { return number(r.URL.Query(), "roster") }
 
-func readHoldings(query url.Values) (holdings, error) {
+func readCallerHas(query url.Values) (callerHas, error) {
 	roster, rosterErr := number(query, "roster")
 	checkpoint, checkpointErr := number(query, "checkpoint")
 	if query.Has("checkpoint") {
 		checkpoint++
 	}
-	return holdings{roster, checkpoint}, cmp.Or(rosterErr, checkpointErr)
+	return callerHas{roster, checkpoint}, cmp.Or(rosterErr, checkpointErr)
 }
 
 // find makes the lookup that a request describes, and returns the record too, if there is one.
@@ -143,7 +143,7 @@ func (a *api) find(r *http.Request) (lookupView, *record.Record, error) {
 	if err != nil {
 		return lookupView{}, nil, badRequest("%v", err)
 	}
-	has, err := readHoldings(query)
+	has, err := readCallerHas(query)
 	if err != nil {
 		return lookupView{}, nil, err
 	}
@@ -204,7 +204,8 @@ func (a *api) submit(r *http.Request) (any, error) {
 		return nil, err
 	}
 	source := sourceOf(r.Context())
-	if !source.Writes(rec.Version).Take(1) {
+	paid := source.Writes(rec.Version).Take(1)
+	if !paid {
 		return nil, errTooMany
 	}
 	view, err := a.write(r.Context(), known, rec)

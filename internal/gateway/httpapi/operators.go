@@ -12,15 +12,15 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A shared is an answer that takes a request to every operator, so all callers within a second get the same one.
-type shared struct {
+// A sharedAnswer is an answer that takes a request to every operator, so all callers within a second get the same one.
+type sharedAnswer struct {
 	mu      sync.Mutex
 	expires time.Time
 	body    map[string]any
 	err     error
 }
 
-func (s *shared) get(gather func(context.Context) (map[string]any, error)) (map[string]any, error) {
+func (s *sharedAnswer) get(gather func(context.Context) (map[string]any, error)) (map[string]any, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Now().After(s.expires) {
@@ -33,7 +33,7 @@ func (s *shared) get(gather func(context.Context) (map[string]any, error)) (map[
 }
 
 // share serves a shared answer, with the changes to the roster that each caller lacks.
-func (a *api) share(s *shared, gather func(context.Context) (map[string]any, error)) endpoint {
+func (a *api) share(s *sharedAnswer, gather func(context.Context) (map[string]any, error)) endpoint {
 	return func(r *http.Request) (any, error) {
 		known, err := rosterKnown(r)
 		if err != nil {

@@ -111,7 +111,7 @@ func (a *api) notify(r *http.Request) (any, error) {
 		}
 		return nil, errCutOff
 	}
-	// A process that has been held up finds its timer run out and the bad news waiting, both at once.
+	// If this process was held up, a refusal may be waiting although select chose the timer.
 	if len(e.replies) > 0 || !e.caller.Taken() {
 		return nil, errCutOff
 	}

@@ -25,7 +25,7 @@ func certifiedGateways(t *testing.T, noticeMS int) (*inproc.Cluster, []string) {
 	cluster := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 4, Certified: true, Rules: &rules})
 	var addrs []string
 	for _, seat := range cluster.Seats {
-		addrs = append(addrs, serve(t, NewCertified(cluster.Client(), seat), admit.Default()))
+		addrs = append(addrs, serve(t, New(cluster.Client(), seat), admit.Default()))
 	}
 	return cluster, addrs
 }
@@ -96,7 +96,7 @@ func TestASeatsMirrorRelaysRefusals(t *testing.T) {
 	call(t, addrs[0], "POST /v1/seat/notices", `{"shard": 0}`, 400, new(any))
 	call(t, addrs[0], "POST /v1/seat/notices", strings.Replace(noticeOf(claim), `"shard": `, `"shard": 2`, 1), 400, new(any))
 	call(t, addrs[0], "POST /v1/seat/records", asFirst(must(claim.With([]record.Share{{}}))), 422, new(any))
-	call(t, serve(t, New(cluster.Client()), admit.Default()), "POST /v1/seat/notices", noticeOf(claim), 404, new(any))
+	call(t, serve(t, New(cluster.Client(), nil), admit.Default()), "POST /v1/seat/notices", noticeOf(claim), 404, new(any))
 
 	cluster.Stop(0)
 	call(t, addrs[0], "POST /v1/seat/notices", noticeOf(claim), 503, new(any))
@@ -107,7 +107,7 @@ func TestAnAnswerLeavesOutWhatTheCallerHas(t *testing.T) {
 	t.Parallel()
 	cluster := inproc.Start(t, inproc.Options{})
 	c := cluster.Client()
-	addr, first := serve(t, New(c), admit.Default()), cluster.Genesis.Roster
+	addr, first := serve(t, New(c, nil), admit.Default()), cluster.Genesis.Roster
 	moved := first.Operators[0]
 	moved.Name = "renamed"
 	must(c.ChangeRoster(t.Context(), must(must(first.Replace(0, moved)).Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...))))
@@ -140,7 +140,7 @@ func TestHistoryComesInPages(t *testing.T) {
 		}
 		newest = must(c.Set(t.Context(), newest, data, key)).Certified.Record
 	}
-	addr, want, pages := serve(t, New(c), admit.Default()), newest.Digest(), 0
+	addr, want, pages := serve(t, New(c, nil), admit.Default()), newest.Digest(), 0
 	for path := "/v1/names/long.ark/history"; path != ""; pages++ {
 		var page pageView
 		call(t, addr, "GET "+path, "", 200, &page)

@@ -18,12 +18,9 @@ const requestCost = 10
 
 // Serve runs handler until ctx ends, and then lets the requests in hand finish. A slow or greedy caller is held to
 // timeouts and to its own share of limits.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler, limits admit.Limits) error {
-	return ServeTLS(ctx, listener, handler, limits, nil)
-}
-
-// ServeTLS is Serve over HTTPS, unless config is nil. A proxy in front would make all callers one source.
-func ServeTLS(ctx context.Context, listener net.Listener, handler http.Handler, limits admit.Limits, config *tls.Config) error {
+//
+// It speaks HTTPS unless config is nil. Leaving TLS to a proxy in front would make all callers one source.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, limits admit.Limits, config *tls.Config) error {
 	gated, closeAll := context.WithCancel(context.Background())
 	defer closeAll()
 	gate := admit.NewGate(limits)
@@ -75,15 +72,18 @@ var (
 // toSend is how long a reply is given to leave, before its connection may be closed to make room.
 const toSend = time.Second
 
+// metered refuses a request whose connection has no place at the gate, or whose source is over its budget.
 func metered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := r.Context().Value(connKey{}).(*admit.Conn)
+		begun := conn.RetryAfter == 0 && conn.Begin(patienceFor(r)+toSend)
+		paid := begun && conn.Source.Requests.Take(requestCost)
 		switch {
-		case conn.RetryAfter > 0 || !conn.Begin(patienceFor(r)+toSend):
+		case !begun:
 			w.Header().Set("Connection", "close")
 			allowAnyOrigin(w)
 			fail(w, r, &client.RefusedError{Reason: errFull, RetryAfter: conn.RetryAfter})
-		case !conn.Source.Requests.Take(requestCost):
+		case !paid:
 			allowAnyOrigin(w)
 			fail(w, r, errTooMany)
 		default:

@@ -184,9 +184,11 @@ func (p *Primary) advance(ctx context.Context) error {
 	return unreachable
 }
 
-// publish gives an edition a serial that has never been used. One worked out from the checkpoints would come again after
-// a restart with another apex or other rules for owners' data, and a secondary would then apply changes to the wrong zone.
-// The serial is stored first, in case of a crash, and follows the clock, in case the directory is lost.
+// publish adds an edition, under a serial that has never been used.
+//
+// The serial is not worked out from the checkpoints. If it were, a restart with another apex, or with other rules for
+// owners' data, would give a different zone the same serial, and a secondary would apply changes to the wrong zone. The
+// serial is stored before it is used, in case of a crash, and follows the clock, in case the directory is lost.
 func (p *Primary) publish(editions []edition, pages []uint64) error {
 	p.last = max(p.last+1, serial(time.Now().Unix()))
 	if err := serialFormat.Write(p.dir, &p.last); err != nil {

@@ -56,7 +56,8 @@ func (t *task) exchange(m *dns.Msg, addrs []netip.AddrPort, useful func(*dns.Msg
 			}
 			waiting--
 			turns = slices.DeleteFunc(turns, func(addr netip.AddrPort) bool { return addr == o.addr })
-			if err = o.err; err == nil {
+			err = o.err
+			if err == nil {
 				err = fmt.Errorf("%v does not serve the name", o.addr)
 			}
 		}

@@ -192,7 +192,8 @@ func servers(records []dns.RR) (addrs []netip.AddrPort) {
 		case *dns.AAAA:
 			addr, _ = netip.AddrFromSlice(rr.AAAA)
 		}
-		if addr = addr.Unmap(); addr.IsGlobalUnicast() {
+		addr = addr.Unmap()
+		if addr.IsGlobalUnicast() {
 			addrs = append(addrs, netip.AddrPortFrom(addr, port))
 		}
 	}

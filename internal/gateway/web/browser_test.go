@@ -37,7 +37,7 @@ func TestPage(t *testing.T) {
 	told := &twoFaced{said: map[[2]uint64]record.Signature{}}
 	cluster := startCluster(t, told)
 	owner := cluster.Client()
-	m := &mirror{honest: httpapi.New(cluster.Client())}
+	m := &mirror{honest: httpapi.New(cluster.Client(), nil)}
 	server := httptest.NewServer(m)
 	defer server.Close()
 

@@ -55,7 +55,7 @@ func openDen(t *testing.T) *den {
 		Operators: 13, Mirrors: 1, Certified: true, URLs: []string{"https://" + seat.Listener.Addr().String()}, Rules: &rules, Wrap: d.recruit,
 	})
 	d.client = d.Client()
-	d.api = httpapi.NewCertified(d.client, d.Seats[0])
+	d.api = httpapi.New(d.client, d.Seats[0])
 	seat.Config.Handler = http.HandlerFunc(d.serveHonestly)
 	seat.StartTLS()
 	t.Cleanup(seat.Close)

@@ -12,8 +12,8 @@ import (
 
 // The functions here change one record of a name's data, and leave the owner's layout and comments as they are.
 
-// A placed is one entry of the data, with the lines that it takes up.
-type placed struct {
+// A dataEntry is one entry of the data, with the lines that it takes up.
+type dataEntry struct {
 	span
 	text   string // as entries gives it
 	origin string // in force after it
@@ -22,17 +22,17 @@ type placed struct {
 }
 
 // inherits reports whether the entry leaves its host to the entry before.
-func (e placed) inherits() bool { return strings.HasPrefix(e.text, " ") }
+func (e dataEntry) inherits() bool { return strings.HasPrefix(e.text, " ") }
 
-// place splits data into lines, and finds up to limit entries among them.
-func place(name string, data []byte, limit int) (lines [][]byte, found []placed) {
+// findEntries splits data into lines, and finds up to limit entries among them.
+func findEntries(name string, data []byte, limit int) (lines [][]byte, found []dataEntry) {
 	lines = slices.Collect(bytes.Lines(data))
 	p := newParser(name)
 	for at, text := range entries(data) {
 		if len(found) == limit {
 			break
 		}
-		e := placed{span: at, text: text}
+		e := dataEntry{span: at, text: text}
 		p.records = nil // each entry is read alone, so that a duplicate is found too
 		if err := p.entry(text); err == nil && len(p.records) == 1 {
 			e.rr = p.records[0]
@@ -79,8 +79,8 @@ func Add(name string, data []byte, line string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, found := place(name, data, math.MaxInt)
-	if slices.ContainsFunc(found, func(e placed) bool { return e.rr != nil && sameRecord(e.rr, rr) }) {
+	_, found := findEntries(name, data, math.MaxInt)
+	if slices.ContainsFunc(found, func(e dataEntry) bool { return e.rr != nil && sameRecord(e.rr, rr) }) {
 		return data, nil
 	}
 	data = bytes.Clone(data)
@@ -100,7 +100,7 @@ func Remove(name string, data []byte, pattern string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	lines, found := place(name, data, math.MaxInt)
+	lines, found := findEntries(name, data, math.MaxInt)
 	removed, hostRemoved := 0, false
 	for _, e := range found {
 		switch {

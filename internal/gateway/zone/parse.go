@@ -38,7 +38,8 @@ func Parse(name string, data []byte) (Records, error) {
 	count := 0
 	for lines, text := range entries(data) {
 		line := lines.first + 1
-		if count++; count > maxEntries {
+		count++
+		if count > maxEntries {
 			problems = append(problems, fmt.Errorf("line %d and after: a name has at most %d records", line, maxEntries))
 			break
 		}
@@ -155,7 +156,8 @@ func (p *parser) directive(name, argument string) error {
 }
 
 func (p *parser) absolute(name string) string {
-	switch name = strings.ToLower(name); {
+	name = strings.ToLower(name)
+	switch {
 	case name == "@":
 		return p.origin
 	case strings.HasSuffix(name, "."):

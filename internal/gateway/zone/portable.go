@@ -10,7 +10,8 @@ import (
 )
 
 // The gateway serves any type, and a bad record there hurts only its owner. But another server refuses a whole zone for one
-// record that it dislikes, and each release knows the rules of more types. So it is given only what is known to be safe.
+// record that it dislikes, and each of its releases knows the rules of more types. So other servers are given only the records
+// that are known to be safe.
 
 var (
 	alpn       = regexp.MustCompile(`^[a-z0-9/.-]+(,[a-z0-9/.-]+)*$`)

@@ -37,7 +37,8 @@ var (
 
 // normalize checks one record, and puts it in the form that DNSSEC signs.
 func normalize(rr dns.RR) error {
-	h, named, ok := rr.Header(), targets(rr), true
+	plainTargets := lowerTargets(rr)
+	h, ok := rr.Header(), true
 	if slices.Contains(ofZones, h.Rrtype) {
 		return fmt.Errorf("a %v record belongs to a zone's own servers: delegate the name with NS records to have one", dns.Type(h.Rrtype))
 	}
@@ -73,7 +74,7 @@ func normalize(rr dns.RR) error {
 		return errors.New("the TTL is too large")
 	case h.Rrtype == 0 || h.Rrtype == dns.TypeOPT || h.Rrtype >= 128 && h.Rrtype <= dns.TypeANY:
 		return fmt.Errorf("%v is a part of DNS messages, and not a type of record", dns.Type(h.Rrtype))
-	case !ok || !named || !throughWire(rr):
+	case !ok || !plainTargets || !throughWire(rr):
 		return fmt.Errorf("not a valid %v record", dns.Type(h.Rrtype))
 	case len(Rdata(rr)) > maxRdata:
 		return fmt.Errorf("a record can hold at most %d bytes", maxRdata)
@@ -137,22 +138,21 @@ func lawfulParameters(rr *dns.SVCB) bool {
 	return rr.Priority > 0 || len(rr.Value) == 0
 }
 
-// targets puts the domain names in a record's data in lower case, and reports whether all are plain. The library marks
+// lowerTargets puts the domain names in a record's data in lower case, and reports whether all are plain. The library marks
 // those fields, for every type that it knows.
-func targets(rr dns.RR) bool {
+func lowerTargets(rr dns.RR) bool {
 	value := reflect.ValueOf(rr).Elem()
 	for _, field := range reflect.VisibleFields(value.Type()) {
 		name, isString := value.FieldByIndex(field.Index).Addr().Interface().(*string)
-		if isString && strings.HasSuffix(field.Tag.Get("dns"), "domain-name") && !target(name) {
+		if !isString || !strings.HasSuffix(field.Tag.Get("dns"), "domain-name") {
+			continue
+		}
+		*name = strings.ToLower(*name)
+		if *name != "." && !plain(*name) {
 			return false
 		}
 	}
 	return true
-}
-
-func target(name *string) bool {
-	*name = strings.ToLower(*name)
-	return *name == "." || plain(*name)
 }
 
 // plain reports whether name is absolute, fits in a message, and has only characters that need no escape.

@@ -14,7 +14,7 @@ import (
 // Slips describes the records in a name's data that are valid, but are probably not what their owner meant.
 func Slips(name string, data []byte) (slips []string) {
 	records, _ := Parse(name, data)
-	lines, found := place(name, data, maxEntries)
+	lines, found := findEntries(name, data, maxEntries)
 	for _, e := range found {
 		if e.rr == nil {
 			continue
@@ -33,14 +33,14 @@ func missingDot(written, absolute string) string {
 	return fmt.Sprintf("%s has no final dot, so it means %s You may want \"%[1]s.\"", written, absolute)
 }
 
-func hostSlip(name string, e placed) string {
+func hostSlip(name string, e dataEntry) string {
 	if written := relative(e.host, e.origin); Within(written+".", name+".") {
 		return missingDot(written, e.host)
 	}
 	return ""
 }
 
-func targetSlip(e placed, records Records) string {
+func targetSlip(e dataEntry, records Records) string {
 	target := targetOf(e.rr)
 	if target == nil {
 		return ""
@@ -68,7 +68,7 @@ func looksWhole(name string) bool {
 
 var semicolonInAWord = regexp.MustCompile(`^[^;]*[^;\s];`)
 
-func textSlip(e placed, source []byte) string {
+func textSlip(e dataEntry, source []byte) string {
 	txt, ok := e.rr.(*dns.TXT)
 	switch {
 	case !ok || strings.Contains(e.text, `"`):
