@@ -85,13 +85,15 @@ func Run(ctx context.Context, cfg Config) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.history, err = check.CreateHistory(cfg.HistoryPath, cfg.HistoryShare); err != nil {
+	r.history, err = check.CreateHistory(cfg.HistoryPath, cfg.HistoryShare)
+	if err != nil {
 		return nil, err
 	}
 	if cfg.Genesis == nil {
 		r.tell("starting %d operators with %d names in %s", workload.Operators, r.workload.PreloadNames, cfg.Cluster.Dir)
 		cfg.Cluster.OnClaim = r.liarsClaim
-		if r.cluster, err = cluster.Start(ctx, cfg.Cluster); err != nil {
+		r.cluster, err = cluster.Start(ctx, cfg.Cluster)
+		if err != nil {
 			return nil, err
 		}
 		defer r.cluster.Stop()
@@ -160,7 +162,8 @@ func (r *run) connect(ctx context.Context, links wan.Links) (err error) {
 	}
 	wait := r.load.Lead()
 	if !r.StartAt.IsZero() {
-		if wait = time.Until(r.StartAt); wait < 0 {
+		wait = time.Until(r.StartAt)
+		if wait < 0 {
 			return fmt.Errorf("ready %v after the time to start: choose a later one", -wait.Round(time.Millisecond))
 		}
 	}
@@ -237,14 +240,19 @@ func (r *run) profile() (stop func()) {
 	}
 	r.problem(os.MkdirAll(r.ProfileDir, 0o755))
 	stopLoad, err := report.Profile(filepath.Join(r.ProfileDir, "load"))
-	if r.problem(err); err != nil {
+	r.problem(err)
+	if err != nil {
 		return func() {}
 	}
 	if r.cluster == nil {
 		return stopLoad
 	}
 	stopCluster := r.cluster.Profile(r.ProfileDir)
-	return func() { stopCluster(); stopLoad(); time.Sleep(time.Second) /* for the others to write theirs */ }
+	return func() {
+		stopCluster()
+		stopLoad()
+		time.Sleep(time.Second) // The servers need a moment to write their profiles.
+	}
 }
 
 // conclude mends the cluster, lets what is in flight end, and makes the checks that end a run.

@@ -111,7 +111,8 @@ func (r *run) convict(seat int, why string) {
 	if slices.Contains(r.report.Convicted, seat) {
 		return
 	}
-	if r.report.Convicted = append(r.report.Convicted, seat); r.workload.Liar(seat) == nil {
+	r.report.Convicted = append(r.report.Convicted, seat)
+	if r.workload.Liar(seat) == nil {
 		r.checker.Violate(check.FalselyAccused, "%s", why)
 	}
 }

@@ -46,7 +46,8 @@ func Recheck(ctx context.Context, paths []string, partial bool, genesis *roster.
 	}
 	all.Finish()
 	if genesis != nil {
-		if v.LookedUp, err = lookUpAgain(ctx, all, genesis); err != nil {
+		v.LookedUp, err = lookUpAgain(ctx, all, genesis)
+		if err != nil {
 			return v, err
 		}
 	}

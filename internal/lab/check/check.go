@@ -94,7 +94,8 @@ func New(config Config) *Checker {
 func (c *Checker) Violate(kind, format string, args ...any) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.kinds[kind]++; c.kinds[kind] <= examplesOfEach {
+	c.kinds[kind]++
+	if c.kinds[kind] <= examplesOfEach {
 		c.examples[kind] = append(c.examples[kind], kind+": "+fmt.Sprintf(format, args...))
 	}
 }
@@ -168,7 +169,8 @@ func (c *Checker) Add(op *Op) {
 		c.fresh(ch, op)
 	}
 	if op.Op == Write {
-		if ch.written = ch.written || op.End > 0; !slices.Contains(ch.submitted, op.Sent) {
+		ch.written = ch.written || op.End > 0
+		if !slices.Contains(ch.submitted, op.Sent) {
 			ch.submitted = append(ch.submitted, op.Sent)
 		}
 	}

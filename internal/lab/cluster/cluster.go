@@ -68,8 +68,8 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	if cfg.Shards < 1 || cfg.Shards > roster.MaxShards || cfg.Mirrors < 0 {
 		return nil, fmt.Errorf("a cluster has 1 to %d shards, and 0 or more mirrors", roster.MaxShards)
 	}
-	// Room for a burst, but not so many threads that they spend the machine looking for work.
-	// Threads beyond a process's share of the cores would only spin, and wake each other.
+	// Each process gets its share of the cores, and at least two or three threads for a burst. More would only spin, and wake
+	// each other.
 	processes := int(workload.Operators) * cfg.Shards
 	cfg.Procs = cmp.Or(cfg.Procs, max((runtime.NumCPU()+processes-1)/processes, min(3, max(2, runtime.NumCPU()/4))))
 	c := &Cluster{Config: cfg}
@@ -101,7 +101,8 @@ func (c *Cluster) create(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Genesis, err = NewGenesis(c.Workload, c.Notice, slices.Collect(slices.Chunk(addrs[:operators], c.Shards)), addrs[operators:]); err != nil {
+	c.Genesis, err = NewGenesis(c.Workload, c.Notice, slices.Collect(slices.Chunk(addrs[:operators], c.Shards)), addrs[operators:])
+	if err != nil {
 		return err
 	}
 	c.clerk = newClerk(c.Genesis.Roster)

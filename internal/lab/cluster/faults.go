@@ -29,10 +29,12 @@ func (c *Cluster) Play(ctx context.Context, start time.Time, end time.Duration, 
 	for _, p := range c.processes {
 		if role := c.Workload.Liar(p.Server.city()); role != nil {
 			liars.Go(func() {
-				if reach(role.From) {
+				begun := reach(role.From)
+				if begun {
 					c.order(p, func(o *Orders) { o.Lie = true })
 				}
-				if role.Until > 0 && reach(role.Until) {
+				over := role.Until > 0 && reach(role.Until)
+				if over {
 					c.order(p, func(o *Orders) { o.Relent = true })
 				}
 			})
@@ -50,7 +52,8 @@ func (c *Cluster) Play(ctx context.Context, start time.Time, end time.Duration, 
 func inTurn(ctx context.Context, start time.Time, faults []workload.Fault, do func(workload.Fault) error) error {
 	var last workload.Seconds
 	for _, f := range faults {
-		if !Sleep(ctx, time.Now().Add((f.At-last).Duration()/2)) || !Sleep(ctx, start.Add(f.At.Duration())) {
+		reached := Sleep(ctx, time.Now().Add((f.At-last).Duration()/2)) && Sleep(ctx, start.Add(f.At.Duration()))
+		if !reached {
 			break
 		}
 		if err := do(f); err != nil {

@@ -125,18 +125,19 @@ func (im Imports) build(ctx context.Context, shard int) (digest record.Digest, e
 	path := im.path(shard)
 	var dir *disk.Dir
 	for dir == nil {
-		if text, err := os.ReadFile(path + ".digest"); err == nil && digest.UnmarshalText(text) == nil {
-			return digest, nil
+		if built, err := builtDigest(path); err == nil {
+			return built, nil
 		}
-		if dir, err = disk.OpenDir(path); errors.Is(err, syscall.EWOULDBLOCK) && ctx.Err() == nil {
+		dir, err = disk.OpenDir(path)
+		if errors.Is(err, syscall.EWOULDBLOCK) && ctx.Err() == nil {
 			time.Sleep(100 * time.Millisecond) // another process is building it
 		} else if err != nil {
 			return digest, err
 		}
 	}
 	defer dir.Close()
-	if text, err := os.ReadFile(path + ".digest"); err == nil && digest.UnmarshalText(text) == nil {
-		return digest, nil
+	if built, err := builtDigest(path); err == nil {
+		return built, nil
 	}
 	if err := empty(path); err != nil {
 		return digest, err
@@ -150,6 +151,15 @@ func (im Imports) build(ctx context.Context, shard int) (digest record.Digest, e
 		return digest, err
 	}
 	return checkpoint.Digest(), os.WriteFile(path+".digest", []byte(checkpoint.Digest().String()), 0o644)
+}
+
+// builtDigest reads the file that build writes last, and so fails unless the import at path is complete.
+func builtDigest(path string) (digest record.Digest, err error) {
+	text, err := os.ReadFile(path + ".digest")
+	if err == nil {
+		err = digest.UnmarshalText(text)
+	}
+	return digest, err
 }
 
 // CopyTo gives a new data directory its own copy of a shard's import, if the registry has one.

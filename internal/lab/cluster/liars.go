@@ -47,7 +47,8 @@ func (s *Server) recruit() (wrap func(transport.Conn) transport.Conn, err error)
 	if s.Mirror < 0 && role.Determined() {
 		s.shareMob(&cfg)
 	}
-	if s.liar, err = gang.New(cfg); err != nil {
+	s.liar, err = gang.New(cfg)
+	if err != nil {
 		return nil, err
 	}
 	if s.Orders == nil {

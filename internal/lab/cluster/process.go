@@ -104,7 +104,8 @@ func (c *Cluster) start(p *process) error {
 func (c *Cluster) order(p *process, change func(*Orders)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if change(&p.orders); p.life != nil {
+	change(&p.orders)
+	if p.life != nil {
 		json.NewEncoder(p.life.orders).Encode(p.orders) // fails only if it has died, which watch reports
 	}
 }
@@ -115,7 +116,7 @@ func (c *Cluster) watch(p *process, l *life, events io.ReadCloser) {
 	defer events.Close()
 	for decoder := json.NewDecoder(events); ; {
 		var e event
-		if decoder.Decode(&e) != nil {
+		if err := decoder.Decode(&e); err != nil {
 			break
 		}
 		if e.Claim != nil && c.OnClaim != nil {
@@ -145,7 +146,8 @@ func (c *Cluster) update(p *process, stats Stats) {
 		for _, shard := range c.seat(seat) {
 			r.Bytes, finished = r.Bytes+shard.stats.Fetched, finished && shard.live()
 		}
-		if r.Finished = finished; finished {
+		r.Finished = finished
+		if finished {
 			c.recovering[seat] = nil
 		}
 	}

@@ -253,7 +253,8 @@ func (s *Server) obey(orders Orders) {
 		s.stopProfile = nil
 	} else if orders.Profile != "" && s.stopProfile == nil {
 		var err error
-		if s.stopProfile, err = report.Profile(orders.Profile); err != nil {
+		s.stopProfile, err = report.Profile(orders.Profile)
+		if err != nil {
 			s.Log.Error("no profile", "err", err)
 		}
 	}

@@ -122,7 +122,8 @@ func (m *Memory) Flip(name string, offset int64) bool {
 
 // step makes one change, unless it is the one to be lost. The caller holds the lock.
 func (m *Memory) step(change func() error) error {
-	if m.steps++; m.steps != m.failAt {
+	m.steps++
+	if m.steps != m.failAt {
 		return change()
 	}
 	if m.failure == Kept {

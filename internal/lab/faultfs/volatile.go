@@ -55,7 +55,8 @@ func (f *volatileFile) Size() int64 {
 func (f *volatileFile) ReadAt(p []byte, off int64) (n int, err error) {
 	base, held := f.view()
 	if off < base {
-		if n, err = f.File.ReadAt(p[:min(int64(len(p)), base-off)], off); err != nil {
+		n, err = f.File.ReadAt(p[:min(int64(len(p)), base-off)], off)
+		if err != nil {
 			return n, err
 		}
 	}

@@ -60,8 +60,12 @@ func (c *conn) Send(message wire.Message) {
 func (c *conn) Recv() (wire.Message, error) {
 	for {
 		message, err := c.Conn.Recv()
-		if err != nil || !c.intercept(message) {
-			return message, err
+		if err != nil {
+			return nil, err
+		}
+		kept := c.intercept(message)
+		if !kept {
+			return message, nil
 		}
 	}
 }

@@ -65,7 +65,8 @@ func (p *player) launch(ctx context.Context, s stream) {
 	go func() {
 		for pause := rand.N(s.rest + tick); sleep(ctx, pause); {
 			pause = s.rest
-			if !p.visit(ctx, s) {
+			connected := p.visit(ctx, s)
+			if !connected {
 				pause += tick
 			}
 		}

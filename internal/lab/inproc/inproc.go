@@ -232,7 +232,8 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 		if waitingFor == nil {
 			return nil
 		}
-		if time.Sleep(20 * time.Millisecond); ctx.Err() != nil {
+		time.Sleep(20 * time.Millisecond)
+		if ctx.Err() != nil {
 			return waitingFor
 		}
 	}

@@ -84,7 +84,8 @@ func (c *conn) Send(m wire.Message) {
 
 // lie sends whatever the liar makes of a true message.
 func (c *conn) lie(m wire.Message) {
-	if c.replayInstead(m) {
+	replayed := c.replayInstead(m)
+	if replayed {
 		return
 	}
 	switch m := m.(type) {
@@ -188,7 +189,8 @@ func (c *conn) delay(d delayed) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.delayed) < maxDelayed {
-		if c.delayed = append(c.delayed, d); len(c.delayed) == 1 {
+		c.delayed = append(c.delayed, d)
+		if len(c.delayed) == 1 {
 			time.AfterFunc(time.Until(d.due), c.release)
 		}
 	}
@@ -229,7 +231,8 @@ func (c *conn) Recv() (wire.Message, error) {
 		l.archive.keep(l, m)
 		return c.submitted(m), nil
 	case *wire.Bundle:
-		if l.shelf.Put(m.Bundle) && !l.gang.Has(m.Seat) {
+		isNew := l.shelf.Put(m.Bundle)
+		if isNew && !l.gang.Has(m.Seat) {
 			l.overhearBundle(m.Bundle)
 			l.archive.keep(l, m)
 		}

@@ -87,7 +87,8 @@ func (l *Liar) falseAnswer(m *wire.Answer, item cert.Item, how behaviour) *wire.
 	if how == stale {
 		old, remembered = l.archive.before(r, past{m.Checkpoint, item})
 	}
-	if how == stale && !remembered || !l.forgeries.Allow() {
+	lying := (how != stale || remembered) && l.forgeries.Allow()
+	if !lying {
 		return nil
 	}
 	switch trick := l.intN(2); {
@@ -134,7 +135,8 @@ func (c *conn) outcome(m *wire.Outcome) {
 	}
 	switch l.choose(forge | stale | erase) {
 	case forge:
-		if r.Name != record.RosterName && l.forgeries.Allow() {
+		allowed := r.Name != record.RosterName && l.forgeries.Allow()
+		if allowed {
 			c.emit(&wire.Outcome{Slot: m.Slot, Certified: l.counterfeit(l.rival(r.Name, r.Version, r.Prev))}, forge)
 			return
 		}
@@ -205,7 +207,8 @@ func (c *conn) pages(m *wire.Pages) {
 func (l *Liar) checkpoint(k *cert.CertifiedCheckpoint) (*cert.CertifiedCheckpoint, behaviour) {
 	switch l.choose(forge | stale) {
 	case forge:
-		if l.forgeries.Allow() {
+		allowed := l.forgeries.Allow()
+		if allowed {
 			return l.falseCheckpoint(k, record.Digest(l.owner.Public())), forge
 		}
 	case stale:

@@ -194,7 +194,8 @@ func (l *Liar) overhear(b *cert.Batch) {
 
 // finish makes a quorum of what just enough honest operators have said, and shows it where it does the most harm.
 func (l *Liar) finish(p *plot, t *tally) {
-	if !l.overwhelming() && (len(p.rivals) < 2 && t.Round == 0 || !l.forgeries.Allow()) {
+	worthwhile := l.overwhelming() || (len(p.rivals) >= 2 || t.Round > 0) && l.forgeries.Allow()
+	if !worthwhile {
 		return
 	}
 	q := &cert.Quorum{Entry: t.Entry}

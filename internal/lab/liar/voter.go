@@ -123,7 +123,8 @@ func (c *conn) dossier(m *wire.Dossier) {
 	}
 	lies := truth
 	if m.Draft != nil && m.Quorum == nil {
-		if lies = l.falseDrafts(c.audience()); lies != truth {
+		lies = l.falseDrafts(c.audience())
+		if lies != truth {
 			d.Draft = l.archive.falsify(m.Draft, record.Digest(l.owner.Public()))
 		}
 	}
@@ -164,7 +165,9 @@ func (c *conn) submitted(m *wire.Submit) *wire.Submit {
 			continue
 		}
 		// Each rival is told that its own record has won, on the gang's word alone.
-		if l.will(equivocate) && l.enlist(r, c, false) && !l.overwhelming() && l.forgeries.Allow() {
+		contested := l.will(equivocate) && l.enlist(r, c, false)
+		allowed := contested && !l.overwhelming() && l.forgeries.Allow()
+		if allowed {
 			c.emit(&wire.Outcome{Slot: r.Slot(), Certified: l.counterfeit(r)}, equivocate)
 		}
 		c.steal(r)
@@ -182,7 +185,8 @@ func (c *conn) steal(r *record.Record) {
 	case r.Version == 1 && how == erase:
 		return
 	}
-	if how == truth || !l.thefts.Allow() {
+	allowed := how != truth && l.thefts.Allow()
+	if !allowed {
 		return
 	}
 	rival := l.rival(r.Name, r.Version, r.Prev)

@@ -35,7 +35,8 @@ func (w *write) prepare() {
 	case w.manner == garbling || w.manner == abandoning: // these do not go through a client
 	case w.caller.oneShot:
 		w.preparing.Go(func() {
-			if w.arrive(&w.caller) {
+			arrived := w.arrive(&w.caller)
+			if arrived {
 				w.giveNotice()
 			}
 		})

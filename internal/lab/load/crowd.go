@@ -219,7 +219,8 @@ func (l *Load) arrive(c *caller) bool {
 	if c.client != nil {
 		return true
 	}
-	if !l.sockets.spare() {
+	spare := l.sockets.spare()
+	if !spare {
 		return false
 	}
 	made, err := client.Dial(context.Background(), client.Config{Genesis: l.Genesis, Seats: l.Seats, Dial: l.newHost(c.city)})

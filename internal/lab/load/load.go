@@ -247,7 +247,8 @@ func (l *Load) Drain(ctx context.Context) error {
 
 // admit makes room for an operation, if there is any.
 func (l *Load) admit() bool {
-	if l.inFlight.Add(1) <= maxInFlight {
+	inFlight := l.inFlight.Add(1)
+	if inFlight <= maxInFlight {
 		return true
 	}
 	l.neverSent()
@@ -271,7 +272,8 @@ func (l *Load) retry(err error, tries int, due, patience time.Duration, again fu
 		return false
 	}
 	pause := max(client.RetryAfter(err), 50*time.Millisecond<<min(tries, 4))
-	if pause += rand.N(pause / 2); l.now()+pause > due+patience {
+	pause += rand.N(pause / 2)
+	if l.now()+pause > due+patience {
 		return false
 	}
 	l.count("retries")

@@ -88,7 +88,9 @@ func (r *read) send() {
 
 func (r *read) done(result *client.Result, err error) {
 	if err != nil {
-		if r.tries++; r.retry(err, r.tries, r.ticket.Due, lookupPatience, r.send) {
+		r.tries++
+		retrying := r.retry(err, r.tries, r.ticket.Due, lookupPatience, r.send)
+		if retrying {
 			return
 		}
 		r.failed("lookups", err)
@@ -97,7 +99,8 @@ func (r *read) done(result *client.Result, err error) {
 	r.caller.leave()
 	op := check.Op{Op: check.Lookup, Name: r.name, Start: r.began, End: r.now(), Outcome: check.Refused}
 	if err == nil {
-		if op.Got(result.Record); !result.Fresh {
+		op.Got(result.Record)
+		if !result.Fresh {
 			r.Checker.Violate(check.WrongAnswer, "a fresh lookup of %s gave a result that is not proven fresh", r.name)
 		}
 	}
@@ -153,7 +156,8 @@ func (l *Load) sweep(ctx context.Context, round int, names []string) (refused []
 			refused = append(refused, name)
 			<-window
 		}
-		if mu.Unlock(); hopeless {
+		mu.Unlock()
+		if hopeless {
 			continue
 		}
 		l.consult(l.cities[(int(record.HashName(name)[31])+round)%len(l.cities)], name, func(op check.Op) {

@@ -91,10 +91,11 @@ func (s *sender) change(transfer bool) {
 		if try >= draws {
 			rank = s.random.IntN(s.zipf.Len())
 		}
-		if o, taken := s.hand(rank, c); o != nil {
+		o, taken := s.hand(rank, c)
+		if o != nil {
 			s.write(o, c, c.ticket(s.phase, s.due))
-			return
-		} else if taken {
+		}
+		if taken {
 			return
 		}
 	}
@@ -108,11 +109,15 @@ func (l *Load) hand(rank int, c *change) (idle *owner, taken bool) {
 	var o *owner
 	if preloaded := l.Workload.PreloadNames; rank >= preloaded {
 		o = l.names.claimed[rank-preloaded]
-	} else if rank += l.Part.Index - rank%l.Part.Count; rank >= preloaded {
-		return nil, false
-	} else if o = l.names.owners[rank]; o == nil {
-		o = &owner{name: workload.PreloadName(rank), unsure: l.Shared}
-		l.names.owners[rank] = o
+	} else {
+		rank += l.Part.Index - rank%l.Part.Count
+		if rank >= preloaded {
+			return nil, false
+		}
+		if l.names.owners[rank] == nil {
+			l.names.owners[rank] = &owner{name: workload.PreloadName(rank), unsure: l.Shared}
+		}
+		o = l.names.owners[rank]
 	}
 	c.victim = l.isVictim(rank)
 	switch {
@@ -130,7 +135,9 @@ func (l *Load) hand(rank int, c *change) (idle *owner, taken bool) {
 func (l *Load) write(o *owner, c *change, ticket report.Ticket) {
 	if o.unsure {
 		l.consult(l.cityNear(c.caller.city), o.name, func(op check.Op) {
-			if l.Checker.Add(&op); op.Record != nil && l.adopt(o, op.Record) {
+			l.Checker.Add(&op)
+			adopted := op.Record != nil && l.adopt(o, op.Record)
+			if adopted {
 				l.later(o, c)
 				return
 			}
@@ -160,7 +167,8 @@ func (l *Load) write(o *owner, c *change, ticket report.Ticket) {
 	w.settled = func(won *record.Record) {
 		switch {
 		case won != nil && won.Owner.Equal(content.Owner):
-			if o.version, o.digest = won.Version, won.Digest(); c.transfer {
+			o.version, o.digest = won.Version, won.Digest()
+			if c.transfer {
 				o.holder++
 			}
 		case c.manner != garbling:
@@ -197,7 +205,8 @@ func (l *Load) release(o *owner) {
 func (l *Load) later(o *owner, c *change) {
 	ticket := c.ticket(0, l.now())
 	for rest := ticket.Due; ticket.Phase < len(l.Workload.Phases)-1; ticket.Phase++ {
-		if rest -= l.Workload.Phases[ticket.Phase].Seconds.Duration(); rest < 0 {
+		rest -= l.Workload.Phases[ticket.Phase].Seconds.Duration()
+		if rest < 0 {
 			break
 		}
 	}

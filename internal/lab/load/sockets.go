@@ -45,7 +45,8 @@ func (s *sockets) spare() bool {
 // counted returns a dial function whose connections count against the limit until they are closed.
 func (s *sockets) counted(dial transport.DialFunc) transport.DialFunc {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
-		if s.open.Add(1) > s.limit {
+		open := s.open.Add(1)
+		if open > s.limit {
 			s.open.Add(-1)
 			s.denied.Add(1)
 			return nil, errNoSocket

@@ -156,7 +156,9 @@ func (w *write) done(outcome *client.Outcome, err error) {
 	if err != nil {
 		var refused *client.RefusedError
 		w.unsure = w.unsure || !errors.As(err, &refused)
-		if w.tries++; w.retry(err, w.tries, w.ticket.Due, writePatience, w.send) {
+		w.tries++
+		retrying := w.retry(err, w.tries, w.ticket.Due, writePatience, w.send)
+		if retrying {
 			return
 		}
 	}
@@ -169,7 +171,8 @@ func (w *write) done(outcome *client.Outcome, err error) {
 	}
 	if err != nil {
 		// The operators' refusals prove nothing, so the history says unknown; but they are what the owner was told.
-		if w.failed("writes", err); !w.unsure || errors.Is(err, client.ErrOverloaded) && !errors.Is(err, context.DeadlineExceeded) {
+		w.failed("writes", err)
+		if !w.unsure || errors.Is(err, client.ErrOverloaded) && !errors.Is(err, context.DeadlineExceeded) {
 			w.Recorder.Refuse(w.ticket)
 		}
 		w.settled(nil)

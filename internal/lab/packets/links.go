@@ -83,9 +83,9 @@ func (t *tally) add(u tally) {
 	t.late.Merge(u.late)
 }
 
-// A lane carries one worker's share of the packets. A packet queues for its sender's link, crosses the world, and queues for
-// its receiver's link. The lane does no I/O and is told the time.
-type lane struct {
+// A carrier carries one worker's share of the packets. A packet queues for its sender's link, crosses the world, and queues for
+// its receiver's link. The carrier does no I/O and is told the time.
+type carrier struct {
 	*links
 	deliver func(frame)
 	tally   tally
@@ -95,12 +95,12 @@ type lane struct {
 	scratch            frame
 }
 
-func newLane(l *links, deliver func(frame)) *lane {
-	return &lane{links: l, deliver: deliver, tally: tally{late: new(report.Histogram)}}
+func newCarrier(l *links, deliver func(frame)) *carrier {
+	return &carrier{links: l, deliver: deliver, tally: tally{late: new(report.Histogram)}}
 }
 
 // send takes a frame that was read at now, and that may have waited for as long as unseen before.
-func (l *lane) send(f frame, now, unseen time.Duration) {
+func (l *carrier) send(f frame, now, unseen time.Duration) {
 	if !f.isIPv4() {
 		return
 	}
@@ -139,10 +139,10 @@ func (l *lane) send(f frame, now, unseen time.Duration) {
 }
 
 // next is when advance will have another tick to handle.
-func (l *lane) next() time.Duration { return time.Duration(l.turn) * tick }
+func (l *carrier) next() time.Duration { return time.Duration(l.turn) * tick }
 
 // advance delivers all that is due. Those that queued for a link go first, so that none is overtaken.
-func (l *lane) advance(clock func() time.Duration) {
+func (l *carrier) advance(clock func() time.Duration) {
 	hand := func(p parcel) {
 		l.deliver(p.frame)
 		l.tally.late.Add(clock() - p.due + p.unseen)

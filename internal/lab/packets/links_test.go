@@ -42,14 +42,14 @@ type arrival struct {
 
 // A world is a lane between two cities that are 40 ms apart, with a clock of its own.
 type world struct {
-	*lane
+	*carrier
 	now      time.Duration
 	arrivals []arrival
 }
 
 func newWorld(loss float64) *world {
 	w, matrix := new(world), &wan.Matrix{ClientRTT: 10, RTT: [][]float64{{0, 40}, {40, 0}}}
-	w.lane = newLane(newLinks(Config{matrix, 2, loss}), func(f frame) { w.arrivals = append(w.arrivals, arrival{slices.Clone(f), w.now}) })
+	w.carrier = newCarrier(newLinks(Config{matrix, 2, loss}), func(f frame) { w.arrivals = append(w.arrivals, arrival{slices.Clone(f), w.now}) })
 	return w
 }
 

@@ -49,7 +49,7 @@ func Forward(cfg Config) (*Forwarder, error) {
 	hurry()
 	f := &Forwarder{links: newLinks(cfg), at: time.Now()}
 	for _, queue := range queues {
-		w := &worker{lane: newLane(f.links, queue.write), queue: queue}
+		w := &worker{carrier: newCarrier(f.links, queue.write), queue: queue}
 		f.workers = append(f.workers, w)
 		go w.run(f.at)
 	}
@@ -84,7 +84,7 @@ func (f *Forwarder) Account() *report.Packets {
 type worker struct {
 	queue queue
 	mu    sync.Mutex
-	*lane
+	*carrier
 }
 
 // burst bounds the packets read in a row, so that a flood cannot hold up those that are due.

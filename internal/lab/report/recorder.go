@@ -88,7 +88,8 @@ func (r *Recorder) Refuse(t Ticket) { r.count(t, func(c *cell) { c.refused.Add(1
 func period(cells *row) (p Period) {
 	for class := range classes {
 		c, s := &cells[class], Stats{}
-		if s.Offered, s.Refused = c.offered.Load(), c.refused.Load(); s.Offered > 0 {
+		s.Offered, s.Refused = c.offered.Load(), c.refused.Load()
+		if s.Offered > 0 {
 			s.Histogram = &c.latencies
 		}
 		p.Of(class).merge(&s)

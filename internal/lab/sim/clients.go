@@ -257,7 +257,8 @@ func (r *read) deceive(k *cert.CertifiedCheckpoint, item cert.Item, stale uint64
 		s.Signature = r.cast.keys[seat].Sign(s.Message(r.cast.genesis.ID()))
 		answer.Statements = append(answer.Statements, s)
 	}
-	if item.Position = 0; item.Version() < stale {
+	item.Position = 0
+	if item.Version() < stale {
 		s := r.referee.slots[record.Slot{Name: r.question.Asks[0].Names[0], Version: stale}]
 		item.Record, item.Certificate = r.referee.winner(s.id), r.adversary.assemble(s, *s.decided)
 	}

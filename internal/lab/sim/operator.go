@@ -124,11 +124,13 @@ func (o *operator) open() (err error) {
 		}
 	}
 	if o.lastBatch != nil && (o.onDisk == nil || o.onDisk.Compare(o.lastBatch) < 0) {
-		if o.forgotten = o.lastBatch; !o.lost {
+		o.forgotten = o.lastBatch
+		if !o.lost {
 			o.violate("%v sent batch %d before it was durable", o, o.lastBatch.Number)
 		}
 	}
-	if o.verifier = o.world.verifier; o.verifier == nil {
+	o.verifier = o.world.verifier
+	if o.verifier == nil {
 		o.verifier = cert.NewVerifier(o.cast.genesis)
 	}
 	if err := members.LoadRosters(o.disk, o.verifier); err != nil {
@@ -137,7 +139,8 @@ func (o *operator) open() (err error) {
 	if peer := o.anyone(); o.isNewcomer() && peer.node != nil {
 		o.verifier.Follow(peer.verifier.Changes(1)...)
 	}
-	if o.ledger, err = ledger.Open(o.disk, o.verifier, 0); err != nil {
+	o.ledger, err = ledger.Open(o.disk, o.verifier, 0)
+	if err != nil {
 		return err
 	}
 	cfg := node.Config{Verifier: o.verifier, Key: o.key, FS: o.disk, Ledger: o.ledger, Log: o.logger(), SegmentBytes: o.segmentBytes}

@@ -133,7 +133,8 @@ func (a *adversary) proposeCheckpoint() {
 		var records []*record.Record
 		name := record.HashName(oneOf(a.world, names...))
 		if s := a.referee.slots[record.Slot{Name: name, Version: o.ledger.Newest(name).Slot.Version + 1}]; s != nil && len(s.bodies) > 0 {
-			if records = a.body(s.id, oneOf(a.world, s.bodies...)).Records; len(records) > 0 {
+			records = a.body(s.id, oneOf(a.world, s.bodies...)).Records
+			if len(records) > 0 {
 				draft.Slots = []record.Slot{s.id}
 			}
 		}

@@ -136,7 +136,8 @@ func (l *line) send(n int) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.parcels, l.size = append(l.parcels, p), l.size+n; len(l.parcels) == 1 {
+	l.parcels, l.size = append(l.parcels, p), l.size+n
+	if len(l.parcels) == 1 {
 		l.arrival.wake()
 	}
 }
@@ -174,7 +175,8 @@ func (l *line) consume(n int) {
 		l.room.wake()
 	}
 	first := &l.parcels[0]
-	if first.data, l.size = first.data[n:], l.size-n; len(first.data) == 0 {
+	first.data, l.size = first.data[n:], l.size-n
+	if len(first.data) == 0 {
 		if len(first.ends) == blockSize {
 			blocks.Put((*block)(first.ends))
 		}

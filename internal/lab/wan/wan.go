@@ -209,7 +209,8 @@ type link struct {
 
 func (l *link) Read(p []byte) (int, error) {
 	n, err := l.Conn.Read(p)
-	if !l.network.await(l.city, l.closed) {
+	reachable := l.network.await(l.city, l.closed)
+	if !reachable {
 		return 0, net.ErrClosed
 	}
 	l.network.bytes.Add(uint64(n))
@@ -217,7 +218,8 @@ func (l *link) Read(p []byte) (int, error) {
 }
 
 func (l *link) Write(p []byte) (int, error) {
-	if !l.network.await(l.city, l.closed) {
+	reachable := l.network.await(l.city, l.closed)
+	if !reachable {
 		return 0, net.ErrClosed
 	}
 	l.network.bytes.Add(uint64(len(p)))
