@@ -102,7 +102,7 @@ func (o options) run(ctx context.Context, recordings []string) (err error) {
 	if temporary && err == nil {
 		return os.RemoveAll(o.dir)
 	}
-	if os.Remove(o.dir) != nil { // it is not empty
+	if err := os.Remove(o.dir); err != nil { // it is not empty
 		fmt.Fprintln(o.out, "Kept", o.dir)
 	}
 	return err
@@ -127,7 +127,8 @@ func (o options) ownCluster(ctx context.Context) (err error) {
 			return fmt.Errorf("building arklab (run this in the repository, or give --arklab): %w: %s", err, out)
 		}
 	}
-	if o.arklab, err = filepath.Abs(o.arklab); err != nil {
+	o.arklab, err = filepath.Abs(o.arklab)
+	if err != nil {
 		return err
 	}
 	script := func(s *schedule) { s.run(o.rounds) }
@@ -152,7 +153,8 @@ func (o options) ownCluster(ctx context.Context) (err error) {
 	err = session(ctx, o.record, h, cluster.Dial, func(l *load.Load, rec *history.Recorder) {
 		cluster.OnCrash = func(seat int, err error) { rec.Note(history.Crash, "seat %d exited: %v", seat, err) }
 		s := &schedule{ctx: ctx, rng: rng, rig: cluster, load: l, rec: rec, log: o.out, liars: o.liars, latest: "the start"}
-		if s.heal() {
+		healed := s.heal()
+		if healed {
 			o.underLoad(ctx, l, func() { script(s) })
 		}
 	})
@@ -186,7 +188,8 @@ func (o options) recheck(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if h.Genesis, err = os.ReadFile(o.genesis); err != nil {
+	h.Genesis, err = os.ReadFile(o.genesis)
+	if err != nil {
 		return err
 	}
 	path = filepath.Join(o.dir, filepath.Base(path))

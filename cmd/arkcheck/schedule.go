@@ -54,7 +54,8 @@ func (s *schedule) run(rounds int) {
 	for range rounds {
 		for _, i := range s.rng.Perm(len(episodes)) {
 			episodes[i]()
-			if !s.heal() {
+			healed := s.heal()
+			if !healed {
 				return
 			}
 		}
@@ -169,7 +170,8 @@ func (s *schedule) split() {
 	}
 	for seat := range rig.Seats {
 		if side := slices.Contains(seats, seat); !slices.Contains(s.liars, seat) {
-			if signers[side]++; signers[side] >= rig.Seats-tolerated {
+			signers[side]++
+			if signers[side] >= rig.Seats-tolerated {
 				loners = append(loners, seat)
 			}
 		}

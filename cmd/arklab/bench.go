@@ -54,7 +54,8 @@ answer, check the promises, and stop the cluster. The exit status is not 0 if th
 }
 
 func (f *benchFlags) complete(args []string) (err error) {
-	if f.Cluster.Workload, err = f.workload.read(args); err != nil {
+	f.Cluster.Workload, err = f.workload.read(args)
+	if err != nil {
 		return err
 	}
 	if _, err := fmt.Sscanf(f.part, "%d/%d", &f.Part.Index, &f.Part.Count); err != nil || f.Part.Index < 0 || f.Part.Index >= f.Part.Count {
@@ -83,10 +84,12 @@ func (f *benchFlags) complete(args []string) (err error) {
 		return fmt.Errorf("--city: the cities are 0 to %d", workload.Operators-1)
 	}
 	// Each run against one registry needs names of its own, and its parts the same ones.
-	if f.Tag = strconv.FormatInt(time.Now().UnixMilli(), 36); f.startAt != 0 {
+	f.Tag = strconv.FormatInt(time.Now().UnixMilli(), 36)
+	if f.startAt != 0 {
 		f.Tag = strconv.FormatInt(f.StartAt.UnixMilli(), 36)
 	}
-	if f.Genesis, err = cluster.ReadGenesis(f.genesis); err == nil && f.OneMirror && len(f.Genesis.Mirrors) == 0 {
+	f.Genesis, err = cluster.ReadGenesis(f.genesis)
+	if err == nil && f.OneMirror && len(f.Genesis.Mirrors) == 0 {
 		return fmt.Errorf("--one-mirror: %s lists no mirrors", f.genesis)
 	}
 	return err
@@ -117,7 +120,8 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) (err error) {
 }
 
 func conclude(cmd *cobra.Command, r *report.Report, path string) (err error) {
-	if r.Summary(cmd.OutOrStdout()); path != "" {
+	r.Summary(cmd.OutOrStdout())
+	if path != "" {
 		err = r.Write(path)
 	}
 	return errors.Join(err, r.Err())
@@ -159,7 +163,8 @@ wrote: each certificate that a client was given must still be honoured.`,
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
 			var genesis *roster.Genesis
 			if genesisPath != "" {
-				if genesis, err = cluster.ReadGenesis(genesisPath); err != nil {
+				genesis, err = cluster.ReadGenesis(genesisPath)
+				if err != nil {
 					return err
 				}
 			}

@@ -57,15 +57,18 @@ func (f *workloadFlags) register(cmd *cobra.Command) {
 
 // read returns the workload that args name, or an empty one if they name none.
 func (f *workloadFlags) read(args []string) (w *workload.Workload, err error) {
-	if w = (&workload.Workload{Name: "up", Seed: time.Now().UnixNano()}); len(args) > 0 {
-		if w, err = workload.Read(args[0]); err != nil {
+	w = &workload.Workload{Name: "up", Seed: time.Now().UnixNano()}
+	if len(args) > 0 {
+		w, err = workload.Read(args[0])
+		if err != nil {
 			return nil, err
 		}
 	}
 	if !(f.scale >= 0) {
 		return nil, errors.New("--scale must not be negative")
 	}
-	if w.Scale(f.scale); len(f.liars) > 0 {
+	w.Scale(f.scale)
+	if len(f.liars) > 0 {
 		w.Liars, w.Mob = nil, nil
 	}
 	for _, flag := range f.liars {

@@ -86,7 +86,8 @@ func (f *genesisFlags) run(cmd *cobra.Command, args []string) error {
 	}
 	if len(f.imported) == 0 {
 		if f.cache == "" {
-			if f.cache, err = os.MkdirTemp(filepath.Dir(f.out), "preload-"); err != nil {
+			f.cache, err = os.MkdirTemp(filepath.Dir(f.out), "preload-")
+			if err != nil {
 				return err
 			}
 			defer os.RemoveAll(f.cache)
@@ -158,10 +159,12 @@ func (f *serverFlags) command(use, short string) *cobra.Command {
 }
 
 func (f *serverFlags) complete(args []string) (err error) {
-	if f.Workload, err = f.workload.read(args); err != nil {
+	f.Workload, err = f.workload.read(args)
+	if err != nil {
 		return err
 	}
-	if f.Genesis, err = cluster.ReadGenesis(f.genesis); err != nil {
+	f.Genesis, err = cluster.ReadGenesis(f.genesis)
+	if err != nil {
 		return err
 	}
 	if r := f.Genesis.Roster; f.Seat < 0 || f.Seat >= int(r.Size()) || f.Shard < 0 || f.Shard >= r.Shards() || f.Mirror >= len(f.Genesis.Mirrors) {
@@ -170,8 +173,10 @@ func (f *serverFlags) complete(args []string) (err error) {
 	if f.Genesis.Roster.Operators[0].Key != cluster.OperatorKey(f.Workload, 0).Public() {
 		return fmt.Errorf("%s was not derived from this workload's seed", f.genesis)
 	}
-	if f.Key = cluster.OperatorKey(f.Workload, f.Seat); f.key != "" {
-		if f.Key, err = keyfile.Read(f.key); err != nil {
+	f.Key = cluster.OperatorKey(f.Workload, f.Seat)
+	if f.key != "" {
+		f.Key, err = keyfile.Read(f.key)
+		if err != nil {
 			return err
 		}
 	}
@@ -182,7 +187,8 @@ func (f *serverFlags) complete(args []string) (err error) {
 		}
 		f.Trusted = append(f.Trusted, prefix)
 	}
-	if f.Start = unixTime(f.startAt); f.Start.IsZero() {
+	f.Start = unixTime(f.startAt)
+	if f.Start.IsZero() {
 		f.Start = time.Now()
 	}
 	f.Links.Matrix, err = wan.Read(f.wan, int(workload.Operators))

@@ -24,7 +24,8 @@ func upCommand() *cobra.Command {
 		Example: "  arklab up --liar 3=equivocate,forge --liar 7=withhold --wan wan.json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if cfg.Workload, err = changes.read(args); err != nil {
+			cfg.Workload, err = changes.read(args)
+			if err != nil {
 				return err
 			}
 			if _, err := wan.Read(cfg.WANPath, int(workload.Operators)); err != nil {

@@ -101,12 +101,14 @@ func (j *judge) decode(e *history.Event) (err error) {
 	}
 	r := request{Event: e, got: make([]*proof.Record, len(e.Got))}
 	for i, raw := range e.Got {
-		if r.got[i], err = proof.ParseRecord(raw); err != nil {
+		r.got[i], err = proof.ParseRecord(raw)
+		if err != nil {
 			return err
 		}
 	}
 	if e.Kind == history.Write {
-		if r.sent, err = sentRecord(e); err != nil {
+		r.sent, err = sentRecord(e)
+		if err != nil {
 			return err
 		}
 		if first, ok := j.offered[r.sent.Digest]; !ok || e.Start < first {

@@ -163,7 +163,8 @@ func (l *Load) lookup(ctx context.Context, c int, kind history.Kind, name string
 		if err != nil {
 			return nil, err
 		}
-		if e.Fresh = result.Fresh; result.Record == nil {
+		e.Fresh = result.Fresh
+		if result.Record == nil {
 			return nil, nil
 		}
 		return []*record.Record{result.Record}, nil

@@ -24,7 +24,8 @@ func insist(ctx context.Context, try func(context.Context) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for !try(ctx) {
-		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
+		time.Sleep(100 * time.Millisecond)
+		if ctx.Err() != nil {
 			return false
 		}
 	}

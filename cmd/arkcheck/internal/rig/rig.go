@@ -63,7 +63,8 @@ func New(arklab, dir string, seed uint64, lies map[int][]string) (*Rig, error) {
 	r.Genesis = genesis
 	for seat := 0; r.try(err) && seat < Seats; seat++ {
 		var listener net.Listener
-		if listener, err = net.Listen("tcp", fmt.Sprintf("%s:%d", r.host, firstPort+seat)); err == nil {
+		listener, err = net.Listen("tcp", fmt.Sprintf("%s:%d", r.host, firstPort+seat))
+		if err == nil {
 			r.listeners = append(r.listeners, listener)
 			go r.serve(seat, listener)
 		}
