@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -359,5 +360,14 @@ func TestEquivocatorShowsTwoBundlesAndNoticesToOneSide(t *testing.T) {
 	}
 	if len(got[*wire.Notices](s.peers[4])) != 1 || len(got[*wire.Notices](s.peers[12])) != 0 {
 		t.Error("the notice must reach the first audience alone")
+	}
+}
+
+// A forged page must hold a well-formed record, so that nothing but its hash gives it away.
+func TestAForgedPageChangesTheOwnerAndNothingElse(t *testing.T) {
+	r := newStage(t, 1, "forge").claim("prize.ark", 1)
+	_, rest, _ := bytes.Cut(r.Bytes(), soleClaim)
+	if !bytes.HasPrefix(rest, r.Owner.Keys[0][:]) {
+		t.Errorf("the owner's key does not follow %q in %q", soleClaim, r.Bytes())
 	}
 }

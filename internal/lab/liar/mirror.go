@@ -179,7 +179,7 @@ func (c *conn) history(m *wire.History) {
 }
 
 // soleClaim is how a first version with one owner's key reads, from the end of its name up to that key.
-var soleClaim = []byte(record.Suffix + "\x01\x01\x01")
+var soleClaim = []byte(record.Suffix + "\x01\x01\x01\x01") // version, threshold, number of keys, algorithm
 
 func (c *conn) pages(m *wire.Pages) {
 	if len(m.Pages) == 0 {

@@ -239,3 +239,21 @@ func TestRunningOutOfSocketsIsBlamedOnTheGenerator(t *testing.T) {
 		t.Errorf("%d sockets are open", open)
 	}
 }
+
+// Each kind of garbage has to reach the check that it is meant for, wherever the record's layout puts its fields.
+func TestGarbageIsWrongInTheWayIntended(t *testing.T) {
+	key, registry := record.GenerateKey(), record.Digest{1}
+	rec, _ := record.Content{Name: "good.ark", Version: 1, Owner: record.Sole(key.Public())}.Sign(registry, nil, key)
+	for how, want := range [spoilings]error{
+		cutShort: record.ErrMalformed, trailingByte: record.ErrMalformed, badName: record.ErrBadName,
+		flippedSignature: record.ErrBadSignature, strangersSignature: record.ErrBadSignature,
+	} {
+		spoilt, err := record.Parse(spoil(rec, registry, how))
+		if err == nil {
+			err = spoilt.Verify(registry, nil)
+		}
+		if !errors.Is(err, want) {
+			t.Errorf("garbage of kind %d: %v, want %v", how, err, want)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -88,21 +89,36 @@ func (r *rogue) sendAndDie(from transport.Dialer, seat int, rec *record.Record) 
 
 // garble spoils a good record and sends it to every operator.
 func (r *rogue) garble(rec *record.Record) {
-	raw := slices.Clone(rec.Bytes())
-	switch rand.IntN(5) {
-	case 0:
-		raw = raw[:rand.IntN(len(raw))]
-	case 1:
-		raw = append(raw, 0)
-	case 2:
-		raw[1] = '_' // the name's first letter
-	case 3:
-		raw[len(raw)-1-rand.IntN(len(record.Signature{}))] ^= 1
-	case 4:
-		signature := record.GenerateKey().Sign(rec.Message(r.dialer.Registry))
-		copy(raw[len(raw)-len(signature):], signature[:])
-	}
+	raw := spoil(rec, r.dialer.Registry, rand.IntN(spoilings))
 	for seat := range r.roster.Operators {
 		r.send(r.shard(rec), seat, raw)
 	}
+}
+
+// The ways in which spoil can ruin a record.
+const (
+	cutShort = iota
+	trailingByte
+	badName
+	flippedSignature
+	strangersSignature
+	spoilings // how many there are
+)
+
+func spoil(rec *record.Record, registry record.Digest, how int) []byte {
+	raw := slices.Clone(rec.Bytes())
+	switch how {
+	case cutShort:
+		raw = raw[:rand.IntN(len(raw))]
+	case trailingByte:
+		raw = append(raw, 0)
+	case badName:
+		raw[bytes.Index(raw, []byte(rec.Name))] = '_'
+	case flippedSignature:
+		raw[len(raw)-1-rand.IntN(len(record.Signature{}))] ^= 1
+	case strangersSignature:
+		signature := record.GenerateKey().Sign(rec.Message(registry))
+		copy(raw[len(raw)-len(signature):], signature[:])
+	}
+	return raw
 }
