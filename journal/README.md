@@ -3,17 +3,31 @@
 One page for each decision: the problem, what was tried, the numbers, and what we got wrong. A page tells of the commits that it
 names. For how things stand now, read [the protocol](../docs/protocol.md) and [the performance](../docs/performance.md).
 
+## Where to start
+
+Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, for the words. Then these tell the story, in order:
+
+1. [ordered-log](ordered-log.md): why each name is agreed on by itself.
+2. [missed](missed.md) and the first half of [determined-liars](determined-liars.md): how the first protocol passed every check, and then fell to a review.
+3. [lanes](lanes.md), [notices](notices.md) and [rounds](rounds.md): the three parts of the redesign, which is how writes work now.
+4. [old-against-new](old-against-new.md) and [siege](siege.md): what the redesign cost, and what it took to hold up under attack.
+5. [fresh-reads](fresh-reads.md) and [storage](storage.md): how reads work.
+
+**There have been two protocols.** The first ended at 9d29f01. In it a client sent each record to all 13 operators, and a *panel* settled races. A page marked † is about that protocol, or
+measures only that one: read it as history. Other pages from that time describe parts that the redesign kept, though their figures are as old as the commits that they name.
+
 ## The design
 
 | | |
 |---|---|
+| [prior-art](prior-art.md) | the work that we build on, and where we depart from it |
 | [ordered-log](ordered-log.md) | the rival: the same registry on one BFT log |
 | [lanes](lanes.md) | a budget for each sender, and what still gets past it |
 | [notices](notices.md) | why asking does not give a name away, and how long that takes |
 | [theft-under-load](theft-under-load.md) | keeping that so beside a mob, and while an honest operator is down |
 | [siege](siege.md) | which of the liars' moves stalled the registry, and why |
 | [rounds](rounds.md) | settling a race without a panel |
-| [split-votes](split-votes.md) | the panel, which those rounds replaced |
+| [split-votes](split-votes.md) † | the panel, which those rounds replaced |
 | [batching](batching.md) | one signature and one fsync for many votes |
 | [fresh-reads](fresh-reads.md) | proving that an answer is the newest |
 | [owning-in-a-browser](owning-in-a-browser.md) | a page that claims through five seats, keeps no key, and can be kept as a file |
@@ -38,16 +52,16 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [benchmark](benchmark.md) | measuring without flattering |
 | [packets](packets.md) | real TCP beneath the benchmark, one supervisor, and one history for both checkers |
 | [links](links.md) | what TCP does to a sudden rush, QUIC against it, and a notice in the hello |
-| [crowds](crowds.md) | thousands of clients that share nothing, and the outage that they cause |
-| [baseline](baseline.md) | where the first working version stood |
-| [before-the-redesign](before-the-redesign.md) | the one commit that the redesign is measured against, its reports, and overload over packets |
-| [bottlenecks](bottlenecks.md) | what limited it, one after another |
+| [crowds](crowds.md) † | thousands of clients that share nothing, and the outage that they cause |
+| [baseline](baseline.md) † | where the first working version stood |
+| [before-the-redesign](before-the-redesign.md) † | the one commit that the redesign is measured against, its reports, and overload over packets |
+| [bottlenecks](bottlenecks.md) † | what limited it, one after another |
 | [cost-of-a-write](cost-of-a-write.md) | the same after the redesign: a loop that waits for memory, and what is still missed |
 | [lookup-tail](lookup-tail.md) | why one lookup in a hundred was late: a cold connection, and the ninth statement |
 | [cost-of-a-crowd](cost-of-a-crowd.md) | signatures, handshakes, and keeping readers from starving an operator |
-| [overload](overload.md) | slowing down instead of stopping |
+| [overload](overload.md) † | slowing down instead of stopping |
 | [hostile-clients](hostile-clients.md) | floods, and what bounds them |
-| [separate-machines](separate-machines.md) | scale, power cuts and replacement, with a machine for each operator |
+| [separate-machines](separate-machines.md) † | scale, power cuts and replacement, with a machine for each operator |
 
 ## Checking
 
@@ -61,10 +75,12 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 | [liars](liars.md) | liars that lie in every role |
 | [determined-liars](determined-liars.md) | liars that mean to win, and a mob: the baseline under attack |
 | [old-against-new](old-against-new.md) | the old protocol and the redesign, timed in turn: what each wins and loses |
-| [independent-check](independent-check.md) | the promises, checked from the outside |
+| [independent-check](independent-check.md) † | the promises, checked from the outside |
+| [final-check](final-check.md) † | that check again, on the first protocol, with power cuts |
 | [redesign-check](redesign-check.md) | the same after the redesign, with power cuts, and what a fifth fault costs |
 | [check-after-the-siege](check-after-the-siege.md) | the same with shards, mirrors, changes of roster and overload, and checkpoints that stop on starved machines |
 | [bugs](bugs.md) | what was wrong, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |
+| [read-through](read-through.md) | reading the code as a newcomer would: what that found, and what it left |
 | [changed-tests](changed-tests.md) | each test that was changed after it failed, and a second opinion on it |
 | [steady](steady.md) | flaky tests, the faults behind them, and convicting two-faced batches for certain |
