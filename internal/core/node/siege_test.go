@@ -520,6 +520,17 @@ func TestACongestedSeatRepairsOnlyAFewSlotsAtATime(t *testing.T) {
 	r.expect(stalls > 1 && stalls <= 30, "it has repaired %d slots in half a second", stalls)
 }
 
+// Stuck slots are what keeps the operator behind, so they must not have to wait for that to end.
+func TestSlotsThatHaveLongBeenStuckAreBundledAgainSooner(t *testing.T) {
+	r := newRig(t)
+	claims := r.claims(0, 6*cert.MaxBundle)
+	for some := range slices.Chunk(claims, cert.MaxBundle) {
+		r.batch(liars, nil, voteOn(r.bundle(9, some...)))
+	}
+	r.pass(30 * time.Second)
+	r.expect(r.bundled(claims[len(claims)-1]), "it has not come to the last of them")
+}
+
 // Liars pose as far ahead in every slot, while an honest operator is late for all of them.
 func TestAnOperatorWithManySlotsOverdueNeitherConcedesNorAsksForRivals(t *testing.T) {
 	r := newRig(t)

@@ -44,6 +44,9 @@ const (
 	// While this seat is congested or many slots are overdue, most are only late, and a copy from every operator would make them later.
 	// All but a few are then only said again, which takes a bit each. Some must be bundled even so, since a mob can keep it that way.
 	adoptionsWhenLate = 2
+	// The older a slot, the less likely it is to be only late, and a recovering peer waits for every one. So that number doubles
+	// for each agedAfter, until it fills a bundle.
+	agedAfter, agedDoublings = 5 * time.Second, 7
 
 	// A slot is lonely if fewer than five have voted in it, or said that they hold it, after this long. The honest do in every slot of an honest lane.
 	lonelyAfter = time.Second
@@ -301,7 +304,7 @@ type repairCount struct {
 func (t *Table) repairIfRoom(s *slot, wait Wait, r *repairCount) {
 	done := &r.done[s.class()]
 	lane := s.payer(done)
-	adopt := done[lane] < r.adoptions
+	adopt := done[lane] < max(r.adoptions, adoptionsWhenLate<<min((t.Now-s.openedAt)/agedAfter, agedDoublings))
 	if adopt || done[lane] < repairsEach && s.company() >= t.Size.OneHonest() {
 		done[lane]++
 		t.repair(s, wait, lane, adopt)

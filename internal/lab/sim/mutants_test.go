@@ -123,6 +123,7 @@ var progress = []mutation{
 	{"no keeping a claim until it is ripe", bundles, theAttack("ByPledgingForEver"), []string{" || at.slot.unripeUntil != 0", ""}},
 	{"no stretch for an operator that is behind", repair, nodeTests, []string{"t.Ripeness.Late(t.intakeDelay())", ""}},
 	{"no fewer repairs under congestion", repair, nodeTests, []string{"repairs.adoptions = adoptionsWhenLate", ""}},
+	{"no more repairs for old slots", repair, nodeTests, []string{"5 * time.Second, 7", "5 * time.Second, 0"}},
 	{"no expecting", intake, nodeTests, []string{"t.Desk.Expect(a.bundle.Records)", ""}},
 	{"no waiting for a bundle that is queued", bundles, nodeTests, []string{"t.intake.signers[m.root] != 0", "false"}},
 	{"no repairing in another lane", repair, nodeTests, []string{"lane = at.seat", ""}},
