@@ -66,7 +66,13 @@ func upOnPackets(t *testing.T) (p *child.Process, namespace string) {
 	defer func() { go io.Copy(io.Discard, out) }()
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		if match := regexp.MustCompile(`nsenter --target (\d+)`).FindStringSubmatch(lines.Text()); match != nil {
-			namespace, _ = os.Readlink(fmt.Sprintf("/proc/%s/ns/net", match[1]))
+			// The kernel gives the name of a namespace that has ended to the next one, whoever makes it. An open file prevents that.
+			held, err := os.Open(fmt.Sprintf("/proc/%s/ns/net", match[1]))
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { held.Close() })
+			namespace, _ = os.Readlink(held.Name())
 			return p, namespace
 		}
 	}
