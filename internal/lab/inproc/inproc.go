@@ -218,15 +218,22 @@ func awaitUplinks(ctx context.Context, seat *relay.Seat) error {
 	return ctx.Err()
 }
 
-// AwaitLive waits until every operator that is running says that it is live.
+// AwaitLive waits until every operator that is running says that it is live, and that it hears from all the others. Until
+// it hears from a quorum, a live operator takes no writes.
 func (c *Cluster) AwaitLive(ctx context.Context) error {
+	var running roster.Set
+	for seat, stop := range c.stops {
+		if stop != nil {
+			running = running.With(seat)
+		}
+	}
 	observer := must(client.Dial(ctx, client.Config{Genesis: c.Genesis}))
 	defer observer.Close()
 	for {
 		var waitingFor error
 		for _, s := range observer.Status(ctx) {
-			if c.stops[s.Seat] != nil && s.State != "live" {
-				waitingFor = fmt.Errorf("operator %d, shard %d is not live: state %q, error %v", s.Seat, s.Shard, s.State, s.Err)
+			if running.Has(s.Seat) && (s.State != "live" || running&^s.Present != 0) {
+				waitingFor = fmt.Errorf("operator %d, shard %d is %q and hears from seats %b: error %v", s.Seat, s.Shard, s.State, s.Present, s.Err)
 			}
 		}
 		if waitingFor == nil {
