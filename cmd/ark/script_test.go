@@ -46,8 +46,8 @@ func runScripts(t *testing.T, dir string) {
 	})
 }
 
-// Blocks of ports come from below the range that the kernel hands out.
-const blockSize, firstPort, lastPort = 100, 10_000, 19_000
+// Blocks of ports come from below the range that the kernel hands out, and below arklab's.
+const blockSize, firstPort, lastPort = 100, 10_000, 13_000
 
 // freePorts returns the first of a block. Listening on its last port until the script ends keeps other scripts out of it, in
 // this process and in any other.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -132,8 +133,16 @@ func (c *Cluster) watch(p *process, l *life, events io.ReadCloser) {
 	defer c.mu.Unlock()
 	p.life, p.past, p.stats = nil, p.total(), Stats{}
 	if err != nil {
-		c.crashes = append(c.crashes, fmt.Errorf("%s stopped by itself (%v): see %s", p.name, err, c.logPath(p.name)))
+		log := c.logPath(p.name)
+		c.crashes = append(c.crashes, fmt.Errorf("%s stopped by itself (%v): see %s, which ends: %s", p.name, err, log, lastLine(log)))
 	}
+}
+
+// lastLine returns the end of a log, which may be gone by the time that someone reads of the crash.
+func lastLine(path string) []byte {
+	text, _ := os.ReadFile(path)
+	text = bytes.TrimSpace(text)
+	return text[bytes.LastIndexByte(text, '\n')+1:]
 }
 
 func (c *Cluster) update(p *process, stats Stats) {
