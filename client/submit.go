@@ -125,7 +125,8 @@ func persist[T any](ctx context.Context, c *Client, r *record.Record, send func(
 		if errors.Is(err, ErrOutcomeUnknown) {
 			unknown = err
 		}
-		if errors.Is(err, ErrOverloaded) {
+		// Operators that were overloaded a moment ago may be too busy to hear each other, and then seem to be unavailable.
+		if errors.Is(err, ErrOverloaded) || attempt > 0 && errors.Is(err, ErrUnavailable) {
 			inTime := c.backOff(ctx, attempt, err)
 			if inTime {
 				continue
