@@ -141,19 +141,36 @@ func (b *ballot) most() (count int) {
 func (b *ballot) signed(seat int) cert.Signed { return b.source[seat].signed(int(b.index[seat])) }
 
 // quorum returns the quorum among a tally's operators, or nil.
-func (b *ballot) quorum(size roster.Size, e *cert.Entry, t *tally) *quorum {
+func (b *ballot) quorum(view *View, e *cert.Entry, t *tally) *quorum {
 	if t.digest.IsZero() {
 		return nil
 	}
-	var headers [roster.MaxSeats]*cert.Header
+	var sources [roster.MaxSeats]*Source
 	for seat := range t.seats.Seats() {
-		headers[seat] = b.source[seat].header
+		sources[seat] = b.source[seat]
 	}
-	seats := cert.Assemble(size, t.seats, &headers)
+	seats := view.assembly.choose(view.Size, t.seats, &sources)
 	if seats == 0 {
 		return nil
 	}
 	return &quorum{Entry: *e, seats: seats, index: b.index, source: b.source}
+}
+
+// An assembly remembers the last quorum that was picked. The slots of one run mostly have the very same sources.
+type assembly struct {
+	sources [roster.MaxSeats]*Source
+	chosen  roster.Set
+}
+
+func (a *assembly) choose(size roster.Size, candidates roster.Set, sources *[roster.MaxSeats]*Source) roster.Set {
+	if *sources != a.sources {
+		var headers [roster.MaxSeats]*cert.Header
+		for seat := range candidates.Seats() {
+			headers[seat] = sources[seat].header
+		}
+		a.sources, a.chosen = *sources, cert.Assemble(size, candidates, &headers)
+	}
+	return a.chosen
 }
 
 // A quorum is a proof or a certificate, which is put into its portable form only if someone needs that.

@@ -54,6 +54,8 @@ type View struct {
 	// Linger is for how many graces a round waits for the votes that an unopposed record lacks, or 0. It suits bodies that can take
 	// an operator long to validate.
 	Linger int
+
+	assembly assembly
 }
 
 // Step says whatever can now be said, and returns when it must be called again if nothing is heard. Time starts above 0.
@@ -215,8 +217,7 @@ func (s *Slot) favourite() (record.Digest, int) {
 // best returns the valid record whose credential ranks highest. Any order on the records themselves, such as by digest or by
 // age, would give every race to a gang that prepared for it. So would the most votes, since the gang's four are a bloc.
 func (s *Slot) best() (record.Digest, int) {
-	ranking := Ranking(s.ID, s.view.Size)
-	for _, seat := range ranking[:s.view.Size] {
+	for _, seat := range s.ranked() {
 		if digest := s.zero.votes.of(seat); s.Holds(digest) && !(s.view.Convicted | s.fickle).Has(seat) {
 			return digest, seat
 		}
@@ -227,8 +228,7 @@ func (s *Slot) best() (record.Digest, int) {
 // betterMissing reports whether a better credential than the best one may still come.
 func (s *Slot) betterMissing() bool {
 	_, best := s.best()
-	ranking := Ranking(s.ID, s.view.Size)
-	for _, seat := range ranking[:s.view.Size] {
+	for _, seat := range s.ranked() {
 		if seat == best || !s.view.Absent.Has(seat) {
 			return seat != best
 		}
@@ -333,9 +333,17 @@ func Ranking(id record.Slot, size roster.Size) (order [roster.MaxSeats]int) {
 	return order
 }
 
+// ranked returns the slot's Ranking.
+func (s *Slot) ranked() []int {
+	if s.ranking == nil {
+		s.ranking = new(Ranking(s.ID, s.view.Size))
+	}
+	return s.ranking[:s.view.Size]
+}
+
 // coordinator returns the current round's.
 func (s *Slot) coordinator() int {
-	return Ranking(s.ID, s.view.Size)[(s.current-FirstCoordinated)%uint32(s.view.Size)]
+	return s.ranked()[(s.current-FirstCoordinated)%uint32(s.view.Size)]
 }
 
 // skipped reports whether the current round has a coordinator that is not worth waiting for. From the second lap on everyone

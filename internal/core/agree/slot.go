@@ -56,6 +56,11 @@ type round struct {
 	votes, endorsements ballot
 }
 
+type laterRound struct {
+	number uint32
+	*round
+}
+
 // A Slot is one operator's part in deciding one version of one name.
 type Slot struct {
 	ID record.Slot
@@ -67,12 +72,13 @@ type Slot struct {
 	current     uint32
 	proof       *quorum // the newest
 	certificate *quorum
-	later       map[uint32]*round
+	later       []laterRound
 	zero        round
 
 	valid  []record.Digest  // the bodies that the operator holds and knows to be valid, in the order in which it learned that
 	inline [1]record.Digest // room for the usual case, in which there is one
 
+	ranking *[roster.MaxSeats]int   // nil until it is needed
 	reached [roster.MaxSeats]uint32 // the latest round in which each operator has been heard
 
 	// outdone holds the newest proof of each other record, newest first. Any of them can free a lock, so liars cannot keep
@@ -123,14 +129,13 @@ func (s *Slot) round(number uint32) *round {
 	if number == 0 {
 		return &s.zero
 	}
-	r := s.later[number]
-	if r == nil {
-		if s.later == nil {
-			s.later = map[uint32]*round{}
+	for _, r := range slices.Backward(s.later) {
+		if r.number == number {
+			return r.round
 		}
-		r = new(round)
-		s.later[number] = r
 	}
+	r := new(round)
+	s.later = append(s.later, laterRound{number, r})
 	return r
 }
 
@@ -175,7 +180,7 @@ func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (news bool, clash *c
 	}
 	t := b.add(e.Digest, from, index)
 	if t.seats.Len() >= s.view.Size.Quorum() && s.improves(e) {
-		if q := b.quorum(s.view.Size, e, t); q != nil {
+		if q := b.quorum(s.view, e, t); q != nil {
 			s.adopt(q)
 		}
 	}
@@ -339,6 +344,9 @@ func (s *Slot) ProofOf(digest record.Digest) *cert.Quorum { return s.proofOf(dig
 // Lock returns this operator's latest endorsement. Its digest is zero if there is none.
 func (s *Slot) Lock() cert.Entry { return s.lock }
 
+// Locked reports whether this operator has endorsed anything.
+func (s *Slot) Locked() bool { return !s.lock.Digest.IsZero() }
+
 // Active reports whether this operator has begun to take part.
 func (s *Slot) Active() bool { return s.active }
 
@@ -354,7 +362,7 @@ func (s *Slot) ballots(yield func(*ballot) bool) {
 		return
 	}
 	for _, r := range s.later {
-		if !each(r) {
+		if !each(r.round) {
 			return
 		}
 	}
@@ -388,7 +396,7 @@ func (s *Slot) Voters() roster.Set { return s.zero.votes.heard }
 func (s *Slot) Endorsers() roster.Set {
 	most := s.zero.endorsements.heard
 	for _, r := range s.later {
-		if heard := r.endorsements.heard; cmp.Or(heard.Len()-most.Len(), int(heard)-int(most)) > 0 { // the map has no order
+		if heard := r.endorsements.heard; heard.Len() > most.Len() {
 			most = heard
 		}
 	}

@@ -35,6 +35,7 @@ type Slots interface {
 	Standing(*record.Record) slots.Standing
 	Validate(records []*record.Record, then func([]error))
 	Pack(valid []*record.Record) *cert.Bundle
+	Warm([]*record.Record)
 	Winner(record.Slot) *record.Record
 	Outcome(record.Slot) *cert.Certified
 }
@@ -73,8 +74,8 @@ type Desk struct {
 	Parts
 	counters Counters
 
-	tickets  map[ticketKey]*ticket
-	vigils   map[record.Slot]*vigil
+	vigils   vigils
+	adopted  map[ticketKey]*ticket // the records that this seat means to bundle of its own accord
 	timers   world.Timers[*ticket]
 	holdings holdings
 
@@ -87,7 +88,7 @@ type Desk struct {
 
 // New returns a Desk with no clients.
 func New(parts Parts) *Desk {
-	return &Desk{Parts: parts, tickets: map[ticketKey]*ticket{}, vigils: map[record.Slot]*vigil{}}
+	return &Desk{Parts: parts, adopted: map[ticketKey]*ticket{}}
 }
 
 // Counters returns what the Desk has done.
@@ -103,7 +104,7 @@ type Gauges struct {
 
 // Gauges returns how the Desk stands.
 func (d *Desk) Gauges() Gauges {
-	return Gauges{len(d.tickets), d.outbox.len(), d.outbox.window.Delay(d.Now), d.Congested()}
+	return Gauges{d.vigils.tickets + len(d.adopted), d.outbox.len(), d.outbox.window.Delay(d.Now), d.Congested()}
 }
 
 // Tick does what is due, and returns when it must be called again if nothing else happens.

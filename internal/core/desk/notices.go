@@ -69,7 +69,7 @@ func (d *Desk) takeNotice(queue *lanes.Fair[Source, notice], c Client, digest re
 // already. A flag for which the seat's budget has no room in time is dropped, and the claim then depends on the other seats' flags.
 // Each claimant's flag waits in its own source's queue, so that a rival cannot hold it up, and the first to get through will do.
 func (d *Desk) flag(t *ticket) {
-	if v := d.vigils[t.slot]; !v.flagged && d.holdings.take(t.source, noticeBytes) {
+	if v := t.vigil; !v.flagged && d.holdings.take(t.source, noticeBytes) {
 		d.notices.urgent.Push(t.source, notice{client: t.client, digest: record.Digest(t.slot.Name), vigil: v, arrived: d.Now}, noticeCost)
 	}
 }

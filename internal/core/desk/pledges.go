@@ -44,7 +44,7 @@ func (d *Desk) reviewPledges() {
 // needsPledge reports whether a claim could still be lost to a thief. A rival that is already valid here was not made on seeing it:
 // that is a race, which takes longer than a lone claim with nothing wrong, and whose pledges would only add to a landrush.
 func (d *Desk) needsPledge(t *ticket) bool {
-	if t.ended || d.Slots.Winner(t.slot) != nil {
+	if t.ended {
 		return false
 	}
 	s := d.Slots.Standing(t.record)

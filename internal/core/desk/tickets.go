@@ -2,10 +2,12 @@ package desk
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/hashed"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/slots"
 	"github.com/ark-registry/ark/internal/core/world"
@@ -39,6 +41,7 @@ const (
 type ticket struct {
 	ticketKey
 	source    Source
+	vigil     *vigil         // nil if it has no client
 	record    *record.Record // nil if the client only watches
 	first     bool
 	bundledAt time.Duration // 0 unless this seat has bundled it
@@ -65,12 +68,14 @@ type ticketKey struct {
 // led reports whether the ticket's record is a claim whose notice had the lead.
 func (t *ticket) led() bool { return t.ripening.At != 0 && !t.ripening.Junior }
 
-// A vigil is the tickets that wait for one slot.
-type vigil struct {
-	tickets []*ticket // some of which may have ended
-	waiting int
-	flagged bool // the peers have been told that the name is out
-	inline  [1]*ticket
+// Warm makes Submit quicker for these records, if it is called soon.
+func (d *Desk) Warm(records []*record.Record) {
+	var sum hashed.Tag
+	for _, r := range records {
+		sum += d.vigils.bySlot.Peek(r.Slot())
+	}
+	runtime.KeepAlive(sum)
+	d.Slots.Warm(records)
 }
 
 // Submit takes a well-formed record of this shard from a client.
@@ -126,30 +131,24 @@ func (d *Desk) Watch(c Client, id record.Slot) {
 
 // await answers a client if its slot is decided, and otherwise returns its ticket, or nil if its source has no room.
 func (d *Desk) await(key ticketKey, bytes int) (t *ticket, answered bool) {
-	if outcome := d.Slots.Outcome(key.slot); outcome != nil {
-		key.client.Send(&wire.Outcome{Slot: key.slot, Certified: outcome})
-		return nil, true
-	}
-	if t := d.tickets[key]; t != nil {
+	v := d.vigils.bySlot.Get(key.slot)
+	if v == nil { // a vigil ends when its slot is decided
+		if outcome := d.Slots.Outcome(key.slot); outcome != nil {
+			key.client.Send(&wire.Outcome{Slot: key.slot, Certified: outcome})
+			return nil, true
+		}
+		if d.Settled(key.slot) {
+			return nil, d.proveOutcome(key.client, key.slot)
+		}
+	} else if t := v.find(key); t != nil {
 		t.arrived = d.Now
 		return t, false
-	}
-	if d.Settled(key.slot) {
-		return nil, d.proveOutcome(key.client, key.slot)
 	}
 	t = &ticket{ticketKey: key, source: key.client.Source(), bytes: ticketBytes + bytes, arrived: d.Now}
 	if !d.holdings.take(t.source, t.bytes) {
 		return nil, false
 	}
-	v := d.vigils[key.slot]
-	if v == nil {
-		v = new(vigil)
-		v.tickets = v.inline[:0]
-		d.vigils[key.slot] = v
-	}
-	v.tickets = append(v.tickets, t)
-	v.waiting++
-	d.tickets[key] = t
+	d.vigils.join(v, t)
 	return t, false
 }
 
@@ -160,17 +159,11 @@ func (d *Desk) end(t *ticket) {
 	}
 	d.flights.land(t, d.Now)
 	t.ended, t.record = true, nil
-	delete(d.tickets, t.ticketKey)
 	d.holdings.give(t.source, t.bytes)
-	v := d.vigils[t.slot]
-	if v == nil || t.client == nil {
-		return
-	}
-	v.waiting--
-	if v.waiting == 0 {
-		delete(d.vigils, t.slot)
-	} else if v.waiting < len(v.tickets)/2 {
-		v.tickets = slices.DeleteFunc(v.tickets, func(t *ticket) bool { return t.ended })
+	if t.client == nil {
+		delete(d.adopted, t.ticketKey)
+	} else {
+		d.vigils.leave(t)
 	}
 }
 
@@ -226,7 +219,7 @@ type plan struct {
 
 func (d *Desk) plan(t *ticket) plan {
 	switch {
-	case t.record == nil || d.Slots.Winner(t.slot) != nil:
+	case t.record == nil || t.client == nil && d.Slots.Winner(t.slot) != nil:
 		return plan{at: world.Never}
 	case t.client == nil:
 		return plan{record: t.record, cause: AsAdopter}
@@ -281,7 +274,7 @@ func (d *Desk) leeway() time.Duration {
 // Expect implements slots.Desk.
 func (d *Desk) Expect(records []*record.Record) {
 	for _, r := range records {
-		if v := d.vigils[r.Slot()]; v != nil {
+		if v := d.vigils.bySlot.Get(r.Slot()); v != nil {
 			for _, t := range v.tickets {
 				t.expected = t.expected || t.digest == r.Digest()
 			}
@@ -293,8 +286,8 @@ func (d *Desk) Expect(records []*record.Record) {
 func (d *Desk) Adopt(r *record.Record, lane int) {
 	type laneSource int
 	t := &ticket{ticketKey: ticketKey{slot: r.Slot(), digest: r.Digest()}, source: laneSource(lane), record: r, bytes: ticketBytes}
-	if d.tickets[t.ticketKey] == nil && d.holdings.take(t.source, t.bytes) {
-		d.tickets[t.ticketKey] = t
+	if d.adopted[t.ticketKey] == nil && d.holdings.take(t.source, t.bytes) {
+		d.adopted[t.ticketKey] = t
 		d.enqueue(t)
 	}
 }
@@ -308,8 +301,8 @@ type announcement struct {
 
 // Announce implements slots.Desk.
 func (d *Desk) Announce(id record.Slot, decision slots.Decision) {
-	if d.vigils[id] != nil {
-		d.dismiss(id, func(c Client) { d.announcements = append(d.announcements, announcement{c, id, decision}) })
+	if v := d.vigils.bySlot.Get(id); v != nil {
+		d.dismiss(v, func(c Client) { d.announcements = append(d.announcements, announcement{c, id, decision}) })
 	}
 }
 
@@ -328,12 +321,10 @@ func (d *Desk) SendOutcomes() {
 	}, nil)
 }
 
-// dismiss ends every ticket that waits for a slot, and has each client told, once.
-func (d *Desk) dismiss(id record.Slot, tell func(Client)) {
-	v := d.vigils[id]
-	delete(d.vigils, id)
+// dismiss ends every ticket of a vigil, and has each client told, once.
+func (d *Desk) dismiss(v *vigil, tell func(Client)) {
 	var last Client
-	for _, t := range v.tickets {
+	for _, t := range v.disband() {
 		if !t.ended && t.led() {
 			d.notices.throttle.Decided++
 		}
@@ -347,29 +338,27 @@ func (d *Desk) dismiss(id record.Slot, tell func(Client)) {
 
 // Leapt answers those who wait for slots that the ledger has gained by catching up, and that were never decided here.
 func (d *Desk) Leapt() {
-	var settled []record.Slot
-	for id := range d.vigils {
-		if d.Settled(id) {
-			settled = append(settled, id)
+	var settled []*vigil
+	for v := range d.vigils.bySlot.All() {
+		if d.Settled(v.slot) {
+			settled = append(settled, v)
 		}
 	}
-	slices.SortFunc(settled, record.Slot.Compare) // a map has no order that a simulation could replay
-	for _, id := range settled {
-		d.dismiss(id, func(c Client) { d.proveOutcome(c, id) })
+	slices.SortFunc(settled, func(a, b *vigil) int { return a.slot.Compare(b.slot) }) // a map has no order that a simulation could replay
+	for _, v := range settled {
+		d.dismiss(v, func(c Client) { d.proveOutcome(c, v.slot) })
 	}
 }
 
 // Check recounts what the Desk counts by hand. The simulator calls it after every turn.
 func (d *Desk) Check() error {
-	held, waiting := 0, 0
-	for _, t := range d.tickets {
-		held += t.bytes
-		if t.client != nil {
-			waiting++
+	held, waiting := ticketBytes*len(d.adopted), d.vigils.tickets
+	for v := range d.vigils.bySlot.All() {
+		for _, t := range v.tickets {
+			if !t.ended {
+				held, waiting = held+t.bytes, waiting-1
+			}
 		}
-	}
-	for _, v := range d.vigils {
-		waiting -= v.waiting
 	}
 	if proofs := d.holdings.all - held - noticeBytes*d.notices.len(); waiting != 0 || proofs < 0 || proofs%proofBytes != 0 || d.holdings.all > maxHeld {
 		return fmt.Errorf("the desk counts %d bytes for tickets of %d, and %d tickets wait in no vigil", d.holdings.all, held, waiting)

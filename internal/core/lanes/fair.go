@@ -9,11 +9,13 @@ type Fair[K comparable, T any] struct {
 	senders     map[K]*line[K, T]
 	first, last *line[K, T] // those with items, in the order of their turns
 	length      int
+	spare       []*line[K, T] // most senders come and go with every item
 }
 
 type line[K comparable, T any] struct {
 	sender K
 	items  []item[T]
+	inline [1]item[T]
 	credit int
 	next   *line[K, T]
 }
@@ -33,7 +35,7 @@ func (f *Fair[K, T]) Push(sender K, value T, cost int) {
 		if f.senders == nil {
 			f.senders = map[K]*line[K, T]{}
 		}
-		l = &line[K, T]{sender: sender, credit: Quantum}
+		l = f.newLine(sender)
 		f.senders[sender] = l
 		f.enqueue(l)
 	}
@@ -58,11 +60,11 @@ func (f *Fair[K, T]) Pop() (K, T) {
 	}
 	l := f.first
 	l.credit -= l.items[0].cost
-	value := f.behead(l)
+	sender, value := l.sender, f.behead(l)
 	if len(l.items) == 0 {
-		delete(f.senders, f.dequeue().sender)
+		f.retire(f.dequeue())
 	}
-	return l.sender, value
+	return sender, value
 }
 
 // Trim removes items from the head of every queue, for as long as drop says so. That must not use the Fair.
@@ -73,10 +75,30 @@ func (f *Fair[K, T]) Trim(drop func(K, T) bool) {
 			f.behead(l)
 		}
 		if len(l.items) == 0 {
-			delete(f.senders, l.sender)
+			f.retire(l)
 		} else {
 			f.enqueue(l)
 		}
+	}
+}
+
+func (f *Fair[K, T]) newLine(sender K) (l *line[K, T]) {
+	if last := len(f.spare) - 1; last >= 0 {
+		l, f.spare = f.spare[last], f.spare[:last]
+	} else {
+		l = new(line[K, T])
+	}
+	l.sender, l.items, l.credit = sender, l.inline[:0], Quantum
+	return l
+}
+
+// retire forgets a sender whose line is empty.
+func (f *Fair[K, T]) retire(l *line[K, T]) {
+	const maxSpare = 256
+	delete(f.senders, l.sender)
+	if len(f.spare) < maxSpare {
+		*l = line[K, T]{}
+		f.spare = append(f.spare, l)
 	}
 }
 

@@ -88,6 +88,18 @@ func (r *Ripeness) Of(now, out time.Duration, rules roster.Rules, claim *record.
 	return Ripening{Name: name, Seen: seen, At: seen + rules.Wait(), Noticed: true} // or whoever waited less than the others would win every race
 }
 
+// Warm makes Of quicker for these records, if it is called soon.
+func (r *Ripeness) Warm(records []*record.Record) {
+	notices, names := make([]wire.ShortNotice, 0, 256), make([]wire.Flag, 0, 256)
+	for _, claim := range records {
+		if claim.Version == 1 {
+			notices, names = append(notices, wire.Shorten(claim.Notice())), append(names, wire.FlagOf(claim))
+		}
+	}
+	r.notices.warm(notices)
+	r.names.warm(names)
+}
+
 // At returns when a record may be voted for, as things stand.
 func (r *Ripeness) At(rules roster.Rules, ripening Ripening) time.Duration {
 	if !ripening.Junior {

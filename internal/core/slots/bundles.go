@@ -47,6 +47,7 @@ func newBundles() bundles {
 type bundle struct {
 	*cert.Bundle
 	spots    []spot
+	aside    []asideRun
 	signers  roster.Set // several seats may sign the very same list
 	holders  roster.Set // those that have mentioned it
 	bytes    int        // that Bundle.Seat's lane holds for it
@@ -59,8 +60,8 @@ type bundle struct {
 type spot struct {
 	slot    *slot  // nil if it was settled when the bundle came
 	offer   *offer // nil if the record has no place in the slot
-	digest  record.Digest
-	decided bool // the record has won, so nothing more is to be heard of it
+	decided bool   // the record has won, so nothing more is to be heard of it
+	lull    lull
 }
 
 // heldBack reports whether the operator has no vote to give in the slot yet, since the record is a junior claim.
@@ -152,9 +153,9 @@ func (t *Table) hold(b *cert.Bundle) *bundle {
 		return held
 	}
 	held := &bundle{Bundle: b, spots: make([]spot, len(b.Records)), arrived: t.Now}
-	t.Ledger.Warm(b.Records)
+	t.Warm(b.Records)
 	for i, r := range b.Records {
-		held.spots[i] = spot{slot: t.open(r.Slot(), b.Seat), digest: r.Digest()}
+		held.spots[i] = spot{slot: t.open(r.Slot(), b.Seat)}
 	}
 	if !slices.ContainsFunc(held.spots, func(at spot) bool { return at.slot != nil }) {
 		t.bundles.past[b.Root()] = true
@@ -190,7 +191,7 @@ func (t *Table) bring(b *bundle, seat int) {
 func (t *Table) Pack(valid []*record.Record) *cert.Bundle {
 	packed := make(map[record.Slot]bool, len(valid))
 	valid = slices.DeleteFunc(valid, func(r *record.Record) bool {
-		s := t.slots[r.Slot()]
+		s := t.slots.Get(r.Slot())
 		switch {
 		case packed[r.Slot()]:
 			return true
@@ -374,5 +375,5 @@ func (t *Table) release(b *bundle) {
 	}
 	delete(t.bundles.byRoot, b.Root())
 	t.Lanes[b.Seat].Hold(-b.bytes)
-	b.released, b.spots = true, nil
+	b.released, b.spots, b.aside = true, nil, nil
 }

@@ -88,7 +88,7 @@ func (t *Table) startJob() {
 	c.due = t.Now + min(time.Duration(len(offers))*gatherPerCheck, longestGather)
 	c.running++
 	version := t.Members.Roster()
-	t.Validate(records, func(errs []error) {
+	t.validateAll(records, func(errs []error) {
 		c.running--
 		warmWhole(offers)
 		for i, o := range offers {
@@ -112,25 +112,36 @@ var ErrEarly = errors.New("the version before is not at hand")
 func (t *Table) Validate(records []*record.Record, then func([]error)) {
 	errs := make([]error, len(records))
 	var open []int // those that are not known to be valid already
-	var unknown, prevs []*record.Record
+	var unknown []*record.Record
 	for i, r := range records {
-		if s := t.slots[r.Slot()]; s == nil || !s.Holds(r.Digest()) {
-			prev, _ := t.predecessor(r.Slot())
-			open, unknown, prevs = append(open, i), append(unknown, r), append(prevs, prev)
+		if s := t.slots.Get(r.Slot()); s == nil || !s.Holds(r.Digest()) {
+			open, unknown = append(open, i), append(unknown, r)
 		}
 	}
-	if len(open) == 0 {
-		then(errs)
-		return
-	}
-	t.counters.Checked += uint64(len(open))
-	t.Background(func() error {
-		verdicts, err := t.verify(unknown, prevs)
+	t.validateAll(unknown, func(verdicts []error) {
 		for i, verdict := range verdicts {
 			errs[open[i]] = verdict
 		}
+		then(errs)
+	})
+}
+
+// validateAll is Validate for records of which none is known to be valid.
+func (t *Table) validateAll(records []*record.Record, then func([]error)) {
+	if len(records) == 0 {
+		then(nil)
+		return
+	}
+	prevs := make([]*record.Record, len(records))
+	for i, r := range records {
+		prevs[i], _ = t.predecessor(r.Slot())
+	}
+	t.counters.Checked += uint64(len(records))
+	var verdicts []error
+	t.Background(func() (err error) {
+		verdicts, err = t.verify(records, prevs)
 		return err
-	}, func() { then(errs) })
+	}, func() { then(verdicts) })
 }
 
 // verify runs beside the core. It reads from the ledger the predecessors that it was not given.

@@ -4,6 +4,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -20,7 +21,8 @@ func (t *Table) HearBatch(b *cert.Batch) {
 	from := agree.FromBatch(b)
 	for i := range b.Entries {
 		e := &b.Entries[i]
-		if s := t.slots[e.Slot]; s != nil && s.winner == nil {
+		if s := t.slots.Get(e.Slot); s != nil && s.winner == nil {
+			s.rouse()
 			news, clash := s.Hear(e, from, i)
 			t.Members.Accuse(clash)
 			if news {
@@ -39,16 +41,18 @@ func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
 		b.mentionedBy(voter)
 		return
 	}
-	b.warm(run, voter)
 	from := agree.FromRun(batch, index, b.Bundle)
+	urgent := t.setAside(b, asideRun{run, voter, from})
+	b.warm(&urgent, run.Kind, voter)
 	moved := make([]*offer, 0, 64)
-	for i := range run.Selected.All() {
+	for i := range urgent.All() {
 		at := &b.spots[i]
 		s := at.slot
-		if s == nil || at.decided || s.winner != nil || s.gone {
+		if s.winner != nil || s.gone {
 			continue
 		}
-		e := cert.Entry{Kind: run.Kind, Round: run.Round, Slot: s.ID, Digest: at.digest}
+		s.rouse()
+		e := cert.Entry{Kind: run.Kind, Round: run.Round, Slot: s.ID, Digest: b.digest(i)}
 		news, clash := s.Hear(&e, from, i)
 		t.Members.Accuse(clash)
 		if !news && at.offer != nil {
@@ -61,12 +65,22 @@ func (t *Table) hearRun(batch *cert.Batch, index int, b *bundle) {
 			t.heard(s, at.offer, roster.Set(0).With(voter))
 		} else if s.restless() {
 			moved = append(moved, at.offer)
+		} else {
+			s.lullIfQuiet()
 		}
 	}
 	warmWhole(moved)
 	for _, o := range moved {
 		t.step(o.slot)
 	}
+}
+
+// digest returns that of the record at an index, from wherever is likelier to be in the processor's cache.
+func (b *bundle) digest(index int) record.Digest {
+	if o := b.spots[index].offer; o != nil {
+		return o.digest
+	}
+	return b.Records[index].Digest()
 }
 
 // mentionedBy notes that an operator holds a bundle, and may be waiting for its claims to ripen.
@@ -110,13 +124,14 @@ func (t *Table) HearDossier(seat int, d *wire.Dossier) {
 	if q != nil && !t.Members.Honours(q) {
 		q = nil
 	}
-	s := t.slots[d.Slot]
+	s := t.slots.Get(d.Slot)
 	if q != nil && q.Kind == cert.Endorsement {
 		s = t.open(d.Slot, seat)
 	}
 	if s == nil || s.winner != nil {
 		return
 	}
+	s.rouse()
 	if q != nil {
 		s.HearQuorum(q)
 	}

@@ -21,7 +21,7 @@ func (t *Table) checkSlots() error {
 			continue // until the next sweep
 		}
 		open++
-		if t.slots[s.ID] != s {
+		if t.slots.Get(s.ID) != s {
 			return fmt.Errorf("slot %v is listed, but not in the table", s.ID)
 		}
 		if s.winner != nil {
@@ -31,8 +31,8 @@ func (t *Table) checkSlots() error {
 			return fmt.Errorf("slot %v: %w", s.ID, err)
 		}
 	}
-	if unlisted != t.unlisted || open != len(t.slots) {
-		return fmt.Errorf("%d slots, %d of them decided, are counted as %d and %d", open, unlisted, len(t.slots), t.unlisted)
+	if unlisted != t.unlisted || open != t.slots.Len() {
+		return fmt.Errorf("%d slots, %d of them decided, are counted as %d and %d", open, unlisted, t.slots.Len(), t.unlisted)
 	}
 	return nil
 }
@@ -41,6 +41,8 @@ func (t *Table) checkSlot(s *slot) error {
 	switch {
 	case (len(s.Said()) > 0 || s.winner != nil) && !t.Signer.Keeps(s.since):
 		return errors.New("the log has been trimmed of what was said in it")
+	case s.lulled.bundle != nil && !s.lulled.bundle.released && (!s.lulled.spot().lull.on || !s.Quiet()):
+		return errors.New("it is lulled, and has something to do")
 	case len(s.fetches) > maxFetches:
 		return fmt.Errorf("%d bodies are being fetched", len(s.fetches))
 	}
@@ -52,7 +54,7 @@ func (t *Table) checkSlot(s *slot) error {
 			return fmt.Errorf("a record has %d spellings", len(o.spellings))
 		}
 		for _, at := range o.spellings {
-			if !at.bundle.released && at.bundle.spots[at.index].offer != o {
+			if !at.bundle.released && at.spot().offer != o {
 				return errors.New("a spelling is of another record")
 			}
 		}

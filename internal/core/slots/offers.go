@@ -49,6 +49,8 @@ type spelling struct {
 	seat   int // that signed the bundle
 }
 
+func (at spelling) spot() *spot { return &at.bundle.spots[at.index] }
+
 func (s *slot) find(digest record.Digest) *offer {
 	for _, o := range s.offers {
 		if o.digest == digest {
@@ -225,7 +227,7 @@ type Standing struct {
 func (t *Table) Standing(r *record.Record) (standing Standing) {
 	_, known := t.predecessor(r.Slot())
 	standing.Early = !known
-	s := t.slots[r.Slot()]
+	s := t.slots.Get(r.Slot())
 	if s == nil {
 		return standing
 	}
@@ -236,6 +238,6 @@ func (t *Table) Standing(r *record.Record) (standing Standing) {
 		standing.Vote = o.record
 		standing.Bundled = slices.ContainsFunc(o.spellings, func(at spelling) bool { return at.bundle.signers.Has(t.Self) })
 	}
-	standing.Contested, standing.Proven = s.Contested(), !s.Lock().Digest.IsZero()
+	standing.Contested, standing.Proven = s.Contested(), s.Locked()
 	return standing
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -178,7 +177,7 @@ func (t *Table) ask(seats roster.Set, m *wire.Want) {
 
 // HearWant answers a peer's request about a name.
 func (t *Table) HearWant(seat int, w *wire.Want) {
-	s := t.slots[w.Slot]
+	s := t.slots.Get(w.Slot)
 	if s == nil || !t.Lanes[seat].TakeReply(t.Now, 0) {
 		return
 	}
@@ -225,7 +224,7 @@ func (t *Table) wait(s *slot) Wait {
 	switch {
 	case s.Contested():
 		return ForRace
-	case s.Active() && s.Lock() != cert.Entry{}:
+	case s.Active() && s.Locked():
 		return ForEndorsements
 	case s.Active():
 		return ForVotes
@@ -277,7 +276,7 @@ type census struct {
 }
 
 // company counts the operators that are known to have the slot.
-func (s *slot) company() int { return (s.Voters() | s.holders).Len() }
+func (s *slot) company() int { return (s.voters() | s.holders).Len() }
 
 func (t *Table) count(s *slot, wait Wait, c *census) {
 	company, overdue := s.company(), t.Now >= s.overdueAt()
@@ -356,6 +355,7 @@ func (t *Table) repairAt(s *slot, wait Wait) time.Duration {
 }
 
 func (t *Table) repair(s *slot, wait Wait, lane int, adopt bool) {
+	s.rouse()
 	s.lastAt = t.Now
 	s.repaired++
 	if _, known := t.predecessor(s.ID); !known {

@@ -33,7 +33,7 @@ func (t *Table) replayFrame(f *signer.Frame) {
 		}
 	}
 	for _, proof := range f.Proofs {
-		if s := t.slots[proof.Slot]; s != nil {
+		if s := t.slots.Get(proof.Slot); s != nil {
 			s.HearQuorum(proof)
 		}
 	}
@@ -46,7 +46,7 @@ func (t *Table) replayFrame(f *signer.Frame) {
 	from := agree.FromBatch(f.Batch)
 	for i := range f.Batch.Entries {
 		// The slot's first vote came with its record, so the slot is open by now unless it is settled.
-		if s := t.slots[f.Batch.Entries[i].Slot]; s != nil {
+		if s := t.slots.Get(f.Batch.Entries[i].Slot); s != nil {
 			t.restoreEntry(s, &f.Batch.Entries[i], from, i)
 		}
 	}

@@ -53,7 +53,7 @@ func (s *slot) sayIn(at spelling, e cert.Entry) {
 		signer.KeepBundle(b.Bundle)
 	}
 	s.needFrame(b.storedIn)
-	b.spots[at.index].offer.storedIn = b.storedIn
+	at.spot().offer.storedIn = b.storedIn
 	signer.SayIn(b.Bundle, at.index, e)
 }
 

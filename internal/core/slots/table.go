@@ -6,7 +6,7 @@
 //
 //   - bundles.go takes bundles in, and fetches those that runs name; intake.go has them wait their turn;
 //   - offers.go, juniors.go and checks.go find out which records are valid;
-//   - hear.go counts entries, and speak.go says this operator's;
+//   - hear.go and lull.go count entries, and speak.go says this operator's;
 //   - repair.go gets what is missing;
 //   - restart.go replays the log, and invariants.go recounts everything for the simulator.
 package slots
@@ -17,6 +17,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/agree"
+	"github.com/ark-registry/ark/internal/core/hashed"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/membership"
 	"github.com/ark-registry/ark/internal/core/signer"
@@ -75,7 +76,7 @@ type Table struct {
 	view     agree.View
 	counters Counters
 
-	slots     map[record.Slot]*slot
+	slots     hashed.Map[record.Slot, *slot]
 	all       []*slot // the same, oldest first: maps have no order that a simulation could replay
 	undecided []*slot // those of them that were undecided at the last review, and all that were opened since
 	unlisted  int     // the slots that are decided, and wait for a checkpoint
@@ -94,10 +95,11 @@ type Table struct {
 
 // A slot stays in memory from when a bundle first brings a record of it until it is in the ledger.
 type slot struct {
-	// These few are read for every entry heard, so they share the first cache line with the slot's id.
+	// These few are read for every entry heard, so they are kept together.
 	winner *offer // set once the slot is decided and its body is valid
 	gone   bool
 	parking
+	lulled spelling // where its entries are counted, while it is lulled
 	agree.Slot
 	table *Table
 
@@ -116,6 +118,9 @@ type slot struct {
 	repairs
 }
 
+// Key implements hashed.Keyed.
+func (s *slot) Key() record.Slot { return s.ID }
+
 // New returns an empty Table.
 func New(parts Parts) *Table {
 	t := &Table{Parts: parts, view: agree.View{Size: parts.Size, Self: parts.Self, Grace: Grace}}
@@ -131,7 +136,7 @@ func (t *Table) Forget() {
 	for _, b := range t.bundles.all {
 		t.release(b)
 	}
-	t.slots, t.all, t.undecided, t.unlisted = map[record.Slot]*slot{}, nil, nil, 0
+	t.slots, t.all, t.undecided, t.unlisted = hashed.Map[record.Slot, *slot]{}, nil, nil, 0
 	for seat := range int(t.Size) {
 		t.clearIntake(seat)
 	}
@@ -142,7 +147,7 @@ func (t *Table) Forget() {
 func (t *Table) Counters() Counters { return t.counters }
 
 // Len counts the slots in memory.
-func (t *Table) Len() int { return len(t.slots) }
+func (t *Table) Len() int { return t.slots.Len() }
 
 // Unlisted counts the slots that are decided, and wait for a checkpoint.
 func (t *Table) Unlisted() int { return t.unlisted }
@@ -154,7 +159,7 @@ func (t *Table) Watch(convicted, absent roster.Set) {
 
 // open finds a slot, or opens it for a lane. It returns nil if the slot is settled.
 func (t *Table) open(id record.Slot, lane int) *slot {
-	if s := t.slots[id]; s != nil {
+	if s := t.slots.Get(id); s != nil {
 		return s
 	}
 	if t.Settled(id) {
@@ -163,7 +168,7 @@ func (t *Table) open(id record.Slot, lane int) *slot {
 	s := &slot{table: t, lane: lane, openedAt: t.Now, wake: world.Never, repairs: repairs{lastAt: t.Now}}
 	s.Init(id, &t.view, false)
 	s.offers = s.inline[:0]
-	t.slots[id] = s
+	t.slots.Add(s)
 	t.all, t.undecided = append(t.all, s), append(t.undecided, s)
 	return s
 }
@@ -198,6 +203,7 @@ func (t *Table) step(s *slot) {
 	if s.gone || s.winner != nil {
 		return
 	}
+	s.rouse()
 	t.reviewParking(s)
 	wake := s.Step(s, t.Now)
 	s.idle = wake == agree.Never
@@ -209,6 +215,7 @@ func (t *Table) step(s *slot) {
 		wake = t.Now
 	}
 	t.wakeBy(s, min(wake, t.fetchBodies(s), t.askOutcome(s)))
+	s.lullIfQuiet()
 }
 
 // resume steps a slot whose predecessor may have been decided.
@@ -225,7 +232,7 @@ func (t *Table) decide(s *slot, winner *offer) {
 	s.offers = append(s.inline[:0], winner)
 	for _, at := range winner.spellings {
 		if !at.bundle.released {
-			at.bundle.spots[at.index].decided = true
+			at.spot().decided = true
 		}
 	}
 	t.unlisted++
@@ -237,7 +244,7 @@ func (t *Table) decide(s *slot, winner *offer) {
 		}
 	}
 	t.Desk.Announce(s.ID, s)
-	if next := t.slots[record.Slot{Name: s.ID.Name, Version: s.ID.Version + 1}]; next != nil {
+	if next := t.slots.Get(record.Slot{Name: s.ID.Name, Version: s.ID.Version + 1}); next != nil {
 		t.resume(next)
 	}
 }
@@ -249,7 +256,7 @@ func (s *slot) Certified() *cert.Certified {
 
 // Outcome returns the certified record of a slot that is decided and not yet forgotten, or nil.
 func (t *Table) Outcome(id record.Slot) *cert.Certified {
-	if s := t.slots[id]; s != nil && s.winner != nil {
+	if s := t.slots.Get(id); s != nil && s.winner != nil {
 		return s.Certified()
 	}
 	return nil
@@ -257,7 +264,7 @@ func (t *Table) Outcome(id record.Slot) *cert.Certified {
 
 // Winner is Outcome without the certificate, which takes some work to put together.
 func (t *Table) Winner(id record.Slot) *record.Record {
-	if s := t.slots[id]; s != nil && s.winner != nil {
+	if s := t.slots.Get(id); s != nil && s.winner != nil {
 		return s.winner.record
 	}
 	return nil
@@ -287,9 +294,12 @@ func (t *Table) Floor() uint64 {
 
 // Retire forgets the slots that a checkpoint has listed. Sweep must follow.
 func (t *Table) Retire(listed []record.Slot) {
-	for _, id := range listed {
-		if s := t.slots[id]; s != nil {
-			t.drop(s)
+	for some := range slices.Chunk(listed, warmAtOnce) {
+		t.warmSlots(some)
+		for _, id := range some {
+			if s := t.slots.Get(id); s != nil {
+				t.drop(s)
+			}
 		}
 	}
 }
@@ -314,7 +324,7 @@ func (t *Table) drop(s *slot) {
 		t.unlisted--
 	}
 	s.gone = true
-	delete(t.slots, s.ID)
+	t.slots.Remove(s.ID)
 }
 
 // Sweep lets go of the bundles that no slot needs, and then of the rumours that no bundle tells of.

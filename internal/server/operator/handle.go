@@ -144,7 +144,7 @@ func (o *Operator) submit(c desk.Client, source *admit.Source, m *wire.Submit) (
 		return nil
 	}
 	return func() {
-		o.ledger.Warm(records)
+		o.node.Desk().Warm(records)
 		for _, r := range records {
 			o.node.Desk().Submit(c, r, m.First)
 		}
