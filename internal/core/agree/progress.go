@@ -315,9 +315,9 @@ func (r *round) passers() roster.Set {
 	return r.ballot(cert.Proposal).naming(record.Digest{}) &^ r.votes.heard
 }
 
-// hopeless reports whether five of a round's votes stand against every record, so that none can have a proof in it.
+// hopeless reports whether five operators have voted against each record in a round, or are absent, so that no proof is to be expected.
 func (s *Slot) hopeless(r *round) bool {
-	return r.votes.heard.Len()-r.votes.most() >= s.view.Size.OneHonest()
+	return (r.votes.heard|s.view.Absent).Len()-r.votes.most() >= s.view.Size.OneHonest()
 }
 
 // Ranking returns a slot's own order of the operators, highest first.

@@ -79,6 +79,14 @@ func TestNobodyWaitsForTheCredentialOfTheAbsent(t *testing.T) {
 		3-4 vote 0 E             => vote 1 C`)
 }
 
+func TestNobodyWaitsForTheVotesOfTheAbsent(t *testing.T) {
+	play(t, `
+		absent 9-11              =>
+		holds A B                => vote 0 A
+		0-1 vote 0 B             =>
+		2-7 vote 0 A             => vote 1 B`)
+}
+
 func TestAConvictedVoteIsNoCredential(t *testing.T) {
 	play(t, `
 		convicted 0              =>

@@ -69,6 +69,9 @@ type countedConn struct {
 	closed  atomic.Bool
 }
 
+// NetConn returns the socket, which a client tunes as it would outside the lab.
+func (c *countedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *countedConn) Close() error {
 	wasClosed := c.closed.Swap(true)
 	if !wasClosed {

@@ -133,14 +133,14 @@ func (c *corked) Write(p []byte) (int, error) {
 	if c.held == nil {
 		return c.Conn.Write(p)
 	}
-	*c.held = append(*c.held, p...)
+	c.held = extend(c.held, p)
 	return len(p), nil
 }
 
-func (c *corked) cork() {
+func (c *corked) cork(size int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.held = buffers.Get().(*[]byte)
+	c.held = borrow(size)
 }
 
 func (c *corked) size() int {
@@ -161,31 +161,38 @@ func (c *corked) uncork() error {
 func (c *conn) Remote() Remote { return c.remote }
 
 func (c *conn) Send(m wire.Message) {
+	if c.isClosed() {
+		return
+	}
+	scratch := scratches.Get().(*[]byte)
+	defer recycleScratch(scratch)
+	framed, err := wire.Append(append(*scratch, 0, 0, 0, 0), m)
+	*scratch = framed
+	binary.BigEndian.PutUint32(framed, uint32(len(framed)-4))
+
 	defer c.limits.Pool.trim()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed {
-		return
-	}
-	if c.queued > c.limits.Queue {
+	switch {
+	case c.closed:
+	case c.queued > c.limits.Queue:
 		c.shut()
-		return
-	}
-	if len(c.queue) == 0 || len(*c.queue[len(c.queue)-1]) >= chunkBytes/4 {
-		c.queue = append(c.queue, buffers.Get().(*[]byte))
-	} else {
-		c.room -= cap(*c.queue[len(c.queue)-1])
-	}
-	buf := c.queue[len(c.queue)-1]
-	start := len(*buf)
-	var err error
-	*buf, err = wire.Append(append(*buf, 0, 0, 0, 0), m)
-	if err != nil {
+	case err != nil:
 		c.abandon(err)
-		return
+	default:
+		c.enqueue(framed)
 	}
-	binary.BigEndian.PutUint32((*buf)[start:], uint32(len(*buf)-start-4))
-	c.queued, c.room = c.queued+len(*buf)-start, c.room+cap(*buf)
+}
+
+// enqueue adds a message to the last buffer of the queue, or to a new one. The caller holds the lock.
+func (c *conn) enqueue(framed []byte) {
+	var buf *[]byte
+	if last := len(c.queue) - 1; last >= 0 && len(*c.queue[last]) < chunkBytes/4 {
+		buf, c.queue = c.queue[last], c.queue[:last]
+		c.room -= cap(*buf)
+	}
+	buf = extend(buf, framed)
+	c.queue, c.queued, c.room = append(c.queue, buf), c.queued+len(framed), c.room+cap(*buf)
 	c.hold(&c.outgoing, c.room)
 	if !c.writing {
 		c.writing = true
@@ -251,22 +258,12 @@ func (c *conn) receiving(bytes int) {
 	}
 }
 
-// buffers are shared, so that an idle connection holds none.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func recycle(buf *[]byte) {
-	*buf = (*buf)[:0]
-	if cap(*buf) <= 4*chunkBytes {
-		buffers.Put(buf)
-	}
-}
-
 func (c *conn) write(out []byte) error {
 	<-c.handshaken
 	c.renewer.renew(time.Now())
 	for part := range slices.Chunk(out, chunkBytes) {
 		c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
-		c.out.cork()
+		c.out.cork(len(part))
 		_, err := c.tls.Write(part)
 		sealed := c.out.size()
 		c.sending(sealed)
@@ -315,9 +312,9 @@ func (c *conn) recv() (wire.Message, error) {
 	}
 	var buf []byte
 	if !wire.Keeps(prefix[4]) {
-		borrowed := buffers.Get().(*[]byte)
+		borrowed := borrow(min(size, chunkBytes))
 		buf = *borrowed
-		defer func() { *borrowed = buf; recycle(borrowed) }()
+		defer recycle(borrowed)
 	}
 	c.in.Discard(4)
 	reserved := 0

@@ -189,3 +189,19 @@ func TestACallerCannotChooseADearHandshake(t *testing.T) {
 		near.Close()
 	}
 }
+
+func TestASmallMessageIsNotChargedForALargeOnesBuffer(t *testing.T) {
+	pool := NewPool(1 << 30)
+	_, server := pair(t, Limits{Message: 1 << 20, Queue: 1 << 20, Pool: pool})
+	for range 100 {
+		recycle(borrow(chunkBytes))
+	}
+	c := server.(*conn)
+	c.mu.Lock()
+	c.writing = true // so that the message stays in the queue
+	c.mu.Unlock()
+	server.Send(&wire.GetStatus{ID: 1})
+	if held := pool.held.Load(); held == 0 || held > 1024 {
+		t.Fatalf("a message of a few bytes counts as %d", held)
+	}
+}

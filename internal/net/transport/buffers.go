@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// Buffers are shared, so that an idle connection holds none. They are kept apart by size, because a connection is charged for all the
+// room that it holds. If a small reply could get the buffer of a large one, a few hundred readers would fill a Pool, and be closed for it.
+const smallestShift, largestShift = 10, 20
+
+var (
+	buffers [largestShift + 1]sync.Pool // of which each holds buffers of 1<<index bytes
+	// scratches are for encoding a message, whose size is not known beforehand. No connection holds one.
+	scratches = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// borrow returns an empty buffer with room for size bytes, and for less than twice that unless it is very small.
+func borrow(size int) *[]byte {
+	shift := max(smallestShift, bits.Len(uint(max(size, 1)-1)))
+	if shift > largestShift {
+		return new(make([]byte, 0, size))
+	}
+	if buf, pooled := buffers[shift].Get().(*[]byte); pooled {
+		return buf
+	}
+	return new(make([]byte, 0, 1<<shift))
+}
+
+// recycle takes back a buffer from borrow or extend.
+func recycle(buf *[]byte) {
+	if cap(*buf) <= 1<<largestShift {
+		*buf = (*buf)[:0]
+		buffers[bits.TrailingZeros(uint(cap(*buf)))].Put(buf)
+	}
+}
+
+// extend appends to a borrowed buffer, or to nil, and exchanges it for a larger one if need be.
+func extend(buf *[]byte, more []byte) *[]byte {
+	switch {
+	case buf == nil:
+		buf = borrow(len(more))
+	case len(*buf)+len(more) > cap(*buf):
+		larger := borrow(len(*buf) + len(more))
+		*larger = append(*larger, *buf...)
+		recycle(buf)
+		buf = larger
+	}
+	*buf = append(*buf, more...)
+	return buf
+}
+
+func recycleScratch(buf *[]byte) {
+	if cap(*buf) <= 1<<largestShift {
+		*buf = (*buf)[:0]
+		scratches.Put(buf)
+	}
+}
