@@ -341,6 +341,9 @@ func (s *Slot) Proof() *cert.Quorum { return s.proof.export() }
 // ProofOf returns a record's newest proof, or nil.
 func (s *Slot) ProofOf(digest record.Digest) *cert.Quorum { return s.proofOf(digest).export() }
 
+// ProofMaker returns a function that does what ProofOf would do now. It is safe for concurrent use.
+func (s *Slot) ProofMaker(digest record.Digest) func() *cert.Quorum { return s.proofOf(digest).export }
+
 // Lock returns this operator's latest endorsement. Its digest is zero if there is none.
 func (s *Slot) Lock() cert.Entry { return s.lock }
 

@@ -65,7 +65,7 @@ func (s *slot) Say(e cert.Entry) {
 	k.Signer.Say(e)
 	switch {
 	case e.Kind == cert.Endorsement:
-		k.Signer.KeepProof(s.ProofOf(e.Digest)) // only this proof can free an operator that is locked from an earlier round
+		k.Signer.KeepProof(s.ProofMaker(e.Digest)) // only this proof can free an operator that is locked from an earlier round
 	case e.Kind == cert.Proposal && d != nil:
 		k.SendTo(k.Peers(), &wire.Dossier{Slot: s.ID, Draft: d.Draft, Quorum: s.ProofOf(e.Digest)})
 	}

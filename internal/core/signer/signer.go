@@ -37,12 +37,13 @@ type Signer struct {
 	batches     uint64 // signed in this incarnation
 	announcing  bool   // the next batch is the first of its incarnation
 
-	next     Frame         // being filled
-	pages    []*page       // for its batch, and if that cannot hold them all, for the next
-	endorsed []record.Slot // since the witness was last told
-	dirty    bool          // write a frame even if it has no entries
-	speak    bool          // sign a batch even if it has no entries, since the header has changed
-	trim     bool          // drop the frames that are no longer needed, after the next
+	next     Frame                 // being filled
+	pages    []*page               // for its batch, and if that cannot hold them all, for the next
+	proofs   []func() *cert.Quorum // for that frame
+	endorsed []record.Slot         // since the witness was last told
+	dirty    bool                  // write a frame even if it has no entries
+	speak    bool                  // sign a batch even if it has no entries, since the header has changed
+	trim     bool                  // drop the frames that are no longer needed, after the next
 
 	writing      bool
 	wroteAt, due time.Duration
@@ -128,8 +129,8 @@ func (s *Signer) KeepRecord(r *record.Record) { s.next.Records = append(s.next.R
 // KeepDraft stores a draft in the next frame.
 func (s *Signer) KeepDraft(d *wire.Draft) { s.next.Drafts = append(s.next.Drafts, d) }
 
-// KeepProof stores a proof in the next frame.
-func (s *Signer) KeepProof(q *cert.Quorum) { s.next.Proofs = append(s.next.Proofs, q) }
+// KeepProof stores a proof in the next frame. The function puts it together, and is called beside the core.
+func (s *Signer) KeepProof(proof func() *cert.Quorum) { s.proofs = append(s.proofs, proof) }
 
 // Speak asks for a batch even if there are no entries, because its header will say something new.
 func (s *Signer) Speak() { s.speak = true }
@@ -160,7 +161,7 @@ func (s *Signer) Reincarnate(incarnation uint64) {
 // Forget drops all that the operator was about to say or had said, and stops its statements.
 func (s *Signer) Forget() {
 	s.Hush()
-	s.next, s.pages, s.endorsed, s.issued = Frame{Number: s.next.Number}, nil, nil, nil
+	s.next, s.pages, s.proofs, s.endorsed, s.issued = Frame{Number: s.next.Number}, nil, nil, nil, nil
 	s.dirty, s.announcing = true, false
 }
 
@@ -183,15 +184,16 @@ type Write struct {
 	frame  Frame
 	header *cert.Header // nil if the frame has no batch
 	page   page
+	proofs []func() *cert.Quorum
 	saves  []Save
 }
 
 // Seal closes the frame that is due. The incarnations are those that the operator knows of, by seat.
 func (s *Signer) Seal(now time.Duration, state wire.State, standing Standing, incarnations []uint64, saves []Save) *Write {
 	s.due = max(s.due, now-(batchBurst-1)*batchEvery) + batchEvery
-	w := &Write{signer: s, frame: s.next, saves: saves}
+	w := &Write{signer: s, frame: s.next, proofs: s.proofs, saves: saves}
 	w.frame.Incarnation, w.frame.Standing = s.incarnation, standing
-	s.next = Frame{Number: s.next.Number + 1}
+	s.next, s.proofs = Frame{Number: s.next.Number + 1}, nil
 	if s.speaks(state) {
 		w.header = s.header(standing.Roster, incarnations)
 		if len(s.pages) > 0 {
@@ -223,6 +225,9 @@ func (w *Write) Store() error {
 		f.Batch = cert.NewBatch(s.cfg.Registry, s.cfg.Key, *w.header, w.page.entries, w.page.runs...)
 		f.Headers = slices.DeleteFunc(f.Headers, func(h *cert.Header) bool { return h.Seat == s.cfg.Seat })
 		f.Headers = append(f.Headers, f.Batch.Header)
+	}
+	for _, proof := range w.proofs {
+		f.Proofs = append(f.Proofs, proof())
 	}
 	for _, save := range w.saves {
 		if err := save(s.cfg.FS); err != nil {

@@ -15,7 +15,7 @@ func (s *slot) Say(e cert.Entry) {
 	switch {
 	case e.Kind == cert.Endorsement && e.Round > 0:
 		// Only this proof can free an operator that is locked from an earlier round. Round 0 has none before it.
-		t.Signer.KeepProof(s.ProofOf(e.Digest))
+		t.Signer.KeepProof(s.ProofMaker(e.Digest))
 	case e.Kind == cert.Proposal && !e.Digest.IsZero():
 		d := &wire.Dossier{Slot: s.ID, Records: []*record.Record{s.find(e.Digest).record}, Quorum: s.ProofOf(e.Digest)}
 		t.SendTo(t.Peers(), d)

@@ -104,7 +104,7 @@ var progress = []mutation{
 	{"no resending bundles", "node/peers.go", nodeTests, []string{"n.slots.Resend(seat)", ""}},
 	{"no resending batches", "node/peers.go", nodeTests, []string{"n.signer.Issued(n.floor())", "n.signer.Issued(1 << 60)"}},
 	{"no excusing a peer that was cut off", "node/peers.go", nodeTests, []string{"n.desk.Excuse(seat)", ""}},
-	{"no keeping proofs", speak, nodeTests, []string{"t.Signer.KeepProof(s.ProofOf(e.Digest))", ""}},
+	{"no keeping proofs", speak, nodeTests, []string{"t.Signer.KeepProof(s.ProofMaker(e.Digest))", ""}},
 	{"no exception for five voters", bundles, nodeTests, []string{"\t\tverdict = lanes.Taken\n", ""}},
 	{"no budget for a lane", "lanes/lane.go", theAttack("ByFillingTheRegistry"), []string{"load.Cost[class] > 0 &&", "false &&"}},
 	{"no charge for settled bundles", bundles, nodeTests, []string{"case from != b.Seat && !slices", "case !slices"}},

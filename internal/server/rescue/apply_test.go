@@ -44,7 +44,7 @@ func run(fs disk.FS, proofs ...*cert.Quorum) {
 	must(0, err)
 	defer s.Close()
 	for _, proof := range proofs {
-		s.KeepProof(proof)
+		s.KeepProof(func() *cert.Quorum { return proof })
 	}
 	must(0, s.Seal(0, wire.Starting, memory.Standing, nil, nil).Store())
 }
