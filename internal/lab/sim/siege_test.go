@@ -113,3 +113,20 @@ func TestAttackOnAChangeOfRoster(t *testing.T) {
 		}
 	})
 }
+
+// The honest are starved: again and again, one of them hears nothing for long enough to take all the others for absent.
+func TestCheckpointsKeepComingAmongStarvedOperators(t *testing.T) {
+	siege(t, func(w *world) {
+		for range 50 {
+			starved := w.anyone()
+			for _, o := range w.operators {
+				w.network.hold(o, starved.alone(), 2*time.Second)
+			}
+			w.submit(w.coin(), w.anyone().alone(), 0)
+			w.pass(600 * ms)
+		}
+		if reached := w.operators[0].node.Status().Checkpoint.Number; reached < 2 {
+			w.violate("there were %d checkpoints in half a minute", reached)
+		}
+	})
+}
