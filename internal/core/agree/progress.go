@@ -51,7 +51,7 @@ type View struct {
 	Grace time.Duration
 	// Eager coordinators propose at once until timers begin to grow. It suits slots that have no rounds before theirs.
 	Eager bool
-	// Linger is for how many graces a round waits for the votes that an unopposed record lacks, or 0. It suits bodies that can take
+	// Linger is for how many graces a promising round waits for the votes that it lacks, or 0. It suits bodies that can take
 	// an operator long to validate.
 	Linger int
 
@@ -169,7 +169,7 @@ func (s *Slot) choose(h Host, r *round, now time.Duration) (wake time.Duration) 
 		if s.coordinator() == s.view.Self && !r.proposed {
 			wake = s.propose(h, r, now)
 		}
-		digest = cmp.Or(s.unopposed(r), r.ballot(cert.Proposal).of(s.coordinator()))
+		digest = cmp.Or(s.backed(r), r.ballot(cert.Proposal).of(s.coordinator()))
 	}
 	if !digest.IsZero() {
 		s.vote(h, digest)
@@ -290,7 +290,7 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 	switch {
 	case s.current >= FirstCoordinated && r.passers().Len() >= s.view.Size.Quorum():
 		return now
-	case !r.restored && !r.endorsed && !s.unopposed(r).IsZero():
+	case !r.restored && !r.endorsed && s.promising(r):
 		return r.quorate + s.timer(s.view.Linger)
 	case s.current >= FirstCoordinated && !r.restored:
 		// An operator that came to the round long before the others must not leave it just as they vote.
@@ -301,13 +301,21 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 	return r.quorate + s.view.Grace
 }
 
-// unopposed returns the record that five have voted for in a round, if the slot lingers and no vote is against it. One of the five
-// is honest, so the rest can follow them whatever the coordinator has shown, and another round would only be a detour.
-func (s *Slot) unopposed(r *round) record.Digest {
-	if s.view.Linger == 0 || len(r.votes.tallies) != 1 || r.votes.most() < s.view.Size.OneHonest() {
-		return record.Digest{}
+// backed returns a record that five have voted for in a round, if the slot lingers. One of the five is honest, so the rest can
+// follow them whatever the coordinator has shown.
+func (s *Slot) backed(r *round) record.Digest {
+	for _, t := range r.votes.tallies {
+		if s.view.Linger != 0 && t.seats.Len() >= s.view.Size.OneHonest() {
+			return t.digest
+		}
 	}
-	return r.votes.tallies[0].digest
+	return record.Digest{}
+}
+
+// promising reports whether five back a record, and all the others may yet vote for it. Another round would then be a detour.
+func (s *Slot) promising(r *round) bool {
+	backed := s.backed(r)
+	return !backed.IsZero() && (r.votes.heard&^r.votes.naming(backed)|s.reaching(s.current+1))&^s.view.Convicted == 0
 }
 
 // passers returns the operators that have passed in a round, and have not voted in it since.

@@ -209,9 +209,25 @@ func TestARoundLingersForTheLastVote(t *testing.T) {
 		0-4 vote 2 A             => vote 2 A
 		0-6 vote 4 A             => vote 4 A
 		7 proposal 4 nil         =>
-		1 proposal 5 A           =>
+		convicted 8              =>
+		8 vote 4 B               =>
 		wait 5999ms              =>
-		wait 1ms                 => vote 5 A`)
+		wait 1ms                 =>
+		wait 999ms               =>
+		wait 1ms                 => proposal 5 nil`)
+}
+
+// Liars can have some operators leave the round, by votes that they show only to those.
+func TestARoundDoesNotLingerForOneWhoHasLeft(t *testing.T) {
+	play(t, `
+		linger                   =>
+		holds A                  => vote 0 A
+		0-4 vote 2 A             => vote 2 A
+		7-10 vote 4 B            =>
+		0-6 vote 4 A             => vote 4 A
+		convicted 7-10           =>
+		wait 2s                  =>
+		1 proposal 5 A           => vote 5 A`)
 }
 
 // A lying coordinator must not be able to hold a round open, by proposing two things.
@@ -222,8 +238,8 @@ func TestARoundDoesNotLingerForARecordThatIsOpposed(t *testing.T) {
 		0-4 vote 2 A             => vote 2 A
 		0-6 vote 4 A             => vote 4 A
 		7 vote 4 B               =>
-		1 proposal 5 A           =>
-		wait 1200ms              => vote 5 A`)
+		wait 1200ms              =>
+		wait 1s                  => proposal 5 nil`)
 }
 
 // Timers begin anew at each start, so operators that keep restarting would otherwise stay in one round for ever.

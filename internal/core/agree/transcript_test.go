@@ -22,7 +22,7 @@ import (
 //	wipe 0                that operator has a new incarnation, which all list from now on
 //	reseat                all sign under the next roster from now on
 //	absent 0-3            these are not heard from; "convicted" are also known to lie
-//	linger                it waits 30 graces for an unopposed record's votes, as for a checkpoint
+//	linger                it waits 30 graces for a promising round's votes, as for a checkpoint
 //	concede               the slot has stalled
 //	restart               it keeps only what it has said, and the bodies
 //	wait 200ms

@@ -164,7 +164,7 @@ func (k *Keeper) wantListed(s *slot, d *draft) {
 	d.asked = max(d.asked, len(d.records))
 	for wants := 0; wants < draftWants && d.asked < len(d.Slots); d.asked++ {
 		if k.Slots.Winner(d.Slots[d.asked]) == nil {
-			k.SendTo(k.Draw(1, backers), &wire.Want{Slot: d.Slots[d.asked], OnlyOutcome: true})
+			s.askOne(backers, &wire.Want{Slot: d.Slots[d.asked], OnlyOutcome: true})
 			wants++
 			d.wants++
 		}

@@ -64,6 +64,7 @@ type Keeper struct {
 	due     time.Duration // when to start on the next
 	writing int           // commits and catch-ups under way
 
+	last     *wire.Draft   // of the last checkpoint that it committed
 	retiring []record.Slot // in the ledger, and yet to be forgotten
 	drafting bool
 	effort   time.Duration // how long the last draft took to make or check
@@ -234,6 +235,7 @@ func (k *Keeper) retire() {
 	k.reached, k.due = number, k.Now+pause
 	k.lag.behindFrom, k.lag.restarted = 0, false
 	if stepped {
+		k.last = last.winner.Draft
 		k.retiring = append(k.retiring, last.winner.Slots...)
 		k.retireSome()
 		k.Signer.Land(number, last.winner.Slots)
@@ -298,17 +300,21 @@ func (k *Keeper) HearDossier(seat int, d *wire.Dossier) {
 
 // HearWant answers a peer's request about a checkpoint.
 func (k *Keeper) HearWant(seat int, w *wire.Want) {
-	s, lane := k.find(w.Slot.Version), &k.Lanes[seat]
-	if s == nil {
-		const checkpointBytes = 4 << 10
-		if newest := k.Ledger.Checkpoint(); newest != nil && w.Slot.Version <= newest.Number && lane.TakeReply(k.Now, checkpointBytes) {
-			k.Send(seat, &wire.Checkpoint{Certified: newest})
+	const checkpointBytes = 4 << 10
+	s, lane, newest := k.find(w.Slot.Version), &k.Lanes[seat], k.Ledger.Checkpoint()
+	reply := &wire.Dossier{Slot: w.Slot}
+	switch {
+	case s != nil:
+		reply.Quorum = s.Certificate()
+		if d := s.find(w.Digest); d != nil && (d.state == valid || d.stored) { // after a restart, a stored one is unchecked again
+			reply.Draft = d.Draft
 		}
-		return
-	}
-	reply := &wire.Dossier{Slot: s.ID, Quorum: s.Certificate()}
-	if d := s.find(w.Digest); d != nil && (d.state == valid || d.stored) { // after a restart, a stored one is unchecked again
-		reply.Draft = d.Draft
+	case newest == nil || w.Slot.Version > newest.Number:
+	case k.last != nil && k.last.Checkpoint == newest.Checkpoint && w.Slot == newest.Slot() && w.Digest == newest.Digest():
+		// A lying coordinator has kept the draft from the peer, which has the records, and would otherwise fetch them all as pages.
+		reply.Draft, reply.Quorum = k.last, newest.Certificate
+	case lane.TakeReply(k.Now, checkpointBytes):
+		k.Send(seat, &wire.Checkpoint{Certified: newest})
 	}
 	if reply.Size() > 0 && lane.TakeReply(k.Now, reply.Size()) {
 		k.Send(seat, reply)

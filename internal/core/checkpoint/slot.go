@@ -23,7 +23,8 @@ type slot struct {
 	gone   bool
 	since  uint64 // the first frame of the log that holds something of it; 0 for none
 
-	fetchAt    time.Duration // when to ask for a missing draft; 0 if none is
+	missing    record.Digest // the draft that was last needed and not there
+	fetchAt    time.Duration // when to ask for that
 	wake       time.Duration
 	idle       bool // no timer will move it on
 	restatedAt time.Duration
@@ -48,7 +49,7 @@ func (s *slot) offer(d *draft) *draft {
 		inUse := old.stored || old.state == checking || old.state == valid || s.Backers(old.digest).Len() >= s.keeper.Size.OneHonest()
 		return old.seat == d.seat && !inUse
 	})
-	s.drafts, s.fetchAt = append(s.drafts, d), 0
+	s.drafts = append(s.drafts, d)
 	return d
 }
 
@@ -86,13 +87,19 @@ func (s *slot) Need(digest record.Digest) {
 		k.check(s, d)
 		return
 	}
-	if s.fetchAt != 0 && k.Now >= s.fetchAt {
-		k.SendTo(k.Draw(1, s.Backers(digest)), &wire.Want{Slot: s.ID, Digest: digest})
+	if s.missing != digest {
+		s.missing, s.fetchAt = digest, k.Now+fetchAfter
 	}
 	if k.Now >= s.fetchAt {
+		s.askOne(s.Backers(digest), &wire.Want{Slot: s.ID, Digest: digest})
 		s.fetchAt = k.Now + fetchAfter
 	}
 	s.wakeBy(s.fetchAt)
+}
+
+// askOne sends a request to one of some peers, but to none that is known to lie.
+func (s *slot) askOne(peers roster.Set, w *wire.Want) {
+	s.keeper.SendTo(s.keeper.Draw(1, peers&^s.keeper.view.Convicted), w)
 }
 
 // Show implements agree.Host.

@@ -170,6 +170,39 @@ func TestADraftIsServedAfterARestart(t *testing.T) {
 	r.expect(len(replies) == 1 && replies[0].Draft != nil, "it did not serve the draft that it voted for")
 }
 
+func TestTheLastCheckpointsDraftIsStillServed(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.decide(claim)
+	r.settle(claim)
+	r.hear(12, &wire.Want{Slot: firstCheckpoint, Digest: r.cfg.Ledger.Checkpoint().Digest()})
+	replies := sentTo[*wire.Dossier](r, 1<<12)
+	r.expect(len(replies) == 1 && replies[0].Draft != nil && replies[0].Quorum != nil, "it has left the peer to fetch pages")
+}
+
+// The coordinator has shown its draft to five, and keeps sending this operator others.
+func TestADraftThatFiveBackIsFetchedFromTheHonest(t *testing.T) {
+	r := newRig(t)
+	r.convict(liars)
+	vote := cert.Entry{Round: agree.FirstCoordinated, Slot: firstCheckpoint, Digest: record.Digest{1}}
+	r.batch(liars|1<<5, []cert.Entry{vote})
+	for i := range uint64(10) {
+		r.hear(9, &wire.Dossier{Slot: firstCheckpoint, Draft: &wire.Draft{Checkpoint: cert.Checkpoint{Number: 1, Pages: i, Listed: cert.ListDigest(nil)}}})
+		r.pass(300 * ms)
+	}
+	want := wire.Want{Slot: firstCheckpoint, Digest: vote.Digest}
+	r.expect(r.askedFor(1<<5, want) > 0 && r.askedFor(liars, want) == 0, "it has not asked the honest one, or has asked a convicted one")
+}
+
+// convict has some peers sign two batches under one number.
+func (r *rig) convict(seats roster.Set) {
+	r.batch(seats, nil)
+	for seat := range seats.Seats() {
+		r.last[seat].Number--
+	}
+	r.batch(seats, []cert.Entry{{}})
+}
+
 func TestARestartRemembersAVoteOnACheckpointFarBeyondItsLedger(t *testing.T) {
 	r := newRig(t)
 	vote := cert.Entry{Round: agree.FirstCoordinated, Slot: record.Slot{Name: cert.CheckpointName, Version: 100}}
