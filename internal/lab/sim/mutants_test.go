@@ -166,7 +166,7 @@ var progress = []mutation{
 	{"no turns for forgetting them", keeper, nodeTests, []string{"min(len(k.retiring), slotsEach)", "len(k.retiring)"}},
 	{"no serving the last checkpoint's draft", keeper, nodeTests, []string{"k.last = last.winner.Draft", ""}},
 	{"no fetching a draft", "checkpoint/slot.go", nodeTests, []string{"k.Now >= s.fetchAt {", "false {"}},
-	{"no sparing the convicted", "checkpoint/slot.go", nodeTests, []string{" &^ s.keeper.view.Convicted", ""}},
+	{"no sparing the convicted", "checkpoint/slot.go", nodeTests, []string{"&^s.keeper.view.Convicted", ""}},
 	{"no outcomes after a leap", keeper, nodeTests, []string{"k.Leapt()", ""}},
 	{"no showing an unserved checkpoint", "checkpoint/lag.go", nodeTests, []string{"k.SendTo(k.Draw(1, k.holders(0)), &wire.Checkpoint{Certified: target})", ""}},
 }
