@@ -40,6 +40,14 @@ func start(t *testing.T, options inproc.Options) (context.Context, *inproc.Clust
 	return ctx, cluster, cluster.Client()
 }
 
+// withoutNotices returns rules for a test that has one attempt at a claim, and is not about its notice. A seat that stalls
+// for a tenth of a second refuses the notices that it holds.
+func withoutNotices() *roster.Rules {
+	rules := roster.DefaultRules()
+	rules.NoticeMS = 0
+	return &rules
+}
+
 func claim(cluster *inproc.Cluster, name string, key record.PrivateKey) *record.Record {
 	return must(record.Content{Name: name, Version: 1, Owner: sole(key)}.Sign(cluster.Genesis.ID(), nil, key))
 }
@@ -125,7 +133,7 @@ func TestEveryStepOfANamesLifeCanBeRunTwice(t *testing.T) {
 			t.Fatalf("%d versions", len(history))
 		}
 		// A slot that the name has left behind still has its own outcome.
-		if late := expect(t, cluster, false, 1)(c.Submit(ctx, claim(cluster, name, bob))); !late.Owner.Equal(sole(alice)) {
+		if late := expect(t, cluster, false, 1)(c.Save(ctx, claim(cluster, name, bob))); !late.Owner.Equal(sole(alice)) {
 			t.Fatal("version 1 has another owner now")
 		}
 	}
@@ -140,7 +148,7 @@ func TestClaimantsAllSeeOneWinner(t *testing.T) {
 	var claims sync.WaitGroup
 	for i := range outcomes {
 		claims.Go(func() {
-			outcomes[i], errs[i] = clients[i%3].Submit(ctx, claim(cluster, "prize.ark", record.GenerateKey()))
+			outcomes[i], errs[i] = clients[i%3].Save(ctx, claim(cluster, "prize.ark", record.GenerateKey()))
 		})
 	}
 	claims.Wait()
@@ -177,7 +185,7 @@ func TestALookupSeesEveryWriteSavedBeforeItBegan(t *testing.T) {
 		})
 	}
 	for range versions {
-		expect(t, cluster, true, last.Version)(writer.Submit(ctx, last))
+		expect(t, cluster, true, last.Version)(writer.Save(ctx, last))
 		saved.Store(last.Version)
 		last = must(last.Next().Sign(cluster.Genesis.ID(), last, alice))
 	}
@@ -196,7 +204,7 @@ func TestAWriteIsRefusedOnlyIfItCanNeverBeSaved(t *testing.T) {
 	var refusers atomic.Int32
 	var reason atomic.Uint32
 	var twoFaced atomic.Bool // a seat that has refused a record takes it all the same
-	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
+	ctx, cluster, c := start(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(s inproc.Server) tap {
 		return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
 			submit, ok := m.(*wire.Submit)
 			if !ok || s.Seat >= int(refusers.Load()) {
@@ -258,12 +266,12 @@ func TestALostOutcomeIsMadeUpFor(t *testing.T) {
 			return m
 		}}
 	})})
-	expect(t, cluster, true, 1)(c.Submit(ctx, claim(cluster, "a.ark", alice)))
+	expect(t, cluster, true, 1)(c.Save(ctx, claim(cluster, "a.ark", alice)))
 }
 
 func TestForgedOutcomesSaveNothing(t *testing.T) {
 	var forged atomic.Int32
-	ctx, cluster, c := start(t, inproc.Options{Wrap: func(cluster *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+	ctx, cluster, c := start(t, inproc.Options{Rules: withoutNotices(), Wrap: func(cluster *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 		return tapped(func(inproc.Server) tap {
 			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
 				submit, ok := m.(*wire.Submit)

@@ -65,7 +65,7 @@ func TestAHeavyWritersLookupsDoNotWaitBehindItsWrites(t *testing.T) {
 	stuck := make(chan struct{})
 	defer close(stuck)
 	var stuckSeats atomic.Int32
-	ctx, cluster, _ := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+	ctx, cluster, _ := start(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(inproc.Server) tap {
 		return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
 			if _, ok := m.(*wire.Submit); ok {
 				stuckSeats.Add(1)

@@ -45,7 +45,7 @@ func TestOneLiarCannotFillAClientsMemory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			submitted := make(chan transport.Conn, 1)
 			var expected atomic.Pointer[record.Record]
-			cluster := inproc.Start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
+			cluster := inproc.Start(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(s inproc.Server) tap {
 				return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
 					switch m := m.(type) {
 					case *wire.Submit: // no write is ever decided

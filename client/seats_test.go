@@ -150,7 +150,7 @@ func (d *diary) waits() (n int) {
 
 func TestThirteenCertifyAClaimAndAnUpdateUnderTheDefaultRules(t *testing.T) {
 	ctx, cluster, c := start(t, inproc.Options{Operators: 13, Rules: new(roster.DefaultRules())})
-	first := expect(t, cluster, true, 1)(c.Submit(ctx, claim(cluster, "a.ark", alice)))
+	first := expect(t, cluster, true, 1)(c.Save(ctx, claim(cluster, "a.ark", alice)))
 	expect(t, cluster, true, 2)(c.Set(ctx, first, []byte("b"), alice))
 }
 
@@ -326,7 +326,7 @@ func TestAColdClientShakesHandsOnlyWithTheNearestThatItNeeds(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 	})
 	cheap(5, func(c *client.Client, attempt int) {
-		must(c.Submit(s.ctx, claim(s.Cluster, fmt.Sprintf("name-%d.ark", attempt), alice)))
+		must(c.Save(s.ctx, claim(s.Cluster, fmt.Sprintf("name-%d.ark", attempt), alice)))
 	})
 }
 
@@ -352,7 +352,7 @@ func TestAColdClaimsNoticeRidesInTheHandshakeAndIsNotGivenAgain(t *testing.T) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 			return overheard{conn, show}, err
 		}})
-		must(c.Submit(s.ctx, r))
+		must(c.Save(s.ctx, r))
 		if early.Load() == 2 && len(seen[*wire.Notify](s))-before == 2 {
 			return
 		}
@@ -517,7 +517,7 @@ func TestASeatThatAnswersNoPingIsPassedOver(t *testing.T) {
 func TestAClaimForEverySeatDoesNotNeedThemAll(t *testing.T) {
 	s := newStage(t, 4, time.Second)
 	s.Stop(0)
-	expect(t, s.Cluster, true, 1)(s.ClientWith(client.Config{Seats: 4}).Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
+	expect(t, s.Cluster, true, 1)(s.ClientWith(client.Config{Seats: 4}).Save(s.ctx, claim(s.Cluster, "a.ark", alice)))
 	if notified := seatsOf(seen[*wire.Notify](s)); notified.Len() != 3 {
 		t.Fatalf("the notice went to seats %b", notified)
 	}

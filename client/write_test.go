@@ -84,7 +84,7 @@ func TestAClaimThatCannotBeConfirmedIsUnknown(t *testing.T) {
 }
 
 func TestOfTwoEditsOfOneVersionOnlyOneIsSaved(t *testing.T) {
-	ctx, cluster, desk := start(t, inproc.Options{})
+	ctx, cluster, desk := start(t, inproc.Options{Rules: withoutNotices()})
 	laptop := cluster.Client()
 	read := expect(t, cluster, true, 1)(desk.Claim(ctx, "a.ark", sole(alice), []byte("first"), alice))
 	second := expect(t, cluster, true, 2)(desk.Set(ctx, read, []byte("from the desk"), alice))

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/lab/report"
@@ -145,10 +144,8 @@ func TestTheftsAndRiggedRacesAreCounted(t *testing.T) {
 	l.Presign()
 	gang, stranger := record.GenerateKey(), record.GenerateKey()
 	first := func(name string, key record.PrivateKey, holder uint64) {
-		ended := make(chan error)
 		claim := workload.Sign(l.id, l.claimContent(name, holder, key.Public()), key)
-		l.Client().SubmitAsync(claim, time.Time{}, func(_ *client.Outcome, err error) { ended <- err })
-		if err := <-ended; err != nil {
+		if _, err := l.Client().Save(t.Context(), claim); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -96,7 +96,7 @@ func TestANewKeyCarriesOnFromTheOldKeysDirectory(t *testing.T) {
 		content := record.Content{Name: fmt.Sprintf("n%d.ark", i), Version: 1, Owner: record.Sole(owner.Public())}
 		claim, err := content.Sign(c.Genesis.ID(), nil, owner)
 		c.check(err)
-		_, err = client.Submit(c.ctx, claim)
+		_, err = client.Save(c.ctx, claim)
 		c.check(err)
 		_, err = client.Lookup(c.ctx, claim.Name)
 		c.check(err)
