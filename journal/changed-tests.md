@@ -505,3 +505,16 @@ does not bundle its rival. With both racers on one client, and so on one first s
 The move now also learns from what clients submit to the liar. That case of the test has one more client, which races through every seat; its other load, its limits and its demands are the same.
 The forced set-up then passed 60 of 60. The sieges in [the journal](siege.md) were measured with the weaker move.
 A second reader found the change sound, and weaker in one way: the test would now pass if `split` learned nothing from bundles, or if honest seats wrongly stopped bundling rivals.
+
+## Under stalls
+
+These were found by running tests in several copies on 2 shared vCPUs, and by freezing them at random: see [steady](steady.md#a-second-round). Nobody else has checked these changes yet.
+
+| Test | Why it failed | The change |
+|---|---|---|
+| `TestWithoutAQuorumOnlyStaleLookupsWork` | `make test` ran 32 registries in one process under the race detector, beside seven other packages | none to the test. The Makefile runs four at once |
+| `TestLiarsCostLittle` | It did not fail, but took over three minutes under the race detector | That run fetches a tenth of the state from the same liars, and **no longer checks the limits of time and bytes**. They are simulated, and the ordinary run checks them as before. With a tenth, liars who turn silent halfway cost 5.3 s, where the whole state is allowed 3 |
+| `TestAWriteIsRefusedOnlyIfItCanNeverBeSaved` | 3 runs of 300 under stalls. It began when two operators were live but did not hear a quorum yet, so the client rightly passed them over | `inproc` waits until every running operator hears all the others, in every test. Then 600 of 600 passed |
+| `TestEveryStepOfANamesLifeCanBeRunTwice`, `TestANewKeyCarriesOnFromTheOldKeysDirectory` | 3 runs of 12 and 1 of 16 under stalls. A single attempt at a claim was refused as overloaded, as a stalled seat must refuse the notices that it holds | `Save` in place of `Submit`, with the same demands of the outcome. So too in eight tests that had not failed, and do not count attempts |
+| Five tests of the client that need a single attempt | They had not failed for that reason, but could | Their registry has no notices, which none of them is about: see `withoutNotices` |
+| `TestRunsKeepApartAndAKilledOneLeavesNothing` | It had not failed, but counted processes by the name of a namespace that had ended, and the kernel gives that name to the next one | It keeps the namespace open. It counts the same processes |

@@ -33,7 +33,30 @@ three runs, the one over packets, for two round-0 votes on a contested claim, a 
 they sent votes as the *grounds* of a proposal, and operators counted each of those singly. One old report convicts liar 4 too, who only keeps silent. The redesign has no grounds, and takes a quorum as a whole,
 without comparing its members' votes with those that it has heard. Doing so would convict liars who finish quorums in secret. It was not tried.
 
+## A second round
+
+`make test` then failed on a slower machine that shows 32 cores: a stale lookup had no reply within its 3 s. `go test` runs as many tests at once in each package as there are cores, and eight packages ran at once. So the
+larger the machine, the less each registry had: up to eight to a core, against one on a machine of two. We timed that lookup under the race detector, with some 30 of the client's tests, on 6 shared vCPUs (AMD EPYC) and `GOMAXPROCS=32`:
+
+| Tests at once | Slowest step of the lookup | All those tests took |
+|---|--:|--:|
+| 32, in three runs | over 1.7 s, 0.32 s, 0.08 s | 24 s, in the two that passed |
+| **4**, in one run | 0.03 s | 20 s |
+
+The failure itself did not recur, so starvation is the likely cause and not a proven one; but with 32 at once three other tests failed, in 4 runs. Now the tests that only compute run first, and the rest run four at once, in one package for each eight cores.
+
+A machine that is throttled stops a whole process for a moment, which many copies on few cores do not imitate. So we also froze each test's process for 50 to 250 ms, about twice a second. These failures were the system's:
+
+| Seen | Cause | Cure |
+|---|---|---|
+| One mirror that refused late had a lookup refused | The client gives up once more servers refuse than can lie, but it counted refusals. While the honest were slow, one liar was asked again and again | it counts servers |
+| `Save` gave up with most of its minute left, 8 runs of 12 with four copies on 2 vCPUs under the race detector | Overloaded operators stopped hearing each other for 5 s, so the next attempt was refused as unavailable | after an overload it goes on until its context ends. Then 12 runs of 12 passed, with three copies |
+| One of `arklab`'s operators exited as it started, in 3 of 16 runs of the suite on virtual machines | Its port was probably taken by a peer's outgoing connection, since those machines seem to draw them from 16384 up. Its log was lost | `arklab` listens below 16000, and quotes the log's last line |
+
+*Wrong guesses.* That a stalled seat's refusal of a notice had failed `TestAWriteIsRefusedOnlyIfItCanNeverBeSaved`: without notices it failed as often. And that a cheaper disk in memory would make `catchup` quick under the
+race detector: it saved about a quarter, since the time goes into the detector's own memory. That package now takes 58 s where it took 219.
+
 ## What remains
 
 `TestSmoke` demands that nothing of a fixed load is refused. On 2 idle cores it passed 6 runs of 6. With about one core or less to itself it failed 7 of 9, by refusals and never by a wrong answer.
-It was left as it is. The whole suite, on 2 cores that others were using too, took 41 minutes.
+It was left as it is, and `TestEveryFaultOnPackets` too fails with three copies on 2 cores. The whole suite passed on 2 cores in 34 minutes, at b3d01ec.
