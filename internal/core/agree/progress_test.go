@@ -204,7 +204,7 @@ func TestAnOperatorThatCameEarlyStaysForTheVotes(t *testing.T) {
 // The ninth may be fetching what a draft lists. It would only be late for the next round too.
 func TestARoundLingersForTheLastVote(t *testing.T) {
 	play(t, `
-		linger                   =>
+		checkpoint               =>
 		holds A                  => vote 0 A
 		0-4 vote 2 A             => vote 2 A
 		0-6 vote 4 A             => vote 4 A
@@ -220,7 +220,7 @@ func TestARoundLingersForTheLastVote(t *testing.T) {
 // Liars can have some operators leave the round, by votes that they show only to those.
 func TestARoundDoesNotLingerForOneWhoHasLeft(t *testing.T) {
 	play(t, `
-		linger                   =>
+		checkpoint               =>
 		holds A                  => vote 0 A
 		0-4 vote 2 A             => vote 2 A
 		7-10 vote 4 B            =>
@@ -233,7 +233,7 @@ func TestARoundDoesNotLingerForOneWhoHasLeft(t *testing.T) {
 // A lying coordinator must not be able to hold a round open, by proposing two things.
 func TestARoundDoesNotLingerForARecordThatIsOpposed(t *testing.T) {
 	play(t, `
-		linger                   =>
+		checkpoint               =>
 		holds A                  => vote 0 A
 		0-4 vote 2 A             => vote 2 A
 		0-6 vote 4 A             => vote 4 A
@@ -302,4 +302,36 @@ func TestACoordinatorWithoutAProofStandsByItsOwnVote(t *testing.T) {
 		0 vote 0 B               =>
 		1-5 vote 16 nil          =>
 		wait 2s                  => proposal 16 A, vote 16 A`)
+}
+
+func TestALateCoordinatorIsNotEager(t *testing.T) {
+	play(t, `
+		checkpoint               =>
+		holds A                  => vote 0 A
+		0-4 vote 3 nil           => vote 3 A
+		0-4 vote 16 nil          =>
+		wait 2s                  => proposal 16 A, vote 16 A`)
+}
+
+func TestTheRoundsProofComesBeforeAProposal(t *testing.T) {
+	play(t, `
+		holds A B                => vote 0 A
+		proof 4 B                => endorsement 4 B, vote 4 B`)
+}
+
+func TestItVotesNilForAFavouriteThatNeverComes(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		proof 1 B                => need B
+		wait 1s                  => vote 1 nil`)
+}
+
+func TestAVoteThatWasChangedIsNoCredential(t *testing.T) {
+	play(t, `
+		holds A B                => vote 0 A
+		0 vote 0 A               =>
+		wipe 0                   =>
+		0 vote 0 B               =>
+		1 vote 0 A               =>
+		2-6 vote 2 A             => vote 2 A`)
 }

@@ -22,7 +22,7 @@ import (
 //	wipe 0                that operator has a new incarnation, which all list from now on
 //	reseat                all sign under the next roster from now on
 //	absent 0-3            these are not heard from; "convicted" are also known to lie
-//	linger                it waits 30 graces for a promising round's votes, as for a checkpoint
+//	checkpoint            it is eager, and lingers for 30 graces
 //	concede               the slot has stalled
 //	restart               it keeps only what it has said, and the bodies
 //	wait 200ms
@@ -108,8 +108,8 @@ func (p *player) apply(words []string) {
 		p.view.Absent |= p.view.Convicted
 	case "absent":
 		p.view.Absent |= p.seats(words[1])
-	case "linger":
-		p.view.Linger = 30
+	case "checkpoint":
+		p.view.Eager, p.view.Linger = true, 30
 	case "concede":
 		p.slot.Concede()
 	case "restart":

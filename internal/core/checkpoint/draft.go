@@ -157,10 +157,7 @@ func (k *Keeper) wantListed(s *slot, d *draft) {
 	if d.asked == len(d.Slots) && k.Now > d.askedAt+replyPatience+replyEach*time.Duration(d.wants) {
 		d.asked, d.wants = 0, 0
 	}
-	backers := s.Backers(d.digest).With(d.seat).Without(k.Self)
-	if backers == 0 {
-		backers = k.Present
-	}
+	backers := s.Backers(d.digest).With(d.seat)
 	d.asked = max(d.asked, len(d.records))
 	for wants := 0; wants < draftWants && d.asked < len(d.Slots); d.asked++ {
 		if k.Slots.Winner(d.Slots[d.asked]) == nil {

@@ -27,8 +27,6 @@ type Host interface {
 	Checkpoint() *cert.CertifiedCheckpoint
 	// LedgerReady reports whether the ledger is at rest, at this checkpoint or later.
 	LedgerReady(number uint64) bool
-	// Reach sets about bringing the ledger to a verified checkpoint.
-	Reach(*cert.CertifiedCheckpoint)
 	// Reached returns the checkpoint up to which slots have been forgotten. The log's next frame demands it of the ledger.
 	Reached() uint64
 	// Floor returns the first frame of the log that holds something of a slot that is not yet in the ledger.

@@ -179,7 +179,6 @@ func (m *Membership) HearCleared(seat int, reply *wire.Cleared) {
 		}
 	}
 	m.recovery.cleared[seat] = &clearance{header, reply.Checkpoint.Number}
-	m.host.Reach(reply.Checkpoint)
 }
 
 // HearRejoin takes a peer's request to be cleared.

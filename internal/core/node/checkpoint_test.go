@@ -74,11 +74,9 @@ func TestARestoredDraftOutlivesTheOperatorsNext(t *testing.T) {
 
 	// It coordinates, and so drafts anew, before it has decided again the slot that the old draft lists.
 	r.decide(r.claim(2))
-	ranking := agree.Ranking(firstCheckpoint, thirteen)
-	own := uint32(agree.FirstCoordinated + slices.Index(ranking[:], 0))
-	r.batch(nine, []cert.Entry{{Round: own, Slot: firstCheckpoint}})
+	r.batch(nine, []cert.Entry{{Round: ownRound(), Slot: firstCheckpoint}})
 	r.pass(2 * time.Second)
-	r.expect(slices.ContainsFunc(r.checkpointEntries(), func(e cert.Entry) bool { return e.Kind == cert.Proposal }), "it made no draft")
+	r.expect(slices.ContainsFunc(r.checkpointEntries(), func(e cert.Entry) bool { return e.Kind == cert.Proposal && !e.Digest.IsZero() }), "it made no draft")
 
 	r.decide(claim)
 	r.hear(1, &wire.Dossier{Slot: firstCheckpoint, Quorum: r.certify(firstCheckpoint, old)})
@@ -116,25 +114,43 @@ func TestManyListedSlotsAreGivenTimeToCome(t *testing.T) {
 	claims := r.claims(0, 1000)
 	coordinator, _ := r.propose(claims...)
 	asked := func() int { return r.askedFor(1<<coordinator, wire.Want{Slot: claims[0].Slot(), OnlyOutcome: true}) }
-	r.pass(5 * time.Second)
+	r.pass(200 * ms)
+	r.expect(asked() == 0, "it has asked for what may be about to be decided")
+	r.pass(time.Second)
+	r.expect(len(sentTo[*wire.Want](r, 1<<coordinator)) < 300, "it has not waited for the others to do without it")
+	r.pass(4 * time.Second)
 	r.expect(asked() == 1, "it has asked %d times for a certificate that may still be on its way", asked())
 	r.pass(3 * time.Second)
 	r.expect(asked() == 2, "it has asked %d times, and should have tried again once", asked())
 }
 
-// Each slot takes the loop a microsecond to look up and another to forget, and a draft may list 65,536.
-func TestALongListIsSpreadOverTurns(t *testing.T) {
-	r := newRig(t)
-	claims := r.claims(0, 10*cert.MaxBundle)
-	for i, some := range slices.Collect(slices.Chunk(claims, cert.MaxBundle)) {
-		endorsements := voteOn(r.bundle(1+i, some...))
+// decideBundles has nine peers certify so many full bundles of claims.
+func (r *rig) decideBundles(count int) (claims []*record.Record) {
+	for i := range count {
+		some := r.claims(i*cert.MaxBundle, cert.MaxBundle)
+		endorsements := voteOn(r.bundle(1+i%12, some...))
 		endorsements.Kind = cert.Endorsement
 		r.batch(nine, nil, endorsements)
 		r.pass(20 * ms)
+		claims = append(claims, some...)
 	}
+	return claims
+}
+
+func TestABacklogIsTakenUpWithoutAPause(t *testing.T) {
+	r := newRig(t)
+	r.settle(r.decideBundles(1 + wire.MaxListed/8/cert.MaxBundle)[0])
+	r.pass(pulseEvery)
+	r.expect(r.checkpoints.Len() == 1, "it has not begun the next checkpoint")
+}
+
+// Each slot takes the loop a microsecond to look up and another to forget, and a draft may list 65,536.
+func TestALongListIsSpreadOverTurns(t *testing.T) {
+	r := newRig(t)
+	claims := r.decideBundles(10)
 	_, digest := r.propose(claims...)
 	r.finishWork()
-	r.expect(!slices.ContainsFunc(r.checkpointEntries(), func(e cert.Entry) bool { return e.Digest == digest }), "it checked the draft at one go")
+	r.expect(!r.stoodFor(digest), "it checked the draft at one go")
 	r.pass(40 * ms)
 
 	r.hear(1, &wire.Dossier{Slot: firstCheckpoint, Quorum: r.certify(firstCheckpoint, digest)})
@@ -187,11 +203,108 @@ func TestADraftThatFiveBackIsFetchedFromTheHonest(t *testing.T) {
 	vote := cert.Entry{Round: agree.FirstCoordinated, Slot: firstCheckpoint, Digest: record.Digest{1}}
 	r.batch(liars|1<<5, []cert.Entry{vote})
 	for i := range uint64(10) {
-		r.hear(9, &wire.Dossier{Slot: firstCheckpoint, Draft: &wire.Draft{Checkpoint: cert.Checkpoint{Number: 1, Pages: i, Listed: cert.ListDigest(nil)}}})
+		r.hear(9, &wire.Dossier{Slot: firstCheckpoint, Draft: emptyDraft(i)})
 		r.pass(300 * ms)
 	}
 	want := wire.Want{Slot: firstCheckpoint, Digest: vote.Digest}
 	r.expect(r.askedFor(1<<5, want) > 0 && r.askedFor(liars, want) == 0, "it has not asked the honest one, or has asked a convicted one")
+}
+
+func TestADraftThatFiveBackIsNotPushedOutByItsSendersNext(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	coordinator, digest := r.propose(claim)
+	r.batch(0b1111_1000, []cert.Entry{{Round: agree.FirstCoordinated, Slot: firstCheckpoint, Digest: digest}})
+	r.hear(coordinator, &wire.Dossier{Slot: firstCheckpoint, Draft: emptyDraft(0)})
+	r.decide(claim)
+	r.pass(200 * ms)
+	r.expect(r.stoodFor(digest), "it has lost the draft")
+}
+
+func emptyDraft(variant uint64) *wire.Draft {
+	return &wire.Draft{Checkpoint: cert.Checkpoint{Number: 1, Pages: variant, Listed: cert.ListDigest(nil)}}
+}
+
+// stoodFor reports whether the node has named a draft of the first checkpoint.
+func (r *rig) stoodFor(digest record.Digest) bool {
+	return slices.ContainsFunc(r.checkpointEntries(), func(e cert.Entry) bool { return e.Digest == digest })
+}
+
+// ownRound returns the first round of the first checkpoint that the node coordinates.
+func ownRound() uint32 {
+	ranking := agree.Ranking(firstCheckpoint, thirteen)
+	return uint32(agree.FirstCoordinated + slices.Index(ranking[:], 0))
+}
+
+// The others have most likely checked it too, if only too late for its round.
+func TestACoordinatorProposesTheDraftThatItHasChecked(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.decide(claim)
+	_, digest := r.propose(claim)
+	r.decide(r.claim(2))
+	r.pass(200 * ms)
+	r.batch(nine, []cert.Entry{{Round: ownRound(), Slot: firstCheckpoint}})
+	r.pass(2 * time.Second)
+	proposal := cert.Entry{Kind: cert.Proposal, Round: ownRound(), Slot: firstCheckpoint, Digest: digest}
+	r.expect(slices.Contains(r.checkpointEntries(), proposal), "it has said %v", r.checkpointEntries())
+}
+
+// Only that proof can free a peer that is locked from an earlier round.
+func TestADraftsProofOutlivesARestartAndIsPassedOn(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.decide(claim)
+	_, digest := r.propose(claim)
+	r.batch(nine, []cert.Entry{{Round: agree.FirstCoordinated, Slot: firstCheckpoint, Digest: digest}})
+	r.pass(200 * ms)
+	r.restart()
+	r.decide(claim)
+	proven := func(d *wire.Dossier) bool { return d.Slot == firstCheckpoint && d.Quorum != nil }
+	r.batch(nine, []cert.Entry{{Round: agree.FirstCoordinated + 1, Slot: firstCheckpoint}})
+	next := agree.Ranking(firstCheckpoint, thirteen)[1]
+	r.expect(slices.ContainsFunc(sentTo[*wire.Dossier](r, 1<<next), proven), "it has not shown the proof to the next coordinator")
+	r.batch(nine, []cert.Entry{{Round: ownRound(), Slot: firstCheckpoint}})
+	r.pass(2 * time.Second)
+	r.expect(slices.ContainsFunc(sentTo[*wire.Dossier](r, 1<<12), proven), "it has proposed the draft without its proof")
+}
+
+func TestAnOpenCheckpointsCertificateIsServed(t *testing.T) {
+	r := newRig(t)
+	r.hear(1, &wire.Dossier{Slot: firstCheckpoint, Quorum: r.certify(firstCheckpoint, record.Digest{1})})
+	r.hear(12, &wire.Want{Slot: firstCheckpoint})
+	r.expect(len(sentTo[*wire.Dossier](r, 1<<12)) == 1, "it did not")
+}
+
+// passed reports whether the node has passed in a checkpoint's first round.
+func (r *rig) passed(number uint64) bool {
+	pass := cert.Entry{Kind: cert.Proposal, Round: agree.FirstCoordinated, Slot: record.Slot{Name: cert.CheckpointName, Version: number}}
+	return slices.ContainsFunc(sentTo[*wire.Batch](r, 1<<12), func(b *wire.Batch) bool { return slices.Contains(b.Entries, pass) })
+}
+
+func TestNobodyWaitsForADraftFromAnOperatorThatIsFarBehind(t *testing.T) {
+	r := newRig(t)
+	for _, claim := range r.claims(1, 2) {
+		r.decide(claim)
+		r.settle(claim)
+	}
+	r.decide(r.claim(3))
+	r.pass(600 * ms)
+	r.expect(r.passed(3), "it waits for a coordinator that is still at checkpoint 0")
+}
+
+func TestACoordinatorIsGivenLongerAfterADraftThatTookLong(t *testing.T) {
+	r := newRig(t)
+	claim := r.claim(1)
+	r.decide(claim)
+	_, digest := r.propose(claim)
+	r.hear(1, &wire.Dossier{Slot: firstCheckpoint, Quorum: r.certify(firstCheckpoint, digest)})
+	r.idle(600 * ms)
+	r.decide(r.claim(2))
+	r.pass(3 * time.Second)
+	r.expect(!r.passed(2), "it has given up as soon as after a small draft")
+	r.pass(time.Second)
+	r.expect(r.passed(2), "it still waits")
 }
 
 // convict has some peers sign two batches under one number.
@@ -221,4 +334,45 @@ func TestARestartSaysAVoteAgainAtOnce(t *testing.T) {
 	r.restart()
 	again := slices.ContainsFunc(sentTo[*wire.Batch](r, 1<<1), func(b *wire.Batch) bool { return b.Header.Number > last && len(b.Entries) > 0 })
 	r.expect(again, "it has only sent its old batches")
+}
+
+// The peer that shows a certified checkpoint may be a liar, and no honest one may have its pages yet.
+func TestACertificateFinishesTheOperatorsOwnCheckpoint(t *testing.T) {
+	for name, early := range map[string]bool{"after the draft": false, "before it": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			claim := r.claim(1)
+			k := &cert.CertifiedCheckpoint{Checkpoint: must(r.cfg.Ledger.Prepare([]*record.Record{claim})).Checkpoint}
+			k.Certificate = r.certify(k.Slot(), k.Digest())
+			if early {
+				r.hear(9, &wire.Checkpoint{Certified: k})
+			}
+			r.decide(claim)
+			r.propose(claim)
+			if !early {
+				r.hear(9, &wire.Checkpoint{Certified: k})
+			}
+			r.pass(300 * ms)
+			r.expect(r.world.Settled(claim.Slot()), "it waits for pages")
+		})
+	}
+}
+
+func TestAStartDoesNotWaitForPagesThatNobodyHas(t *testing.T) {
+	r := newRig(t)
+	r.Node = must(Open(r.cfg, r))
+	r.hear(9, r.checkpoint(6))
+	r.pass(400 * ms)
+	r.expect(r.live(), "it waits, although the peers may need it to get there")
+}
+
+func TestAPeerThatHasGoneSilentIsNotAskedForItsCheckpoint(t *testing.T) {
+	r := newRig(t)
+	r.pulses[9].Checkpoint = 100
+	r.pass(100 * ms)
+	r.pulses[9] = nil
+	r.pass(time.Second)
+	r.sent[9] = nil
+	r.pass(time.Second)
+	r.expect(len(sentTo[*wire.Want](r, 1<<9)) == 0, "it goes on asking")
 }

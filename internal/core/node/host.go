@@ -9,12 +9,11 @@ import (
 // host is the Node as package membership sees it.
 type host struct{ *Node }
 
-func (h host) Send(seat int, m wire.Message)          { h.world.Send(seat, m) }
-func (h host) Checkpoint() *cert.CertifiedCheckpoint  { return h.world.Ledger.Checkpoint() }
-func (h host) LedgerReady(number uint64) bool         { return h.checkpoints.Ready(number) }
-func (h host) Reach(target *cert.CertifiedCheckpoint) { h.checkpoints.HearCheckpoint(target) }
-func (h host) Reached() uint64                        { return h.checkpoints.Reached() }
-func (h host) Floor() uint64                          { return h.floor() }
+func (h host) Send(seat int, m wire.Message)         { h.world.Send(seat, m) }
+func (h host) Checkpoint() *cert.CertifiedCheckpoint { return h.world.Ledger.Checkpoint() }
+func (h host) LedgerReady(number uint64) bool        { return h.checkpoints.Ready(number) }
+func (h host) Reached() uint64                       { return h.checkpoints.Reached() }
+func (h host) Floor() uint64                         { return h.floor() }
 
 func (h host) Resume(all []signer.Frame) {
 	var frames []*signer.Frame

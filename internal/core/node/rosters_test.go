@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/lanes"
@@ -107,4 +108,42 @@ func TestAnOperatorThatOnlyHearsOfARescueStopsAndTrustsNothingOlder(t *testing.T
 	r.expect(!r.live() && r.Stats().InMemory == 0, "it carries on with what it knew before")
 	r.expect(r.Statement(&cert.Question{}) == nil, "it vouches for a ledger that may have been given up")
 	r.expect(r.Stats().OpenRoster == 2, "it would still honour a quorum from before")
+}
+
+func TestAChangeOfRosterIsPassedOnUntilEveryPeerHasIt(t *testing.T) {
+	r := newRig(t)
+	told := func() int { return len(sentTo[*wire.Rosters](r, 1<<12)) }
+	r.changeRoster(9)
+	r.Tick()
+	r.expect(told() == 1, "it did not pass the change on")
+	r.pass(20 * ms)
+	r.expect(told() == 2, "it did not answer a pulse under the old roster")
+	r.Connected(12, wire.Votes)
+	r.expect(told() == 3, "it did not begin a new link with the change")
+}
+
+// Any of them may be the only one that holds a batch which the disk has lost.
+func TestAStartGivesTheLastPeersASecond(t *testing.T) {
+	r := newRig(t)
+	r.pulses[12] = nil
+	r.Node = must(Open(r.cfg, r))
+	r.pass(800 * ms)
+	r.expect(!r.live(), "it did not wait")
+	r.pass(600 * ms)
+	r.expect(r.live(), "it still waits")
+}
+
+// A peer that restarts needs its newest header, to tell whether its disk is current.
+func TestAnIdleOperatorStoresItsPeersHeaders(t *testing.T) {
+	r := newRig(t)
+	r.batch(1<<5, nil)
+	r.pass(time.Second)
+	r.restart()
+	r.expect(r.members.Newest(5) != nil, "it has forgotten the header")
+}
+
+func TestEvidenceIsPassedOn(t *testing.T) {
+	r := newRig(t)
+	r.convict(1 << 9)
+	r.expect(len(sentTo[*wire.Evidence](r, 1<<1)) == 1, "it has kept the evidence to itself")
 }
