@@ -517,4 +517,5 @@ These were found by running tests in several copies on 2 shared vCPUs, and by fr
 | `TestAWriteIsRefusedOnlyIfItCanNeverBeSaved` | 3 runs of 300 under stalls. It began when two operators were live but did not hear a quorum yet, so the client rightly passed them over | `inproc` waits until every running operator hears all the others, in every test. Then 600 of 600 passed |
 | `TestEveryStepOfANamesLifeCanBeRunTwice`, `TestANewKeyCarriesOnFromTheOldKeysDirectory` | 3 runs of 12 and 1 of 16 under stalls. A single attempt at a claim was refused as overloaded, as a stalled seat must refuse the notices that it holds | `Save` in place of `Submit`, with the same demands of the outcome. So too in eight tests that had not failed, and do not count attempts |
 | Five tests of the client that need a single attempt | They had not failed for that reason, but could | Their registry has no notices, which none of them is about: see `withoutNotices` |
+| `TestSmoke` | On 2 vCPUs of a busy host, 3 of its 2,500 lookups were refused, and 40 in another run: its load takes all of both cores, so it was a test of speed | With fewer than four cores it offers the same operations over 40 s in place of 10, and still demands that none is refused. **So a small machine no longer shows that rate.** With four or more it is as it was. 4 runs of 4 passed |
 | `TestRunsKeepApartAndAKilledOneLeavesNothing` | It had not failed, but counted processes by the name of a namespace that had ended, and the kernel gives that name to the next one | It keeps the namespace open. It counts the same processes |

@@ -50,7 +50,7 @@ A machine that is throttled stops a whole process for a moment, which many copie
 | Seen | Cause | Cure |
 |---|---|---|
 | One mirror that refused late had a lookup refused | The client gives up once more servers refuse than can lie, but it counted refusals. While the honest were slow, one liar was asked again and again | it counts servers |
-| `Save` gave up with most of its minute left, 8 runs of 12 with four copies on 2 vCPUs under the race detector | Overloaded operators stopped hearing each other for 5 s, so the next attempt was refused as unavailable | after an overload it goes on until its context ends. Then 12 runs of 12 passed, with three copies |
+| `Save` gave up with most of its minute left, 8 runs of 12 with four copies on 2 vCPUs under the race detector | Overloaded operators stopped hearing each other for 5 s, so the next attempt was refused as unavailable | after an overload it goes on until its context ends. Then 12 runs of 12 passed with three copies, but **none of 12 with four**, on a busier host: eight used up their minute, and four never heard of the overload |
 | One of `arklab`'s operators exited as it started, in 3 of 16 runs of the suite on virtual machines | Its port was probably taken by a peer's outgoing connection, since those machines seem to draw them from 16384 up. Its log was lost | `arklab` listens below 16000, and quotes the log's last line |
 
 *Wrong guesses.* That a stalled seat's refusal of a notice had failed `TestAWriteIsRefusedOnlyIfItCanNeverBeSaved`: without notices it failed as often. And that a cheaper disk in memory would make `catchup` quick under the
@@ -58,5 +58,7 @@ race detector: it saved about a quarter, since the time goes into the detector's
 
 ## What remains
 
-`TestSmoke` demands that nothing of a fixed load is refused. On 2 idle cores it passed 6 runs of 6. With about one core or less to itself it failed 7 of 9, by refusals and never by a wrong answer.
-It was left as it is, and `TestEveryFaultOnPackets` too fails with three copies on 2 cores. The whole suite passed on 2 cores in 34 minutes, at b3d01ec.
+Tests that offer a fixed load need a machine that can bear it. `TestSmoke` took all of 2 cores, with lookups of 2.5 s at the median, and now and then had some refused. Giving its load generator a higher priority only had
+claims refused instead. A tenth of the load still took 1.3 cores, and a profile showed no one cause. So on a small machine the test now [spreads its operations out](changed-tests.md#under-stalls).
+
+With three or four copies on 2 cores, `TestEveryFaultOnPackets` and, under the race detector, `TestACrowdWritesThroughMirrorsWhileAnOperatorDies` fail by refusals and time-outs. With one copy they pass, and they were left as they are.

@@ -2,12 +2,15 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/lab/check"
+	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/workload"
 )
@@ -44,15 +47,25 @@ func runBench(t *testing.T, args ...string) (*report.Report, string, error) {
 	return r, history, verdict
 }
 
+// Nothing may be refused, so the machine must be able to bear the load. One with few cores has longer for the same operations.
 func TestSmoke(t *testing.T) {
-	const smoke = "../../workloads/smoke.json"
-	w, err := workload.Read(smoke)
+	w, err := workload.Read("../../workloads/smoke.json")
 	if err != nil {
+		t.Fatal(err)
+	}
+	smoke, scale := filepath.Join(t.TempDir(), "smoke.json"), 0.25
+	if runtime.NumCPU() < 4 {
+		const stretch = 4
+		scale /= stretch
+		w.Phases[0].Seconds *= stretch
+		w.PreloadNames *= stretch
+	}
+	if err := cluster.WriteJSON(smoke, w); err != nil {
 		t.Fatal(err)
 	}
 	for title, flags := range map[string][]string{"loopback": nil, "wan": {"--wan", "../../wan.json", "--mirrors", "2"}} {
 		t.Run(title, func(t *testing.T) {
-			r, history, verdict := runBench(t, append(flags, smoke, "--scale", "0.25")...)
+			r, history, verdict := runBench(t, append(flags, smoke, "--scale", fmt.Sprint(scale))...)
 			if verdict != nil {
 				t.Error(verdict)
 			}
