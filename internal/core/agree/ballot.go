@@ -75,8 +75,8 @@ func (s *Slot) Warm(kind cert.Kind, seat int) (sum int) {
 	return sum + int(s.current) + len(s.valid) + len(b.tallies) + int(b.heard) + int(b.index[seat])
 }
 
-// add counts an entry, and returns its tally.
-func (b *ballot) add(digest record.Digest, from *Source, index int) *tally {
+// add counts an entry, and returns the operators that have named its digest.
+func (b *ballot) add(digest record.Digest, from *Source, index int) roster.Set {
 	seat := from.header.Seat
 	if b.heard.Has(seat) {
 		b.remove(seat)
@@ -91,7 +91,7 @@ func (b *ballot) add(digest record.Digest, from *Source, index int) *tally {
 		t = &b.tallies[len(b.tallies)-1]
 	}
 	t.seats = t.seats.With(seat)
-	return t
+	return t.seats
 }
 
 func (b *ballot) remove(seat int) {
@@ -128,11 +128,11 @@ func (b *ballot) naming(digest record.Digest) roster.Set {
 	return 0
 }
 
-// most returns how many operators have named the record that most have.
-func (b *ballot) most() (count int) {
+// most returns how many operators, apart from some, have named the record that most have.
+func (b *ballot) most(apart roster.Set) (count int) {
 	for i := range b.tallies {
 		if t := &b.tallies[i]; !t.digest.IsZero() {
-			count = max(count, t.seats.Len())
+			count = max(count, (t.seats &^ apart).Len())
 		}
 	}
 	return count
@@ -140,16 +140,16 @@ func (b *ballot) most() (count int) {
 
 func (b *ballot) signed(seat int) cert.Signed { return b.source[seat].signed(int(b.index[seat])) }
 
-// quorum returns the quorum among a tally's operators, or nil.
-func (b *ballot) quorum(view *View, e *cert.Entry, t *tally) *quorum {
-	if t.digest.IsZero() {
+// quorum returns a quorum among some operators that have said an entry, or nil.
+func (b *ballot) quorum(view *View, e *cert.Entry, among roster.Set) *quorum {
+	if e.Digest.IsZero() {
 		return nil
 	}
 	var sources [roster.MaxSeats]*Source
-	for seat := range t.seats.Seats() {
+	for seat := range among.Seats() {
 		sources[seat] = b.source[seat]
 	}
-	seats := view.assembly.choose(view.Size, t.seats, &sources)
+	seats := view.assembly.choose(view.Size, among, &sources)
 	if seats == 0 {
 		return nil
 	}

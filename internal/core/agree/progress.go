@@ -325,7 +325,16 @@ func (r *round) passers() roster.Set {
 
 // hopeless reports whether five operators have voted against each record in a round, or are absent, so that no proof is to be expected.
 func (s *Slot) hopeless(r *round) bool {
-	return (r.votes.heard|s.view.Absent).Len()-r.votes.most() >= s.view.Size.OneHonest()
+	return (r.votes.heard|s.view.Absent).Len()-r.votes.most(s.disregarded(cert.Vote, s.current)) >= s.view.Size.OneHonest()
+}
+
+// disregarded returns the operators whose entries make no quorum here. In a race the convicted would complete a proof for some of the
+// honest and not for the rest, in round after round. They count again under a coordinator, or if the others are too few.
+func (s *Slot) disregarded(kind cert.Kind, round uint32) roster.Set {
+	if kind != cert.Vote || round >= FirstCoordinated || !s.Contested() || s.view.Absent.Len() > s.view.Size.Liars() {
+		return 0
+	}
+	return s.view.Convicted
 }
 
 // Ranking returns a slot's own order of the operators, highest first.

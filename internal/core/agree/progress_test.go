@@ -87,6 +87,23 @@ func TestNobodyWaitsForTheVotesOfTheAbsent(t *testing.T) {
 		2-7 vote 0 A             => vote 1 B`)
 }
 
+func TestTheConvictedCompleteNoProofInARace(t *testing.T) {
+	play(t, `
+		convicted 11             =>
+		holds A B                => vote 0 A
+		0-7 vote 0 A             =>
+		11 vote 0 A              =>
+		8 vote 0 A               => endorsement 0 A`)
+}
+
+func TestTheConvictedCountWhereThereIsNoRace(t *testing.T) {
+	play(t, `
+		convicted 11             =>
+		holds A                  => vote 0 A
+		0-6 vote 0 A             =>
+		11 vote 0 A              => endorsement 0 A`)
+}
+
 func TestAConvictedVoteIsNoCredential(t *testing.T) {
 	play(t, `
 		convicted 0              =>

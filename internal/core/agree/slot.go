@@ -178,9 +178,9 @@ func (s *Slot) Hear(e *cert.Entry, from *Source, index int) (news bool, clash *c
 			return news, clash
 		}
 	}
-	t := b.add(e.Digest, from, index)
-	if t.seats.Len() >= s.view.Size.Quorum() && s.improves(e) {
-		if q := b.quorum(s.view, e, t); q != nil {
+	seats := b.add(e.Digest, from, index)
+	if seats.Len() >= s.view.Size.Quorum() && s.improves(e) {
+		if q := b.quorum(s.view, e, seats&^s.disregarded(e.Kind, e.Round)); q != nil {
 			s.adopt(q)
 		}
 	}
