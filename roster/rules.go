@@ -28,7 +28,7 @@ const MaxNotice = 5 * time.Second
 
 // DefaultRules carry 20,000 claims and 2,000 updates a second on 9 seats, with room for some seats to be busier than others.
 func DefaultRules() Rules {
-	return Rules{NoticeMS: 1300, ClaimBytes: 2_500_000, UpdateBytes: 500_000, BurstSeconds: 2}
+	return Rules{NoticeMS: 1000, ClaimBytes: 2_500_000, UpdateBytes: 500_000, BurstSeconds: 2}
 }
 
 // Notice returns NoticeMS as a duration.

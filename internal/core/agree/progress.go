@@ -107,7 +107,7 @@ func (s *Slot) Quiet() bool {
 	case s.proof != nil && s.proof.Round >= s.current:
 		return s.proof.Round == s.current && r.endorsed && r.quorate != 0
 	}
-	return s.heardIn(r).Len() < s.view.Size.Quorum() && (s.current == 0 || s.dissenters(r, s.voted.Digest) == 0)
+	return s.heardIn(r).Len() < s.view.Size.Quorum() && (s.current == 0 || s.dissenters(r, r.votes.heard, s.voted.Digest) == 0)
 }
 
 // heardIn returns the operators that have been heard in the current round or a later one. In round 0 only a vote counts.
@@ -225,15 +225,26 @@ func (s *Slot) best() (record.Digest, int) {
 	return s.valid[0], noSeat
 }
 
-// betterMissing reports whether a better credential than the best one may still come.
-func (s *Slot) betterMissing() bool {
+// betterMissing reports whether any operator, apart from some, ranks above the best credential.
+func (s *Slot) betterMissing(apart roster.Set) bool {
 	_, best := s.best()
 	for _, seat := range s.ranked() {
-		if seat == best || !s.view.Absent.Has(seat) {
+		if seat == best || !apart.Has(seat) {
 			return seat != best
 		}
 	}
 	return false
+}
+
+// readyForNext reports whether the operator knows what to vote for in the next round, as well as it would after waiting. A later round
+// than 0 has failed because some were shown a vote that others were not, perhaps by an operator that is absent to those. They need
+// a round trip to be persuaded, and would otherwise spoil the next round too.
+func (s *Slot) readyForNext() bool {
+	if s.current == 0 {
+		return !s.betterMissing(s.view.Absent)
+	}
+	favourite, _ := s.favourite()
+	return favourite != s.voted.Digest || !s.proven().IsZero() || !s.betterMissing(s.view.Convicted|s.fickle)
 }
 
 // persuade shows those who vote against the favourite what makes it the favourite, since a liar may have shown that only to
@@ -242,11 +253,15 @@ func (s *Slot) persuade(h Host, r *round) {
 	if s.current == 0 || s.current >= FirstCoordinated || s.proof != nil && s.proof.Round == s.current {
 		return
 	}
-	if s.dissenters(r, s.voted.Digest) == 0 {
+	among := r.votes.heard
+	if s.hopeless(r) {
+		among = s.view.Size.All() // this operator may have moved on by the time that their votes come
+	}
+	if s.dissenters(r, among, s.voted.Digest) == 0 {
 		return
 	}
 	favourite, seat := s.favourite()
-	dissenters := s.dissenters(r, favourite)
+	dissenters := s.dissenters(r, among, favourite)
 	r.persuaded |= dissenters
 	switch {
 	case dissenters == 0:
@@ -258,9 +273,9 @@ func (s *Slot) persuade(h Host, r *round) {
 	}
 }
 
-// dissenters returns those who have voted against a record in a round, and have not been shown why they should not.
-func (s *Slot) dissenters(r *round, digest record.Digest) roster.Set {
-	return r.votes.heard.Without(s.view.Self) &^ r.persuaded &^ s.view.Convicted &^ r.votes.naming(digest)
+// dissenters returns those of some operators who have not voted for a record in a round, nor been shown why they should.
+func (s *Slot) dissenters(r *round, among roster.Set, digest record.Digest) roster.Set {
+	return among.Without(s.view.Self) &^ r.persuaded &^ s.view.Convicted &^ r.votes.naming(digest)
 }
 
 // Confront shows those who are against a record all its credentials. Liars may have told each side that they are with it.
@@ -295,7 +310,7 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 	case s.current >= FirstCoordinated && !r.restored:
 		// An operator that came to the round long before the others must not leave it just as they vote.
 		return max(r.entered+s.timer(length), r.quorate+s.timer(patience))
-	case s.current < FirstCoordinated-1 && s.hopeless(r) && (s.current > 0 || !s.betterMissing()):
+	case s.current < FirstCoordinated-1 && s.hopeless(r) && s.readyForNext():
 		return now
 	}
 	return r.quorate + s.view.Grace

@@ -91,9 +91,9 @@ func TestTheConvictedCompleteNoProofInARace(t *testing.T) {
 	play(t, `
 		convicted 11             =>
 		holds A B                => vote 0 A
-		0-7 vote 0 A             =>
+		0-6 vote 0 A             =>
 		11 vote 0 A              =>
-		8 vote 0 A               => endorsement 0 A`)
+		7 vote 0 A               => endorsement 0 A`)
 }
 
 func TestTheConvictedCountWhereThereIsNoRace(t *testing.T) {
@@ -133,6 +133,18 @@ func TestDissentersAreShownTheCredentialOnce(t *testing.T) {
 		9 vote 1 B               =>`)
 }
 
+// The first-ranked operator has shown its vote to some, and is absent to this one.
+func TestAfterASplitRoundItWaitsToBePersuaded(t *testing.T) {
+	play(t, `
+		absent 0                 =>
+		holds A B                => vote 0 A
+		1 vote 0 A               =>
+		1-5 vote 1 A             => vote 1 A
+		6-11 vote 1 B            => show credential A to [0 6 7 8 9 10 11]
+		wait 199ms               =>
+		0 vote 0 B               => show credential B to [1 2 3 4 5], vote 2 B`)
+}
+
 func TestDissentersAreShownTheProof(t *testing.T) {
 	play(t, `
 		holds A B                => vote 0 A
@@ -153,8 +165,9 @@ func TestTheLastRoundWithoutACoordinatorIsNeverCutShort(t *testing.T) {
 	play(t, `
 		holds A                  => vote 0 A
 		0-4 vote 1 A             => vote 1 A
-		0-7 vote 2 nil           => vote 2 A, show credential A to [0 1 2 3 4 5 6 7], vote 3 A
-		0-7 vote 3 nil           => show credential A to [0 1 2 3 4 5 6 7]
+		0 vote 0 A               =>
+		0-7 vote 2 nil           => vote 2 A, show credential A to [0 1 2 3 4 5 6 7 8 9 10 11], vote 3 A
+		0-7 vote 3 nil           => show credential A to [0 1 2 3 4 5 6 7 8 9 10 11]
 		0 proposal 4 A           =>
 		wait 199ms               =>
 		wait 1ms                 => vote 4 A`)

@@ -35,7 +35,7 @@ type Ripeness struct {
 
 // pledgeLasts is how long a pledged claim keeps a junior one waiting, as a multiple of the rules' notice. Whoever can guess a name
 // can delay a race for it by this much.
-const pledgeLasts = 3
+const pledgeLasts = 4
 
 // Hear records the sightings that a peer has passed on.
 func (r *Ripeness) Hear(now time.Duration, m *wire.Notices) {

@@ -86,11 +86,11 @@ func TestAnOperatorThatKeepsAClaimOutLeavesRoundZeroOnceFiveAreAgainstIt(t *test
 
 func TestAnOperatorThatMissedTheNoticesFollowsThoseWhoDidNot(t *testing.T) {
 	r := newRigUnder(t, roster.DefaultRules())
-	claim, theft := r.claim(1), r.rival(1, 1)
+	claim, theft, mostOfAWait := r.claim(1), r.rival(1, 1), r.world.Rules().Notice()*4/5
 	r.batch(liars, nil, voteOn(r.bundle(9, theft)))
-	r.pass(time.Second)
+	r.pass(mostOfAWait)
 	r.batch(0b11_1110, nil, voteOn(r.bundle(1, claim)))
-	r.pass(time.Second)
+	r.pass(mostOfAWait)
 	r.expect(!r.holds(theft), "it has put the thief first")
 	r.batch(0b1100_0000, nil, voteOn(r.pack(1, claim)))
 	r.pass(40 * ms)
@@ -367,7 +367,7 @@ func TestAPledgeKeepsAThiefWaiting(t *testing.T) {
 	r.notice(9, patient)
 	r.pass(rules.Wait())
 	r.bundle(9, patient)
-	r.pass(rules.Notice())
+	r.pass(2 * rules.Notice())
 	r.expect(!r.holds(prompt) && !r.holds(patient), "the name has gone to the thief")
 	r.bundle(9, r.rival(1, 3))
 	r.pass(rules.Notice())
