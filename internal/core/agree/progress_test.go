@@ -142,7 +142,7 @@ func TestAfterASplitRoundItWaitsToBePersuaded(t *testing.T) {
 		1-5 vote 1 A             => vote 1 A
 		6-11 vote 1 B            => show credential A to [0 6 7 8 9 10 11]
 		wait 199ms               =>
-		0 vote 0 B               => show credential B to [1 2 3 4 5], vote 2 B`)
+		0 vote 0 B               => vote 2 B`)
 }
 
 func TestDissentersAreShownTheProof(t *testing.T) {

@@ -151,10 +151,13 @@ func (t *Table) askOutcome(s *slot) (wake time.Duration) {
 	}
 	if t.Now >= s.askAt {
 		// Never all: each reply is a whole certificate, and liars can make an operator need one in every race.
-		asked := t.Draw(2, t.Present)
-		if s.asks > 1 && t.Desk.Congested() {
-			asked = t.Draw(1, t.Present)
+		count, among := 2, t.Present
+		if s.asks == 0 {
+			among &= s.Endorsers() &^ t.view.Convicted // only those are likely to have it, but four of them may lie
+		} else if s.asks > 1 && t.Desk.Congested() {
+			count = 1
 		}
+		asked := t.Draw(count, among)
 		t.ask(asked, &wire.Want{Slot: s.ID, OnlyOutcome: true})
 		s.askAt = t.Now + outcomeOverdue<<min(s.asks/2, 2*maxDoublings) + t.Ripeness.Lag()
 		s.asks++
