@@ -19,6 +19,8 @@ const (
 	// A holder that is lost within promptly of the start is replaced by one more seat. After a later loss the notice goes to as
 	// many more seats as can lie. Otherwise liars who refused in turn, each at the last moment, could each add a whole wait.
 	promptly = 400 * time.Millisecond
+	// refusalTime is how long a busy seat may take to refuse a notice. It holds one for up to 124 ms, in case it can be passed on.
+	refusalTime = 200 * time.Millisecond
 	// laggardGrace is how long a claim that is safe to reveal waits for the rest of Config.Seats.
 	laggardGrace = 400 * time.Millisecond
 	// noticesPerWrite bounds the notices kept, which outlast a refused write, as a multiple of Config.MaxPending.
@@ -148,10 +150,7 @@ func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time
 	// The last holder may be the only honest one. It must have had the notice for the rules' Lead with some to spare, and for long
 	// enough that a refusal could have come back. The rules' full Wait is only there to give rivals a fair start, so it can
 	// count from the first holder.
-	wait := lastHoldersWait(rules)
-	if wait > 0 {
-		wait = max(wait, ws.seats.farthest(n.heldSince(last)))
-	}
+	wait := lastHoldersWait(rules, ws.seats.farthest(n.heldSince(last)))
 	at = last.Add(wait)
 	if fair := n.heldBy(1).Add(rules.Wait()); at.Before(fair) {
 		at = fair
@@ -163,7 +162,12 @@ func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time
 }
 
 // lastHoldersWait is how long a claim waits after the last of the seats that it needs was given its notice.
-func lastHoldersWait(rules roster.Rules) time.Duration { return (rules.Lead() + rules.Wait()) / 2 }
+func lastHoldersWait(rules roster.Rules, roundTrip time.Duration) time.Duration {
+	if rules.Notice() == 0 {
+		return 0
+	}
+	return max((rules.Lead()+rules.Wait())/2, roundTrip+refusalTime)
+}
 
 // safeWidth is the fewest seats that a claim may be revealed to: enough to include an honest one, unless the caller has
 // chosen to trust fewer.
@@ -222,7 +226,7 @@ func (ws *writes) earlyNotices(seat int) (digests []record.Digest) {
 // seat has had them since a round trip ago. But it could not refuse them until now, so the claim must still wait a round
 // trip more.
 func earlyAge(rules roster.Rules, tcp, tls time.Duration) time.Duration {
-	return max(0, min(tcp, tls, lastHoldersWait(rules)-max(tcp, tls)))
+	return max(0, min(tcp, tls, lastHoldersWait(rules, min(tcp, tls))-max(tcp, tls)))
 }
 
 // gaveEarly counts on a seat for the notices in a handshake that has just ended. It must be called before the connection is read,

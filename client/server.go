@@ -227,7 +227,7 @@ func (s *server) ignoresPings(now time.Time) (mute bool) {
 // ping asks for the server's status. The caller holds the lock.
 func (s *server) ping() {
 	s.pingID, s.pinged, s.unanswered = s.shard.lastID.Add(1), time.Now(), true
-	s.conn.Send(&wire.GetStatus{ID: s.pingID})
+	s.conn.Send(&wire.GetStatus{ID: s.pingID, Ping: true})
 }
 
 func (s *server) pong(m *wire.Status) {
@@ -256,7 +256,7 @@ func (s *server) recheck() {
 	s.mu.Lock()
 	s.rechecking = false
 	s.mu.Unlock()
-	s.send(&wire.GetStatus{ID: s.shard.lastID.Add(1)})
+	s.send(&wire.GetStatus{ID: s.shard.lastID.Add(1), Ping: true})
 }
 
 // probe asks the server for a short reply, and counts it as unheard until it says something. The caller holds the lock of shard.reads.

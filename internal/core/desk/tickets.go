@@ -103,17 +103,17 @@ func (d *Desk) Submit(c Client, r *record.Record, first bool) {
 // receive gives a ticket its record, and tells the peers what they must know of it at once. It reports false if there is no room.
 func (d *Desk) receive(t *ticket, r *record.Record) bool {
 	t.ripening = d.Ripeness.Of(d.Now, d.Now, d.Rules(), r)
+	if r.Version == 1 && d.Rules().Notice() > 0 {
+		d.flag(t) // the name is out even if the claim is turned away
+	}
 	// The notice makes the peers' wait run alongside this seat's. Without it they would answer the bundle and do the work
 	// much later, and the window would be steered blind.
 	if !t.ripening.Noticed && !d.takeNotice(&d.notices.urgent, t.client, r.Notice()) {
 		return false
 	}
-	if r.Version == 1 && d.Rules().Notice() > 0 {
-		d.flag(t)
-		if t.led() {
-			d.notices.throttle.Revealed++
-			d.pledges.revealed = append(d.pledges.revealed, revelation{t, d.Now})
-		}
+	if t.led() {
+		d.notices.throttle.Revealed++
+		d.pledges.revealed = append(d.pledges.revealed, revelation{t, d.Now})
 	}
 	t.record, t.ripeAt = r, max(t.ripening.At, d.Now)
 	return true

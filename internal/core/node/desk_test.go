@@ -229,6 +229,9 @@ func TestAClaimIsRefusedIfItsNoticeWouldBe(t *testing.T) {
 	r.expect(c.refused[wire.Overloaded] == 0, "it refuses too soon")
 	r.Desk().Submit(c, r.claim(2000), true)
 	r.expect(c.refused[wire.Overloaded] == 1, "it will bundle a claim that its peers cannot vote on")
+	r.pass(40 * ms)
+	flagged := func(m *wire.Notices) bool { return slices.Contains(m.Flags, wire.FlagOf(r.claim(2000))) }
+	r.expect(slices.ContainsFunc(sentTo[*wire.Notices](r, 1<<1), flagged), "a liar has seen the name too, and nobody is told")
 }
 
 func TestAnOutageDelaysThievesForAsLongAsItDoesClaimants(t *testing.T) {

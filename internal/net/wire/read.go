@@ -86,9 +86,19 @@ type History struct {
 func (m *History) Code(c *codec.Codec) { c.Uint64(&m.ID); codec.Pointers(c, &m.Records, MaxHistory) }
 
 // GetStatus requests a Status. It also serves to measure the round trip.
-type GetStatus struct{ ID uint64 }
+type GetStatus struct {
+	ID uint64
+	// Ping is for a client that writes. An operator leaves out its checkpoint, release and links, and answers only once it has
+	// read the notices and records that the client sent before.
+	Ping bool
+}
 
-func (m *GetStatus) Code(c *codec.Codec) { c.Uint64(&m.ID) }
+func (m *GetStatus) Code(c *codec.Codec) {
+	c.Uint64(&m.ID)
+	if c.More() {
+		c.Bool(&m.Ping)
+	}
+}
 
 // A State is how far a server is from serving.
 type State uint8

@@ -99,13 +99,16 @@ func TestEveryFieldTravels(t *testing.T) {
 
 // beforeItGrew returns m as an older release sends it, and the size of that, or -1 if its type has never grown.
 func beforeItGrew(m Message) (older Message, size int) {
-	status, grown := m.(*Status)
-	if !grown {
-		return nil, -1
+	switch m := m.(type) {
+	case *Status:
+		before := *m
+		before.Release, before.Links = "", nil
+		return &before, len(encode(&before)) - 2 // the lengths of those two
+	case *GetStatus:
+		before := GetStatus{ID: m.ID}
+		return &before, len(encode(&before)) - 1
 	}
-	before := *status
-	before.Release, before.Links = "", nil
-	return &before, len(encode(&before)) - 2 // the lengths of those two
+	return nil, -1
 }
 
 func TestEveryMessageIsDocumented(t *testing.T) {

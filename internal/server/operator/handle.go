@@ -53,9 +53,7 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 	case *wire.Question:
 		o.question(s, m)
 	case *wire.GetStatus:
-		status := o.Status()
-		status.ID = m.ID
-		s.Send(&status)
+		o.status(s, m)
 	case *wire.GetEvidence:
 		s.Send(o.evidence(m))
 	case *wire.GetWarrants:
@@ -93,6 +91,27 @@ func (o *Operator) handlePeer(s *session, m wire.Message) error {
 		budget.Charge(max(0, min(int(time.Since(began).Microseconds()), dearest*hearing(m))-hearing(m)))
 	})
 	return nil
+}
+
+// status answers a request for it. A ping waits behind its source's writes: a claimant takes the answer to mean that its notices have
+// been dealt with, and an operator that is seconds behind must not seem prompt.
+func (o *Operator) status(s *session, m *wire.GetStatus) {
+	if !m.Ping {
+		status := o.Status()
+		status.ID = m.ID
+		s.Send(&status)
+		return
+	}
+	pong := func() {
+		status := o.snapshot.Load().status
+		status.ID, status.Checkpoint = m.ID, nil
+		s.Send(&status)
+	}
+	if len(s.waiting) == 0 {
+		pong()
+	} else {
+		o.request(s, s.party, 1, pong)
+	}
 }
 
 func (o *Operator) evidence(m *wire.GetEvidence) *wire.Evidence {
