@@ -151,6 +151,9 @@ func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time
 	// enough that a refusal could have come back. The rules' full Wait is only there to give rivals a fair start, so it can
 	// count from the first holder.
 	wait := lastHoldersWait(rules, ws.seats.farthest(n.heldSince(last)))
+	if now.Before(ws.seats.busyUntil) {
+		wait += rules.Lead() // That holder may then be far, and as slow to pass the notice on as others were to refuse it.
+	}
 	at = last.Add(wait)
 	if fair := n.heldBy(1).Add(rules.Wait()); at.Before(fair) {
 		at = fair

@@ -57,6 +57,7 @@ type seat struct {
 	demoted   bool
 
 	notices         []record.Digest
+	flags           []wire.Flag
 	firsts, backups [][]byte
 }
 
@@ -134,14 +135,24 @@ func (ss *seats) pick(c class, count int, skip roster.Set) (picked roster.Set) {
 // passedOver returns those of the nearest count seats that will take a claim, but are demoted. Liars need never refuse anything, so
 // a Client that left out whoever does would end up with the liars and one busy honest seat.
 func (ss *seats) passedOver(count int) (seats roster.Set) {
-	for number := range ss.usable[claims].Seats() {
+	for number := range ss.nearest(count, ss.usable[claims]).Seats() {
+		if ss.all[number].demoted {
+			seats = seats.With(number)
+		}
+	}
+	return seats
+}
+
+// nearest returns those of some seats than which fewer than count are nearer, whatever the Client thinks of them.
+func (ss *seats) nearest(count int, among roster.Set) (seats roster.Set) {
+	for number := range among.Seats() {
 		nearer := 0
-		for other := range ss.usable[claims].Seats() {
+		for other := range among.Seats() {
 			if ss.all[other].roundTrip < ss.all[number].roundTrip {
 				nearer++
 			}
 		}
-		if ss.all[number].demoted && nearer < count {
+		if nearer < count {
 			seats = seats.With(number)
 		}
 	}
@@ -266,6 +277,11 @@ func (ss *seats) notify(number int, notice record.Digest) {
 	s.notices = append(s.notices, notice)
 }
 
+func (ss *seats) flag(number int, claim *record.Record) {
+	s := &ss.all[number]
+	s.flags = append(s.flags, wire.FlagOf(claim))
+}
+
 func (ss *seats) submit(number int, r *record.Record, first bool) {
 	if s := &ss.all[number]; first {
 		s.firsts = append(s.firsts, r.Bytes())
@@ -279,15 +295,18 @@ func (ss *seats) submit(number int, r *record.Record, first bool) {
 func (ss *seats) flush() {
 	for i := range ss.all {
 		s := &ss.all[i]
-		if s.conn != nil && len(s.firsts)+len(s.backups)+len(s.notices) > 0 {
+		if s.conn != nil && len(s.firsts)+len(s.backups)+len(s.notices)+len(s.flags) > 0 {
 			ss.shard.operators[i].used.Store(true)
+			for part := range slices.Chunk(s.flags, wire.MaxSubmit) {
+				s.conn.Send(&wire.Revealed{Names: part})
+			}
 			submit(s.conn, s.firsts, true)
 			submit(s.conn, s.backups, false)
 			for part := range slices.Chunk(s.notices, wire.MaxSubmit) {
 				s.conn.Send(&wire.Notify{Notices: part})
 			}
 		}
-		s.notices, s.firsts, s.backups = nil, nil, nil
+		s.notices, s.flags, s.firsts, s.backups = nil, nil, nil, nil
 	}
 }
 

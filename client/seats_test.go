@@ -555,3 +555,26 @@ func TestTheFirstRefusalForGoodWidensAWrite(t *testing.T) {
 	}
 	t.Fatal("the record reached a third seat only when it was overdue")
 }
+
+func TestANearSeatThatRefusedTheNoticeIsToldWhenTheNameIsOut(t *testing.T) {
+	const near, far = 0, 100 * time.Millisecond
+	s := newStage(t, 4, time.Second)
+	s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+		ping, isPing := m.(*wire.GetStatus)
+		if isPing && seat != near {
+			time.AfterFunc(far, func() { conn.Send(&wire.Status{ID: ping.ID, State: wire.Live, Roster: 1, Present: 0b1111}) })
+			return true
+		}
+		return seat == near && refuseAll(conn, m, wire.Overloaded)
+	})
+	dial := distantly(func(addr string) time.Duration {
+		if addr == s.Genesis.Roster.Operators[near].Addrs[0] {
+			return 0
+		}
+		return far
+	})
+	// On a busy machine a client may take the near seat for a far one. A claim fails once the test's time is up.
+	for attempt := 0; !seatsOf(seen[*wire.Revealed](s)).Has(near); attempt++ {
+		must(s.ClientWith(client.Config{Dial: dial}).Save(s.ctx, claim(s.Cluster, fmt.Sprintf("name-%d.ark", attempt), alice)))
+	}
+}

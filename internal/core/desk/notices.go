@@ -36,8 +36,9 @@ func (b *noticeBox) len() int { return b.ahead.Len() + b.urgent.Len() }
 // A notice is a client's, or else the flag of a claim that a client has revealed.
 type notice struct {
 	client  Client
-	digest  record.Digest
-	vigil   *vigil // of the flagged claim's slot; nil for a notice
+	digest  record.Digest // or for a flag, the start of the name's hash
+	flag    bool
+	vigil   *vigil // of the flagged claim's slot, if this seat has the claim
 	arrived time.Duration
 }
 
@@ -69,8 +70,23 @@ func (d *Desk) takeNotice(queue *lanes.Fair[Source, notice], c Client, digest re
 // already. A flag for which the seat's budget has no room in time is dropped, and the claim then depends on the other seats' flags.
 // Each claimant's flag waits in its own source's queue, so that a rival cannot hold it up, and the first to get through will do.
 func (d *Desk) flag(t *ticket) {
-	if v := t.vigil; !v.flagged && d.holdings.take(t.source, noticeBytes) {
-		d.notices.urgent.Push(t.source, notice{client: t.client, digest: record.Digest(t.slot.Name), vigil: v, arrived: d.Now}, noticeCost)
+	if !t.vigil.flagged {
+		d.queueFlag(notice{client: t.client, digest: record.Digest(t.slot.Name), vigil: t.vigil})
+	}
+}
+
+// Flag is flag for a claim that its client has submitted only to other seats, which may all be liars or far away.
+func (d *Desk) Flag(c Client, name wire.Flag) {
+	n := notice{client: c}
+	copy(n.digest[:], name[:])
+	d.queueFlag(n)
+}
+
+func (d *Desk) queueFlag(n notice) {
+	n.flag, n.arrived = true, d.Now
+	hasRoom := d.holdings.take(n.client.Source(), noticeBytes)
+	if hasRoom {
+		d.notices.urgent.Push(n.client.Source(), n, noticeCost)
 	}
 }
 
@@ -85,7 +101,7 @@ func (d *Desk) expireNotice(n notice) bool {
 		return false
 	}
 	d.holdings.give(n.client.Source(), noticeBytes)
-	if n.vigil == nil {
+	if !n.flag {
 		d.refuseNotice(n.client, n.digest, wire.Overloaded)
 	}
 	return true
@@ -119,9 +135,12 @@ func (d *Desk) passNotices() (wake time.Duration) {
 		source, n := queue.Pop()
 		d.holdings.give(source, noticeBytes)
 		switch {
-		case n.vigil == nil:
+		case !n.flag:
 			m.Notices = append(m.Notices, wire.Shorten(n.digest))
 			d.Ripeness.Notice(n.arrived, wire.Shorten(n.digest))
+		case n.vigil == nil:
+			m.Flags = append(m.Flags, wire.Flag(n.digest[:]))
+			d.Ripeness.Flag(n.arrived, wire.Flag(n.digest[:]))
 		case !n.vigil.flagged:
 			n.vigil.flagged = true
 			m.Flags = append(m.Flags, wire.Flag(n.digest[:]))

@@ -46,6 +46,9 @@ func (r *Ripeness) Hear(now time.Duration, m *wire.Notices) {
 // Notice records a sighting of a notice.
 func (r *Ripeness) Notice(now time.Duration, notice wire.ShortNotice) { r.notices.note(now, notice) }
 
+// Flag records a sighting of a name.
+func (r *Ripeness) Flag(now time.Duration, name wire.Flag) { r.names.note(now, name) }
+
 // Pledge records that a seat holds a claim which it has not been able to see through yet. The record need not be valid: its notice
 // shows that somebody knew the name by then.
 func (r *Ripeness) Pledge(now time.Duration, claim *record.Record) {

@@ -451,3 +451,17 @@ func TestRacesThatLiarsDragOutDoNotLimitASource(t *testing.T) {
 	r.pass(40 * ms)
 	r.expect(r.bundled(claim), "the liars have shut a source out")
 }
+
+func TestANameThatWasRevealedElsewhereIsFlaggedAndMakesAThiefJunior(t *testing.T) {
+	r := newRigUnder(t, roster.DefaultRules())
+	claim, theft, rules := r.claim(1), r.rival(1, 1), r.world.Rules()
+	r.Desk().Flag(new(caller), wire.FlagOf(claim))
+	r.pass(40 * ms)
+	flagged := func(m *wire.Notices) bool { return slices.Contains(m.Flags, wire.FlagOf(claim)) }
+	r.expect(slices.ContainsFunc(sentTo[*wire.Notices](r, 1<<1), flagged), "the peers are not told")
+	r.notice(9, theft)
+	r.pass(rules.Wait())
+	r.bundle(9, theft)
+	r.pass(40 * ms)
+	r.expect(!r.holds(theft), "the thief has had the lead")
+}

@@ -50,6 +50,8 @@ func Shorten(notice record.Digest) ShortNotice { return ShortNotice(notice[:]) }
 // A Flag says that a claim of some name has been revealed. It is the start of the name's hash.
 type Flag [8]byte
 
+func (f *Flag) Code(c *codec.Codec) { c.Fixed(f[:]) }
+
 // FlagOf returns the flag of a claim's name.
 func FlagOf(claim *record.Record) Flag {
 	name := claim.Slot().Name
@@ -67,7 +69,7 @@ type Notices struct {
 
 func (m *Notices) Code(c *codec.Codec) {
 	codec.List(c, &m.Notices, MaxNotices, func(n *ShortNotice, c *codec.Codec) { c.Fixed(n[:]) })
-	codec.List(c, &m.Flags, MaxNotices, func(f *Flag, c *codec.Codec) { c.Fixed(f[:]) })
+	codec.List(c, &m.Flags, MaxNotices, (*Flag).Code)
 }
 
 // Pledges shows claims that a seat has been given but has had to hold up, so that its peers keep later rivals waiting. The claims

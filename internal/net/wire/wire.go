@@ -40,7 +40,7 @@ var types = [...]Message{
 	23: &Batch{}, 24: &Pulse{}, 25: &Dossier{}, 26: &Want{}, 27: &Rejoin{}, 28: &Cleared{},
 	29: &Notices{}, 30: &Bundle{}, 31: &WantBundle{},
 	32: &Full{}, 33: &Relay{}, 34: &Taken{}, 35: &GetWarrants{}, 36: &Warrants{},
-	37: &Pledges{}, 38: &Padding{},
+	37: &Pledges{}, 38: &Padding{}, 39: &Revealed{},
 }
 
 var typeByte = func() map[reflect.Type]byte {
@@ -103,7 +103,7 @@ func Append(buf []byte, m Message) ([]byte, error) {
 func Keeps(typ byte) bool {
 	if int(typ) < len(types) {
 		switch types[typ].(type) {
-		case *Batch, *Pulse, *Question, *Statement, *Ask, *Watch, *Want, *Refusal, *Notify, *Notices, *WantBundle, *Taken, *Padding:
+		case *Batch, *Pulse, *Question, *Statement, *Ask, *Watch, *Want, *Refusal, *Notify, *Revealed, *Notices, *WantBundle, *Taken, *Padding:
 			return false
 		}
 	}

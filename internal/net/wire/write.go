@@ -24,6 +24,11 @@ type Notify struct{ Notices []record.Digest }
 
 func (m *Notify) Code(c *codec.Codec) { codec.List(c, &m.Notices, MaxSubmit, (*record.Digest).Code) }
 
+// Revealed asks a seat to flag names whose claims have just been submitted to others. It has no reply.
+type Revealed struct{ Names []Flag }
+
+func (m *Revealed) Code(c *codec.Codec) { codec.List(c, &m.Names, MaxSubmit, (*Flag).Code) }
+
 // Submit offers records to a seat. For each, the seat sends an Outcome once the record's slot is decided, or a Refusal.
 // Submitting again is harmless.
 type Submit struct {

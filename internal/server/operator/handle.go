@@ -37,6 +37,8 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 		o.write(s, len(m.Records), o.submit(s, s.allowance, m))
 	case *wire.Notify:
 		o.write(s, len(m.Notices), o.notify(s, s.allowance, m))
+	case *wire.Revealed:
+		o.write(s, len(m.Names), o.flag(s, s.allowance, m))
 	case *wire.Relay:
 		if !s.own {
 			return errNotOurs
@@ -136,7 +138,7 @@ func (o *Operator) watch(s *session, m *wire.Watch) {
 	})
 }
 
-// write has the loop run what submit or notify has left for it, which may be nil.
+// write has the loop run what submit, notify or flag has left for it, which may be nil.
 func (o *Operator) write(s *session, items int, event func()) {
 	if event != nil {
 		o.request(s, s.party, items, event)
@@ -152,6 +154,19 @@ func (o *Operator) notify(c desk.Client, source *admit.Source, m *wire.Notify) (
 	return func() {
 		for _, notice := range m.Notices {
 			o.node.Desk().Notify(c, notice)
+		}
+	}
+}
+
+// flag returns the event that gives the desk the names that a client has revealed elsewhere, or nil if its budget has no room.
+func (o *Operator) flag(c desk.Client, source *admit.Source, m *wire.Revealed) (event func()) {
+	paid := source.Notices.Take(len(m.Names))
+	if !paid {
+		return nil
+	}
+	return func() {
+		for _, name := range m.Names {
+			o.node.Desk().Flag(c, name)
 		}
 	}
 }

@@ -93,6 +93,8 @@ func (o *Operator) relay(s *session, m *wire.Relay) {
 	switch request := m.Message.(type) {
 	case *wire.Notify:
 		act = o.notify(client, s.allowance, request)
+	case *wire.Revealed:
+		act = o.flag(client, s.allowance, request)
 	case *wire.Submit:
 		act = o.submit(client, s.allowance, request)
 	case *wire.GetEvidence:

@@ -121,6 +121,11 @@ func (c *Caller) Handle(m wire.Message) bool {
 		} else {
 			front.Refuse(c.client, c.source, m, wire.Overloaded)
 		}
+	case *wire.Revealed:
+		paid := c.source.Notices.Take(len(m.Names))
+		if paid {
+			c.pass(m, 1+len(m.Names))
+		}
 	case *wire.Submit:
 		screened, cost := &wire.Submit{First: m.First}, 0
 		for _, r := range c.relay.shard.Screen(c.client, c.source, m) {
