@@ -282,7 +282,7 @@ func (w *world) checkpointVectors() (vectors vectorList) {
 	for seat := range operators {
 		operators[seat].Addrs = []string{"a:1", "a:2", "a:3"}
 	}
-	plain := must(json.Marshal(&roster.Genesis{Roster: must(roster.New("three shards, and no import", operators))}))
+	plain := must(json.Marshal(&roster.Genesis{Roster: must(roster.NewWithRules("three shards, and no import", vectorRules, operators))}))
 	add("an empty start, where there was no import", ok, &CertifiedCheckpoint{Checkpoint: Checkpoint{Shard: 2}}).Genesis = plain
 	add("an import, where there was none", invalid, w.checkpoint(0, w.start, 1)).Genesis = plain
 	return vectors

@@ -69,7 +69,7 @@ func newWorld() *world {
 	for seat := range 13 {
 		operators = append(operators, operator(holder(1, seat)))
 	}
-	w := &world{genesis: &roster.Genesis{Roster: must(roster.New("test vectors", operators)), Mirrors: []string{"m:1"}}}
+	w := &world{genesis: &roster.Genesis{Roster: must(roster.NewWithRules("test vectors", vectorRules, operators)), Mirrors: []string{"m:1"}}}
 
 	// The claim to be imported is signed while the genesis file has no import yet, and so for the enrolment id.
 	w.imported = w.claim(nameIn(0, "imported"), "alice")
@@ -229,3 +229,6 @@ func (t tree) path(name record.NameHash) (p Path) {
 
 // encode writes a value even if it is over its limits.
 func encode(v codec.Value) []byte { return codec.Append(nil, v) }
+
+// vectorRules are spelt out, so that the published vectors do not change with the defaults.
+var vectorRules = roster.Rules{NoticeMS: 1300, ClaimBytes: 2_500_000, UpdateBytes: 500_000, BurstSeconds: 2}

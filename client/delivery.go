@@ -76,8 +76,12 @@ func (ws *writes) reveal(w *write, audience roster.Set, now time.Time) {
 			ws.sendBackup(w, seat)
 		}
 	}
+	if w.notice == nil {
+		return
+	}
+	w.notice.revealed = true
 	// When the near seats are too busy, those that take a claim are the liars and a far one, whose flag would come after a thief's notice.
-	if w.notice != nil && w.notice.wait > 0 && now.Before(ws.seats.waryUntil) {
+	if w.notice.wait > 0 && now.Before(ws.seats.waryUntil) {
 		for seat := range (ws.seats.nearest(ws.safeWidth(), ws.seats.connected&^ws.seats.mute) &^ w.holders).Seats() {
 			ws.seats.flag(seat, w.record)
 		}

@@ -36,6 +36,8 @@ type notice struct {
 	began   time.Time
 	// wait is what the rules ask for. While it is 0 nothing is sent, and the holders are only the seats that are ready for the claim.
 	wait time.Duration
+	// revealed is set once its claim has left this process.
+	revealed bool
 	// hedged is set once a holder has been lost late.
 	hedged bool
 	// short is set while it needs more holders than there are seats to take it.
@@ -151,7 +153,7 @@ func (ws *writes) audience(w *write, now time.Time) (to roster.Set, at time.Time
 	// enough that a refusal could have come back. The rules' full Wait is only there to give rivals a fair start, so it can
 	// count from the first holder.
 	wait := lastHoldersWait(rules, ws.seats.farthest(n.heldSince(last)))
-	if now.Before(ws.seats.busyUntil) {
+	if now.Before(ws.seats.busyUntil) && !n.revealed {
 		wait += rules.Lead() // That holder may then be far, and as slow to pass the notice on as others were to refuse it.
 	}
 	at = last.Add(wait)
