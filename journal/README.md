@@ -27,6 +27,7 @@ measures only that one: read it as history. Other pages from that time describe 
 | [theft-under-load](theft-under-load.md) | keeping that so beside a mob, and while an honest operator is down |
 | [siege](siege.md) | which of the liars' moves stalled the registry, and why |
 | [rounds](rounds.md) | settling a race without a panel |
+| [stalled-checkpoints](stalled-checkpoints.md) | passing in place of a nil vote, and what else kept starved operators from a checkpoint |
 | [split-votes](split-votes.md) † | the panel, which those rounds replaced |
 | [batching](batching.md) | one signature and one fsync for many votes |
 | [fresh-reads](fresh-reads.md) | proving that an answer is the newest |

@@ -2,7 +2,7 @@
 
 Someone who wrote none of the code recorded what clients sent and got back while operators failed under load, and held the records against the promises. This check adds what
 [the last](redesign-check.md) lacked: shards, standalone mirrors, changes of roster, determined liars and overload, together with faults.
-**There was no wrong answer, and no write was seen to be lost. Two runs failed by stalling, and neither cause is mended.** Thieves take far fewer claims than before, unless processors are short.
+**There was no wrong answer, and no write was seen to be lost. Two runs failed by stalling, and neither cause was mended then.** [They have since been traced, and mended in part](stalled-checkpoints.md). Thieves take far fewer claims than before, unless processors are short.
 
 ## The runs
 
@@ -50,11 +50,12 @@ The counts are `arkcheck`'s comparisons in those 20 histories.
   so two were still out when the run was judged. It then mended by itself. A build that logged the rounds showed the first checkpoints taking 20 to 40 s and 6 or more rounds, which had grown to 11 s each by round 12.
   The likely cause is that all 9 starved operators must validate a draft of tens of thousands of slots in one round, and that timers grow without bound. From round 17 a recovering coordinator is waited for, too.
   The failed run's own rounds were not seen, so nothing was changed. **The later passes are no cure**: in them, recovery still took 98 to 119 s. Worth trying: smaller drafts in late rounds, and always skipping a coordinator that itself says that it is not live.
+  *Later: those guesses were [mostly wrong](stalled-checkpoints.md).*
 - **`spread` stopped for good, with five operators that had no memory.** That is [the documented limit](../docs/threat-model.md#a-wiped-operator-with-4-silent). The newcomer was not yet in when the rollback came, 21 s after the change was submitted, since each shard made only 5 checkpoints
   in the whole run. The wipe followed, and the gang's two seats rejoin as if wiped when their attack ends. The run was interrupted during its last lookups. Its schedule trusts to timing to stay within four faults, so `spread-rollback` and `spread-wipe` were written, which cannot have more than four lasting faults.
   They are weaker, in that no run has both a wipe and a rollback beside a newcomer. `ousting` lost a rollback for the same reason, before it was first run.
   A second reader confirmed the five faults from the logs, but **did not rule out a bug before them**: the newcomer went uncleared for 17 s beside only four, which looks like the stall above. Nor are the two schedules
-  a replacement. They also lack a forging liar beside a rollback, and any need for prompt admission. So `spread` stays, and still fails; its later faults should wait for each recovery.
+  a replacement. They also lack a forging liar beside a rollback, and any need for prompt admission. So `spread` stays, and [still fails in half of its runs](stalled-checkpoints.md#the-numbers); its later faults should wait for each recovery.
 - **The earlier theft is cured.** Where thieves took 85 of 89 claims beside one killed operator and 238 of 244 beside two paused, they now took 0 of 155 and 0 of 286, at b5c6e60. Claims wait or are refused instead.
 - **The start of a larger outage still costs names.** In that run they took 51 of the 203 claims begun in the three seconds around the start of a partition that they bridged, and 16 when all 9 honest operators were killed.
 - **Where processors are short, theft is not "a few".** In the first 5 s of `swamped-roster`, before any fault and at 1,500 claims a second, two liars took 63 of 222 and 81 of 219 sampled claims.
