@@ -62,3 +62,6 @@ Tests that offer a fixed load need a machine that can bear it. `TestSmoke` took 
 claims refused instead. A tenth of the load still took 1.3 cores, and a profile showed no one cause. So on a small machine the test now [spreads its operations out](changed-tests.md#under-stalls).
 
 With three or four copies on 2 cores, `TestEveryFaultOnPackets` and, under the race detector, `TestACrowdWritesThroughMirrorsWhileAnOperatorDies` fail by refusals and time-outs. With one copy they pass, and they were left as they are.
+Under the race detector 13 operators take 5 s to start on 2 cores, up to 19 s with two copies, and more than their 30 s with three. `TestAClaimReportsWhoHasTheNameNow`, which has 13, ran out of time once in three runs with stalls as well.
+
+As a model of the machine that failed, `make test-go test-race CORES=32` with `GOMAXPROCS=32` on 6 shared vCPUs passed its one run, in under 8 minutes.
