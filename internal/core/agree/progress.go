@@ -328,9 +328,10 @@ func (s *Slot) backed(r *round) record.Digest {
 }
 
 // promising reports whether five back a record, and all the others may yet vote for it. Another round would then be a detour.
+// The others cannot tell that an operator is locked against that record, so it moves on, and they follow once they hear that.
 func (s *Slot) promising(r *round) bool {
 	backed := s.backed(r)
-	return !backed.IsZero() && (r.votes.heard&^r.votes.naming(backed)|s.reaching(s.current+1))&^s.view.Convicted == 0
+	return !backed.IsZero() && s.mayVote(backed) && (r.votes.heard&^r.votes.naming(backed)|s.reaching(s.current+1))&^s.view.Convicted == 0
 }
 
 // passers returns the operators that have passed in a round, and have not voted in it since.

@@ -260,6 +260,18 @@ func TestARoundDoesNotLingerForOneWhoHasLeft(t *testing.T) {
 		1 proposal 5 A           => vote 5 A`)
 }
 
+// Liars have completed A's proof for this operator alone. The others take its pass for lateness, and would linger in every round
+// whose eager coordinator proposes before it is shown that proof.
+func TestARoundDoesNotLingerForAVoteThatTheLockForbids(t *testing.T) {
+	play(t, `
+		checkpoint               =>
+		holds A B                => vote 0 A
+		proof 4 A                => endorsement 4 A, vote 4 A
+		0-7 vote 5 B             => show proof 4 A to [1]
+		wait 1s                  => proposal 5 nil
+		wait 400ms               => show proof 4 A to [2]`)
+}
+
 // A lying coordinator must not be able to hold a round open, by proposing two things.
 func TestARoundDoesNotLingerForARecordThatIsOpposed(t *testing.T) {
 	play(t, `

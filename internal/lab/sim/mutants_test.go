@@ -85,6 +85,7 @@ var progress = []mutation{
 	{"no staying for late votes", rounds, agreeTests, []string{"r.quorate+s.timer(patience)", "0"}},
 	{"no lingering", rounds, agreeTests, []string{"s.timer(s.view.Linger)", "0"}},
 	{"no end to lingering when one has left", rounds, agreeTests, []string{"|s.reaching(s.current+1))", ")"}},
+	{"lingering in spite of a lock", rounds, agreeTests, []string{" && s.mayVote(backed)", ""}},
 	{"no following five votes", rounds, agreeTests, []string{"cmp.Or(s.backed(r), ", "cmp.Or("}},
 	{"no restating a pass", rules, nodeTests, []string{"else if r.passed", "else if false"}},
 	{"no rest after a survey", "node/node.go", nodeTests, []string{"restFactor*(", "0*restFactor*("}},
