@@ -310,15 +310,17 @@ func (c *conn) recv() (wire.Message, error) {
 	if size < 0 || size > c.limits.Message {
 		return nil, fmt.Errorf("%w: a message of %d bytes", record.ErrTooLarge, size)
 	}
-	var buf []byte
-	if !wire.Keeps(prefix[4]) {
-		borrowed := borrow(min(size, chunkBytes))
-		buf = *borrowed
-		defer recycle(borrowed)
-	}
+	kept := wire.Keeps(prefix[4])
 	c.in.Discard(4)
+	var buf []byte
+	var borrowed *[]byte
 	reserved := 0
-	defer func() { c.limits.Pool.release(reserved) }()
+	defer func() {
+		c.limits.Pool.release(reserved)
+		if borrowed != nil {
+			recycle(borrowed)
+		}
+	}()
 	for have := 0; have < size; have = len(buf) {
 		more := min(size-have, max(chunkBytes, 4*have))
 		stillOpen := c.limits.Pool.reserve(more, c.isClosed)
@@ -326,6 +328,10 @@ func (c *conn) recv() (wire.Message, error) {
 			return nil, net.ErrClosed
 		}
 		reserved += more
+		if have == 0 && !kept { // no sooner, or a reader that waits for room would hold some already
+			borrowed = borrow(more)
+			buf = *borrowed
+		}
 		buf = slices.Grow(buf, more)[:have+more]
 		c.receiving(cap(buf))
 		if _, err := io.ReadFull(c.in, buf[have:]); err != nil {

@@ -1,17 +1,21 @@
 package transport
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math/big"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -204,4 +208,35 @@ func TestASmallMessageIsNotChargedForALargeOnesBuffer(t *testing.T) {
 	if held := pool.held.Load(); held == 0 || held > 1024 {
 		t.Fatalf("a message of a few bytes counts as %d", held)
 	}
+}
+
+// Five bytes from each of a mob's connections would otherwise take a quarter of a megabyte that no Pool counts.
+func TestAReaderThatWaitsForRoomHoldsNoBuffer(t *testing.T) {
+	pool := NewPool(1 << 20)
+	pool.reserved.Store(2 << 20)
+	_, server := pair(t, Limits{Message: 1 << 20, Queue: 1 << 20, Pool: pool})
+	c := server.(*conn)
+	notify, _ := wire.Append(binary.BigEndian.AppendUint32(nil, chunkBytes), &wire.Notify{})
+	c.in = bufio.NewReader(closing{bytes.NewReader(notify), c})
+
+	runtime.GC() // two collections empty the shared buffers
+	runtime.GC()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := server.Recv()
+	runtime.ReadMemStats(&after)
+	if taken := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, net.ErrClosed) || taken >= chunkBytes {
+		t.Fatalf("it took %d bytes, and ended with %v", taken, err)
+	}
+}
+
+// closing closes a connection as it is read from.
+type closing struct {
+	io.Reader
+	conn Conn
+}
+
+func (c closing) Read(p []byte) (int, error) {
+	c.conn.Close()
+	return c.Reader.Read(p)
 }
