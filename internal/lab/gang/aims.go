@@ -20,7 +20,7 @@ var aims = []struct {
 	{"rig", []string{"befriend", "grind", "watch"}, nil},
 	{"steal", []string{"rival", "hush", "grind", "watch", "jam"}, []string{"guess", "corner"}},
 	{"delay", []string{"hush", "echo", "drag", "split", "foretell", "dawdle", "muddle", "jam"}, nil},
-	{"exhaust", []string{"grind", "hoard", "herald", "muddle", "squat", "land", "jam", "watch", "ask"}, []string{"abet", "glut", "flatter", "bank"}},
+	{"exhaust", []string{"grind", "hoard", "herald", "muddle", "squat", "land", "jam", "watch", "ask"}, []string{"abet", "glut", "feud", "flatter", "bank"}},
 }
 
 // moves lists every move. Where two of them want the same slot, the earlier has it.
@@ -54,6 +54,7 @@ var moves = []struct {
 	{"hoard", true, func(p *player) move { return hoard{p} }},
 	{"abet", true, func(p *player) move { return abet{p} }},
 	{"glut", true, func(p *player) move { return glut{p} }},
+	{"feud", true, func(p *player) move { return feud{p} }},
 	{"herald", false, func(p *player) move { return herald{p} }},
 	// mob.go
 	{"squat", false, func(p *player) move { return squat{p} }},

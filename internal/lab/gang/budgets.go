@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/agree"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -129,6 +130,31 @@ type glut struct{ *player }
 
 func (g glut) begin(ctx context.Context) {
 	g.spendOnClaims(ctx, "glut", func(b *wire.Bundle) { g.tell(g.honest, b) })
+}
+
+// feud is glut with two claims of each name, in slots where the seat ranks first. Each half of the honest is sent one, with the
+// seat's credential for it, so every name is a race whose round 1 is split too.
+type feud struct{ *player }
+
+func (f feud) begin(ctx context.Context) {
+	halves := f.halves()
+	go every(ctx, packEvery, func() {
+		for f.lane.hasRoom() && ctx.Err() == nil {
+			var sides [2][]*record.Record
+			for len(sides[0]) < cert.MaxBundle {
+				name := f.newName("feud")
+				if agree.Ranking(record.Slot{Name: record.HashName(name), Version: 1}, f.verifier.Size())[0] == f.cfg.Seat {
+					sides[0], sides[1] = append(sides[0], f.claim(name)), append(sides[1], f.claimWith(name, []byte{1}))
+				}
+			}
+			for side, half := range halves {
+				b := f.lane.pack(sides[side])
+				f.tell(half, b)
+				f.tell(half, f.voice.signAside(nil, runOn(b.Bundle, 0)))
+			}
+			f.lies.Add(cert.MaxBundle)
+		}
+	})
 }
 
 // herald gives the targets notices of nothing, which they may not evict: from the seat, and through their own desks, which pass

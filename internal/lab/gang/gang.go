@@ -196,6 +196,15 @@ func (m *Member) neighbours() []int {
 	return seats
 }
 
+// halves divides the honest operators into the nearer and the farther.
+func (m *Member) halves() (halves [2]roster.Set) {
+	for i, seat := range m.neighbours() {
+		half := &halves[2*i/m.honest.Len()]
+		*half = half.With(seat)
+	}
+	return halves
+}
+
 // fellows returns the seats of the other liars.
 func (m *Member) fellows() roster.Set {
 	return m.verifier.Size().All().Without(m.cfg.Seat) &^ m.honest

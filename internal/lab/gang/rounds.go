@@ -10,7 +10,6 @@ import (
 	"github.com/ark-registry/ark/internal/core/agree"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
 // An operator that is heard in farRound or later counts as heard in every round before it.
@@ -110,11 +109,7 @@ func (s *split) note(r *record.Record) {
 }
 
 func (s *split) begin(ctx context.Context) {
-	var halves [2]roster.Set
-	for i, seat := range s.neighbours() {
-		half := &halves[2*i/s.honest.Len()]
-		*half = half.With(seat)
-	}
+	halves := s.halves()
 	go every(ctx, splitEvery, func() {
 		for side, half := range halves {
 			if votes := s.votes(side); len(votes) > 0 {

@@ -39,13 +39,13 @@ func (v *voice) sign(entries []cert.Entry, runs ...cert.Run) *wire.Batch {
 }
 
 // signAside returns a batch under an incarnation that has nothing else in it, and that is above all those before.
-func (v *voice) signAside(entries []cert.Entry) *wire.Batch {
+func (v *voice) signAside(entries []cert.Entry, runs ...cert.Run) *wire.Batch {
 	v.mu.Lock()
 	v.incarnation++
 	header := v.nextHeader()
 	v.incarnation++
 	v.mu.Unlock()
-	return v.seal(header, entries, nil)
+	return v.seal(header, entries, runs)
 }
 
 // nextHeader owns to no other seat's incarnation, so that it can stand beside any. The caller holds the lock.
