@@ -123,7 +123,9 @@ func (d *Desk) Review() {
 	d.reviewOutbox()
 	d.reviewFlights()
 	d.reviewPledges()
-	d.notices.urgent.Trim(func(_ Source, n notice) bool { return d.expireNotice(n) })
+	expired := func(_ Source, n notice) bool { return d.expireNotice(n) }
+	d.notices.urgent.Trim(expired)
+	d.notices.owed.Trim(expired)
 }
 
 // retryAfter is the least that a refused client is told to wait. Each is told a different time, or they would all be back at once.

@@ -26,12 +26,18 @@ type noticeBox struct {
 	// The notices of claims to come are throttled under overload. Those of claims that are here already, and flags, go first,
 	// but a mob can send those too, so they leave the others half of the budget.
 	ahead, urgent lanes.Fair[Source, notice]
-	throttle      lanes.Throttle
-	budget        lanes.Budget
-	due           time.Duration
+	// The flags of claims that had the lead are urgent too, and wait apart. Their claimants count on them, and the other flags cost
+	// a mob so little that it could crowd these out while the seat still took notices.
+	owed     lanes.Fair[Source, notice]
+	throttle lanes.Throttle
+	budget   lanes.Budget
+	due      time.Duration
 }
 
-func (b *noticeBox) len() int { return b.ahead.Len() + b.urgent.Len() }
+func (b *noticeBox) len() int { return b.ahead.Len() + b.urgent.Len() + b.owed.Len() }
+
+// share returns how much of some room a queue gets: as far as it needs them, half, and whatever the others leave.
+func share(room, own, others int) int { return min(max(room/2, room-others), own) }
 
 // A notice is a client's, or else the flag of a claim that a client has revealed.
 type notice struct {
@@ -70,8 +76,12 @@ func (d *Desk) takeNotice(queue *lanes.Fair[Source, notice], c Client, digest re
 // already. A flag for which the seat's budget has no room in time is dropped, and the claim then depends on the other seats' flags.
 // Each claimant's flag waits in its own source's queue, so that a rival cannot hold it up, and the first to get through will do.
 func (d *Desk) flag(t *ticket) {
+	queue := &d.notices.urgent
+	if t.led() {
+		queue = &d.notices.owed
+	}
 	if !t.vigil.flagged {
-		d.queueFlag(notice{client: t.client, digest: record.Digest(t.slot.Name), vigil: t.vigil})
+		d.queueFlag(queue, notice{client: t.client, digest: record.Digest(t.slot.Name), vigil: t.vigil})
 	}
 }
 
@@ -79,14 +89,14 @@ func (d *Desk) flag(t *ticket) {
 func (d *Desk) Flag(c Client, name wire.Flag) {
 	n := notice{client: c}
 	copy(n.digest[:], name[:])
-	d.queueFlag(n)
+	d.queueFlag(&d.notices.urgent, n)
 }
 
-func (d *Desk) queueFlag(n notice) {
+func (d *Desk) queueFlag(queue *lanes.Fair[Source, notice], n notice) {
 	n.flag, n.arrived = true, d.Now
 	hasRoom := d.holdings.take(n.client.Source(), noticeBytes)
 	if hasRoom {
-		d.notices.urgent.Push(n.client.Source(), n, noticeCost)
+		queue.Push(n.client.Source(), n, noticeCost)
 	}
 }
 
@@ -120,17 +130,20 @@ func (d *Desk) passNotices() (wake time.Duration) {
 	rate := lanes.NoticeRate(d.Rules())
 	room := max(0, min(wire.MaxNotices, int(box.budget.Left(d.Now, rate))))
 	box.ahead.Trim(func(_ Source, n notice) bool { return d.expireNotice(n) })
-	ahead := box.throttle.Take(d.Now, min(max(room/2, room-box.urgent.Len()), box.ahead.Len()))
-	urgent := min(room-ahead, box.urgent.Len())
-	if urgent+ahead == 0 {
+	ahead := box.throttle.Take(d.Now, share(room, box.ahead.Len(), box.urgent.Len()+box.owed.Len()))
+	owed := share(room-ahead, box.owed.Len(), box.urgent.Len())
+	urgent := min(room-ahead-owed, box.urgent.Len())
+	if owed+urgent+ahead == 0 {
 		return box.due
 	}
 	box.throttle.Noticed += ahead
 	m := new(wire.Notices)
-	for i := range urgent + ahead {
-		queue := &box.urgent
-		if i >= urgent {
-			queue = &box.ahead
+	for i := range owed + urgent + ahead {
+		queue := &box.ahead
+		if i < owed {
+			queue = &box.owed
+		} else if i < owed+urgent {
+			queue = &box.urgent
 		}
 		source, n := queue.Pop()
 		d.holdings.give(source, noticeBytes)

@@ -25,8 +25,9 @@ var (
 	bundleRate = Rate{float64(time.Second / BundleEvery), 500}.lenient()
 	// bodyRate is for the records that a peer hands over apart from bundles. They open no slot, so add nothing to the ledger.
 	bodyRate = Rate{512 << 10, 2 << 20}
-	// replyRate is for what a peer can draw out of this operator by asking, or by voting against it. It has as much again for
-	// copies of bundles, without which it cannot read votes, so that its need for certificates never costs it those.
+	// replyRate is for what a peer can draw out of this operator by asking. It has as much again for copies of bundles, without
+	// which it cannot read votes, so that its need for certificates never costs it those. And it has as much again for what it is
+	// shown in races, since liars can make as many of those as they like.
 	replyRate = Rate{2 << 20, 8 << 20}
 )
 
@@ -35,6 +36,7 @@ type Lane struct {
 	records                  [Classes]Budget
 	bundles, notices, bodies Budget
 	pledges, replies, copies Budget
+	showings                 Budget
 	held, queued, lonely     int
 	barredUntil              time.Duration
 }
@@ -164,6 +166,11 @@ func (l *Lane) TakeCopy(now time.Duration, bytes int) bool {
 // TakeReply reports whether the seat may be sent so many more bytes on its own prompting.
 func (l *Lane) TakeReply(now time.Duration, bytes int) bool {
 	return l.replies.Take(now, replyRate, bytes)
+}
+
+// TakeShowing reports whether the seat may be shown a proof or a credential of so many bytes, for which it has not asked.
+func (l *Lane) TakeShowing(now time.Duration, bytes int) bool {
+	return l.showings.Take(now, replyRate, bytes)
 }
 
 // Vacate hands the lane to a seat's new holder, who owes nothing of its last one's debts.

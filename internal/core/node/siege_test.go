@@ -209,6 +209,48 @@ func TestAPeersNeedForCertificatesDoesNotCostItBundles(t *testing.T) {
 	r.expect(len(sentTo[*wire.Dossier](r, 1<<2)) < 5000 && len(sentTo[*wire.Bundle](r, 1<<2)) == 1, "the two do not have budgets of their own")
 }
 
+// Liars make races of their own, and complete each proof for this operator alone, which shows it to the peers that vote otherwise.
+func TestPersuadingAPeerDoesNotCostItItsReplies(t *testing.T) {
+	r := newRig(t)
+	decided := r.claim(0)
+	r.decide(decided)
+	for i := range 12 {
+		claims, rivals := r.claims(1+i*cert.MaxBundle, cert.MaxBundle), []*record.Record{}
+		for j := range claims {
+			rivals = append(rivals, r.rival(1+i*cert.MaxBundle+j, 1))
+		}
+		r.batch(liars|0b1_1110, nil, voteOn(r.bundle(9, claims...)))
+		r.pass(20 * ms)
+		dissent := voteOn(r.bundle(10, rivals...))
+		dissent.Round = 1
+		r.batch(0b11_1110_0000, nil, dissent)
+		r.pass(20 * ms)
+	}
+	shown := len(sentTo[*wire.Dossier](r, 1<<5))
+	for range 1000 {
+		r.hear(5, &wire.Want{Slot: decided.Slot(), OnlyOutcome: true})
+	}
+	replies := len(sentTo[*wire.Dossier](r, 1<<5)) - shown
+	r.expect(shown > 2000 && shown < 12*cert.MaxBundle && replies == 1000, "it has shown %d proofs, and then sent %d replies", shown, replies)
+}
+
+// The seat has taken the claim's notice, so the claimant counts on its flag. A flag of nothing costs a mob eight bytes.
+func TestAMobsFlagsDoNotCrowdOutThatOfAClaimWithTheLead(t *testing.T) {
+	rules := roster.DefaultRules()
+	rules.ClaimBytes, rules.BurstSeconds = 30_000, 1
+	r, claimant := newRigUnder(t, rules), new(caller)
+	claim := r.claim(1)
+	r.Desk().Notify(claimant, claim.Notice())
+	r.pass(rules.Wait())
+	for i := range 1000 {
+		r.Desk().Flag(new(caller), wire.Flag{byte(i), byte(i >> 8)})
+	}
+	r.Desk().Submit(claimant, claim, false)
+	r.pass(100 * ms)
+	flagged := func(m *wire.Notices) bool { return slices.Contains(m.Flags, wire.FlagOf(claim)) }
+	r.expect(slices.ContainsFunc(sentTo[*wire.Notices](r, 1<<1), flagged), "the peers are not told")
+}
+
 func TestAnOperatorThatIsBehindWithEveryLaneShutsNone(t *testing.T) {
 	r := newRig(t)
 	for seat := 1; seat <= 5; seat++ {

@@ -92,7 +92,7 @@ func (t *Table) Restate() {
 func (s *slot) Show(to roster.Set, proof *cert.Quorum, credential *cert.Signed) {
 	t, d := s.table, &wire.Dossier{Slot: s.ID, Quorum: proof, Credential: credential}
 	for seat := range (to & t.Present).Seats() {
-		if t.Lanes[seat].TakeReply(t.Now, d.Size()) {
+		if t.Lanes[seat].TakeShowing(t.Now, d.Size()) {
 			t.Send(seat, d)
 		}
 	}
