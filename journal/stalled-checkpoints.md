@@ -9,7 +9,7 @@ The stall is cured in part: see [what falls short](#what-falls-short).
 
 | What the logs showed | The cure |
 |---|---|
-| A starved operator hears no pulse for a second, takes the coordinator for absent, and votes nil for good. With four faults all 9 votes are needed. In eight of one checkpoint's rounds 7 to 16, from 3 to 8 voted for the draft and the rest nil. Each dead round was then sat out, for 19 s by round 17. | From round 4 an operator **passes** instead, and may still vote. Nine passes end a round. One who came early stays for 2G after the ninth is heard. |
+| A starved operator hears no pulse for a second, takes the coordinator for absent, and votes nil for good. With four faults all 9 votes are needed. In eight of one checkpoint's rounds 7 to 16, from 3 to 8 voted for the draft and the rest nil. Each dead round was then sat out, for 19 s by round 17. | From round 4 an operator **passes** instead, and may still vote. Nine passes end a round, [since](attack-round-2.md) only that of an absent coordinator. One who came early stays for 2G after the ninth is heard. |
 | With 18,000 slots undecided, the review that visits them all took half of the loop's processor time. One that outlasts its period is due again at once, and the peers got 3 ms in between. | That *survey* rests for four times as long as it took. |
 | An operator that lacked 479 of the listed certificates sent 4,750 requests in 28 s, since it asked again for all every 750 ms. | It allows 4 ms more for each. |
 | Eight had voted, and left the round just before the ninth could; and again in the next. | A *promising* round lingers for 30G. So that a lying coordinator cannot use that, everyone follows five votes. |

@@ -303,7 +303,8 @@ func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
 		r.quorate = now
 	}
 	switch {
-	case s.current >= FirstCoordinated && r.passers().Len() >= s.view.Size.Quorum():
+	case s.skipped() && r.passers().Len() >= s.view.Size.Quorum():
+		// A coordinator that is present may only now be learning of the round, from these very passes.
 		return now
 	case !r.restored && !r.endorsed && s.promising(r):
 		return r.quorate + s.timer(s.view.Linger)

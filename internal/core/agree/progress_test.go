@@ -206,14 +206,27 @@ func TestAnOperatorThatHasPassedStillVotes(t *testing.T) {
 
 func TestAPassIsTakenBackByAVote(t *testing.T) {
 	play(t, `
+		absent 0                 =>
 		holds A                  => vote 0 A
 		1-5 vote 2 A             => vote 2 A
-		1-8 proposal 4 nil       =>
+		1-7 proposal 4 nil       => proposal 4 nil
 		0 proposal 4 A           => vote 4 A
 		1 vote 4 A               =>
-		9 proposal 4 nil         =>
+		8-9 proposal 4 nil       =>
 		1 proposal 5 A           =>
 		10 proposal 4 nil        => vote 5 A`)
+}
+
+// Four of the passes may be liars', shown only to the five who came early. The coordinator hears of the round by those five's passes.
+// If they left now, they would be as far ahead of the next coordinator, in round after round.
+func TestNinePassesDoNotCutShortACoordinatorThatIsPresent(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		1-5 vote 2 A             => vote 2 A
+		4-11 proposal 4 nil      =>
+		wait 1s                  => proposal 4 nil
+		wait 399ms               =>
+		0 proposal 4 A           => vote 4 A`)
 }
 
 // It would otherwise be a whole round ahead for good, and never endorse with the rest.

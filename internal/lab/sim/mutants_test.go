@@ -83,6 +83,7 @@ var progress = []mutation{
 	{"no asking for a second record", rounds, nodeTests, []string{"h.Need(record.Digest{})", ""}},
 	{"no voting after a pass", rounds, agreeTests, []string{"if r.voted {\n\t\treturn Never", "if r.voted || r.passed {\n\t\treturn Never"}},
 	{"no leaving after nine passes", rounds, agreeTests, []string{"r.passers().Len() >= s.view.Size.Quorum()", "false"}},
+	{"leaving a present coordinator after nine passes", rounds, agreeTests, []string{"case s.skipped() && ", "case s.current >= FirstCoordinated && "}},
 	{"no taking back a pass", rounds, agreeTests, []string{" &^ r.votes.heard\n", "\n"}},
 	{"no staying for late votes", rounds, agreeTests, []string{"r.quorate+s.timer(patience)", "0"}},
 	{"no lingering", rounds, agreeTests, []string{"s.timer(s.view.Linger)", "0"}},
