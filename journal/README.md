@@ -75,6 +75,7 @@ measures only that one: read it as history. Other pages from that time describe 
 | [simulator](simulator.md) | the code, under a seeded adversary |
 | [liars](liars.md) | liars that lie in every role |
 | [determined-liars](determined-liars.md) | liars that mean to win, and a mob: the baseline under attack |
+| [attack-round-2](attack-round-2.md) | passes, lingering, flags and buffers under attack: five cures, and what stays open |
 | [old-against-new](old-against-new.md) | the old protocol and the redesign, timed in turn: what each wins and loses |
 | [independent-check](independent-check.md) † | the promises, checked from the outside |
 | [final-check](final-check.md) † | that check again, on the first protocol, with power cuts |
