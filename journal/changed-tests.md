@@ -508,7 +508,7 @@ A second reader found the change sound, and weaker in one way: the test would no
 
 ## Under stalls
 
-These were found by running tests in several copies on 2 shared vCPUs, and by freezing them at random: see [steady](steady.md#a-second-round). Nobody else has checked these changes yet.
+These were found by running tests in several copies on 2 shared vCPUs, and by freezing them at random: see [steady](steady.md#a-second-round). A second reader [has judged them](#a-second-reader-on-all-that-changed-since-b3d01ec).
 
 | Test | Why it failed | The change |
 |---|---|---|
@@ -519,3 +519,38 @@ These were found by running tests in several copies on 2 shared vCPUs, and by fr
 | Five tests of the client that need a single attempt | They had not failed for that reason, but could | Their registry has no notices, which none of them is about: see `withoutNotices` |
 | `TestSmoke` | On 2 vCPUs of a busy host, 3 of its 2,500 lookups were refused, and 40 in another run: its load takes all of both cores, so it was a test of speed | With fewer than four cores it offers the same operations over 40 s in place of 10, and still demands that none is refused. **So a small machine no longer shows that rate.** With four or more it is as it was. 4 runs of 4 passed |
 | `TestRunsKeepApartAndAKilledOneLeavesNothing` | It had not failed, but counted processes by the name of a namespace that had ended, and the kernel gives that name to the next one | It keeps the namespace open. It counts the same processes |
+
+## A second reader, on all that changed since b3d01ec
+
+The reader wrote none of it. "Fails" means that the code was broken on purpose, and the test then failed; the other verdicts are by reading.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `TestACoordinatedRoundLastsSixGraces` is given a proposal | **Weaker.** It fails at five graces and at seven, but it gave up the round of a silent coordinator. That now lasts seven, which the protocol did not say. Only the simulator noticed an operator that never left after passing | That scene has a test again, and the protocol has the rule |
+| `checkSlots` skips slots that are gone | **Weaker.** They must be allowed until the next sweep, but then only the simulator noticed a sweep that kept them for ever | It counts them, and the unit tests fail too. Nothing notices if a checkpoint leaves its sweep to the one of every second |
+| `TestSmoke` at a quarter of the rate, below four cores | **Weaker there.** The old test was wrong, since an overloaded registry may refuse. But the new one also drops its checks of safety at the old rate. Each race still comes all at once | Left so. An equal would also run the old rate, and allow refusals in that run alone |
+| `proposal nil` for `vote nil` in the transcripts | As strict. Four fail if the lock is ignored, even if only after a pass | kept |
+| The absent coordinator; the last round without one | As strict. They fail with no skipping, and with round 3 cut short | kept |
+| The simulator's liars, and `voted`, take a pass for a nil vote | As strict for safety: the eight mutations of locks, votes and quorums that were run are caught. But the liars pass almost only in reply to a pass, so the seeds say little about what false passes can delay | kept |
+| The pledge; the operator that missed the notices | As strict. The first fails at 3 notices and at 5, the second if the wait is a quarter shorter | kept |
+| The early notice; `beforeItGrew`; `vectorRules` | As strict. The claim still waits the same 300 ms, and the test fails without that. One exact length is allowed, and its value compared. The vectors are the same bytes | kept |
+| `Save` for `Submit`, and `withoutNotices` | As strict for what each test is about. `Save` tries again only after an overload, so it cannot hide a lost outcome. Other tests still demand that one attempt with a notice succeeds | kept |
+| `inproc` waits until all hear each other | Sound, and one more demand. Tests no longer meet a registry's first moments by chance | kept |
+| `TestLiarsCostLittle`; the Makefile; the namespace that is held open | As strict. Every package still runs, the same ones under the race detector and one more, and the ordinary run keeps both limits | kept |
+| The lab's bad name and forged page | Stricter: they now reach the checks that they were meant for. Other garbage is still malformed | kept |
+
+### `spread` is wrong, and is not yet replaced
+
+This is from the documents and the schedule; the reader did not run it. Three liars and a newcomer are four faults, and the rollback is a fifth unless the newcomer is in by then. That is 21 s after the change is submitted, and for 7 of those
+no 9 honest operators can hear each other. The wipe gives the rollback 16 s in the same way. Nothing promises either time: [the only limit](../docs/promises.md) on a return is 60 s. Beyond four faults
+[the registry may stop](../docs/threat-model.md#a-wiped-operator-with-4-silent). So a failed run shows no broken promise. Nor does it clear the system, since it cannot tell a newcomer that needs 25 s from one that is stuck.
+
+A replacement that is as strict keeps the seed, the liars, the rates, the flags, every fault and every check, and differs only in this:
+
+- The rollback waits until the newcomer is live in both shards, and the wipe until operator 3 is. Neither comes sooner than now.
+- The faults after each keep their distance from it, so that the pause still hits the rollback's recovery, and the killing of all hits the wipe's. Those before the rollback do not move.
+- Each of the three returns must take at most 60 s from its fault, outages included. A wait that runs out **fails the run**. Each time is reported.
+- The load and the attack go on through every wait, until the third return, and for at least 13 s after the last fault.
+- It is seen to fail when nobody clears a recovering operator, and its runs are all counted.
+
+That gives up only the unpromised 21 and 16 s. It would not excuse `swamped-roster`, whose recoveries of [69 to 142 s](stalled-checkpoints.md#the-numbers) are over that limit.

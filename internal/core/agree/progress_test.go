@@ -182,6 +182,16 @@ func TestOnlyTheCoordinatorProposes(t *testing.T) {
 		wait 1ms                 => proposal 4 nil`)
 }
 
+func TestAnOperatorStaysTwoGracesAfterItHasPassed(t *testing.T) {
+	play(t, `
+		holds A                  => vote 0 A
+		0-8 vote 4 nil           =>
+		1 proposal 5 A           =>
+		wait 1s                  => proposal 4 nil
+		wait 399ms               =>
+		wait 1ms                 => vote 5 A`)
+}
+
 func TestACoordinatedRoundLastsSixGraces(t *testing.T) {
 	play(t, `
 		holds A                  => vote 0 A

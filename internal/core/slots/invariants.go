@@ -31,6 +31,9 @@ func (t *Table) checkSlots() error {
 			return fmt.Errorf("slot %v: %w", s.ID, err)
 		}
 	}
+	if gone := len(t.all) - open; gone != t.unswept {
+		return fmt.Errorf("%d slots that are gone are listed, and %d have gone since the last sweep", gone, t.unswept)
+	}
 	if unlisted != t.unlisted || open != t.slots.Len() {
 		return fmt.Errorf("%d slots, %d of them decided, are counted as %d and %d", open, unlisted, t.slots.Len(), t.unlisted)
 	}

@@ -89,6 +89,7 @@ type Table struct {
 
 	sweeps       uint64
 	sweptAt      time.Duration
+	unswept      int // the slots that are gone, and stay in all until the next sweep
 	quorateSince time.Duration
 	behind       bool // many slots are overdue
 }
@@ -136,7 +137,7 @@ func (t *Table) Forget() {
 	for _, b := range t.bundles.all {
 		t.release(b)
 	}
-	t.slots, t.all, t.undecided, t.unlisted = hashed.Map[record.Slot, *slot]{}, nil, nil, 0
+	t.slots, t.all, t.undecided, t.unlisted, t.unswept = hashed.Map[record.Slot, *slot]{}, nil, nil, 0, 0
 	for seat := range int(t.Size) {
 		t.clearIntake(seat)
 	}
@@ -324,6 +325,7 @@ func (t *Table) drop(s *slot) {
 		t.unlisted--
 	}
 	s.gone = true
+	t.unswept++
 	t.slots.Remove(s.ID)
 }
 
@@ -338,4 +340,5 @@ func (t *Table) Sweep() {
 		}
 		return s.gone
 	})
+	t.unswept = 0
 }
