@@ -522,7 +522,7 @@ These were found by running tests in several copies on 2 shared vCPUs, and by fr
 
 ## A second reader, on all that changed since b3d01ec
 
-The reader wrote none of it. "Fails" means that the code was broken on purpose, and the test then failed; the other verdicts are by reading.
+The reader wrote none of it, and read up to 452546b. "Fails" means that the code was broken on purpose, and the test then failed; the other verdicts are by reading.
 
 | Change | Verdict | Now |
 |---|---|---|
@@ -531,6 +531,7 @@ The reader wrote none of it. "Fails" means that the code was broken on purpose, 
 | `TestSmoke` at a quarter of the rate, below four cores | **Weaker there.** The old test was wrong, since an overloaded registry may refuse. But the new one also drops its checks of safety at the old rate. Each race still comes all at once | Left so. An equal would also run the old rate, and allow refusals in that run alone |
 | `proposal nil` for `vote nil` in the transcripts | As strict. Four fail if the lock is ignored, even if only after a pass | kept |
 | The absent coordinator; the last round without one | As strict. They fail with no skipping, and with round 3 cut short | kept |
+| `TestAPassIsTakenBackByAVote` has an absent coordinator | As strict, under the new rule for nine passes. It fails if eight are enough, and if a vote takes none back | kept |
 | The simulator's liars, and `voted`, take a pass for a nil vote | As strict for safety: the eight mutations of locks, votes and quorums that were run are caught. But the liars pass almost only in reply to a pass, so the seeds say little about what false passes can delay | kept |
 | The pledge; the operator that missed the notices | As strict. The first fails at 3 notices and at 5, the second if the wait is a quarter shorter | kept |
 | The early notice; `beforeItGrew`; `vectorRules` | As strict. The claim still waits the same 300 ms, and the test fails without that. One exact length is allowed, and its value compared. The vectors are the same bytes | kept |
