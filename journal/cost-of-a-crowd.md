@@ -42,3 +42,21 @@ the gain in latency was lost in the noise. It had at most 6,600 sockets open, so
 | With it | 2,572; 1,704 | 926; 717 | 45,481; 19,513 |
 
 Those runs kept 13 to 14 of the 16 cores busy, 7 to 8 of them for the operators, so they measure the machine too. We did not find what set the first one off. **A tenth on 32 cores has not been run again.**
+
+## The full crowd
+
+On 13 machines of 6 cores, `crowd.json` held at a quarter (1,778 ms), tipped in its last phase at 0.4, and collapsed at once in full. The profile of the collapse showed two faults that made it worse.
+
+- **A small reply could be given a megabyte's buffer**, and was charged for it. A few hundred readers then filled the pool of 256 MiB, and were closed for it. Buffers are now [kept by size](../internal/net/transport/buffers.go).
+- Every writer's first ping had the operator parse its own build information, and send a checkpoint's certificate. A ping now does neither.
+
+Neither is the limit. At 0.4 a central seat took 2,000 handshakes a second, and its machine was full: half for the operator, and nearly as much for the kernel and the tunnel, which handle every small packet.
+A claim costs each of five seats three messages and their acknowledgements, and a one-shot client adds a handshake at each.
+
+| Way out | |
+|---|---|
+| Standalone mirrors | take the lookups only. A one-shot client has just the genesis file, which lists no seat's relays, so it writes to operators |
+| Readers gather for 50 ms and not 25 | not built. It would spare a third of the asks, by calculation, and cost every lookup 12 ms |
+| **Three shards** | chosen. They divide handshakes, lookups and the loop alike. The full crowd then [holds](../docs/performance.md#the-crowd) |
+
+With every writer one-shot, 20,000 handshakes a second for each of five seats, the generator ran out of sockets and 3 to 7% had no outcome. Listing relays in the genesis file is what we would try next.

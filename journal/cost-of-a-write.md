@@ -75,3 +75,28 @@ for some 3,000 messages a second, and no cheaper write will cure that.
 - That fewer, larger messages would be enough. Counted alone they changed nothing at the full rate.
 - That the kernel's preempting of the loop mattered. Under `SCHED_BATCH` its time was the same.
 - That pledges alone overloaded the third phase.
+
+## Counting by the bundle
+
+On separate machines the loop's profile was still all waits for memory: Go maps were a fifth of it, at three waits for each lookup. Five changes followed (a74dea1 to 36389bf).
+
+| Change | Why |
+|---|---|
+| A lone slot is [lulled](../internal/core/slots/lull.go): its votes are counted in the bundle, and heard together at the ninth | It is touched some 6 times and not 27. The simulator's fingerprint of 60 seeds is the same with lulls and without |
+| Slots and vigils are in [a table that can be read ahead](../internal/core/hashed/hashed.go), and a ticket points to its vigil | One wait for each lookup, and half as many lookups |
+| A slot keeps its ranking, and the last choice of a quorum is remembered | A race hashed its name at every step |
+| A proof that is kept for a restart is put together beside the loop | It was 4% of the loop in races |
+| A round is hopeless without the absent too | See [rounds](rounds.md#the-tail-of-a-race) |
+
+**We expected 45% off the loop, and its CPU over a whole landrush fell by 7%** (12.7 s to 11.8 s; one run each, and runs differ by as much). At 20,000 lone claims a second it went from 0.53 busy to
+0.38 and 0.41. Races gained little: one costs the loop about 100 µs, in forty small steps of which none is over 5%. On one machine, with phases of 4, 6 and 14 s, three runs each in turn:
+
+| | b3d01ec | 36389bf |
+|---|---|---|
+| headline, ms | 2,638 (void: 0.6% refused), 1,819, 1,942 | 1,720, 1,729, 2,056 |
+| an operator's CPU for a write, µs | 84, 85, 86 | 83, 83, 85 |
+
+So the old commit too held the phase of races twice, on a quieter host than before. **That machine has so little to spare that its host decides.** With 8 cores an operator, one shard now holds
+40,000 lone claims a second with its loops three quarters full (c7b1b8c). The aim of 80,000 needs the loop divided, and two shards on one machine already do that, so we did not.
+
+Two more guesses were wrong, on separate machines at 0.7 of the races' rate. The loops were 0.43 and 0.49 busy without either, 0.51 with the loop locked to a thread, and 0.49 when it woke only every 2 ms.

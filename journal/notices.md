@@ -37,3 +37,23 @@ After those, `steal` took **0 of 125,000** lone claims, with 0.1% loss (1a791e2;
 - By itself it does not protect a claim beside a mob, or while an honest operator is down: 85 of 89 were stolen. [Theft under load](theft-under-load.md) has what was added for that.
 - A name that can be guessed can be noticed in advance, and [then the gang wins most races](determined-liars.md#names-that-can-be-guessed).
 - A claim after a release is not version 1, and has no notice.
+
+## Choosing k and D
+
+`heist.json` at 0.4 on separate machines (6 cores an operator, 8 sites, 0.1% loss, packets of 60 kB), one run each at 36389bf or soon after. Times are p99 during the attack, and the CPU is an honest operator's.
+
+| Seats, D | Lone claim, ms | Cores | Stolen, of 50,000 | Stolen of 30,000 when the liars are the four nearest | The friend's races | Guessed races |
+|---|--:|--:|--:|--:|--:|--:|
+| 5; 1,300 | 1,425 | | 0 | 0 | 86% | 52% |
+| **5; 1,000** | 1,253 | 1.68 | 0 | 0 | 84% | |
+| 5; 700 | 1,090 | 1.68 | 0 | **320** | 81% | |
+| 13; 600 | 1,065 | 1.91 | 0 | | 88% | 65% |
+| 13; 0 | 1,196 | 2.13 | **30,265** | | 82% | 68% |
+| The model, at 5; 1,300 | | | 0% | | 66% | 78% |
+
+**The default is now 5 seats and 1,000 ms**, so a claimant waits 500. The workload's own liars are spread over the world, and against those 700 looks as safe. It is not: seated next to each other, they leave a client one honest seat, far away,
+whose flag needs up to 275 ms. A lead of 300 covers that, and one of 210 does not. Beside a mob, 1,000 and 1,300 both lost none of 18,750.
+
+Thirteen seats would save 200 ms more, and are no help with names that can be guessed. They cost these 80 long-lived clients' operators a seventh more CPU, and would cost each one-shot client 13 handshakes, which are [what limits a crowd](cost-of-a-crowd.md#the-full-crowd).
+
+The price of 1,000 showed with an honest operator paused: 933, 352 and 272 stolen, against 321 and 48. That led to [a cause](theft-under-load.md#the-last-honest-seat) which neither setting had covered. A seat that is short of CPU has 90 ms less to flag a name in.

@@ -30,3 +30,21 @@ A race of three ends about 100 ms later than a lone claim at the median, and 300
 ## What it costs
 
 On the same machines, once the old design had got over the bell, it decided three-way races with a p99 of 700 ms. This one takes 1,000 to 1,300 ms beyond the claimant's wait of 650.
+
+## The tail of a race
+
+At a tenth of `crowd.json` there are 100 races of 300 claimants, so the slowest race is the headline, and one took 3 s. We logged every round of each slow race, on separate machines with the stock liars.
+Each row is one run of about 2,000 races, with a wait of 650 ms.
+
+| | Decided in round 3 | By a coordinator | Slowest, ms |
+|---|--:|--:|--:|
+| A round is hopeless without the absent too (34121d8), of 1,185 races | 14 | 4 | 3,475 |
+| The convicted complete no proof (78a8706) | 37 | 12 | 4,796 |
+| After a split round, persuade all at once and wait to be persuaded (48ebd06), of 1,861 | **7** | **1** | 2,028 |
+
+1. **Waiting for the absent.** With only nine voters, a round that split 7 to 2 waited 200 ms for votes that would never come. Ending it at once took about 100 ms off a typical race.
+2. **Convicted operators still split the honest.** Their votes completed a proof for one half only, round after round. In a race they now make no proof. By itself this did not shorten the tail, though fewer operators had to ask for certificates.
+3. **The first change had made rounds too quick.** A hopeless round took one way's delay, and persuasion takes a round trip, so rounds 1 to 3 were used up before the credential came. And a dissent that came after its round was never answered.
+   Now whoever finds a round hopeless shows its credential to all who have not voted with it, and whoever may be the one in the wrong waits for that.
+
+The p99 barely moved (1,480 to 1,640 ms in all three), since it is set by races whose first-ranked operator is a slow liar. Those need round 2.

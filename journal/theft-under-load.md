@@ -46,9 +46,21 @@ Only the last was built. While writing it we saw another hole: a name was rememb
 have four events in the loop's queue, and a mob made each round of that queue long. And there was only one honest seat because **the client chose the liars**: it put any seat that refused behind the others, and liars need never refuse. In
 the pause it ended up with the four liars and the paused operator, since a seat does not acknowledge a notice. An acknowledgement for every notice would let one silent liar delay every claim, so the client pings its seats, and only after a refusal.
 
+## The last honest seat
+
+With [a shorter notice](notices.md#choosing-k-and-d) the pause lost 2 to 5% of its claims. We had believed that they were revealed in its first second. Logs of each stolen name, at the operators and then at the clients,
+showed that **they were revealed 3 s into it, or just after it**, and always to the four liars and one far honest seat. The near ones had refused the notice.
+
+| Step | Stolen, of 16,250 |
+|---|--:|
+| Before | 352, 272 |
+| A client leaves 200 ms for a refusal, and not only a round trip; a seat flags a claim that it turns away; a ping is answered behind the writes (8c4f8d1) | 551; 488 of 12,500 |
+| The client has the near seats flag the name although they refused it, and waits 0.3 D longer while five are refusing (eac62ce) | **0, 1** |
+
+The first three are real holes, and were not the cause. The far seat's flag had to cross the world twice while the thief's notice started next door. We did not measure the last two changes apart.
+
 ## What is left
 
-- A flag still waits for the loop. A seat that is over 390 ms behind with a client, and is that client's only honest one, loses the name.
-- In the pause, those that we traced were revealed in the first second, before any seat had refused.
+- A flag still waits for the loop. A seat that is over 300 ms behind with a client, and is that client's only honest one, loses the name.
 - Whoever can guess a name can pledge a false claim of it, and hold the race for 5 s. They could as well win it.
 - An outage of more than about 15 s outlasts the stretch. The claims that were revealed in its first second, and that no operator has voted for, can then be lost. We have not measured that.

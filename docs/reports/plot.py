@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws the plots of docs/performance.md from the reports beside this file. Needs matplotlib."""
+"""Draws the plots of docs/performance.md and first-design.md from the reports beside this file. Needs matplotlib."""
 import json
 from pathlib import Path
 
@@ -63,3 +63,21 @@ figure("latency-failure.png",
 figure("scaling.png",
        (scaling([1, 2, 4], [14, 28, 56], "p99 under 600 ms"), "Writes", "shards, one core for each process", "thousands of claims a second"),
        (scaling([1, 2, 4, 8, 16], [100, 200, 400, 480, 1280], "p99 under 400 ms"), "Lookups", "mirrors of one core", "thousands a second"))
+
+
+def timeline(name, *events):
+    def draw(ax):
+        series = report("redesign/machines-" + name)["series"]
+        for c, colour in (COLOURS | {"update": "#7e22ce"}).items():
+            times = [s[c]["p99_ms"] if s.get(c, {}).get("completed") else None for s in series]
+            ax.plot(times, color=colour, label=LABELS.get(c, c))
+        for second in events:
+            ax.axvline(second, color="grey", linestyle="--")
+    return draw
+
+
+TIMELINE = ("second of sending", "p99 of what completed, ms")
+figure("bell.png", (timeline("crowd-1.c7b1b8c.json", 10, 30, 50), "The crowd: quiet; the bell, with prepared claims; lone claims; races of three", *TIMELINE))
+figure("blip-and-siege.png",
+       (timeline("blip.0baf316.json", 5, 10), "5 operators paused", *TIMELINE),
+       (timeline("siege-quarter.36389bf.json", 4, 24), "A siege by 4 operators and a mob", *TIMELINE))
