@@ -15,7 +15,7 @@ import (
 )
 
 // trusted are the packages that a verifier is made of.
-var trusted = []string{".", "../record", "../roster", "../internal/merkle", "../internal/codec"}
+var trusted = []string{".", "../record", "../roster", "../internal/merkle", "../codec"}
 
 var mutantsPath = flag.String("mutants", "", "a list of mutants; TestVectorsCatchTheLossOfAnyRule sets this for itself")
 

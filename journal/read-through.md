@@ -21,11 +21,11 @@ Each has a test that fails without its fix.
 
 - A script over the syntax tree listed every `if` whose header calls or assigns. Effects now stand on a line of their own, except in the usual `if err := f(); err != nil` and its like.
 - Words that had a second meaning lost it: *lane*, *entry* and *claim* in `mirror`, *agenda* and *fresh* in `client`, *window* in `relay`, and others. [The list of words](../ARCHITECTURE.md#the-words) has the field's own beside each.
+- `codec` became public, since 32 public methods take its type. No public signature now has an internal one.
 - Comments were made plain, a few long functions in `cli` were split, and what `deadcode` found was deleted.
 
 ## What was left
 
-- The `Code` methods of `record`, `roster` and `cert` take a type of `internal/codec`. No other public signature has an internal type.
 - *Proof* means 9 votes among operators, and keeps its everyday sense in `client` and the commands. *Draft* is a checkpoint's body, and in the commands an unsigned record.
 - Random draws in the simulator's conditions, and reads in those of `arkcheck`'s parser.
 

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/codec"
 )
 
 // Rules are the settings that all operators must share. They are part of the roster, so they change as a seat does: by the

@@ -15,7 +15,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/codec"
+	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/gateway/lookalike"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
