@@ -16,8 +16,8 @@ def report(name):
 
 
 def figure(name, *panels):
-    fig, axes = plt.subplots(1, len(panels), figsize=(10, 3.4), layout="constrained")
-    for ax, (draw, title, xlabel, ylabel) in zip(axes, panels):
+    fig, axes = plt.subplots(1, len(panels), figsize=(10, 3.4), layout="constrained", squeeze=False)
+    for ax, (draw, title, xlabel, ylabel) in zip(axes[0], panels):
         draw(ax)
         ax.set(title=title, xlabel=xlabel, ylabel=ylabel, ylim=(0, None))
         ax.legend(frameon=False)
