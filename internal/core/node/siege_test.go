@@ -22,8 +22,11 @@ func (r *rig) notice(seat int, claim *record.Record) {
 }
 
 // lateTheft has the node vote for a claim, and then be shown a rival that was noticed only when the name was out.
+// The notice is long enough for a restart to fit in its lead, and for the slot's first repair to be over when this returns.
 func lateTheft(t *testing.T) (r *rig, claim, theft *record.Record) {
-	r = newRigUnder(t, roster.DefaultRules())
+	rules := roster.DefaultRules()
+	rules.NoticeMS = 1300
+	r = newRigUnder(t, rules)
 	claim, theft = r.claim(1), r.rival(1, 1)
 	r.notice(1, claim)
 	r.pass(r.world.Rules().Wait())
