@@ -595,3 +595,19 @@ func TestAnOperatorWithManySlotsOverdueNeitherConcedesNorAsksForRivals(t *testin
 	r.pass(20 * time.Second)
 	r.expect(r.Stats().Waiting[slots.ForRace] == 400, "liars can keep it from conceding for good")
 }
+
+// A slot can be stepped after its timer is due, and before that has run. The timer then finds nothing to do, and must set the next.
+func TestAClaimRipensAlthoughItsSlotWasSteppedJustBeforeItsTimer(t *testing.T) {
+	r := newRigUnder(t, roster.DefaultRules())
+	first, second, wait := r.claim(1), r.rival(1, 1), r.world.Rules().Wait()
+	r.notice(1, first)
+	r.pass(100 * ms)
+	r.notice(2, second)
+	r.pass(wait - 160*ms)
+	r.bundle(1, first)
+	r.bundle(2, second)
+	r.clock += 80 * ms // the first is ripe, and no tick has come
+	r.Receive(3, &wire.Dossier{Slot: first.Slot()})
+	r.pass(200 * ms)
+	r.expect(r.holds(first) && r.holds(second), "the second claim's timer was lost")
+}

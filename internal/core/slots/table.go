@@ -12,6 +12,7 @@
 package slots
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -215,7 +216,7 @@ func (t *Table) step(s *slot) {
 	if s.outranked && t.yields(s) { // it has just entered the round for that
 		wake = t.Now
 	}
-	t.wakeBy(s, min(wake, t.fetchBodies(s), t.askOutcome(s)))
+	t.wakeBy(s, min(wake, cmp.Or(s.unripeUntil, world.Never), t.fetchBodies(s), t.askOutcome(s)))
 	s.lullIfQuiet()
 }
 
