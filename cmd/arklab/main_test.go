@@ -47,6 +47,24 @@ func runBench(t *testing.T, args ...string) (*report.Report, string, error) {
 	return r, history, verdict
 }
 
+// A machine with few cores cannot bear TestSmoke's usual rate. It may then refuse work, but must break no promise.
+func TestSmokeOnAMachineThatCannotBearIt(t *testing.T) {
+	if runtime.NumCPU() >= 4 {
+		t.Skip("TestSmoke runs at this rate here")
+	}
+	for title, flags := range map[string][]string{"loopback": nil, "wan": {"--wan", "../../wan.json", "--mirrors", "2"}} {
+		t.Run(title, func(t *testing.T) {
+			_, history, verdict := runBench(t, append(flags, "../../workloads/smoke.json", "--scale", "0.25")...)
+			if verdict != nil {
+				t.Error(verdict)
+			}
+			if _, err := arklab(t, "check", history); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 // Nothing may be refused, so the machine must be able to bear the load. One with few cores has longer for the same operations.
 func TestSmoke(t *testing.T) {
 	w, err := workload.Read("../../workloads/smoke.json")
