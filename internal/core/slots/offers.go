@@ -79,6 +79,7 @@ func (s *slot) admit(r *record.Record) *offer {
 	if o := s.find(r.Digest()); o != nil {
 		return o
 	}
+	s.rouse()
 	o := &offer{digest: r.Digest(), record: r, slot: s, namers: s.Backers(r.Digest())}
 	o.ripening = s.table.Ripeness.Of(s.table.Now, s.openedAt, s.table.Rules(), r)
 	o.spellings = o.inline[:0]
