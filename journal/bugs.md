@@ -95,6 +95,15 @@ Operators that all live for less than a few round trips and a grace can still st
 A reader that saw one ask to a server outrun forgot all its other asks to that server, and put the same names to it again. `TestALateServerIsNotAskedTwiceAndItsAnswerCounts` caught it
 only when two asks were in flight. Now the others stand and are backed up. The test is unchanged, and passed 480 runs of 480.
 
+## A timer that was lost, and a slot that slept
+
+A step of a slot could drop the timer of a claim that was still ripening, in favour of one that was already due, and the claim then waited for a repair. c77dad5 keeps it, with a test. Under `glut` honest races took 2,007 ms and not 2,474, in one run each.
+
+60,000 fresh seeds at that commit had three failures. Seeds 7159186 and 7178793 passed once a second record roused a [lulled](cost-of-a-write.md#counting-by-the-bundle) slot (ed26652).
+
+**Seed 7187309 still fails.** It has 4 operators, of which one lies and one is wiped, so progress needs the liar's help. The liar had endorsed another digest in round 0, so its later endorsement does not count, and the simulator's helpful liar
+passes on proofs but no certificates. We read that as a fault of the simulator, and have left it unchanged until a second reader agrees.
+
 ## Looked at and left
 
 - An operator that has not heard of a change of roster takes the retired key and 4 liars for five. It would vote for a claim

@@ -528,7 +528,7 @@ The reader wrote none of it, and read up to 452546b. "Fails" means that the code
 |---|---|---|
 | `TestACoordinatedRoundLastsSixGraces` is given a proposal | **Weaker.** It fails at five graces and at seven, but it gave up the round of a silent coordinator. That now lasts seven, which the protocol did not say. Only the simulator noticed an operator that never left after passing | That scene has a test again, and the protocol has the rule |
 | `checkSlots` skips slots that are gone | **Weaker.** They must be allowed until the next sweep, but then only the simulator noticed a sweep that kept them for ever | It counts them, and the unit tests fail too. Nothing notices if a checkpoint leaves its sweep to the one of every second |
-| `TestSmoke` at a quarter of the rate, below four cores | **Weaker there.** The old test was wrong, since an overloaded registry may refuse. But the new one also drops its checks of safety at the old rate. Each race still comes all at once | Left so. An equal would also run the old rate, and allow refusals in that run alone |
+| `TestSmoke` at a quarter of the rate, below four cores | **Weaker there.** The old test was wrong, since an overloaded registry may refuse. But the new one also drops its checks of safety at the old rate. Each race still comes all at once | `TestSmokeOnAMachineThatCannotBearIt` runs the old rate too, and allows refusals in that run alone |
 | `proposal nil` for `vote nil` in the transcripts | As strict. Four fail if the lock is ignored, even if only after a pass | kept |
 | The absent coordinator; the last round without one | As strict. They fail with no skipping, and with round 3 cut short | kept |
 | `TestAPassIsTakenBackByAVote` has an absent coordinator | As strict, under the new rule for nine passes. It fails if eight are enough, and if a vote takes none back | kept |
@@ -539,6 +539,8 @@ The reader wrote none of it, and read up to 452546b. "Fails" means that the code
 | `inproc` waits until all hear each other | Sound, and one more demand. Tests no longer meet a registry's first moments by chance | kept |
 | `TestLiarsCostLittle`; the Makefile; the namespace that is held open | As strict. Every package still runs, the same ones under the race detector and one more, and the ordinary run keeps both limits | kept |
 | The lab's bad name and forged page | Stricter: they now reach the checks that they were meant for. Other garbage is still malformed | kept |
+
+**One change has had no second reader.** When the default notice fell to 1,000 ms, two tests of a late theft stopped catching their mutations. They now spell out the 1,300 ms that they were written for (a23d42b), and catch them again.
 
 ### `spread` is wrong, and is not yet replaced
 

@@ -87,3 +87,16 @@ generator was late with both protocols. The gain is therefore under a shortage o
 | operations sent late, thousands | 278 (258–312) | 63 (39–72) |
 | an operator's CPU for a write, µs | 1,512 (1,499–1,519) | 1,624 (1,564–1,710) |
 | names stolen, in each run | 0, 2, 0 | 0, 0, 0 |
+
+## The old benchmark, again
+
+The third command, after [the work on a write's cost](cost-of-a-write.md). The default wait is now 500 ms.
+
+| | old | new (af2d9b3) |
+|---|---|---|
+| **headline**, each run, ms | 762; 717; 3,850 (void) | 3,654 (void: 3% of claims refused); 2,490; 2,376 |
+| an operator's CPU for a write, µs | | 79 to 82 |
+| between operators for a write, kB | | 8.5 |
+
+**The redesign still loses here, by about three times**, and not twelve. Half a second of that is the wait, and the rest is the phase of three-way races on a full machine. One old run collapsed too, so neither has much to spare.
+With [machines of their own](../docs/performance.md#the-target-and-the-highest-rates) the same workload takes 1,376 ms.

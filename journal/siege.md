@@ -118,5 +118,17 @@ already kept 26 of the vCPUs busy, and the attackers' own work had to fit in too
 - An honest crowd at 55,000 claims a second saw 45% of them through, but updates took 2.0 s and lookups 1.4 to 1.6 s, and 17 to 27% were refused for 6 to 8 s afterwards. Clients ask again when a notice is refused, which makes three or four notices of each.
 - After 5 operators were paused for 5 s, the limits held again in 5 or 6 s, and not in 3.
 
+### After counting by the bundle
+
+Once [a write cost the loop less](cost-of-a-write.md#counting-by-the-bundle) and [races ended sooner](rounds.md#the-tail-of-a-race), we ran it again. Apart, operators now had 6 cores and not 4, so that row's gain is not all the code's.
+
+| | Lone claims | Refused | Contested | Updates | Lookups |
+|---|--:|--:|--:|--:|--:|
+| Apart, 36389bf | 2,703 | none; 3% after the attack | 7,111 | 1,090 | 453 |
+| Together, c7b1b8c, three runs | 6,300; 7,000; 19,700 | 14 to 46% | | 1,982; 1,663; 2,654 | 729 to 1,523 |
+| Together, c77dad5, on a busy host | 26,600 | 77% | | 15,000 | |
+
+Together the largest honest operator took 742 to 832 MiB, a little over twice its 360 without liars. The bottleneck there is the machine: the attackers' own work, and the valid junk that every operator must certify, have 6 spare vCPUs between them.
+
 **What to try next.** Under `flatter` the slowest honest operators still fall behind, since no seat hears of them until its claims are 900 ms late. A Pulse could say how far behind its sender is, and a seat could heed
 the fifth worst; but four liars and one honest operator would then set the pace. And a mob's valid claims are real work that nobody can tell from a landrush, so its 64 addresses get 64 shares.
