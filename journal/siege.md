@@ -130,5 +130,18 @@ Once [a write cost the loop less](cost-of-a-write.md#counting-by-the-bundle) and
 
 Together the largest honest operator took 742 to 832 MiB, a little over twice its 360 without liars. The bottleneck there is the machine: the attackers' own work, and the valid junk that every operator must certify, have 6 spare vCPUs between them.
 
+### A mob alone
+
+In one process with the load, the mob took all the sockets, and owners' updates seemed to take 4.7 s. So we gave it a process of its own (`--genesis`, `--start-at`), which rules out `--network packets`. This is the siege's load at a quarter,
+with emulated delays on 32 EPYC vCPUs, no liar, and `delay`, `freeze` and `exhaust` from 64 addresses for 17 s. The runs alternate between c77dad5 and ed26652. Nothing was refused or unresolved.
+
+| | Before the attack | During it, each run |
+|---|--:|---|
+| Updates | 330 to 338 | 383, 573, 524, 487, 467, 426 |
+| Lookups | 281 to 287 | 293, 338, 360, 317, 336, 303 |
+| Lone claims | 836 to 852 | 889, 1,090, 1,024, 991, 967, 934 |
+
+The largest operator took 561 to 661 MiB, against about 360 with no mob. The mob attacks only 5 of the 13, and has under 19,000 sockets.
+
 **What to try next.** Under `flatter` the slowest honest operators still fall behind, since no seat hears of them until its claims are 900 ms late. A Pulse could say how far behind its sender is, and a seat could heed
 the fifth worst; but four liars and one honest operator would then set the pace. And a mob's valid claims are real work that nobody can tell from a landrush, so its 64 addresses get 64 shares.
