@@ -100,3 +100,19 @@ The third command, after [the work on a write's cost](cost-of-a-write.md). The d
 
 **The redesign still loses here, by about three times**, and not twelve. Half a second of that is the wait, and the rest is the phase of three-way races on a full machine. One old run collapsed too, so neither has much to spare.
 With [machines of their own](../docs/performance.md#the-target-and-the-highest-rates) the same workload takes 1,376 ms.
+
+## The landrush over packets, again
+
+The second command. Nothing was refused or unresolved. Each cell has the three runs, and the worst phase of each.
+
+| ms, unless marked | old | new (4d8c755) |
+|---|---|---|
+| **headline** | 1,597; 1,663; 1,614 | 1,417; 1,393; 1,450 |
+| uncontested, p99 | 561; 537; 537 | 995; 983; 991 |
+| update, p99 | 557; 586; 614 | 516; 524; 504 |
+| lookup, p99 | 573; 676; 528 | 352; 354; 340 |
+| an operator's CPU for a write, µs | 230; 237; 234 | 219; 219; 220 |
+| between operators for a write, kB | 21.3; 22.3; 21.9 | 10.9; 10.7; 10.9 |
+| names stolen | 1; 0; 0 | 0; 0; 0 |
+
+Here the redesign's headline is now 12% lower, wait included, and outside the old range. An uncontested claim still takes 0.45 s longer.
