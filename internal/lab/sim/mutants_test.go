@@ -64,6 +64,7 @@ var safety = []mutation{
 	{"a new key that trusts any directory", handingOver, theAttack("ByHandingOverAnOldCopy"), []string{"outgoing == m.cfg.Key && m.state", "outgoing != m.cfg.Key || m.state"}},
 	{"handing over a disk that no peer has vouched for", handingOver, theAttack("ByHandingOverARestoredDirectory"), []string{" && m.state == wire.Live", ""}},
 
+	{"a lost file of the log that passes for trimmed", "../store/wal/wal.go", theAttack("ByDeletingTheOldestFilesOfALog"), []string{"i == 0 && first > uint64(from)", "false"}},
 	{"no fsync before signing", "../store/wal/wal.go", theSeeds, []string{"err := l.file.Sync()", "err := error(nil)"}},
 	{"a quorum of 8", "../../roster/quorum.go", theSeeds, []string{"return int(n) - n.Liars()", "return int(n) - n.Liars() - 1"}},
 	{"a read from 8 statements", "../../cert/lookup.go", theSeeds, []string{"vouchers.Len() < need", "vouchers.Len() < need-1"}},

@@ -5,6 +5,9 @@
 //
 // The log tells apart two kinds of bad frame. A write that a crash cut short was never announced to anyone, and is cut off. A
 // frame that was damaged after it was synced may have been announced, and gives ErrCorrupt.
+//
+// A log that has lost its oldest segments looks just like one that was trimmed, and an operator that believed it would forget
+// votes by which it is still bound. So Trim first writes down, in a small file, the frame from which the log must be whole.
 package wal
 
 import (
@@ -12,10 +15,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
+	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
 )
 
@@ -30,7 +35,16 @@ const (
 var ErrCorrupt = errors.New("the write-ahead log is damaged")
 
 // format covers the framing, and also the layout that the operator gives to the payloads.
-var format = disk.Format{Kind: "wal", Version: 1}
+var format = disk.Format{Kind: "wal", Version: 2}
+
+// startFormat is that of the file which holds the log's start.
+var startFormat = disk.Format{Kind: prefix + "start", Version: 1}
+
+// A start is the number of the oldest frame that Trim has not given up. It is 0 if there is no such file, so losing the file
+// together with the segments hides nothing.
+type start uint64
+
+func (s *start) Code(c *codec.Codec) { c.Uint64((*uint64)(s)) }
 
 // preamble is the first sector of every segment.
 var preamble = append(format.Line(), make([]byte, sector-len(format.Line()))...)
@@ -75,10 +89,18 @@ func Open(fs disk.FS) (*Log, [][]byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	// A crash in Trim may have left half a copy of the start file beside it.
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, startFormat.Kind) })
 	for _, name := range names {
 		if err := refuseUnknown(fs, name); err != nil {
 			return nil, nil, err
 		}
+	}
+	var from start
+	if _, err := startFormat.Read(fs, &from); errors.Is(err, disk.ErrDamaged) {
+		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
+		return nil, nil, err
 	}
 	l := &Log{fs: fs, limit: segmentSize}
 	var frames [][]byte
@@ -87,11 +109,17 @@ func Open(fs disk.FS) (*Log, [][]byte, error) {
 		if err != nil || name != segmentName(first) || i > 0 && first != l.next {
 			return nil, nil, fmt.Errorf("%w: %s is out of place", ErrCorrupt, name)
 		}
+		if i == 0 && first > uint64(from) {
+			return nil, nil, fmt.Errorf("%w: frames %d to %d are missing, and were never trimmed", ErrCorrupt, from, first-1)
+		}
 		kept, err := l.replay(first, i == len(names)-1)
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", name, err)
 		}
 		frames = append(frames, kept...)
+	}
+	if from > 0 && l.next <= uint64(from) { // Trim always keeps a frame.
+		return nil, nil, errors.Join(fmt.Errorf("%w: the frames from %d on are missing", ErrCorrupt, from), l.Close())
 	}
 	return l, frames, nil
 }
@@ -239,13 +267,14 @@ func (l *Log) prepareSegment() error {
 func (l *Log) Trim(floor uint64) error {
 	l.trimming.Lock()
 	defer l.trimming.Unlock()
-	l.mu.Lock()
-	old := l.segments[:max(0, len(l.segments)-1)] // Append changes only the last
-	l.mu.Unlock()
+	old, from := l.below(floor)
+	if len(old) == 0 {
+		return nil
+	}
+	if err := startFormat.Write(l.fs, &from); err != nil {
+		return err
+	}
 	for _, s := range old {
-		if s.mark >= floor {
-			break
-		}
 		if err := l.fs.Remove(segmentName(s.first)); err != nil {
 			return err
 		}
@@ -254,6 +283,18 @@ func (l *Log) Trim(floor uint64) error {
 		l.mu.Unlock()
 	}
 	return nil
+}
+
+// below returns the segments that Trim may delete, and where the log starts without them.
+func (l *Log) below(floor uint64) ([]segment, start) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, s := range l.segments {
+		if s.mark >= floor || i == len(l.segments)-1 {
+			return l.segments[:i], start(s.first) // Append changes only the last
+		}
+	}
+	return nil, 0
 }
 
 // Close releases the log. It must not run together with Append.

@@ -96,6 +96,57 @@ func TestMissingFramesAreReported(t *testing.T) {
 	}
 }
 
+// trimmedOnce returns a log of four segments that has given up the first.
+func trimmedOnce(t *testing.T) *faultfs.Memory {
+	fs := filled(t, 12)
+	l, _, _ := open(t, fs)
+	if err := l.Trim(3); err != nil {
+		t.Fatal(err)
+	}
+	if _, first, end := open(t, fs); first != 3 || end != 12 {
+		t.Fatalf("holds frames %d to %d", first, end)
+	}
+	return fs
+}
+
+func TestLostOldestSegmentsDoNotPassForTrimmed(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		fs   *faultfs.Memory
+		lost []string
+	}{
+		{"never trimmed", filled(t, 12), []string{segmentName(0)}},
+		{"the oldest that was kept", trimmedOnce(t), []string{segmentName(3)}},
+		{"all but the newest", trimmedOnce(t), []string{segmentName(3), segmentName(6)}},
+		{"the start file too", trimmedOnce(t), []string{startFormat.Kind, segmentName(3)}},
+		{"all but the start file", trimmedOnce(t), []string{segmentName(3), segmentName(6), segmentName(9)}},
+	} {
+		for _, name := range c.lost {
+			if err := c.fs.Remove(name); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, frames, err := Open(c.fs); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s: %d frames are left: %v", c.name, len(frames), err)
+		}
+		if err := SetAside(c.fs); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, end := open(t, c.fs); end != 0 {
+			t.Errorf("%s: the new log begins at frame %d", c.name, end)
+		}
+	}
+}
+
+func TestDamagedStartFileIsReported(t *testing.T) {
+	fs := trimmedOnce(t)
+	for at, damaged := int64(0), fs.Clone(); damaged.Flip(startFormat.Kind, at); at, damaged = at+1, fs.Clone() {
+		if _, _, err := Open(damaged); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("byte %d: %v", at, err)
+		}
+	}
+}
+
 func TestTornTail(t *testing.T) {
 	at := 2 * sector
 	whole := appendFrame(nil, at, bytes.Repeat([]byte{7}, 2000), 1)
