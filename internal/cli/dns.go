@@ -60,7 +60,7 @@ With --upstream it needs none: make it the machine's only name server.`,
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "the PEM `file` of the certificate for --dot and --doh")
 	flags.StringVar(&f.tlsKey, "tls-key", "", "the PEM `file` of its key")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
-	f.top.register(cmd)
+	f.top.register(cmd, "a name for the gateway's own address")
 	registerAdmin(cmd, &f.admin)
 	return cmd
 }

@@ -48,7 +48,7 @@ ordinary name server. It is a snapshot: nothing proves it fresh.`,
 		},
 	}
 	cmd.Flags().StringVarP(&out, "out", "o", "", "a new `file` to write, instead of standard output")
-	top.register(cmd)
+	top.register(cmd, "localhost")
 	cmd.AddCommand(a.zoneServeCommand())
 	return cmd
 }
@@ -59,8 +59,8 @@ type topFlags struct {
 	hostmaster string
 }
 
-func (f *topFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringSliceVar(&f.servers, "ns", nil, "the `hosts` that serve .ark, for its NS and SOA records (default localhost)")
+func (f *topFlags) register(cmd *cobra.Command, defaultServer string) {
+	cmd.Flags().StringSliceVar(&f.servers, "ns", nil, "the `hosts` that serve .ark, for its NS and SOA records (default: "+defaultServer+")")
 	cmd.Flags().StringVar(&f.hostmaster, "hostmaster", "", "the e-mail `address` in the SOA record")
 }
 
@@ -90,7 +90,7 @@ NOTIFY. What they serve is authentic, but nothing proves it fresh. docs/dns.md h
 	flags.StringVar(&f.key, "tsig-key", "", "a `file` with the key that every request must be signed with: hmac-sha256:NAME:SECRET")
 	flags.StringVar(&f.Dir, "dir", "", "the `directory` for the copies of the ledgers (default: in --home)")
 	flags.DurationVar(&f.Interval, "interval", primary.DefaultInterval, "the time between looks at the registry")
-	f.top.register(cmd)
+	f.top.register(cmd, "localhost")
 	registerAdmin(cmd, &f.admin)
 	cmd.MarkFlagRequired("secondary")
 	return cmd

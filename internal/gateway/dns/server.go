@@ -56,7 +56,7 @@ type Config struct {
 	Client Registry
 	Addr   string // host:port, for UDP and TCP alike; port 0 picks a free one
 	Key    *Key
-	Top    zone.Top
+	Top    zone.Top // if it names no server, the gateway names itself
 	// MaxTTL caps every TTL, those of denials too: it is how long a resolver may go on using an answer.
 	MaxTTL time.Duration
 	// Timeout is how long a query waits for proof before SERVFAIL.
@@ -96,6 +96,9 @@ type server struct {
 	limiter *limiter
 	metrics metrics
 
+	addr        netip.Addr // that it listens on
+	namesItself bool       // the apex's name server is ownName
+
 	resolver  *resolve.Resolver // nil without an upstream
 	resolving chan struct{}     // one for each query that the resolver has
 }
@@ -117,6 +120,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	}
 	defer udp.Close()
 	defer tcp.Close()
+	s.addr = udp.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
 	if len(cfg.Upstream) > 0 {
 		upstream, err := resolve.ParseUpstream(cfg.Upstream, udp.LocalAddr().(*net.UDPAddr).AddrPort())
 		if err != nil {
@@ -174,6 +178,7 @@ func newServer(cfg Config) (*server, error) {
 		pending: make(chan struct{}, maxPending), work: make(chan *query, maxPending), resolving: make(chan struct{}, maxResolving),
 		cookies: cfg.Key.cookieSecret(), limiter: newLimiter(cfg.RateLimit),
 	}
+	s.Top, s.namesItself = cfg.Top.OrServedBy(ownName + ".")
 	s.metrics = newMetrics(cfg.Metrics, func() float64 { return float64(len(s.pending)) })
 	return s, nil
 }
@@ -258,6 +263,10 @@ func (s *server) advance(q *query) (done bool) {
 // hold makes q.holding that of name. If it returns false it has started a lookup, and q is no longer the caller's.
 func (s *server) hold(q *query, name string) bool {
 	if q.holding.name == name {
+		return true
+	}
+	if name == ownName && s.namesItself {
+		q.holding = s.ownHolding(q.from.addr)
 		return true
 	}
 	if record.CheckName(name) != nil {

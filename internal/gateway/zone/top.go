@@ -40,14 +40,22 @@ func NewTop(servers []string, hostmaster string) (t Top, _ error) {
 	return t, nil
 }
 
+// OrServedBy returns t with one server, if it names none, and reports whether it named none. The host may be under the apex,
+// in which case the caller must serve its address.
+func (t Top) OrServedBy(host string) (Top, bool) {
+	if len(t.servers) > 0 {
+		return t, false
+	}
+	t.servers = []string{host}
+	return t, true
+}
+
 // Records returns the apex's SOA record, and then its NS records.
 func (t Top) Records(serial, ttl uint32) Records {
 	header := func(rrtype uint16) dns.RR_Header {
 		return dns.RR_Header{Name: Apex, Rrtype: rrtype, Class: dns.ClassINET, Ttl: ttl}
 	}
-	if len(t.servers) == 0 {
-		t.servers = []string{"localhost."}
-	}
+	t, _ = t.OrServedBy("localhost.")
 	records := Records{&dns.SOA{
 		Hdr: header(dns.TypeSOA), Ns: t.servers[0], Mbox: cmp.Or(t.mailbox, "nobody.invalid."),
 		Serial: serial, Refresh: 600, Retry: 300, Expire: 604800, Minttl: ttl,
