@@ -167,6 +167,20 @@ func printField(out io.Writer, label string, value any) {
 // notef says something that is not part of the result.
 func (a *app) notef(format string, args ...any) { fmt.Fprintf(a.stderr, "ark: "+format+"\n", args...) }
 
+func (a *app) warn(warnings []string) {
+	for _, warning := range warnings {
+		a.notef("warning: %s", warning)
+	}
+}
+
+// counted returns "1 liar" or "4 liars".
+func counted(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(n, " ", noun)
+}
+
 // explainExists explains the error of a write that would have replaced a file.
 func explainExists(err error) error {
 	if errors.Is(err, os.ErrExist) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net"
 	"reflect"
 	"regexp"
@@ -164,9 +165,11 @@ func (a *app) writeGenesis(path string, genesis *roster.Genesis) error {
 
 func (a *app) reportGenesis(genesis *roster.Genesis, seats bool) {
 	first := genesis.Roster
-	a.report(map[string]any{"id": genesis.ID(), "genesis": genesis}, func() {
+	warnings := rosterWarnings(first)
+	defer a.warn(warnings)
+	a.report(map[string]any{"id": genesis.ID(), "genesis": genesis, "liars": first.Size().Liars(), "warnings": warnings}, func() {
 		a.printf("Registry %v (%s)", genesis.ID(), oneLine(first.Label))
-		a.field("operators", fmt.Sprintf("%d; a quorum is %d, and %d may lie", first.Size(), first.Size().Quorum(), first.Size().Liars()))
+		a.field("operators", fmt.Sprintf("%d, of whom %d may lie; a quorum is %d", first.Size(), first.Size().Liars(), first.Size().Quorum()))
 		a.field("shards", first.Shards())
 		for _, imported := range genesis.Imported {
 			a.field("imported", imported)
@@ -178,6 +181,30 @@ func (a *app) reportGenesis(genesis *roster.Genesis, seats bool) {
 			a.field("rules", describeRules(first.Rules))
 		}
 	})
+}
+
+// rosterWarnings says what makes a roster weaker than its number of operators suggests.
+func rosterWarnings(r *roster.Roster) []string {
+	warnings := []string{}
+	size, liars := int(r.Size()), r.Size().Liars()
+	if enough := 3*liars + 1; size > enough {
+		warning := fmt.Sprintf("%d operators stand no more liars than %d would, so the seats beyond that add nothing but a larger quorum.", size, enough)
+		if enough+3 <= roster.MaxSeats {
+			warning += fmt.Sprintf(" A roster of %d would stand %d.", enough+3, liars+1)
+		}
+		warnings = append(warnings, warning)
+	}
+	seats := map[string]int{}
+	for _, o := range r.Operators {
+		seats[o.Country]++
+	}
+	for _, country := range slices.Sorted(maps.Keys(seats)) {
+		if seats[country] > liars {
+			warnings = append(warnings, fmt.Sprintf("%d operators are in %s, and the roster stands only %s. One government could compel enough of them to break the registry's promises.",
+				seats[country], oneLine(country), counted(liars, "liar")))
+		}
+	}
+	return warnings
 }
 
 func (a *app) genesisShowCommand() *cobra.Command {

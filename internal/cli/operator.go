@@ -17,7 +17,6 @@ import (
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/headroom"
-	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/operator"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -40,7 +39,7 @@ directory empty and recovers safely from the other operators.`,
 
 	return group("operator", "Run one of the operators", "Run one shard of one operator. deploy/operator.toml explains the configuration file, and\ndocs/operating.md everything else.",
 		a.operatorSeatCommand(),
-		configured(&cobra.Command{Use: "check", Short: "Check the configuration file, the key and the genesis file"}, a.checkOperator),
+		a.operatorCheckCommand(),
 		initialise,
 		a.certifyCommand(),
 		configured(&cobra.Command{Use: "run", Short: "Serve until interrupted"}, a.runOperator))
@@ -85,22 +84,6 @@ func readOperatorSetup(path string) (s *operatorSetup, err error) {
 	return s, nil
 }
 
-func (a *app) checkOperator(_ context.Context, s *operatorSetup) error {
-	seat, founder := s.genesis.Roster.Seat(s.key.Public())
-	a.report(map[string]any{"registry": s.genesis.ID(), "key": s.key.Public(), "shard": s.Shard, "in_genesis": founder}, func() {
-		a.printf("The configuration is good, for shard %d of registry %.16s.", s.Shard, s.genesis.ID())
-		if founder {
-			a.field(fmt.Sprint("seat ", seat), describeOperator(s.genesis.Roster.Operators[seat]))
-		} else {
-			a.printf("The key is not in the genesis file, so \"run\" will wait for a roster that lists it.")
-		}
-	})
-	for _, advice := range transport.Advice() {
-		a.notef("warning: %s. See deploy/sysctl.conf.", advice)
-	}
-	return nil
-}
-
 func (a *app) initOperator(s *operatorSetup, imported string) error {
 	if _, founder := s.genesis.Roster.Seat(s.key.Public()); !founder {
 		return fail(exitUsage, "the key in %s is not in the genesis file. A newcomer needs no init: use \"ark operator run\".", s.Key)
@@ -123,6 +106,9 @@ func (a *app) initOperator(s *operatorSetup, imported string) error {
 		a.notef("no --import: the imported names will be fetched from the operators that have them")
 	}
 	if err := operator.Init(data); err != nil {
+		return err
+	}
+	if err := s.writeLabel(data); err != nil {
 		return err
 	}
 	if imported != "" {
@@ -179,7 +165,7 @@ func copyFile(from, to string) error {
 }
 
 func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
-	data, err := disk.OpenDir(setup.Data)
+	data, err := setup.openData()
 	if err != nil {
 		return err
 	}
@@ -198,6 +184,10 @@ func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
 			Limits: setup.Limits, Log: s.log, Metrics: s.metrics,
 		})
 		if err != nil {
+			return err
+		}
+		// The label comes after the operator has accepted the ledger, so that a mistaken start cannot put a false one on it.
+		if err := setup.writeLabel(data); err != nil {
 			return err
 		}
 		headroom.Reserve(setup.ReserveMiB << 20)

@@ -48,9 +48,9 @@ holds. Run it for each shard, on an empty directory too, and publish the surveys
 }
 
 func (a *app) halt(s *operatorSetup, out string) error {
-	data, err := disk.OpenDir(s.Data)
+	data, err := s.openData()
 	if err != nil {
-		return fail(exitError, "%w\nStop the operator first.", err)
+		return err
 	}
 	defer data.Close()
 	survey, err := rescue.Halt(data, s.genesis, s.Shard, s.key)
@@ -316,9 +316,9 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, copied string) error {
 	if err != nil {
 		return fail(exitInvalid, "%s: %w", paths[0], err)
 	}
-	data, err := disk.OpenDir(s.Data)
+	data, err := s.openData()
 	if err != nil {
-		return fail(exitError, "%w\nStop the operator first.", err)
+		return err
 	}
 	defer data.Close()
 	var source disk.FS

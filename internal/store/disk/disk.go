@@ -99,6 +99,9 @@ type Dir struct {
 // and opens no files: an operator that lost a file in a power cut could contradict itself.
 const CanSyncDirs = runtime.GOOS != "windows"
 
+// ErrInUse means that a directory cannot be locked.
+var ErrInUse = errors.New("in use by another process")
+
 // OpenDir opens a directory, creating it if need be.
 func OpenDir(path string) (*Dir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
@@ -115,7 +118,7 @@ func OpenDir(path string) (*Dir, error) {
 	unlock, err := lock(dir)
 	if err != nil {
 		dir.Close()
-		return nil, fmt.Errorf("%s is in use by another process: %w", path, err)
+		return nil, fmt.Errorf("%s is %w: %w", path, ErrInUse, err)
 	}
 	return &Dir{dir, unlock}, nil
 }
@@ -159,8 +162,10 @@ func (d *Dir) Open(name string) (File, error) {
 	return opened, nil
 }
 
-func (d *Dir) List() ([]string, error) {
-	entries, err := os.ReadDir(d.dir.Name())
+func (d *Dir) List() ([]string, error) { return listFiles(d.dir.Name()) }
+
+func listFiles(dir string) ([]string, error) {
+	entries, err := os.ReadDir(dir)
 	var names []string
 	for _, entry := range entries {
 		if entry.Type()&fs.ModeDir == 0 {

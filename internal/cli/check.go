@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/record"
+)
+
+func (a *app) operatorCheckCommand() *cobra.Command {
+	var paths []string
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Check each shard's configuration, key, genesis file and data directory",
+		Long: `Check a shard's configuration file, the key and the genesis file that it names, and that its data directory
+belongs to this shard of this registry. It changes nothing, so the operator may be running. It does not read
+the ledger's pages: "ark audit" does that.`,
+		Example: "  ark operator check --config 0.toml --config 1.toml",
+		Args:    cobra.NoArgs,
+		RunE:    func(*cobra.Command, []string) error { return a.checkOperator(paths) },
+	}
+	cmd.Flags().StringArrayVarP(&paths, "config", "c", nil, "the configuration `file`; repeat for each shard")
+	return required(cmd, "config")
+}
+
+// checkOperator reports on every shard that is in order, and returns all that is wrong with the others.
+func (a *app) checkOperator(paths []string) error {
+	var problems []error
+	namedBy := map[string]string{} // the configuration file, by data directory
+	for _, path := range paths {
+		s, err := readOperatorSetup(path)
+		if err != nil {
+			problems = append(problems, err)
+			continue
+		}
+		dir, _ := filepath.Abs(s.Data)
+		if other, taken := namedBy[dir]; taken {
+			problems = append(problems, fmt.Errorf("%s and %s name the same data directory. Give each shard its own", other, path))
+			continue
+		}
+		namedBy[dir] = path
+		state, err := s.describeData()
+		if err != nil {
+			problems = append(problems, fmt.Errorf("%s: %w", path, err))
+			continue
+		}
+		a.reportSetup(s, state)
+	}
+	if len(problems) > 0 {
+		a.reported = false // Under --json, the error follows the good shards.
+		return fail(exitUsage, "%w", errors.Join(problems...))
+	}
+	for _, advice := range transport.Advice() {
+		a.notef("warning: %s. See deploy/sysctl.conf.", advice)
+	}
+	return nil
+}
+
+func (a *app) reportSetup(s *operatorSetup, data string) {
+	seat, founder := s.genesis.Roster.Seat(s.key.Public())
+	a.report(map[string]any{"registry": s.genesis.ID(), "key": s.key.Public(), "shard": s.Shard, "in_genesis": founder, "data": data}, func() {
+		a.printf("The configuration is good, for shard %d of registry %.16s.", s.Shard, s.genesis.ID())
+		a.field("data", s.Data+" "+data)
+		if founder {
+			a.field(fmt.Sprint("seat ", seat), describeOperator(s.genesis.Roster.Operators[seat]))
+		} else {
+			a.printf("The key is not in the genesis file, so \"run\" will wait for a roster that lists it.")
+		}
+	})
+}
+
+// describeData says what the data directory holds, or why the operator would refuse to start from it.
+func (s *operatorSetup) describeData() (string, error) {
+	data, v := disk.ReadOnly(s.Data), cert.NewVerifier(s.genesis)
+	names, err := data.List()
+	if errors.Is(err, os.ErrNotExist) || err == nil && len(names) == 0 {
+		return "is empty, so \"run\" will recover from the other operators", nil
+	}
+	if err := errors.Join(err, s.checkLabel(data)); err != nil {
+		return "", err
+	}
+	if err := members.CheckNotHalted(data); err != nil {
+		return "", err
+	}
+	const damaged = "has a damaged file, which \"run\" will set aside and fetch again"
+	rostersErr := members.LoadRosters(data, v)
+	if rostersErr != nil && !errors.Is(rostersErr, disk.ErrReadOnly) { // It would set a damaged file aside.
+		return "", rostersErr
+	}
+	switch checkpoint, err := ledger.Stored(data, v); {
+	case errors.Is(err, ledger.ErrForeign):
+		return "", s.foreignData("the ledger of another registry")
+	case err != nil && !isAny(err, ledger.ErrCorrupt, ledger.ErrNoCheckpoint):
+		return "", err
+	case checkpoint != nil && checkpoint.Shard != s.Shard:
+		return "", s.foreignData(fmt.Sprint("the ledger of shard ", checkpoint.Shard))
+	case rostersErr != nil || errors.Is(err, ledger.ErrCorrupt):
+		return damaged, nil
+	case checkpoint == nil:
+		return "holds no checkpoint yet", nil
+	default:
+		return fmt.Sprintf("holds this shard's checkpoint %d", checkpoint.Number), nil
+	}
+}
+
+func (s *operatorSetup) foreignData(holds string) error {
+	return fail(exitUsage, "%s holds %s, but this configuration is for shard %d of registry %.16s.\n"+
+		"Correct \"data\" or \"shard\" in it. Never copy files from one data directory to another.", s.Data, holds, s.Shard, s.genesis.ID())
+}
+
+// A label is the file that says which shard a data directory belongs to. The ledger says so too, but only from its first
+// checkpoint. Before then, an operator that started from another shard's directory would forget its own votes unawares.
+type label struct {
+	registry record.Digest
+	shard    int
+}
+
+var labelFormat = disk.Format{Kind: "shard", Version: 1}
+
+func (l *label) Code(c *codec.Codec) {
+	l.registry.Code(c)
+	c.Int(&l.shard)
+}
+
+// checkLabel fails if the directory's label is another shard's. One that is missing or damaged says nothing.
+func (s *operatorSetup) checkLabel(data disk.FS) error {
+	var l label
+	switch found, err := labelFormat.Read(data, &l); {
+	case errors.Is(err, disk.ErrDamaged):
+		return nil
+	case !found:
+		return err
+	case l.registry != s.genesis.ID():
+		return s.foreignData(fmt.Sprintf("the files of registry %.16s", l.registry))
+	case l.shard != s.Shard:
+		return s.foreignData(fmt.Sprint("the files of shard ", l.shard))
+	}
+	return nil
+}
+
+// writeLabel marks the directory as this shard's, unless it is marked already.
+func (s *operatorSetup) writeLabel(data disk.FS) error {
+	if found, _ := labelFormat.Read(data, new(label)); found {
+		return nil
+	}
+	return labelFormat.Write(data, &label{s.genesis.ID(), s.Shard})
+}
+
+// openData locks the data directory, and makes sure that it is not another shard's.
+func (s *operatorSetup) openData() (*disk.Dir, error) {
+	data, err := disk.OpenDir(s.Data)
+	if errors.Is(err, disk.ErrInUse) {
+		return nil, fmt.Errorf("%w\nStop the operator that is using it first", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := s.checkLabel(data); err != nil {
+		return nil, errors.Join(err, data.Close())
+	}
+	return data, nil
+}
