@@ -76,6 +76,9 @@ func TestItJudgesArklabsRunWithShardsMirrorsAndANewRoster(t *testing.T) {
 	if writtenSince && judged(t, h, func(e history.Event) bool { return e.Kind == history.Roster }).Broken[judge.Certified] == nil {
 		t.Error("no certificate depends on the change of roster")
 	}
+	if slices.ContainsFunc(h.Events, func(e history.Event) bool { return e.Decided() && !e.Imported() && e.KnownRoster == 0 }) {
+		t.Error("a write does not say which roster its client knew, so a retired key would pass in its certificate")
+	}
 	if judged(t, h, func(e history.Event) bool { return e.Kind == history.Versions }).Broken[judge.Durable] == nil {
 		t.Error("a history without listings passed as durable")
 	}

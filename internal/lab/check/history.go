@@ -62,6 +62,7 @@ type Op struct {
 	SentRecord, Record *record.Record
 	Certificate        *cert.Quorum
 	Proof              *cert.Certified
+	KnownRoster        uint64 // the newest version that the client knew when it last sent the record
 }
 
 // Got notes the certified record that came back: for a lookup, nil if there is none.
@@ -192,6 +193,7 @@ func (op *Op) prove(e *history.Event) {
 	}
 	if op.Proof != nil {
 		e.Proof, _ = op.Proof.MarshalBinary() // without it, the judge fails the write
+		e.KnownRoster = op.KnownRoster
 	}
 }
 

@@ -72,6 +72,9 @@ type Event struct {
 	Fresh     bool
 	Operators []Operator
 	Accused   []int
+	// KnownRoster is the newest version of the roster that a write's client knew when it sent the record. The client must not
+	// take a certificate with a key that had left by then.
+	KnownRoster uint64
 }
 
 // Digests name, in hexadecimal, the record that was sent and the newest certified one that came back.

@@ -47,7 +47,8 @@ type write struct {
 	ticket report.Ticket
 	began  time.Duration
 	tries  int
-	unsure bool // some try may have been carried through
+	roster uint64 // the newest version that the client knew at the last try
+	unsure bool   // some try may have been carried through
 	// preparing is what a prepared one-shot claimant does in advance. It ends no later than when the claim is due.
 	preparing sync.WaitGroup
 	// settled is called last, with the slot's certified record, or nil if the owner does not know it.
@@ -142,6 +143,7 @@ func (w *write) log(op *check.Op) {
 }
 
 func (w *write) send() {
+	w.roster = w.caller.client.Verifier().Roster().Version()
 	w.caller.client.SubmitAsync(w.record, w.start.Add(w.ticket.Due+writePatience), w.done)
 }
 
@@ -197,7 +199,7 @@ func (w *write) conclude(r *record.Record, certified *cert.Certified) {
 	op := w.op(r, check.Refused)
 	if certified != nil {
 		op.Got(certified.Record)
-		op.Certificate, op.Proof = certified.Certificate, certified
+		op.Certificate, op.Proof, op.KnownRoster = certified.Certificate, certified, w.roster
 	} else if w.unsure {
 		op.Outcome = check.Unknown
 	}

@@ -185,6 +185,41 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 	}
 }
 
+// replace adds a change of roster that gives a seat to a new key.
+func (s *story) replace(seat int) {
+	present := s.genesis.Roster
+	newcomer := present.Operators[seat]
+	newcomer.Key = key(40).Public()
+	var offline []record.PrivateKey
+	for _, seat := range nine {
+		offline = append(offline, key(50+seat))
+	}
+	change := must(must(present.Replace(seat, newcomer)).Sign(s.genesis.ID(), present.Record, offline...))
+	s.events["roster"] = &history.Event{Kind: history.Roster, Proof: s.certify(change, cert.Endorsement, nine...)}
+}
+
+// The story's certificates are by seats 0 to 8, under the first roster.
+func TestARetiredKeyCountsOnlyForAClientThatHadNotHeardOfTheChange(t *testing.T) {
+	for _, c := range []struct {
+		what     string
+		replaced int
+		known    uint64
+		valid    bool
+	}{
+		{"a signer has left, and the client knew", 8, 2, false},
+		{"a signer has left, and the client did not know", 8, 1, true},
+		{"another operator has left", 9, 2, true},
+		{"the client knew of a change that the history lacks", 9, 3, false},
+	} {
+		s := newStory()
+		s.replace(c.replaced)
+		s.events["update"].KnownRoster = c.known
+		if broken := s.verdict().Broken[Certified]; (broken == nil) != c.valid {
+			t.Errorf("%s: broken are %q", c.what, broken)
+		}
+	}
+}
+
 // Dropping reads to spare Porcupine must never change its verdict.
 func TestFewerReadsGiveTheSameVerdict(t *testing.T) {
 	rng, verdicts := rand.New(rand.NewPCG(1, 1)), map[bool]int{}

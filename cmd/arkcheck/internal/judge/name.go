@@ -58,7 +58,7 @@ func (j *judge) certified(requests []request) {
 		if !r.Decided() || r.Imported() && j.registry.HasImport() {
 			continue
 		}
-		shown, err := j.registry.Certified(r.Proof)
+		shown, err := j.registry.Certified(r.Proof, r.KnownRoster)
 		j.require(Certified, err == nil, "%v: %v", r, err)
 		if err != nil {
 			continue

@@ -138,6 +138,7 @@ func failure(kind history.Kind, err error) history.Outcome {
 func (l *Load) submit(ctx context.Context, c int, why string, r *record.Record, timeout time.Duration) bool {
 	e := history.Event{Kind: history.Write, Client: c, Name: r.Name, Note: why, Sent: r.Bytes(), Digests: history.Digests{Sent: r.Digest().String()}}
 	return l.request(ctx, e, timeout, func(ctx context.Context, e *history.Event) ([]*record.Record, error) {
+		e.KnownRoster = l.clients[c].Verifier().Roster().Version()
 		outcome, err := l.clients[c].Submit(ctx, r)
 		var certified *cert.Certified
 		switch lost, _ := errors.AsType[*client.LostError](err); {

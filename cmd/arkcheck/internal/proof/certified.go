@@ -23,8 +23,12 @@ const (
 	samePlace
 )
 
-// Certified checks an encoded Certified, and returns the record that it is about.
-func (g *Registry) Certified(raw []byte) (*Record, error) {
+// Certified checks an encoded Certified, and returns the record that it is about. It judges as a client that knows the roster up to
+// some version must: a key that had left by then no longer counts. A certificate under a later roster shows that the client knew that too.
+func (g *Registry) Certified(raw []byte, known uint64) (*Record, error) {
+	if known > uint64(len(g.rosters)) {
+		return nil, errors.New("the client knew a roster that was never shown")
+	}
 	r := &reader{rest: raw}
 	first, err := ParseRecord(r.bytes(65536))
 	if err != nil {
@@ -42,9 +46,9 @@ func (g *Registry) Certified(raw []byte) (*Record, error) {
 	shard := uint64(binary.BigEndian.Uint32(name[28:])) % uint64(g.rosters[0].shards)
 	decision := leaf(name, newest.Version, newest.Digest)
 	if r.int(byCertificate) == byCertificate {
-		err = g.certificate(r, shard, decision)
+		err = g.certificate(r, shard, known, decision)
 	} else {
-		err = g.checkpointed(r, shard, name, decision)
+		err = g.checkpointed(r, shard, known, name, decision)
 	}
 	if err == nil && !r.done() {
 		err = errMalformed
@@ -62,7 +66,7 @@ func leaf(name Digest, version uint64, digest Digest) []byte {
 }
 
 // certificate reads a Quorum, which must endorse decision.
-func (g *Registry) certificate(r *reader, shard uint64, decision []byte) error {
+func (g *Registry) certificate(r *reader, shard, known uint64, decision []byte) error {
 	mark := r.rest
 	kind, _ := r.int(2), r.int(1<<20)
 	said := &statement{kindAndRound: r.since(mark), decision: decision}
@@ -78,6 +82,9 @@ func (g *Registry) certificate(r *reader, shard uint64, decision []byte) error {
 		h, err := g.header(r, shard)
 		if err != nil {
 			return err
+		}
+		if g.retired(h, known) {
+			return errors.New("a member's key has left the roster")
 		}
 		if !said.by(r, h) {
 			return errors.New("a member did not endorse it")
@@ -126,6 +133,11 @@ func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 		return h, errors.New("a header does not verify")
 	}
 	return h, nil
+}
+
+// retired reports whether the key that signed a header has lost its seat by some version of the roster.
+func (g *Registry) retired(h header, version uint64) bool {
+	return version > h.roster && !g.rosters[version-1].signers[h.seat].Equal(g.rosters[h.roster-1].signers[h.seat])
 }
 
 // A statement is the entry of a quorum whose members are being read.
@@ -211,13 +223,13 @@ func climb(item []byte, index, count uint64, path []Digest) (root Digest, reache
 }
 
 // checkpointed reads a certified checkpoint and a path, which must end at decision.
-func (g *Registry) checkpointed(r *reader, shard uint64, name Digest, decision []byte) error {
+func (g *Registry) checkpointed(r *reader, shard, known uint64, name Digest, decision []byte) error {
 	itsShard, number, root, digest := r.checkpoint()
 	switch certified := r.bool(); {
 	case itsShard != shard || certified && number == 0:
 		return errors.New("the checkpoint is not certified for this shard")
 	case certified:
-		if err := g.certificate(r, shard, leaf(nameHash("@checkpoint"), number, digest)); err != nil {
+		if err := g.certificate(r, shard, known, leaf(nameHash("@checkpoint"), number, digest)); err != nil {
 			return err
 		}
 	case number > 0:

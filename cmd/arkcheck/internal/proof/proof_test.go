@@ -27,8 +27,8 @@ func TestCertifiedVectors(t *testing.T) {
 	}
 	verdicts := map[bool]int{}
 	for _, v := range file.Vectors {
-		// This package knows nothing of retired keys, nor of keys of small order, and it is never shown a change twice.
-		if v.Type != "certified" && v.Type != "roster" || v.Verdict == "retired" || v.Name == "a key of small order" ||
+		// This package knows nothing of keys of small order, and it is never shown a change twice.
+		if v.Type != "certified" && v.Type != "roster" || v.Name == "a key of small order" ||
 			strings.HasPrefix(v.Name, "a rescue that is known,") {
 			continue
 		}
@@ -45,7 +45,7 @@ func TestCertifiedVectors(t *testing.T) {
 		if v.Type == "roster" {
 			err = registry.Change(raw)
 		} else {
-			_, err = registry.Certified(raw)
+			_, err = registry.Certified(raw, uint64(1+v.Follow))
 		}
 		if verdicts[err == nil]++; (err == nil) != (v.Verdict == "ok") {
 			t.Errorf("%s: got %v, want %s", v.Name, err, v.Verdict)

@@ -1,6 +1,6 @@
 // Package proof checks records and certificates as docs/protocol.md describes them, with the standard library alone, so
-// that a mistake in the registry's own verifier cannot hide itself. It accepts retired keys, since a history does not
-// say which rosters a client knew, and its signature rule is crypto/ed25519's, which accepts a subset of ZIP-215.
+// that a mistake in the registry's own verifier cannot hide itself. Its signature rule is crypto/ed25519's, which accepts
+// a subset of ZIP-215.
 package proof
 
 import (

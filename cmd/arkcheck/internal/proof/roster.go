@@ -53,7 +53,7 @@ func (g *Registry) Change(raw []byte) error {
 	if r.number() == 0 && r.number() == byRescue { // it has no later versions
 		rescued, err = g.readRescue(r, present, rec)
 	} else {
-		_, err = g.Certified(raw)
+		_, err = g.Certified(raw, present.Version)
 		err = errors.Join(err, g.Valid(rec, present.Record))
 	}
 	if err != nil {
