@@ -289,6 +289,9 @@ func (s *Slot) Confront(h Host, digest record.Digest) {
 // leaveAt returns when to leave a round in which this operator has spoken. Timers begin anew at each start, so a round from
 // before a restart is given only a grace: operators that keep restarting would never outlive a coordinator's.
 func (s *Slot) leaveAt(h Host, r *round, now time.Duration) time.Duration {
+	if s.current == cert.MaxRound {
+		return Never // An entry of the next round could not be encoded, and the operator would stop on it at every start.
+	}
 	if !s.Contested() {
 		// Whoever has moved on holds a second record, or lies. If it is honest, the others may not finish without it.
 		if s.Ahead() != 0 {

@@ -400,3 +400,18 @@ func TestAVoteThatWasChangedIsNoCredential(t *testing.T) {
 		1 vote 0 A               =>
 		2-6 vote 2 A             => vote 2 A`)
 }
+
+// Only five liars could bring a slot to round 2²⁰, the last that can be encoded. Even they must not make an operator say what it
+// cannot store, for that would stop it at every start.
+func TestTheLastRoundIsNeverLeft(t *testing.T) {
+	play(t, `
+		holds A B                => vote 0 A
+		0-7 vote 1048576 nil     =>
+		wait 1000h               => proposal 1048576 nil
+		wait 1000h               =>
+		wait 1000h               =>
+		restart                  =>
+		0-7 vote 1048576 nil     =>
+		wait 1000h               =>
+		proof 1048576 B          => endorsement 1048576 B, vote 1048576 B`)
+}

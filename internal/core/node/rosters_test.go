@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,6 +80,24 @@ func TestANewcomerIsNotBarredForAForgeryThatWasBeingChecked(t *testing.T) {
 	r.changeRoster(9)
 	r.pass(20 * ms)
 	r.expect(r.Stats().Barred == 0, "the lanes of %b are shut", r.Stats().Barred)
+}
+
+// The simulator's attacks by an ousted liar show the same for names.
+func TestAnOustedLiarDoesNotHelpDragACheckpointIntoAFarRound(t *testing.T) {
+	r := newRig(t)
+	r.decide(r.claim(1))
+	r.pass(time.Second)
+	farAhead := []cert.Entry{{Kind: cert.Vote, Round: 20, Slot: firstCheckpoint}}
+	followed := func() bool {
+		r.pass(time.Minute) // It says nothing in so late a round until a long timer has run out.
+		return slices.ContainsFunc(r.checkpointEntries(), func(e cert.Entry) bool { return e.Round >= farAhead[0].Round })
+	}
+	r.batch(1<<9, farAhead)
+	r.changeRoster(9)
+	r.batch(1<<1|1<<10|1<<11|1<<12, farAhead)
+	r.expect(!followed(), "it has followed four operators and one that has left")
+	r.batch(1<<2, farAhead)
+	r.expect(followed(), "it has not followed five")
 }
 
 func TestARosterIsClosedOnlyOnceNineHaveSettledIt(t *testing.T) {

@@ -345,30 +345,38 @@ func TestAnHonestRecordIsNotRepairedBehindALiarsJunk(t *testing.T) {
 	r.expect(r.bundled(claim), "it waits for the liar's share of repairs")
 }
 
-func TestABackupThatHasSeenAProofStaysOut(t *testing.T) {
+// Liars can complete a proof for this seat alone. Only the certificate shows that the client has no more need of it.
+func TestABackupStaysOutOnlyOnceItHasTheCertificate(t *testing.T) {
 	r := newRig(t)
-	claim := r.claim(1)
-	r.Desk().Submit(new(caller), claim, false)
-	r.batch(nine, nil, voteOn(r.bundle(1, claim)))
+	proven, certified := r.claim(1), r.claim(2)
+	r.Desk().Submit(new(caller), proven, false)
+	r.Desk().Submit(new(caller), certified, false)
+	r.batch(nine, nil, voteOn(r.bundle(1, proven, certified)))
+	r.say(nine, cert.Endorsement, 0, certified)
 	r.pass(time.Second)
-	r.expect(!r.bundled(claim), "it has bundled a record that everyone can get")
+	r.expect(r.bundled(proven), "it has left a record to a bundle that others may never take")
+	r.expect(!r.bundled(certified), "it has bundled a record that is decided")
 }
 
 func TestASeatPledgesAClaimThatIsOverdue(t *testing.T) {
 	r, c := newRigUnder(t, roster.DefaultRules()), new(caller)
-	late, prompt := r.claim(1), r.claim(2)
-	r.Desk().Notify(c, late.Notice())
-	r.Desk().Notify(c, prompt.Notice())
+	late, proven, certified := r.claim(1), r.claim(2), r.claim(3)
+	claims := []*record.Record{late, proven, certified}
+	for _, claim := range claims {
+		r.Desk().Notify(c, claim.Notice())
+	}
 	r.pass(r.world.Rules().Wait())
-	r.Desk().Submit(c, late, false)
-	r.Desk().Submit(c, prompt, false)
-	r.batch(nine, nil, voteOn(r.bundle(1, prompt)))
+	for _, claim := range claims {
+		r.Desk().Submit(c, claim, false)
+	}
+	r.batch(nine, nil, voteOn(r.bundle(1, proven, certified)))
+	r.say(nine, cert.Endorsement, 0, certified)
 	r.pass(800 * ms)
 	var pledged []*record.Record
 	for _, m := range sentTo[*wire.Pledges](r, 1<<1) {
 		pledged = append(pledged, m.Claims...)
 	}
-	r.expect(slices.Equal(pledged, []*record.Record{late}), "it has pledged %d claims", len(pledged))
+	r.expect(slices.Equal(pledged, []*record.Record{late, proven}), "it has pledged %d claims", len(pledged))
 }
 
 func TestASeatDoesNotPledgeAClaimInARace(t *testing.T) {

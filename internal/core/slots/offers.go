@@ -221,7 +221,6 @@ type Standing struct {
 	Vote      *record.Record // the record that this operator stands for, or nil
 	Bundled   bool           // this seat has bundled that
 	Contested bool           // it holds two valid records
-	Proven    bool           // it has seen nine votes for one
 }
 
 // Standing returns how far this operator has come in a record's slot, which must not be decided.
@@ -239,6 +238,6 @@ func (t *Table) Standing(r *record.Record) (standing Standing) {
 		standing.Vote = o.record
 		standing.Bundled = slices.ContainsFunc(o.spellings, func(at spelling) bool { return at.bundle.signers.Has(t.Self) })
 	}
-	standing.Contested, standing.Proven = s.Contested(), s.Locked()
+	standing.Contested = s.Contested()
 	return standing
 }

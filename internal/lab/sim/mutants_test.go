@@ -65,6 +65,7 @@ var safety = []mutation{
 	{"handing over a disk that no peer has vouched for", handingOver, theAttack("ByHandingOverARestoredDirectory"), []string{" && m.state == wire.Live", ""}},
 
 	{"a lost file of the log that passes for trimmed", "../store/wal/wal.go", theAttack("ByDeletingTheOldestFilesOfALog"), []string{"i == 0 && first > uint64(from)", "false"}},
+	{"an ousted liar among five that vouch for a claim", "slots/checks.go", theAttack("ByAnOustedLiarWithAForgedClaim"), []string{"o.namers.Without(seat)", "o.namers"}},
 	{"no fsync before signing", "../store/wal/wal.go", theSeeds, []string{"err := l.file.Sync()", "err := error(nil)"}},
 	{"a quorum of 8", "../../roster/quorum.go", theSeeds, []string{"return int(n) - n.Liars()", "return int(n) - n.Liars() - 1"}},
 	{"a read from 8 statements", "../../cert/lookup.go", theSeeds, []string{"vouchers.Len() < need", "vouchers.Len() < need-1"}},
@@ -157,7 +158,9 @@ var progress = []mutation{
 	{"no limit on a source's late claims", "desk/desk.go", nodeTests, []string{"d.reviewFlights()", ""}},
 	{"races that count as late", "desk/flights.go", nodeTests, []string{"case d.Slots.Standing(t.record).Contested:", "case false:"}},
 	{"no restraint when many slots are overdue", repair, nodeTests, []string{"overdue > manyOverdue", "overdue < 0"}},
-	{"no staying out after a proof", tickets, nodeTests, []string{"case standing.Proven:", "case false:"}},
+	{"no end to the rounds", rounds, agreeTests, []string{"s.current == cert.MaxRound", "false"}},
+	{"no forgetting an ousted liar's round", rules, theAttack("ByAnOustedLiarToFreezeAName"), []string{"s.reached[seat], s.fickle = 0,", "s.fickle ="}},
+	{"no forgetting it in a checkpoint", "node/host.go", nodeTests, []string{"h.checkpoints.Vacate(seat)", ""}},
 	{"no bundling updates apart", outbox, nodeTests, []string{"o.claimsTurn = apart && spent > 0", ""}},
 	{"no waiting out an outage", tickets, nodeTests, []string{"d.Slots.Standing(t.record).Vote != nil", "false"}},
 	{"no window", outbox, nodeTests, []string{"o.window.Room(rules, class)-already", "1<<30-already"}},
