@@ -35,6 +35,18 @@ only its own script. We did not add a button that saves the served page, since t
 
 The file is the command line's. The script grew from 68 to 204 kB, most of it for [age](https://age-encryption.org), which a key with a passphrase needs.
 
+## The list of names, and the form
+
+A trial as a new user found that Enter in the name's field claimed it at once, that the page forgot every name, and that an owner had to know zone files.
+
+- Enter now does nothing but point at the two buttons. Making it look the name up would be as bad, since that shows a free name to the operators. The page cannot know that a name is free before it asks, so it warns
+  before every lookup but those of names on the owner's list.
+- The list is kept in the browser. An index of owners at the mirror could not be proven complete, and asking it would show the mirror the key. The list is not refreshed when a key is opened, since a burst of lookups would tell the mirror the same.
+- The form reads the text line by line, and writes back untouched lines as they were. Having the gateway parse the text would let a liar choose what the form shows, and writing all the lines anew would lose comments and bury the change in the diff.
+  The form only splits lines, and gives up on text in which one line changes the meaning of others. Whether a record is valid is still the gateway's advice.
+
+`TestNewcomerOnAPhone` goes through all this with taps and keystrokes, 360 pixels wide. Screenshots showed that after a claim the editor opened below the edge of the screen, so it now checks that too.
+
 ## How we know
 
 `TestOwning` runs Chromium against 13 operators. Four are thieves, their mirrors drop notices and forge certificates, and the gateway lists those, forged warrants, and one honest mirror.

@@ -6,6 +6,9 @@ import { $, button, download, h, mark, verdict } from './dom.js';
 
 export const keys = [];
 
+/** Sends the event `change` when a key has been opened. */
+export const keyring = new EventTarget();
+
 const say = (...what) => $('key-status').replaceChildren(verdict(...what));
 
 /** Stretching a passphrase stops the page for seconds, so it says so first. */
@@ -51,5 +54,5 @@ function show() {
   $('key-help').hidden = true;
   const about = keys.length > 1 ? 'These can sign together. New names go to the first.' : 'That is your public key, which you can give to anyone.';
   $('key-status').replaceChildren(h('p', about), h('p.actions', another));
-  $('naming').disabled = false;
+  keyring.dispatchEvent(new Event('change'));
 }

@@ -90,7 +90,7 @@ function facts({ verifier, name, tone, found }) {
   const title = [h('h2', h('bdi', unicode(name))), unicode(name) !== name && h('code', name), warning && h('p.lookalike.warn', warning)];
   if (tone === 'bad' || !found.record) return h('div.facts', title, h('p', 'Nothing in this answer is shown, since none of it can be believed.'));
   const { record } = found.record;
-  if (!record) return h('div.facts', title, h('p', tone === 'good' ? 'Nobody has ever claimed this name. The mirror now knows that you asked, so claim it soon if you want it.' : `Nobody had claimed this name by checkpoint ${found.checkpoint.number}.`));
+  if (!record) return h('div.facts', title, h('p', tone === 'good' ? 'Nobody has ever claimed this name. The mirror and the operators now know that you asked, so claim it soon if you want it.' : `Nobody had claimed this name by checkpoint ${found.checkpoint.number}.`));
   const history = Object.assign(h('div'), { id: 'history' });
   showHistory(history, verifier, record);
   const contents = record.owner.keys.length > 0

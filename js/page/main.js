@@ -62,5 +62,11 @@ $('search').onsubmit = (event) => {
   lookUpAddress();
 };
 
+// Somebody who heeds the warning under the search field should not have to type the name again.
+$('claim-instead').onclick = () => {
+  $('wanted').value = $('name').value;
+  $('wanted').dispatchEvent(new Event('input'));
+};
+
 addEventListener('hashchange', lookUpAddress);
 lookUpAddress();

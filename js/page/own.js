@@ -3,25 +3,27 @@
 import { isLoopback, LostError, parsePublicKey, soleOwner, TooFewSeats, UnknownError } from '../owner/index.js';
 import { canonical } from '../src/index.js';
 import { $, button, download, h, mark, verdict } from './dom.js';
-import { keys } from './keyring.js';
+import { editedText, startEditing } from './editor.js';
+import { Holdings } from './holdings.js';
+import { keyring, keys } from './keyring.js';
 import { showData, showOwner } from './record.js';
 import { gateway, post } from './registry.js';
 import { count, diff, lookalike, unicode, visible } from './text.js';
 
 const MAX_DATA = 4096;
 
-const STAGES = {
-  seats: ['Find the operators', 'Their mirrors’ addresses are checked against their signatures.'],
-  notice: ['Give notice, and wait', 'The notice hides the name, and proves later that you came first.'],
-  sent: ['Send, and verify the certificate', 'A quorum of the operators must sign.'],
-  confirm: ['Check who holds the name now', 'A certificate alone could be an old one.'],
-};
+// How a write travels is the library's business. These are the steps that mean something to an owner.
+const SEND = ['Send it, and verify the certificate', 'A quorum of the operators must sign.'];
+const CONFIRM = ['Check who holds the name now', 'A certificate alone could be an old one.'];
 
 let client;
+let holdings;
 let base = null; // the verified record that the next edit or transfer follows
 
 const textOf = ({ data }) => new TextDecoder().decode(data);
-const canChange = ({ owner }) => owner.threshold > 0 && keys.filter((key) => owner.keys.includes(key.publicKey)).length >= owner.threshold;
+const keysHeld = ({ owner }) => keys.filter((key) => owner.keys.includes(key.publicKey)).length;
+const canChange = (record) => record.owner.threshold > 0 && keysHeld(record) >= record.owner.threshold;
+const isEdited = () => diff(textOf(base), editedText()).some(([sign]) => sign !== ' ');
 
 function say(...children) {
   $('outcome').replaceChildren(...children.filter(Boolean));
@@ -30,22 +32,50 @@ function say(...children) {
 
 export function startOwning(registry) {
   client = registry;
-  const actions = { 'claim-form': () => claim(false), 'edit-form': edit, 'transfer-form': transfer };
+  holdings = new Holdings(registry.verifier.id);
+  const actions = { 'edit-form': edit, 'transfer-form': transfer };
   for (const [id, action] of Object.entries(actions)) {
     $(id).onsubmit = (event) => {
       event.preventDefault();
       alone(action);
     };
   }
-  $('open-name').onclick = () => alone(openName);
+  // The name's field is in no form. Enter must neither claim the name nor look it up, since neither can be taken back.
+  $('wanted').onkeydown = ({ key }) => {
+    if (key !== 'Enter') return;
+    $('choose').hidden = false;
+    $('open-name').scrollIntoView({ block: 'nearest' });
+  };
+  $('claim').onclick = () => alone(() => claim(false));
+  $('open-name').onclick = () => alone(() => openName(wantedName()));
   $('wanted').oninput = () => ($('wanted-note').textContent = lookalike(canonical($('wanted').value.trim()) ?? ''));
   $('recipient').oninput = () => ($('threshold-row').hidden = recipientLines().length < 2);
+  keyring.addEventListener('change', () => {
+    $('naming').disabled = false;
+    showNames();
+  });
   $('owner').disabled = false;
+}
+
+function showNames() {
+  const items = holdings.of(keys).map((held) => {
+    const { name, version, owner } = held;
+    const state = version === 0 ? 'claim not confirmed' : canChange(held) ? `version ${version}` : `needs ${owner.threshold} keys`;
+    const choose = button('button.choose', [h('bdi', unicode(name)), h('small', state)], () => alone(() => openName(name)));
+    choose.ariaCurrent = String(name === base?.name);
+    const forget = button('button.forget', 'Forget', () => alone(() => holdings.forget(name)));
+    forget.title = 'Take it off this list. The name itself is not affected.';
+    return h('li', choose, forget);
+  });
+  $('names').replaceChildren(...items);
+  $('listed').hidden = items.length === 0;
+  $('none-listed').hidden = items.length > 0 || keys.length === 0;
 }
 
 /** Runs one of the owner's actions, with the controls of all the others turned off. */
 async function alone(action) {
   $('owner').disabled = true;
+  $('choose').hidden = true;
   $('outcome').replaceChildren();
   try {
     await action();
@@ -53,17 +83,29 @@ async function alone(action) {
     if (error instanceof UnknownError) say(verdict('warn', 'Not known', `It was sent, but nothing proves that it is saved: ${error.message}. It is safe to try again.`));
     else say(verdict('bad', 'Nothing was written', `${error.message.replace(/^./, (c) => c.toUpperCase())}.`));
   }
+  showNames();
   $('owner').disabled = false;
+  // The editor is under the outcome, where on a phone nobody would find it unless the outcome goes to the top.
+  if (base && $('outcome').hasChildNodes()) $('outcome').scrollIntoView();
 }
 
-/** Makes a record the one that is worked on, or puts the forms away if these keys cannot change it. */
+/** Makes a verified record the one that is worked on, or puts the forms away if these keys cannot change it. */
 function open(record, text) {
+  if (record && keysHeld(record) > 0) holdings.remember(record);
+  else if (record) holdings.forget(record.name);
   base = record && canChange(record) ? record : null;
   $('mine').hidden = !base;
   if (!base) return;
   $('mine-title').replaceChildren(h('bdi', unicode(base.name)), h('small', `version ${base.version}`));
   $('mine-owner').replaceChildren(showOwner(base));
-  $('data').value = text ?? textOf(base);
+  startEditing(base.name, text ?? textOf(base));
+}
+
+/** Puts the open name away, and returns true, unless its owner wants to keep changes that are not saved. */
+async function close() {
+  if (base && isEdited() && !(await ask(`Drop your changes to ${unicode(base.name)}?`, [h('p', 'They have not been saved.')], 'Drop them', 'warn'))) return false;
+  open(null);
+  return true;
 }
 
 function wantedName() {
@@ -72,20 +114,21 @@ function wantedName() {
   return name;
 }
 
-/** Calls send with a function that shows its progress through the stages, and returns the record once it is saved. */
-async function write(stages, send) {
+/** Calls send with a function that shows its progress through the steps, and returns the record once it is saved. */
+async function write(steps, send) {
   let forged = 0;
-  function progress({ stage, have, need }) {
-    if (stage === 'forged') forged++;
-    const at = stages.indexOf(stage);
-    if (at < 0) return;
-    const steps = stages.map((key, i) => {
-      const [title, detail] = STAGES[key];
-      const tone = i < at ? 'good' : 'idle';
-      return h(`li.${tone}${i === at ? '.current' : ''}`, mark(tone), h('div', h('b', i === at && need ? `${title}: ${have} of ${need}` : title), h('small', detail)));
+  function show(current) {
+    const items = steps.map((step, i) => {
+      const tone = i < steps.indexOf(current) ? 'good' : 'idle';
+      return h(`li.${tone}${step === current ? '.current' : ''}`, mark(tone), h('div', h('b', step[0]), h('small', step[1])));
     });
-    say(h('ol.steps', steps));
+    say(h('ol.steps', items));
   }
+  function progress({ stage }) {
+    if (stage === 'forged') forged++;
+    if (stage === 'confirm') show(CONFIRM);
+  }
+  show(SEND);
   const { record, certificate } = await send(progress);
   const { quorum, seats } = client.verifier;
   const proof = `${unicode(record.name)} version ${record.version} is certified by ${quorum} of ${seats} operators. Your browser checked their signatures`;
@@ -96,11 +139,13 @@ async function write(stages, send) {
 
 async function claim(ownGateway) {
   const name = wantedName();
-  const stages = ownGateway ? ['sent', 'confirm'] : Object.keys(STAGES);
-  open(null);
+  const owner = soleOwner(keys[0].publicKey);
+  if (!(await close())) return;
   try {
-    open(await write(stages, (progress) => client.claim(name, soleOwner(keys[0].publicKey), new Uint8Array(), keys, { progress, ownGateway })));
+    open(await write([SEND, CONFIRM], (progress) => client.claim(name, owner, new Uint8Array(), keys, { progress, ownGateway })));
+    $('wanted').value = $('wanted-note').textContent = '';
   } catch (error) {
+    if (error instanceof UnknownError && !isKnown(name)) holdings.remember({ name, version: 0, owner });
     if (error instanceof LostError) showHolder(name, error.record);
     else if (error instanceof TooFewSeats) showUnprotected(error);
     else throw error;
@@ -113,9 +158,16 @@ function showUnprotected(error) {
   say(verdict('warn', 'Not sent', `The name is still secret: ${error.message}. Try another mirror, or use ark claim.`, anyway));
 }
 
-async function openName() {
-  const name = wantedName();
-  open(null);
+/** Reports whether a name is known to have been claimed, in which case a lookup gives away nothing that is worth taking. */
+const isKnown = (name) => holdings.of(keys).some((held) => held.name === name && held.version > 0);
+
+async function openName(name) {
+  const warning = [
+    h('p.warn', 'A lookup shows the name to the mirror and the operators. If it is free, one of them could take it before you do.'),
+    h('p', 'If it is yours already, that does no harm. If you want it, cancel and claim it: the claim tells you if it is taken.'),
+  ];
+  if (!isKnown(name) && !(await ask(`Look up ${unicode(name)}?`, warning, 'Look it up', 'warn'))) return;
+  if (!(await close())) return;
   say(verdict('idle', 'Asking', `Waiting for the operators’ word on ${name}.`));
   showHolder(name, await client.lookup(name));
 }
@@ -123,7 +175,7 @@ async function openName() {
 function showHolder(name, record) {
   open(record);
   if (base) return say(verdict('good', 'Yours', `The operators vouch that your key holds ${unicode(name)}, at version ${record.version}.`));
-  if (!record?.owner.keys.length) return say(verdict('warn', 'No owner', `Nobody holds ${unicode(name)}. The mirror now knows that you asked, so claim it soon if you want it.`));
+  if (!record?.owner.keys.length) return say(verdict('warn', 'No owner', `Nobody holds ${unicode(name)}. The mirror and the operators now know that you asked, so claim it soon if you want it.`));
   const why = record.owner.threshold > 1 ? `needs ${record.owner.threshold} of its keys, and too few are open here` : 'is held by another key';
   say(verdict('bad', 'Not yours', [`${unicode(name)} ${why}.`, showOwner(record)]));
 }
@@ -142,7 +194,7 @@ function ask(title, contents, yes, tone) {
 /** Writes the version after base. If somebody else has, it moves on to the newest version, and keeps the text given. */
 async function change(send, text) {
   try {
-    open(await write(['seats', 'sent'], send));
+    open(await write([SEND], send));
   } catch (error) {
     if (!(error instanceof LostError)) throw error;
     const newest = await client.lookup(base.name).catch(() => error.record);
@@ -153,15 +205,14 @@ async function change(send, text) {
 }
 
 async function edit() {
-  const text = $('data').value;
+  const text = editedText();
   const data = new TextEncoder().encode(text);
   if (data.length > MAX_DATA) throw new Error(`a name holds ${count(MAX_DATA, 'byte')}, and this is ${data.length}`);
-  const lines = diff(textOf(base), text);
-  if (lines.every(([sign]) => sign === ' ')) throw new Error('the records are as they were');
+  if (!isEdited()) throw new Error('the records are as they were');
   const advice = await post('advice', { name: base.name, data: text }).catch(() => ({ warnings: ['it could not check these records'] }));
   const warnings = [advice?.error, advice?.warnings].flat().filter(Boolean).map((warning) => h('p.warn', `The mirror warns: ${visible(String(warning))}`));
-  const changes = h('pre', lines.map(([sign, line]) => h({ '+': 'div.good', '-': 'div.bad', ' ': 'div' }[sign], `${sign} ${visible(line)}`)));
-  const agreed = await ask(`Change ${unicode(base.name)}?`, [changes, ...warnings], warnings.length > 0 ? 'Save anyway' : `Save as version ${base.version + 1}`, warnings.length > 0 ? 'warn' : 'good');
+  const changes = h('pre', diff(textOf(base), text).map(([sign, line]) => h({ '+': 'div.good', '-': 'div.bad', ' ': 'div' }[sign], `${sign} ${visible(line)}`)));
+  const agreed = await ask(`Change ${unicode(base.name)}?`, [changes, ...warnings], warnings.length > 0 ? 'Sign anyway' : `Sign and save as version ${base.version + 1}`, warnings.length > 0 ? 'warn' : 'good');
   if (agreed) await change((progress) => client.set(base, data, keys, { progress }), text);
 }
 

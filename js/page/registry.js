@@ -2,6 +2,7 @@
 
 import { Client } from '../owner/index.js';
 import { Verifier } from '../src/index.js';
+import { store, stored } from './storage.js';
 
 const PINNED = 'ark/genesis';
 const TIMEOUT_MS = 20_000;
@@ -21,15 +22,6 @@ async function getText(path, request) {
   const response = await fetch(`${gateway}v1/${path}`, { ...request, cache: 'no-store', signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) throw new Error(`the mirror replied with status ${response.status}`);
   return response.text();
-}
-
-// A browser that blocks storage throws at the first touch of localStorage. The page then forgets, and still works.
-function stored(key) {
-  try {
-    return localStorage.getItem(key);
-  } catch {
-    return null;
-  }
 }
 
 export function pin(text) {
@@ -55,14 +47,7 @@ export async function openRegistry() {
 
   // Changes to the roster are remembered, so that a mirror cannot take this browser back to keys that have been retired.
   const key = `ark/rosters/${verifier.id}`;
-  function remember(changes) {
-    try {
-      localStorage.setItem(key, JSON.stringify(changes));
-    } catch {
-      // See stored.
-    }
-  }
-  const client = new Client({ verifier, gateway: gateway.href, onChanges: remember });
+  const client = new Client({ verifier, gateway: gateway.href, onChanges: (changes) => store(key, JSON.stringify(changes)) });
   client.follow(JSON.parse(stored(key)));
   client.follow(saved?.roster_changes);
   return Object.assign(client, { pinned: pinned !== null, differs: pinned !== null && idOf(served) !== verifier.id });

@@ -56,7 +56,7 @@ func TestOwning(t *testing.T) {
 	b.click("#claim")
 	b.photograph("claiming")
 	b.outcome("#claim", "Saved.*lighthouse.ark version 1 is certified by 9 of 13.*threw away [0-9]+ forged")
-	b.holds(`/Give notice, and wait: 0 of 5.*Give notice, and wait: 4 of 5/.test(shown)`)
+	b.holds(`/^Send it, and verify.*✓Send it, and verify.*Saved/.test(shown)`)
 	first := d.newest("lighthouse.ark")
 	if !first.Owner.Equal(record.Sole(alice.Public())) {
 		t.Fatal("the owner is", first.Owner)
@@ -81,6 +81,7 @@ func TestOwning(t *testing.T) {
 	t.Log("an edit overwrites no other unseen")
 	saved(t)(d.client.Set(t.Context(), first, []byte("@ A 192.0.2.1\nmail A 192.0.2.25\n"), alice))
 	const edited = "@ A 192.0.2.1\nblog CNAME pages.example.net\n"
+	b.click("#switch-view")
 	b.fill("data", edited)
 	b.agree("#review-edit", `\+ @ A 192.0.2.1\+ blog CNAME.*has no final dot`)
 	b.outcome("", "Nothing was written.*moved on to version 2")
@@ -118,18 +119,20 @@ func TestOwning(t *testing.T) {
 	b.expect("#trusting", "Your own copy")
 	b.openKey(bobsFile, "#keys", bob.Checksummed())
 	b.fill("wanted", "lighthouse")
-	b.click("#open-name")
+	b.agree("#open-name", "Look up lighthouse.ark")
 	b.outcome("#open-name", "Yours")
+	b.click("#switch-view")
 	b.fill("data", "")
 	b.agree("#review-edit", "- blog")
 	b.outcome("", "Not known.*a certificate did not verify") // the thieves may well pass it on, but they show no proof of that
 	b.fill("wanted", "harbour")
-	b.click("#claim")
+	b.agree("#claim", "Drop your changes")
 	b.outcome("", "Not sent.*5 seats, and the gateway has shown 4")
 
 	t.Log("an owner who is wrong to trust the gateway loses the name, and is not told that it is saved")
 	b.click("#outcome .anyway")
 	b.outcome("", "Not known.*a certificate did not verify")
+	b.expect("#names", "harbour.arkclaim not confirmed")
 	if taken := d.newest("harbour.ark"); taken.Digest() != d.theirClaim("harbour.ark").Digest() {
 		t.Fatal("the gateway is no thief, so this test shows nothing")
 	}
@@ -159,7 +162,7 @@ func (b *browser) agree(button, pattern string) {
 	b.t.Helper()
 	b.click(button)
 	b.match("#review[open]", pattern)
-	b.photograph(button[1:])
+	b.photograph(strings.Fields(button)[0][1:])
 	b.click("#review[open] .primary")
 }
 
@@ -176,6 +179,7 @@ func (b *browser) outcome(again, pattern string) {
 		}
 		b.t.Log(said)
 		b.click(again)
+		b.run(chromedp.Evaluate[chromedp.Void](`document.querySelector('#review[open] .primary')?.click()`)) // a lookup asks first
 	}
 	b.match("#outcome", pattern)
 }

@@ -1,0 +1,180 @@
+package web_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/gateway/httpapi"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// TestNewcomerOnAPhone uses the page with taps and keystrokes, on a narrow screen, against an honest registry.
+func TestNewcomerOnAPhone(t *testing.T) {
+	b, dir := openBrowser(t), t.TempDir()
+	b.patience = 3 * time.Minute // as in TestOwning
+	r := openHonestRegistry(t)
+	other := r.Client()
+	alicesFile, bobsFile := filepath.Join(dir, "alice"), filepath.Join(dir, "bob")
+	alice, bob := must(keyfile.Generate(alicesFile)), must(keyfile.Generate(bobsFile))
+	newest := func(name string) *record.Record { return must(other.Lookup(t.Context(), name)).Record }
+	const written = "; ask Alice\n@   60 A  192.0.2.1\n       MX 10 mail.example.net.\n"
+	saved(t)(other.Claim(t.Context(), "harbour.ark", record.Sole(alice.Public()), []byte(written), alice))
+
+	t.Log("the page warns before a lookup, and carries the name over to the claim")
+	b.run(chromedp.EmulateViewport(360, 740), chromedp.Navigate(r.gateway))
+	b.expect("#lookup-warning", "shows the name to the mirror and the operators")
+	b.typeIn("#name", "hasty")
+	b.tap("#claim-instead")
+	b.openKey(alicesFile, "#none-listed:not([hidden])", "knows of none")
+	b.holds(`wanted.value == 'hasty'`)
+
+	t.Log("Enter sends nothing, and neither does a lookup that is declined")
+	b.run(chromedp.SendKeys(chromedp.ID("wanted"), "\r\r"))
+	b.expect("#choose:not([hidden])", "Nothing has been sent")
+	b.tap("#open-name")
+	b.expect("#review[open]", "shows the name to the mirror and the operators")
+	b.tap("#review[open] .cancel")
+
+	t.Log("a claimed name is listed, and what is typed in the form becomes sound zone text")
+	b.typeIn("#wanted", "lighthouse")
+	b.tap("#claim")
+	b.outcome("", "Saved.*version 1")
+	b.match("#names", "^lighthouse.arkversion 1Forget$")
+	b.holds(`rows.getBoundingClientRect().bottom < innerHeight`)
+	b.typeIn("#rows .value", "192.0.2.10")
+	b.addRecord("www.lighthouse.ark", "CNAME", "pages.example.net")
+	b.addRecord("_dmarc", "TXT", "v=DMARC1; p=reject")
+	b.fitsTheScreen()
+	b.tap("#review-edit")
+	b.match("#review[open]", `\+ @ A 192.0.2.10\+ www CNAME pages.example.net.\+ _dmarc TXT "v=DMARC1; p=reject"Sign and save`)
+	b.tap("#review[open] .cancel")
+	if version := newest("lighthouse.ark").Version; version != 1 {
+		t.Fatal("a change that was cancelled is saved as version", version)
+	}
+	b.addRecord("mail._domainkey", "TXT", strings.Repeat("k", 300))
+	b.agree("#review-edit", "Sign and save as version 2")
+	b.outcome("", "Saved.*version 2")
+	data := newest("lighthouse.ark").Data
+	if records, err := zone.Parse("lighthouse.ark", data); err != nil || len(records) != 4 || len(zone.Slips("lighthouse.ark", data)) > 0 {
+		t.Fatalf("the form wrote %q: %v", data, err)
+	}
+
+	t.Log("changes are not dropped unasked")
+	b.tap("#rows .remove")
+	b.tap("#names .choose")
+	b.expect("#review[open]", "Drop your changes")
+	b.tap("#review[open] .cancel")
+	b.holds(`document.querySelectorAll('#rows .record').length == 3`)
+	b.agree("#names .choose", "Drop your changes")
+	b.outcome("", "Yours")
+	b.holds(`document.querySelectorAll('#rows .record').length == 4`)
+
+	t.Log("the form and the zone text show the same edit, and leave the rest of the text as it was")
+	b.typeIn("#wanted", "harbour")
+	b.agree("#open-name", "Look up harbour.ark")
+	b.outcome("", "Yours")
+	b.typeIn("#rows .value", "192.0.2.2")
+	b.tap("#switch-view")
+	b.run(chromedp.SendKeys(chromedp.ID("data"), "www CNAME @"))
+	b.tap("#switch-view")
+	b.holds(`[...document.querySelectorAll('#rows .name')].map(input => input.value).join() == '@,@,www'`)
+	b.agree("#review-edit", `- @   60 A  192.0.2.1\+ @ 60 A 192.0.2.2`)
+	b.outcome("", "Saved.*version 2")
+	if data := string(newest("harbour.ark").Data); data != "; ask Alice\n@ 60 A 192.0.2.2\n       MX 10 mail.example.net.\nwww CNAME @\n" {
+		t.Fatalf("the data is %q", data)
+	}
+
+	t.Log("text that the form would misread stays as text")
+	saved(t)(other.Set(t.Context(), newest("harbour.ark"), []byte("$ORIGIN dock\nwww A 192.0.2.3\n"), alice))
+	b.tap("#names .choose")
+	b.outcome("", "Yours.*version 3")
+	b.holds(`data.checkVisibility() && document.getElementById('text-only').checkVisibility() && !rows.checkVisibility()`)
+
+	t.Log("on a later visit each key has its own names, and a name that has gone leaves the list once it is opened")
+	saved(t)(other.Transfer(t.Context(), newest("harbour.ark"), record.Sole(record.GenerateKey().Public()), alice))
+	b.run(chromedp.Reload())
+	b.openKey(bobsFile, "#keys", bob.Public().Checksummed())
+	b.match("#names", "^$")
+	b.tap("#key-status button")
+	b.openKey(alicesFile, "#names", "harbour.arkversion 3Forgetlighthouse.arkversion 2")
+	b.fitsTheScreen()
+	b.tap("#names .choose")
+	b.outcome("", "Not yours")
+	b.match("#names", "^lighthouse.arkversion 2Forget$")
+	b.tap("#names .forget")
+	b.match("#names", "^$")
+
+	if _, asked := r.paths.Load("/v1/names/hasty.ark"); asked || newest("hasty.ark") != nil {
+		t.Fatal("a name was looked up or claimed without the press of its button")
+	}
+	if _, asked := r.paths.Load("/v1/names/harbour.ark"); !asked {
+		t.Fatal("lookups are not noted, so this test shows nothing")
+	}
+}
+
+// An honestRegistry has four operators, each with a mirror that browsers can reach.
+type honestRegistry struct {
+	*inproc.Cluster
+	gateway string   // the URL of the page
+	paths   sync.Map // all that any mirror has been asked for
+}
+
+func openHonestRegistry(t *testing.T) *honestRegistry {
+	rules := roster.DefaultRules()
+	rules.NoticeMS = int(roster.MaxNotice.Milliseconds()) // the mirrors must keep up, even on a busy machine
+	options := inproc.Options{Operators: 4, Mirrors: 4, Certified: true, Rules: &rules}
+	servers := make([]*httptest.Server, options.Mirrors)
+	for i := range servers {
+		servers[i] = httptest.NewUnstartedServer(nil)
+		options.URLs = append(options.URLs, "https://"+servers[i].Listener.Addr().String())
+	}
+	r := &honestRegistry{Cluster: inproc.Start(t, options), gateway: options.URLs[0]}
+	for i, server := range servers {
+		api := httpapi.New(r.Client(), r.Seats[i])
+		server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			r.paths.Store(request.URL.Path, true)
+			api.ServeHTTP(w, request)
+		})
+		server.StartTLS()
+		t.Cleanup(server.Close)
+	}
+	return r
+}
+
+// tap presses an element where it is on the screen, so unlike click it misses one that is hidden or covered.
+func (b *browser) tap(selector string) {
+	b.t.Helper()
+	b.expect(selector+":not(:disabled)", "")
+	b.holds(fmt.Sprintf(`document.querySelector(%q).checkVisibility()`, selector))
+	b.run(chromedp.Click(chromedp.CSS(selector)))
+}
+
+// typeIn replaces what a field holds, key by key.
+func (b *browser) typeIn(selector, text string) {
+	b.t.Helper()
+	b.tap(selector)
+	b.run(chromedp.Evaluate[chromedp.Void](`document.activeElement.select()`), chromedp.KeyEvent(text))
+}
+
+func (b *browser) addRecord(name, kind, value string) {
+	b.t.Helper()
+	b.tap("#add-row")
+	b.run(chromedp.KeyEvent(name + "\t" + kind + "\t" + value))
+}
+
+func (b *browser) fitsTheScreen() {
+	b.t.Helper()
+	b.holds(`document.documentElement.scrollWidth <= document.documentElement.clientWidth`)
+}

@@ -1,0 +1,42 @@
+// The names that this browser has seen its owner's keys hold. The registry has no index of owners, so the page keeps its own,
+// as `ark list` does. An entry is only a reminder: the page looks the name up again before it shows or signs anything.
+
+import { store, stored } from './storage.js';
+
+export class Holdings {
+  #place;
+
+  constructor(registryID) {
+    this.#place = `ark/names/${registryID}`;
+  }
+
+  /** Returns {name, version, owner} for each name in which one of the keys has a share. A claim with no known outcome has version 0. */
+  of(keys) {
+    return this.#all().filter(({ owner }) => keys.some((key) => owner.keys.includes(key.publicKey)));
+  }
+
+  remember({ name, version, owner }) {
+    this.#keep([...this.#without(name), { name, version, owner }].sort((a, b) => a.name.localeCompare(b.name)));
+  }
+
+  forget(name) {
+    this.#keep(this.#without(name));
+  }
+
+  // The list is read anew each time, or two tabs would each drop the names that the other has added.
+  #all() {
+    try {
+      return JSON.parse(stored(this.#place)).filter(({ name, owner }) => typeof name === 'string' && Array.isArray(owner.keys));
+    } catch {
+      return [];
+    }
+  }
+
+  #without(name) {
+    return this.#all().filter((held) => held.name !== name);
+  }
+
+  #keep(list) {
+    store(this.#place, JSON.stringify(list));
+  }
+}
