@@ -52,7 +52,7 @@ func TestNewcomerOnAPhone(t *testing.T) {
 	b.tap("#claim")
 	b.outcome("", "Saved.*version 1")
 	b.match("#names", "^lighthouse.arkversion 1Forget$")
-	b.holds(`rows.getBoundingClientRect().bottom < innerHeight`)
+	b.holds(`Math.abs(outcome.getBoundingClientRect().top) < 20 && rows.getBoundingClientRect().bottom < innerHeight`)
 	b.typeIn("#rows .value", "192.0.2.10")
 	b.addRecord("www.lighthouse.ark", "CNAME", "pages.example.net")
 	b.addRecord("_dmarc", "TXT", "v=DMARC1; p=reject")
