@@ -557,3 +557,14 @@ A replacement that is as strict keeps the seed, the liars, the rates, the flags,
 - It is seen to fail when nobody clears a recovering operator, and its runs are all counted.
 
 That gives up only the unpromised 21 and 16 s. It would not excuse `swamped-roster`, whose recoveries of [69 to 142 s](stalled-checkpoints.md#the-numbers) are over that limit.
+
+## Staying out after a proof
+
+Two tests of the node demanded the very rule by which [claims were stolen](bugs.md#found-by-an-independent-review): that a seat which has seen a proof neither bundles nor pledges.
+
+| Test | What it demands now |
+|---|---|
+| `TestABackupThatHasSeenAProofStaysOut`, now `TestABackupStaysOutOnlyOnceItHasTheCertificate` | A backup bundles a record that has only a proof, and does not bundle one that has a certificate |
+| `TestASeatPledgesAClaimThatIsOverdue` | A seat pledges the claims with no votes and with only a proof, and not the one with a certificate |
+
+Their times are unchanged. The mutation "no staying out after a proof" went with the rule.

@@ -75,4 +75,4 @@ second `arklab`. Instead both write one format, and its verifier follows changes
 rosters and the last checkpoints ride in a field of a nearby operation. Proofs are optional, because encoding them would burden the load that is being measured.
 
 In one run with 2 shards, 2 mirrors, 2 liars and every fault, the judge checked 406 certificates and 531 registers and found nothing. It does find the two certificates that
-five liars make. It does not refuse a retired key, because a history does not say which rosters a client knew; nor does `arklab` mark outages for it.
+five liars make. At first it did not refuse a retired key, because a history did not say which rosters a client knew. Each write now does. `arklab` does not mark outages for it.
