@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -30,18 +31,31 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+// simulate runs a test on a simulated clock. A client hedges, gives up and tries again by the clock, so on the real one a test
+// of what it sends would judge the machine's speed.
+func simulate(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, test)
+}
+
+// start is for a test that is simulated.
 func start(t *testing.T, options inproc.Options) (context.Context, *inproc.Cluster, *client.Client) {
-	if options.Operators < 13 { // those make 800 connections as they start, which is all that a small machine can take
-		t.Parallel()
-	}
-	cluster := inproc.Start(t, options)
+	return attend(t, inproc.StartSimulated(t, options))
+}
+
+// startReal is for a test of a race. On the simulated clock all operators keep step, and it takes real sockets and a real
+// scheduler to let one fall behind at any point. Such a test does not run in parallel, since the simulated take every core.
+func startReal(t *testing.T, options inproc.Options) (context.Context, *inproc.Cluster, *client.Client) {
+	return attend(t, inproc.Start(t, options))
+}
+
+func attend(t *testing.T, cluster *inproc.Cluster) (context.Context, *inproc.Cluster, *client.Client) {
 	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
 	t.Cleanup(cancel)
 	return ctx, cluster, cluster.Client()
 }
 
-// withoutNotices returns rules for a test that has one attempt at a claim, and is not about its notice. A seat that stalls
-// for a tenth of a second refuses the notices that it holds.
+// withoutNotices returns rules under which a claim is sent at once.
 func withoutNotices() *roster.Rules {
 	rules := roster.DefaultRules()
 	rules.NoticeMS = 0
@@ -112,37 +126,39 @@ func tapped(choose func(inproc.Server) tap) func(*inproc.Cluster, inproc.Server)
 }
 
 func TestEveryStepOfANamesLifeCanBeRunTwice(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{Shards: 2, Mirrors: 1})
-	for _, name := range []string{"one.ark", "two.ark", "three.ark"} {
-		newest := func() *record.Record { return must(c.Lookup(ctx, name)).Record }
-		for i, step := range []func() (*client.Outcome, error){
-			func() (*client.Outcome, error) { return c.Claim(ctx, name, sole(alice), []byte("a"), alice) },
-			func() (*client.Outcome, error) { return c.Set(ctx, newest(), []byte("b"), alice) },
-			func() (*client.Outcome, error) { return c.Transfer(ctx, newest(), sole(bob), alice) },
-			func() (*client.Outcome, error) { return c.Release(ctx, newest(), bob) },
-			// The same bytes as version 1, whose old certificate must not pass for this claim's.
-			func() (*client.Outcome, error) { return c.Claim(ctx, name, sole(alice), []byte("a"), alice) },
-		} {
-			expect(t, cluster, true, uint64(i+1))(step())
-			expect(t, cluster, true, uint64(i+1))(step())
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{Shards: 2, Mirrors: 1})
+		for _, name := range []string{"one.ark", "two.ark", "three.ark"} {
+			newest := func() *record.Record { return must(c.Lookup(ctx, name)).Record }
+			for i, step := range []func() (*client.Outcome, error){
+				func() (*client.Outcome, error) { return c.Claim(ctx, name, sole(alice), []byte("a"), alice) },
+				func() (*client.Outcome, error) { return c.Set(ctx, newest(), []byte("b"), alice) },
+				func() (*client.Outcome, error) { return c.Transfer(ctx, newest(), sole(bob), alice) },
+				func() (*client.Outcome, error) { return c.Release(ctx, newest(), bob) },
+				// The same bytes as version 1, whose old certificate must not pass for this claim's.
+				func() (*client.Outcome, error) { return c.Claim(ctx, name, sole(alice), []byte("a"), alice) },
+			} {
+				expect(t, cluster, true, uint64(i+1))(step())
+				expect(t, cluster, true, uint64(i+1))(step())
+			}
+			expect(t, cluster, false, 5)(c.Claim(ctx, name, sole(bob), nil, bob))
+			_, err := c.Set(ctx, newest(), []byte("a"), bob)
+			wantRefused(t, err, record.ErrBadSignature)
+			if history := must(c.History(ctx, name)); len(history) != 5 || history[0].Version != 1 {
+				t.Fatalf("%d versions", len(history))
+			}
+			// A slot that the name has left behind still has its own outcome.
+			if late := expect(t, cluster, false, 1)(c.Save(ctx, claim(cluster, name, bob))); !late.Owner.Equal(sole(alice)) {
+				t.Fatal("version 1 has another owner now")
+			}
 		}
-		expect(t, cluster, false, 5)(c.Claim(ctx, name, sole(bob), nil, bob))
-		_, err := c.Set(ctx, newest(), []byte("a"), bob)
-		wantRefused(t, err, record.ErrBadSignature)
-		if history := must(c.History(ctx, name)); len(history) != 5 || history[0].Version != 1 {
-			t.Fatalf("%d versions", len(history))
-		}
-		// A slot that the name has left behind still has its own outcome.
-		if late := expect(t, cluster, false, 1)(c.Save(ctx, claim(cluster, name, bob))); !late.Owner.Equal(sole(alice)) {
-			t.Fatal("version 1 has another owner now")
-		}
-	}
-	_, err := c.Set(ctx, must(c.Lookup(ctx, "unclaimed.ark")).Record, nil, alice)
-	wantRefused(t, err, client.ErrNotClaimed)
+		_, err := c.Set(ctx, must(c.Lookup(ctx, "unclaimed.ark")).Record, nil, alice)
+		wantRefused(t, err, client.ErrNotClaimed)
+	})
 }
 
 func TestClaimantsAllSeeOneWinner(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{})
+	ctx, cluster, c := startReal(t, inproc.Options{})
 	clients, outcomes := []*client.Client{c, cluster.Client(), cluster.Client()}, make([]*client.Outcome, 90)
 	errs := make([]error, len(outcomes))
 	var claims sync.WaitGroup
@@ -167,7 +183,7 @@ func TestClaimantsAllSeeOneWinner(t *testing.T) {
 }
 
 func TestALookupSeesEveryWriteSavedBeforeItBegan(t *testing.T) {
-	ctx, cluster, writer := start(t, inproc.Options{Mirrors: 1})
+	ctx, cluster, writer := startReal(t, inproc.Options{Mirrors: 1})
 	reader, last := cluster.Client(), claim(cluster, "busy.ark", alice)
 	var saved atomic.Uint64
 	var readers sync.WaitGroup
@@ -192,59 +208,63 @@ func TestALookupSeesEveryWriteSavedBeforeItBegan(t *testing.T) {
 }
 
 func TestAProofConvincesWhoeverDrewTheNonce(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{})
-	must(c.Save(ctx, claim(cluster, "a.ark", alice)))
-	nonce := [16]byte{1, 2, 3}
-	_, answer := must(c.LookupWithNonce(ctx, "a.ark", nonce)).Proof()
-	ask := &cert.Ask{Nonce: nonce, Names: []record.NameHash{record.HashName("a.ark")}}
-	must(must(cert.NewVerifier(cluster.Genesis).Answer(ask, answer)).Fresh(&answer.Items[0]))
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		must(c.Save(ctx, claim(cluster, "a.ark", alice)))
+		nonce := [16]byte{1, 2, 3}
+		_, answer := must(c.LookupWithNonce(ctx, "a.ark", nonce)).Proof()
+		ask := &cert.Ask{Nonce: nonce, Names: []record.NameHash{record.HashName("a.ark")}}
+		must(must(cert.NewVerifier(cluster.Genesis).Answer(ask, answer)).Fresh(&answer.Items[0]))
+	})
 }
 
 func TestAWriteIsRefusedOnlyIfItCanNeverBeSaved(t *testing.T) {
-	var refusers atomic.Int32
-	var reason atomic.Uint32
-	var twoFaced atomic.Bool // a seat that has refused a record takes it all the same
-	ctx, cluster, c := start(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(s inproc.Server) tap {
-		return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
-			submit, ok := m.(*wire.Submit)
-			if !ok || s.Seat >= int(refusers.Load()) {
-				return m
-			}
-			for _, raw := range submit.Records {
-				conn.Send(&wire.Refusal{Record: record.Sum(raw), Reason: wire.Reason(reason.Load()), RetryMS: 700})
-			}
-			if twoFaced.Load() {
-				return m
-			}
-			return nil
-		}, out: func(_ transport.Conn, m wire.Message) wire.Message {
-			if _, ok := m.(*wire.Outcome); ok && twoFaced.Load() {
+	simulate(t, func(t *testing.T) {
+		var refusers atomic.Int32
+		var reason atomic.Uint32
+		var twoFaced atomic.Bool // a seat that has refused a record takes it all the same
+		ctx, cluster, c := start(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(s inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+				submit, ok := m.(*wire.Submit)
+				if !ok || s.Seat >= int(refusers.Load()) {
+					return m
+				}
+				for _, raw := range submit.Records {
+					conn.Send(&wire.Refusal{Record: record.Sum(raw), Reason: wire.Reason(reason.Load()), RetryMS: 700})
+				}
+				if twoFaced.Load() {
+					return m
+				}
 				return nil
-			}
-			return m
-		}}
-	})})
-	_, err := c.Submit(ctx, must(record.Content{Name: "foreign.ark", Version: 1, Owner: sole(alice)}.Sign(record.Digest{1}, nil, alice)))
-	wantRefused(t, err, record.ErrBadSignature)
+			}, out: func(_ transport.Conn, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Outcome); ok && twoFaced.Load() {
+					return nil
+				}
+				return m
+			}}
+		})})
+		_, err := c.Submit(ctx, must(record.Content{Name: "foreign.ark", Version: 1, Owner: sole(alice)}.Sign(record.Digest{1}, nil, alice)))
+		wantRefused(t, err, record.ErrBadSignature)
 
-	refusers.Store(1)
-	reason.Store(uint32(wire.BadSignature))
-	expect(t, cluster, true, 1)(toAll(ctx, t, cluster).Submit(ctx, claim(cluster, "slandered.ark", alice)))
+		refusers.Store(1)
+		reason.Store(uint32(wire.BadSignature))
+		expect(t, cluster, true, 1)(toAll(ctx, t, cluster).Submit(ctx, claim(cluster, "slandered.ark", alice)))
 
-	// Two of four say that they are overloaded, and the other two carry the write through all the same.
-	refusers.Store(2)
-	reason.Store(uint32(wire.Overloaded))
-	expect(t, cluster, true, 1)(toAll(ctx, t, cluster).Submit(ctx, claim(cluster, "carried.ark", alice)))
+		// Two of four say that they are overloaded, and the other two carry the write through all the same.
+		refusers.Store(2)
+		reason.Store(uint32(wire.Overloaded))
+		expect(t, cluster, true, 1)(toAll(ctx, t, cluster).Submit(ctx, claim(cluster, "carried.ark", alice)))
 
-	refusers.Store(4)
-	twoFaced.Store(true)
-	_, err = c.Submit(ctx, claim(cluster, "crowded.ark", alice))
-	if !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, client.ErrOverloaded) || client.RetryAfter(err) != 700*time.Millisecond {
-		t.Fatal(err)
-	}
-	for must(c.Lookup(ctx, "crowded.ark")).Record == nil {
-		time.Sleep(10 * time.Millisecond)
-	}
+		refusers.Store(4)
+		twoFaced.Store(true)
+		_, err = c.Submit(ctx, claim(cluster, "crowded.ark", alice))
+		if !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, client.ErrOverloaded) || client.RetryAfter(err) != 700*time.Millisecond {
+			t.Fatal(err)
+		}
+		for must(c.Lookup(ctx, "crowded.ark")).Record == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
 }
 
 // toAll returns a client that is connected to every seat, and writes to them all.
@@ -257,45 +277,49 @@ func toAll(ctx context.Context, t *testing.T, cluster *inproc.Cluster) *client.C
 }
 
 func TestALostOutcomeIsMadeUpFor(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
-		var lost atomic.Bool // each seat loses its first
-		return tap{out: func(_ transport.Conn, m wire.Message) wire.Message {
-			if _, ok := m.(*wire.Outcome); ok && !lost.Swap(true) {
-				return nil
-			}
-			return m
-		}}
-	})})
-	expect(t, cluster, true, 1)(c.Save(ctx, claim(cluster, "a.ark", alice)))
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+			var lost atomic.Bool // each seat loses its first
+			return tap{out: func(_ transport.Conn, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Outcome); ok && !lost.Swap(true) {
+					return nil
+				}
+				return m
+			}}
+		})})
+		expect(t, cluster, true, 1)(c.Save(ctx, claim(cluster, "a.ark", alice)))
+	})
 }
 
 func TestForgedOutcomesSaveNothing(t *testing.T) {
-	var forged atomic.Int32
-	ctx, cluster, c := start(t, inproc.Options{Rules: withoutNotices(), Wrap: func(cluster *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
-		return tapped(func(inproc.Server) tap {
-			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
-				submit, ok := m.(*wire.Submit)
-				if !ok {
-					return m
-				}
-				// A client hangs up on a forger, so each connection tries one forgery.
-				all := forgeries(cluster, must(record.Parse(submit.Records[0])))
-				conn.Send(all[int(forged.Add(1))%len(all)])
-				return nil
-			}}
-		})(cluster, s)
-	}})
-	r := claim(cluster, "a.ark", alice)
-	ctx, cancel := context.WithCancel(ctx)
-	go func() {
-		for enough := 3 * len(forgeries(cluster, r)); int(forged.Load()) < enough && ctx.Err() == nil; {
-			time.Sleep(5 * time.Millisecond)
+	simulate(t, func(t *testing.T) {
+		var forged atomic.Int32
+		ctx, cluster, c := start(t, inproc.Options{Rules: withoutNotices(), Wrap: func(cluster *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+			return tapped(func(inproc.Server) tap {
+				return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+					submit, ok := m.(*wire.Submit)
+					if !ok {
+						return m
+					}
+					// A client hangs up on a forger, so each connection tries one forgery.
+					all := forgeries(cluster, must(record.Parse(submit.Records[0])))
+					conn.Send(all[int(forged.Add(1))%len(all)])
+					return nil
+				}}
+			})(cluster, s)
+		}})
+		r := claim(cluster, "a.ark", alice)
+		ctx, cancel := context.WithCancel(ctx)
+		go func() {
+			for enough := 3 * len(forgeries(cluster, r)); int(forged.Load()) < enough && ctx.Err() == nil; {
+				time.Sleep(5 * time.Millisecond)
+			}
+			cancel()
+		}()
+		if o, err := c.Submit(ctx, r); !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, context.Canceled) {
+			t.Fatal(o, err)
 		}
-		cancel()
-	}()
-	if o, err := c.Submit(ctx, r); !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, context.Canceled) {
-		t.Fatal(o, err)
-	}
+	})
 }
 
 // forgeries returns outcomes for a record in a cluster of four, each of which is a certificate but for one thing.
@@ -329,42 +353,44 @@ func check(t *testing.T, err error) {
 }
 
 func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
-	var revealed, announcer atomic.Int32
-	ctx, cluster, c := start(t, inproc.Options{Rules: new(roster.DefaultRules()), Wrap: tapped(func(server inproc.Server) tap {
-		return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
-			if submit, ok := m.(*wire.Submit); ok && must(record.Parse(submit.Records[0])).Name == "secret.ark" {
-				revealed.Add(1)
-			}
-			return m
-		}, out: func(_ transport.Conn, m wire.Message) wire.Message {
-			if _, ok := m.(*wire.Outcome); ok {
-				announcer.Store(int32(server.Seat))
-			}
-			return m
-		}}
-	})})
-	must(c.Save(ctx, claim(cluster, "a.ark", alice)))
-	// A seat that has announced the outcome stays up. The others may not have the certificate yet.
-	stays := int(announcer.Load())
-	stopped := []int{(stays + 1) % 4, (stays + 2) % 4}
-	cluster.Stop(stopped...)
-	c = cluster.Client()
-	if r := must(c.LookupStale(ctx, "a.ark")); r.Fresh || r.Record == nil {
-		t.Fatalf("%+v", r)
-	}
-	if r := must(c.LookupStale(ctx, "b.ark")); r.Fresh || r.Record != nil {
-		t.Fatalf("%+v", r)
-	}
-	written := make(chan error)
-	c.SubmitAsync(claim(cluster, "secret.ark", alice), time.Time{}, func(_ *client.Outcome, err error) { go func() { written <- err }() })
-	_, err := c.Lookup(ctx, "a.ark")
-	wantRefused(t, err, client.ErrUnavailable)
-	if wantRefused(t, <-written, client.ErrUnavailable); revealed.Load() > 0 {
-		t.Fatal("the name was revealed to a minority")
-	}
-	cluster.Restart(stopped...)
-	check(t, cluster.AwaitLive(ctx))
-	expect(t, cluster, true, 2)(c.Set(ctx, must(c.Lookup(ctx, "a.ark")).Record, []byte("back"), alice))
+	simulate(t, func(t *testing.T) {
+		var revealed, announcer atomic.Int32
+		ctx, cluster, c := start(t, inproc.Options{Rules: new(roster.DefaultRules()), Wrap: tapped(func(server inproc.Server) tap {
+			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
+				if submit, ok := m.(*wire.Submit); ok && must(record.Parse(submit.Records[0])).Name == "secret.ark" {
+					revealed.Add(1)
+				}
+				return m
+			}, out: func(_ transport.Conn, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Outcome); ok {
+					announcer.Store(int32(server.Seat))
+				}
+				return m
+			}}
+		})})
+		must(c.Save(ctx, claim(cluster, "a.ark", alice)))
+		// A seat that has announced the outcome stays up. The others may not have the certificate yet.
+		stays := int(announcer.Load())
+		stopped := []int{(stays + 1) % 4, (stays + 2) % 4}
+		cluster.Stop(stopped...)
+		c = cluster.Client()
+		if r := must(c.LookupStale(ctx, "a.ark")); r.Fresh || r.Record == nil {
+			t.Fatalf("%+v", r)
+		}
+		if r := must(c.LookupStale(ctx, "b.ark")); r.Fresh || r.Record != nil {
+			t.Fatalf("%+v", r)
+		}
+		written := make(chan error)
+		c.SubmitAsync(claim(cluster, "secret.ark", alice), time.Time{}, func(_ *client.Outcome, err error) { go func() { written <- err }() })
+		_, err := c.Lookup(ctx, "a.ark")
+		wantRefused(t, err, client.ErrUnavailable)
+		if wantRefused(t, <-written, client.ErrUnavailable); revealed.Load() > 0 {
+			t.Fatal("the name was revealed to a minority")
+		}
+		cluster.Restart(stopped...)
+		check(t, cluster.AwaitLive(ctx))
+		expect(t, cluster, true, 2)(c.Set(ctx, must(c.Lookup(ctx, "a.ark")).Record, []byte("back"), alice))
+	})
 }
 
 func TestABadMirrorIsLeft(t *testing.T) {
@@ -392,166 +418,178 @@ func TestABadMirrorIsLeft(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var bad atomic.Bool
-			var asked atomic.Int64
-			ctx, cluster, c := start(t, inproc.Options{Mirrors: 1, Wrap: tapped(func(s inproc.Server) tap {
-				return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
-					a, ok := m.(*wire.Answer)
-					if !ok {
-						return m
-					}
-					if s.Mirror < 0 { // so that the mirror is the favourite while it behaves
-						time.AfterFunc(40*time.Millisecond, func() { conn.Send(m) })
-						return nil
-					}
-					if asked.Add(int64(len(a.Items))); !bad.Load() {
-						return m
-					}
-					misbehave(conn, *a)
-					return nil
-				}}
-			})})
-			must(c.Save(ctx, claim(cluster, "censored.ark", alice)))
-			// round looks up 20 names, and reports whether most of them went to the mirror.
-			round := func() bool {
-				before := asked.Load()
-				var lookups sync.WaitGroup
-				for i := range 20 {
-					name := fmt.Sprint("free-", i)
-					if i == 10 {
-						name = "censored.ark"
-					}
-					lookups.Add(1)
-					c.LookupAsync(name, time.Time{}, func(r *client.Result, err error) {
-						defer lookups.Done()
-						if err != nil || !r.Fresh || (r.Record != nil) != (i == 10) {
-							t.Errorf("%s: %+v, %v", name, r, err)
+			simulate(t, func(t *testing.T) {
+				var bad atomic.Bool
+				var asked atomic.Int64
+				ctx, cluster, c := start(t, inproc.Options{Mirrors: 1, Wrap: tapped(func(s inproc.Server) tap {
+					return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
+						a, ok := m.(*wire.Answer)
+						if !ok {
+							return m
 						}
-					})
-				}
-				lookups.Wait()
-				return asked.Load()-before > 10
-			}
-			for _, used := range []bool{true, false} {
-				for streak := 0; streak < 5 && !t.Failed(); streak++ {
-					if round() != used {
-						streak = -1
+						if s.Mirror < 0 { // so that the mirror is the favourite while it behaves
+							time.AfterFunc(40*time.Millisecond, func() { conn.Send(m) })
+							return nil
+						}
+						if asked.Add(int64(len(a.Items))); !bad.Load() {
+							return m
+						}
+						misbehave(conn, *a)
+						return nil
+					}}
+				})})
+				must(c.Save(ctx, claim(cluster, "censored.ark", alice)))
+				// round looks up 20 names, and reports whether most of them went to the mirror.
+				round := func() bool {
+					before := asked.Load()
+					var lookups sync.WaitGroup
+					for i := range 20 {
+						name := fmt.Sprint("free-", i)
+						if i == 10 {
+							name = "censored.ark"
+						}
+						lookups.Add(1)
+						c.LookupAsync(name, time.Time{}, func(r *client.Result, err error) {
+							defer lookups.Done()
+							if err != nil || !r.Fresh || (r.Record != nil) != (i == 10) {
+								t.Errorf("%s: %+v, %v", name, r, err)
+							}
+						})
 					}
-					if ctx.Err() != nil {
-						t.Fatalf("the mirror's being used never became %t", used)
-					}
+					lookups.Wait()
+					return asked.Load()-before > 10
 				}
-				bad.Store(true)
-			}
+				for _, used := range []bool{true, false} {
+					for streak := 0; streak < 5 && !t.Failed(); streak++ {
+						if round() != used {
+							streak = -1
+						}
+						if ctx.Err() != nil {
+							t.Fatalf("the mirror's being used never became %t", used)
+						}
+					}
+					bad.Store(true)
+				}
+			})
 		})
 	}
 }
 
 func TestALateServerIsNotAskedTwiceAndItsAnswerCounts(t *testing.T) {
-	var mu sync.Mutex
-	var holding atomic.Bool
-	asked := map[inproc.Server]int{}
-	ctx, _, c := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
-		return tap{
-			in: func(_ transport.Conn, m wire.Message) wire.Message {
-				mu.Lock()
-				defer mu.Unlock()
-				// A race's slower copies of the first lookup may arrive at any time, so only asks for the second count.
-				if ask, ok := m.(*wire.Ask); ok && slices.Contains(ask.Names, record.HashName("b.ark")) {
-					asked[s]++
-				}
-				return m
-			},
-			out: func(conn transport.Conn, m wire.Message) wire.Message {
-				if _, ok := m.(*wire.Answer); ok && holding.Load() {
-					time.AfterFunc(2*time.Second, func() { conn.Send(m) })
-					return nil
-				}
-				return m
-			},
+	simulate(t, func(t *testing.T) {
+		var mu sync.Mutex
+		var holding atomic.Bool
+		asked := map[inproc.Server]int{}
+		ctx, _, c := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
+			return tap{
+				in: func(_ transport.Conn, m wire.Message) wire.Message {
+					mu.Lock()
+					defer mu.Unlock()
+					// A race's slower copies of the first lookup may arrive at any time, so only asks for the second count.
+					if ask, ok := m.(*wire.Ask); ok && slices.Contains(ask.Names, record.HashName("b.ark")) {
+						asked[s]++
+					}
+					return m
+				},
+				out: func(conn transport.Conn, m wire.Message) wire.Message {
+					if _, ok := m.(*wire.Answer); ok && holding.Load() {
+						time.AfterFunc(2*time.Second, func() { conn.Send(m) })
+						return nil
+					}
+					return m
+				},
+			}
+		})})
+		must(c.Lookup(ctx, "a.ark"))
+		holding.Store(true)
+		must(c.Lookup(ctx, "b.ark"))
+		mu.Lock()
+		defer mu.Unlock()
+		if len(asked) == 0 {
+			t.Fatal("no ask was counted")
 		}
-	})})
-	must(c.Lookup(ctx, "a.ark"))
-	holding.Store(true)
-	must(c.Lookup(ctx, "b.ark"))
-	mu.Lock()
-	defer mu.Unlock()
-	if len(asked) == 0 {
-		t.Fatal("no ask was counted")
-	}
-	for s, n := range asked {
-		if n > 1 {
-			t.Errorf("%+v was asked %d times", s, n)
+		for s, n := range asked {
+			if n > 1 {
+				t.Errorf("%+v was asked %d times", s, n)
+			}
 		}
-	}
+	})
 }
 
 func TestOverloadedServersAreNotPressed(t *testing.T) {
-	var asks atomic.Int32
-	ctx, _, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
-		return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
-			ask, ok := m.(*wire.Ask)
-			if !ok {
-				return m
-			}
-			asks.Add(1)
-			conn.Send(&wire.Refusal{ID: ask.ID, Reason: wire.Overloaded, RetryMS: 900})
-			return nil
-		}}
-	})})
-	_, err := c.Lookup(ctx, "a.ark")
-	if wantRefused(t, err, client.ErrOverloaded); client.RetryAfter(err) == 0 || asks.Load() > 4 {
-		t.Fatalf("%v, after %d asks", err, asks.Load())
-	}
+	simulate(t, func(t *testing.T) {
+		var asks atomic.Int32
+		ctx, _, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+				ask, ok := m.(*wire.Ask)
+				if !ok {
+					return m
+				}
+				asks.Add(1)
+				conn.Send(&wire.Refusal{ID: ask.ID, Reason: wire.Overloaded, RetryMS: 900})
+				return nil
+			}}
+		})})
+		_, err := c.Lookup(ctx, "a.ark")
+		if wantRefused(t, err, client.ErrOverloaded); client.RetryAfter(err) == 0 || asks.Load() > 4 {
+			t.Fatalf("%v, after %d asks", err, asks.Load())
+		}
+	})
 }
 
 func TestAChangeThatWouldLeaveNoQuorumIsRefused(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{})
-	first := cluster.Genesis.Roster
-	change := must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...))
-	cluster.Stop(0)
-	_, err := c.ChangeRoster(ctx, change)
-	wantRefused(t, err, client.ErrUnavailable)
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		first := cluster.Genesis.Roster
+		change := must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...))
+		cluster.Stop(0)
+		_, err := c.ChangeRoster(ctx, change)
+		wantRefused(t, err, client.ErrUnavailable)
+	})
 }
 
 func TestClientsAndMirrorsFollowTheRoster(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{Shards: 2, Mirrors: 1})
-	bystander, names := cluster.Client(), []string{"one.ark", "two.ark", "three.ark", "four.ark"}
-	for _, name := range names {
-		must(bystander.Save(ctx, claim(cluster, name, alice)))
-	}
-	first, signers := cluster.Genesis.Roster, slices.Clone(cluster.OfflineKeys)
-	change := must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, signers...))
-	for range 2 {
-		must(c.ChangeRoster(ctx, change))
-	}
-	cluster.Restart(3)
-	check(t, cluster.AwaitLive(ctx))
-	cluster.Stop(0) // from here on nothing works without the newcomer
-	for i, c := range []*client.Client{bystander, cluster.Client()} {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{Shards: 2, Mirrors: 1})
+		bystander, names := cluster.Client(), []string{"one.ark", "two.ark", "three.ark", "four.ark"}
 		for _, name := range names {
-			if o := must(c.Set(ctx, must(c.Lookup(ctx, name)).Record, []byte{byte(i)}, alice)); o.Unchanged || c.Verifier().Roster().Version() != 2 {
-				t.Fatalf("%+v", o)
+			must(bystander.Save(ctx, claim(cluster, name, alice)))
+		}
+		first, signers := cluster.Genesis.Roster, slices.Clone(cluster.OfflineKeys)
+		change := must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, signers...))
+		for range 2 {
+			must(c.ChangeRoster(ctx, change))
+		}
+		cluster.Restart(3)
+		check(t, cluster.AwaitLive(ctx))
+		cluster.Stop(0) // from here on nothing works without the newcomer
+		for i, c := range []*client.Client{bystander, cluster.Client()} {
+			for _, name := range names {
+				if o := must(c.Set(ctx, must(c.Lookup(ctx, name)).Record, []byte{byte(i)}, alice)); o.Unchanged || c.Verifier().Roster().Version() != 2 {
+					t.Fatalf("%+v", o)
+				}
 			}
 		}
-	}
-	if history := must(c.History(ctx, record.RosterName)); len(history) != 2 {
-		t.Fatalf("%d rosters", len(history))
-	}
+		if history := must(c.History(ctx, record.RosterName)); len(history) != 2 {
+			t.Fatalf("%d rosters", len(history))
+		}
+	})
 }
 
 func TestWhatIsPendingIsBoundedAndEndsWithClose(t *testing.T) {
-	ctx, cluster, _ := start(t, inproc.Options{})
-	cluster.Stop(0, 1, 2, 3)
-	c, errs := must(client.Dial(ctx, client.Config{Genesis: cluster.Genesis, MaxPending: 2})), make(chan error, 6)
-	for range 3 {
-		c.LookupAsync("a.ark", time.Time{}, func(_ *client.Result, err error) { errs <- err })
-		c.SubmitAsync(claim(cluster, "a.ark", alice), time.Time{}, func(_ *client.Outcome, err error) { errs <- err })
-	}
-	c.Close()
-	for _, reason := range []error{client.ErrOverloaded, client.ErrOverloaded, client.ErrClosed, client.ErrClosed, client.ErrClosed, client.ErrClosed} {
-		wantRefused(t, <-errs, reason)
-	}
-	_, err := c.Lookup(ctx, "a.ark")
-	wantRefused(t, err, client.ErrClosed)
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, _ := start(t, inproc.Options{})
+		cluster.Stop(0, 1, 2, 3)
+		c, errs := cluster.ClientWith(client.Config{MaxPending: 2}), make(chan error, 6)
+		for range 3 {
+			c.LookupAsync("a.ark", time.Time{}, func(_ *client.Result, err error) { errs <- err })
+			c.SubmitAsync(claim(cluster, "a.ark", alice), time.Time{}, func(_ *client.Outcome, err error) { errs <- err })
+		}
+		c.Close()
+		for _, reason := range []error{client.ErrOverloaded, client.ErrOverloaded, client.ErrClosed, client.ErrClosed, client.ErrClosed, client.ErrClosed} {
+			wantRefused(t, <-errs, reason)
+		}
+		_, err := c.Lookup(ctx, "a.ark")
+		wantRefused(t, err, client.ErrClosed)
+	})
 }

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -19,14 +18,14 @@ import (
 )
 
 // distantly makes connections that take some time to open, which is how a client judges distance.
-func distantly(distance func(addr string) time.Duration) func(context.Context, string) (net.Conn, error) {
+func distantly(cluster *inproc.Cluster, distance func(addr string) time.Duration) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		time.Sleep(distance(addr))
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return cluster.Dial(ctx, addr)
 	}
 }
 
-// readUntil looks up many names at once, again and again, until done. A busy machine may have some refused.
+// readUntil looks up many names at once, again and again, until done.
 func readUntil(ctx context.Context, t *testing.T, c *client.Client, names int, done func() bool) {
 	t.Helper()
 	for !done() && !t.Failed() {
@@ -35,7 +34,7 @@ func readUntil(ctx context.Context, t *testing.T, c *client.Client, names int, d
 		for i := range names {
 			lookups.Add(1)
 			c.LookupAsync(fmt.Sprint("free-", i), time.Time{}, func(_ *client.Result, err error) {
-				if _, refused := errors.AsType[*client.RefusedError](err); err != nil && !refused {
+				if err != nil {
 					t.Error(err)
 				}
 				lookups.Done()
@@ -47,66 +46,72 @@ func readUntil(ctx context.Context, t *testing.T, c *client.Client, names int, d
 }
 
 func TestAHeavyReaderSpreadsOverConnections(t *testing.T) {
-	s := newStage(t, 4, 0)
-	var spread atomic.Bool
-	carriers := map[int][]transport.Conn{}
-	s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
-		if _, ok := m.(*wire.Ask); ok && !slices.Contains(carriers[seat], conn) {
-			carriers[seat] = append(carriers[seat], conn)
-			spread.CompareAndSwap(false, len(carriers[seat]) >= 4)
-		}
-		return false
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 4, 0)
+		var spread atomic.Bool
+		carriers := map[int][]transport.Conn{}
+		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+			if _, ok := m.(*wire.Ask); ok && !slices.Contains(carriers[seat], conn) {
+				carriers[seat] = append(carriers[seat], conn)
+				spread.CompareAndSwap(false, len(carriers[seat]) >= 4)
+			}
+			return false
+		})
+		c := s.ClientWith(client.Config{Dial: distantly(s.Cluster, func(string) time.Duration { return 50 * time.Millisecond })})
+		readUntil(s.ctx, t, c, 300, spread.Load)
 	})
-	c := s.ClientWith(client.Config{Dial: distantly(func(string) time.Duration { return 50 * time.Millisecond })})
-	readUntil(s.ctx, t, c, 300, spread.Load)
 }
 
 func TestAHeavyWritersLookupsDoNotWaitBehindItsWrites(t *testing.T) {
-	stuck := make(chan struct{})
-	defer close(stuck)
-	var stuckSeats atomic.Int32
-	ctx, cluster, _ := start(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(inproc.Server) tap {
-		return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
-			if _, ok := m.(*wire.Submit); ok {
-				stuckSeats.Add(1)
-				<-stuck // as when the operator's loop is busy
-			}
-			return m
-		}}
-	})})
-	c := cluster.ClientWith(client.Config{Seats: 4})
-	for i := range 40 {
-		c.SubmitAsync(claim(cluster, fmt.Sprintf("name-%d.ark", i), alice), time.Time{}, func(*client.Outcome, error) {})
-	}
-	for stuckSeats.Load() < 4 {
-		check(t, ctx.Err())
-		time.Sleep(time.Millisecond)
-	}
-	// The first lookups may be lost behind the writes, before there is another connection.
-	var answered atomic.Bool
-	for !answered.Load() {
-		check(t, ctx.Err())
-		c.LookupAsync("a.ark", time.Time{}, func(_ *client.Result, err error) { answered.CompareAndSwap(false, err == nil) })
-		time.Sleep(20 * time.Millisecond)
-	}
+	simulate(t, func(t *testing.T) {
+		stuck := make(chan struct{})
+		defer close(stuck)
+		var stuckSeats atomic.Int32
+		ctx, cluster, _ := start(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(inproc.Server) tap {
+			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Submit); ok {
+					stuckSeats.Add(1)
+					<-stuck // as when the operator's loop is busy
+				}
+				return m
+			}}
+		})})
+		c := cluster.ClientWith(client.Config{Seats: 4})
+		for i := range 40 {
+			c.SubmitAsync(claim(cluster, fmt.Sprintf("name-%d.ark", i), alice), time.Time{}, func(*client.Outcome, error) {})
+		}
+		for stuckSeats.Load() < 4 {
+			check(t, ctx.Err())
+			time.Sleep(time.Millisecond)
+		}
+		// The first lookups may be lost behind the writes, before there is another connection.
+		var answered atomic.Bool
+		for !answered.Load() {
+			check(t, ctx.Err())
+			c.LookupAsync("a.ark", time.Time{}, func(_ *client.Result, err error) { answered.CompareAndSwap(false, err == nil) })
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
 }
 
 func TestAReaderFindsTheMirrorThatFollowsItsShard(t *testing.T) {
-	var reached [2]atomic.Bool
-	note := func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
-		return func(conn transport.Conn) transport.Conn {
-			if s.Mirror >= 0 && conn.Remote().Key == (record.PublicKey{}) {
-				reached[s.Mirror].Store(true)
+	simulate(t, func(t *testing.T) {
+		var reached [2]atomic.Bool
+		note := func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+			return func(conn transport.Conn) transport.Conn {
+				if s.Mirror >= 0 && conn.Remote().Key == (record.PublicKey{}) {
+					reached[s.Mirror].Store(true)
+				}
+				return conn
 			}
-			return conn
 		}
-	}
-	ctx, cluster, _ := start(t, inproc.Options{Shards: 2, Mirrors: 2, OneShardEach: true, Wrap: note})
-	c := cluster.ClientWith(client.Config{Dial: distantly(func(addr string) time.Duration {
-		if addr == cluster.Genesis.Mirrors[1] {
-			return 200 * time.Millisecond // so that the mirror of the wrong shard wins every race
-		}
-		return 0
-	})})
-	readUntil(ctx, t, c, 10, func() bool { return reached[0].Load() && reached[1].Load() })
+		ctx, cluster, _ := start(t, inproc.Options{Shards: 2, Mirrors: 2, OneShardEach: true, Wrap: note})
+		c := cluster.ClientWith(client.Config{Dial: distantly(cluster, func(addr string) time.Duration {
+			if addr == cluster.Genesis.Mirrors[1] {
+				return 200 * time.Millisecond // so that the mirror of the wrong shard wins every race
+			}
+			return 0
+		})})
+		readUntil(ctx, t, c, 10, func() bool { return reached[0].Load() && reached[1].Load() })
+	})
 }

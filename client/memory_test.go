@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -43,36 +44,38 @@ func TestOneLiarCannotFillAClientsMemory(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			submitted := make(chan transport.Conn, 1)
-			var expected atomic.Pointer[record.Record]
-			cluster := inproc.Start(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(s inproc.Server) tap {
-				return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
-					switch m := m.(type) {
-					case *wire.Submit: // no write is ever decided
-						r := expected.Load()
-						if s.Seat == liar && r != nil && slices.ContainsFunc(m.Records, func(raw []byte) bool { return record.Sum(raw) == r.Digest() }) {
-							expected.Store(nil)
-							submitted <- conn
+			synctest.Test(t, func(t *testing.T) {
+				submitted := make(chan transport.Conn, 1)
+				var expected atomic.Pointer[record.Record]
+				cluster := inproc.StartSimulated(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(s inproc.Server) tap {
+					return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+						switch m := m.(type) {
+						case *wire.Submit: // no write is ever decided
+							r := expected.Load()
+							if s.Seat == liar && r != nil && slices.ContainsFunc(m.Records, func(raw []byte) bool { return record.Sum(raw) == r.Digest() }) {
+								expected.Store(nil)
+								submitted <- conn
+							}
+							return nil
+						case *wire.GetRosters:
+							return nil
 						}
-						return nil
-					case *wire.GetRosters:
-						return nil
-					}
-					return m
-				}}
-			})})
-			victim, before := cluster.ClientWith(client.Config{Seats: 4}), heapMiB()
-			for i := range writes {
-				r := claim(cluster, fmt.Sprintf("name-%d.ark", i), alice)
-				expected.Store(r)
-				victim.SubmitAsync(r, time.Time{}, func(*client.Outcome, error) {})
-				(<-submitted).Send(lie(cluster, r))
-				// The liar's status comes after its lie on the same connection, so the lie has been dealt with by then.
-				check(t, victim.Status(t.Context())[liar].Err)
-			}
-			if grown := heapMiB() - before; grown > allowedMiB {
-				t.Errorf("the client holds %d MiB after %d lies", grown, writes)
-			}
+						return m
+					}}
+				})})
+				victim, before := cluster.ClientWith(client.Config{Seats: 4}), heapMiB()
+				for i := range writes {
+					r := claim(cluster, fmt.Sprintf("name-%d.ark", i), alice)
+					expected.Store(r)
+					victim.SubmitAsync(r, time.Time{}, func(*client.Outcome, error) {})
+					(<-submitted).Send(lie(cluster, r))
+					// The liar's status comes after its lie on the same connection, so the lie has been dealt with by then.
+					check(t, victim.Status(t.Context())[liar].Err)
+				}
+				if grown := heapMiB() - before; grown > allowedMiB {
+					t.Errorf("the client holds %d MiB after %d lies", grown, writes)
+				}
+			})
 		})
 	}
 }
@@ -86,36 +89,40 @@ func heapMiB() int {
 }
 
 func TestHistoriesShareOneBudgetThatAClaimDoesNotNeed(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{})
-	must(c.Release(ctx, must(c.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified.Record, alice))
-	awaitCheckpointed(ctx, c, "a.ark")
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		must(c.Release(ctx, must(c.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified.Record, alice))
+		awaitCheckpointed(ctx, c, "a.ark")
 
-	release := c.HoldHistoryBudget()
-	_, err := c.History(ctx, "a.ark")
-	wantRefused(t, err, record.ErrTooLarge)
-	// Otherwise an owner could keep others from a released name by giving it a long history first.
-	expect(t, cluster, true, 3)(c.Claim(ctx, "a.ark", sole(bob), nil, bob))
-	release()
+		release := c.HoldHistoryBudget()
+		_, err := c.History(ctx, "a.ark")
+		wantRefused(t, err, record.ErrTooLarge)
+		// Otherwise an owner could keep others from a released name by giving it a long history first.
+		expect(t, cluster, true, 3)(c.Claim(ctx, "a.ark", sole(bob), nil, bob))
+		release()
 
-	if history := must(c.History(ctx, "a.ark")); len(history) != 3 || c.HistoryBytes() != 0 {
-		t.Fatalf("%d versions, and %d bytes are still counted", len(history), c.HistoryBytes())
-	}
+		if history := must(c.History(ctx, "a.ark")); len(history) != 3 || c.HistoryBytes() != 0 {
+			t.Fatalf("%d versions, and %d bytes are still counted", len(history), c.HistoryBytes())
+		}
+	})
 }
 
 func TestAnAnswerPaddedWithRepeatedItemsIsNotKept(t *testing.T) {
-	ctx, _, c := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
-		return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
-			a, ok := m.(*wire.Answer)
-			if !ok {
-				return m
-			}
-			padded := *a
-			padded.Items = slices.Repeat(a.Items, 100)
-			return &padded
-		}}
-	})})
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	_, err := c.Lookup(ctx, "a.ark")
-	wantRefused(t, err, client.ErrUnavailable)
+	simulate(t, func(t *testing.T) {
+		ctx, _, c := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
+			return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
+				a, ok := m.(*wire.Answer)
+				if !ok {
+					return m
+				}
+				padded := *a
+				padded.Items = slices.Repeat(a.Items, 100)
+				return &padded
+			}}
+		})})
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, err := c.Lookup(ctx, "a.ark")
+		wantRefused(t, err, client.ErrUnavailable)
+	})
 }

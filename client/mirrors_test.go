@@ -22,12 +22,11 @@ func onlyMirrors(cluster *inproc.Cluster) func(context.Context, string) (net.Con
 		if !slices.Contains(cluster.Genesis.Mirrors, addr) {
 			return nil, net.ErrClosed
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return cluster.Dial(ctx, addr)
 	}
 }
 
 func TestCertifiedMirrorsStandInForTheirSeats(t *testing.T) {
-	t.Parallel()
 	cluster, key := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 4, Certified: true}), record.GenerateKey()
 	relays := map[int][]string{}
 	for _, m := range must(cluster.Client().CertifiedMirrors(t.Context())) {
@@ -47,16 +46,17 @@ func TestCertifiedMirrorsStandInForTheirSeats(t *testing.T) {
 }
 
 func TestOneSeatsMirrorCannotPassForAnothers(t *testing.T) {
-	t.Parallel()
-	cluster, key := inproc.Start(t, inproc.Options{Mirrors: 1, Certified: true}), record.GenerateKey()
-	one := cluster.Genesis.Mirrors
-	c := cluster.ClientWith(client.Config{Relays: map[int][]string{0: one, 1: one, 2: one, 3: one}, Dial: onlyMirrors(cluster)})
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err := c.Claim(ctx, "a.ark", record.Sole(key.Public()), nil, key)
-	if _, refused := err.(*client.RefusedError); !refused {
-		t.Fatalf("the claim was shown to one seat alone: %v", err)
-	}
+	simulate(t, func(t *testing.T) {
+		cluster, key := inproc.StartSimulated(t, inproc.Options{Mirrors: 1, Certified: true}), record.GenerateKey()
+		one := cluster.Genesis.Mirrors
+		c := cluster.ClientWith(client.Config{Relays: map[int][]string{0: one, 1: one, 2: one, 3: one}, Dial: onlyMirrors(cluster)})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := c.Claim(ctx, "a.ark", record.Sole(key.Public()), nil, key)
+		if _, refused := err.(*client.RefusedError); !refused {
+			t.Fatalf("the claim was shown to one seat alone: %v", err)
+		}
+	})
 }
 
 // A briefCounter counts the answers that leave their checkpoint out.
@@ -73,20 +73,21 @@ func (c briefCounter) Send(m wire.Message) {
 }
 
 func TestAReaderIsNotSentItsCheckpointAgain(t *testing.T) {
-	t.Parallel()
-	var brief atomic.Int64
-	cluster, key := inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
-		return func(conn transport.Conn) transport.Conn { return briefCounter{conn, &brief} }
-	}}), record.GenerateKey()
-	c := cluster.Client()
-	must(c.Claim(t.Context(), "a.ark", record.Sole(key.Public()), nil, key))
-	for range 50 {
-		ask, answer := must(c.Lookup(t.Context(), "a.ark")).Proof()
-		must(c.Verifier().Answer(ask, answer))
-	}
-	if brief.Load() < 25 {
-		t.Errorf("%d of 50 answers were brief", brief.Load())
-	}
+	simulate(t, func(t *testing.T) {
+		var brief atomic.Int64
+		cluster, key := inproc.StartSimulated(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+			return func(conn transport.Conn) transport.Conn { return briefCounter{conn, &brief} }
+		}}), record.GenerateKey()
+		c := cluster.Client()
+		must(c.Claim(t.Context(), "a.ark", record.Sole(key.Public()), nil, key))
+		for range 50 {
+			ask, answer := must(c.Lookup(t.Context(), "a.ark")).Proof()
+			must(c.Verifier().Answer(ask, answer))
+		}
+		if brief.Load() < 25 {
+			t.Errorf("%d of 50 answers were brief", brief.Load())
+		}
+	})
 }
 
 func TestACrowdWritesThroughMirrorsWhileAnOperatorDies(t *testing.T) {

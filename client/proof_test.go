@@ -10,66 +10,70 @@ import (
 )
 
 func TestASavedLookupVerifiesOnlyAsItWasMade(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{})
-	must(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
-	// saved returns a lookup as it comes back from a file.
-	saved := func(name string) *cert.File {
-		_, proof, err := c.Prove(ctx, name, [16]byte{1})
-		check(t, err)
-		file := new(cert.File)
-		check(t, file.UnmarshalText(must((&cert.File{Lookups: []*cert.Lookup{proof}}).MarshalText())))
-		return file
-	}
-	v := cert.NewVerifier(cluster.Genesis)
-	check(t, v.File(saved("a.ark")))
-	check(t, v.File(saved("absent.ark")))
-	for what, alter := range map[string]func(*cert.Lookup){
-		"another name":       func(l *cert.Lookup) { l.Name = "b.ark" },
-		"another nonce":      func(l *cert.Lookup) { l.Nonce[0]++ },
-		"no record":          func(l *cert.Lookup) { l.Answer.Items[0].Record, l.Answer.Items[0].Certificate = nil, nil },
-		"no item":            func(l *cert.Lookup) { l.Answer.Items = nil },
-		"no statements":      func(l *cert.Lookup) { l.Answer.Statements = nil },
-		"too few statements": func(l *cert.Lookup) { l.Answer.Statements = l.Answer.Statements[:2] },
-	} {
-		file := saved("a.ark")
-		alter(file.Lookups[0])
-		if v.File(file) == nil {
-			t.Errorf("a lookup with %s verifies", what)
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		must(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
+		// saved returns a lookup as it comes back from a file.
+		saved := func(name string) *cert.File {
+			_, proof, err := c.Prove(ctx, name, [16]byte{1})
+			check(t, err)
+			file := new(cert.File)
+			check(t, file.UnmarshalText(must((&cert.File{Lookups: []*cert.Lookup{proof}}).MarshalText())))
+			return file
 		}
-	}
+		v := cert.NewVerifier(cluster.Genesis)
+		check(t, v.File(saved("a.ark")))
+		check(t, v.File(saved("absent.ark")))
+		for what, alter := range map[string]func(*cert.Lookup){
+			"another name":       func(l *cert.Lookup) { l.Name = "b.ark" },
+			"another nonce":      func(l *cert.Lookup) { l.Nonce[0]++ },
+			"no record":          func(l *cert.Lookup) { l.Answer.Items[0].Record, l.Answer.Items[0].Certificate = nil, nil },
+			"no item":            func(l *cert.Lookup) { l.Answer.Items = nil },
+			"no statements":      func(l *cert.Lookup) { l.Answer.Statements = nil },
+			"too few statements": func(l *cert.Lookup) { l.Answer.Statements = l.Answer.Statements[:2] },
+		} {
+			file := saved("a.ark")
+			alter(file.Lookups[0])
+			if v.File(file) == nil {
+				t.Errorf("a lookup with %s verifies", what)
+			}
+		}
+	})
 }
 
 func TestACertificateIsRenewedAfterItsSignerHasRetired(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{})
-	cluster.Stop(0) // so that seat 3 signs
-	old := must(c.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified
-	second := must(c.Set(ctx, old.Record, []byte("second"), alice)).Certified.Record
-	_, proof, err := c.Prove(ctx, "a.ark", [16]byte{})
-	check(t, err)
-	cluster.Restart(0)
-	check(t, cluster.AwaitLive(ctx))
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		cluster.Stop(0) // so that seat 3 signs
+		old := must(c.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified
+		second := must(c.Set(ctx, old.Record, []byte("second"), alice)).Certified.Record
+		_, proof, err := c.Prove(ctx, "a.ark", [16]byte{})
+		check(t, err)
+		cluster.Restart(0)
+		check(t, cluster.AwaitLive(ctx))
 
-	c = cluster.Client()
-	first := cluster.Genesis.Roster
-	must(c.ChangeRoster(ctx, must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...))))
-	cluster.Restart(3)
-	check(t, cluster.AwaitLive(ctx))
-	v := c.Verifier()
-	if err := v.Certified(old); !errors.Is(err, cert.ErrRetired) {
-		t.Fatal(err)
-	}
-	if _, err := v.Lookup(proof); !errors.Is(err, cert.ErrOldRoster) {
-		t.Fatal(err)
-	}
+		c = cluster.Client()
+		first := cluster.Genesis.Roster
+		must(c.ChangeRoster(ctx, must(must(first.Replace(3, cluster.Newcomer(3))).Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...))))
+		cluster.Restart(3)
+		check(t, cluster.AwaitLive(ctx))
+		v := c.Verifier()
+		if err := v.Certified(old); !errors.Is(err, cert.ErrRetired) {
+			t.Fatal(err)
+		}
+		if _, err := v.Lookup(proof); !errors.Is(err, cert.ErrOldRoster) {
+			t.Fatal(err)
+		}
 
-	renewed := must(c.Renew(ctx, old.Record))
-	check(t, v.Certified(renewed))
-	if renewed.Record.Digest() != old.Record.Digest() {
-		t.Fatalf("version %d was renewed instead", renewed.Record.Version)
-	}
-	if _, err := c.Renew(ctx, claim(cluster, "a.ark", bob)); !errors.Is(err, client.ErrLost) {
-		t.Fatal(err)
-	}
-	_, err = c.Renew(ctx, must(second.Next().Sign(cluster.Genesis.ID(), second, alice)))
-	wantRefused(t, err, client.ErrNotCertified)
+		renewed := must(c.Renew(ctx, old.Record))
+		check(t, v.Certified(renewed))
+		if renewed.Record.Digest() != old.Record.Digest() {
+			t.Fatalf("version %d was renewed instead", renewed.Record.Version)
+		}
+		if _, err := c.Renew(ctx, claim(cluster, "a.ark", bob)); !errors.Is(err, client.ErrLost) {
+			t.Fatal(err)
+		}
+		_, err = c.Renew(ctx, must(second.Next().Sign(cluster.Genesis.ID(), second, alice)))
+		wantRefused(t, err, client.ErrNotCertified)
+	})
 }

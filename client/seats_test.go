@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -30,8 +29,7 @@ type visit struct {
 // A stage is a cluster whose seats note what clients send, and may deal with it themselves.
 type stage struct {
 	*inproc.Cluster
-	ctx      context.Context
-	refusals atomic.Int32 // those that the seats send of their own accord
+	ctx context.Context
 
 	mu         sync.Mutex
 	visits     []visit
@@ -57,7 +55,7 @@ func (s *stage) wrap(_ *inproc.Cluster, server inproc.Server) func(transport.Con
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.handshakes++
-		return &tap{Conn: conn, out: s.countRefusal, in: func(conn transport.Conn, m wire.Message) wire.Message {
+		return &tap{Conn: conn, in: func(conn transport.Conn, m wire.Message) wire.Message {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.visits = append(s.visits, visit{server.Seat, time.Now(), m})
@@ -67,13 +65,6 @@ func (s *stage) wrap(_ *inproc.Cluster, server inproc.Server) func(transport.Con
 			return m
 		}}
 	}
-}
-
-func (s *stage) countRefusal(_ transport.Conn, m wire.Message) wire.Message {
-	if _, ok := m.(*wire.Refusal); ok {
-		s.refusals.Add(1)
-	}
-	return m
 }
 
 // direct sets what the seats do with messages. It is called for one at a time.
@@ -149,9 +140,11 @@ func (d *diary) waits() (n int) {
 }
 
 func TestThirteenCertifyAClaimAndAnUpdateUnderTheDefaultRules(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{Operators: 13, Rules: new(roster.DefaultRules())})
-	first := expect(t, cluster, true, 1)(c.Save(ctx, claim(cluster, "a.ark", alice)))
-	expect(t, cluster, true, 2)(c.Set(ctx, first, []byte("b"), alice))
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{Operators: 13, Rules: new(roster.DefaultRules())})
+		first := expect(t, cluster, true, 1)(c.Save(ctx, claim(cluster, "a.ark", alice)))
+		expect(t, cluster, true, 2)(c.Set(ctx, first, []byte("b"), alice))
+	})
 }
 
 // Each case spoils the notice at the first seat that gets it. Whatever happens, the name must not be out before two other
@@ -167,166 +160,176 @@ func TestAClaimIsRevealedOnlyWhenEnoughSeatsHaveKeptItsNotice(t *testing.T) {
 		"cut off": func(conn transport.Conn, _ wire.Message) { time.AfterFunc(notice/5, func() { conn.Close() }) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, spoilt := newStage(t, 4, notice), false
-			s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
-				if _, ok := m.(*wire.Notify); !ok || spoilt {
-					return false
+			simulate(t, func(t *testing.T) {
+				s, spoilt := newStage(t, 4, notice), false
+				s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
+					if _, ok := m.(*wire.Notify); !ok || spoilt {
+						return false
+					}
+					spoilt = true
+					spoil(conn, m)
+					return true
+				})
+				expect(t, s.Cluster, true, 1)(s.Client().Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
+				revealed := seen[*wire.Submit](s)[0].at
+				ripe := slices.DeleteFunc(seen[*wire.Notify](s)[1:], func(v visit) bool { return revealed.Sub(v.at) < notice*3/10 })
+				if seatsOf(ripe).Len() < 2 {
+					t.Fatalf("the name was revealed when seats %b had had its notice", seatsOf(ripe))
 				}
-				spoilt = true
-				spoil(conn, m)
-				return true
 			})
-			expect(t, s.Cluster, true, 1)(s.Client().Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
-			revealed := seen[*wire.Submit](s)[0].at
-			ripe := slices.DeleteFunc(seen[*wire.Notify](s)[1:], func(v visit) bool { return revealed.Sub(v.at) < notice*3/10 })
-			if seatsOf(ripe).Len() < 2 {
-				t.Fatalf("the name was revealed when seats %b had had its notice", seatsOf(ripe))
-			}
 		})
 	}
 }
 
 func TestAClaimWhoseNoticeIsTurnedAwayIsRefusedAndGivesNothingAway(t *testing.T) {
-	s := newStage(t, 13, 3*time.Second)
-	s.direct(func(_ int, conn transport.Conn, m wire.Message) bool { return refuseAll(conn, m, wire.Overloaded) })
-	_, err := s.Client().Submit(s.ctx, claim(s.Cluster, "a.ark", alice))
-	wantRefused(t, err, client.ErrOverloaded)
-	if client.RetryAfter(err) == 0 || len(seen[*wire.Submit](s))+len(seen[*wire.Ask](s)) > 0 {
-		t.Fatalf("%v, after %d submissions", err, len(seen[*wire.Submit](s)))
-	}
-	if notified := seatsOf(seen[*wire.Notify](s)).Len(); notified > 9 {
-		t.Errorf("the client pressed %d overloaded seats", notified)
-	}
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 13, 3*time.Second)
+		s.direct(func(_ int, conn transport.Conn, m wire.Message) bool { return refuseAll(conn, m, wire.Overloaded) })
+		_, err := s.Client().Submit(s.ctx, claim(s.Cluster, "a.ark", alice))
+		wantRefused(t, err, client.ErrOverloaded)
+		if client.RetryAfter(err) == 0 || len(seen[*wire.Submit](s))+len(seen[*wire.Ask](s)) > 0 {
+			t.Fatalf("%v, after %d submissions", err, len(seen[*wire.Submit](s)))
+		}
+		if notified := seatsOf(seen[*wire.Notify](s)).Len(); notified > 9 {
+			t.Errorf("the client pressed %d overloaded seats", notified)
+		}
+	})
 }
 
 func TestASeatThatHasStoppedAnsweringIsNotCountedOnWhileOthersRefuse(t *testing.T) {
-	const paused, liar = 0, 1
-	s := newStage(t, 4, roster.MaxNotice)
-	s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
-		return seat == paused || seat != liar && refuseAll(conn, m, wire.Overloaded)
+	simulate(t, func(t *testing.T) {
+		const paused, liar = 0, 1
+		s := newStage(t, 4, roster.MaxNotice)
+		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+			return seat == paused || seat != liar && refuseAll(conn, m, wire.Overloaded)
+		})
+		_, err := s.ClientWith(client.Config{Seats: 4}).Submit(s.ctx, claim(s.Cluster, "a.ark", alice))
+		wantRefused(t, err, client.ErrOverloaded)
+		if shown := seatsOf(seen[*wire.Submit](s)); shown != 0 {
+			t.Fatalf("the name was shown to %d seats", shown.Len())
+		}
 	})
-	_, err := s.ClientWith(client.Config{Seats: 4}).Submit(s.ctx, claim(s.Cluster, "a.ark", alice))
-	wantRefused(t, err, client.ErrOverloaded)
-	if shown := seatsOf(seen[*wire.Submit](s)); shown != 0 {
-		t.Fatalf("the name was shown to %d seats", shown.Len())
-	}
 }
 
 func TestAPreparedClaimWaitsForNothingAndIsNotRevealedAhead(t *testing.T) {
-	const notice = 500 * time.Millisecond
-	s, d := newStage(t, 4, notice), &diary{}
-	c, r := s.ClientWith(client.Config{Progress: d.note}), claim(s.Cluster, "a.ark", alice)
-	check(t, c.Prepare(r, time.Now().Add(3*time.Second)))
-	for seatsOf(seen[*wire.Notify](s)).Len() < 2 {
-		check(t, s.ctx.Err())
-		time.Sleep(5 * time.Millisecond)
-	}
-	time.Sleep(3 * time.Second)
-	if len(seen[*wire.Submit](s)) > 0 {
-		t.Fatal("Prepare revealed the name")
-	}
-	expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, r))
-	if d.waits() > 0 {
-		t.Fatal("the prepared claim waited")
-	}
-	expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, claim(s.Cluster, "b.ark", alice)))
-	if d.waits() == 0 {
-		t.Fatal("a claim that was not prepared did not wait")
-	}
+	simulate(t, func(t *testing.T) {
+		const notice = 500 * time.Millisecond
+		s, d := newStage(t, 4, notice), &diary{}
+		c, r := s.ClientWith(client.Config{Progress: d.note}), claim(s.Cluster, "a.ark", alice)
+		check(t, c.Prepare(r, time.Now().Add(3*time.Second)))
+		for seatsOf(seen[*wire.Notify](s)).Len() < 2 {
+			check(t, s.ctx.Err())
+			time.Sleep(5 * time.Millisecond)
+		}
+		time.Sleep(3 * time.Second)
+		if len(seen[*wire.Submit](s)) > 0 {
+			t.Fatal("Prepare revealed the name")
+		}
+		expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, r))
+		if d.waits() > 0 {
+			t.Fatal("the prepared claim waited")
+		}
+		expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, claim(s.Cluster, "b.ark", alice)))
+		if d.waits() == 0 {
+			t.Fatal("a claim that was not prepared did not wait")
+		}
+	})
 }
 
 func TestAClaimThatIsTriedAgainDoesNotWaitAgain(t *testing.T) {
-	s, d := newStage(t, 4, time.Second), &diary{}
-	s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
-		_, isRecord := m.(*wire.Submit)
-		return isRecord && refuseAll(conn, m, wire.Overloaded)
+	simulate(t, func(t *testing.T) {
+		s, d := newStage(t, 4, time.Second), &diary{}
+		s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
+			_, isRecord := m.(*wire.Submit)
+			return isRecord && refuseAll(conn, m, wire.Overloaded)
+		})
+		c, r := s.ClientWith(client.Config{Progress: d.note}), claim(s.Cluster, "a.ark", alice)
+		if _, err := c.Submit(s.ctx, r); !errors.Is(err, client.ErrOverloaded) || !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatal(err)
+		}
+		s.direct(nil)
+		before := d.waits()
+		expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, r))
+		if d.waits() != before {
+			t.Fatal("the second attempt waited for a notice that still stood")
+		}
 	})
-	c, r := s.ClientWith(client.Config{Progress: d.note}), claim(s.Cluster, "a.ark", alice)
-	if _, err := c.Submit(s.ctx, r); !errors.Is(err, client.ErrOverloaded) || !errors.Is(err, client.ErrOutcomeUnknown) {
-		t.Fatal(err)
-	}
-	s.direct(nil)
-	before := d.waits()
-	expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, r))
-	if d.waits() != before {
-		t.Fatal("the second attempt waited for a notice that still stood")
-	}
 }
 
 // The first four seats that the client reaches lie.
 func TestFourLiarsAmongTheFiveDoNotStopAWrite(t *testing.T) {
-	s := newStage(t, 13, 50*time.Millisecond)
-	for name, lie := range map[string]func(transport.Conn, wire.Message) bool{
-		"silent":     func(transport.Conn, wire.Message) bool { return true },
-		"overloaded": func(conn transport.Conn, m wire.Message) bool { return refuseAll(conn, m, wire.Overloaded) },
-		"slanderous": func(conn transport.Conn, m wire.Message) bool { return refuseAll(conn, m, wire.BadSignature) },
-		"full":       func(conn transport.Conn, _ wire.Message) bool { conn.Send(&wire.Full{RetryMS: 60_000}); return true },
-	} {
-		var liars roster.Set
-		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
-			if liars.Len() < 4 {
-				liars = liars.With(seat)
-			}
-			return liars.Has(seat) && lie(conn, m)
-		})
-		c := s.Client()
-		first := expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, claim(s.Cluster, name+".ark", alice)))
-		expect(t, s.Cluster, true, 2)(c.Submit(s.ctx, must(first.Next().Sign(s.Genesis.ID(), first, alice))))
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 13, 50*time.Millisecond)
+		for name, lie := range map[string]func(transport.Conn, wire.Message) bool{
+			"silent":     func(transport.Conn, wire.Message) bool { return true },
+			"overloaded": func(conn transport.Conn, m wire.Message) bool { return refuseAll(conn, m, wire.Overloaded) },
+			"slanderous": func(conn transport.Conn, m wire.Message) bool { return refuseAll(conn, m, wire.BadSignature) },
+			"full":       func(conn transport.Conn, _ wire.Message) bool { conn.Send(&wire.Full{RetryMS: 60_000}); return true },
+		} {
+			var liars roster.Set
+			s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+				if liars.Len() < 4 {
+					liars = liars.With(seat)
+				}
+				return liars.Has(seat) && lie(conn, m)
+			})
+			c := s.Client()
+			first := expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, claim(s.Cluster, name+".ark", alice)))
+			expect(t, s.Cluster, true, 2)(c.Submit(s.ctx, must(first.Next().Sign(s.Genesis.ID(), first, alice))))
 
-		_, err := c.Submit(s.ctx, must(record.Content{Name: "foreign.ark", Version: 1, Owner: sole(alice)}.Sign(record.Digest{1}, nil, alice)))
-		wantRefused(t, err, record.ErrBadSignature)
-	}
+			_, err := c.Submit(s.ctx, must(record.Content{Name: "foreign.ark", Version: 1, Owner: sole(alice)}.Sign(record.Digest{1}, nil, alice)))
+			wantRefused(t, err, record.ErrBadSignature)
+		}
+	})
 }
 
 func TestAWriteThatItsSeatsIgnoreGoesToOthers(t *testing.T) {
-	s := newStage(t, 13, 0)
-	var deaf roster.Set
-	s.direct(func(seat int, _ transport.Conn, m wire.Message) bool {
-		if _, ok := m.(*wire.Submit); ok && deaf.Len() < 5 {
-			deaf = deaf.With(seat)
-		}
-		return deaf.Has(seat)
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 13, 0)
+		var deaf roster.Set
+		s.direct(func(seat int, _ transport.Conn, m wire.Message) bool {
+			if _, ok := m.(*wire.Submit); ok && deaf.Len() < 5 {
+				deaf = deaf.With(seat)
+			}
+			return deaf.Has(seat)
+		})
+		expect(t, s.Cluster, true, 1)(s.Client().Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
 	})
-	expect(t, s.Cluster, true, 1)(s.Client().Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
 }
 
 // spaced puts each seat a step farther from a client than the one before.
-func spaced(genesis *roster.Genesis, step time.Duration, dialled *atomic.Int32) func(context.Context, string) (net.Conn, error) {
+func (s *stage) spaced(step time.Duration, dialled *atomic.Int32) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
-		seat := slices.IndexFunc(genesis.Roster.Operators, func(o roster.Operator) bool { return o.Addrs[0] == addr })
+		seat := slices.IndexFunc(s.Genesis.Roster.Operators, func(o roster.Operator) bool { return o.Addrs[0] == addr })
 		select {
 		case <-time.After(time.Duration(seat) * step):
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 		dialled.Add(1)
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return s.Dial(ctx, addr)
 	}
 }
 
-// A machine that stalls can make a client seek more servers, as it should. So one cheap attempt out of several is enough.
 func TestAColdClientShakesHandsOnlyWithTheNearestThatItNeeds(t *testing.T) {
-	s := newStage(t, 13, 600*time.Millisecond)
-	cheap := func(want int, use func(c *client.Client, attempt int)) {
-		t.Helper()
-		for attempt := range 10 {
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 13, 600*time.Millisecond)
+		cheap := func(want int, use func(*client.Client)) {
+			t.Helper()
 			var dialled atomic.Int32
-			before, c := s.shaken(), s.ClientWith(client.Config{Dial: spaced(s.Genesis, 40*time.Millisecond, &dialled)})
-			use(c, attempt)
+			before, c := s.shaken(), s.ClientWith(client.Config{Dial: s.spaced(40*time.Millisecond, &dialled)})
+			use(c)
 			c.Close()
-			if s.shaken()-before <= want && int(dialled.Load()) <= want {
-				return
+			if shaken := s.shaken() - before; shaken > want || int(dialled.Load()) > want {
+				t.Errorf("%d servers were dialled and %d greeted, where the nearest %d would do", dialled.Load(), shaken, want)
 			}
 		}
-		t.Errorf("no attempt made do with the nearest %d", want)
-	}
-	cheap(0, func(*client.Client, int) { time.Sleep(50 * time.Millisecond) })
-	cheap(2, func(c *client.Client, _ int) {
-		must(c.Lookup(s.ctx, "a.ark"))
-		time.Sleep(200 * time.Millisecond)
-	})
-	cheap(5, func(c *client.Client, attempt int) {
-		must(c.Save(s.ctx, claim(s.Cluster, fmt.Sprintf("name-%d.ark", attempt), alice)))
+		cheap(0, func(*client.Client) { time.Sleep(50 * time.Millisecond) })
+		cheap(2, func(c *client.Client) {
+			must(c.Lookup(s.ctx, "a.ark"))
+			time.Sleep(200 * time.Millisecond)
+		})
+		cheap(5, func(c *client.Client) { must(c.Save(s.ctx, claim(s.Cluster, "a.ark", alice))) })
 	})
 }
 
@@ -341,122 +344,125 @@ func (c overheard) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// A machine that stalls can make a client give a notice again, as it should. So one attempt out of several is enough.
 func TestAColdClaimsNoticeRidesInTheHandshakeAndIsNotGivenAgain(t *testing.T) {
-	s := newStage(t, 4, time.Second)
-	for attempt := range 10 {
-		r, before := claim(s.Cluster, fmt.Sprintf("name-%d.ark", attempt), alice), len(seen[*wire.Notify](s))
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 4, time.Second)
+		r := claim(s.Cluster, "a.ark", alice)
 		var early atomic.Int32
 		show := func(p []byte) { early.Add(int32(bytes.Count(p, []byte(r.Notice().String())))) }
 		c := s.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			conn, err := s.Dial(ctx, addr)
 			return overheard{conn, show}, err
 		}})
 		must(c.Save(s.ctx, r))
-		if early.Load() == 2 && len(seen[*wire.Notify](s))-before == 2 {
-			return
+		if given := len(seen[*wire.Notify](s)); early.Load() != 2 || given != 2 {
+			t.Errorf("%d hellos had the notice, and it was given %d times", early.Load(), given)
 		}
-		t.Logf("%d hellos had the notice, and it was given %d times", early.Load(), len(seen[*wire.Notify](s))-before)
-	}
-	t.Error("no attempt gave each of two seats the notice once, in its hello")
+	})
 }
 
 func TestAColdReaderGetsPastFourServersThatFailIt(t *testing.T) {
-	s := newStage(t, 13, 0)
-	for _, lie := range []func(transport.Conn, *wire.Ask){
-		func(transport.Conn, *wire.Ask) {},
-		func(conn transport.Conn, _ *wire.Ask) { conn.Send(&wire.Full{RetryMS: 60_000}) },
-		func(conn transport.Conn, m *wire.Ask) {
-			conn.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: 1000})
-		},
-	} {
-		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
-			ask, ok := m.(*wire.Ask)
-			if ok && seat < 4 {
-				lie(conn, ask)
-			}
-			return ok && seat < 4
-		})
-		c := s.ClientWith(client.Config{Dial: spaced(s.Genesis, 20*time.Millisecond, new(atomic.Int32))})
-		must(c.Lookup(s.ctx, "a.ark"))
-	}
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 13, 0)
+		for _, lie := range []func(transport.Conn, *wire.Ask){
+			func(transport.Conn, *wire.Ask) {},
+			func(conn transport.Conn, _ *wire.Ask) { conn.Send(&wire.Full{RetryMS: 60_000}) },
+			func(conn transport.Conn, m *wire.Ask) {
+				conn.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: 1000})
+			},
+		} {
+			s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+				ask, ok := m.(*wire.Ask)
+				if ok && seat < 4 {
+					lie(conn, ask)
+				}
+				return ok && seat < 4
+			})
+			c := s.ClientWith(client.Config{Dial: s.spaced(20*time.Millisecond, new(atomic.Int32))})
+			must(c.Lookup(s.ctx, "a.ark"))
+		}
+	})
 }
 
 func TestFullServersAreLeftAloneForTheTimeThatTheyName(t *testing.T) {
-	s := newStage(t, 4, time.Second)
-	s.direct(func(_ int, conn transport.Conn, _ wire.Message) bool {
-		conn.Send(&wire.Full{RetryMS: 60_000})
-		return true
-	})
-	c := s.Client()
-	_, err := c.Submit(s.ctx, claim(s.Cluster, "a.ark", alice))
-	wantRefused(t, err, client.ErrOverloaded)
-	for range 10 {
-		_, err = c.Lookup(s.ctx, "a.ark")
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 4, time.Second)
+		s.direct(func(_ int, conn transport.Conn, _ wire.Message) bool {
+			conn.Send(&wire.Full{RetryMS: 60_000})
+			return true
+		})
+		c := s.Client()
+		_, err := c.Submit(s.ctx, claim(s.Cluster, "a.ark", alice))
 		wantRefused(t, err, client.ErrOverloaded)
-		c.Status(s.ctx)
-		time.Sleep(50 * time.Millisecond)
-	}
-	if s.shaken() > 4 {
-		t.Fatalf("%d handshakes with 4 full servers", s.shaken())
-	}
+		for range 10 {
+			_, err = c.Lookup(s.ctx, "a.ark")
+			wantRefused(t, err, client.ErrOverloaded)
+			c.Status(s.ctx)
+			time.Sleep(50 * time.Millisecond)
+		}
+		if s.shaken() > 4 {
+			t.Fatalf("%d handshakes with 4 full servers", s.shaken())
+		}
+	})
 }
 
 func TestAnIdleConnectionIsDroppedAndMadeAgain(t *testing.T) {
-	s := newStage(t, 4, 0)
-	c := s.Client()
-	must(c.Save(s.ctx, claim(s.Cluster, "a.ark", alice)))
-	for c.LetTimePass() > 0 {
-		check(t, s.ctx.Err())
-		time.Sleep(time.Millisecond)
-	}
-	before := s.shaken()
-	must(c.Submit(s.ctx, claim(s.Cluster, "b.ark", alice)))
-	if s.shaken() == before {
-		t.Fatal("no connection was made")
-	}
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 4, 0)
+		c := s.Client()
+		must(c.Save(s.ctx, claim(s.Cluster, "a.ark", alice)))
+		for c.LetTimePass() > 0 {
+			check(t, s.ctx.Err())
+			time.Sleep(time.Millisecond)
+		}
+		before := s.shaken()
+		must(c.Submit(s.ctx, claim(s.Cluster, "b.ark", alice)))
+		if s.shaken() == before {
+			t.Fatal("no connection was made")
+		}
+	})
 }
 
 // Otherwise one liar among the seats could make every prepared claim wait after all.
 func TestASeatThatLeavesOnceANoticeIsRipeDoesNotDelayTheClaim(t *testing.T) {
-	const notice = 500 * time.Millisecond
-	s, d := newStage(t, 4, notice), &diary{}
-	var given sync.Map // the connection on which each seat had the notice
-	s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
-		if _, ok := m.(*wire.Notify); ok {
-			given.Store(seat, conn)
-		}
-		return false
-	})
-	c, r := s.ClientWith(client.Config{Progress: d.note}), claim(s.Cluster, "a.ark", alice)
-	// A busy seat may refuse the notice, so it is not ripe at any set time.
-	var liar transport.Conn
-	for ; liar == nil; time.Sleep(notice / 10) {
-		check(t, errors.Join(s.ctx.Err(), c.Prepare(r, time.Now().Add(2*time.Second))))
-		for seat := range c.HoldersFor(r, 2*notice).Seats() {
-			if conn, ok := given.Load(seat); ok {
-				liar = conn.(transport.Conn)
+	simulate(t, func(t *testing.T) {
+		const notice = 500 * time.Millisecond
+		s, d := newStage(t, 4, notice), &diary{}
+		var given sync.Map // the connection on which each seat had the notice
+		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+			if _, ok := m.(*wire.Notify); ok {
+				given.Store(seat, conn)
+			}
+			return false
+		})
+		c, r := s.ClientWith(client.Config{Progress: d.note}), claim(s.Cluster, "a.ark", alice)
+		var liar transport.Conn
+		for ; liar == nil; time.Sleep(notice / 10) {
+			check(t, errors.Join(s.ctx.Err(), c.Prepare(r, time.Now().Add(2*time.Second))))
+			for seat := range c.HoldersFor(r, 2*notice).Seats() {
+				if conn, ok := given.Load(seat); ok {
+					liar = conn.(transport.Conn)
+				}
 			}
 		}
-	}
-	refuseAll(liar, &wire.Notify{Notices: []record.Digest{r.Notice()}}, wire.Overloaded)
-	time.Sleep(notice / 10)
-	liar.Close()
-	time.Sleep(notice / 10)
-	expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, r))
-	if d.waits() > 0 {
-		t.Fatal("the prepared claim waited")
-	}
+		refuseAll(liar, &wire.Notify{Notices: []record.Digest{r.Notice()}}, wire.Overloaded)
+		time.Sleep(notice / 10)
+		liar.Close()
+		time.Sleep(notice / 10)
+		expect(t, s.Cluster, true, 1)(c.Submit(s.ctx, r))
+		if d.waits() > 0 {
+			t.Fatal("the prepared claim waited")
+		}
+	})
 }
 
 // A seat that is caught forging is one of the liars, so the other holders of a notice still include an honest seat.
-// On a machine that stalls a notice may be refused, or lapse, and is then rightly given again. Only those excuse an attempt.
 func TestHangingUpOnAForgerCostsNoClaimItsNotice(t *testing.T) {
-	s := newStage(t, 4, 2*time.Second)
-	for attempt := range 4 {
-		c, refusals, began := s.Client(), s.refusals.Load(), time.Now()
-		first := must(c.Save(s.ctx, claim(s.Cluster, fmt.Sprintf("a-%d.ark", attempt), alice))).Certified.Record
-		update, waiting := must(first.Next().Sign(s.Genesis.ID(), first, alice)), claim(s.Cluster, fmt.Sprintf("b-%d.ark", attempt), alice)
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 4, 2*time.Second)
+		c := s.Client()
+		first := must(c.Save(s.ctx, claim(s.Cluster, "a.ark", alice))).Certified.Record
+		update, waiting := must(first.Next().Sign(s.Genesis.ID(), first, alice)), claim(s.Cluster, "b.ark", alice)
 		var holders roster.Set
 		notices, forged, noticed := 0, false, make(chan struct{})
 		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
@@ -483,51 +489,50 @@ func TestHangingUpOnAForgerCostsNoClaimItsNotice(t *testing.T) {
 		expect(t, s.Cluster, true, 2)(c.Submit(s.ctx, update))
 		check(t, <-saved)
 		s.direct(nil)
-		if forged && notices == 2 {
-			return
-		}
-		if s.refusals.Load() == refusals && time.Since(began) < wire.NoticeLife-2*time.Second {
+		if !forged || notices != 2 {
 			t.Fatalf("forged: %t, and the notice was given %d times", forged, notices)
 		}
-	}
-	t.Error("the machine stalled in every attempt")
+	})
 }
 
 // A connection can die without a word, and a notice written to it would count for nothing.
 func TestASeatThatAnswersNoPingIsPassedOver(t *testing.T) {
-	s, mute := newStage(t, 4, 10*time.Millisecond), -1
-	s.direct(func(seat int, _ transport.Conn, _ wire.Message) bool {
-		if mute < 0 {
-			mute = seat
+	simulate(t, func(t *testing.T) {
+		s, mute := newStage(t, 4, 10*time.Millisecond), -1
+		s.direct(func(seat int, _ transport.Conn, _ wire.Message) bool {
+			if mute < 0 {
+				mute = seat
+			}
+			return seat == mute
+		})
+		c := s.Client()
+		must(c.Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
+		c.LetTimePass()
+		second := claim(s.Cluster, "b.ark", alice)
+		must(c.Submit(s.ctx, second))
+		for _, v := range seen[*wire.Notify](s) {
+			if v.seat == mute && slices.Contains(v.message.(*wire.Notify).Notices, second.Notice()) {
+				t.Fatal("the mute seat was counted on")
+			}
 		}
-		return seat == mute
 	})
-	c := s.Client()
-	must(c.Submit(s.ctx, claim(s.Cluster, "a.ark", alice)))
-	c.LetTimePass()
-	second := claim(s.Cluster, "b.ark", alice)
-	must(c.Submit(s.ctx, second))
-	for _, v := range seen[*wire.Notify](s) {
-		if v.seat == mute && slices.Contains(v.message.(*wire.Notify).Notices, second.Notice()) {
-			t.Fatal("the mute seat was counted on")
-		}
-	}
 }
 
 func TestAClaimForEverySeatDoesNotNeedThemAll(t *testing.T) {
-	s := newStage(t, 4, time.Second)
-	s.Stop(0)
-	expect(t, s.Cluster, true, 1)(s.ClientWith(client.Config{Seats: 4}).Save(s.ctx, claim(s.Cluster, "a.ark", alice)))
-	if notified := seatsOf(seen[*wire.Notify](s)); notified.Len() != 3 {
-		t.Fatalf("the notice went to seats %b", notified)
-	}
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 4, time.Second)
+		s.Stop(0)
+		expect(t, s.Cluster, true, 1)(s.ClientWith(client.Config{Seats: 4}).Save(s.ctx, claim(s.Cluster, "a.ark", alice)))
+		if notified := seatsOf(seen[*wire.Notify](s)); notified.Len() != 3 {
+			t.Fatalf("the notice went to seats %b", notified)
+		}
+	})
 }
 
-// One seat refuses the record for good, and the others say nothing. The third seat must not have to wait for a retry. On a
-// machine that stalls the retry may come first, so one attempt out of several is enough.
+// One seat refuses the record for good, and the others say nothing. The third seat must not have to wait for a retry.
 func TestTheFirstRefusalForGoodWidensAWrite(t *testing.T) {
-	s := newStage(t, 4, 0)
-	for range 10 {
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 4, 0)
 		refused := false
 		s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
 			_, isRecord := m.(*wire.Submit)
@@ -542,39 +547,39 @@ func TestTheFirstRefusalForGoodWidensAWrite(t *testing.T) {
 				retried <- struct{}{}
 			}
 		}})
-		before := len(seen[*wire.Submit](s))
 		c.SubmitAsync(claim(s.Cluster, "a.ark", alice), time.Time{}, func(*client.Outcome, error) {})
-		for seatsOf(seen[*wire.Submit](s)[before:]).Len() < 3 {
+		for seatsOf(seen[*wire.Submit](s)).Len() < 3 {
 			check(t, s.ctx.Err())
 			time.Sleep(5 * time.Millisecond)
 		}
 		c.Close()
-		if len(retried) == 0 {
-			return
+		if len(retried) > 0 {
+			t.Fatal("the record reached a third seat only when it was overdue")
 		}
-	}
-	t.Fatal("the record reached a third seat only when it was overdue")
+	})
 }
 
 func TestANearSeatThatRefusedTheNoticeIsToldWhenTheNameIsOut(t *testing.T) {
-	const near, far = 0, 100 * time.Millisecond
-	s := newStage(t, 4, time.Second)
-	s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
-		ping, isPing := m.(*wire.GetStatus)
-		if isPing && seat != near {
-			time.AfterFunc(far, func() { conn.Send(&wire.Status{ID: ping.ID, State: wire.Live, Roster: 1, Present: 0b1111}) })
-			return true
+	simulate(t, func(t *testing.T) {
+		const near, far = 0, 100 * time.Millisecond
+		s := newStage(t, 4, time.Second)
+		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+			ping, isPing := m.(*wire.GetStatus)
+			if isPing && seat != near {
+				time.AfterFunc(far, func() { conn.Send(&wire.Status{ID: ping.ID, State: wire.Live, Roster: 1, Present: 0b1111}) })
+				return true
+			}
+			return seat == near && refuseAll(conn, m, wire.Overloaded)
+		})
+		dial := distantly(s.Cluster, func(addr string) time.Duration {
+			if addr == s.Genesis.Roster.Operators[near].Addrs[0] {
+				return 0
+			}
+			return far
+		})
+		must(s.ClientWith(client.Config{Dial: dial}).Save(s.ctx, claim(s.Cluster, "a.ark", alice)))
+		if told := seatsOf(seen[*wire.Revealed](s)); !told.Has(near) {
+			t.Errorf("seats %b were told", told)
 		}
-		return seat == near && refuseAll(conn, m, wire.Overloaded)
 	})
-	dial := distantly(func(addr string) time.Duration {
-		if addr == s.Genesis.Roster.Operators[near].Addrs[0] {
-			return 0
-		}
-		return far
-	})
-	// On a busy machine a client may take the near seat for a far one. A claim fails once the test's time is up.
-	for attempt := 0; !seatsOf(seen[*wire.Revealed](s)).Has(near); attempt++ {
-		must(s.ClientWith(client.Config{Dial: dial}).Save(s.ctx, claim(s.Cluster, fmt.Sprintf("name-%d.ark", attempt), alice)))
-	}
 }

@@ -19,92 +19,100 @@ import (
 
 // The steps follow each other faster than checkpoints do, so the operators answer for old slots just as for new ones.
 func TestAClaimReportsWhoHasTheNameNow(t *testing.T) {
-	ctx, cluster, first := start(t, inproc.Options{Operators: 13})
-	again, other := cluster.Client(), cluster.Client()
-	for i := range 10 {
-		name := fmt.Sprint("moved-", i)
-		claimed := expect(t, cluster, true, 1)(first.Claim(ctx, name, sole(alice), nil, alice))
-		expect(t, cluster, true, 2)(first.Release(ctx, claimed, alice))
-		expect(t, cluster, true, 3)(other.Claim(ctx, name, sole(bob), nil, bob))
-		// Alice's claim has the same bytes as version 1, but the name is Bob's.
-		if holder := expect(t, cluster, false, 3)(again.Claim(ctx, name, sole(alice), nil, alice)); !holder.Owner.Equal(sole(bob)) {
-			t.Fatalf("Alice is shown %v as the owner", holder.Owner)
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, first := start(t, inproc.Options{Operators: 13})
+		again, other := cluster.Client(), cluster.Client()
+		for i := range 10 {
+			name := fmt.Sprint("moved-", i)
+			claimed := expect(t, cluster, true, 1)(first.Claim(ctx, name, sole(alice), nil, alice))
+			expect(t, cluster, true, 2)(first.Release(ctx, claimed, alice))
+			expect(t, cluster, true, 3)(other.Claim(ctx, name, sole(bob), nil, bob))
+			// Alice's claim has the same bytes as version 1, but the name is Bob's.
+			if holder := expect(t, cluster, false, 3)(again.Claim(ctx, name, sole(alice), nil, alice)); !holder.Owner.Equal(sole(bob)) {
+				t.Fatalf("Alice is shown %v as the owner", holder.Owner)
+			}
 		}
-	}
+	})
 }
 
 func TestAClaimIsSentBeforeItsNameIsLookedUp(t *testing.T) {
-	var submitted, leaked atomic.Bool
-	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
-		return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
-			switch m.(type) {
-			case *wire.Submit:
-				submitted.Store(true)
-			case *wire.Ask, *wire.Peek, *wire.GetHistory:
-				leaked.CompareAndSwap(false, !submitted.Load())
-			}
-			return m
-		}}
-	})})
-	expect(t, cluster, true, 1)(c.Claim(ctx, "secret.ark", sole(alice), nil, alice))
-	if leaked.Load() {
-		t.Fatal("the name was looked up first")
-	}
+	simulate(t, func(t *testing.T) {
+		var submitted, leaked atomic.Bool
+		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
+				switch m.(type) {
+				case *wire.Submit:
+					submitted.Store(true)
+				case *wire.Ask, *wire.Peek, *wire.GetHistory:
+					leaked.CompareAndSwap(false, !submitted.Load())
+				}
+				return m
+			}}
+		})})
+		expect(t, cluster, true, 1)(c.Claim(ctx, "secret.ark", sole(alice), nil, alice))
+		if leaked.Load() {
+			t.Fatal("the name was looked up first")
+		}
+	})
 }
 
 func TestAClaimThatCannotBeConfirmedIsUnknown(t *testing.T) {
-	var refusing atomic.Bool
-	refusing.Store(true)
-	asked := make(chan struct{}, 1)
-	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
-		return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
-			ask, ok := m.(*wire.Ask)
-			if !ok || !refusing.Load() {
-				return m
-			}
-			conn.Send(&wire.Refusal{ID: ask.ID, Reason: wire.Overloaded})
-			select {
-			case asked <- struct{}{}:
-			default:
-			}
-			return nil
-		}}
-	})})
-	impatient, cancel := context.WithCancel(ctx)
-	go func() {
-		<-asked
-		cancel()
-	}()
-	_, err := c.Claim(impatient, "a.ark", sole(alice), nil, alice)
-	if _, refused := errors.AsType[*client.RefusedError](err); refused || !errors.Is(err, client.ErrOutcomeUnknown) {
-		t.Fatal(err)
-	}
-	refusing.Store(false)
-	expect(t, cluster, true, 1)(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
+	simulate(t, func(t *testing.T) {
+		var refusing atomic.Bool
+		refusing.Store(true)
+		asked := make(chan struct{}, 1)
+		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+				ask, ok := m.(*wire.Ask)
+				if !ok || !refusing.Load() {
+					return m
+				}
+				conn.Send(&wire.Refusal{ID: ask.ID, Reason: wire.Overloaded})
+				select {
+				case asked <- struct{}{}:
+				default:
+				}
+				return nil
+			}}
+		})})
+		impatient, cancel := context.WithCancel(ctx)
+		go func() {
+			<-asked
+			cancel()
+		}()
+		_, err := c.Claim(impatient, "a.ark", sole(alice), nil, alice)
+		if _, refused := errors.AsType[*client.RefusedError](err); refused || !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatal(err)
+		}
+		refusing.Store(false)
+		expect(t, cluster, true, 1)(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
+	})
 }
 
 func TestOfTwoEditsOfOneVersionOnlyOneIsSaved(t *testing.T) {
-	ctx, cluster, desk := start(t, inproc.Options{Rules: withoutNotices()})
-	laptop := cluster.Client()
-	read := expect(t, cluster, true, 1)(desk.Claim(ctx, "a.ark", sole(alice), []byte("first"), alice))
-	second := expect(t, cluster, true, 2)(desk.Set(ctx, read, []byte("from the desk"), alice))
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, desk := start(t, inproc.Options{Rules: withoutNotices()})
+		laptop := cluster.Client()
+		read := expect(t, cluster, true, 1)(desk.Claim(ctx, "a.ark", sole(alice), []byte("first"), alice))
+		second := expect(t, cluster, true, 2)(desk.Set(ctx, read, []byte("from the desk"), alice))
 
-	expect(t, cluster, false, 2)(laptop.Set(ctx, read, []byte("from the laptop"), alice))
-	expect(t, cluster, false, 2)(laptop.Set(ctx, read, read.Data, alice)) // it changes nothing, but is out of date too
-	expect(t, cluster, false, 2)(laptop.Transfer(ctx, read, sole(bob), alice))
-	expect(t, cluster, false, 2)(laptop.Release(ctx, read, alice))
+		expect(t, cluster, false, 2)(laptop.Set(ctx, read, []byte("from the laptop"), alice))
+		expect(t, cluster, false, 2)(laptop.Set(ctx, read, read.Data, alice)) // it changes nothing, but is out of date too
+		expect(t, cluster, false, 2)(laptop.Transfer(ctx, read, sole(bob), alice))
+		expect(t, cluster, false, 2)(laptop.Release(ctx, read, alice))
 
-	// The verdicts stand when the name has moved on, and its old versions are known only from its history.
-	expect(t, cluster, true, 3)(desk.Set(ctx, second, []byte("third"), alice))
-	awaitCheckpointed(ctx, desk, "a.ark")
-	expect(t, cluster, true, 2)(desk.Set(ctx, read, []byte("from the desk"), alice))
-	expect(t, cluster, false, 2)(laptop.Set(ctx, read, []byte("from the laptop"), alice))
-	lost := make(chan error, 1)
-	laptop.SubmitAsync(claim(cluster, "a.ark", bob), time.Time{}, func(_ *client.Outcome, err error) { lost <- err })
-	expect(t, cluster, false, 1)(nil, <-lost)
-	if versions := len(must(desk.History(ctx, "a.ark"))); versions != 3 {
-		t.Fatalf("%d versions", versions)
-	}
+		// The verdicts stand when the name has moved on, and its old versions are known only from its history.
+		expect(t, cluster, true, 3)(desk.Set(ctx, second, []byte("third"), alice))
+		awaitCheckpointed(ctx, desk, "a.ark")
+		expect(t, cluster, true, 2)(desk.Set(ctx, read, []byte("from the desk"), alice))
+		expect(t, cluster, false, 2)(laptop.Set(ctx, read, []byte("from the laptop"), alice))
+		lost := make(chan error, 1)
+		laptop.SubmitAsync(claim(cluster, "a.ark", bob), time.Time{}, func(_ *client.Outcome, err error) { lost <- err })
+		expect(t, cluster, false, 1)(nil, <-lost)
+		if versions := len(must(desk.History(ctx, "a.ark"))); versions != 3 {
+			t.Fatalf("%d versions", versions)
+		}
+	})
 }
 
 func awaitCheckpointed(ctx context.Context, c *client.Client, name string) {
@@ -114,79 +122,86 @@ func awaitCheckpointed(ctx context.Context, c *client.Client, name string) {
 }
 
 func TestTheSameEditWithOtherSignaturesIsSaved(t *testing.T) {
-	ctx, cluster, c := start(t, inproc.Options{})
-	either := record.Owner{Threshold: 1, Keys: []record.PublicKey{alice.Public(), bob.Public()}}
-	read := expect(t, cluster, true, 1)(c.Claim(ctx, "a.ark", either, nil, alice))
-	expect(t, cluster, true, 2)(c.Set(ctx, read, []byte("agreed"), alice))
-	expect(t, cluster, true, 2)(c.Set(ctx, read, []byte("agreed"), bob))
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		either := record.Owner{Threshold: 1, Keys: []record.PublicKey{alice.Public(), bob.Public()}}
+		read := expect(t, cluster, true, 1)(c.Claim(ctx, "a.ark", either, nil, alice))
+		expect(t, cluster, true, 2)(c.Set(ctx, read, []byte("agreed"), alice))
+		expect(t, cluster, true, 2)(c.Set(ctx, read, []byte("agreed"), bob))
+	})
 }
 
 func TestAWriteOutlastsOverloadAndIsNeverCalledRefusedOnceItHasLeft(t *testing.T) {
-	var overloaded atomic.Bool
-	var refusals atomic.Int32
-	ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
-		return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
-			submit, ok := m.(*wire.Submit)
-			if !ok || !overloaded.Load() {
-				return m
+	simulate(t, func(t *testing.T) {
+		var overloaded atomic.Bool
+		var refusals atomic.Int32
+		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+				submit, ok := m.(*wire.Submit)
+				if !ok || !overloaded.Load() {
+					return m
+				}
+				conn.Send(&wire.Refusal{Record: record.Sum(submit.Records[0]), Reason: wire.Overloaded})
+				refusals.Add(1)
+				return nil
+			}}
+		})})
+		// afterSomeAttempts runs f once each operator could have refused three times.
+		afterSomeAttempts := func(f func()) {
+			for enough := refusals.Load() + 12; refusals.Load() < enough && ctx.Err() == nil; {
+				time.Sleep(5 * time.Millisecond)
 			}
-			conn.Send(&wire.Refusal{Record: record.Sum(submit.Records[0]), Reason: wire.Overloaded})
-			refusals.Add(1)
-			return nil
-		}}
-	})})
-	// afterSomeAttempts runs f once each operator could have refused three times.
-	afterSomeAttempts := func(f func()) {
-		for enough := refusals.Load() + 12; refusals.Load() < enough && ctx.Err() == nil; {
-			time.Sleep(5 * time.Millisecond)
+			f()
 		}
-		f()
-	}
-	overloaded.Store(true)
-	go afterSomeAttempts(func() { overloaded.Store(false) })
-	expect(t, cluster, true, 1)(c.Save(ctx, claim(cluster, "a.ark", alice)))
+		overloaded.Store(true)
+		go afterSomeAttempts(func() { overloaded.Store(false) })
+		expect(t, cluster, true, 1)(c.Save(ctx, claim(cluster, "a.ark", alice)))
 
-	overloaded.Store(true)
-	go afterSomeAttempts(func() { c.Close() })
-	if _, err := c.Save(ctx, claim(cluster, "b.ark", alice)); !errors.Is(err, client.ErrOutcomeUnknown) {
-		t.Fatal(err)
-	}
+		overloaded.Store(true)
+		go afterSomeAttempts(func() { c.Close() })
+		if _, err := c.Save(ctx, claim(cluster, "b.ark", alice)); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestARecordThatCannotBeStoredIsNotSent(t *testing.T) {
-	ctx, cluster, reader := start(t, inproc.Options{})
-	errDiskFull := errors.New("the disk is full")
-	var stored []string
-	c := must(client.Dial(ctx, client.Config{Genesis: cluster.Genesis, BeforeSend: func(r *record.Record) error {
-		if r.Name == "b.ark" {
-			return errDiskFull
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, reader := start(t, inproc.Options{})
+		errDiskFull := errors.New("the disk is full")
+		var stored []string
+		c := cluster.ClientWith(client.Config{BeforeSend: func(r *record.Record) error {
+			if r.Name == "b.ark" {
+				return errDiskFull
+			}
+			stored = append(stored, r.Name)
+			return nil
+		}})
+		_, err := c.Claim(ctx, "b.ark", sole(alice), nil, alice)
+		wantRefused(t, err, errDiskFull)
+		must(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
+		if must(reader.Lookup(ctx, "b.ark")).Record != nil || !slices.Equal(stored, []string{"a.ark"}) {
+			t.Fatalf("b.ark was sent, or the wrong records were stored: %v", stored)
 		}
-		stored = append(stored, r.Name)
-		return nil
-	}}))
-	defer c.Close()
-	_, err := c.Claim(ctx, "b.ark", sole(alice), nil, alice)
-	wantRefused(t, err, errDiskFull)
-	must(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
-	if must(reader.Lookup(ctx, "b.ark")).Record != nil || !slices.Equal(stored, []string{"a.ark"}) {
-		t.Fatalf("b.ark was sent, or the wrong records were stored: %v", stored)
-	}
+	})
 }
 
 func TestANameIsNotGivenToAKeyThatNobodyCouldHold(t *testing.T) {
-	ctx, _, c := start(t, inproc.Options{})
-	offTheCurve := record.PublicKey{2}
-	_, err := c.Claim(ctx, "a.ark", record.Owner{Threshold: 1, Keys: []record.PublicKey{alice.Public(), offTheCurve}}, nil, alice)
-	wantRefused(t, err, record.ErrBadKey)
-	_, err = c.Transfer(ctx, must(c.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified.Record, record.Sole(offTheCurve), alice)
-	wantRefused(t, err, record.ErrBadKey)
+	simulate(t, func(t *testing.T) {
+		ctx, _, c := start(t, inproc.Options{})
+		offTheCurve := record.PublicKey{2}
+		_, err := c.Claim(ctx, "a.ark", record.Owner{Threshold: 1, Keys: []record.PublicKey{alice.Public(), offTheCurve}}, nil, alice)
+		wantRefused(t, err, record.ErrBadKey)
+		_, err = c.Transfer(ctx, must(c.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified.Record, record.Sole(offTheCurve), alice)
+		wantRefused(t, err, record.ErrBadKey)
+	})
 }
 
 // Writers race to append their own tokens to one name, each from what it last read, while an operator is restarted again
 // and again. The name must end with exactly the tokens whose edits returned no error.
 func TestRacingEditsLoseNothingWhileOperatorsRestart(t *testing.T) {
 	const writers, tokensEach = 6, 5
-	ctx, cluster, c := start(t, inproc.Options{})
+	ctx, cluster, c := startReal(t, inproc.Options{})
 	must(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
 	appendToken := func(c *client.Client, token byte) error {
 		for {

@@ -11,8 +11,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
@@ -20,6 +22,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -32,24 +35,44 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// serve runs handler until the test ends, and returns its address.
-func serve(t *testing.T, handler http.Handler, limits admit.Limits) string {
-	listener, stopped := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
+// simulate runs a test on a simulated clock, so that a slow machine runs into none of the gateway's timeouts.
+func simulate(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // for closed connections to drain
+		test(t)
+	})
+}
+
+// A gateway is a server on a network of its own, in memory.
+type gateway struct {
+	*http.Client
+	dial func() net.Conn
+}
+
+// serve runs handler until the test ends.
+func serve(t *testing.T, handler http.Handler, limits admit.Limits) gateway {
+	network := new(wan.Memory)
+	listener, stopped := network.Listen(), make(chan error)
 	go func() { stopped <- Serve(t.Context(), listener, handler, limits, nil) }()
 	t.Cleanup(func() {
 		if err := <-stopped; err != nil {
 			t.Error(err)
 		}
 	})
-	return listener.Addr().String()
+	dial := func() net.Conn {
+		return must(network.Dial(t.Context(), netip.IPv6Loopback(), listener.Addr().String()))
+	}
+	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return dial(), nil }}
+	return gateway{&http.Client{Transport: transport}, dial}
 }
 
 // call makes a request, checks the response against openapi.yaml, and decodes it into reply.
-func call(t *testing.T, addr, request, body string, status int, reply any) {
+func call(t *testing.T, g gateway, request, body string, status int, reply any) {
 	t.Helper()
 	method, path, _ := strings.Cut(request, " ")
-	r := must(http.NewRequest(method, "http://"+addr+path, strings.NewReader(body)))
-	response := must(http.DefaultClient.Do(r))
+	r := must(http.NewRequest(method, "http://gateway"+path, strings.NewReader(body)))
+	response := must(g.Do(r))
 	defer response.Body.Close()
 	text := must(io.ReadAll(response.Body))
 	if response.StatusCode != status {
@@ -126,19 +149,19 @@ var badRequests = []struct {
 }
 
 func TestAdvice(t *testing.T) {
-	addr := serve(t, New(cutOff(), nil), admit.Default())
+	g := serve(t, New(cutOff(), nil), admit.Default())
 	var view adviceView
-	call(t, addr, "POST /v1/advice", `{"name": "a", "data": "@ MX 10 192.0.2.1\n@ A nonsense"}`, 200, &view)
+	call(t, g, "POST /v1/advice", `{"name": "a", "data": "@ MX 10 192.0.2.1\n@ A nonsense"}`, 200, &view)
 	if view.Error == "" || len(view.Warnings) != 1 {
 		t.Errorf("got %+v", view)
 	}
 }
 
 func TestErrors(t *testing.T) {
-	addr := serve(t, New(cutOff(), nil), admit.Default())
+	g := serve(t, New(cutOff(), nil), admit.Default())
 	for _, bad := range badRequests {
 		var reply struct{ Status, ErrorCode int }
-		if call(t, addr, bad.request, bad.body, bad.status, &reply); reply.Status+reply.ErrorCode != bad.status {
+		if call(t, g, bad.request, bad.body, bad.status, &reply); reply.Status+reply.ErrorCode != bad.status {
 			t.Errorf("%s: the body says %+v", bad.request, reply)
 		}
 	}
@@ -157,14 +180,14 @@ func TestACallerThatHangsUpIsNotFinedAsAForger(t *testing.T) {
 }
 
 func TestBrokenHTTP(t *testing.T) {
-	addr := serve(t, New(cutOff(), nil), admit.Default())
+	g := serve(t, New(cutOff(), nil), admit.Default())
 	for raw, want := range map[string]int{
 		"\x16\x03\x01 nonsense\r\n\r\n": 400,
 		"GET /%zz HTTP/1.1\r\n\r\n":     400,
 		"GET / HTTP/1.1\r\nHost: a\r\nX: " + strings.Repeat("x", 24<<10) + "\r\n\r\n":      431,
 		"POST /v1/records HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n": 400,
 	} {
-		conn := must(net.Dial("tcp", addr))
+		conn := g.dial()
 		io.WriteString(conn, raw)
 		if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || response.StatusCode != want {
 			t.Errorf("%.40q: want %d, got %v, %v", raw, want, response, err)
@@ -174,32 +197,34 @@ func TestBrokenHTTP(t *testing.T) {
 }
 
 func TestOneSourceIsHeldToItsShare(t *testing.T) {
-	limits := admit.Default()
-	limits.ConnectionsPerSource, limits.Requests = 2, 100
-	addr := serve(t, New(cutOff(), nil), limits)
-	stalled := must(net.Dial("tcp", addr))
-	defer stalled.Close()
-	io.WriteString(stalled, "GET / HT")
-	for n := 0; ; n++ {
-		response := must(http.Get("http://" + addr + "/v1/genesis"))
-		io.Copy(io.Discard, response.Body)
-		if response.Body.Close(); response.StatusCode == http.StatusTooManyRequests && response.Header.Get("Retry-After") != "" {
-			break
-		} else if n == 1000 {
-			t.Fatal("never refused")
+	simulate(t, func(t *testing.T) {
+		limits := admit.Default()
+		limits.ConnectionsPerSource, limits.Requests = 2, 100
+		g := serve(t, New(cutOff(), nil), limits)
+		stalled := g.dial()
+		defer stalled.Close()
+		io.WriteString(stalled, "GET / HT")
+		for n := 0; ; n++ {
+			response := must(g.Get("http://gateway/v1/genesis"))
+			io.Copy(io.Discard, response.Body)
+			if response.Body.Close(); response.StatusCode == http.StatusTooManyRequests && response.Header.Get("Retry-After") != "" {
+				break
+			} else if n == 1000 {
+				t.Fatal("never refused")
+			}
 		}
-	}
-	time.Sleep(400 * time.Millisecond) // until the source can pay for a connection, so that only their number stands in its way
-	third := must(net.Dial("tcp", addr))
-	defer third.Close()
-	io.WriteString(third, "GET /v1/genesis HTTP/1.0\r\n\r\n")
-	if reply, _ := io.ReadAll(third); !bytes.HasPrefix(reply, []byte("HTTP/1.0 503")) || !bytes.Contains(reply, []byte("Retry-After: ")) {
-		t.Errorf("a third connection was not turned away with a time to retry: %s", reply)
-	}
-	stalled.SetDeadline(time.Now().Add(time.Minute))
-	if _, err := io.ReadAll(stalled); err != nil {
-		t.Errorf("the stalled connection was kept: %v", err)
-	}
+		time.Sleep(400 * time.Millisecond) // until the source can pay for a connection, so that only their number stands in its way
+		third := g.dial()
+		defer third.Close()
+		io.WriteString(third, "GET /v1/genesis HTTP/1.0\r\n\r\n")
+		if reply, _ := io.ReadAll(third); !bytes.HasPrefix(reply, []byte("HTTP/1.0 503")) || !bytes.Contains(reply, []byte("Retry-After: ")) {
+			t.Errorf("a third connection was not turned away with a time to retry: %s", reply)
+		}
+		stalled.SetDeadline(time.Now().Add(time.Minute))
+		if _, err := io.ReadAll(stalled); err != nil {
+			t.Errorf("the stalled connection was kept: %v", err)
+		}
+	})
 }
 
 // FuzzRequest demands that whatever net/http lets through is answered in JSON, and never as the server's own fault.

@@ -41,116 +41,122 @@ func fresh(genesis *roster.Genesis, name string, nonce [16]byte, view lookupView
 }
 
 func TestAnswersCarryTheirProofs(t *testing.T) {
-	cluster := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 1})
-	addr, v := serve(t, New(cluster.Client(), nil), admit.Default()), cert.NewVerifier(cluster.Genesis)
-	const name = "xn--pypal-4ve.ark"
-	lookup := func(state string, want *record.Record) {
-		t.Helper()
-		var nonce [16]byte
-		var view lookupView
-		rand.Read(nonce[:])
-		call(t, addr, fmt.Sprintf("GET /v1/names/pаypal?nonce=%x", nonce), "", 200, &view)
-		got, err := fresh(cluster.Genesis, name, nonce, view)
-		if err != nil || view.State != state || !view.Fresh || view.Warning == "" || (got == nil) != (want == nil) || got != nil && got.Digest() != want.Digest() {
-			t.Fatalf("want %s, got %+v, %v", state, view, err)
+	simulate(t, func(t *testing.T) {
+		cluster := inproc.StartSimulated(t, inproc.Options{Shards: 2, Mirrors: 1})
+		g, v := serve(t, New(cluster.Client(), nil), admit.Default()), cert.NewVerifier(cluster.Genesis)
+		const name = "xn--pypal-4ve.ark"
+		lookup := func(state string, want *record.Record) {
+			t.Helper()
+			var nonce [16]byte
+			var view lookupView
+			rand.Read(nonce[:])
+			call(t, g, fmt.Sprintf("GET /v1/names/pаypal?nonce=%x", nonce), "", 200, &view)
+			got, err := fresh(cluster.Genesis, name, nonce, view)
+			if err != nil || view.State != state || !view.Fresh || view.Warning == "" || (got == nil) != (want == nil) || got != nil && got.Digest() != want.Digest() {
+				t.Fatalf("want %s, got %+v, %v", state, view, err)
+			}
+			if _, err := fresh(cluster.Genesis, name, [16]byte{}, view); err == nil {
+				t.Error("the proof is good for another nonce")
+			}
 		}
-		if _, err := fresh(cluster.Genesis, name, [16]byte{}, view); err == nil {
-			t.Error("the proof is good for another nonce")
+		submit := func(r *record.Record, status int, winner *record.Record) {
+			t.Helper()
+			var view outcomeView
+			var certified cert.Certified
+			call(t, g, "POST /v1/records", submission(r.Bytes()), status, &view)
+			if err := cmp.Or(certified.UnmarshalBinary(view.Certified), v.Certified(&certified)); err != nil || certified.Record.Digest() != winner.Digest() {
+				t.Fatalf("got %+v, %v", view, err)
+			}
 		}
-	}
-	submit := func(r *record.Record, status int, winner *record.Record) {
-		t.Helper()
-		var view outcomeView
-		var certified cert.Certified
-		call(t, addr, "POST /v1/records", submission(r.Bytes()), status, &view)
-		if err := cmp.Or(certified.UnmarshalBinary(view.Certified), v.Certified(&certified)); err != nil || certified.Record.Digest() != winner.Digest() {
-			t.Fatalf("got %+v, %v", view, err)
+		key, rival := record.GenerateKey(), record.GenerateKey()
+		claim := must(record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public()), Data: []byte("\xff")}.Sign(v.ID(), nil, key))
+		release := must(record.Content{Name: name, Version: 2, Prev: claim.Digest()}.Sign(v.ID(), claim, key))
+
+		lookup("absent", nil)
+		submit(claim, 200, claim)
+		submit(claim, 200, claim)
+		submit(must(record.Content{Name: name, Version: 1, Owner: record.Sole(rival.Public())}.Sign(v.ID(), nil, rival)), 409, claim)
+		call(t, g, "POST /v1/records", submission(must(release.With([]record.Share{{}})).Bytes()), 422, new(any))
+		lookup("owned", claim)
+		submit(release, 200, release)
+		lookup("released", release)
+
+		var history historyView
+		if call(t, g, "GET /v1/names/"+name+"/history", "", 200, &history); len(history.Records) != 2 || history.Records[0].Prev != history.Records[1].Digest {
+			t.Errorf("got %+v", history)
 		}
-	}
-	key, rival := record.GenerateKey(), record.GenerateKey()
-	claim := must(record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public()), Data: []byte("\xff")}.Sign(v.ID(), nil, key))
-	release := must(record.Content{Name: name, Version: 2, Prev: claim.Digest()}.Sign(v.ID(), claim, key))
+		var genesis roster.Genesis
+		if call(t, g, "GET /v1/genesis", "", 200, &genesis); genesis.ID() != v.ID() {
+			t.Error("another genesis file")
+		}
+		var evidence struct{ Cases []caseView }
+		if call(t, g, "GET /v1/evidence", "", 200, &evidence); len(evidence.Cases) != 0 {
+			t.Errorf("honest operators stand accused: %+v", evidence)
+		}
 
-	lookup("absent", nil)
-	submit(claim, 200, claim)
-	submit(claim, 200, claim)
-	submit(must(record.Content{Name: name, Version: 1, Owner: record.Sole(rival.Public())}.Sign(v.ID(), nil, rival)), 409, claim)
-	call(t, addr, "POST /v1/records", submission(must(release.With([]record.Share{{}})).Bytes()), 422, new(any))
-	lookup("owned", claim)
-	submit(release, 200, release)
-	lookup("released", release)
+		// After a change to the roster, the genesis file must still be enough.
+		moved := v.Roster().Operators[0]
+		moved.Name = "renamed"
+		must(cluster.Client().ChangeRoster(t.Context(), must(must(v.Roster().Replace(0, moved)).Sign(v.ID(), v.Roster().Record, cluster.OfflineKeys...))))
+		lookup("released", release)
 
-	var history historyView
-	if call(t, addr, "GET /v1/names/"+name+"/history", "", 200, &history); len(history.Records) != 2 || history.Records[0].Prev != history.Records[1].Digest {
-		t.Errorf("got %+v", history)
-	}
-	var genesis roster.Genesis
-	if call(t, addr, "GET /v1/genesis", "", 200, &genesis); genesis.ID() != v.ID() {
-		t.Error("another genesis file")
-	}
-	var evidence struct{ Cases []caseView }
-	if call(t, addr, "GET /v1/evidence", "", 200, &evidence); len(evidence.Cases) != 0 {
-		t.Errorf("honest operators stand accused: %+v", evidence)
-	}
-
-	// After a change to the roster, the genesis file must still be enough.
-	moved := v.Roster().Operators[0]
-	moved.Name = "renamed"
-	must(cluster.Client().ChangeRoster(t.Context(), must(must(v.Roster().Replace(0, moved)).Sign(v.ID(), v.Roster().Record, cluster.OfflineKeys...))))
-	lookup("released", release)
-
-	cluster.Stop(0, 1)
-	var stale lookupView
-	if call(t, addr, "GET /v1/names/"+name+"?stale=true", "", 200, &stale); stale.Fresh {
-		t.Error("fresh, with no quorum")
-	}
-	call(t, addr, "GET /v1/names/"+name, "", 503, new(any))
+		cluster.Stop(0, 1)
+		var stale lookupView
+		if call(t, g, "GET /v1/names/"+name+"?stale=true", "", 200, &stale); stale.Fresh {
+			t.Error("fresh, with no quorum")
+		}
+		call(t, g, "GET /v1/names/"+name, "", 503, new(any))
+	})
 }
 
 func TestStatus(t *testing.T) {
-	cluster := inproc.Start(t, inproc.Options{Shards: 2})
-	cluster.Stop(2)
-	var status struct{ Operators []operatorView }
-	if call(t, serve(t, New(cluster.Client(), nil), admit.Default()), "GET /v1/status", "", 200, &status); len(status.Operators) != 8 {
-		t.Fatalf("got %+v", status)
-	}
-	for _, o := range status.Operators {
-		var k cert.CertifiedCheckpoint
-		if o.Seat == 2 {
-			if o.State != "unreachable" {
-				t.Errorf("got %+v", o)
-			}
-		} else if err := cmp.Or(codec.Decode(o.Checkpoint.Certified, &k), cert.NewVerifier(cluster.Genesis).Checkpoint(&k, o.Shard)); err != nil || o.State != "live" {
-			t.Errorf("got %+v, %v", o, err)
+	simulate(t, func(t *testing.T) {
+		cluster := inproc.StartSimulated(t, inproc.Options{Shards: 2})
+		cluster.Stop(2)
+		var status struct{ Operators []operatorView }
+		if call(t, serve(t, New(cluster.Client(), nil), admit.Default()), "GET /v1/status", "", 200, &status); len(status.Operators) != 8 {
+			t.Fatalf("got %+v", status)
 		}
-	}
+		for _, o := range status.Operators {
+			var k cert.CertifiedCheckpoint
+			if o.Seat == 2 {
+				if o.State != "unreachable" {
+					t.Errorf("got %+v", o)
+				}
+			} else if err := cmp.Or(codec.Decode(o.Checkpoint.Certified, &k), cert.NewVerifier(cluster.Genesis).Checkpoint(&k, o.Shard)); err != nil || o.State != "live" {
+				t.Errorf("got %+v, %v", o, err)
+			}
+		}
+	})
 }
 
 func TestEvidence(t *testing.T) {
-	var l *liar.Liar
-	rules := roster.DefaultRules() // the liar tries to take each name, and only a real notice protects it
-	cluster := inproc.Start(t, inproc.Options{Rules: &rules, Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
-		if s.Seat != 3 {
-			return nil
+	simulate(t, func(t *testing.T) {
+		var l *liar.Liar
+		rules := roster.DefaultRules() // the liar tries to take each name, and only a real notice protects it
+		cluster := inproc.StartSimulated(t, inproc.Options{Rules: &rules, Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+			if s.Seat != 3 {
+				return nil
+			}
+			l = must(liar.New(liar.Config{Genesis: c.Genesis, Seat: 3, Key: c.Keys[3], Gang: map[int]record.PrivateKey{3: c.Keys[3]}, Behaviours: []string{"equivocate"}}))
+			return l.Wrap
+		}})
+		l.Start()
+		c, key := cluster.Client(), record.GenerateKey()
+		g := serve(t, New(c, nil), admit.Default())
+		var reply struct{ Cases []caseView }
+		for i := 0; len(reply.Cases) == 0; i++ {
+			if time.Sleep(100 * time.Millisecond); i == 300 {
+				t.Fatal("no evidence")
+			}
+			must(c.Claim(t.Context(), fmt.Sprint("name", i), record.Sole(key.Public()), nil, key))
+			call(t, g, "GET /v1/evidence", "", 200, &reply)
 		}
-		l = must(liar.New(liar.Config{Genesis: c.Genesis, Seat: 3, Key: c.Keys[3], Gang: map[int]record.PrivateKey{3: c.Keys[3]}, Behaviours: []string{"equivocate"}}))
-		return l.Wrap
-	}})
-	l.Start()
-	c, key := cluster.Client(), record.GenerateKey()
-	addr := serve(t, New(c, nil), admit.Default())
-	var reply struct{ Cases []caseView }
-	for i := 0; len(reply.Cases) == 0; i++ {
-		if time.Sleep(100 * time.Millisecond); i == 300 {
-			t.Fatal("no evidence")
+		for _, shown := range reply.Cases {
+			var e cert.Evidence
+			if err := e.UnmarshalBinary(shown.Evidence); err != nil || cert.NewVerifier(cluster.Genesis).Evidence(&e) != nil || e.Seat() != 3 || shown.Name != "operator-3" {
+				t.Errorf("got %+v, %v", shown, err)
+			}
 		}
-		must(c.Claim(t.Context(), fmt.Sprint("name", i), record.Sole(key.Public()), nil, key))
-		call(t, addr, "GET /v1/evidence", "", 200, &reply)
-	}
-	for _, shown := range reply.Cases {
-		var e cert.Evidence
-		if err := e.UnmarshalBinary(shown.Evidence); err != nil || cert.NewVerifier(cluster.Genesis).Evidence(&e) != nil || e.Seat() != 3 || shown.Name != "operator-3" {
-			t.Errorf("got %+v, %v", shown, err)
-		}
-	}
+	})
 }

@@ -1,5 +1,5 @@
 // Package inproc runs a whole registry inside a test: real operators and mirrors, over TLS on loopback, with disks in
-// memory.
+// memory. With StartSimulated, the network and the clock are the test's own too.
 package inproc
 
 import (
@@ -17,6 +17,7 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/warrant"
@@ -69,7 +70,8 @@ type Cluster struct {
 	Seats []*relay.Seat // by mirror, if they are certified
 
 	options Options
-	ports   [][]*port // by seat, then shard
+	network *wan.Memory // nil for loopback
+	ports   [][]*port   // by seat, then shard
 	mirrors []*port
 	stops   []func() // by seat; nil while stopped
 	closers []func()
@@ -78,7 +80,21 @@ type Cluster struct {
 // Start returns a cluster whose operators are live. It is closed when the test ends.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c, err := New(options)
+	return start(t, options, nil)
+}
+
+// StartSimulated is Start for a test that runs in synctest.Test. Its clock stands still while any server or client has work
+// to do, so no timeout runs out because the machine is slow, and a wait costs nothing. The servers have no sockets: reach
+// them through Client, Dial or DialFrom.
+func StartSimulated(t *testing.T, options Options) *Cluster {
+	t.Helper()
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // synctest demands that every goroutine ends, and some wait for a timer first
+	return start(t, options, new(wan.Memory))
+}
+
+func start(t testing.TB, options Options, network *wan.Memory) *Cluster {
+	t.Helper()
+	c, err := newOn(network, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,7 +103,9 @@ func Start(t testing.TB, options Options) *Cluster {
 }
 
 // New is Start for those who have no test, and call Close themselves.
-func New(options Options) (*Cluster, error) {
+func New(options Options) (*Cluster, error) { return newOn(nil, options) }
+
+func newOn(network *wan.Memory, options Options) (*Cluster, error) {
 	options.Operators, options.Shards = max(options.Operators, 4), max(options.Shards, 1)
 	if options.Limits == nil {
 		limits := admit.Default()
@@ -99,7 +117,7 @@ func New(options Options) (*Cluster, error) {
 	}
 	n := options.Operators
 	c := &Cluster{
-		options: options, Keys: make([]record.PrivateKey, n), OfflineKeys: make([]record.PrivateKey, n),
+		options: options, network: network, Keys: make([]record.PrivateKey, n), OfflineKeys: make([]record.PrivateKey, n),
 		Disks: make([][]*faultfs.Memory, n), ports: make([][]*port, n), stops: make([]func(), n),
 	}
 	operators := make([]roster.Operator, n)
@@ -111,7 +129,7 @@ func New(options Options) (*Cluster, error) {
 	}
 	c.Genesis = &roster.Genesis{Roster: must(roster.NewWithRules("test", rules, operators))}
 	for range options.Mirrors {
-		p := c.listen()
+		p := c.newPort()
 		c.mirrors, c.Genesis.Mirrors = append(c.mirrors, p), append(c.Genesis.Mirrors, p.Addr().String())
 	}
 	for seat := range n {
@@ -137,7 +155,7 @@ func (c *Cluster) Newcomer(seat int) roster.Operator {
 	c.Keys[seat], c.OfflineKeys[seat], c.ports[seat] = record.GenerateKey(), record.GenerateKey(), nil
 	o := roster.Operator{Name: fmt.Sprint("operator-", seat), Country: "ZZ", Key: c.Keys[seat].Public(), OfflineKey: c.OfflineKeys[seat].Public()}
 	for range c.options.Shards {
-		p := c.listen()
+		p := c.newPort()
 		c.ports[seat], o.Addrs = append(c.ports[seat], p), append(o.Addrs, p.Addr().String())
 	}
 	c.Wipe(seat)
@@ -227,7 +245,7 @@ func (c *Cluster) AwaitLive(ctx context.Context) error {
 			running = running.With(seat)
 		}
 	}
-	observer := must(client.Dial(ctx, client.Config{Genesis: c.Genesis}))
+	observer := must(client.Dial(ctx, client.Config{Genesis: c.Genesis, Dial: c.Dial}))
 	defer observer.Close()
 	for {
 		var waitingFor error
@@ -252,9 +270,35 @@ func (c *Cluster) Client() *client.Client { return c.ClientWith(client.Config{})
 // ClientWith is Client with settings of the test's own. It fills in the genesis file.
 func (c *Cluster) ClientWith(cfg client.Config) *client.Client {
 	cfg.Genesis = c.Genesis
+	if cfg.Dial == nil && c.network != nil {
+		cfg.Dial = c.Dial
+	}
 	made := must(client.Dial(context.Background(), cfg))
 	c.closers = append(c.closers, func() { made.Close() })
 	return made
+}
+
+// Dial connects to a server on the cluster's network.
+func (c *Cluster) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if c.network == nil {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+	return c.network.Dial(ctx, netip.MustParseAddr("127.0.0.1"), addr)
+}
+
+// DialFrom is Dial from 127.0.1.host, which servers take for another source. The cluster must be simulated.
+func (c *Cluster) DialFrom(host byte) transport.DialFunc {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		return c.network.Dial(ctx, netip.AddrFrom4([4]byte{127, 0, 1, host}), addr)
+	}
+}
+
+// Listen opens a new port on the cluster's network.
+func (c *Cluster) Listen() net.Listener {
+	if c.network == nil {
+		return must(net.Listen("tcp", "127.0.0.1:0"))
+	}
+	return c.network.Listen()
 }
 
 // Close stops everything.
@@ -276,10 +320,12 @@ func (c *Cluster) wrap(s Server) func(transport.Conn) transport.Conn {
 }
 
 func (c *Cluster) dial(s Server) transport.DialFunc {
-	if c.options.Dial == nil {
-		return nil
+	if c.options.Dial != nil {
+		if dial := c.options.Dial(c, s); dial != nil {
+			return dial
+		}
 	}
-	return c.options.Dial(c, s)
+	return c.Dial
 }
 
 func launch(runs ...func(context.Context) error) (stop func()) {
@@ -317,8 +363,8 @@ type listener struct {
 	once   sync.Once
 }
 
-func (c *Cluster) listen() *port {
-	p := &port{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+func (c *Cluster) newPort() *port {
+	p := &port{Listener: c.Listen()}
 	p.open().Close()
 	c.closers = append(c.closers, func() { p.Close() })
 	go func() {

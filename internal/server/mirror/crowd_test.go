@@ -3,7 +3,6 @@ package mirror_test
 import (
 	"context"
 	"fmt"
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,11 +15,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// from connects to the mirror from another address of the loopback network.
+// from connects to the mirror from another address.
 func (r *reader) from(host byte) transport.Conn {
-	dialer := transport.Dialer{Registry: r.cluster.Genesis.ID(), TCP: func(ctx context.Context, addr string) (net.Conn, error) {
-		return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, host)}}).DialContext(ctx, "tcp", addr)
-	}}
+	dialer := transport.Dialer{Registry: r.cluster.Genesis.ID(), TCP: r.cluster.DialFrom(host)}
 	conn := must(dialer.Dial(r.Context(), r.cluster.Genesis.Mirrors[0], 0, record.PublicKey{}))
 	context.AfterFunc(r.Context(), func() { conn.Close() })
 	return conn
@@ -52,70 +49,76 @@ func await(refusals *atomic.Int64, count int64) {
 func TestLiarsAndOnePassingRefusalDoNotEndAQuestion(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"prompt": 0, "later than the mirror's patience": 550 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			var refusedOnce atomic.Bool
-			r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
-				statement, ok := m.(*wire.Statement)
-				switch {
-				case !ok || s.Seat > 1 || s.Seat == 1 && refusedOnce.Swap(true):
-					return m
-				case s.Seat == 1:
-					time.Sleep(delay)
+			simulate(t, func(t *testing.T) {
+				var refusedOnce atomic.Bool
+				r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+					statement, ok := m.(*wire.Statement)
+					switch {
+					case !ok || s.Seat > 1 || s.Seat == 1 && refusedOnce.Swap(true):
+						return m
+					case s.Seat == 1:
+						time.Sleep(delay)
+					}
+					return &wire.Refusal{ID: statement.ID, Reason: wire.Overloaded}
+				})})
+				if _, refusal := r.ask("a.ark"); refusal != nil {
+					t.Fatalf("%+v", refusal)
 				}
-				return &wire.Refusal{ID: statement.ID, Reason: wire.Overloaded}
-			})})
-			if _, refusal := r.ask("a.ark"); refusal != nil {
-				t.Fatalf("%+v", refusal)
-			}
+			})
 		})
 	}
 }
 
 func TestAMobCannotSpendAllThatTheOperatorsAllowAMirror(t *testing.T) {
-	limits := admit.Default()
-	limits.Lookups = 2000
-	r := start(t, inproc.Options{Limits: &limits})
-	var refusals atomic.Int64
-	for host := range byte(8) {
-		r.flood(host, &refusals, func() wire.Message { return &wire.Ask{ID: 1, Ask: cert.Ask{Names: make([]record.NameHash, 20)}} })
-	}
-	await(&refusals, 1500) // what was asked before the mirror knew its budget is over by then
-	for i := range 30 {
-		if _, refusal := r.ask("a.ark"); refusal != nil {
-			t.Fatalf("lookup %d: %+v", i, refusal)
+	simulate(t, func(t *testing.T) {
+		limits := admit.Default()
+		limits.Lookups = 2000
+		r := start(t, inproc.Options{Limits: &limits})
+		var refusals atomic.Int64
+		for host := range byte(8) {
+			r.flood(host, &refusals, func() wire.Message { return &wire.Ask{ID: 1, Ask: cert.Ask{Names: make([]record.NameHash, 20)}} })
 		}
-	}
+		await(&refusals, 1500) // what was asked before the mirror knew its budget is over by then
+		for i := range 30 {
+			if _, refusal := r.ask("a.ark"); refusal != nil {
+				t.Fatalf("lookup %d: %+v", i, refusal)
+			}
+		}
+	})
 }
 
 func TestSourcesBehindOneMirrorTakeTurnsAtTheDesk(t *testing.T) {
-	limits, rules := admit.Default(), inproc.QuickRules()
-	rules.ClaimBytes, rules.NoticeMS = 20_000, 0 // some fifty claims a second
-	r := start(t, inproc.Options{Certified: true, Limits: &limits, Rules: &rules})
-	key, names := record.GenerateKey(), new(atomic.Int64)
-	claims := func(count int) *wire.Submit {
-		m := &wire.Submit{First: true}
-		for range count {
-			content := record.Content{Name: fmt.Sprintf("n%d.ark", names.Add(1)), Version: 1, Owner: record.Sole(key.Public())}
-			m.Records = append(m.Records, must(content.Sign(r.verifier.ID(), nil, key)).Bytes())
+	simulate(t, func(t *testing.T) {
+		limits, rules := admit.Default(), inproc.QuickRules()
+		rules.ClaimBytes, rules.NoticeMS = 20_000, 0 // some fifty claims a second
+		r := start(t, inproc.Options{Certified: true, Limits: &limits, Rules: &rules})
+		key, names := record.GenerateKey(), new(atomic.Int64)
+		claims := func(count int) *wire.Submit {
+			m := &wire.Submit{First: true}
+			for range count {
+				content := record.Content{Name: fmt.Sprintf("n%d.ark", names.Add(1)), Version: 1, Owner: record.Sole(key.Public())}
+				m.Records = append(m.Records, must(content.Sign(r.verifier.ID(), nil, key)).Bytes())
+			}
+			return m
 		}
-		return m
-	}
-	var refusals atomic.Int64
-	r.flood(1, &refusals, func() wire.Message { return claims(10) })
-	await(&refusals, 1000)
-	saved := 0
-	for range 20 {
-		m := claims(1)
-		r.Send(m)
-		for decided := false; !decided; {
-			switch reply := must(r.Recv()).(type) {
-			case *wire.Outcome:
-				saved, decided = saved+1, true
-			case *wire.Refusal:
-				decided = reply.Record == record.Sum(m.Records[0])
+		var refusals atomic.Int64
+		r.flood(1, &refusals, func() wire.Message { return claims(10) })
+		await(&refusals, 1000)
+		saved := 0
+		for range 20 {
+			m := claims(1)
+			r.Send(m)
+			for decided := false; !decided; {
+				switch reply := must(r.Recv()).(type) {
+				case *wire.Outcome:
+					saved, decided = saved+1, true
+				case *wire.Refusal:
+					decided = reply.Record == record.Sum(m.Records[0])
+				}
 			}
 		}
-	}
-	if saved < 15 { // in one queue with the flood, it would be one in ten
-		t.Errorf("%d of 20 claims were saved", saved)
-	}
+		if saved < 15 { // in one queue with the flood, it would be one in ten
+			t.Errorf("%d of 20 claims were saved", saved)
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -32,11 +33,17 @@ type reader struct {
 	lastID   uint64
 }
 
-func start(t *testing.T, options inproc.Options) *reader {
+// simulate runs a test on a simulated clock. A mirror gives up on a question, and rations its readers, by the clock, so on
+// the real one these tests would judge the machine's speed.
+func simulate(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
+	synctest.Test(t, test)
+}
+
+func start(t *testing.T, options inproc.Options) *reader {
 	options.Mirrors = 1
-	cluster := inproc.Start(t, options)
-	conn := must(transport.Dialer{Registry: cluster.Genesis.ID()}.Dial(t.Context(), cluster.Genesis.Mirrors[0], 0, record.PublicKey{}))
+	cluster := inproc.StartSimulated(t, options)
+	conn := must(transport.Dialer{Registry: cluster.Genesis.ID(), TCP: cluster.Dial}.Dial(t.Context(), cluster.Genesis.Mirrors[0], 0, record.PublicKey{}))
 	timeout := time.AfterFunc(40*time.Second, func() { conn.Close() })
 	t.Cleanup(func() { timeout.Stop(); conn.Close() })
 	return &reader{T: t, Conn: conn, cluster: cluster, verifier: cert.NewVerifier(cluster.Genesis)}
@@ -91,24 +98,26 @@ func filtered(edit func(*inproc.Cluster, inproc.Server, wire.Message) wire.Messa
 }
 
 func TestAMirrorThatIsBehindFetchesWhatStatementsDemand(t *testing.T) {
-	r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
-		if _, ok := m.(*wire.GetPages); ok && s.Mirror == 0 {
-			return nil // its ledger stays at checkpoint 0
+	simulate(t, func(t *testing.T) {
+		r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.GetPages); ok && s.Mirror == 0 {
+				return nil // its ledger stays at checkpoint 0
+			}
+			return m
+		})})
+		r.claim("new.ark")
+		// First the operators have the record's own certificate, and later only a path to a checkpoint.
+		for _, name := range []string{"new.ark", "old.ark"} {
+			if name == "old.ark" {
+				r.claim(name)
+				awaitCheckpointed(r, name)
+			}
+			answers, refusal := r.ask("free.ark", name)
+			if refusal != nil || !slices.ContainsFunc(answers, func(a *wire.Answer) bool { return a.Items[len(a.Items)-1].Record != nil }) {
+				t.Fatalf("%s: %+v, %+v", name, answers, refusal)
+			}
 		}
-		return m
-	})})
-	r.claim("new.ark")
-	// First the operators have the record's own certificate, and later only a path to a checkpoint.
-	for _, name := range []string{"new.ark", "old.ark"} {
-		if name == "old.ark" {
-			r.claim(name)
-			awaitCheckpointed(r, name)
-		}
-		answers, refusal := r.ask("free.ark", name)
-		if refusal != nil || !slices.ContainsFunc(answers, func(a *wire.Answer) bool { return a.Items[len(a.Items)-1].Record != nil }) {
-			t.Fatalf("%s: %+v, %+v", name, answers, refusal)
-		}
-	}
+	})
 }
 
 func awaitCheckpointed(r *reader, name string) {
@@ -137,116 +146,124 @@ func TestALiarsStatementOnlyTakesItOutOfTheQuorum(t *testing.T) {
 		},
 	} {
 		t.Run(lie, func(t *testing.T) {
-			var watched atomic.Int64
-			r := start(t, inproc.Options{Wrap: filtered(func(c *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
-				switch m := m.(type) {
-				case *wire.Watch:
-					watched.Add(int64(len(m.Slots)))
-				case *wire.Statement:
-					if s.Seat == 0 {
-						forged := *m
-						edit(&forged.Statement)
-						forged.Signature = c.Keys[0].Sign(forged.Message(c.Genesis.ID()))
-						return &forged
+			simulate(t, func(t *testing.T) {
+				var watched atomic.Int64
+				r := start(t, inproc.Options{Wrap: filtered(func(c *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+					switch m := m.(type) {
+					case *wire.Watch:
+						watched.Add(int64(len(m.Slots)))
+					case *wire.Statement:
+						if s.Seat == 0 {
+							forged := *m
+							edit(&forged.Statement)
+							forged.Signature = c.Keys[0].Sign(forged.Message(c.Genesis.ID()))
+							return &forged
+						}
+						time.Sleep(10 * time.Millisecond) // the liar is heard first
 					}
-					time.Sleep(10 * time.Millisecond) // the liar is heard first
-				}
-				return m
-			})})
-			began := time.Now()
-			for range 20 {
-				answers, refusal := r.ask(names...)
-				for _, a := range answers {
-					if len(a.Statements) != 3 || slices.ContainsFunc(a.Statements, func(s *cert.Statement) bool { return s.Seat == 0 }) {
-						t.Fatalf("statements: %+v", a.Statements)
+					return m
+				})})
+				began := time.Now()
+				for range 20 {
+					answers, refusal := r.ask(names...)
+					for _, a := range answers {
+						if len(a.Statements) != 3 || slices.ContainsFunc(a.Statements, func(s *cert.Statement) bool { return s.Seat == 0 }) {
+							t.Fatalf("statements: %+v", a.Statements)
+						}
+					}
+					if refusal != nil {
+						t.Fatalf("%+v", refusal)
 					}
 				}
-				if refusal != nil {
-					t.Fatalf("%+v", refusal)
+				// 256 wants in each 3 s, each asked of the liar and two more.
+				if limit := 3 * 256 * int64(1+time.Since(began)/(3*time.Second)); watched.Load() > limit {
+					t.Fatalf("%d slots were watched, more than %d", watched.Load(), limit)
 				}
-			}
-			// 256 wants in each 3 s, each asked of the liar and two more.
-			if limit := 3 * 256 * int64(1+time.Since(began)/(3*time.Second)); watched.Load() > limit {
-				t.Fatalf("%d slots were watched, more than %d", watched.Load(), limit)
-			}
+			})
 		})
 	}
 }
 
 func TestRefusals(t *testing.T) {
-	limits := admit.Default()
-	limits.Lookups = 50
-	var mute atomic.Bool
-	r := start(t, inproc.Options{Shards: 2, Limits: &limits, Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
-		if _, ok := m.(*wire.Statement); ok && s.Seat < 2 && mute.Load() {
-			return nil
+	simulate(t, func(t *testing.T) {
+		limits := admit.Default()
+		limits.Lookups = 50
+		var mute atomic.Bool
+		r := start(t, inproc.Options{Shards: 2, Limits: &limits, Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Statement); ok && s.Seat < 2 && mute.Load() {
+				return nil
+			}
+			return m
+		})})
+		var inShard [2]string
+		for i := 0; inShard[0] == "" || inShard[1] == ""; i++ {
+			name := fmt.Sprintf("name-%d.ark", i)
+			inShard[record.HashName(name).Shard(2)] = name
 		}
-		return m
-	})})
-	var inShard [2]string
-	for i := 0; inShard[0] == "" || inShard[1] == ""; i++ {
-		name := fmt.Sprintf("name-%d.ark", i)
-		inShard[record.HashName(name).Shard(2)] = name
-	}
-	want := func(reason wire.Reason, names ...string) {
-		t.Helper()
-		if _, m := r.ask(names...); m == nil || m.Reason != reason || (m.RetryMS > 0) != reason.Temporary() {
-			t.Fatalf("got %+v, want %v", m, reason.Err())
+		want := func(reason wire.Reason, names ...string) {
+			t.Helper()
+			if _, m := r.ask(names...); m == nil || m.Reason != reason || (m.RetryMS > 0) != reason.Temporary() {
+				t.Fatalf("got %+v, want %v", m, reason.Err())
+			}
 		}
-	}
-	want(wire.WrongShard, inShard[1])
-	want(wire.Overloaded, slices.Repeat(inShard[:1], 51)...)
-	mute.Store(true)
-	want(wire.NotReady, inShard[0])
-	mute.Store(false)
-	if _, m := r.ask(inShard[0]); m != nil {
-		t.Fatalf("%+v", m)
-	}
+		want(wire.WrongShard, inShard[1])
+		want(wire.Overloaded, slices.Repeat(inShard[:1], 51)...)
+		mute.Store(true)
+		want(wire.NotReady, inShard[0])
+		mute.Store(false)
+		if _, m := r.ask(inShard[0]); m != nil {
+			t.Fatalf("%+v", m)
+		}
+	})
 }
 
 func TestAMirrorCanBeFollowedInTurn(t *testing.T) {
-	r := start(t, inproc.Options{})
-	r.Send(&wire.Follow{})
-	r.claim("a.ark")
-	var k *cert.CertifiedCheckpoint
-	for k == nil || k.Names == 0 {
-		k = must(r.Recv()).(*wire.Checkpoint).Certified
-	}
-	if err := r.verifier.Checkpoint(k, 0); err != nil {
-		t.Fatal(err)
-	}
-	r.Send(&wire.GetPages{ID: 1, Count: k.Pages, Size: k.Pages})
-	must(ledger.Verify(&k.Checkpoint, 0, must(r.Recv()).(*wire.Pages)))
+	simulate(t, func(t *testing.T) {
+		r := start(t, inproc.Options{})
+		r.Send(&wire.Follow{})
+		r.claim("a.ark")
+		var k *cert.CertifiedCheckpoint
+		for k == nil || k.Names == 0 {
+			k = must(r.Recv()).(*wire.Checkpoint).Certified
+		}
+		if err := r.verifier.Checkpoint(k, 0); err != nil {
+			t.Fatal(err)
+		}
+		r.Send(&wire.GetPages{ID: 1, Count: k.Pages, Size: k.Pages})
+		must(ledger.Verify(&k.Checkpoint, 0, must(r.Recv()).(*wire.Pages)))
+	})
 }
 
 func TestWithNoOperatorToSpareAStalledConnectionDoesNotHoldALookupUp(t *testing.T) {
-	var stalled, twice atomic.Bool
-	var first atomic.Pointer[transport.Conn]
-	r := start(t, inproc.Options{Certified: true, Wrap: func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
-		return func(conn transport.Conn) transport.Conn {
-			return &filter{conn, func(m wire.Message) wire.Message {
-				if _, ok := m.(*wire.Statement); !ok || s.Seat > 1 {
-					return m
-				}
-				if s.Seat == 0 { // it is silent, and seat 1 is far away
+	simulate(t, func(t *testing.T) {
+		var stalled, twice atomic.Bool
+		var first atomic.Pointer[transport.Conn]
+		r := start(t, inproc.Options{Certified: true, Wrap: func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+			return func(conn transport.Conn) transport.Conn {
+				return &filter{conn, func(m wire.Message) wire.Message {
+					if _, ok := m.(*wire.Statement); !ok || s.Seat > 1 {
+						return m
+					}
+					if s.Seat == 0 { // it is silent, and seat 1 is far away
+						return nil
+					}
+					first.CompareAndSwap(nil, &conn)
+					if first.Load() != &conn {
+						twice.Store(true)
+					} else if stalled.Load() {
+						return nil
+					}
+					time.AfterFunc(150*time.Millisecond, func() { conn.Send(m) })
 					return nil
-				}
-				first.CompareAndSwap(nil, &conn)
-				if first.Load() != &conn {
-					twice.Store(true)
-				} else if stalled.Load() {
-					return nil
-				}
-				time.AfterFunc(150*time.Millisecond, func() { conn.Send(m) })
-				return nil
-			}}
+				}}
+			}
+		}})
+		for !twice.Load() {
+			r.ask("a.ark")
 		}
-	}})
-	for !twice.Load() {
-		r.ask("a.ark")
-	}
-	stalled.Store(true)
-	if _, refusal := r.ask("a.ark"); refusal != nil {
-		t.Fatalf("%+v", refusal)
-	}
+		stalled.Store(true)
+		if _, refusal := r.ask("a.ark"); refusal != nil {
+			t.Fatalf("%+v", refusal)
+		}
+	})
 }

@@ -1,9 +1,8 @@
 package operator_test
 
 import (
-	"context"
-	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ark-registry/ark/internal/lab/inproc"
@@ -14,13 +13,10 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// knock connects to seat 0 from an address of the loopback network, sends m, and returns the reply, or nil if it is hung up on.
+// knock connects to seat 0 from one of several addresses, sends m, and returns the reply, or nil if it is hung up on.
 func knock(t *testing.T, c *inproc.Cluster, from byte, dialer transport.Dialer, m wire.Message) wire.Message {
 	t.Helper()
-	dialer.Registry = c.Genesis.ID()
-	dialer.TCP = func(ctx context.Context, addr string) (net.Conn, error) {
-		return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, from)}}).DialContext(ctx, "tcp", addr)
-	}
+	dialer.Registry, dialer.TCP = c.Genesis.ID(), c.DialFrom(from)
 	o := c.Genesis.Roster.Operators[0]
 	conn, err := dialer.Dial(t.Context(), o.Addrs[0], 0, o.Key)
 	if err != nil {
@@ -39,45 +35,47 @@ func certified(c *inproc.Cluster, by record.PrivateKey) transport.Dialer {
 }
 
 func TestAFullOperatorStillLetsInPeersAndCertifiedMirrors(t *testing.T) {
-	t.Parallel()
-	limits := admit.Default()
-	limits.Connections, limits.ConnectionsPerSource = 64, 64
-	c := inproc.Start(t, inproc.Options{Limits: &limits})
-	c.Stop(3)
-	var full *wire.Full
-	for n := 0; full == nil; n++ {
-		if n > limits.Connections {
-			t.Fatal("nobody is turned away")
+	synctest.Test(t, func(t *testing.T) {
+		limits := admit.Default()
+		limits.Connections, limits.ConnectionsPerSource = 64, 64
+		c := inproc.StartSimulated(t, inproc.Options{Limits: &limits})
+		c.Stop(3)
+		var full *wire.Full
+		for n := 0; full == nil; n++ {
+			if n > limits.Connections {
+				t.Fatal("nobody is turned away")
+			}
+			full, _ = knock(t, c, 1, transport.Dialer{}, &wire.GetStatus{}).(*wire.Full)
 		}
-		full, _ = knock(t, c, 1, transport.Dialer{}, &wire.GetStatus{}).(*wire.Full)
-	}
-	if full.RetryMS == 0 {
-		t.Error("there is no time to retry")
-	}
-	for who, dialer := range map[string]transport.Dialer{
-		"a peer": {Key: &c.Keys[3]}, "its own mirror": certified(c, c.Keys[0]), "another seat's mirror": certified(c, c.Keys[1]),
-	} {
-		if _, served := knock(t, c, 1, dialer, &wire.GetStatus{}).(*wire.Status); !served {
-			t.Errorf("%s, at the mob's own address, is turned away", who)
+		if full.RetryMS == 0 {
+			t.Error("there is no time to retry")
 		}
-	}
-	if _, full := knock(t, c, 1, certified(c, record.GenerateKey()), &wire.GetStatus{}).(*wire.Full); !full {
-		t.Error("a stranger's warrant opens the door")
-	}
-	if _, served := knock(t, c, 2, transport.Dialer{}, &wire.GetStatus{}).(*wire.Status); !served {
-		t.Error("no room is made for a client at another address")
-	}
+		for who, dialer := range map[string]transport.Dialer{
+			"a peer": {Key: &c.Keys[3]}, "its own mirror": certified(c, c.Keys[0]), "another seat's mirror": certified(c, c.Keys[1]),
+		} {
+			if _, served := knock(t, c, 1, dialer, &wire.GetStatus{}).(*wire.Status); !served {
+				t.Errorf("%s, at the mob's own address, is turned away", who)
+			}
+		}
+		if _, full := knock(t, c, 1, certified(c, record.GenerateKey()), &wire.GetStatus{}).(*wire.Full); !full {
+			t.Error("a stranger's warrant opens the door")
+		}
+		if _, served := knock(t, c, 2, transport.Dialer{}, &wire.GetStatus{}).(*wire.Status); !served {
+			t.Error("no room is made for a client at another address")
+		}
+	})
 }
 
 func TestOnlyASeatsOwnMirrorsMayRelay(t *testing.T) {
-	t.Parallel()
-	c, m := inproc.Start(t, inproc.Options{}), &wire.Relay{Number: 7, Message: &wire.Notify{}}
-	for who, dialer := range map[string]transport.Dialer{"a stranger": {}, "a peer": {Key: &c.Keys[1]}, "another seat's mirror": certified(c, c.Keys[1])} {
-		if reply := knock(t, c, 1, dialer, m); reply != nil {
-			t.Errorf("%s got %T", who, reply)
+	synctest.Test(t, func(t *testing.T) {
+		c, m := inproc.StartSimulated(t, inproc.Options{}), &wire.Relay{Number: 7, Message: &wire.Notify{}}
+		for who, dialer := range map[string]transport.Dialer{"a stranger": {}, "a peer": {Key: &c.Keys[1]}, "another seat's mirror": certified(c, c.Keys[1])} {
+			if reply := knock(t, c, 1, dialer, m); reply != nil {
+				t.Errorf("%s got %T", who, reply)
+			}
 		}
-	}
-	if taken, _ := knock(t, c, 1, certified(c, c.Keys[0]), m).(*wire.Taken); taken == nil || taken.Number != 7 {
-		t.Errorf("its own mirror got %v", taken)
-	}
+		if taken, _ := knock(t, c, 1, certified(c, c.Keys[0]), m).(*wire.Taken); taken == nil || taken.Number != 7 {
+			t.Errorf("its own mirror got %v", taken)
+		}
+	})
 }
