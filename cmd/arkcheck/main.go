@@ -110,6 +110,9 @@ func (o options) run(ctx context.Context, recordings []string) (err error) {
 
 func (o options) recordAndCheck(ctx context.Context) error {
 	o.record = cmp.Or(o.record, filepath.Join(o.dir, "record.jsonl"))
+	if err := history.CheckReplaceable(o.record); err != nil {
+		return err
+	}
 	record := o.ownCluster
 	if o.genesis != "" {
 		record = o.runningCluster

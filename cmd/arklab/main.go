@@ -17,6 +17,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/gang"
+	"github.com/ark-registry/ark/internal/lab/history"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/roster"
 )
@@ -39,9 +40,20 @@ func root() *cobra.Command {
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
+		PersistentPreRunE: checkOutputs,
 	}
 	cmd.AddCommand(benchCommand(), upCommand(), checkCommand(), mergeCommand(), genesisCommand(), nodeCommand(), mirrorCommand(), forwardCommand())
 	return cmd
+}
+
+// checkOutputs looks at the files that a command will write before it begins, since some are written only after a long run.
+func checkOutputs(cmd *cobra.Command, _ []string) (err error) {
+	for _, name := range []string{"report", "history", "out"} {
+		if flag := cmd.Flags().Lookup(name); flag != nil {
+			err = errors.Join(err, history.CheckReplaceable(flag.Value.String()))
+		}
+	}
+	return err
 }
 
 // workloadFlags change a workload file.
