@@ -97,6 +97,7 @@ func TestRescue(t *testing.T) {
 			t.Logf("%s", shown)
 		}
 	}
+	d.ark(2, append(plan, "--out", "offline-12.key")...) // and the next command can still read that key
 	d.ark(5, "rescue", "sign", "plan-0", "--key", "offline-12.key")
 	d.ark(0, "operator", "seat", "--name", "moved", "--country", "NO", "--key", "operator-0.key", "--offline-key", "offline-0.key", "--out", "moved.json",
 		"--addr", strings.Join(d.genesis.Roster.Operators[0].Addrs, ","))

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -24,6 +26,11 @@ type warrantFile struct {
 }
 
 const warrantFormat = "ark/warrant/1"
+
+func isWarrant(text []byte) bool {
+	var file warrantFile
+	return json.Unmarshal(text, &file) == nil && file.Format == warrantFormat
+}
 
 type certifyFlags struct {
 	mirrorKey, addr, url, out string
@@ -47,7 +54,7 @@ A warrant cannot be taken back. It ends when it expires, or when your seat's key
 	flags.StringVar(&f.addr, "addr", "", "its public `host:port`, for native clients")
 	flags.StringVar(&f.url, "url", "", "the public `address` of its HTTP API, for browsers")
 	flags.IntVar(&f.days, "days", 90, "for how many days the warrant holds")
-	flags.StringVarP(&f.out, "out", "o", "", "the `file` to write")
+	flags.StringVarP(&f.out, "out", "o", "", "the `file` to write; an earlier warrant there is replaced")
 	return required(cmd, "mirror-key", "out")
 }
 
@@ -78,8 +85,11 @@ func (a *app) certify(s *operatorSetup, f certifyFlags) error {
 	}
 	expiry := time.Now().AddDate(0, 0, f.days)
 	w := warrant.Warrant{Mirror: key, Expires: uint64(expiry.Unix()), Addr: f.addr, URL: f.url}.Sign(s.genesis.ID(), s.key)
-	if err := files.WriteJSON(files.Replace, f.out, warrantFile{warrantFormat, w}); err != nil {
-		return err
+	renew := func(path string, data []byte, perm os.FileMode) error {
+		return files.Update(path, data, perm, isWarrant)
+	}
+	if err := files.WriteJSON(renew, f.out, warrantFile{warrantFormat, w}); err != nil {
+		return explainExists(err)
 	}
 	a.report(map[string]any{"file": f.out, "mirror": key, "expires": w.Expiry()}, func() {
 		a.printf("Wrote %s, good until %s. It holds nothing secret. Next: ark mirror --key FILE --warrant %s", f.out, expiry.Format(time.DateOnly), f.out)

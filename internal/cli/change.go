@@ -29,6 +29,7 @@ type change struct {
 	Revision  []string `json:",omitempty"`
 	revise    func(from *record.Record) ([]byte, error)
 	showsData bool // revise shows the owner all of the data
+	redoable  bool // revise means the same whatever else has changed, so it may be applied to a rival's version
 	requested bool // the new owner has signed a request
 }
 

@@ -156,6 +156,17 @@ func (s *operatorSetup) writeLabel(data disk.FS) error {
 	return labelFormat.Write(data, &label{s.genesis.ID(), s.Shard})
 }
 
+// checkNoOperatorIn fails if a directory that is meant for a copy of the ledger holds an operator's shards, as a seat's
+// directory under "ark dev" does. The copy has files of the same names, and would write over the operator's.
+func checkNoOperatorIn(dir string, shards int) error {
+	for shard := range shards {
+		if _, err := os.Lstat(filepath.Join(shardDir(dir, shard), labelFormat.Kind)); err == nil {
+			return fail(exitUsage, "%s is an operator's data directory, and is never overwritten; choose another", shardDir(dir, shard))
+		}
+	}
+	return nil
+}
+
 // openData locks the data directory, and makes sure that it is not another shard's.
 func (s *operatorSetup) openData() (*disk.Dir, error) {
 	data, err := disk.OpenDir(s.Data)

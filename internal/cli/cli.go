@@ -96,7 +96,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 		}
 	}
 	add("Try it:", a.devCommand())
-	add("Own a name:", a.claimCommand(), a.addCommand(), a.removeCommand(), a.editCommand(), a.setCommand(), a.listCommand(), a.watchCommand(),
+	add("Own a name:", a.claimCommand(), a.addCommand(), a.removeCommand(), a.editCommand(), a.setCommand(), a.revertCommand(), a.listCommand(), a.watchCommand(),
 		a.requestCommand(), a.transferCommand(), a.releaseCommand(), a.pageCommand())
 	add("Keys:", a.keygenCommand(), a.pubkeyCommand(), a.passphraseCommand(), a.signCommand(), a.submitCommand())
 	add("Read and check:", a.lookupCommand(), a.historyCommand(), a.verifyCommand(), a.renewCommand(), a.statusCommand(), a.evidenceCommand(), a.auditCommand(), a.zoneCommand())

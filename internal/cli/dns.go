@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"regexp"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -91,10 +92,7 @@ func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 		return err
 	}
 	if f.anchor != "" {
-		err := errors.Join(
-			files.Replace(f.anchor, fmt.Appendln(nil, f.Key.Anchor()), 0o644),
-			files.Replace(f.anchor+".bind", fmt.Appendln(nil, f.Key.BINDAnchor()), 0o644))
-		if err != nil {
+		if err := writeAnchors(f.anchor, f.Key); err != nil {
 			return err
 		}
 	}
@@ -116,6 +114,23 @@ func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 			return dns.Probe(s.ctx, c, c.Verifier().Shards(), cmp.Or(f.Timeout, dns.DefaultTimeout))
 		})
 	})
+}
+
+// These match the whole of each file that writeAnchors writes, for any key.
+var (
+	isAnchor     = regexp.MustCompile(`^ark\. IN DS \d+ \d+ \d+ [0-9A-F]+\n$`).Match
+	isBINDAnchor = regexp.MustCompile(`^trust-anchors \{ ark\. static-ds \d+ \d+ \d+ "[0-9A-F]+"; \};\n$`).Match
+)
+
+// writeAnchors writes a key's trust anchor in both its forms, or in neither if that would replace anything but an earlier anchor.
+func writeAnchors(path string, key *dns.Key) error {
+	if err := files.CheckUpdate(path+".bind", isBINDAnchor); err != nil {
+		return explainExists(err)
+	}
+	if err := files.Update(path, fmt.Appendln(nil, key.Anchor()), 0o644, isAnchor); err != nil {
+		return explainExists(err)
+	}
+	return files.Update(path+".bind", fmt.Appendln(nil, key.BINDAnchor()), 0o644, isBINDAnchor)
 }
 
 // parseNetworks reads prefixes and single addresses.

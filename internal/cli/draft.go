@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -161,54 +162,111 @@ func (a *app) propose(v *cert.Verifier, path string, next record.Content, previo
 	return nil
 }
 
+// reportDraft shows a draft, and what is to be done with it next.
 func (a *app) reportDraft(d *draft, path string) {
-	view := viewRecord(d.next)
-	view.Digest = record.Digest{} // it will cover the signatures
-	have, need := len(d.Signatures), d.signer().Threshold
-	a.report(map[string]any{"file": path, "fingerprint": d.fingerprint(), "record": view, "signatures": have, "needed": need}, func() {
-		a.printf("Draft of %s version %d, in %s.", view.Name, view.Version, path)
-		command := "ark"
-		if before, after, err := d.rosters(); err == nil {
-			command = "ark roster"
-			a.printRosterChange(before, after)
-		} else {
-			if d.previous != nil && !d.previous.Owner.Equal(d.next.Owner) {
-				a.field("owner was", describeOwner(&d.previous.Owner))
-			}
-			a.printRecord(view)
-		}
-		a.field("fingerprint", d.fingerprint())
-		a.field("signatures", fmt.Sprintf("%d of the %d needed", have, need))
-		if have < need {
-			a.printf("Next, each signer runs: %s sign %s --key FILE", command, path)
-		} else {
-			a.printf("Next: %s submit %s", command, path)
-		}
+	a.report(viewDraft(d, path), func() {
+		a.printDraft(d, path)
+		a.printSignatures(d, path)
 	})
 }
 
+func viewDraft(d *draft, path string) map[string]any {
+	view := viewRecord(d.next)
+	view.Digest = record.Digest{} // it will cover the signatures
+	result := map[string]any{"file": path, "fingerprint": d.fingerprint(), "record": view, "signatures": len(d.Signatures), "needed": d.signer().Threshold}
+	if handover := d.handover(); handover != "" {
+		result["warning"] = handover
+	}
+	return result
+}
+
+// printDraft shows what a draft would do. A handover comes last, so that no amount of data can push it off the screen.
+func (a *app) printDraft(d *draft, path string) {
+	a.printf("Draft of %s version %d, in %s.", d.next.Name, d.next.Version, path)
+	before, after, err := d.rosters()
+	if err == nil {
+		a.printRosterChange(before, after)
+		if !reflect.DeepEqual(before.Operators, after.Operators) {
+			for _, warning := range rosterWarnings(after) {
+				a.field("warning", warning)
+			}
+		}
+	} else {
+		a.printRecord(viewRecord(d.next))
+		if d.previous != nil && len(d.previous.Data) > 0 {
+			a.field("changes", diff(d.previous.Data, d.next.Data))
+		}
+	}
+	a.field("fingerprint", d.fingerprint())
+	if handover := d.handover(); handover != "" {
+		if after == nil {
+			a.field("owner was", describeOwner(&d.previous.Owner))
+			a.field("new owner", describeOwner(&d.next.Owner))
+		}
+		a.printf("%s", handover)
+	}
+}
+
+// handover says in words what the signers of a draft would give away, or returns "" if they keep all that they have.
+func (d *draft) handover() string {
+	if before, after, err := d.rosters(); err == nil {
+		sameKeys := func(o, p roster.Operator) bool { return o.Key == p.Key && o.OfflineKey == p.OfflineKey }
+		if slices.EqualFunc(before.Operators, after.Operators, sameKeys) {
+			return ""
+		}
+		return "This draft GIVES A SEAT of the registry to another key."
+	}
+	switch {
+	case d.previous == nil || d.previous.Owner.IsNobody() || d.previous.Owner.Equal(d.next.Owner):
+		return ""
+	case d.next.Owner.IsNobody():
+		return fmt.Sprintf("This draft RELEASES %s. Its data will be removed, and anyone will be able to claim it.", d.next.Name)
+	}
+	return fmt.Sprintf("This draft CHANGES THE OWNER of %s. Only the new owner will be able to change it, or give it back.", d.next.Name)
+}
+
+func (a *app) printSignatures(d *draft, path string) {
+	command := "ark"
+	if d.next.Name == record.RosterName {
+		command = "ark roster"
+	}
+	have, need := len(d.Signatures), d.signer().Threshold
+	a.field("signatures", fmt.Sprintf("%d of the %d needed", have, need))
+	if have < need {
+		a.printf("Next, each signer runs: %s sign %s --key FILE", command, path)
+	} else {
+		a.printf("Next: %s submit %s", command, path)
+	}
+}
+
+type signFlags struct {
+	keyFiles    []string
+	review, yes bool
+}
+
 func (a *app) signCommand() *cobra.Command {
-	var keyFiles []string
-	var review bool
+	var f signFlags
 	cmd := &cobra.Command{
 		Use:   "sign DRAFT",
 		Short: "Add your signature to a draft, offline",
-		Long: `Add your signature to a draft. It needs the genesis file, and no network.
+		Long: `Show a draft, and add your signature to it. It needs the genesis file, and no network.
 
-Read the draft first, with --review: a signature cannot be taken back. Signers may pass one file
-along, or each sign a copy.`,
+A signature cannot be taken back. So if the draft changes a name's owner, releases a name, or gives
+an operator's seat to another key, this says so and asks first. Any other draft is signed at once: to
+read it first, use --review. Signers may pass one file along, or each sign a copy.`,
 		Example: `  ark transfer example --to bob.pub --propose transfer.json
   ark sign transfer.json --review
   ark sign transfer.json --key treasurer.key`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error { return a.signDraft(args[0], keyFiles, review) },
+		RunE: func(_ *cobra.Command, args []string) error { return a.signDraft(args[0], f) },
 	}
-	registerKeys(cmd, &keyFiles)
-	cmd.Flags().BoolVar(&review, "review", false, "show what would be signed, and sign nothing")
+	registerKeys(cmd, &f.keyFiles)
+	cmd.Flags().BoolVar(&f.review, "review", false, "show what would be signed, and sign nothing")
+	cmd.Flags().BoolVarP(&f.yes, "yes", "y", false, "do not ask, even if the draft gives the name away")
 	return cmd
 }
 
-func (a *app) signDraft(path string, keyFiles []string, review bool) error {
+func (a *app) signDraft(path string, f signFlags) error {
 	genesis, err := a.genesis()
 	if err != nil {
 		return err
@@ -218,20 +276,34 @@ func (a *app) signDraft(path string, keyFiles []string, review bool) error {
 		return err
 	}
 	a.name(d.next.Name) // for its warning
-	if !review {
-		keys, err := a.keys(keyFiles)
-		if err != nil {
-			return err
-		}
-		if err := d.sign(keys); err != nil {
-			return err
-		}
-		if err := files.WriteJSON(files.Replace, path, d); err != nil {
-			return err
-		}
-		a.noteMine(cert.NewVerifier(genesis), d.next.Name, publicHalves(keys))
+	if f.review {
+		a.reportDraft(d, path)
+		return nil
 	}
-	a.reportDraft(d, path)
+	// The draft is shown beside the question, on standard error, so that it is seen under --json and in a pipeline too.
+	preview := *a
+	preview.stdout = a.stderr
+	preview.printDraft(d, path)
+	if d.handover() != "" && !f.yes {
+		if err := a.confirm("A signature cannot be taken back."); err != nil {
+			return err
+		}
+	}
+	keys, err := a.keys(f.keyFiles)
+	if err != nil {
+		return err
+	}
+	if err := d.sign(keys); err != nil {
+		return err
+	}
+	if err := files.WriteJSON(files.Replace, path, d); err != nil {
+		return err
+	}
+	a.noteMine(cert.NewVerifier(genesis), d.next.Name, publicHalves(keys))
+	a.report(viewDraft(d, path), func() {
+		a.printf("Signed %s.", path)
+		a.printSignatures(d, path)
+	})
 	return nil
 }
 

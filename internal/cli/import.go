@@ -91,6 +91,9 @@ Give the --ledger directory to "ark operator init --import".`,
 			if _, err := os.Lstat(out); err == nil {
 				return explainExists(fmt.Errorf("%s: %w", out, os.ErrExist))
 			}
+			if err := checkNoOperatorIn(dir, genesis.Roster.Shards()); err != nil {
+				return err
+			}
 			im := importer{genesis: genesis}
 			genesis.Imported, err = im.run(cmd.Context(), dir, args)
 			if err != nil {

@@ -101,6 +101,9 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 	if f.data == "" {
 		f.data = a.registryPath(v, "mirror")
 	}
+	if err := checkNoOperatorIn(f.data, v.Shards()); err != nil {
+		return err
+	}
 	dirs := make([]*disk.Dir, v.Shards())
 	for shard := range dirs {
 		dirs[shard], err = disk.OpenDir(shardDir(f.data, shard))

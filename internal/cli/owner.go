@@ -54,7 +54,7 @@ func (f *ownerFlags) owner(signers []record.Signer) (record.Owner, error) {
 // dataFlags give a name's data.
 type dataFlags struct {
 	file, imported, origin string
-	raw                    bool
+	raw, partial           bool
 }
 
 func (f *dataFlags) register(cmd *cobra.Command) {
@@ -62,6 +62,7 @@ func (f *dataFlags) register(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.raw, "raw", false, "do not check that the data is zone-file text")
 	cmd.Flags().StringVar(&f.imported, "import", "", "move the records of a DNS provider's zone `file` to the name")
 	cmd.Flags().StringVar(&f.origin, "origin", "", "the `domain` that the imported file is for, if it does not say")
+	cmd.Flags().BoolVar(&f.partial, "partial", false, "go on with an import that has to leave out records")
 	cmd.MarkFlagsMutuallyExclusive("file", "import")
 }
 
@@ -69,7 +70,7 @@ func (f *dataFlags) register(cmd *cobra.Command) {
 func (a *app) data(f *dataFlags, name string, lines []string) (data []byte, err error) {
 	switch {
 	case f.imported != "":
-		data, err = a.importZone(name, f.imported, f.origin)
+		data, err = a.importZone(name, f)
 	case f.file == "":
 	case f.file == "-":
 		data, err = io.ReadAll(io.LimitReader(os.Stdin, record.MaxSize))
@@ -91,21 +92,29 @@ func (a *app) data(f *dataFlags, name string, lines []string) (data []byte, err 
 	return data, a.checkData(name, nil, data)
 }
 
-func (a *app) importZone(name, path, origin string) ([]byte, error) {
+func (a *app) importZone(name string, f *dataFlags) ([]byte, error) {
+	path, origin := f.imported, f.origin
 	file, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	data, notes, err := zone.Import(name, file, origin)
+	imported, err := zone.Import(name, file, origin)
 	if errors.Is(err, zone.ErrNoOrigin) {
 		return nil, fail(exitUsage, "%s has no record for %s, and %w. Name that with --origin.", path, cmp.Or(origin, name), err)
 	} else if err != nil {
 		return nil, fail(exitUsage, "%s: %w", path, err)
 	}
-	for _, note := range notes {
+	for _, note := range imported.Notes {
 		a.notef("%s: %s", path, printable(note))
 	}
-	return data, nil
+	for _, omission := range imported.Omissions {
+		a.notef("%s: %s", path, printable(omission.String()))
+	}
+	if len(imported.Omissions) > 0 && !f.partial {
+		return nil, fail(exitUsage, "nothing was written, since %s of %s would be left out.\n"+
+			"Correct the file, or add --partial to import the rest.", counted(len(imported.Omissions), "record"), path)
+	}
+	return imported.Data, nil
 }
 
 // ownedName is name, for a command that cannot be used on the roster.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -21,11 +22,16 @@ const revisionHelp = `
 The change is made to the name's newest version, and shown as a diff. If somebody else writes to the
 name before it is saved, nothing is written.` + rerunHelp
 
+const redoHelp = `
+
+The change is made to the name's newest version, and shown as a diff. Several such commands may run at
+once: if another write comes first, the change is made again, to that version, unless --from is given.` + rerunHelp
+
 func (a *app) addCommand() *cobra.Command {
 	return a.revisingCommand(&cobra.Command{
 		Use:     "add NAME RECORD...",
 		Short:   "Add DNS records to a name",
-		Long:    "Add DNS records, and leave the rest of the name's data as it is. Quote each, if there are several." + revisionHelp,
+		Long:    "Add DNS records, and leave the rest of the name's data as it is. Quote each, if there are several." + redoHelp,
 		Example: "  ark add example www A 192.0.2.1\n  ark add example '@ MX 10 mail' 'mail A 192.0.2.25'",
 	}, zone.Add)
 }
@@ -35,7 +41,7 @@ func (a *app) removeCommand() *cobra.Command {
 		Use:   "remove NAME HOST [TYPE [VALUE]]",
 		Short: "Remove DNS records from a name",
 		Long: "Remove one DNS record, or all of one type, or all of one host. The rest of the name's data stays as it is.\n" +
-			"Quote each, if there are several." + revisionHelp,
+			"Quote each, if there are several." + redoHelp,
 		Example: "  ark remove example www A 192.0.2.1\n  ark remove example '@ MX' mail",
 	}, zone.Remove)
 }
@@ -55,7 +61,7 @@ func (a *app) revisingCommand(cmd *cobra.Command, revise func(name string, data 
 			return err
 		}
 		lines := recordLines(args[1:])
-		ch := change{Verb: set, Name: name, Revision: append([]string{cmd.Name()}, lines...)}
+		ch := change{Verb: set, Name: name, Revision: append([]string{cmd.Name()}, lines...), redoable: true}
 		ch.revise = func(from *record.Record) (data []byte, err error) {
 			data = from.Data
 			for _, line := range lines {
@@ -93,7 +99,7 @@ func (a *app) editCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "edit NAME",
 		Short: "Change a name's DNS records and text in your editor",
-		Long:  "Open a name's data in $VISUAL or $EDITOR, and save it when that ends. If it cannot be saved, your text is kept." + revisionHelp,
+		Long:  "Open a name's data in $VISUAL or $EDITOR, and save it when that ends. If it cannot be saved, your text is kept.\nTo give up, leave the file empty." + revisionHelp,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := a.ownedName(args[0])
@@ -109,6 +115,7 @@ func (a *app) editCommand() *cobra.Command {
 
 func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 	var path string // of the text, once there is one
+	var emptied bool
 	ch := change{Verb: set, Name: name, Revision: []string{"edit"}, showsData: true}
 	ch.revise = func(from *record.Record) ([]byte, error) {
 		file, err := os.CreateTemp("", fileName(name)+".*.zone")
@@ -124,10 +131,14 @@ func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 		if err != nil {
 			return nil, err
 		}
+		if len(bytes.TrimSpace(data)) == 0 && !bytes.Equal(data, from.Data) {
+			emptied = true
+			return nil, fail(exitRefused, "nothing was written, since the file was left empty.\nTo remove all the data: ark set %s --file /dev/null", name)
+		}
 		return data, a.checkData(name, from.Data, data)
 	}
 	err := a.write(ctx, f, ch)
-	if err != nil && path != "" {
+	if err != nil && path != "" && !emptied {
 		return fmt.Errorf("%w\nYour text is kept in %s", err, path)
 	}
 	os.Remove(path)

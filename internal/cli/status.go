@@ -249,6 +249,9 @@ two signed messages where the protocol allows one. With FILE, check saved eviden
 			if len(args) == 1 {
 				return a.verify(args, "")
 			}
+			if err := (certFileKind{evidence: true}).check(out); err != nil {
+				return err
+			}
 			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.evidence(ctx, c, out) })
 		},
 	}

@@ -17,33 +17,52 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// writeCertFile writes a file of certificates or evidence, after all the changes to the roster that v knows. It may replace
-// an earlier such file, but nothing else: a slip must not cost a key.
+// writeCertFile writes a file of certificates, lookups or evidence, after all the changes to the roster that v knows. It may
+// replace an earlier file of the same kind, but nothing else: a slip must cost neither a key nor the proof of a lie.
 func writeCertFile(v *cert.Verifier, path string, file cert.File) error {
-	if err := checkReplaceable(path); err != nil {
-		return err
-	}
 	file.Changes = v.Changes(0)
 	text, err := file.MarshalText()
 	if err != nil {
 		return err
 	}
-	return files.Replace(path, text, 0o644)
+	return explainCertFile(path, files.Update(path, text, 0o644, kindOf(file).recognise))
 }
 
 func writeCertificate(v *cert.Verifier, path string, certified *cert.Certified) error {
 	return writeCertFile(v, path, cert.File{Certificates: []*cert.Certified{certified}})
 }
 
-func checkReplaceable(path string) error {
-	_, err := parseCertFile(path)
-	switch {
-	case err == nil || errors.Is(err, os.ErrNotExist):
+// A certFileKind says what a file holds besides changes to the roster.
+type certFileKind struct{ certificates, lookups, evidence bool }
+
+func kindOf(file cert.File) certFileKind {
+	return certFileKind{len(file.Certificates) > 0, len(file.Lookups) > 0, len(file.Evidence) > 0}
+}
+
+func (k certFileKind) recognise(text []byte) bool {
+	var file cert.File
+	return file.UnmarshalText(text) == nil && kindOf(file) == k
+}
+
+// check fails if writeCertFile would refuse to put a file of this kind at a path. An empty path names no file.
+func (k certFileKind) check(path string) error {
+	if path == "" {
 		return nil
-	case errors.Is(err, record.ErrUnsupported):
+	}
+	return explainCertFile(path, files.CheckUpdate(path, k.recognise))
+}
+
+// explainCertFile says why a file was not replaced.
+func explainCertFile(path string, err error) error {
+	if !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	return fail(exitUsage, "%s exists and is damaged or holds something else; move it, or choose another name", path)
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		if _, err := parseCertFile(path); errors.Is(err, record.ErrUnsupported) {
+			return err
+		}
+	}
+	return fail(exitUsage, "%s exists and is damaged or holds something else, so it is never overwritten; move it, or choose another name", path)
 }
 
 func parseCertFile(path string) (file cert.File, err error) {

@@ -1,10 +1,15 @@
 package cli
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -23,6 +28,29 @@ func (a *app) showProgress(p client.Progress) {
 		return
 	}
 	a.lastProgress = p
+}
+
+// awaitTurn locks the name's directory, once the other commands that write to the name from this home have ended. That wait
+// does not count against --timeout, or the last of many commands would fail for no fault of the registry's.
+func (w *writer) awaitTurn(ctx context.Context) (*disk.Dir, error) {
+	if err := files.MakeDir(w.path("")); err != nil {
+		return nil, err
+	}
+	const interval = 20 * time.Millisecond
+	for first := true; ; first = false {
+		lock, err := disk.OpenDir(w.path(""))
+		if !errors.Is(err, disk.ErrInUse) {
+			return lock, err
+		}
+		if first {
+			w.notef("waiting for another command that is writing to %s", w.target)
+		}
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("nothing was written: %w", errInterrupted)
+		}
+	}
 }
 
 // parseMoment reads the value of --at.

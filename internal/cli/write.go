@@ -14,7 +14,6 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/files"
-	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -53,8 +52,28 @@ func (a *app) write(ctx context.Context, f *writeFlags, ch change) error {
 	return a.writing(ctx, ch.Name, ch.intent(), f.out, func(w *writer) error { return w.carryOut(f, ch, keys) })
 }
 
+// maxRedos bounds how often a change is made again because another writer came first. Each time, one of them has succeeded.
+const maxRedos = 100
+
+// errOvertaken means that another record has taken the version that a change was signed for, and that it can be made again.
+var errOvertaken = errors.New("overtaken")
+
 // carryOut makes a change, or drafts it.
 func (w *writer) carryOut(f *writeFlags, ch change, keys []record.Signer) error {
+	for redos := 0; ; redos++ {
+		mayRedo := ch.redoable && f.base.version == 0 && redos < maxRedos
+		if err := w.attempt(f, ch, keys, mayRedo); err != errOvertaken {
+			return err
+		}
+		w.notef("another write to %s came first; making the change again, to that version", ch.Name)
+		if err := w.forget(); err != nil {
+			return err
+		}
+	}
+}
+
+// attempt makes a change to the newest version, once.
+func (w *writer) attempt(f *writeFlags, ch change, keys []record.Signer, mayRedo bool) error {
 	w.claiming = ch.Verb == claim
 	w.replacesData = ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData
 	from, err := w.base(f, ch)
@@ -71,6 +90,9 @@ func (w *writer) carryOut(f *writeFlags, ch change, keys []record.Signer) error 
 		return w.proposeChange(f.propose, ch, from, keys)
 	}
 	ended, err := ch.apply(w.ctx, w.client, from, keys)
+	if _, overtaken := errors.AsType[*client.LostError](err); overtaken && mayRedo {
+		return errOvertaken
+	}
 	if explained := ch.explain(from, err); explained != nil {
 		return errors.Join(explained, w.forget())
 	}
@@ -198,10 +220,8 @@ func (w *writer) path(file string) string { return w.namePath(w.client.Verifier(
 
 // writing settles whatever is pending for a name, and then runs write, unless what was pending had the same intent.
 func (a *app) writing(ctx context.Context, name string, intent record.Digest, out string, write func(*writer) error) error {
-	if out != "" {
-		if err := checkReplaceable(out); err != nil {
-			return err
-		}
+	if err := (certFileKind{certificates: true}).check(out); err != nil {
+		return err
 	}
 	w := &writer{app: a, target: name, intent: intent, out: out}
 	a.beforeSend, a.onProgress = w.beforeSending, a.showProgress
@@ -213,15 +233,12 @@ func (a *app) writing(ctx context.Context, name string, intent record.Digest, ou
 			stopClock()
 			w.ctx, stopClock = context.WithTimeout(ctx, max(time.Until(a.claimAt), 0)+a.timeout)
 		}
-		w.restartClock()
-		if err := files.MakeDir(w.path("")); err != nil {
+		lock, err := w.awaitTurn(ctx)
+		if err != nil {
 			return err
 		}
-		lock, err := disk.OpenDir(w.path(""))
-		if err != nil {
-			return fmt.Errorf("wait for the other command that is writing to %s: %w", name, err)
-		}
 		defer lock.Close()
+		w.restartClock()
 		done, err := w.resume()
 		if done || err != nil {
 			return err

@@ -127,6 +127,9 @@ func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 	}
 	defer a.rememberRoster(f.Verifier)
 	f.Dir = cmp.Or(f.Dir, a.registryPath(f.Verifier, "zone"))
+	if err := checkNoOperatorIn(f.Dir, f.Verifier.Shards()); err != nil {
+		return err
+	}
 	return a.serve(ctx, config.Log{}, func(s *service) error {
 		f.Log = s.log
 		p := primary.New(f.Config)

@@ -77,7 +77,8 @@ func Open(o Options) (*Cluster, error) {
 
 func (c *Cluster) open() error {
 	err := files.ReadJSON(GenesisPath(c.Dir), c.Genesis)
-	if errors.Is(err, os.ErrNotExist) {
+	isNew := errors.Is(err, os.ErrNotExist)
+	if isNew {
 		err = c.create()
 	}
 	if err != nil {
@@ -101,8 +102,33 @@ func (c *Cluster) open() error {
 	if err := c.checkAddrs(); err != nil {
 		return err
 	}
-	// This file comes last: until it exists, nothing has been signed and the directory can be made afresh.
-	return files.WriteJSON(files.Replace, GenesisPath(c.Dir), c.Genesis)
+	// The genesis file comes last: until it exists, nothing has been signed and the directory can be made afresh.
+	if isNew {
+		if err := files.WriteJSON(files.Replace, GenesisPath(c.Dir), c.Genesis); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(filepath.Join(c.Dir, unfinished))
+}
+
+// unfinished is the file that marks a directory in which a registry is being made.
+const unfinished = "unfinished-registry"
+
+// begin marks the directory as one that may be made afresh. It refuses one with other files, since making a registry
+// removes what an earlier attempt has left, and "dev" is a common name for a directory of one's own.
+func (c *Cluster) begin() error {
+	marker := filepath.Join(c.Dir, unfinished)
+	if _, err := os.Stat(marker); err == nil {
+		return nil
+	}
+	entries, err := os.ReadDir(c.Dir)
+	if err != nil {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("%s holds files, but no genesis file, and is never overwritten; use another --home, or remove it to start over", c.Dir)
+	}
+	return files.Replace(marker, nil, 0o644)
 }
 
 func (c *Cluster) operators() int { return len(seats) * c.Shards }
@@ -141,6 +167,9 @@ func (c *Cluster) checkAddrs() error {
 }
 
 func (c *Cluster) create() (err error) {
+	if err := c.begin(); err != nil {
+		return err
+	}
 	c.Shards, c.Mirrors = max(c.Shards, 1), cmp.Or(c.Mirrors, DefaultMirrors)
 	for i := range c.Mirrors {
 		listen, _ := c.addrs(c.operators() + i)
@@ -164,9 +193,6 @@ func (c *Cluster) create() (err error) {
 func (c *Cluster) createOperator(seat int) (roster.Operator, error) {
 	o := roster.Operator{Name: seats[seat].name, Country: seats[seat].country}
 	dir := filepath.Join(c.Dir, o.Name)
-	if _, err := os.Stat(filepath.Join(dir, "shard-0.log")); err == nil {
-		return o, fmt.Errorf("%s has lost its genesis file; remove it to start over", c.Dir)
-	}
 	removeErr := os.RemoveAll(dir)
 	key, keyErr := keyfile.Generate(filepath.Join(dir, "operator.key"))
 	offline, offlineErr := keyfile.Generate(filepath.Join(dir, "offline.key"))

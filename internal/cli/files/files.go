@@ -16,9 +16,37 @@ func Create(path string, data []byte, perm os.FileMode) error {
 	return write(path, data, perm, os.Link)
 }
 
-// Replace durably writes a file, whether or not there is one.
+// Replace durably writes a file, whether or not there is one. It is for a path that the program has chosen, or a file that it
+// has just read. A path that a person has typed calls for Create or Update.
 func Replace(path string, data []byte, perm os.FileMode) error {
 	return write(path, data, perm, os.Rename)
+}
+
+// Update durably writes a file that a command may write again and again, such as a certificate. If there is a file already,
+// it is replaced only if it is empty, or if recognise takes it for an earlier one of the same kind. Otherwise the error is
+// fs.ErrExist and the file is untouched. A symbolic link is followed.
+func Update(path string, data []byte, perm os.FileMode, recognise func(old []byte) bool) error {
+	if err := CheckUpdate(path, recognise); err != nil {
+		return err
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	return Replace(path, data, perm)
+}
+
+// CheckUpdate returns the error with which Update would refuse a path, so that a command can stop before it has done anything.
+func CheckUpdate(path string, recognise func(old []byte) bool) error {
+	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	// A device such as /dev/null reads as empty, but must not be replaced by a file.
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		if old, err := os.ReadFile(path); err != nil || len(old) == 0 || recognise(old) {
+			return err
+		}
+	}
+	return fmt.Errorf("%s: %w", path, os.ErrExist)
 }
 
 func write(path string, data []byte, perm os.FileMode, place func(from, to string) error) error {
@@ -64,7 +92,7 @@ func syncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// WriteJSON writes a public file with Create or Replace.
+// WriteJSON writes a public file with Create, Replace or the like.
 func WriteJSON(write func(string, []byte, os.FileMode) error, path string, value any) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {

@@ -2,6 +2,7 @@ package zone_test
 
 import (
 	"errors"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -96,21 +97,23 @@ www CNAME example.com.
 shop CNAME shops.example.net.`,
 		"relative, with no origin": "$TTL 3600\n@ NS ns.provider.net.\n@ A 192.0.2.1\nwww CNAME @\n@ MX 10 mail\nshop CNAME shops.example.net.\n",
 	} {
-		data, notes, err := zone.Import("a.ark", []byte(file), "")
-		if err != nil || string(data) != want || !strings.Contains(strings.Join(notes, "\n"), "NS") {
-			t.Errorf("%s: %v, notes %q, data\n%s", style, err, notes, data)
+		got, err := zone.Import("a.ark", []byte(file), "")
+		if err != nil || string(got.Data) != want || !strings.Contains(strings.Join(got.Notes, "\n"), "NS") || len(got.Omissions) != strings.Count(file, "example.org.") {
+			t.Errorf("%s: %v, %+v", style, err, got)
 		}
 	}
 
 	nameless := []byte(`example.com. 60 TXT "v=spf1 include:_spf.example.com -all"`)
-	if _, _, err := zone.Import("a.ark", nameless, ""); !errors.Is(err, zone.ErrNoOrigin) {
+	if _, err := zone.Import("a.ark", nameless, ""); !errors.Is(err, zone.ErrNoOrigin) {
 		t.Error(err)
 	}
-	if data, notes, err := zone.Import("a.ark", nameless, "example.com"); err != nil || len(data) == 0 || len(notes) != 1 {
-		t.Errorf("%v, notes %q, data %q", err, notes, data)
+	if got, err := zone.Import("a.ark", nameless, "example.com"); err != nil || len(got.Data) == 0 || len(got.Notes) != 1 {
+		t.Errorf("%v, %+v", err, got)
 	}
-	if _, _, err := zone.Import("a.ark", []byte("$INCLUDE /etc/passwd\n"), ""); err == nil {
-		t.Error("a file was included")
+	for _, spoilt := range []string{"$INCLUDE /etc/passwd", "$ORIGIN", "$TTL soon", "x TXT ( a"} {
+		if got, err := zone.Import("a.ark", []byte("@ A 192.0.2.1\n"+spoilt+"\nwww A 192.0.2.2\n"), ""); err == nil {
+			t.Errorf("%s: %+v", spoilt, got)
+		}
 	}
 }
 
@@ -126,9 +129,33 @@ func TestSlipsDoesLittleWorkForHostileData(t *testing.T) {
 	}
 }
 
-func TestImportLeavesOutWhatIsNoRecord(t *testing.T) {
-	data, notes, err := zone.Import("a.ark", []byte("$ORIGIN a.com.\n@ 300 TYPE41 \\# 0\n@ 300 A 192.0.2.1\n"), "")
-	if err != nil || string(data) != "@ 300 A 192.0.2.1\n" || len(notes) != 1 {
-		t.Errorf("%v, notes %q, data %q", err, notes, data)
+func TestImportSaysWhatItLeavesOut(t *testing.T) {
+	for about, c := range map[string]struct{ file, data, omitted string }{
+		"a CNAME at the apex, ahead of the mail records": {
+			"@ CNAME site.example.net.\n@ MX 10 mail\n@ TXT spf\nwww CNAME @", "@ 300 MX 10 mail\n@ 300 TXT \"spf\"\nwww 300 CNAME @\n", `^line 2: .*both a CNAME`,
+		},
+		"a CNAME at the apex, alone": {"@ NS ns.provider.net.\n@ CNAME site.example.net.", "@ 300 CNAME site.example.net.\n", `^$`},
+		"a provider's types, whose hosts the next lines inherit": {
+			"@ 60 IN ALIAS lb.example.net.\n MX 10 mail\ngo URL301 https://example.net/\n TXT a", "@ 300 MX 10 mail\ngo 300 TXT \"a\"\n", `^line 2: .*ALIAS is not a type.*\nline 4: .*URL301 is not a type`,
+		},
+		"a bad value":       {"@ A nowhere\n@ A 192.0.2.1", "@ 300 A 192.0.2.1\n", `^line 2: .*bad A`},
+		"no value":          {"x\nx MX\n@ A 192.0.2.1", "@ 300 A 192.0.2.1\n", `^line 2: .*\nline 3: `},
+		"no record":         {"@ 300 TYPE41 \\# 0\n@ 300 A 192.0.2.1", "@ 300 A 192.0.2.1\n", `^line 2: .*DNS messages`},
+		"a delegated host":  {"x.sub TXT a\nsub NS ns.example.net.", "sub 300 NS ns.example.net.\n", `^line 2: .*hides it`},
+		"a repeated record": {"@ 60 A 192.0.2.1\n@ A 192.0.2.1\nwww A 192.0.2.2", "@ 60 A 192.0.2.1\nwww 60 A 192.0.2.2\n", `^$`},
+		"BIND's directives": {"$ORIGIN .\n$TTL 1m\na.com A 192.0.2.1\n$ORIGIN a.com.\n$GENERATE 1-2 h$ 60 A 192.0.2.$", "@ 60 A 192.0.2.1\nh1 60 A 192.0.2.1\nh2 60 A 192.0.2.2\n", `^$`},
+	} {
+		got, err := zone.Import("a.ark", []byte("$ORIGIN a.com.\n"+c.file), "")
+		if err != nil {
+			t.Errorf("%s: %v", about, err)
+			continue
+		}
+		var omitted []string
+		for _, o := range got.Omissions {
+			omitted = append(omitted, o.String())
+		}
+		if string(got.Data) != c.data || !regexp.MustCompile(c.omitted).MatchString(strings.Join(omitted, "\n")) || zone.Check("a.ark", got.Data) != nil {
+			t.Errorf("%s: omitted %q, and kept\n%s", about, omitted, got.Data)
+		}
 	}
 }

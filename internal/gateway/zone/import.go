@@ -1,7 +1,7 @@
 package zone
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,61 +16,218 @@ var ErrNoOrigin = errors.New("the file does not say which domain it is for")
 // providersOwn are the types that belong to whoever served a zone, and mean nothing once it has moved.
 var providersOwn = []uint16{dns.TypeSOA, dns.TypeRRSIG, dns.TypeNSEC, dns.TypeNSEC3, dns.TypeNSEC3PARAM, dns.TypeDNSKEY, dns.TypeCDS, dns.TypeCDNSKEY, dns.TypeZONEMD}
 
+// Imported is what a provider's zone file comes to.
+type Imported struct {
+	Data []byte
+	// Omissions are the owner's records that are not in Data. Something that worked at the provider may not work without them.
+	Omissions []Omission
+	// Notes say what else the owner should look at.
+	Notes []string
+}
+
+// An Omission is an entry of a zone file that could not be imported.
+type Omission struct {
+	Line  int
+	Entry string
+	Why   error
+}
+
+func (o Omission) String() string {
+	return fmt.Sprintf("line %d: cannot import `%s`: %v", o.Line, o.Entry, o.Why)
+}
+
 // Import turns a zone file, as a DNS provider exports it, into data for a name. The file's own domain is origin, or if
-// that is empty, the one that the file names. Hosts and targets in that domain move to the name. The notes say what was
-// left out, and what the owner should look at.
-func Import(name string, file []byte, origin string) (data []byte, notes []string, err error) {
-	top := name + "."
+// that is empty, the one that the file names. Hosts and targets in that domain move to the name.
+func Import(name string, file []byte, origin string) (*Imported, error) {
 	if origin == "" {
-		origin = originOf(file, top)
+		origin = originOf(file, name+".")
 	}
-	origin = dns.CanonicalName(origin)
-	scanner := dns.NewZoneParser(bytes.NewReader(file), origin, "")
-	scanner.SetDefaultTTL(DefaultTTL)
-	moved, dropped, inside := newParser(name), []string{}, false
-	for rr, ok := scanner.Next(); ok; rr, ok = scanner.Next() {
-		h := rr.Header()
-		h.Name = strings.ToLower(h.Name)
-		what := fmt.Sprintf("%s %v", h.Name, dns.Type(h.Rrtype))
-		inside = inside || Within(h.Name, origin)
-		switch {
-		// At the top of a name, NS records would hand it to the old provider and hide all else.
-		case slices.Contains(providersOwn, h.Rrtype), h.Name == origin && h.Rrtype == dns.TypeNS:
-			dropped = append(dropped, dns.Type(h.Rrtype).String())
-			continue
-		case h.Rrtype == dns.TypeOPT: // It has no text form for relativeLine to take apart.
-			notes = append(notes, fmt.Sprintf("left out %s, which is a part of DNS messages", what))
-			continue
-		case !Within(h.Name, origin):
-			notes = append(notes, fmt.Sprintf("left out %s, which is outside %s", what, origin))
-			continue
+	im := &importer{name: name, origin: dns.CanonicalName(origin)}
+	reader := zoneReader{origin: im.origin, owner: im.origin, ttl: DefaultTTL}
+	for lines, text := range entries(file) {
+		from := Omission{Line: lines.first + 1, Entry: strings.Join(strings.Fields(text), " ")}
+		records, err := reader.read(text)
+		if errors.Is(err, errUnreadable) {
+			return nil, fmt.Errorf("line %d: %w", from.Line, err)
+		} else if err != nil {
+			im.omit(from, err)
 		}
-		if h.Ttl == 1 {
-			h.Ttl = DefaultTTL // Cloudflare writes 1 for "automatic"
+		for _, rr := range records {
+			im.take(from, rr)
 		}
-		line := relativeLine(rr, origin)
-		if err := moved.entry(line); err != nil {
-			notes = append(notes, fmt.Sprintf("left out %s: %v", what, err))
-			continue
-		}
-		if origin != top && targetOf(rr) == nil && strings.Contains(strings.ToLower(line), strings.TrimSuffix(origin, ".")) {
-			notes = append(notes, fmt.Sprintf("%s still speaks of %s", what, origin))
-		}
-		data = fmt.Appendln(data, line)
-		if len(moved.records) > maxEntries {
-			return nil, nil, fmt.Errorf("a name has room for %d records; delegate a larger zone with NS records", maxEntries)
+		if len(im.moved) > maxEntries {
+			return nil, fmt.Errorf("a name has room for %d records; delegate a larger zone with NS records", maxEntries)
 		}
 	}
+	if !im.inside && len(im.Omissions) > 0 && !im.outside {
+		first := im.Omissions[0]
+		return nil, fmt.Errorf("no record can be read; line %d: %w", first.Line, first.Why)
+	} else if !im.inside {
+		return nil, ErrNoOrigin
+	}
+	im.finish()
+	return &im.Imported, nil
+}
+
+// An importer moves records from a provider's domain to a name.
+type importer struct {
+	Imported
+	name, origin    string
+	inside, outside bool     // the file has had a record under the origin, and one elsewhere
+	dropped         []string // types of providersOwn
+	moved           []movedRecord
+}
+
+// A movedRecord is valid by itself, but may yet clash with another.
+type movedRecord struct {
+	from Omission // what to report if it does
+	line string
+	rr   dns.RR
+}
+
+func (im *importer) omit(from Omission, why error) {
+	from.Why = why
+	im.Omissions = append(im.Omissions, from)
+}
+
+func (im *importer) take(from Omission, rr dns.RR) {
+	h := rr.Header()
+	h.Name = strings.ToLower(h.Name)
+	within := Within(h.Name, im.origin)
+	im.inside, im.outside = im.inside || within, im.outside || !within
 	switch {
-	case scanner.Err() != nil:
-		return nil, nil, scanner.Err()
-	case !inside:
-		return nil, nil, ErrNoOrigin
-	case len(dropped) > 0:
-		slices.Sort(dropped)
-		notes = append(notes, "left out the provider's own records: "+strings.Join(slices.Compact(dropped), ", "))
+	// At the top of a name, NS records would hand it to the old provider and hide all else.
+	case slices.Contains(providersOwn, h.Rrtype), h.Name == im.origin && h.Rrtype == dns.TypeNS:
+		im.dropped = append(im.dropped, dns.Type(h.Rrtype).String())
+		return
+	case h.Rrtype == dns.TypeOPT: // It has no text form for relativeLine to take apart.
+		im.omit(from, errors.New("OPT is a part of DNS messages, and not a type of record"))
+		return
+	case !within:
+		im.omit(from, fmt.Errorf("%s is outside %s", h.Name, im.origin))
+		return
 	}
-	return data, notes, nil
+	if h.Ttl == 1 {
+		h.Ttl = DefaultTTL // Cloudflare writes 1 for "automatic"
+	}
+	line := relativeLine(rr, im.origin)
+	moved, err := parseOne(im.name, line)
+	if err != nil {
+		im.omit(from, cmp.Or(errors.Unwrap(err), err))
+		return
+	}
+	if slices.ContainsFunc(im.moved, func(m movedRecord) bool { return sameRecord(m.rr, moved) }) {
+		return
+	}
+	if im.origin != im.name+"." && targetOf(rr) == nil && strings.Contains(strings.ToLower(line), strings.TrimSuffix(im.origin, ".")) {
+		im.Notes = append(im.Notes, fmt.Sprintf("%s %v still speaks of %s", h.Name, dns.Type(h.Rrtype), im.origin))
+	}
+	im.moved = append(im.moved, movedRecord{from, line, moved})
+}
+
+// finish settles the clashes between records, and writes the rest as data.
+func (im *importer) finish() {
+	// Providers let a CNAME stand beside other records, above all at the apex, and look up its target themselves. Here one
+	// or the other must go. The CNAMEs are added last and so lose, since mail that is not delivered is missed much later
+	// than a web site that does not load.
+	var accepted Records
+	clashes := map[dns.RR]error{}
+	for _, aliases := range []bool{false, true} {
+		for _, m := range im.moved {
+			if (m.rr.Header().Rrtype == dns.TypeCNAME) == aliases {
+				clashes[m.rr] = accepted.add(m.rr)
+			}
+		}
+	}
+	visible, _ := accepted.visible()
+	for _, m := range im.moved {
+		switch err := clashes[m.rr]; {
+		case err != nil && m.rr.Header().Rrtype == dns.TypeCNAME:
+			im.omit(m.from, fmt.Errorf("%w. %s", err, useAddresses))
+		case err != nil:
+			im.omit(m.from, err)
+		case m.rr.Header().Rrtype == dns.TypeDS && accepted.Cut(m.rr.Header().Name) == "":
+			im.omit(m.from, errors.New("a DS record needs NS records beside it"))
+		case !slices.Contains(visible, m.rr):
+			im.omit(m.from, errors.New("an NS or DNAME record hides it"))
+		default:
+			im.Data = fmt.Appendln(im.Data, m.line)
+		}
+	}
+	slices.SortStableFunc(im.Omissions, func(o, p Omission) int { return cmp.Compare(o.Line, p.Line) })
+	if len(im.dropped) > 0 {
+		slices.Sort(im.dropped)
+		im.Notes = append(im.Notes, "left out the provider's own records: "+strings.Join(slices.Compact(im.dropped), ", "))
+	}
+}
+
+const useAddresses = "To lead to another host, give that host's addresses as A and AAAA records"
+
+// errUnreadable means that an entry spoils the rest of its file too.
+var errUnreadable = errors.New("the file cannot be read from here on")
+
+// A zoneReader reads a provider's file one entry at a time, since the library's parser stops for good at a type that it does
+// not know. It keeps what one entry hands on to the next.
+type zoneReader struct {
+	origin, owner string
+	ttl           uint32
+	ttlIsSet      bool // by $TTL; until then, a record without a TTL has that of the record before
+}
+
+// read takes an entry as entries yields it, and returns its records. $GENERATE makes several, and other directives none.
+func (z *zoneReader) read(text string) ([]dns.RR, error) {
+	first, rest, _ := strings.Cut(text, " ")
+	switch directive := strings.ToUpper(first); {
+	case strings.HasSuffix(text, "(") && !strings.HasSuffix(text, `\(`):
+		return nil, fmt.Errorf("%w: a parenthesis is never closed", errUnreadable)
+	case directive == "$GENERATE":
+		return z.scan(text)
+	case strings.HasPrefix(directive, "$"):
+		// The directive's effect shows in a record that follows it.
+		probe, err := z.scan(text + "\n@ A 0.0.0.0")
+		if err != nil || len(probe) != 1 {
+			return nil, fmt.Errorf("%w: %.80q is not a $TTL or $ORIGIN that can be followed", errUnreadable, text)
+		}
+		z.origin, z.ttl, z.ttlIsSet = probe[0].Header().Name, probe[0].Header().Ttl, z.ttlIsSet || directive == "$TTL"
+		return nil, nil
+	case first != "":
+		z.owner = first // A bad name then fails each entry that inherits it.
+		if probe, err := z.scan(first + " A 0.0.0.0"); err == nil && len(probe) == 1 {
+			z.owner = probe[0].Header().Name
+		}
+	}
+	records, err := z.scan(z.owner + " " + rest)
+	switch word := typeWord(rest); {
+	case err != nil && word != "" && dns.StringToType[word] == 0 && !strings.HasPrefix(word, "TYPE"):
+		return nil, fmt.Errorf("%s is not a type of the DNS, but may be the provider's own. %s", word, useAddresses)
+	case err == nil && len(records) == 0:
+		return nil, errors.New("not a record")
+	case err == nil && !z.ttlIsSet:
+		z.ttl = records[0].Header().Ttl
+	}
+	return records, err
+}
+
+func (z *zoneReader) scan(text string) (records []dns.RR, _ error) {
+	scanner := dns.NewZoneParser(strings.NewReader(text+"\n"), z.origin, "")
+	scanner.SetDefaultTTL(z.ttl)
+	for rr, ok := scanner.Next(); ok; rr, ok = scanner.Next() {
+		records = append(records, rr)
+	}
+	if err := scanner.Err(); err != nil {
+		return nil, withoutPosition(err)
+	}
+	return records, nil
+}
+
+// typeWord returns the word that stands where a record's type belongs, given all of the record but its owner.
+func typeWord(text string) string {
+	for word := range strings.FieldsSeq(strings.ToUpper(text)) {
+		if isTTL := '0' <= word[0] && word[0] <= '9'; !isTTL && dns.StringToClass[word] == 0 {
+			return word
+		}
+	}
+	return ""
 }
 
 // originOf returns the domain of a file's SOA record, or else of its first $ORIGIN, or else fallback.

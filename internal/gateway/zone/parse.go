@@ -174,8 +174,13 @@ func (p *parser) scan(text string) (dns.RR, error) {
 		return rr, nil
 	}
 	if err := scanner.Err(); err != nil {
-		why, _, _ := strings.Cut(strings.TrimPrefix(err.Error(), "dns: "), " at line: ")
-		return nil, errors.New(why)
+		return nil, withoutPosition(err)
 	}
 	return nil, errors.New("not a record")
+}
+
+// withoutPosition takes the line and column out of the library's error. They are wrong, since it was given a single entry.
+func withoutPosition(err error) error {
+	why, _, _ := strings.Cut(strings.TrimPrefix(err.Error(), "dns: "), " at line: ")
+	return errors.New(why)
 }

@@ -99,7 +99,7 @@ type Dir struct {
 // and opens no files: an operator that lost a file in a power cut could contradict itself.
 const CanSyncDirs = runtime.GOOS != "windows"
 
-// ErrInUse means that a directory cannot be locked.
+// ErrInUse means that another process has locked a directory.
 var ErrInUse = errors.New("in use by another process")
 
 // OpenDir opens a directory, creating it if need be.
@@ -118,7 +118,10 @@ func OpenDir(path string) (*Dir, error) {
 	unlock, err := lock(dir)
 	if err != nil {
 		dir.Close()
-		return nil, fmt.Errorf("%s is %w: %w", path, ErrInUse, err)
+		if errors.Is(err, errLockHeld) {
+			return nil, fmt.Errorf("%s is %w", path, ErrInUse)
+		}
+		return nil, fmt.Errorf("%s cannot be locked: %w", path, err)
 	}
 	return &Dir{dir, unlock}, nil
 }

@@ -7,6 +7,9 @@ import (
 	"syscall"
 )
 
+// errLockHeld is what lock returns if another process has the lock.
+const errLockHeld = syscall.EWOULDBLOCK
+
 // lock keeps other processes out of dir. The lock ends when dir is closed, so unlock has nothing to do.
 func lock(dir *os.File) (unlock func() error, err error) {
 	return func() error { return nil }, syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
