@@ -3,8 +3,6 @@ package cert
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,81 +14,105 @@ import (
 )
 
 const (
-	// MaxEntries bounds the leaves of a batch, and the entries that it says, those that its runs select included.
-	MaxEntries = 1 << 14
-	// MaxRound bounds a slot's rounds. Timers grow with the round, so it is never reached.
-	MaxRound = 1 << 20
+	// MaxEntries bounds the entries of a batch.
+	MaxEntries = 1 << 12
 
 	maxPath = 32
 )
 
-// Each kind of leaf starts with a tag of its own, so that none can be read as another.
+// The leaves of a batch and those of a list of winners start with different tags, so that neither can be read as the other.
 const (
 	entryTag = iota
-	runTag
-	bundleTag
+	winnerTag
 )
 
-// A Kind is one of the three things that an operator can say about a slot.
+// A Kind says what an entry is about, and so what its other fields mean.
 type Kind uint8
 
-// An operator says each at most once in a round.
+// A reader meets only the first three kinds. The rest run the log, and reach a reader only inside evidence.
 const (
-	Vote        Kind = iota // a quorum of these is a proof
-	Endorsement             // a quorum of these is a certificate
-	Proposal                // the coordinator's suggestion, from round 4 on, or with the zero digest any operator's pass
+	// KindEarly endorses one update ahead of the log. Name and Number are its slot, and Digest is the record's.
+	KindEarly Kind = iota
+	// KindWinners endorses every record of a list. Number is the height of the block that they won in, Round says which of
+	// that block's lists it is, and Digest is the list's.
+	KindWinners
+	// KindCheckpoint endorses the checkpoint of that Number and Digest.
+	KindCheckpoint
+	// KindReport signs the operator's report of that Number and Digest.
+	KindReport
+	// KindPrepare is the first vote for a block. Number is its height, Round its view, and Digest the block's.
+	KindPrepare
+	// KindCommit is the second vote for a block, with the same fields.
+	KindCommit
+	// KindComplaint asks for the end of the view in Round. Number is the era in which the complaint counts.
+	KindComplaint
+	// KindLeave says that the operator has left all views before the one in Round. Digest stands for its lock.
+	KindLeave
 )
 
 func (k Kind) String() string {
-	if k > Proposal {
+	if k > KindLeave {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
-	return [...]string{"vote", "endorsement", "proposal"}[k]
+	return [...]string{"early endorsement", "list of winners", "checkpoint", "report", "prepare", "commit", "complaint", "leave"}[k]
 }
 
-// An Entry is one thing said about one slot. A vote for the zero digest is a nil vote.
+// An Entry is one thing that an operator says. Within an epoch, an honest operator never says two entries that differ in
+// nothing but their digests.
 type Entry struct {
 	Kind   Kind
-	Round  uint32
-	Slot   record.Slot
+	Name   record.NameHash // zero, and not encoded, unless the kind is KindEarly
+	Number uint64
+	Round  uint64
 	Digest record.Digest
+}
+
+// EarlyEntry returns the entry that endorses an update ahead of the log.
+func EarlyEntry(r *record.Record) Entry {
+	return Entry{Kind: KindEarly, Name: r.Slot().Name, Number: r.Version, Digest: r.Digest()}
 }
 
 // Code is the binary layout.
 func (e *Entry) Code(c *codec.Codec) {
-	codec.Uint(c, &e.Kind, Proposal)
-	codec.Uint(c, &e.Round, MaxRound)
-	e.Slot.Code(c)
+	codec.Uint(c, &e.Kind, KindLeave)
+	if e.Kind == KindEarly {
+		e.Name.Code(c)
+	}
+	c.Uint64(&e.Number)
+	c.Uint64(&e.Round)
 	e.Digest.Code(c)
 }
 
-// leaf hashes the layout of Code, spelled out so that it does not allocate.
+// Contradicts reports whether the two entries say different things about one subject.
+func (e Entry) Contradicts(other Entry) bool {
+	return e.Kind == other.Kind && e.Number == other.Number && e.Round == other.Round && e.Digest != other.Digest &&
+		(e.Kind != KindEarly || e.Name == other.Name)
+}
+
 func (e *Entry) leaf() record.Digest {
-	var buf [96]byte
-	b := binary.AppendUvarint(append(buf[:0], merkle.LeafPrefix, entryTag, byte(e.Kind)), uint64(e.Round))
-	b = binary.AppendUvarint(append(b, e.Slot.Name[:]...), e.Slot.Version)
-	return sha256.Sum256(append(b, e.Digest[:]...))
+	return sha256.Sum256(codec.Append(append(make([]byte, 0, 96), merkle.LeafPrefix, entryTag), e))
 }
 
 // A Header is the signed part of a batch.
 type Header struct {
 	Shard  int
 	Roster uint64 // version
-	Seat   int
-	Number uint64 // counts the batches of one incarnation; 0 only announces the incarnation
-	// Incarnations holds the newest that the signer knows for each seat, its own included.
-	Incarnations []uint64
-	Count        int // of leaves
-	Root         record.Digest
-	Signature    record.Signature
+	// Epoch is the number of the checkpoint at which the epoch began. No quorum mixes epochs, so what an operator said before
+	// it lost its memory or its seat cannot be added to what the others say afterwards.
+	Epoch     uint64
+	Seat      int
+	Number    uint64 // counts the operator's batches in this epoch, from 1
+	Count     int    // of entries
+	Root      record.Digest
+	Signature record.Signature
 }
 
 func (h *Header) signed(c *codec.Codec) {
 	codec.Uint(c, &h.Shard, roster.MaxShards-1)
 	c.Uint64(&h.Roster)
+	c.Uint64(&h.Epoch)
 	codec.Uint(c, &h.Seat, roster.MaxSeats-1)
 	c.Uint64(&h.Number)
-	codec.List(c, &h.Incarnations, roster.MaxSeats, func(n *uint64, c *codec.Codec) { c.Uint64(n) })
 	codec.Uint(c, &h.Count, MaxEntries)
 	h.Root.Code(c)
 }
@@ -99,164 +121,78 @@ func (h *Header) signed(c *codec.Codec) {
 func (h *Header) Code(c *codec.Codec) {
 	h.signed(c)
 	c.Fixed(h.Signature[:])
-	if h.Seat >= len(h.Incarnations) {
-		c.Fail(fmt.Errorf("no incarnation for seat %d", h.Seat))
-	}
 }
 
 // Message returns the bytes that the operator signs.
 func (h *Header) Message(registry record.Digest) []byte {
-	return codec.Append(record.Tagged("ark/batch", registry, 160), codec.Func(h.signed))
+	return codec.Append(record.Tagged("ark/batch", registry, 128), codec.Func(h.signed))
 }
 
-// Incarnation is the signer's own. It grows each time the operator loses its memory.
-func (h *Header) Incarnation() uint64 { return h.Incarnations[h.Seat] }
-
-// Compare orders the headers of one key in time.
+// Compare orders the headers of one seat in time.
 func (h *Header) Compare(other *Header) int {
-	return cmp.Or(cmp.Compare(h.Incarnation(), other.Incarnation()), cmp.Compare(h.Number, other.Number))
+	return cmp.Or(cmp.Compare(h.Epoch, other.Epoch), cmp.Compare(h.Number, other.Number))
 }
 
-// Outdates reports whether h's signer knew that other's signer has since lost its memory.
-func (h *Header) Outdates(other *Header) bool {
-	return h.Incarnations[other.Seat] > other.Incarnation()
+// Contradicts reports whether two headers of one seat stand for different batches under the same number.
+func (h *Header) Contradicts(other *Header) bool {
+	return h.Compare(other) == 0 && (h.Count != other.Count || h.Root != other.Root)
 }
 
-// A Batch is everything that an operator says under one fsync and one signature. Its leaves are the plain entries, and then
-// the runs. It must not be modified.
+// A Batch is everything that an operator says under one fsync and one signature. It must not be modified.
 type Batch struct {
 	Header  *Header
 	Entries []Entry
-	Runs    []Run
 
 	build sync.Once
 	tree  merkle.Tree
 }
 
-// NewBatch completes header with the count and root of entries and runs, and signs it.
-func NewBatch(registry record.Digest, key record.PrivateKey, header Header, entries []Entry, runs ...Run) *Batch {
-	b := &Batch{Header: &header, Entries: entries, Runs: runs}
+// NewBatch completes header with the count and root of entries, and signs it.
+func NewBatch(registry record.Digest, key record.PrivateKey, header Header, entries []Entry) *Batch {
+	b := &Batch{Header: &header, Entries: entries}
 	b.build.Do(b.buildTree)
-	header.Count, header.Root = len(entries)+len(runs), b.tree.Root()
+	header.Count, header.Root = len(entries), b.tree.Root()
 	header.Signature = key.Sign(header.Message(registry))
 	return b
 }
 
 func (b *Batch) buildTree() {
-	leaves := make([]record.Digest, 0, len(b.Entries)+len(b.Runs))
+	leaves := make([]record.Digest, len(b.Entries))
 	for i := range b.Entries {
-		leaves = append(leaves, b.Entries[i].leaf())
-	}
-	for i := range b.Runs {
-		leaves = append(leaves, b.Runs[i].leaf())
+		leaves[i] = b.Entries[i].leaf()
 	}
 	b.tree = merkle.New(leaves)
 }
 
-// Said counts the entries that the batch says: the plain ones, and those that its runs select.
-func (b *Batch) Said() int {
-	said := len(b.Entries)
-	for i := range b.Runs {
-		said += b.Runs[i].Selected.Len()
-	}
-	return said
-}
-
-// Signed extracts one plain entry with all that is needed to verify it alone.
+// Signed extracts one entry with all that is needed to verify it alone.
 func (b *Batch) Signed(index int) Signed {
 	b.build.Do(b.buildTree)
 	return Signed{b.Entries[index], Member{Header: b.Header, Index: index, Path: b.tree.Path(index)}}
-}
-
-// Selected extracts what one run says about the record at an index of its bundle, with all that is needed to verify it alone.
-func (b *Batch) Selected(run int, bundle *Bundle, index int) Signed {
-	return Signed{b.Runs[run].Entry(bundle.Records[index]), b.RunMember(run, bundle.Place(index))}
-}
-
-// RunMember shows that one run is about the record at a place.
-func (b *Batch) RunMember(run int, place *Place) Member {
-	b.build.Do(b.buildTree)
-	leaf := len(b.Entries) + run
-	return Member{Header: b.Header, Index: leaf, Path: b.tree.Path(leaf), Place: place, Selected: b.Runs[run].Selected}
 }
 
 // Code is the binary layout.
 func (b *Batch) Code(c *codec.Codec) {
 	codec.Pointer(&b.Header, c)
 	codec.List(c, &b.Entries, MaxEntries, (*Entry).Code)
-	codec.List(c, &b.Runs, MaxEntries, (*Run).Code)
-	if c.Reading() && b.Said() > MaxEntries {
-		c.Fail(errors.New("a batch says too many entries"))
-	}
 }
 
-// A Member shows that one operator said some entry: a header, and the path to its root from the entry, or from a run that
-// selects the entry.
+// A Member shows that one operator said some entry: it has a header, and the path from the entry to that header's root.
 type Member struct {
 	Header *Header
 	Index  int
 	Path   []record.Digest
-
-	Place    *Place    // of the entry's record in the run's bundle; nil for a plain entry
-	Selected Selection // by that run
 }
 
-// The forms in which a member is encoded. Most members of a quorum refer to the same place in the same bundle, so only the
-// first of them spells it out.
-const (
-	plainForm uint8 = iota
-	newPlaceForm
-	samePlaceForm // as the last member that had one
-)
-
 // Code is the binary layout.
-func (m *Member) Code(c *codec.Codec) { m.codeAfter(c, nil) }
-
-// codeAfter is the layout of a member that comes after one with the place last, which may be nil.
-func (m *Member) codeAfter(c *codec.Codec, last *Place) {
+func (m *Member) Code(c *codec.Codec) {
 	codec.Pointer(&m.Header, c)
 	codec.Uint(c, &m.Index, MaxEntries-1)
 	codec.List(c, &m.Path, maxPath, (*record.Digest).Code)
-	form := plainForm
-	if m.Place != nil {
-		form = newPlaceForm
-		if m.Place.equal(last) {
-			form = samePlaceForm
-		}
-	}
-	codec.Uint(c, &form, samePlaceForm)
-	switch {
-	case form == plainForm:
-		return
-	case form == newPlaceForm:
-		codec.Pointer(&m.Place, c)
-		if c.Reading() && m.Place.equal(last) {
-			c.Fail(errors.New("a member repeats the place before"))
-		}
-	case last == nil:
-		c.Fail(errors.New("a member has the place before, and there is none"))
-		return
-	case c.Reading():
-		m.Place = last
-	}
-	m.Selected.code(c, m.Place.Count)
 }
 
-// holds reports whether the member's paths lead from an entry to its header's root.
-func (m *Member) holds(e *Entry) bool {
-	leaf, ok := m.leaf(e)
-	return ok && merkle.Check(m.Header.Root, leaf, m.Index, m.Header.Count, m.Path)
-}
-
-// leaf returns the leaf of the batch by which the member says an entry, unless it cannot be saying that.
-func (m *Member) leaf(e *Entry) (record.Digest, bool) {
-	p := m.Place
-	if p == nil {
-		return e.leaf(), true
-	}
-	root, ok := merkle.Climb(bundleLeaf(e.Slot, e.Digest), p.Index, p.Count, p.Path)
-	run := Run{Kind: e.Kind, Round: e.Round, Bundle: root, Count: p.Count, Selected: m.Selected}
-	return run.leaf(), ok && m.Selected.Has(p.Index)
+// holds reports whether the member's path leads from the leaf of an entry to its header's root.
+func (m *Member) holds(leaf record.Digest) bool {
+	return merkle.Check(m.Header.Root, leaf, m.Index, m.Header.Count, m.Path)
 }
 
 // A Signed is one entry of one operator.
@@ -271,9 +207,6 @@ func (s *Signed) Code(c *codec.Codec) {
 	s.Member.Code(c)
 }
 
-// InBatch reports whether the path leads to the header's root. The header is for a Verifier to check.
-func (s *Signed) InBatch() bool { return s.holds(&s.Entry) }
-
 // Header checks an operator's signature on a batch. Headers that passed are remembered, so each costs one verification.
 func (v *Verifier) Header(h *Header) error { return v.headers(h) }
 
@@ -283,9 +216,6 @@ func (v *Verifier) headers(headers ...*Header) error {
 	for _, h := range headers {
 		if err := h.complete(); err != nil {
 			return err
-		}
-		if len(h.Incarnations) != int(v.Size()) {
-			return fmt.Errorf("%w: a header must list %d incarnations", ErrInvalid, v.Size())
 		}
 		messages = append(messages, signedMessage{h.Roster, h.Seat, h.Message(v.ID()), &h.Signature})
 	}
@@ -314,7 +244,7 @@ func (v *Verifier) Batch(b *Batch) error {
 		return err
 	}
 	b.build.Do(b.buildTree)
-	if len(b.Entries)+len(b.Runs) != b.Header.Count || b.tree.Root() != b.Header.Root {
+	if len(b.Entries) != b.Header.Count || b.tree.Root() != b.Header.Root {
 		return fmt.Errorf("%w: the entries do not match the header", ErrInvalid)
 	}
 	return v.Header(b.Header)
@@ -325,7 +255,7 @@ func (v *Verifier) Signed(s *Signed) error {
 	if err := s.Header.complete(); err != nil {
 		return err
 	}
-	if !s.InBatch() {
+	if !s.holds(s.leaf()) {
 		return fmt.Errorf("%w: the entry is not in the batch", ErrInvalid)
 	}
 	return v.Header(s.Header)

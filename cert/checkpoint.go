@@ -13,9 +13,6 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// CheckpointName is the name whose version k is checkpoint k, in each shard.
-var CheckpointName = record.HashName("@checkpoint")
-
 // A Checkpoint sums up one shard. Checkpoint 0 is the import at genesis, or else empty: zero in all but Shard.
 type Checkpoint struct {
 	Shard   int
@@ -26,6 +23,9 @@ type Checkpoint struct {
 	Root    record.Digest // of the tree of names
 	Pages   uint64
 	LogRoot record.Digest // of the pages that hold every version of every name
+	// Fold is the hash of what an operator needs, besides the names, to go on from here. Readers do not look into it. It is
+	// zero in checkpoint 0, and in one at which a rescue restarts the shard.
+	Fold record.Digest
 }
 
 // Code is the binary layout.
@@ -38,15 +38,18 @@ func (k *Checkpoint) Code(c *codec.Codec) {
 	k.Root.Code(c)
 	c.Uint64(&k.Pages)
 	k.LogRoot.Code(c)
+	k.Fold.Code(c)
 }
 
-// Digest is what operators vote for.
+// Digest identifies the checkpoint.
 func (k *Checkpoint) Digest() record.Digest {
 	return sha256.Sum256(codec.Append([]byte("ark/checkpoint\x00"), k))
 }
 
-// Slot is where operators decide it.
-func (k *Checkpoint) Slot() record.Slot { return record.Slot{Name: CheckpointName, Version: k.Number} }
+// Entry returns what an operator says to endorse the checkpoint.
+func (k *Checkpoint) Entry() Entry {
+	return Entry{Kind: KindCheckpoint, Number: k.Number, Digest: k.Digest()}
+}
 
 // ListDigest hashes the slots that a checkpoint adds, in the order of Slot.Compare.
 func ListDigest(slots []record.Slot) record.Digest {
@@ -77,8 +80,10 @@ func (v *Verifier) Checkpoint(k *CertifiedCheckpoint, shard int) error {
 		return fmt.Errorf("%w: no checkpoint of shard %d", ErrInvalid, shard)
 	case k.Number > 0 && k.Certificate == nil:
 		return v.restart(&k.Checkpoint)
+	case k.Number > 0 && k.Certificate.Entry != k.Entry():
+		return errOtherSubject
 	case k.Number > 0:
-		return v.certificate(k.Certificate, shard, k.Slot(), k.Digest())
+		return v.Quorum(k.Certificate, shard)
 	case k.Certificate != nil || k.Digest() != Start(v.genesis, shard):
 		return fmt.Errorf("%w: checkpoint 0 is not the one in the genesis file", ErrInvalid)
 	}

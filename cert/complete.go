@@ -39,7 +39,7 @@ func (q *Quorum) complete() error {
 }
 
 func (h *Header) complete() error {
-	if h == nil || h.Seat < 0 || h.Seat >= len(h.Incarnations) {
+	if h == nil {
 		return errIncomplete
 	}
 	return nil

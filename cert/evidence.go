@@ -1,15 +1,14 @@
 package cert
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/ark-registry/ark/codec"
 )
 
-// Evidence shows that an operator said two things where it may say one: two batches under one number, or two digests for
-// one slot, round and kind. Both are of one incarnation, so an operator that lost its memory and said so is not accused.
+// Evidence shows that an operator said two things where it may say one: two batches under one number, or two entries that
+// contradict each other. Both are of one epoch, so an operator that lost its memory and said so is not accused.
 type Evidence struct {
 	A, B Signed
 	// Entries is set if the entries clash. Otherwise the headers do, and A and B hold nothing else.
@@ -43,7 +42,7 @@ func (e *Evidence) String() string {
 		return "incomplete evidence"
 	}
 	if e.Entries {
-		return fmt.Sprintf("operator %d signed two %vs for slot %v in round %d", e.Seat(), e.A.Kind, e.A.Slot, e.A.Round)
+		return fmt.Sprintf("operator %d signed two different entries for one %v (number %d, round %d)", e.Seat(), e.A.Kind, e.A.Number, e.A.Round)
 	}
 	return fmt.Sprintf("operator %d signed two batches numbered %d", e.Seat(), e.A.Header.Number)
 }
@@ -54,7 +53,7 @@ func (v *Verifier) Evidence(e *Evidence) error {
 		return err
 	}
 	for _, s := range []*Signed{&e.A, &e.B} {
-		if e.Entries && !s.InBatch() {
+		if e.Entries && !s.holds(s.leaf()) {
 			return fmt.Errorf("%w: the entry is not in the batch", ErrInvalid)
 		}
 		if err := v.Header(s.Header); err != nil && !errors.Is(err, ErrRetired) {
@@ -62,11 +61,11 @@ func (v *Verifier) Evidence(e *Evidence) error {
 		}
 	}
 	a, b := e.A.Header, e.B.Header
-	clash := a.Number == b.Number && a.Number > 0 && !bytes.Equal(a.Message(v.ID()), b.Message(v.ID()))
+	clash := a.Contradicts(b)
 	if e.Entries {
-		clash = e.A.Kind == e.B.Kind && e.A.Slot == e.B.Slot && e.A.Round == e.B.Round && e.A.Digest != e.B.Digest
+		clash = e.A.Contradicts(e.B.Entry)
 	}
-	if !clash || a.Seat != b.Seat || v.Key(a) != v.Key(b) || a.Shard != b.Shard || a.Incarnation() != b.Incarnation() || v.acrossRescue(a, b) {
+	if !clash || a.Seat != b.Seat || a.Roster != b.Roster || a.Shard != b.Shard || a.Epoch != b.Epoch {
 		return fmt.Errorf("%w: an honest operator could have signed both", ErrInvalid)
 	}
 	return nil

@@ -14,10 +14,10 @@ import (
 
 // The types of the PEM blocks in a File. Each ends in the version of its layout.
 const (
-	rosterBlock      = "ARK ROSTER V1"
-	certificateBlock = "ARK CERTIFICATE V1"
-	lookupBlock      = "ARK LOOKUP V1"
-	evidenceBlock    = "ARK EVIDENCE V1"
+	rosterBlock      = "ARK ROSTER V2"
+	certificateBlock = "ARK CERTIFICATE V2"
+	lookupBlock      = "ARK LOOKUP V2"
+	evidenceBlock    = "ARK EVIDENCE V2"
 )
 
 // laterBlock matches the types of block that a later version may write.

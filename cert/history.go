@@ -83,7 +83,7 @@ func (v *Verifier) consistent(certificates []*Certified) error {
 			continue
 		}
 		k := c.Checkpoint
-		if err := decided.add(shardSlot{k.Shard, k.Slot()}, k.Digest(), "the checkpoint"); err != nil {
+		if err := decided.add(shardSlot{k.Shard, record.Slot{Version: k.Number}}, k.Digest(), "the checkpoint"); err != nil {
 			return err
 		}
 	}

@@ -132,10 +132,3 @@ func (v *Verifier) rescuedSince(version uint64) error {
 	}
 	return nil
 }
-
-// acrossRescue reports whether a rescue came between two verified headers. Operators start afresh at one, so they may
-// contradict what they said before it.
-func (v *Verifier) acrossRescue(a, b *Header) bool {
-	chain := *v.chain.Load()
-	return chain[a.Roster-1].rescued != chain[b.Roster-1].rescued
-}

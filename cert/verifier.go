@@ -1,10 +1,9 @@
 // Package cert defines what operators sign, and checks it. With packages record and roster, it is all that a reader has to
 // trust. It does no I/O and reads no clock.
 //
-// Everything that an operator says about a slot is an [Entry]. It says many at once in a [Batch], and signs only the batch's
-// [Header], which holds their Merkle root. Most entries travel as a [Run], which says one thing about many records of a
-// [Bundle]. Nine votes for one record in one round are a proof, and nine endorsements are a certificate; both are a
-// [Quorum].
+// Everything that an operator says is an [Entry]. It says many at once in a [Batch], and signs only the batch's [Header],
+// which holds their Merkle root. Nine operators who say the same entry in one epoch are a [Quorum]. A quorum is a record's
+// certificate if its entry endorses that record, or a list of [Winners] that holds the record.
 //
 // A [Checkpoint] is certified in the same way and holds the root of a tree of all names, so a [Path] can stand in for a
 // record's own certificate, or show that there is no record. Nine [Statement]s, signed after a reader's nonce was drawn,

@@ -21,6 +21,9 @@ const (
 	// RosterName is the name whose records list the operators.
 	RosterName = "@roster"
 
+	// UnicodeVersion is the version of the tables by which this program judges international names.
+	UnicodeVersion = idna.UnicodeVersion
+
 	maxLabel  = 63
 	acePrefix = "xn--"
 )

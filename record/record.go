@@ -283,12 +283,6 @@ func (r *Record) Bytes() []byte { return r.raw }
 // Digest identifies the record, signatures included.
 func (r *Record) Digest() Digest { return r.digest }
 
-// Notice is what a claimant shows the operators ahead of a claim. It commits to the record, and gives nothing of it away.
-func (r *Record) Notice() Digest {
-	var buf [48]byte
-	return sha256.Sum256(append(append(buf[:0], "ark/notice\x00"...), r.digest[:]...))
-}
-
 // Slot returns the slot that the record competes for.
 func (r *Record) Slot() Slot { return Slot{r.name, r.Version} }
 

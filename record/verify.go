@@ -32,10 +32,15 @@ func (r *Record) signer(prev *Record) (Owner, error) {
 		return Owner{}, err
 	}
 	signer := r.Signer(prev)
+	return signer, r.checkShares(signer)
+}
+
+// checkShares checks that r has as many signatures as an owner needs, and that each names one of that owner's keys.
+func (r *Record) checkShares(signer Owner) error {
 	if signer.IsNobody() || len(r.Shares) != signer.Threshold || r.Shares[len(r.Shares)-1].Key >= len(signer.Keys) {
-		return Owner{}, fmt.Errorf("%w: needs exactly %d of %d keys", ErrBadSignature, signer.Threshold, len(signer.Keys))
+		return fmt.Errorf("%w: needs exactly %d of %d keys", ErrBadSignature, signer.Threshold, len(signer.Keys))
 	}
-	return signer, nil
+	return nil
 }
 
 // Verify checks that r may be certified: it is Authorised and, if it is a first claim, its name may be registered.
@@ -53,6 +58,10 @@ func (r *Record) Authorised(registry Digest, prev *Record) error {
 	if err != nil {
 		return err
 	}
+	return r.signedBy(registry, signer)
+}
+
+func (r *Record) signedBy(registry Digest, signer Owner) error {
 	message := r.Message(registry)
 	for i := range r.Shares {
 		if !signer.Keys[r.Shares[i].Key].Verify(message, &r.Shares[i].Signature) {
@@ -64,23 +73,39 @@ func (r *Record) Authorised(registry Digest, prev *Record) error {
 
 // VerifyAll returns records[i].Verify(registry, prevs[i]) for each i, in less than half the time if all are good.
 func VerifyAll(registry Digest, records, prevs []*Record) []error {
-	errs := make([]error, len(records))
+	return verifyTogether(registry, records, func(i int) (Owner, error) { return records[i].signer(prevs[i]) })
+}
+
+// VerifyClaims is VerifyAll for claims, each of which is signed by the owner that it names. Whether a claim follows a release,
+// or nothing, is left to the caller.
+func VerifyClaims(registry Digest, claims []*Record) []error {
+	return verifyTogether(registry, claims, func(i int) (Owner, error) {
+		if err := claims[i].Intact(); err != nil {
+			return Owner{}, err
+		}
+		return claims[i].Owner, claims[i].checkShares(claims[i].Owner)
+	})
+}
+
+func verifyTogether(registry Digest, records []*Record, signerOf func(i int) (Owner, error)) []error {
+	errs, signers := make([]error, len(records)), make([]Owner, len(records))
 	batch := ed25519.NewBatchVerifierWithCapacity(len(records)).ForceNoPublicKeyExpansion()
 	for i, r := range records {
-		var signer Owner
-		signer, errs[i] = r.signer(prevs[i])
+		signers[i], errs[i] = signerOf(i)
 		if errs[i] != nil {
 			continue
 		}
 		errs[i] = r.checkNewName()
 		message := r.Message(registry)
 		for j := range r.Shares {
-			batch.AddWithOptions(signer.Keys[r.Shares[j].Key][:], message, r.Shares[j].Signature[:], zip215)
+			batch.AddWithOptions(signers[i].Keys[r.Shares[j].Key][:], message, r.Shares[j].Signature[:], zip215)
 		}
 	}
 	if !batch.VerifyBatchOnly(rand.Reader) {
 		for i, r := range records {
-			errs[i] = r.Verify(registry, prevs[i])
+			if errs[i] == nil {
+				errs[i] = r.signedBy(registry, signers[i])
+			}
 		}
 	}
 	return errs

@@ -14,7 +14,7 @@ import (
 )
 
 // genesisFormat names the version of the genesis file, and starts the bytes of which the id is the hash.
-const genesisFormat = "ark/genesis/1"
+const genesisFormat = "ark/genesis/2"
 
 // ErrBadGenesis is wrapped by the error for a genesis file that is damaged or has been edited.
 var ErrBadGenesis = errors.New("bad genesis file")

@@ -24,6 +24,7 @@ type Operator struct {
 	Name       string           `json:"name"`
 	Country    string           `json:"country"`     // ISO 3166 code
 	Key        record.PublicKey `json:"key"`         // signs batches, statements and TLS handshakes
+	SealingKey SealingKey       `json:"sealing_key"` // unwraps this operator's shares of sealed claims
 	OfflineKey record.PublicKey `json:"offline_key"` // signs changes to the roster
 	Addrs      []string         `json:"addrs"`       // host:port, one for each shard
 }
@@ -33,6 +34,7 @@ func (o *Operator) Code(c *codec.Codec) {
 	c.String(&o.Name, 64)
 	c.String(&o.Country, 8)
 	o.Key.Code(c)
+	o.SealingKey.Code(c)
 	codec.List(c, &o.Addrs, MaxShards, func(addr *string, c *codec.Codec) { c.String(addr, 255) })
 }
 
@@ -97,6 +99,9 @@ func Parse(rec *record.Record) (*Roster, error) {
 		return nil, fmt.Errorf("%w: needs 4 to %d operators, and a quorum of their offline keys as its owner", ErrBadRoster, MaxSeats)
 	}
 	if err := r.Rules.Check(); err != nil {
+		return nil, err
+	}
+	if err := checkSealingKeys(r.Operators); err != nil {
 		return nil, err
 	}
 	for seat := range r.Operators {
@@ -175,7 +180,7 @@ func (r *Roster) Successor(rec *record.Record) (*Roster, error) {
 	}
 	changed := 0
 	for seat, o := range r.Operators {
-		if p := next.Operators[seat]; p.Key != o.Key || p.OfflineKey != o.OfflineKey {
+		if p := next.Operators[seat]; p.Key != o.Key || p.SealingKey != o.SealingKey || p.OfflineKey != o.OfflineKey {
 			changed++
 		}
 	}

@@ -88,16 +88,13 @@ func (m *History) Code(c *codec.Codec) { c.Uint64(&m.ID); codec.Pointers(c, &m.R
 // GetStatus requests a Status. It also serves to measure the round trip.
 type GetStatus struct {
 	ID uint64
-	// Ping is for a client that writes. An operator leaves out its checkpoint, release and links, and answers only once it has
-	// read the notices and records that the client sent before.
+	// Ping is for a client that writes. An operator leaves out its checkpoint, release and links.
 	Ping bool
 }
 
 func (m *GetStatus) Code(c *codec.Codec) {
 	c.Uint64(&m.ID)
-	if c.More() {
-		c.Bool(&m.Ping)
-	}
+	c.Bool(&m.Ping)
 }
 
 // A State is how far a server is from serving.
@@ -120,20 +117,25 @@ func (s State) String() string {
 
 // Status is a server's own account of itself. Only the checkpoint can be verified.
 type Status struct {
-	ID          uint64
-	State       State
-	Roster      uint64                    // version
-	Checkpoint  *cert.CertifiedCheckpoint // nil until it has one
-	Incarnation uint64
-	OpenSlots   int
-	Present     roster.Set // itself, and the live operators that it hears from
-	Convicted   roster.Set // those that it holds evidence against
+	ID         uint64
+	State      State
+	Roster     uint64                    // version
+	Checkpoint *cert.CertifiedCheckpoint // nil until it has one
+	Epoch      uint64                    // the number of the checkpoint at which it began
+	View       uint64
+	Leader     int        // the seat that leads that view
+	Height     uint64     // of the last block that is decided
+	Waiting    int        // writes that its desk has taken and not answered
+	Present    roster.Set // itself, and the live operators that it hears from
+	Convicted  roster.Set // those that it holds evidence against
 	// Progress of the current or last catch-up, in pages, and all that catching up has downloaded since the start.
 	PagesHave, PagesWant, BytesFetched uint64
 
 	Release string // the version of its software
 	// Links holds the round trip of its link to each seat, in microseconds. That is 0 for itself, and for a link that is down.
 	Links []int
+	// Lanes holds, for each seat, the cost of that seat's bundles that wait for this operator's receipt.
+	Lanes []int
 }
 
 // MaxRelease bounds Status.Release.
@@ -144,17 +146,19 @@ func (m *Status) Code(c *codec.Codec) {
 	codec.Uint(c, &m.State, math.MaxUint8)
 	c.Uint64(&m.Roster)
 	codec.Optional(&m.Checkpoint, c)
-	c.Uint64(&m.Incarnation)
-	c.Int(&m.OpenSlots)
+	c.Uint64(&m.Epoch)
+	c.Uint64(&m.View)
+	codec.Uint(c, &m.Leader, roster.MaxSeats-1)
+	c.Uint64(&m.Height)
+	c.Int(&m.Waiting)
 	codec.Uint(c, &m.Present, math.MaxUint16)
 	codec.Uint(c, &m.Convicted, math.MaxUint16)
 	c.Uint64(&m.PagesHave)
 	c.Uint64(&m.PagesWant)
 	c.Uint64(&m.BytesFetched)
-	if c.More() {
-		c.String(&m.Release, MaxRelease)
-		codec.List(c, &m.Links, roster.MaxSeats, func(roundTrip *int, c *codec.Codec) { c.Int(roundTrip) })
-	}
+	c.String(&m.Release, MaxRelease)
+	codec.List(c, &m.Links, roster.MaxSeats, func(roundTrip *int, c *codec.Codec) { c.Int(roundTrip) })
+	codec.List(c, &m.Lanes, roster.MaxSeats, func(cost *int, c *codec.Codec) { c.Int(cost) })
 }
 
 // GetRosters requests the changes to the roster after a version.

@@ -22,7 +22,7 @@ type Relay struct {
 	Client uint64  // the mirror's number for the connection
 	Source [8]byte // whom a request counts as: the same for all that come from one address
 	Number uint64  // of a request
-	// Message is a Notify, a Revealed, a Submit, a GetEvidence or a GetWarrants, or else a reply to one.
+	// Message is a Submit, a GetEvidence or a GetWarrants, or else a reply to one.
 	Message Message
 }
 
@@ -38,7 +38,7 @@ func (m *Relay) Code(c *codec.Codec) {
 		m.Message = blank(typ)
 	}
 	switch m.Message.(type) {
-	case *Notify, *Revealed, *Submit, *GetEvidence, *Outcome, *Refusal, *Evidence, *GetWarrants, *Warrants:
+	case *Submit, *GetEvidence, *Outcome, *Refusal, *Evidence, *GetWarrants, *Warrants, *Rosters:
 		m.Message.Code(c)
 	default:
 		c.Fail(errNotRelayed)

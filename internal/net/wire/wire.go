@@ -20,7 +20,7 @@ import (
 )
 
 // Version is the version of the protocol that these messages make up. The handshake agrees on it.
-const Version = 1
+const Version = 2
 
 // MaxMessage bounds an encoded message. A server may set a lower bound for its clients.
 const MaxMessage = 32 << 20
@@ -32,15 +32,14 @@ const outcomeType = 4
 
 // types gives each message its type byte. The numbers are part of the protocol.
 var types = [...]Message{
-	1: &Submit{}, 2: &Notify{}, 3: &Watch{}, outcomeType: &Outcome{}, 5: &Refusal{},
+	1: &Submit{}, 3: &Watch{}, outcomeType: &Outcome{}, 5: &Refusal{},
 	6: &Ask{}, 7: &Peek{}, 8: &Answer{}, 9: &Question{}, 10: &Statement{},
 	11: &GetHistory{}, 12: &History{}, 13: &GetStatus{}, 14: &Status{},
 	15: &GetRosters{}, 16: &Rosters{}, 17: &GetEvidence{}, 18: &Evidence{},
 	19: &Follow{}, 20: &Checkpoint{}, 21: &GetPages{}, 22: &Pages{},
-	23: &Batch{}, 24: &Pulse{}, 25: &Dossier{}, 26: &Want{}, 27: &Rejoin{}, 28: &Cleared{},
-	29: &Notices{}, 30: &Bundle{}, 31: &WantBundle{},
-	32: &Full{}, 33: &Relay{}, 34: &Taken{}, 35: &GetWarrants{}, 36: &Warrants{},
-	37: &Pledges{}, 38: &Padding{}, 39: &Revealed{},
+	32: &Full{}, 33: &Relay{}, 34: &Taken{}, 35: &GetWarrants{}, 36: &Warrants{}, 38: &Padding{},
+	40: &Pulse{}, 41: &Batch{}, 42: &Reports{}, 43: &Proposal{}, 44: &NewView{}, 45: &Leave{}, 46: &WantBlocks{}, 47: &Blocks{},
+	48: &Bundle{}, 49: &WantBundle{}, 50: &Copy{}, 51: &Shares{}, 52: &WantSnapshot{}, 53: &Snapshot{},
 }
 
 var typeByte = func() map[reflect.Type]byte {
@@ -103,7 +102,7 @@ func Append(buf []byte, m Message) ([]byte, error) {
 func Keeps(typ byte) bool {
 	if int(typ) < len(types) {
 		switch types[typ].(type) {
-		case *Batch, *Pulse, *Question, *Statement, *Ask, *Watch, *Want, *Refusal, *Notify, *Revealed, *Notices, *WantBundle, *Taken, *Padding:
+		case *Batch, *Pulse, *Reports, *Proposal, *Question, *Statement, *Ask, *Watch, *Refusal, *WantBundle, *Taken, *Padding:
 			return false
 		}
 	}

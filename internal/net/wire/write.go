@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/codec"
@@ -12,34 +11,20 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// MaxSubmit bounds the records in a Submit, the notices in a Notify, and the slots in a Watch.
+// MaxSubmit bounds each list of a Submit, and the slots in a Watch.
 const MaxSubmit = 1024
 
-// NoticeLife is the least time for which operators keep a notice.
-const NoticeLife = 10 * time.Second
-
-// Notify gives a seat the notices of claims that are to come: see record.Record.Notice. The seat passes each on to all its
-// peers and says nothing, or else sends a Refusal at once, whose Record is the notice.
-type Notify struct{ Notices []record.Digest }
-
-func (m *Notify) Code(c *codec.Codec) { codec.List(c, &m.Notices, MaxSubmit, (*record.Digest).Code) }
-
-// Revealed asks a seat to flag names whose claims have just been submitted to others. It has no reply.
-type Revealed struct{ Names []Flag }
-
-func (m *Revealed) Code(c *codec.Codec) { codec.List(c, &m.Names, MaxSubmit, (*Flag).Code) }
-
-// Submit offers records to a seat. For each, the seat sends an Outcome once the record's slot is decided, or a Refusal.
-// Submitting again is harmless.
+// Submit offers writes to a seat. For each, the seat sends an Outcome once the record's slot has a certified record, or a
+// Refusal. Submitting again is harmless. The writes are left encoded, so that a bad one is refused alone.
 type Submit struct {
-	// First asks the seat to bundle the records at once. Any other seat is a backup, and steps in only if the first does not.
-	First   bool
-	Records [][]byte // left encoded, so that a bad one is refused alone
+	Envelopes [][]byte // sealed claims
+	Updates   [][]byte // all other records
 }
 
 func (m *Submit) Code(c *codec.Codec) {
-	c.Bool(&m.First)
-	codec.List(c, &m.Records, MaxSubmit, func(raw *[]byte, c *codec.Codec) { c.Bytes(raw, 2*record.MaxSize) })
+	write := func(raw *[]byte, c *codec.Codec) { c.Bytes(raw, 2*record.MaxSize) }
+	codec.List(c, &m.Envelopes, MaxSubmit, write)
+	codec.List(c, &m.Updates, MaxSubmit, write)
 }
 
 // Watch asks for an Outcome for each slot, as soon as it is decided. It lapses after some seconds.
@@ -51,11 +36,15 @@ func (m *Watch) Code(c *codec.Codec) { codec.List(c, &m.Slots, MaxSubmit, (*reco
 type Outcome struct {
 	Slot      record.Slot
 	Certified *cert.Certified
+	// Bundled is the seat's word that it sent the client's write to its peers itself. A seat that drops its clients' writes can
+	// still pass on their outcomes, so being quick to answer does not show that a seat is worth using.
+	Bundled bool
 }
 
 func (m *Outcome) Code(c *codec.Codec) {
 	m.Slot.Code(c)
 	codec.Pointer(&m.Certified, c)
+	c.Bool(&m.Bundled)
 }
 
 // OutcomeSlot reports whether the message that begins with head is an Outcome, and for which slot.
@@ -70,11 +59,12 @@ func OutcomeSlot(head []byte) (slot record.Slot, ok bool) {
 // A Reason says why a request was refused.
 type Reason uint8
 
-// The reasons. The first three may pass with time.
+// The reasons. The first four may pass with time.
 const (
 	Overloaded    Reason = iota
 	NotReady             // starting, recovering, or unable to reach a quorum
 	FutureVersion        // the version before is not known to be certified
+	OldRoster            // the envelope must be sealed again, for the Rosters that the seat sends first
 	Malformed
 	TooLarge
 	BadName
@@ -83,12 +73,15 @@ const (
 	WrongParent
 	WrongShard
 	BadRoster
+	Unsealed // a claim came without an envelope
+	Void     // an envelope held no claim of this shard
 )
 
 var reasons = [...]error{
 	Overloaded:    errors.New("overloaded"),
 	NotReady:      errors.New("not ready"),
 	FutureVersion: errors.New("the version before this one is not certified"),
+	OldRoster:     errors.New("sealed for a roster that has been replaced"),
 	Malformed:     record.ErrMalformed,
 	TooLarge:      record.ErrTooLarge,
 	BadName:       record.ErrBadName,
@@ -97,13 +90,15 @@ var reasons = [...]error{
 	WrongParent:   record.ErrWrongParent,
 	WrongShard:    errors.New("the name is in another shard"),
 	BadRoster:     roster.ErrBadRoster,
+	Unsealed:      errors.New("a claim must be sealed"),
+	Void:          errors.New("the envelope holds no claim of this shard"),
 }
 
 func (r Reason) known() bool { return int(r) < len(reasons) }
 
 // Temporary reports whether the same request may succeed later. A reason that is newer than this release counts as
 // temporary, so that it is never taken for a verdict on a record.
-func (r Reason) Temporary() bool { return r <= FutureVersion || !r.known() }
+func (r Reason) Temporary() bool { return r <= OldRoster || !r.known() }
 
 // Err returns the error that r stands for.
 func (r Reason) Err() error {
@@ -121,8 +116,8 @@ func (r unknownReason) Error() string {
 
 // ReasonFor returns the reason that stands for err.
 func ReasonFor(err error) Reason {
-	for r := BadRoster; r > Malformed; r-- {
-		if errors.Is(err, reasons[r]) {
+	for r := range Reason(len(reasons)) {
+		if r != Malformed && errors.Is(err, reasons[r]) {
 			return r
 		}
 	}
@@ -132,7 +127,7 @@ func ReasonFor(err error) Reason {
 // A Refusal is one server's word, unsigned, that it did nothing with a request.
 type Refusal struct {
 	ID      uint64        // of the request, if it had one
-	Record  record.Digest // or record.Sum of the record submitted, or the notice given
+	Record  record.Digest // or the digest of the envelope or update submitted
 	Reason  Reason
 	RetryMS int // when to try again, if the reason is temporary
 }

@@ -22,7 +22,7 @@ import (
 )
 
 // FormatVersion is the version of the layout of both files.
-const FormatVersion = 1
+const FormatVersion = 2
 
 var (
 	// ErrStale means that the ledger has moved on from the checkpoint that an update builds on, or is doing so.

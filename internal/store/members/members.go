@@ -16,8 +16,8 @@ import (
 )
 
 var (
-	rostersFormat  = disk.Format{Kind: "rosters", Version: 1}
-	evidenceFormat = disk.Format{Kind: "evidence", Version: 1}
+	rostersFormat  = disk.Format{Kind: "rosters", Version: 2}
+	evidenceFormat = disk.Format{Kind: "evidence", Version: 2}
 )
 
 type certifiedList []*cert.Certified

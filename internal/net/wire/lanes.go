@@ -1,0 +1,236 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"math/bits"
+	"sync"
+
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// MaxBundle bounds the items of a bundle.
+const MaxBundle = 256
+
+// A Bundle is how writes enter the registry: a seat gathers those of its clients, and sends them to all its peers. It holds
+// envelopes or updates, and never both. It is not signed, since the connection shows who sent it and receipts name it by its hash.
+type Bundle struct {
+	Epoch     uint64
+	Seat      int
+	Number    uint64 // tells it from a bundle in which the seat has sent the same items before
+	Envelopes []seal.Envelope
+	Updates   []*record.Record
+
+	hash    sync.Once
+	id      record.Digest
+	digests []record.Digest
+}
+
+func (b *Bundle) Code(c *codec.Codec) {
+	b.origin(c)
+	codec.List(c, &b.Envelopes, MaxBundle, func(e *seal.Envelope, c *codec.Codec) { c.Bytes((*[]byte)(e), seal.MaxEnvelope) })
+	codec.Pointers(c, &b.Updates, MaxBundle)
+	if (len(b.Envelopes) == 0) == (len(b.Updates) == 0) {
+		c.Fail(errors.New("a bundle holds either envelopes or updates"))
+	}
+}
+
+func (b *Bundle) origin(c *codec.Codec) {
+	c.Uint64(&b.Epoch)
+	codec.Uint(c, &b.Seat, roster.MaxSeats-1)
+	c.Uint64(&b.Number)
+}
+
+// Len counts the items.
+func (b *Bundle) Len() int { return len(b.Envelopes) + len(b.Updates) }
+
+// Cost is what the bundle takes of its lane.
+func (b *Bundle) Cost() (cost int) {
+	for _, e := range b.Envelopes {
+		cost += e.Cost()
+	}
+	for _, r := range b.Updates {
+		cost += UpdateCost(r)
+	}
+	return cost
+}
+
+// UpdateCost is what an update takes of a lane: its length, or the price of checking its signatures if that is more.
+func UpdateCost(r *record.Record) int {
+	return max(len(r.Bytes()), seal.SignatureCost*max(len(r.Shares), 1))
+}
+
+// Digests returns those of the items.
+func (b *Bundle) Digests() []record.Digest {
+	b.hash.Do(b.identify)
+	return b.digests
+}
+
+// Key returns what receipts name the bundle by.
+func (b *Bundle) Key() BundleKey {
+	b.hash.Do(b.identify)
+	return BundleKey{Seat: b.Seat, Count: b.Len(), ID: b.id}
+}
+
+func (b *Bundle) identify() {
+	b.digests = make([]record.Digest, 0, b.Len())
+	for _, e := range b.Envelopes {
+		b.digests = append(b.digests, e.Digest())
+	}
+	for _, r := range b.Updates {
+		b.digests = append(b.digests, r.Digest())
+	}
+	all := codec.Append(append(make([]byte, 0, 40+32*b.Len()), "ark/bundle\x00"...), codec.Func(b.origin))
+	for i := range b.digests {
+		all = append(all, b.digests[i][:]...)
+	}
+	b.id = sha256.Sum256(all)
+}
+
+// A BundleKey names a bundle, and says what the log must know of it without having it.
+type BundleKey struct {
+	Seat  int // whose lane carries it
+	Count int // of its items
+	ID    record.Digest
+}
+
+func (k *BundleKey) Code(c *codec.Codec) {
+	codec.Uint(c, &k.Seat, roster.MaxSeats-1)
+	codec.Uint(c, &k.Count, MaxBundle)
+	k.ID.Code(c)
+}
+
+// A Receipt is one operator's word that it has stored a bundle.
+type Receipt struct {
+	Bundle BundleKey
+	Good   Selection // the envelopes of which it has a good share, or the updates that it has marked good
+	First  Selection // the updates that it has also marked first
+}
+
+func (r *Receipt) Code(c *codec.Codec) {
+	r.Bundle.Code(c)
+	r.Good.CodeFor(c, r.Bundle.Count)
+	r.First.CodeFor(c, r.Bundle.Count)
+}
+
+// A Selection picks some of a bundle's items: bit i of it stands for the item at index i.
+type Selection [MaxBundle / 64]uint64
+
+// All returns the selection of the first count items.
+func All(count int) (s Selection) {
+	for i := range s {
+		s[i] = 1<<min(max(count-64*i, 0), 64) - 1
+	}
+	return s
+}
+
+// Add picks one more.
+func (s *Selection) Add(index int) { s[index/64] |= 1 << (index % 64) }
+
+// Has reports whether the item at an index is picked.
+func (s Selection) Has(index int) bool { return s[index/64]>>(index%64)&1 == 1 }
+
+// With returns the items that either selection picks.
+func (s Selection) With(t Selection) Selection {
+	return Selection{s[0] | t[0], s[1] | t[1], s[2] | t[2], s[3] | t[3]}
+}
+
+// Without returns the items of s that t does not pick.
+func (s Selection) Without(t Selection) Selection {
+	return Selection{s[0] &^ t[0], s[1] &^ t[1], s[2] &^ t[2], s[3] &^ t[3]}
+}
+
+// Len counts the items picked.
+func (s Selection) Len() (n int) {
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+// Indexes yields the indexes picked, in order.
+func (s Selection) Indexes() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !yield(64*i + bits.TrailingZeros64(word)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Common returns the items that at least so many of the selections pick.
+func Common(selections []Selection, least int) (common Selection) {
+	for i := range common {
+		// After each step, pickedBy[k] has the items that k or more of the selections so far pick.
+		pickedBy := [roster.MaxSeats + 1]uint64{^uint64(0)}
+		for j := range selections {
+			for k := least; k > 0 && selections[j][i] != 0; k-- {
+				pickedBy[k] |= pickedBy[k-1] & selections[j][i]
+			}
+		}
+		common[i] = pickedBy[least]
+	}
+	return common
+}
+
+// The forms of an encoded selection. Nearly every one picks all items or none.
+const (
+	noItems uint8 = iota
+	allItems
+	someItems
+)
+
+// CodeFor is the layout for a bundle of count items: the form, and unless that says it all, one bit for each item.
+func (s *Selection) CodeFor(c *codec.Codec, count int) {
+	all, form := All(count), s.form(count)
+	codec.Uint(c, &form, someItems)
+	if form == someItems {
+		var buf [MaxBundle / 8]byte
+		for i, word := range s {
+			binary.LittleEndian.PutUint64(buf[8*i:], word)
+		}
+		c.Fixed(buf[:(all.Len()+7)/8])
+		for i := 0; i < len(s) && c.Reading(); i++ {
+			s[i] = binary.LittleEndian.Uint64(buf[8*i:])
+		}
+	} else if form == allItems && c.Reading() {
+		*s = all
+	}
+	if s.form(count) != form || s.With(all) != all {
+		c.Fail(errors.New("a selection goes beyond its bundle, or is not in its shortest form"))
+	}
+}
+
+func (s Selection) form(count int) uint8 {
+	switch s {
+	case Selection{}:
+		return noItems
+	case All(count):
+		return allItems
+	}
+	return someItems
+}
+
+// WantBundle asks an operator for a bundle that it has given a receipt for.
+type WantBundle struct{ Key BundleKey }
+
+func (m *WantBundle) Code(c *codec.Codec) { m.Key.Code(c) }
+
+// A Copy replies to WantBundle. It has no bundle if the sender lacks it.
+type Copy struct {
+	Key    BundleKey
+	Bundle *Bundle
+}
+
+func (m *Copy) Code(c *codec.Codec) {
+	m.Key.Code(c)
+	codec.Optional(&m.Bundle, c)
+}

@@ -1,0 +1,172 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"sync"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// These bound a report and a block. Any report fits in a block beside one of every other seat.
+const (
+	MaxReceipts = 256      // in a report
+	MaxReports  = 4096     // in a block, or in a Reports
+	SeatBytes   = 64 << 10 // the Size of one seat's reports in a block, together
+)
+
+// A Report is all that an operator has to put into the log at one moment. It is signed as an entry of one of its batches.
+type Report struct {
+	Number   uint64 // counts the operator's reports in this epoch, from 0
+	Receipts []Receipt
+	Tick     uint64    // the number of a checkpoint that it is time to end, or 0
+	Change   bool      // the operator knows of a roster that is newer than this epoch's
+	Rejoins  []*Rejoin // that peers have asked it to pass on
+	Done     bool      // it will endorse nothing more early in this epoch, and all that it has so endorsed is settled
+
+	Member cert.Member // shows that the operator said Entry
+}
+
+// Content is the layout of all but the Member.
+func (r *Report) Content(c *codec.Codec) {
+	c.Uint64(&r.Number)
+	codec.List(c, &r.Receipts, MaxReceipts, (*Receipt).Code)
+	c.Uint64(&r.Tick)
+	c.Bool(&r.Change)
+	codec.Pointers(c, &r.Rejoins, roster.MaxSeats)
+	c.Bool(&r.Done)
+}
+
+func (r *Report) Code(c *codec.Codec) {
+	r.Content(c)
+	r.Member.Code(c)
+}
+
+// Seat returns the report's author.
+func (r *Report) Seat() int { return r.Member.Header.Seat }
+
+// Entry returns what the author says to sign the report.
+func (r *Report) Entry() cert.Entry {
+	content := codec.Append(append(make([]byte, 0, 64+40*len(r.Receipts)), "ark/report\x00"...), codec.Func(r.Content))
+	return cert.Entry{Kind: cert.KindReport, Number: r.Number, Digest: sha256.Sum256(content)}
+}
+
+// Size is what the report counts as, against a seat's rate and its part of a block. It is no less than its encoding.
+func (r *Report) Size() int { return 600 + 104*len(r.Receipts) + 96*len(r.Rejoins) }
+
+// Reports go from their author to every operator, and from each operator to the leader.
+type Reports struct{ Reports []*Report }
+
+func (m *Reports) Code(c *codec.Codec) { codec.Pointers(c, &m.Reports, MaxReports) }
+
+// A Block is one step of the log.
+type Block struct {
+	Epoch, View, Height uint64
+	Parent              record.Digest // zero in an epoch's first block
+	// Next holds, for each seat, the number of its first report that is neither in this block nor in an earlier one.
+	Next    [roster.MaxSeats]uint64
+	Reports []*Report
+
+	hash   sync.Once
+	digest record.Digest
+}
+
+func (b *Block) Code(c *codec.Codec) {
+	c.Uint64(&b.Epoch)
+	c.Uint64(&b.View)
+	c.Uint64(&b.Height)
+	b.Parent.Code(c)
+	for seat := range b.Next {
+		c.Uint64(&b.Next[seat])
+	}
+	codec.Pointers(c, &b.Reports, MaxReports)
+}
+
+// Digest is what operators vote for.
+func (b *Block) Digest() record.Digest {
+	b.hash.Do(func() {
+		b.digest = sha256.Sum256(codec.Append(append(make([]byte, 0, 128+1024*len(b.Reports)), "ark/block\x00"...), b))
+	})
+	return b.digest
+}
+
+// Size is the sum of the reports' sizes, and a little for the rest.
+func (b *Block) Size() int {
+	size := 256
+	for _, r := range b.Reports {
+		size += r.Size()
+	}
+	return size
+}
+
+// A Proposal goes from the leader to every operator. It is not signed: the votes for it are.
+type Proposal struct {
+	Block *Block
+	// Opening comes with the first block of any view but 0. It holds nine leaves, of whose locks the block extends the highest.
+	Opening []*Leave
+}
+
+func (m *Proposal) Code(c *codec.Codec) {
+	codec.Pointer(&m.Block, c)
+	codec.Pointers(c, &m.Opening, roster.MaxSeats)
+}
+
+// NewView shows nine complaints of the view before. An operator sends it to all before it says anything in the new view.
+type NewView struct{ Complaints *cert.Quorum }
+
+func (m *NewView) Code(c *codec.Codec) { codec.Pointer(&m.Complaints, c) }
+
+// A Leave gives the leader of a new view an operator's lock: the highest nine prepares on which it has voted to commit.
+type Leave struct {
+	View   uint64
+	Lock   *cert.Quorum // nil if it has none
+	Member cert.Member  // shows that the operator said Entry
+}
+
+func (m *Leave) Code(c *codec.Codec) {
+	c.Uint64(&m.View)
+	codec.Optional(&m.Lock, c)
+	m.Member.Code(c)
+}
+
+// Locked returns the entry of the lock, which is the zero Entry if there is none.
+func (m *Leave) Locked() cert.Entry {
+	if m.Lock == nil {
+		return cert.Entry{}
+	}
+	return m.Lock.Entry
+}
+
+// Entry returns what the operator says to sign the leave.
+func (m *Leave) Entry() cert.Entry {
+	locked := m.Locked()
+	return cert.Entry{Kind: cert.KindLeave, Round: m.View, Digest: sha256.Sum256(codec.Append([]byte("ark/lock\x00"), &locked))}
+}
+
+// WantBlocks asks for the chain that ends at Tip, down to the block after the height Above. With no Tip, it asks for the
+// receiver's newest decision, and for the chain that ends there.
+type WantBlocks struct {
+	Above uint64
+	Tip   record.Digest
+}
+
+func (m *WantBlocks) Code(c *codec.Codec) {
+	c.Uint64(&m.Above)
+	m.Tip.Code(c)
+}
+
+// MaxBlocks bounds the blocks of one message.
+const MaxBlocks = 16
+
+// Blocks replies to WantBlocks. They come newest first, so that each is vouched for by the one before it.
+type Blocks struct {
+	Decision *cert.Quorum // nine commits, or nil
+	Blocks   []*Block
+}
+
+func (m *Blocks) Code(c *codec.Codec) {
+	codec.Optional(&m.Decision, c)
+	codec.Pointers(c, &m.Blocks, MaxBlocks)
+}
