@@ -47,7 +47,7 @@ type Source struct {
 	// ID is the same for an address in every process, so that an operator can tell apart the sources behind its mirrors.
 	ID [8]byte
 
-	Claims, Notices, Updates, Lookups, Requests, Bytes Budget
+	Claims, Updates, Lookups, Requests, Bytes Budget
 	// Asking counts the source's names that a mirror has yet to answer.
 	Asking atomic.Int64
 	// Turns holds a token for each of the source's requests that waits in a queue which all sources share. That bounds the
@@ -70,7 +70,7 @@ const turns = 32
 // NewSource returns a source whose budgets are whole.
 func NewSource(l Limits) *Source {
 	s := &Source{
-		Claims: NewBudget(l.Claims), Notices: NewBudget(l.Claims), Updates: NewBudget(l.Updates),
+		Claims: NewBudget(l.Claims), Updates: NewBudget(l.Updates),
 		Lookups: NewBudget(l.Lookups), Requests: NewBudget(l.Requests), Turns: make(chan struct{}, turns), handshakeTurn: make(chan struct{}, 1),
 	}
 	if l.Bytes > 0 {

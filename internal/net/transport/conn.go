@@ -68,16 +68,14 @@ const (
 )
 
 type conn struct {
-	raw        net.Conn
-	out        *corked
-	tls        *tls.Conn
-	in         *bufio.Reader
-	remote     Remote
-	limits     Limits
-	skip       func(head []byte) bool
-	renewer    renewer       // only the writer uses it
-	handshaken chan struct{} // closed when the handshake is over
-	first      wire.Message  // what came in the hello, until the reader takes it
+	raw     net.Conn
+	out     *corked
+	tls     *tls.Conn
+	in      *bufio.Reader
+	remote  Remote
+	limits  Limits
+	skip    func(head []byte) bool
+	renewer renewer // only the writer uses it
 
 	mu      sync.Mutex
 	queue   []*[]byte
@@ -259,7 +257,6 @@ func (c *conn) receiving(bytes int) {
 }
 
 func (c *conn) write(out []byte) error {
-	<-c.handshaken
 	c.renewer.renew(time.Now())
 	for part := range slices.Chunk(out, chunkBytes) {
 		c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
@@ -277,11 +274,6 @@ func (c *conn) write(out []byte) error {
 }
 
 func (c *conn) Recv() (wire.Message, error) {
-	if m := c.first; m != nil {
-		c.first = nil
-		return m, nil
-	}
-	<-c.handshaken
 	m, err := c.recv()
 	if err != nil {
 		c.mu.Lock()

@@ -67,15 +67,10 @@ func onlyEd25519(state tls.ConnectionState) error {
 	return nil
 }
 
-func newConn(raw net.Conn, cfg *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) *conn {
-	c := &conn{raw: raw, out: &corked{Conn: raw}, limits: Generous, renewer: renewer{socketOf(raw), time.Now()}, handshaken: make(chan struct{})}
+// handshake returns a connection that knows who is at its other end, or else closes the socket.
+func handshake(ctx context.Context, raw net.Conn, registry record.Digest, cfg *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, error) {
+	c := &conn{raw: raw, out: &corked{Conn: raw}, limits: Generous, renewer: renewer{socketOf(raw), time.Now()}}
 	c.tls, c.in = side(c.out, cfg), bufio.NewReader(plaintext{c})
-	return c
-}
-
-// shakeHands returns who is at the other end, or else closes the socket.
-func (c *conn) shakeHands(ctx context.Context, registry record.Digest) (Remote, error) {
-	defer close(c.handshaken)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	err := c.tls.HandshakeContext(ctx)
@@ -85,23 +80,17 @@ func (c *conn) shakeHands(ctx context.Context, registry record.Digest) (Remote, 
 	}
 	if err != nil {
 		c.raw.Close()
-		return Remote{}, err
+		return nil, err
 	}
-	remote := Remote{Addr: c.raw.RemoteAddr()}
+	c.remote = Remote{Addr: c.raw.RemoteAddr()}
 	if len(state.PeerCertificates) > 0 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-			remote.Key = record.PublicKey(key)
-			remote.Warrant = warrantIn(state.PeerCertificates[0], remote.Key, registry)
+			c.remote.Key = record.PublicKey(key)
+			c.remote.Warrant = warrantIn(state.PeerCertificates[0], c.remote.Key, registry)
 		}
 	}
-	remote.Version, remote.Shard = parseProtocol(state.NegotiatedProtocol)
-	return remote, nil
-}
-
-func handshake(ctx context.Context, raw net.Conn, registry record.Digest, cfg *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) (c *conn, err error) {
-	c = newConn(raw, cfg, side)
-	c.remote, err = c.shakeHands(ctx, registry)
-	return c, err
+	c.remote.Version, c.remote.Shard = parseProtocol(state.NegotiatedProtocol)
+	return c, nil
 }
 
 // A Dialer connects to the servers of one registry.
@@ -115,9 +104,6 @@ type Dialer struct {
 	// Skip, if set, is shown the first SkipBytes of each message that is longer. If it returns true, the message is dropped
 	// without being decoded or even copied.
 	Skip func(head []byte) bool
-	// Notices, of which there may be MaxEarlyNotices, reach the server as a Notify, a round trip before Dial returns. They travel in the
-	// clear, and the server then takes the client for anonymous.
-	Notices []record.Digest
 
 	versions []int // nil for those that this release speaks
 }
@@ -138,10 +124,10 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 	if versions == nil {
 		versions = spoken
 	}
-	cfg := config(d.Key, d.Warrant, append(protocols(d.Registry, versions, shard), noticeProtocols(d.Notices)...)...)
+	cfg := config(d.Key, d.Warrant, protocols(d.Registry, versions, shard)...)
 	if d.Key == nil {
 		// A crowd's handshakes are most of what it costs, and a post-quantum exchange adds a third and a second packet. It
-		// would hide nothing that the server is not told, and a claim is a secret only for a second.
+		// would hide nothing that the server is not told, and a claim is sealed in any case.
 		cfg.CurvePreferences = []tls.CurveID{tls.CurveP256} // which Go computes faster than X25519
 	}
 	c, err := handshake(ctx, raw, d.Registry, cfg, tls.Client)
@@ -188,7 +174,7 @@ func newAcceptor(registry record.Digest, key record.PrivateKey, versions, shards
 
 // Accept shakes hands on a new TCP connection, which it closes on failure. Otherwise the caller must close the Conn.
 func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, error) {
-	c, err := a.greet(ctx, raw)
+	c, err := handshake(ctx, raw, a.registry, a.config, tls.Server)
 	if err != nil {
 		return nil, err
 	}

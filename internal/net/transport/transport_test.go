@@ -141,19 +141,19 @@ func TestLimits(t *testing.T) {
 }
 
 func TestUnwantedMessagesAreSkipped(t *testing.T) {
-	notify := func(first byte, count int) *wire.Notify {
-		return &wire.Notify{Notices: slices.Repeat([]record.Digest{{first}}, count)}
+	submit := func(fill byte, size int) *wire.Submit {
+		return &wire.Submit{Updates: [][]byte{slices.Repeat([]byte{fill}, size)}}
 	}
 	unwanted := func(head []byte) bool { return slices.Contains(head, 0xee) }
 	client, server, err := connect(t, Dialer{Registry: registry, Skip: unwanted}, 2, record.PublicKey{}, Generous)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, m := range []*wire.Notify{notify(0xee, 1000), notify(1, 2), notify(0xee, 2), notify(0xee, 1)} {
+	for _, m := range []*wire.Submit{submit(0xee, 32000), submit(1, 64), submit(0xee, 64), submit(0xee, 32)} {
 		server.Send(m)
 	}
-	for _, want := range []*wire.Notify{notify(1, 2), notify(0xee, 1)} { // the last is too short to be shown
-		if m, err := client.Recv(); err != nil || !slices.Equal(m.(*wire.Notify).Notices, want.Notices) {
+	for _, want := range []*wire.Submit{submit(1, 64), submit(0xee, 32)} { // the last is too short to be shown
+		if m, err := client.Recv(); err != nil || !slices.Equal(m.(*wire.Submit).Updates[0], want.Updates[0]) {
 			t.Fatal(m, err)
 		}
 	}
@@ -216,7 +216,7 @@ func TestAReaderThatWaitsForRoomHoldsNoBuffer(t *testing.T) {
 	pool.reserved.Store(2 << 20)
 	_, server := pair(t, Limits{Message: 1 << 20, Queue: 1 << 20, Pool: pool})
 	c := server.(*conn)
-	notify, _ := wire.Append(binary.BigEndian.AppendUint32(nil, chunkBytes), &wire.Notify{})
+	notify, _ := wire.Append(binary.BigEndian.AppendUint32(nil, chunkBytes), &wire.Submit{})
 	c.in = bufio.NewReader(closing{bytes.NewReader(notify), c})
 
 	runtime.GC() // two collections empty the shared buffers

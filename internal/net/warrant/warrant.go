@@ -1,4 +1,4 @@
-// Package warrant is a seat's signed word that a mirror is its own. A client may give its notices and records to such a mirror
+// Package warrant is a seat's signed word that a mirror is its own. A client may give its writes to such a mirror
 // as it would to the operator, and count it as that seat. A warrant gives no vote, and no say in what a reader believes.
 package warrant
 

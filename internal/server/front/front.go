@@ -12,14 +12,14 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 // The longest that requests take. A connection that has begun one is not closed to make room until then.
 const (
 	readLife  = 4 * time.Second
 	WriteLife = 15 * time.Second
-	// noticeLife covers the claim that follows a notice, on the same connection.
-	noticeLife = wire.NoticeLife + WriteLife
 )
 
 // A Sender is the way back to a client.
@@ -56,8 +56,6 @@ func Converse(ctx context.Context, gated *admit.Conn, conn transport.Conn, handl
 // lifeOf returns how long a request may take, or 0 for a message that gives its connection no claim to stay.
 func lifeOf(m wire.Message) time.Duration {
 	switch m.(type) {
-	case *wire.Notify:
-		return noticeLife
 	case *wire.Submit:
 		return WriteLife
 	case *wire.Ask, *wire.Peek, *wire.Question, *wire.GetHistory, *wire.GetPages:
@@ -70,17 +68,14 @@ func lifeOf(m wire.Message) time.Duration {
 func Refuse(to Sender, source *admit.Source, m wire.Message, reason wire.Reason) {
 	var id uint64
 	switch m := m.(type) {
-	case *wire.Notify:
-		for _, notice := range m.Notices {
-			to.Send(refusal(0, notice, reason))
-		}
-		source.Requests.Charge(len(m.Notices))
-		return
 	case *wire.Submit:
-		for _, raw := range m.Records {
+		for _, raw := range m.Envelopes {
+			to.Send(refusal(0, seal.Envelope(raw).Digest(), reason))
+		}
+		for _, raw := range m.Updates {
 			to.Send(refusal(0, record.Sum(raw), reason))
 		}
-		source.Requests.Charge(len(m.Records))
+		source.Requests.Charge(len(m.Envelopes) + len(m.Updates))
 		return
 	case *wire.Ask:
 		id = m.ID
@@ -109,30 +104,49 @@ func refusal(id uint64, digest record.Digest, reason wire.Reason) *wire.Refusal 
 	return m
 }
 
-// A Shard says which records a server takes.
-type Shard struct{ Number, Of int }
+// A Shard says which writes a server takes.
+type Shard struct {
+	Number, Of int
+	Seats      roster.Size // decides the form of an envelope
+}
 
-// Screen refuses those of a client's records that can be refused at a glance, and returns the rest.
-func (sh Shard) Screen(to Sender, source *admit.Source, m *wire.Submit) []*record.Record {
-	records := make([]*record.Record, 0, len(m.Records))
-	for _, raw := range m.Records {
-		r, err := record.Parse(bytes.Clone(raw)) // a record that is kept must not keep its whole message
+// Screen refuses those of a client's writes that can be refused at a glance, and returns the rest. It returns copies, so that
+// whoever keeps a write does not keep the whole message with it.
+func (sh Shard) Screen(to Sender, source *admit.Source, m *wire.Submit) (envelopes []seal.Envelope, updates []*record.Record) {
+	refuse := func(digest record.Digest, reason wire.Reason) {
+		to.Send(refusal(0, digest, reason))
+		source.Requests.Charge(1)
+	}
+	for _, raw := range m.Envelopes {
+		e := seal.Envelope(raw)
+		if err := e.Check(sh.Seats); err != nil {
+			refuse(e.Digest(), wire.ReasonFor(err))
+			continue
+		}
+		paid := source.Claims.Take(1)
+		if paid {
+			envelopes = append(envelopes, bytes.Clone(e))
+		} else {
+			refuse(e.Digest(), wire.Overloaded)
+		}
+	}
+	for _, raw := range m.Updates {
+		r, err := record.Parse(bytes.Clone(raw))
 		switch {
 		case err != nil:
-			to.Send(refusal(0, record.Sum(raw), wire.ReasonFor(err)))
+			refuse(record.Sum(raw), wire.ReasonFor(err))
 		case r.Slot().Name.Shard(sh.Of) != sh.Number:
-			to.Send(refusal(0, r.Digest(), wire.WrongShard))
-		case r.Name == record.RosterName && r.Version == 1:
-			to.Send(refusal(0, r.Digest(), wire.BadRoster))
+			refuse(r.Digest(), wire.WrongShard)
+		case r.Version == 1:
+			refuse(r.Digest(), wire.Unsealed)
 		default:
-			paid := source.Writes(r.Version).Take(1)
+			paid := source.Updates.Take(1)
 			if paid {
-				records = append(records, r)
+				updates = append(updates, r)
 			} else {
-				to.Send(refusal(0, r.Digest(), wire.Overloaded))
+				refuse(r.Digest(), wire.Overloaded)
 			}
 		}
 	}
-	source.Requests.Charge(len(m.Records) - len(records))
-	return records
+	return envelopes, updates
 }

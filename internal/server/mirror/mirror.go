@@ -197,7 +197,7 @@ func (m *standalone) keepUplink(ctx context.Context, f *follower) {
 			return nil, err
 		}
 		return dial(ctx, seat)
-	}, func(uplink transport.Conn) { f.relay.Serve(ctx, uplink, m.verifier.Roster) })
+	}, func(uplink transport.Conn) { f.relay.Serve(ctx, uplink) })
 }
 
 func (m *standalone) awaitReady(ctx context.Context) {

@@ -1,9 +1,9 @@
-// Package relay lets a certified mirror stand in for its seat. It takes clients' notices and records, holds each source to its
-// budgets, and passes them on to the seat's operator over one connection. The operator's replies go back the same way.
+// Package relay lets a certified mirror stand in for its seat. It takes clients' writes, holds each source to its budgets, and
+// passes them on to the seat's operator over one connection. The operator's replies go back the same way.
 //
-// A client counts on its notice unless it hears otherwise, so nothing is dropped in silence. What cannot be passed on is
-// refused at once, and a notice that the operator is slow to take is refused then. If the connection to the operator breaks,
-// so does that of every client who has written through it, just as if they had been connected to the operator themselves.
+// A client that hears nothing waits before it turns to another seat, so nothing is dropped in silence. What cannot be passed on
+// is refused at once. If the connection to the operator breaks, so does that of every client who has written through it, just
+// as if they had been connected to the operator themselves.
 package relay
 
 import (
@@ -21,15 +21,12 @@ import (
 )
 
 const (
-	// NoticePatience is how long the operator has to take a notice, or a tenth of the rules' notice if that is longer. A refusal
-	// must come well within what a client waits.
-	NoticePatience = 150 * time.Millisecond
-	// reviewEvery is how often that is checked, and pingEvery how often the operator is asked how it stands.
-	reviewEvery, pingEvery = 25 * time.Millisecond, 250 * time.Millisecond
-	// maxUntaken bounds what the operator has yet to take, in notices and small records, and so the queue on the way to it.
+	// pingEvery is how often the operator is asked how it stands.
+	pingEvery = 250 * time.Millisecond
+	// maxUntaken bounds what the operator has yet to take, in small writes, and so the queue on the way to it.
 	maxUntaken = 16 << 10
-	// unitBytes is how much of a record counts as one small one.
-	unitBytes = 512
+	// unitBytes is how much of a write counts as one small one.
+	unitBytes = 1024
 )
 
 // Uplink holds the limits of the connection to the operator, which counts as dead after twenty pings with no reply.
@@ -43,11 +40,11 @@ type Seat struct {
 }
 
 // NewSeat returns a Seat whose relays refuse everything until they are given a connection.
-func NewSeat(key record.PrivateKey, w *warrant.Warrant, shards int) *Seat {
+func NewSeat(key record.PrivateKey, w *warrant.Warrant, shards int, seats roster.Size) *Seat {
 	s := &Seat{Key: key, Warrant: w}
 	for number := range shards {
 		s.Shards = append(s.Shards, &Relay{
-			shard:   front.Shard{Number: number, Of: shards},
+			shard:   front.Shard{Number: number, Of: shards, Seats: seats},
 			callers: map[uint64]*Caller{}, requests: map[uint64]*request{}, shares: map[*admit.Source]int{},
 		})
 	}
@@ -69,10 +66,8 @@ type Relay struct {
 }
 
 type request struct {
-	caller *Caller
+	source *admit.Source
 	cost   int
-	sent   time.Time
-	notify *wire.Notify // nil unless it gives notices, and they have not been refused
 }
 
 // A Client is a connection, or what stands for one. Its methods must not block.
@@ -87,21 +82,12 @@ type Caller struct {
 	client Client
 	source *admit.Source
 
-	// The rest is guarded by the Relay.
-	number  uint64 // 0 until something of it has been passed on
-	untaken int    // its requests on their way to the operator
+	number uint64 // 0 until something of it has been passed on; guarded by the Relay
 }
 
 // Join returns a Caller, which must Leave when its client has gone.
 func (r *Relay) Join(client Client, source *admit.Source) *Caller {
 	return &Caller{relay: r, client: client, source: source}
-}
-
-// Taken reports whether the operator has taken all that was passed on for the caller, and is still connected.
-func (c *Caller) Taken() bool {
-	c.relay.mu.Lock()
-	defer c.relay.mu.Unlock()
-	return c.untaken == 0 && c.relay.callers[c.number] == c
 }
 
 // Leave stops the replies.
@@ -114,22 +100,15 @@ func (c *Caller) Leave() {
 // Handle passes m on or refuses it if it is for the operator, and reports whether it was.
 func (c *Caller) Handle(m wire.Message) bool {
 	switch m := m.(type) {
-	case *wire.Notify:
-		paid := c.source.Notices.Take(len(m.Notices))
-		if paid {
-			c.pass(m, 1+len(m.Notices))
-		} else {
-			front.Refuse(c.client, c.source, m, wire.Overloaded)
-		}
-	case *wire.Revealed:
-		paid := c.source.Notices.Take(len(m.Names))
-		if paid {
-			c.pass(m, 1+len(m.Names))
-		}
 	case *wire.Submit:
-		screened, cost := &wire.Submit{First: m.First}, 0
-		for _, r := range c.relay.shard.Screen(c.client, c.source, m) {
-			screened.Records = append(screened.Records, r.Bytes())
+		envelopes, updates := c.relay.shard.Screen(c.client, c.source, m)
+		screened, cost := new(wire.Submit), 0
+		for _, e := range envelopes {
+			screened.Envelopes = append(screened.Envelopes, e)
+			cost += 1 + len(e)/unitBytes
+		}
+		for _, r := range updates {
+			screened.Updates = append(screened.Updates, r.Bytes())
 			cost += 1 + len(r.Bytes())/unitBytes
 		}
 		if cost > 0 {
@@ -166,9 +145,7 @@ func (r *Relay) send(c *Caller, m wire.Message, cost int) (_ wire.Reason, sent b
 	if c.number == 0 {
 		c.number = r.numbered
 	}
-	c.untaken++
-	notify, _ := m.(*wire.Notify)
-	r.callers[c.number], r.requests[r.numbered] = c, &request{c, cost, time.Now(), notify}
+	r.callers[c.number], r.requests[r.numbered] = c, &request{c.source, cost}
 	r.shares[c.source], r.cost = own, r.cost+cost
 	r.uplink.Send(&wire.Relay{Client: c.number, Source: c.source.ID, Number: r.numbered, Message: m})
 	return 0, true
@@ -190,15 +167,15 @@ func (r *Relay) Operator() *wire.Status {
 	return r.operator
 }
 
-// Serve relays over a connection to the operator until that fails. It calls current for the newest roster.
-func (r *Relay) Serve(ctx context.Context, uplink transport.Conn, current func() *roster.Roster) {
+// Serve relays over a connection to the operator until that fails.
+func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) {
 	r.mu.Lock()
 	r.uplink = uplink
 	r.mu.Unlock()
 	defer r.hangUp()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go r.supervise(ctx, uplink, current)
+	go ping(ctx, uplink)
 	for {
 		m, err := uplink.Recv()
 		if err != nil {
@@ -217,37 +194,15 @@ func (r *Relay) Serve(ctx context.Context, uplink transport.Conn, current func()
 	}
 }
 
-func (r *Relay) supervise(ctx context.Context, uplink transport.Conn, current func() *roster.Roster) {
-	ticker := time.NewTicker(reviewEvery)
-	defer ticker.Stop()
-	for pinged := (time.Time{}); ; {
-		if time.Since(pinged) >= pingEvery {
-			pinged = time.Now()
-			uplink.Send(&wire.GetStatus{})
-		}
-		for _, late := range r.overdue(max(NoticePatience, current().Rules.Notice()/10)) {
-			front.Refuse(late.caller.client, late.caller.source, late.notify, wire.NotReady)
-		}
+func ping(ctx context.Context, uplink transport.Conn) {
+	for ticks := time.Tick(pingEvery); ; {
+		uplink.Send(&wire.GetStatus{})
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-ticks:
 		}
 	}
-}
-
-// overdue returns the notices that the operator has been too slow to take, each once. They still count towards maxUntaken.
-func (r *Relay) overdue(patience time.Duration) (late []request) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now := time.Now()
-	for _, q := range r.requests {
-		if q.notify != nil && now.Sub(q.sent) > patience {
-			late = append(late, *q)
-			q.notify = nil
-		}
-	}
-	return late
 }
 
 func (r *Relay) taken(number uint64) {
@@ -258,11 +213,10 @@ func (r *Relay) taken(number uint64) {
 		return
 	}
 	delete(r.requests, number)
-	q.caller.untaken--
 	r.cost -= q.cost
-	r.shares[q.caller.source] -= q.cost
-	if r.shares[q.caller.source] == 0 {
-		delete(r.shares, q.caller.source)
+	r.shares[q.source] -= q.cost
+	if r.shares[q.source] == 0 {
+		delete(r.shares, q.source)
 	}
 }
 
@@ -280,7 +234,7 @@ func (r *Relay) reply(m *wire.Relay) {
 			c.source.Forged()
 		}
 	case *wire.Outcome: // a small claim of a name that is taken can fetch a large record
-		c.source.Writes(m.Slot.Version).Charge(len(m.Certified.Record.Bytes()) / (2 * unitBytes))
+		c.source.Writes(m.Slot.Version).Charge(len(m.Certified.Record.Bytes()) / unitBytes)
 	}
 	c.client.Send(m.Message)
 }
