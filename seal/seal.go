@@ -1,72 +1,112 @@
 // Package seal hides a claim until its place in the log is fixed.
+//
+// If operators could read a claim when it arrived, a lying one could claim the name first. So a claimant encrypts its
+// record, and splits the key into one share for each operator. Any f+1 shares give the key, and the f operators that may
+// lie learn nothing from theirs. Honest operators publish their shares only once the log has ordered the envelope.
+//
+// A claimant uses a [Sealer], and an operator an [Opener]. The bytes are specified under "Sealing" in docs/protocol.md.
 package seal
 
 import (
-	"errors"
+	"crypto/rand"
+	"encoding/binary"
+	"io"
+
+	"github.com/cloudflare/circl/dh/x25519"
 
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
-// ShareSize is the length of a Share.
-const ShareSize = 16
-
-// SignatureCost is the least that a write costs its lane for each signature.
-const SignatureCost = 1000
-
-// MaxEnvelope bounds an envelope.
-const MaxEnvelope = 8 * SignatureCost
-
-// ErrVoid means that an envelope holds no claim.
-var ErrVoid = errors.New("the envelope is void")
-
-// An Envelope is a sealed claim, as it travels.
-type Envelope []byte
-
-// Check reports whether e has the form of an envelope for so many seats. The other methods may be given only one that has.
-func (e Envelope) Check(size roster.Size) error { panic("unwritten") }
-
-// Digest covers every byte. It may be called on any bytes.
-func (e Envelope) Digest() record.Digest { panic("unwritten") }
-
-// Roster returns the version of the roster that e is sealed for.
-func (e Envelope) Roster() uint64 { panic("unwritten") }
-
-// Cost is what e takes of a lane.
-func (e Envelope) Cost() int { return max(len(e), SignatureCost) }
+const (
+	// longestName is a label of 63 characters and its suffix. Every claim is padded as if it had such a name.
+	longestName = 63 + len(record.Suffix)
+	// bodyStep divides the length of a body, which blurs the length of the claim's data.
+	bodyStep = 32
+)
 
 // A Sealer seals claims for one roster. It is safe for concurrent use.
-type Sealer struct{}
-
-// NewSealer draws a point, and works out what it shares with each operator.
-func NewSealer(registry record.Digest, r *roster.Roster) *Sealer { panic("unwritten") }
-
-// Seal returns a new envelope each time.
-func (s *Sealer) Seal(claim *record.Record) Envelope { panic("unwritten") }
-
-// A Share is one operator's part of an envelope's key.
-type Share [ShareSize]byte
-
-// An Opener is one operator's means of opening the envelopes of one shard and roster. It is safe for concurrent use.
-type Opener struct{}
-
-// NewOpener returns the Opener of the operator in a seat.
-func NewOpener(registry record.Digest, r *roster.Roster, shard, seat int, key record.PrivateKey) *Opener {
-	panic("unwritten")
+//
+// All envelopes of a Sealer carry the same point, which spares it and every operator a key exchange for each claim. It also
+// shows that they have one sender. A claimant who minds that can make a Sealer for each claim.
+type Sealer struct {
+	registry record.Digest
+	roster   *roster.Roster
+	random   io.Reader
+	point    x25519.Key
+	secrets  []x25519.Key // what the point shares with each seat
 }
 
-// Share unwraps the operator's share, and reports whether it is good. A bad one is returned as zeros.
-func (o *Opener) Share(e Envelope) (_ Share, good bool) { panic("unwritten") }
+// NewSealer draws a point, and works out what it shares with each operator.
+func NewSealer(registry record.Digest, r *roster.Roster) *Sealer {
+	return NewSealerWithRand(registry, r, rand.Reader)
+}
 
-// An Opening gathers the shares of one envelope.
-type Opening struct{}
+// NewSealerWithRand is NewSealer for simulations and test vectors, which must be repeatable. Whoever can predict random
+// can read the claims. The Sealer reads 32 bytes now and f+1 shares for each envelope, and panics if a read fails. It is
+// safe for concurrent use only if random is.
+func NewSealerWithRand(registry record.Digest, r *roster.Roster, random io.Reader) *Sealer {
+	s := &Sealer{registry: registry, roster: r, random: random, secrets: make([]x25519.Key, r.Size())}
+	private := x25519.Key(s.draw(x25519.Size))
+	x25519.KeyGen(&s.point, &private)
+	for seat, o := range r.Operators {
+		if !x25519.Shared(&s.secrets[seat], &private, (*x25519.Key)(&o.SealingKey)) {
+			panic("seal: a sealing key has small order, which roster.Parse does not allow")
+		}
+	}
+	return s
+}
 
-// Begin starts to open an envelope.
-func (o *Opener) Begin(e Envelope) Opening { panic("unwritten") }
+// Seal returns a new envelope each time. It does not judge the claim: operators do that once they have opened it.
+func (s *Sealer) Seal(claim *record.Record) Envelope {
+	shard := claim.Slot().Name.Shard(s.roster.Shards())
+	return s.enclose(shard, s.drawShares(), paddedBody(claim, s.roster.Size()))
+}
 
-// Offer takes a seat's share if it is good and still needed, and reports whether the opening now has enough.
-func (g *Opening) Offer(seat int, share Share) (enough bool) { panic("unwritten") }
+func (s *Sealer) draw(n int) []byte {
+	b := make([]byte, n)
+	if _, err := io.ReadFull(s.random, b); err != nil {
+		panic("seal: no randomness: " + err.Error())
+	}
+	return b
+}
 
-// Open returns the claims of openings that all have enough shares, with nil for each envelope that is void. It does not check
-// the owners' signatures.
-func (o *Opener) Open(all []Opening) []*record.Record { panic("unwritten") }
+// drawShares chooses the first f+1 shares at random, and works out the others from them.
+func (s *Sealer) drawShares() *codeword {
+	size, shares := s.roster.Size(), new(codeword)
+	drawn := s.draw(size.OneHonest() * ShareSize)
+	var known roster.Set
+	for seat := range size.OneHonest() {
+		shares[seat], known = Share(drawn[seat*ShareSize:]), known.With(seat)
+	}
+	shares.extend(known, size)
+	return shares
+}
+
+// paddedBody returns the body before encryption. Its length does not depend on the claim's name.
+func paddedBody(claim *record.Record, size roster.Size) []byte {
+	raw := claim.Bytes()
+	length := lengthSize + len(raw) - len(claim.Name) + longestName
+	length = (length + bodyStep - 1) / bodyStep * bodyStep
+	body := make([]byte, max(length, leastLength(claim)-bodyAt(size)))
+	binary.BigEndian.PutUint16(body, uint16(len(raw)))
+	copy(body[lengthSize:], raw)
+	return body
+}
+
+// enclose encrypts a body under the key that the shares make, and wraps each share for its seat.
+func (s *Sealer) enclose(shard int, shares *codeword, body []byte) Envelope {
+	size := s.roster.Size()
+	e := make(Envelope, bodyAt(size)+len(body))
+	binary.BigEndian.PutUint64(e, s.roster.Version())
+	copy(e[pointAt:], s.point[:])
+	for seat := range int(size) {
+		*e.commitment(seat) = e.commit(seat, &shares[seat])
+	}
+	bodyCipher(shares, size).XORKeyStream(e.body(size), body)
+	id := e.id(s.registry, shard, size)
+	for seat := range int(size) {
+		*e.wrapped(seat, size) = wrap(&shares[seat], &s.secrets[seat], &id, seat)
+	}
+	return e
+}

@@ -1,0 +1,137 @@
+package seal
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cloudflare/circl/dh/x25519"
+
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// ShareSize is the length of a Share.
+const ShareSize = 16
+
+// SignatureCost is the least that a write costs its lane for each signature.
+const SignatureCost = 1000
+
+// MaxEnvelope bounds an envelope.
+const MaxEnvelope = record.MaxKeys * SignatureCost
+
+// ErrVoid means that an envelope holds no claim.
+var ErrVoid = errors.New("the envelope is void")
+
+// A Share is one operator's part of an envelope's key.
+type Share [ShareSize]byte
+
+// An Envelope is a sealed claim, as it travels. For n seats it is:
+//
+//	roster       8 bytes: the version of the roster that it is sealed for
+//	point        32 bytes: the claimant's X25519 key
+//	commitments  n × 32 bytes: a hash of each share, by which anyone can tell a true share from a false one
+//	wrapped      n × 16 bytes: each share, encrypted for its seat
+//	body         the rest: the record's length, the record and padding, encrypted under a key that the shares make
+type Envelope []byte
+
+const (
+	pointAt       = 8
+	commitmentsAt = pointAt + x25519.Size
+	lengthSize    = 2 // of the record's length, with which a body starts
+)
+
+func wrappedAt(size roster.Size) int { return commitmentsAt + int(size)*sha256.Size }
+func bodyAt(size roster.Size) int    { return wrappedAt(size) + int(size)*ShareSize }
+
+func (e Envelope) point() *x25519.Key { return (*x25519.Key)(e[pointAt:]) }
+
+func (e Envelope) commitment(seat int) *record.Digest {
+	return (*record.Digest)(e[commitmentsAt+seat*sha256.Size:])
+}
+
+func (e Envelope) wrapped(seat int, size roster.Size) *Share {
+	return (*Share)(e[wrappedAt(size)+seat*ShareSize:])
+}
+
+func (e Envelope) body(size roster.Size) []byte { return e[bodyAt(size):] }
+
+// Check reports whether e has the form of an envelope for so many seats. The other methods may be given only one that has.
+func (e Envelope) Check(size roster.Size) error {
+	if least := bodyAt(size) + lengthSize; len(e) < least || len(e) > MaxEnvelope {
+		return fmt.Errorf("%w: an envelope for %d seats has %d to %d bytes, not %d", codec.ErrMalformed, size, least, MaxEnvelope, len(e))
+	}
+	if version := e.Roster(); version == 0 || version >= 1<<53 {
+		return fmt.Errorf("%w: no roster can have version %d", codec.ErrMalformed, version)
+	}
+	return nil
+}
+
+// Digest covers every byte. It may be called on any bytes.
+func (e Envelope) Digest() record.Digest { return hash("ark/envelope\x00", e) }
+
+// Roster returns the version of the roster that e is sealed for.
+func (e Envelope) Roster() uint64 { return binary.BigEndian.Uint64(e) }
+
+// Cost is what e takes of a lane.
+func (e Envelope) Cost() int { return max(len(e), SignatureCost) }
+
+// leastLength is the length that an envelope must have to hold a claim. A lane cannot see how many signatures it is paying
+// for, so a claim with several must be padded until its Cost covers them. Cost covers one at any length.
+func leastLength(claim *record.Record) int {
+	if len(claim.Shares) > 1 {
+		return len(claim.Shares) * SignatureCost
+	}
+	return 0
+}
+
+// id covers all of e but the wrapped shares, and says where e may be opened. The wrapping depends on it. Otherwise a liar
+// could put a claimant's wrapped shares into another envelope or another shard, have that ordered first, and learn the key.
+func (e Envelope) id(registry record.Digest, shard int, size roster.Size) record.Digest {
+	return hash("ark/envelope-id\x00", registry[:], []byte{byte(shard)}, e[:wrappedAt(size)], e.body(size))
+}
+
+// commit hashes a seat's share. The point is included so that one guess at a share cannot be tried on everybody's envelopes.
+func (e Envelope) commit(seat int, share *Share) record.Digest {
+	return hash("ark/envelope-share\x00", e.point()[:], []byte{byte(seat)}, share[:])
+}
+
+func (e Envelope) commitsTo(seat int, share *Share) bool {
+	return e.commit(seat, share) == *e.commitment(seat)
+}
+
+// wrap hides a share from all who lack the secret that the claimant shares with a seat. It is its own inverse.
+func wrap(share *Share, secret *x25519.Key, id *record.Digest, seat int) (wrapped Share) {
+	pad := hash("ark/envelope-wrap\x00", secret[:], id[:], []byte{byte(seat)})
+	subtle.XORBytes(wrapped[:], share[:], pad[:ShareSize])
+	return wrapped
+}
+
+// bodyCipher returns the stream that encrypts a body. Each envelope has its own key, so the counter can start at zero. The
+// body needs no tag, because nobody can unwrap a share of an envelope whose body has been changed.
+func bodyCipher(shares *codeword, size roster.Size) cipher.Stream {
+	seed := make([]byte, 0, len(shares)*ShareSize)
+	for _, share := range shares[:size.OneHonest()] {
+		seed = append(seed, share[:]...)
+	}
+	key := hash("ark/envelope-key\x00", seed)
+	block, _ := aes.NewCipher(key[:]) // any 32 bytes will do
+	return cipher.NewCTR(block, zeroCounter[:])
+}
+
+var zeroCounter [aes.BlockSize]byte
+
+func hash(purpose string, parts ...[]byte) (d record.Digest) {
+	h := sha256.New()
+	h.Write([]byte(purpose))
+	for _, part := range parts {
+		h.Write(part)
+	}
+	h.Sum(d[:0])
+	return d
+}
