@@ -36,7 +36,7 @@ func New(t testing.TB, shards int) *Registry {
 	for seat := range byte(seats) {
 		key, offline := record.KeyFromSeed([32]byte{1, seat}), record.KeyFromSeed([32]byte{2, seat})
 		g.Keys, g.OfflineKeys = append(g.Keys, key), append(g.OfflineKeys, offline)
-		operators = append(operators, roster.Operator{Key: key.Public(), OfflineKey: offline.Public(), Addrs: make([]string, shards)})
+		operators = append(operators, roster.Operator{Key: key.Public(), SealingKey: roster.SealingKeyOf(key), OfflineKey: offline.Public(), Addrs: make([]string, shards)})
 	}
 	first, err := roster.New(t.Name(), operators)
 	g.Must(err)
@@ -108,9 +108,9 @@ func (g *Registry) Import(fs disk.FS, names int) {
 
 // Certify returns a certificate for k.
 func (g *Registry) Certify(k *cert.Checkpoint) *cert.Quorum {
-	q := &cert.Quorum{Entry: cert.Entry{Kind: cert.Endorsement, Round: 2, Slot: k.Slot(), Digest: k.Digest()}}
+	q := &cert.Quorum{Entry: k.Entry()}
 	for seat, key := range g.Keys[:g.Size().Quorum()] {
-		header := cert.Header{Shard: k.Shard, Roster: 1, Seat: seat, Number: k.Number, Incarnations: make([]uint64, seats)}
+		header := cert.Header{Shard: k.Shard, Roster: 1, Seat: seat, Number: k.Number}
 		q.Members = append(q.Members, cert.NewBatch(g.ID(), key, header, []cert.Entry{q.Entry}).Signed(0).Member)
 	}
 	return q
