@@ -19,7 +19,7 @@ import (
 func (w *world) vectors() []vector {
 	return slices.Concat(
 		integerVectors(), signatureVectors(), w.recordVectors(), w.claimVectors(), genesisVectors(), w.batchVectors(),
-		w.bundleVectors(), w.certifiedVectors(), w.runVectors(), w.forgeryVectors(), w.checkpointVectors(), w.answerVectors(), w.rosterVectors(),
+		w.certifiedVectors(), w.winnerVectors(), w.forgeryVectors(), w.checkpointVectors(), w.answerVectors(), w.rosterVectors(),
 		w.historyVectors(), w.evidenceVectors(), w.fileVectors(), w.rescueVectors(),
 	)
 }
@@ -234,14 +234,25 @@ func (w *world) claimVectors() (vectors vectorList) {
 	first := must(record.Parse(forge(w.id(), named("😀"), signer{0, "alice"})))
 	add("an update, of a name that older rules allowed", ok, first.Next(), "alice").Previous = first.Bytes()
 	add("an update of nothing", invalid, first.Next(), "alice")
+
+	release := w.chain[0].Next()
+	release.Owner, release.Data = record.Owner{}, nil
+	released := must(release.Sign(w.id(), w.chain[0], key("alice")))
+	again := released.Next()
+	again.Owner = record.Sole(key("bob").Public())
+	add("a released name", ok, again, "bob").Previous = released.Bytes()
+	add("a released name, signed by its last owner", invalid, again, "alice").Previous = released.Bytes()
+	shared := named("alice")
+	shared.Owner = record.Owner{Threshold: 2, Keys: []record.PublicKey{key("alice").Public(), key("bob").Public()}}
+	add("signed by 1 of the 2 keys that it names", invalid, shared, "alice")
 	return vectors
 }
 
-// batchVectors are for operators, who hear whole batches, single entries, and quorums of votes.
+// batchVectors are for operators, who hear whole batches, single entries, and the quorums that run the log.
 func (w *world) batchVectors() (vectors vectorList) {
-	entries := []Entry{endorsement(w.chain[0]), endorsement(w.chain[1]), {Kind: Proposal, Round: MaxRound}}
+	entries := []Entry{EarlyEntry(w.chain[1]), EarlyEntry(w.chain[2]), {Kind: KindLeave, Round: 1<<53 - 1}}
 	batch := func(signedBy string, entries ...Entry) *Batch {
-		return NewBatch(w.id(), key(signedBy), Header{Roster: 1, Seat: 2, Number: 1, Incarnations: make([]uint64, 13)}, entries)
+		return NewBatch(w.id(), key(signedBy), Header{Roster: 1, Seat: 2, Number: 1}, entries)
 	}
 	good, forged := batch(holder(1, 2), entries...), batch("mallory", entries...)
 	miscounted := *good.Header
@@ -249,6 +260,8 @@ func (w *world) batchVectors() (vectors vectorList) {
 	miscounted.Signature = key(holder(1, 2)).Sign(miscounted.Message(w.id()))
 	vectors.add("batch", "three entries", ok, 3, good)
 	vectors.add("batch", "no entries", ok, 0, batch(holder(1, 2)))
+	vectors.add("batch", "an entry of each kind", ok, 8, batch(holder(1, 2), w.entries()...))
+	vectors.add("batch", "an entry of kind 8", malformed, 0, batch(holder(1, 2), Entry{Kind: KindLeave + 1}))
 	vectors.add("batch", "signed by another key", invalid, 0, forged)
 	vectors.add("batch", "another order", invalid, 0, &Batch{Header: good.Header, Entries: []Entry{entries[1], entries[0], entries[2]}})
 	vectors.add("batch", "another count", invalid, 0, &Batch{Header: &miscounted, Entries: entries})
@@ -257,11 +270,32 @@ func (w *world) batchVectors() (vectors vectorList) {
 	vectors.add("signed", "signed by another key", invalid, 0, new(forged.Signed(1)))
 	vectors.add("signed", "another entry's path", invalid, 0, &Signed{entries[0], good.Signed(1).Member})
 
-	vote := Entry{Kind: Vote, Round: 1, Slot: entries[0].Slot, Digest: entries[0].Digest}
-	vectors.add("quorum", "a proof", ok, uint64(Vote), w.quorum(1, vote))
-	vote.Digest = record.Digest{}
-	vectors.add("quorum", "nil votes", invalid, 0, w.quorum(1, vote))
+	for _, entry := range w.entries() {
+		if entry.Kind != KindWinners { // which comes with a place, and so only as some record's certificate
+			vectors.add("quorum", "of the kind "+entry.Kind.String(), ok, uint64(entry.Kind), w.quorum(1, entry))
+		}
+	}
+	prepare := w.entries()[KindPrepare]
+	relabelled := w.quorum(1, prepare)
+	relabelled.Kind = KindCommit
+	vectors.add("quorum", "prepares, passed off as commits", invalid, 0, relabelled)
+	vectors.add("quorum", "prepares of two epochs", invalid, 0, w.quorum(1, prepare, func(h *Header) { h.Epoch += uint64(h.Seat / 5) }))
 	return vectors
+}
+
+// entries returns one entry of each kind, in order.
+func (w *world) entries() []Entry {
+	digest := func(of string) record.Digest { return record.Sum([]byte(of)) }
+	return []Entry{
+		EarlyEntry(w.chain[1]),
+		endorsing(listOf(w.chain[0])),
+		w.checkpoint(5, w.names, 1).Entry(),
+		{Kind: KindReport, Number: 900, Digest: digest("a report")},
+		{Kind: KindPrepare, Number: 300, Round: 2, Digest: digest("a block")},
+		{Kind: KindCommit, Number: 300, Round: 2, Digest: digest("a block")},
+		{Kind: KindComplaint, Number: 1, Round: 2},
+		{Kind: KindLeave, Round: 3, Digest: digest("a lock")},
+	}
 }
 
 func (w *world) checkpointVectors() (vectors vectorList) {
@@ -276,6 +310,21 @@ func (w *world) checkpointVectors() (vectors vectorList) {
 	add("of shard 64", malformed, &CertifiedCheckpoint{Checkpoint: Checkpoint{Shard: 64}})
 	fifth := w.checkpoint(5, w.names, 1)
 	add("a flag of 2, before the certificate", malformed, fifth).Bytes[len(encode(&fifth.Checkpoint))] = 2
+	said := func(edit func(*Entry)) *CertifiedCheckpoint {
+		entry := fifth.Entry()
+		edit(&entry)
+		return &CertifiedCheckpoint{fifth.Checkpoint, w.quorum(1, entry)}
+	}
+	add("its digest, under another number", invalid, said(func(e *Entry) { e.Number++ }))
+	add("its digest, in round 1", invalid, said(func(e *Entry) { e.Round++ }))
+	add("its digest, in commits", invalid, said(func(e *Entry) { e.Kind = KindCommit }))
+	otherFold := *fifth
+	otherFold.Fold[0]++
+	add("another fold than the one that is certified", invalid, &otherFold)
+	add("signed by some in the epoch that it ends, and by some in the next", invalid, &CertifiedCheckpoint{fifth.Checkpoint, w.quorum(1, fifth.Entry(), func(h *Header) {
+		h.Epoch += uint64(h.Seat / 5 * 2)
+	})})
+	add("an empty start, with a fold", invalid, &CertifiedCheckpoint{Checkpoint: Checkpoint{Shard: 1, Fold: fifth.Fold}})
 	add("the import, with a certificate", invalid, w.certify(w.checkpoint(0, w.start, 1).Checkpoint, 0))
 
 	operators := slices.Clone(w.genesis.Roster.Operators[:4])
@@ -306,11 +355,19 @@ func (w *world) certifiedVectors() (vectors []vector) {
 	byPath := func(r *record.Record, number uint64, names tree, later ...*record.Record) *Certified {
 		return &Certified{Record: r, Later: later, Checkpoint: w.checkpoint(number, names, 1), Path: names.path(r.Slot().Name)}
 	}
-	wiped := func(h *Header) { h.Incarnations[3] = 1 }
+	entry, update := w.certificate(r, 1).Entry, w.chain[1]
+	early := func(edit func(*Entry)) *Certified {
+		entry := EarlyEntry(update)
+		edit(&entry)
+		return &Certified{Record: update, Certificate: w.quorum(1, entry)}
+	}
+	epoch := func(number uint64) func(*Header) { return func(h *Header) { h.Epoch = number } }
 
-	add("a certificate", ok, 0, w.certified(r, 1))
+	add("a certificate of the fold", ok, 0, w.certified(r, 1))
+	add("an early certificate", ok, 0, w.certified(update, 1))
 	add("in the other shard", ok, 0, w.certified(w.claim(elsewhere, "bob"), 1))
-	add("with a member that has recovered", ok, 0, w.certified(r, 1, wiped))
+	add("of the first epoch", ok, 0, w.certified(r, 1, epoch(0)))
+	add("of the last epoch that can be encoded", ok, 0, w.certified(update, 1, epoch(1<<53-1)))
 	add("under an earlier roster, by keys that are all still seated", ok, 1, edited(func(q *Quorum) {
 		q.Members = append(q.Members[1:], w.say(1, 9, q.Entry).Member)
 	}))
@@ -325,28 +382,31 @@ func (w *world) certifiedVectors() (vectors []vector) {
 	add("a rival under a checkpoint with a retired key", invalid, 1, byPath(rival, 5, w.names))
 	add("a quorum of 8", invalid, 0, edited(func(q *Quorum) { q.Members = q.Members[:8] }))
 	add("a quorum of 10", invalid, 0, edited(func(q *Quorum) { q.Members = append(q.Members, w.say(1, 9, q.Entry).Member) }))
-	add("a repeated seat", invalid, 0, last(w.say(1, 7, endorsement(r), func(h *Header) { h.Number++ })))
+	add("a repeated seat", invalid, 0, last(w.say(1, 7, entry, func(h *Header) { h.Number++ })))
 	add("seats out of order", invalid, 0, edited(func(q *Quorum) { slices.Reverse(q.Members) }))
-	add("a seat signed for by another's key", invalid, 0, last(w.say(1, 7, endorsement(r), func(h *Header) { h.Seat = 8 })))
-	add("a fourteenth seat", invalid, 0, last(w.say(1, 13, endorsement(r), func(h *Header) { h.Incarnations = make([]uint64, 14) })))
-	add("too few incarnations", invalid, 0, last(w.say(1, 8, endorsement(r), func(h *Header) { h.Incarnations = h.Incarnations[:9] })))
-	add("no incarnation of its own", malformed, 0, last(w.say(1, 8, endorsement(r), func(h *Header) { h.Incarnations = nil })))
-	add("an outdated incarnation, known to a later seat", invalid, 0, last(w.say(1, 8, endorsement(r), wiped)))
-	add("an outdated incarnation, known to an earlier seat", invalid, 0, edited(func(q *Quorum) { q.Members[0] = w.say(1, 0, q.Entry, wiped).Member }))
-	add("mixed rosters", invalid, 1, last(w.say(2, 8, endorsement(r))))
+	add("a seat signed for by another's key", invalid, 0, last(w.say(1, 7, entry, func(h *Header) { h.Seat = 8 })))
+	add("a fourteenth seat", invalid, 0, last(w.say(1, 13, entry)))
+	add("the last member is of a later epoch", invalid, 0, last(w.say(1, 8, entry, epoch(4))))
+	add("the last member is of an earlier epoch", invalid, 0, last(w.say(1, 8, entry, epoch(2))))
+	add("the first member is of another epoch", invalid, 0, edited(func(q *Quorum) { q.Members[0] = w.say(1, 0, entry, epoch(4)).Member }))
+	add("mixed epochs, and a retired key", invalid, 1, last(w.say(1, 8, entry, epoch(4))))
+	relabelled := w.say(1, 8, entry, epoch(2))
+	relabelled.Header.Epoch = 3
+	add("a member of an earlier epoch, relabelled", invalid, 0, last(relabelled))
+	add("mixed rosters", invalid, 1, last(w.say(2, 8, entry)))
 	add("roster 0", invalid, 0, w.certified(r, 0))
-	add("mixed rounds", invalid, 0, last(w.say(1, 8, Entry{Endorsement, 1, r.Slot(), r.Digest()})))
 	add("signed in the wrong shard", invalid, 0, w.certified(r, 1, func(h *Header) { h.Shard = 1 }))
-	add("a proof passed off as a certificate", invalid, 0, &Certified{Record: r, Certificate: w.quorum(1, Entry{Vote, 0, r.Slot(), r.Digest()})})
-	add("a rival's certificate", invalid, 0, &Certified{Record: rival, Certificate: w.quorum(1, endorsement(r))})
+	for kind := KindCheckpoint; kind <= KindLeave; kind++ {
+		add("a record's digest, in entries of the kind "+kind.String(), invalid, 0, early(func(e *Entry) { e.Kind = kind }))
+	}
+	add("an early certificate of round 1", invalid, 0, early(func(e *Entry) { e.Round = 1 }))
+	add("a rival's early certificate", invalid, 0, &Certified{Record: w.stolen(r), Certificate: w.certificate(update, 1)})
+	add("a rival's certificate", invalid, 0, &Certified{Record: rival, Certificate: w.certificate(r, 1)})
 	add("a rival under the winner's path", invalid, 0, byPath(rival, 5, w.names))
 	add("a rival linked to the winner's successor", invalid, 0, byPath(rival, 5, w.names, w.chain[1]))
 	add("an invented import", invalid, 0, byPath(rival, 0, tree{leafOf(rival)}))
-	otherName, otherVersion := endorsement(r), endorsement(r)
-	otherName.Slot.Name = record.HashName(unclaimed)
-	otherVersion.Slot.Version++
-	add("the right digest, under another name", invalid, 0, &Certified{Record: r, Certificate: w.quorum(1, otherName)})
-	add("the right digest, as another version", invalid, 0, &Certified{Record: r, Certificate: w.quorum(1, otherVersion)})
+	add("the right digest, under another name", invalid, 0, early(func(e *Entry) { e.Name = record.HashName(unclaimed) }))
+	add("the right digest, as another version", invalid, 0, early(func(e *Entry) { e.Number++ }))
 	add("a member beyond the end of its batch", invalid, 0, edited(func(q *Quorum) { q.Members[0].Index++ }))
 	add("a member's path is too long", invalid, 0, edited(func(q *Quorum) { q.Members[0].Path = make([]record.Digest, 1) }))
 	add("a member's path is too short", invalid, 0, edited(func(q *Quorum) { q.Members[1].Path = nil }))
@@ -366,13 +426,13 @@ func (w *world) certifiedVectors() (vectors []vector) {
 		name string
 		edit func(*Quorum, *Member)
 	}{
-		{"kind 3", func(q *Quorum, _ *Member) { q.Kind = Proposal + 1 }},
-		{"a round above the limit", func(q *Quorum, _ *Member) { q.Round = MaxRound + 1 }},
+		{"kind 8", func(q *Quorum, _ *Member) { q.Kind = KindLeave + 1 }},
+		{"an epoch of 2 to the 53", func(_ *Quorum, m *Member) { m.Header.Epoch = 1 << 53 }},
 		{"17 members", func(q *Quorum, _ *Member) { q.Members = slices.Repeat(q.Members, 17) }},
 		{"shard 64", func(_ *Quorum, m *Member) { m.Header.Shard = 64 }},
-		{"17 incarnations", func(_ *Quorum, m *Member) { m.Header.Incarnations = make([]uint64, 17) }},
-		{"a batch of 16385", func(_ *Quorum, m *Member) { m.Header.Count = MaxEntries + 1 }},
-		{"entry 16384 of a batch", func(_ *Quorum, m *Member) { m.Index = MaxEntries }},
+		{"seat 16", func(_ *Quorum, m *Member) { m.Header.Seat = 16 }},
+		{"a batch of 4097", func(_ *Quorum, m *Member) { m.Header.Count = MaxEntries + 1 }},
+		{"entry 4096 of a batch", func(_ *Quorum, m *Member) { m.Index = MaxEntries }},
 		{"a path of 33", func(_ *Quorum, m *Member) { m.Path = make([]record.Digest, 33) }},
 	} {
 		add(over.name, malformed, 0, edited(func(q *Quorum) {
@@ -414,7 +474,7 @@ func (w *world) answerVectors() (vectors []vector) {
 	}
 	except := func(list ...Exception) func(*Statement) { return one(func(s *Statement) { s.Exceptions = list }) }
 	show := func(r *record.Record, version uint64) func(*Ask, *Answer, *Item) {
-		return func(_ *Ask, _ *Answer, it *Item) { it.Record, it.Certificate = r, w.quorum(version, endorsement(r)) }
+		return func(_ *Ask, _ *Answer, it *Item) { it.Record, it.Certificate = r, w.certificate(r, version) }
 	}
 	from := func(names tree, number, version uint64) func(*Ask, *Answer, *Item) {
 		return func(ask *Ask, a *Answer, it *Item) {
@@ -466,10 +526,10 @@ func (w *world) answerVectors() (vectors []vector) {
 	add("an older record with its certificate", invalid, claimed, 0, nil, show(w.chain[0], 1))
 	add("another name's record with its certificate", invalid, unclaimed, 0, nil, show(w.chain[2], 1))
 	add("the checkpoint's own record, with a certificate", invalid, claimed, 0, nil, show(w.chain[1], 1))
-	add("a certificate and no record", invalid, unclaimed, 0, nil, func(_ *Ask, _ *Answer, it *Item) { it.Certificate = w.quorum(1, endorsement(w.chain[2])) })
+	add("a certificate and no record", invalid, unclaimed, 0, nil, func(_ *Ask, _ *Answer, it *Item) { it.Certificate = w.certificate(w.chain[2], 1) })
 	add("a record for a name that is absent", invalid, unclaimed, 0, nil, func(_ *Ask, _ *Answer, it *Item) { it.Record = w.chain[1] })
 	add("a newer record with a rival's certificate", invalid, claimed, 0, nil, func(_ *Ask, _ *Answer, it *Item) {
-		it.Record, it.Certificate = w.chain[2], w.quorum(1, endorsement(w.chain[1]))
+		it.Record, it.Certificate = w.chain[2], w.certificate(w.chain[1], 1)
 	})
 	add("a statement from a fourteenth seat", invalid, claimed, 0, one(func(s *Statement) { s.Seat = 13 }), nil)
 	add("two items for one name", invalid, claimed, 0, nil, func(_ *Ask, a *Answer, it *Item) { a.Items = append(a.Items, *it) })
@@ -512,9 +572,10 @@ func (d *draftRoster) content() record.Content {
 	}
 	content.Data = encode(codec.Func(func(c *codec.Codec) {
 		c.String(&d.label, 255)
-		for _, n := range []int{d.rules.NoticeMS, d.rules.ClaimBytes, d.rules.UpdateBytes, d.rules.BurstSeconds} {
+		for _, n := range []int{d.rules.ClaimBytes, d.rules.UpdateBytes, d.rules.RejoinCheckpoints} {
 			c.Constant(uint64(n))
 		}
+		c.String(&d.rules.Unicode, 255)
 		codec.List(c, &d.operators, roster.MaxSeats, (*roster.Operator).Code)
 	}))
 	return content
@@ -542,25 +603,43 @@ func (w *world) rosterVectors() (vectors vectorList) {
 	moved := edited(func(d *draftRoster) { d.operators[2].Addrs = []string{"b:1", "b:2"} })
 	add("a seat changes hands", ok, w.changes[0])
 	add("an operator moves", ok, moved)
-	ruled := func(notice, claims, updates, burst int) *Certified {
-		rules := roster.Rules{NoticeMS: notice, ClaimBytes: claims, UpdateBytes: updates, BurstSeconds: burst}
+	ruled := func(claims, updates, rejoin int, unicode string) *Certified {
+		rules := roster.Rules{ClaimBytes: claims, UpdateBytes: updates, RejoinCheckpoints: rejoin, Unicode: unicode}
 		return edited(func(d *draftRoster) { d.rules = rules })
 	}
 	const most = 1<<31 - 1
-	add("the lowest rules", ok, ruled(0, 10_000, 10_000, 1))
-	add("the highest rules", ok, ruled(5000, most, most, most))
-	add("a notice of 5001 ms", invalid, ruled(5001, 10_000, 10_000, 1))
-	add("9999 bytes of claims a second", invalid, ruled(0, 9999, 10_000, 1))
-	add("9999 bytes of updates a second", invalid, ruled(0, 10_000, 9999, 1))
-	add("no burst", invalid, ruled(0, 10_000, 10_000, 0))
-	add("2147483648 bytes of claims a second", invalid, ruled(0, most+1, 10_000, 1))
-	add("2147483648 bytes of updates a second", invalid, ruled(0, 10_000, most+1, 1))
-	add("a burst of 2147483648 seconds", invalid, ruled(0, 10_000, 10_000, most+1))
+	add("the lowest rules", ok, ruled(10_000, 10_000, 1, "1"))
+	add("the highest rules", ok, ruled(most, most, most, strings.Repeat("9", 16)))
+	add("9999 bytes of claims a second", invalid, ruled(9999, 10_000, 1, "1"))
+	add("9999 bytes of updates a second", invalid, ruled(10_000, 9999, 1, "1"))
+	add("no checkpoints between rejoins", invalid, ruled(10_000, 10_000, 0, "1"))
+	add("no version of Unicode", invalid, ruled(10_000, 10_000, 1, ""))
+	add("2147483648 bytes of claims a second", invalid, ruled(most+1, 10_000, 1, "1"))
+	add("2147483648 bytes of updates a second", invalid, ruled(10_000, most+1, 1, "1"))
+	add("2147483648 checkpoints between rejoins", invalid, ruled(10_000, 10_000, most+1, "1"))
+	add("a version of Unicode of 17 bytes", invalid, ruled(10_000, 10_000, 1, strings.Repeat("9", 17)))
+
+	sealing := func(k roster.SealingKey) *Certified {
+		return edited(func(d *draftRoster) { d.operators[3].SealingKey = k })
+	}
+	another, neighbour := roster.SealingKeyOf(key("a")), w.genesis.Roster.Operators[2].SealingKey
+	add("another sealing key", ok, sealing(another))
+	add("a sealing key with its top bit set", ok, sealing(withTopBit(another)))
+	add("a sealing key on the twist", ok, sealing(roster.SealingKey{2}))
+	add("one sealing key in two seats", invalid, sealing(neighbour))
+	add("another seat's sealing key, with its top bit set", invalid, sealing(withTopBit(neighbour)))
+	add("another seat's sealing key, plus the point of order 2", invalid, sealing(inverse(neighbour)))
+	add("two sealing keys at once", invalid, edited(func(d *draftRoster) {
+		d.operators[0].SealingKey, d.operators[1].SealingKey = another, roster.SealingKeyOf(key("b"))
+	}))
+	add("a seat changes hands, and another's sealing key with it", invalid, edited(func(d *draftRoster) {
+		d.operators[0], d.operators[1].SealingKey = operator("b"), another
+	}))
 	add("a rival of the change that is already known", invalid, moved).Follow = 1
 	add("certified by the roster that it makes", unknownRoster, w.certified(change, 2))
 	add("a version skipped", invalid, w.certified(w.changes[1].Record, 1))
 	add("signed by 8 offline keys", invalid, w.certified(must(change.With(change.Shares[:8])), 1))
-	add("signed, but not certified", invalid, &Certified{Record: change, Certificate: w.quorum(1, Entry{Vote, 0, change.Slot(), change.Digest()})})
+	add("signed, but not certified", invalid, &Certified{Record: change, Certificate: w.quorum(1, Entry{Kind: KindCommit, Number: 2, Digest: change.Digest()})})
 	add("two seats at once", invalid, edited(func(d *draftRoster) { d.operators[0].Key, d.operators[1].Key = a, b }))
 	add("two offline keys at once", invalid, edited(func(d *draftRoster) { d.operators[0].OfflineKey, d.operators[1].OfflineKey = a, b }))
 	add("one key in two seats", invalid, edited(func(d *draftRoster) { d.operators[0].Key = d.operators[1].Key }))
@@ -580,6 +659,20 @@ func (w *world) rosterVectors() (vectors vectorList) {
 		c.Data[bytes.Index(c.Data, w.genesis.Roster.Operators[0].Key[:])-1] = 2
 	}))
 	return vectors
+}
+
+func withTopBit(k roster.SealingKey) roster.SealingKey {
+	k[31] |= 0x80
+	return k
+}
+
+// inverse returns 1/u, which is the point u plus the point of order 2. The secret of either opens what is wrapped for the other.
+func inverse(u roster.SealingKey) roster.SealingKey {
+	prime := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
+	slices.Reverse(u[:])
+	new(big.Int).ModInverse(new(big.Int).SetBytes(u[:]), prime).FillBytes(u[:])
+	slices.Reverse(u[:])
+	return u
 }
 
 // stolen is a version after r that names Mallory as the owner, and that only she has signed.
@@ -622,32 +715,48 @@ func (w *world) evidenceVectors() (vectors []vector) {
 		}
 		vectors = append(vectors, vec)
 	}
-	one, other := endorsement(w.chain[0]), endorsement(w.claim(claimed, "mallory"))
-	later, vote, nextSlot := other, other, endorsement(w.chain[1])
-	later.Round, vote.Kind = 1, Vote
-	next, announce := func(h *Header) { h.Number++ }, func(h *Header) { h.Number = 0 }
+	one, other, nextSlot := EarlyEntry(w.chain[1]), EarlyEntry(w.stolen(w.chain[0])), EarlyEntry(w.chain[2])
+	next, nextEpoch := func(h *Header) { h.Number++ }, func(h *Header) { h.Epoch++ }
 	a := w.say(1, 4, one)
 
-	add("two endorsements in one round", ok, true, a, w.say(1, 4, other, next))
-	add("one key, under two rosters", ok, true, a, w.say(2, 4, other, next))
+	for _, entry := range w.entries() {
+		rival := entry
+		rival.Digest = other.Digest
+		add("two digests, in entries of the kind "+entry.Kind.String(), ok, true, w.say(1, 4, entry), w.say(1, 4, rival, next))
+	}
+	both := NewBatch(w.id(), key(holder(1, 4)), *a.Header, []Entry{one, other})
+	add("two rivals in one batch", ok, true, both.Signed(0), both.Signed(1))
 	add("by a key that has since been retired", ok, true, w.say(1, 0, one), w.say(1, 0, other, next))
-	b := w.bundle(w.claim(unclaimed, "bob"), w.chain[0])
-	byRun := w.runner(4, 8, endorsing(b, 1)).Selected(0, b, 1)
-	add("a run against a plain entry", ok, true, w.say(1, 4, other), byRun)
-	add("one entry, plain and by a run", invalid, true, a, byRun)
-	add("one entry, said again under the next roster", invalid, true, a, w.say(2, 4, one, next))
-	add("a record that the run leaves out", invalid, true, w.say(1, 4, other), w.runner(4, 8, endorsing(b, 0)).Selected(0, b, 1))
 	add("two batches under one number", ok, false, a, w.say(1, 4, nextSlot))
+	recounted := *a.Header
+	recounted.Count++
+	recounted.Signature = key(holder(1, 4)).Sign(recounted.Message(w.id()))
+	add("one root under one number, with two counts", ok, false, a, Signed{Member: Member{Header: &recounted}})
+
+	prepare := w.entries()[KindPrepare]
+	changed := func(name string, edit func(*Entry)) {
+		rival := prepare
+		rival.Digest[0]++
+		edit(&rival)
+		add(name, invalid, true, w.say(1, 4, prepare), w.say(1, 4, rival, next))
+	}
+	changed("another block in a later view", func(e *Entry) { e.Round++ })
+	changed("another block at the next height", func(e *Entry) { e.Number++ })
+	changed("a prepare for one block, and a commit for another", func(e *Entry) { e.Kind = KindCommit })
+	add("an early endorsement, and the fold's of a rival", invalid, true, a, w.say(1, 4, endorsing(listOf(w.stolen(w.chain[0]))), next))
 	add("the same thing twice", invalid, true, a, w.say(1, 4, one, next))
-	add("a change of mind in a later round", invalid, true, a, w.say(1, 4, later, next))
-	add("a vote and an endorsement", invalid, true, a, w.say(1, 4, vote, next))
 	add("two slots", invalid, true, a, w.say(1, 4, nextSlot, next))
+	add("one key, under two rosters", invalid, true, a, w.say(2, 4, other, next))
+	add("under a roster not yet followed", unknownRoster, true, w.say(3, 4, one), w.say(3, 4, other, next))
 	add("two operators", invalid, true, a, w.say(1, 5, other))
 	add("two holders of one seat", invalid, true, w.say(1, 0, one), w.say(2, 0, other))
-	add("two incarnations", invalid, true, a, w.say(1, 4, other, func(h *Header) { h.Incarnations[4]++ }))
+	add("rivals in two epochs", invalid, true, a, w.say(1, 4, other, nextEpoch))
+	add("one number in two epochs", invalid, false, a, w.say(1, 4, other, nextEpoch))
 	add("an entry that is not in its batch", invalid, true, a, Signed{other, a.Member})
 	add("a first entry that is not in its batch", invalid, true, Signed{other, a.Member}, a)
-	add("two names", invalid, true, a, w.say(1, 4, endorsement(w.claim(unclaimed, "bob")), next))
+	otherName := other
+	otherName.Name = record.HashName(unclaimed)
+	add("two names", invalid, true, a, w.say(1, 4, otherName, next))
 	add("one key in two seats", invalid, true, w.say(1, 0, one), w.say(7, 5, other))
 	vectors[len(vectors)-1].Follow = 6
 	add("a flag of 2", malformed, false, a, w.say(1, 4, nextSlot))
@@ -658,7 +767,6 @@ func (w *world) evidenceVectors() (vectors []vector) {
 	add("one batch twice", invalid, false, a, a)
 	add("two numbers", invalid, false, a, w.say(1, 4, other, next))
 	add("two shards", invalid, false, a, w.say(1, 4, other, func(h *Header) { h.Shard = 1 }))
-	add("two announcements", invalid, false, w.say(1, 4, one, announce), w.say(1, 4, other, announce))
 	add("framed by another key", invalid, false, a, w.say(1, 5, other, func(h *Header) { h.Seat = 4 }))
 	return vectors
 }

@@ -38,6 +38,7 @@ func TestAnEditedRecordDoesNotVerify(t *testing.T) {
 			"History":        v.History([]*record.Record{claim}),
 			"Verify":         claim.Verify(w.id(), nil),
 			"Verify, after":  w.chain[1].Verify(w.id(), claim),
+			"VerifyClaims":   record.VerifyClaims(w.id(), []*record.Record{claim})[0],
 			"VerifyAll, too": record.VerifyAll(w.id(), w.chain[1:2], []*record.Record{claim})[0],
 		} {
 			if name == "nothing" && err != nil || name != "nothing" && !errors.Is(err, record.ErrEdited) {
@@ -62,7 +63,7 @@ func TestCarelessCallsFailWithoutPanicking(t *testing.T) {
 	v := w.verifier(0)
 	ask, _ := w.lookup(claimed, 1)
 	second := func(_ any, err error) error { return err }
-	headless := &Quorum{Entry: endorsement(w.chain[0]), Members: make([]Member, 9)}
+	headless := &Quorum{Entry: EarlyEntry(w.chain[0]), Members: make([]Member, 9)}
 	for i, err := range []error{
 		second(new(Certified).MarshalBinary()),
 		second(new(Evidence).MarshalBinary()),
@@ -73,6 +74,7 @@ func TestCarelessCallsFailWithoutPanicking(t *testing.T) {
 		v.Certified(&Certified{Record: new(record.Record)}),
 		v.Certified(&Certified{Record: w.chain[0]}),
 		v.Certified(&Certified{Record: w.chain[0], Certificate: headless}),
+		v.Certified(&Certified{Record: w.chain[0], Certificate: &Quorum{Entry: Entry{Kind: KindWinners}}}),
 		v.Follow(nil),
 		v.Follow(new(Certified)),
 		v.History([]*record.Record{nil}),
@@ -98,7 +100,7 @@ func TestCarelessCallsFailWithoutPanicking(t *testing.T) {
 			t.Errorf("seat %d of roster %d counts as seated", h.Seat, h.Roster)
 		}
 	}
-	if got := fmt.Sprint(Kind(3).String(), ", ", new(Evidence).String()); got != "kind 3, incomplete evidence" {
+	if got := fmt.Sprint(Kind(8).String(), ", ", new(Evidence).String()); got != "kind 8, incomplete evidence" {
 		t.Error(got)
 	}
 }

@@ -19,9 +19,7 @@ type weakening struct {
 }
 
 var weakenings = map[string]weakening{
-	"count":     {"bundle.go", "append(b, r.Bundle[:]...), uint64(r.Count))", "append(b, r.Bundle[:]...), 0)", []string{countForgery}},
-	"runTag":    {"bundle.go", "merkle.LeafPrefix, runTag", "merkle.LeafPrefix, entryTag", []string{runTagForgery, runTagFraming}},
-	"bundleTag": {"bundle.go", "merkle.LeafPrefix, bundleTag", "merkle.LeafPrefix, entryTag", []string{bundleTagForgery}},
+	"count": {"winners.go", `"ark/winners\x00"...), uint64(count))`, `"ark/winners\x00"...), 0)`, []string{countForgery}},
 }
 
 var weakened = flag.String("weakened", "", "the rule that this build lacks; TestForgeriesPassWithoutTheirRule sets this for itself")

@@ -102,7 +102,6 @@ func (w *world) afterRescueVectors() (vectors vectorList) {
 	vectors.add("checkpoint", "of a rescue that is not known yet", unknownRoster, 0, restart).Follow = firstRescue - 1
 	vectors.add("checkpoint", "of a rescue, altered", unknownRoster, 0, &other).Follow = firstRescue
 	vectors.add("checkpoint", "of a rescue that another has followed", rescued, 0, restart).Follow = firstRescue + 1
-	vectors.add("bundle", "from before a rescue", retired, 0, NewBundle(w.id(), key(holder(7, 2)), 0, 7, 2, w.chain[:1])).Follow = firstRescue
 
 	answer := func(name, verdict string, edit func(*Answer)) {
 		ask, a := w.lookup(claimed, 8)
@@ -113,11 +112,11 @@ func (w *world) afterRescueVectors() (vectors vectorList) {
 	answer("from the checkpoint of a rescue", ok, func(a *Answer) { a.Checkpoint = restart })
 	answer("from a checkpoint that a rescue gave up", rescued, func(a *Answer) { a.Checkpoint = w.checkpoint(6, w.names, 7) })
 	answer("a newer record that a rescue gave up", rescued, func(a *Answer) {
-		a.Items[0].Record, a.Items[0].Certificate = w.chain[2], w.quorum(7, endorsement(w.chain[2]))
+		a.Items[0].Record, a.Items[0].Certificate = w.chain[2], w.certificate(w.chain[2], 7)
 	})
 
 	evidence := func(name, verdict string, a, b uint64) {
-		e := &Evidence{w.say(a, 4, endorsement(claim)), w.say(b, 4, endorsement(w.claim(claimed, "mallory"))), true}
+		e := &Evidence{w.say(a, 4, EarlyEntry(w.chain[1])), w.say(b, 4, EarlyEntry(w.stolen(claim))), true}
 		vectors.add("evidence", name, verdict, 4, e).Follow = firstRescue + 1
 	}
 	evidence("both from before a rescue", ok, 7, 7)

@@ -3,6 +3,7 @@ package cert
 import (
 	"bytes"
 	"crypto/sha256"
+	_ "embed"
 	"encoding/json"
 	"encoding/pem"
 	"fmt"
@@ -24,19 +25,39 @@ type draftGenesis struct {
 // text gives the file the id that docs/protocol.md defines, so that only the rule under test can refuse it.
 func (d *draftGenesis) text() string {
 	first := record.Sum(forge(record.Digest{}, d.content()))
-	id := record.Digest(sha256.Sum256(codec.Append([]byte("ark/genesis/1\x00"), codec.Func(func(c *codec.Codec) {
+	id := record.Digest(sha256.Sum256(codec.Append([]byte("ark/genesis/2\x00"), codec.Func(func(c *codec.Codec) {
 		first.Code(c)
 		codec.List(c, &d.imported, 255, (*record.Digest).Code)
 		codec.List(c, &d.mirrors, 255, func(addr *string, c *codec.Codec) { c.String(addr, 255) })
 	}))))
-	const layout = `{"format":"ark/genesis/1","id":"%v","label":%s,"rules":%s,"operators":%s,"imported":%s,"mirrors":%s}`
+	const layout = `{"format":"ark/genesis/2","id":"%v","label":%s,"rules":%s,"operators":%s,"imported":%s,"mirrors":%s}`
 	quote := func(v any) []byte { return must(json.Marshal(v)) }
 	return fmt.Sprintf(layout, id, quote(d.label), quote(d.rules), quote(d.operators), quote(d.imported), quote(d.mirrors))
 }
 
+// The X25519 points of small order: 0, 1, the two of order 8, p-1, and then 0 and 1 again in other spellings.
+var smallOrderSealingKeys = []string{
+	strings.Repeat("00", 32),
+	"01" + strings.Repeat("00", 31),
+	"e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+	"5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+	"ec" + strings.Repeat("ff", 30) + "7f",
+	"ed" + strings.Repeat("ff", 30) + "7f",
+	"ee" + strings.Repeat("ff", 30) + "7f",
+	"01" + strings.Repeat("00", 30) + "80",
+}
+
+// These were written by the last release of protocol version 1, and were good then.
+var (
+	//go:embed testdata/version1-genesis.json
+	version1Genesis string
+	//go:embed testdata/version1-certificate.pem
+	version1Certificate string
+)
+
 func genesisVectors() (vectors []vector) {
 	draft := func(seats int, edit func(*draftGenesis)) string {
-		d := draftGenesis{draftRoster{label: "\ufffd", rules: roster.Rules{ClaimBytes: 20_000, UpdateBytes: 10_000, BurstSeconds: 1}}, []record.Digest{}, []string{}}
+		d := draftGenesis{draftRoster{label: "\ufffd", rules: roster.Rules{ClaimBytes: 20_000, UpdateBytes: 10_000, RejoinCheckpoints: 1, Unicode: "15.0.0"}}, []record.Digest{}, []string{}}
 		for seat := range seats {
 			d.operators = append(d.operators, operator(holder(1, seat)))
 		}
@@ -67,7 +88,8 @@ func genesisVectors() (vectors []vector) {
 		}
 		return strings.Replace(plain, from, to, 1)
 	}
-	firstKey := operator(holder(1, 0)).Key.String()
+	firstKey, firstSealingKey := operator(holder(1, 0)).Key.String(), operator(holder(1, 0)).SealingKey.String()
+	const rejoin = `"rejoin_checkpoints":`
 
 	add("4 operators", ok, plain)
 	add("16 operators", ok, draft(16, same))
@@ -75,16 +97,19 @@ func genesisVectors() (vectors []vector) {
 	add("a label that looks like JSON", ok, draft(4, func(d *draftGenesis) { d.label = `\": "<a>", "b\` }))
 	add("spaces, escapes and another order", ok, "\n"+strings.Replace(edited(`,"mirrors":[]`, " "), `{"format"`, `{ "\u006dirrors" : [ ],"format"`, 1)+"\n")
 
-	add("format 2", unsupported, edited("ark/genesis/1", "ark/genesis/2"))
-	add("format 2, with another layout", unsupported, `{"seats":13,"id":7,"format":"ark/genesis/2"}`)
-	add("no format", invalid, edited(`"format":"ark/genesis/1",`, ""))
-	add("an empty format", unsupported, edited("ark/genesis/1", ""))
-	add("a number for the format", invalid, edited(`"ark/genesis/1"`, "1"))
+	add("protocol version 1", unsupported, version1Genesis)
+	add("format 3", unsupported, edited("ark/genesis/2", "ark/genesis/3"))
+	add("format 3, with another layout", unsupported, `{"seats":13,"id":7,"format":"ark/genesis/3"}`)
+	add("no format", invalid, edited(`"format":"ark/genesis/2",`, ""))
+	add("an empty format", unsupported, edited("ark/genesis/2", ""))
+	add("a number for the format", invalid, edited(`"ark/genesis/2"`, "1"))
 
 	add("another label", invalid, edited("\ufffd", "other"))
 	add("another key", invalid, edited(firstKey, key("mallory").Public().String()))
 	add("another address", invalid, edited("a:1", "b:1"))
-	add("another rule", invalid, edited(`"notice_ms":0`, `"notice_ms":1`))
+	add("another sealing key", invalid, edited(firstSealingKey, roster.SealingKeyOf(key("mallory")).String()))
+	add("another rule", invalid, edited(rejoin+"1", rejoin+"2"))
+	add("another version of Unicode", invalid, edited("15.0.0", "16.0.0"))
 	add("an import added", invalid, edited(`"imported":[]`, `"imported":`+imports))
 	add("a mirror added", invalid, edited(`"mirrors":[]`, `"mirrors":["m:1"]`))
 
@@ -96,19 +121,22 @@ func genesisVectors() (vectors []vector) {
 	add("an operator's unknown member", invalid, edited(`"name"`, `"note":"","name"`))
 	add("a missing list", invalid, edited(`"imported":[],`, ""))
 	add("a missing string", invalid, edited(`"country":"",`, ""))
-	add("a missing rule", invalid, edited(`"notice_ms":0,`, ""))
-	add("an unknown rule", invalid, edited(`"notice_ms"`, `"note":0,"notice_ms"`))
-	add("a string for a rule", invalid, edited(`"burst_s":1`, `"burst_s":"1"`))
-	add("a rule with a fraction", invalid, edited(`"burst_s":1`, `"burst_s":1.0`))
-	add("a rule with an exponent", invalid, edited(`"burst_s":1`, `"burst_s":1e0`))
-	add("a rule that is -256, for 0", invalid, edited(`"notice_ms":0`, `"notice_ms":-256`))
-	add("a rule of 400 digits", invalid, edited(`"burst_s":1`, `"burst_s":`+strings.Repeat("9", 400)))
+	add("a missing sealing key", invalid, edited(`"sealing_key":"`+firstSealingKey+`",`, ""))
+	add("a missing rule", invalid, edited(rejoin+"1,", ""))
+	add("an unknown rule", invalid, edited(rejoin, `"notice_ms":0,`+rejoin))
+	add("a string for a rule", invalid, edited(rejoin+"1", rejoin+`"1"`))
+	add("a number for the version of Unicode", invalid, edited(`"15.0.0"`, "15"))
+	add("a rule with a fraction", invalid, edited(rejoin+"1", rejoin+"1.0"))
+	add("a rule with an exponent", invalid, edited(rejoin+"1", rejoin+"1e0"))
+	add("a rule that is -255, for 1", invalid, edited(rejoin+"1", rejoin+"-255"))
+	add("a rule of 400 digits", invalid, edited(rejoin+"1", rejoin+strings.Repeat("9", 400)))
 	add("a null list", invalid, edited(`"imported":[]`, `"imported":null`))
 	add("a null string", invalid, edited(`"country":""`, `"country":null`))
 	add("a null operator", invalid, edited(`"operators":[`, `"operators":[null,`))
 	add("a number for a mirror", invalid, edited(`"mirrors":[]`, `"mirrors":[1]`))
 	add("a list for a key", invalid, edited(`"`+firstKey+`"`, `["`+firstKey+`"]`))
 	add("a key in upper case", invalid, edited(firstKey, strings.ToUpper(firstKey)))
+	add("a sealing key in upper case", invalid, edited(firstSealingKey, strings.ToUpper(firstSealingKey)))
 	add("a key with two digits too many", invalid, edited(firstKey, firstKey+"00"))
 	add("half a surrogate pair", invalid, edited("\ufffd", `\ud800`))
 	add("trailing data", invalid, plain+"{}")
@@ -117,7 +145,12 @@ func genesisVectors() (vectors []vector) {
 
 	add("3 operators", invalid, draft(3, same))
 	add("17 operators", invalid, draft(17, same))
-	add("no burst", invalid, draft(4, func(d *draftGenesis) { d.rules.BurstSeconds = 0 }))
+	add("no checkpoints between rejoins", invalid, draft(4, func(d *draftGenesis) { d.rules.RejoinCheckpoints = 0 }))
+	add("no version of Unicode", invalid, draft(4, func(d *draftGenesis) { d.rules.Unicode = "" }))
+	add("one sealing key in two seats", invalid, draft(4, func(d *draftGenesis) { d.operators[0].SealingKey = d.operators[3].SealingKey }))
+	for _, u := range smallOrderSealingKeys {
+		add("a sealing key of small order, "+u, invalid, draft(4, func(d *draftGenesis) { d.operators[1].SealingKey = roster.SealingKey(unhex(u)) }))
+	}
 	add("no shards", invalid, draft(4, addrs()))
 	add("65 shards", invalid, draft(4, addrs(slices.Repeat([]string{"a"}, 65)...)))
 	add("an address of 256 bytes", invalid, draft(4, addrs(long(256))))
@@ -151,7 +184,7 @@ func (w *world) fileVectors() (vectors []vector) {
 	}
 	claim, rival, theft := w.chain[0], w.claim(claimed, "mallory"), w.stolen(w.chain[0])
 	one, change := certified(claim), text(File{Changes: w.changes[:1]})
-	lie := &Evidence{w.say(1, 4, endorsement(claim)), w.say(1, 4, endorsement(rival)), true}
+	lie := &Evidence{w.say(1, 4, EarlyEntry(w.chain[1])), w.say(1, 4, EarlyEntry(theft)), true}
 	evidence := text(File{Evidence: []*Evidence{lie}})
 	linked := w.certified(theft, 1)
 	linked.Record, linked.Later = claim, []*record.Record{theft}
@@ -172,20 +205,22 @@ func (w *world) fileVectors() (vectors []vector) {
 	add("checkpoints of one number, in two shards", ok, of(byPath(w.chain[1], 5, w.names), otherShard))
 	add("a theft, which nothing in the file can show", ok, certified(theft))
 
-	add("version 2", unsupported, strings.ReplaceAll(evidence, " V1-", " V2-"))
-	add("a new kind of block", unsupported, strings.ReplaceAll(evidence, "EVIDENCE", "NOTICE"))
+	add("a certificate of protocol version 1", unsupported, version1Certificate)
+	add("a block of version 1, after a good one", unsupported, one+strings.ReplaceAll(evidence, " V2-", " V1-"))
+	add("version 3", unsupported, strings.ReplaceAll(evidence, " V2-", " V3-"))
+	add("a new kind of block", unsupported, strings.ReplaceAll(evidence, "EVIDENCE", "NOVELTY"))
 	laterRecord := encode(w.certified(claim, 1))
 	laterRecord[bytes.Index(laterRecord, claim.Bytes())] = 2
-	add("a record of format 2", unsupported, string(pem.EncodeToMemory(&pem.Block{Type: "ARK CERTIFICATE V1", Bytes: laterRecord})))
-	add("no version", malformed, strings.ReplaceAll(evidence, " V1-", "-"))
+	add("a record of format 2", unsupported, string(pem.EncodeToMemory(&pem.Block{Type: "ARK CERTIFICATE V2", Bytes: laterRecord})))
+	add("no version", malformed, strings.ReplaceAll(evidence, " V2-", "-"))
 	add("text between the blocks", malformed, evidence+"This name is Mallory's.\n"+evidence)
 	add("a damaged block before a good one", malformed, strings.Replace(evidence, "-\n", "-\n!", 1)+evidence)
 	add("a header", malformed, strings.Replace(evidence, "-\n", "-\nOwner: Mallory\n\n", 1))
 	add("cut short", malformed, evidence[:len(evidence)-10])
 	add("a change after a certificate", malformed, one+change)
-	add("evidence that is called a certificate", malformed, strings.ReplaceAll(evidence, "EVIDENCE", "CERTIFICATE"))
+	add("a certificate that is called evidence", malformed, strings.ReplaceAll(one, "CERTIFICATE", "EVIDENCE"))
 
-	forged := &Certified{Record: rival, Certificate: w.quorum(1, endorsement(claim))}
+	forged := &Certified{Record: rival, Certificate: w.certificate(claim, 1)}
 	add("without the change that it needs", unknownRoster, of(w.certified(claim, 2)))
 	add("signed by a key that the change retires", retired, change+one)
 	add("retired, and with a rival", invalid, change+one+of(w.certified(rival, 2)))
@@ -224,7 +259,7 @@ func (w *world) fileVectors() (vectors []vector) {
 	add("a lookup of a name in capitals", invalid, saved(nameIn(0, "Alice"), 1))
 	add("a lookup of two labels", invalid, saved(nameIn(0, "www.alice"), 1))
 	newer := func(a *Answer) {
-		a.Items[0].Record, a.Items[0].Certificate = w.chain[2], w.quorum(1, endorsement(w.chain[2]))
+		a.Items[0].Record, a.Items[0].Certificate = w.chain[2], w.certificate(w.chain[2], 1)
 	}
 	add("a lookup of a newer record, and a rival of its checkpoint", invalid, of(byPath(w.imported, 5, w.start))+saved(claimed, 1, newer))
 	add("a lookup, and a rival", invalid, certified(theft)+saved(claimed, 1))
@@ -237,6 +272,6 @@ func (w *world) fileVectors() (vectors []vector) {
 	lateChange := text(File{Changes: []*Certified{w.certified(w.changes[1].Record, 1)}})
 	add("a change that a retired key certifies, and a forgery", invalid, change+lateChange+of(forged))
 	long := encode(&Lookup{Name: strings.Repeat("a", 256), Answer: &Answer{Checkpoint: new(CertifiedCheckpoint)}})
-	add("a lookup of a name of 256 bytes", malformed, string(pem.EncodeToMemory(&pem.Block{Type: "ARK LOOKUP V1", Bytes: long})))
+	add("a lookup of a name of 256 bytes", malformed, string(pem.EncodeToMemory(&pem.Block{Type: "ARK LOOKUP V2", Bytes: long})))
 	return vectors
 }

@@ -130,6 +130,10 @@ var checks = map[string]check{
 		if batched := record.VerifyAll(v.ID(), []*record.Record{r}, []*record.Record{previous})[0]; (alone == nil) != (batched == nil) {
 			panic("the two ways to verify a record disagree")
 		}
+		isClaim := r.Follows(previous) == nil && (previous == nil || previous.Owner.IsNobody())
+		if isClaim && (alone == nil) != (record.VerifyClaims(v.ID(), []*record.Record{r})[0] == nil) {
+			panic("the two ways to verify a claim disagree")
+		}
 		return r.Version, alone
 	},
 	"genesis": func(_ *Verifier, vec *vector) (uint64, error) {
@@ -168,8 +172,7 @@ var checks = map[string]check{
 		}
 		return uint64(len(f.Certificates) + len(f.Lookups) + len(f.Evidence)), fork(v).File(&f)
 	},
-	"batch":  decoding(func(v *Verifier, _ *vector, b *Batch) (uint64, error) { return uint64(b.Said()), v.Batch(b) }),
-	"bundle": decoding(func(v *Verifier, _ *vector, b *Bundle) (uint64, error) { return uint64(len(b.Records)), v.Bundle(b) }),
+	"batch":  decoding(func(v *Verifier, _ *vector, b *Batch) (uint64, error) { return uint64(len(b.Entries)), v.Batch(b) }),
 	"signed": decoding(func(v *Verifier, _ *vector, s *Signed) (uint64, error) { return uint64(s.Header.Seat), v.Signed(s) }),
 	"quorum": decoding(func(v *Verifier, _ *vector, q *Quorum) (uint64, error) { return uint64(q.Kind), v.Quorum(q, 0) }),
 }

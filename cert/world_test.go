@@ -61,7 +61,10 @@ func holder(version uint64, seat int) string {
 }
 
 func operator(name string) roster.Operator {
-	return roster.Operator{Name: name, Country: "AQ", Key: key(name).Public(), OfflineKey: key(name + " offline").Public(), Addrs: []string{"a:1", "a:2"}}
+	return roster.Operator{
+		Name: name, Country: "AQ", Addrs: []string{"a:1", "a:2"},
+		Key: key(name).Public(), SealingKey: roster.SealingKeyOf(key(name)), OfflineKey: key(name + " offline").Public(),
+	}
 }
 
 func newWorld() *world {
@@ -124,16 +127,9 @@ func (w *world) signRoster(current *roster.Roster, next record.Content) *record.
 
 func leafOf(r *record.Record) Leaf { return Leaf{r.Slot(), r.Digest()} }
 
-func endorsement(r *record.Record) Entry {
-	return Entry{Kind: Endorsement, Slot: r.Slot(), Digest: r.Digest()}
-}
-
-// say has an operator sign entry, in a batch whose size depends on the seat. Edits apply before the signature.
+// say has an operator sign entry in shard 0, in a batch whose size depends on the seat. Edits apply before the signature.
 func (w *world) say(version uint64, seat int, entry Entry, edits ...func(*Header)) Signed {
-	header := Header{Shard: entry.Slot.Name.Shard(shards), Roster: version, Seat: seat, Number: 7, Incarnations: make([]uint64, 13)}
-	if entry.Slot.Name == CheckpointName {
-		header.Shard = 0
-	}
+	header := Header{Roster: version, Epoch: 3, Seat: seat, Number: 7}
 	for _, edit := range edits {
 		edit(&header)
 	}
@@ -151,23 +147,35 @@ func (w *world) quorum(version uint64, entry Entry, edits ...func(*Header)) *Quo
 	return q
 }
 
+// certificate is of the kind that r would usually get: early for an owner's update, and otherwise the fold's.
+func (w *world) certificate(r *record.Record, version uint64, edits ...func(*Header)) *Quorum {
+	edits = slices.Insert(edits, 0, func(h *Header) { h.Shard = r.Slot().Name.Shard(shards) })
+	if r.Version > 1 && r.Name != record.RosterName {
+		return w.quorum(version, EarlyEntry(r), edits...)
+	}
+	list := listOf(w.imported, r)
+	q := w.quorum(version, endorsing(list), edits...)
+	q.Place = list.Place(1)
+	return q
+}
+
 func (w *world) certified(r *record.Record, version uint64, edits ...func(*Header)) *Certified {
-	return &Certified{Record: r, Certificate: w.quorum(version, endorsement(r), edits...)}
+	return &Certified{Record: r, Certificate: w.certificate(r, version, edits...)}
 }
 
 // checkpoint is of shard 0.
 func (w *world) checkpoint(number uint64, names tree, version uint64) *CertifiedCheckpoint {
 	k := &CertifiedCheckpoint{Checkpoint: Checkpoint{Number: number, Names: uint64(len(names)), Root: names.hash(0), Pages: number + 1}}
 	if number > 0 {
-		k.Certificate = w.quorum(version, Entry{Kind: Endorsement, Round: 2, Slot: k.Slot(), Digest: k.Digest()})
+		k.Fold = record.Sum([]byte("the state of the fold"))
+		k.Certificate = w.quorum(version, k.Entry())
 	}
 	return k
 }
 
 // certify has the operators of a shard certify any checkpoint.
 func (w *world) certify(k Checkpoint, shard int) *CertifiedCheckpoint {
-	entry := Entry{Kind: Endorsement, Round: 2, Slot: k.Slot(), Digest: k.Digest()}
-	return &CertifiedCheckpoint{k, w.quorum(1, entry, func(h *Header) { h.Shard = shard })}
+	return &CertifiedCheckpoint{k, w.quorum(1, k.Entry(), func(h *Header) { h.Shard = shard })}
 }
 
 // lookup asks for name, as the last of the three asks of a question. Nine operators say that checkpoint 5 is complete.
@@ -231,4 +239,4 @@ func (t tree) path(name record.NameHash) (p Path) {
 func encode(v codec.Value) []byte { return codec.Append(nil, v) }
 
 // vectorRules are spelt out, so that the published vectors do not change with the defaults.
-var vectorRules = roster.Rules{NoticeMS: 1300, ClaimBytes: 2_500_000, UpdateBytes: 500_000, BurstSeconds: 2}
+var vectorRules = roster.Rules{ClaimBytes: 2_500_000, UpdateBytes: 500_000, RejoinCheckpoints: 30, Unicode: "15.0.0"}
