@@ -30,23 +30,22 @@ const patience, writePatience = 5 * time.Second, front.WriteLife
 
 type api struct {
 	client                    *client.Client
-	seat                      *relay.Seat   // nil unless the mirror is certified
-	histories                 chan struct{} // holds a token for each page being fetched
+	seat                      *relay.Seat // nil unless the mirror is certified
+	histories, forwards       queue
 	status, evidence, mirrors sharedAnswer
 }
 
 // New returns the handler for /v1/, /rdap/ and the page. Serve runs it with the timeouts that it relies on.
 //
-// seat is nil unless the mirror is certified. A certified mirror also takes notices and records for its seat.
+// seat is nil unless the mirror is certified. A certified mirror gives writes to its own seat over the connection that it keeps to it.
 func New(c *client.Client, seat *relay.Seat) http.Handler {
-	a := &api{client: c, seat: seat, histories: make(chan struct{}, maxHistories)}
+	a := &api{client: c, seat: seat, histories: make(queue, maxHistories), forwards: make(queue, maxForwards)}
 	endpoints := http.NewServeMux()
 	endpoints.Handle("/v1/names/{name}", only(http.MethodGet, endpoint(a.lookup)))
 	endpoints.Handle("/v1/names/{name}/history", only(http.MethodGet, endpoint(a.history)))
 	endpoints.Handle("/v1/names/{name}/history/{version}/{digest}", only(http.MethodGet, endpoint(a.olderHistory)))
-	endpoints.Handle("/v1/records", only(http.MethodPost, endpoint(a.submit)))
-	endpoints.Handle("/v1/seat/notices", only(http.MethodPost, endpoint(a.notify)))
-	endpoints.Handle("/v1/seat/records", only(http.MethodPost, endpoint(a.submitToSeat)))
+	endpoints.Handle("/v1/claims", only(http.MethodPost, endpoint(a.claim)))
+	endpoints.Handle("/v1/records", only(http.MethodPost, endpoint(a.update)))
 	endpoints.Handle("/v1/advice", only(http.MethodPost, endpoint(advise)))
 	endpoints.Handle("/v1/mirrors", only(http.MethodGet, a.share(&a.mirrors, a.gatherMirrors)))
 	endpoints.Handle("/v1/status", only(http.MethodGet, a.share(&a.status, a.gatherStatus)))
@@ -126,10 +125,26 @@ func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	if o, ok := body.(outcomeView); ok && !o.Saved {
+	if u, ok := body.(updateView); ok && !u.Saved {
 		w.WriteHeader(http.StatusConflict)
 	}
 	json.NewEncoder(w).Encode(body)
+}
+
+// A queue bounds how many requests are at some costly step at once. It holds a token for each.
+type queue chan struct{}
+
+// inTurn runs step once the queue has a place. A source has only a few places in any queue, so none can fill it.
+func inTurn[T any](ctx context.Context, q queue, step func() (T, error)) (none T, _ error) {
+	for _, turns := range []queue{sourceOf(ctx).Turns, q} {
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-ctx.Done():
+			return none, problem{http.StatusServiceUnavailable, "the mirror is busy"}
+		}
+	}
+	return step()
 }
 
 // A problem is an error with its HTTP status.
@@ -155,7 +170,11 @@ func fail(w http.ResponseWriter, r *http.Request, err error) {
 		rdap.Error(w, p.status, p.detail)
 		return
 	}
+	body := map[string]any{"status": p.status, "title": http.StatusText(p.status), "detail": p.detail}
+	if old, ok := err.(oldRoster); ok {
+		body["roster_changes"] = old.changes
+	}
 	w.Header().Set("Content-Type", "application/problem+json")
 	w.WriteHeader(p.status)
-	json.NewEncoder(w).Encode(map[string]any{"status": p.status, "title": http.StatusText(p.status), "detail": p.detail})
+	json.NewEncoder(w).Encode(body)
 }

@@ -65,17 +65,8 @@ func (a *api) olderHistory(r *http.Request) (any, error) {
 	return viewPage(records), nil
 }
 
-// versions fetches some history in its turn. A source has only a few places in the queue, so none can fill it.
 func (a *api) versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error) {
-	for _, turns := range []chan struct{}{sourceOf(ctx).Turns, a.histories} {
-		select {
-		case turns <- struct{}{}:
-			defer func() { <-turns }()
-		case <-ctx.Done():
-			return nil, problem{http.StatusServiceUnavailable, "the mirror is busy"}
-		}
-	}
-	return a.client.Versions(ctx, name, version, digest)
+	return inTurn(ctx, a.histories, func() ([]*record.Record, error) { return a.client.Versions(ctx, name, version, digest) })
 }
 
 func viewPage(records []*record.Record) pageView {

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -182,57 +181,6 @@ func (a *api) lookup(r *http.Request) (any, error) {
 	return view, err
 }
 
-type outcomeView struct {
-	Saved         bool        `json:"saved"`
-	Record        *recordView `json:"record"`
-	Certified     []byte      `json:"certified"`
-	RosterChanges [][]byte    `json:"roster_changes"`
-}
-
-func (a *api) viewOutcome(known uint64, saved bool, certified *cert.Certified) outcomeView {
-	return outcomeView{saved, viewRecord(certified.Record), codec.Append(nil, certified), a.rosterChanges(known)}
-}
-
-// submit writes on the caller's behalf. The seats see all such writes as the gateway's, so it holds each caller to its own budget.
-func (a *api) submit(r *http.Request) (any, error) {
-	known, err := rosterKnown(r)
-	if err != nil {
-		return nil, err
-	}
-	rec, _, err := readRecord(r)
-	if err != nil {
-		return nil, err
-	}
-	source := sourceOf(r.Context())
-	paid := source.Writes(rec.Version).Take(1)
-	if !paid {
-		return nil, errTooMany
-	}
-	view, err := a.write(r.Context(), known, rec)
-	if p, ok := err.(problem); ok && p.status == http.StatusUnprocessableEntity {
-		source.Forged()
-	}
-	return view, err
-}
-
-// write sends a record through the gateway's own client, with a notice first if it is a claim.
-func (a *api) write(ctx context.Context, known uint64, rec *record.Record) (any, error) {
-	outcome, err := a.client.Submit(ctx, rec)
-	if lost, ok := errors.AsType[*client.LostError](err); ok {
-		return a.viewOutcome(known, false, lost.Certified), nil
-	}
-	refusal, _ := errors.AsType[*client.RefusedError](err)
-	switch {
-	case err == nil:
-		return a.viewOutcome(known, true, outcome.Certified), nil
-	case errors.Is(err, client.ErrOutcomeUnknown):
-		return nil, problem{http.StatusGatewayTimeout, err.Error()}
-	case refusal != nil && refusal.Temporary():
-		return nil, err
-	}
-	return nil, problem{http.StatusUnprocessableEntity, err.Error()}
-}
-
 type adviceView struct {
 	Error    string   `json:"error,omitempty"`
 	Warnings []string `json:"warnings"`
@@ -267,22 +215,4 @@ func readJSON(r *http.Request, into any) error {
 		return badRequest("the body is not the JSON that /v1/openapi.yaml describes: %v", err)
 	}
 	return nil
-}
-
-func readRecord(r *http.Request) (_ *record.Record, first bool, _ error) {
-	var body struct {
-		Record []byte `json:"record"`
-		First  bool   `json:"first"`
-	}
-	if err := readJSON(r, &body); err != nil {
-		return nil, false, err
-	}
-	switch rec, err := record.Parse(body.Record); {
-	case errors.Is(err, record.ErrTooLarge):
-		return nil, false, problem{http.StatusRequestEntityTooLarge, err.Error()}
-	case err != nil:
-		return nil, false, badRequest("%v", err)
-	default:
-		return rec, body.First, nil
-	}
 }

@@ -1,11 +1,11 @@
 openapi: 3.0.3
 info:
   title: The .ark mirror API
-  version: "1"
+  version: "2"
   description: |
     Served by every mirror. A mirror is trusted for nothing, so every answer carries its proof: base64 of the binary
     encodings in docs/protocol.md. Check those against your own copy of the genesis file. Everything else is the mirror's
-    reading of them, for convenience.
+    reading of them, for convenience. This describes version 2 of the protocol; `/v1/` names the shape of the paths.
 
     Any origin may call it. Answers are never cacheable. RDAP is served beside it, under `/rdap/`.
 paths:
@@ -76,14 +76,46 @@ paths:
                   records: { $ref: "#/components/schemas/Records" }
                   older: { $ref: "#/components/schemas/Older" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/claims:
+    post:
+      operationId: claim
+      summary: Give a sealed claim to one seat
+      description: |
+        Seal the claim yourself, as "Sealing" in docs/protocol.md says. The mirror cannot read it, so any one mirror is safe
+        to use. Do not look the name up until you have an outcome.
+
+        Nor can the mirror tell whether the seat's reply answers your claim. Verify `certified`, and check that it is of your
+        name, at your claim's version or a later one. If it is not, or the seat refuses or is slow, post the same envelope
+        for another `seat`: a second after 250 ms, others at pauses that double, and five at most before you pause and go on.
+        A refusal is one seat's word, and any seat that has had the envelope can still have it certified.
+
+        In a browser, send the JSON as `text/plain`, which spares a preflight.
+      parameters:
+        - $ref: "#/components/parameters/Roster"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [envelope]
+              properties:
+                envelope: { type: string, format: byte, description: The sealed claim. }
+                shard: { type: integer, minimum: 0, default: 0, description: That of the name. }
+                seat: { type: integer, minimum: 0, description: "By default the mirror's own if it is certified, and otherwise its nearest." }
+      responses:
+        "200":
+          description: The seat's outcome. The record may be yours, a rival's, or a later version of the name.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ClaimOutcome" } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/records:
     post:
-      operationId: submit
-      summary: Have this mirror write a signed record for you
+      operationId: update
+      summary: Save a signed record that is not a claim
       description: |
-        The mirror does all that a native client does: it gives a claim's notice to several seats, waits, and then submits.
-        Submitting again is harmless. A *claim* sent this way is at this mirror's mercy, since it sees the name before the
-        notice has left. Unless the mirror is your own, use `/v1/seat/notices`.
+        The mirror does all that a native client does, and turns to further seats if the first is slow. Submitting again is
+        harmless. A claim is refused, that of a released name too, since posting it here has shown it to the mirror: use `/v1/claims`.
       parameters:
         - $ref: "#/components/parameters/Roster"
       requestBody:
@@ -96,6 +128,11 @@ paths:
               required: [record]
               properties:
                 record: { type: string, format: byte, description: The encoded record. }
+                seat:
+                  type: integer
+                  description: |
+                    The seat that has certified this mirror. The record then goes to that seat alone, and a refusal is only
+                    its word. This is for a caller that turns to other seats' mirrors itself.
       responses:
         "200": { $ref: "#/components/responses/Saved" }
         "409": { $ref: "#/components/responses/Lost" }
@@ -134,77 +171,14 @@ paths:
       operationId: mirrors
       summary: The certified mirrors that are running, gathered at most once a second
       description: |
-        A lying mirror could list five of its own. Check each `warrant` against the roster that follows from your genesis
-        file, and take `seat` and `url` from the warrant.
+        They are other ways to the seats, should this mirror fail you. A lying mirror could list five of its own, so check
+        each `warrant` against the roster that follows from your genesis file, and take `seat` and `url` from the warrant.
       parameters:
         - $ref: "#/components/parameters/Roster"
       responses:
         "200":
           description: The mirrors, by seat.
           content: { application/json: { schema: { $ref: "#/components/schemas/Mirrors" } } }
-        default: { $ref: "#/components/responses/Problem" }
-  /v1/seat/notices:
-    post:
-      operationId: notify
-      summary: Give a claim's notice to this mirror's seat
-      description: |
-        Only a certified mirror serves this. To claim a name without showing it to anyone who could take it:
-
-        1. Post the notice to mirrors of 5 different seats at once (one more than can lie). Do not look the name up first.
-        2. Wait until **all 5** have replied with 200. An honest mirror replies only after half of the rules' `notice_ms`. For one that
-           fails or is late, post the notice to another seat's, and wait for that.
-        3. Within 6 seconds of the first reply, or its `stands_ms` if less, post the claim to `/v1/seat/records` at the same 5.
-           Otherwise begin again.
-
-        In a browser, send the JSON as `text/plain`. A preflight would hold the claim back from an honest seat while a nearer liar has it.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [notice]
-              properties:
-                notice: { $ref: "#/components/schemas/Hex32" }
-                shard: { type: integer, minimum: 0, default: 0, description: That of the name. }
-      responses:
-        "200":
-          description: The seat has passed the notice on, and has had it for as long as the rules ask.
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [seat, stands_ms]
-                properties:
-                  seat: { type: integer }
-                  stands_ms: { type: integer, description: For how much longer the notice can be relied on. }
-        default: { $ref: "#/components/responses/Problem" }
-  /v1/seat/records:
-    post:
-      operationId: submitToSeat
-      summary: Submit a signed record to this mirror's seat
-      description: |
-        Only a certified mirror serves this. Post the record to mirrors of 5 different seats at once, with `first` for the
-        nearest, and take the first certificate that verifies. An update needs no notice, and a claim after a release has none. A refusal is one seat's word: any
-        seat that has had the record can still have it certified.
-      parameters:
-        - $ref: "#/components/parameters/Roster"
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [record]
-              properties:
-                record: { type: string, format: byte, description: The encoded record. }
-                first: { type: boolean, default: false, description: "Bundle it at once, and not only if no other seat does." }
-      responses:
-        "200": { $ref: "#/components/responses/Saved" }
-        "409": { $ref: "#/components/responses/Lost" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/status:
     get:
@@ -271,15 +245,15 @@ components:
   responses:
     Saved:
       description: Saved.
-      content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/UpdateOutcome" } } }
     Lost:
       description: Another record has that version of the name. The certificate is the winner's.
-      content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/UpdateOutcome" } } }
     Problem:
       description: |
-        400 malformed, 404 no such path, 405 wrong method, 413 too large, 422 refused by the operators, 429 too many
-        requests, 503 could not be proven now or too busy, 504 a write whose outcome is unknown (submit it again). With 429
-        and 503, `Retry-After` says when to return.
+        400 malformed, 404 no such path, 405 wrong method, 412 sealed for an older roster (follow `roster_changes`, and seal
+        again), 413 too large, 422 refused by the operators, 429 too many requests, 503 could not be proven now or too busy,
+        504 a write whose outcome is unknown (submit it again). With 429 and 503, `Retry-After` says when to return.
       content:
         application/problem+json:
           schema:
@@ -290,6 +264,7 @@ components:
               status: { type: integer }
               title: { type: string }
               detail: { type: string }
+              roster_changes: { $ref: "#/components/schemas/RosterChanges" }
   schemas:
     Nonce: { type: string, pattern: "^[0-9a-fA-F]{32}$" }
     Hex32: { type: string, pattern: "^[0-9a-f]{64}$", description: "A digest, or an operator's key as the genesis file has it." }
@@ -363,13 +338,28 @@ components:
               addr: { type: string, description: For native clients; may be empty. }
               url: { type: string, description: Of this API; may be empty. }
               expires: { type: integer, format: int64, description: In seconds since 1970. }
-    Outcome:
+    Certified: { type: string, format: byte, description: "An encoded `Certified`, as in a certificate file." }
+    Bundled:
+      type: boolean
+      description: The seat's word that it sent your write to its peers itself, and did not merely pass on the outcome. Such a seat is worth asking first next time.
+    ClaimOutcome:
       type: object
       additionalProperties: false
-      required: [saved, certified, roster_changes, record]
+      required: [seat, certified, bundled, roster_changes, record]
+      properties:
+        seat: { type: integer, description: The seat that replied. }
+        certified: { $ref: "#/components/schemas/Certified" }
+        bundled: { $ref: "#/components/schemas/Bundled" }
+        roster_changes: { $ref: "#/components/schemas/RosterChanges" }
+        record: { $ref: "#/components/schemas/Record" }
+    UpdateOutcome:
+      type: object
+      additionalProperties: false
+      required: [saved, certified, bundled, roster_changes, record]
       properties:
         saved: { type: boolean }
-        certified: { type: string, format: byte, description: "An encoded `Certified`, as in a certificate file." }
+        certified: { $ref: "#/components/schemas/Certified" }
+        bundled: { $ref: "#/components/schemas/Bundled" }
         roster_changes: { $ref: "#/components/schemas/RosterChanges" }
         record: { $ref: "#/components/schemas/Record" }
     Status:
@@ -395,8 +385,11 @@ components:
               error: { type: string, description: Why it is unreachable. }
               round_trip_ms: { type: number }
               roster: { type: integer, format: int64 }
-              incarnation: { type: integer, format: int64 }
-              open_slots: { type: integer }
+              epoch: { type: integer, format: int64, description: The number of the checkpoint at which it began. }
+              view: { type: integer, format: int64 }
+              leader: { type: integer, description: The seat that leads that view. }
+              height: { type: integer, format: int64, description: Of the last block that is decided. }
+              waiting: { type: integer, description: Writes that it has taken and not answered. }
               present: { $ref: "#/components/schemas/Seats" }
               convicted: { $ref: "#/components/schemas/Seats" }
               checkpoint:
@@ -432,27 +425,28 @@ components:
       additionalProperties: false
       required: [format, id, label, rules, operators, imported, mirrors]
       properties:
-        format: { type: string, enum: [ark/genesis/1] }
+        format: { type: string, enum: [ark/genesis/2] }
         id: { $ref: "#/components/schemas/Hex32" }
         label: { type: string }
         rules:
           type: object
           description: The settings that all operators share. A change of the roster can change them.
-          required: [notice_ms, claim_bytes_per_s, update_bytes_per_s, burst_s]
+          required: [claim_bytes_per_s, update_bytes_per_s, rejoin_checkpoints, unicode]
           properties:
-            notice_ms: { type: integer, description: "How long a claim that may be a copy of another waits after its notice. One whose notice came well before its name was out waits half as long." }
             claim_bytes_per_s: { type: integer }
             update_bytes_per_s: { type: integer }
-            burst_s: { type: integer }
+            rejoin_checkpoints: { type: integer }
+            unicode: { type: string, description: The version of the tables by which international names are judged. }
         operators:
           type: array
           items:
             type: object
-            required: [name, country, key, offline_key, addrs]
+            required: [name, country, key, sealing_key, offline_key, addrs]
             properties:
               name: { type: string }
               country: { type: string }
               key: { $ref: "#/components/schemas/Hex32" }
+              sealing_key: { $ref: "#/components/schemas/Hex32" }
               offline_key: { $ref: "#/components/schemas/Hex32" }
               addrs: { type: array, items: { type: string } }
         imported: { type: array, items: { $ref: "#/components/schemas/Hex32" } }

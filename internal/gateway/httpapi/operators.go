@@ -61,8 +61,11 @@ type operatorView struct {
 	Error       string          `json:"error,omitempty"`
 	RoundTripMS float64         `json:"round_trip_ms"`
 	Roster      uint64          `json:"roster"`
-	Incarnation uint64          `json:"incarnation"`
-	OpenSlots   int             `json:"open_slots"`
+	Epoch       uint64          `json:"epoch"`
+	View        uint64          `json:"view"`
+	Leader      int             `json:"leader"`
+	Height      uint64          `json:"height"`
+	Waiting     int             `json:"waiting"`
 	Present     []int           `json:"present"`
 	Convicted   []int           `json:"convicted"`
 	Checkpoint  *checkpointView `json:"checkpoint,omitempty"`
@@ -78,8 +81,9 @@ type checkpointView struct {
 func viewOperator(s client.Status) operatorView {
 	view := operatorView{
 		seatView: seatView{s.Shard, s.Seat, s.Operator.Name, s.Operator.Country},
-		State:    s.State, RoundTripMS: float64(s.RoundTrip.Microseconds()) / 1000, Roster: s.Roster, Incarnation: s.Incarnation,
-		OpenSlots: s.OpenSlots, Present: seats(s.Present), Convicted: seats(s.Convicted),
+		State:    s.State, RoundTripMS: float64(s.RoundTrip.Microseconds()) / 1000, Roster: s.Roster,
+		Epoch: s.Epoch, View: s.View, Leader: s.Leader, Height: s.Height, Waiting: s.Waiting,
+		Present: seats(s.Present), Convicted: seats(s.Convicted),
 	}
 	if s.Err != nil {
 		view.State, view.Error = "unreachable", s.Err.Error()
@@ -116,4 +120,21 @@ func (a *api) gatherEvidence(ctx context.Context) (map[string]any, error) {
 		cases = append(cases, caseView{seatView{h.Shard, h.Seat, accused.Name, accused.Country}, e.String(), codec.Append(nil, e)})
 	}
 	return map[string]any{"cases": cases}, nil
+}
+
+type mirrorView struct {
+	Seat    int    `json:"seat"`
+	Addr    string `json:"addr"`
+	URL     string `json:"url"`
+	Expires int64  `json:"expires"`
+	Warrant []byte `json:"warrant"`
+}
+
+func (a *api) gatherMirrors(ctx context.Context) (map[string]any, error) {
+	mirrors, err := a.client.CertifiedMirrors(ctx)
+	views := []mirrorView{}
+	for _, m := range mirrors {
+		views = append(views, mirrorView{m.Seat, m.Addr, m.URL, m.Expires.Unix(), m.Warrant})
+	}
+	return map[string]any{"mirrors": views}, err
 }

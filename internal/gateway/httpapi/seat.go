@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -11,34 +10,36 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/internal/server/relay"
 	"github.com/ark-registry/ark/record"
 )
 
-// A certified mirror lets a caller write through its seat alone, as a native client does. The caller gives its notice to the
-// mirrors of several seats, and shows the claim to none until all have replied. So no one of them learns the name early.
-
-// noticeHeard is the least time for which a notice is held. By then any refusal has come, of the relay or of the operator.
-const noticeHeard = relay.NoticePatience + 300*time.Millisecond
-
 var (
-	errNoSeat = problem{http.StatusNotFound, "this mirror is not certified by a seat; /v1/mirrors lists those that are"}
-	errCutOff = problem{http.StatusServiceUnavailable, "the mirror has lost its operator"}
+	errOtherSeat = problem{http.StatusNotFound, "this mirror is not certified by that seat; /v1/mirrors lists those that are"}
+	errCutOff    = errors.New("the mirror has lost its operator")
 )
 
-// An exchange is a request's line to the seat's operator.
-type exchange struct {
-	caller  *relay.Caller
-	replies chan wire.Message
-	broken  chan struct{}
-	once    sync.Once
+// ownSeat returns the seat that this mirror stands for, if it is certified.
+func (a *api) ownSeat() (seat int, certified bool) {
+	if a.seat == nil {
+		return 0, false
+	}
+	return a.client.Verifier().Roster().Seat(a.seat.Warrant.Operator)
 }
 
-// Send keeps the first replies. A record has two at most: the refusal of its notice, and its own outcome or refusal.
+// An exchange is one write's line to the operator of a certified mirror.
+type exchange struct {
+	reply  chan wire.Message // the first Outcome or Refusal
+	broken chan struct{}
+	once   sync.Once
+}
+
 func (e *exchange) Send(m wire.Message) {
-	select {
-	case e.replies <- m:
-	default:
+	switch m.(type) {
+	case *wire.Outcome, *wire.Refusal:
+		select {
+		case e.reply <- m:
+		default:
+		}
 	}
 }
 
@@ -47,138 +48,46 @@ func (e *exchange) Close() error {
 	return nil
 }
 
-// tell passes a message to the seat's operator for as long as ctx lasts.
-func (a *api) tell(ctx context.Context, shard int, m wire.Message) *exchange {
-	e := &exchange{replies: make(chan wire.Message, 2), broken: make(chan struct{})}
-	e.caller = a.seat.Shards[shard].Join(e, sourceOf(ctx))
-	e.caller.Handle(m)
-	context.AfterFunc(ctx, e.caller.Leave)
-	return e
-}
+// relay gives one write to this mirror's own seat, which counts it against the caller's address as it would a native client's.
+// It returns what client.Forward would.
+func (a *api) relay(ctx context.Context, shard int, write *wire.Submit) (none client.Forwarded, _ error) {
+	e := &exchange{reply: make(chan wire.Message, 1), broken: make(chan struct{})}
+	caller := a.seat.Shards[shard].Join(e, sourceOf(ctx))
+	defer caller.Leave()
+	caller.Handle(write)
 
-// refused is a seat's refusal, as an error.
-func refused(m *wire.Refusal) error {
-	if !m.Reason.Temporary() {
-		return problem{http.StatusUnprocessableEntity, m.Reason.Err().Error()}
-	}
-	return &client.RefusedError{Reason: m.Reason.Err(), RetryAfter: time.Duration(m.RetryMS) * time.Millisecond}
-}
-
-// seatNumber returns the seat that this mirror stands for.
-func (a *api) seatNumber() (int, error) {
-	if a.seat == nil {
-		return 0, errNoSeat
-	}
-	seat, seated := a.client.Verifier().Roster().Seat(a.seat.Warrant.Operator)
-	if !seated {
-		return 0, errNoSeat
-	}
-	return seat, nil
-}
-
-type noticeView struct {
-	Seat     int   `json:"seat"`
-	StandsMS int64 `json:"stands_ms"`
-}
-
-// notify replies only once the notice is ripe, so that a caller needs no clock to keep its claim back for long enough.
-func (a *api) notify(r *http.Request) (any, error) {
-	seat, err := a.seatNumber()
-	if err != nil {
-		return nil, err
-	}
-	var body struct {
-		Notice *record.Digest `json:"notice"`
-		Shard  uint           `json:"shard"`
-	}
-	if err := readJSON(r, &body); err != nil {
-		return nil, err
-	}
-	if body.Notice == nil || body.Shard >= uint(len(a.seat.Shards)) {
-		return nil, badRequest(`send {"notice": "<hex>", "shard": <0 to %d>}`, len(a.seat.Shards)-1)
-	}
-	wait := max(a.client.Verifier().Roster().Rules.Wait(), noticeHeard)
-	e := a.tell(r.Context(), int(body.Shard), &wire.Notify{Notices: []record.Digest{*body.Notice}})
+	var reply wire.Message
 	select {
-	case <-time.After(wait):
-	case <-r.Context().Done():
-		return nil, r.Context().Err()
+	case <-ctx.Done():
+		return none, &client.UnknownError{Reasons: []error{ctx.Err()}}
 	case <-e.broken:
-		return nil, errCutOff
-	case m := <-e.replies:
-		if refusal, ok := m.(*wire.Refusal); ok {
-			return nil, refused(refusal)
+		return none, &client.UnknownError{Reasons: []error{errCutOff}}
+	case reply = <-e.reply:
+	}
+	if m, ok := reply.(*wire.Refusal); ok {
+		if m.Reason == wire.OldRoster {
+			a.catchUpWithRoster(ctx)
 		}
-		return nil, errCutOff
-	}
-	// If this process was held up, a refusal may be waiting although select chose the timer.
-	if len(e.replies) > 0 || !e.caller.Taken() {
-		return nil, errCutOff
-	}
-	return noticeView{seat, max(0, wire.NoticeLife-2*time.Second-wait).Milliseconds()}, nil
-}
-
-// submitToSeat gives a record to this mirror's seat, and to no other.
-func (a *api) submitToSeat(r *http.Request) (any, error) {
-	if _, err := a.seatNumber(); err != nil {
-		return nil, err
-	}
-	known, err := rosterKnown(r)
-	if err != nil {
-		return nil, err
-	}
-	rec, first, err := readRecord(r)
-	if err != nil {
-		return nil, err
-	}
-	e := a.tell(r.Context(), rec.Slot().Name.Shard(len(a.seat.Shards)), &wire.Submit{First: first, Records: [][]byte{rec.Bytes()}})
-	for {
-		select {
-		case <-r.Context().Done():
-			return nil, problem{http.StatusGatewayTimeout, client.ErrOutcomeUnknown.Error()}
-		case <-e.broken:
-			return nil, problem{http.StatusGatewayTimeout, fmt.Sprintf("%v: %v", client.ErrOutcomeUnknown, errCutOff)}
-		case m := <-e.replies:
-			switch m := m.(type) {
-			case *wire.Outcome:
-				return a.judge(r.Context(), known, rec, m.Certified)
-			case *wire.Refusal:
-				if m.Record == rec.Digest() {
-					return nil, refused(m)
-				}
-			}
+		refusal := &client.RefusedError{Reason: m.Reason.Err()}
+		if m.Reason.Temporary() {
+			refusal.RetryAfter = time.Duration(max(m.RetryMS, 1)) * time.Millisecond
 		}
+		return none, refusal
 	}
+	outcome := reply.(*wire.Outcome)
+	err := a.client.Verifier().Certified(outcome.Certified)
+	if errors.Is(err, cert.ErrUnknownRoster) {
+		a.catchUpWithRoster(ctx)
+		err = a.client.Verifier().Certified(outcome.Certified)
+	}
+	if err != nil {
+		return none, &client.UnknownError{Reasons: []error{err}}
+	}
+	return client.Forwarded{Certified: outcome.Certified, Bundled: outcome.Bundled}, nil
 }
 
-// judge turns the seat's certificate into the reply. If the name has moved on, or the certificate needs a roster that is not
-// known here, the slot is decided and the record no secret, so the gateway's own client can be asked.
-func (a *api) judge(ctx context.Context, known uint64, rec *record.Record, shown *cert.Certified) (any, error) {
-	err := a.client.Verifier().Certified(shown)
-	switch {
-	case err == nil && shown.Record.Slot() == rec.Slot():
-		won := shown.Record
-		saved := won.Prev == rec.Prev && won.Owner.Equal(rec.Owner) && string(won.Data) == string(rec.Data)
-		return a.viewOutcome(known, saved, shown), nil
-	case err == nil || errors.Is(err, cert.ErrUnknownRoster):
-		return a.write(ctx, known, rec)
-	}
-	return nil, problem{http.StatusGatewayTimeout, fmt.Sprintf("%v: %v", client.ErrOutcomeUnknown, err)}
-}
-
-type mirrorView struct {
-	Seat    int    `json:"seat"`
-	Addr    string `json:"addr"`
-	URL     string `json:"url"`
-	Expires int64  `json:"expires"`
-	Warrant []byte `json:"warrant"`
-}
-
-func (a *api) gatherMirrors(ctx context.Context) (map[string]any, error) {
-	mirrors, err := a.client.CertifiedMirrors(ctx)
-	views := []mirrorView{}
-	for _, m := range mirrors {
-		views = append(views, mirrorView{m.Seat, m.Addr, m.URL, m.Expires.Unix(), m.Warrant})
-	}
-	return map[string]any{"mirrors": views}, err
+// catchUpWithRoster has the mirror's client follow any change that it has missed, as it must to verify a fresh answer. If that
+// fails, the caller gets an error that makes it ask again.
+func (a *api) catchUpWithRoster(ctx context.Context) {
+	_, _ = a.client.Lookup(ctx, record.RosterName)
 }
