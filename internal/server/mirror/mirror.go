@@ -297,7 +297,8 @@ func (f *follower) status(id uint64) *wire.Status {
 		return status
 	}
 	if o := f.relay.Operator(); o != nil && o.State == wire.Live {
-		status.Incarnation, status.OpenSlots, status.Present, status.Convicted = o.Incarnation, o.OpenSlots, o.Present, o.Convicted
+		status.Epoch, status.View, status.Leader, status.Height = o.Epoch, o.View, o.Leader, o.Height
+		status.Waiting, status.Present, status.Convicted = o.Waiting, o.Present, o.Convicted
 	}
 	return status
 }
