@@ -14,19 +14,19 @@ type codeword [roster.MaxSeats]Share
 // extend works out the share of every seat from the known ones, by Lagrange's formula. Subtraction in this field is XOR.
 // The shares may be secret, so only the numbers of seats ever choose a branch or an entry of a table.
 func (c *codeword) extend(known roster.Set, size roster.Size) {
-	var sums [roster.MaxSeats]vector
+	var sums [roster.MaxSeats]words
 	missing := size.All() &^ known
 	for from := range known.Seats() {
-		var doubled [8]vector // the share times 1, 2, 4 and so on, of which any multiple is a sum
-		doubled[0] = vector{binary.LittleEndian.Uint64(c[from][:8]), binary.LittleEndian.Uint64(c[from][8:])}
+		var doubled [8]words // the share times 1, 2, 4 and so on, of which any multiple is a sum
+		doubled[0] = words{binary.LittleEndian.Uint64(c[from][:8]), binary.LittleEndian.Uint64(c[from][8:])}
 		for bit := 1; bit < len(doubled); bit++ {
-			doubled[bit] = vector{double(doubled[bit-1].low), double(doubled[bit-1].high)}
+			doubled[bit] = words{double(doubled[bit-1].low), double(doubled[bit-1].high)}
 		}
 		for to := range missing.Seats() {
 			sum, weight := sums[to], weight(known, from, to)
 			for bit := range doubled {
 				mask := -uint64(weight >> bit & 1)
-				sum = vector{sum.low ^ doubled[bit].low&mask, sum.high ^ doubled[bit].high&mask}
+				sum = words{sum.low ^ doubled[bit].low&mask, sum.high ^ doubled[bit].high&mask}
 			}
 			sums[to] = sum
 		}
@@ -37,8 +37,8 @@ func (c *codeword) extend(known roster.Set, size roster.Size) {
 	}
 }
 
-// A vector is a share as two words, so that eight elements of the field are worked on at once.
-type vector struct{ low, high uint64 }
+// words holds a share as two machine words, so that eight elements of the field are worked on at once.
+type words struct{ low, high uint64 }
 
 // double multiplies each of eight bytes by x, modulo x⁸ + x⁴ + x³ + x² + 1.
 func double(bytes uint64) uint64 {
