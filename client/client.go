@@ -1,8 +1,8 @@
 // Package client writes to and reads from a .ark registry, and verifies every answer against the genesis file.
 //
-// A write goes to the nearest few seats and ends with a certificate: of the record submitted, or of the rival that won
-// its slot. A new name is first announced by a notice that hides it, and waits about a second, so that nobody who sees
-// the claim can take the name; [Client.Prepare] does that ahead of time.
+// A write goes to the nearest seat, and to others if that one is slow or refuses. It ends with a certificate: of the record
+// submitted, or of the rival that won its slot. A claim travels sealed, so that nobody can read the name before the claim's place
+// is fixed.
 //
 // A lookup goes to one mirror, which is trusted for nothing, and ends with the word of 9 operators that the
 // record is the newest. A server that lies, drags or stays silent is left for another. Shards and changes to the roster
@@ -30,6 +30,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 // Config says which registry to use, and how to reach it.
@@ -47,9 +48,6 @@ type Config struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// MaxPending bounds the lookups, and separately the writes, under way in one shard. The default is 65,536.
 	MaxPending int
-	// Seats is how many operators each write is sent to. The default is one more than can lie, which is 5 of 13. With fewer,
-	// a claim may be stolen; more cost more, and help only in a race for a name that others can guess.
-	Seats int
 	// Progress, if set, is told of each change in how a write stands. It must not block.
 	Progress func(Progress)
 	// BeforeSend, if set, is shown each record that Claim, Set, Transfer, Release or Save is about to send. A program that
@@ -62,13 +60,18 @@ type Client struct {
 	verifier   *cert.Verifier
 	dialTCP    func(ctx context.Context, addr string) (net.Conn, error)
 	maxPending int
-	width      int // Config.Seats
 	progress   func(Progress)
 	beforeSend func(*record.Record) error
 	shards     []*shard
 	lastID     atomic.Uint64
 	// historyBytes is what the walks through names' histories hold at the moment, up to maxHistoryBytes.
 	historyBytes atomic.Int64
+
+	sealing struct {
+		sync.Mutex
+		sealer *seal.Sealer // nil until a claim needs one
+		roster uint64       // the version that it is for
+	}
 
 	mu      sync.Mutex // orders spawn and Close
 	ctx     context.Context
@@ -105,8 +108,6 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	if c.dialTCP == nil {
 		c.dialTCP = dialTCP
 	}
-	size := c.verifier.Size()
-	c.width = min(cmp.Or(max(cfg.Seats, 0), size.OneHonest()), int(size))
 	if err := c.verifier.Follow(cfg.RosterChanges...); err != nil {
 		return nil, err
 	}
@@ -154,7 +155,7 @@ func (c *Client) spawn(f func()) bool {
 }
 
 // Connect opens the connections that writes need, in every shard, and waits for them. Lookups can use them too. It is for
-// a program whose first write should not wait; connections that then go unused for two minutes are dropped again.
+// a program whose first write should not wait, as at the opening of a registry. Connections that then go unused for two minutes are dropped again.
 func (c *Client) Connect(ctx context.Context) error {
 	for {
 		ready := true
@@ -181,6 +182,17 @@ func (c *Client) Close() error {
 
 // Verifier holds the registry's id and the newest roster seen.
 func (c *Client) Verifier() *cert.Verifier { return c.verifier }
+
+// sealer returns the Sealer for the newest roster. Making one takes a key exchange with each operator, so it is kept.
+func (c *Client) sealer() *seal.Sealer {
+	s := &c.sealing
+	s.Lock()
+	defer s.Unlock()
+	if newest := c.verifier.Roster(); s.roster != newest.Version() {
+		s.sealer, s.roster = seal.NewSealer(c.verifier.ID(), newest), newest.Version()
+	}
+	return s.sealer
+}
 
 // follow takes certified changes to the roster, and hangs up on whoever has lost a seat.
 func (c *Client) follow(changes ...*cert.Certified) error {

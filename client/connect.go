@@ -288,12 +288,10 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 		return nil, errOutrun
 	}
 	began = time.Now()
-	notices := sh.writes.earlyNotices(s.seat)
-	conn, err := s.shakeHands(raw, addr, notices)
+	conn, err := s.shakeHands(raw, addr)
 	if err != nil {
 		return nil, err
 	}
-	sh.writes.gaveEarly(s.seat, notices, roundTrip, time.Since(began))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.attempt.phase, s.attempt.missed = connected, false
@@ -311,7 +309,7 @@ func (c *connector) connectAgain(s *server) (transport.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.shakeHands(raw, addr, nil)
+	return s.shakeHands(raw, addr)
 }
 
 // address returns where the server's present attempt leads.
@@ -325,10 +323,10 @@ func (s *server) address() string {
 	return s.shard.verifier.Roster().Operators[s.seat].Addrs[s.shard.number]
 }
 
-func (s *server) shakeHands(raw net.Conn, addr string, notices []record.Digest) (transport.Conn, error) {
+func (s *server) shakeHands(raw net.Conn, addr string) (transport.Conn, error) {
 	sh := s.shard
 	dialer := transport.Dialer{
-		Registry: sh.verifier.ID(), Skip: sh.writes.superfluous, Notices: notices,
+		Registry: sh.verifier.ID(), Skip: sh.writes.superfluous,
 		TCP: func(context.Context, string) (net.Conn, error) { return raw, nil },
 	}
 	if s.seat == noSeat {

@@ -106,9 +106,6 @@ func RetryAfter(err error) time.Duration {
 	return 0
 }
 
-// retrySoon is the time to retry that the Client names when the refusal is its own.
-const retrySoon = 250 * time.Millisecond
-
 var (
 	errClosed = &RefusedError{Reason: ErrClosed}
 	// errStaleAnswer can come only if more operators lie than the registry can bear.

@@ -1,12 +1,5 @@
 package client
 
-import (
-	"time"
-
-	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
-)
-
 // HoldHistoryBudget takes all that walks through histories may hold, as other walks could, until release is called.
 func (c *Client) HoldHistoryBudget() (release func()) {
 	c.historyBytes.Add(maxHistoryBytes)
@@ -31,17 +24,4 @@ func (c *Client) LetTimePass() (connections int) {
 		}
 	}
 	return connections
-}
-
-// HoldersFor returns the seats that have a claim's notice, once they are enough and each has had it for so long, and for a
-// round trip. Until then it returns none.
-func (c *Client) HoldersFor(r *record.Record, age time.Duration) (holders roster.Set) {
-	ws := c.shardOf(r.Slot().Name).writes
-	ws.locked(func(*callbacks) {
-		n := ws.notices.byDigest[r.Notice()]
-		if n != nil && n.holders.Len() >= ws.width && time.Since(n.heldBy(n.holders.Len())) >= max(age, ws.seats.farthest(n.holders)) {
-			holders = n.holders
-		}
-	})
-	return holders
 }

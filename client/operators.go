@@ -20,19 +20,24 @@ type Status struct {
 	Err         error // why there is no account; the fields below are then zero
 	RoundTrip   time.Duration
 
-	State       string                    // "starting", "recovering", "live" or "retired"
-	Roster      uint64                    // version
-	Checkpoint  *cert.CertifiedCheckpoint // nil until it has one
-	Incarnation uint64
-	OpenSlots   int
-	Present     roster.Set // itself, and the live operators that it hears from
-	Convicted   roster.Set // those that it holds evidence against
+	State      string                    // "starting", "recovering", "live" or "retired"
+	Roster     uint64                    // version
+	Checkpoint *cert.CertifiedCheckpoint // nil until it has one
+	Epoch      uint64                    // the number of the checkpoint at which it began
+	View       uint64
+	Leader     int        // the seat that leads that view
+	Height     uint64     // of the last block that is decided
+	Waiting    int        // writes that it has taken and not answered
+	Present    roster.Set // itself, and the live operators that it hears from
+	Convicted  roster.Set // those that it holds evidence against
 	// Progress of the current or last catch-up, in pages, and all that catching up has downloaded.
 	PagesHave, PagesWant, BytesFetched uint64
 
 	Version string // of its software
 	// Links holds the round trip from it to each seat. That is 0 for itself, and for a peer that it cannot reach.
 	Links []time.Duration
+	// Lanes holds, for each seat, the cost in bytes of that seat's bundles that wait for this operator's receipt.
+	Lanes []int
 }
 
 // allOperators returns the operators of every shard, by shard and then seat.
@@ -79,9 +84,9 @@ func (s *server) status(ctx context.Context) Status {
 		links = append(links, time.Duration(microseconds)*time.Microsecond)
 	}
 	return Status{
-		Version: m.Release, Links: links,
-		RoundTrip: roundTrip, State: m.State.String(), Roster: m.Roster, Checkpoint: m.Checkpoint, Incarnation: m.Incarnation,
-		OpenSlots: m.OpenSlots, Present: m.Present, Convicted: m.Convicted,
+		Version: m.Release, Links: links, Lanes: m.Lanes,
+		RoundTrip: roundTrip, State: m.State.String(), Roster: m.Roster, Checkpoint: m.Checkpoint,
+		Epoch: m.Epoch, View: m.View, Leader: m.Leader, Height: m.Height, Waiting: m.Waiting, Present: m.Present, Convicted: m.Convicted,
 		PagesHave: m.PagesHave, PagesWant: m.PagesWant, BytesFetched: m.BytesFetched,
 	}
 }
@@ -104,7 +109,7 @@ func (c *Client) Evidence(ctx context.Context) ([]*cert.Evidence, error) {
 	}
 	seen := map[string]bool{}
 	cases := slices.DeleteFunc(slices.Concat(lists...), func(e *cert.Evidence) bool {
-		what := fmt.Sprint(e.A.Header.Shard, e.A.Header.Roster, e.A.Header.Incarnation(), e)
+		what := fmt.Sprint(e.A.Header.Shard, e.A.Header.Roster, e.A.Header.Epoch, e)
 		repeated := seen[what]
 		seen[what] = true
 		return repeated
@@ -119,25 +124,30 @@ func (c *Client) Evidence(ctx context.Context) ([]*cert.Evidence, error) {
 // It refuses to replace a key unless a quorum of the other operators is live in every shard. The newcomer can join only
 // with their help, and no further change could be certified to undo this one.
 func (c *Client) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, error) {
-	return c.changeRoster(ctx, r, false)
+	return c.changeRoster(ctx, r, false, false)
 }
 
 // HandOverSeat is Save for a change of roster whose new key will start from the outgoing operator's directory. That key
 // needs nobody to let it in, so the outgoing operator counts towards the quorum that must be live.
 func (c *Client) HandOverSeat(ctx context.Context, r *record.Record) (*Outcome, error) {
-	return persist(ctx, c, r, func(ctx context.Context, r *record.Record) (*Outcome, error) {
-		return c.changeRoster(ctx, r, true)
-	})
+	return c.saveRoster(ctx, r, true)
 }
 
-func (c *Client) changeRoster(ctx context.Context, r *record.Record, handover bool) (*Outcome, error) {
+func (c *Client) saveRoster(ctx context.Context, r *record.Record, handover bool) (*Outcome, error) {
+	if err := c.permit(r); err != nil {
+		return nil, err
+	}
+	return c.changeRoster(ctx, r, handover, true)
+}
+
+func (c *Client) changeRoster(ctx context.Context, r *record.Record, handover, patient bool) (*Outcome, error) {
 	if r.Name != record.RosterName {
 		return nil, &RefusedError{Reason: roster.ErrBadRoster}
 	}
 	if err := c.canSpare(ctx, r, handover); err != nil {
 		return nil, err
 	}
-	shown, err := c.decide(ctx, r)
+	shown, err := c.decide(ctx, nil, r, patient)
 	if err != nil {
 		return nil, err
 	}

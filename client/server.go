@@ -21,9 +21,7 @@ const (
 	pingEvery = 10 * time.Second
 	// maxIdleTicks is after how many of those intervals a connection that has carried no request is dropped.
 	maxIdleTicks = 12
-	// pingUnready is how often an operator that cannot take writes is asked again.
-	pingUnready = 250 * time.Millisecond
-	callTimeout = 3 * time.Second
+	callTimeout  = 3 * time.Second
 	// maxParkedBytes bounds one server's messages that wait for the roster that they were signed under. What does not fit
 	// is dropped, and asked for again like any reply that is lost.
 	maxParkedBytes = 1 << 20
@@ -41,20 +39,17 @@ type server struct {
 	addr   string   // a mirror's; an operator's is in the roster
 	relays []string // the seat's certified mirrors, which are tried first
 
-	mu         sync.Mutex
-	conn       transport.Conn // nil while there is none
-	dialErr    error          // why there is none; nil unless the last one, or the last attempt at one, failed
-	roundTrip  time.Duration  // the shortest seen on this connection
-	unready    bool           // it has said that it is not live or has no quorum, or has ignored a ping
-	rechecking bool           // a timer will soon ask it again whether it is ready
-	ticker     *time.Timer
-	idleTicks  int
-	pingID     uint64
-	unanswered bool // the last ping has had no reply
-	pinged     time.Time
-	calls      map[uint64]chan wire.Message
-	parked     parking
-	stripes    stripes
+	mu        sync.Mutex
+	conn      transport.Conn // nil while there is none
+	dialErr   error          // why there is none; nil unless the last one, or the last attempt at one, failed
+	roundTrip time.Duration  // the shortest seen on this connection
+	ticker    *time.Timer
+	idleTicks int
+	pingID    uint64
+	pinged    time.Time
+	calls     map[uint64]chan wire.Message
+	parked    parking
+	stripes   stripes
 
 	// answering is held while an answer is verified. Answers on different stripes share statements, which are then verified once.
 	answering sync.Mutex
@@ -74,8 +69,7 @@ func newServer(sh *shard, seat int, addr string) *server {
 func (s *server) attach(conn transport.Conn, roundTrip time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.conn, s.dialErr, s.roundTrip, s.unready, s.idleTicks = conn, nil, roundTrip, false, 0
-	s.pingID, s.unanswered = 0, false
+	s.conn, s.dialErr, s.roundTrip, s.idleTicks, s.pingID = conn, nil, roundTrip, 0, 0
 	s.unheard.Store(false)
 }
 
@@ -114,7 +108,9 @@ func (s *server) use(conn transport.Conn) error {
 	s.mu.Unlock()
 	s.closeStripes()
 	s.shard.reads.lost(s)
-	s.shard.writes.lost(s)
+	if s.seat != noSeat {
+		s.shard.writes.lost(s.seat)
+	}
 	if wasIdle {
 		return errIdle
 	}
@@ -148,20 +144,6 @@ func (s *server) state() (transport.Conn, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.conn, s.dialErr
-}
-
-// A link is how a server's connection stands.
-type link struct {
-	conn      transport.Conn
-	err       error
-	roundTrip time.Duration
-	unready   bool
-}
-
-func (s *server) link() link {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return link{s.conn, s.dialErr, s.roundTrip, s.unready}
 }
 
 func (s *server) hangUp() {
@@ -198,36 +180,9 @@ func (s *server) tick(conn transport.Conn) {
 		conn.Close()
 		return
 	}
-	s.unready = s.unready || s.unanswered
-	s.ping()
+	s.pingID, s.pinged = s.shard.lastID.Add(1), time.Now()
+	conn.Send(&wire.GetStatus{ID: s.pingID, Ping: true})
 	s.ticker.Reset(pingEvery)
-}
-
-// greet pings a connection, unless it has been pinged. A writer needs to know whether the seat is live, and of a newer roster,
-// whose rules may differ. A reader learns both from its answers.
-func (s *server) greet() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.conn != nil && s.pingID == 0 {
-		s.ping()
-	}
-}
-
-// ignoresPings keeps pinging a connection, and reports whether the server has left a ping unanswered for too long.
-func (s *server) ignoresPings(now time.Time) (mute bool) {
-	const pause, grace = 200 * time.Millisecond, 300 * time.Millisecond
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.conn != nil && !s.unanswered && now.Sub(s.pinged) > pause {
-		s.ping()
-	}
-	return s.unanswered && now.Sub(s.pinged) > s.roundTrip+grace
-}
-
-// ping asks for the server's status. The caller holds the lock.
-func (s *server) ping() {
-	s.pingID, s.pinged, s.unanswered = s.shard.lastID.Add(1), time.Now(), true
-	s.conn.Send(&wire.GetStatus{ID: s.pingID, Ping: true})
 }
 
 func (s *server) pong(m *wire.Status) {
@@ -235,28 +190,10 @@ func (s *server) pong(m *wire.Status) {
 	if m.ID == s.pingID {
 		s.roundTrip = min(s.roundTrip, time.Since(s.pinged))
 	}
-	s.unanswered = false
-	was := s.unready
-	s.unready = s.seat != noSeat && (m.State != wire.Live || m.Present.Len() < s.shard.verifier.Size().Quorum())
-	recovered, recheck := was && !s.unready, s.unready && !s.rechecking
-	s.rechecking = s.rechecking || recheck
 	s.mu.Unlock()
-	if recovered {
-		s.shard.writes.stir()
-	}
-	if recheck {
-		time.AfterFunc(pingUnready, s.recheck)
-	}
 	if m.Roster > s.shard.verifier.Roster().Version() {
 		s.askRosters()
 	}
-}
-
-func (s *server) recheck() {
-	s.mu.Lock()
-	s.rechecking = false
-	s.mu.Unlock()
-	s.send(&wire.GetStatus{ID: s.shard.lastID.Add(1), Ping: true})
 }
 
 // probe asks the server for a short reply, and counts it as unheard until it says something. The caller holds the lock of shard.reads.
@@ -283,10 +220,12 @@ func (s *server) receive(m wire.Message) (err error) {
 			err = s.shard.reads.answered(s, m)
 		}
 	case *wire.Outcome:
-		err = s.shard.writes.outcome(s, m)
+		if s.seat != noSeat {
+			err = s.shard.writes.outcome(s, m)
+		}
 	case *wire.Refusal:
-		if !m.Record.IsZero() {
-			s.shard.writes.refused(s, m)
+		if !m.Record.IsZero() && s.seat != noSeat {
+			s.shard.writes.refused(s.seat, m)
 			break
 		}
 		called := s.reply(m.ID, m)
@@ -317,12 +256,7 @@ func (s *server) full(retryAfter time.Duration) {
 	s.shard.connector.postpone(s, until)
 	s.shard.reads.locked(func(*callbacks) { s.standing.busyUntil, s.standing.overloaded = until, true })
 	if s.seat != noSeat {
-		ws := s.shard.writes
-		ws.locked(func(*callbacks) {
-			for c := range classes {
-				ws.seats.refused(s.seat, c, refusal, now)
-			}
-		})
+		s.shard.writes.full(s.seat, refusal, until)
 	}
 	s.hangUp()
 }

@@ -3,9 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -23,27 +21,50 @@ type Outcome struct {
 // Save sends a record that has been signed elsewhere, and waits for its certificate for as long as ctx allows. While the
 // operators are overloaded, Save waits and sends the record again.
 //
+// A claim is sealed before it is sent. A later version is a claim if the one before it is a release, which the record itself does
+// not show, so Save first looks the name up. It never does that for version 1. SaveAfter needs no lookup.
+//
 // A nil error means that the record is its version of the name, for good. The record may have been saved long ago, and
 // the name may have later versions. An error is a *LostError, a *RefusedError or an *UnknownError.
 func (c *Client) Save(ctx context.Context, r *record.Record) (*Outcome, error) {
-	submit := c.Submit
-	if r.Name == record.RosterName {
-		submit = c.ChangeRoster
-	}
-	return persist(ctx, c, r, submit)
+	return c.SaveAfter(ctx, nil, r)
 }
 
-// Submit is a single attempt at Save, for a caller that has its own way to deal with overload.
-func (c *Client) Submit(ctx context.Context, r *record.Record) (*Outcome, error) {
-	shown, err := c.decide(ctx, r)
-	if err != nil {
+// SaveAfter is Save for a caller that has the record which r follows. That saves the time of a lookup, and keeps the operators
+// from learning beforehand that a released name is wanted. If prev is nil or is another record, it is ignored.
+func (c *Client) SaveAfter(ctx context.Context, prev, r *record.Record) (*Outcome, error) {
+	if r.Name == record.RosterName {
+		return c.saveRoster(ctx, r, false)
+	}
+	if err := c.permit(r); err != nil {
 		return nil, err
 	}
-	return c.judge(ctx, r, shown)
+	return c.submit(ctx, prev, r, true)
+}
+
+// Submit is Save for a caller that has its own way to deal with overload. It gives up as soon as more seats than can lie have
+// said that they are overloaded.
+func (c *Client) Submit(ctx context.Context, r *record.Record) (*Outcome, error) {
+	return c.submit(ctx, nil, r, false)
 }
 
 // SubmitAsync is Submit without the wait. It calls done once, perhaps before it returns; done must not block.
 func (c *Client) SubmitAsync(r *record.Record, deadline time.Time, done func(*Outcome, error)) {
+	if claim, known := isClaim(nil, r); known {
+		c.deliverAsync(r, claim, deadline, done)
+		return
+	}
+	c.inBackground(deadline, done, errClosed, func(ctx context.Context) (*Outcome, error) { return c.Submit(ctx, r) })
+}
+
+// UpdateAsync is SubmitAsync for a caller that knows that r does not follow a release. It needs no lookup: see Save. A claim of a
+// released name that is given to it by mistake is sent unsealed, and is refused.
+func (c *Client) UpdateAsync(r *record.Record, deadline time.Time, done func(*Outcome, error)) {
+	claim, _ := isClaim(nil, r)
+	c.deliverAsync(r, claim, deadline, done)
+}
+
+func (c *Client) deliverAsync(r *record.Record, isClaim bool, deadline time.Time, done func(*Outcome, error)) {
 	decided := func(shown *cert.Certified, err error) {
 		switch {
 		case err != nil:
@@ -51,39 +72,92 @@ func (c *Client) SubmitAsync(r *record.Record, deadline time.Time, done func(*Ou
 		case shown.Record.Version == r.Version:
 			done(verdict(r, shown))
 		default:
-			c.judgeAsync(r, shown, deadline, done)
+			closed := &UnknownError{Reasons: []error{ErrClosed}}
+			c.inBackground(deadline, done, closed, func(ctx context.Context) (*Outcome, error) { return c.judge(ctx, r, shown) })
 		}
 	}
-	c.shardOf(r.Slot().Name).writes.begin(&write{record: r, deadline: deadline, done: decided})
+	c.shardOf(r.Slot().Name).writes.begin(&write{record: r, isClaim: isClaim, deadline: deadline, done: decided})
 }
 
-func (c *Client) judgeAsync(r *record.Record, shown *cert.Certified, deadline time.Time, done func(*Outcome, error)) {
+// inBackground hands done the result of a call that blocks, or else ifClosed.
+func (c *Client) inBackground(deadline time.Time, done func(*Outcome, error), ifClosed error, call func(context.Context) (*Outcome, error)) {
 	started := c.spawn(func() {
-		ctx := c.ctx
+		ctx := context.Background() // Close ends every wait by itself, and says so in the error
 		if !deadline.IsZero() {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithDeadline(ctx, deadline)
 			defer cancel()
 		}
-		done(c.judge(ctx, r, shown))
+		done(call(ctx))
 	})
 	if !started {
-		done(nil, &UnknownError{Reasons: []error{ErrClosed}})
+		done(nil, ifClosed)
 	}
 }
 
-// decide sends a record, and returns a verified certificate of the record's version of the name, or of a later version.
-// The certificate may be of any age: nothing follows from when or how it came. An error is a *RefusedError or an
-// *UnknownError. All the rules for writing are built on decide, and on nothing below it.
-func (c *Client) decide(ctx context.Context, r *record.Record) (*cert.Certified, error) {
+// isClaim reports whether r is a claim, if that is known from r itself or from prev, which may be nil or any record at all.
+func isClaim(prev, r *record.Record) (claim, known bool) {
+	switch {
+	case r.Name == record.RosterName || r.Owner.IsNobody():
+		return false, true
+	case r.Version == 1:
+		return true, true
+	case prev != nil && prev.Digest() == r.Prev:
+		return prev.Owner.IsNobody(), true
+	}
+	return false, false
+}
+
+func (c *Client) submit(ctx context.Context, prev, r *record.Record, patient bool) (*Outcome, error) {
+	shown, err := c.decide(ctx, prev, r, patient)
+	if err != nil {
+		return nil, err
+	}
+	return c.judge(ctx, r, shown)
+}
+
+// decide returns a verified certificate of r's version of the name, or of a later version. It sends r unless it finds that the
+// version is taken. The certificate may be of any age: nothing follows from when or how it came. An error is a *RefusedError
+// or an *UnknownError. All the rules for writing are built on decide, and on nothing below it.
+func (c *Client) decide(ctx context.Context, prev, r *record.Record, patient bool) (*cert.Certified, error) {
+	if claim, known := isClaim(prev, r); known {
+		return c.deliver(ctx, r, claim, patient)
+	}
+	lookup := c.Lookup
+	if patient {
+		lookup = c.lookupPatiently
+	}
+	now, err := lookup(ctx, r.Name)
+	switch {
+	case err != nil:
+		return nil, err
+	case now.Record == nil || now.Record.Version < r.Version-1:
+		return nil, &RefusedError{ErrFutureVersion, retrySoon}
+	case now.Record.Version >= r.Version:
+		return now.Certified(), nil
+	case now.Record.Digest() != r.Prev:
+		return nil, &RefusedError{Reason: record.ErrWrongParent}
+	}
+	return c.deliver(ctx, r, now.Record.Owner.IsNobody(), patient)
+}
+
+// deliver hands a record to its shard's seats, and waits. A patient caller also waits for room among this Client's own writes.
+func (c *Client) deliver(ctx context.Context, r *record.Record, isClaim, patient bool) (*cert.Certified, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, &RefusedError{Reason: err}
 	}
-	return wait(ctx, func(done func(*cert.Certified, error)) func(error) {
-		w, ws := &write{record: r, done: done}, c.shardOf(r.Slot().Name).writes
-		ws.begin(w)
-		return func(cause error) { ws.locked(func(then *callbacks) { ws.giveUp(w, cause, then) }) }
-	})
+	ws := c.shardOf(r.Slot().Name).writes
+	for attempt := 0; ; attempt++ {
+		shown, err := wait(ctx, func(done func(*cert.Certified, error)) func(error) {
+			w := &write{record: r, isClaim: isClaim, patient: patient, done: done}
+			ws.begin(w)
+			return func(cause error) { ws.locked(func(then *callbacks) { ws.giveUp(w, cause, then) }) }
+		})
+		again := patient && err == errFull && c.pauseAfter(ctx, attempt, err)
+		if !again {
+			return shown, err
+		}
+	}
 }
 
 // judge says whether r was saved, given what decide has shown. If that is a later version, judge first follows the hash
@@ -112,43 +186,18 @@ func holds(r *record.Record, owner record.Owner, data []byte) bool {
 	return r.Owner.Equal(owner) && bytes.Equal(r.Data, data)
 }
 
-// persist hands r to Config.BeforeSend, and then calls send until the operators are no longer overloaded or ctx ends.
-func persist[T any](ctx context.Context, c *Client, r *record.Record, send func(context.Context, *record.Record) (T, error)) (none T, err error) {
-	if c.beforeSend != nil {
-		if err := c.beforeSend(r); err != nil {
-			return none, &RefusedError{Reason: err}
-		}
+// permit shows a record to Config.BeforeSend.
+func (c *Client) permit(r *record.Record) error {
+	if c.beforeSend == nil {
+		return nil
 	}
-	var unknown error // of the last attempt in which the record left
-	for attempt := 0; ; attempt++ {
-		result, err := send(ctx, r)
-		if errors.Is(err, ErrOutcomeUnknown) {
-			unknown = err
-		}
-		// Operators that were overloaded a moment ago may be too busy to hear each other, and then seem to be unavailable.
-		if errors.Is(err, ErrOverloaded) || attempt > 0 && errors.Is(err, ErrUnavailable) {
-			inTime := c.backOff(ctx, attempt, err)
-			if inTime {
-				continue
-			}
-		}
-		// If the record left in an earlier attempt it may still be saved, even though this attempt was turned away.
-		if refused, ok := errors.AsType[*RefusedError](err); ok && refused.Temporary() && unknown != nil {
-			return none, unknown
-		}
-		return result, err
+	if err := c.beforeSend(r); err != nil {
+		return &RefusedError{Reason: err}
 	}
+	return nil
 }
 
-// The wait between two attempts doubles from firstBackOff, unless a server has named a longer one.
-const (
-	firstBackOff = 100 * time.Millisecond
-	maxDoublings = 4
-)
-
-// backOff waits before the next attempt at what failed with err, and reports whether there is still time for one. A
-// random part keeps a crowd that was refused together from coming back together.
-func (c *Client) backOff(ctx context.Context, attempt int, err error) bool {
-	pause := max(RetryAfter(err), firstBackOff<<min(attempt, maxDoublings))
-	return c.sleep(ctx, pause+rand.N(pause/2)) == nil
+// pauseAfter waits before the next attempt at what failed with err, and reports whether there is still time for one.
+func (c *Client) pauseAfter(ctx context.Context, attempt int, err error) bool {
+	return c.sleep(ctx, max(RetryAfter(err), backOff(attempt))) == nil
 }

@@ -12,7 +12,7 @@ import (
 // moment during the call, so an interrupted Claim can be made again. If the name is held otherwise, the error is a
 // *LostError with the record that holds it.
 //
-// Claim does not look the name up before it has claimed it, because a lookup tells the operators what is wanted.
+// The claim is sealed, and the name is not looked up until the claim has an outcome, because a lookup tells the operators what is wanted.
 func (c *Client) Claim(ctx context.Context, name string, owner record.Owner, data []byte, keys ...record.Signer) (*Outcome, error) {
 	first, err := DraftClaim(name, nil, owner, data)
 	if err != nil {
@@ -22,7 +22,10 @@ func (c *Client) Claim(ctx context.Context, name string, owner record.Owner, dat
 	if err != nil {
 		return nil, err
 	}
-	shown, err := persist(ctx, c, signed, c.decide)
+	if err := c.permit(signed); err != nil {
+		return nil, err
+	}
+	shown, err := c.decide(ctx, nil, signed, true)
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +178,7 @@ func (c *Client) signAndSave(ctx context.Context, next record.Content, from *rec
 	if err != nil {
 		return nil, err
 	}
-	return c.Save(ctx, signed)
+	return c.SaveAfter(ctx, from, signed)
 }
 
 func (c *Client) sign(next record.Content, from *record.Record, keys []record.Signer) (*record.Record, error) {
@@ -193,7 +196,7 @@ func (c *Client) lookupPatiently(ctx context.Context, name string) (*Result, err
 		if RetryAfter(err) == 0 {
 			return result, err
 		}
-		inTime := c.backOff(ctx, attempt, err)
+		inTime := c.pauseAfter(ctx, attempt, err)
 		if !inTime {
 			return result, err
 		}

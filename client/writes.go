@@ -3,93 +3,72 @@ package client
 import (
 	"container/heap"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
 )
 
-const (
-	// connectTimeout is when a write that no seat would take is refused, whatever its deadline.
-	connectTimeout = 5 * time.Second
-	// lookAgain is how soon a write is looked at again while it waits for something that has no set time.
-	lookAgain = 50 * time.Millisecond
-	// stepEvery lets the writes of a busy Client share messages, each of which costs a seat more than a write does. A write
-	// that comes alone leaves at once.
-	stepEvery = 6 * time.Millisecond
-)
-
-var rosterName = record.HashName(record.RosterName)
-
-// A write is one caller's wait. A claim first waits for its notice to ripen (notice.go). Then it is revealed, as any other
-// record is at once, and delivered until a certificate comes (delivery.go).
+// A write is one caller's wait for the outcome of a record.
 type write struct {
 	record   *record.Record
+	isClaim  bool
+	patient  bool      // it goes on trying while the seats are overloaded
 	deadline time.Time // zero for none
 	done     func(*cert.Certified, error)
-	// preparedFor is set by Prepare. Such a write only tends its notice until that time, and is never revealed.
-	preparedFor time.Time
 
 	// The rest is guarded by the lock of writes.
-	wake       time.Time // when to look at it next
-	index      int       // in the schedule
-	ended      bool
-	stuckSince time.Time // when it first found too few seats to take it
-	reported   Progress
-	notice     *notice // nil unless it is a claim
 	delivery
+	envelope   seal.Envelope // what is sent in place of a claim
+	digest     record.Digest // of what is sent, which is how a refusal names it
+	wake       time.Time     // when to look at it next
+	index      int           // in the schedule
+	stuckSince time.Time     // since when it has been due with no seat to go to, or zero
+	reported   Progress
+	ended      bool // its caller has been answered; it may stay a little longer to hear witnesses
 }
 
-// A schedule is a heap of the writes under way, with the one to look at soonest on top.
-type schedule []*write
-
-func (a schedule) Len() int           { return len(a) }
-func (a schedule) Less(i, j int) bool { return a[i].wake.Before(a[j].wake) }
-
-func (a schedule) Swap(i, j int) {
-	a[i], a[j] = a[j], a[i]
-	a[i].index, a[j].index = i, j
-}
-
-func (a *schedule) Push(x any) {
-	w := x.(*write)
-	w.index = len(*a)
-	*a = append(*a, w)
-}
-
-func (a *schedule) Pop() any {
-	last := len(*a) - 1
-	w := (*a)[last]
-	(*a)[last] = nil
-	*a = (*a)[:last]
-	return w
-}
-
-// writes carries the writes of one shard.
+// writes carries the writes of one shard. A delivery says when each is to go to another seat, and seats says to which.
 type writes struct {
 	*shard
-	woken chan struct{}
+	woken pace.Loop
 
 	mu              sync.Mutex
 	started, closed bool
+	pending         int // writes that have not ended
 	schedule        schedule
-	stirred         bool                     // a connection has come or gone, so every write is to be looked at
-	bySlot          map[record.Slot][]*write // of those revealed
-	byDigest        map[record.Digest]record.Slot
-	notices         notices
+	bySlot          index[record.Slot]
+	byDigest        index[record.Digest]
 	seats           seats
-	firsts          firsts
-	retries         retryBudget
+	stirred         bool // a connection has come since the last step
+
+	// These are gathered during one step.
+	outbox []wire.Submit // by seat
+	short  int           // how many more connections are wanted
+}
+
+// An index finds the writes that a reply concerns.
+type index[K comparable] map[K][]*write
+
+func (x index[K]) add(key K, w *write) { x[key] = append(x[key], w) }
+
+func (x index[K]) remove(key K, w *write) {
+	x[key] = slices.DeleteFunc(x[key], func(other *write) bool { return other == w })
+	if len(x[key]) == 0 {
+		delete(x, key)
+	}
 }
 
 func newWrites(sh *shard) *writes {
+	size := sh.verifier.Size()
 	return &writes{
-		shard: sh, woken: make(chan struct{}, 1), seats: newSeats(sh),
-		bySlot: map[record.Slot][]*write{}, byDigest: map[record.Digest]record.Slot{},
+		shard: sh, woken: pace.New(), seats: newSeats(size), outbox: make([]wire.Submit, size),
+		bySlot: index[record.Slot]{}, byDigest: index[record.Digest]{},
 	}
 }
 
@@ -101,18 +80,21 @@ func (ws *writes) locked(f func(then *callbacks)) {
 	then.run()
 }
 
-// wake asks for a step. It never blocks.
-func (ws *writes) wake() {
-	select {
-	case ws.woken <- struct{}{}:
-	default:
+// begin takes a write on. It calls done once, perhaps before it returns.
+func (ws *writes) begin(w *write) {
+	w.size = ws.verifier.Size()
+	ws.encode(w) // outside the lock, so that callers seal side by side
+	if err := ws.admit(w); err != nil {
+		w.done(nil, err)
 	}
 }
 
-// begin takes a write on. It calls done once, perhaps before it returns.
-func (ws *writes) begin(w *write) {
-	if err := ws.admit(w); err != nil {
-		w.done(nil, err)
+// encode makes what the seats are sent. Every seat gets the same envelope, so that they can tell when a peer has bundled it.
+func (ws *writes) encode(w *write) {
+	w.digest = w.record.Digest()
+	if w.isClaim {
+		w.envelope = ws.sealer().Seal(w.record)
+		w.digest = w.envelope.Digest()
 	}
 }
 
@@ -122,297 +104,279 @@ func (ws *writes) admit(w *write) error {
 	if !ws.started {
 		ws.started = ws.spawn(ws.run)
 	}
-	isClaim := w.record.Version == 1
 	switch {
 	case ws.closed || ws.ctx.Err() != nil:
 		w.ended = true
 		return errClosed
-	case len(ws.schedule) >= ws.maxPending || isClaim && len(ws.notices.byDigest) >= noticesPerWrite*ws.maxPending:
+	case ws.pending >= ws.maxPending:
 		w.ended = true
 		return errFull
 	}
-	if isClaim {
-		w.notice = ws.notices.join(w)
-	}
+	ws.pending++
+	ws.bySlot.add(w.record.Slot(), w)
+	ws.byDigest.add(w.digest, w)
 	heap.Push(&ws.schedule, w)
-	ws.wake()
+	ws.woken.Wake()
 	return nil
 }
 
-// hasten has a write looked at in the next step.
-func (ws *writes) hasten(w *write) {
-	w.wake = time.Time{}
-	heap.Fix(&ws.schedule, w.index)
-	ws.wake()
-}
-
+// end answers a write's caller. If the write was hedged it stays listed for a while, to learn which seat bundled it.
 func (ws *writes) end(w *write, shown *cert.Certified, err error, then *callbacks) {
 	if w.ended {
 		return
 	}
 	w.ended = true
-	heap.Remove(&ws.schedule, w.index)
-	if w.notice != nil {
-		ws.notices.leave(w, shown != nil)
-	}
-	if w.revealed() {
-		ws.unlist(w)
+	ws.pending--
+	ws.byDigest.remove(w.digest, w)
+	if shown != nil && w.holders.Len() > 1 {
+		w.wake = time.Now().Add(witnessWait)
+		heap.Fix(&ws.schedule, w.index)
+		ws.woken.Wake()
+	} else {
+		ws.forget(w)
 	}
 	then.add(func() { w.done(shown, err) })
 }
 
-// list makes a revealed write known to the replies that concern it.
-func (ws *writes) list(w *write) {
-	slot := w.record.Slot()
-	ws.bySlot[slot] = append(ws.bySlot[slot], w)
-	ws.byDigest[w.record.Digest()] = slot
+func (ws *writes) forget(w *write) {
+	heap.Remove(&ws.schedule, w.index)
+	ws.bySlot.remove(w.record.Slot(), w)
 }
 
-func (ws *writes) unlist(w *write) {
-	slot, digest := w.record.Slot(), w.record.Digest()
-	others := slices.DeleteFunc(ws.bySlot[slot], func(other *write) bool { return other == w })
-	if len(others) == 0 {
-		delete(ws.bySlot, slot)
-	} else {
-		ws.bySlot[slot] = others
-	}
-	if !slices.ContainsFunc(others, func(other *write) bool { return other.record.Digest() == digest }) {
-		delete(ws.byDigest, digest)
-	}
-}
-
-// giveUp ends a write without an outcome. It counts as refused only if the record never left: one seat that has it, even
-// one that said it had turned it away, can have it certified at any time.
+// giveUp ends a write without an outcome. It counts as refused only if it never left: one seat that has had it, even one that
+// said it had turned it away, can have it certified at any time.
 func (ws *writes) giveUp(w *write, cause error, then *callbacks) {
-	if w.revealed() {
+	if w.hasLeft() {
 		ws.end(w, nil, w.unknown(cause), then)
 	} else {
 		ws.end(w, nil, unavailable(cause), then)
 	}
 }
 
+// reschedule has a write looked at when its delivery is next due, if that is sooner than was planned.
+func (ws *writes) reschedule(w *write) {
+	w.wake = earliest(w.wake, w.nextAt)
+	heap.Fix(&ws.schedule, w.index)
+	ws.woken.Wake()
+}
+
+// heldBy returns the writes under way that a seat holds.
+func (ws *writes) heldBy(seat int) (held []*write) {
+	for _, w := range ws.schedule {
+		if !w.ended && w.holders.Has(seat) {
+			held = append(held, w)
+		}
+	}
+	return held
+}
+
 func (ws *writes) run() {
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	for ws.ctx.Err() == nil {
+	for {
 		select {
-		case <-ws.ctx.Done():
-			continue
 		case <-ws.woken:
 		case <-timer.C:
+		case <-ws.ctx.Done():
+			ws.locked(ws.close)
+			return
 		}
-		began := time.Now()
-		ws.locked(func(then *callbacks) { timer.Reset(time.Until(ws.step(time.Now(), then))) })
-		time.Sleep(stepEvery - time.Since(began))
+		began, sent := time.Now(), false
+		ws.locked(func(then *callbacks) {
+			ws.step(time.Now(), then)
+			sent = ws.flush()
+			if len(ws.schedule) > 0 {
+				timer.Reset(time.Until(ws.schedule[0].wake))
+			}
+		})
+		if sent {
+			time.Sleep(gatherFor - time.Since(began))
+		}
 	}
-	ws.locked(func(then *callbacks) {
-		ws.closed = true
-		for len(ws.schedule) > 0 {
-			ws.giveUp(ws.schedule[0], ErrClosed, then)
-		}
-	})
 }
 
-// step looks at the writes that are due, sends what comes of that, and returns when the next step is due.
-func (ws *writes) step(now time.Time, then *callbacks) (next time.Time) {
+func (ws *writes) close(then *callbacks) {
+	ws.closed = true
+	for _, w := range slices.Clone(ws.schedule) {
+		ws.giveUp(w, ErrClosed, then)
+	}
+}
+
+// step looks at the writes that are due, and seeks the connections that they were short of.
+func (ws *writes) step(now time.Time, then *callbacks) {
 	if ws.stirred {
 		ws.stirred = false
 		for _, w := range ws.schedule {
-			w.wake = time.Time{}
+			if !w.ended && !w.stuckSince.IsZero() {
+				w.wake = now
+			}
 		}
+		heap.Init(&ws.schedule)
 	}
-	ws.seats.survey(now)
+	ws.rank(now)
 	for len(ws.schedule) > 0 && !ws.schedule[0].wake.After(now) {
-		w := ws.schedule[0]
-		wake := ws.look(w, now, then)
-		if !w.ended {
-			w.wake = earliest(wake, w.deadline)
-			heap.Fix(&ws.schedule, w.index)
+		if w := ws.schedule[0]; w.ended {
+			ws.forget(w)
+		} else {
+			ws.look(w, now, then)
 		}
 	}
-	ws.seats.flush()
-	ws.writing.Store(int64(len(ws.schedule)))
-	ws.seats.recruit(now)
-	next = earliest(now.Add(time.Hour), ws.notices.sweep(now))
-	if len(ws.schedule) > 0 {
-		next = earliest(next, ws.schedule[0].wake)
+	if ws.short > 0 {
+		ws.connector.seek(writing, ws.seats.connected.Len()+ws.short)
+		ws.short = 0
 	}
-	return next
+	ws.connector.revisit(now)
+	ws.writing.Store(int64(ws.pending))
 }
 
-// earliest returns the earlier of a time and a limit, which is zero for none.
-func earliest(t, limit time.Time) time.Time {
-	if !limit.IsZero() && limit.Before(t) {
-		return limit
-	}
-	return t
+func (ws *writes) rank(now time.Time) {
+	ws.seats.rank(now, func(seat int) (time.Duration, bool) { return ws.operators[seat].distance() })
 }
 
-// look does what is due for a write. Unless that ends the write, it returns a later time at which to look again.
-func (ws *writes) look(w *write, now time.Time, then *callbacks) (wake time.Time) {
-	switch {
-	case !w.deadline.IsZero() && !now.Before(w.deadline):
+// look does what is due for a write. It either ends the write, or schedules it for later.
+func (ws *writes) look(w *write, now time.Time, then *callbacks) {
+	if !w.deadline.IsZero() && !now.Before(w.deadline) {
 		ws.giveUp(w, context.DeadlineExceeded, then)
-		return now
-	case !w.preparedFor.IsZero():
-		return ws.prepare(w, now, then)
-	case w.revealed():
-		return ws.deliver(w, now, then)
+		return
 	}
-	to, at := ws.audience(w, now)
-	if to == 0 {
-		return ws.stuck(w, now, then)
+	// A change of roster is settled as soon as the Verifier has followed it. Its certificate may hold the very key that it
+	// retires, so a seat's outcome for it would no longer verify.
+	isChange := w.record.Name == record.RosterName && w.record.Version > 1
+	if isChange && w.record.Version <= ws.verifier.Roster().Version() {
+		ws.end(w, ws.verifier.Changes(w.record.Version - 1)[0], nil, then)
+		return
 	}
-	if now.Before(at) {
-		ws.report(w, Progress{Stage: Noticed, Seats: to.Len(), Until: at}, then)
-		if w.notice.short {
-			return earliest(at, now.Add(lookAgain))
-		}
-		return at
+	if ws.outdated(w) {
+		ws.byDigest.remove(w.digest, w)
+		ws.encode(w)
+		ws.byDigest.add(w.digest, w)
+		w.restart(now)
 	}
-	// Those that had the notice may have left since, and then any seat will do.
-	to &= ws.seats.connected
-	if to == 0 {
-		to = ws.seats.enlist(w.class(), ws.width, 0)
+	due := w.due(now)
+	if due {
+		ws.askAnother(w, now, then)
 	}
-	if to == 0 {
-		return ws.stuck(w, now, then)
+	if w.ended {
+		return
 	}
-	ws.reveal(w, to, now)
-	return ws.deliver(w, now, then)
+	ws.report(w, then)
+	w.wake = w.nextAt
+	if stuck := !w.nextAt.After(now); stuck || isChange {
+		w.wake = now.Add(lookAgain)
+	}
+	w.wake = earliest(w.wake, w.deadline)
+	heap.Fix(&ws.schedule, w.index)
 }
 
-// stuck deals with a write that too few seats will take. If some are overloaded it is refused at once, since its caller
-// may have something better to do than wait. Otherwise connections are given time to come.
-func (ws *writes) stuck(w *write, now time.Time, then *callbacks) (wake time.Time) {
+// outdated reports whether a claim is sealed for a roster that has been replaced.
+func (ws *writes) outdated(w *write) bool {
+	return w.isClaim && w.envelope.Roster() < ws.verifier.Roster().Version()
+}
+
+// askAnother puts a write in the outbox of the best seat that has not had its turn, if one is connected.
+func (ws *writes) askAnother(w *write, now time.Time, then *callbacks) {
+	if !w.hasLeft() {
+		ws.short = max(ws.short, readySeats-(ws.seats.connected&^ws.seats.suspects).Len())
+	}
+	seat, found := ws.seats.best(w.asked)
+	if !found && (w.asked == w.size.All() || !w.stuckSince.IsZero() && now.Sub(w.stuckSince) >= newSeatWait) {
+		w.comeRound()
+		seat, found = ws.seats.best(w.asked)
+	}
+	if !found {
+		ws.stuck(w, now, then)
+		return
+	}
+	trusted := w.holders == 0 && ws.seats.trusts(seat, now)
+	w.ask(seat, trusted, now)
+	w.stuckSince = time.Time{}
+	if out := &ws.outbox[seat]; w.isClaim {
+		out.Envelopes = append(out.Envelopes, w.envelope)
+	} else {
+		out.Updates = append(out.Updates, w.record.Bytes())
+	}
+}
+
+// stuck deals with a write that has no seat to go to. Another is dialled, unless the seats are full: a crowd that answered that
+// with more handshakes would make it worse.
+func (ws *writes) stuck(w *write, now time.Time, then *callbacks) {
 	if w.stuckSince.IsZero() {
 		w.stuckSince = now
 	}
-	relief, overloaded := ws.seats.relief(w.class(), now)
+	relief, overloaded := ws.seats.full(now)
 	switch {
-	case overloaded:
-		ws.end(w, nil, &RefusedError{ErrOverloaded, max(relief, lookAgain)}, then)
-	case now.Sub(w.stuckSince) > connectTimeout:
+	case overloaded && !w.patient && !w.hasLeft():
+		ws.end(w, nil, &RefusedError{ErrOverloaded, relief}, then)
+	case overloaded && !w.patient && w.holders == 0:
+		ws.giveUp(w, ErrOverloaded, then)
+	case overloaded && w.holders != 0:
+	case !overloaded && !w.hasLeft() && now.Sub(w.stuckSince) > connectTimeout:
 		ws.giveUp(w, context.DeadlineExceeded, then)
 	default:
-		ws.report(w, Progress{Stage: Connecting}, then)
+		ws.short = max(ws.short, 1)
 	}
-	return now.Add(lookAgain)
+}
+
+// flush sends what a step has gathered, and reports whether there was anything. If a connection has broken meanwhile, a call to
+// lost is still to come, and undoes what was counted on it.
+func (ws *writes) flush() (sent bool) {
+	for seat := range ws.outbox {
+		out, s := &ws.outbox[seat], ws.operators[seat]
+		for len(out.Envelopes)+len(out.Updates) > 0 {
+			s.used.Store(true)
+			s.send(&wire.Submit{Envelopes: takeSome(&out.Envelopes), Updates: takeSome(&out.Updates)})
+			sent = true
+		}
+		*out = wire.Submit{}
+	}
+	return sent
+}
+
+// takeSome cuts as many writes off the front of a list as suit one message.
+func takeSome(list *[][]byte) (some [][]byte) {
+	n := 0
+	for size := 0; n < min(len(*list), wire.MaxSubmit) && size < maxSubmitBytes/2; n++ {
+		size += len((*list)[n])
+	}
+	some, *list = (*list)[:n], (*list)[n:]
+	return some
 }
 
 // report tells Config.Progress of a change in how a write stands.
-func (ws *writes) report(w *write, p Progress, then *callbacks) {
+func (ws *writes) report(w *write, then *callbacks) {
 	if ws.progress == nil {
 		return
 	}
-	p.Record = w.record
+	p := Progress{Record: w.record, Stage: Connecting, Seats: w.holders.Len(), Retries: w.tries}
+	if w.hasLeft() {
+		p.Stage = Sent
+	}
 	if p != w.reported {
 		w.reported = p
 		then.add(func() { ws.progress(p) })
 	}
 }
 
-// connect seeks the seats that a write would need, and reports whether it has them, or all that are to be had.
+// connect seeks all the seats that a write could be hedged to, and reports whether it has them, or all that are to be had.
 func (ws *writes) connect() (ready bool) {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	now := time.Now()
-	ws.seats.survey(now)
-	have := ws.seats.enlist(updates, ws.width, 0).Len()
-	ws.seats.recruit(now)
-	return have == ws.width || have >= ws.safeWidth() && !ws.seats.untried
+	want, have, untried := ws.verifier.Size().OneHonest(), 0, false
+	for _, s := range ws.operators {
+		conn, err := s.state()
+		if conn != nil {
+			have++
+		}
+		untried = untried || conn == nil && err == nil
+	}
+	ws.connector.seek(writing, want)
+	return have >= want || have > 0 && !untried
 }
 
-// stir has every write looked at, because a seat has become usable, or has failed.
+// stir has the writes that wait for a connection looked at, because one has been made or has failed.
 func (ws *writes) stir() {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	if len(ws.schedule) > 0 {
+	if ws.pending > 0 {
 		ws.stirred = true
-		ws.wake()
-	}
-}
-
-// lost forgets all that was sent on a connection that has broken, since none of it need have arrived.
-func (ws *writes) lost(s *server) {
-	if s.seat == noSeat {
-		return
-	}
-	now := time.Now()
-	ws.mu.Lock()
-	ws.withdrawNotices(s.seat, now)
-	for _, w := range ws.schedule {
-		w.holders = w.holders.Without(s.seat)
-	}
-	ws.mu.Unlock()
-	ws.stir()
-}
-
-// refused takes a seat's refusal of a notice or of a record.
-func (ws *writes) refused(s *server, m *wire.Refusal) {
-	if s.seat == noSeat {
-		return
-	}
-	now := time.Now()
-	ws.locked(func(then *callbacks) {
-		if n := ws.notices.byDigest[m.Record]; n != nil {
-			ws.noticeRefused(n, s.seat, m, now)
-			return
-		}
-		slot, listed := ws.byDigest[m.Record]
-		if !listed {
-			return
-		}
-		for _, w := range slices.Clone(ws.bySlot[slot]) {
-			if w.record.Digest() == m.Record {
-				ws.recordRefused(w, s.seat, m, now, then)
-			}
-		}
-	})
-}
-
-// superfluous reports whether a message that begins with head is an outcome that nobody waits for. Every seat that has a
-// record returns its certificate, and all but the first are dropped unread.
-func (ws *writes) superfluous(head []byte) bool {
-	slot, isOutcome := wire.OutcomeSlot(head)
-	return isOutcome && !ws.awaits(slot)
-}
-
-func (ws *writes) awaits(slot record.Slot) bool {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	return len(ws.bySlot[slot]) > 0
-}
-
-// outcome verifies a certificate, outside the lock, and ends the writes that it settles.
-func (ws *writes) outcome(s *server, m *wire.Outcome) error {
-	if s.seat == noSeat || !ws.awaits(m.Slot) {
-		return nil
-	}
-	arrived := time.Now()
-	err := cert.ErrInvalid
-	if shown := m.Certified.Record.Slot(); shown.Name == m.Slot.Name && shown.Version >= m.Slot.Version {
-		err = ws.verifier.Certified(m.Certified)
-	}
-	switch {
-	case err == nil:
-		ws.locked(func(then *callbacks) { ws.settle(m.Slot, m.Certified, arrived, then) })
-	case errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired): // an honest seat can send either
-	default:
-		ws.locked(func(*callbacks) { ws.seats.expel(s.seat, arrived) })
-		ws.connector.shun(s, arrived.Add(liarsDemotion)) // or it could keep this Client verifying forgeries
-	}
-	return err
-}
-
-// settle ends every write that waits on a slot, with the certificate of that slot or of a later version of its name.
-func (ws *writes) settle(slot record.Slot, shown *cert.Certified, now time.Time, then *callbacks) {
-	waiting := ws.bySlot[slot]
-	delete(ws.bySlot, slot)
-	for _, w := range waiting {
-		if w.record.Digest() == shown.Record.Digest() {
-			ws.learn(w, shown, now)
-		}
-		ws.end(w, shown, nil, then)
+		ws.woken.Wake()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/codec"
@@ -13,6 +14,9 @@ import (
 
 // MaxSubmit bounds each list of a Submit, and the slots in a Watch.
 const MaxSubmit = 1024
+
+// WriteLife is how long a seat holds a write that it cannot answer. Then it sends a Refusal.
+const WriteLife = 15 * time.Second
 
 // Submit offers writes to a seat. For each, the seat sends an Outcome once the record's slot has a certified record, or a
 // Refusal. Submitting again is harmless. The writes are left encoded, so that a bad one is refused alone.

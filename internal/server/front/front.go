@@ -19,7 +19,7 @@ import (
 // The longest that requests take. A connection that has begun one is not closed to make room until then.
 const (
 	readLife  = 4 * time.Second
-	WriteLife = 15 * time.Second
+	WriteLife = wire.WriteLife
 )
 
 // A Sender is the way back to a client.

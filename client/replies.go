@@ -1,0 +1,138 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// This file has what writes does with the seats' replies. Each method is called from the goroutine of the seat's connection.
+
+// superfluous reports whether a message that begins with head is an outcome that nobody waits for. It is then dropped unread.
+func (ws *writes) superfluous(head []byte) bool {
+	slot, isOutcome := wire.OutcomeSlot(head)
+	if !isOutcome {
+		return false
+	}
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return len(ws.bySlot[slot]) == 0
+}
+
+func (ws *writes) awaits(slot record.Slot) bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return slices.ContainsFunc(ws.bySlot[slot], func(w *write) bool { return !w.ended })
+}
+
+// outcome ends the writes that a certificate settles. Only the first for a slot is verified, and that is done outside the lock.
+func (ws *writes) outcome(s *server, m *wire.Outcome) error {
+	awaited := ws.awaits(m.Slot)
+	if awaited {
+		if err := ws.verify(s, m); err != nil {
+			return err
+		}
+	}
+	ws.locked(func(then *callbacks) {
+		for _, w := range slices.Clone(ws.bySlot[m.Slot]) {
+			if m.Bundled && w.holders.Has(s.seat) {
+				ws.bundledBy(s.seat, w)
+			}
+			if awaited { // or else it is not verified, and must not end a write that has begun since
+				ws.end(w, m.Certified, nil, then)
+			}
+		}
+	})
+	return nil
+}
+
+// verify checks an outcome, and hangs up on a seat that has forged it. That seat could otherwise keep this Client verifying.
+func (ws *writes) verify(s *server, m *wire.Outcome) error {
+	err := cert.ErrInvalid
+	if shown := m.Certified.Record.Slot(); shown.Name == m.Slot.Name && shown.Version >= m.Slot.Version {
+		err = ws.verifier.Certified(m.Certified)
+	}
+	honest := err == nil || errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired)
+	if !honest {
+		now := time.Now()
+		ws.locked(func(*callbacks) { ws.seats.suspect(s.seat, now) })
+		ws.connector.shun(s, now.Add(suspectsPenalty))
+	}
+	return err
+}
+
+// bundledBy takes a seat's word that it bundled a write. If that puts others under suspicion, what they hold is hedged sooner.
+func (ws *writes) bundledBy(seat int, w *write) {
+	suspects := ws.seats.bundled(seat, w.ahead[seat], time.Now())
+	for suspect := range suspects.Seats() {
+		for _, held := range ws.heldBy(suspect) {
+			held.distrust()
+			ws.reschedule(held)
+		}
+	}
+}
+
+// refused takes a seat's refusal of an envelope or an update.
+func (ws *writes) refused(seat int, m *wire.Refusal) {
+	now := time.Now()
+	ws.locked(func(then *callbacks) {
+		for _, w := range slices.Clone(ws.byDigest[m.Record]) {
+			if w.holders.Has(seat) {
+				ws.weigh(w, seat, m, now, then)
+			}
+		}
+	})
+}
+
+// weigh acts on one refusal. Refusals are unsigned, so a reason is believed only when so many seats give it that one is honest.
+func (ws *writes) weigh(w *write, seat int, m *wire.Refusal, now time.Time, then *callbacks) {
+	if ws.outdated(w) { // the seat is right, whatever its reason, and the next step seals the claim again
+		w.restart(now)
+		ws.reschedule(w)
+		return
+	}
+	w.drop(seat, m, now)
+	ws.seats.refused(seat, now)
+	agreeing := w.refusedFor(m.Reason)
+	oneHonest, quorum := agreeing >= w.size.OneHonest(), agreeing >= w.size.Quorum()
+	switch {
+	case oneHonest && !m.Reason.Temporary():
+		// What one honest operator finds invalid all do, so it can never be certified.
+		ws.end(w, nil, &RefusedError{Reason: m.Reason.Err()}, then)
+	case quorum && m.Reason == wire.FutureVersion: // fewer may just be behind
+		ws.giveUp(w, ErrFutureVersion, then)
+	case !w.patient && m.Reason == wire.Overloaded && (quorum || oneHonest && w.holders == 0):
+		ws.giveUp(w, ErrOverloaded, then)
+	case !w.patient && m.Reason == wire.NotReady && quorum:
+		ws.giveUp(w, ErrUnavailable, then)
+	default:
+		ws.reschedule(w)
+	}
+}
+
+// full takes a seat's word that it has no place for the connection, as a refusal of all that was sent on it.
+func (ws *writes) full(seat int, m *wire.Refusal, until time.Time) {
+	now := time.Now()
+	ws.locked(func(then *callbacks) {
+		ws.seats.all[seat].fullUntil = until
+		for _, w := range ws.heldBy(seat) {
+			ws.weigh(w, seat, m, now, then)
+		}
+	})
+}
+
+// lost stops counting on a seat whose connection has broken, since nothing that was sent on it need have arrived.
+func (ws *writes) lost(seat int) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	now := time.Now()
+	for _, w := range ws.heldBy(seat) {
+		w.drop(seat, nil, now)
+		ws.seats.refused(seat, now)
+		ws.reschedule(w)
+	}
+}
