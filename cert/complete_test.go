@@ -75,6 +75,7 @@ func TestCarelessCallsFailWithoutPanicking(t *testing.T) {
 		v.Certified(&Certified{Record: w.chain[0]}),
 		v.Certified(&Certified{Record: w.chain[0], Certificate: headless}),
 		v.Certified(&Certified{Record: w.chain[0], Certificate: &Quorum{Entry: Entry{Kind: KindWinners}}}),
+		v.Certified(w.placed(w.chain[0], Entry{Kind: KindCommit, Digest: listOf(w.chain[0]).Digest()}, listOf(w.chain[0]).Place(0))),
 		v.Follow(nil),
 		v.Follow(new(Certified)),
 		v.History([]*record.Record{nil}),

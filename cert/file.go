@@ -20,8 +20,8 @@ const (
 	evidenceBlock    = "ARK EVIDENCE V2"
 )
 
-// laterBlock matches the types of block that a later version may write.
-var laterBlock = regexp.MustCompile(`^ARK [A-Z]+ V[0-9]+$`)
+// otherBlock matches the types of block that another version may write, and captures that version.
+var otherBlock = regexp.MustCompile(`^ARK [A-Z]+ V([0-9]+)$`)
 
 // A File holds certificates, lookups or evidence, to be checked offline. It starts with the changes to the roster, so that the
 // genesis file is all that its reader needs. It is stored as PEM.
@@ -87,12 +87,19 @@ func (f *File) add(block *pem.Block) error {
 	case evidenceBlock:
 		f.Evidence, value = append(f.Evidence, evidence), evidence
 	default:
-		if laterBlock.MatchString(block.Type) {
-			return fmt.Errorf("a block of type %q is %w", block.Type, record.ErrUnsupported)
-		}
-		return fmt.Errorf("%w: a block of type %q is neither a certificate nor evidence", record.ErrMalformed, block.Type)
+		return unknownBlock(block.Type)
 	}
 	return codec.Decode(block.Bytes, value)
+}
+
+func unknownBlock(kind string) error {
+	switch match := otherBlock.FindStringSubmatch(kind); {
+	case match == nil:
+		return fmt.Errorf("%w: a block of type %q is neither a certificate nor evidence", record.ErrMalformed, kind)
+	case match[1] == "1":
+		return fmt.Errorf("a block of type %q is %w", kind, record.ErrProtocol1)
+	}
+	return fmt.Errorf("a block of type %q is %w", kind, record.ErrUnsupported)
 }
 
 // File follows the file's changes to the roster, and checks each certificate, lookup and piece of evidence. It also checks

@@ -19,6 +19,17 @@ const (
 // perfectly good, so it must be neither trusted nor thrown away.
 var ErrUnsupported = errors.New("not known to this version of the software")
 
+// ErrProtocol1 is wrapped by the error for a file that was made under version 1 of the protocol. It also matches
+// ErrUnsupported, but here an upgrade is no cure.
+var ErrProtocol1 error = protocol1Error{}
+
+type protocol1Error struct{}
+
+func (protocol1Error) Unwrap() error { return ErrUnsupported }
+func (protocol1Error) Error() string {
+	return "of protocol version 1, and this program speaks only version 2"
+}
+
 // codeConstant codes a number that says how to read what follows it, and of which this program knows just one value.
 func codeConstant(c *codec.Codec, what string, known uint64) {
 	found := c.Constant(known)

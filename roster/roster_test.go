@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +17,7 @@ import (
 func operators(n int) (list []Operator) {
 	for i := range byte(n) {
 		key, offline := record.KeyFromSeed([32]byte{i}), record.KeyFromSeed([32]byte{i, 1})
-		list = append(list, Operator{"somebody", "AQ", key.Public(), offline.Public(), []string{"a:1"}})
+		list = append(list, Operator{"somebody", "AQ", key.Public(), SealingKeyOf(key), offline.Public(), []string{"a:1"}})
 	}
 	return list
 }
@@ -57,6 +58,33 @@ func TestSizes(t *testing.T) {
 	}
 }
 
+// The answer was worked out with another library, from the words of docs/protocol.md. If the derivation changed, no operator
+// could open what is sealed for the key that the roster lists.
+func TestSealingKeyIsDerivedAsDocumented(t *testing.T) {
+	if got := SealingKeyOf(record.KeyFromSeed([32]byte{1})).String(); got != "06ad5f69836da9ebc343333686e127e913b6a67e06305f368192f4267ceccd17" {
+		t.Error(got)
+	}
+}
+
+func TestRulesAreAmendedWithinTheirBounds(t *testing.T) {
+	g, _ := genesis(t)
+	for name, edit := range map[string]func(*Rules){
+		"a low rate":        func(r *Rules) { r.UpdateBytes = leastBytes - 1 },
+		"a high rate":       func(r *Rules) { r.ClaimBytes = math.MaxInt },
+		"a negative wait":   func(r *Rules) { r.RejoinCheckpoints = -1 },
+		"a lengthy version": func(r *Rules) { r.Unicode = strings.Repeat("1", maxUnicode+1) },
+	} {
+		rules := DefaultRules()
+		edit(&rules)
+		if _, err := g.Roster.Amend(rules); !errors.Is(err, ErrBadRoster) || rules.Check() == nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if _, err := g.Roster.Amend(Rules{leastBytes, leastBytes, 1, "16.0.0"}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestEditedGenesis(t *testing.T) {
 	g, file := genesis(t)
 	var read Genesis
@@ -65,7 +93,8 @@ func TestEditedGenesis(t *testing.T) {
 	}
 	first, stranger := g.Roster.Operators[0], record.GenerateKey().Public().String()
 	for from, to := range map[string]string{
-		first.Key.String(): stranger, first.OfflineKey.String(): stranger, "a:1": "b:1", "AQ": "CH", "somebody": "nobody",
+		first.Key.String(): stranger, first.SealingKey.String(): stranger, first.OfflineKey.String(): stranger,
+		"a:1": "b:1", "AQ": "CH", "somebody": "nobody",
 		`:"label"`: `:"other"`, `"imported":[]`: `"imported":["` + stranger + `"]`, `"mirrors":[]`: `"mirrors":["m:1"]`,
 		`"imported":[]` + ",": `"imported":[],"Imported":["` + stranger + `"],`,
 	} {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
 )
 
 // fill gives every field a value that is not zero, and every list two elements.
@@ -29,15 +30,17 @@ func fill(v reflect.Value) {
 				fill(field)
 			}
 		}
-		switch filled := v.Addr().Interface().(type) {
+		switch part := v.Addr().Interface().(type) {
 		case *cert.Certified:
-			filled.Checkpoint, filled.Path, filled.Rescue = nil, cert.Path{}, nil // it has a certificate instead
+			part.Checkpoint, part.Path, part.Rescue = nil, cert.Path{}, nil // it has a certificate instead
 		case *Answer:
-			filled.Brief = false
-		case *cert.Member:
-			filled.Selected = cert.Selection{1} // its bundle has one record
-		case *cert.Run:
-			filled.Selected = cert.Selection{1}
+			part.Brief = false
+		case *cert.Entry:
+			part.Name = record.NameHash{} // its kind is KindWinners, so that a quorum has a place
+		case *Receipt:
+			part.Bundle.Count, part.Good, part.First = 70, All(70), Selection{1, 1 << 5}
+		case *Bundle:
+			part.Updates = nil // it has envelopes instead
 		}
 	case reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 2, 2))
@@ -47,7 +50,7 @@ func fill(v reflect.Value) {
 			fill(v.Index(i))
 		}
 	case reflect.Interface:
-		v.Set(reflect.ValueOf(&Notify{Notices: []record.Digest{{1}}}))
+		v.Set(reflect.ValueOf(&Submit{Updates: [][]byte{{1}}}))
 	case reflect.Bool:
 		v.SetBool(true)
 	case reflect.String:
@@ -57,16 +60,27 @@ func fill(v reflect.Value) {
 	}
 }
 
+func filled[T any]() *T {
+	value := new(T)
+	fill(reflect.ValueOf(value).Elem())
+	return value
+}
+
 func samples() (messages []Message) {
-	for _, empty := range types[1:] {
+	for _, empty := range types {
+		if empty == nil {
+			continue
+		}
 		m := reflect.New(reflect.TypeOf(empty).Elem())
 		fill(m.Elem())
 		messages = append(messages, m.Interface().(Message))
 	}
-	brief := new(Answer)
-	fill(reflect.ValueOf(brief).Elem())
+	brief := filled[Answer]()
 	brief.Brief, brief.Checkpoint = true, nil
-	return append(messages, brief)
+	updates, early := &Bundle{Updates: filled[History]().Records}, filled[Outcome]()
+	certificate := early.Certified.Certificate
+	certificate.Entry, certificate.Place = cert.EarlyEntry(early.Certified.Record), nil
+	return append(messages, brief, updates, early, &Copy{}, &Leave{Member: certificate.Members[0]})
 }
 
 func encode(m Message) []byte {
@@ -85,30 +99,11 @@ func TestEveryFieldTravels(t *testing.T) {
 			t.Errorf("%T came back changed: %v", m, err)
 		}
 		for n := range raw {
-			got, err := Decode(raw[:n])
-			if older, size := beforeItGrew(m); n == size {
-				if err != nil || !reflect.DeepEqual(got, older) {
-					t.Errorf("%T of an older release came back changed: %v", m, err)
-				}
-			} else if err == nil {
+			if _, err := Decode(raw[:n]); err == nil {
 				t.Fatalf("%T decodes from %d of its %d bytes", m, n, len(raw))
 			}
 		}
 	}
-}
-
-// beforeItGrew returns m as an older release sends it, and the size of that, or -1 if its type has never grown.
-func beforeItGrew(m Message) (older Message, size int) {
-	switch m := m.(type) {
-	case *Status:
-		before := *m
-		before.Release, before.Links = "", nil
-		return &before, len(encode(&before)) - 2 // the lengths of those two
-	case *GetStatus:
-		before := GetStatus{ID: m.ID}
-		return &before, len(encode(&before)) - 1
-	}
-	return nil, -1
 }
 
 func TestEveryMessageIsDocumented(t *testing.T) {
@@ -124,13 +119,14 @@ func TestEveryMessageIsDocumented(t *testing.T) {
 }
 
 func TestReasonsSurviveWrapping(t *testing.T) {
-	for r := Malformed; r <= BadRoster; r++ {
+	for r := Malformed; r <= Void; r++ {
 		if got := ReasonFor(fmt.Errorf("%w: %w", record.ErrMalformed, r.Err())); got != r || r.Temporary() {
 			t.Errorf("%v became %v", r.Err(), got.Err())
 		}
 	}
 }
 
+// FuzzDecode also asks of each message what an operator does before it has verified anything.
 func FuzzDecode(f *testing.F) {
 	for _, m := range samples() {
 		f.Add(encode(m))
@@ -140,7 +136,44 @@ func FuzzDecode(f *testing.F) {
 		if _, unknown := m.(*Unknown); err == nil && !unknown && !bytes.HasPrefix(raw, encode(m)) {
 			t.Fatalf("two encodings of one %T", m)
 		}
+		examine(t, m)
 	})
+}
+
+func examine(t *testing.T, m Message) {
+	switch m := m.(type) {
+	case *Bundle:
+		if key := m.Key(); key.Count == 0 || key.Count > MaxBundle || key.Count != len(m.Digests()) || m.Cost() < key.Count*seal.SignatureCost {
+			t.Fatalf("a bundle of %d items costs %d", key.Count, m.Cost())
+		}
+	case *Copy:
+		if m.Bundle != nil {
+			examine(t, m.Bundle)
+		}
+	case *Reports:
+		for _, r := range m.Reports {
+			_, _ = r.Seat(), r.Entry()
+			for _, receipt := range r.Receipts {
+				if receipt.Good.With(receipt.First).Without(All(receipt.Bundle.Count)).Len() > 0 {
+					t.Fatal("a receipt goes beyond its bundle")
+				}
+			}
+		}
+	case *Block:
+		_, _ = m.Digest(), m.Size()
+		examine(t, &Reports{m.Reports})
+	case *Blocks:
+		for _, b := range m.Blocks {
+			examine(t, b)
+		}
+	case *Proposal:
+		examine(t, m.Block)
+		for _, leave := range m.Opening {
+			examine(t, leave)
+		}
+	case *Leave:
+		m.Entry()
+	}
 }
 
 func TestBuffersThatAreReusedAreNotKept(t *testing.T) {

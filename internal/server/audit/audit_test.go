@@ -133,6 +133,21 @@ func TestRunning(t *testing.T) {
 	if _, err := audit(current, forked); !errors.Is(err, cert.ErrInvalid) {
 		t.Error("missed a fork:", err)
 	}
+	// Idle checkpoints give the two sides of the fork different numbers.
+	g.Commit(forked, g.Claims(500, 1000, 4000)...)
+	for range 3 {
+		if _, err := audit(forked, current); !errors.Is(err, cert.ErrInvalid) {
+			t.Errorf("missed a fork at checkpoint %d: %v", forked.Checkpoint().Number, err)
+		}
+		g.Commit(forked)
+	}
+	g.Must(ledgertest.Copy(behind, current, current.Checkpoint()))
+	for range 3 {
+		k := g.Commit(current)
+		if report, err := audit(behind, current); err != nil || report.Checkpoint.Number != k.Number {
+			t.Errorf("at idle checkpoint %d: %v", k.Number, err)
+		}
+	}
 	if _, err := audit(); !errors.Is(err, ErrUnreachable) {
 		t.Error(err)
 	}

@@ -84,8 +84,8 @@ func newest(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc) (*c
 			continue
 		}
 		for _, other := range shown[:seat] {
-			if other != nil && other.Number == k.Number && other.Checkpoint != k.Checkpoint {
-				return nil, fmt.Errorf("%w: two checkpoints numbered %d are certified", cert.ErrInvalid, k.Number)
+			if other != nil && clash(v, &other.Checkpoint, &k.Checkpoint) {
+				return nil, fmt.Errorf("%w: checkpoints %d and %d are both certified, and contradict each other", cert.ErrInvalid, other.Number, k.Number)
 			}
 		}
 		if best == nil || k.Number > best.Number {
@@ -96,6 +96,23 @@ func newest(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc) (*c
 		return nil, fmt.Errorf("%w: %v", ErrUnreachable, errs[0])
 	}
 	return best, nil
+}
+
+// clash reports whether two checkpoints cannot be of one history. A shard has a new checkpoint each second even when it is
+// idle, so two operators that are asked at once often show different numbers.
+func clash(v *cert.Verifier, a, b *cert.Checkpoint) bool {
+	if a.Number > b.Number {
+		a, b = b, a
+	}
+	switch {
+	case a.Number == b.Number:
+		return *a != *b
+	case v.RestartBetween(a.Shard, a.Number, b.Number) != nil:
+		return false
+	case a.Number+1 == b.Number && b.Prev != a.Digest():
+		return true
+	}
+	return a.Pages > b.Pages || a.Pages == b.Pages && (a.LogRoot != b.LogRoot || a.Root != b.Root)
 }
 
 func ask(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, seat int) (*cert.CertifiedCheckpoint, error) {

@@ -131,6 +131,25 @@ func reach(t *testing.T, f *Fetcher, k *cert.CertifiedCheckpoint) time.Duration 
 	return time.Since(began)
 }
 
+func TestIdleCheckpointsAreReachedWithoutAskingAnyone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := ledgertest.New(t, 1)
+		n := &network{Registry: g, source: g.Open(faultfs.NewMemory()), bytesPerS: 1e9}
+		f := n.fetcher(t, g.Open(faultfs.NewMemory()))
+		reach(t, f, g.Commit(n.source, g.Claims(0, 3, 10)...))
+		requests := f.lastID
+		for _, skipped := range []int{0, 0, 50} {
+			for range skipped {
+				g.Commit(n.source)
+			}
+			reach(t, f, g.Commit(n.source))
+		}
+		if f.lastID != requests {
+			t.Errorf("it made %d requests", f.lastID-requests)
+		}
+	})
+}
+
 func lies(source *ledger.Ledger) map[string]behaviour {
 	return map[string]behaviour{
 		"none": func(_ *wire.GetPages, m *wire.Pages) wire.Message { return m },

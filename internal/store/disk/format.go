@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/record"
 )
 
 var (
@@ -30,6 +31,9 @@ var (
 type Format struct {
 	Kind    string
 	Version int
+	// Protocol1 is the last version that was written under version 1 of the protocol, if the layout has changed since. Such a
+	// file is of another registry than any that this program can serve, and the error for it says so.
+	Protocol1 int
 }
 
 const (
@@ -57,6 +61,10 @@ func (f Format) Check(name string, start []byte) error {
 	var named Format
 	_, err := fmt.Sscanf(string(start), "ark %s %d", &named.Kind, &named.Version)
 	if err == nil && bytes.HasPrefix(start, named.Line()) {
+		if named.Kind == f.Kind && named.Version <= f.Protocol1 {
+			return fmt.Errorf("%w: %s is %w. The file has been left as it is: run the program that wrote it, or use another directory",
+				ErrUnknownFormat, name, record.ErrProtocol1)
+		}
 		return f.unknown(name, fmt.Sprintf("is in version %d of the format %q", named.Version, named.Kind))
 	}
 	if Blank(start) || spoiled(start, line) <= maxSpoiled {

@@ -32,6 +32,41 @@ func TestUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
+func TestALedgerOfProtocol1IsNamedAndLeftAlone(t *testing.T) {
+	m := newMove(t)
+	for _, files := range [][]string{{pagesFile, headFile}, {pagesFile}, {headFile}} {
+		fs := faultfs.NewMemory()
+		for _, file := range files {
+			line := string(disk.Format{Kind: file, Version: 1}.Line())
+			fs.Put(file, line+m.disk.Contents()[file][len(line):])
+		}
+		before := fs.Contents()
+		_, err := ledger.Open(fs, m.Verifier, 0)
+		if !errors.Is(err, record.ErrProtocol1) || !errors.Is(err, disk.ErrUnknownFormat) || !maps.Equal(fs.Contents(), before) {
+			t.Errorf("%v: %v", files, err)
+		}
+	}
+}
+
+// An idle registry certifies a checkpoint each second, for years.
+func TestIdleCheckpointsTakeNoRoom(t *testing.T) {
+	g, own, mirrored := ledgertest.New(t, 1), faultfs.NewMemory(), faultfs.NewMemory()
+	l, mirror, records := g.Open(own), g.Open(mirrored), g.Claims(0, 3, 10)
+	first := g.Commit(l, records...)
+	g.Must(ledgertest.Copy(mirror, l, first))
+	before := own.Contents()
+	for range 100 { // The checkpoint's number takes one byte throughout.
+		g.Must(mirror.Advance(g.Commit(l)))
+	}
+	for _, fs := range []*faultfs.Memory{own, mirrored} {
+		after := fs.Contents()
+		if len(after) != len(before) || after[pagesFile] != before[pagesFile] || len(after[headFile]) != len(before[headFile]) {
+			t.Errorf("%d files, with %d bytes of pages and a head of %d", len(after), len(after[pagesFile]), len(after[headFile]))
+		}
+		wantState(t, g, g.Open(fs.Clone()), l.Checkpoint(), records)
+	}
+}
+
 // aside returns the contents of the files that have been set aside.
 func aside(fs *faultfs.Memory) (files []string) {
 	for name, contents := range fs.Contents() {

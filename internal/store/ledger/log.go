@@ -22,7 +22,7 @@ const (
 )
 
 var (
-	logFormat = disk.Format{Kind: logFile, Version: FormatVersion}
+	logFormat = disk.Format{Kind: logFile, Version: FormatVersion, Protocol1: 1}
 	logLine   = logFormat.Line()
 )
 

@@ -16,8 +16,8 @@ import (
 )
 
 var (
-	rostersFormat  = disk.Format{Kind: "rosters", Version: 2}
-	evidenceFormat = disk.Format{Kind: "evidence", Version: 2}
+	rostersFormat  = disk.Format{Kind: "rosters", Version: 2, Protocol1: 1}
+	evidenceFormat = disk.Format{Kind: "evidence", Version: 2, Protocol1: 1}
 )
 
 type certifiedList []*cert.Certified

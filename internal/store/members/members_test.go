@@ -25,8 +25,8 @@ func stored(t *testing.T) (*ledgertest.Registry, *faultfs.Memory) {
 	g.Must(SaveRosters(fs, []*cert.Certified{{Record: second, Checkpoint: k, Path: items[0].Path}}))
 
 	sign := func(digest record.Digest) cert.Signed {
-		header := cert.Header{Roster: 2, Number: 1, Incarnations: make([]uint64, g.Size())}
-		return cert.NewBatch(g.ID(), g.Keys[0], header, []cert.Entry{{Kind: cert.Vote, Slot: second.Slot(), Digest: digest}}).Signed(0)
+		header := cert.Header{Roster: 2, Number: 1}
+		return cert.NewBatch(g.ID(), g.Keys[0], header, []cert.Entry{{Kind: cert.KindPrepare, Number: 1, Digest: digest}}).Signed(0)
 	}
 	g.Must(SaveEvidence(fs, []*cert.Evidence{{Entries: true, A: sign(record.Digest{1}), B: sign(record.Digest{2})}}))
 	return g, fs
@@ -53,6 +53,21 @@ func TestUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 		fs.Put(name, string(disk.Format{Kind: name, Version: 99}.Line()))
 		before := fs.Contents()
 		if _, _, err := load(g, fs); !errors.Is(err, disk.ErrUnknownFormat) || !maps.Equal(fs.Contents(), before) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestFilesOfProtocol1AreNamedAndLeftAlone(t *testing.T) {
+	for _, name := range []string{"rosters", "evidence", "outcomes"} {
+		g, fs := stored(t)
+		g.Must(disk.Format{Kind: name, Version: 1}.Write(fs, new(certifiedList)))
+		before := fs.Contents()
+		_, _, err := load(g, fs)
+		if err == nil {
+			_, err = LoadOutcomes(fs)
+		}
+		if !errors.Is(err, record.ErrProtocol1) || !maps.Equal(fs.Contents(), before) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -35,7 +35,7 @@ const (
 var ErrCorrupt = errors.New("the write-ahead log is damaged")
 
 // format covers the framing, and also the layout that the operator gives to the payloads.
-var format = disk.Format{Kind: "wal", Version: 3}
+var format = disk.Format{Kind: "wal", Version: 3, Protocol1: 2}
 
 // startFormat is that of the file which holds the log's start.
 var startFormat = disk.Format{Kind: prefix + "start", Version: 1}
