@@ -9,7 +9,7 @@ from dataclasses import replace
 from .verdicts import Rejected, as_invalid, outdated, require
 from .wire import NAME, Reader, ask_for, decode, expect
 
-CHANGE, CERTIFICATE, LOOKUP, EVIDENCE = "ARK ROSTER V1", "ARK CERTIFICATE V1", "ARK LOOKUP V1", "ARK EVIDENCE V1"
+CHANGE, CERTIFICATE, LOOKUP, EVIDENCE = "ARK ROSTER V2", "ARK CERTIFICATE V2", "ARK LOOKUP V2", "ARK EVIDENCE V2"
 STRUCTURES = {CHANGE: Reader.certified, CERTIFICATE: Reader.certified, LOOKUP: Reader.lookup, EVIDENCE: Reader.evidence}
 
 
@@ -18,7 +18,7 @@ def read_blocks(text):
     text = text.replace("\r\n", "\n").strip(string.whitespace)
     found = re.findall(r"^-----BEGIN (.*)-----\n([^-]*)-----END \1-----$", text, re.MULTILINE)
     for kind, _ in found:
-        require(kind in STRUCTURES or not re.fullmatch("ARK [A-Z]+ V[0-9]+", kind), f"{kind} needs an upgrade", "unsupported")
+        require(kind in STRUCTURES or not re.fullmatch("ARK [A-Z]+ V[0-9]+", kind), f"this verifier does not read {kind}", "unsupported")
         expect(kind in STRUCTURES, f"a block is of type {kind}")
     try:
         blocks = [(kind, base64.b64decode(body.encode())) for kind, body in found]

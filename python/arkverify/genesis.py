@@ -8,10 +8,10 @@ from .registry import Registry, read_roster
 from .verdicts import Rejected, as_invalid, require
 from .wire import ROSTER, Reader, decode, put_bytes, put_int, put_list
 
-FORMAT = "ark/genesis/1"
-RULES = ("notice_ms", "claim_bytes_per_s", "update_bytes_per_s", "burst_s")
-SHAPE = {"format": str, "id": str, "label": str, "rules": dict.fromkeys(RULES, int),
-         "operators": [{"name": str, "country": str, "key": str, "offline_key": str, "addrs": [str]}],
+FORMAT = "ark/genesis/2"
+NUMBERS = ("claim_bytes_per_s", "update_bytes_per_s", "rejoin_checkpoints")
+SHAPE = {"format": str, "id": str, "label": str, "rules": dict.fromkeys(NUMBERS, int) | {"unicode": str},
+         "operators": [{"name": str, "country": str, "key": str, "sealing_key": str, "offline_key": str, "addrs": [str]}],
          "imported": [str], "mirrors": [str]}
 
 
@@ -20,7 +20,7 @@ def read_genesis(data):
     try:
         file = json.loads(data.decode(), object_pairs_hook=tuple)
         form = dict(file).get("format") if isinstance(file, tuple) else None
-        require(form == FORMAT or not isinstance(form, str), "the genesis file needs an upgrade", "unsupported")
+        require(form == FORMAT or not isinstance(form, str), f"the genesis file is of format {form!r}, and this verifier reads only {FORMAT}", "unsupported")
         with as_invalid("malformed"):
             return found(shaped(file, SHAPE))
     except (ValueError, RecursionError) as error:
@@ -41,9 +41,10 @@ def shaped(value, shape):
 
 def found(file):
     operators = file["operators"]
-    data = text(file["label"]) + b"".join(put_int(file["rules"][rule]) for rule in RULES) + put_list([
-        text(operator["name"]) + text(operator["country"]) + b"\1" + unhex(operator["key"]) + texts(operator["addrs"])
-        for operator in operators])
+    rules = b"".join(put_int(file["rules"][rule]) for rule in NUMBERS) + text(file["rules"]["unicode"])
+    data = text(file["label"]) + rules + put_list([
+        text(each["name"]) + text(each["country"]) + b"\1" + unhex(each["key"]) + unhex(each["sealing_key"]) + texts(each["addrs"])
+        for each in operators])
     threshold = len(operators) - (len(operators) - 1) // 3
     owner = put_int(threshold) + put_list([b"\1" + unhex(operator["offline_key"]) for operator in operators])
     record = decode(b"\1" + put_bytes(ROSTER) + put_int(1) + owner + put_bytes(data) + put_list([]), Reader.bare_record)

@@ -10,6 +10,7 @@ from .hashes import name_hash
 from .verdicts import Rejected, require
 from .wire import Reader, ask_for, expect, put_int
 
+VERSION = 2
 REFUSAL, ASK, ANSWER, GET_ROSTERS, ROSTERS, FULL = 5, 6, 8, 15, 16, 32
 
 
@@ -18,7 +19,7 @@ class Connection:
 
     def __init__(self, registry, address, shard, patience):
         self.deadline, self.last_id = time.monotonic() + patience, 0
-        protocols = [f"ark/{version}/{registry.id[:8].hex()}/{shard}" for version in (1, 0)]
+        protocols = [f"ark/{version}/{registry.id[:8].hex()}/{shard}" for version in (VERSION, 0)]
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         tls.minimum_version, tls.check_hostname, tls.verify_mode = ssl.TLSVersion.TLSv1_3, False, ssl.CERT_NONE
         tls.set_alpn_protocols(protocols)
@@ -26,7 +27,7 @@ class Connection:
         self.socket = tls.wrap_socket(socket.create_connection((host.strip("[]"), port), patience))
         if self.socket.selected_alpn_protocol() != protocols[0]:
             self.socket.close()
-            raise ConnectionError("the server does not speak version 1")
+            raise ConnectionError(f"the server does not speak version {VERSION}")
 
     def request(self, kind, fields, reply_kind):
         """Returns a Reader at the field after the reply's id. Messages may grow, so nothing checks for bytes left over."""

@@ -2,12 +2,12 @@
 
 from dataclasses import dataclass
 
-from . import ed25519
-from .hashes import ZERO, find_leaf, list_root, name_hash
-from .verdicts import as_invalid, require
-from .wire import ROSTER, Reader, Slot, are_usable, ascends, decode, put_int, put_slot
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
-ENDORSEMENT = 1
+from . import ed25519
+from .hashes import find_leaf, hash_for, list_root
+from .verdicts import Rejected, as_invalid, require
+from .wire import CHECKPOINT, EARLY, ROSTER, WINNERS, Entry, Reader, are_usable, ascends, decode, put_entry, put_int, put_slot
 
 
 def read_roster(record):
@@ -23,8 +23,18 @@ def read_roster(record):
     require(are_usable(roster.keys), "an operator's key is repeated or of small order")
     roster.shards = len(roster.operators[0].addrs)
     require(roster.shards and all(len(each.addrs) == roster.shards for each in roster.operators), "an operator lacks a shard's address")
-    require(min(roster.rates) >= 10_000 and roster.burst_s >= 1, "a roster's budgets are too low")
+    require(min(roster.rates) >= 10_000 and roster.rejoin_checkpoints >= 1 and roster.unicode, "a roster's rules are out of bounds")
+    require(len({probe(each.sealing_key) for each in roster.operators}) == roster.seats, "two sealing keys are equivalent")
+    roster.holders = [(each.key, each.sealing_key, offline_key) for each, offline_key in zip(roster.operators, record.keys)]
     return roster
+
+
+def probe(sealing_key):
+    """Returns a value that is the same for all the spellings of a sealing key."""
+    try:
+        return X25519PrivateKey.from_private_bytes(bytes(32)).exchange(X25519PublicKey.from_public_bytes(sealing_key))
+    except ValueError as error:  # The result was all zeros.
+        raise Rejected("invalid", "a sealing key has small order") from error
 
 
 def follows(record, previous):
@@ -33,8 +43,8 @@ def follows(record, previous):
     return (record.name, record.version, record.prev) == (previous.name, previous.version + 1, previous.digest)
 
 
-def names(leaf_or_entry, record):
-    return (leaf_or_entry.slot, leaf_or_entry.digest) == (record.slot, record.digest)
+def names(leaf, record):
+    return (leaf.slot, leaf.digest) == (record.slot, record.digest)
 
 
 def signed_by(registry_id, key, purpose, fields, signature):
@@ -48,12 +58,17 @@ def owner_signed(registry_id, owner, purpose, fields, shares):
 
 
 def check_holds(member, entry):
-    item, place = b"\0" + entry.bytes, member.place
-    if place:
-        bundle = list_root(b"\2" + put_slot(entry.slot) + entry.digest, place.index, place.count, place.path)
-        require(member.selection[place.index // 8] >> place.index % 8 & 1, "a run does not select the record")
-        item = b"\1" + put_int(entry.kind) + put_int(entry.round) + bundle + put_int(place.count) + member.selection
-    require(list_root(item, member.index, member.header.count, member.path) == member.header.root, "a member does not hold the entry")
+    root = list_root(b"\0" + put_entry(entry), member.index, member.header.count, member.path)
+    require(root == member.header.root, "a member does not hold the entry")
+
+
+def endorses(quorum, record):
+    """Reports whether a quorum's entry is about the record, alone or in a list of winners."""
+    entry, place = quorum.entry, quorum.place
+    if entry.kind != WINNERS:
+        return entry == Entry(EARLY, record.slot.name, record.version, 0, record.digest)
+    root = list_root(b"\1" + put_slot(record.slot) + record.digest, place.index, place.count, place.path)
+    return entry.digest == hash_for("ark/winners", put_int(place.count) + root)
 
 
 @dataclass
@@ -116,8 +131,7 @@ class Registry:
             roster.rescue = rescue
         else:
             self.check_record(record, current.record)
-            seats = zip(zip(roster.keys, record.keys), zip(current.keys, current.record.keys))
-            require(sum(new != old for new, old in seats) <= 1, "more than one seat changes hands")
+            require(sum(new != old for new, old in zip(roster.holders, current.holders)) <= 1, "more than one seat changes hands")
             self.check_certified(change)
         self.rosters.append(roster)
 
@@ -130,21 +144,20 @@ class Registry:
         require(signed_by(self.id, keys[signed.seat], purpose, signed.bytes, signed.signature), f"seat {signed.seat}'s signature is bad")
         return keys[signed.seat]
 
-    def check_header(self, header):
-        require(len(header.incarnations) == self.newest.seats, "a header does not list every incarnation")
-        return self.check_signer(header, "ark/batch")
-
-    def check_certificate(self, quorum, shard, slot, digest):
-        entry, headers = quorum.entry, [member.header for member in quorum.members]
-        require((entry.kind, entry.slot, entry.digest) == (ENDORSEMENT, slot, digest) and digest != ZERO, "a certificate is for something else")
+    def check_quorum(self, quorum, shard):
+        headers = [member.header for member in quorum.members]
         require(len(headers) == self.newest.quorum and ascends([header.seat for header in headers]), "the members are not a quorum in order")
-        require(all((header.shard, header.roster) == (shard, headers[0].roster) for header in headers), "a member is of another shard or roster")
-        keys = [self.check_header(header) for header in headers]
+        require(all((header.shard, header.roster, header.epoch) == (shard, headers[0].roster, headers[0].epoch) for header in headers),
+                "a member is of another shard, roster or epoch")
+        keys = [self.check_signer(header, "ark/batch") for header in headers]
         for member in quorum.members:
-            check_holds(member, entry)
-        require(all(a.incarnations[b.seat] <= b.incarnations[b.seat] for a in headers for b in headers), "a member has lost its memory")
+            check_holds(member, quorum.entry)
         require(not self.rescues_after(headers[0].roster), "a certificate is from before a rescue", "rescued")
         require(keys == [self.newest.keys[header.seat] for header in headers], "a member's key has left the roster", "retired")
+
+    def check_certificate(self, quorum, record):
+        require(endorses(quorum, record), "a certificate is for something else")
+        self.check_quorum(quorum, self.shard_of(record.slot.name))
 
     # Section 5.
 
@@ -154,7 +167,9 @@ class Registry:
             is_first = checkpoint.digest == self.imported[shard] if self.imported else not any(checkpoint.bytes[1:])
             require(is_first and not checkpoint.certificate, "checkpoint 0 is not the genesis file's")
         elif checkpoint.certificate:
-            self.check_certificate(checkpoint.certificate, shard, Slot(name_hash(b"@checkpoint"), checkpoint.number), checkpoint.digest)
+            endorsement = Entry(CHECKPOINT, b"", checkpoint.number, 0, checkpoint.digest)
+            require(checkpoint.certificate.entry == endorsement, "a certificate is for something else")
+            self.check_quorum(checkpoint.certificate, shard)
         else:
             restarts = [rescue.restarts[shard].checkpoint.bytes for rescue in self.rescues_after(0)]
             require(checkpoint.bytes in restarts, "a checkpoint has no certificate, and is in no known rescue", "unknown-roster")
@@ -164,13 +179,13 @@ class Registry:
         require(not certified.rescue, "a rescue certifies only a change")
         chain = [certified.record] + certified.later
         require(all(map(follows, chain[1:], chain)), "a later record does not follow")
-        newest, shard = chain[-1], self.shard_of(chain[-1].slot.name)
+        newest = chain[-1]
         if certified.certificate:
-            self.check_certificate(certified.certificate, shard, newest.slot, newest.digest)
+            self.check_certificate(certified.certificate, newest)
         else:
             leaf = find_leaf(certified.checkpoint.root, newest.slot.name, certified.path)
             require(leaf and names(leaf, newest), "the record is not the name's leaf")
-            self.check_checkpoint(certified.checkpoint, shard)
+            self.check_checkpoint(certified.checkpoint, self.shard_of(newest.slot.name))
 
     # Section 6.
 
@@ -200,7 +215,7 @@ class Registry:
         if item.certificate:
             require(record and record.slot.name == name, "an item is of another name")
             require(record.version > (leaf.slot.version if leaf else 0), "a certificate is no newer than the leaf")
-            self.check_certificate(item.certificate, checkpoint.shard, record.slot, record.digest)
+            self.check_certificate(item.certificate, record)
         else:
             require(names(leaf, record) if leaf and record else not leaf and not record, "the record is not the name's leaf")
 
@@ -209,14 +224,14 @@ class Registry:
     def check_evidence(self, evidence):
         """Returns the seat that the evidence convicts."""
         a, b = evidence.headers
-        require(self.check_header(a) == self.check_header(b), "the headers are by different keys")
-        require((a.seat, a.shard, a.incarnations[a.seat]) == (b.seat, b.shard, b.incarnations[b.seat]), "the headers are by different speakers")
-        require(len(self.rescues_after(a.roster)) == len(self.rescues_after(b.roster)), "a rescue came between the headers")
+        for header in evidence.headers:
+            self.check_signer(header, "ark/batch")
+        require((a.shard, a.roster, a.epoch, a.seat) == (b.shard, b.roster, b.epoch, b.seat), "the headers are by different speakers")
         if evidence.said:
             for entry, member in evidence.said:
                 check_holds(member, entry)
             (x, _), (y, _) = evidence.said
-            require((x.kind, x.slot, x.round) == (y.kind, y.slot, y.round) and x.digest != y.digest, "the entries do not conflict")
+            require(x != y and x._replace(digest=y.digest) == y, "the entries do not conflict")
         else:
-            require(a.number == b.number > 0 and a.bytes != b.bytes, "the headers do not conflict")
+            require(a.number == b.number and (a.count, a.root) != (b.count, b.root), "the headers do not conflict")
         return a.seat

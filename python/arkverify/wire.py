@@ -11,8 +11,10 @@ from .verdicts import require
 ROSTER = b"@roster"
 NAME = re.compile(rb"(?!-)(?:(?=xn--)|(?!..--))[a-z0-9-]{1,63}(?<!-)\.ark|@roster")
 INT31, INT53 = 2**31 - 1, 2**53 - 1
+EARLY, WINNERS, CHECKPOINT = range(3)  # The kinds of entry that a reader must understand.
 
 Slot = namedtuple("Slot", "name version")
+Entry = namedtuple("Entry", "kind name number round digest")
 
 
 def put_int(value):
@@ -30,6 +32,10 @@ def put_list(items):
 
 def put_slot(slot):
     return slot.name + put_int(slot.version)
+
+
+def put_entry(entry):
+    return put_int(entry.kind) + entry.name + put_int(entry.number) + put_int(entry.round) + entry.digest
 
 
 def expect(condition, reason):
@@ -138,11 +144,12 @@ class Reader:
     # Section 3.
 
     def roster(self):
-        return Struct(label=self.bytes(255), notice_ms=self.int(5000), rates=[self.int(INT31), self.int(INT31)],
-                      burst_s=self.int(INT31), operators=self.list(16, self.operator))
+        return Struct(label=self.bytes(255), rates=[self.int(INT31), self.int(INT31)], rejoin_checkpoints=self.int(INT31),
+                      unicode=self.bytes(16), operators=self.list(16, self.operator))
 
     def operator(self):
-        return Struct(name=self.bytes(64), country=self.bytes(8), key=self.key(), addrs=self.list(64, lambda: self.bytes(255)))
+        return Struct(name=self.bytes(64), country=self.bytes(8), key=self.key(), sealing_key=self.take(32),
+                      addrs=self.list(64, lambda: self.bytes(255)))
 
     def rescue(self):
         rescue = self.keeping_bytes(lambda: Struct(restarts=self.list(64, self.restart)))
@@ -155,42 +162,30 @@ class Reader:
     # Section 4.
 
     def entry(self):
-        return self.keeping_bytes(lambda: Struct(kind=self.int(2), round=self.int(2**20), slot=self.slot(), digest=self.digest()))
+        kind = self.int(7)
+        return Entry(kind, self.digest() if kind == EARLY else b"", self.int(), self.int(), self.digest())
 
     def header(self):
-        header = self.with_signature(lambda: Struct(
-            shard=self.int(63), roster=self.int(), seat=self.int(15), number=self.int(),
-            incarnations=self.list(16, self.int), count=self.int(16384), root=self.digest()))
-        expect(header.seat < len(header.incarnations), "a header lacks its own incarnation")
-        return header
+        return self.with_signature(lambda: Struct(
+            shard=self.int(63), roster=self.int(), epoch=self.int(), seat=self.int(15), number=self.int(),
+            count=self.int(4096), root=self.digest()))
 
-    def member(self, last_place=None):
-        member = Struct(header=self.header(), index=self.int(16383), path=self.list(32, self.digest), place=None)
-        form = self.int(2)
-        if form == 1:
-            member.place = Struct(count=self.int(256), index=self.int(255), path=self.list(32, self.digest))
-            expect(member.place != last_place, "a place is spelt twice")
-        if form == 2:
-            member.place = last_place
-            expect(last_place, "a member refers to no place")
-        if member.place:
-            member.selection = self.take((member.place.count + 7) // 8)
-            expect(int.from_bytes(member.selection, "little") >> member.place.count == 0, "a selection is beyond its bundle")
-        return member
+    def member(self):
+        return Struct(header=self.header(), index=self.int(4095), path=self.list(32, self.digest))
+
+    def place(self):
+        return Struct(count=self.int(256), index=self.int(255), path=self.list(32, self.digest))
 
     def quorum(self):
-        quorum, last_place = Struct(entry=self.entry(), members=[]), None
-        for _ in range(self.int(16)):
-            quorum.members.append(self.member(last_place))
-            last_place = quorum.members[-1].place or last_place
-        return quorum
+        entry = self.entry()
+        return Struct(entry=entry, place=self.place() if entry.kind == WINNERS else None, members=self.list(16, self.member))
 
     # Section 5.
 
     def checkpoint(self):
         return self.keeping_bytes(lambda: Struct(
             shard=self.int(63), number=self.int(), prev=self.digest(), listed=self.digest(),
-            names=self.int(), root=self.digest(), pages=self.int(), log_root=self.digest()))
+            names=self.int(), root=self.digest(), pages=self.int(), log_root=self.digest(), fold=self.digest()))
 
     def certified_checkpoint(self):
         checkpoint = self.checkpoint()

@@ -16,7 +16,7 @@ from arkverify.verdicts import Rejected
 
 ROOT = Path(__file__).parents[2]
 LIARS = {0, 3, 7, 11}
-LOST, NO_OWNER = 3, 4  # Exit codes of ark.
+NO_OWNER = 4  # An exit code of ark.
 PATIENCE = 300  # Seconds. It only keeps a broken run from hanging.
 
 
@@ -41,14 +41,14 @@ class Live(unittest.TestCase):
         if b"ready" not in lab.stdout.readline():
             raise RuntimeError("the cluster did not start")
         cls.ark("keygen")
-        cls.name = until(cls.claim_a_name)
+        cls.name = cls.claim_a_name()
         cls.ark("set", cls.name, "@ A 192.0.2.2")
 
     @classmethod
     def claim_a_name(cls):
-        """Returns None if the liars won the name, as they may on a machine that is starved."""
         name = f"name-{time.monotonic_ns()}.ark"
-        return name if cls.ark("claim", name, "@ A 192.0.2.1", f"--out={name}.cert", allowing=LOST) == 0 else None
+        cls.ark("claim", name, "@ A 192.0.2.1", f"--out={name}.cert")
+        return name
 
     @classmethod
     def ark(cls, *args, allowing=0):
@@ -56,7 +56,6 @@ class Live(unittest.TestCase):
         done = subprocess.run([ROOT / "bin/ark", f"--timeout={PATIENCE}s", *args], cwd=cls.dir, env=environment, capture_output=True, text=True)
         if done.returncode not in (0, allowing):
             raise RuntimeError(done)
-        return done.returncode
 
     def arkverify(self, *args):
         done = subprocess.run([sys.executable, "-m", "arkverify", self.genesis, *args], cwd=ROOT / "python", stdout=subprocess.PIPE)
