@@ -7,20 +7,17 @@ import (
 	"slices"
 )
 
-const endorsement = 1
-
-// The tags of the leaves of batches and bundles.
+// The kinds of entry that certify something.
 const (
-	entryTag = iota
-	runTag
-	bundleTag
+	kindEarly = iota
+	kindWinners
+	kindCheckpoint
 )
 
-// The forms of a member.
+// The tags of the leaves of batches, and of lists of winners.
 const (
-	plain = iota
-	newPlace
-	samePlace
+	entryTag = iota
+	winnerTag
 )
 
 // Certified checks an encoded Certified, and returns the record that it is about. It judges as a client that knows the roster up to
@@ -44,11 +41,10 @@ func (g *Registry) Certified(raw []byte, known uint64) (*Record, error) {
 	}
 	name := nameHash(newest.Name)
 	shard := uint64(binary.BigEndian.Uint32(name[28:])) % uint64(g.rosters[0].shards)
-	decision := leaf(name, newest.Version, newest.Digest)
 	if r.int(byCertificate) == byCertificate {
-		err = g.certificate(r, shard, known, decision)
+		err = g.certificate(r, shard, known, newest)
 	} else {
-		err = g.checkpointed(r, shard, known, name, decision)
+		err = g.checkpointed(r, shard, known, name, newest.leaf())
 	}
 	if err == nil && !r.done() {
 		err = errMalformed
@@ -60,55 +56,74 @@ func nameHash(name string) Digest { return hash([]byte("ark/name\x00" + name)) }
 
 func parent(left, right Digest) Digest { return hash([]byte{1}, left[:], right[:]) }
 
-// leaf encodes a slot and a digest, as both an Entry and a Leaf do.
-func leaf(name Digest, version uint64, digest Digest) []byte {
-	return append(binary.AppendUvarint(name[:], version), digest[:]...)
+// leaf encodes the record's slot and digest, as both the tree of names and a list of winners do.
+func (r *Record) leaf() []byte {
+	name := nameHash(r.Name)
+	return append(binary.AppendUvarint(name[:], r.Version), r.Digest[:]...)
 }
 
-// certificate reads a Quorum, which must endorse decision.
-func (g *Registry) certificate(r *reader, shard, known uint64, decision []byte) error {
+// endorsement encodes an entry of round 0. Only an early one has a name.
+func endorsement(kind byte, name []byte, number uint64, digest Digest) []byte {
+	return slices.Concat([]byte{kind}, name, binary.AppendUvarint(nil, number), []byte{0}, digest[:])
+}
+
+// entry reads one, and returns its encoding along with the fields that a verifier needs.
+func (r *reader) entry() (raw []byte, kind uint64, digest Digest) {
 	mark := r.rest
-	kind, _ := r.int(2), r.int(1<<20)
-	said := &statement{kindAndRound: r.since(mark), decision: decision}
-	if !bytes.Equal(r.take(uint64(len(decision))), decision) || kind != endorsement {
+	if kind = r.int(7); kind == kindEarly {
+		r.digest() // the name
+	}
+	_, _, digest = r.number(), r.number(), r.digest()
+	return r.since(mark), kind, digest
+}
+
+// certificate reads a Quorum, which must endorse the record early or in a list of winners.
+func (g *Registry) certificate(r *reader, shard, known uint64, rec *Record) error {
+	entry, kind, list := r.entry()
+	name := nameHash(rec.Name)
+	endorsed := bytes.Equal(entry, endorsement(kindEarly, name[:], rec.Version, rec.Digest))
+	if kind == kindWinners {
+		count, index, path := r.int(256), r.int(255), r.path()
+		root, reached := climb(append([]byte{winnerTag}, rec.leaf()...), index, count, path)
+		endorsed = reached && list == hash([]byte("ark/winners\x00"), binary.AppendUvarint(nil, count), root[:])
+	}
+	if !endorsed {
 		return errors.New("the certificate is for something else")
 	}
+	return g.members(r, shard, known, entry)
+}
+
+// members reads the end of a Quorum, and checks that a quorum of operators said the entry.
+func (g *Registry) members(r *reader, shard, known uint64, entry []byte) error {
 	n := len(g.rosters[0].signers)
 	if int(r.int(16)) != n-(n-1)/3 {
 		return errors.New("the certificate has no quorum")
 	}
-	var members []header
-	for range n - (n-1)/3 {
+	var before header
+	for i := range n - (n-1)/3 {
 		h, err := g.header(r, shard)
 		if err != nil {
 			return err
 		}
-		if g.retired(h, known) {
+		index, path := r.int(4095), r.path()
+		switch root, reached := climb(append([]byte{entryTag}, entry...), index, h.count, path); {
+		case g.retired(h, known):
 			return errors.New("a member's key has left the roster")
-		}
-		if !said.by(r, h) {
+		case !reached || root != h.root:
 			return errors.New("a member did not endorse it")
+		case i > 0 && before.seat >= h.seat:
+			return errors.New("the seats do not ascend")
+		case i > 0 && (before.roster != h.roster || before.epoch != h.epoch):
+			return errors.New("the members sign under different rosters, or in different epochs")
 		}
-		for _, m := range members {
-			if m.seat >= h.seat {
-				return errors.New("the seats do not ascend")
-			}
-			if m.roster != h.roster {
-				return errors.New("the members sign under different rosters")
-			}
-			if m.incarnations[h.seat] > h.incarnations[h.seat] || h.incarnations[m.seat] > m.incarnations[m.seat] {
-				return errors.New("a member was known to have lost its memory")
-			}
-		}
-		members = append(members, h)
+		before = h
 	}
 	return nil
 }
 
 type header struct {
-	roster, seat, count uint64
-	incarnations        []uint64
-	root                Digest
+	roster, epoch, seat, count uint64
+	root                       Digest
 }
 
 func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
@@ -122,14 +137,11 @@ func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 		return h, errors.New("a header is from before a rescue")
 	}
 	keys := g.rosters[h.roster-1].signers
-	h.seat, _ = r.int(uint64(len(keys)-1)), r.number()
-	for range r.int(16) {
-		h.incarnations = append(h.incarnations, r.number())
-	}
-	h.count, h.root = r.int(16384), r.digest()
+	h.epoch, h.seat, _ = r.number(), r.int(uint64(len(keys)-1)), r.number()
+	h.count, h.root = r.int(4096), r.digest()
 	fields := r.since(mark)
 	signed := g.verify(g.id, keys[h.seat], "ark/batch", fields, r.take(64))
-	if !signed || itsShard != shard || len(h.incarnations) != len(keys) {
+	if !signed || itsShard != shard {
 		return h, errors.New("a header does not verify")
 	}
 	return h, nil
@@ -138,61 +150,6 @@ func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 // retired reports whether the key that signed a header has lost its seat by some version of the roster.
 func (g *Registry) retired(h header, version uint64) bool {
 	return version > h.roster && !g.rosters[version-1].signers[h.seat].Equal(g.rosters[h.roster-1].signers[h.seat])
-}
-
-// A statement is the entry of a quorum whose members are being read.
-type statement struct {
-	kindAndRound, decision []byte
-	place                  *place // the last that a member has spelt
-}
-
-// A place is where the decision is in a bundle.
-type place struct {
-	raw          []byte
-	count, index uint64
-	root         Digest
-	reached      bool // the path leads to some root
-}
-
-// by reads the rest of a member, and reports whether its header's signer made the statement.
-func (s *statement) by(r *reader, h header) bool {
-	index, path := r.int(16383), r.path()
-	item := slices.Concat([]byte{entryTag}, s.kindAndRound, s.decision)
-	switch r.int(samePlace) {
-	case newPlace:
-		before := s.place
-		s.place = s.readPlace(r)
-		if before != nil && bytes.Equal(before.raw, s.place.raw) {
-			return false
-		}
-		fallthrough
-	case samePlace:
-		item = s.run(r)
-	}
-	root, reached := climb(item, index, h.count, path)
-	return item != nil && reached && root == h.root
-}
-
-func (s *statement) readPlace(r *reader) *place {
-	mark := r.rest
-	p := &place{count: r.int(256), index: r.int(255)}
-	p.root, p.reached = climb(append([]byte{bundleTag}, s.decision...), p.index, p.count, r.path())
-	p.raw = r.since(mark)
-	return p
-}
-
-// run reads a selection, and returns the run that it makes with the last place, or nil if that does not select the decision.
-func (s *statement) run(r *reader) []byte {
-	p := s.place
-	if p == nil || !p.reached {
-		return nil
-	}
-	bits := r.take((p.count + 7) / 8)
-	beyond := p.count%8 != 0 && bits[p.count/8]>>(p.count%8) != 0
-	if beyond || bits[p.index/8]>>(p.index%8)&1 == 0 {
-		return nil
-	}
-	return slices.Concat([]byte{runTag}, s.kindAndRound, p.root[:], binary.AppendUvarint(nil, p.count), bits)
 }
 
 func (r *reader) path() (siblings []Digest) {
@@ -222,14 +179,18 @@ func climb(item []byte, index, count uint64, path []Digest) (root Digest, reache
 	return node, len(path) == 0
 }
 
-// checkpointed reads a certified checkpoint and a path, which must end at decision.
-func (g *Registry) checkpointed(r *reader, shard, known uint64, name Digest, decision []byte) error {
+// checkpointed reads a certified checkpoint and a path, which must end at leaf.
+func (g *Registry) checkpointed(r *reader, shard, known uint64, name Digest, leaf []byte) error {
 	itsShard, number, root, digest := r.checkpoint()
 	switch certified := r.bool(); {
 	case itsShard != shard || certified && number == 0:
 		return errors.New("the checkpoint is not certified for this shard")
 	case certified:
-		if err := g.certificate(r, shard, known, leaf(nameHash("@checkpoint"), number, digest)); err != nil {
+		entry, _, _ := r.entry()
+		if !bytes.Equal(entry, endorsement(kindCheckpoint, nil, number, digest)) {
+			return errors.New("the checkpoint's certificate is for something else")
+		}
+		if err := g.members(r, shard, known, entry); err != nil {
 			return err
 		}
 	case number > 0:
@@ -240,10 +201,10 @@ func (g *Registry) checkpointed(r *reader, shard, known uint64, name Digest, dec
 		return errors.New("checkpoint 0 is not the import")
 	}
 	siblings := r.bytes(8192)
-	if len(siblings)%32 != 0 || !r.bool() || !bytes.Equal(r.take(uint64(len(decision))), decision) {
+	if len(siblings)%32 != 0 || !r.bool() || !bytes.Equal(r.take(uint64(len(leaf))), leaf) {
 		return errors.New("the path ends elsewhere")
 	}
-	node := hash([]byte{2}, decision)
+	node := hash([]byte{2}, leaf)
 	for depth := len(siblings)/32 - 1; depth >= 0; depth-- {
 		if sibling := Digest(siblings[32*depth:]); name[depth/8]>>(7-depth%8)&1 == 0 {
 			node = parent(node, sibling)

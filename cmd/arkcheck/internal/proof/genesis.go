@@ -39,14 +39,15 @@ type genesisFile struct {
 	Imported      []hex32
 	Mirrors       []string
 	Rules         struct {
-		Notice  int `json:"notice_ms"`
 		Claims  int `json:"claim_bytes_per_s"`
 		Updates int `json:"update_bytes_per_s"`
-		Burst   int `json:"burst_s"`
+		Rejoin  int `json:"rejoin_checkpoints"`
+		Unicode string
 	}
 	Operators []struct {
 		Name, Country string
 		Key           hex32
+		SealingKey    hex32 `json:"sealing_key"`
 		OfflineKey    hex32 `json:"offline_key"`
 		Addrs         []string
 	}
@@ -58,14 +59,14 @@ func NewRegistry(genesis []byte) (*Registry, error) {
 	if err := json.Unmarshal(genesis, &file); err != nil {
 		return nil, err
 	}
-	errGenesis := errors.New("not a genesis file of format 1 that matches its id")
+	errGenesis := errors.New("not a genesis file of format 2 that matches its id")
 	rec, err := ParseRecord(file.firstRoster())
 	if err != nil {
 		return nil, errGenesis
 	}
 	first, err := parseRoster(rec)
 	id := file.id(rec.Digest, file.Imported)
-	if err != nil || file.Format != "ark/genesis/1" || !bytes.Equal(id[:], file.ID) {
+	if err != nil || file.Format != "ark/genesis/2" || !bytes.Equal(id[:], file.ID) {
 		return nil, errGenesis
 	}
 	return &Registry{id, file.id(rec.Digest, nil), []*roster{first}, rescue{}, file.Imported, map[Digest]bool{}}, nil
@@ -74,17 +75,17 @@ func NewRegistry(genesis []byte) (*Registry, error) {
 // firstRoster encodes version 1 of @roster.
 func (f *genesisFile) firstRoster() []byte {
 	seats, one := len(f.Operators), integer(1)
-	rules := slices.Concat(integer(f.Rules.Notice), integer(f.Rules.Claims), integer(f.Rules.Updates), integer(f.Rules.Burst))
+	rules := slices.Concat(integer(f.Rules.Claims), integer(f.Rules.Updates), integer(f.Rules.Rejoin), text(f.Rules.Unicode))
 	data, owner := slices.Concat(text(f.Label), rules, integer(seats)), slices.Concat(integer(seats-(seats-1)/3), integer(seats))
 	for _, o := range f.Operators {
-		data = slices.Concat(data, text(o.Name), text(o.Country), one, o.Key, texts(o.Addrs))
+		data = slices.Concat(data, text(o.Name), text(o.Country), one, o.Key, o.SealingKey, texts(o.Addrs))
 		owner = slices.Concat(owner, one, o.OfflineKey)
 	}
 	return slices.Concat(one, text("@roster"), one, owner, text(string(data)), integer(0))
 }
 
 func (f *genesisFile) id(firstRoster Digest, imported []hex32) Digest {
-	return hash([]byte("ark/genesis/1\x00"), firstRoster[:], integer(len(imported)), slices.Concat(imported...), texts(f.Mirrors))
+	return hash([]byte("ark/genesis/2\x00"), firstRoster[:], integer(len(imported)), slices.Concat(imported...), texts(f.Mirrors))
 }
 
 func integer(n int) []byte { return binary.AppendUvarint(nil, uint64(n)) }

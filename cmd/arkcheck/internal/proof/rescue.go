@@ -24,7 +24,7 @@ func (r *reader) checkpoint() (shard, number uint64, root, digest Digest) {
 	shard, number = r.int(63), r.number()
 	_, _, _ = r.digest(), r.digest(), r.number()
 	root = r.digest()
-	_, _ = r.number(), r.digest()
+	_, _, _ = r.number(), r.digest(), r.digest()
 	return shard, number, root, hash([]byte("ark/checkpoint\x00"), r.since(mark))
 }
 

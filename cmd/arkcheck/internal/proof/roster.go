@@ -2,6 +2,7 @@ package proof
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -14,33 +15,49 @@ type roster struct {
 	*Record
 	label   []byte
 	signers []ed25519.PublicKey // by seat; the record's own keys are the offline ones
+	sealing []Digest
 	shards  int
 }
 
 func parseRoster(rec *Record) (*roster, error) {
 	r := &reader{rest: rec.data}
 	list := &roster{Record: rec, label: r.bytes(255)}
-	_, claims, updates, burst := r.int(5000), r.int(math.MaxInt32), r.int(math.MaxInt32), r.int(math.MaxInt32)
-	if claims < 10_000 || updates < 10_000 || burst == 0 {
+	claims, updates, rejoin, unicode := r.int(math.MaxInt32), r.int(math.MaxInt32), r.int(math.MaxInt32), r.bytes(16)
+	if claims < 10_000 || updates < 10_000 || rejoin == 0 || len(unicode) == 0 {
 		return nil, errors.New("its rules are out of bounds")
 	}
 	for seat := range r.int(16) {
 		_, _ = r.bytes(64), r.bytes(8) // the name and the country
 		r.one()                        // the algorithm
-		key, addrs := ed25519.PublicKey(r.take(32)), int(r.int(64))
+		key, sealing, addrs := ed25519.PublicKey(r.take(32)), r.digest(), int(r.int(64))
 		for range addrs {
 			r.bytes(255)
 		}
 		if seat > 0 && addrs != list.shards || slices.ContainsFunc(list.signers, func(k ed25519.PublicKey) bool { return k.Equal(key) }) {
 			return nil, fmt.Errorf("seat %d repeats a key, or has another number of shards", seat)
 		}
-		list.signers, list.shards = append(list.signers, key), addrs
+		list.signers, list.sealing, list.shards = append(list.signers, key), append(list.sealing, sealing), addrs
 	}
 	seats := len(list.signers)
 	if !r.done() || rec.Name != "@roster" || list.shards == 0 || len(rec.keys) != seats || rec.threshold != seats-(seats-1)/3 {
 		return nil, errors.New("it is not a roster")
 	}
-	return list, nil
+	return list, checkSealingKeys(list.sealing)
+}
+
+// checkSealingKeys compares the keys by what they share with a secret of zeros, since a key has several spellings.
+func checkSealingKeys(keys []Digest) error {
+	zeros, _ := ecdh.X25519().NewPrivateKey(make([]byte, 32)) // only a wrong length is an error
+	seen := map[string]bool{}
+	for seat, key := range keys {
+		public, _ := ecdh.X25519().NewPublicKey(key[:])
+		shared, err := zeros.ECDH(public)
+		if err != nil || seen[string(shared)] {
+			return fmt.Errorf("the sealing key of seat %d has small order, or is equivalent to another", seat)
+		}
+		seen[string(shared)] = true
+	}
+	return nil
 }
 
 // Change checks an encoded Certified of the next roster, after which that roster's certificates verify too.
@@ -68,7 +85,8 @@ func (g *Registry) Change(raw []byte) error {
 	}
 	changed := 0
 	for seat := range next.signers {
-		if !next.signers[seat].Equal(present.signers[seat]) || !bytes.Equal(next.keys[seat], present.keys[seat]) {
+		if !next.signers[seat].Equal(present.signers[seat]) || next.sealing[seat] != present.sealing[seat] ||
+			!bytes.Equal(next.keys[seat], present.keys[seat]) {
 			changed++
 		}
 	}
