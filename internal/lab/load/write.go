@@ -144,7 +144,8 @@ func (w *write) log(op *check.Op) {
 
 func (w *write) send() {
 	w.roster = w.caller.client.Verifier().Roster().Version()
-	w.caller.client.SubmitAsync(w.record, w.start.Add(w.ticket.Due+writePatience), w.done)
+	// No name is released here, so only version 1 is a claim.
+	w.caller.client.UpdateAsync(w.record, w.start.Add(w.ticket.Due+writePatience), w.done)
 }
 
 func (w *write) done(outcome *client.Outcome, err error) {
