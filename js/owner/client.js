@@ -5,17 +5,15 @@ import { base64 } from '@scure/base';
 import { concat, hex, ProofError } from '../src/codec.js';
 import { canonical, encodeFile, newAsk } from '../src/index.js';
 import { shardOf } from '../src/record.js';
+import { hedge, NoResult } from './hedge.js';
 import { canSign } from './keys.js';
-import { gather, seatMirrors } from './seats.js';
-import { noticeOf, signRecord } from './sign.js';
+import { seal } from './seal.js';
+import { seatMirrors } from './seats.js';
+import { signRecord } from './sign.js';
 
-const ATTEMPTS = 3;
-const PAUSE_MS = 1000; // between two attempts, and at random up to as much again
-const HEDGE_MS = 1500; // how late the first mirrors may be before all the others are asked
+const PATIENCE_MS = 2000; // how long a server that is expected to do well is asked alone
 const WRITE_MS = 20_000; // longer than a mirror works on a write
 const READ_MS = 8000;
-// How long a notice is relied on once it is ripe. With the longest wait that leaves 2.5 s of its life for the claim to spread.
-const STANDS_MS = 5000;
 const MAX_REPLY_BYTES = 4 << 20;
 
 /** Another record has the place. It is `record`, which is verified. */
@@ -29,28 +27,31 @@ export class LostError extends Error {
 /** Nothing was written. */
 export class RefusedError extends Error {}
 
-/** Too few seats' mirrors are known to protect a claim. The name has not left this program. */
-export class TooFewSeats extends RefusedError {}
-
 /** The record has left, and may yet be saved. It is safe to make the same call again. */
 export class UnknownError extends Error {}
 
 const holds = (record, { owner, data }) =>
   record.owner.threshold === owner.threshold && record.owner.keys.join() === owner.keys.join() && hex(record.data) === hex(data);
 
-const reasons = (errors) => [...new Set(errors.map((error) => error.message))].slice(0, 3).join('; ') || 'no reply in time';
+/** Returns the outcome of the version after `from`, if that holds what was wanted. */
+function judged(outcome, wanted, from) {
+  if (outcome.record.prev !== from.digest || !holds(outcome.record, wanted)) throw new LostError(outcome.record);
+  return outcome;
+}
 
 /**
- * A Client asks one gateway, which may lie, and the seats' mirrors that it finds through that.
+ * A Client asks one gateway, which may lie, and any seats' mirrors that it finds through that. None of them can read a claim, so the
+ * gateway alone is enough. The mirrors are other ways to the seats, for when the gateway fails.
  *
- * Each write returns {record, certificate}, with the text of a file for `ark verify`, or throws one of the errors above. Its
- * options are `progress`, which is called with {stage: 'seats' | 'notice' | 'sent' | 'forged' | 'confirm', have, need}, and
- * `ownGateway`, which hands a claim to the gateway alone. That lets the gateway take the name for itself.
+ * Each write returns {record, certificate}, with the text of a file for `ark verify`, or throws one of the errors above. Its one
+ * option is `progress`, which is called with {stage: 'sent' | 'forged' | 'confirm'}.
  */
 export class Client {
   /** The changes to the roster that have been followed, in base64. Keep them, and give them to the next Client's follow. */
   changes = [];
-  #seats = [];
+  #mirrors = null; // until the gateway has been asked
+  #firstSeat = Math.floor(Math.random() * 2 ** 20); // so that a crowd spreads over the seats
+  #bundler = null; // the id of the route that last got a write bundled
 
   constructor({ verifier, gateway, onChanges = () => {} }) {
     Object.assign(this, { verifier, gateway, onChanges });
@@ -60,38 +61,43 @@ export class Client {
     const before = this.changes.length;
     for (const change of changes ?? []) if (this.verifier.follow(base64.decode(change))) this.changes.push(change);
     if (this.changes.length === before) return;
-    this.#seats = this.#seats.filter(({ seat, operator }) => this.verifier.roster.operators[seat].key === operator);
+    this.#mirrors &&= this.#mirrors.filter(({ seat, operator }) => this.verifier.roster.operators[seat].key === operator);
     this.onChanges(this.changes);
   }
 
   /** Returns the newest record of a canonical name, proven fresh, or null if it was never claimed. This shows the name. */
   async lookup(name) {
     const { nonce, bytes } = newAsk(name);
-    const mirrors = [{ url: this.gateway }, ...this.#seats];
-    const { results, errors } = await gather(mirrors, { need: 1, width: 1, hedgeMS: HEDGE_MS, limitMS: READ_MS }, async ({ url }, signal) => {
-      const reply = await this.#call(url, `names/${name}?nonce=${nonce}`, signal);
+    return this.#hedge({ routes: () => this.#routes(), patienceMS: PATIENCE_MS }, async ({ url }, signal) => {
+      const reply = await this.#call(url, `names/${name}?nonce=${nonce}`, { signal, limitMS: READ_MS });
       return this.verifier.answer(bytes, base64.decode(reply.answer)).record;
+    }).catch((cause) => {
+      throw new Error(`no fresh answer: ${cause.message}`, { cause });
     });
-    if (results.length === 0) throw new Error(`no fresh answer: ${reasons(errors)}`);
-    return results[0];
   }
 
   /**
-   * Registers a name, without looking it up first. It succeeds if the name had this owner and data at some moment during the
-   * call. The certificate is null if that was so before, at a later version than 1.
+   * Registers a name. The claim leaves sealed, and the name is not looked up until the claim has an outcome, so after an UnknownError
+   * call this again and not lookup. It succeeds if the name had this owner and data at some moment during the call. The certificate is
+   * null if that was so at another version than the one claimed.
    */
-  async claim(typed, owner, data, keys, options = {}) {
+  async claim(typed, owner, data, keys, { progress = () => {} } = {}) {
     const wanted = { name: canonical(typed), owner, data };
     if (!wanted.name) throw new RefusedError(`${typed} is not a name`);
-    const first = await this.#decide(await this.#sign(wanted, null, keys), options);
+    for (let release = null; ; ) {
+      const claim = await this.#sign(wanted, release, keys);
+      const shown = await this.#decide(claim, { sealed: true, progress });
+      // The name was free during this call, so whichever record follows the release got it during this call too.
+      if (release && shown.record.version === claim.version) return judged(shown, wanted, release);
 
-    // The certificate may be old, even if it is of this very record. Only a lookup says who has the name now.
-    options.progress?.({ stage: 'confirm' });
-    const now = await this.lookup(wanted.name).catch(() => null);
-    if (!now) throw new UnknownError('version 1 is decided, but the name’s newest version could not be read');
-    if (holds(now, wanted)) return now.version === 1 ? first : { record: now, certificate: null };
-    if (now.owner.keys.length > 0) throw new LostError(now);
-    return this.#save(wanted, now, keys, options);
+      // The certificate may be old, even if it is of this very record. Only a lookup says who has the name now.
+      progress({ stage: 'confirm' });
+      const now = await this.lookup(wanted.name).catch(() => null);
+      if (!now) throw new UnknownError(`version ${claim.version} is decided, but the name’s newest version could not be read`);
+      if (holds(now, wanted)) return now.digest === shown.record.digest ? shown : { record: now, certificate: null };
+      if (now.owner.keys.length > 0) throw new LostError(now);
+      release = now;
+    }
   }
 
   /** Replaces the data that a name has in the record `from`. If another record follows that one, this throws a LostError. */
@@ -114,106 +120,107 @@ export class Client {
     }
   }
 
-  async #save(wanted, from, keys, options) {
-    const outcome = await this.#decide(await this.#sign(wanted, from, keys), options);
-    if (outcome.record.prev !== from.digest || !holds(outcome.record, wanted)) throw new LostError(outcome.record);
-    return outcome;
+  async #save(wanted, from, keys, { progress = () => {} }) {
+    // What follows a release is a claim, and must not leave unsealed.
+    if (from.owner.keys.length === 0) throw new RefusedError(`${from.name} has no owner, so it can only be claimed`);
+    return judged(await this.#decide(await this.#sign(wanted, from, keys), { sealed: false, progress }), wanted, from);
   }
 
-  /** Sends a record, and returns the verified outcome of its slot, whoever has won that. */
-  async #decide(record, { progress = () => {}, ownGateway = false }) {
-    let [failure, hasLeft] = [null, false];
-    for (let attempt = 0; attempt < ATTEMPTS; attempt++) {
-      if (attempt > 0) await new Promise((wake) => setTimeout(wake, PAUSE_MS * (1 + Math.random())));
-      progress({ stage: 'seats' });
-      if (attempt > 0 || this.#seats.length <= this.verifier.liars) await this.#findSeats();
-      let audience;
-      try {
-        audience = await this.#audience(record, ownGateway, progress);
-      } catch (error) {
-        failure = error;
-        continue;
-      }
-      const { results, errors } = await this.#reveal(record, audience, progress);
-      if (results.length > 0) return results[0];
-      // A record is bad if more seats say so than can lie.
-      const refusals = errors.filter(({ status, path }) => path === 'seat/records' && (status === 400 || status === 422));
-      if (refusals.length > this.verifier.liars) throw new RefusedError(reasons(refusals));
-      [failure, hasLeft] = [new Error(reasons(errors)), true];
+  /** Sends a record, and returns the verified outcome of its slot, whoever has won that. For a claim it may be of a later version. */
+  async #decide(record, { sealed, progress }) {
+    if (!this.#mirrors) await this.#findMirrors(); // which also brings the roster that a claim is sealed for up to date
+    const [path, body] = sealed ? ['claims', this.#sealing(record)] : ['records', () => ({ record: base64.encode(record.bytes) })];
+    const routes = () => this.#routes({ sealed }).sort((a, b) => (b.id === this.#bundler) - (a.id === this.#bundler));
+    const trusted = routes()[0].id === this.#bundler ? this.#bundler : null;
+    let asked = 0;
+    progress({ stage: 'sent' });
+    try {
+      return await this.#hedge({ routes, patienceMS: trusted ? PATIENCE_MS : undefined, hopeless: (failures) => this.#condemn(failures) }, async (route, signal) => {
+        asked++;
+        const reply = await this.#call(route.url, path, { signal, limitMS: WRITE_MS, body: { ...body(), seat: route.seat } });
+        const outcome = this.#outcome(record, reply, { sealed, progress });
+        // A route that has used up its patience is not trusted again merely on its own word.
+        if (!signal.aborted) this.#bundler = reply.bundled === true && !(route.id === trusted && asked > 1) ? route.id : null;
+        return outcome;
+      });
+    } catch (error) {
+      if (!(error instanceof NoResult)) throw error;
+      throw this.#condemn(error.failures) ? new RefusedError(error.message) : new UnknownError(error.message);
     }
-    throw hasLeft ? new UnknownError(failure.message) : failure;
+  }
+
+  /** Returns a function that gives a claim's envelope. Seats know an envelope by its bytes, so it changes only with the roster. */
+  #sealing(claim) {
+    let [sealedFor, body] = [null, null];
+    return () => {
+      const { id, roster, shards } = this.verifier;
+      if (sealedFor !== roster) [sealedFor, body] = [roster, { envelope: base64.encode(seal(id, roster, claim)), shard: shardOf(claim.nameHash, shards) }];
+      return body;
+    };
+  }
+
+  #outcome(record, reply, { sealed, progress }) {
+    try {
+      const bytes = base64.decode(reply.certified);
+      const won = this.verifier.certified(bytes);
+      const answers = won.name === record.name && (won.version === record.version || (sealed && won.version > record.version));
+      if (!answers) throw new ProofError('invalid', 'it is for another name or version');
+      return { record: won, certificate: encodeFile({ changes: this.changes.map((change) => base64.decode(change)), certificates: [bytes] }) };
+    } catch (error) {
+      if (!['retired', 'rescued'].includes(error.verdict)) progress({ stage: 'forged' }); // those are only out of date
+      throw new Error(`a certificate did not verify (${error.message})`);
+    }
+  }
+
+  /** A record is bad if more seats say so than can lie. Only a seat's own mirror speaks for it, since a gateway could speak for all. */
+  #condemn(failures) {
+    const seats = failures.filter(({ route, error }) => route.operator && [400, 422].includes(error.status)).map(({ route }) => route.seat);
+    return new Set(seats).size > this.verifier.liars;
+  }
+
+  #hedge(options, ask) {
+    return hedge({ ...options, width: this.verifier.liars + 1, refresh: () => this.#findMirrors() }, ask);
   }
 
   /**
-   * A gateway could show the liars and one honest seat, on which all would then hang. So if it shows less than a quorum, the
-   * seats that it shows are asked for the rest. That can go on while a claim waits.
+   * Returns the ways to the registry: the gateway, and then the seats' own mirrors. A gateway turns to further seats by itself, unless
+   * it cannot read what it is given. So for a sealed claim there is also a way through the gateway to each seat that has no mirror.
    */
-  async #findSeats() {
+  #routes({ sealed } = {}) {
+    const seats = Array.from({ length: this.verifier.seats }, (_, i) => (this.#firstSeat + i) % this.verifier.seats);
+    const mirrorOf = (seat) => this.#mirrors?.find((mirror) => mirror.seat === seat);
+    const throughGateway = sealed ? seats.filter((seat) => !mirrorOf(seat)).map((seat) => ({ url: this.gateway, seat })) : [];
+    return [{ url: this.gateway }, ...seats.map(mirrorOf).filter(Boolean), ...throughGateway].map((route) => ({ ...route, id: `${route.seat} ${route.url}` }));
+  }
+
+  /** A gateway could show only the liars' mirrors and one more. So if it shows less than a quorum, those are asked for the rest. */
+  async #findMirrors() {
     await this.#learnFrom(this.gateway);
-    if (this.#seats.length >= this.verifier.quorum) return;
-    const asked = Promise.all(this.#seats.map(({ url }) => this.#learnFrom(url)));
-    if (this.#seats.length <= this.verifier.liars) await asked;
+    if (this.#mirrors.length < this.verifier.quorum) for (const { url } of this.#mirrors) this.#learnFrom(url);
   }
 
   async #learnFrom(url) {
-    const reply = await this.#call(url, 'mirrors', AbortSignal.timeout(READ_MS)).catch(() => null);
+    const reply = await this.#call(url, 'mirrors', { limitMS: READ_MS }).catch(() => null);
     const found = Array.isArray(reply?.mirrors) ? seatMirrors(this.verifier, reply.mirrors) : [];
-    this.#seats = [...found, ...this.#seats.filter(({ seat }) => !found.some((mirror) => mirror.seat === seat))];
+    this.#mirrors = [...found, ...(this.#mirrors ?? []).filter(({ seat }) => !found.some((mirror) => mirror.seat === seat))];
   }
 
-  /** Returns the mirrors that a record may be shown to, in order. For a claim, that takes a notice and a wait. */
-  async #audience(record, ownGateway, progress) {
-    const gateway = { url: this.gateway };
-    if (record.version > 1) return [...this.#seats, gateway]; // only the owner can sign a rival, unless the name was released
-    if (ownGateway) return [gateway];
-
-    const need = this.verifier.liars + 1;
-    if (this.#seats.length < need) throw new TooFewSeats(`a claim needs the mirrors of ${need} seats, and the gateway has shown ${this.#seats.length}`);
-    const waitMS = this.verifier.roster.rules.noticeMS / 2;
-    const limitMS = waitMS + STANDS_MS;
-    const body = { notice: noticeOf(record), shard: shardOf(record.nameHash, this.verifier.shards) };
-    const began = { clock: Date.now(), ticks: performance.now() };
-    let have = 0;
-    progress({ stage: 'notice', have, need });
-    // An honest mirror replies only once the notice is ripe, and of `need` seats one is honest.
-    const { results: holders, errors } = await gather(this.#seats, { need, width: need, hedgeMS: waitMS + HEDGE_MS, limitMS }, async (mirror, signal) => {
-      await this.#call(mirror.url, 'seat/notices', signal, body);
-      progress({ stage: 'notice', have: ++have, need });
-      return mirror;
-    });
-    if (holders.length < need) throw new RefusedError(`${holders.length} of the ${need} seats needed took the notice: ${reasons(errors)}`);
-    // No timer runs while a device sleeps, and the notice may have lapsed meanwhile.
-    if (Math.max(Date.now() - began.clock, performance.now() - began.ticks) > limitMS) throw new RefusedError('the notice has lapsed');
-    return [...holders, ...this.#seats.filter(({ seat }) => !holders.some((holder) => holder.seat === seat))];
-  }
-
-  #reveal(record, audience, progress) {
-    progress({ stage: 'sent' });
-    return gather(audience, { need: 1, width: this.verifier.liars + 1, hedgeMS: HEDGE_MS, limitMS: WRITE_MS }, async (mirror, signal) => {
-      const body = { record: base64.encode(record.bytes) };
-      const reply = await ('seat' in mirror
-        ? this.#call(mirror.url, 'seat/records', signal, { ...body, first: mirror === audience[0] })
-        : this.#call(mirror.url, 'records', signal, body));
-      try {
-        const bytes = base64.decode(reply.certified);
-        const won = this.verifier.certified(bytes);
-        if (won.name !== record.name || won.version !== record.version) throw new ProofError('invalid', 'it is for another name or version');
-        return { record: won, certificate: encodeFile({ changes: this.changes.map((change) => base64.decode(change)), certificates: [bytes] }) };
-      } catch (error) {
-        if (!['retired', 'rescued'].includes(error.verdict)) progress({ stage: 'forged' }); // those are only out of date
-        throw new Error(`a certificate did not verify (${error.message})`);
-      }
-    });
-  }
-
-  /** Returns the JSON of a reply. A body goes as plain text, since a preflight would make a claim late at the honest seat. */
-  async #call(url, path, signal, body) {
-    const request = { signal, cache: 'no-store', redirect: 'error', ...(body && { method: 'POST', body: JSON.stringify(body) }) };
-    const response = await fetch(`${url.replace(/\/$/, '')}/v1/${path}`, request);
-    const reply = JSON.parse(await boundedText(response));
-    if (!response.ok && !reply.certified) throw Object.assign(new Error(String(reply.detail).slice(0, 200)), { status: response.status, path });
-    this.follow(reply.roster_changes);
-    return reply;
+  /** Returns the JSON of a reply. A body goes as plain text, which spares the round trip of a preflight. */
+  async #call(url, path, { signal, limitMS, body }) {
+    const stop = new AbortController();
+    const timer = setTimeout(() => stop.abort(new Error('no reply in time')), limitMS);
+    signal?.addEventListener('abort', () => stop.abort(), { signal: stop.signal });
+    try {
+      const request = { signal: stop.signal, cache: 'no-store', redirect: 'error', ...(body && { method: 'POST', body: JSON.stringify(body) }) };
+      const response = await fetch(`${url.replace(/\/$/, '')}/v1/${path}`, request);
+      const reply = JSON.parse(await boundedText(response));
+      this.follow(reply.roster_changes); // the refusal of an envelope for an older roster has them too
+      if (!response.ok && !reply.certified) throw Object.assign(new Error(String(reply.detail).slice(0, 200)), { status: response.status });
+      return reply;
+    } finally {
+      clearTimeout(timer);
+      stop.abort();
+    }
   }
 }
 

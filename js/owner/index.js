@@ -1,4 +1,3 @@
-export { Client, LostError, RefusedError, TooFewSeats, UnknownError } from './client.js';
+export { Client, LostError, RefusedError, UnknownError } from './client.js';
 export { checksummed, isEncrypted, newKeyFile, parsePublicKey, readKeyFile } from './keys.js';
-export { isLoopback } from './seats.js';
 export { soleOwner } from './sign.js';

@@ -1,4 +1,4 @@
-// Finding the seats' own mirrors, and asking several of them. See "Certified mirrors" in docs/protocol.md.
+// Finding the seats' own mirrors. See "Certified mirrors" in docs/protocol.md.
 
 import { base64 } from '@scure/base';
 
@@ -9,10 +9,10 @@ const warrant = (r) => ({
   signature: r.fixed(64),
 });
 
-export const isLoopback = (url) => /^(localhost|127\.[0-9.]+|\[::1\])$/.test(new URL(url).hostname);
+const isLoopback = (url) => /^(localhost|127\.[0-9.]+|\[::1\])$/.test(new URL(url).hostname);
 
 /**
- * Returns {seat, operator, url} for one mirror of each seat that has any, in a random order. The list is a stranger's, so only a warrant
+ * Returns {seat, operator, url} for one mirror, drawn at random, of each seat that has any. The list is a stranger's, so only a warrant
  * that the seat has signed counts. Without TLS, anyone on the way could pose as all the mirrors at once.
  */
 export function seatMirrors(verifier, listed) {
@@ -29,33 +29,4 @@ export function seatMirrors(verifier, listed) {
     }
   }
   return [...found.values()];
-}
-
-/**
- * Calls ask(mirror, signal) for the first `width` mirrors, for one more after each failure, and for all the rest after hedgeMS.
- * It returns {results, errors} once `need` have succeeded, or none is left, or limitMS has passed.
- */
-export function gather(mirrors, { need, width, hedgeMS, limitMS }, ask) {
-  return new Promise((resolve) => {
-    const [waiting, results, errors, stop] = [[...mirrors], [], [], new AbortController()];
-    const timers = [setTimeout(() => start(waiting.length), hedgeMS), setTimeout(finish, limitMS)];
-    function finish() {
-      timers.forEach(clearTimeout);
-      stop.abort();
-      resolve({ results: [...results], errors: [...errors] });
-    }
-    async function call(mirror) {
-      try {
-        results.push(await ask(mirror, stop.signal));
-      } catch (error) {
-        errors.push(error);
-        start(1);
-      }
-      if (results.length === need || results.length + errors.length === mirrors.length) finish();
-    }
-    function start(count) {
-      if (!stop.signal.aborted) waiting.splice(0, count).forEach(call);
-    }
-    start(width);
-  });
 }

@@ -1,6 +1,6 @@
 // Making records: section 2 of docs/protocol.md.
 
-import { concat, encodeBytes, encodeInt, encodeList, hash, tag, tagged, unhex, utf8 } from '../src/codec.js';
+import { concat, encodeBytes, encodeInt, encodeList, tagged, unhex, utf8 } from '../src/codec.js';
 import { parseRecord, verifyRecord } from '../src/record.js';
 
 const FORMAT = encodeInt(1);
@@ -28,6 +28,3 @@ export async function signRecord(registry, { name, owner, data }, prev, keys) {
   verifyRecord(registry, record, prev);
   return { ...record, bytes };
 }
-
-/** Returns the hash that is sent ahead of a claim. It gives nothing away. */
-export const noticeOf = (record) => hash(tag('ark/notice'), unhex(record.digest));

@@ -12,7 +12,7 @@ const IN_STEP = 2;
 export async function watch(registry) {
   const convictions = new Map(); // by key, and kept: a mirror cannot take evidence back
   for (; ; await new Promise((wake) => setTimeout(wake, POLL_MS))) {
-    if (document.hidden || document.body.classList.contains('owning')) continue; // checking signatures must not hold a claim up
+    if (document.hidden || document.body.classList.contains('owning')) continue; // checking signatures must not hold an owner up
     const [status, evidence] = await Promise.all(['status', 'evidence'].map((path) => get(path).catch(() => null)));
     attempt(() => registry.follow(status.roster_changes));
     showEvidence(registry, evidence?.cases, convictions);

@@ -1,19 +1,20 @@
 // Claiming, editing and transferring. The rules are the library's; this shows what is about to happen, and how it went.
 
-import { isLoopback, LostError, parsePublicKey, soleOwner, TooFewSeats, UnknownError } from '../owner/index.js';
+import { LostError, parsePublicKey, soleOwner, UnknownError } from '../owner/index.js';
 import { canonical } from '../src/index.js';
 import { $, button, download, h, mark, verdict } from './dom.js';
 import { editedText, startEditing } from './editor.js';
 import { Holdings } from './holdings.js';
 import { keyring, keys } from './keyring.js';
 import { showData, showOwner } from './record.js';
-import { gateway, post } from './registry.js';
+import { post } from './registry.js';
 import { count, diff, lookalike, unicode, visible } from './text.js';
 
 const MAX_DATA = 4096;
 
 // How a write travels is the library's business. These are the steps that mean something to an owner.
 const SEND = ['Send it, and verify the certificate', 'A quorum of the operators must sign.'];
+const SEAL = ['Seal it, send it, and verify the certificate', 'Nobody can read the name until its place is fixed.'];
 const CONFIRM = ['Check who holds the name now', 'A certificate alone could be an old one.'];
 
 let client;
@@ -46,7 +47,7 @@ export function startOwning(registry) {
     $('choose').hidden = false;
     $('open-name').scrollIntoView({ block: 'nearest' });
   };
-  $('claim').onclick = () => alone(() => claim(false));
+  $('claim').onclick = () => alone(() => claim(wantedName(), soleOwner(keys[0].publicKey)));
   $('open-name').onclick = () => alone(() => openName(wantedName()));
   $('wanted').oninput = () => ($('wanted-note').textContent = lookalike(canonical($('wanted').value.trim()) ?? ''));
   $('recipient').oninput = () => ($('threshold-row').hidden = recipientLines().length < 2);
@@ -128,7 +129,7 @@ async function write(steps, send) {
     if (stage === 'forged') forged++;
     if (stage === 'confirm') show(CONFIRM);
   }
-  show(SEND);
+  show(steps[0]);
   const { record, certificate } = await send(progress);
   const { quorum, seats } = client.verifier;
   const proof = `${unicode(record.name)} version ${record.version} is certified by ${quorum} of ${seats} operators. Your browser checked their signatures`;
@@ -137,31 +138,30 @@ async function write(steps, send) {
   return record;
 }
 
-async function claim(ownGateway) {
-  const name = wantedName();
-  const owner = soleOwner(keys[0].publicKey);
+async function claim(name, owner) {
   if (!(await close())) return;
   try {
-    open(await write([SEND, CONFIRM], (progress) => client.claim(name, owner, new Uint8Array(), keys, { progress, ownGateway })));
+    open(await write([SEAL, CONFIRM], (progress) => client.claim(name, owner, new Uint8Array(), keys, { progress })));
     $('wanted').value = $('wanted-note').textContent = '';
   } catch (error) {
     if (error instanceof UnknownError && !isKnown(name)) holdings.remember({ name, version: 0, owner });
     if (error instanceof LostError) showHolder(name, error.record);
-    else if (error instanceof TooFewSeats) showUnprotected(error);
     else throw error;
   }
-}
-
-// A lying gateway can hide the seats' mirrors in the hope of being trusted with the name. So only one on this machine ever is.
-function showUnprotected(error) {
-  const anyway = isLoopback(gateway) && button('button.anyway', 'I run this gateway: claim through it', () => alone(() => claim(true)));
-  say(verdict('warn', 'Not sent', `The name is still secret: ${error.message}. Try another mirror, or use ark claim.`, anyway));
 }
 
 /** Reports whether a name is known to have been claimed, in which case a lookup gives away nothing that is worth taking. */
 const isKnown = (name) => holdings.of(keys).some((held) => held.name === name && held.version > 0);
 
+/** A claim that has no outcome may still be on its way, and a lookup would give its name away. Sending it again gives the answer too. */
+async function claimAgain({ name, owner }) {
+  const why = [h('p', 'Its outcome is not known. Sending it again is safe, and tells you who holds the name. Looking it up could give it away.')];
+  if (await ask(`Send the claim of ${unicode(name)} again?`, why, 'Send it again', 'good')) await claim(name, owner);
+}
+
 async function openName(name) {
+  const unconfirmed = holdings.of(keys).find((held) => held.name === name && held.version === 0);
+  if (unconfirmed) return claimAgain(unconfirmed);
   const warning = [
     h('p.warn', 'A lookup shows the name to the mirror and the operators. If it is free, one of them could take it before you do.'),
     h('p', 'If it is yours already, that does no harm. If you want it, cancel and claim it: the claim tells you if it is taken.'),

@@ -4,10 +4,10 @@ import { decode, need, ProofError, wellFormed } from './codec.js';
 import * as layout from './layout.js';
 
 const BLOCKS = [
-  { type: 'ARK ROSTER V1', field: 'changes', layout: layout.certified },
-  { type: 'ARK CERTIFICATE V1', field: 'certificates', layout: layout.certified },
-  { type: 'ARK LOOKUP V1', field: 'lookups', layout: layout.lookup },
-  { type: 'ARK EVIDENCE V1', field: 'evidence', layout: layout.evidence },
+  { type: 'ARK ROSTER V2', field: 'changes', layout: layout.certified },
+  { type: 'ARK CERTIFICATE V2', field: 'certificates', layout: layout.certified },
+  { type: 'ARK LOOKUP V2', field: 'lookups', layout: layout.lookup },
+  { type: 'ARK EVIDENCE V2', field: 'evidence', layout: layout.evidence },
 ];
 
 const toBase64 = (bytes) => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(''));

@@ -4,7 +4,7 @@ import { concat, encodeBytes, encodeInt, encodeList, hash, need, orInvalid, Proo
 import { parseRecord, ROSTER } from './record.js';
 import { parseRoster, quorumOf } from './roster.js';
 
-const FORMAT = 'ark/genesis/1';
+const FORMAT = 'ark/genesis/2';
 
 const isText = (value) => typeof value === 'string' && value.isWellFormed();
 const isHex = (value) => isText(value) && /^[0-9a-f]{64}$/.test(value);
@@ -14,9 +14,9 @@ const isListOf = (isItem) => (value) => Array.isArray(value) && value.every(isIt
 const isObjectOf = (members) => (value) =>
   Object.keys(value ?? {}).length === Object.keys(members).length && Object.entries(members).every(([name, is]) => is(value[name]));
 
-const isOperator = isObjectOf({ name: isText, country: isText, key: isHex, offline_key: isHex, addrs: isListOf(isText) });
+const isOperator = isObjectOf({ name: isText, country: isText, key: isHex, sealing_key: isHex, offline_key: isHex, addrs: isListOf(isText) });
 
-const isRules = isObjectOf({ notice_ms: isCount, claim_bytes_per_s: isCount, update_bytes_per_s: isCount, burst_s: isCount });
+const isRules = isObjectOf({ claim_bytes_per_s: isCount, update_bytes_per_s: isCount, rejoin_checkpoints: isCount, unicode: isText });
 
 const isGenesis = isObjectOf({
   format: isText,
@@ -46,9 +46,9 @@ const encodeText = (text) => encodeBytes(utf8(text));
 const encodeKey = (digits) => concat(encodeInt(1), unhex(digits));
 
 function firstRecord({ label, rules, operators }) {
-  const operator = (o) => concat(encodeText(o.name), encodeText(o.country), encodeKey(o.key), encodeList(o.addrs, encodeText));
-  const numbers = [rules.notice_ms, rules.claim_bytes_per_s, rules.update_bytes_per_s, rules.burst_s];
-  const data = concat(encodeText(label), ...numbers.map(encodeInt), encodeList(operators, operator));
+  const operator = (o) => concat(encodeText(o.name), encodeText(o.country), encodeKey(o.key), unhex(o.sealing_key), encodeList(o.addrs, encodeText));
+  const numbers = [rules.claim_bytes_per_s, rules.update_bytes_per_s, rules.rejoin_checkpoints];
+  const data = concat(encodeText(label), ...numbers.map(encodeInt), encodeText(rules.unicode), encodeList(operators, operator));
   const owner = concat(encodeInt(quorumOf(operators.length)), encodeList(operators, (o) => encodeKey(o.offline_key)));
   return parseRecord(concat(encodeInt(1), encodeText(ROSTER), encodeInt(1), owner, encodeBytes(data), encodeInt(0)));
 }

@@ -1,6 +1,6 @@
 // The structures of sections 4 to 7 of docs/protocol.md. Decoding checks form and bounds; it verifies nothing.
 
-import { hash, hex, tag, wellFormed } from './codec.js';
+import { hash, tag } from './codec.js';
 import { parseRecord, share } from './record.js';
 
 const digests = (r) => r.list(32, () => r.digest());
@@ -9,54 +9,27 @@ const record = (r) => parseRecord(r.bytes(65536));
 
 const slotAndDigest = (r) => ({ nameHash: r.digest(), version: r.int(), digest: r.digest() });
 
-const entry = (r) => r.keeping(() => ({ kind: r.int(2), round: r.int(2 ** 20), ...slotAndDigest(r) }));
+// The kinds of entry that a reader meets in a certificate. The others run the log, and reach a reader only in evidence.
+export const [EARLY, WINNERS, CHECKPOINT] = [0, 1, 2];
+
+const entry = (r) =>
+  r.keeping(() => {
+    const kind = r.int(7);
+    return { kind, nameHash: kind === EARLY ? r.digest() : null, number: r.int(), round: r.int(), digest: r.digest() };
+  });
 
 const withSignature = (r, fields) => ({ ...r.keeping(fields), signature: r.fixed(64) });
 
-const origin = (r) => ({ shard: r.int(63), roster: r.int(), seat: r.int(15) });
+const header = (r) =>
+  withSignature(r, () => ({ shard: r.int(63), roster: r.int(), epoch: r.int(), seat: r.int(15), number: r.int(), count: r.int(4096), root: r.digest() }));
 
-function header(r) {
-  const h = withSignature(r, () => ({
-    ...origin(r),
-    number: r.int(),
-    incarnations: r.list(16, () => r.int()),
-    count: r.int(16384),
-    root: r.digest(),
-  }));
-  wellFormed(h.seat < h.incarnations.length, 'a header has no incarnation for its own seat');
-  return h;
-}
+const member = (r) => ({ header: header(r), index: r.int(4095), path: digests(r) });
 
-const place = (r) => r.keeping(() => ({ count: r.int(256), index: r.int(255), path: digests(r) }));
-
-function selection(r, count) {
-  const bytes = r.fixed(Math.ceil(count / 8));
-  wellFormed(bytes[count >> 3] >> (count & 7) === 0, 'a selection goes beyond its bundle');
-  return bytes;
-}
-
-const PLAIN = 0;
-const NEW_PLACE = 1;
-
-/** Reads a member. One that is by a run has a place, which it need not spell if that is `last`, the latest in its quorum. */
-function member(r, last) {
-  const m = { header: header(r), index: r.int(16383), path: digests(r) };
-  const form = r.int(2);
-  if (form === PLAIN) return m;
-  m.place = form === NEW_PLACE ? place(r) : last;
-  wellFormed(m.place, 'a member has the place before, and there is none');
-  wellFormed(m.place === last || !last || hex(m.place.raw) !== hex(last.raw), 'a member repeats the place before');
-  return { ...m, selected: selection(r, m.place.count) };
-}
+const place = (r) => ({ count: r.int(256), index: r.int(255), path: digests(r) });
 
 function quorum(r) {
-  let last;
-  function next() {
-    const m = member(r, last);
-    last = m.place ?? last;
-    return m;
-  }
-  return { entry: entry(r), members: r.list(16, next) };
+  const said = entry(r);
+  return { entry: said, place: said.kind === WINNERS ? place(r) : null, members: r.list(16, member) };
 }
 
 function bareCheckpoint(r) {
@@ -69,6 +42,7 @@ function bareCheckpoint(r) {
     root: r.digest(),
     pages: r.int(),
     logRoot: r.digest(),
+    fold: r.digest(),
   }));
   return { ...k, digest: hash(tag('ark/checkpoint'), k.raw) };
 }
@@ -91,7 +65,9 @@ export const ask = (r) => r.keeping(() => ({ nonce: r.fixed(16), names: r.list(4
 
 const statement = (r) =>
   withSignature(r, () => ({
-    ...origin(r),
+    shard: r.int(63),
+    roster: r.int(),
+    seat: r.int(15),
     asks: r.int(4096),
     question: r.digest(),
     checkpoint: r.int(),

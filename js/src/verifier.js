@@ -1,14 +1,13 @@
 // The checks of sections 3 to 7 of docs/protocol.md.
 
-import { climb, concat, decode, encodeInt, hash, hex, need, parent, tagged, unhex, verifySignature, ZERO } from './codec.js';
+import { climb, concat, decode, encodeInt, hash, hex, need, parent, tag, tagged, unhex, verifySignature, ZERO } from './codec.js';
 import { parseFile } from './file.js';
 import { parseGenesis } from './genesis.js';
 import * as layout from './layout.js';
 import { follows, hashName, isAuthorised, isName, shardOf, verifyRecord } from './record.js';
 import { liarsAmong, quorumOf, successor } from './roster.js';
 
-const KINDS = ['vote', 'endorsement', 'proposal'];
-const CHECKPOINT = hashName('@checkpoint');
+const KINDS = ['early endorsement', 'list of winners', 'checkpoint', 'report', 'prepare', 'commit', 'complaint', 'leave'];
 const REMEMBERED_SIGNATURES = 4096;
 
 const encodeAsk = (nonce, name) => concat(nonce, encodeInt(1), unhex(hashName(name)));
@@ -21,18 +20,17 @@ export function newAsk(name) {
 
 const same = (a, b) => a.nameHash === b.nameHash && a.version === b.version && a.digest === b.digest;
 
-const [ENTRY_TAG, RUN_TAG, BUNDLE_TAG] = [0, 1, 2].map(encodeInt);
+const [ENTRY_TAG, WINNER_TAG] = [0, 1].map(encodeInt);
 
-/** Returns the run by which a member says an entry, or null if it cannot be saying that. */
-function runOf({ place, selected }, { kind, round, nameHash, version, digest }) {
-  const root = climb(concat(BUNDLE_TAG, unhex(nameHash), encodeInt(version), unhex(digest)), place.index, place.count, place.path);
-  const picked = (selected[place.index >> 3] >> (place.index & 7)) & 1;
-  return root && picked ? concat(RUN_TAG, encodeInt(kind), encodeInt(round), unhex(root), encodeInt(place.count), selected) : null;
-}
+const holds = ({ header, index, path }, entry) => climb(concat(ENTRY_TAG, entry.raw), index, header.count, path) === header.root;
 
-function holds(member, entry) {
-  const item = member.place ? runOf(member, entry) : concat(ENTRY_TAG, entry.raw);
-  return item !== null && climb(item, member.index, member.header.count, member.path) === member.header.root;
+const isEntry = (entry, kind, number, digest) => entry.kind === kind && entry.number === number && entry.round === 0 && entry.digest === digest;
+
+/** Reports whether a quorum's entry endorses a record: by itself and ahead of the log, or in a list of the log's winners. */
+function endorses({ entry, place }, { nameHash, version, digest }) {
+  if (!place) return isEntry(entry, layout.EARLY, version, digest) && entry.nameHash === nameHash;
+  const root = climb(concat(WINNER_TAG, unhex(nameHash), encodeInt(version), unhex(digest)), place.index, place.count, place.path);
+  return root !== null && hash(tag('ark/winners'), encodeInt(place.count), unhex(root)) === entry.digest;
 }
 
 /** Returns the name's leaf under root, or null if the name is proven absent. */
@@ -169,19 +167,18 @@ export class Verifier {
     const sides = decode(bytes, layout.evidence);
     for (const side of sides) {
       need(!side.entry || holds(side, side.entry), 'the entry is not in the batch');
-      this.#header(side.header);
+      this.#signature('ark/batch', side.header);
     }
     const [{ header: a, entry: x }, { header: b, entry: y }] = sides;
-    const oneVoice = a.seat === b.seat && this.#signer(a).key === this.#signer(b).key && a.shard === b.shard && a.incarnations[a.seat] === b.incarnations[b.seat];
-    need(this.#lastRescue(a.roster) === this.#lastRescue(b.roster), 'a rescue came between the two');
+    const oneVoice = a.seat === b.seat && a.roster === b.roster && a.shard === b.shard && a.epoch === b.epoch;
     const clash = x
-      ? x.kind === y.kind && x.nameHash === y.nameHash && x.version === y.version && x.round === y.round && x.digest !== y.digest
-      : a.number === b.number && a.number > 0 && hex(a.raw) !== hex(b.raw);
+      ? x.kind === y.kind && x.nameHash === y.nameHash && x.number === y.number && x.round === y.round && x.digest !== y.digest
+      : a.number === b.number && hex(a.raw) !== hex(b.raw);
     need(oneVoice && clash, 'an honest operator could have signed both');
     return {
       seat: a.seat,
       operator: this.#signer(a),
-      lie: x ? `signed two ${KINDS[x.kind]}s for one slot in round ${x.round}` : `signed two batches numbered ${a.number}`,
+      lie: x ? `signed two different entries for one ${KINDS[x.kind]} (number ${x.number}, round ${x.round})` : `signed two batches numbered ${a.number}`,
       digests: x ? [x.digest, y.digest] : [a.root, b.root],
     };
   }
@@ -271,9 +268,9 @@ export class Verifier {
     });
   }
 
-  // Returns the newest version of the roster, up to the given one, that a rescue made, or else 0.
-  #lastRescue(upTo = this.roster.version) {
-    return this.#rosters.slice(0, upTo).findLast((roster) => roster.rescue)?.version ?? 0;
+  // Returns the newest version of the roster that a rescue made, or else 0.
+  #lastRescue() {
+    return this.rescues.at(-1)?.version ?? 0;
   }
 
   #standing(version) {
@@ -302,23 +299,21 @@ export class Verifier {
     this.#good.add(id);
   }
 
-  #header(header) {
-    need(header.incarnations.length === this.seats, `a header must list ${this.seats} incarnations`);
-    this.#signature('ark/batch', header);
+  #certificate(quorum, shard, record) {
+    need(endorses(quorum, record), 'the certificate is for something else');
+    this.#quorum(quorum, shard);
   }
 
-  #certificate(quorum, shard, subject) {
-    need(KINDS[quorum.entry.kind] === 'endorsement' && same(quorum.entry, subject), 'the certificate is for something else');
+  #quorum(quorum, shard) {
     need(quorum.members.length === this.quorum, `a certificate needs ${this.quorum} operators, and this has ${quorum.members.length}`);
     const headers = quorum.members.map((member) => {
       need(member.header.shard === shard && holds(member, quorum.entry), `operator ${member.header.seat} did not say that, in this shard`);
-      this.#header(member.header);
+      this.#signature('ark/batch', member.header);
       return member.header;
     });
     headers.forEach((a, i) => {
       need(i === 0 || headers[i - 1].seat < a.seat, 'seats are repeated or out of order');
-      need(a.roster === headers[0].roster, 'a certificate mixes rosters');
-      need(headers.every((b) => b.incarnations[a.seat] <= a.incarnations[a.seat]), `operator ${a.seat} has since lost its memory`);
+      need(a.roster === headers[0].roster && a.epoch === headers[0].epoch, 'a certificate mixes rosters or epochs');
     });
     this.#standing(headers[0].roster);
     const seated = (h) => this.#signer(h).key === this.roster.operators[h.seat].key;
@@ -332,7 +327,8 @@ export class Verifier {
       need(rescue, `checkpoint ${k.number} has no certificate, and is in no rescue known`, 'unknown-roster');
       this.#standing(rescue.version);
     } else if (k.number > 0) {
-      this.#certificate(k.certificate, k.shard, { nameHash: CHECKPOINT, version: k.number, digest: k.digest });
+      need(isEntry(k.certificate.entry, layout.CHECKPOINT, k.number, k.digest), 'the certificate is for something else');
+      this.#quorum(k.certificate, k.shard);
     } else {
       const expected = this.imported.length > 0 ? k.digest === this.imported[k.shard] : k.raw.subarray(1).every((byte) => byte === 0);
       need(expected && !k.certificate, 'checkpoint 0 is not the one in the genesis file');

@@ -4,7 +4,7 @@ import { readFileSync } from 'node:fs';
 
 const published = JSON.parse(readFileSync(new URL('../../docs/vectors.json', import.meta.url)));
 
-const FOR_OPERATORS = ['claim', 'bundle', 'batch', 'signed', 'quorum'];
+const FOR_OPERATORS = ['claim', 'batch', 'signed', 'quorum'];
 
 export const vectors = published.vectors.filter((vector) => !FOR_OPERATORS.includes(vector.type));
 

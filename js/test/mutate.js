@@ -71,17 +71,19 @@ function rewrite(file, source, mutants) {
   return `import { live } from '${import.meta.url}';${pieces.join('')}${source.slice(insertions.at(-1)?.[0] ?? 0)}`;
 }
 
-// Every mutant meets the same few signatures, and checking one takes milliseconds.
+// Every mutant meets the same few signatures and sealing keys, and checking one takes milliseconds.
 const REMEMBERING = `
-import { ed25519 as real } from '${import.meta.resolve('@noble/curves/ed25519.js')}';
-const seen = new Map();
-export const ed25519 = {
-  verify(...args) {
+import * as real from '${import.meta.resolve('@noble/curves/ed25519.js')}';
+function remembering(compute) {
+  const seen = new Map();
+  return (...args) => {
     const id = args.map((arg) => (arg instanceof Uint8Array ? Buffer.from(arg).toString('hex') : JSON.stringify(arg))).join();
-    if (!seen.has(id)) seen.set(id, real.verify(...args));
+    if (!seen.has(id)) seen.set(id, compute(...args));
     return seen.get(id);
-  },
-};`;
+  };
+}
+export const ed25519 = { verify: remembering(real.ed25519.verify) };
+export const x25519 = { getSharedSecret: remembering(real.x25519.getSharedSecret) };`;
 
 /** Writes the copy into dir, and returns its exports and the names of the mutants, by number. */
 export async function buildMutants(dir) {

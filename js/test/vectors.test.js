@@ -14,7 +14,7 @@ for (const vector of vectors) {
   });
 }
 
-for (const name of ['signed by 2 of 3', 'an old version, by its hash links', 'an exception that is met', 'two endorsements in one round']) {
+for (const name of ['signed by 2 of 3', 'the second of 3 winners', 'an old version, by its hash links', 'an exception that is met', 'two digests, in entries of the kind early endorsement']) {
   test(`every byte matters: ${name}`, () => {
     const vector = vectors.find((v) => v.name === name);
     for (let at = 0; at < vector.bytes.length / 2; at++) {

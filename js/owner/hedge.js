@@ -1,0 +1,92 @@
+// Asking several servers of which some may lie, without asking all of them. See "Desk" in section 10 of docs/protocol.md.
+
+const FIRST_PAUSE_MS = 250; // before the second server of a try is asked; each further pause is twice the last
+const FAILURES = 2; // end a try, so that a crowd that is refused does not go on to every seat at once
+const TRY_MS = 8000;
+const TRIES = 8; // enough to go round 16 servers, two at a time
+const LONGEST_REST_MS = 4000;
+const LIMIT_MS = 60_000;
+
+/** No server gave a result. `failures` has {route, error} for each that replied. */
+export class NoResult extends Error {
+  constructor(failures) {
+    super([...new Set(failures.map(({ error }) => error.message))].slice(0, 3).join('; ') || 'no reply in time');
+    this.failures = failures;
+  }
+}
+
+/**
+ * Returns the first result of the async function ask(route, signal), or throws a NoResult. A try asks up to `width` routes, one after another, and the
+ * next try starts at the route after the last one asked. A request stays open when its try ends, or two quick liars could keep the
+ * honest from ever being heard.
+ *
+ * routes() returns the routes in order, each with an `id`, and is called again after refresh() has run between two tries. The first
+ * route has patienceMS to itself. hopeless(failures) ends it all early.
+ */
+export async function hedge({ routes, refresh, width, patienceMS = FIRST_PAUSE_MS, hopeless = () => false }, ask) {
+  const open = new Map(); // for each route that has been asked and has not replied, a promise of its reply
+  const failures = [];
+  const stop = new AbortController();
+  const limit = setTimeout(() => stop.abort(), LIMIT_MS);
+  const ended = new Promise((end) => stop.signal.addEventListener('abort', end));
+  let outcome = null;
+  let next = 0;
+
+  /** Waits for a time, or until one of the events or the end. */
+  async function wait(ms, ...events) {
+    let timer;
+    await Promise.race([ended, ...events, new Promise((wake) => (timer = setTimeout(wake, ms)))]);
+    clearTimeout(timer);
+  }
+
+  async function request(route) {
+    try {
+      const result = await ask(route, stop.signal);
+      outcome ??= { result };
+    } catch (error) {
+      if (!stop.signal.aborted) failures.push({ route, error });
+    }
+    open.delete(route.id);
+    if (outcome || hopeless(failures)) stop.abort();
+  }
+
+  /** Returns the next route that has no request open, if there is one. */
+  function take(among) {
+    for (let left = among.length; left > 0; left--) {
+      const route = among[next++ % among.length];
+      if (!open.has(route.id)) return route;
+    }
+  }
+
+  async function tryOnce(among, firstPauseMS) {
+    const [working, began, most] = [new Set(), Date.now(), Math.min(width, among.length)];
+    for (let asked = 0; !stop.signal.aborted && asked - working.size < FAILURES; ) {
+      const route = asked < most && take(among);
+      if (route) {
+        const reply = request(route).then(() => working.delete(reply));
+        open.set(route.id, reply);
+        working.add(reply);
+        asked++;
+      }
+      if (route && asked < most) {
+        await wait(asked === 1 ? firstPauseMS : FIRST_PAUSE_MS << (asked - 1), ...working);
+      } else {
+        const left = began + TRY_MS - Date.now();
+        if (left <= 0 || open.size === 0) return;
+        await wait(left, ...working);
+      }
+    }
+  }
+
+  for (let tries = 0; tries < TRIES && !stop.signal.aborted; tries++) {
+    // The random part keeps a crowd that was refused together from coming back together.
+    if (tries > 0) await wait(Math.min(FIRST_PAUSE_MS << (tries - 1), LONGEST_REST_MS) * (1 + Math.random() / 2));
+    if (tries > 0 && !stop.signal.aborted) await wait(TRY_MS, refresh());
+    await tryOnce(routes(), tries === 0 ? patienceMS : FIRST_PAUSE_MS);
+  }
+  await wait(LIMIT_MS, Promise.all(open.values()));
+  clearTimeout(limit);
+  stop.abort();
+  if (!outcome) throw new NoResult(failures);
+  return outcome.result;
+}

@@ -1,0 +1,73 @@
+// Hiding a claim until its place is fixed: "Sealing" in section 2 of docs/protocol.md.
+
+import { ctr } from '@noble/ciphers/aes.js';
+import { x25519 } from '@noble/curves/ed25519.js';
+import { randomBytes } from '@noble/hashes/utils.js';
+
+import { concat, hash, tag, unhex } from '../src/codec.js';
+import { shardOf } from '../src/record.js';
+import { liarsAmong } from '../src/roster.js';
+
+const SHARE_BYTES = 16;
+const LONGEST_NAME = 67;
+const BYTES_PER_SIGNATURE = 1000;
+
+const digest = (purpose, ...parts) => unhex(hash(tag(purpose), ...parts));
+
+/**
+ * Returns the envelope of a signed claim, which any f+1 of a roster's operators can open together, and no f can. Each envelope has
+ * a point of its own, so nothing in two of them shows that they have one sender. Only tests give `drawn`.
+ */
+export function seal(registry, roster, claim, drawn = draw(roster)) {
+  const version = new Uint8Array(8);
+  new DataView(version.buffer).setBigUint64(0, BigInt(roster.version));
+  const point = x25519.getPublicKey(drawn.secret);
+  const shares = roster.operators.map((_, seat) => extend(drawn.shares, seat));
+  const head = concat(version, point, ...shares.map((share, seat) => digest('ark/envelope-share', point, Uint8Array.of(seat), share)));
+
+  const plain = pad(claim, head.length + shares.length * SHARE_BYTES);
+  const body = ctr(digest('ark/envelope-key', ...drawn.shares), new Uint8Array(16)).encrypt(plain);
+
+  const id = digest('ark/envelope-id', unhex(registry), Uint8Array.of(shardOf(claim.nameHash, roster.shards)), head, body);
+  const wrapped = roster.operators.map(({ sealingKey }, seat) => {
+    const mask = digest('ark/envelope-wrap', x25519.getSharedSecret(drawn.secret, unhex(sealingKey)), id, Uint8Array.of(seat));
+    return shares[seat].map((byte, i) => byte ^ mask[i]);
+  });
+  return concat(head, ...wrapped, body);
+}
+
+function draw({ operators }) {
+  return { secret: randomBytes(32), shares: Array.from({ length: liarsAmong(operators.length) + 1 }, () => randomBytes(SHARE_BYTES)) };
+}
+
+/** Returns the plain body, which is as long as if the name were the longest, and makes the envelope pay for its signatures. */
+function pad({ bytes, name, shares: signatures }, bytesBeforeBody) {
+  const hidingName = 32 * Math.ceil((2 + bytes.length - name.length + LONGEST_NAME) / 32);
+  const paying = signatures.length > 1 ? signatures.length * BYTES_PER_SIGNATURE - bytesBeforeBody : 0;
+  const plain = new Uint8Array(Math.max(hidingName, paying));
+  new DataView(plain.buffer).setUint16(0, bytes.length);
+  plain.set(bytes, 2);
+  return plain;
+}
+
+/** Returns a seat's share of the Reed-Solomon codeword that begins with the first seats' shares, by Lagrange's formula. */
+function extend(first, seat) {
+  const weights = first.map((_, i) => first.reduce((weight, _, m) => (m === i ? weight : times(weight, times(seat ^ m, inverse(i ^ m)))), 1));
+  return first[0].map((_, at) => first.reduce((sum, share, i) => sum ^ times(share[at], weights[i]), 0));
+}
+
+/** Multiplies in GF(256). It uses masks and no branches or tables, since the shares are secret. */
+function times(a, b) {
+  let product = 0;
+  for (let bit = 0; bit < 8; bit++) {
+    product ^= a & -((b >> bit) & 1);
+    a = (a << 1) ^ (0x11d & -(a >> 7));
+  }
+  return product;
+}
+
+function inverse(a) {
+  let power = 1;
+  for (let i = 0; i < 254; i++) power = times(power, a);
+  return power;
+}
