@@ -411,6 +411,10 @@ func (w *world) certifiedVectors() (vectors []vector) {
 	add("a member's path is too long", invalid, 0, edited(func(q *Quorum) { q.Members[0].Path = make([]record.Digest, 1) }))
 	add("a member's path is too short", invalid, 0, edited(func(q *Quorum) { q.Members[1].Path = nil }))
 	add("a name that the checkpoint lacks", invalid, 0, byPath(w.claim(unclaimed, "bob"), 5, w.names))
+	add("a rival of the record that the checkpoint holds", invalid, 0, byPath(rival, 5, tree{leafOf(r)}))
+	renumbered := leafOf(r)
+	renumbered.Slot.Version++
+	add("a checkpoint that has the right digest, as another version", invalid, 0, byPath(r, 5, tree{renumbered}))
 	stray := w.claim(elsewhere, "bob")
 	misplaced := byPath(stray, 5, tree{leafOf(stray)})
 	add("a name in another shard's checkpoint", invalid, 0, misplaced)
@@ -522,6 +526,12 @@ func (w *world) answerVectors() (vectors []vector) {
 	add("forged absence: the leaf left out", invalid, claimed, 0, nil, func(_ *Ask, _ *Answer, it *Item) { it.Record, it.Path.End = nil, nil })
 	add("forged absence: another name's path", invalid, claimed, 0, nil, func(_ *Ask, _ *Answer, it *Item) { *it = Item{Path: w.names.path(w.imported.Slot().Name)} })
 	add("forged absence: another root", invalid, claimed, 0, nil, func(_ *Ask, a *Answer, it *Item) { a.Checkpoint.Root, *it = record.Digest{}, Item{} })
+	add("a checkpoint that has the record's digest, under another name", invalid, unclaimed, 0, nil, func(ask *Ask, a *Answer, it *Item) {
+		renamed := leafOf(w.chain[1])
+		renamed.Slot.Name = ask.Names[0]
+		from(tree{renamed}, 5, 1)(ask, a, it)
+		it.Record = w.chain[1]
+	})
 	add("a newer record without a certificate", invalid, claimed, 0, nil, func(_ *Ask, _ *Answer, it *Item) { it.Record = w.chain[2] })
 	add("an older record with its certificate", invalid, claimed, 0, nil, show(w.chain[0], 1))
 	add("another name's record with its certificate", invalid, unclaimed, 0, nil, show(w.chain[2], 1))

@@ -2,16 +2,35 @@
 
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { x25519 } from '@noble/curves/ed25519.js';
 import { base64 } from '@scure/base';
 
-import { Client, newKeyFile, readKeyFile, RefusedError, soleOwner, UnknownError } from '../owner/index.js';
+import { Client, LostError, newKeyFile, readKeyFile, RefusedError, soleOwner, UnknownError } from '../owner/index.js';
 import { seatMirrors } from '../owner/seats.js';
 import { signRecord } from '../owner/sign.js';
-import { concat, encodeBytes, encodeInt, tagged, unhex, utf8, ZERO } from '../src/codec.js';
+import { concat, encodeBytes, encodeInt, hex, tagged, unhex, utf8, ZERO } from '../src/codec.js';
+import { parseRecord } from '../src/index.js';
 
 const newKey = async () => readKeyFile((await newKeyFile()).text);
-const [owner, ...operators] = await Promise.all(Array.from({ length: 8 }, newKey));
-const verifier = { id: ZERO, liars: 2, quorum: 5, shards: 1, roster: { rules: { noticeMS: 1300 }, operators: operators.map((key) => ({ key: key.publicKey })) } };
+const [owner, ...operators] = await Promise.all(Array.from({ length: 14 }, newKey));
+const me = soleOwner(owner.publicKey);
+const seated = operators.map((key) => ({ key: key.publicKey, sealingKey: hex(x25519.keygen().publicKey) }));
+
+/** Returns a verifier of 13 seats to which any record's bytes are its own certificate and answer, and any change is the next roster. */
+const newVerifier = () => ({
+  id: ZERO,
+  seats: 13,
+  liars: 4,
+  quorum: 9,
+  shards: 1,
+  roster: { version: 1, shards: 1, operators: seated },
+  certified: parseRecord,
+  answer: (_, bytes) => ({ record: parseRecord(bytes) }),
+  follow() {
+    this.roster = { ...this.roster, version: this.roster.version + 1 };
+    return true;
+  },
+});
 
 function warrant(operator, url, expires = 2 ** 40) {
   const key = concat(encodeInt(1), unhex(operator.publicKey));
@@ -21,62 +40,137 @@ function warrant(operator, url, expires = 2 ** 40) {
 
 test('a mirror counts only if a seat has signed for it, lately, and with TLS', () => {
   const listed = [warrant(operators[0], 'https://a'), warrant(operators[1], 'http://b'), warrant(operators[2], 'https://c', 1), warrant(owner, 'https://d'), {}, null];
-  assert.deepEqual(seatMirrors(verifier, listed).map(({ url }) => url), ['https://a']);
+  assert.deepEqual(seatMirrors(newVerifier(), listed).map(({ url }) => url), ['https://a']);
 });
 
-/** Claims a name, with serve(path, calls) standing for every seat. It returns the error, and the paths that were posted to. */
-async function claimAmong(t, serve, shownByGateway = 7) {
+const sign = (name, holder, prev = null, key = owner) => signRecord(ZERO, { name, owner: holder, data: utf8('') }, prev, [key]);
+const mine = await sign('coveted.ark', me);
+const release = await sign('coveted.ark', { threshold: 0, keys: [] }, mine);
+const mineAgain = await sign('coveted.ark', me, release);
+const theirs = await sign('coveted.ark', soleOwner(operators[0].publicKey), null, operators[0]);
+
+const proof = (record, more) => Response.json({ certified: base64.encode(record.bytes), answer: base64.encode(record.bytes), ...more });
+const refusal = (status, more) => Response.json({ detail: 'no', ...more }, { status });
+const silence = () => new Promise(() => {});
+const after = (ms, reply) => new Promise((wake) => setTimeout(wake, ms, reply));
+
+/**
+ * Returns a Client on a simulated clock, of which serve(call, calls) answers every request but those for mirrors. A call is
+ * {at, host, path, body}. The gateway shows the mirrors of the first `shown` seats, and those show the first `known`.
+ */
+function simulate(t, serve, { shown = 0, known = shown } = {}) {
   const calls = [];
   t.mock.timers.enable({ apis: ['setTimeout', 'Date'] });
-  t.mock.method(performance, 'now', () => 0);
-  t.mock.method(globalThis, 'fetch', async (url) => {
-    const path = url.split('/v1/')[1];
-    const shown = url.includes('gateway') ? operators.slice(0, shownByGateway) : operators;
-    if (path === 'mirrors') return Response.json({ mirrors: shown.map((key, seat) => warrant(key, `https://seat${seat}`)) });
-    calls.push(path);
-    return serve(path, calls);
+  t.mock.method(globalThis, 'fetch', async (url, { body = '{}', signal }) => {
+    const [, host, path] = url.match(/https:..(\w+).v1.(\w+)/);
+    if (path === 'mirrors') return Response.json({ mirrors: warrants.slice(0, host === 'gateway' ? shown : known) });
+    calls.push({ at: Date.now(), host, path, body: JSON.parse(body) });
+    return Promise.race([serve(calls.at(-1), calls), new Promise((_, fail) => signal.addEventListener('abort', () => fail(signal.reason)))]);
   });
-  let error;
-  new Client({ verifier, gateway: 'https://gateway' }).claim('a', soleOwner(owner.publicKey), utf8(''), [owner]).catch((thrown) => (error = thrown));
-  for (; !error; await new Promise(setImmediate)) t.mock.timers.tick(10);
-  return { error, notices: calls.filter((path) => path === 'seat/notices').length, reveals: calls.filter((path) => path === 'seat/records').length };
+  /** Runs the clock until a promise has settled, and returns its value or its error. */
+  async function finish(promise) {
+    let ended;
+    promise.then((value) => (ended = value), (error) => (ended = error));
+    for (; !ended; await new Promise(setImmediate)) t.mock.timers.tick(10);
+    return ended;
+  }
+  const client = new Client({ verifier: newVerifier(), gateway: 'https://gateway' });
+  return { client, calls, finish, claim: () => finish(client.claim('coveted', me, utf8(''), [owner])) };
 }
 
-const taken = () => Response.json({});
-const refusal = (status) => Response.json({ detail: 'no' }, { status });
-const silence = () => new Promise(() => {});
+const warrants = operators.map((key, seat) => warrant(key, `https://seat${seat}`));
+const to = (path, calls) => calls.filter((call) => call.path === path);
+const pauses = (calls) => calls.slice(1).map(({ at }, i) => at - calls[i].at);
+const near = (found, wanted) => assert.ok(found.length === wanted.length && found.every((ms, i) => Math.abs(ms - wanted[i]) <= 50), `${found} is not ${wanted}`);
 
-test('a claim stays secret while only as many seats as can lie take its notice', async (t) => {
-  const { error, notices, reveals } = await claimAmong(t, (_, calls) => ([1, 2].includes(calls.length % 7) ? taken() : silence()));
-  assert.ok(error instanceof RefusedError, error);
-  assert.deepEqual({ notices, reveals }, { notices: 3 * 7, reveals: 0 });
+test('one gateway is enough for a claim, which it cannot read', async (t) => {
+  const { claim, calls } = simulate(t, () => proof(mine));
+  assert.equal((await claim()).record.digest, mine.digest);
+  assert.deepEqual(calls.map(({ path }) => path), ['claims', 'names']);
+  assert.deepEqual(Object.keys(calls[0].body), ['envelope', 'shard']);
+  assert.ok(!Buffer.from(calls[0].body.envelope, 'base64').includes('coveted'));
 });
 
-test('a claim stays secret if its notice lapsed while the device slept', async (t) => {
-  const { error, reveals } = await claimAmong(t, () => {
-    const woken = Date.now() + 60_000;
-    Date.now = () => woken; // on the mock, which goes when the test ends
-    return taken();
+test('a late claim goes to a second seat after 250 ms, to five at most in one try, and is never looked up', async (t) => {
+  const { claim, calls } = simulate(t, silence);
+  assert.ok((await claim()) instanceof UnknownError);
+  near(pauses(calls.slice(0, 5)), [250, 500, 1000, 2000]);
+  assert.ok(calls[5].at - calls[0].at > 8000);
+  assert.equal(to('claims', calls).length, calls.length);
+  assert.equal(new Set(calls.map(({ body }) => body.envelope)).size, 1);
+});
+
+test('one refusal brings in the next seat at once, a second ends the try, and the next try goes on from there', async (t) => {
+  const { claim, calls } = simulate(t, () => refusal(503));
+  assert.ok((await claim()) instanceof UnknownError);
+  assert.deepEqual(pauses(calls.slice(0, 6)).map((ms) => ms >= 250), [false, true, false, true, false]);
+  assert.equal(new Set(calls.slice(1, 14).map(({ body }) => body.seat)).size, 13);
+});
+
+test('a slow seat is still heard after quick liars have ended every try', async (t) => {
+  const { claim } = simulate(t, ({ path }, calls) => (path === 'names' ? proof(mine) : calls.length === 1 ? after(19_000, proof(mine)) : refusal(503)));
+  assert.equal((await claim()).record.digest, mine.digest);
+});
+
+test('a certificate of another name is no outcome', async (t) => {
+  const decoy = await sign('decoy.ark', me);
+  const { claim, calls } = simulate(t, () => proof(decoy));
+  assert.ok((await claim()) instanceof UnknownError);
+  assert.deepEqual(to('names', calls), []);
+});
+
+test('a seat that bundled is asked first and given 2 s, until it has used those up', async (t) => {
+  let slow = false;
+  const bundler = ({ host, path }) => path === 'claims' && host === to('claims', calls)[1]?.host;
+  const { claim, calls } = simulate(t, (call) => (call.path === 'names' ? proof(mine) : bundler(call) ? after(slow ? 2100 : 100, proof(mine, { bundled: true })) : silence()), { shown: 13 });
+  async function asked() {
+    const before = calls.length;
+    await claim();
+    return to('claims', calls.slice(before));
+  }
+  await asked();
+  assert.deepEqual((await asked()).map(bundler), [true]);
+  slow = true;
+  near(pauses(await asked()), [2000]);
+  assert.equal((await asked())[0].host, 'gateway');
+});
+
+test('an envelope for an older roster is sealed again', async (t) => {
+  const rosterOf = ({ body }) => Buffer.from(body.envelope, 'base64').readUint8(7);
+  const { claim, calls } = simulate(t, (call) => (call.path === 'claims' && rosterOf(call) === 1 ? refusal(412, { roster_changes: ['AA=='] }) : proof(mine)));
+  assert.equal((await claim()).record.digest, mine.digest);
+  assert.deepEqual(to('claims', calls).map(rosterOf), [1, 2]);
+});
+
+test('a released name is claimed again in an envelope, and never as an update', async (t) => {
+  const { client, claim, calls, finish } = simulate(t, (_, { length }) => proof(length < 3 ? release : mineAgain));
+  assert.equal((await claim()).record.digest, mineAgain.digest);
+  assert.ok((await finish(client.transfer(release, me, [owner]))) instanceof RefusedError);
+  assert.deepEqual(calls.map(({ path }) => path), ['claims', 'names', 'claims']);
+});
+
+test('an old certificate of one’s own claim does not hide that the name has gone', async (t) => {
+  const { claim } = simulate(t, ({ path }) => proof(path === 'claims' ? mine : theirs));
+  assert.ok((await claim()) instanceof LostError);
+});
+
+test('the lookup after a claim outlasts a registry that is busy for a while', async (t) => {
+  const { claim } = simulate(t, ({ path, at }) => (path === 'names' && at < 10_000 ? refusal(503) : proof(mine)));
+  assert.equal((await claim()).record.digest, mine.digest);
+});
+
+for (const [who, shown, expected] of [['the gateway, for every seat,', 0, UnknownError], ['as many seats as can lie', 4, UnknownError], ['one more seat than can lie', 5, RefusedError]]) {
+  test(`a record that is called bad by ${who} ends in ${expected.name}`, async (t) => {
+    const { claim } = simulate(t, () => refusal(422), { shown });
+    assert.ok((await claim()) instanceof expected);
   });
-  assert.match(error.message, /lapsed/);
-  assert.equal(reveals, 0);
-});
+}
 
-test('other seats make up for one that refuses a notice and one that is silent, and enough refusals of the record are final', async (t) => {
-  const { error, reveals } = await claimAmong(t, (path, calls) => (path === 'seat/records' ? refusal(422) : ([() => refusal(503), silence][calls.length - 1] ?? taken)()));
-  assert.ok(error instanceof RefusedError, error);
-  assert.equal(reveals, 7);
-});
-
-test('a refusal by only as many seats as can lie leaves the outcome unknown', async (t) => {
-  let reveals = 0;
-  const { error } = await claimAmong(t, (path) => (path === 'seat/records' ? refusal(reveals++ % 7 < 2 ? 422 : 504) : taken()));
-  assert.ok(error instanceof UnknownError, error);
-});
-
-test('a gateway cannot keep a claim to the few seats that it shows', async (t) => {
-  const { reveals } = await claimAmong(t, (path) => (path === 'seat/records' ? refusal(422) : taken()), 3);
-  assert.equal(reveals, 7);
+test('a gateway cannot keep an update to the few mirrors that it shows', async (t) => {
+  const { client, calls, finish } = simulate(t, () => refusal(503), { shown: 3, known: 13 });
+  await finish(client.set(mine, utf8('new'), [owner]));
+  assert.ok(new Set(calls.map(({ host }) => host)).size > 9);
+  assert.ok(calls.every(({ host, body }) => host === (body.seat === undefined ? 'gateway' : `seat${body.seat}`)));
 });
 
 test('two keys of three sign, and one does not', async () => {

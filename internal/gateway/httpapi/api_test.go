@@ -21,11 +21,13 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 func must[T any](value T, err error) T {
@@ -98,11 +100,28 @@ func submission(raw []byte) string {
 	return fmt.Sprintf(`{"record": %q}`, base64.StdEncoding.EncodeToString(raw))
 }
 
+// sealed returns the body that posts a claim, with any further members given.
+func sealed(v *cert.Verifier, claim *record.Record, more string) string {
+	envelope := seal.NewSealer(v.ID(), v.Roster()).Seal(claim)
+	return fmt.Sprintf(`{"envelope": %q, "shard": %d%s}`, base64.StdEncoding.EncodeToString(envelope), claim.Slot().Name.Shard(v.Shards()), more)
+}
+
+func newClaim(v *cert.Verifier, name string, key record.PrivateKey) *record.Record {
+	return must(record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public())}.Sign(v.ID(), nil, key))
+}
+
+func newUpdate(v *cert.Verifier, from *record.Record, data string, key record.PrivateKey) *record.Record {
+	return must(must(client.DraftSet(from, []byte(data))).Sign(v.ID(), from, key))
+}
+
 // cutOff returns a client that can reach nobody.
 func cutOff() *client.Client {
 	var operators []roster.Operator
 	for range 4 {
-		operators = append(operators, roster.Operator{Key: record.GenerateKey().Public(), OfflineKey: record.GenerateKey().Public(), Addrs: []string{"127.0.0.1:1"}})
+		key := record.GenerateKey()
+		operators = append(operators, roster.Operator{
+			Key: key.Public(), SealingKey: roster.SealingKeyOf(key), OfflineKey: record.GenerateKey().Public(), Addrs: []string{"127.0.0.1:1"},
+		})
 	}
 	c := must(client.Dial(context.Background(), client.Config{Genesis: &roster.Genesis{Roster: must(roster.New("test", operators))}}))
 	c.Close()
@@ -135,6 +154,10 @@ var badRequests = []struct {
 	{"POST /v1/records", submission([]byte("nonsense")), 400},
 	{"POST /v1/records", submission(make([]byte, record.MaxSize+1)), 413},
 	{"POST /v1/records", strings.Repeat(" ", maxBody+1), 413},
+	{"GET /v1/claims", "", 405},
+	{"POST /v1/claims", "{}", 400},
+	{"POST /v1/claims", `{"envelope": "AAAA"}`, 400},
+	{"POST /v1/claims", `{"seat": -1}`, 400},
 	{"POST /v1/advice", `{"name": "a.b", "data": ""}`, 400},
 	{"POST /v1/advice", `{"name": "a", "data": "` + strings.Repeat(";", record.MaxData+1) + `"}`, 413},
 	{"GET /rdap/domain/a.b.ark", "", 400},
@@ -168,15 +191,27 @@ func TestErrors(t *testing.T) {
 }
 
 func TestACallerThatHangsUpIsNotFinedAsAForger(t *testing.T) {
-	key, source := record.GenerateKey(), admit.NewSource(admit.Limits{Claims: 0.001, Updates: 0.001})
-	claim := must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(key.Public())}.Sign(record.Digest{}, nil, key))
+	c, key, source := cutOff(), record.GenerateKey(), admit.NewSource(admit.Limits{Claims: 0.001, Updates: 0.001})
+	update := newUpdate(c.Verifier(), newClaim(c.Verifier(), "a.ark", key), "new", key)
 	ctx, hangUp := context.WithCancel(context.WithValue(t.Context(), connKey{}, &admit.Conn{Source: source}))
 	hangUp()
 	w := httptest.NewRecorder()
-	New(cutOff(), nil).ServeHTTP(w, httptest.NewRequestWithContext(ctx, "POST", "/v1/records", strings.NewReader(submission(claim.Bytes()))))
-	if w.Code != http.StatusServiceUnavailable || source.Updates.Left() < 1 {
-		t.Errorf("got %d, with %d updates left: %s", w.Code, source.Updates.Left(), w.Body)
+	New(c, nil).ServeHTTP(w, httptest.NewRequestWithContext(ctx, "POST", "/v1/records", strings.NewReader(submission(update.Bytes()))))
+	if w.Code != http.StatusServiceUnavailable || source.Claims.Left() < 1 {
+		t.Errorf("got %d, with %d claims left: %s", w.Code, source.Claims.Left(), w.Body)
 	}
+}
+
+func TestAClaimThatCannotBePassedOn(t *testing.T) {
+	c, limits := cutOff(), admit.Default()
+	limits.Claims = 0.001
+	g, v := serve(t, New(c, nil), limits), c.Verifier()
+	claim := newClaim(v, "a.ark", record.GenerateKey())
+	call(t, g, "POST /v1/records", submission(claim.Bytes()), 422, new(any))
+	call(t, g, "POST /v1/claims", sealed(v, claim, `, "seat": 4`), 400, new(any))
+	call(t, g, "POST /v1/claims", strings.Replace(sealed(v, claim, ""), `"shard": 0`, `"shard": 1`, 1), 400, new(any))
+	call(t, g, "POST /v1/claims", sealed(v, claim, ""), 503, new(any))
+	call(t, g, "POST /v1/claims", sealed(v, claim, ""), 429, new(any))
 }
 
 func TestBrokenHTTP(t *testing.T) {
@@ -229,13 +264,14 @@ func TestOneSourceIsHeldToItsShare(t *testing.T) {
 
 // FuzzRequest demands that whatever net/http lets through is answered in JSON, and never as the server's own fault.
 func FuzzRequest(f *testing.F) {
-	key := record.GenerateKey()
-	claim := must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(key.Public())}.Sign(record.Digest{}, nil, key))
-	f.Add("POST /v1/records", submission(claim.Bytes()))
+	c, key := cutOff(), record.GenerateKey()
+	claim := newClaim(c.Verifier(), "a.ark", key)
+	f.Add("POST /v1/claims", sealed(c.Verifier(), claim, `, "seat": 1`))
+	f.Add("POST /v1/records", submission(newUpdate(c.Verifier(), claim, "new", key).Bytes()))
 	for _, bad := range badRequests {
 		f.Add(bad.request, bad.body[:min(len(bad.body), 100)])
 	}
-	handler := New(cutOff(), nil)
+	handler := New(c, nil)
 	f.Fuzz(func(t *testing.T, request, body string) {
 		r, err := http.ReadRequest(bufio.NewReader(strings.NewReader(request + " HTTP/1.1\r\nHost: a\r\n\r\n")))
 		if err != nil {

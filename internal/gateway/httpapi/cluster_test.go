@@ -40,6 +40,21 @@ func fresh(genesis *roster.Genesis, name string, nonce [16]byte, view lookupView
 	return answer.Items[0].Record, err
 }
 
+// outcome posts a write, and returns the record of the reply once its certificate has verified.
+func outcome(t *testing.T, g gateway, v *cert.Verifier, path, body string, status int) *record.Record {
+	t.Helper()
+	var view outcomeView
+	var certified cert.Certified
+	call(t, g, "POST /v1/"+path, body, status, &view)
+	if err := certified.UnmarshalBinary(view.Certified); err != nil {
+		t.Fatal(err)
+	}
+	if err := v.Certified(&certified); err != nil {
+		t.Fatal(err)
+	}
+	return certified.Record
+}
+
 func TestAnswersCarryTheirProofs(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		cluster := inproc.StartSimulated(t, inproc.Options{Shards: 2, Mirrors: 1})
@@ -59,13 +74,10 @@ func TestAnswersCarryTheirProofs(t *testing.T) {
 				t.Error("the proof is good for another nonce")
 			}
 		}
-		submit := func(r *record.Record, status int, winner *record.Record) {
+		submit := func(path, body string, status int, winner *record.Record) {
 			t.Helper()
-			var view outcomeView
-			var certified cert.Certified
-			call(t, g, "POST /v1/records", submission(r.Bytes()), status, &view)
-			if err := cmp.Or(certified.UnmarshalBinary(view.Certified), v.Certified(&certified)); err != nil || certified.Record.Digest() != winner.Digest() {
-				t.Fatalf("got %+v, %v", view, err)
+			if got := outcome(t, g, v, path, body, status); got.Digest() != winner.Digest() {
+				t.Fatalf("got %+v", got.Content)
 			}
 		}
 		key, rival := record.GenerateKey(), record.GenerateKey()
@@ -73,12 +85,13 @@ func TestAnswersCarryTheirProofs(t *testing.T) {
 		release := must(record.Content{Name: name, Version: 2, Prev: claim.Digest()}.Sign(v.ID(), claim, key))
 
 		lookup("absent", nil)
-		submit(claim, 200, claim)
-		submit(claim, 200, claim)
-		submit(must(record.Content{Name: name, Version: 1, Owner: record.Sole(rival.Public())}.Sign(v.ID(), nil, rival)), 409, claim)
+		submit("claims", sealed(v, claim, ""), 200, claim)
+		submit("claims", sealed(v, claim, `, "seat": 3`), 200, claim)
+		submit("claims", sealed(v, newClaim(v, name, rival), ""), 200, claim)
 		call(t, g, "POST /v1/records", submission(must(release.With([]record.Share{{}})).Bytes()), 422, new(any))
 		lookup("owned", claim)
-		submit(release, 200, release)
+		submit("records", submission(release.Bytes()), 200, release)
+		submit("records", submission(newUpdate(v, claim, "too late", key).Bytes()), 409, release)
 		lookup("released", release)
 
 		var history historyView
@@ -133,8 +146,7 @@ func TestStatus(t *testing.T) {
 func TestEvidence(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		var l *liar.Liar
-		rules := roster.DefaultRules() // the liar tries to take each name, and only a real notice protects it
-		cluster := inproc.StartSimulated(t, inproc.Options{Rules: &rules, Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		cluster := inproc.StartSimulated(t, inproc.Options{Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 			if s.Seat != 3 {
 				return nil
 			}

@@ -2,25 +2,22 @@ package httpapi
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/record"
 )
 
 // certifiedGateways starts a cluster with a certified mirror for each seat, and returns their gateways.
-func certifiedGateways(t *testing.T, noticeMS int) (*inproc.Cluster, []gateway) {
-	rules := inproc.QuickRules()
-	rules.NoticeMS = noticeMS
-	cluster := inproc.StartSimulated(t, inproc.Options{Shards: 2, Mirrors: 4, Certified: true, Rules: &rules})
+func certifiedGateways(t *testing.T) (*inproc.Cluster, []gateway) {
+	cluster := inproc.StartSimulated(t, inproc.Options{Shards: 2, Mirrors: 4, Certified: true})
 	var gateways []gateway
 	for _, seat := range cluster.Seats {
 		gateways = append(gateways, serve(t, New(cluster.Client(), seat), admit.Default()))
@@ -28,70 +25,100 @@ func certifiedGateways(t *testing.T, noticeMS int) (*inproc.Cluster, []gateway) 
 	return cluster, gateways
 }
 
-func newClaim(cluster *inproc.Cluster, name string) *record.Record {
-	key := record.GenerateKey()
-	return must(record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public())}.Sign(cluster.Genesis.ID(), nil, key))
+// toSeat returns the body that posts an update for one seat alone.
+func toSeat(r *record.Record, seat int) string {
+	return strings.Replace(submission(r.Bytes()), "{", fmt.Sprintf(`{"seat": %d, `, seat), 1)
 }
 
-func noticeOf(r *record.Record) string {
-	return fmt.Sprintf(`{"notice": "%s", "shard": %d}`, r.Notice(), r.Slot().Name.Shard(2))
-}
-
-func asFirst(r *record.Record) string {
-	return strings.Replace(submission(r.Bytes()), "{", `{"first": true, `, 1)
-}
-
-func giveNotice(t *testing.T, g gateway, r *record.Record) (view noticeView) {
-	t.Helper()
-	call(t, g, "POST /v1/seat/notices", noticeOf(r), 200, &view)
-	return view
-}
-
-func TestAGatewayCannotTakeANameThatABrowserClaimsThroughSeveralSeats(t *testing.T) {
+func TestASeatsMirror(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		const wait = 2 * time.Second // half of the rules' notice
-		cluster, gateways := certifiedGateways(t, 2*int(wait.Milliseconds()))
-		thief, honest := gateways[0], gateways[1]
-		claim, rival := newClaim(cluster, "coveted.ark"), newClaim(cluster, "coveted.ark")
-
-		began := time.Now()
-		giveNotice(t, honest, claim) // and the thief only pretends to pass its own on
-		if took := time.Since(began); took < wait {
-			t.Fatalf("the mirror replied after %v, before the notice was ripe", took)
-		}
-		// The thief is shown the claim first, and has its rival on the way before the honest mirror is.
-		var theft sync.WaitGroup
-		defer theft.Wait()
-		theft.Go(func() { call(t, thief, "POST /v1/seat/records", asFirst(rival), 409, new(any)) })
-		time.Sleep(200 * time.Millisecond)
-		var view outcomeView
-		var certified cert.Certified
-		call(t, honest, "POST /v1/seat/records", submission(claim.Bytes()), 200, &view)
-		if err := cmp.Or(certified.UnmarshalBinary(view.Certified), cert.NewVerifier(cluster.Genesis).Certified(&certified)); err != nil || certified.Record.Digest() != claim.Digest() {
-			t.Fatalf("got %+v, %v", view, err)
-		}
-	})
-}
-
-func TestASeatsMirrorRelaysRefusals(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		cluster, gateways := certifiedGateways(t, 10)
-		claim := newClaim(cluster, "a.ark")
+		cluster, gateways := certifiedGateways(t)
+		v, key := cert.NewVerifier(cluster.Genesis), record.GenerateKey()
 		var listed struct{ Mirrors []mirrorView }
 		if call(t, gateways[0], "GET /v1/mirrors", "", 200, &listed); len(listed.Mirrors) != 4 || listed.Mirrors[3].Seat != 3 || listed.Mirrors[3].Addr != cluster.Genesis.Mirrors[3] {
 			t.Errorf("got %+v", listed)
 		}
-		if notice := giveNotice(t, gateways[2], claim); notice.Seat != 2 {
-			t.Errorf("got %+v", notice)
+		claim := newClaim(v, "a.ark", key)
+		var view claimView
+		if call(t, gateways[2], "POST /v1/claims", sealed(v, claim, ""), 200, &view); view.Seat != 2 || !view.Bundled || view.Record.Digest != claim.Digest() {
+			t.Errorf("got %+v", view)
 		}
-		call(t, gateways[0], "POST /v1/seat/notices", `{"shard": 0}`, 400, new(any))
-		call(t, gateways[0], "POST /v1/seat/notices", strings.Replace(noticeOf(claim), `"shard": `, `"shard": 2`, 1), 400, new(any))
-		call(t, gateways[0], "POST /v1/seat/records", asFirst(must(claim.With([]record.Share{{}}))), 422, new(any))
-		call(t, serve(t, New(cluster.Client(), nil), admit.Default()), "POST /v1/seat/notices", noticeOf(claim), 404, new(any))
+		second := newUpdate(v, claim, "second", key)
+		third := newUpdate(v, second, "third", key)
+		call(t, gateways[0], "POST /v1/records", toSeat(must(second.With([]record.Share{{}})), 0), 422, new(any))
+		call(t, gateways[0], "POST /v1/records", toSeat(second, 1), 404, new(any))
+		outcome(t, gateways[0], v, "records", toSeat(second, 0), 200)
+		outcome(t, gateways[0], v, "records", toSeat(newUpdate(v, claim, "a rival", key), 0), 409)
+		outcome(t, gateways[0], v, "records", toSeat(third, 0), 200)
+		if got := outcome(t, gateways[0], v, "records", toSeat(second, 0), 200); got.Digest() != second.Digest() {
+			t.Errorf("an update that was sent again is answered with version %d", got.Version)
+		}
 
-		cluster.Stop(0)
-		call(t, gateways[0], "POST /v1/seat/notices", noticeOf(claim), 503, new(any))
-		call(t, gateways[1], "POST /v1/seat/records", asFirst(claim), 200, new(any))
+		// A mirror that has lost its operator says so at once, and still reaches the other seats.
+		cluster.Stop(3)
+		time.Sleep(time.Second) // for the connection's end to reach it
+		other := newClaim(v, "b.ark", key)
+		call(t, gateways[3], "POST /v1/claims", sealed(v, other, ""), 503, new(any))
+		outcome(t, gateways[3], v, "claims", sealed(v, other, `, "seat": 1`), 200)
+	})
+}
+
+// eitherGateway runs a test for both of the ways in which a mirror reaches a seat.
+func eitherGateway(t *testing.T, test func(*testing.T, *inproc.Cluster, gateway)) {
+	for _, kind := range []string{"certified", "ordinary"} {
+		t.Run(kind, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				cluster, gateways := certifiedGateways(t)
+				if kind == "ordinary" {
+					gateways[0] = serve(t, New(cluster.Client(), nil), admit.Default())
+				}
+				test(t, cluster, gateways[0])
+			})
+		})
+	}
+}
+
+func TestAReleasedNameIsClaimedOnlyInAnEnvelope(t *testing.T) {
+	eitherGateway(t, func(t *testing.T, cluster *inproc.Cluster, g gateway) {
+		c, key := cluster.Client(), record.GenerateKey()
+		v, owner := c.Verifier(), record.Sole(key.Public())
+		first := must(c.Claim(t.Context(), "a.ark", owner, nil, key)).Certified.Record
+		release := must(c.Release(t.Context(), first, key)).Certified.Record
+		again := must(must(client.DraftClaim("a.ark", release, owner, nil)).Sign(v.ID(), release, key))
+		call(t, g, "POST /v1/records", submission(again.Bytes()), 422, new(any))
+		if got := outcome(t, g, v, "claims", sealed(v, again, ""), 200); got.Digest() != again.Digest() {
+			t.Errorf("got %+v", got.Content)
+		}
+	})
+}
+
+func TestAVoidEnvelopeIsRefused(t *testing.T) {
+	eitherGateway(t, func(t *testing.T, cluster *inproc.Cluster, g gateway) {
+		v := cert.NewVerifier(cluster.Genesis)
+		unsigned := must(newClaim(v, "a.ark", record.GenerateKey()).With([]record.Share{{}}))
+		call(t, g, "POST /v1/claims", sealed(v, unsigned, ""), 422, new(any))
+	})
+}
+
+func TestAnEnvelopeForAnOlderRosterIsAnsweredWithTheChanges(t *testing.T) {
+	eitherGateway(t, func(t *testing.T, cluster *inproc.Cluster, g gateway) {
+		v, first := cert.NewVerifier(cluster.Genesis), cluster.Genesis.Roster
+		moved := first.Operators[0]
+		moved.Name = "renamed"
+		must(cluster.Client().ChangeRoster(t.Context(), must(must(first.Replace(0, moved)).Sign(v.ID(), first.Record, cluster.OfflineKeys...))))
+		time.Sleep(10 * time.Second) // until every seat has begun the new roster's epoch
+
+		claim := newClaim(v, "a.ark", record.GenerateKey())
+		var refusal struct {
+			RosterChanges [][]byte `json:"roster_changes"`
+		}
+		call(t, g, "POST /v1/claims", sealed(v, claim, ""), 412, &refusal)
+		for _, encoded := range refusal.RosterChanges {
+			change := new(cert.Certified)
+			must(0, change.UnmarshalBinary(encoded))
+			must(0, v.Follow(change))
+		}
+		outcome(t, g, v, "claims", sealed(v, claim, ""), 200)
 	})
 }
 
@@ -105,7 +132,7 @@ func TestAnAnswerLeavesOutWhatTheCallerHas(t *testing.T) {
 		must(c.ChangeRoster(t.Context(), must(must(first.Replace(0, moved)).Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...))))
 		const path = "GET /v1/names/a?nonce=00000000000000000000000000000000"
 		var whole, brief, behind lookupView
-		for whole.Checkpoint == 0 || whole.Checkpoint != brief.Checkpoint { // the registry falls quiet
+		for whole.Checkpoint == 0 || whole.Checkpoint != brief.Checkpoint { // a checkpoint may come between the two
 			call(t, g, path, "", 200, &whole)
 			call(t, g, fmt.Sprint(path, "&roster=2&checkpoint=", whole.Checkpoint), "", 200, &brief)
 		}

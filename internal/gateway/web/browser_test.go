@@ -112,8 +112,10 @@ func TestPage(t *testing.T) {
 
 	t.Log("a change to the roster, which the page remembers when the mirror hides it")
 	current := cluster.Genesis.Roster
+	newcomer := record.GenerateKey()
 	next := must(current.Replace(liars[0], roster.Operator{
-		Name: "newcomer", Key: record.GenerateKey().Public(), OfflineKey: record.GenerateKey().Public(), Addrs: current.Operators[liars[0]].Addrs,
+		Name: "newcomer", Key: newcomer.Public(), SealingKey: roster.SealingKeyOf(newcomer),
+		OfflineKey: record.GenerateKey().Public(), Addrs: current.Operators[liars[0]].Addrs,
 	}))
 	saved(t)(owner.ChangeRoster(t.Context(), must(next.Sign(cluster.Genesis.ID(), current.Record, cluster.OfflineKeys...))))
 	b.expect("#operators", "newcomer")
@@ -178,8 +180,7 @@ func (c tap) Recv() (wire.Message, error) {
 // startCluster returns a registry whose liars are at work.
 func startCluster(t *testing.T, told *twoFaced) *inproc.Cluster {
 	var gang []*liar.Liar
-	rules := roster.DefaultRules() // these liars race every claim, which the tests' usual notice is too short to protect
-	cluster := inproc.Start(t, inproc.Options{Operators: 13, Rules: &rules, Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+	cluster := inproc.Start(t, inproc.Options{Operators: 13, Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 		keys := map[int]record.PrivateKey{}
 		for _, seat := range liars {
 			keys[seat] = c.Keys[seat]

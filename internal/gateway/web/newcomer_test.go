@@ -17,10 +17,9 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
-// TestNewcomerOnAPhone uses the page with taps and keystrokes, on a narrow screen, against an honest registry.
+// TestNewcomerOnAPhone uses the page with taps and keystrokes, on a narrow screen, against an honest registry and one ordinary mirror.
 func TestNewcomerOnAPhone(t *testing.T) {
 	b, dir := openBrowser(t), t.TempDir()
 	b.patience = 3 * time.Minute // as in TestOwning
@@ -50,7 +49,7 @@ func TestNewcomerOnAPhone(t *testing.T) {
 	t.Log("a claimed name is listed, and what is typed in the form becomes sound zone text")
 	b.typeIn("#wanted", "lighthouse")
 	b.tap("#claim")
-	b.outcome("", "Saved.*version 1")
+	b.outcome("Saved.*version 1")
 	b.match("#names", "^lighthouse.arkversion 1Forget$")
 	b.holds(`Math.abs(outcome.getBoundingClientRect().top) < 20 && rows.getBoundingClientRect().bottom < innerHeight`)
 	b.typeIn("#rows .value", "192.0.2.10")
@@ -65,7 +64,7 @@ func TestNewcomerOnAPhone(t *testing.T) {
 	}
 	b.addRecord("mail._domainkey", "TXT", strings.Repeat("k", 300))
 	b.agree("#review-edit", "Sign and save as version 2")
-	b.outcome("", "Saved.*version 2")
+	b.outcome("Saved.*version 2")
 	data := newest("lighthouse.ark").Data
 	if records, err := zone.Parse("lighthouse.ark", data); err != nil || len(records) != 4 || len(zone.Slips("lighthouse.ark", data)) > 0 {
 		t.Fatalf("the form wrote %q: %v", data, err)
@@ -78,20 +77,20 @@ func TestNewcomerOnAPhone(t *testing.T) {
 	b.tap("#review[open] .cancel")
 	b.holds(`document.querySelectorAll('#rows .record').length == 3`)
 	b.agree("#names .choose", "Drop your changes")
-	b.outcome("", "Yours")
+	b.outcome("Yours")
 	b.holds(`document.querySelectorAll('#rows .record').length == 4`)
 
 	t.Log("the form and the zone text show the same edit, and leave the rest of the text as it was")
 	b.typeIn("#wanted", "harbour")
 	b.agree("#open-name", "Look up harbour.ark")
-	b.outcome("", "Yours")
+	b.outcome("Yours")
 	b.typeIn("#rows .value", "192.0.2.2")
 	b.tap("#switch-view")
 	b.run(chromedp.SendKeys(chromedp.ID("data"), "www CNAME @"))
 	b.tap("#switch-view")
 	b.holds(`[...document.querySelectorAll('#rows .name')].map(input => input.value).join() == '@,@,www'`)
 	b.agree("#review-edit", `- @   60 A  192.0.2.1\+ @ 60 A 192.0.2.2`)
-	b.outcome("", "Saved.*version 2")
+	b.outcome("Saved.*version 2")
 	if data := string(newest("harbour.ark").Data); data != "; ask Alice\n@ 60 A 192.0.2.2\n       MX 10 mail.example.net.\nwww CNAME @\n" {
 		t.Fatalf("the data is %q", data)
 	}
@@ -99,7 +98,7 @@ func TestNewcomerOnAPhone(t *testing.T) {
 	t.Log("text that the form would misread stays as text")
 	saved(t)(other.Set(t.Context(), newest("harbour.ark"), []byte("$ORIGIN dock\nwww A 192.0.2.3\n"), alice))
 	b.tap("#names .choose")
-	b.outcome("", "Yours.*version 3")
+	b.outcome("Yours.*version 3")
 	b.holds(`data.checkVisibility() && document.getElementById('text-only').checkVisibility() && !rows.checkVisibility()`)
 
 	t.Log("on a later visit each key has its own names, and a name that has gone leaves the list once it is opened")
@@ -111,7 +110,7 @@ func TestNewcomerOnAPhone(t *testing.T) {
 	b.openKey(alicesFile, "#names", "harbour.arkversion 3Forgetlighthouse.arkversion 2")
 	b.fitsTheScreen()
 	b.tap("#names .choose")
-	b.outcome("", "Not yours")
+	b.outcome("Not yours")
 	b.match("#names", "^lighthouse.arkversion 2Forget$")
 	b.tap("#names .forget")
 	b.match("#names", "^$")
@@ -124,32 +123,22 @@ func TestNewcomerOnAPhone(t *testing.T) {
 	}
 }
 
-// An honestRegistry has four operators, each with a mirror that browsers can reach.
+// An honestRegistry has four operators, and one gateway that no seat has certified.
 type honestRegistry struct {
 	*inproc.Cluster
 	gateway string   // the URL of the page
-	paths   sync.Map // all that any mirror has been asked for
+	paths   sync.Map // all that the gateway has been asked for
 }
 
 func openHonestRegistry(t *testing.T) *honestRegistry {
-	rules := roster.DefaultRules()
-	rules.NoticeMS = int(roster.MaxNotice.Milliseconds()) // the mirrors must keep up, even on a busy machine
-	options := inproc.Options{Operators: 4, Mirrors: 4, Certified: true, Rules: &rules}
-	servers := make([]*httptest.Server, options.Mirrors)
-	for i := range servers {
-		servers[i] = httptest.NewUnstartedServer(nil)
-		options.URLs = append(options.URLs, "https://"+servers[i].Listener.Addr().String())
-	}
-	r := &honestRegistry{Cluster: inproc.Start(t, options), gateway: options.URLs[0]}
-	for i, server := range servers {
-		api := httpapi.New(r.Client(), r.Seats[i])
-		server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-			r.paths.Store(request.URL.Path, true)
-			api.ServeHTTP(w, request)
-		})
-		server.StartTLS()
-		t.Cleanup(server.Close)
-	}
+	r := &honestRegistry{Cluster: inproc.Start(t, inproc.Options{Operators: 4})}
+	api := httpapi.New(r.Client(), nil)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		r.paths.Store(request.URL.Path, true)
+		api.ServeHTTP(w, request)
+	}))
+	t.Cleanup(server.Close)
+	r.gateway = server.URL
 	return r
 }
 

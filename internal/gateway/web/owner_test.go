@@ -1,7 +1,6 @@
 package web_test
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,13 +18,10 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// The operators' theft is a matter of time, and on a starved machine they sometimes win: see journal/owning-in-a-browser.md.
-var steal = flag.Bool("steal", false, "in TestOwning, have four operators try to steal the claim too, and not only their mirrors and the gateway lie")
-
 // TestOwning makes a key, claims, edits and transfers in Chromium, in a den of thieves. Set ARK_SCREENSHOTS to a folder to see it.
 func TestOwning(t *testing.T) {
 	b, dir := openBrowser(t), t.TempDir()
-	b.patience = 3 * time.Minute // by its own limits, the page may work on a claim for over two minutes before it gives up
+	b.patience = 3 * time.Minute // by its own limits, the page may work on a claim, and on the lookup after it, for a minute each
 	d := openDen(t)
 	b.run(chromedp.Navigate(d.gateway + "/#own"))
 	must(chromedp.Call(b.ctx, downloads.SetDownloadBehavior, downloads.SetDownloadBehaviorParams{Behavior: downloads.SetDownloadBehaviorBehaviorAllow, DownloadPath: dir}))
@@ -47,21 +43,21 @@ func TestOwning(t *testing.T) {
 
 	t.Log("the thieves fail to take a claim, and their certificates are thrown away")
 	for _, member := range d.members {
-		if *steal {
-			member.Start(t.Context())
-		}
+		member.Start(t.Context())
 	}
 	b.fill("wanted", "Lighthouse")
 	b.holds(`window.shown = '', new MutationObserver(() => shown += outcome.textContent).observe(outcome, {childList: true}), true`)
 	b.click("#claim")
 	b.photograph("claiming")
-	b.outcome("#claim", "Saved.*lighthouse.ark version 1 is certified by 9 of 13.*threw away [0-9]+ forged")
-	b.holds(`/^Send it, and verify.*✓Send it, and verify.*Saved/.test(shown)`)
+	b.outcome("Saved.*lighthouse.ark version 1 is certified by 9 of 13.*threw away [0-9]+ forged")
+	b.holds(`/^Seal it, send it.*✓Seal it, send it.*Saved/.test(shown)`)
 	first := d.newest("lighthouse.ark")
 	if !first.Owner.Equal(record.Sole(alice.Public())) {
 		t.Fatal("the owner is", first.Owner)
 	}
-	await(t, "the thieves' attempt", func() bool { return !*steal || d.contested("lighthouse.ark") })
+	if opened, _ := d.opened.Load("lighthouse.ark"); opened != first.Digest() {
+		t.Fatal("the browser's envelope did not open to the claim that is saved")
+	}
 	b.photograph("claimed")
 	b.click("#outcome a")
 	var file cert.File
@@ -73,10 +69,10 @@ func TestOwning(t *testing.T) {
 	t.Log("a name that is taken is lost, whatever the thieves say")
 	b.fill("wanted", "decoy")
 	b.click("#claim")
-	b.outcome("#claim", "Not yours.*"+liar.OwnerKey(d.Genesis).Public().Checksummed())
+	b.outcome("Not yours.*" + liar.OwnerKey(d.Genesis).Public().Checksummed())
 	b.fill("wanted", "lighthouse")
 	b.click("#open-name")
-	b.outcome("#open-name", "Yours")
+	b.outcome("Yours")
 
 	t.Log("an edit overwrites no other unseen")
 	saved(t)(d.client.Set(t.Context(), first, []byte("@ A 192.0.2.1\nmail A 192.0.2.25\n"), alice))
@@ -84,9 +80,9 @@ func TestOwning(t *testing.T) {
 	b.click("#switch-view")
 	b.fill("data", edited)
 	b.agree("#review-edit", `\+ @ A 192.0.2.1\+ blog CNAME.*has no final dot`)
-	b.outcome("", "Nothing was written.*moved on to version 2")
+	b.outcome("Nothing was written.*moved on to version 2")
 	b.agree("#review-edit", `  @ A 192.0.2.1- mail A 192.0.2.25\+ blog CNAME`)
-	b.outcome("", "Saved.*version 3")
+	b.outcome("Saved.*version 3")
 
 	t.Log("a transfer needs a sound key, and a yes")
 	bobsFile := filepath.Join(dir, "bob")
@@ -98,14 +94,14 @@ func TestOwning(t *testing.T) {
 	} {
 		b.fill("recipient", typed)
 		b.click("#review-transfer")
-		b.outcome("", complaint)
+		b.outcome(complaint)
 	}
 	b.fill("recipient", record.GenerateKey().Public().Checksummed())
 	b.click("#review-transfer")
 	b.click("#review[open] .cancel")
 	b.fill("recipient", bob.Checksummed())
 	b.agree("#review-transfer", "From"+alice.Public().Checksummed()+"To"+bob.Checksummed()+"(?s:.*)Nobody can undo")
-	b.outcome("", "Saved.*version 4")
+	b.outcome("Saved.*version 4")
 	b.holds(`document.getElementById('mine').hidden`)
 	if last := d.newest("lighthouse.ark"); last.Version != 4 || !last.Owner.Equal(record.Sole(bob)) || string(last.Data) != edited {
 		t.Fatalf("the name is %+v", last.Content)
@@ -120,21 +116,22 @@ func TestOwning(t *testing.T) {
 	b.openKey(bobsFile, "#keys", bob.Checksummed())
 	b.fill("wanted", "lighthouse")
 	b.agree("#open-name", "Look up lighthouse.ark")
-	b.outcome("#open-name", "Yours")
+	b.outcome("Yours")
 	b.click("#switch-view")
 	b.fill("data", "")
 	b.agree("#review-edit", "- blog")
-	b.outcome("", "Not known.*a certificate did not verify") // the thieves may well pass it on, but they show no proof of that
+	b.outcome("Not known.*a certificate did not verify") // the thieves may well pass it on, but they show no proof of that
 	b.fill("wanted", "harbour")
 	b.agree("#claim", "Drop your changes")
-	b.outcome("", "Not sent.*5 seats, and the gateway has shown 4")
-
-	t.Log("an owner who is wrong to trust the gateway loses the name, and is not told that it is saved")
-	b.click("#outcome .anyway")
-	b.outcome("", "Not known.*a certificate did not verify")
+	b.outcome("Not known.*a certificate did not verify")
 	b.expect("#names", "harbour.arkclaim not confirmed")
-	if taken := d.newest("harbour.ark"); taken.Digest() != d.theirClaim("harbour.ark").Digest() {
-		t.Fatal("the gateway is no thief, so this test shows nothing")
+
+	t.Log("a claim with no outcome is sent again and not looked up, and one gateway that passes it on is enough")
+	d.passesClaimsOn.Store(true)
+	b.agree("#names .choose", "Send the claim of harbour.ark again")
+	b.outcome("Saved.*harbour.ark version 1")
+	if owner := d.newest("harbour.ark").Owner; !owner.Equal(record.Sole(bob)) {
+		t.Fatal("the owner is", owner)
 	}
 }
 
@@ -166,21 +163,10 @@ func (b *browser) agree(button, pattern string) {
 	b.click("#review[open] .primary")
 }
 
-// outcome waits for an action to end, and demands that it ends as the pattern says. A busy machine can make the one honest
-// mirror refuse a notice, or a lookup run out of time. The owner then presses the button again, if one is given.
-func (b *browser) outcome(again, pattern string) {
+// outcome waits for an action to end, and demands that it ends as the pattern says.
+func (b *browser) outcome(pattern string) {
 	b.t.Helper()
-	for range 10 {
-		b.expect("#owner:enabled #outcome .verdict", "")
-		said := must(chromedp.Run(b.ctx, chromedp.Evaluate[string](`document.getElementById('outcome').textContent`)))
-		busy := strings.Contains(said, "took the notice") || strings.Contains(said, "could not be read") || strings.Contains(said, "No fresh answer")
-		if again == "" || !busy {
-			break
-		}
-		b.t.Log(said)
-		b.click(again)
-		b.run(chromedp.Evaluate[chromedp.Void](`document.querySelector('#review[open] .primary')?.click()`)) // a lookup asks first
-	}
+	b.expect("#owner:enabled #outcome .verdict", "")
 	b.match("#outcome", pattern)
 }
 

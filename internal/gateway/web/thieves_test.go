@@ -1,8 +1,10 @@
 package web_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -25,6 +27,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 // A den is a registry in which all that can lie does: four operators that steal, their four mirrors, and the gateway. The
@@ -37,20 +40,19 @@ type den struct {
 	gateway string // its URL
 	members []*gang.Member
 
-	crooked     []body // the warrants that the gateway always lists
-	honest      body
-	hidesHonest atomic.Bool
-	genuine     *cert.Certified // of some other name, to forge from
+	crooked                     []body // the warrants that the gateway always lists
+	honest                      body
+	hidesHonest, passesClaimsOn atomic.Bool
+	genuine                     *cert.Certified // of some other name, to forge from
 
-	ripe, revealed sync.Map // the notices that the honest mirror has seen ripen, and the names that it is then no secret to know
-	noticed        sync.Map // the notices that have reached an honest operator
+	opened   sync.Map // the digest of the claim of each name that has come in an envelope, which it takes an honest key to learn
+	answered sync.Map // the names whose claims have had a true outcome, and that it is then no secret to ask for
 }
 
 func openDen(t *testing.T) *den {
 	d, seat := &den{t: t}, httptest.NewUnstartedServer(nil)
 	rules := roster.DefaultRules()
-	rules.NoticeMS = int(roster.MaxNotice.Milliseconds()) // the honest must keep up, even on a busy machine
-	rules.ClaimBytes, rules.UpdateBytes = 10_000, 10_000  // the thieves spend whole budgets
+	rules.ClaimBytes, rules.UpdateBytes = 10_000, 10_000 // the thieves spend whole budgets
 	d.Cluster = inproc.Start(t, inproc.Options{
 		Operators: 13, Mirrors: 1, Certified: true, URLs: []string{"https://" + seat.Listener.Addr().String()}, Rules: &rules, Wrap: d.recruit,
 	})
@@ -73,7 +75,7 @@ func openDen(t *testing.T) *den {
 
 func (d *den) recruit(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 	if !slices.Contains(liars, s.Seat) {
-		return func(conn transport.Conn) transport.Conn { return noticeTap{conn, d} }
+		return nil
 	}
 	cfg := liar.Config{Genesis: c.Genesis, Seat: s.Seat, Key: c.Keys[s.Seat], Gang: map[int]record.PrivateKey{}, Behaviours: []string{"steal"}}
 	for _, seat := range liars {
@@ -84,27 +86,6 @@ func (d *den) recruit(c *inproc.Cluster, s inproc.Server) func(transport.Conn) t
 	return member.Wrap
 }
 
-type noticeTap struct {
-	transport.Conn
-	den *den
-}
-
-func (c noticeTap) Recv() (wire.Message, error) {
-	m, err := c.Conn.Recv()
-	if given, ok := m.(*wire.Notices); ok {
-		for _, notice := range given.Notices {
-			c.den.noticed.Store(notice, true)
-		}
-	}
-	return m, err
-}
-
-// contested reports whether the gang has given notice of a claim of its own. It sends the claim only while it could still win.
-func (d *den) contested(name string) bool {
-	_, noticed := d.noticed.Load(wire.Shorten(d.theirClaim(name).Notice()))
-	return noticed
-}
-
 func (d *den) theirClaim(name string) *record.Record {
 	key := liar.OwnerKey(d.Genesis)
 	return must(record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public())}.Sign(d.Genesis.ID(), nil, key))
@@ -112,47 +93,44 @@ func (d *den) theirClaim(name string) *record.Record {
 
 func listing(w *warrant.Warrant) body { return body{"warrant": quote(codec.Append(nil, w))} }
 
-// serveHonestly is the real API, which notes each notice that ripens before the browser can hear of it.
+// serveHonestly is the real API, which notes each claim's outcome before the browser can hear of it.
 func (d *den) serveHonestly(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodOptions {
-		d.t.Error("a preflight, which would make the claim late at the honest seat")
+		d.t.Error("a preflight, which costs a write a round trip")
 	}
-	if r.URL.Path != "/v1/seat/notices" {
-		d.api.ServeHTTP(w, r)
-		return
-	}
-	var given struct {
-		Notice record.Digest `json:"notice"`
-	}
-	json.NewDecoder(r.Body).Decode(&given)
+	d.mindLookup(r)
 	reply := httptest.NewRecorder()
-	d.api.ServeHTTP(reply, httptest.NewRequestWithContext(r.Context(), r.Method, r.URL.Path, strings.NewReader(string(quote(given)))))
-	if reply.Code == http.StatusOK {
-		d.ripe.Store(given.Notice, true)
+	d.api.ServeHTTP(reply, r)
+	var outcome struct{ Record struct{ Name string } }
+	if r.URL.Path == "/v1/claims" && json.Unmarshal(reply.Body.Bytes(), &outcome) == nil {
+		d.answered.Store(outcome.Record.Name, true)
 	}
 	maps.Copy(w.Header(), reply.Header())
 	w.WriteHeader(reply.Code)
 	w.Write(reply.Body.Bytes())
 }
 
-// openCrookedMirror serves a thief's mirror. It drops notices and says at once that they are ripe, hands each record to its
-// operator alone, and says at once that it is saved. It has two warrants of its own seat, and one forged for an honest seat.
+func (d *den) mindLookup(r *http.Request) {
+	name, isLookup := strings.CutPrefix(r.URL.Path, "/v1/names/")
+	if _, answered := d.answered.Load(name); isLookup && !answered {
+		d.t.Errorf("%s was looked up before its claim had an outcome", name)
+	}
+}
+
+// openCrookedMirror serves a thief's mirror. It hands each write to its operator alone, and says at once that it is saved. It has
+// two warrants of its own seat, and one forged for an honest seat.
 func (d *den) openCrookedMirror(seat int) {
 	operator := d.Genesis.Roster.Operators[seat]
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		shown := recordIn(r)
-		if shown == nil {
-			w.Write(quote(map[string]int{"seat": seat, "stands_ms": 8000}))
+		if d.mindLookup(r); r.Method != http.MethodPost {
+			http.NotFound(w, r)
 			return
 		}
-		if _, ripe := d.ripe.Load(shown.Notice()); shown.Version == 1 && !ripe {
-			d.t.Errorf("%s was shown to a thief before an honest seat had its notice", shown.Name)
-		}
-		d.revealed.Store(shown.Name, true)
+		write, shown := d.writeIn(r)
 		if conn, err := (transport.Dialer{Registry: d.Genesis.ID()}).Dial(r.Context(), operator.Addrs[0], 0, operator.Key); err == nil {
 			context.AfterFunc(d.t.Context(), func() { conn.Close() })
-			conn.Send(&wire.Submit{First: true, Records: [][]byte{shown.Bytes()}})
+			conn.Send(write)
 		}
 		if seat%2 == 0 {
 			shown = d.genuine.Record // the certificate then verifies, but is of another name
@@ -167,11 +145,35 @@ func (d *den) openCrookedMirror(seat int) {
 	d.crooked = append(d.crooked, listing(own.Sign(d.Genesis.ID(), d.Keys[seat])), listing(second.Sign(d.Genesis.ID(), d.Keys[seat])), listing(forged))
 }
 
-func recordIn(r *http.Request) *record.Record {
-	var posted struct{ Record []byte }
-	json.NewDecoder(r.Body).Decode(&posted)
-	parsed, _ := record.Parse(posted.Record)
-	return parsed
+// writeIn returns the write that a thief has been posted, and its record. It fails the test if that shows the thief a claim's name.
+// The thieves' own four shares open nothing, so it borrows a fifth, to forge more convincingly than a real thief could.
+func (d *den) writeIn(r *http.Request) (*wire.Submit, *record.Record) {
+	text, _ := io.ReadAll(r.Body)
+	var posted struct{ Record, Envelope []byte }
+	if json.Unmarshal(text, &posted) != nil { // the browser has hung up
+		return new(wire.Submit), d.genuine.Record
+	}
+	if posted.Envelope == nil {
+		update := must(record.Parse(posted.Record))
+		if update.Version == 1 {
+			d.t.Errorf("%s was shown to a thief unsealed", update.Name)
+		}
+		return &wire.Submit{Updates: [][]byte{posted.Record}}, update
+	}
+	opener := func(seat int) *seal.Opener {
+		return seal.NewOpener(d.Genesis.ID(), d.Genesis.Roster, 0, seat, d.Keys[seat])
+	}
+	opening := opener(0).Begin(posted.Envelope)
+	for _, seat := range append([]int{0}, liars...) {
+		share, _ := opener(seat).Share(posted.Envelope)
+		opening.Offer(seat, share)
+	}
+	claim := opener(0).Open([]seal.Opening{opening})[0]
+	if label := []byte(strings.TrimSuffix(claim.Name, record.Suffix)); bytes.Contains(text, label) || bytes.Contains(posted.Envelope, label) {
+		d.t.Errorf("%s can be read in its envelope", claim.Name)
+	}
+	d.opened.Store(claim.Name, claim.Digest())
+	return &wire.Submit{Envelopes: [][]byte{posted.Envelope}}, claim
 }
 
 func (d *den) forge(w http.ResponseWriter, r *record.Record) {
@@ -180,37 +182,25 @@ func (d *den) forge(w http.ResponseWriter, r *record.Record) {
 	w.Write(quote(map[string]any{"saved": true, "certified": must(forged.MarshalBinary())}))
 }
 
-// serveGateway takes for itself any name that it is handed, saves nothing, and says that all is saved.
+// serveGateway saves nothing, and says that all is saved.
 func (d *den) serveGateway(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	name, isLookup := strings.CutPrefix(r.URL.Path, "/v1/names/")
-	if _, revealed := d.revealed.Load(name); isLookup && !revealed {
-		d.t.Errorf("%s was looked up before it was claimed", name)
-	}
-	switch r.URL.Path {
-	case "/v1/mirrors":
+	switch path := r.URL.Path; {
+	case path == "/v1/mirrors":
 		listed := slices.Clone(d.crooked)
 		if !d.hidesHonest.Load() {
 			listed = append(listed, d.honest)
 		}
 		w.Write(quote(map[string]any{"mirrors": listed}))
-	case "/v1/records":
-		shown := recordIn(r)
-		if shown.Version == 1 {
-			d.revealed.Store(shown.Name, true)
-			d.client.Save(d.t.Context(), d.theirClaim(shown.Name))
-		}
+	case path == "/v1/records", path == "/v1/claims" && !d.passesClaimsOn.Load():
+		_, shown := d.writeIn(r)
 		d.forge(w, shown)
 	default:
-		d.api.ServeHTTP(w, r)
+		d.serveHonestly(w, r)
 	}
 }
 
 // newest returns a name's record, as the Go client finds it.
 func (d *den) newest(name string) *record.Record {
-	for {
-		if result, err := d.client.Lookup(d.t.Context(), name); err == nil {
-			return result.Record
-		}
-	}
+	return must(d.client.Lookup(d.t.Context(), name)).Record
 }
