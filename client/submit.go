@@ -57,8 +57,18 @@ func (c *Client) SubmitAsync(r *record.Record, deadline time.Time, done func(*Ou
 	c.inBackground(deadline, done, errClosed, func(ctx context.Context) (*Outcome, error) { return c.Submit(ctx, r) })
 }
 
-// UpdateAsync is SubmitAsync for a caller that knows that r does not follow a release. It needs no lookup: see Save. A claim of a
+// Update is Submit for a caller that knows that r does not follow a release. It needs no lookup: see Save. A claim of a
 // released name that is given to it by mistake is sent unsealed, and is refused.
+func (c *Client) Update(ctx context.Context, r *record.Record) (*Outcome, error) {
+	claim, _ := isClaim(nil, r)
+	shown, err := c.deliver(ctx, r, claim, false)
+	if err != nil {
+		return nil, err
+	}
+	return c.judge(ctx, r, shown)
+}
+
+// UpdateAsync is Update without the wait. See SubmitAsync.
 func (c *Client) UpdateAsync(r *record.Record, deadline time.Time, done func(*Outcome, error)) {
 	claim, _ := isClaim(nil, r)
 	c.deliverAsync(r, claim, deadline, done)

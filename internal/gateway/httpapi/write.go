@@ -150,7 +150,7 @@ func (a *api) save(ctx context.Context, known uint64, rec *record.Record) (any, 
 	if !paid {
 		return nil, errTooMany
 	}
-	outcome, err := a.client.Submit(ctx, rec)
+	outcome, err := a.client.Update(ctx, rec) // Submit would seal the claim of a released name, which this mirror has already read
 	if lost, ok := errors.AsType[*client.LostError](err); ok {
 		return updateView{a.viewOutcome(known, lost.Certified, true), false}, nil
 	}
