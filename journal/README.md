@@ -22,6 +22,7 @@ measures only that one: read it as history. Other pages from that time describe 
 |---|---|
 | [prior-art](prior-art.md) | the work that we build on, and where we depart from it |
 | [ordered-log](ordered-log.md) | the rival: the same registry on one BFT log |
+| [sealing](sealing.md) | hiding a claim with a cipher that any five operators open together |
 | [lanes](lanes.md) | a budget for each sender, and what still gets past it |
 | [notices](notices.md) | why asking does not give a name away, and how long that takes |
 | [theft-under-load](theft-under-load.md) | keeping that so beside a mob, and while an honest operator is down |
