@@ -245,7 +245,7 @@ func (s *schedule) rollBack() {
 	s.note("roll back %v", seats)
 }
 
-// wipeInTrouble wipes operators while slots are held open by a partition, and kills everyone while they recover.
+// wipeInTrouble wipes operators while a partition holds writes up, and kills everyone while they recover.
 func (s *schedule) wipeInTrouble() {
 	s.splitBrain()
 	s.wipe()

@@ -22,6 +22,7 @@ const (
 	Durable      Promise = "durable"
 	OneRecord    Promise = "one-record"
 	OwnerSigned  Promise = "owner-signed"
+	Secret       Promise = "secret"
 	Fresh        Promise = "fresh"
 	Linearizable Promise = "linearizable"
 	Refusal      Promise = "refusal"
@@ -34,8 +35,8 @@ const (
 )
 
 // Promises lists them all.
-var Promises = []Promise{Certified, Durable, OneRecord, OwnerSigned, Fresh, Linearizable, Refusal, Quorum, StaleReads,
-	Progress, Innocent, EqualRoots, NoCrash}
+var Promises = []Promise{Certified, Durable, OneRecord, OwnerSigned, Secret, Fresh, Linearizable, Refusal, Quorum,
+	StaleReads, Progress, Innocent, EqualRoots, NoCrash}
 
 // A Verdict says how often each promise was put to the test, and how it was broken.
 type Verdict struct {

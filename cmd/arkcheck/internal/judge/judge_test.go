@@ -18,7 +18,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-const name, liar = "a.ark", 3
+const name, liar = SecretPrefix + "a.ark", 3
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -41,7 +41,8 @@ type story struct {
 func newStory() *story {
 	var operators []roster.Operator
 	for seat := range 13 {
-		operators = append(operators, roster.Operator{Name: fmt.Sprint(seat), Key: key(seat).Public(), OfflineKey: key(50 + seat).Public(), Addrs: []string{"host:1"}})
+		operators = append(operators, roster.Operator{Name: fmt.Sprint(seat), Key: key(seat).Public(), SealingKey: roster.SealingKeyOf(key(seat)),
+			OfflineKey: key(50 + seat).Public(), Addrs: []string{"host:1"}})
 	}
 	s := &story{genesis: &roster.Genesis{Roster: must(roster.New("test", operators))}}
 	s.v1 = must(record.Content{Name: name, Version: 1, Owner: record.Sole(alice.Public())}.Sign(s.genesis.ID(), nil, alice))
@@ -73,9 +74,13 @@ func (s *story) update(data string) *record.Record {
 }
 
 func (s *story) certify(r *record.Record, kind cert.Kind, seats ...int) []byte {
-	q := &cert.Quorum{Entry: cert.Entry{Kind: kind, Slot: r.Slot(), Digest: r.Digest()}}
+	q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
+	if kind != cert.KindEarly {
+		winners := cert.NewWinners([]*record.Record{s.refused, r})
+		q.Entry, q.Place = cert.Entry{Kind: kind, Number: 1, Digest: winners.Digest()}, winners.Place(1)
+	}
 	for _, seat := range seats {
-		header := cert.Header{Roster: 1, Seat: seat, Number: 1, Incarnations: make([]uint64, 13)}
+		header := cert.Header{Roster: 1, Seat: seat, Number: 1}
 		q.Members = append(q.Members, cert.NewBatch(s.genesis.ID(), key(seat), header, []cert.Entry{{}, q.Entry, {}}).Signed(1).Member)
 	}
 	return must((&cert.Certified{Record: r, Certificate: q}).MarshalBinary())
@@ -85,7 +90,10 @@ var nine = []int{0, 1, 2, 3, 4, 5, 6, 7, 8}
 
 func (s *story) write(at time.Duration, sent, got *record.Record) *history.Event {
 	e := read(history.Write, at, got)
-	e.Sent, e.Proof, e.Outcome = sent.Bytes(), s.certify(got, cert.Endorsement, nine...), history.Lost
+	e.Sent, e.Proof, e.Outcome = sent.Bytes(), s.certify(got, cert.KindWinners, nine...), history.Lost
+	if got.Version > 1 {
+		e.Proof = s.certify(got, cert.KindEarly, nine...)
+	}
 	if sent == got {
 		e.Outcome = history.Saved
 	}
@@ -138,9 +146,9 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		what   string
 		doctor func(*story)
 	}{
-		{Certified, "8 endorsements", func(s *story) { s.events["claim"].Proof = s.certify(s.v1, cert.Endorsement, nine[1:]...) }},
-		{Certified, "one seat twice", func(s *story) { s.events["claim"].Proof = s.certify(s.v1, cert.Endorsement, 0, 0, 1, 2, 3, 4, 5, 6, 7) }},
-		{Certified, "votes", func(s *story) { s.events["claim"].Proof = s.certify(s.v1, cert.Vote, nine...) }},
+		{Certified, "8 endorsements", func(s *story) { s.events["claim"].Proof = s.certify(s.v1, cert.KindWinners, nine[1:]...) }},
+		{Certified, "one seat twice", func(s *story) { s.events["claim"].Proof = s.certify(s.v1, cert.KindWinners, 0, 0, 1, 2, 3, 4, 5, 6, 7) }},
+		{Certified, "votes", func(s *story) { s.events["claim"].Proof = s.certify(s.v1, cert.KindCommit, nine...) }},
 		{Certified, "another slot's", func(s *story) { s.events["claim"].Proof = s.events["update"].Proof }},
 		{Certified, "a loser told it won", func(s *story) { s.events["rival"].Outcome = history.Saved }},
 		{Durable, "a rollback", func(s *story) { s.events["versions"] = read(history.Versions, 80, s.v1) }},
@@ -151,6 +159,10 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{OwnerSigned, "a theft", func(s *story) { s.append3(bob, func(*record.Content) {}); s.send3() }},
 		{OwnerSigned, "a broken link", func(s *story) { s.append3(alice, func(c *record.Content) { c.Prev = s.rival.Digest() }); s.send3() }},
 		{OwnerSigned, "never sent", func(s *story) { s.append3(alice, func(*record.Content) {}) }},
+		{Secret, "a stranger's claim", func(s *story) {
+			ours := must(record.Content{Name: name, Version: 1, Owner: record.Sole(bob.Public())}.Sign(s.genesis.ID(), nil, bob))
+			s.events["claim"] = s.write(10, ours, s.v1)
+		}},
 		{Fresh, "an old version", func(s *story) { s.events["read 2"] = read(history.Lookup, 40, s.v1) }},
 		{Fresh, "no such name", func(s *story) { s.events["read 1"] = read(history.Lookup, 20) }},
 		{Fresh, "unproven", func(s *story) { s.events["read 1"].Fresh = false }},
@@ -189,13 +201,13 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 func (s *story) replace(seat int) {
 	present := s.genesis.Roster
 	newcomer := present.Operators[seat]
-	newcomer.Key = key(40).Public()
+	newcomer.Key, newcomer.SealingKey = key(40).Public(), roster.SealingKeyOf(key(40))
 	var offline []record.PrivateKey
 	for _, seat := range nine {
 		offline = append(offline, key(50+seat))
 	}
 	change := must(must(present.Replace(seat, newcomer)).Sign(s.genesis.ID(), present.Record, offline...))
-	s.events["roster"] = &history.Event{Kind: history.Roster, Proof: s.certify(change, cert.Endorsement, nine...)}
+	s.events["roster"] = &history.Event{Kind: history.Roster, Proof: s.certify(change, cert.KindWinners, nine...)}
 }
 
 // The story's certificates are by seats 0 to 8, under the first roster.

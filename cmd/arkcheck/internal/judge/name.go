@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/proof"
 	"github.com/ark-registry/ark/internal/lab/history"
@@ -15,6 +16,7 @@ type chain map[uint64]*proof.Record
 func (j *judge) name(name string, requests []request) {
 	records := j.oneRecord(requests)
 	j.ownerSigned(records)
+	j.secret(name, records)
 	j.certified(requests)
 	j.refusals(requests, records)
 	j.freshness(requests)
@@ -50,6 +52,17 @@ func (j *judge) ownerSigned(records chain) {
 			j.require(OwnerSigned, false, "%s version %d is certified, but its owner never sent it", r.Name, version)
 		}
 		ours = sent
+	}
+}
+
+// SecretPrefix starts a name that nobody could guess, and that was sent only in claims until one of them had an outcome.
+const SecretPrefix = "secret-"
+
+// secret demands that such a name goes to one of our claims. A stranger could have learnt it only by reading one too early.
+func (j *judge) secret(name string, records chain) {
+	if first := records[1]; first != nil && strings.HasPrefix(name, SecretPrefix) {
+		_, sent := j.offered[first.Digest]
+		j.require(Secret, sent, "%s went to a stranger's claim, %v", name, first.Digest)
 	}
 }
 

@@ -41,11 +41,12 @@ type Load struct {
 	keys    []record.PrivateKey
 	prefix  string // keeps this recording's names apart from any other's
 
-	mu     sync.Mutex
-	rng    *rand.Rand
-	serial int
-	hot    [hotNames]string
-	newest map[string]*record.Record // of every name used; nil until it is known to be claimed
+	mu      sync.Mutex
+	rng     *rand.Rand
+	serial  int
+	hot     [hotNames]string
+	newest  map[string]*record.Record // of every name used; nil until it is known to be claimed
+	updates map[record.Digest]bool    // the records that we have signed after one with an owner
 }
 
 // New returns a Load that adds to h, through rec.
@@ -55,7 +56,7 @@ func New(ctx context.Context, h *history.History, rec *history.Recorder, dial Di
 		return nil, err
 	}
 	l := &Load{rec: rec, liars: h.Liars, id: genesis.ID(), prefix: fmt.Sprintf("check-%08x", rand.Uint32()),
-		rng: rand.New(rand.NewPCG(h.Seed, 1)), newest: map[string]*record.Record{}}
+		rng: rand.New(rand.NewPCG(h.Seed, 1)), newest: map[string]*record.Record{}, updates: map[record.Digest]bool{}}
 	for range 8 {
 		l.keys = append(l.keys, record.GenerateKey())
 	}
@@ -82,7 +83,7 @@ func (l *Load) Close() {
 	}
 }
 
-// skewed puts even clients far from odd seats and the reverse, so that a race between neighbours splits the vote.
+// skewed puts even clients far from odd seats and the reverse, so that neighbours hand their rival records to different seats.
 func skewed(genesis *roster.Genesis, c int, dial Dialer) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, c, addr)
@@ -139,7 +140,7 @@ func (l *Load) submit(ctx context.Context, c int, why string, r *record.Record, 
 	e := history.Event{Kind: history.Write, Client: c, Name: r.Name, Note: why, Sent: r.Bytes(), Digests: history.Digests{Sent: r.Digest().String()}}
 	return l.request(ctx, e, timeout, func(ctx context.Context, e *history.Event) ([]*record.Record, error) {
 		e.KnownRoster = l.clients[c].Verifier().Roster().Version()
-		outcome, err := l.clients[c].Submit(ctx, r)
+		outcome, err := l.send(ctx, l.clients[c], r)
 		var certified *cert.Certified
 		switch lost, _ := errors.AsType[*client.LostError](err); {
 		case err == nil:
@@ -152,6 +153,22 @@ func (l *Load) submit(ctx context.Context, c int, why string, r *record.Record, 
 		e.Proof, err = certified.MarshalBinary()
 		return []*record.Record{certified.Record}, err
 	})
+}
+
+// send avoids Submit for an update. Submit would look the name up first, and so keep forks, replays and late rivals from the
+// operators, who are the ones on trial.
+func (l *Load) send(ctx context.Context, c *client.Client, r *record.Record) (outcome *client.Outcome, err error) {
+	if !l.isUpdate(r) {
+		return c.Submit(ctx, r)
+	}
+	deadline, _ := ctx.Deadline()
+	done := make(chan struct{})
+	c.UpdateAsync(r, deadline, func(o *client.Outcome, e error) {
+		outcome, err = o, e
+		close(done)
+	})
+	<-done
+	return outcome, err
 }
 
 func (l *Load) lookup(ctx context.Context, c int, kind history.Kind, name string) bool {

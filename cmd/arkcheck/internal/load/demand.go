@@ -41,7 +41,7 @@ func (l *Load) DemandProgress(ctx context.Context, when string) bool {
 			if i < hotNames {
 				name, prev = l.hotName(i)
 			} else {
-				name = l.newName()
+				name = l.secretName()
 			}
 			window := history.Event{Kind: history.Calm, Start: l.rec.Now(), Name: name, Note: when}
 			defer func() { l.rec.Add(window) }()

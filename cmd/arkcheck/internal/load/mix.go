@@ -38,9 +38,9 @@ func (l *Load) act(ctx context.Context) {
 	case dice < 54:
 		l.lookup(ctx, c, history.Stale, name)
 	case dice < 60:
-		l.race(ctx, c, "claim", l.newName(), nil, 1)
+		l.race(ctx, c, "claim", l.secretName(), nil, 1)
 	case dice < 64:
-		l.race(ctx, c, "race", l.newName(), nil, Clients)
+		l.race(ctx, c, "race", l.secretName(), nil, Clients)
 	case dice < 82 || prev == nil || prev.Owner.IsNobody():
 		l.race(ctx, c, "change", name, prev, 1)
 	case dice < 90:

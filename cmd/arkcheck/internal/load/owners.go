@@ -2,9 +2,12 @@ package load
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/ark-registry/ark/cmd/arkcheck/internal/judge"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -21,8 +24,15 @@ func (l *Load) unique() int {
 	return l.serial
 }
 
-func (l *Load) newName() string {
-	name := fmt.Sprintf("%s-%d.ark", l.prefix, l.unique())
+func (l *Load) newName() string { return l.use(fmt.Sprintf("%s-%d.ark", l.prefix, l.unique())) }
+
+// secretName returns a new name that the liars cannot guess. The caller must claim it before doing anything else with it.
+func (l *Load) secretName() string {
+	return l.use(judge.SecretPrefix + strings.ToLower(rand.Text()) + record.Suffix)
+}
+
+// use lists a name for the audit.
+func (l *Load) use(name string) string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.newest[name] = nil
@@ -79,7 +89,7 @@ func (l *Load) change(name string, prev *record.Record) record.Content {
 }
 
 func (l *Load) sign(next record.Content, prev *record.Record) *record.Record {
-	return must(next.Sign(l.id, prev, l.keys...))
+	return l.drafted(must(next.Sign(l.id, prev, l.keys...)), prev)
 }
 
 // steal signs with a stranger's key in place of each of the owner's.
@@ -89,7 +99,23 @@ func (l *Load) steal(next record.Content, prev *record.Record) *record.Record {
 	for i := range shares {
 		shares[i] = record.Share{Key: i, Signature: thief.Sign(next.Message(l.id))}
 	}
-	return must(next.With(shares))
+	return l.drafted(must(next.With(shares)), prev)
+}
+
+// drafted remembers whether r is an update, which the record alone does not show.
+func (l *Load) drafted(r, prev *record.Record) *record.Record {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if prev != nil && !prev.Owner.IsNobody() {
+		l.updates[r.Digest()] = true
+	}
+	return r
+}
+
+func (l *Load) isUpdate(r *record.Record) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.updates[r.Digest()]
 }
 
 func must(r *record.Record, err error) *record.Record {
