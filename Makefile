@@ -3,7 +3,7 @@ GOTEST := go test -timeout 20m
 export PATH := $(PATH):/usr/sbin
 
 # These packages' tests read no real clock, and take every core that they can get.
-CLOCKLESS := ./cert/... ./internal/core/... ./internal/lab/sim/... ./internal/server/catchup/... ./internal/store/...
+CLOCKLESS := ./cert/... ./seal/... ./internal/core/... ./internal/lab/sim/... ./internal/server/catchup/... ./internal/store/...
 # Most other tests start a registry, whose clients give up in real time. They run apart from those, and few at once. Left to
 # itself, go test would run as many packages as there are cores, and in each of them as many tests. See journal/steady.md.
 CLOCKED := $$(go list ./... | grep -vxF "$$(go list $(CLOCKLESS))")
@@ -50,6 +50,7 @@ test-mutations:
 # The race detector slows signatures tenfold, so it is kept for the packages that share memory between goroutines.
 test-race:
 	$(GOTEST) -race ./internal/store/ledger -run Warming
+	$(GOTEST) -race ./seal -run AtOnce
 	$(GOTEST) -race -short ./internal/server/catchup/... ./internal/store/wal/...
 	$(GOTEST) -race -short $(FEW) ./client/... ./internal/gateway/dns/... ./internal/net/admit/... ./internal/net/transport/... ./internal/server/mirror/...
 

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"github.com/cloudflare/circl/dh/x25519"
@@ -24,9 +23,6 @@ const SignatureCost = 1000
 
 // MaxEnvelope bounds an envelope.
 const MaxEnvelope = record.MaxKeys * SignatureCost
-
-// ErrVoid means that an envelope holds no claim.
-var ErrVoid = errors.New("the envelope is void")
 
 // A Share is one operator's part of an envelope's key.
 type Share [ShareSize]byte
@@ -61,7 +57,7 @@ func (e Envelope) wrapped(seat int, size roster.Size) *Share {
 
 func (e Envelope) body(size roster.Size) []byte { return e[bodyAt(size):] }
 
-// Check reports whether e has the form of an envelope for so many seats. The other methods may be given only one that has.
+// Check reports whether e has the form of an envelope for so many seats.
 func (e Envelope) Check(size roster.Size) error {
 	if least := bodyAt(size) + lengthSize; len(e) < least || len(e) > MaxEnvelope {
 		return fmt.Errorf("%w: an envelope for %d seats has %d to %d bytes, not %d", codec.ErrMalformed, size, least, MaxEnvelope, len(e))
@@ -72,11 +68,16 @@ func (e Envelope) Check(size roster.Size) error {
 	return nil
 }
 
-// Digest covers every byte. It may be called on any bytes.
+// Digest covers every byte.
 func (e Envelope) Digest() record.Digest { return hash("ark/envelope\x00", e) }
 
-// Roster returns the version of the roster that e is sealed for.
-func (e Envelope) Roster() uint64 { return binary.BigEndian.Uint64(e) }
+// Roster returns the version of the roster that e is sealed for, or 0 if e is too short to say.
+func (e Envelope) Roster() uint64 {
+	if len(e) < pointAt {
+		return 0
+	}
+	return binary.BigEndian.Uint64(e)
+}
 
 // Cost is what e takes of a lane.
 func (e Envelope) Cost() int { return max(len(e), SignatureCost) }

@@ -12,7 +12,6 @@ import (
 )
 
 // An Opener is one operator's means of opening the envelopes of one shard and roster. It is safe for concurrent use.
-// Its methods may be given only envelopes that have passed Check.
 type Opener struct {
 	registry    record.Digest
 	roster      *roster.Roster
@@ -28,9 +27,9 @@ func NewOpener(registry record.Digest, r *roster.Roster, shard, seat int, key re
 }
 
 // Share unwraps the operator's share, and reports whether it is good. A bad one is returned as zeros, since its bytes would
-// give away the pad that hides the true share in another copy of the envelope.
+// give away the pad that hides the true share in another copy of the envelope. A malformed envelope has no good share.
 func (o *Opener) Share(e Envelope) (_ Share, good bool) {
-	if e.Roster() != o.roster.Version() {
+	if e.Check(o.roster.Size()) != nil || e.Roster() != o.roster.Version() {
 		return Share{}, false
 	}
 	secret, ok := o.secrets.sharedWith(e.point())
@@ -53,7 +52,7 @@ type Opening struct {
 	shares   codeword
 }
 
-// Begin starts to open an envelope.
+// Begin starts to open an envelope. It must be one that passes Check, as it does if any honest operator has a good share of it.
 func (o *Opener) Begin(e Envelope) Opening { return Opening{envelope: e, size: o.roster.Size()} }
 
 // Offer takes a seat's share if it is good and still needed, and reports whether the opening now has enough.

@@ -338,13 +338,14 @@ func TestManyClaimantsAtOnce(t *testing.T) {
 // FuzzEnvelope plays a claimant who may send any bytes at all.
 func FuzzEnvelope(f *testing.F) {
 	w := newWorld(4)
-	f.Add([]byte(w.sealer.Seal(w.typical())))
+	e := w.sealer.Seal(w.typical())
+	for _, length := range []int{0, pointAt, commitmentsAt, bodyAt(w.size) - 1, len(e)} {
+		f.Add(slices.Clip([]byte(e[:length])))
+	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		e := Envelope(raw)
 		e.Digest()
-		if e.Check(w.size) != nil {
-			return
-		}
+		e.Roster()
 		for shard := range shards {
 			if _, good := w.unwrap(e, shard); good.Len() >= w.size.OneHonest() {
 				w.openEveryWay(t, e, shard)

@@ -171,17 +171,15 @@ func TestVectors(t *testing.T) {
 }
 
 func (w *world) judge(t *testing.T, v vector) {
-	e, verdict, good := Envelope(v.Envelope), malformed, roster.Set(0)
-	var opened []byte
-	if e.Check(w.size) == nil {
-		_, good = w.unwrap(e, v.Shard)
-		if good.Len() < w.size.OneHonest() {
-			verdict = unopened
-		} else if claim := w.openEveryWay(t, e, v.Shard); claim == nil {
-			verdict = void
-		} else {
-			verdict, opened = ok, claim.Bytes()
-		}
+	e := Envelope(v.Envelope)
+	_, good := w.unwrap(e, v.Shard)
+	verdict, opened := void, []byte(nil)
+	if e.Check(w.size) != nil {
+		verdict = malformed
+	} else if good.Len() < w.size.OneHonest() {
+		verdict = unopened
+	} else if claim := w.openEveryWay(t, e, v.Shard); claim != nil {
+		verdict, opened = ok, claim.Bytes()
 	}
 	if verdict != v.Verdict || good != v.Good || !bytes.Equal(opened, v.Record) {
 		t.Errorf("got %s with the good seats %b and the record %x, want %s with %b and %x", verdict, good, opened, v.Verdict, v.Good, v.Record)
