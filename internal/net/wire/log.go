@@ -158,7 +158,7 @@ func (m *WantBlocks) Code(c *codec.Codec) {
 }
 
 // MaxBlocks bounds the blocks of one message.
-const MaxBlocks = 16
+const MaxBlocks = 4
 
 // Blocks replies to WantBlocks. They come newest first, so that each is vouched for by the one before it.
 type Blocks struct {

@@ -1,0 +1,201 @@
+// Package desk is the side of an operator that faces its clients. It takes or refuses their writes, decides which of them this
+// seat bundles, and tells each client its outcome. All of it serves progress only.
+//
+// tickets.go has the clients, and items.go the writes.
+package desk
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/early"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A Client is a connection from an owner or a mirror.
+type Client interface {
+	Send(wire.Message)
+	// Source is whom the client counts as, when the desk is shared out. It must be comparable.
+	Source() Source
+	// Forged notes that the client has sent an update with a bad signature, which has spoilt a batch of checks for others.
+	Forged()
+}
+
+// A Source is one sender, however many connections it has.
+type Source any
+
+// Parts are the rest of the operator during one term, as far as a Desk uses it.
+type Parts struct {
+	Term  *world.Term
+	Lanes *lanes.Lanes
+	Fold  *fold.Fold
+	Marks *early.Marks
+}
+
+// A Desk serves one operator's clients. It outlasts the terms, so a client does not notice the end of an epoch.
+type Desk struct {
+	world *world.World
+	parts *Parts // nil between terms
+
+	places  [lanes.Classes]pool // for the writes that it has taken and not answered
+	watches pool
+	tickets []*ticket // oldest first
+	waiting map[record.NameHash][]*ticket
+	proofs  []*ticket // whose outcome must be read from the ledger
+	proving bool
+	nextAge time.Duration
+
+	writes
+}
+
+// New returns a Desk that refuses all writes until Begin.
+func New(w *world.World) *Desk {
+	return &Desk{world: w, waiting: map[record.NameHash][]*ticket{}, writes: newWrites()}
+}
+
+// Begin starts a term. Whatever the desk has not answered is bundled again, since nothing that was said of it may count.
+func (d *Desk) Begin(parts *Parts) {
+	d.parts, d.writes = parts, newWrites()
+	for _, t := range d.tickets {
+		old := t.item
+		if t.closed || old == nil || old.settled {
+			continue
+		}
+		if t.item = nil; old.update == nil && old.envelope.Roster() < parts.Term.Roster.Version() {
+			d.refuseOldRoster(t.client, old.digest, old.envelope)
+			d.close(t)
+			continue
+		}
+		d.attach(t, old.digest, old.envelope, old.update)
+	}
+	d.Land()
+}
+
+// End ends a term.
+func (d *Desk) End() { d.parts = nil }
+
+// Submit takes a client's writes, which have been found well formed. Unless ready, it refuses them all.
+func (d *Desk) Submit(c Client, envelopes []seal.Envelope, updates []*record.Record, ready bool) {
+	ready = ready && d.parts != nil
+	for _, e := range envelopes {
+		switch digest := e.Digest(); {
+		case !ready || e.Roster() > d.parts.Term.Roster.Version():
+			d.refuse(c, digest, wire.NotReady)
+		case e.Roster() < d.parts.Term.Roster.Version():
+			d.refuseOldRoster(c, digest, e)
+		default:
+			if t := d.admit(c, digest, lanes.Claims, e.Cost()); t != nil {
+				d.attach(t, digest, e, nil)
+			}
+		}
+	}
+	for _, r := range updates {
+		if !ready && !d.decided(r.Slot()) {
+			d.refuse(c, r.Digest(), wire.NotReady)
+		} else if t := d.admit(c, r.Digest(), lanes.Updates, wire.UpdateCost(r)); t != nil {
+			// An update has its outcome as soon as any record of its slot is certified.
+			if d.await(t, r.Slot()); !t.closed && !d.decided(r.Slot()) {
+				d.attach(t, r.Digest(), nil, r)
+			}
+		}
+	}
+}
+
+// decided reports whether a slot needs no more bundling.
+func (d *Desk) decided(slot record.Slot) bool {
+	if d.parts == nil {
+		return d.world.Ledger.Newest(slot.Name).Slot.Version >= slot.Version
+	}
+	return d.parts.Fold.Settled(slot)
+}
+
+// admit gives a write a place, or refuses it.
+func (d *Desk) admit(c Client, digest record.Digest, class lanes.Class, cost int) *ticket {
+	t := &ticket{client: c, digest: digest}
+	if t.place = d.places[class].take(c.Source(), cost, d.capacity(class, d.world.Places)); t.place == nil {
+		d.refuse(c, digest, wire.Overloaded)
+		return nil
+	}
+	return d.open(t)
+}
+
+// capacity returns the cost that this seat's lane carries in some time.
+func (d *Desk) capacity(class lanes.Class, span time.Duration) int {
+	return world.AmountIn(span, class.Rate(d.rules()))
+}
+
+func (d *Desk) rules() roster.Rules {
+	if d.parts == nil {
+		return d.world.Verifier.Roster().Rules
+	}
+	return d.parts.Term.Roster.Rules
+}
+
+func (d *Desk) refuse(c Client, digest record.Digest, reason wire.Reason) {
+	m := &wire.Refusal{Record: digest, Reason: reason}
+	if reason.Temporary() { // The time is random, so that those who are refused together do not come back together.
+		m.RetryMS = int((d.world.Room/2 + time.Duration(d.world.Dice.Int64N(int64(d.world.Room)))).Milliseconds())
+	}
+	d.world.Counters.Refused++
+	c.Send(m)
+}
+
+func (d *Desk) refuseOldRoster(c Client, digest record.Digest, e seal.Envelope) {
+	c.Send(&wire.Rosters{Changes: d.world.Verifier.Changes(e.Roster())})
+	d.refuse(c, digest, wire.OldRoster)
+}
+
+// Tick does what is due.
+func (d *Desk) Tick() {
+	if d.parts != nil {
+		d.check()
+		d.review()
+		d.bundle(lanes.Claims)
+		d.bundle(lanes.Updates)
+	}
+	d.prove()
+	d.age()
+}
+
+// A pool is something that a desk has a fixed amount of. A source may hold no more of it than is still free (Choudhury and
+// Hahne, 1998). So one source gets half at most, and a mob of any size leaves as much free as each of its members holds.
+type pool struct {
+	used int
+	held map[Source]int
+}
+
+// A holding is a part of a pool. The nil holding is nothing.
+type holding struct {
+	pool   *pool
+	source Source
+	amount int
+}
+
+// take returns nil if the source has had its share of a pool of that size.
+func (p *pool) take(source Source, amount, size int) *holding {
+	if p.held[source] >= size-p.used {
+		return nil
+	}
+	if p.held == nil {
+		p.held = map[Source]int{}
+	}
+	p.used += amount
+	p.held[source] += amount
+	return &holding{p, source, amount}
+}
+
+func (h *holding) release() {
+	if h == nil || h.amount == 0 {
+		return
+	}
+	h.pool.used -= h.amount
+	if h.pool.held[h.source] -= h.amount; h.pool.held[h.source] == 0 {
+		delete(h.pool.held, h.source)
+	}
+	h.amount = 0
+}

@@ -1,0 +1,328 @@
+package desk
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/early"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
+)
+
+// writes holds what a desk knows of envelopes and updates during one term.
+type writes struct {
+	items map[record.Digest]*item
+
+	unchecked []*item // clients' updates
+	checking  bool
+	queues    [lanes.Classes][]*item // clients' writes that are to be bundled
+	repairs   []*item                // and this operator's own
+	watched   []*item                // those that a bundle is relied on to get through
+	sent      []sent
+
+	room       *[lanes.Classes]pool // in this seat's lanes, which a write holds until nine have stored its bundle
+	pace       [lanes.Classes]world.Pace
+	nextReview time.Duration
+}
+
+func newWrites() writes {
+	return writes{items: map[record.Digest]*item{}, room: new([lanes.Classes]pool)}
+}
+
+// sent is a bundle of this seat's, and the room that it holds.
+type sent struct {
+	bundle *lanes.Bundle
+	room   []*holding
+}
+
+// An item is an envelope or an update that a client or a bundle has brought.
+type item struct {
+	digest  record.Digest
+	bundles int        // how many of those that are held have it
+	via     lanes.Item // the one that is relied on: the first prompt one, or this seat's own
+
+	envelope seal.Envelope // One of these two is set once a client has brought it, or it is to be repaired.
+	update   *record.Record
+	tickets  []*ticket
+	repair   bool
+	listed   bool // in one of the desk's lists
+	room     *holding
+	bundled  bool // by this seat
+
+	settled  bool // the fold has taken it, and its slot has a winner
+	slot     record.Slot
+	hopeless error // why it can never win
+}
+
+func (it *item) class() lanes.Class {
+	if it.update != nil {
+		return lanes.Updates
+	}
+	return lanes.Claims
+}
+
+func (it *item) cost() int {
+	if it.update != nil {
+		return wire.UpdateCost(it.update)
+	}
+	return it.envelope.Cost()
+}
+
+// wanted reports whether there is still a reason to get the item into the log.
+func (it *item) wanted() bool { return !it.settled && (it.repair || len(it.tickets) > 0) }
+
+func (d *Desk) item(digest record.Digest) *item {
+	it := d.items[digest]
+	if it == nil {
+		it = &item{digest: digest}
+		d.items[digest] = it
+	}
+	return it
+}
+
+// discard forgets an item if nothing refers to it.
+func (d *Desk) discard(it *item) {
+	if it.bundles == 0 && len(it.tickets) == 0 && !it.listed && d.items[it.digest] == it {
+		delete(d.items, it.digest)
+	}
+}
+
+// unlist notes that an item has left the desk's lists.
+func (d *Desk) unlist(it *item) {
+	it.listed = false
+	it.room.release()
+	d.discard(it)
+}
+
+func (d *Desk) turnAwayAll(it *item, reason wire.Reason) {
+	for len(it.tickets) > 0 {
+		d.turnAway(it.tickets[0], reason)
+	}
+}
+
+// attach gives a ticket its write, and sees to it that the write gets into the log.
+func (d *Desk) attach(t *ticket, digest record.Digest, e seal.Envelope, update *record.Record) {
+	it := d.item(digest)
+	it.envelope, it.update, it.tickets, t.item = e, update, append(it.tickets, t), it
+	switch {
+	case it.settled:
+		d.await(t, it.slot)
+	case it.hopeless != nil:
+		d.turnAway(t, wire.ReasonFor(it.hopeless))
+	case it.listed:
+	case update != nil:
+		it.listed, d.unchecked = true, append(d.unchecked, it)
+	default:
+		d.pursue(it)
+	}
+}
+
+// check verifies clients' updates, so that one which is invalid takes no room and its owner is told why.
+func (d *Desk) check() {
+	if d.checking || len(d.unchecked) == 0 {
+		return
+	}
+	count := min(len(d.unchecked), wire.MaxBundle)
+	items, updates := d.unchecked[:count], make([]*record.Record, count)
+	for i, it := range items {
+		updates[i] = it.update
+	}
+	d.unchecked, d.checking = d.unchecked[count:], true
+	d.parts.Marks.Check(updates, func(errs []error) {
+		d.checking = false
+		for i, it := range items {
+			if errs[i] != nil && !d.decided(it.update.Slot()) {
+				if errors.Is(errs[i], record.ErrBadSignature) && len(it.tickets) > 0 {
+					it.tickets[0].client.Forged()
+				}
+				d.turnAwayAll(it, wire.ReasonFor(errs[i]))
+			}
+			d.pursue(it)
+		}
+	})
+}
+
+// pursue puts an item into the list that it belongs in: it is watched if a bundle has it, and otherwise queued for this seat's
+// next. A client's write that finds no room is refused at once, so that a crowd spreads to other seats.
+func (d *Desk) pursue(it *item) {
+	it.listed = true
+	switch class := it.class(); {
+	case !it.wanted() || it.update != nil && d.decided(it.update.Slot()):
+		it.repair = false
+		d.unlist(it)
+	case it.via.Bundle != nil:
+		it.room.release()
+		d.watched = append(d.watched, it)
+	case it.repair || it.update != nil && it.update.Name == record.RosterName:
+		d.repairs = append(d.repairs, it)
+	default:
+		it.room = d.room[class].take(it.tickets[0].client.Source(), it.cost(), d.capacity(class, d.world.Room))
+		if it.room == nil {
+			d.turnAwayAll(it, wire.Overloaded)
+			d.unlist(it)
+			return
+		}
+		d.queues[class] = append(d.queues[class], it)
+	}
+}
+
+// Repair has the desk see an update into the log, for as long as that takes.
+func (d *Desk) Repair(r early.Repair) {
+	it := d.item(r.Record.Digest())
+	if it.update, it.repair = r.Record, true; it.via.Bundle == nil {
+		it.via = r.Item
+	}
+	if !it.listed {
+		d.pursue(it)
+	}
+}
+
+// review frees the room of the bundles that nine have stored, and takes up the items that a bundle has failed to get through.
+func (d *Desk) review() {
+	w := d.world
+	d.sent = slices.DeleteFunc(d.sent, func(s sent) bool {
+		if !s.bundle.Carried(w.Size) {
+			return false
+		}
+		for _, h := range s.room {
+			h.release()
+		}
+		return true
+	})
+	if len(d.watched) == 0 || !w.Reached(d.nextReview) {
+		return
+	}
+	d.nextReview = w.Now + w.BundleEvery
+	for _, it := range world.Take(&d.watched) {
+		if it.wanted() && it.via.Bundle != nil && d.reliable(it) {
+			d.watched = append(d.watched, it)
+			continue
+		}
+		if it.wanted() && !it.repair {
+			w.Counters.Backups++
+		}
+		it.via = lanes.Item{}
+		d.pursue(it)
+	}
+}
+
+// reliable reports whether an item's bundle may still get it through.
+//
+// A client sends its write to a second seat in case the first is lying. If the second seat sent it on after a fixed time, a slow
+// network would double its own load. So the wait starts only when this operator's receipt for the first bundle is decided, which
+// on a slow network is late too.
+func (d *Desk) reliable(it *item) bool {
+	w, b := d.world, it.via.Bundle
+	wait := w.BackupAfter
+	if b.Assured.Has(it.via.Index) { // A leader that keeps those receipts back for longer is deposed, unless liars faked them.
+		wait += w.Patience
+	}
+	return b.Due.Has(it.via.Index) || b.ReceiptDecided == 0 || w.Now < b.ReceiptDecided+wait || b.Seat == w.Self && !it.repair
+}
+
+// bundle sends the next bundle of a class, if the lane is free. Repairs get half of it first, lowest version first, and then
+// whatever the clients leave.
+func (d *Desk) bundle(class lanes.Class) {
+	w := d.world
+	if len(d.queues[class]) == 0 && (class == lanes.Claims || len(d.repairs) == 0) || !w.Reached(d.pace[class].Next(0)) {
+		return
+	}
+	// A bundle may take several turns' worth, or the lane would lose a little of its rate at each late turn.
+	p := packing{room: d.capacity(class, 4*w.BundleEvery)}
+	if class == lanes.Updates {
+		slices.SortStableFunc(d.repairs, func(a, b *item) int { return cmp.Compare(a.update.Version, b.update.Version) })
+		d.pack(&p, &d.repairs, p.room/2)
+	}
+	if d.pack(&p, &d.queues[class], p.room); class == lanes.Updates {
+		d.pack(&p, &d.repairs, p.room)
+	}
+	if len(p.items) == 0 {
+		return
+	}
+	s := sent{bundle: d.parts.Lanes.Publish(p.envelopes, p.updates)}
+	for i, it := range p.items {
+		if it.repair {
+			w.Counters.Repairs++
+		}
+		s.room, d.watched = append(s.room, it.room), append(d.watched, it)
+		it.via, it.bundled, it.room = lanes.Item{Bundle: s.bundle, Index: i}, true, nil
+	}
+	d.sent = append(d.sent, s)
+	d.pace[class].Spend(w.Now, d.parts.Lanes.Time(class, p.cost))
+	w.Reached(d.pace[class].Next(0))
+}
+
+// A packing is a bundle in the making.
+type packing struct {
+	items      []*item
+	envelopes  []seal.Envelope
+	updates    []*record.Record
+	cost, room int
+}
+
+// pack moves items from a queue until the packing has cost so much. It passes over any that a peer has bundled meanwhile.
+func (d *Desk) pack(p *packing, queue *[]*item, until int) {
+	for len(*queue) > 0 && p.cost < until && len(p.items) < wire.MaxBundle {
+		it := (*queue)[0]
+		(*queue)[0], *queue = nil, (*queue)[1:]
+		switch {
+		case !it.wanted() || it.via.Bundle != nil:
+			d.pursue(it)
+			continue
+		case it.update != nil:
+			p.updates = append(p.updates, it.update)
+		default:
+			p.envelopes = append(p.envelopes, it.envelope)
+		}
+		p.items, p.cost = append(p.items, it), p.cost+it.cost()
+	}
+}
+
+// Arrived notes the items of a bundle that has come. Their clients may not have reached this seat yet.
+func (d *Desk) Arrived(b *lanes.Bundle) {
+	for i, digest := range b.Digests() {
+		it := d.item(digest)
+		// Only the first bundle is relied on, or liars could take turns to put the item off.
+		if it.bundles++; b.Prompt && it.bundles == 1 && it.via.Bundle == nil {
+			it.via = lanes.Item{Bundle: b, Index: i}
+		}
+	}
+}
+
+// Dropped notes that the log is done with a bundle. If this seat bundled a client's write there in vain, the write is refused.
+func (d *Desk) Dropped(b *lanes.Bundle) {
+	for _, digest := range b.Digests() {
+		it := d.items[digest]
+		if it.bundles--; it.via.Bundle == b {
+			if it.via = (lanes.Item{}); b.Seat == d.world.Self && !it.settled && !it.repair {
+				d.turnAwayAll(it, wire.Overloaded)
+			}
+		}
+		d.discard(it)
+	}
+}
+
+// Verdict takes what the fold has made of an item.
+func (d *Desk) Verdict(v fold.Verdict) {
+	it := d.items[v.Item]
+	switch {
+	case it == nil:
+	case v.Err == nil:
+		it.settled, it.slot = true, v.Slot
+		for _, t := range slices.Clone(it.tickets) {
+			d.await(t, v.Slot)
+		}
+	default:
+		reason := wire.ReasonFor(v.Err)
+		if it.via = (lanes.Item{}); !reason.Temporary() {
+			it.hopeless = v.Err
+		}
+		d.turnAwayAll(it, reason)
+	}
+}

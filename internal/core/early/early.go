@@ -1,0 +1,309 @@
+// Package early certifies an owner's update ahead of the log, by Byzantine consistent broadcast: in two exchanges, with no leader
+// and no timer. Records that follow the same record are rivals, and only an owner who signs two makes any.
+//
+//	An operator          only if
+//	marks an update good  it is valid after a record that the operator holds, its slot is not settled, and the operator has
+//	                      endorsed no rival early
+//	also marks it first   it has marked no rival good, the record before is folded or certified in this epoch, and the update
+//	                      is no release and no change of roster
+//	endorses it early     nine have marked it first, it has marked it good itself, and it has marked no rival good
+//
+// This is safe because nine who endorsed a record early and nine who marked its rival good would share an honest operator, and
+// the table forbids that in either order. So the fold, which takes only what nine have marked good, never takes a rival of a
+// certified record. It is live because only one of the rivals can have nine firsts. So only that one is ever endorsed early,
+// and every honest operator may mark it good.
+package early
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/ballot"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Names is the operator's fold, as far as this package asks it anything.
+type Names interface {
+	Newest(record.NameHash) cert.Leaf
+	Recent(record.NameHash) *record.Record
+	Settled(record.Slot) bool
+}
+
+// Marks holds what one operator has said of updates in one epoch.
+type Marks struct {
+	// Repairs gathers the updates that this operator must see into the log, because they may have been certified early.
+	// Certified gathers the names of which a record has been. The node takes both away.
+	Repairs   []Repair
+	Certified []record.NameHash
+
+	term   *world.Term
+	signer *signer.Signer
+	names  Names
+
+	marks     map[record.Digest]*mark
+	all       []*mark                   // the same, oldest first
+	rivals    map[record.Digest]*rivals // by the record that they follow
+	certified map[record.NameHash]*mark // the newest of each name
+	firsts    [roster.MaxSeats]int      // the cost of those that each lane brought, until they are in the ledger
+}
+
+// A Repair is an update, and where this operator gave a receipt for it. After a restart, that is not known.
+type Repair struct {
+	Record *record.Record
+	Item   lanes.Item
+}
+
+type mark struct {
+	signer.Mark
+	lane  int
+	frame uint64 // that holds the mark
+	box   ballot.Box
+}
+
+type rivals struct {
+	good  int   // how many of them the operator has marked good
+	early *mark // the one that it has endorsed early, if any
+}
+
+// New returns the marks that these frames hold.
+func New(t *world.Term, s *signer.Signer, names Names, frames []*signer.Frame) *Marks {
+	ms := &Marks{
+		term: t, signer: s, names: names,
+		marks: map[record.Digest]*mark{}, rivals: map[record.Digest]*rivals{}, certified: map[record.NameHash]*mark{},
+	}
+	for _, f := range frames {
+		for _, stored := range f.Marks {
+			if !names.Settled(stored.Record.Slot()) {
+				m := ms.good(stored.Record, t.Self)
+				m.Mark, m.frame = stored, f.Serial
+			}
+		}
+	}
+	for _, m := range ms.all {
+		if m.Early {
+			ms.rivals[m.Record.Prev].early = m
+			s.Witness.Note(m.Record)
+		}
+		if m.First || m.Early {
+			ms.Repairs = append(ms.Repairs, Repair{Record: m.Record})
+		}
+	}
+	return ms
+}
+
+// good returns the mark of an update, which it makes if there is none.
+func (ms *Marks) good(r *record.Record, lane int) *mark {
+	m := ms.marks[r.Digest()]
+	if m == nil {
+		m = &mark{Mark: signer.Mark{Record: r}, lane: lane}
+		ms.marks[r.Digest()], ms.all = m, append(ms.all, m)
+		ms.rivals[r.Prev] = cmp.Or(ms.rivals[r.Prev], new(rivals))
+		ms.rivals[r.Prev].good++
+	}
+	return m
+}
+
+func (ms *Marks) store(m *mark) {
+	note := ms.signer.Note()
+	m.frame, note.Marks = note.Serial, append(note.Marks, m.Mark)
+}
+
+// Mark implements lanes.Marker, by the first two rows of the table.
+func (ms *Marks) Mark(b *lanes.Bundle, then func(good, first wire.Selection)) {
+	ms.Check(b.Updates, func(errs []error) {
+		var good, first wire.Selection
+		for i, r := range b.Updates {
+			if errs[i] != nil || !ms.mayMarkGood(r) {
+				continue
+			}
+			fresh := ms.marks[r.Digest()] == nil
+			m := ms.good(r, b.Seat)
+			if good.Add(i); !m.First && ms.mayMarkFirst(r, b.Seat) {
+				m.First, m.lane, fresh = true, b.Seat, true
+				ms.firsts[b.Seat] += wire.UpdateCost(r)
+				ms.Repairs = append(ms.Repairs, Repair{r, lanes.Item{Bundle: b, Index: i}})
+			}
+			if m.First {
+				first.Add(i)
+			}
+			if fresh {
+				ms.store(m)
+			}
+		}
+		then(good, first)
+	})
+}
+
+func (ms *Marks) mayMarkGood(r *record.Record) bool {
+	others := ms.rivals[r.Prev]
+	return !ms.names.Settled(r.Slot()) && (others == nil || others.early == nil || others.early.Record.Digest() == r.Digest())
+}
+
+// mayMarkFirst is for an update that has been marked good.
+//
+// A release waits for the fold, or a claim of the name could be opened before it, and so be shown to all and lose. A lane with
+// too many firsts that have not settled gets no more, since each must be repaired. It still gets good marks, or the repairs
+// could not pass.
+func (ms *Marks) mayMarkFirst(r *record.Record, lane int) bool {
+	t, before := ms.term, ms.marks[r.Prev]
+	room := world.AmountIn(time.Duration(t.UpdateGrace)*t.Patience, t.Roster.Rules.UpdateBytes)
+	return ms.rivals[r.Prev].good == 1 && !r.Owner.IsNobody() && r.Name != record.RosterName && ms.firsts[lane] < room &&
+		(before != nil && before.box.Quorum != nil || ms.names.Newest(r.Slot().Name).Digest == r.Prev)
+}
+
+// Endorse takes an update that nine have marked first, by the last row of the table.
+func (ms *Marks) Endorse(it lanes.Item) {
+	r := it.Bundle.Updates[it.Index]
+	m := ms.marks[r.Digest()]
+	if m == nil || m.Early || ms.rivals[r.Prev].good > 1 || ms.names.Settled(r.Slot()) {
+		return
+	}
+	if !m.First {
+		ms.Repairs = append(ms.Repairs, Repair{r, it})
+	}
+	m.Early, ms.rivals[r.Prev].early = true, m
+	ms.store(m)
+	ms.signer.Witness.Note(r)
+	ms.signer.Say(cert.EarlyEntry(r))
+}
+
+// Vote takes an early endorsement. One that comes before its record is dropped: the fold's certificate will do instead.
+func (ms *Marks) Vote(v ballot.Vote) {
+	m := ms.marks[v.Entry().Digest]
+	if m == nil || v.Entry() != cert.EarlyEntry(m.Record) {
+		return
+	}
+	if completed, _ := m.box.Add(v, ms.term.Size); completed {
+		name := m.Record.Slot().Name
+		if newest := ms.certified[name]; newest == nil || newest.Record.Version < m.Record.Version {
+			ms.certified[name] = m
+		}
+		ms.Certified = append(ms.Certified, name)
+		ms.term.Counters.Early++
+	}
+}
+
+// Certificate returns the newest record of a slot's name that has been certified early, unless that is older than the slot.
+func (ms *Marks) Certificate(slot record.Slot) *cert.Certified {
+	if m := ms.certified[slot.Name]; m != nil && m.Record.Version >= slot.Version {
+		return &cert.Certified{Record: m.Record, Certificate: m.box.Quorum}
+	}
+	return nil
+}
+
+// Certificates returns all the early certificates of records that are not in the ledger.
+func (ms *Marks) Certificates() (all []*cert.Certified) {
+	for _, m := range ms.all {
+		if m.box.Quorum != nil {
+			all = append(all, &cert.Certified{Record: m.Record, Certificate: m.box.Quorum})
+		}
+	}
+	return all
+}
+
+// AllSettled reports whether everything that the operator has endorsed early is settled.
+func (ms *Marks) AllSettled() bool {
+	return !slices.ContainsFunc(ms.all, func(m *mark) bool { return m.Early && !ms.names.Settled(m.Record.Slot()) })
+}
+
+// Land forgets the marks of the slots that have reached the ledger. It also forgets any that is merely good, unless the log may
+// still count it, as it may those that are promised. It returns the first frame that must be kept.
+func (ms *Marks) Land(promised iter.Seq[record.Digest]) (floor uint64) {
+	counted := map[record.Digest]bool{}
+	for digest := range promised {
+		counted[digest] = true
+	}
+	floor, ms.firsts = ms.signer.Note().Serial, [roster.MaxSeats]int{}
+	ms.all = slices.DeleteFunc(ms.all, func(m *mark) bool {
+		r := m.Record
+		if ms.term.Ledger.Newest(r.Slot().Name).Slot.Version >= r.Version || !m.First && !m.Early && !counted[r.Digest()] {
+			ms.forget(m)
+			return true
+		}
+		if floor = min(floor, m.frame); m.First {
+			ms.firsts[m.lane] += wire.UpdateCost(r)
+		}
+		return false
+	})
+	return floor
+}
+
+func (ms *Marks) forget(m *mark) {
+	r := m.Record
+	delete(ms.marks, r.Digest())
+	if ms.rivals[r.Prev].good--; ms.rivals[r.Prev].good == 0 {
+		delete(ms.rivals, r.Prev)
+	}
+	if ms.certified[r.Slot().Name] == m {
+		delete(ms.certified, r.Slot().Name)
+	}
+}
+
+// Check finds out, beside the core, whether each update is valid after a record that this operator holds. It gives nil for one
+// whose slot is settled, which is not worth checking.
+func (ms *Marks) Check(updates []*record.Record, then func([]error)) {
+	t := ms.term
+	errs := make([]error, len(updates))
+	var unchecked []int
+	var records, prevs []*record.Record
+	for i, r := range updates {
+		var prev *record.Record
+		if ms.marks[r.Digest()] != nil || ms.names.Settled(r.Slot()) {
+			continue
+		}
+		if prev, errs[i] = ms.before(r); errs[i] == nil {
+			unchecked, records, prevs = append(unchecked, i), append(records, r), append(prevs, prev)
+		}
+	}
+	t.Background(func() error {
+		for at, r := range records {
+			if prevs[at] == nil {
+				var err error
+				if prevs[at], err = t.Ledger.Record(r.Slot().Name); err != nil && !errors.Is(err, ledger.ErrNotReady) {
+					return err
+				}
+			}
+		}
+		for at, err := range record.VerifyAll(t.Verifier.ID(), records, prevs) {
+			if errs[unchecked[at]] = err; err == nil && prevs[at].Owner.IsNobody() {
+				errs[unchecked[at]] = wire.Unsealed.Err()
+			}
+		}
+		return nil
+	}, func() { then(errs) })
+}
+
+// before returns the record that an update follows, or nil if that must be read from the ledger.
+func (ms *Marks) before(r *record.Record) (*record.Record, error) {
+	t, name := ms.term, r.Slot().Name
+	newest := ms.names.Newest(name)
+	switch {
+	case name.Shard(t.Verifier.Shards()) != t.Shard:
+		return nil, wire.WrongShard.Err()
+	case r.Version == 1:
+		return nil, wire.Unsealed.Err()
+	case r.Name == record.RosterName: // A change waits until the one before it is in force, so each is certified by its own roster.
+		if r.Version > t.Roster.Version()+1 {
+			return nil, wire.FutureVersion.Err()
+		}
+		_, err := t.Roster.Successor(r)
+		return t.Roster.Record, err
+	case newest.Digest == r.Prev:
+		return ms.names.Recent(name), nil
+	case newest.Slot.Version+1 == r.Version:
+		return nil, record.ErrWrongParent
+	case ms.marks[r.Prev] != nil:
+		return ms.marks[r.Prev].Record, nil
+	}
+	return nil, wire.FutureVersion.Err()
+}

@@ -1,0 +1,51 @@
+package epoch
+
+import (
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Clerk does one operator's share of ending an epoch: it puts requests into that operator's reports, and says when it is done.
+type Clerk struct {
+	term     *world.Term
+	rejoins  []*wire.Rejoin // for the next report
+	passedOn roster.Set     // the seats whose requests it has dealt with
+	change   bool           // it has reported a newer roster
+	done     bool
+}
+
+// NewClerk returns a Clerk that stands by what these frames show the operator to have reported.
+func NewClerk(t *world.Term, frames []*signer.Frame) *Clerk {
+	c := &Clerk{term: t}
+	for _, f := range frames {
+		c.done = c.done || f.Report != nil && f.Report.Done
+	}
+	return c
+}
+
+// Closing reports whether the operator must endorse nothing more early. After a restart it may have reported that it is done
+// in blocks that it has yet to fold again.
+func (c *Clerk) Closing(e *Epoch) bool { return c.done || e.Closing(c.term.Size) }
+
+// Rejoin takes a peer's request, after so many checkpoints.
+func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch, checkpoints uint64) {
+	t := c.term
+	if r.Seat == from && !c.passedOn.Has(from) && e.Admits(r, checkpoints, t.Roster) {
+		if c.passedOn = c.passedOn.With(from); Signed(r, t.Verifier, t.Shard, t.Roster) {
+			c.rejoins = append(c.rejoins, r)
+		}
+	}
+}
+
+// Fill puts into a report what the operator has to say about the epoch, and reports whether there was anything. The function
+// says whether all that the operator has endorsed early is settled.
+func (c *Clerk) Fill(r *wire.Report, e *Epoch, settled func() bool) bool {
+	t := c.term
+	r.Rejoins = world.Take(&c.rejoins)
+	r.Change = !c.change && t.Verifier.Roster().Version() > t.Roster.Version()
+	r.Done = !c.done && e.Closing(t.Size) && settled()
+	c.change, c.done = c.change || r.Change, c.done || r.Done
+	return len(r.Rejoins) > 0 || r.Change || r.Done
+}

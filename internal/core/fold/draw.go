@@ -1,0 +1,240 @@
+package fold
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/ballot"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+)
+
+// names holds the winners that are not in the ledger yet, and the endorsements of them.
+type names struct {
+	newest map[record.NameHash]*winner
+	lists  map[listKey]*list
+}
+
+type winner struct {
+	*record.Record
+	before *winner // the version before, unless that is in the ledger
+	list   *list
+	index  int
+}
+
+type listKey struct{ height, round uint64 }
+
+// A list is up to 256 of one block's winners. Peers that are quicker may endorse it before this operator has drawn the block.
+type list struct {
+	ballot.Box
+	records []*record.Record
+	hashed  cert.Winners
+}
+
+// voteBytes is about the memory that an endorsement takes.
+const voteBytes = 1024
+
+// A Verdict says what has become of a due item.
+type Verdict struct {
+	Item record.Digest // of the envelope or update
+	Slot record.Slot   // zero if the envelope was void
+	// Err is nil if the slot is now settled, whether for this item's record or for another. Otherwise it says why the record
+	// could not win.
+	Err error
+}
+
+// RosterName is the hash of the name whose records are the rosters.
+var RosterName = record.HashName(record.RosterName)
+
+// Newest returns the newest record of a name that this operator has folded.
+func (f *Fold) Newest(name record.NameHash) cert.Leaf {
+	if w := f.newest[name]; w != nil {
+		return cert.Leaf{Slot: w.Slot(), Digest: w.Digest()}
+	}
+	leaf := f.term.Ledger.Newest(name)
+	if leaf.Slot.Version == 0 && name == RosterName { // The first roster is in the genesis file, and not in the ledger.
+		first := f.term.Verifier.RosterAt(1).Record
+		return cert.Leaf{Slot: first.Slot(), Digest: first.Digest()}
+	}
+	return leaf
+}
+
+// Settled reports whether a slot has a winner.
+func (f *Fold) Settled(slot record.Slot) bool {
+	return f.Newest(slot.Name).Slot.Version >= slot.Version
+}
+
+// Recent returns the newest record of a name, if that is not in the ledger yet.
+func (f *Fold) Recent(name record.NameHash) *record.Record {
+	if w := f.newest[name]; w != nil {
+		return w.Record
+	}
+	return nil
+}
+
+// stored reads a name's newest record from the ledger. It is safe for concurrent use.
+func (f *Fold) stored(name record.NameHash) (*record.Record, error) {
+	r, err := f.term.Ledger.Record(name)
+	if errors.Is(err, ledger.ErrNotReady) { // The operator has given up this term, to resume from a later checkpoint.
+		return nil, nil
+	}
+	return r, err
+}
+
+// draw gives slots to a block's records: first to the updates, lowest version first, and then to the claims.
+func (f *Fold) draw(j *job) {
+	var updates []*record.Record
+	for _, d := range j.due {
+		for i := range d.items.Indexes() {
+			if len(d.Updates) > 0 {
+				updates = append(updates, d.Updates[i])
+			}
+		}
+	}
+	slices.SortStableFunc(updates, func(a, b *record.Record) int { return cmp.Compare(a.Version, b.Version) })
+	var winners []*winner
+	for _, r := range updates { // Five honest operators have checked its signatures against the record that it follows.
+		if f.follows(r) {
+			winners = append(winners, f.award(r))
+		}
+	}
+	for _, c := range j.candidates {
+		if f.follows(c.Record) && f.free(c) {
+			winners = append(winners, f.award(c.Record))
+		}
+	}
+	f.endorse(j.height, winners)
+
+	for _, r := range updates {
+		f.Verdicts = append(f.Verdicts, f.verdict(r.Digest(), r, nil))
+	}
+	for i, r := range j.claims {
+		f.Verdicts = append(f.Verdicts, f.verdict(j.digests[i], r, j.forged[r]))
+	}
+	f.drawn = j.height
+	delete(f.columns, j.height)
+	f.gather(j, winners)
+}
+
+func (f *Fold) follows(r *record.Record) bool {
+	newest := f.Newest(r.Slot().Name)
+	return r.Version == newest.Slot.Version+1 && r.Prev == newest.Digest
+}
+
+// free reports whether the name of a claim that follows its newest record has no owner.
+func (f *Fold) free(c candidate) bool {
+	if c.Version == 1 {
+		return true
+	}
+	before := cmp.Or(f.Recent(c.Slot().Name), c.before)
+	if before == nil || before.Digest() != c.Prev { // It has reached the ledger since the claim was opened.
+		var err error
+		before, err = f.stored(c.Slot().Name)
+		f.term.Fail(err)
+	}
+	return before != nil && before.Owner.IsNobody()
+}
+
+func (f *Fold) award(r *record.Record) *winner {
+	w := &winner{Record: r, before: f.newest[r.Slot().Name]}
+	f.newest[r.Slot().Name] = w
+	f.term.Counters.Won++
+	return w
+}
+
+func (f *Fold) verdict(item record.Digest, r *record.Record, forged error) Verdict {
+	if r == nil {
+		return Verdict{Item: item, Err: wire.Void.Err()}
+	}
+	v := Verdict{Item: item, Slot: r.Slot()}
+	switch newest := f.Newest(v.Slot.Name).Slot.Version; {
+	case newest >= r.Version:
+	case forged != nil:
+		v.Err = forged
+	case newest+1 == r.Version:
+		v.Err = record.ErrWrongParent
+	default:
+		v.Err = wire.FutureVersion.Err()
+	}
+	return v
+}
+
+// endorse stores a block's winners, and says one entry for each list of them.
+func (f *Fold) endorse(height uint64, winners []*winner) {
+	key := listKey{height: height}
+	for some := range slices.Chunk(winners, cert.MaxWinners) {
+		l := f.list(key)
+		for i, w := range some {
+			w.list, w.index, l.records = l, i, append(l.records, w.Record)
+		}
+		l.hashed = cert.NewWinners(l.records)
+		note := f.signer.Note()
+		note.Winners = append(note.Winners, l.records)
+		f.signer.Witness.Note(l.records...)
+		f.signer.Say(cert.Entry{Kind: cert.KindWinners, Number: height, Round: key.round, Digest: l.hashed.Digest()})
+		f.announce(l)
+		key.round++
+	}
+}
+
+func (f *Fold) list(key listKey) *list {
+	if f.lists[key] == nil {
+		f.lists[key] = new(list)
+	}
+	return f.lists[key]
+}
+
+func (f *Fold) countWinners(v ballot.Vote) {
+	key := listKey{v.Entry().Number, v.Entry().Round}
+	if key.height <= f.drawn && f.lists[key] == nil || key.height > f.drawn && !f.holdAhead(v.Seat(), voteBytes) {
+		return
+	}
+	completed, evidence := f.list(key).Add(v, f.term.Size)
+	if f.term.Accuse(evidence); completed {
+		f.announce(f.lists[key])
+	}
+}
+
+func (f *Fold) announce(l *list) {
+	if l.Quorum != nil {
+		for _, r := range l.records {
+			f.Certified = append(f.Certified, r.Slot().Name)
+		}
+	}
+}
+
+// Certificate returns the record of a slot with its certificate, or failing that the next version that has one. It returns nil
+// if the fold has neither. What has reached the ledger is for the ledger to prove.
+func (f *Fold) Certificate(slot record.Slot) *cert.Certified {
+	var found *winner
+	for w := f.newest[slot.Name]; w != nil && w.Version >= slot.Version; w = w.before {
+		if w.list.Quorum != nil {
+			found = w
+		}
+	}
+	if found == nil {
+		return nil
+	}
+	return found.certified()
+}
+
+func (w *winner) certified() *cert.Certified {
+	q := *w.list.Quorum
+	q.Place = w.list.hashed.Place(w.index)
+	return &cert.Certified{Record: w.Record, Certificate: &q}
+}
+
+// Certificates returns all that the fold has for records which are not in the ledger, in no order.
+func (f *Fold) Certificates() (all []*cert.Certified) {
+	for _, w := range f.newest {
+		for ; w != nil; w = w.before {
+			if w.list.Quorum != nil {
+				all = append(all, w.certified())
+			}
+		}
+	}
+	return all
+}

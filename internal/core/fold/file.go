@@ -1,0 +1,167 @@
+package fold
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/ballot"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// files holds the checkpoints that the log has ended and the ledger does not have. Nobody proposes a checkpoint: each operator
+// works it out and signs it, and nine signatures are its certificate.
+type files struct {
+	certified uint64 // the number of the ledger's checkpoint
+	gathered  filing // what has been drawn since the last end
+	filings   []*filing
+	ballots   map[uint64]*ballot.Box
+	shown     *cert.CertifiedCheckpoint // the next, if a peer has shown its certificate
+}
+
+// A filing is one checkpoint on its way to the ledger.
+type filing struct {
+	number  uint64
+	height  uint64 // of the block that ended it
+	state   []byte
+	winners []*winner
+	items   int
+
+	busy    bool
+	records []*record.Record // of the winners, by slot
+	update  *ledger.Update
+	frame   uint64 // that holds the state
+}
+
+// A Landing is a checkpoint that is certified, and in the ledger.
+type Landing struct {
+	Snapshot *wire.Snapshot
+	State    *State
+	Frame    uint64 // that holds the state
+}
+
+func (f *Fold) gather(j *job, winners []*winner) {
+	g := &f.gathered
+	if g.winners, g.items = append(g.winners, winners...), g.items+j.items; j.ends != nil {
+		j.ends.height, j.ends.winners, j.ends.items = j.height, g.winners, g.items
+		f.filings, f.gathered = append(f.filings, j.ends), filing{}
+	}
+}
+
+func (f *Fold) countCheckpoint(v ballot.Vote) {
+	t, number := f.term, v.Entry().Number
+	switch {
+	case number <= f.certified:
+	case number > f.certified+2*uint64(t.Kept): // The operator is about to resume from a later one.
+	default:
+		if f.ballots[number] == nil {
+			f.ballots[number] = new(ballot.Box)
+		}
+		_, evidence := f.ballots[number].Add(v, t.Size)
+		t.Accuse(evidence)
+	}
+}
+
+// Shown takes a verified checkpoint from a peer. Liars may have completed its certificate for that peer alone.
+func (f *Fold) Shown(k *cert.CertifiedCheckpoint) {
+	if k.Number == f.certified+1 {
+		f.shown = k
+	}
+}
+
+// file takes the oldest checkpoint a step further. It waits for the operator's own signature as well as for nine, since the
+// ledger must never be at a checkpoint whose state is not durable.
+func (f *Fold) file() {
+	if len(f.filings) == 0 || f.filings[0].busy {
+		return
+	}
+	next := f.filings[0]
+	if next.update == nil {
+		f.prepare(next)
+		return
+	}
+	box := f.ballots[next.number]
+	if box == nil || !box.Has(f.term.Self) {
+		return
+	}
+	certificate := box.Quorum
+	if certificate == nil && f.shown != nil {
+		certificate = f.shown.Certificate
+	}
+	if certificate != nil && certificate.Entry == next.update.Checkpoint.Entry() {
+		f.commit(next, certificate)
+	}
+}
+
+func (f *Fold) prepare(next *filing) {
+	t := f.term
+	next.busy = true
+	t.File(func() (err error) {
+		next.records = make([]*record.Record, len(next.winners))
+		for i, w := range next.winners {
+			next.records[i] = w.Record
+		}
+		slices.SortFunc(next.records, func(a, b *record.Record) int { return a.Slot().Compare(b.Slot()) })
+		if next.update, err = t.Ledger.Prepare(next.records); err == nil {
+			next.update.Checkpoint.Fold = Hash(next.state)
+		}
+		return err
+	}, func() {
+		note := f.signer.Note()
+		next.busy, next.frame, note.Snapshot = false, note.Serial, next.state
+		f.signer.Say(next.update.Checkpoint.Entry())
+	})
+}
+
+func (f *Fold) commit(next *filing, certificate *cert.Quorum) {
+	t := f.term
+	next.busy = true
+	k := &cert.CertifiedCheckpoint{Checkpoint: next.update.Checkpoint, Certificate: certificate}
+	landing := &Landing{Snapshot: &wire.Snapshot{Checkpoint: k, Fold: next.state}, Frame: next.frame}
+	t.File(func() error {
+		var err error
+		landing.State, err = Restore(&k.Checkpoint, next.state, t.Verifier)
+		return errors.Join(err, t.Ledger.Commit(next.update, certificate))
+	}, func() {
+		f.land(next)
+		f.Landed = append(f.Landed, landing)
+	})
+}
+
+// land forgets what the ledger now has.
+func (f *Fold) land(done *filing) {
+	f.filings[0], f.filings, f.shown = nil, f.filings[1:], nil
+	f.certified, f.behind = done.number, f.behind-done.items
+	f.signer.Witness.Land(done.number, done.records, f.term.Kept)
+	for _, w := range done.winners {
+		if w.before = nil; f.newest[w.Slot().Name] == w {
+			delete(f.newest, w.Slot().Name)
+		}
+	}
+	delete(f.ballots, done.number)
+	maps.DeleteFunc(f.lists, func(key listKey, _ *list) bool { return key.height <= done.height })
+	maps.DeleteFunc(f.columns, func(height uint64, _ []column) bool { return height <= f.drawn })
+
+	f.ahead = [roster.MaxSeats]int{}
+	for _, columns := range f.columns {
+		for _, c := range columns {
+			f.ahead[c.seat] += c.size()
+		}
+	}
+	for key, l := range f.lists {
+		for seat := 0; seat < int(f.term.Size) && key.height > f.drawn; seat++ {
+			if l.Has(seat) {
+				f.ahead[seat] += voteBytes
+			}
+		}
+	}
+}
+
+// Forget drops the shares that this operator has sent for the blocks up to a height.
+func (f *Fold) Forget(height uint64) {
+	f.sent = slices.DeleteFunc(f.sent, func(m *wire.Shares) bool { return m.Height <= height })
+}

@@ -1,0 +1,156 @@
+// Package fold turns the log into names. What it works out is the same at every operator, and depends on no clock.
+//
+// A decided block passes through these steps, each of which has a file:
+//
+//	state.go   count the block's receipts, and see which items become due
+//	open.go    send this operator's shares of the due envelopes, and open them with any five
+//	draw.go    give each slot to one record, and endorse the winners
+//	file.go    at the end of a checkpoint, add the winners to the ledger
+//
+// Many blocks are opened at once, since that is where the time goes. They are drawn and filed in order.
+package fold
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/core/ballot"
+	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A Fold is one operator's, for one term.
+type Fold struct {
+	// Verdicts gathers what has become of each due item, and Certified the names of which a record has got its certificate.
+	// Landed gathers the checkpoints that are certified and in the ledger. The node takes all three away.
+	Verdicts  []Verdict
+	Certified []record.NameHash
+	Landed    []*Landing
+
+	term   *world.Term
+	signer *signer.Signer
+	opener *seal.Opener
+
+	state   *State
+	epoch   epoch.Epoch // as of the last block of this epoch that has been applied
+	endedAt time.Duration
+	ticked  uint64 // the last checkpoint whose end this operator has asked for
+	behind  int    // items that are due, and not yet under a certified checkpoint
+
+	jobs  []*job // that have yet to be drawn, oldest first
+	drawn uint64 // the height of the last that has been
+	ahead [roster.MaxSeats]int
+
+	shares
+	names
+	files
+}
+
+// A job is a block in which something is due, or that ends a checkpoint.
+type job struct {
+	height uint64
+	block  record.Digest
+	due    []due
+	items  int
+	ends   *filing
+
+	opening
+}
+
+type due struct {
+	*lanes.Bundle
+	items wire.Selection
+}
+
+// New returns a fold that goes on from the state at the ledger's checkpoint.
+func New(t *world.Term, s *signer.Signer, opener *seal.Opener, state *State) *Fold {
+	return &Fold{
+		term: t, signer: s, opener: opener, state: state, epoch: state.Epoch, endedAt: t.Now, drawn: state.Log.Height,
+		shares: shares{columns: map[uint64][]column{}},
+		names:  names{newest: map[record.NameHash]*winner{}, lists: map[listKey]*list{}},
+		files:  files{certified: state.Ended, ballots: map[uint64]*ballot.Box{}},
+	}
+}
+
+// Epoch returns how the epoch stands in the log, and how many checkpoints the log has ended.
+func (f *Fold) Epoch() (_ *epoch.Epoch, checkpoints uint64) { return &f.epoch, f.state.Ended }
+
+// Over reports whether the epoch has had its last block.
+func (f *Fold) Over() bool { return f.state.Epoch.Number != f.term.Epoch }
+
+// Behind counts the items that are due, and not yet under a certified checkpoint.
+func (f *Fold) Behind() int { return f.behind }
+
+// Apply takes the next decided block. One that lies beyond the epoch's end is ignored, and above all no share is sent for it:
+// its claims would be shown to all, and then have to be made again.
+func (f *Fold) Apply(b *wire.Block, bundles *lanes.Lanes) {
+	t := f.term
+	if f.Over() {
+		return
+	}
+	became, ends := f.state.Apply(b, t.Verifier, t.Shard, &t.Limits)
+	if !f.Over() {
+		f.epoch = f.state.Epoch
+	}
+	j := &job{height: b.Height, block: b.Digest()}
+	for _, d := range became {
+		j.due, j.items = append(j.due, due{bundles.Need(d.Key, d.Items, d.Holders), d.Items}), j.items+d.Items.Len()
+	}
+	if ends {
+		f.endedAt, j.ends = t.Now, &filing{number: f.state.Ended, state: codec.Append(nil, f.state)}
+	}
+	if j.items > 0 || ends {
+		f.jobs, f.behind = append(f.jobs, j), f.behind+j.items
+		t.Counters.Due += uint64(j.items)
+	}
+}
+
+// NextTick returns the number of the next checkpoint, once, when it is time to ask for its end. Otherwise it returns 0. It waits
+// while the ledger is far behind, so that checkpoints cannot pile up.
+func (f *Fold) NextTick() uint64 {
+	t, next := f.term, f.state.Ended+1
+	if f.ticked == next || next > f.certified+uint64(t.Kept) || !t.Reached(f.endedAt+t.TickAfter) {
+		return 0
+	}
+	f.ticked = next
+	return next
+}
+
+// Tick takes each block as far as it can go.
+func (f *Fold) Tick() {
+	for _, j := range f.jobs {
+		f.open(j)
+	}
+	for len(f.jobs) > 0 && f.jobs[0].stage == opened {
+		f.draw(f.jobs[0])
+		f.jobs[0], f.jobs = nil, f.jobs[1:]
+	}
+	f.file()
+}
+
+// Vote takes an endorsement of winners or of a checkpoint, from a peer or from the operator's own batch once that is durable.
+func (f *Fold) Vote(v ballot.Vote) {
+	if v.Entry().Kind == cert.KindCheckpoint {
+		f.countCheckpoint(v)
+	} else {
+		f.countWinners(v)
+	}
+}
+
+// holdAhead reports whether there is room for so many more bytes of what a peer says about blocks that have yet to be drawn. If
+// there is not, this operator is far behind, and will have the peer say it again.
+func (f *Fold) holdAhead(peer, bytes int) bool {
+	if f.ahead[peer] > f.term.AheadBytes {
+		f.term.Missed = f.term.Missed.With(peer)
+		return false
+	}
+	f.ahead[peer] += bytes
+	return true
+}

@@ -1,0 +1,202 @@
+package fold
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/core/limits"
+	"github.com/ark-registry/ark/internal/core/order"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A State is all that the fold carries from one block to the next, besides the names. It follows from the blocks alone, with no
+// need of any bundle. A checkpoint holds its hash, so an operator can resume from a checkpoint alone.
+type State struct {
+	Epoch epoch.Epoch
+	Log   order.Position
+	Ended uint64 // the number of the last checkpoint that the log has ended
+
+	ticks   roster.Set // for the next
+	tallies []*tally   // oldest first
+	byKey   map[wire.BundleKey]*tally
+	cast    [roster.MaxSeats][roster.MaxSeats][]*tally // by voter and lane: the tallies that count its receipts, oldest first
+}
+
+// A tally counts the receipts for one bundle.
+type tally struct {
+	key   wire.BundleKey
+	began uint64 // after this checkpoint
+
+	// A tally is finished once no receipt could change anything. It stays for a little while, or the last receipts would begin
+	// another, and their makers would have to keep the bundle until that had lapsed.
+	finished bool
+	voters   []int
+	goods    []wire.Selection // in the same order
+	due      wire.Selection
+}
+
+// finishedLife is the number of checkpoints after its beginning for which a finished tally stays.
+const finishedLife = 3
+
+func (t *tally) code(c *codec.Codec) {
+	t.key.Code(c)
+	c.Uint64(&t.began)
+	if c.Bool(&t.finished); t.finished {
+		return
+	}
+	codec.List(c, &t.voters, roster.MaxSeats, func(seat *int, c *codec.Codec) { codec.Uint(c, seat, roster.MaxSeats-1) })
+	codec.List(c, &t.goods, roster.MaxSeats, func(s *wire.Selection, c *codec.Codec) { s.CodeFor(c, t.key.Count) })
+	t.due.CodeFor(c, t.key.Count)
+}
+
+// Code is the layout at a checkpoint.
+func (s *State) Code(c *codec.Codec) {
+	s.Epoch.Code(c)
+	s.Log.Code(c)
+	c.Uint64(&s.Ended)
+	codec.List(c, &s.tallies, math.MaxInt32, func(t **tally, c *codec.Codec) {
+		if c.Reading() {
+			*t = new(tally)
+		}
+		(*t).code(c)
+	})
+}
+
+// Hash returns what a checkpoint's Fold is, for an encoded State. No bytes stand for the empty state of a shard that has just
+// been started or rescued, and have the zero hash.
+func Hash(encoded []byte) (hash record.Digest) {
+	if len(encoded) > 0 {
+		h := sha256.New()
+		h.Write([]byte("ark/fold\x00"))
+		h.Write(encoded)
+		h.Sum(hash[:0])
+	}
+	return hash
+}
+
+// Restore returns the state at a verified checkpoint.
+func Restore(k *cert.Checkpoint, encoded []byte, v *cert.Verifier) (*State, error) {
+	if Hash(encoded) != k.Fold {
+		return nil, fmt.Errorf("%w: that is not the fold's state at checkpoint %d", cert.ErrInvalid, k.Number)
+	}
+	s := &State{Epoch: epoch.Epoch{Number: k.Number, Roster: 1}, Ended: k.Number}
+	if len(encoded) > 0 {
+		if err := codec.Decode(encoded, s); err != nil {
+			return nil, err
+		}
+	} else if k.Number > 0 {
+		at := slices.IndexFunc(v.Rescues(), func(c *cert.Certified) bool { return c.Rescue.Restarts[k.Shard].Checkpoint == *k })
+		if at < 0 {
+			return nil, fmt.Errorf("%w: checkpoint %d is in no rescue known", cert.ErrUnknownRoster, k.Number)
+		}
+		s.Epoch.Roster = v.Rescues()[at].Record.Version
+	}
+	s.index()
+	return s, nil
+}
+
+// index rebuilds what the encoding leaves out. It is done at every checkpoint, so that an operator which resumes from one goes
+// on exactly as the others do.
+func (s *State) index() {
+	s.ticks, s.Epoch.Forgers = 0, 0
+	s.byKey, s.cast = make(map[wire.BundleKey]*tally, len(s.tallies)), [roster.MaxSeats][roster.MaxSeats][]*tally{}
+	for _, t := range s.tallies {
+		s.byKey[t.key] = t
+		for _, voter := range t.voters {
+			s.cast[voter][t.key.Seat] = append(s.cast[voter][t.key.Seat], t)
+		}
+	}
+}
+
+// A Due is some items of one bundle that have had their ninth good bit. Five honest operators among the holders have stored the
+// bundle, and have good shares of those items or have marked them good.
+type Due struct {
+	Key     wire.BundleKey
+	Items   wire.Selection
+	Holders roster.Set
+}
+
+// Apply takes the next block, and returns what becomes due in it. If the block ends a checkpoint, Apply returns true, and leaves
+// the state as it is at that checkpoint. That is the first state of the next epoch, if the block was the last of its own.
+func (s *State) Apply(b *wire.Block, v *cert.Verifier, shard int, limits *limits.Limits) (due []Due, ends bool) {
+	size := v.Size()
+	for _, r := range b.Reports {
+		for i := range r.Receipts {
+			if d, some := s.count(r.Seat(), &r.Receipts[i], size, limits.OpenReceipts); some {
+				due = append(due, d)
+			}
+		}
+		if r.Tick == s.Ended+1 {
+			s.ticks = s.ticks.With(r.Seat())
+		}
+		s.Epoch.Apply(r, s.Ended, v, shard)
+	}
+	s.Log = order.At(b)
+	switch {
+	case s.Epoch.Over(size):
+		leader := order.LeaderOf(b.View, s.Epoch.FirstLeader, size)
+		*s = State{Epoch: s.Epoch.Next(s.Ended+1, leader, size), Ended: s.Ended + 1}
+	case s.ticks.Len() >= size.OneHonest():
+		s.Ended++
+		s.tallies = slices.DeleteFunc(s.tallies, func(t *tally) bool {
+			return s.byKey[t.key] != t || s.Ended-t.began >= limits.TallyLife || t.finished && s.Ended-t.began >= finishedLife
+		})
+	default:
+		return due, false
+	}
+	s.index()
+	return due, true
+}
+
+// count adds a receipt to its tally, and returns the items that it makes due, if there are any.
+func (s *State) count(voter int, r *wire.Receipt, size roster.Size, most int) (_ Due, some bool) {
+	t := s.byKey[r.Bundle]
+	if r.Bundle.Seat >= int(size) || t != nil && (t.finished || slices.Contains(t.voters, voter)) {
+		return Due{}, false
+	}
+	if t == nil {
+		t = &tally{key: r.Bundle, began: s.Ended}
+		s.byKey[t.key], s.tallies = t, append(s.tallies, t)
+	}
+	t.voters, t.goods = append(t.voters, voter), append(t.goods, r.Good)
+
+	// A voter with too many receipts in one lane loses its own oldest. So it cannot fill the state, or crowd out anyone else's.
+	cast := &s.cast[voter][t.key.Seat]
+	if *cast = append(*cast, t); len(*cast) > most {
+		s.withdraw(voter, (*cast)[0])
+		*cast = (*cast)[1:]
+	}
+	if len(t.voters) < size.Quorum() {
+		return Due{}, false
+	}
+	d := Due{Key: t.key, Items: wire.Common(t.goods, size.Quorum()).Without(t.due)}
+	for _, holder := range t.voters {
+		d.Holders = d.Holders.With(holder)
+	}
+	if t.due = t.due.With(d.Items); t.due == wire.All(t.key.Count) || len(t.voters) == int(size) {
+		*t = tally{key: t.key, began: t.began, finished: true}
+	}
+	return d, d.Items != wire.Selection{}
+}
+
+func (s *State) withdraw(voter int, t *tally) {
+	if at := slices.Index(t.voters, voter); at >= 0 {
+		t.voters, t.goods = slices.Delete(t.voters, at, at+1), slices.Delete(t.goods, at, at+1)
+		if len(t.voters) == 0 {
+			delete(s.byKey, t.key)
+		}
+	}
+}
+
+// Counts reports whether a voter's receipt for a bundle is in a tally that is still open.
+func (s *State) Counts(voter int, key wire.BundleKey) bool {
+	t := s.byKey[key]
+	return t != nil && slices.Contains(t.voters, voter)
+}

@@ -1,0 +1,119 @@
+package lanes
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// copies is how an operator gets a bundle that a lying seat has kept from it, or that a broken link has lost.
+//
+// If requests were repeated on a timer, a slow network would be sent each bundle many times, and become slower still. So nobody
+// is asked twice, nobody is asked while it owes many copies, and a request waits in a queue until it can be answered.
+type copies struct {
+	missing []*Bundle                         // that are due, oldest first
+	owed    [roster.MaxSeats][]wire.BundleKey // what each peer has been asked for, and has not answered
+	wanted  [roster.MaxSeats][]wire.BundleKey // what each peer has asked for
+}
+
+type search struct {
+	holders, asked roster.Set
+	next           time.Duration
+}
+
+// Need notes that some items of a bundle have become due in the block that was last decided, by the receipts of these holders.
+// If the bundle has not come, it is fetched.
+func (l *Lanes) Need(key wire.BundleKey, items wire.Selection, holders roster.Set) *Bundle {
+	b := l.bundle(key)
+	b.Due, b.until = b.Due.With(items), max(b.until, l.height)
+	if b.Bundle == nil {
+		if b.search == nil {
+			b.search, l.missing = new(search), append(l.missing, b)
+		}
+		b.search.holders |= holders
+	}
+	return b
+}
+
+// fetch asks for each missing bundle: first one of its holders, after a pause two more, and after another the rest. It prefers
+// those who owe the fewest copies, so a liar that never answers is soon left alone.
+func (l *Lanes) fetch() {
+	t := l.term
+	l.missing = slices.DeleteFunc(l.missing, func(b *Bundle) bool { return b.search == nil })
+	var able roster.Set
+	for peer := range t.Live.Seats() {
+		if len(l.owed[peer]) < t.Owed {
+			able = able.With(peer)
+		}
+	}
+	for _, b := range l.missing {
+		s := b.search
+		candidates := s.holders & able &^ s.asked
+		if candidates == 0 || !t.Reached(s.next) {
+			continue
+		}
+		count := candidates.Len()
+		if s.asked.Len() < 2 {
+			count = min(count, s.asked.Len()+1)
+		}
+		for range count {
+			peer := l.leastOwing(candidates &^ s.asked)
+			if l.owed[peer] = append(l.owed[peer], b.key); len(l.owed[peer]) == t.Owed {
+				able = able.Without(peer)
+			}
+			s.asked, s.next = s.asked.With(peer), t.Now+t.FetchAfter
+			t.Counters.Fetches++
+			t.Send(world.One(peer), &wire.WantBundle{Key: b.key})
+		}
+	}
+}
+
+func (l *Lanes) leastOwing(among roster.Set) int {
+	peers := slices.Collect(among.Seats())
+	l.term.Dice.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return slices.MinFunc(peers, func(a, b int) int { return len(l.owed[a]) - len(l.owed[b]) })
+}
+
+// Copy takes a peer's reply. A copy gets no receipt.
+func (l *Lanes) Copy(from int, m *wire.Copy) {
+	l.owed[from] = slices.DeleteFunc(l.owed[from], func(key wire.BundleKey) bool { return key == m.Key })
+	switch b := l.bundles[m.Key]; {
+	case b == nil || b.search == nil:
+	case m.Bundle != nil && m.Bundle.Key() == m.Key:
+		l.arrive(b, m.Bundle)
+	case b.search.asked.Has(from):
+		b.search.next = 0
+	}
+}
+
+// Reconnected forgets what a peer has been asked for, since the request or the reply may have been lost.
+func (l *Lanes) Reconnected(peer int) {
+	l.owed[peer] = nil
+	for _, b := range l.missing {
+		if b.search != nil {
+			b.search.asked = b.search.asked.Without(peer)
+		}
+	}
+}
+
+// WantBundle queues a peer's request. An honest peer never awaits more than Owed, so any older ones are those that it has forgotten.
+func (l *Lanes) WantBundle(from int, m *wire.WantBundle) {
+	queue := slices.DeleteFunc(l.wanted[from], func(key wire.BundleKey) bool { return key == m.Key })
+	l.wanted[from] = append(queue[max(len(queue)+1-l.term.Owed, 0):], m.Key)
+}
+
+func (l *Lanes) serveCopies() {
+	for peer := range int(l.term.Size) {
+		for len(l.wanted[peer]) > 0 && l.term.MayHelp(peer) {
+			reply, bytes := &wire.Copy{Key: l.wanted[peer][0]}, len(wire.BundleKey{}.ID)
+			if b := l.bundles[reply.Key]; b != nil && b.Bundle != nil {
+				reply.Bundle, bytes = b.Bundle, b.Cost()
+			}
+			l.wanted[peer] = l.wanted[peer][1:]
+			l.term.Help(peer, reply, bytes)
+		}
+	}
+}

@@ -1,0 +1,340 @@
+// Package lanes carries each seat's bundles to this operator, and this operator's receipts to the log.
+//
+// Each seat has a lane for claims and one for updates, at the rates that the roster sets. A bundle waits in its lane's queue,
+// is checked and stored, and gets one receipt, with a bit for each item that is good. So whatever a seat sends beyond its rate
+// delays only that seat. Receipts leave in numbered reports.
+package lanes
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A Class is what a lane carries. The two are kept apart so that a landrush cannot hold up the owners of names.
+type Class int
+
+const (
+	Claims Class = iota
+	Updates
+	Classes // how many there are
+)
+
+// Rate returns the cost that a lane of this class carries in a second.
+func (c Class) Rate(rules roster.Rules) int {
+	if c == Claims {
+		return rules.ClaimBytes
+	}
+	return rules.UpdateBytes
+}
+
+// A Bundle is what an operator knows of one. Receipts can come before the bundle that they name.
+type Bundle struct {
+	*wire.Bundle // nil until it has come
+
+	// Prompt is set if the bundle came from its seat and found only a short queue. A seat that overruns its lane can put off
+	// its receipts for as long as it likes, so a desk relies on no other bundle.
+	Prompt bool
+	// Assured holds the items that nine have been heard to mark good, and Due those for which the log says so.
+	Assured, Due wire.Selection
+	// ReceiptDecided is when this operator's own receipt was, or 0.
+	ReceiptDecided time.Duration
+
+	key    wire.BundleKey
+	until  uint64 // the height of the last block that may need it
+	queued bool
+
+	heard         roster.Set // whose receipts
+	goods, firsts []wire.Selection
+	announced     wire.Selection // the items that have been handed on as having nine firsts
+
+	own    *promise // nil before this operator has checked the bundle, and after the log has no more use for its receipt
+	search *search  // while it is due and missing
+
+	unwrap sync.Once
+	shares []seal.Share
+	good   wire.Selection
+}
+
+// A promise is this operator's receipt, for as long as the log may count it. Until then the operator must keep the bundle and
+// its marks, through any restart.
+type promise struct {
+	good   wire.Selection
+	frame  uint64 // that holds the bundle
+	report uint64 // that holds the receipt, or unreported
+}
+
+const unreported = math.MaxUint64
+
+// Class returns that of a bundle that has come.
+func (b *Bundle) Class() Class {
+	if len(b.Updates) > 0 {
+		return Updates
+	}
+	return Claims
+}
+
+// Shares returns this operator's share of each envelope. The first call is slow. It is safe for concurrent use.
+func (b *Bundle) Shares(opener *seal.Opener) []seal.Share {
+	b.unwrap.Do(func() {
+		b.shares = make([]seal.Share, len(b.Envelopes))
+		for i, e := range b.Envelopes {
+			var good bool
+			if b.shares[i], good = opener.Share(e); good {
+				b.good.Add(i)
+			}
+		}
+	})
+	return b.shares
+}
+
+// Carried reports whether nine have stored the bundle, or the log has taken all of it.
+func (b *Bundle) Carried(size roster.Size) bool { return b.heard.Len() >= size.Quorum() || b.allDue() }
+
+func (b *Bundle) allDue() bool { return b.Due == wire.All(b.key.Count) }
+
+// An Item is one envelope or update of a bundle.
+type Item struct {
+	Bundle *Bundle
+	Index  int
+}
+
+// A Marker judges the updates of a bundle, and makes what it says of them durable.
+type Marker interface {
+	Mark(b *Bundle, then func(good, first wire.Selection))
+}
+
+// Lanes holds every seat's lanes, and the bundles that came by them, for one term.
+type Lanes struct {
+	// Arrived and Dropped gather the bundles that have come and gone. Firsts gathers the updates that nine have marked first,
+	// and this operator good. The node takes all three away.
+	Arrived, Dropped []*Bundle
+	Firsts           []Item
+
+	term   *world.Term
+	signer *signer.Signer
+	opener *seal.Opener
+	marker Marker
+
+	lanes   [roster.MaxSeats][Classes]lane
+	bundles map[wire.BundleKey]*Bundle
+	all     []*Bundle // the same, oldest first
+	height  uint64    // of the log
+
+	reports
+	copies
+}
+
+type lane struct {
+	queue   []*Bundle
+	waiting time.Duration // the lane's time that the queue will take
+	pace    world.Pace
+	busy    bool // a bundle is being checked
+}
+
+// New returns the lanes as of a checkpoint, at which the log had this height and so many of the operator's reports. It takes
+// back the bundles and receipts in these frames.
+func New(t *world.Term, s *signer.Signer, opener *seal.Opener, marker Marker, height, reported uint64, frames []*signer.Frame) *Lanes {
+	l := &Lanes{term: t, signer: s, opener: opener, marker: marker, bundles: map[wire.BundleKey]*Bundle{}, height: height}
+	l.reports = reports{made: reported, decided: reported}
+	stored := map[*Bundle]uint64{}
+	for _, f := range frames {
+		for _, m := range f.Bundles {
+			b := l.bundle(m.Key())
+			stored[b] = f.Serial
+			l.arrive(b, m)
+		}
+		if f.Report != nil {
+			l.recall(f.Report, stored)
+		}
+	}
+	for _, b := range l.all {
+		if b.own == nil {
+			l.enqueue(b)
+		}
+	}
+	return l
+}
+
+// bundle returns what is known of a bundle, which may be nothing yet.
+func (l *Lanes) bundle(key wire.BundleKey) *Bundle {
+	b := l.bundles[key]
+	if b == nil {
+		b = &Bundle{key: key, until: l.height + 1}
+		l.bundles[key], l.all = b, append(l.all, b)
+	}
+	return b
+}
+
+// Time returns how much of its lane's time a bundle of some cost takes.
+func (l *Lanes) Time(class Class, cost int) time.Duration {
+	return max(world.TimeFor(cost, class.Rate(l.term.Roster.Rules)), l.term.BundleEvery)
+}
+
+// Publish sends a bundle of this seat's own to all.
+func (l *Lanes) Publish(envelopes []seal.Envelope, updates []*record.Record) *Bundle {
+	t := l.term
+	m := &wire.Bundle{Epoch: t.Epoch, Seat: t.Self, Number: uint64(t.Dice.Uint32()), Envelopes: envelopes, Updates: updates}
+	t.Send(t.Live, m)
+	t.Counters.Bundled += uint64(m.Len())
+	b := l.bundle(m.Key())
+	l.arrive(b, m)
+	l.enqueue(b)
+	return b
+}
+
+// Receive takes a bundle from its seat. It is kept at once, though its receipt may have to wait: the fold may need the bundle,
+// and the receipt may be waiting for the fold.
+func (l *Lanes) Receive(from int, m *wire.Bundle) {
+	t := l.term
+	if m.Seat != from || m.Epoch != t.Epoch {
+		return
+	}
+	b := l.bundles[m.Key()]
+	if b != nil && (b.queued || b.heard.Has(t.Self) || b.own != nil) {
+		return
+	}
+	room := l.lanes[from][(&Bundle{Bundle: m}).Class()].waiting < t.LaneQueue
+	if !room {
+		t.Counters.Overruns++
+		if t.Missed = t.Missed.With(from); b == nil || b.search == nil {
+			return
+		}
+	}
+	b = l.bundle(m.Key())
+	if l.arrive(b, m); room && !b.allDue() {
+		l.enqueue(b)
+	}
+}
+
+func (l *Lanes) arrive(b *Bundle, m *wire.Bundle) {
+	if b.Bundle == nil {
+		b.Bundle, b.search, l.Arrived = m, nil, append(l.Arrived, b)
+	}
+}
+
+func (l *Lanes) enqueue(b *Bundle) {
+	lane := &l.lanes[b.Seat][b.Class()]
+	b.queued, b.Prompt = true, lane.waiting <= l.term.LaneQueue/2
+	lane.queue, lane.waiting = append(lane.queue, b), lane.waiting+l.Time(b.Class(), b.Cost())
+}
+
+// Tick does what is due. Behind is how many items are due and not yet under a certified checkpoint.
+func (l *Lanes) Tick(behind int) {
+	t := l.term
+	// Receipts stop while the log or the fold is behind. That takes away the seats' room, and so they refuse new writes.
+	undecided := int(l.made - l.reports.decided)
+	open := [Classes]bool{
+		Claims:  undecided < t.UndecidedReports && behind < t.Behind,
+		Updates: undecided < t.UpdateGrace*t.UndecidedReports && behind < t.UpdateGrace*t.Behind,
+	}
+	for seat := range int(t.Size) {
+		for class := range Classes {
+			l.serve(&l.lanes[seat][class], open[class] && len(l.receipts) < wire.MaxReceipts)
+		}
+	}
+	l.fetch()
+	l.serveCopies()
+}
+
+// serve checks the next bundle of a lane. One that the log has taken whole meanwhile needs no receipt, so an operator that is
+// slower than the rest does not fall ever further behind.
+func (l *Lanes) serve(lane *lane, open bool) {
+	for len(lane.queue) > 0 && !lane.busy {
+		b := lane.queue[0]
+		if !b.allDue() && !(open && l.term.Reached(lane.pace.Next(l.term.LaneQueue/2))) {
+			return
+		}
+		takes := l.Time(b.Class(), b.Cost())
+		lane.queue[0], lane.queue, lane.waiting = nil, lane.queue[1:], lane.waiting-takes
+		if b.allDue() {
+			b.queued = false
+			continue
+		}
+		lane.busy = true
+		lane.pace.Spend(l.term.Now, takes)
+		l.check(b, func(good, first wire.Selection) {
+			lane.busy, b.queued = false, false
+			l.promise(b, good, first)
+		})
+	}
+}
+
+func (l *Lanes) check(b *Bundle, then func(good, first wire.Selection)) {
+	if b.Class() == Updates {
+		l.marker.Mark(b, then)
+		return
+	}
+	l.term.Background(func() error { b.Shares(l.opener); return nil }, func() { then(b.good, wire.Selection{}) })
+}
+
+// promise stores a bundle, and queues its receipt for the next report.
+func (l *Lanes) promise(b *Bundle, good, first wire.Selection) {
+	note := l.signer.Note()
+	note.Bundles = append(note.Bundles, b.Bundle)
+	b.own = &promise{good: good, frame: note.Serial, report: unreported}
+	l.receipts = append(l.receipts, wire.Receipt{Bundle: b.key, Good: good, First: first})
+	l.announceFirsts(b)
+}
+
+// Waiting returns the cost of a seat's bundles that wait for this operator's receipt.
+func (l *Lanes) Waiting(seat int) (cost int) {
+	for class := range Classes {
+		cost += world.AmountIn(l.lanes[seat][class].waiting, class.Rate(l.term.Roster.Rules))
+	}
+	return cost
+}
+
+// Recap sends a peer again those of this seat's bundles that it has not been heard to have, and that are not all due.
+func (l *Lanes) Recap(peer int) {
+	for _, b := range l.all {
+		if b.Bundle != nil && b.Seat == l.term.Self && !b.heard.Has(peer) && !b.allDue() {
+			l.term.Help(peer, b.Bundle, b.Cost())
+		}
+	}
+}
+
+// Land takes a certified checkpoint, at which the log had so many of this operator's reports, and still counted its receipts
+// for the bundles that counted picks. The operator is free of its other receipts in those reports. It forgets the bundles that
+// no block above the height of horizon needs, and returns the first frame that it must keep.
+func (l *Lanes) Land(reported uint64, counted func(wire.BundleKey) bool, horizon uint64) (floor uint64) {
+	floor = l.signer.Note().Serial
+	l.all = slices.DeleteFunc(l.all, func(b *Bundle) bool {
+		if b.own != nil && b.own.report < reported && !counted(b.key) {
+			b.own = nil
+		}
+		if b.own != nil {
+			floor = min(floor, b.own.frame)
+		}
+		if b.own != nil || b.queued || b.until > horizon {
+			return false
+		}
+		if delete(l.bundles, b.key); b.Bundle != nil {
+			l.Dropped = append(l.Dropped, b)
+		}
+		return true
+	})
+	return floor
+}
+
+// Promised yields the digest of each update for which the log may still count a good bit of this operator's.
+func (l *Lanes) Promised(yield func(record.Digest) bool) {
+	for _, b := range l.all {
+		if b.own == nil || b.Class() != Updates {
+			continue
+		}
+		for i := range b.own.good.Indexes() {
+			if !yield(b.Updates[i].Digest()) {
+				return
+			}
+		}
+	}
+}

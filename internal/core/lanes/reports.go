@@ -1,0 +1,83 @@
+package lanes
+
+import (
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// reports holds what this operator has yet to report, and how far the log has got with what it has.
+type reports struct {
+	receipts []wire.Receipt
+	made     uint64 // how many reports it has made in this epoch
+	decided  uint64 // and how many of them are decided
+}
+
+// HasReceipts reports whether any are waiting for a report.
+func (l *Lanes) HasReceipts() bool { return len(l.receipts) > 0 }
+
+// Complete gives a report its number, and the receipts that are waiting.
+func (l *Lanes) Complete(r *wire.Report) {
+	count := min(len(l.receipts), wire.MaxReceipts)
+	r.Number, r.Receipts, l.receipts = l.made, l.receipts[:count:count], l.receipts[count:]
+	l.made++
+	for _, receipt := range r.Receipts {
+		l.bundles[receipt.Bundle].own.report = r.Number
+	}
+}
+
+// recall takes back one of the operator's own reports, after a restart. It is given the frame in which each bundle was found.
+func (l *Lanes) recall(r *wire.Report, stored map[*Bundle]uint64) {
+	l.made = max(l.made, r.Number+1)
+	for _, receipt := range r.Receipts {
+		if b := l.bundles[receipt.Bundle]; b != nil {
+			b.own = &promise{good: receipt.Good, frame: stored[b], report: r.Number}
+		}
+	}
+}
+
+// Hear takes a report that may not be decided yet. Nothing that follows from it is final: it frees room at the desk, and it
+// lets an update be endorsed early.
+func (l *Lanes) Hear(r *wire.Report) {
+	quorum := l.term.Size.Quorum()
+	for _, receipt := range r.Receipts {
+		b := l.bundle(receipt.Bundle)
+		if b.heard.Has(r.Seat()) {
+			continue
+		}
+		b.heard = b.heard.With(r.Seat())
+		if b.goods = append(b.goods, receipt.Good); len(b.goods) >= quorum {
+			b.Assured = wire.Common(b.goods, quorum)
+		}
+		if receipt.First != (wire.Selection{}) {
+			b.firsts = append(b.firsts, receipt.First)
+			l.announceFirsts(b)
+		}
+	}
+}
+
+func (l *Lanes) announceFirsts(b *Bundle) {
+	quorum := l.term.Size.Quorum()
+	if b.own == nil || len(b.firsts) < quorum || b.Class() != Updates {
+		return
+	}
+	for i := range wire.Common(b.firsts, quorum).Without(b.announced).Indexes() {
+		if b.own.good.Has(i) {
+			b.announced.Add(i)
+			l.Firsts = append(l.Firsts, Item{b, i})
+		}
+	}
+}
+
+// Decide takes the next block of the log.
+func (l *Lanes) Decide(block *wire.Block) {
+	l.height, l.reports.decided = block.Height, block.Next[l.term.Self]
+	for _, r := range block.Reports {
+		if r.Seat() != l.term.Self {
+			continue
+		}
+		for _, receipt := range r.Receipts {
+			if b := l.bundles[receipt.Bundle]; b != nil {
+				b.ReceiptDecided = l.term.Now
+			}
+		}
+	}
+}

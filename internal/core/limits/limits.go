@@ -1,0 +1,121 @@
+// Package limits holds every timer and limit of the core. None of them bears on safety, and none adapts to load, except that
+// package order doubles Patience while the network is too slow for it.
+package limits
+
+import (
+	"errors"
+	"time"
+)
+
+// Limits are the core's timers and limits. The sizes of the lanes are not here but in the roster's rules.
+//
+// The fold reads TallyLife and OpenReceipts, so those two must be the same at every operator.
+type Limits struct {
+	// Patience, or T, is how long a report may wait to be decided, and a leader may be silent, before an operator complains.
+	// With four operators silent a report took up to 950 ms over world-wide links, so a shorter time deposes good leaders.
+	Patience time.Duration
+	// ForgiveAfter is how long one view must last to take back one earlier change of view, and so one doubling of Patience.
+	ForgiveAfter time.Duration
+	// BackupAfter, or S, is how long a seat relies on a peer's bundle, counted from when its own receipt for that bundle was
+	// decided. It covers the receipt of the farthest operator, with one lost packet on its way.
+	BackupAfter time.Duration
+	// FetchAfter, or F, is how long an operator waits for what it has asked a peer for, before it asks others. It is the longest
+	// round trip on earth.
+	FetchAfter time.Duration
+	// ResumeAfter is how long an operator tries to fold its own way to a checkpoint that is already certified, before it fetches
+	// the result instead. After a restart at full load, it takes about half of that to fetch the bundles.
+	ResumeAfter time.Duration
+	// TickAfter is the pause from the end of one checkpoint to asking for the next. It bounds how much work a checkpoint is.
+	TickAfter time.Duration
+	// RequestLife is how long a seat holds a client's write or watch that has no outcome.
+	RequestLife time.Duration
+
+	// BatchEvery is the least time between two batches, each of which costs an fsync here and a verification at every peer. A
+	// claim waits for four batches, so it is late by twice this on average.
+	BatchEvery time.Duration
+	// ReportEvery is the least time between two reports. The leader sends each report to all, so this sets its upload.
+	ReportEvery time.Duration
+	// BlockEvery is the least time between two blocks.
+	BlockEvery time.Duration
+	// BundleEvery is the least that a bundle takes of its lane's time, however small it is. Each costs 13 receipts in the log.
+	BundleEvery time.Duration
+	// PulseEvery is the time between two pulses. Several must fit in Patience, since they are how a leader is heard from.
+	PulseEvery time.Duration
+
+	// Room is how much of its lane's time a seat may have promised to writes that nine operators have yet to store. It is the
+	// longest that a write queues at a desk, since the seat refuses whatever has no room.
+	Room time.Duration
+	// Places is how much of its lane's time a seat may have taken in writes and not answered.
+	Places time.Duration
+	// LaneQueue is how much of a lane's time may wait for this operator's receipts. Half of it may be used up in one burst.
+	LaneQueue time.Duration
+	// Watches bounds the slots for whose outcomes mirrors are waiting.
+	Watches int
+
+	// UndecidedReports is how many of its own reports may be undecided before an operator gives no more receipts for claims. It
+	// is a little more than are made in Patience.
+	UndecidedReports int
+	// UpdateGrace is how many times as long an operator goes on giving receipts for updates, so that those outlast a change of
+	// leader. For as many times Patience, it goes on marking a lane's updates first while none of them settles.
+	UpdateGrace int
+	// Behind is how many items may be due and not yet under a certified checkpoint, before an operator gives no more receipts
+	// for claims. It is three seconds of a landrush.
+	Behind int
+	// ReportBytes is the rate at which a seat's reports are heard, by their Size. It is twice what 13 full lanes need.
+	ReportBytes int
+	// InFlight is how many blocks a leader may have proposed beyond the last that is decided.
+	InFlight int
+
+	// TallyLife is the number of checkpoints after which a tally of receipts lapses, and its bundle can be forgotten. It must
+	// outlast LaneQueue and a change of leader. A complaint lapses within as many.
+	TallyLife uint64
+	// OpenReceipts is how many receipts one voter may have in the open tallies of one lane. An honest lane has 100 bundles a
+	// second, so this covers TallyLife even when checkpoints are slow.
+	OpenReceipts int
+	// Kept is how many checkpoints' worth of blocks, bundles and shares an operator keeps for peers that are behind.
+	Kept int
+
+	// Owed is how many copies of bundles an operator may be awaiting from one peer.
+	Owed int
+	// HelpBytes is the rate at which an operator sends one peer what that peer has missed. It lets five operators supply the
+	// bundles that four liars keep from the rest.
+	HelpBytes int
+	// AheadBytes is how much an operator holds of one peer's shares and endorsements for blocks that it has yet to fold.
+	AheadBytes int
+}
+
+// Default returns the limits with which operators run.
+func Default() Limits {
+	const ms = time.Millisecond
+	return Limits{
+		Patience: 1200 * ms, ForgiveAfter: 10 * time.Second, BackupAfter: 700 * ms, FetchAfter: 300 * ms,
+		ResumeAfter: 3 * time.Second, TickAfter: 500 * ms, RequestLife: 15 * time.Second,
+		BatchEvery: 8 * ms, ReportEvery: 16 * ms, BlockEvery: 16 * ms, BundleEvery: 20 * ms, PulseEvery: 200 * ms,
+		Room: 500 * ms, Places: 10 * time.Second, LaneQueue: 2 * time.Second, Watches: 1 << 16,
+		UndecidedReports: 96, UpdateGrace: 5, Behind: 60_000, ReportBytes: 400_000, InFlight: 128,
+		TallyLife: 10, OpenReceipts: 2000, Kept: 4,
+		Owed: 16, HelpBytes: 4 << 20, AheadBytes: 8 << 20,
+	}
+}
+
+// Check reports the first way in which the limits would work against each other.
+func (l *Limits) Check() error {
+	switch {
+	case min(l.BatchEvery, l.ReportEvery, l.BlockEvery, l.BundleEvery, l.PulseEvery, l.FetchAfter, l.TickAfter, l.Room, l.ForgiveAfter) <= 0,
+		min(l.Watches, l.UndecidedReports, l.UpdateGrace, l.Behind, l.ReportBytes, l.InFlight, l.OpenReceipts, l.Owed, l.HelpBytes, l.AheadBytes) <= 0:
+		return errors.New("every timer and limit must be above 0")
+	case l.Patience < 3*l.PulseEvery:
+		return errors.New("a leader would be blamed for one late pulse")
+	case l.BackupAfter < l.FetchAfter:
+		return errors.New("a seat would bundle a write again before its peers could have answered")
+	case l.ResumeAfter < l.Patience:
+		return errors.New("an operator would give up on folding during a change of leader")
+	case l.LaneQueue < 2*l.Room || l.Places < l.Room:
+		return errors.New("a seat would take more writes than its peers' queues, or its own desk, can hold")
+	case time.Duration(l.TallyLife)*l.TickAfter < l.LaneQueue+l.Patience:
+		return errors.New("a tally could lapse before an honest operator's receipt is decided")
+	case l.Kept < 2:
+		return errors.New("peers would forget what follows a checkpoint before an operator could resume from it")
+	}
+	return nil
+}

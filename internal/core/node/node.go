@@ -1,0 +1,246 @@
+// Package node is one operator of one shard, without sockets, clocks or goroutines. It takes messages and the time, and acts
+// through a world.Env, so the simulator runs exactly the code that production does.
+//
+// A write passes through the parts in this order, and the node carries the results of each part to the next:
+//
+//	desk ─▶ lanes ─▶ order ─▶ fold ─▶ desk
+//	          └────▶ early ──────────▶ desk
+//
+// All but the desk are made afresh for each term: see term.go. resume.go has how an operator gets to the start of one, and
+// receive.go what it does with a peer's message.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/limits"
+	"github.com/ark-registry/ark/internal/core/peers"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// Config says which operator a Node is.
+type Config struct {
+	Verifier *cert.Verifier
+	Key      record.PrivateKey
+	Shard    int
+	FS       disk.FS
+	Ledger   *ledger.Ledger
+	Log      *slog.Logger
+	Limits   limits.Limits
+	// Seed must be secret, and different at every start.
+	Seed [32]byte
+	// SegmentBytes is the size of the write-ahead log's files, or 0 for the usual one. The simulator's logs would never fill that.
+	SegmentBytes int64
+}
+
+// ErrNoSeat means that no roster which the operator knows has its key.
+var ErrNoSeat = errors.New("this key is not in the roster")
+
+// A Node is one operator of one shard. Its methods must be called one at a time, except those that say otherwise.
+type Node struct {
+	cfg    Config
+	world  *world.World
+	signer *signer.Signer
+	peers  *peers.Peers
+	desk   *desk.Desk
+
+	term   *term                         // nil while the operator takes no part
+	roster atomic.Pointer[roster.Roster] // that term's
+	resumption
+
+	nextBatch time.Duration
+	// What is on disk: the newest roster, and how many cases of evidence.
+	savedRoster uint64
+	savedCases  int
+	saving      bool
+}
+
+// Open reads the operator's memory from cfg.FS. Call members.LoadRosters first.
+func Open(cfg Config, env world.Env) (*Node, error) {
+	self, seatedBy, err := seatOf(cfg.Verifier, cfg.Key.Public())
+	if err = errors.Join(err, cfg.Limits.Check()); err != nil {
+		return nil, err
+	}
+	if seatedBy.Operators[self].SealingKey != roster.SealingKeyOf(cfg.Key) {
+		return nil, fmt.Errorf("the roster lists a sealing key for seat %d that does not go with this key", self)
+	}
+	evidence, err := members.LoadEvidence(cfg.FS, cfg.Verifier)
+	if err != nil {
+		return nil, err
+	}
+	w := &world.World{
+		Limits: cfg.Limits, Self: self, Shard: cfg.Shard, Size: cfg.Verifier.Size(),
+		Verifier: cfg.Verifier, Ledger: cfg.Ledger, Log: cfg.Log, Dice: rand.New(rand.NewChaCha8(cfg.Seed)),
+	}
+	w.Attach(env)
+	n := &Node{cfg: cfg, world: w, desk: desk.New(w), savedCases: len(evidence)}
+	if n.signer, n.frames, err = signer.Open(w, cfg.Key, cfg.FS, cfg.SegmentBytes); err != nil {
+		return nil, err
+	}
+	var headers []*cert.Header
+	if len(n.frames) > 0 {
+		headers = n.frames[len(n.frames)-1].Headers
+	}
+	n.peers = peers.New(w, headers, evidence)
+	n.start(seatedBy.Version())
+	return n, nil
+}
+
+// seatOf returns a key's seat, and the newest roster that gives it one.
+func seatOf(v *cert.Verifier, key record.PublicKey) (int, *roster.Roster, error) {
+	for version := v.Roster().Version(); version > 0; version-- {
+		if seat, seated := v.RosterAt(version).Seat(key); seated {
+			return seat, v.RosterAt(version), nil
+		}
+	}
+	return 0, nil, ErrNoSeat
+}
+
+// Close releases the files. No work that was handed to Env.Go may be running.
+func (n *Node) Close() error { return n.signer.Close() }
+
+// Seat returns the operator's seat. It is safe for concurrent use.
+func (n *Node) Seat() int { return n.world.Self }
+
+// Roster returns the one whose keys the operator takes for its peers': that of its epoch, or between terms the newest. After a
+// change of roster, the old holder of a seat is needed until the epoch has ended. It is safe for concurrent use.
+func (n *Node) Roster() *roster.Roster {
+	if r := n.roster.Load(); r != nil {
+		return r
+	}
+	return n.world.Verifier.Roster()
+}
+
+// Err returns what stopped the Node, if anything has. That is nearly always a failure of storage.
+func (n *Node) Err() error { return n.world.Err() }
+
+// Statement signs the operator's word on a question, or returns nil if it may not. It is safe for concurrent use.
+func (n *Node) Statement(q *cert.Question) *cert.Statement { return n.signer.Statement(q) }
+
+// Submit takes a client's writes. The envelopes must have passed their Check.
+func (n *Node) Submit(c desk.Client, envelopes []seal.Envelope, updates []*record.Record) {
+	if n.world.Begin() {
+		n.desk.Submit(c, envelopes, updates, n.quorate())
+	}
+}
+
+// Watch sends a client the outcome of each slot, once it has one.
+func (n *Node) Watch(c desk.Client, slots []record.Slot) {
+	for i := 0; i < len(slots) && n.world.Begin(); i++ {
+		n.desk.Watch(c, slots[i])
+	}
+}
+
+// Peek sends a client the newest certified record of a name, with no proof that it is fresh.
+func (n *Node) Peek(c desk.Client, m *wire.Peek) {
+	if n.world.Begin() {
+		n.desk.Peek(c, m)
+	}
+}
+
+// Connected tells the Node that one of its connections to a peer has just been made, so that earlier messages may be lost.
+func (n *Node) Connected(peer int) {
+	if n.peers.Interrupt(world.One(peer)); n.term != nil {
+		n.term.lanes.Reconnected(peer)
+	}
+	if cases := n.peers.Evidence(); len(cases) > 0 {
+		n.world.Send(world.One(peer), &wire.Evidence{Cases: cases})
+	}
+}
+
+func (n *Node) present() roster.Set {
+	if n.term == nil {
+		return n.peers.Present()
+	}
+	return n.peers.Present().With(n.world.Self)
+}
+
+func (n *Node) quorate() bool { return n.present().Len() >= n.world.Size.Quorum() }
+
+// Tick does what is due, and returns when it must be called again if nothing else happens.
+func (n *Node) Tick() (wake time.Duration) {
+	if !n.world.Begin() {
+		return world.Never
+	}
+	n.resume()
+	if n.term != nil {
+		n.advance(n.term)
+	} else {
+		n.desk.Tick()
+	}
+	n.save()
+	n.write()
+	n.peers.SendPulses(n.pulse)
+	return n.world.Wake()
+}
+
+// write stores the next frame, and then sends what it says, if there is anything and it is time.
+func (n *Node) write() {
+	w, t := n.world, n.term
+	if n.signer.Busy() || !w.Reached(n.nextBatch) {
+		return
+	}
+	var report *wire.Report
+	if t != nil {
+		report, n.signer.Decided = t.report(), t.log.Height()
+	}
+	if report == nil && !n.signer.Pending() {
+		return
+	}
+	n.nextBatch = w.Now + w.BatchEvery
+	n.signer.Write(report, n.peers.Headers(), func(f *signer.Frame) {
+		if f.Batch != nil {
+			w.Counters.Batches++
+		}
+		if f.Batch != nil && t != nil && !t.Over {
+			t.Send(t.Live, &wire.Batch{Batch: f.Batch})
+			if f.Report != nil {
+				t.Send(t.Live, &wire.Reports{Reports: []*wire.Report{f.Report}})
+			}
+			t.hearOwn(f)
+		}
+	})
+}
+
+// save stores the rosters and the evidence, whenever there is more of either. Both could be had again from the peers, so
+// nothing waits for this.
+func (n *Node) save() {
+	for _, e := range world.Take(&n.world.Accusations) {
+		n.peers.Convict(e)
+	}
+	v, cases := n.world.Verifier, n.peers.Evidence()
+	version := v.Roster().Version()
+	if n.saving || version == max(n.savedRoster, 1) && len(cases) == n.savedCases {
+		return
+	}
+	n.saving = true
+	n.world.Background(func() error {
+		return errors.Join(members.SaveRosters(n.cfg.FS, v.Changes(0)), members.SaveEvidence(n.cfg.FS, cases))
+	}, func() { n.saving, n.savedRoster, n.savedCases = false, version, len(cases) })
+}
+
+func (n *Node) pulse() wire.Pulse {
+	p := wire.Pulse{Remembers: !n.signer.Lost, Live: n.term != nil, Roster: n.world.Verifier.Roster().Version(), Rejoin: n.rejoin}
+	if k := n.world.Ledger.Checkpoint(); k != nil {
+		p.Checkpoint = k.Number + 1
+	}
+	if t := n.term; t != nil {
+		p.Epoch, p.Settled, p.Decided = t.Epoch, t.landed[len(t.landed)-1].Height, t.log.Height()
+	}
+	return p
+}

@@ -1,0 +1,224 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// ErrStale is what Verify returns for a message that an honest peer may have sent, but that this operator cannot use: it is
+// under a roster that the operator does not know yet, or from before a rescue. Any other error shows that the sender lies.
+var ErrStale = errors.New("the message is of another roster")
+
+// Verify checks all of a peer's message that can be checked without the node's state, which is above all its signatures. Only
+// a message that has passed may be given to Receive. It is safe for concurrent use, and should be called beside the core.
+func (n *Node) Verify(m wire.Message) error {
+	err := n.verify(m)
+	if errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired) {
+		return fmt.Errorf("%w: %w", ErrStale, err)
+	}
+	return err
+}
+
+func (n *Node) verify(m wire.Message) error {
+	v := n.world.Verifier
+	switch m := m.(type) {
+	case *wire.Batch:
+		return inEpoch(v.Batch(m.Batch))
+	case *wire.Pulse:
+		return each(m.Headers, func(h *cert.Header) error {
+			if err := v.Header(h); !errors.Is(err, cert.ErrRetired) {
+				return err
+			}
+			return nil
+		})
+	case *wire.Reports:
+		return each(m.Reports, n.verifyReport)
+	case *wire.Proposal:
+		m.Block.Digest()
+		return errors.Join(each(m.Block.Reports, n.verifyReport), each(m.Opening, n.verifyLeave))
+	case *wire.NewView:
+		return n.verifyQuorum(m.Complaints)
+	case *wire.Leave:
+		return n.verifyLeave(m)
+	case *wire.Blocks:
+		for _, b := range m.Blocks {
+			b.Digest()
+		}
+		return n.verifyQuorum(m.Decision)
+	case *wire.Bundle:
+		return n.verifyBundle(m)
+	case *wire.Copy:
+		return n.verifyBundle(m.Bundle)
+	case *wire.Checkpoint:
+		return n.verifyCheckpoint(m.Certified)
+	case *wire.Snapshot:
+		return n.verifyCheckpoint(m.Checkpoint)
+	case *wire.Rosters:
+		return v.Follow(m.Changes...)
+	case *wire.Evidence:
+		return each(m.Cases, v.Evidence)
+	}
+	return nil
+}
+
+// each returns the first error that check finds in a list.
+func each[T any](list []T, check func(T) error) error {
+	for _, element := range list {
+		if err := check(element); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inEpoch lets a key that has left the roster pass. It still counts until its epoch ends, and Receive takes nothing from another.
+func inEpoch(err error) error {
+	if errors.Is(err, cert.ErrRetired) && !errors.Is(err, cert.ErrRescued) {
+		return nil
+	}
+	return err
+}
+
+func (n *Node) verifyReport(r *wire.Report) error {
+	return inEpoch(n.world.Verifier.Signed(&cert.Signed{Entry: r.Entry(), Member: r.Member}))
+}
+
+func (n *Node) verifyLeave(m *wire.Leave) error {
+	return errors.Join(inEpoch(n.world.Verifier.Signed(&cert.Signed{Entry: m.Entry(), Member: m.Member})), n.verifyQuorum(m.Lock))
+}
+
+func (n *Node) verifyQuorum(q *cert.Quorum) error {
+	if q == nil {
+		return nil
+	}
+	return inEpoch(n.world.Verifier.Quorum(q, n.world.Shard))
+}
+
+func (n *Node) verifyBundle(b *wire.Bundle) error {
+	if b == nil {
+		return nil
+	}
+	for _, e := range b.Envelopes {
+		if err := e.Check(n.world.Size); err != nil {
+			return err
+		}
+	}
+	b.Key()
+	return nil
+}
+
+// verifyCheckpoint accepts one whose signers have left the roster, as those of an epoch's last may have, provided that five of
+// them are still seated. Nobody guards a retired key, but one of any five that are seated is honest.
+func (n *Node) verifyCheckpoint(k *cert.CertifiedCheckpoint) error {
+	v := n.world.Verifier
+	err := v.Checkpoint(k, n.world.Shard)
+	if err == nil || inEpoch(err) != nil {
+		return err
+	}
+	seated := 0
+	for _, m := range k.Certificate.Members {
+		if !v.Unseated(m.Header) {
+			seated++
+		}
+	}
+	if seated < v.Size().OneHonest() {
+		return err
+	}
+	return nil
+}
+
+// Receive takes a message that has passed Verify, from the holder of a seat in the node's Roster. Any message may come twice.
+func (n *Node) Receive(from int, m wire.Message) {
+	w := n.world
+	if !w.Begin() || from == w.Self {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Pulse:
+		n.hearPulse(from, m)
+	case *wire.Batch:
+		if n.sight(m.Header); n.term != nil && m.Header.Seat == from && n.term.Owns(m.Header) {
+			n.term.hear(m.Batch)
+		}
+	case *wire.Checkpoint:
+		n.showCheckpoint(m.Certified)
+	case *wire.WantSnapshot:
+		if n.snapshot != nil && w.MayHelp(from) {
+			w.Help(from, n.snapshot, certifiedBytes+len(n.snapshot.Fold))
+		}
+	case *wire.Snapshot:
+		n.showCheckpoint(m.Checkpoint)
+		n.fetch(m)
+	case *wire.Evidence:
+		w.Accusations = append(w.Accusations, m.Cases...)
+	default:
+		if n.term != nil {
+			n.term.receive(from, m)
+		}
+	}
+}
+
+func (t *term) receive(from int, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Reports:
+		t.log.Report(from, m.Reports...)
+	case *wire.Proposal:
+		t.log.Propose(from, m)
+	case *wire.NewView:
+		t.log.NewView(m.Complaints)
+	case *wire.Leave:
+		t.log.Leave(m)
+	case *wire.WantBlocks:
+		t.log.WantBlocks(from, m)
+	case *wire.Blocks:
+		t.log.Blocks(m)
+	case *wire.Bundle:
+		t.lanes.Receive(from, m)
+	case *wire.WantBundle:
+		t.lanes.WantBundle(from, m)
+	case *wire.Copy:
+		t.lanes.Copy(from, m)
+	case *wire.Shares:
+		t.fold.Shares(from, m)
+	}
+}
+
+func (n *Node) sight(h *cert.Header) {
+	switch {
+	case h.Shard != n.world.Shard:
+	case h.Seat == n.world.Self:
+		n.hearOwnHeader(h)
+	default:
+		n.peers.Sight(h)
+	}
+}
+
+func (n *Node) hearPulse(from int, p *wire.Pulse) {
+	news, interrupted := n.peers.Hear(from, p)
+	if !news {
+		return
+	}
+	for _, h := range p.Headers {
+		n.sight(h)
+	}
+	n.helpResume(from, p)
+	t := n.term
+	if t == nil {
+		return
+	}
+	if interrupted {
+		t.lanes.Reconnected(from)
+	}
+	if t.Live = t.Live.Without(from); t.joined(p) {
+		t.Live |= world.One(from)
+		t.log.Pulse(from, p.Decided)
+	}
+	if p.Rejoin != nil {
+		standing, checkpoints := t.fold.Epoch()
+		t.clerk.Rejoin(from, p.Rejoin, standing, checkpoints)
+	}
+}

@@ -1,0 +1,261 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// A resumption is how an operator gets to where it can begin a term. It needs three things:
+//
+//   - a recent checkpoint in its ledger, with the fold's state;
+//   - a seat in that epoch's roster;
+//   - to know that it remembers all that it has said in that epoch. An old disk looks like a good one, so at every start it
+//     waits until eight peers have shown the newest batch that they have seen of it. If it has forgotten anything, it signs
+//     nothing but a request to rejoin, until an epoch has begun that grants the request.
+type resumption struct {
+	snapshot *wire.Snapshot  // of the ledger's checkpoint, or nil
+	state    *fold.State     // the same, decoded, until a term begins from it
+	frames   []*signer.Frame // as they were found, until then
+	step     step
+
+	newest      *cert.CertifiedCheckpoint // that any peer has shown
+	behindSince time.Duration             // since when the ledger has stood still, short of that one
+	nextAsk     time.Duration
+
+	seatedBy  uint64        // the newest roster that gave the operator's key a seat, when it started
+	answered  time.Duration // when the eighth peer did
+	confirmed bool
+	nonce     [16]byte
+	rejoin    *wire.Rejoin
+	retired   bool
+}
+
+type step uint8
+
+const (
+	resting  step = iota
+	fetching      // a checkpoint's pages
+	stale         // the frames must be read again
+	rereading
+)
+
+// start finds the fold's state at the ledger's checkpoint among the frames.
+func (n *Node) start(seatedBy uint64) {
+	n.seatedBy = seatedBy
+	if n.drawNonce(); n.signer.Lost {
+		n.world.Log.Warn("this operator has lost its memory, and will rejoin once it has caught up")
+	}
+	k := n.world.Ledger.Checkpoint()
+	if k == nil {
+		return
+	}
+	candidates := [][]byte{nil}
+	for _, f := range n.frames {
+		candidates = append(candidates, f.Snapshot)
+	}
+	for _, encoded := range candidates {
+		if state, err := fold.Restore(&k.Checkpoint, encoded, n.world.Verifier); err == nil {
+			n.snapshot, n.state = &wire.Snapshot{Checkpoint: k, Fold: encoded}, state
+			return
+		}
+	}
+}
+
+func (n *Node) drawNonce() {
+	binary.LittleEndian.PutUint64(n.nonce[:8], n.world.Dice.Uint64())
+	binary.LittleEndian.PutUint64(n.nonce[8:], n.world.Dice.Uint64())
+}
+
+// hearOwnHeader takes a verified header of this seat's from a peer, and checks that the operator remembers signing it.
+func (n *Node) hearOwnHeader(h *cert.Header) {
+	s := n.signer
+	if s.Lost || n.world.Verifier.Key(h) != n.cfg.Key.Public() {
+		return
+	}
+	forgotten := h.Compare(&cert.Header{Epoch: s.Epoch, Number: s.Batches}) > 0
+	for _, f := range n.frames { // A disk from a past that an earlier rollback undid may go further than what the peers hold.
+		forgotten = forgotten || f.Batch != nil && f.Batch.Header.Contradicts(h)
+	}
+	if forgotten {
+		n.loseMemory("the peers hold a batch of this operator's that its disk does not")
+	}
+}
+
+func (n *Node) loseMemory(why string) {
+	n.world.Log.Warn(why + "; it will rejoin once it has caught up")
+	if n.term != nil { // The state at its checkpoint has been used up, and its fold may be about to change the ledger.
+		n.snapshot = nil
+	}
+	n.end()
+	n.signer.Forget()
+	n.frames = nil
+	n.drawNonce()
+}
+
+// showCheckpoint takes a verified checkpoint from a peer.
+func (n *Node) showCheckpoint(k *cert.CertifiedCheckpoint) {
+	if n.newest == nil || k.Number > n.newest.Number {
+		n.newest = k
+	}
+	if n.term != nil && k.Certificate != nil {
+		n.term.fold.Shown(k)
+	}
+}
+
+// lag returns by how many checkpoints the operator is known to be behind. One that has no state to go on from is far behind.
+func (n *Node) lag() uint64 {
+	switch {
+	case n.snapshot == nil || n.snapshot.Checkpoint.Number < n.signer.Checkpoint:
+		return uint64(n.world.Kept) + 1
+	case n.newest == nil:
+		return 0
+	}
+	return max(n.newest.Number, n.snapshot.Checkpoint.Number) - n.snapshot.Checkpoint.Number
+}
+
+// wantsSnapshot reports whether the operator should fetch a later checkpoint, rather than fold its way there. Its peers keep
+// what that takes for only a few checkpoints, and not beyond the end of an epoch.
+func (n *Node) wantsSnapshot() bool {
+	w, lag := n.world, n.lag()
+	if lag == 0 {
+		n.behindSince = 0
+		return false
+	}
+	if n.behindSince == 0 {
+		n.behindSince = w.Now
+	}
+	return n.step == resting && !n.retired && (n.term == nil || lag > uint64(w.Kept) || w.Reached(n.behindSince+w.ResumeAfter))
+}
+
+// resume takes the operator a step towards a term, or out of one in which it has fallen too far behind.
+func (n *Node) resume() {
+	w := n.world
+	if !n.signer.Lost && n.signer.Roster != 0 && n.signer.Roster < w.Verifier.LastRescue() {
+		n.loseMemory("the registry has been rescued without this operator")
+	}
+	if n.step == stale && n.signer.Reread(func(frames []*signer.Frame) { n.frames, n.step = frames, resting }) {
+		n.step = rereading
+	}
+	if n.term == nil && n.step == resting && n.lag() <= uint64(w.Kept) {
+		n.join()
+	}
+	if n.wantsSnapshot() && w.Reached(n.nextAsk) {
+		n.nextAsk = w.Now + w.FetchAfter
+		w.Send(w.Draw(1, n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > n.leastUseful() })), &wire.WantSnapshot{})
+	}
+}
+
+// leastUseful returns the number of the oldest checkpoint that is worth fetching. A liar could otherwise feed the operator one
+// old checkpoint after another.
+func (n *Node) leastUseful() uint64 {
+	least := n.signer.Checkpoint
+	if n.newest != nil { // The newest may be another by the time that a reply has come.
+		least = max(least, max(n.newest.Number, 1)-1)
+	}
+	if n.snapshot != nil {
+		return max(least, n.snapshot.Checkpoint.Number+1)
+	}
+	if k := n.world.Ledger.Checkpoint(); k != nil {
+		return max(least, k.Number)
+	}
+	return least
+}
+
+// fetch takes a snapshot whose checkpoint has been verified, and brings the ledger there. The state is stored first, so that
+// the ledger is never at a checkpoint from which the operator cannot go on.
+func (n *Node) fetch(m *wire.Snapshot) {
+	w, k := n.world, m.Checkpoint
+	if w.Filing > 0 || !n.wantsSnapshot() || k.Number < n.leastUseful() {
+		return
+	}
+	state, err := fold.Restore(&k.Checkpoint, m.Fold, w.Verifier)
+	if err != nil {
+		return
+	}
+	w.Log.Info("fetching a checkpoint to resume from", "checkpoint", k.Number)
+	w.Counters.Resumptions++
+	after, note := resting, n.signer.Note()
+	if n.term != nil {
+		after = stale
+	}
+	n.end()
+	n.snapshot, n.state, n.step, note.Snapshot = nil, nil, fetching, m.Fold
+	n.signer.Sync(func() {
+		w.CatchUp(k, func() {
+			if n.step, n.behindSince = after, 0; w.Ledger.Checkpoint() != nil && w.Ledger.Checkpoint().Checkpoint == k.Checkpoint {
+				n.snapshot, n.state = m, state
+				n.desk.Land()
+			}
+			if n.snapshot != nil && (n.signer.Lost || n.signer.Epoch < state.Epoch.Number) {
+				n.signer.Trim(k.Number, note.Serial)
+			}
+		})
+	})
+}
+
+// join begins a term from the state at the ledger's checkpoint, if the operator may.
+func (n *Node) join() {
+	w, e := n.world, &n.state.Epoch
+	current := w.Verifier.RosterAt(e.Roster)
+	switch {
+	case current == nil || e.Roster < w.Verifier.LastRescue(): // Peers send the rosters and the checkpoint that it lacks.
+	case current.Operators[w.Self].Key != n.cfg.Key.Public():
+		if !n.retired && e.Roster > n.seatedBy {
+			w.Log.Info("this operator's seat has gone to another key, and its last epoch has ended")
+			n.retired = true
+		}
+	case current.Rules.Unicode != record.UnicodeVersion:
+		w.Fail(fmt.Errorf("%w: it has Unicode %s, and the roster demands %s", errUnicode, record.UnicodeVersion, current.Rules.Unicode))
+	case n.signer.Lost && !e.Grants(w.Self, n.nonce):
+		if n.rejoin == nil || n.rejoin.Epoch != e.Number || n.rejoin.Nonce != n.nonce {
+			n.rejoin = n.signer.Rejoin(e.Number, n.nonce)
+			n.peers.Interrupt(0)
+		}
+	case n.signer.Lost || n.confirm():
+		if n.signer.Lost {
+			w.Counters.Rejoinings++
+		}
+		state := n.state
+		n.state, n.rejoin, n.confirmed, n.behindSince = nil, nil, true, 0
+		n.begin(state, current)
+	}
+}
+
+var errUnicode = errors.New("this release would judge international names otherwise than its peers")
+
+// confirm reports whether enough peers have shown what they have seen of this operator. Once eight have, it gives the rest a
+// little longer, since each is one more chance to notice a disk that has been rolled back.
+func (n *Node) confirm() bool {
+	w := n.world
+	known := w.Verifier.Roster().Version()
+	answered := n.peers.Where(func(p *wire.Pulse) bool { return p.Remembers && p.Roster <= known }).Len()
+	if n.confirmed || answered < w.Size.Quorum()-1 {
+		return n.confirmed
+	}
+	if n.answered == 0 {
+		n.answered = w.Now
+	}
+	return answered == int(w.Size)-1 || w.Reached(n.answered+w.Patience)
+}
+
+// helpResume sends a peer what its pulse shows that it lacks: the newer rosters, and a checkpoint to aim for.
+func (n *Node) helpResume(peer int, p *wire.Pulse) {
+	w := n.world
+	if changes := w.Verifier.Changes(p.Roster); len(changes) > 0 && w.MayHelp(peer) {
+		w.Help(peer, &wire.Rosters{Changes: changes}, len(changes)*certifiedBytes)
+	}
+	if k := w.Ledger.Checkpoint(); k != nil && k.Number >= p.Checkpoint && w.MayHelp(peer) {
+		w.Help(peer, &wire.Checkpoint{Certified: k}, certifiedBytes)
+	}
+}
+
+// certifiedBytes is about the size of a checkpoint or a change of roster, with its certificate.
+const certifiedBytes = 4000

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// Status returns the operator's account of itself.
+func (n *Node) Status() wire.Status {
+	w := n.world
+	s := wire.Status{
+		State: wire.Starting, Roster: w.Verifier.Roster().Version(), Checkpoint: w.Ledger.Checkpoint(), Epoch: n.signer.Epoch,
+		Waiting: n.desk.Waiting(), Present: n.present(), Convicted: n.peers.Convicted(),
+	}
+	switch t := n.term; {
+	case t != nil:
+		s.State, s.View, s.Leader, s.Height = wire.Live, t.log.View(), t.log.Leader(), t.log.Height()
+		for seat := range int(w.Size) {
+			s.Lanes = append(s.Lanes, t.lanes.Waiting(seat))
+		}
+	case n.retired:
+		s.State = wire.Retired
+	case n.signer.Lost || n.step != resting:
+		s.State = wire.Recovering
+	}
+	return s
+}
+
+// Stats are what the operator has done since it started, and how its parts stand.
+type Stats struct {
+	world.Counters
+	Patience time.Duration // how long the leader may now keep a report waiting
+	Behind   int           // items that are due, and not yet under a certified checkpoint
+	Closing  bool          // the epoch is about to end
+	Lost     bool          // the operator has lost its memory, and has yet to rejoin
+}
+
+// Stats returns what the operator has done, and how it stands.
+func (n *Node) Stats() Stats {
+	s := Stats{Counters: n.world.Counters, Patience: n.world.Patience, Lost: n.signer.Lost}
+	if t := n.term; t != nil {
+		standing, _ := t.fold.Epoch()
+		s.Patience, s.Behind, s.Closing = t.log.Patience(), t.fold.Behind(), t.clerk.Closing(standing)
+	}
+	return s
+}
+
+// Evidence returns the evidence held, one case for each key. It must not be modified.
+func (n *Node) Evidence() []*cert.Evidence { return n.peers.Evidence() }
+
+// Outcomes returns the certificates of the records that wait for a checkpoint, if too few operators are present to make one.
+// They are worth storing, since a rescue may follow.
+func (n *Node) Outcomes() []*cert.Certified {
+	if n.term == nil || n.quorate() {
+		return nil
+	}
+	return append(n.term.fold.Certificates(), n.term.marks.Certificates()...)
+}

@@ -1,0 +1,255 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/ballot"
+	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/early"
+	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/order"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A term is the parts of an operator that takes part in an epoch.
+//
+// There is one way to begin a term: from the fold's state at the ledger's checkpoint, and the frames that the operator has
+// written in that epoch. So a restart, a leap over checkpoints that were missed, and a new epoch all run the same code.
+type term struct {
+	*world.Term
+	lanes *lanes.Lanes
+	log   *order.Log
+	fold  *fold.Fold
+	marks *early.Marks
+	clerk *epoch.Clerk
+
+	said       []said           // oldest first
+	landed     []order.Position // at the checkpoints that are kept, oldest first
+	nextReport time.Duration
+}
+
+// said is one of the operator's own batches, which it keeps for peers that have missed it.
+type said struct {
+	batch  *cert.Batch
+	since  uint64 // the first frame that it rests on
+	height uint64 // of the last block that it may bear on
+	next   uint64 // one more than the number of its report, or 0
+}
+
+// spent reports whether a batch has no more bearing on the log after a position.
+func (s *said) spent(at *order.Position) bool {
+	return s.height <= at.Height && s.next <= at.Next[s.batch.Header.Seat]
+}
+
+// begin starts a term from the ledger's checkpoint.
+func (n *Node) begin(state *fold.State, current *roster.Roster) {
+	w, s := n.world, n.signer
+	frames := slices.DeleteFunc(world.Take(&n.frames), func(f *signer.Frame) bool { return f.Lost || f.Epoch != state.Epoch.Number })
+	s.Enter(current.Version(), state.Epoch.Number)
+	s.Witness.Reset(state.Ended)
+
+	t := &term{Term: &world.Term{World: w, Epoch: state.Epoch.Number, Roster: current}, landed: []order.Position{state.Log}}
+	opener := seal.NewOpener(w.Verifier.ID(), current, w.Shard, w.Self, n.cfg.Key)
+	t.log = order.New(t.Term, s, state.Epoch.FirstLeader, state.Log, frames)
+	t.clerk = epoch.NewClerk(t.Term, frames)
+	t.fold = fold.New(t.Term, s, opener, state)
+	t.marks = early.New(t.Term, s, t.fold, frames)
+	t.lanes = lanes.New(t.Term, s, opener, t.marks, state.Log.Height, state.Log.Next[w.Self], frames)
+	for _, f := range frames {
+		for _, list := range f.Winners {
+			s.Witness.Note(slices.DeleteFunc(list, func(r *record.Record) bool { return t.fold.Settled(r.Slot()) })...)
+		}
+		if f.Batch != nil {
+			t.hearOwn(f)
+		}
+	}
+	s.Witness.Open(current.Version())
+	n.term = t
+	n.roster.Store(current)
+	n.desk.Begin(&desk.Parts{Term: t.Term, Lanes: t.lanes, Fold: t.fold, Marks: t.marks})
+
+	// Until now the operator has ignored its peers, and they have had nothing from it.
+	t.Live, w.Missed = n.peers.Where(t.joined), w.Size.All()
+	n.peers.Interrupt(w.Size.All())
+	w.Log.Info("live", "checkpoint", state.Ended, "epoch", t.Epoch, "roster", current.Version(), "view", t.log.View())
+}
+
+// joined reports whether a pulse is from a peer that takes part in the same epoch.
+func (t *term) joined(p *wire.Pulse) bool { return p.Live && p.Epoch == t.Epoch }
+
+// end ends the term, if there is one.
+func (n *Node) end() {
+	if n.term != nil {
+		n.term.Over, n.term = true, nil
+		n.roster.Store(nil)
+		n.signer.Witness.Reset(0)
+		n.desk.End()
+		n.peers.Interrupt(0)
+	}
+}
+
+// advance lets each part do what is due, and carries its results to the next.
+func (n *Node) advance(t *term) {
+	_, checkpoints := t.fold.Epoch()
+	t.log.Tick(checkpoints / t.TallyLife)
+	for _, r := range world.Take(&t.log.Heard) {
+		t.lanes.Hear(r)
+	}
+	for _, b := range world.Take(&t.log.Decided) {
+		t.lanes.Decide(b)
+		t.fold.Apply(b, t.lanes)
+	}
+	standing, _ := t.fold.Epoch()
+	for _, it := range world.Take(&t.lanes.Firsts) {
+		if !t.clerk.Closing(standing) {
+			t.marks.Endorse(it)
+		}
+	}
+	t.fold.Tick()
+
+	n.tellDesk(t)
+	for _, landing := range world.Take(&t.fold.Landed) {
+		if n.land(t, landing); t.Over {
+			t.Reached(t.Now + 1) // The next term has yet to have a turn.
+			return
+		}
+	}
+	n.desk.Tick()
+	t.lanes.Tick(t.fold.Behind())
+	for peer := range t.Live.Seats() {
+		if n.peers.TakeRecap(peer) {
+			t.recap(peer, n.peers.Pulse(peer).Settled)
+		}
+	}
+}
+
+func (n *Node) tellDesk(t *term) {
+	for _, b := range world.Take(&t.lanes.Arrived) {
+		n.desk.Arrived(b)
+	}
+	for _, r := range world.Take(&t.marks.Repairs) {
+		n.desk.Repair(r)
+	}
+	for _, v := range world.Take(&t.fold.Verdicts) {
+		n.desk.Verdict(v)
+	}
+	for _, name := range append(world.Take(&t.fold.Certified), world.Take(&t.marks.Certified)...) {
+		n.desk.Certified(name)
+	}
+}
+
+// land moves on to a checkpoint that the operator has folded its own way to. Each part forgets what it no longer needs, and the
+// write-ahead log is trimmed to the oldest frame that any of them still does.
+func (n *Node) land(t *term, landing *fold.Landing) {
+	state := landing.State
+	n.snapshot, n.behindSince = landing.Snapshot, 0
+	n.followRoster()
+	if state.Epoch.Number != t.Epoch {
+		t.Counters.Epochs++
+		n.end()
+		n.state = state
+		n.join()
+		n.signer.Trim(state.Ended, landing.Frame)
+		n.desk.Land()
+		return
+	}
+	t.landed = append(t.landed[max(len(t.landed)-t.Kept, 0):], state.Log)
+	horizon := &t.landed[0]
+	t.log.Land(horizon.Height)
+	t.fold.Forget(horizon.Height)
+	counted := func(key wire.BundleKey) bool { return state.Counts(t.Self, key) }
+	floor := min(landing.Frame, t.lanes.Land(state.Log.Next[t.Self], counted, horizon.Height))
+	floor = min(floor, t.marks.Land(t.lanes.Promised))
+	t.said = slices.DeleteFunc(t.said, func(s said) bool {
+		if !s.spent(&state.Log) {
+			floor = min(floor, s.since)
+		}
+		return s.spent(horizon)
+	})
+	n.signer.Trim(state.Ended, floor)
+	for _, b := range world.Take(&t.lanes.Dropped) {
+		n.desk.Dropped(b)
+	}
+	n.desk.Land()
+}
+
+// followRoster learns of a change that the ledger has. Other operators, and other shards, learn of it from each other too.
+func (n *Node) followRoster() {
+	w := n.world
+	if w.Ledger.Newest(fold.RosterName).Slot.Version != w.Verifier.Roster().Version()+1 {
+		return
+	}
+	k, items, err := w.Ledger.Prove([]record.NameHash{fold.RosterName})
+	if w.Fail(err); err == nil {
+		if err := w.Verifier.Follow(&cert.Certified{Record: items[0].Record, Checkpoint: k, Path: items[0].Path}); err != nil {
+			w.Log.Warn("cannot follow the change of roster that the ledger has", "err", err)
+		}
+	}
+}
+
+// report returns the operator's next report, or nil if it has nothing to report yet.
+func (t *term) report() *wire.Report {
+	if t.fold.Over() || !t.Reached(t.nextReport) {
+		return nil
+	}
+	standing, _ := t.fold.Epoch()
+	r := wire.Report{Tick: t.fold.NextTick()}
+	if !t.clerk.Fill(&r, standing, t.marks.AllSettled) && r.Tick == 0 && !t.lanes.HasReceipts() {
+		return nil
+	}
+	t.lanes.Complete(&r)
+	t.nextReport = t.Now + t.ReportEvery
+	return &r
+}
+
+// hearOwn counts what the operator has said itself, now that it is durable.
+func (t *term) hearOwn(f *signer.Frame) {
+	s := said{batch: f.Batch, since: f.Since, height: f.Decided + 1}
+	for _, e := range f.Batch.Entries {
+		if e.Kind == cert.KindPrepare || e.Kind == cert.KindCommit {
+			s.height = max(s.height, e.Number)
+		}
+	}
+	if f.Report != nil {
+		s.next = f.Report.Number + 1
+		t.log.Report(t.Self, f.Report)
+	}
+	t.said = append(t.said, s)
+	t.hear(f.Batch)
+}
+
+// hear hands each entry of a batch to the part that it concerns.
+func (t *term) hear(b *cert.Batch) {
+	for i := range b.Entries {
+		switch v := (ballot.Vote{Batch: b, Index: i}); v.Entry().Kind {
+		case cert.KindEarly:
+			t.marks.Vote(v)
+		case cert.KindWinners, cert.KindCheckpoint:
+			t.fold.Vote(v)
+		case cert.KindPrepare, cert.KindCommit, cert.KindComplaint, cert.KindLeave:
+			t.log.Vote(v)
+		}
+	}
+}
+
+// recap sends a peer again all of this operator's that matters after the height of that peer's checkpoint.
+func (t *term) recap(peer int, settled uint64) {
+	t.Counters.Recaps++
+	t.log.Recap(peer)
+	for _, s := range t.said {
+		if s.height > settled {
+			t.Help(peer, &wire.Batch{Batch: s.batch}, 128+80*len(s.batch.Entries))
+		}
+	}
+	t.fold.Recap(peer, settled)
+	t.lanes.Recap(peer)
+}

@@ -1,0 +1,151 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A chain holds the blocks, and how far they are decided. An operator that the leader leaves out, or whose link was down, gets
+// both from its peers.
+type chain struct {
+	blocks    map[record.Digest]*wire.Block
+	decided   Position
+	decidedBy *cert.Quorum // nine commits of that block, unless the operator started from it
+	decision  *cert.Quorum // nine commits of a later block, while some of the blocks up to it are missing
+
+	// How far each peer says that the log is decided: now, and when the operator last looked.
+	claimed, claimedBefore [roster.MaxSeats]uint64
+	nextLook               time.Duration
+}
+
+// askedAtOnce is how many peers are asked for blocks at a time. With so many, one is usually honest and has them.
+const askedAtOnce = 3
+
+// position returns that of the last decided block or of any that is held, and whether there is one with that digest.
+func (l *Log) position(digest record.Digest) (_ Position, known bool) {
+	if digest == l.decided.Digest {
+		return l.decided, true
+	}
+	if b := l.blocks[digest]; b != nil && b.Height > l.decided.Height {
+		return At(b), true
+	}
+	return Position{}, false
+}
+
+// ancestry returns the blocks above a height that lead to a tip, newest first, as far back as they are held.
+func (l *Log) ancestry(tip record.Digest, above uint64) (blocks []*wire.Block) {
+	for b := l.blocks[tip]; b != nil && b.Height > above; b = l.blocks[b.Parent] {
+		blocks = append(blocks, b)
+	}
+	return blocks
+}
+
+// learn takes nine commits.
+func (l *Log) learn(decision *cert.Quorum) {
+	if decision.Number > l.decided.Height && (l.decision == nil || decision.Number > l.decision.Number) {
+		l.decision = decision
+		l.decide()
+	}
+}
+
+// decide takes the log as far as the newest decision, if all the blocks up to it are held.
+func (l *Log) decide() {
+	if l.decision == nil {
+		return
+	}
+	blocks := l.ancestry(l.decision.Digest, l.decided.Height)
+	if len(blocks) == 0 || blocks[len(blocks)-1].Parent != l.decided.Digest {
+		return
+	}
+	for _, b := range slices.Backward(blocks) {
+		l.retire(b)
+		l.Decided = append(l.Decided, b)
+	}
+	l.decided, l.decidedBy, l.decision = At(blocks[0]), l.decision, nil
+	l.adoptDecided()
+	l.prepare()
+}
+
+// gaps returns the newest block that is missing from each chain that nine have voted for, and that the operator needs.
+func (l *Log) gaps() (missing []record.Digest) {
+	var needed []cert.Entry
+	if l.decision != nil {
+		needed = append(needed, l.decision.Entry)
+	}
+	if l.tip == nil && l.opening != nil {
+		needed = append(needed, highestLock(l.opening.Opening))
+	} else if l.tip == nil && len(l.leaves) == l.term.Size.Quorum() {
+		needed = append(needed, highestLock(l.leaves))
+	}
+	for _, e := range needed {
+		digest, height := e.Digest, e.Number
+		for _, b := range l.ancestry(digest, l.decided.Height) {
+			digest, height = b.Parent, b.Height-1
+		}
+		if height > l.decided.Height {
+			missing = append(missing, digest)
+		}
+	}
+	return missing
+}
+
+// catchUp asks for the blocks that are missing, and for a decision that peers already had when the operator last looked.
+func (l *Log) catchUp() {
+	t := l.term
+	if t.Now < l.nextLook { // Pulses wake the node often enough.
+		return
+	}
+	var ahead roster.Set
+	for peer := range t.Live.Seats() {
+		if l.claimedBefore[peer] > l.decided.Height {
+			ahead = ahead.With(peer)
+		}
+	}
+	l.claimedBefore, l.nextLook = l.claimed, t.Now+t.FetchAfter
+	gaps := l.gaps()
+	for _, tip := range gaps {
+		t.Send(t.Draw(askedAtOnce, t.Live), &wire.WantBlocks{Above: l.decided.Height, Tip: tip})
+	}
+	if l.decision == nil {
+		t.Send(t.Draw(askedAtOnce, ahead), &wire.WantBlocks{Above: l.decided.Height})
+	}
+}
+
+// WantBlocks answers a peer's request, unless that peer has had its share of help. It will then ask again.
+func (l *Log) WantBlocks(peer int, m *wire.WantBlocks) {
+	if !l.term.MayHelp(peer) {
+		return
+	}
+	tip, decision := m.Tip, (*cert.Quorum)(nil)
+	if tip.IsZero() {
+		tip, decision = l.decided.Digest, l.decidedBy
+	}
+	for some := range slices.Chunk(l.ancestry(tip, m.Above), wire.MaxBlocks) {
+		bytes := quorumBytes
+		for _, b := range some {
+			bytes += b.Size()
+		}
+		l.term.Help(peer, &wire.Blocks{Decision: decision, Blocks: some}, bytes)
+		decision = nil
+	}
+}
+
+// Blocks takes a reply whose decision has been verified. It keeps only the blocks that fill a gap. Those need no other check,
+// since five honest operators have prepared them.
+func (l *Log) Blocks(m *wire.Blocks) {
+	if m.Decision != nil && l.term.OwnsQuorum(m.Decision, cert.KindCommit) {
+		l.learn(m.Decision)
+	}
+	for _, b := range m.Blocks {
+		if l.blocks[b.Digest()] == nil && slices.Contains(l.gaps(), b.Digest()) {
+			l.blocks[b.Digest()] = b
+		}
+	}
+	l.prepare()
+	l.decide()
+}

@@ -1,0 +1,113 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// An inbox holds one seat's reports until they are decided.
+//
+// An operator complains of the leader if a report that it has heard is not decided in time. A liar could therefore depose a good
+// leader with reports that no leader can decide in time: out of order, or more than blocks can carry. So a report counts as
+// heard only once all before it have been, and only within a rate.
+type inbox struct {
+	next    uint64 // the first that has not been heard
+	reports map[uint64]*report
+	pace    world.Pace
+}
+
+type report struct {
+	*wire.Report
+	from  int
+	heard time.Duration // or 0
+}
+
+// Report takes reports whose signatures have been verified, from their author or from anyone who passes them on.
+func (l *Log) Report(from int, reports ...*wire.Report) {
+	t := l.term
+	window := uint64((t.UpdateGrace + 1) * t.UndecidedReports) // more than an honest seat ever has undecided
+	for _, r := range reports {
+		if !t.Owns(r.Member.Header) {
+			continue
+		}
+		in, undecided := &l.inboxes[r.Seat()], l.decided.Next[r.Seat()]
+		switch held := in.reports[r.Number]; {
+		case r.Number < undecided:
+		case r.Number >= undecided+window:
+			t.Missed = t.Missed.With(from)
+		case held == nil:
+			in.reports[r.Number] = &report{Report: r, from: from}
+		case held.Member.Header.Root != r.Member.Header.Root:
+			a, b := cert.Signed{Entry: held.Entry(), Member: held.Member}, cert.Signed{Entry: r.Entry(), Member: r.Member}
+			if a.Contradicts(b.Entry) {
+				t.Accuse(&cert.Evidence{A: a, B: b, Entries: true})
+			}
+			// Otherwise a liar could show the leader large reports and the rest small ones, which they would hear much sooner.
+			if held.heard == 0 && r.Size() < held.Size() {
+				held.Report = r
+			}
+		}
+	}
+}
+
+// hearReports hears those whose turn has come, and passes them on to the leader, in case their author has left it out.
+func (l *Log) hearReports() {
+	t := l.term
+	for seat := range int(t.Size) {
+		in := &l.inboxes[seat]
+		for r := in.reports[in.next]; r != nil && t.Reached(in.pace.Next(t.FetchAfter)); r = in.reports[in.next] {
+			in.pace.Spend(t.Now, max(world.TimeFor(r.Size(), t.ReportBytes), t.ReportEvery/2))
+			in.next, r.heard, l.Heard = in.next+1, t.Now, append(l.Heard, r.Report)
+			if seat != t.Self && r.from != l.Leader() {
+				l.passOn = append(l.passOn, r.Report)
+			}
+		}
+	}
+	if len(l.passOn) > 0 && t.Self != l.Leader() && t.Reached(l.nextSend) {
+		l.nextSend = t.Now + t.BlockEvery
+		t.Send(world.One(l.Leader())&t.Live, &wire.Reports{Reports: world.Take(&l.passOn)})
+	}
+	if t.Self == l.Leader() {
+		l.passOn = nil
+	}
+}
+
+// retire takes the reports of a decided block out of the inboxes. One that had not been heard yet is heard now.
+func (l *Log) retire(b *wire.Block) {
+	for _, r := range b.Reports {
+		in := &l.inboxes[r.Seat()]
+		if delete(in.reports, r.Number); r.Number >= in.next {
+			in.next, l.Heard = r.Number+1, append(l.Heard, r)
+		}
+	}
+}
+
+// undecided returns the reports of some seats that have been heard and not decided, in messages of a modest size.
+func (l *Log) undecided(seats roster.Set) (messages []*wire.Reports) {
+	var all []*wire.Report
+	for seat := range seats.Seats() {
+		for number := l.decided.Next[seat]; number < l.inboxes[seat].next; number++ {
+			all = append(all, l.inboxes[seat].reports[number].Report)
+		}
+	}
+	for some := range slices.Chunk(all, 64) {
+		messages = append(messages, &wire.Reports{Reports: some})
+	}
+	return messages
+}
+
+// oldestHeard returns when the operator heard the report that has waited longest, or world.Never if none is waiting.
+func (l *Log) oldestHeard() time.Duration {
+	oldest := world.Never
+	for seat := range int(l.term.Size) {
+		if r := l.inboxes[seat].reports[l.decided.Next[seat]]; r != nil && r.heard != 0 {
+			oldest = min(oldest, r.heard)
+		}
+	}
+	return oldest
+}

@@ -1,0 +1,331 @@
+// Package order is the log: it puts the operators' reports into one order, and knows nothing of what they say.
+//
+// It is PBFT (Castro and Liskov, 1999) with a standing leader and many hash-chained blocks in flight. Three rules keep it safe:
+//
+//   - Within a view, an operator prepares one chain. So any two blocks that nine have prepared in a view lie on one chain.
+//   - An operator votes to commit only a block that nine have prepared in its current view, and remembers the highest such
+//     quorum as its lock. Nine commits decide a block, and all the blocks before it.
+//   - The first block of a view extends the highest lock of nine operators who have left the earlier views. Five honest
+//     operators have a lock at or above any decided block, and one of them is among the nine.
+//
+// This file has those rules. inbox.go hears reports, leader.go proposes them, view.go replaces a bad leader, and chain.go
+// fetches the blocks that an operator has missed.
+package order
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/core/ballot"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Position is all that has to be known of a block to go on from it. The zero Position is where each epoch starts.
+type Position struct {
+	View, Height uint64
+	Digest       record.Digest
+	Next         [roster.MaxSeats]uint64 // the number of each seat's next report
+}
+
+// At returns the position of a block.
+func At(b *wire.Block) Position { return Position{b.View, b.Height, b.Digest(), b.Next} }
+
+// Code is the layout in the fold's state.
+func (p *Position) Code(c *codec.Codec) {
+	c.Uint64(&p.View)
+	c.Uint64(&p.Height)
+	p.Digest.Code(c)
+	for seat := range p.Next {
+		c.Uint64(&p.Next[seat])
+	}
+}
+
+// LeaderOf returns the seat that leads a view, in an epoch whose first leader is given.
+func LeaderOf(view uint64, first int, size roster.Size) int {
+	return int((uint64(first) + view) % uint64(size))
+}
+
+// A Log is one operator's part in the log of one epoch.
+type Log struct {
+	// Heard gathers the reports that have been heard, each seat's in order, and Decided the blocks that have been decided.
+	// The node takes both away.
+	Heard   []*wire.Report
+	Decided []*wire.Block
+
+	term        *world.Term
+	signer      *signer.Signer
+	firstLeader int
+
+	view
+	viewChange
+	chain
+	inboxes  [roster.MaxSeats]inbox
+	passOn   []*wire.Report // heard, and not yet passed on to the leader
+	lock     *cert.Quorum
+	nextSend time.Duration // of a block if the operator leads, and otherwise of what it passes on
+}
+
+// A view holds what an operator forgets when it leaves one.
+type view struct {
+	number    uint64
+	entered   time.Duration
+	enteredBy *cert.Quorum // nine complaints of the view before
+
+	tip      *tip                   // the last block that the operator has prepared in it
+	opening  *wire.Proposal         // of its first block
+	offered  map[uint64]*wire.Block // the leader's later blocks, by height, until they are prepared
+	prepares map[uint64]*ballot.Box // by height
+	commits  map[uint64]*ballot.Box
+	leaves   []*wire.Leave // that have come, if this operator leads
+	leave    *wire.Leave   // this operator's own
+}
+
+type tip struct {
+	height uint64
+	digest record.Digest
+}
+
+func newView(number uint64, now time.Duration, enteredBy *cert.Quorum) view {
+	return view{
+		number: number, entered: now, enteredBy: enteredBy,
+		offered: map[uint64]*wire.Block{}, prepares: map[uint64]*ballot.Box{}, commits: map[uint64]*ballot.Box{},
+	}
+}
+
+// New returns a log that goes on from a decided block, and stands by what these frames show the operator to have said.
+func New(t *world.Term, s *signer.Signer, firstLeader int, decided Position, frames []*signer.Frame) *Log {
+	l := &Log{term: t, signer: s, firstLeader: firstLeader, view: newView(0, t.Now, nil)}
+	l.chain = chain{decided: decided, blocks: map[record.Digest]*wire.Block{}}
+	for seat := range l.inboxes {
+		l.inboxes[seat] = inbox{next: decided.Next[seat], reports: map[uint64]*report{}}
+		l.heardFrom[seat] = t.Now
+	}
+	l.recall(frames)
+	l.adoptDecided()
+	if l.number > 0 && l.tip == nil && (l.lock == nil || l.lock.Round < l.number) {
+		l.sayLeave()
+	}
+	return l
+}
+
+// recall restores the operator's view, its lock, and the blocks that it has prepared.
+func (l *Log) recall(frames []*signer.Frame) {
+	var last *wire.Block
+	for _, f := range frames {
+		if f.View != nil {
+			l.view = newView(f.View.Round+1, l.term.Now, f.View)
+		}
+		l.lock = cmp.Or(f.Lock, l.lock)
+		for _, last = range f.Blocks {
+			l.blocks[last.Digest()] = last
+		}
+	}
+	if last != nil && last.View == l.number {
+		l.tip = &tip{last.Height, last.Digest()}
+	}
+}
+
+// View returns the number of the current view.
+func (l *Log) View() uint64 { return l.number }
+
+// Leader returns the seat that leads the current view.
+func (l *Log) Leader() int { return LeaderOf(l.number, l.firstLeader, l.term.Size) }
+
+// Height returns that of the last decided block.
+func (l *Log) Height() uint64 { return l.decided.Height }
+
+// Tick does what is due. Complaints count together only within one era, which the caller derives from the decided blocks.
+func (l *Log) Tick(era uint64) {
+	l.hearReports()
+	l.propose()
+	l.watchLeader(era)
+	l.catchUp()
+}
+
+// Propose takes a proposal whose signatures have been verified.
+func (l *Log) Propose(from int, p *wire.Proposal) {
+	b := p.Block
+	if from != l.Leader() || b.Epoch != l.term.Epoch || b.View != l.number || b.Height <= l.decided.Height || !l.wellFormed(b) {
+		return
+	}
+	switch {
+	case len(p.Opening) > 0:
+		if l.opening != nil || !l.opens(p) {
+			return
+		}
+		l.opening = p
+	case !l.within(from, b.Height) || l.offered[b.Height] != nil || l.tip != nil && b.Height <= l.tip.height:
+		return
+	default:
+		l.offered[b.Height] = b
+	}
+	l.blocks[b.Digest()] = b
+	l.Report(from, b.Reports...)
+	l.prepare()
+	l.decide()
+}
+
+// wellFormed reports whether all of a block's reports are of this epoch, and no seat's take more than their share of it.
+func (l *Log) wellFormed(b *wire.Block) bool {
+	var bytes [roster.MaxSeats]int
+	for _, r := range b.Reports {
+		if bytes[r.Seat()] += r.Size(); bytes[r.Seat()] > wire.SeatBytes || !l.term.Owns(r.Member.Header) {
+			return false
+		}
+	}
+	return true
+}
+
+// within reports whether a height is near enough for the operator to keep what a peer says about it. If it is not, the operator
+// is behind, and will have the peer say it again.
+func (l *Log) within(from int, height uint64) bool {
+	base := l.decided.Height
+	if l.opening != nil {
+		base = max(base, l.opening.Block.Height)
+	}
+	if height > base+2*uint64(l.term.InFlight) {
+		l.term.Missed = l.term.Missed.With(from)
+		return false
+	}
+	return true
+}
+
+// prepare votes for each of the leader's blocks that extends the last one that this operator prepared in this view.
+func (l *Log) prepare() {
+	for b := l.nextToPrepare(); b != nil; b = l.nextToPrepare() {
+		parent, known := l.position(b.Parent)
+		if !known || !follows(b, parent) {
+			return
+		}
+		delete(l.offered, b.Height)
+		l.tip = &tip{b.Height, b.Digest()}
+		note := l.signer.Note()
+		note.Blocks = append(note.Blocks, b)
+		l.signer.Say(cert.Entry{Kind: cert.KindPrepare, Number: b.Height, Round: b.View, Digest: b.Digest()})
+	}
+}
+
+func (l *Log) nextToPrepare() *wire.Block {
+	switch {
+	case l.number < l.decided.View: // The view is over, though the complaints that ended it have yet to come.
+		return nil
+	case l.tip == nil && l.opening != nil:
+		return l.opening.Block
+	case l.tip == nil:
+		return nil
+	}
+	if b := l.offered[l.tip.height+1]; b != nil && b.Parent == l.tip.digest {
+		return b
+	}
+	return nil
+}
+
+// follows reports whether a block takes up each seat's reports where its parent left off.
+func follows(b *wire.Block, parent Position) bool {
+	next := parent.Next
+	for _, r := range b.Reports {
+		if r.Number != next[r.Seat()] {
+			return false
+		}
+		next[r.Seat()]++
+	}
+	return b.Height == parent.Height+1 && b.Next == next
+}
+
+// Vote takes an entry about the log, from a peer or from the operator's own batch once that is durable.
+func (l *Log) Vote(v ballot.Vote) {
+	switch e := v.Entry(); {
+	case e.Round != l.number: // An honest peer shows why a view has begun before it says anything in it.
+	case e.Kind == cert.KindComplaint:
+		l.countComplaint(v)
+	case e.Kind == cert.KindLeave:
+		l.sendLeave(v)
+	case e.Number <= l.decided.Height || !l.within(v.Seat(), e.Number):
+	case e.Kind == cert.KindPrepare:
+		if q := l.count(l.prepares, v); q != nil {
+			l.commit(q)
+		}
+	case e.Kind == cert.KindCommit:
+		if q := l.count(l.commits, v); q != nil {
+			l.learn(q)
+		}
+	}
+}
+
+// count returns a quorum if the vote has completed one.
+func (l *Log) count(boxes map[uint64]*ballot.Box, v ballot.Vote) *cert.Quorum {
+	height := v.Entry().Number
+	if boxes[height] == nil {
+		boxes[height] = new(ballot.Box)
+	}
+	completed, evidence := boxes[height].Add(v, l.term.Size)
+	if l.term.Accuse(evidence); !completed {
+		return nil
+	}
+	return boxes[height].Quorum
+}
+
+// commit votes for a block that nine have prepared in this view.
+func (l *Log) commit(prepared *cert.Quorum) {
+	if l.lock == nil || outranks(prepared.Entry, l.lock.Entry) {
+		l.lock, l.signer.Note().Lock = prepared, prepared
+	}
+	e := prepared.Entry
+	e.Kind = cert.KindCommit
+	l.signer.Say(e)
+}
+
+// outranks orders locks by view, and then by height.
+func outranks(a, b cert.Entry) bool {
+	return cmp.Or(cmp.Compare(a.Round, b.Round), cmp.Compare(a.Number, b.Number)) > 0
+}
+
+// adoptDecided lets an operator that the leader has left out, or shown a fork, go on from a block that was decided in this view.
+// Nine prepared that block, so whatever else this operator has prepared up to that height can never have a quorum.
+func (l *Log) adoptDecided() {
+	if l.decided.View == l.number && (l.tip == nil || l.tip.height <= l.decided.Height) {
+		l.tip = &tip{l.decided.Height, l.decided.Digest}
+	}
+	maps.DeleteFunc(l.offered, func(height uint64, _ *wire.Block) bool { return height <= l.decided.Height })
+	for _, boxes := range []map[uint64]*ballot.Box{l.prepares, l.commits} {
+		maps.DeleteFunc(boxes, func(height uint64, _ *ballot.Box) bool { return height <= l.decided.Height })
+	}
+}
+
+// Land forgets the blocks up to a height. It notes the view and the lock again, so that the frames which held them can go.
+func (l *Log) Land(height uint64) {
+	maps.DeleteFunc(l.blocks, func(_ record.Digest, b *wire.Block) bool { return b.Height <= height })
+	note := l.signer.Note()
+	note.View, note.Lock = l.enteredBy, l.lock
+}
+
+// Recap sends a peer again what it needs of this operator to take part in the current view, but for the operator's votes.
+func (l *Log) Recap(peer int) {
+	t := l.term
+	if l.enteredBy != nil {
+		t.Help(peer, &wire.NewView{Complaints: l.enteredBy}, quorumBytes)
+	}
+	reporters := world.One(t.Self)
+	if peer == l.Leader() {
+		reporters = t.Size.All()
+		if l.leave != nil && l.leave.Member.Header != nil {
+			t.Help(peer, l.leave, quorumBytes)
+		}
+	}
+	for _, m := range l.undecided(reporters) {
+		t.Help(peer, m, (&wire.Block{Reports: m.Reports}).Size())
+	}
+	if t.Self == l.Leader() {
+		l.proposeAgain(peer)
+	}
+}
+
+// quorumBytes is about the size of a quorum.
+const quorumBytes = 2500

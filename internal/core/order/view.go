@@ -1,0 +1,139 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/ballot"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A viewChange holds what an operator needs to tell when a view should end.
+//
+// It takes nine complaints, and an operator that has complained goes on voting. So neither the liars nor a few late packets can
+// depose a good leader, while a bad one can hold up nine honest operators for no longer than their patience.
+type viewChange struct {
+	heardFrom  [roster.MaxSeats]time.Duration // when each peer last said that it takes part
+	complaints []cert.Signed                  // of the current view: the latest of each seat
+	complained cert.Entry                     // this operator's latest
+	changes    int                            // of view, that had not been forgiven when the current one began
+}
+
+// maxDoublings keeps the patience from growing beyond what a person would wait for.
+const maxDoublings = 5
+
+// Patience returns how long the leader may now keep a report waiting. Four bad leaders in a row may be liars, but a fifth shows
+// that the network is slow. From there, each change of view doubles the time.
+func (l *Log) Patience() time.Duration {
+	return l.term.Patience << min(max(l.unforgiven()-l.term.Size.Liars(), 0), maxDoublings)
+}
+
+func (l *Log) unforgiven() int {
+	return max(l.changes-int((l.term.Now-l.entered)/l.term.ForgiveAfter), 0)
+}
+
+// Pulse notes that a peer takes part in this epoch, and how far it says that the log is decided.
+func (l *Log) Pulse(peer int, decided uint64) {
+	l.heardFrom[peer], l.claimed[peer] = l.term.Now, decided
+}
+
+// watchLeader complains if a report has waited too long in this view, or if the leader has been silent for as long. A complaint
+// counts only in its era. Otherwise any nine hiccups, however far apart, would add up.
+func (l *Log) watchLeader(era uint64) {
+	t, complaint := l.term, cert.Entry{Kind: cert.KindComplaint, Number: era, Round: l.number}
+	since := max(l.oldestHeard(), l.entered)
+	if t.Self != l.Leader() {
+		since = min(since, l.heardFrom[l.Leader()])
+	}
+	if complaint != l.complained && since != world.Never && t.Reached(since+l.Patience()) {
+		l.complained = complaint
+		t.Counters.Complaints++
+		l.signer.Say(complaint)
+	}
+}
+
+func (l *Log) countComplaint(v ballot.Vote) {
+	at := slices.IndexFunc(l.complaints, func(s cert.Signed) bool { return s.Header.Seat == v.Seat() })
+	switch {
+	case at < 0:
+		l.complaints = append(l.complaints, v.Signed())
+	case l.complaints[at].Number < v.Entry().Number:
+		l.complaints[at] = v.Signed()
+	}
+	if q := ballot.Assemble(l.complaints, v.Entry(), l.term.Size); q != nil {
+		l.NewView(q)
+	}
+}
+
+// NewView takes nine verified complaints, and moves to the view after theirs unless the operator is that far already.
+func (l *Log) NewView(complaints *cert.Quorum) {
+	t := l.term
+	if !t.OwnsQuorum(complaints, cert.KindComplaint) || complaints.Round < l.number {
+		return
+	}
+	l.changes, l.complaints, l.passOn = l.unforgiven()+1, nil, nil
+	l.view, l.signer.Note().View = newView(complaints.Round+1, t.Now, complaints), complaints
+	t.Counters.Views++
+	t.Log.Info("a new view begins", "view", l.number, "leader", l.Leader())
+
+	t.Send(t.Live, &wire.NewView{Complaints: complaints})
+	for _, m := range l.undecided(t.Size.All()) {
+		t.Send(world.One(l.Leader())&t.Live, m)
+	}
+	l.sayLeave()
+	l.adoptDecided()
+}
+
+func (l *Log) sayLeave() {
+	l.leave = &wire.Leave{View: l.number, Lock: l.lock}
+	l.signer.Say(l.leave.Entry())
+}
+
+// sendLeave gives the leader this operator's leave, once the entry that signs it is durable.
+func (l *Log) sendLeave(v ballot.Vote) {
+	if v.Seat() != l.term.Self || l.leave == nil || l.leave.Member.Header != nil || v.Entry() != l.leave.Entry() {
+		return
+	}
+	l.leave.Member = v.Signed().Member
+	l.term.Send(world.One(l.Leader())&l.term.Live, l.leave)
+	l.Leave(l.leave)
+}
+
+// Leave takes a leave whose signatures have been verified.
+func (l *Log) Leave(m *wire.Leave) {
+	sameSeat := func(other *wire.Leave) bool { return other.Member.Header.Seat == m.Member.Header.Seat }
+	if l.term.Self == l.Leader() && l.validLeave(m) && len(l.leaves) < l.term.Size.Quorum() && !slices.ContainsFunc(l.leaves, sameSeat) {
+		l.leaves = append(l.leaves, m)
+	}
+}
+
+func (l *Log) validLeave(m *wire.Leave) bool {
+	return m.View == l.number && l.term.Owns(m.Member.Header) &&
+		(m.Lock == nil || l.term.OwnsQuorum(m.Lock, cert.KindPrepare) && m.Lock.Round < m.View)
+}
+
+// opens reports whether nine have left for this view, and the proposed block extends the highest of their locks.
+func (l *Log) opens(p *wire.Proposal) bool {
+	var left roster.Set
+	for _, m := range p.Opening {
+		if !l.validLeave(m) {
+			return false
+		}
+		left = left.With(m.Member.Header.Seat)
+	}
+	lock := highestLock(p.Opening)
+	return l.number > 0 && left.Len() >= l.term.Size.Quorum() && p.Block.Parent == lock.Digest && p.Block.Height == lock.Number+1
+}
+
+// highestLock returns the zero Entry, which stands for the start of the epoch, if none of the leaves has a lock.
+func highestLock(leaves []*wire.Leave) (highest cert.Entry) {
+	for _, m := range leaves {
+		if outranks(m.Locked(), highest) {
+			highest = m.Locked()
+		}
+	}
+	return highest
+}

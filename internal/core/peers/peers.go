@@ -1,0 +1,177 @@
+// Package peers holds what an operator knows of the other twelve: where each says that it stands, the newest batch that each
+// has signed, and the evidence against those who have lied. It outlasts the epochs.
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Peers is one operator's view of the others.
+type Peers struct {
+	world    *world.World
+	peers    [roster.MaxSeats]peer
+	evidence []*cert.Evidence
+
+	run, serial uint64 // of this operator's pulses
+	nextPulse   time.Duration
+}
+
+type peer struct {
+	pulse   wire.Pulse // its last
+	heardAt time.Duration
+
+	// The counts in this operator's pulses to it.
+	missed, recaps uint64
+	recapDue       bool
+
+	newest *cert.Header
+	recent [256]*cert.Header // by number. That is two seconds' worth, which is longer than a pulse takes to come.
+}
+
+// New returns the peers of an operator that has stored these headers and this evidence.
+func New(w *world.World, headers []*cert.Header, evidence []*cert.Evidence) *Peers {
+	ps := &Peers{world: w, evidence: evidence, run: w.Dice.Uint64N(codec.MaxUint64)}
+	for _, h := range headers {
+		ps.Sight(h)
+	}
+	return ps
+}
+
+// Hear takes a pulse. It reports whether that is news, and whether requests to the peer, or its replies, may have been lost.
+func (ps *Peers) Hear(seat int, m *wire.Pulse) (news, interrupted bool) {
+	p := &ps.peers[seat]
+	last, restarted := p.pulse, m.Run != p.pulse.Run
+	if !restarted && m.Serial <= last.Serial {
+		return false, false
+	}
+	p.pulse, p.heardAt = *m, ps.world.Now
+	p.recapDue = p.recapDue || restarted || m.Missed != last.Missed
+	return true, restarted || m.Recaps != last.Recaps
+}
+
+// Pulse returns a peer's last, or the zero Pulse.
+func (ps *Peers) Pulse(seat int) *wire.Pulse { return &ps.peers[seat].pulse }
+
+// Where returns the peers that have been heard from, and whose last pulse passes a test.
+func (ps *Peers) Where(test func(*wire.Pulse) bool) (seats roster.Set) {
+	for seat := range int(ps.world.Size) {
+		if p := &ps.peers[seat]; p.heardAt != 0 && test(&p.pulse) {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+// Present returns the peers that have lately said that they take part.
+func (ps *Peers) Present() (seats roster.Set) {
+	for seat := range int(ps.world.Size) {
+		if p := &ps.peers[seat]; p.pulse.Live && ps.world.Now < p.heardAt+2*ps.world.Patience {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+// Interrupt notes that some peers may have missed messages of this operator's, and has the next pulses leave at once.
+func (ps *Peers) Interrupt(seats roster.Set) {
+	for seat := range seats.Seats() {
+		ps.peers[seat].recapDue = true
+	}
+	ps.nextPulse = 0
+}
+
+// TakeRecap reports whether a peer should now be sent again all that matters. The caller must then do so.
+func (ps *Peers) TakeRecap(seat int) bool {
+	p := &ps.peers[seat]
+	if !p.recapDue || !ps.world.MayHelp(seat) {
+		return false
+	}
+	p.recapDue = false
+	p.recaps++
+	return true
+}
+
+// SendPulses tells each peer where this operator stands, if it is time to.
+func (ps *Peers) SendPulses(standing func() wire.Pulse) {
+	w := ps.world
+	if !w.Reached(ps.nextPulse) {
+		return
+	}
+	common := standing()
+	ps.serial++
+	common.Run, common.Serial = ps.run, ps.serial
+	for seat := range w.Size.All().Without(w.Self).Seats() {
+		p, m := &ps.peers[seat], common
+		if w.Missed.Has(seat) {
+			p.missed++
+		}
+		m.Missed, m.Recaps = p.missed, p.recaps
+		other := &ps.peers[(uint64(seat)+1+ps.serial%uint64(w.Size-1))%uint64(w.Size)]
+		m.Headers = slices.DeleteFunc([]*cert.Header{p.newest, other.newest}, func(h *cert.Header) bool { return h == nil })
+		w.Send(world.One(seat), &m)
+	}
+	w.Missed, ps.nextPulse = 0, w.Now+w.PulseEvery
+	w.Reached(ps.nextPulse)
+}
+
+// Sight takes a verified header of a peer's, from that peer or from anyone else.
+func (ps *Peers) Sight(h *cert.Header) {
+	if h.Seat == ps.world.Self {
+		return
+	}
+	p := &ps.peers[h.Seat]
+	// The roster comes first, so that nothing which an ousted liar has signed can pass for newer than its successor's.
+	if p.newest == nil || cmp.Or(cmp.Compare(h.Roster, p.newest.Roster), h.Compare(p.newest)) > 0 {
+		p.newest = h
+	}
+	spot := &p.recent[h.Number%uint64(len(p.recent))]
+	if *spot != nil && (*spot).Contradicts(h) {
+		ps.world.Accuse(&cert.Evidence{A: cert.Signed{Member: cert.Member{Header: *spot}}, B: cert.Signed{Member: cert.Member{Header: h}}})
+	}
+	*spot = h
+}
+
+// Headers returns the newest that has been seen of each peer.
+func (ps *Peers) Headers() []*cert.Header {
+	headers := make([]*cert.Header, 0, ps.world.Size)
+	for i := range ps.peers {
+		if h := ps.peers[i].newest; h != nil {
+			headers = append(headers, h)
+		}
+	}
+	return headers
+}
+
+// Convict keeps a case and passes it on, if it proves a lie and there is none against that key yet. It reports whether it did.
+func (ps *Peers) Convict(e *cert.Evidence) bool {
+	v := ps.world.Verifier
+	sameKey := func(held *cert.Evidence) bool { return v.Key(held.A.Header) == v.Key(e.A.Header) }
+	if slices.ContainsFunc(ps.evidence, sameKey) || v.Evidence(e) != nil {
+		return false
+	}
+	ps.world.Log.Warn("evidence of lying", "evidence", e.String())
+	ps.evidence = append(slices.Clip(ps.evidence), e)
+	ps.world.Send(ps.world.Size.All(), &wire.Evidence{Cases: []*cert.Evidence{e}})
+	return true
+}
+
+// Evidence returns the evidence held, one case for each key. It must not be modified.
+func (ps *Peers) Evidence() []*cert.Evidence { return ps.evidence }
+
+// Convicted returns the seats against whose present holders there is evidence.
+func (ps *Peers) Convicted() (seats roster.Set) {
+	for _, e := range ps.evidence {
+		if !ps.world.Verifier.Unseated(e.A.Header) {
+			seats = seats.With(e.Seat())
+		}
+	}
+	return seats
+}

@@ -1,0 +1,127 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Standing is where an operator stood when it wrote a frame.
+type Standing struct {
+	Lost          bool // it knows that it has forgotten something that it said, and has not rejoined since
+	Roster, Epoch uint64
+	Batches       uint64 // how many it has signed in that epoch
+	// Checkpoint is one that its ledger had reached. The frames that this made needless may be gone, so the operator may not
+	// take part again from an earlier one.
+	Checkpoint uint64
+	Decided    uint64 // the height of the log
+}
+
+// A Frame is one write to the write-ahead log: a batch, and all that an operator must remember to stand by it.
+type Frame struct {
+	Serial uint64 // counts the frames
+	Standing
+	Headers []*cert.Header // the newest that it had seen of each peer
+
+	Batch  *cert.Batch  // nil if it had nothing to say
+	Since  uint64       // the serial of the first frame that holds something which the batch names
+	Report *wire.Report // that the batch signs, if any
+
+	Bundles  []*wire.Bundle     // that it gives receipts for
+	Marks    []Mark             // that are new or have changed
+	Blocks   []*wire.Block      // that it prepares
+	View     *cert.Quorum       // the complaints by which it entered its view
+	Lock     *cert.Quorum       // the highest prepares on which it has voted to commit
+	Winners  [][]*record.Record // the lists that it endorses
+	Snapshot []byte             // the fold's state at a checkpoint that it signs, or is about to resume from
+}
+
+// A Mark is what an operator has said of an update. Any update with a mark has been marked good.
+type Mark struct {
+	Record       *record.Record
+	First, Early bool
+}
+
+func (m *Mark) code(c *codec.Codec) {
+	codec.Pointer(&m.Record, c)
+	c.Bool(&m.First)
+	c.Bool(&m.Early)
+}
+
+// Code is the layout on disk.
+func (f *Frame) Code(c *codec.Codec) {
+	const unbounded = math.MaxInt32
+	c.Bool(&f.Lost)
+	for _, field := range []*uint64{&f.Serial, &f.Roster, &f.Epoch, &f.Batches, &f.Checkpoint, &f.Decided, &f.Since} {
+		c.Uint64(field)
+	}
+	codec.Pointers(c, &f.Headers, roster.MaxSeats)
+	codec.Optional(&f.Batch, c)
+	codec.Optional(&f.Report, c)
+	codec.Pointers(c, &f.Bundles, unbounded)
+	codec.List(c, &f.Marks, unbounded, (*Mark).code)
+	codec.Pointers(c, &f.Blocks, unbounded)
+	codec.Optional(&f.View, c)
+	codec.Optional(&f.Lock, c)
+	codec.List(c, &f.Winners, unbounded, func(list *[]*record.Record, c *codec.Codec) { codec.Pointers(c, list, cert.MaxWinners) })
+	c.Bytes(&f.Snapshot, unbounded)
+}
+
+// openLog returns the write-ahead log in a directory, and its frames, oldest first.
+func openLog(fs disk.FS) (*wal.Log, []*Frame, error) {
+	log, payloads, err := wal.Open(fs)
+	if err != nil {
+		return nil, nil, err
+	}
+	frames := make([]*Frame, len(payloads))
+	for i, payload := range payloads {
+		frames[i] = new(Frame)
+		if err := codec.Decode(payload, frames[i]); err != nil {
+			return nil, nil, errors.Join(fmt.Errorf("%w: %w", wal.ErrCorrupt, err), log.Close())
+		}
+	}
+	return log, frames, nil
+}
+
+// Frames reads the write-ahead log of an operator that is not running.
+func Frames(fs disk.FS) ([]*Frame, error) {
+	log, frames, err := openLog(fs)
+	if err != nil {
+		return nil, err
+	}
+	return frames, log.Close()
+}
+
+// ErrUsed means that a directory has a write-ahead log already.
+var ErrUsed = errors.New("this directory has been used before")
+
+// Init prepares a directory for a key that has never signed anything. Without it, an empty directory means lost memory.
+func Init(fs disk.FS) error { return firstFrame(fs, Standing{}) }
+
+// Restart empties the write-ahead log, and declares that the key has signed nothing since the rescue that made this roster and
+// restarted the shard at this checkpoint.
+func Restart(fs disk.FS, roster, checkpoint uint64) error {
+	if err := wal.Discard(fs); err != nil {
+		return err
+	}
+	return firstFrame(fs, Standing{Roster: roster, Epoch: checkpoint, Checkpoint: checkpoint})
+}
+
+func firstFrame(fs disk.FS, s Standing) error {
+	log, frames, err := openLog(fs)
+	if err != nil {
+		return err
+	}
+	if len(frames) > 0 {
+		return errors.Join(ErrUsed, log.Close())
+	}
+	return errors.Join(log.Append(codec.Append(nil, &Frame{Standing: s}), 0), log.Close())
+}

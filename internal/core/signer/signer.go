@@ -1,0 +1,200 @@
+// Package signer holds an operator's key, and keeps the rule that nothing is said before it is durable.
+//
+// The other parts queue entries with Say, and put what those entries name into the frame that Note returns. The signer makes
+// the entries into one batch, writes the frame to the write-ahead log, and only then hands the batch over to be sent. So an
+// operator that is killed at any moment remembers all that anyone has heard from it.
+package signer
+
+import (
+	"errors"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Signer writes one frame at a time. What is said meanwhile goes into the next.
+type Signer struct {
+	// Standing goes into each frame as it then is.
+	Standing
+	Witness Witness
+
+	world        *world.World
+	key          record.PrivateKey
+	fs           disk.FS
+	log          *wal.Log
+	segmentBytes int64
+	buf          []byte
+
+	next    *Frame
+	entries []cert.Entry
+	since   uint64   // the frame that was being filled when the first of those was queued
+	waiting []func() // for the next frame to be durable
+
+	writing, trimming bool
+}
+
+// Open reads the write-ahead log, and returns its frames. A log that is missing or damaged counts as lost memory. The log's files
+// have segmentBytes each, unless that is 0.
+func Open(w *world.World, key record.PrivateKey, fs disk.FS, segmentBytes int64) (*Signer, []*Frame, error) {
+	s := &Signer{world: w, key: key, fs: fs, segmentBytes: segmentBytes, Standing: Standing{Lost: true}, next: new(Frame)}
+	frames, err := s.open()
+	if errors.Is(err, wal.ErrCorrupt) {
+		w.Log.Warn("the write-ahead log is damaged, and has been set aside", "err", err)
+		if err = wal.SetAside(fs); err == nil {
+			frames, err = s.open()
+		}
+	}
+	if len(frames) > 0 {
+		last := frames[len(frames)-1]
+		s.Standing, s.next.Serial = last.Standing, last.Serial+1
+	}
+	return s, frames, err
+}
+
+func (s *Signer) open() (frames []*Frame, err error) {
+	log, frames, err := openLog(s.fs)
+	if err != nil {
+		return nil, err
+	}
+	if s.log = log; s.segmentBytes > 0 {
+		log.LimitSegments(s.segmentBytes)
+	}
+	return frames, nil
+}
+
+// Close releases the files. No work may be running in the background.
+func (s *Signer) Close() error { return s.log.Close() }
+
+// Say queues an entry for the next batch.
+func (s *Signer) Say(e cert.Entry) {
+	if len(s.entries) == 0 {
+		s.since = s.next.Serial
+	}
+	s.entries = append(s.entries, e)
+}
+
+// Note returns the frame that is being filled. Whatever is put there is durable no later than anything that is said afterwards.
+func (s *Signer) Note() *Frame { return s.next }
+
+// Sync has the frame that is being filled written even if nothing is said, and calls then once it is durable.
+func (s *Signer) Sync(then func()) { s.waiting = append(s.waiting, then) }
+
+// Enter moves to an epoch. What was queued for another is dropped, or it would be signed as if it were about this one.
+func (s *Signer) Enter(roster, epoch uint64) {
+	if s.Lost || epoch != s.Epoch {
+		s.restand(Standing{Roster: roster, Epoch: epoch, Checkpoint: epoch})
+	}
+	s.Roster = roster
+}
+
+// Forget notes, durably, that the operator has said things which it does not remember.
+func (s *Signer) Forget() { s.restand(Standing{Lost: true}) }
+
+func (s *Signer) restand(standing Standing) {
+	s.Standing, s.entries, s.next = standing, nil, &Frame{Serial: s.next.Serial, Snapshot: s.next.Snapshot}
+	s.Sync(func() {})
+}
+
+// Busy reports whether a frame is being written.
+func (s *Signer) Busy() bool { return s.writing }
+
+// Pending reports whether there is a reason to write a frame.
+func (s *Signer) Pending() bool { return len(s.entries) > 0 || len(s.waiting) > 0 }
+
+// Write signs what has been said, with a report unless that is nil, and stores the frame. The signer must not be Busy. Once the
+// frame is durable, issue may send its batch and its report.
+func (s *Signer) Write(report *wire.Report, headers []*cert.Header, issue func(*Frame)) {
+	f, waiting := s.next, world.Take(&s.waiting)
+	var entries []cert.Entry
+	if f.Since = f.Serial; report != nil {
+		entries = append(entries, report.Entry())
+	}
+	if count := min(len(s.entries), cert.MaxEntries-1); count > 0 {
+		entries, s.entries, f.Since = append(entries, s.entries[:count]...), s.entries[count:], s.since
+	}
+	if len(entries) > 0 {
+		s.Batches++
+	}
+	f.Standing, f.Headers, f.Report = s.Standing, headers, report
+	s.next, s.writing = &Frame{Serial: f.Serial + 1}, true
+
+	s.world.Background(func() error { return s.store(f, entries) }, func() {
+		s.writing = false
+		issue(f)
+		for _, then := range waiting {
+			then()
+		}
+	})
+}
+
+func (s *Signer) store(f *Frame, entries []cert.Entry) (err error) {
+	if len(entries) > 0 {
+		header := cert.Header{Shard: s.world.Shard, Roster: f.Roster, Epoch: f.Epoch, Seat: s.world.Self, Number: f.Batches}
+		f.Batch = cert.NewBatch(s.world.Verifier.ID(), s.key, header, entries)
+	}
+	if f.Report != nil {
+		f.Report.Member = f.Batch.Signed(0).Member
+	}
+	if s.buf, err = codec.AppendChecked(s.buf[:0], f); err != nil {
+		return err
+	}
+	return s.log.Append(s.buf, f.Serial)
+}
+
+// Trim notes that the ledger has reached a checkpoint, and deletes the frames before floor once that note is durable.
+func (s *Signer) Trim(checkpoint, floor uint64) {
+	if s.Checkpoint = checkpoint; len(s.entries) > 0 {
+		floor = min(floor, s.since)
+	}
+	s.Sync(func() {
+		if log := s.log; !s.trimming && !s.writing {
+			s.trimming = true
+			s.world.Background(func() error { return log.Trim(floor) }, func() { s.trimming = false })
+		}
+	})
+}
+
+// Reread gives then the frames that a restart would find. It reports false, and does nothing, if the signer has other work.
+func (s *Signer) Reread(then func([]*Frame)) bool {
+	if s.writing || s.trimming || s.Pending() {
+		return false
+	}
+	s.writing = true
+	var frames []*Frame
+	s.world.Background(func() (err error) {
+		if err = s.log.Close(); err == nil {
+			frames, err = s.open()
+		}
+		return err
+	}, func() {
+		s.writing = false
+		then(frames)
+	})
+	return true
+}
+
+// Rejoin signs a request to rejoin. It is the only thing that an operator without its memory signs.
+func (s *Signer) Rejoin(epoch uint64, nonce [16]byte) *wire.Rejoin {
+	r := &wire.Rejoin{Epoch: epoch, Seat: s.world.Self, Nonce: nonce}
+	r.Signature = s.key.Sign(r.Message(s.world.Verifier.ID(), s.world.Shard))
+	return r
+}
+
+// Statement signs the operator's word on a question, or returns nil if it may not. It is safe for concurrent use.
+//
+// A statement names the newest roster that is known, even while the shard is still in an epoch of the one before. What it says
+// is true under either, and a reader who has heard of the change accepts no other.
+func (s *Signer) Statement(q *cert.Question) *cert.Statement {
+	w, current := s.world, s.world.Verifier.Roster()
+	statement := &cert.Statement{Shard: w.Shard, Roster: current.Version(), Seat: w.Self, Asks: len(q.Asks), Question: q.Tree().Root()}
+	if since, open := s.Witness.fill(statement, q); !open || since < w.Verifier.LastRescue() || current.Operators[w.Self].Key != s.key.Public() {
+		return nil
+	}
+	statement.Signature = s.key.Sign(statement.Message(w.Verifier.ID()))
+	return statement
+}

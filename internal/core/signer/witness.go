@@ -1,0 +1,96 @@
+package signer
+
+import (
+	"sync"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Witness knows what an operator must tell readers: the names for which it has endorsed something that an older checkpoint
+// lacks. It is safe for concurrent use, so a statement takes no turn of the node.
+type Witness struct {
+	mu       sync.RWMutex
+	roster   uint64 // of the epoch, or 0 while the operator may sign no statement
+	floor    uint64 // a checkpoint that holds everything else that the operator has endorsed
+	newest   uint64 // the operator's own checkpoint
+	endorsed map[record.NameHash]endorsed
+	landings []landing // oldest first
+}
+
+type endorsed struct {
+	version uint64
+	landed  uint64 // a checkpoint that holds it, or 0
+}
+
+type landing struct {
+	checkpoint uint64
+	names      []record.NameHash
+}
+
+// Reset stops the statements, and starts afresh from a checkpoint. Before Open, Note must be told of every endorsement that
+// still counts and that the checkpoint lacks.
+func (w *Witness) Reset(checkpoint uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.roster, w.floor, w.newest = 0, checkpoint, checkpoint
+	w.endorsed, w.landings = map[record.NameHash]endorsed{}, nil
+}
+
+// Open lets the operator sign statements, in an epoch of this roster.
+func (w *Witness) Open(roster uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.roster = roster
+}
+
+// Note must be told of each record before its endorsement is sent.
+func (w *Witness) Note(records ...*record.Record) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range records {
+		if name := r.Slot().Name; r.Version > w.endorsed[name].version {
+			w.endorsed[name] = endorsed{version: r.Version}
+		}
+	}
+}
+
+// Land notes that the operator has reached a checkpoint, which adds these records. A mirror may lag by as many checkpoints as
+// are remembered, and still be answered relative to its own.
+func (w *Witness) Land(checkpoint uint64, records []*record.Record, remembered int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	names := make([]record.NameHash, 0, len(records))
+	for _, r := range records {
+		if name := r.Slot().Name; w.endorsed[name].version == r.Version {
+			w.endorsed[name] = endorsed{r.Version, checkpoint}
+			names = append(names, name)
+		}
+	}
+	w.newest, w.landings = checkpoint, append(w.landings, landing{checkpoint, names})
+	if len(w.landings) > remembered {
+		oldest := w.landings[0]
+		w.floor = oldest.checkpoint
+		w.landings[0], w.landings = landing{}, w.landings[1:]
+		for _, name := range oldest.names {
+			if w.endorsed[name].landed == oldest.checkpoint {
+				delete(w.endorsed, name)
+			}
+		}
+	}
+}
+
+// fill gives a statement its checkpoint and its exceptions. It returns the roster under which the witness was opened.
+func (w *Witness) fill(s *cert.Statement, q *cert.Question) (roster uint64, open bool) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	s.Checkpoint = min(max(q.Checkpoint, w.floor), w.newest)
+	for ask := range q.Asks {
+		for position, name := range q.Asks[ask].Names {
+			if e, ok := w.endorsed[name]; ok && (e.landed == 0 || e.landed > s.Checkpoint) {
+				s.Exceptions = append(s.Exceptions, cert.Exception{Ask: ask, Position: position, Version: e.version})
+			}
+		}
+	}
+	return w.roster, w.roster != 0
+}

@@ -1,0 +1,221 @@
+// Package world is all that the parts of the core know of the outside: the time, the peers, the ledger, and a way to have
+// slow work done beside them. Production and the simulator each supply an Env, and the rest of the core is the same in both.
+package world
+
+import (
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/limits"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Never is a time that does not come.
+const Never = time.Duration(math.MaxInt64)
+
+// An Env runs the core. The core's methods, and the functions that it hands over as "then", run one at a time. Each such
+// run is a turn. The node's Tick must be called soon after a turn, though several turns may share one call.
+type Env interface {
+	// Now is the time since some moment before the core was opened. It is above 0, and serves progress only.
+	Now() time.Duration
+	// Send passes m to some peers, except those whose link is down.
+	Send(to roster.Set, m wire.Message)
+	// Go runs slow work beside the core, and then, in a turn of its own, the function that the work returned.
+	Go(work func() (then func()))
+	// CatchUp brings the ledger to target with pages from the peers. It gives up, with no error, if no page has come for a while.
+	CatchUp(target *cert.CertifiedCheckpoint, then func(error))
+}
+
+// A World is shared by the parts of one operator's core.
+type World struct {
+	limits.Limits
+	Self     int // the operator's seat
+	Shard    int
+	Size     roster.Size
+	Verifier *cert.Verifier
+	Ledger   *ledger.Ledger
+	Log      *slog.Logger
+	Dice     *rand.Rand // secret, so that liars cannot tell whom the operator will ask for help
+
+	// Now is when the current turn began.
+	Now      time.Duration
+	Counters Counters
+	// Missed gathers the peers of whose messages one had to be dropped for coming too early. They are asked to send again.
+	Missed roster.Set
+	// Accusations gathers the evidence that the parts have come across.
+	Accusations []*cert.Evidence
+	// Filing counts the pieces of work on the ledger that are running. No catch-up may start meanwhile.
+	Filing int
+
+	env  Env
+	wake time.Duration
+	help [roster.MaxSeats]Pace
+	err  error
+}
+
+// Counters say what an operator has done since it started.
+type Counters struct {
+	Batches, Complaints uint64
+	Views, Epochs       uint64 // that began while it took part
+	Resumptions         uint64 // from a checkpoint that it had to fetch
+	Rejoinings          uint64 // after it had lost its memory
+	Recaps              uint64 // in which it sent a peer again all that mattered
+
+	Bundled  uint64 // items that this seat sent in bundles
+	Backups  uint64 // of those, clients' writes that a peer's bundle had failed to get through
+	Repairs  uint64 // of those, updates that it had marked and that had not settled
+	Refused  uint64 // clients' writes
+	Fetches  uint64 // requests for copies of bundles
+	Overruns uint64 // bundles that were dropped because their lane's queue was full
+
+	Due   uint64 // items, counted once for each bundle in which they became so
+	Won   uint64 // slots that the fold has settled
+	Early uint64 // updates for which it has gathered a certificate ahead of the log
+}
+
+// Attach connects a World to its Env.
+func (w *World) Attach(env Env) {
+	w.env = env
+	w.Begin()
+}
+
+// Begin starts a turn, and reports whether the core may act in it.
+func (w *World) Begin() bool {
+	w.Now = w.env.Now()
+	return w.err == nil
+}
+
+// Fail stops the core for good, unless err is nil.
+func (w *World) Fail(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+// Err returns what stopped the core, if anything has.
+func (w *World) Err() error { return w.err }
+
+// Reached reports whether a time has come. If it has not, the node will ask to be woken then.
+func (w *World) Reached(at time.Duration) bool {
+	if w.Now < at {
+		w.wake = min(w.wake, at)
+	}
+	return w.Now >= at
+}
+
+// Wake returns the earliest time for which Reached has said no, since Wake was last called.
+func (w *World) Wake() (at time.Duration) {
+	at, w.wake = w.wake, Never
+	return at
+}
+
+// Send passes m to some peers, and never to the operator itself.
+func (w *World) Send(to roster.Set, m wire.Message) {
+	if to = to.Without(w.Self); to != 0 && w.err == nil {
+		w.env.Send(to, m)
+	}
+}
+
+// One returns the set of a single seat.
+func One(seat int) roster.Set { return roster.Set(0).With(seat) }
+
+// MayHelp reports whether a peer can be sent more of what it has missed. Liars can always claim to have missed something.
+func (w *World) MayHelp(seat int) bool { return w.Reached(w.help[seat].Next(w.FetchAfter)) }
+
+// Help sends a peer something that it has missed, of about so many bytes.
+func (w *World) Help(seat int, m wire.Message, bytes int) {
+	w.help[seat].Spend(w.Now, TimeFor(bytes, w.HelpBytes))
+	w.Send(One(seat), m)
+}
+
+// Draw picks so many peers out of a set, at random. If they took turns, liars could see to it that whoever needs help
+// always asks one of them.
+func (w *World) Draw(count int, among roster.Set) (drawn roster.Set) {
+	among = among.Without(w.Self)
+	left := among.Len()
+	for seat := range among.Seats() {
+		if w.Dice.IntN(left) < count-drawn.Len() {
+			drawn = drawn.With(seat)
+		}
+		left--
+	}
+	return drawn
+}
+
+// Accuse notes evidence, unless it is nil.
+func (w *World) Accuse(e *cert.Evidence) {
+	if e != nil {
+		w.Accusations = append(w.Accusations, e)
+	}
+}
+
+// Background runs work beside the core, and afterwards the other function in a turn. An error from the work is a failure of
+// storage, and stops the core.
+func (w *World) Background(work func() error, then func()) {
+	w.env.Go(func() func() {
+		err := work()
+		return func() { w.resume(err, then) }
+	})
+}
+
+// CatchUp is Env.CatchUp, with its error taken as Background takes one.
+func (w *World) CatchUp(target *cert.CertifiedCheckpoint, then func()) {
+	w.env.CatchUp(target, func(err error) { w.resume(err, then) })
+}
+
+func (w *World) resume(err error, then func()) {
+	if w.Fail(err); w.Begin() {
+		then()
+	}
+}
+
+// A Term is one stretch of an operator's taking part in one epoch. It ends with the epoch, or when the operator has to resume
+// from a checkpoint. The parts that are made for a term are thrown away with it.
+type Term struct {
+	*World
+	Epoch  uint64
+	Roster *roster.Roster
+	// Live holds the peers that have said that they take part in the same epoch. No others are sent anything about it.
+	Live roster.Set
+	Over bool
+}
+
+// Background is World.Background for work whose result is of no use once the term is over.
+func (t *Term) Background(work func() error, then func()) {
+	t.World.Background(work, func() {
+		if !t.Over {
+			then()
+		}
+	})
+}
+
+// File is Background for work that builds on the ledger's checkpoint.
+func (t *Term) File(work func() error, then func()) {
+	t.Filing++
+	t.World.Background(work, func() {
+		if t.Filing--; !t.Over {
+			then()
+		}
+	})
+}
+
+// Owns reports whether a verified header was signed for this epoch.
+func (t *Term) Owns(h *cert.Header) bool {
+	return h.Epoch == t.Epoch && h.Roster == t.Roster.Version() && h.Shard == t.Shard
+}
+
+// OwnsQuorum reports whether a verified quorum is of this epoch, and of that kind.
+func (t *Term) OwnsQuorum(q *cert.Quorum, kind cert.Kind) bool {
+	return q.Kind == kind && t.Owns(q.Members[0].Header)
+}
+
+// Take returns a list and leaves it empty. It is how the node collects what a part has for the next one.
+func Take[T any](list *[]T) (taken []T) {
+	taken, *list = *list, nil
+	return taken
+}
