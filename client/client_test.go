@@ -55,13 +55,6 @@ func attend(t *testing.T, cluster *inproc.Cluster) (context.Context, *inproc.Clu
 	return ctx, cluster, cluster.Client()
 }
 
-// withoutNotices returns rules under which a claim is sent at once.
-func withoutNotices() *roster.Rules {
-	rules := roster.DefaultRules()
-	rules.NoticeMS = 0
-	return &rules
-}
-
 func claim(cluster *inproc.Cluster, name string, key record.PrivateKey) *record.Record {
 	return must(record.Content{Name: name, Version: 1, Owner: sole(key)}.Sign(cluster.Genesis.ID(), nil, key))
 }
@@ -220,60 +213,50 @@ func TestAProofConvincesWhoeverDrewTheNonce(t *testing.T) {
 
 func TestAWriteIsRefusedOnlyIfItCanNeverBeSaved(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		var refusers atomic.Int32
-		var reason atomic.Uint32
-		var twoFaced atomic.Bool // a seat that has refused a record takes it all the same
-		ctx, cluster, c := start(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(s inproc.Server) tap {
-			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
-				submit, ok := m.(*wire.Submit)
-				if !ok || s.Seat >= int(refusers.Load()) {
-					return m
+		s := newStage(t, 4)
+		// refuse has the first so many seats that are sent a write refuse it. Those that are two-faced take it all the same.
+		refuse := func(seats int, reason wire.Reason, twoFaced bool) {
+			var refusers roster.Set
+			s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
+				if len(digestsIn(m)) > 0 && refusers.Len() < seats {
+					refusers = refusers.With(seat)
 				}
-				for _, raw := range submit.Records {
-					conn.Send(&wire.Refusal{Record: record.Sum(raw), Reason: wire.Reason(reason.Load()), RetryMS: 700})
-				}
-				if twoFaced.Load() {
-					return m
-				}
-				return nil
-			}, out: func(_ transport.Conn, m wire.Message) wire.Message {
-				if _, ok := m.(*wire.Outcome); ok && twoFaced.Load() {
-					return nil
-				}
-				return m
-			}}
-		})})
-		_, err := c.Submit(ctx, must(record.Content{Name: "foreign.ark", Version: 1, Owner: sole(alice)}.Sign(record.Digest{1}, nil, alice)))
-		wantRefused(t, err, record.ErrBadSignature)
+				return refusers.Has(seat) && refuseAll(conn, m, reason) && !twoFaced
+			})
+		}
+		_, err := s.Client().Submit(s.ctx, foreign())
+		wantInvalid(t, err)
 
-		refusers.Store(1)
-		reason.Store(uint32(wire.BadSignature))
-		expect(t, cluster, true, 1)(toAll(ctx, t, cluster).Submit(ctx, claim(cluster, "slandered.ark", alice)))
+		refuse(1, wire.BadSignature, false)
+		expect(t, s.Cluster, true, 1)(s.Client().Submit(s.ctx, claim(s.Cluster, "slandered.ark", alice)))
 
-		// Two of four say that they are overloaded, and the other two carry the write through all the same.
-		refusers.Store(2)
-		reason.Store(uint32(wire.Overloaded))
-		expect(t, cluster, true, 1)(toAll(ctx, t, cluster).Submit(ctx, claim(cluster, "carried.ark", alice)))
+		// Three of four say that they are overloaded, and the last carries the write through all the same.
+		refuse(3, wire.Overloaded, false)
+		expect(t, s.Cluster, true, 1)(s.Client().Save(s.ctx, claim(s.Cluster, "carried.ark", alice)))
 
-		refusers.Store(4)
-		twoFaced.Store(true)
-		_, err = c.Submit(ctx, claim(cluster, "crowded.ark", alice))
-		if !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, client.ErrOverloaded) || client.RetryAfter(err) != 700*time.Millisecond {
+		refuse(4, wire.Overloaded, true)
+		c := s.Client()
+		_, err = c.Submit(s.ctx, claim(s.Cluster, "crowded.ark", alice))
+		if !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, client.ErrOverloaded) || client.RetryAfter(err) != 2*time.Second {
 			t.Fatal(err)
 		}
-		for must(c.Lookup(ctx, "crowded.ark")).Record == nil {
+		for must(c.Lookup(s.ctx, "crowded.ark")).Record == nil {
 			time.Sleep(10 * time.Millisecond)
 		}
 	})
 }
 
-// toAll returns a client that is connected to every seat, and writes to them all.
-func toAll(ctx context.Context, t *testing.T, cluster *inproc.Cluster) *client.Client {
-	c := cluster.ClientWith(client.Config{Seats: roster.MaxSeats})
-	for _, s := range c.Status(ctx) {
-		check(t, s.Err)
+// foreign returns a claim that is signed for another registry.
+func foreign() *record.Record {
+	return must(record.Content{Name: "foreign.ark", Version: 1, Owner: sole(alice)}.Sign(record.Digest{1}, nil, alice))
+}
+
+// wantInvalid checks that a claim was refused for good.
+func wantInvalid(t *testing.T, err error) {
+	t.Helper()
+	if refused, ok := errors.AsType[*client.RefusedError](err); !ok || refused.Temporary() || errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("got %v, want a refusal for good", err)
 	}
-	return c
 }
 
 func TestALostOutcomeIsMadeUpFor(t *testing.T) {
@@ -293,55 +276,55 @@ func TestALostOutcomeIsMadeUpFor(t *testing.T) {
 
 func TestForgedOutcomesSaveNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		var forged atomic.Int32
-		ctx, cluster, c := start(t, inproc.Options{Rules: withoutNotices(), Wrap: func(cluster *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
-			return tapped(func(inproc.Server) tap {
-				return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
-					submit, ok := m.(*wire.Submit)
-					if !ok {
-						return m
-					}
-					// A client hangs up on a forger, so each connection tries one forgery.
-					all := forgeries(cluster, must(record.Parse(submit.Records[0])))
-					conn.Send(all[int(forged.Add(1))%len(all)])
-					return nil
-				}}
-			})(cluster, s)
-		}})
-		r := claim(cluster, "a.ark", alice)
-		ctx, cancel := context.WithCancel(ctx)
-		go func() {
-			for enough := 3 * len(forgeries(cluster, r)); int(forged.Load()) < enough && ctx.Err() == nil; {
-				time.Sleep(5 * time.Millisecond)
+		s := newStage(t, 4)
+		r := claim(s.Cluster, "a.ark", alice)
+		ctx, cancel := context.WithCancel(t.Context())
+		all, forged := forgeries(s.Cluster, r), 0
+		s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
+			if len(digestsIn(m)) == 0 {
+				return false
 			}
-			cancel()
-		}()
-		if o, err := c.Submit(ctx, r); !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, context.Canceled) {
+			// A client hangs up on a forger, so each connection tries one forgery.
+			conn.Send(all[forged%len(all)])
+			if forged++; forged > 3*len(all) {
+				cancel()
+			}
+			return true
+		})
+		if o, err := s.Client().Submit(ctx, r); !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, context.Canceled) {
 			t.Fatal(o, err)
 		}
 	})
 }
 
+func say(cluster *inproc.Cluster, key record.PrivateKey, header cert.Header, e cert.Entry) cert.Member {
+	header.Roster, header.Number = max(header.Roster, 1), 1<<30
+	return cert.NewBatch(cluster.Genesis.ID(), key, header, []cert.Entry{e}).Signed(0).Member
+}
+
+// threeSay returns the word of a quorum in a cluster of four.
+func threeSay(cluster *inproc.Cluster, e cert.Entry) (members []cert.Member) {
+	for seat, key := range cluster.Keys[:3] {
+		members = append(members, say(cluster, key, cert.Header{Seat: seat}, e))
+	}
+	return members
+}
+
 // forgeries returns outcomes for a record in a cluster of four, each of which is a certificate but for one thing.
 func forgeries(cluster *inproc.Cluster, r *record.Record) (outcomes []*wire.Outcome) {
-	say := func(kind cert.Kind, of *record.Record, seat int, key record.PrivateKey) cert.Member {
-		header := cert.Header{Roster: 1, Seat: seat, Number: 1 << 30, Incarnations: make([]uint64, 4)}
-		return cert.NewBatch(cluster.Genesis.ID(), key, header, []cert.Entry{{Kind: kind, Slot: of.Slot(), Digest: of.Digest()}}).Signed(0).Member
-	}
-	three := func(kind cert.Kind, of *record.Record) []cert.Member {
-		return []cert.Member{say(kind, of, 0, cluster.Keys[0]), say(kind, of, 1, cluster.Keys[1]), say(kind, of, 2, cluster.Keys[2])}
-	}
-	add := func(kind cert.Kind, of *record.Record, members ...cert.Member) {
-		q := &cert.Quorum{Entry: cert.Entry{Kind: kind, Slot: of.Slot(), Digest: of.Digest()}, Members: members}
+	add := func(e cert.Entry, of *record.Record, members ...cert.Member) {
+		q := &cert.Quorum{Entry: e, Members: members}
 		outcomes = append(outcomes, &wire.Outcome{Slot: r.Slot(), Certified: &cert.Certified{Record: of, Certificate: q}})
 	}
-	good, other := three(cert.Endorsement, r), claim(cluster, "other.ark", alice)
-	add(cert.Vote, r, three(cert.Vote, r)...)
-	add(cert.Endorsement, r, three(cert.Vote, r)...)
-	add(cert.Endorsement, r, good[0], good[1], say(cert.Endorsement, r, 2, bob))
-	add(cert.Endorsement, r, good[0], good[0], good[0])
-	add(cert.Endorsement, r, good[0], good[1])
-	add(cert.Endorsement, other, three(cert.Endorsement, other)...)
+	early, vote := cert.EarlyEntry(r), cert.Entry{Kind: cert.KindCommit, Number: r.Version, Digest: r.Digest()}
+	good, other := threeSay(cluster, early), claim(cluster, "other.ark", alice)
+	add(vote, r, threeSay(cluster, vote)...)
+	add(early, r, threeSay(cluster, vote)...)
+	add(early, r, good[0], good[1], say(cluster, bob, cert.Header{Seat: 2}, early))
+	add(early, r, good[0], good[1], say(cluster, cluster.Keys[2], cert.Header{Seat: 2, Epoch: 1}, early))
+	add(early, r, good[0], good[0], good[0])
+	add(early, r, good[0], good[1])
+	add(cert.EarlyEntry(other), other, threeSay(cluster, cert.EarlyEntry(other))...)
 	return outcomes
 }
 
@@ -354,14 +337,9 @@ func check(t *testing.T, err error) {
 
 func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		var revealed, announcer atomic.Int32
-		ctx, cluster, c := start(t, inproc.Options{Rules: new(roster.DefaultRules()), Wrap: tapped(func(server inproc.Server) tap {
-			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
-				if submit, ok := m.(*wire.Submit); ok && must(record.Parse(submit.Records[0])).Name == "secret.ark" {
-					revealed.Add(1)
-				}
-				return m
-			}, out: func(_ transport.Conn, m wire.Message) wire.Message {
+		var announcer atomic.Int32
+		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(server inproc.Server) tap {
+			return tap{out: func(_ transport.Conn, m wire.Message) wire.Message {
 				if _, ok := m.(*wire.Outcome); ok {
 					announcer.Store(int32(server.Seat))
 				}
@@ -381,11 +359,11 @@ func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
 			t.Fatalf("%+v", r)
 		}
 		written := make(chan error)
-		c.SubmitAsync(claim(cluster, "secret.ark", alice), time.Time{}, func(_ *client.Outcome, err error) { go func() { written <- err }() })
+		c.SubmitAsync(claim(cluster, "waiting.ark", alice), time.Now().Add(5*time.Second), func(_ *client.Outcome, err error) { go func() { written <- err }() })
 		_, err := c.Lookup(ctx, "a.ark")
 		wantRefused(t, err, client.ErrUnavailable)
-		if wantRefused(t, <-written, client.ErrUnavailable); revealed.Load() > 0 {
-			t.Fatal("the name was revealed to a minority")
+		if err := <-written; !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatal("a write that a minority has been sent:", err)
 		}
 		cluster.Restart(stopped...)
 		check(t, cluster.AwaitLive(ctx))

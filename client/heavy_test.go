@@ -47,7 +47,7 @@ func readUntil(ctx context.Context, t *testing.T, c *client.Client, names int, d
 
 func TestAHeavyReaderSpreadsOverConnections(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		s := newStage(t, 4, 0)
+		s := newStage(t, 4)
 		var spread atomic.Bool
 		carriers := map[int][]transport.Conn{}
 		s.direct(func(seat int, conn transport.Conn, m wire.Message) bool {
@@ -67,7 +67,7 @@ func TestAHeavyWritersLookupsDoNotWaitBehindItsWrites(t *testing.T) {
 		stuck := make(chan struct{})
 		defer close(stuck)
 		var stuckSeats atomic.Int32
-		ctx, cluster, _ := start(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(inproc.Server) tap {
+		ctx, cluster, _ := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
 			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
 				if _, ok := m.(*wire.Submit); ok {
 					stuckSeats.Add(1)
@@ -76,11 +76,11 @@ func TestAHeavyWritersLookupsDoNotWaitBehindItsWrites(t *testing.T) {
 				return m
 			}}
 		})})
-		c := cluster.ClientWith(client.Config{Seats: 4})
+		c := cluster.Client()
 		for i := range 40 {
 			c.SubmitAsync(claim(cluster, fmt.Sprintf("name-%d.ark", i), alice), time.Time{}, func(*client.Outcome, error) {})
 		}
-		for stuckSeats.Load() < 4 {
+		for stuckSeats.Load() < 2 {
 			check(t, ctx.Err())
 			time.Sleep(time.Millisecond)
 		}

@@ -16,11 +16,7 @@ func TestHistoryChecksOwnersSignatures(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		ctx, _, c := start(t, inproc.Options{Wrap: func(cluster *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 			forged := must(claim(cluster, "a.ark", alice).With(claim(cluster, "a.ark", bob).Shares))
-			certificate := &cert.Quorum{Entry: cert.Entry{Kind: cert.Endorsement, Slot: forged.Slot(), Digest: forged.Digest()}}
-			for seat, key := range cluster.Keys[:3] {
-				header := cert.Header{Roster: 1, Seat: seat, Number: 1, Incarnations: make([]uint64, 4)}
-				certificate.Members = append(certificate.Members, cert.NewBatch(cluster.Genesis.ID(), key, header, []cert.Entry{certificate.Entry}).Signed(0).Member)
-			}
+			certificate := &cert.Quorum{Entry: cert.EarlyEntry(forged), Members: threeSay(cluster, cert.EarlyEntry(forged))}
 			return tapped(func(inproc.Server) tap {
 				return tap{out: func(_ transport.Conn, m wire.Message) wire.Message {
 					answer, ok := m.(*wire.Answer)

@@ -3,9 +3,9 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,11 +24,6 @@ func TestOneLiarCannotFillAClientsMemory(t *testing.T) {
 	const liar, writes, allowedMiB = 3, 24, 16
 	big := must(record.Content{Name: "padding.ark", Version: 1, Owner: sole(bob), Data: make([]byte, record.MaxData)}.With(nil))
 	padding := slices.Repeat([]*record.Record{big}, 1000)
-	endorse := func(cluster *inproc.Cluster, r *record.Record, rosterVersion uint64) cert.Signed {
-		header := cert.Header{Roster: rosterVersion, Seat: liar, Number: 1 << 30, Incarnations: make([]uint64, 4)}
-		entry := cert.Entry{Kind: cert.Endorsement, Slot: r.Slot(), Digest: r.Digest()}
-		return cert.NewBatch(cluster.Genesis.ID(), cluster.Keys[liar], header, []cert.Entry{entry}).Signed(0)
-	}
 	for name, lie := range map[string]func(*inproc.Cluster, *record.Record) wire.Message{
 		"outcomes under a roster that never comes": func(cluster *inproc.Cluster, r *record.Record) wire.Message {
 			certified, last := &cert.Certified{Record: r}, r
@@ -38,22 +33,19 @@ func TestOneLiarCannotFillAClientsMemory(t *testing.T) {
 				last = must(next.With(nil))
 				certified.Later = append(certified.Later, last)
 			}
-			e := endorse(cluster, last, 99)
-			certified.Certificate = &cert.Quorum{Entry: e.Entry, Members: slices.Repeat([]cert.Member{e.Member}, 3)}
+			member := say(cluster, cluster.Keys[liar], cert.Header{Roster: 99, Seat: liar}, cert.EarlyEntry(last))
+			certified.Certificate = &cert.Quorum{Entry: cert.EarlyEntry(last), Members: slices.Repeat([]cert.Member{member}, 3)}
 			return &wire.Outcome{Slot: r.Slot(), Certified: certified}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				submitted := make(chan transport.Conn, 1)
-				var expected atomic.Pointer[record.Record]
-				cluster := inproc.StartSimulated(t, inproc.Options{Rules: withoutNotices(), Wrap: tapped(func(s inproc.Server) tap {
+				cluster := inproc.StartSimulated(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
 					return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
-						switch m := m.(type) {
+						switch m.(type) {
 						case *wire.Submit: // no write is ever decided
-							r := expected.Load()
-							if s.Seat == liar && r != nil && slices.ContainsFunc(m.Records, func(raw []byte) bool { return record.Sum(raw) == r.Digest() }) {
-								expected.Store(nil)
+							if s.Seat == liar {
 								submitted <- conn
 							}
 							return nil
@@ -63,10 +55,15 @@ func TestOneLiarCannotFillAClientsMemory(t *testing.T) {
 						return m
 					}}
 				})})
-				victim, before := cluster.ClientWith(client.Config{Seats: 4}), heapMiB()
+				onlyTheLiar := func(ctx context.Context, addr string) (net.Conn, error) {
+					if addr != cluster.Genesis.Roster.Operators[liar].Addrs[0] {
+						return nil, net.ErrClosed
+					}
+					return cluster.Dial(ctx, addr)
+				}
+				victim, before := cluster.ClientWith(client.Config{Dial: onlyTheLiar}), heapMiB()
 				for i := range writes {
 					r := claim(cluster, fmt.Sprintf("name-%d.ark", i), alice)
-					expected.Store(r)
 					victim.SubmitAsync(r, time.Time{}, func(*client.Outcome, error) {})
 					(<-submitted).Send(lie(cluster, r))
 					// The liar's status comes after its lie on the same connection, so the lie has been dealt with by then.

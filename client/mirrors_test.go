@@ -49,12 +49,13 @@ func TestOneSeatsMirrorCannotPassForAnothers(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		cluster, key := inproc.StartSimulated(t, inproc.Options{Mirrors: 1, Certified: true}), record.GenerateKey()
 		one := cluster.Genesis.Mirrors
-		c := cluster.ClientWith(client.Config{Relays: map[int][]string{0: one, 1: one, 2: one, 3: one}, Dial: onlyMirrors(cluster)})
+		// The mirror is seat 0's, and is offered as that of each other seat.
+		c := cluster.ClientWith(client.Config{Relays: map[int][]string{1: one, 2: one, 3: one}, Dial: onlyMirrors(cluster)})
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		_, err := c.Claim(ctx, "a.ark", record.Sole(key.Public()), nil, key)
 		if _, refused := err.(*client.RefusedError); !refused {
-			t.Fatalf("the claim was shown to one seat alone: %v", err)
+			t.Fatalf("the claim was sent to the mirror: %v", err)
 		}
 	})
 }

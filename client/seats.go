@@ -10,16 +10,20 @@ import (
 
 // seats is what a Client thinks of one shard's operators as places to write. It does no I/O and reads no clock.
 //
-// The nearest seat is the best, unless it has lately refused a write or is suspected of sitting on them. A seat that drops writes
-// can still be the quickest to pass on their outcomes, and can say that it bundled them. What gives it away is the word of a seat
-// that was asked later, and had to bundle the write itself. That witness may be the liar, so suspicion only changes the order.
+// The best seat is the nearest that has bundled for this Client, unless it has lately refused a write or is suspected of sitting on
+// them. A seat that drops writes can still be the quickest to pass on their outcomes, and can say that it bundled them. What gives
+// it away is the word of a seat that was asked later, and had to bundle the write itself. That witness may be the liar, so suspicion
+// only changes the order, and passes with time.
 type seats struct {
-	all   []seat
-	order []int // the best first, as of the last call to rank
+	all []seat
 
+	// As of the last call to rank.
+	order     []int // the best first
 	connected roster.Set
-	suspects  roster.Set
-	proven    roster.Set // those that have said that they bundled a write, since they were last suspected
+	refusers  roster.Set
+
+	suspects roster.Set
+	proven   roster.Set // those that have said that they bundled a write, since they were last suspected
 
 	unchecked int // how many more writes may go without a spot check
 	checkedAt time.Time
@@ -52,42 +56,52 @@ func (ss *seats) rank(now time.Time, distance func(seat int) (roundTrip time.Dur
 		}
 	}
 	pardoned := ss.suspects &^ suspects
-	ss.connected, ss.suspects, ss.proven = connected, suspects, ss.proven&^pardoned
-	tier := func(number int) int {
-		switch {
-		case suspects.Has(number):
-			return 2
-		case refusers.Has(number):
-			return 1
-		}
-		return 0
-	}
+	ss.connected, ss.refusers, ss.suspects, ss.proven = connected, refusers, suspects, ss.proven&^pardoned
 	slices.SortFunc(ss.order, func(a, b int) int {
-		return cmp.Or(tier(a)-tier(b), cmp.Compare(ss.all[a].roundTrip, ss.all[b].roundTrip), a-b)
+		return cmp.Or(
+			membersLast(suspects, a, b), membersLast(refusers, a, b), membersLast(^ss.proven, a, b),
+			cmp.Compare(ss.disrepute(a), ss.disrepute(b)), cmp.Compare(ss.all[a].roundTrip, ss.all[b].roundTrip), a-b,
+		)
 	})
 }
 
-// best returns the best of the connected seats, apart from skip.
-func (ss *seats) best(skip roster.Set) (number int, found bool) {
-	for _, number := range ss.order {
-		if (ss.connected &^ skip).Has(number) {
-			return number, true
-		}
+// disrepute orders the seats that are not proven by how long they were last suspected. The second seat is the witness in spot
+// checks, so without this each pardon would let a liar slander the first.
+func (ss *seats) disrepute(number int) time.Duration {
+	if ss.proven.Has(number) {
+		return 0
 	}
-	return 0, false
+	return ss.all[number].suspicion.length
 }
 
-// trusts reports whether a seat may have the next write to itself for longer. It may not if a spot check is due.
-func (ss *seats) trusts(number int, now time.Time) bool {
-	if !ss.proven.Has(number) {
-		return false
+func membersLast(set roster.Set, a, b int) int { return int(set>>a&1) - int(set>>b&1) }
+
+// choose returns the connected seat that a write should go to next, given those that it has been to. It also reports whether
+// that seat is trusted to have a write to itself for longer.
+//
+// A spot check trusts nobody. It goes to the nearest seat in good standing, proven or not, which is how a seat that is nearer than
+// the best comes back into use at the risk of only one write.
+func (ss *seats) choose(asked roster.Set, now time.Time) (number int, trusted, found bool) {
+	at := slices.IndexFunc(ss.order, (ss.connected &^ asked).Has)
+	if at < 0 {
+		return 0, false, false
+	}
+	number = ss.order[at]
+	trusted = ss.proven.Has(number)
+	if asked != 0 || !trusted {
+		return number, trusted, true
 	}
 	ss.unchecked--
 	if ss.unchecked > 0 || now.Sub(ss.checkedAt) < hedgeAfter {
-		return true
+		return number, true, true
 	}
 	ss.unchecked, ss.checkedAt = checkEvery, now
-	return false
+	for other := range (ss.connected &^ ss.suspects &^ ss.refusers).Seats() {
+		if ss.all[other].roundTrip < ss.all[number].roundTrip {
+			number = other
+		}
+	}
+	return number, false, true
 }
 
 // bundled takes a seat's word that it had to bundle a write, although the seats ahead had been given it earlier. It returns

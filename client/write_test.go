@@ -35,16 +35,19 @@ func TestAClaimReportsWhoHasTheNameNow(t *testing.T) {
 	})
 }
 
-func TestAClaimIsSentBeforeItsNameIsLookedUp(t *testing.T) {
+func TestAClaimHasItsOutcomeBeforeItsNameIsLookedUp(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		var submitted, leaked atomic.Bool
+		var decided, leaked atomic.Bool
 		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
 			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
 				switch m.(type) {
-				case *wire.Submit:
-					submitted.Store(true)
-				case *wire.Ask, *wire.Peek, *wire.GetHistory:
-					leaked.CompareAndSwap(false, !submitted.Load())
+				case *wire.Ask, *wire.Peek, *wire.GetHistory, *wire.Watch:
+					leaked.CompareAndSwap(false, !decided.Load())
+				}
+				return m
+			}, out: func(_ transport.Conn, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Outcome); ok {
+					decided.Store(true)
 				}
 				return m
 			}}
@@ -91,7 +94,7 @@ func TestAClaimThatCannotBeConfirmedIsUnknown(t *testing.T) {
 
 func TestOfTwoEditsOfOneVersionOnlyOneIsSaved(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		ctx, cluster, desk := start(t, inproc.Options{Rules: withoutNotices()})
+		ctx, cluster, desk := start(t, inproc.Options{})
 		laptop := cluster.Client()
 		read := expect(t, cluster, true, 1)(desk.Claim(ctx, "a.ark", sole(alice), []byte("first"), alice))
 		second := expect(t, cluster, true, 2)(desk.Set(ctx, read, []byte("from the desk"), alice))
@@ -137,11 +140,11 @@ func TestAWriteOutlastsOverloadAndIsNeverCalledRefusedOnceItHasLeft(t *testing.T
 		var refusals atomic.Int32
 		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
 			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
-				submit, ok := m.(*wire.Submit)
-				if !ok || !overloaded.Load() {
+				digests := digestsIn(m)
+				if len(digests) == 0 || !overloaded.Load() {
 					return m
 				}
-				conn.Send(&wire.Refusal{Record: record.Sum(submit.Records[0]), Reason: wire.Overloaded})
+				conn.Send(&wire.Refusal{Record: digests[0], Reason: wire.Overloaded})
 				refusals.Add(1)
 				return nil
 			}}

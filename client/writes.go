@@ -278,16 +278,15 @@ func (ws *writes) askAnother(w *write, now time.Time, then *callbacks) {
 	if !w.hasLeft() {
 		ws.short = max(ws.short, readySeats-(ws.seats.connected&^ws.seats.suspects).Len())
 	}
-	seat, found := ws.seats.best(w.asked)
+	seat, trusted, found := ws.seats.choose(w.asked, now)
 	if !found && (w.asked == w.size.All() || !w.stuckSince.IsZero() && now.Sub(w.stuckSince) >= newSeatWait) {
 		w.comeRound()
-		seat, found = ws.seats.best(w.asked)
+		seat, trusted, found = ws.seats.choose(w.asked, now)
 	}
 	if !found {
 		ws.stuck(w, now, then)
 		return
 	}
-	trusted := w.holders == 0 && ws.seats.trusts(seat, now)
 	w.ask(seat, trusted, now)
 	w.stuckSince = time.Time{}
 	if out := &ws.outbox[seat]; w.isClaim {

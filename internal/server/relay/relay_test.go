@@ -2,16 +2,18 @@ package relay
 
 import (
 	"net"
+	"reflect"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 // An end is a client, or the operator, as the relay sees it.
@@ -55,30 +57,38 @@ func (e *end) take() (got []wire.Message) {
 	return got
 }
 
-func connected(t *testing.T) (*Relay, *end) { return connectedUnder(t, roster.DefaultRules()) }
-
-func connectedUnder(t *testing.T, rules roster.Rules) (*Relay, *end) {
-	r, operator := NewSeat(record.PrivateKey{}, nil, 1).Shards[0], &end{says: make(chan wire.Message, 1)}
-	go r.Serve(t.Context(), operator, func() *roster.Roster { return &roster.Roster{Rules: rules} })
+func connected(t *testing.T) (*Relay, *end) {
+	r, operator := NewSeat(record.PrivateKey{}, nil, 1, 4).Shards[0], &end{says: make(chan wire.Message, 1)}
+	go r.Serve(t.Context(), operator)
 	t.Cleanup(func() { operator.says <- nil })
 	operator.says <- &wire.Status{State: wire.Live}
 	synctest.Wait()
 	return r, operator
 }
 
-func notices(n int) *wire.Notify { return &wire.Notify{Notices: make([]record.Digest, n)} }
+var anEnvelope = func() seal.Envelope {
+	key := record.GenerateKey()
+	claim, _ := record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(key.Public())}.With(nil)
+	seated := &roster.Roster{Record: claim, Operators: slices.Repeat([]roster.Operator{{SealingKey: roster.SealingKeyOf(key), Addrs: []string{""}}}, 4)}
+	return seal.NewSealer(record.Digest{}, seated).Seal(claim)
+}()
 
-func TestNoNoticeIsDroppedInSilence(t *testing.T) {
+func claims(n int) *wire.Submit {
+	return &wire.Submit{Envelopes: slices.Repeat([][]byte{anEnvelope}, n)}
+}
+
+func TestNoWriteIsDroppedInSilence(t *testing.T) {
 	for fate, test := range map[string]struct {
-		befall  func(operator *end, sent *wire.Relay)
-		refused bool
-		closed  bool
+		befall          func(operator *end, sent *wire.Relay)
+		replied, closed bool
 	}{
-		"taken":             {befall: func(o *end, m *wire.Relay) { o.says <- &wire.Taken{Number: m.Number} }},
-		"the operator lags": {befall: func(*end, *wire.Relay) {}, refused: true},
-		"the operator refuses": {refused: true, befall: func(o *end, m *wire.Relay) {
+		"taken": {befall: func(o *end, m *wire.Relay) { o.says <- &wire.Taken{Number: m.Number} }},
+		"the operator refuses": {replied: true, befall: func(o *end, m *wire.Relay) {
 			o.says <- &wire.Taken{Number: m.Number}
 			o.says <- &wire.Relay{Client: m.Client, Message: &wire.Refusal{}}
+		}},
+		"the operator has a new roster": {replied: true, befall: func(o *end, m *wire.Relay) {
+			o.says <- &wire.Relay{Client: m.Client, Message: &wire.Rosters{}}
 		}},
 		"the operator takes it and dies": {closed: true, befall: func(o *end, m *wire.Relay) {
 			o.says <- &wire.Taken{Number: m.Number}
@@ -89,37 +99,22 @@ func TestNoNoticeIsDroppedInSilence(t *testing.T) {
 			r, operator := connected(t)
 			writer, reader := &end{}, &end{}
 			r.Join(reader, admit.Unlimited())
-			caller := r.Join(writer, admit.Unlimited())
-			caller.Handle(notices(1))
-			test.befall(operator, operator.take()[0].(*wire.Relay))
-			time.Sleep(NoticePatience + 2*reviewEvery)
-			if got := writer.take(); (len(got) == 1) != test.refused || writer.closed != test.closed || reader.closed {
-				t.Errorf("%s: the client got %v, and closed is %v", fate, got, writer.closed)
+			r.Join(writer, admit.Unlimited()).Handle(claims(1))
+			sent := operator.take()[0].(*wire.Relay)
+			if !reflect.DeepEqual(sent.Message, claims(1)) {
+				t.Errorf("the operator got %v", sent.Message)
 			}
-			if test.closed && caller.Taken() {
-				t.Errorf("%s: the notice still counts", fate)
+			test.befall(operator, sent)
+			if got := writer.take(); (len(got) == 1) != test.replied || writer.closed != test.closed || reader.closed {
+				t.Errorf("%s: the client got %v, and closed is %v", fate, got, writer.closed)
 			}
 		})
 	}
 }
 
-func TestALongerNoticeGivesTheOperatorLonger(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, _ := connectedUnder(t, roster.Rules{NoticeMS: 5000})
-		writer := &end{}
-		r.Join(writer, admit.Unlimited()).Handle(notices(1))
-		time.Sleep(450 * time.Millisecond)
-		early := writer.take()
-		time.Sleep(100 * time.Millisecond)
-		if due := writer.take(); len(early) != 0 || len(due) != 1 {
-			t.Errorf("refused %v early, and %v when due", early, due)
-		}
-	})
-}
-
 func TestWithoutAnOperatorEverythingIsRefusedAtOnce(t *testing.T) {
 	client := &end{}
-	NewSeat(record.PrivateKey{}, nil, 1).Shards[0].Join(client, admit.Unlimited()).Handle(notices(3))
+	NewSeat(record.PrivateKey{}, nil, 1, 4).Shards[0].Join(client, admit.Unlimited()).Handle(claims(3))
 	if len(client.got) != 3 || client.got[0].(*wire.Refusal).Reason != wire.NotReady {
 		t.Fatal(client.got)
 	}
@@ -131,17 +126,17 @@ func TestOneSourceCannotTakeTheWindowOrPassItsBudget(t *testing.T) {
 		greedy, limited, modest := &end{}, &end{}, &end{}
 		caller := r.Join(greedy, admit.Unlimited())
 		for range maxUntaken {
-			caller.Handle(notices(1))
+			caller.Handle(claims(1))
 		}
-		if passed, refused := len(operator.take()), len(greedy.take()); passed > maxUntaken/4 || passed+refused != maxUntaken {
+		if passed, refused := len(operator.take()), len(greedy.take()); passed > maxUntaken/2/(1+len(anEnvelope)/unitBytes) || passed+refused != maxUntaken {
 			t.Errorf("%d were passed on, and %d refused", passed, refused)
 		}
 		limits := admit.Default()
 		limits.Claims = 10
-		r.Join(limited, admit.NewSource(limits)).Handle(notices(11))
-		r.Join(modest, admit.NewSource(limits)).Handle(notices(10))
-		if len(limited.take()) != 11 || len(modest.take()) != 0 || len(operator.take()) != 1 {
-			t.Error("just the source that is over its budget must be refused")
+		r.Join(limited, admit.NewSource(limits)).Handle(claims(11))
+		r.Join(modest, admit.NewSource(limits)).Handle(claims(10))
+		if len(limited.take()) != 1 || len(modest.take()) != 0 || len(operator.take()) != 2 {
+			t.Error("just the claim that is over its source's budget must be refused")
 		}
 	})
 }
@@ -150,7 +145,7 @@ func TestASourceIsFinedForWhatTheOperatorFindsForged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, operator := connected(t)
 		source := admit.NewSource(admit.Default())
-		r.Join(&end{}, source).Handle(notices(1))
+		r.Join(&end{}, source).Handle(claims(1))
 		operator.says <- &wire.Relay{Client: operator.take()[0].(*wire.Relay).Client, Message: &wire.Refusal{Reason: wire.BadSignature}}
 		synctest.Wait()
 		if source.Updates.Take(int(admit.Default().Updates)) {

@@ -1,0 +1,255 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// desks stands in for the 13 seats of a registry on a simulated clock, so that a test can say just how long a write takes and how
+// each seat lies. It has real connections, envelopes and certificates, and no agreement: whatever is bundled is certified.
+// Seat 0 is the nearest to a client, and each further seat is one hop farther.
+type desks struct {
+	t       *testing.T
+	genesis *roster.Genesis
+	keys    []record.PrivateKey
+	offline []record.PrivateKey
+
+	mu           sync.Mutex
+	roster       *roster.Roster
+	latency      time.Duration // from a bundle to its certificate
+	conduct      map[int]func(*offer)
+	offers       []*offer
+	certificates map[record.Digest]*certificate // by the digest of what was submitted
+	dials        int
+	handshakes   int
+	others       []wire.Message // all that clients have sent besides writes and pings
+}
+
+const hop = 10 * time.Millisecond
+
+// An offer is one write as one seat got it.
+type offer struct {
+	*desks
+	seat   int
+	conn   transport.Conn
+	at     time.Time
+	digest record.Digest
+	sealed seal.Envelope  // nil for an update
+	record *record.Record // nil if the envelope is for another roster
+}
+
+type certificate struct {
+	bundled bool
+	ready   chan struct{}
+	*cert.Certified
+}
+
+func newDesks(t *testing.T, latency time.Duration) *desks {
+	d := &desks{t: t, latency: latency, conduct: map[int]func(*offer){}, certificates: map[record.Digest]*certificate{}}
+	var operators []roster.Operator
+	for seat := range 13 {
+		key, offline := record.GenerateKey(), record.GenerateKey()
+		d.keys, d.offline = append(d.keys, key), append(d.offline, offline)
+		operators = append(operators, roster.Operator{
+			Name: fmt.Sprint("operator-", seat), Country: "ZZ", Addrs: []string{fmt.Sprintf("192.0.2.%d:7000", seat)},
+			Key: key.Public(), OfflineKey: offline.Public(), SealingKey: roster.SealingKeyOf(key),
+		})
+	}
+	d.roster = must(roster.New("test", operators))
+	d.genesis = &roster.Genesis{Roster: d.roster}
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // synctest demands that every goroutine ends, and some wait for a timer first
+	return d
+}
+
+func (d *desks) client() *client.Client {
+	c := must(client.Dial(d.t.Context(), client.Config{Genesis: d.genesis, Dial: d.dial}))
+	d.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// connected returns a client that has its five nearest seats at hand, so that no write waits for a connection.
+func (d *desks) connected() *client.Client {
+	c := d.client()
+	check(d.t, c.Connect(d.t.Context()))
+	return c
+}
+
+func (d *desks) claim(name string) *record.Record {
+	return must(record.Content{Name: name, Version: 1, Owner: sole(alice)}.Sign(d.genesis.ID(), nil, alice))
+}
+
+// direct sets what some seats do with a write, in place of being honest.
+func (d *desks) direct(conduct func(*offer), seats ...int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, seat := range seats {
+		d.conduct[seat] = conduct
+	}
+}
+
+var everySeat = slices.Collect(roster.Size(13).All().Seats())
+
+// seen returns the offers since the last call.
+func (d *desks) seen() (offers []*offer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	offers, d.offers = d.offers, nil
+	return offers
+}
+
+func (d *desks) dial(ctx context.Context, addr string) (net.Conn, error) {
+	seat := slices.IndexFunc(d.genesis.Roster.Operators, func(o roster.Operator) bool { return o.Addrs[0] == addr })
+	d.mu.Lock()
+	d.dials++
+	d.mu.Unlock()
+	select {
+	case <-time.After(time.Duration(1+seat) * hop):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	near, far := net.Pipe()
+	go d.serve(seat, far)
+	return near, nil
+}
+
+func (d *desks) serve(seat int, raw net.Conn) {
+	generous := func(transport.Remote) transport.Limits { return transport.Generous }
+	conn, err := transport.NewAcceptor(d.genesis.ID(), d.keys[seat], []int{0}, generous).Accept(context.Background(), raw)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	d.mu.Lock()
+	d.handshakes++
+	d.mu.Unlock()
+	for {
+		m, err := conn.Recv()
+		if err != nil {
+			return
+		}
+		switch m := m.(type) {
+		case *wire.Submit:
+			for _, e := range m.Envelopes {
+				d.take(&offer{seat: seat, conn: conn, digest: seal.Envelope(e).Digest(), sealed: e})
+			}
+			for _, raw := range m.Updates {
+				d.take(&offer{seat: seat, conn: conn, digest: record.Sum(raw), record: must(record.Parse(raw))})
+			}
+		case *wire.GetStatus:
+		default:
+			d.mu.Lock()
+			d.others = append(d.others, m)
+			d.mu.Unlock()
+		}
+	}
+}
+
+func (d *desks) take(o *offer) {
+	d.mu.Lock()
+	o.desks, o.at = d, time.Now()
+	d.offers = append(d.offers, o)
+	if d.certificates[o.digest] == nil {
+		d.certificates[o.digest] = &certificate{ready: make(chan struct{})}
+	}
+	conduct := d.conduct[o.seat]
+	d.mu.Unlock()
+	if conduct == nil {
+		conduct = honest
+	}
+	go conduct(o)
+}
+
+// bundle has the write certified unless another seat has seen to that, and reports whether it did.
+func (o *offer) bundle() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	c, current := o.certificates[o.digest], o.roster
+	if c.bundled {
+		return false
+	}
+	c.bundled = true
+	time.AfterFunc(o.latency, func() {
+		c.Certified = o.certify(o.open(current))
+		close(c.ready)
+	})
+	return true
+}
+
+// answer sends the certificate once there is one.
+func (o *offer) answer(bundled bool) {
+	o.mu.Lock()
+	c := o.certificates[o.digest]
+	o.mu.Unlock()
+	select {
+	case <-c.ready:
+		time.Sleep(time.Duration(1+o.seat) * hop)
+		o.conn.Send(&wire.Outcome{Slot: c.Record.Slot(), Certified: c.Certified, Bundled: bundled})
+	case <-o.t.Context().Done():
+	}
+}
+
+func (o *offer) refuse(reason wire.Reason) {
+	o.conn.Send(&wire.Refusal{Record: o.digest, Reason: reason, RetryMS: 700})
+}
+
+func honest(o *offer) { o.answer(o.bundle()) }
+
+func silent(*offer) {}
+
+func refusing(reason wire.Reason) func(*offer) { return func(o *offer) { o.refuse(reason) } }
+
+func (o *offer) open(r *roster.Roster) *record.Record {
+	if o.sealed == nil {
+		return o.record
+	}
+	opener := func(seat int) *seal.Opener { return seal.NewOpener(o.genesis.ID(), r, 0, seat, o.keys[seat]) }
+	opening := opener(0).Begin(o.sealed)
+	for seat := range r.Size().OneHonest() {
+		share, _ := opener(seat).Share(o.sealed)
+		opening.Offer(seat, share)
+	}
+	return opener(0).Open([]seal.Opening{opening})[0]
+}
+
+func (d *desks) certify(r *record.Record) *cert.Certified {
+	q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
+	for seat := range 9 {
+		batch := cert.NewBatch(d.genesis.ID(), d.keys[seat], cert.Header{Roster: 1, Seat: seat, Number: 1}, []cert.Entry{q.Entry})
+		q.Members = append(q.Members, batch.Signed(0).Member)
+	}
+	return &cert.Certified{Record: r, Certificate: q}
+}
+
+// stream submits an update at intervals for some time, and returns how long each took.
+func (d *desks) stream(c *client.Client, every, length time.Duration) []time.Duration {
+	took := make([]time.Duration, length/every)
+	var writes sync.WaitGroup
+	for i := range took {
+		content := record.Content{Name: fmt.Sprintf("n%d.ark", time.Now().UnixNano()), Version: 2, Prev: record.Digest{1}, Owner: sole(alice)}
+		began := time.Now()
+		writes.Add(1)
+		c.UpdateAsync(must(content.With(nil)), began.Add(time.Minute), func(_ *client.Outcome, err error) {
+			defer writes.Done()
+			took[i] = time.Since(began)
+			if err != nil {
+				d.t.Error(err)
+			}
+		})
+		time.Sleep(every)
+	}
+	writes.Wait()
+	return took
+}

@@ -1,0 +1,259 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+const ms = time.Millisecond
+
+func seatsOffered(offers []*offer) (seats []int) {
+	for _, o := range offers {
+		seats = append(seats, o.seat)
+	}
+	return seats
+}
+
+func wantSeats(t *testing.T, offers []*offer, want ...int) {
+	t.Helper()
+	if got := seatsOffered(offers); !slices.Equal(got, want) {
+		t.Fatalf("the write went to seats %v, want %v", got, want)
+	}
+}
+
+func TestAClaimGoesToFiveSeatsAtPausesThatDoubleAndShowsNothing(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 600*ms)
+		d.direct(silent, everySeat...)
+		c, r := d.connected(), d.claim("secret.ark")
+		ctx, cancel := context.WithTimeout(t.Context(), wire.WriteLife)
+		defer cancel()
+		if _, err := c.Save(ctx, r); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatal(err)
+		}
+		offers := d.seen()
+		wantSeats(t, offers, 0, 1, 2, 3, 4)
+		for i, want := range []time.Duration{0, 250 * ms, 750 * ms, 1750 * ms, 3750 * ms} {
+			o := offers[i]
+			if got := o.at.Sub(offers[0].at); got != want {
+				t.Errorf("seat %d got it after %v, want %v", i, got, want)
+			}
+			if o.sealed == nil || o.digest != offers[0].digest || bytes.Contains(o.sealed, []byte("secret")) {
+				t.Errorf("seat %d did not get the same envelope, or could read it", i)
+			}
+		}
+		if len(d.others) > 0 {
+			t.Errorf("the client also sent %T", d.others[0])
+		}
+	})
+}
+
+func TestFiveSeatsThatNeverAnswerAreGivenUpOn(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 100*ms)
+		d.direct(silent, 0, 1, 2, 3, 4)
+		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
+		offers := d.seen()
+		wantSeats(t, offers, 0, 1, 2, 3, 4, 5)
+		if waited := offers[5].at.Sub(offers[4].at); waited < wire.WriteLife {
+			t.Errorf("a sixth seat was asked after %v", waited)
+		}
+	})
+}
+
+func TestARefusalBringsInTheNextSeatAndASecondEndsTheTry(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 100*ms)
+		d.direct(refusing(wire.Overloaded), 0, 1, 2, 3)
+		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
+		offers := d.seen()
+		wantSeats(t, offers, 0, 1, 2, 3, 4)
+		for i, o := range offers[1:] {
+			pause, endsTry := o.at.Sub(offers[i].at), i%2 == 1
+			if endsTry != (pause >= 200*ms) || !endsTry && pause > 10*ms || o.digest != offers[0].digest {
+				t.Errorf("seat %d was asked %v after the one before, or got another envelope", o.seat, pause)
+			}
+		}
+	})
+}
+
+func TestARefusalIsBelievedOnlyFromFiveSeats(t *testing.T) {
+	for reason, test := range map[wire.Reason]struct {
+		seats   int
+		want    error
+		refused bool
+	}{
+		wire.Void:          {5, wire.Void.Err(), true},
+		wire.BadSignature:  {5, record.ErrBadSignature, true},
+		wire.Overloaded:    {5, client.ErrOverloaded, false},
+		wire.NotReady:      {9, client.ErrUnavailable, false},
+		wire.FutureVersion: {9, client.ErrFutureVersion, false},
+	} {
+		t.Run(reason.Err().Error(), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				d := newDesks(t, 100*ms)
+				d.direct(refusing(reason), everySeat[:test.seats-1]...)
+				must(d.client().Submit(t.Context(), d.claim("a.ark")))
+
+				d.direct(refusing(reason), everySeat...)
+				d.seen()
+				_, err := d.client().Submit(t.Context(), d.claim("b.ark"))
+				if _, refused := errors.AsType[*client.RefusedError](err); refused != test.refused || !errors.Is(err, test.want) {
+					t.Error(err)
+				}
+				wantSeats(t, d.seen(), everySeat[:test.seats]...)
+			})
+		})
+	}
+}
+
+func TestSaveGoesRoundOverloadedSeatsSlowlyWithOneEnvelope(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 100*ms)
+		d.direct(refusing(wire.Overloaded), everySeat...)
+		time.AfterFunc(30*time.Second, func() { d.direct(honest, everySeat...) })
+		must(d.client().Save(t.Context(), d.claim("a.ark")))
+		offers := d.seen()
+		wantSeats(t, offers[:13], everySeat...)
+		if len(offers) > 45 || slices.ContainsFunc(offers, func(o *offer) bool { return o.digest != offers[0].digest }) {
+			t.Errorf("it was sent %d times in 30 s, or in several envelopes", len(offers))
+		}
+	})
+}
+
+func TestABrokenConnectionBringsInTheNextSeatAtOnce(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 100*ms)
+		d.direct(func(o *offer) { o.conn.Close() }, 0)
+		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
+		offers := d.seen()
+		wantSeats(t, offers, 0, 1)
+		if pause := offers[1].at.Sub(offers[0].at); pause > 10*ms {
+			t.Errorf("after %v", pause)
+		}
+	})
+}
+
+func TestAClaimIsSealedAgainForANewRoster(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 100*ms)
+		rules := d.roster.Rules
+		rules.ClaimBytes++
+		change := must(must(d.roster.Amend(rules)).Sign(d.genesis.ID(), d.roster.Record, d.offline...))
+		d.roster = must(roster.Parse(change))
+		d.direct(func(o *offer) {
+			if o.sealed.Roster() == 2 {
+				honest(o)
+				return
+			}
+			o.conn.Send(&wire.Rosters{Changes: []*cert.Certified{d.certify(change)}})
+			o.refuse(wire.OldRoster)
+		}, everySeat...)
+		c := d.client()
+		must(c.Submit(t.Context(), d.claim("a.ark")))
+		wantSeats(t, d.seen(), 0, 0)
+		must(c.Submit(t.Context(), d.claim("b.ark")))
+		wantSeats(t, d.seen(), 0)
+	})
+}
+
+func TestASeatThatOnlySaysThatTheRosterIsOldIsLeft(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 100*ms)
+		d.direct(refusing(wire.OldRoster), 0)
+		must(d.client().Submit(t.Context(), d.claim("a.ark")))
+		wantSeats(t, d.seen(), 0, 1)
+	})
+}
+
+func TestAOneShotClaimTakesOneRaceAndTwoHandshakes(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 600*ms)
+		began := time.Now()
+		must(d.client().Submit(t.Context(), d.claim("a.ark")))
+		offers := d.seen()
+		wantSeats(t, offers, 0, 1)
+		if waited := offers[0].at.Sub(began); waited != hop || d.dials != 13 || d.handshakes != 2 {
+			t.Errorf("it left after %v, with %d dials and %d handshakes", waited, d.dials, d.handshakes)
+		}
+	})
+}
+
+func TestAClientThatStaysSendsAWriteOnceUnlessItIsVeryLate(t *testing.T) {
+	for latency, most := range map[time.Duration]float64{400 * ms: 1.05, 1300 * ms: 1.1, 1900 * ms: 1.1} {
+		t.Run(latency.String(), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				d := newDesks(t, latency)
+				c := d.connected()
+				d.stream(c, 100*ms, 100*ms)
+				d.seen()
+				writes := len(d.stream(c, 50*ms, 10*time.Second))
+				seats := seatsOffered(d.seen())
+				copies, atNearest := float64(len(seats))/float64(writes), len(slices.DeleteFunc(seats, func(seat int) bool { return seat != 0 }))
+				if copies > most || atNearest != writes {
+					t.Errorf("each write was sent %.2f times, and %d of %d went to the nearest seat", copies, atNearest, writes)
+				}
+			})
+		})
+	}
+}
+
+func TestAClientReturnsToANearSeatThatHasRecovered(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 600*ms)
+		c := d.connected()
+		d.direct(silent, 0)
+		d.stream(c, 100*ms, 5*time.Second)
+		d.direct(honest, 0)
+		d.stream(c, 100*ms, 70*time.Second)
+		d.seen()
+		d.stream(c, 100*ms, 100*ms)
+		wantSeats(t, d.seen()[:1], 0)
+	})
+}
+
+// Each liar passes outcomes on before any honest seat does, and says that it bundled the write.
+func TestAClientThatStaysLeavesLyingSeats(t *testing.T) {
+	const latency, every, length = 600 * ms, 100 * ms, 150 * time.Second
+	dropping := func(o *offer) { o.answer(true) }
+	for name, test := range map[string]struct {
+		liars []int
+		lie   func(*offer)
+	}{
+		"silent":                 {[]int{0, 1, 2, 3}, silent},
+		"dropping":               {[]int{0, 1, 2, 3}, dropping},
+		"slandering the best":    {[]int{1, 3, 5, 7}, dropping},
+		"dragging":               {[]int{0}, func(o *offer) { time.Sleep(1200 * ms); o.bundle(); o.answer(true) }},
+		"refusing":               {[]int{0, 1}, refusing(wire.Overloaded)},
+		"refusing late":          {[]int{0}, func(o *offer) { time.Sleep(1900 * ms); o.refuse(wire.NotReady) }},
+		"covering for the first": {[]int{0, 1}, func(o *offer) { o.answer(o.seat == 0) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				d := newDesks(t, latency)
+				c := d.connected()
+				d.stream(c, every, time.Second) // in which the nearest earns its trust
+				d.direct(test.lie, test.liars...)
+				d.stream(c, every, 10*time.Second)
+				d.seen()
+				took := d.stream(c, every, length)
+				late := len(slices.DeleteFunc(slices.Clone(took), func(t time.Duration) bool { return t < latency+200*ms }))
+				copies := float64(len(d.seen())) / float64(len(took))
+				t.Logf("%d of %d writes were late, the latest took %v, and each was sent %.2f times", late, len(took), slices.Max(took), copies)
+				if late > len(took)/50 || slices.Max(took) > latency+time.Second || copies > 1.15 {
+					t.Fail()
+				}
+			})
+		})
+	}
+}
