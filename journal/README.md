@@ -42,7 +42,8 @@ measures only that one: read it as history. Other pages from that time describe 
 | [retired-keys](retired-keys.md) | why a certificate can go out of date |
 | [changing-the-roster](changing-the-roster.md) | when an old roster stops counting, and handing a seat over |
 | [genesis-id](genesis-id.md) | one id for the whole genesis file, imports included |
-| [writing-through-seats](writing-through-seats.md) | which seats a client picks, when it lets a name out, and finding them with few handshakes |
+| [hedged-writes](hedged-writes.md) | which seat a client writes to, and how it finds out that one is lying |
+| [writing-through-seats](writing-through-seats.md) | finding the nearest seats with few handshakes, and how a client wrote to the second core |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
 | [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
 | [packaging](packaging.md) | releases, what running them found, and the test of a rolling upgrade |
