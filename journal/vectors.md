@@ -40,6 +40,11 @@ starts from text, and the test ends by running the vectors with no mutant. In Ja
 turn of a loop, one row of a table or one field from what is signed, so the vectors for each side of a piece of evidence and for each key of small
 order are kept by hand. An excuse for a whole function also covers what is later added to that function.
 
+**Protocol version 2** was checked in the same way. Its 530 vectors catch 489 of the Go verifier's 699 mutants, and the rest are excused as above. The test named nine mutants
+in the new code, and none needed a new vector: each guards against a careless caller, repeats another rule, or changes only the work done. Of the forgeries that
+[runs](runs.md) allowed, one is left, and it is harmless: without the count in its digest, a list of winners would give a true winner a second place. Nobody can
+be certified by a neighbour's bit, because a list is endorsed whole.
+
 **To add a rule**, add a vector that breaks it and nothing else to [cases_test.go](../cert/cases_test.go), which takes one call of `add`, and run
 `go test ./cert -update`. A new kind of value also needs an entry in `checks`, in [vectors_test.go](../cert/vectors_test.go), and in
 [judge.js](../js/test/judge.js).

@@ -75,6 +75,25 @@ func TestVerifyAllBlamesOnlyTheBad(t *testing.T) {
 	}
 }
 
+func TestVerifyClaimsBlamesOnlyTheBad(t *testing.T) {
+	key := GenerateKey()
+	good := claim(t, "a.ark", key)
+	forged, _ := claim(t, "b.ark", key).With(good.Shares)
+	unsigned, _ := good.With(nil)
+	content := good.Content
+	content.Name = "xn--e28h.ark" // which Sign refuses
+	symbol, _ := content.With([]Share{{Signature: key.Sign(content.Message(registry))}})
+	later, _ := good.Next().Sign(registry, nil, key) // Whether it follows a release is for the caller to say.
+	want := map[*Record]error{forged: ErrBadSignature, unsigned: ErrBadSignature, symbol: ErrBadName}
+	for _, claims := range [][]*Record{{}, {good, later}, {unsigned}, {good, symbol}, {good, forged, unsigned, symbol, later}} {
+		for i, err := range VerifyClaims(registry, claims) {
+			if !errors.Is(err, want[claims[i]]) {
+				t.Errorf("claim %d of %d: %v", i, len(claims), err)
+			}
+		}
+	}
+}
+
 func FuzzRecord(f *testing.F) {
 	good := claim(f, "xn--bcher-kva.ark", KeyFromSeed([32]byte{}))
 	f.Add(good.Bytes())

@@ -131,8 +131,13 @@ func FuzzDecode(f *testing.F) {
 	for _, m := range samples() {
 		f.Add(encode(m))
 	}
+	f.Add(bytes.Replace(encode(&Padding{Size: 2}), []byte{0}, []byte{7}, 1))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		m, err := Decode(raw)
+		if padding, ok := m.(*Padding); ok { // Its filler may be any bytes, and is written again as zeros.
+			size := len(encode(m))
+			raw = append(raw[:size-int(padding.Size):size-int(padding.Size)], zeros[:padding.Size]...)
+		}
 		if _, unknown := m.(*Unknown); err == nil && !unknown && !bytes.HasPrefix(raw, encode(m)) {
 			t.Fatalf("two encodings of one %T", m)
 		}

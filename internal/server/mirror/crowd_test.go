@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
 )
 
 // from connects to the mirror from another address.
@@ -90,14 +91,15 @@ func TestAMobCannotSpendAllThatTheOperatorsAllowAMirror(t *testing.T) {
 func TestSourcesBehindOneMirrorTakeTurnsAtTheDesk(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		limits, rules := admit.Default(), inproc.QuickRules()
-		rules.ClaimBytes, rules.NoticeMS = 20_000, 0 // some fifty claims a second
+		rules.ClaimBytes = 50 * seal.SignatureCost // fifty claims a second
 		r := start(t, inproc.Options{Certified: true, Limits: &limits, Rules: &rules})
 		key, names := record.GenerateKey(), new(atomic.Int64)
+		sealer := seal.NewSealer(r.verifier.ID(), r.verifier.Roster())
 		claims := func(count int) *wire.Submit {
-			m := &wire.Submit{First: true}
+			m := new(wire.Submit)
 			for range count {
 				content := record.Content{Name: fmt.Sprintf("n%d.ark", names.Add(1)), Version: 1, Owner: record.Sole(key.Public())}
-				m.Records = append(m.Records, must(content.Sign(r.verifier.ID(), nil, key)).Bytes())
+				m.Envelopes = append(m.Envelopes, sealer.Seal(must(content.Sign(r.verifier.ID(), nil, key))))
 			}
 			return m
 		}
@@ -113,7 +115,7 @@ func TestSourcesBehindOneMirrorTakeTurnsAtTheDesk(t *testing.T) {
 				case *wire.Outcome:
 					saved, decided = saved+1, true
 				case *wire.Refusal:
-					decided = reply.Record == record.Sum(m.Records[0])
+					decided = reply.Record == seal.Envelope(m.Envelopes[0]).Digest()
 				}
 			}
 		}
