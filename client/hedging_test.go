@@ -117,6 +117,20 @@ func TestARefusalIsBelievedOnlyFromFiveSeats(t *testing.T) {
 	}
 }
 
+func TestABadRecordIsNotHeldAgainstTheSeatsThatRefuseIt(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 100*ms)
+		c := d.client()
+		d.direct(refusing(wire.BadSignature), everySeat...)
+		_, err := c.Submit(t.Context(), d.claim("bad.ark"))
+		wantRefused(t, err, record.ErrBadSignature)
+		d.direct(honest, everySeat...)
+		d.seen()
+		must(c.Submit(t.Context(), d.claim("good.ark")))
+		wantSeats(t, d.seen(), 0)
+	})
+}
+
 func TestSaveGoesRoundOverloadedSeatsSlowlyWithOneEnvelope(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 100*ms)
@@ -235,6 +249,7 @@ func TestAClientThatStaysLeavesLyingSeats(t *testing.T) {
 		"slandering the best":    {[]int{1, 3, 5, 7}, dropping},
 		"dragging":               {[]int{0}, func(o *offer) { time.Sleep(1200 * ms); o.bundle(); o.answer(true) }},
 		"refusing":               {[]int{0, 1}, refusing(wire.Overloaded)},
+		"finding fault":          {[]int{0, 1}, refusing(wire.BadSignature)},
 		"refusing late":          {[]int{0}, func(o *offer) { time.Sleep(1900 * ms); o.refuse(wire.NotReady) }},
 		"covering for the first": {[]int{0, 1}, func(o *offer) { o.answer(o.seat == 0) }},
 	} {

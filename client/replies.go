@@ -43,11 +43,27 @@ func (ws *writes) outcome(s *server, m *wire.Outcome) error {
 				ws.bundledBy(s.seat, w)
 			}
 			if awaited { // or else it is not verified, and must not end a write that has begun since
-				ws.end(w, m.Certified, nil, then)
+				ws.settle(w, m.Certified, then)
 			}
 		}
 	})
 	return nil
+}
+
+// settle ends a write with its outcome. Only now is it clear that the seats which found fault with the record were of no use.
+func (ws *writes) settle(w *write, shown *cert.Certified, then *callbacks) {
+	for seat, m := range w.refusals {
+		if !aboutTheSeat(m.Reason) {
+			ws.seats.refused(seat, time.Now())
+		}
+	}
+	ws.end(w, shown, nil, then)
+}
+
+// aboutTheSeat reports whether a reason says nothing of the record. Other reasons are not held against a seat at once, or a
+// stranger could send bad records through a gateway, and so drive its Client away from the nearest seats.
+func aboutTheSeat(reason wire.Reason) bool {
+	return reason == wire.Overloaded || reason == wire.NotReady
 }
 
 // verify checks an outcome, and hangs up on a seat that has forged it. That seat could otherwise keep this Client verifying.
@@ -96,7 +112,9 @@ func (ws *writes) weigh(w *write, seat int, m *wire.Refusal, now time.Time, then
 		return
 	}
 	w.drop(seat, m, now)
-	ws.seats.refused(seat, now)
+	if aboutTheSeat(m.Reason) {
+		ws.seats.refused(seat, now)
+	}
 	agreeing := w.refusedFor(m.Reason)
 	oneHonest, quorum := agreeing >= w.size.OneHonest(), agreeing >= w.size.Quorum()
 	switch {

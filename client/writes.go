@@ -308,7 +308,7 @@ func (ws *writes) stuck(w *write, now time.Time, then *callbacks) {
 		ws.end(w, nil, &RefusedError{ErrOverloaded, relief}, then)
 	case overloaded && !w.patient && w.holders == 0:
 		ws.giveUp(w, ErrOverloaded, then)
-	case overloaded && w.holders != 0:
+	case overloaded && w.holders != 0: // it waits for those that have it
 	case !overloaded && !w.hasLeft() && now.Sub(w.stuckSince) > connectTimeout:
 		ws.giveUp(w, context.DeadlineExceeded, then)
 	default:
