@@ -159,15 +159,32 @@ func (c *corked) uncork() error {
 func (c *conn) Remote() Remote { return c.remote }
 
 func (c *conn) Send(m wire.Message) {
-	if c.isClosed() {
-		return
+	if !c.isClosed() {
+		Broadcast([]Conn{c}, m)
 	}
+}
+
+// Broadcast sends m on each of the connections, and encodes it only once for those that this package made.
+func Broadcast(conns []Conn, m wire.Message) {
 	scratch := scratches.Get().(*[]byte)
 	defer recycleScratch(scratch)
-	framed, err := wire.Append(append(*scratch, 0, 0, 0, 0), m)
-	*scratch = framed
-	binary.BigEndian.PutUint32(framed, uint32(len(framed)-4))
+	var err error
+	for _, to := range conns {
+		c, ours := to.(*conn)
+		if !ours {
+			to.Send(m)
+			continue
+		}
+		if len(*scratch) == 0 {
+			*scratch, err = wire.Append(append(*scratch, 0, 0, 0, 0), m)
+			binary.BigEndian.PutUint32(*scratch, uint32(len(*scratch)-4))
+		}
+		c.sendFramed(*scratch, err)
+	}
+}
 
+// sendFramed queues a message with its length, unless err says why it could not be encoded.
+func (c *conn) sendFramed(framed []byte, err error) {
 	defer c.limits.Pool.trim()
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -30,16 +29,16 @@ type agenda struct {
 }
 
 type agendaLine struct {
-	events  lanes.Fair[any, func()]
+	events  fair[any, func()]
 	used    time.Duration // but for when it had nothing waiting
 	since   time.Duration // when it last had nothing waiting, roughly
 	drained bool          // since the loop last asked
 }
 
-// writersWeight gives the writers as much of a full loop as so many seats. A claim's flag leaves only once it has had its turn.
+// writersWeight gives the writers as much of a full loop as so many seats.
 const writersWeight = 4
 
-// itemCost gives a sender some thirty records, notices or watches in each of its turns.
+// itemCost gives a sender some thirty writes or watches in each of its turns.
 const itemCost = 16
 
 func newAgenda() *agenda { return &agenda{ready: make(chan struct{}, 1)} }

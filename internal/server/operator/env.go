@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 // env is the node's world.
@@ -15,10 +16,13 @@ type env struct{ *Operator }
 
 func (e env) Now() time.Duration { return e.clock() }
 
-func (e env) Send(seat int, m wire.Message) {
-	if link := e.links[seat][wire.ChannelOf(m)]; link != nil {
-		link.Send(m)
+func (e env) Send(to roster.Set, m wire.Message) {
+	channel := wire.ChannelOf(m)
+	conns := make([]transport.Conn, 0, 2*roster.MaxSeats)
+	for seat := range to.Seats() {
+		conns = e.links[seat][channel].choose(conns, channelPlans[channel].repeat)
 	}
+	transport.Broadcast(conns, m)
 }
 
 func (e env) Go(work func() (then func())) { e.workers.Go(func() { e.post(work()) }) }
@@ -31,6 +35,9 @@ func (e env) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
 	})
 }
 
+// catchUpPatience is how long a catch-up may go without a page. Its target may be one that the peers no longer serve.
+const catchUpPatience = 10 * time.Second
+
 // reach fetches pages for as long as they keep coming.
 func (o *Operator) reach(target *cert.CertifiedCheckpoint) error {
 	ctx, giveUp := context.WithCancel(o.ctx)
@@ -39,7 +46,7 @@ func (o *Operator) reach(target *cert.CertifiedCheckpoint) error {
 		for held := o.ledger.Held(); ctx.Err() == nil; {
 			select {
 			case <-ctx.Done():
-			case <-time.After(world.CatchUpPatience):
+			case <-time.After(catchUpPatience):
 				before := held
 				if held = o.ledger.Held(); held == before {
 					giveUp()

@@ -2,10 +2,14 @@ package operator
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/front"
@@ -32,13 +36,13 @@ func (o *Operator) request(s *session, p party, items int, event func()) {
 
 // handle runs in the connection's own goroutine, and does there all that it can.
 func (o *Operator) handle(s *session, m wire.Message) error {
+	size := s.meter.take()
 	switch m := m.(type) {
+	case *wire.Padding, *wire.Unknown:
 	case *wire.Submit:
-		o.write(s, len(m.Records), o.submit(s, s.allowance, m))
-	case *wire.Notify:
-		o.write(s, len(m.Notices), o.notify(s, s.allowance, m))
-	case *wire.Revealed:
-		o.write(s, len(m.Names), o.flag(s, s.allowance, m))
+		if event := o.submit(s, s.allowance, m); event != nil {
+			o.request(s, s.party, len(m.Envelopes)+len(m.Updates), event)
+		}
 	case *wire.Relay:
 		if !s.own {
 			return errNotOurs
@@ -48,14 +52,14 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 		o.watch(s, m)
 	case *wire.Peek:
 		if s.Lookups.Take(watchCost) {
-			o.request(s, s.asking(), watchCost, func() { o.node.Desk().Peek(s, m) })
+			o.request(s, s.asking(), watchCost, func() { o.node.Peek(s, m) })
 		} else {
 			s.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: 200})
 		}
 	case *wire.Question:
 		o.question(s, m)
 	case *wire.GetStatus:
-		o.status(s, m)
+		s.Send(o.status(m))
 	case *wire.GetEvidence:
 		s.Send(o.evidence(m))
 	case *wire.GetWarrants:
@@ -66,54 +70,51 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 		return o.verifier.Follow(m.Changes...)
 	default:
 		if !o.reads.Handle(s.Conn, s.allowance, m) && s.seat >= 0 {
-			return o.handlePeer(s, m)
+			return o.handlePeer(s, m, size)
 		}
 	}
 	return nil
 }
 
-// handlePeer verifies what another operator says, no faster than its budget allows, and passes it to the loop.
-func (o *Operator) handlePeer(s *session, m wire.Message) error {
-	began := time.Now()
-	verified, err := o.node.Verify(s.seat, m)
-	spent := min(int(time.Since(began).Microseconds()), verifying(m)) + hearing(m)
-	budget := s.work.of(wire.ChannelOf(m), o.verifier.Roster().Rules)
-	began = time.Now()
-	err = errors.Join(err, budget.WaitFor(o.ctx, spent))
-	o.throttled[wire.ChannelOf(m)].Add(int64(time.Since(began).Truncate(time.Millisecond)))
-	if err != nil || verified == nil {
+// handlePeer verifies what another operator says, no faster than its budgets allow, and passes it to the loop.
+func (o *Operator) handlePeer(s *session, m wire.Message, size int) error {
+	channel, began := wire.ChannelOf(m), time.Now()
+	if err := s.budgets.spend(o.ctx, o.node.Roster().Rules, channel, size); err != nil {
+		return err
+	}
+	o.throttled[channel].Add(int64(time.Since(began).Truncate(time.Millisecond)))
+	switch err := o.node.Verify(m); {
+	case errors.Is(err, node.ErrStale):
+		return nil
+	case err != nil:
+		complaints.Do(func() {
+			o.cfg.Log.Warn("a peer has sent what no honest operator would", "seat", s.seat, "message", fmt.Sprintf("%T", m), "err", err)
+		})
 		return err
 	}
 	o.request(s, s.party, 1, func() {
-		if o.verifier.Roster().Operators[s.seat].Key != s.Remote().Key {
-			return
+		if o.node.Roster().Operators[s.seat].Key == s.Remote().Key {
+			o.node.Receive(s.seat, m)
+		} else {
+			s.Close() // A message may be lost only with its connection, or the sender would never send it again.
 		}
-		began := time.Now()
-		o.node.Receive(s.seat, verified)
-		budget.Charge(max(0, min(int(time.Since(began).Microseconds()), dearest*hearing(m))-hearing(m)))
 	})
 	return nil
 }
 
-// status answers a request for it. A ping waits behind its source's writes: a claimant takes the answer to mean that its notices have
-// been dealt with, and an operator that is seconds behind must not seem prompt.
-func (o *Operator) status(s *session, m *wire.GetStatus) {
-	if !m.Ping {
-		status := o.Status()
-		status.ID = m.ID
-		s.Send(&status)
-		return
-	}
-	pong := func() {
-		status := o.snapshot.Load().status
-		status.ID, status.Checkpoint = m.ID, nil
-		s.Send(&status)
-	}
-	if len(s.waiting) == 0 {
-		pong()
+// complaints keeps a liar from filling the log.
+var complaints = rate.Sometimes{Interval: 10 * time.Second}
+
+func (o *Operator) status(m *wire.GetStatus) *wire.Status {
+	var status wire.Status
+	if m.Ping {
+		status = o.snapshot.Load().status
+		status.Checkpoint, status.Lanes = nil, nil
 	} else {
-		o.request(s, s.party, 1, pong)
+		status = o.Status()
 	}
+	status.ID = m.ID
+	return &status
 }
 
 func (o *Operator) evidence(m *wire.GetEvidence) *wire.Evidence {
@@ -131,56 +132,15 @@ func (o *Operator) watch(s *session, m *wire.Watch) {
 	m.Slots = slices.DeleteFunc(m.Slots, func(id record.Slot) bool {
 		return id.Version <= o.ledger.Newest(id.Name).Slot.Version && !s.watches.Take(proofCost)
 	})
-	o.agenda.offer(s.asking(), s.sender(), len(m.Slots), func() {
-		for _, id := range m.Slots {
-			o.node.Desk().Watch(s, id)
-		}
-	})
-}
-
-// write has the loop run what submit, notify or flag has left for it, which may be nil.
-func (o *Operator) write(s *session, items int, event func()) {
-	if event != nil {
-		o.request(s, s.party, items, event)
-	}
-}
-
-// notify returns the event that gives a client's notices to the desk, or else refuses them all.
-func (o *Operator) notify(c desk.Client, source *admit.Source, m *wire.Notify) (event func()) {
-	if !source.Notices.Take(len(m.Notices)) {
-		front.Refuse(c, source, m, wire.Overloaded)
-		return nil
-	}
-	return func() {
-		for _, notice := range m.Notices {
-			o.node.Desk().Notify(c, notice)
-		}
-	}
-}
-
-// flag returns the event that gives the desk the names that a client has revealed elsewhere, or nil if its budget has no room.
-func (o *Operator) flag(c desk.Client, source *admit.Source, m *wire.Revealed) (event func()) {
-	paid := source.Notices.Take(len(m.Names))
-	if !paid {
-		return nil
-	}
-	return func() {
-		for _, name := range m.Names {
-			o.node.Desk().Flag(c, name)
-		}
-	}
+	o.agenda.offer(s.asking(), s.sender(), len(m.Slots), func() { o.node.Watch(s, m.Slots) })
 }
 
 // submit refuses what can be refused at a glance, and returns the event that gives the rest to the desk, if there is any.
 func (o *Operator) submit(c desk.Client, source *admit.Source, m *wire.Submit) (event func()) {
-	records := front.Shard{Number: o.cfg.Shard, Of: o.verifier.Shards()}.Screen(c, source, m)
-	if len(records) == 0 {
+	shard := front.Shard{Number: o.cfg.Shard, Of: o.verifier.Shards(), Seats: o.verifier.Size()}
+	envelopes, updates := shard.Screen(c, source, m)
+	if len(envelopes)+len(updates) == 0 {
 		return nil
 	}
-	return func() {
-		o.node.Desk().Warm(records)
-		for _, r := range records {
-			o.node.Desk().Submit(c, r, m.First)
-		}
-	}
+	return func() { o.node.Submit(c, envelopes, updates) }
 }

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -22,37 +21,43 @@ const (
 	complainAfter, complainEvery = 2 * time.Second, time.Minute
 )
 
+// probedLink carries the probes. Shares are small, so a probe does not wait behind them.
+var probedLink = linkID{channel: wire.Unsealing}
+
 var errSilent = errors.New("it is connected but does not answer: it has stalled, or packets are being dropped")
 
 // health is what an operator knows of its link to one peer. It is only for people to read, and no decision rests on it.
 type health struct {
 	mu         sync.Mutex
-	faults     [wire.Channels]error // why each channel's connection is down, or nil
-	probed     transport.Conn       // the connection that probes go on, while it is up
-	askedAt    time.Time            // when the probe that awaits its answer was sent, or zero
-	roundTrip  time.Duration        // of the last probe, or 0 if there has been none on this connection
-	release    string               // the peer's own word
+	faults     map[linkID]error // why each connection that is down is so
+	probed     transport.Conn   // the connection that probes go on, while it is up
+	askedAt    time.Time        // when the probe that awaits its answer was sent, or zero
+	roundTrip  time.Duration    // of the last probe, or 0 if there has been none on this connection
+	release    string           // the peer's own word
 	downSince  time.Time
 	complained time.Time
 }
 
-// up notes that a channel has a connection.
-func (h *health) up(now time.Time, channel wire.Channel, conn transport.Conn) {
+// up notes that a connection has been made.
+func (h *health) up(now time.Time, id linkID, conn transport.Conn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.faults[channel] = nil
-	if channel == wire.Errands {
+	delete(h.faults, id)
+	if id == probedLink {
 		h.probed = conn
 		h.probe(now)
 	}
 }
 
-// down notes why a channel has no connection.
-func (h *health) down(channel wire.Channel, why error) {
+// down notes why a connection is down.
+func (h *health) down(id linkID, why error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.faults[channel] = fmt.Errorf("%v: %w", channel, why)
-	if channel == wire.Errands {
+	if h.faults == nil {
+		h.faults = map[linkID]error{}
+	}
+	h.faults[id] = fmt.Errorf("%v: %w", id.channel, why)
+	if id == probedLink {
 		h.probed, h.askedAt, h.roundTrip = nil, time.Time{}, 0
 	}
 }
@@ -80,7 +85,12 @@ func (h *health) fault(now time.Time) error {
 	if !h.askedAt.IsZero() && now.Sub(h.askedAt) > probePatience {
 		return errSilent
 	}
-	return cmp.Or(h.faults[:]...)
+	for _, id := range linkIDs {
+		if fault := h.faults[id]; fault != nil {
+			return fault
+		}
+	}
+	return nil
 }
 
 // account returns the link's round trip, which is 0 unless the link is sound, and the release that the peer last named.
@@ -122,7 +132,7 @@ func (o *Operator) watchLinks() {
 			return
 		case <-ticker.C:
 		}
-		for seat, peer := range o.verifier.Roster().Operators {
+		for seat, peer := range o.node.Roster().Operators {
 			o.health[seat].review(time.Now(), o.cfg.Log.With("peer", peer.Name, "addr", peer.Addrs[o.cfg.Shard]))
 		}
 	}

@@ -3,20 +3,22 @@ package operator
 import (
 	"context"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 // dial connects to whoever holds a seat now, and proves this operator's key.
 func (o *Operator) dial(ctx context.Context, seat int) (transport.Conn, error) {
-	return o.dialWith(ctx, seat, transport.Generous)
+	return o.dialWith(ctx, o.verifier.Roster().Operators[seat], transport.Generous)
 }
 
-func (o *Operator) dialWith(ctx context.Context, seat int, limits transport.Limits) (transport.Conn, error) {
-	peer := o.verifier.Roster().Operators[seat]
+func (o *Operator) dialWith(ctx context.Context, peer roster.Operator, limits transport.Limits) (transport.Conn, error) {
 	dialer := transport.Dialer{Limits: limits, Registry: o.verifier.ID(), Key: &o.cfg.Key, TCP: o.cfg.Dial, Log: o.cfg.Log}
 	conn, err := dialer.Dial(ctx, peer.Addrs[o.cfg.Shard], o.cfg.Shard, peer.Key)
 	if err != nil {
@@ -30,41 +32,54 @@ func (o *Operator) redial(ctx context.Context, seat int, use func(transport.Conn
 	transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) { return o.dial(ctx, seat) }, use)
 }
 
-// linkQueues bounds what waits to be sent to a peer that does not read. The link is then dropped, and what still matters is said
-// again on the next.
-var linkQueues = [wire.Channels]int{wire.Votes: 8 << 20, wire.Records: 8 << 20, wire.Errands: 8 << 20, wire.Drafts: 4 << 20}
+// A link is the connections of one channel to one peer, as far as they are up. Only the loop may use it.
+type link struct {
+	conns []transport.Conn
+	turn  int
+}
 
-// linkRates are the bytes a second that each link is kept ready for, which is about what it carries at 20,000 writes a second.
-var linkRates = [wire.Channels]int{wire.Votes: 250_000, wire.Records: 750_000, wire.Errands: 250_000, wire.Drafts: 750_000}
+// choose appends the connections that the next message goes on: all of them, or else the one whose turn it is.
+func (l *link) choose(chosen []transport.Conn, all bool) []transport.Conn {
+	if all || len(l.conns) == 0 {
+		return append(chosen, l.conns...)
+	}
+	l.turn = (l.turn + 1) % len(l.conns)
+	return append(chosen, l.conns[l.turn])
+}
+
+func (l *link) remove(conn transport.Conn) {
+	l.conns = slices.DeleteFunc(l.conns, func(c transport.Conn) bool { return c == conn })
+}
 
 // newsRate bounds the bytes read each second from a connection on which an honest peer sends only changes to the roster.
 const newsRate = 1 << 20
 
 // keepLink keeps up one of the connections on which this operator speaks to a peer. The peer speaks on its own.
-func (o *Operator) keepLink(seat int, channel wire.Channel) {
-	limits := transport.Limits{Message: peerMessageBytes, Queue: linkQueues[channel], Rate: newsRate, Warm: linkRates[channel]}
-	health := &o.health[seat]
+func (o *Operator) keepLink(seat int, id linkID) {
+	plan, link, health := channelPlans[id.channel], &o.links[seat][id.channel], &o.health[seat]
 	dial := func(ctx context.Context) (transport.Conn, error) {
-		conn, err := o.dialWith(ctx, seat, limits)
+		current := o.node.Roster()
+		queue := int(min(plan.queue.under(current.Rules), math.MaxInt32))
+		limits := transport.Limits{Message: peerMessageBytes, Queue: queue, Rate: newsRate, Warm: plan.warm}
+		conn, err := o.dialWith(ctx, current.Operators[seat], limits)
 		if err != nil {
-			health.down(channel, err)
+			health.down(id, err)
 		}
 		return conn, err
 	}
-	down := func() {
-		o.links[seat][channel] = nil
-		o.node.Disconnected(seat, channel)
-	}
-	o.post(down)
 	transport.Redial(o.ctx, dial, func(conn transport.Conn) {
 		o.post(func() {
-			o.links[seat][channel] = conn
-			o.node.Connected(seat, channel)
+			if conn.Remote().Key != o.node.Roster().Operators[seat].Key { // The seat changed hands during the handshake.
+				conn.Close()
+				return
+			}
+			link.conns = append(link.conns, conn)
+			o.node.Connected(seat)
 		})
-		health.up(time.Now(), channel, conn)
+		health.up(time.Now(), id, conn)
 		err := o.listen(conn, health)
-		health.down(channel, fmt.Errorf("the connection ended: %w", err))
-		o.post(down)
+		health.down(id, fmt.Errorf("the connection ended: %w", err))
+		o.post(func() { link.remove(conn) })
 	})
 }
 
@@ -84,25 +99,54 @@ func (o *Operator) listen(conn transport.Conn, health *health) error {
 	}
 }
 
-// rosterChanged tells everyone connected, and cuts the connections whose keys have come or gone.
-func (o *Operator) rosterChanged(from uint64) {
-	current, changes := o.verifier.Roster(), &wire.Rosters{Changes: o.verifier.Changes(from)}
-	for seat := range o.links {
-		for channel, link := range o.links[seat] {
-			if link != nil && link.Remote().Key != current.Operators[seat].Key {
-				time.AfterFunc(time.Second, func() { link.Close() }) // once the news has gone out
-				o.links[seat][channel] = nil
+// farewell is how long a connection stays open once its key has left the roster, so that what was sent on it can still arrive.
+const farewell = time.Second
+
+// followRosters acts on what the node's last turn has done to the rosters. There are two. Everyone connected is told of the
+// newest that is known. But the peers are those of the epoch's, which is the older from a change until that epoch has ended.
+func (o *Operator) followRosters() {
+	newest, seated := o.verifier.Roster(), o.node.Roster()
+	if newest.Version() == o.announced && seated == o.seated {
+		return
+	}
+	changes := o.verifier.Changes(o.announced)
+	o.announced, o.seated = newest.Version(), seated
+	for seat := range int(o.verifier.Size()) {
+		for channel := range wire.Channels {
+			link := &o.links[seat][channel]
+			for _, conn := range slices.Clone(link.conns) {
+				if conn.Remote().Key != seated.Operators[seat].Key {
+					link.remove(conn)
+					time.AfterFunc(farewell, func() { conn.Close() })
+				}
 			}
 		}
 	}
 	o.accepted.Range(func(key, _ any) bool {
 		s := key.(*session)
-		s.Send(changes)
-		if s.outdated(current) {
-			time.AfterFunc(time.Second, func() { s.Close() })
+		if len(changes) > 0 {
+			s.Send(&wire.Rosters{Changes: changes})
 		}
+		o.dismissIfOutdated(s)
 		return true
 	})
+}
+
+// dismissIfOutdated closes a session to which the rosters now give another standing than it was accepted with.
+func (o *Operator) dismissIfOutdated(s *session) {
+	if s.fleet != nil {
+		if _, vouched := o.verifier.Roster().Seat(s.Remote().Warrant.Operator); !vouched {
+			time.AfterFunc(farewell, func() { s.Close() })
+		}
+		return
+	}
+	switch seat, seated := o.node.Roster().Seat(s.Remote().Key); {
+	case seat == s.seat:
+	case seated: // A successor has been taken for a stranger so far, and the sooner it calls again the better.
+		s.Close()
+	default:
+		time.AfterFunc(farewell, func() { s.Close() })
+	}
 }
 
 // awaitRoster asks the operators until one shows a newer roster.

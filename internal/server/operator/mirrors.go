@@ -91,10 +91,6 @@ func (o *Operator) relay(s *session, m *wire.Relay) {
 	client := relayed{s, m.Client, relayedSource(m.Source)}
 	var act func()
 	switch request := m.Message.(type) {
-	case *wire.Notify:
-		act = o.notify(client, s.allowance, request)
-	case *wire.Revealed:
-		act = o.flag(client, s.allowance, request)
 	case *wire.Submit:
 		act = o.submit(client, s.allowance, request)
 	case *wire.GetEvidence:

@@ -5,6 +5,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,7 +20,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/buildinfo"
-	"github.com/ark-registry/ark/internal/core/membership"
+	"github.com/ark-registry/ark/internal/core/limits"
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -44,6 +45,7 @@ type Config struct {
 	Limits   admit.Limits
 
 	// The rest are optional.
+	Core    limits.Limits // the timers and limits of the core, if they are not the usual ones
 	Dial    transport.DialFunc
 	Wrap    func(transport.Conn) transport.Conn // sees every connection, accepted or dialled
 	Log     *slog.Logger
@@ -58,7 +60,7 @@ type Operator struct {
 	cfg       Config
 	verifier  *cert.Verifier
 	ledger    *ledger.Ledger
-	node      *node.Node // only the loop may use it, but for Verify and Statement
+	node      *node.Node // only the loop may use it, but for the methods that say otherwise
 	reads     *mirror.Service
 	questions *questions
 	mirrors   *fleet // this seat's own
@@ -70,7 +72,11 @@ type Operator struct {
 	now     time.Duration
 	agenda  *agenda
 
-	links     [roster.MaxSeats][wire.Channels]transport.Conn // for the loop
+	// Only the loop uses these.
+	links     [roster.MaxSeats][wire.Channels]link
+	seated    *roster.Roster // whose keys the connections were last checked against
+	announced uint64         // the newest roster of which everyone connected has been told
+
 	health    [roster.MaxSeats]health
 	accepted  sync.Map // every *session
 	snapshot  atomic.Pointer[snapshot]
@@ -96,6 +102,7 @@ func New(cfg Config) (*Operator, error) {
 	if cfg.Wrap == nil {
 		cfg.Wrap = func(c transport.Conn) transport.Conn { return c }
 	}
+	cfg.Core = cmp.Or(cfg.Core, limits.Default())
 	if cfg.Limits.Connections == 0 {
 		cfg.Limits = admit.Default()
 	}
@@ -121,7 +128,9 @@ func New(cfg Config) (*Operator, error) {
 	o.reads = mirror.NewService(mirror.ServiceConfig{
 		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
 		Capacity: lookupsPerCore * float64(max(runtime.GOMAXPROCS(0), fewestCores)),
-		Dial:     func(ctx context.Context, seat int) (transport.Conn, error) { return o.dialWith(ctx, seat, mirror.Link) },
+		Dial: func(ctx context.Context, seat int) (transport.Conn, error) {
+			return o.dialWith(ctx, o.verifier.Roster().Operators[seat], mirror.Link)
+		},
 	})
 	if cfg.Metrics != nil {
 		for _, c := range append(o.reads.Collectors(), collector{o}) {
@@ -181,13 +190,14 @@ func (o *Operator) Run(ctx context.Context) error {
 	defer fetcher.Close()
 	defer o.workers.Wait()
 	defer stop()
+	o.seated, o.announced = o.node.Roster(), o.verifier.Roster().Version()
 	o.workers.Go(func() { o.reads.Run(o.ctx) })
 	o.workers.Go(o.serve)
 	o.workers.Go(o.watchRoster)
 	o.workers.Go(o.watchLinks)
 	for seat := range o.verifier.Size().All().Without(o.node.Seat()).Seats() {
-		for channel := range wire.Channels {
-			o.workers.Go(func() { o.keepLink(seat, channel) })
+		for _, id := range linkIDs {
+			o.workers.Go(func() { o.keepLink(seat, id) })
 		}
 	}
 	if err := o.loop(); err != nil {
@@ -217,11 +227,10 @@ func (o *Operator) keepOutcomes() error {
 func (o *Operator) openNode() (err error) {
 	for o.ctx.Err() == nil {
 		o.started, o.now = time.Now(), time.Second
-		o.node, err = node.Open(node.Config{
-			Verifier: o.verifier, Key: o.cfg.Key, Shard: o.cfg.Shard, FS: o.cfg.FS, Ledger: o.ledger,
-			Epoch: uint64(max(0, o.started.Unix())), Log: o.cfg.Log,
-		}, env{o})
-		if !errors.Is(err, membership.ErrNoSeat) {
+		cfg := node.Config{Verifier: o.verifier, Key: o.cfg.Key, Shard: o.cfg.Shard, FS: o.cfg.FS, Ledger: o.ledger, Log: o.cfg.Log, Limits: o.cfg.Core}
+		rand.Read(cfg.Seed[:])
+		o.node, err = node.Open(cfg, env{o})
+		if !errors.Is(err, node.ErrNoSeat) {
 			return err
 		}
 		o.cfg.Log.Info("this key is not in the roster yet; waiting for a change that seats it", "roster", o.verifier.Roster().Version())
@@ -239,15 +248,14 @@ func (o *Operator) loop() error {
 		began := o.clock()
 		o.work()
 		seats, anyone := o.agenda.waiting(o.now)
-		pressed := seats >= o.verifier.Size().OneHonest()
-		o.node.Press(pressed)
-		if pressed {
+		if seats >= o.verifier.Size().OneHonest() {
 			o.reads.Yield()
 		}
 		wake := o.node.Tick()
+		o.followRosters()
 		if o.now >= published+publishEvery {
 			published = o.now
-			o.publish()
+			o.snapshot.Store(&snapshot{o.node.Status(), o.node.Stats(), o.node.Evidence()})
 		}
 		o.busy.Add(int64(o.clock() - began))
 		if anyone || wake <= o.now {
@@ -281,13 +289,6 @@ func (o *Operator) work() {
 func (o *Operator) clock() time.Duration {
 	o.now = time.Second + time.Since(o.started)
 	return o.now
-}
-
-func (o *Operator) publish() {
-	next := &snapshot{o.node.Status(), o.node.Stats(), o.node.Evidence()}
-	if last := o.snapshot.Swap(next); last.status.Roster != 0 && last.status.Roster < next.status.Roster {
-		o.rosterChanged(last.status.Roster)
-	}
 }
 
 // post has the loop run an event of the operator's own.

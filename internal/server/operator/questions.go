@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/front"
@@ -49,7 +48,7 @@ type questions struct {
 	arrived chan struct{}
 
 	mu     sync.Mutex
-	queue  lanes.Fair[*admit.Source, asked]
+	queue  fair[*admit.Source, asked]
 	shares map[*admit.Source]int // of the cost
 	cost   int
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/ark-registry/ark/internal/server/front"
 	"github.com/ark-registry/ark/internal/server/mirror"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
 // What a peer may send each second: several times what an honest one does at full load.
@@ -26,19 +25,18 @@ const (
 // strangers together. A mirror whose watch is dropped waits for the next checkpoint.
 const seatWatches, strangersWatches = 20_000, 50_000
 
-// An honest peer has a connection for each channel, two for its mirror, and one for its catch-up.
-const (
-	peerConnections  = 2 * (int(wire.Channels) + 3)
-	peerMessageBytes = 4 << 20 // room for the largest draft
-	peerBufferBytes  = 128 << 20
-)
+// An honest peer has its links, two connections for its mirror, and one for its catch-up. There is room for as many dead ones.
+var peerConnections = 2 * (len(linkIDs) + 3)
+
+const peerBufferBytes = 128 << 20
 
 // A session is an accepted connection.
 type session struct {
 	transport.Conn
 	*allowance
-	seat    int          // if it is from an operator, or -1
-	work    *workBudgets // that operator's
+	seat    int      // if it is from an operator, or -1
+	budgets *budgets // that operator's
+	meter   *meter
 	watches admit.Budget
 	fleet   *fleet // if it is from a certified mirror
 	own     bool   // that mirror is this seat's
@@ -69,16 +67,6 @@ func (s *session) sender() any {
 	return s
 }
 
-// outdated reports whether a roster gives the other end another standing than it was accepted with.
-func (s *session) outdated(current *roster.Roster) bool {
-	if s.fleet != nil {
-		_, seated := current.Seat(s.Remote().Warrant.Operator)
-		return !seated
-	}
-	seat, _ := current.Seat(s.Remote().Key)
-	return seat != s.seat
-}
-
 // Source implements desk.Client.
 func (s *session) Source() desk.Source { return s.allowance }
 
@@ -88,7 +76,7 @@ type allowance = admit.Source
 // A peer is what one seat may take, however many connections it makes. A liar is held to it as any client is.
 type peer struct {
 	source  *admit.Source
-	work    workBudgets
+	budgets budgets
 	watches admit.Budget
 	pool    *transport.Pool
 	fleet   *fleet
@@ -143,8 +131,9 @@ func (o *Operator) serve() {
 	gate := admit.NewGate(o.cfg.Limits)
 	gate.Lobby = true
 	gate.Serve(o.ctx, o.cfg.Listener, func(gated *admit.Conn) {
-		if conn, err := acceptor.Accept(o.ctx, gated); err == nil {
-			d.converse(gated, o.cfg.Wrap(conn))
+		metered := &meter{Conn: gated}
+		if conn, err := acceptor.Accept(o.ctx, metered); err == nil {
+			d.converse(metered, o.cfg.Wrap(conn))
 		}
 	})
 }
@@ -160,7 +149,7 @@ func (d *door) patron(r transport.Remote) int {
 
 func (d *door) limits(r transport.Remote) transport.Limits {
 	limits := d.clients
-	if seat, seated := d.verifier.Roster().Seat(r.Key); seated {
+	if seat, seated := d.node.Roster().Seat(r.Key); seated {
 		limits = transport.Generous
 		limits.Message, limits.Pool = peerMessageBytes, d.peers[seat].pool
 	} else if patron := d.patron(r); patron >= 0 {
@@ -170,11 +159,12 @@ func (d *door) limits(r transport.Remote) transport.Limits {
 }
 
 // converse serves a connection until it ends.
-func (d *door) converse(gated *admit.Conn, conn transport.Conn) {
+func (d *door) converse(metered *meter, conn transport.Conn) {
+	gated := metered.Conn
 	defer conn.Close()
 	defer d.reads.Forget(conn)
-	s := &session{Conn: conn, allowance: gated.Source, party: writers, waiting: gated.Source.Turns}
-	s.seat, _ = d.verifier.Roster().Seat(conn.Remote().Key)
+	s := &session{Conn: conn, meter: metered, allowance: gated.Source, party: writers, waiting: gated.Source.Turns}
+	s.seat, _ = d.node.Roster().Seat(conn.Remote().Key)
 	switch patron := d.patron(conn.Remote()); {
 	case s.seat >= 0:
 		defer d.seatPeer(s, d.peers[s.seat], gated)()
@@ -188,13 +178,14 @@ func (d *door) converse(gated *admit.Conn, conn transport.Conn) {
 	}
 	d.accepted.Store(s, nil)
 	defer d.accepted.Delete(s)
+	d.dismissIfOutdated(s) // The roster may have changed just before the session could be found.
 	err := front.Converse(d.ctx, gated, conn, func(m wire.Message) error { return d.handle(s, m) })
 	d.cfg.Log.Debug("connection ended", "from", conn.Remote().Addr, "seat", s.seat, "err", err)
 }
 
 // seatPeer gives a session an operator's standing, and returns how to take that back.
 func (d *door) seatPeer(s *session, p *peer, gated *admit.Conn) (leave func()) {
-	s.allowance, s.work, s.watches, s.waiting = p.source, &p.work, p.watches, make(chan struct{}, peerEvents)
+	s.allowance, s.budgets, s.watches, s.waiting = p.source, &p.budgets, p.watches, make(chan struct{}, peerEvents)
 	s.party = party(s.seat)
 	p.join(s)
 	gated.Exempt(p, s.allowance)

@@ -1,0 +1,110 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A channelPlan says how one class of messages travels between two operators. Every connection carries messages one way, from
+// the operator that dialled it.
+type channelPlan struct {
+	// connections is how many the channel has to each peer. A lost packet holds up all that follows it on a connection. With
+	// repeat, each message goes on every connection, so that a loss delays nothing. Otherwise they take turns, so that it delays few.
+	connections int
+	repeat      bool
+	// queue bounds the bytes that wait on one connection for a peer that does not read. The connection is then dropped, and what
+	// still matters is sent again on the next.
+	queue allotment
+	// warm is the bytes a second that each connection is kept ready for, which is about what it carries at 20,000 writes a second.
+	warm int
+	// messages and bytes are what one peer may send in a second, on all its connections together, before it is read more slowly.
+	// They are several times what an honest peer needs, even while liars make it pass on all that they may.
+	messages int
+	bytes    allotment
+}
+
+// An allotment is a number of bytes that grows with the roster's rates: a fixed part, and so many seconds of one full lane.
+type allotment struct{ fixed, laneSeconds int }
+
+func (a allotment) under(rules roster.Rules) int64 {
+	return int64(a.fixed) + int64(a.laneSeconds)*(int64(rules.ClaimBytes)+int64(rules.UpdateBytes))
+}
+
+const mib = 1 << 20
+
+var channelPlans = [wire.Channels]channelPlan{
+	wire.Votes:     {connections: 2, repeat: true, queue: allotment{16 * mib, 0}, warm: 1_000_000, messages: 10_000, bytes: allotment{16 * mib, 0}},
+	wire.Bundles:   {connections: 4, queue: allotment{4 * mib, 2}, warm: 500_000, messages: 1_000, bytes: allotment{4 * mib, 3}},
+	wire.Unsealing: {connections: 1, queue: allotment{4 * mib, 1}, warm: 350_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
+	wire.Copies:    {connections: 1, queue: allotment{2 * peerMessageBytes, 0}, warm: 250_000, messages: 2_000, bytes: allotment{16 * mib, 0}},
+}
+
+const (
+	// peerMessageBytes has room for the largest state of the fold.
+	peerMessageBytes = 16 * mib
+	// budgetSeconds is how many seconds' worth of its budgets a peer can save up. That covers what a link holds after a stall.
+	budgetSeconds = 4
+)
+
+// A linkID names one of the connections on which an operator speaks to a peer.
+type linkID struct {
+	channel wire.Channel
+	index   int
+}
+
+// linkIDs lists them all.
+var linkIDs = func() (ids []linkID) {
+	for channel := range wire.Channels {
+		for index := range channelPlans[channel].connections {
+			ids = append(ids, linkID{channel, index})
+		}
+	}
+	return ids
+}()
+
+// budgets are what one peer may send on each channel. They follow the rules, or a roster that raised the lanes' rates would have
+// honest peers throttled until every operator had restarted. They are safe for concurrent use.
+type budgets struct {
+	mu              sync.Mutex
+	rules           roster.Rules // that they were made for
+	messages, bytes [wire.Channels]admit.Budget
+}
+
+// spend waits until the peer can afford a message of so many bytes.
+func (b *budgets) spend(ctx context.Context, rules roster.Rules, channel wire.Channel, size int) error {
+	b.mu.Lock()
+	if rules != b.rules {
+		b.rules = rules
+		for c, plan := range channelPlans {
+			messages, bytes := float64(plan.messages), float64(plan.bytes.under(rules))
+			b.messages[c] = admit.NewBudgetWithBurst(messages, budgetSeconds*messages)
+			b.bytes[c] = admit.NewBudgetWithBurst(bytes, budgetSeconds*bytes)
+		}
+	}
+	messages, bytes := b.messages[channel], b.bytes[channel]
+	b.mu.Unlock()
+	return errors.Join(messages.Wait(ctx), bytes.WaitFor(ctx, size))
+}
+
+// A meter counts the bytes that are read from a socket. Only the goroutine that reads may use it.
+type meter struct {
+	*admit.Conn
+	read int
+}
+
+func (m *meter) Read(p []byte) (int, error) {
+	n, err := m.Conn.Read(p)
+	m.read += n
+	return n, err
+}
+
+// take returns the count since it was last called. After each message, that is the message's size, give or take what is read ahead.
+func (m *meter) take() (bytes int) {
+	bytes, m.read = m.read, 0
+	return bytes
+}
