@@ -101,7 +101,7 @@ func Default() Limits {
 // Check reports the first way in which the limits would work against each other.
 func (l *Limits) Check() error {
 	switch {
-	case min(l.BatchEvery, l.ReportEvery, l.BlockEvery, l.BundleEvery, l.PulseEvery, l.FetchAfter, l.TickAfter, l.Room, l.ForgiveAfter) <= 0,
+	case min(l.BatchEvery, l.ReportEvery, l.BlockEvery, l.BundleEvery, l.PulseEvery, l.FetchAfter, l.TickAfter, l.Room, l.ForgiveAfter, l.RequestLife) <= 0,
 		min(l.Watches, l.UndecidedReports, l.UpdateGrace, l.Behind, l.ReportBytes, l.InFlight, l.OpenReceipts, l.Owed, l.HelpBytes, l.AheadBytes) <= 0:
 		return errors.New("every timer and limit must be above 0")
 	case l.Patience < 3*l.PulseEvery:

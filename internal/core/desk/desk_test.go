@@ -1,0 +1,118 @@
+package desk
+
+import (
+	"testing"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/coretest"
+	"github.com/ark-registry/ark/internal/core/early"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/seal"
+)
+
+type client struct{ refusals []wire.Reason }
+
+func (c *client) Source() Source { return c }
+func (c *client) Forged()        {}
+func (c *client) Send(m wire.Message) {
+	if refusal, refused := m.(*wire.Refusal); refused {
+		c.refusals = append(c.refusals, refusal.Reason)
+	}
+}
+
+type rig struct {
+	*coretest.Rig
+	desk   *Desk
+	lanes  *lanes.Lanes
+	sealer *seal.Sealer
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{Rig: coretest.New(t, 0)}
+	r.desk, r.sealer = New(r.World), seal.NewSealer(r.Verifier.ID(), r.Roster)
+	r.begin()
+	return r
+}
+
+func (r *rig) begin() {
+	state, _ := fold.Restore(&cert.Checkpoint{}, nil, r.Verifier)
+	opener := seal.NewOpener(r.Verifier.ID(), r.Roster, 0, 0, r.Keys[0])
+	names := fold.New(r.Term, r.Signer, opener, state)
+	marks := early.New(r.Term, r.Signer, names, nil)
+	r.lanes = lanes.New(r.Term, r.Signer, opener, marks, 0, 0, nil)
+	r.desk.Begin(&Parts{r.Term, r.lanes, names, marks})
+}
+
+func (r *rig) submit(c Client, e seal.Envelope) { r.desk.Submit(c, []seal.Envelope{e}, nil, true) }
+
+// bundled gives the desk a turn, and returns how many items this seat has bundled in all.
+func (r *rig) bundled() uint64 {
+	r.Pass(4 * r.BundleEvery)
+	for _, b := range world.Take(&r.lanes.Arrived) {
+		r.desk.Arrived(b)
+	}
+	r.desk.Tick()
+	r.lanes.Tick(0)
+	r.Work()
+	return r.Counters.Bundled
+}
+
+func TestABackupWaitsForTheLogAndNotForTheClock(t *testing.T) {
+	r, c := newRig(t), new(client)
+	e := r.sealer.Seal(r.Claim("example"))
+	r.lanes.Receive(5, &wire.Bundle{Seat: 5, Envelopes: []seal.Envelope{e}})
+	r.bundled()
+	r.submit(c, e)
+	if r.Pass(5 * r.BackupAfter); r.bundled() != 0 {
+		t.Fatal("the seat bundled a peer's item again while the log stood still")
+	}
+	var report wire.Report
+	r.lanes.Complete(&report)
+	r.lanes.Decide(&wire.Block{Height: 1, Reports: []*wire.Report{r.Report(0, report)}})
+	if r.bundled() != 0 {
+		t.Fatal("the seat did not wait for the other receipts")
+	}
+	if r.Pass(r.BackupAfter); r.bundled() != 1 || len(c.refusals) > 0 {
+		t.Fatalf("the seat should have stepped in, and refused for %v", c.refusals)
+	}
+}
+
+func TestOneSourceGetsHalfTheRoomUntilNineHaveStoredItsBundles(t *testing.T) {
+	r, greedy, modest := newRig(t), new(client), new(client)
+	claim, taken := r.Claim("example"), -1
+	for ; len(greedy.refusals) == 0; taken++ {
+		r.submit(greedy, r.sealer.Seal(claim))
+	}
+	if want := r.desk.capacity(lanes.Claims, r.Room) / 2 / seal.SignatureCost; taken != want {
+		t.Fatalf("one source had room for %d claims, and should have had it for %d", taken, want)
+	}
+	if r.submit(modest, r.sealer.Seal(claim)); len(modest.refusals) > 0 {
+		t.Fatal("one source crowded out another")
+	}
+	r.bundled()
+	r.submit(greedy, r.sealer.Seal(claim))
+	receipt := wire.Receipt{Bundle: r.Sent[0].Message.(*wire.Bundle).Key()}
+	for seat := range r.Size.Quorum() {
+		r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{receipt}}))
+	}
+	r.bundled()
+	if r.submit(greedy, r.sealer.Seal(claim)); len(greedy.refusals) != 2 {
+		t.Fatalf("the room should have come back with the ninth receipt, and no sooner; the refusals are %v", greedy.refusals)
+	}
+}
+
+func TestAnUnansweredWriteIsBundledAgainInTheNextTermAndThenRefused(t *testing.T) {
+	r, c := newRig(t), new(client)
+	r.submit(c, r.sealer.Seal(r.Claim("example")))
+	r.bundled()
+	r.desk.End()
+	if r.begin(); r.bundled() != 2 || len(c.refusals) > 0 {
+		t.Fatalf("the claim was bundled %d times, and refused for %v", r.Counters.Bundled, c.refusals)
+	}
+	if r.Pass(r.RequestLife); r.bundled() != 2 || len(c.refusals) != 1 || r.desk.Waiting() != 0 || r.desk.places[lanes.Claims].used != 0 {
+		t.Fatalf("the desk still has %d waiting, after refusing for %v", r.desk.Waiting(), c.refusals)
+	}
+}

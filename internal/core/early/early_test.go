@@ -1,0 +1,133 @@
+package early
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/coretest"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// folded stands for a fold whose newest record of the one name in these tests is given.
+type folded struct{ *record.Record }
+
+func (f *folded) Newest(record.NameHash) cert.Leaf {
+	return cert.Leaf{Slot: f.Slot(), Digest: f.Digest()}
+}
+func (f *folded) Recent(record.NameHash) *record.Record { return f.Record }
+func (f *folded) Settled(slot record.Slot) bool         { return slot.Version <= f.Version }
+
+type rig struct {
+	*coretest.Rig
+	*Marks
+	t    *testing.T
+	fold *folded
+	a, b *record.Record // rivals
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{Rig: coretest.New(t, 0), t: t}
+	r.fold = &folded{r.Claim("example")}
+	r.Marks, r.a, r.b = New(r.Term, r.Signer, r.fold, nil), r.Update(r.fold.Record, "a"), r.Update(r.fold.Record, "b")
+	return r
+}
+
+func item(update *record.Record) lanes.Item {
+	return lanes.Item{Bundle: &lanes.Bundle{Bundle: &wire.Bundle{Seat: 1, Updates: []*record.Record{update}}}}
+}
+
+// marks checks what the operator says of an update: "first", "good" or "nothing".
+func (r *rig) marks(update *record.Record, want string) {
+	r.t.Helper()
+	got := "nothing"
+	r.Mark(item(update).Bundle, func(good, first wire.Selection) {
+		if good.Has(0) {
+			got = "good"
+		}
+		if first.Has(0) {
+			got = "first"
+		}
+	})
+	if r.Work(); got != want {
+		r.t.Fatalf("version %d with %q is marked %s, and should be %s", update.Version, update.Data, got, want)
+	}
+}
+
+// endorses checks whether the operator endorses an update that nine have marked first.
+func (r *rig) endorses(update *record.Record, want bool) {
+	r.t.Helper()
+	if r.Endorse(item(update)); slices.Contains(r.Said(), cert.EarlyEntry(update)) != want {
+		r.t.Fatalf("endorsing %q early should be %v", update.Data, want)
+	}
+}
+
+func TestNoRivalIsMarkedGoodAfterAnEarlyEndorsement(t *testing.T) {
+	r := newRig(t)
+	r.marks(r.a, "first")
+	r.endorses(r.a, true)
+	r.marks(r.b, "nothing")
+	r.marks(r.a, "first")
+}
+
+func TestNothingIsEndorsedEarlyAfterARivalIsMarkedGood(t *testing.T) {
+	r := newRig(t)
+	r.marks(r.a, "first")
+	r.marks(r.b, "good")
+	r.endorses(r.a, false)
+	r.endorses(r.b, false)
+}
+
+func TestMarksSurviveARestart(t *testing.T) {
+	r := newRig(t)
+	r.marks(r.a, "first")
+	r.Endorse(item(r.a))
+	r.Marks = New(r.Term, r.Signer, r.fold, []*signer.Frame{r.Flush()})
+	r.marks(r.b, "nothing")
+	if len(r.Repairs) != 1 || r.AllSettled() {
+		t.Fatalf("the endorsed update should be repaired and unsettled; there are %d repairs", len(r.Repairs))
+	}
+}
+
+func TestAnUpdateIsFirstOnlyOnceTheOneBeforeIsCertified(t *testing.T) {
+	r := newRig(t)
+	next := r.Update(r.a, "next")
+	r.marks(next, "nothing")
+	r.marks(r.a, "first")
+	r.marks(next, "good")
+	for seat := range r.Size.Quorum() {
+		r.Marks.Vote(r.Rig.Vote(seat, cert.EarlyEntry(r.a)))
+	}
+	if err := r.Verifier.Certified(r.Certificate(r.a.Slot())); err != nil {
+		t.Fatal(err)
+	}
+	r.marks(next, "first")
+}
+
+func TestAReleaseWaitsForTheFoldAndItsClaimMustBeSealed(t *testing.T) {
+	r := newRig(t)
+	release := r.Release(r.fold.Record)
+	r.marks(release, "good")
+	r.fold.Record = release
+	r.marks(r.a, "nothing")
+	next := release.Next()
+	next.Owner = record.Sole(r.Owner.Public())
+	claim, err := next.Sign(r.Verifier.ID(), release, r.Owner)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.marks(claim, "nothing")
+}
+
+func TestAGoodMarkLastsAsLongAsTheLogMayCountIt(t *testing.T) {
+	r := newRig(t)
+	r.marks(r.a, "first")
+	r.marks(r.b, "good")
+	r.Land(slices.Values([]record.Digest{r.b.Digest()}))
+	r.endorses(r.a, false)
+	r.Land(slices.Values([]record.Digest{}))
+	r.endorses(r.a, true)
+}

@@ -1,0 +1,111 @@
+package lanes
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/core/coretest"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+type rig struct {
+	*coretest.Rig
+	*Lanes
+	envelope seal.Envelope
+	numbered uint64
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{Rig: coretest.New(t, 0)}
+	r.envelope = seal.NewSealer(r.Verifier.ID(), r.Roster).Seal(r.Claim("example"))
+	r.restart()
+	return r
+}
+
+func (r *rig) restart(frames ...*signer.Frame) {
+	r.Lanes = New(r.Term, r.Signer, seal.NewOpener(r.Verifier.ID(), r.Roster, 0, 0, r.Keys[0]), nil, 0, 0, frames)
+}
+
+func (r *rig) send(seat int) *wire.Bundle {
+	r.numbered++
+	b := &wire.Bundle{Seat: seat, Number: r.numbered, Envelopes: []seal.Envelope{r.envelope}}
+	r.Receive(seat, b)
+	return b
+}
+
+// report returns the receipts that the operator can give now.
+func (r *rig) report(behind int) *wire.Report {
+	for count := -1; count < len(r.receipts); r.Work() {
+		count = len(r.receipts)
+		r.Tick(behind)
+	}
+	report := new(wire.Report)
+	r.Complete(report)
+	return report
+}
+
+func TestASeatThatOverrunsItsLaneDelaysOnlyItself(t *testing.T) {
+	r := newRig(t)
+	for range 1000 {
+		r.send(1)
+	}
+	honest := r.send(2)
+	receipts := r.report(0).Receipts
+	if burst := int(r.LaneQueue/2/r.BundleEvery) + 1; len(receipts) != burst+1 || !r.Missed.Has(1) || len(r.all) > 2*burst {
+		t.Fatalf("there are %d receipts and %d bundles", len(receipts), len(r.all))
+	}
+	if !slices.Contains(receipts, wire.Receipt{Bundle: honest.Key(), Good: wire.All(1)}) {
+		t.Fatal("the honest seat got no receipt")
+	}
+}
+
+func TestNoReceiptsWhileTheFoldIsBehind(t *testing.T) {
+	r := newRig(t)
+	if r.send(1); len(r.report(r.Behind).Receipts) != 0 || len(r.report(0).Receipts) != 1 {
+		t.Fatal("the receipt should have waited for the fold, and then been given")
+	}
+}
+
+func TestABundleIsKeptThroughARestartWhileTheLogCountsItsReceipt(t *testing.T) {
+	r := newRig(t)
+	b, report := r.send(1), r.report(0)
+	var frame *signer.Frame
+	r.Signer.Write(report, nil, func(f *signer.Frame) { frame = f })
+	r.Work()
+	r.restart(frame)
+	for _, checkpoint := range []struct {
+		reported      uint64
+		counted, kept bool
+	}{{0, false, true}, {1, true, true}, {1, false, false}} {
+		floor := r.Land(checkpoint.reported, func(wire.BundleKey) bool { return checkpoint.counted }, 100)
+		if (r.bundles[b.Key()] != nil) != checkpoint.kept || (floor == frame.Serial) != checkpoint.kept {
+			t.Fatalf("at %+v, the floor is %d and there are %d bundles", checkpoint, floor, len(r.bundles))
+		}
+	}
+}
+
+func TestLatenessRepeatsNoRequestForACopy(t *testing.T) {
+	r, holders := newRig(t), roster.Set(0b11_1111_1110)
+	asked := func() (count int) {
+		r.Tick(0)
+		r.Pass(r.FetchAfter)
+		return len(world.Take(&r.Sent))
+	}
+	r.Need(wire.BundleKey{Seat: 1, Count: 1}, wire.All(1), holders)
+	for i, want := range []int{1, 2, 6, 0} {
+		if got := asked(); got != want {
+			t.Fatalf("at try %d, %d peers were asked, and %d should have been", i, got, want)
+		}
+	}
+	for id := range byte(200) {
+		r.Need(wire.BundleKey{Seat: 1, Count: 1, ID: record.Digest{1, id}}, wire.All(1), holders)
+	}
+	if got := asked() + asked() + asked(); got != holders.Len()*(r.Owed-1) {
+		t.Fatalf("peers that never answer were sent %d requests", got)
+	}
+}

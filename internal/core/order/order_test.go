@@ -1,0 +1,174 @@
+package order
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/coretest"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// A rig is the log of seat 12, which leads none of the views in these tests.
+type rig struct {
+	*coretest.Rig
+	log    *Log
+	t      *testing.T
+	frames []*signer.Frame
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{Rig: coretest.New(t, 12), t: t}
+	r.restart()
+	return r
+}
+
+func (r *rig) restart() { r.log = New(r.Term, r.Signer, 0, Position{}, r.frames) }
+
+// block returns one with the next report of a seat, so that blocks with different seats are forks.
+func (r *rig) block(view uint64, parent *wire.Block, seat int) *wire.Block {
+	var at Position
+	if parent != nil {
+		at = At(parent)
+	}
+	b := &wire.Block{View: view, Height: at.Height + 1, Parent: at.Digest, Next: at.Next}
+	b.Reports = []*wire.Report{r.Report(seat, wire.Report{Number: b.Next[seat]})}
+	b.Next[seat]++
+	return b
+}
+
+func entry(kind cert.Kind, b *wire.Block) cert.Entry {
+	return cert.Entry{Kind: kind, Number: b.Height, Round: b.View, Digest: b.Digest()}
+}
+
+func (r *rig) said(e cert.Entry) bool {
+	f := r.Flush()
+	r.frames = append(r.frames, f)
+	return f.Batch != nil && slices.Contains(f.Batch.Entries, e)
+}
+
+func (r *rig) prepares(b *wire.Block, want bool, opening ...*wire.Leave) {
+	r.t.Helper()
+	if r.log.Propose(int(b.View), &wire.Proposal{Block: b, Opening: opening}); r.said(entry(cert.KindPrepare, b)) != want {
+		r.t.Fatalf("preparing block %d of view %d should be %v", b.Height, b.View, want)
+	}
+}
+
+func (r *rig) votes(count int, e cert.Entry) {
+	for seat := range count {
+		r.log.Vote(r.Vote(seat, e))
+	}
+}
+
+// leaves returns those of so many seats, of which the last has a lock on a block unless that is nil.
+func (r *rig) leaves(count int, view uint64, locked *wire.Block) (leaves []*wire.Leave) {
+	for seat := range count {
+		m := &wire.Leave{View: view}
+		if seat == count-1 && locked != nil {
+			m.Lock = r.Quorum(entry(cert.KindPrepare, locked))
+		}
+		m.Member = r.Vote(seat, m.Entry()).Signed().Member
+		leaves = append(leaves, m)
+	}
+	return leaves
+}
+
+func TestOneChainIsPreparedInAViewThroughARestart(t *testing.T) {
+	r := newRig(t)
+	first, fork := r.block(0, nil, 1), r.block(0, nil, 2)
+	r.prepares(first, true)
+	r.prepares(fork, false)
+	r.restart()
+	r.prepares(fork, false)
+	r.prepares(r.block(0, first, 1), true)
+}
+
+func TestABlockMayNotSkipAReport(t *testing.T) {
+	r := newRig(t)
+	b := &wire.Block{Height: 1, Reports: []*wire.Report{r.Report(3, wire.Report{Number: 1})}}
+	b.Next[3] = 2
+	r.prepares(b, false)
+}
+
+func TestNineCommitsDecideABlockAndThoseBeforeIt(t *testing.T) {
+	r := newRig(t)
+	first := r.block(0, nil, 1)
+	second := r.block(0, first, 1)
+	r.prepares(first, true)
+	r.prepares(second, true)
+	if r.votes(8, entry(cert.KindCommit, second)); len(r.log.Decided) != 0 {
+		t.Fatal("eight commits decided a block")
+	}
+	if r.votes(9, entry(cert.KindCommit, second)); !slices.Equal(r.log.Decided, []*wire.Block{first, second}) {
+		t.Fatalf("%d blocks were decided", len(r.log.Decided))
+	}
+}
+
+func TestTheLockIsGivenToTheNextLeaderAfterARestart(t *testing.T) {
+	r := newRig(t)
+	b := r.block(0, nil, 1)
+	if r.votes(9, entry(cert.KindPrepare, b)); !r.said(entry(cert.KindCommit, b)) {
+		t.Fatal("nine prepares drew no commit")
+	}
+	r.restart()
+	r.votes(9, cert.Entry{Kind: cert.KindComplaint})
+	if leave := (wire.Leave{View: 1, Lock: r.Quorum(entry(cert.KindPrepare, b))}); !r.said(leave.Entry()) {
+		t.Fatal("the operator left the view without its lock")
+	}
+	late := r.block(0, b, 1)
+	if r.votes(9, entry(cert.KindPrepare, late)); r.said(entry(cert.KindCommit, late)) {
+		t.Fatal("the operator voted to commit in a view that it had left")
+	}
+}
+
+func TestANewViewMustExtendTheHighestLockOfNine(t *testing.T) {
+	r := newRig(t)
+	locked := r.block(0, nil, 1)
+	r.prepares(locked, true)
+	r.votes(9, cert.Entry{Kind: cert.KindComplaint})
+	r.prepares(r.block(1, nil, 2), false, r.leaves(9, 1, locked)...)
+	r.prepares(r.block(1, nil, 2), false, r.leaves(8, 1, nil)...)
+	r.prepares(r.block(1, nil, 2), false, r.leaves(9, 2, nil)...)
+	r.prepares(r.block(1, locked, 2), true, r.leaves(9, 1, locked)...)
+}
+
+func TestComplaintsOfDifferentErasDoNotAddUp(t *testing.T) {
+	r := newRig(t)
+	for seat := range coretest.Seats {
+		r.log.Vote(r.Vote(seat, cert.Entry{Kind: cert.KindComplaint, Number: uint64(seat % 2)}))
+	}
+	if r.log.View() != 0 {
+		t.Fatal("the view ended")
+	}
+}
+
+func TestOnlyAReportThatCouldHaveBeenDecidedDrawsAComplaint(t *testing.T) {
+	r := newRig(t)
+	complains := func() bool {
+		r.log.Tick(0)
+		r.Pass(r.Patience)
+		r.log.Pulse(0, 0)
+		r.log.Tick(0)
+		return r.said(cert.Entry{Kind: cert.KindComplaint})
+	}
+	if r.log.Report(3, r.Report(3, wire.Report{Number: 1})); complains() {
+		t.Fatal("the leader was blamed for a gap in a liar's reports")
+	}
+	if r.log.Report(3, r.Report(3, wire.Report{Number: 0})); !complains() {
+		t.Fatal("the leader kept a report waiting, and was not blamed")
+	}
+}
+
+func TestPatienceDoublesFromTheFifthLeaderAndIsForgiven(t *testing.T) {
+	r := newRig(t)
+	for view, times := range []int{1, 1, 1, 1, 2, 4} {
+		r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint, Round: uint64(view)}))
+		if got := int(r.log.Patience() / r.Patience); got != times {
+			t.Fatalf("after %d changes of view the patience is %d times the usual", view+1, got)
+		}
+	}
+	if r.Pass(2 * r.ForgiveAfter); r.log.Patience() != r.Patience {
+		t.Fatalf("the patience is still %v", r.log.Patience())
+	}
+}
