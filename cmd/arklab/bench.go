@@ -48,7 +48,6 @@ answer, check the promises, and stop the cluster. The exit status is not 0 if th
 	flags.Float64Var(&f.startAt, "start-at", 0, "begin the first phase at this `UNIXTIME`, as the other parts do")
 	flags.IntSliceVar(&f.Cities, "city", nil, "with --genesis, this machine is in the city of this `SEAT`, and so are all its clients")
 	statedFlag(cmd, &f.Stated)
-	flags.IntVar(&f.Seats, "seats", 0, "how many operators a client sends each write to (default: the client's own, 5)")
 	flags.BoolVar(&f.OneMirror, "one-mirror", false, "with --genesis, let each client reach one standalone mirror and no operator: for lookups only")
 	return cmd
 }
@@ -73,9 +72,6 @@ func (f *benchFlags) complete(args []string) (err error) {
 			return errors.New("--one-mirror, --city and --stated-addresses need --genesis")
 		}
 		return nil
-	}
-	if f.Cluster.Notice != roster.DefaultRules().Notice() {
-		return errors.New("--notice cannot change the rules of a cluster that is already running")
 	}
 	if f.Cluster.Loss != 0 {
 		return errors.New("--loss cannot change the network of a cluster that is already running")

@@ -3,7 +3,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -45,7 +44,6 @@ type Config struct {
 	StartAt   time.Time // zero for as soon as possible
 	Tag       string
 	OneMirror bool // as in load.Config
-	Seats     int  // as in client.Config
 
 	HistoryPath   string
 	HistoryShare  float64
@@ -58,6 +56,8 @@ type run struct {
 	Config
 	workload *workload.Workload
 	cluster  *cluster.Cluster // nil if the registry is not the run's own
+	poller   *cluster.Poller  // stands in for it, in the first part
+	before   cluster.Accounts // as the first phase began
 	checker  *check.Checker
 	history  *check.History
 	load     *load.Load
@@ -100,6 +100,9 @@ func Run(ctx context.Context, cfg Config) (*report.Report, error) {
 		r.Genesis = r.cluster.Genesis
 	} else if len(r.workload.Faults) > 0 {
 		r.report.Notes = append(r.report.Notes, "the workload's faults were not done: the cluster is not this run's own")
+	}
+	if r.cluster == nil && r.Part.Index == 0 {
+		r.poller = cluster.Poll(ctx, r.workload, r.Genesis)
 	}
 	if faults := r.workload.Faults; len(faults) > 0 && faults[len(faults)-1].At.Duration() > r.workload.Duration() {
 		r.report.Notes = append(r.report.Notes, "the faults after the last phase were not done")
@@ -146,7 +149,7 @@ func (r *run) connect(ctx context.Context, links wan.Links) (err error) {
 	}
 	r.load, err = load.New(ctx, load.Config{
 		Workload: r.workload, Genesis: r.Genesis, Network: links.Network(r.Genesis), Part: r.Part, Tag: r.Tag, Shared: shared, OneMirror: r.OneMirror,
-		Seats: r.Seats, Checker: r.checker, History: r.history,
+		Checker: r.checker, History: r.history,
 	})
 	if err != nil {
 		return err
@@ -160,7 +163,7 @@ func (r *run) connect(ctx context.Context, links wan.Links) (err error) {
 	if err := r.load.Connect(connecting); err != nil {
 		return fmt.Errorf("connecting to the operators: %w", err)
 	}
-	wait := r.load.Lead()
+	wait := load.Lead
 	if !r.StartAt.IsZero() {
 		wait = time.Until(r.StartAt)
 		if wait < 0 {
@@ -200,9 +203,10 @@ func (r *run) offer(ctx context.Context) {
 	cluster.Sleep(ctx, r.start)
 	stopProfiles := r.profile()
 	r.packets() // to leave out what came before the first phase
-	cpu, bytes := r.usage()
+	r.before = r.accounts()
+	cpu, bytes := r.usage(r.before)
 	cluster.Sleep(ctx, r.start.Add(r.workload.Duration()))
-	cpuAfter, bytesAfter := r.usage()
+	cpuAfter, bytesAfter := r.usage(r.accounts())
 	r.report.CPU, r.report.Wire = cpuAfter.Minus(cpu), bytesAfter.Minus(bytes)
 	r.report.Packets = r.packets()
 	stopProfiles()
@@ -216,10 +220,19 @@ func (r *run) progress(ctx context.Context) {
 	}
 }
 
-func (r *run) usage() (cpu, bytes report.ByRole) {
-	if r.cluster != nil {
-		cpu, bytes = r.cluster.Usage()
+// accounts returns what the servers have said of themselves.
+func (r *run) accounts() cluster.Accounts {
+	switch {
+	case r.cluster != nil:
+		return r.cluster.Accounts()
+	case r.poller != nil:
+		return r.poller.Accounts()
 	}
+	return nil
+}
+
+func (r *run) usage(accounts cluster.Accounts) (cpu, bytes report.ByRole) {
+	cpu, bytes = accounts.Usage()
 	cpu.Load, bytes.Load = report.CPUSeconds(), float64(r.load.Network.Bytes())
 	return cpu, bytes
 }
@@ -277,6 +290,13 @@ func (r *run) conclude(ctx context.Context) {
 	} else {
 		r.compareRoots(r.askRoots(ctx))
 	}
+	after := r.accounts()
+	after.ReportWork(r.report, r.before)
+	if r.poller != nil {
+		for _, a := range after {
+			r.report.Lies.Add(a.Lies)
+		}
+	}
 	r.report.FinalLookups = r.load.Sweep(ctx)
 	if r.HistoryProofs {
 		r.problem(r.recordVersions(ctx))
@@ -303,6 +323,9 @@ func (r *run) describe() {
 	out.Counts.Add(r.load.Counts())
 	out.Notes = append(out.Notes, r.load.Notes()...)
 	out.Notes = append(out.Notes, out.Packets.Notes()...)
+	if r.poller != nil {
+		out.Notes = append(out.Notes, r.poller.Notes()...)
+	}
 	if victims := len(r.workload.Victims()); r.workload.HasBehaviour("freeze") && victims < workload.Victims {
 		out.Notes = append(out.Notes, fmt.Sprintf("the liars freeze only preloaded names, and there were %d", victims))
 	}
@@ -310,9 +333,8 @@ func (r *run) describe() {
 		out.Kinds[kind] = uint64(count)
 	}
 	out.Clients = r.workload.Clients
-	if rules := r.Genesis.Roster.Rules; rules != roster.DefaultRules() || r.Seats != 0 {
-		seats := cmp.Or(r.Seats, r.Genesis.Roster.Size().OneHonest())
-		out.Notes = append(out.Notes, fmt.Sprintf("not the defaults: writes went to %d seats, under the rules %+v", seats, rules))
+	if rules := r.Genesis.Roster.Rules; rules != roster.DefaultRules() {
+		out.Notes = append(out.Notes, fmt.Sprintf("the rules were not the default: %+v", rules))
 	}
 	r.load.Tally(out, liar.OwnerKey(r.Genesis).Public())
 }

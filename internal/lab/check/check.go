@@ -73,7 +73,6 @@ type Slot struct {
 	Version      uint64
 	Digest, Prev Digest
 	Owner        record.PublicKey // if it is one key, and the record itself was seen
-	Round        int              // of its certificate, or -1 if it was only seen in a checkpoint
 	Imported     bool
 
 	seen   time.Duration // when the first operation that showed it ended
@@ -187,7 +186,7 @@ func (c *Checker) certified(ch *chain, op *Op) {
 	}
 	i, known := ch.find(op.Version)
 	if !known {
-		ch.slots = slices.Insert(ch.slots, i, Slot{Version: op.Version, Digest: op.Digest, Prev: op.Prev, Round: -1, Imported: op.End == 0, seen: op.End})
+		ch.slots = slices.Insert(ch.slots, i, Slot{Version: op.Version, Digest: op.Digest, Prev: op.Prev, Imported: op.End == 0, seen: op.End})
 		c.linked(ch, i, op.Name)
 		c.signed(ch, i, op.Record)
 	}
@@ -200,9 +199,6 @@ func (c *Checker) certified(ch *chain, op *Op) {
 		return
 	}
 	s.seen, s.saved = min(s.seen, op.End), s.saved || op.Op == Write
-	if op.Certificate != nil && (s.Round < 0 || int(op.Certificate.Round) < s.Round) {
-		s.Round = int(op.Certificate.Round)
-	}
 }
 
 // linked checks the hash links on both sides of a new slot.

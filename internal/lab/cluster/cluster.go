@@ -28,11 +28,10 @@ type Config struct {
 	Packets         bool    // the links go through a forwarder of packets, in the namespace that packets.Isolate has made
 	Loss            float64 // the percentage of the packets between cities that the forwarder loses
 	Shards, Mirrors int
-	Notice          time.Duration // how long a claim's notice must ripen; 0 for no notices
-	Dir             string        // must be empty
-	PreloadCache    string        // where imports are kept; if "", they are built afresh
-	Procs           int           // GOMAXPROCS of each process; 0 for a share of the machine
-	Trusted         []string      // networks with no limits for each source
+	Dir             string   // must be empty
+	PreloadCache    string   // where imports are kept; if "", they are built afresh
+	Procs           int      // GOMAXPROCS of each process; 0 for a share of the machine
+	Trusted         []string // networks with no limits for each source
 	// OnClaim hears of each record that a liar submits, and when.
 	OnClaim func(Claim, time.Time)
 }
@@ -101,7 +100,7 @@ func (c *Cluster) create(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.Genesis, err = NewGenesis(c.Workload, c.Notice, slices.Collect(slices.Chunk(addrs[:operators], c.Shards)), addrs[operators:])
+	c.Genesis, err = NewGenesis(c.Workload, slices.Collect(slices.Chunk(addrs[:operators], c.Shards)), addrs[operators:])
 	if err != nil {
 		return err
 	}
@@ -209,24 +208,6 @@ func (c *Cluster) Profile(dir string) (stop func()) {
 			c.order(p, func(o *Orders) { o.Profile = "" })
 		}
 	}
-}
-
-// Usage returns the processor time and the bytes on the wire so far.
-func (c *Cluster) Usage() (cpu, bytes report.ByRole) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, p := range c.processes {
-		t := p.total()
-		if p.isOperator() && c.honest(p) {
-			cpu.HonestOperator += t.CPU / float64(int(workload.Operators)-len(c.Workload.Liars))
-		}
-		if p.isOperator() {
-			cpu.Operators, bytes.Operators = cpu.Operators+t.CPU, bytes.Operators+float64(t.Wire)
-		} else {
-			cpu.Mirrors, bytes.Mirrors = cpu.Mirrors+t.CPU, bytes.Mirrors+float64(t.Wire)
-		}
-	}
-	return cpu, bytes
 }
 
 // Report adds the lies, the changes of roster, the recoveries, and the memory and disk of the largest honest operator, all shards

@@ -42,6 +42,7 @@ func (p *process) live() bool { return p.life != nil && p.stats.State == wire.Li
 // total adds up all the process's lives.
 func (p *process) total() Stats {
 	t := Stats{Wire: p.past.Wire + p.stats.Wire, CPU: p.past.CPU + p.stats.CPU, PeakRSS: max(p.past.PeakRSS, p.stats.PeakRSS), Lies: report.Counts{}}
+	t.Work = p.past.Work.plus(p.stats.Work)
 	t.Lies.Add(p.past.Lies)
 	t.Lies.Add(p.stats.Lies)
 	return t

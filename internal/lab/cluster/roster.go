@@ -87,7 +87,7 @@ func (c *Cluster) changeRoster(ctx context.Context, seat int) (keyPath string, e
 		return "", err
 	}
 	newcomer := present.Operators[seat]
-	newcomer.Key = key.Public()
+	newcomer.Key, newcomer.SealingKey = key.Public(), roster.SealingKeyOf(key)
 	content, err := present.Replace(seat, newcomer)
 	if err != nil {
 		return "", err
@@ -130,14 +130,15 @@ func (c *Cluster) submit(ctx context.Context, city int, change *record.Record) e
 	}
 }
 
-// handOver ends the processes that hold a seat's old key. The newcomer starts at the same addresses, with nothing on its disks.
+// handOver ends the processes that hold a seat's old key. The newcomer starts at the same addresses, with disks that are
+// prepared as for a first start.
 func (c *Cluster) handOver(seat int, keyPath string) error {
 	c.harming.Lock()
 	defer c.harming.Unlock()
 	c.crash([]int{seat}, "of a newcomer")
 	err := each(c.seat(seat), func(p *process) error {
 		p.keyPath = keyPath
-		return empty(p.Server.Dir)
+		return errors.Join(empty(p.Server.Dir), p.Server.Init(c.clerk.ctx, nil))
 	})
 	return errors.Join(err, c.restart([]int{seat}))
 }

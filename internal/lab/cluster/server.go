@@ -42,16 +42,17 @@ type Orders struct {
 
 // Stats are a process's account of itself.
 type Stats struct {
+	Started    time.Time        `json:"started"` // tells one life of a server from the next
 	State      string           `json:"state"`
 	Checkpoint uint64           `json:"checkpoint,omitzero"`
 	Digest     record.Digest    `json:"digest,omitzero"` // of the checkpoint, and so of its roots
 	Names      uint64           `json:"names,omitzero"`
-	OpenSlots  int              `json:"open_slots"`
 	Convicted  roster.Set       `json:"convicted"`
 	Fetched    uint64           `json:"fetched_bytes"`
 	Wire       uint64           `json:"wire_bytes"`
 	CPU        float64          `json:"cpu_s"`
 	PeakRSS    float64          `json:"peak_rss_mb"`
+	Work       Work             `json:"work,omitzero"`
 	Lies       report.Counts    `json:"lies,omitempty"`
 	Core       *node.Stats      `json:"core,omitempty"` // an operator's
 	Strain     *operator.Strain `json:"strain,omitempty"`
@@ -96,6 +97,7 @@ type Server struct {
 	liar        *gang.Member
 	life        context.Context // of Run
 	stopProfile func()
+	latest      atomic.Pointer[Stats]
 }
 
 func shardDir(dir string, shard int) string { return filepath.Join(dir, fmt.Sprint("shard-", shard)) }
@@ -171,6 +173,9 @@ func (s *Server) Run(ctx context.Context) error {
 	listener, err := s.listen()
 	if err != nil {
 		return err
+	}
+	if s.Orders == nil {
+		go s.serveAccount(ctx, listener.Addr())
 	}
 	limits := admit.Default()
 	limits.Trusted = s.Trusted
@@ -267,15 +272,13 @@ func (s *Server) emit(e event) {
 	s.Events.Write(append(line, '\n'))
 }
 
+// report takes the process's account ten times a second. It prints each for a supervisor, and otherwise one a second.
 func (s *Server) report(ctx context.Context, status func() wire.Status, op *operator.Operator) {
-	every := time.Second
-	if s.Orders != nil {
-		every = 100 * time.Millisecond
-	}
-	for ; ctx.Err() == nil; time.Sleep(every) {
+	started := time.Now()
+	for turn := 0; ctx.Err() == nil; turn++ {
 		st := status()
 		stats := &Stats{
-			State: st.State.String(), OpenSlots: st.OpenSlots, Convicted: st.Convicted, Fetched: st.BytesFetched,
+			Started: started, State: st.State.String(), Convicted: st.Convicted, Fetched: st.BytesFetched,
 			Wire: s.network.Bytes(), CPU: report.CPUSeconds(), PeakRSS: report.PeakRSS(),
 		}
 		if k := st.Checkpoint; k != nil {
@@ -283,10 +286,15 @@ func (s *Server) report(ctx context.Context, status func() wire.Status, op *oper
 		}
 		if op != nil {
 			stats.Core, stats.Strain = new(op.Stats()), new(op.Strain())
+			stats.Work = Work{stats.Core.Won, stats.Core.Early, stats.Core.Views, stats.Core.Epochs}
 		}
 		if s.liar != nil {
 			stats.Lies = s.liar.Lies()
 		}
-		s.emit(event{Stats: stats})
+		s.latest.Store(stats)
+		if s.Orders != nil || turn%10 == 0 {
+			s.emit(event{Stats: stats})
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
 }

@@ -38,7 +38,7 @@ type Options struct {
 	OneShardEach bool
 	// URLs are where the warrants say that browsers reach the first mirrors. It is for the test to serve them.
 	URLs []string
-	// Rules are the roster's. If nil, they are QuickRules.
+	// Rules are the roster's. If nil, they are the default.
 	Rules *roster.Rules
 	// Limits is the servers' policy. If nil, it is the default with loopback trusted.
 	Limits *admit.Limits
@@ -46,13 +46,6 @@ type Options struct {
 	Wrap func(c *Cluster, s Server) func(transport.Conn) transport.Conn
 	// Dial is called as each server starts, and may return its way to make connections.
 	Dial func(c *Cluster, s Server) transport.DialFunc
-}
-
-// QuickRules are the default rules with a notice so short that tests need not wait for it, though every claim still has one.
-func QuickRules() roster.Rules {
-	rules := roster.DefaultRules()
-	rules.NoticeMS = 10
-	return rules
 }
 
 // A Server is one shard of an operator, or else a mirror.
@@ -111,7 +104,7 @@ func newOn(network *wan.Memory, options Options) (*Cluster, error) {
 		limits := admit.Default()
 		limits.Trusted, options.Limits = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, &limits
 	}
-	rules := QuickRules()
+	rules := roster.DefaultRules()
 	if options.Rules != nil {
 		rules = *options.Rules
 	}
@@ -123,9 +116,6 @@ func newOn(network *wan.Memory, options Options) (*Cluster, error) {
 	operators := make([]roster.Operator, n)
 	for seat := range n {
 		operators[seat] = c.Newcomer(seat)
-		for _, fs := range c.Disks[seat] {
-			check(operator.Init(fs))
-		}
 	}
 	c.Genesis = &roster.Genesis{Roster: must(roster.NewWithRules("test", rules, operators))}
 	for range options.Mirrors {
@@ -148,17 +138,23 @@ func newOn(network *wan.Memory, options Options) (*Cluster, error) {
 	return c, nil
 }
 
-// Newcomer stops the operator in a seat, and puts new keys, addresses and empty disks in its place, for Restart to run
-// once the roster lists them.
+// Newcomer stops the operator in a seat, and puts new keys, new addresses and disks that are ready for a first start in its
+// place, for Restart to run once the roster lists them.
 func (c *Cluster) Newcomer(seat int) roster.Operator {
 	c.Stop(seat)
 	c.Keys[seat], c.OfflineKeys[seat], c.ports[seat] = record.GenerateKey(), record.GenerateKey(), nil
-	o := roster.Operator{Name: fmt.Sprint("operator-", seat), Country: "ZZ", Key: c.Keys[seat].Public(), OfflineKey: c.OfflineKeys[seat].Public()}
+	o := roster.Operator{
+		Name: fmt.Sprint("operator-", seat), Country: "ZZ",
+		Key: c.Keys[seat].Public(), SealingKey: roster.SealingKeyOf(c.Keys[seat]), OfflineKey: c.OfflineKeys[seat].Public(),
+	}
 	for range c.options.Shards {
 		p := c.newPort()
 		c.ports[seat], o.Addrs = append(c.ports[seat], p), append(o.Addrs, p.Addr().String())
 	}
 	c.Wipe(seat)
+	for _, fs := range c.Disks[seat] {
+		check(operator.Init(fs))
+	}
 	return o
 }
 
@@ -215,7 +211,7 @@ func (c *Cluster) startMirror(ctx context.Context, i int) error {
 		if i < len(c.options.URLs) {
 			w.URL = c.options.URLs[i]
 		}
-		cfg.Seat = relay.NewSeat(key, w.Sign(c.Genesis.ID(), c.Keys[i%len(c.Keys)]), c.options.Shards)
+		cfg.Seat = relay.NewSeat(key, w.Sign(c.Genesis.ID(), c.Keys[i%len(c.Keys)]), c.options.Shards, c.Genesis.Roster.Size())
 		c.Seats = append(c.Seats, cfg.Seat)
 	}
 	c.closers = append(c.closers, launch(func(ctx context.Context) error { return mirror.Run(ctx, cfg) }))

@@ -21,7 +21,6 @@ type archive struct {
 	messages    map[reflect.Type][]wire.Message
 	names       map[record.NameHash]past
 	checkpoints [roster.MaxShards]*cert.CertifiedCheckpoint
-	drafts      [4]struct{ honest, forged record.Digest }
 }
 
 // A past is a name's record as it once was, with its proof.
@@ -59,21 +58,6 @@ func (a *archive) old(l *Liar, m wire.Message) wire.Message {
 		return kept[l.intN(len(kept))]
 	}
 	return nil
-}
-
-var gossip = []wire.Message{
-	&wire.Batch{}, &wire.Bundle{}, &wire.Notices{}, &wire.Dossier{}, &wire.Pulse{}, &wire.Rejoin{}, &wire.Cleared{}, &wire.Checkpoint{}, &wire.Submit{},
-}
-
-// oldGossip returns something that an operator was once sent, by the liar or by anyone else, or nil.
-func (a *archive) oldGossip(l *Liar) wire.Message { return a.old(l, gossip[l.intN(len(gossip))]) }
-
-// oldLeaves returns an entry and a run that were said long ago, as far as there are such, to be signed again in b.
-func (a *archive) oldLeaves(l *Liar, b *cert.Batch) ([]cert.Entry, []cert.Run) {
-	if old, ok := a.old(l, &wire.Batch{}).(*wire.Batch); ok && old.Batch != b && b.Header.Number%8 == 0 {
-		return old.Entries[:min(1, len(old.Entries))], old.Runs[:min(1, len(old.Runs))]
-	}
-	return nil, nil
 }
 
 // replayInstead replies to half of all requests with the reply to an earlier one.
@@ -121,27 +105,4 @@ func (a *archive) firstCheckpoint(k *cert.CertifiedCheckpoint) *cert.CertifiedCh
 		a.checkpoints[k.Shard] = k
 	}
 	return a.checkpoints[k.Shard]
-}
-
-// falsify returns d with another root, and remembers that its digest is to stand for d's.
-func (a *archive) falsify(d *wire.Draft, root record.Digest) *wire.Draft {
-	draft := *d
-	draft.Checkpoint.Root = root
-	a.Lock()
-	defer a.Unlock()
-	pair := &a.drafts[d.Checkpoint.Number%uint64(len(a.drafts))]
-	pair.honest, pair.forged = d.Checkpoint.Digest(), draft.Checkpoint.Digest()
-	return &draft
-}
-
-// falseDraft returns the digest that stands for a checkpoint's. If the liar did not propose it, that is one of nothing.
-func (a *archive) falseDraft(honest record.Digest) record.Digest {
-	a.Lock()
-	defer a.Unlock()
-	for _, pair := range a.drafts {
-		if pair.honest == honest {
-			return pair.forged
-		}
-	}
-	return record.Sum(honest[:])
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/roster"
 )
 
 const (
@@ -58,19 +57,13 @@ func (c *conn) Send(m wire.Message) {
 	l := c.liar
 	seat, peer := c.seat()
 	switch m := m.(type) {
-	case *wire.Want, *wire.WantBundle, *wire.Rejoin, *wire.Question, *wire.Watch, *wire.Follow, *wire.GetPages, *wire.GetStatus, *wire.GetRosters:
+	case *wire.WantBlocks, *wire.WantBundle, *wire.WantSnapshot, *wire.Question, *wire.Watch, *wire.Follow, *wire.GetPages, *wire.GetStatus, *wire.GetRosters:
 		c.Conn.Send(m) // the honest code needs the replies, to keep up
 		return
 	case *wire.Rosters:
 		l.verifier.Follow(m.Changes...)
 	case *wire.Batch:
 		l.header.Store(m.Header)
-	case *wire.Bundle:
-		l.shelf.Put(m.Bundle)
-	case *wire.Pulse:
-		if peer {
-			l.links[seat].Store(c)
-		}
 	}
 	if l.started.Load() == nil || peer && l.gang.Has(seat) {
 		c.Conn.Send(m)
@@ -89,18 +82,8 @@ func (c *conn) lie(m wire.Message) {
 		return
 	}
 	switch m := m.(type) {
-	case *wire.Batch:
-		c.batch(m)
-	case *wire.Dossier:
-		c.dossier(m)
-	case *wire.Pulse:
-		c.pulse(m)
 	case *wire.Evidence:
 		c.emit(c.liar.withoutGang(m), truth)
-	case *wire.Bundle:
-		c.bundle(m)
-	case *wire.Notices:
-		c.notices(m)
 	case *wire.Outcome:
 		c.outcome(m)
 	case *wire.Statement:
@@ -114,9 +97,6 @@ func (c *conn) lie(m wire.Message) {
 	case *wire.Checkpoint:
 		checkpoint, lies := c.liar.checkpoint(m.Certified)
 		c.emit(&wire.Checkpoint{Certified: checkpoint}, lies)
-	case *wire.Cleared:
-		checkpoint, lies := c.liar.checkpoint(m.Checkpoint)
-		c.emit(&wire.Cleared{Incarnation: m.Incarnation, Checkpoint: checkpoint, Headers: m.Headers}, lies)
 	default:
 		c.emit(m, truth)
 	}
@@ -140,15 +120,6 @@ func (c *conn) emit(m wire.Message, lies behaviour) {
 	}
 }
 
-// tell sends an invented message to some of the operators.
-func (l *Liar) tell(seats roster.Set, m wire.Message, lies behaviour) {
-	for seat := range seats.Seats() {
-		if link := l.links[seat].Load(); link != nil {
-			link.emit(m, lies)
-		}
-	}
-}
-
 // silent goes round three moods: silence to all, silence to one audience, and nothing but signs of life.
 func (c *conn) silent(m wire.Message) bool {
 	switch time.Since(*c.liar.started.Load()) / mood % 3 {
@@ -164,17 +135,11 @@ func (c *conn) silent(m wire.Message) bool {
 	return true
 }
 
-func proposes(b *wire.Batch) bool {
-	return slices.ContainsFunc(b.Entries, func(e cert.Entry) bool { return e.Kind == cert.Proposal && !e.Digest.IsZero() })
-}
-
 // patience is a little less than the time for which the other end waits.
 func patience(m wire.Message) time.Duration {
-	switch m := m.(type) {
-	case *wire.Batch:
-		if proposes(m) {
-			return 550 * time.Millisecond
-		}
+	switch m.(type) {
+	case *wire.Proposal:
+		return 550 * time.Millisecond
 	case *wire.Bundle:
 		return 130 * time.Millisecond
 	case *wire.Answer, *wire.History, *wire.Outcome:
@@ -223,27 +188,13 @@ func (c *conn) Recv() (wire.Message, error) {
 		l.verifier.Follow(m.Changes...)
 	case *wire.Pulse:
 		m.Headers = l.withoutGangHeaders(m.Headers)
-	case *wire.Cleared:
-		m.Headers = l.withoutGangHeaders(m.Headers)
 	case *wire.Evidence:
 		return l.withoutGang(m), nil
-	case *wire.Submit:
-		l.archive.keep(l, m)
-		return c.submitted(m), nil
-	case *wire.Bundle:
-		isNew := l.shelf.Put(m.Bundle)
-		if isNew && !l.gang.Has(m.Seat) {
-			l.overhearBundle(m.Bundle)
-			l.archive.keep(l, m)
-		}
 	case *wire.Batch:
 		if seat, ok := c.seat(); ok && seat == m.Header.Seat && !l.gang.Has(seat) {
 			l.heard[seat].Store(m.Header)
-			l.overhear(m.Batch)
 			l.archive.keep(l, m)
 		}
-	case *wire.Rejoin, *wire.Notices:
-		l.archive.keep(l, m)
 	case *wire.Question:
 		if l.will(censor) {
 			c.swapQuestion(m.ID, m)

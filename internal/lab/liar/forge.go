@@ -17,7 +17,7 @@ func (l *Liar) mint(seat int, like *cert.Header, entries ...cert.Entry) *cert.Ba
 		key = l.owner
 	}
 	sum := record.Sum(codec.Append(nil, &entries[0]))
-	header := cert.Header{Shard: like.Shard, Roster: like.Roster, Seat: seat, Incarnations: like.Incarnations}
+	header := cert.Header{Shard: like.Shard, Roster: like.Roster, Seat: seat, Epoch: like.Epoch}
 	header.Number = 1<<48 + binary.BigEndian.Uint64(sum[:])>>16
 	return cert.NewBatch(l.verifier.ID(), key, header, entries)
 }
@@ -34,16 +34,16 @@ func (l *Liar) rival(name string, version uint64, prev record.Digest) *record.Re
 
 func (l *Liar) counterfeit(r *record.Record) *cert.Certified {
 	slot := r.Slot()
-	return &cert.Certified{Record: r, Certificate: l.falseCertificate(slot.Name.Shard(l.verifier.Shards()), slot, r.Digest())}
+	return &cert.Certified{Record: r, Certificate: l.falseCertificate(slot.Name.Shard(l.verifier.Shards()), cert.EarlyEntry(r))}
 }
 
 // falseCertificate holds the gang's real endorsements, made up to a quorum in a way that one careless check would let by.
-func (l *Liar) falseCertificate(shard int, slot record.Slot, digest record.Digest) *cert.Quorum {
+func (l *Liar) falseCertificate(shard int, e cert.Entry) *cert.Quorum {
 	size := l.verifier.Size()
-	q := &cert.Quorum{Entry: cert.Entry{Kind: cert.Endorsement, Slot: slot, Digest: digest}}
-	like := &cert.Header{Shard: shard, Roster: l.verifier.Roster().Version(), Incarnations: make([]uint64, size)}
+	q := &cert.Quorum{Entry: e}
+	like := &cert.Header{Shard: shard, Roster: l.verifier.Roster().Version()}
 	if own := l.header.Load(); own != nil {
-		like.Incarnations = own.Incarnations
+		like.Epoch = own.Epoch
 	}
 	for seat := range l.gang.Seats() {
 		q.Members = append(q.Members, l.mint(seat, like, q.Entry).Signed(0).Member)
@@ -68,5 +68,5 @@ func (l *Liar) falseCertificate(shard int, slot record.Slot, digest record.Diges
 func (l *Liar) falseCheckpoint(k *cert.CertifiedCheckpoint, root record.Digest) *cert.CertifiedCheckpoint {
 	next := k.Checkpoint
 	next.Number, next.Prev, next.Root = k.Number+1, k.Digest(), root
-	return &cert.CertifiedCheckpoint{Checkpoint: next, Certificate: l.falseCertificate(k.Shard, next.Slot(), next.Digest())}
+	return &cert.CertifiedCheckpoint{Checkpoint: next, Certificate: l.falseCertificate(k.Shard, next.Entry())}
 }

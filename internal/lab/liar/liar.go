@@ -73,8 +73,7 @@ type Liar struct {
 	stopped atomic.Bool
 	lies    [9]atomic.Uint64
 	conns   atomic.Uint64
-	links   [roster.MaxSeats]atomic.Pointer[conn] // on which the operator inside speaks to its peers
-	header  atomic.Pointer[cert.Header]           // its newest
+	header  atomic.Pointer[cert.Header] // its newest
 	heard   [roster.MaxSeats]atomic.Pointer[cert.Header]
 
 	// Budgets keep a liar's work near an honest operator's, whatever the load.
@@ -83,10 +82,6 @@ type Liar struct {
 	mu     sync.Mutex
 	random *rand.Rand
 
-	shelf   Shelf
-	twins   twins
-	faces   faces
-	plots   plots
 	archive archive
 }
 
@@ -175,9 +170,6 @@ func (l *Liar) choose(among behaviour) behaviour {
 // Honest returns the seats that are not the gang's.
 func (l *Liar) Honest() roster.Set { return l.verifier.Size().All() &^ l.gang }
 
-// overwhelming reports whether the gang is larger than the protocol tolerates.
-func (l *Liar) overwhelming() bool { return l.gang.Len() > l.verifier.Size().Liars() }
-
 // audiences divides the honest operators in halves.
 func (l *Liar) audiences() [2]roster.Set {
 	honest := l.Honest()
@@ -190,8 +182,5 @@ func (l *Liar) audiences() [2]roster.Set {
 	return [2]roster.Set{first, honest &^ first}
 }
 
-// Shelf returns the bundles that have passed the liar.
-func (l *Liar) Shelf() *Shelf { return &l.shelf }
-
 // censored is the quarter of all names that a censor ignores.
-func censored(name record.NameHash) bool { return name[16]%4 == 0 && name != cert.CheckpointName }
+func censored(name record.NameHash) bool { return name[16]%4 == 0 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,42 +13,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// forewarning is how long before its claim is due a prepared claimant begins to prepare.
-const forewarning = 2 * time.Second
-
-// Lead is how long before the first phase Run must be called, for the first claims to be signed and prepared.
-func (l *Load) Lead() time.Duration {
-	if slices.ContainsFunc(l.Workload.Phases, func(p workload.Phase) bool { return p.PreparedShare > 0 }) {
-		return time.Second + forewarning
-	}
-	return time.Second
-}
-
-// prepare does all that the protocol lets a claimant do in advance of its claim. It is called forewarning before the claim is
-// due, only for the prepared share of the claims, and nothing that it does is timed. It must not block. Whatever it does, any
-// other claim has to do after its clock has started.
-//
-// The protocol allows connecting, and giving notice of the claim. Whatever of that is unfinished when the claim is due is timed.
-func (w *write) prepare() {
-	switch {
-	case w.manner == garbling || w.manner == abandoning: // these do not go through a client
-	case w.caller.oneShot:
-		w.preparing.Go(func() {
-			arrived := w.arrive(&w.caller)
-			if arrived {
-				w.giveNotice()
-			}
-		})
-	default:
-		w.giveNotice()
-	}
-}
-
-func (w *write) giveNotice() {
-	if err := w.caller.client.Prepare(w.record, w.start.Add(w.ticket.Due)); err != nil {
-		w.count("not_prepared")
-	}
-}
+// Lead is how far ahead of the clock the claims are signed, and so how long before the first phase Run must be called.
+const Lead = time.Second
 
 // newSecret draws what an uncontested name is made from. The liars know the workload and its seed, so it must come from neither.
 func newSecret() uint64 { return rand.Uint64() }
@@ -95,13 +60,10 @@ func (s *sender) newClaim(class report.Class, turn int, name string, holder uint
 		w.twin = l.twinOf(content, l.Workload.Key(name, holder))
 	}
 	w.ticket = w.caller.ticket(class, s.phase, s.due)
-	if s.random.Float64() < s.rates.PreparedShare {
-		w.ticket.Origin |= report.Prepared
-	}
 	w.settled = func(won *record.Record) {
 		if won != nil && won.Owner.Equal(content.Owner) {
 			l.names.add(owner{name: name, version: 1, digest: won.Digest(), holder: holder})
-		} else if class == report.ClaimUncontested {
+		} else if class == report.ClaimUncontested && m != garbling { // Garbage gives its name away, and is no claim.
 			l.unsaved.Store(name, signed.key)
 		}
 	}
@@ -130,15 +92,9 @@ func (s *sender) race(race int) {
 	}
 }
 
-// launch takes claims that are due together. It lets the prepared ones prepare, and queues all to be begun on time. So a
-// sender of claims runs forewarning ahead of the clock.
+// launch queues claims that are due together, to be sealed and sent on time.
 func (s *sender) launch(writes ...*write) {
-	s.sleepUntil(s.ctx, s.due-forewarning)
-	for _, w := range writes {
-		if w.ticket.Origin&report.Prepared != 0 {
-			w.prepare()
-		}
-	}
+	s.sleepUntil(s.ctx, s.due-Lead)
 	s.launched <- writes
 }
 

@@ -59,7 +59,7 @@ func (l *Load) populate(ctx context.Context) error {
 		if l.OneMirror {
 			dial = only(mirrors[0], dial)
 		}
-		c, err := client.Dial(ctx, client.Config{Genesis: l.Genesis, Mirrors: mirrors, Seats: l.Seats, Dial: dial})
+		c, err := client.Dial(ctx, client.Config{Genesis: l.Genesis, Mirrors: mirrors, Dial: dial})
 		if err != nil {
 			return err
 		}
@@ -74,7 +74,7 @@ func (l *Load) populate(ctx context.Context) error {
 	for _, c := range l.cities {
 		c.shares = workload.NewZipf(len(c.clients), 1)
 		if slices.ContainsFunc(l.Workload.Phases, misbehaves) {
-			c.rogue = newRogue(ctx, l.Genesis, func() transport.DialFunc { return l.newHost(c.number) })
+			c.rogue = newRogue(ctx, c.clients[0].Verifier(), func() transport.DialFunc { return l.newHost(c.number) })
 		}
 	}
 	return nil
@@ -206,24 +206,17 @@ func (l *Load) cityNear(number int) *city {
 
 // ticket returns the ticket of an operation of the caller's.
 func (c caller) ticket(class report.Class, phase int, due time.Duration) report.Ticket {
-	t := report.Ticket{Class: class, Phase: phase, Due: due, City: c.city}
-	if c.oneShot {
-		t.Origin = report.OneShot
-	}
-	return t
+	return report.Ticket{Class: class, Phase: phase, Due: due, City: c.city, OneShot: c.oneShot}
 }
 
 // arrive gives a one-shot caller its client, which has only the genesis file and has yet to connect. It reports false if the
 // generator has no sockets to spare for it. Making a client takes too long for a sender's goroutine.
 func (l *Load) arrive(c *caller) bool {
-	if c.client != nil {
-		return true
-	}
 	spare := l.sockets.spare()
 	if !spare {
 		return false
 	}
-	made, err := client.Dial(context.Background(), client.Config{Genesis: l.Genesis, Seats: l.Seats, Dial: l.newHost(c.city)})
+	made, err := client.Dial(context.Background(), client.Config{Genesis: l.Genesis, Dial: l.newHost(c.city)})
 	if err != nil {
 		panic(err) // the long-lived clients were made from the same genesis
 	}

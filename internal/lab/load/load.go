@@ -36,7 +36,7 @@ const (
 	late = 50 * time.Millisecond
 	// raceSenders does not depend on the machine, since all parts must draw the same times for the races.
 	raceSenders = 8
-	// maxLaunched bounds the claims that one sender has made ready. Beyond it, prepared claims get less forewarning.
+	// maxLaunched bounds the claims that one sender has made ready.
 	maxLaunched = 1 << 17
 )
 
@@ -58,10 +58,8 @@ type Config struct {
 	Shared bool
 	// OneMirror lets each client reach one standalone mirror and nothing else, so that no lookup spills over to an operator.
 	OneMirror bool
-	// Seats is as in client.Config.
-	Seats   int
-	Checker *check.Checker
-	History *check.History
+	Checker   *check.Checker
+	History   *check.History
 }
 
 // A Load is a load generator.

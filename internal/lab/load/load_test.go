@@ -111,32 +111,6 @@ func TestEveryClientHasAnAddressAndOneShotsLeave(t *testing.T) {
 	}
 }
 
-// The run never reaches the time of its claims, so whoever connects has done so in advance.
-func TestOnlyPreparedClaimantsConnectInAdvance(t *testing.T) {
-	genesis, door := watchedCluster(t)
-	l := newLoad(t, genesis, `{"phases": [{"seconds": 1, "one_shot_write_share": 1}, {"seconds": 1, "one_shot_write_share": 1, "prepared_share": 1}]}`)
-	l.start = time.Now().Add(time.Hour)
-	ended, cancel := context.WithCancel(t.Context())
-	cancel() // so that the sender does not sleep
-	s := &sender{Load: l, ctx: ended, random: rand.New(rand.NewPCG(1, 1)), launched: make(chan []*write, 2)}
-	for s.phase = range l.Workload.Phases {
-		s.rates = &l.Workload.Phases[s.phase]
-		s.claim(0)
-		w := (<-s.launched)[0]
-		w.preparing.Wait()
-		defer w.caller.leave()
-		prepared := s.rates.PreparedShare == 1
-		if connected := w.caller.client != nil; connected != prepared || (w.ticket.Origin&report.Prepared != 0) != prepared {
-			t.Errorf("prepared: %v, connected: %v, origin %b", prepared, connected, w.ticket.Origin)
-		}
-	}
-	for limit := time.Now().Add(time.Minute); door.addresses() != 1; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(limit) {
-			t.Fatalf("%d clients connected", door.addresses())
-		}
-	}
-}
-
 func TestTheftsAndRiggedRacesAreCounted(t *testing.T) {
 	genesis := inproc.Start(t, inproc.Options{}).Genesis
 	l := newLoad(t, genesis, `{"clients": 4, "liars": [{"behaviours": ["rig"]}], "phases": [

@@ -1,15 +1,13 @@
 package load
 
 import (
-	"strconv"
-
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/record"
 )
 
-// Tally adds to a report how each slot was decided, and for whom. The report must already have its phases. Tally goes by
+// Tally adds to a report for whom each slot was decided. The report must already have its phases. Tally goes by
 // all that the checker has seen, so after Sweep it also counts the thefts that their victims never heard of.
 func (l *Load) Tally(out *report.Report, gang record.PublicKey) {
 	for name, slot := range l.Checker.Slots() {
@@ -17,11 +15,6 @@ func (l *Load) Tally(out *report.Report, gang record.PublicKey) {
 		// Every part sees a race's outcome, and the part of its first claimant counts it.
 		if slot.Imported || contested && !l.Part.owns(race*claimants(&l.Workload.Phases[phase])) {
 			continue
-		}
-		if slot.Round >= 0 {
-			out.DecidingRound[strconv.Itoa(slot.Round)]++
-		} else {
-			out.Counts["slots_seen_without_a_round"]++
 		}
 		if slot.Owner == gang {
 			out.WonByLiars++

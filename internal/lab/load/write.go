@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -49,8 +48,6 @@ type write struct {
 	tries  int
 	roster uint64 // the newest version that the client knew at the last try
 	unsure bool   // some try may have been carried through
-	// preparing is what a prepared one-shot claimant does in advance. It ends no later than when the claim is due.
-	preparing sync.WaitGroup
 	// settled is called last, with the slot's certified record, or nil if the owner does not know it.
 	settled func(*record.Record)
 }
@@ -97,7 +94,7 @@ func (w *write) begin() {
 	}
 	w.Recorder.Offer(w.ticket)
 	if w.caller.oneShot {
-		// A one-shot write may have connected already, and the sockets bound how many there are.
+		// The sockets bound how many one-shot writes there are.
 		w.inFlight.Add(1)
 		go w.arriveAndSubmit()
 		return
@@ -111,7 +108,6 @@ func (w *write) begin() {
 }
 
 func (w *write) arriveAndSubmit() {
-	w.preparing.Wait()
 	arrived := w.arrive(&w.caller)
 	if !arrived {
 		w.settled(nil)

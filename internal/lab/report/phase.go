@@ -79,9 +79,6 @@ type Phase struct {
 	Races Races `json:"races"`
 	// OneShot holds the operations of clients that connected for that one operation.
 	OneShot Period `json:"one_shot"`
-	// Prepared holds the claims whose claimants knew the time in advance, and Unprepared every other operation.
-	Prepared   Period `json:"prepared"`
-	Unprepared Period `json:"unprepared"`
 	// Cities holds the operations by the city of their client.
 	Cities []Period `json:"cities,omitempty"`
 }
@@ -97,8 +94,6 @@ func (p *Phase) merge(q *Phase) {
 	p.Races.Total += q.Races.Total
 	p.Races.WonByGang += q.Races.WonByGang
 	p.OneShot.merge(&q.OneShot)
-	p.Prepared.merge(&q.Prepared)
-	p.Unprepared.merge(&q.Unprepared)
 	p.Cities = mergeEach(p.Cities, q.Cities, (*Period).merge)
 }
 
@@ -132,18 +127,14 @@ func (h *Headline) include(p *Period) {
 	}
 }
 
-// Headlines gives the headline of all claims, and of the prepared ones and the others apart.
+// Headlines holds the headline with the claims that it leaves out.
 type Headlines struct {
-	All        Headline `json:"all"`
-	Prepared   Headline `json:"prepared"`
-	Unprepared Headline `json:"unprepared"`
+	All Headline `json:"all"`
 }
 
 func headlinesOf(phases []Phase) (h Headlines) {
 	for i := range phases {
 		h.All.include(&phases[i].Period)
-		h.Prepared.include(&phases[i].Prepared)
-		h.Unprepared.include(&phases[i].Unprepared)
 	}
 	return h
 }

@@ -12,9 +12,11 @@ import (
 // A Recorder counts operations as they happen. It is safe for concurrent use. Times are since the first phase began.
 type Recorder struct {
 	// An operation is counted in one row of its phase. The phase's totals are added up only when they are asked for.
-	phases  [][workload.Operators][origins]row
+	phases  [][workload.Operators]bySort
 	seconds []row
 }
+
+type bySort struct{ resident, oneShot row }
 
 type row [classes]cell
 
@@ -25,27 +27,17 @@ type cell struct {
 
 // NewRecorder has room for operations that end within longest.
 func NewRecorder(phases int, longest time.Duration) *Recorder {
-	return &Recorder{make([][workload.Operators][origins]row, phases), make([]row, longest/time.Second+1)}
+	return &Recorder{make([][workload.Operators]bySort, phases), make([]row, longest/time.Second+1)}
 }
-
-// An Origin is a set of the ways in which an operation differs from one that a long-lived client does without warning.
-type Origin uint8
-
-// The members of an Origin, as Phase describes them.
-const (
-	OneShot Origin = 1 << iota
-	Prepared
-	origins
-)
 
 // A Ticket stands for an operation that has been offered. It is unresolved until it is completed or refused.
 type Ticket struct {
-	Class  Class
-	Phase  int
-	Due    time.Duration
-	City   int
-	Origin Origin
-	Victim bool // it is a lookup or an update of a name that the liars try to freeze
+	Class   Class
+	Phase   int
+	Due     time.Duration
+	City    int
+	OneShot bool // its client connected for this one operation
+	Victim  bool // it is a lookup or an update of a name that the liars try to freeze
 }
 
 func (r *Recorder) second(at time.Duration) *row {
@@ -54,7 +46,11 @@ func (r *Recorder) second(at time.Duration) *row {
 
 // count applies a change to every cell that holds the ticket's operation.
 func (r *Recorder) count(t Ticket, change func(*cell)) {
-	for _, row := range [...]*row{&r.phases[t.Phase][t.City][t.Origin], r.second(t.Due)} {
+	inPhase := &r.phases[t.Phase][t.City].resident
+	if t.OneShot {
+		inPhase = &r.phases[t.Phase][t.City].oneShot
+	}
+	for _, row := range [...]*row{inPhase, r.second(t.Due)} {
 		change(&row[t.Class])
 		switch {
 		case t.Victim && t.Class == Lookup:
@@ -100,22 +96,14 @@ func period(cells *row) (p Period) {
 	return p
 }
 
-func phase(cities *[workload.Operators][origins]row) Phase {
+func phase(cities *[workload.Operators]bySort) Phase {
 	p := Phase{Cities: make([]Period, len(cities))}
 	for city := range cities {
-		for origin := range origins {
-			part := period(&cities[city][origin])
-			p.Period.merge(&part)
-			p.Cities[city].merge(&part)
-			if origin&OneShot != 0 {
-				p.OneShot.merge(&part)
-			}
-			if origin&Prepared != 0 {
-				p.Prepared.merge(&part)
-			} else {
-				p.Unprepared.merge(&part)
-			}
-		}
+		resident, oneShot := period(&cities[city].resident), period(&cities[city].oneShot)
+		p.OneShot.merge(&oneShot)
+		p.Cities[city].merge(&resident)
+		p.Cities[city].merge(&oneShot)
+		p.Period.merge(&p.Cities[city])
 	}
 	return p
 }

@@ -85,6 +85,12 @@ type PerWrite struct {
 	BytesBetweenOperators float64 `json:"bytes_between_operators"` // over all their links together
 }
 
+// The keys of Report.DecidingRound.
+const (
+	Early  = "0" // slots certified ahead of the log
+	Folded = "1" // the rest
+)
+
 // A Report is the result of a run. docs/benchmark.md explains each field.
 type Report struct {
 	Workload string   `json:"workload"`
@@ -108,6 +114,8 @@ type Report struct {
 	Notes         []string       `json:"notes,omitempty"`
 	Lies          Counts         `json:"lies"`
 	DecidingRound Counts         `json:"deciding_round"`
+	Views         uint64         `json:"views"` // that began during the run, in all shards together
+	Epochs        uint64         `json:"epochs"`
 	WonByLiars    uint64         `json:"won_by_liars"`
 	Stolen        uint64         `json:"stolen"`
 	PerWrite      PerWrite       `json:"per_write"`
@@ -144,6 +152,7 @@ func (r *Report) Merge(part *Report) error {
 	r.Examples, r.Errors, r.Notes = append(r.Examples, part.Examples...), append(r.Errors, part.Errors...), append(r.Notes, part.Notes...)
 	r.Lies.Add(part.Lies)
 	r.DecidingRound.Add(part.DecidingRound)
+	r.Views, r.Epochs = r.Views+part.Views, r.Epochs+part.Epochs
 	r.Counts.Add(part.Counts)
 	r.WonByLiars += part.WonByLiars
 	r.Convicted = append(r.Convicted, part.Convicted...)

@@ -55,8 +55,8 @@ func TestPartsMergeThroughFiles(t *testing.T) {
 func TestAPhaseGivesItsPartsApart(t *testing.T) {
 	recorder, r := NewRecorder(1, time.Minute), New()
 	for ms, ticket := range map[time.Duration]Ticket{
-		100: {Class: ClaimUncontested, City: 3, Origin: Prepared},
-		200: {Class: ClaimUncontested, City: 3, Origin: Prepared | OneShot},
+		100: {Class: ClaimUncontested, City: 3},
+		200: {Class: ClaimUncontested, City: 3, OneShot: true},
 		300: {Class: ClaimUncontested, City: 5},
 		400: {Class: Update, Victim: true},
 		500: {Class: Update},
@@ -69,8 +69,6 @@ func TestAPhaseGivesItsPartsApart(t *testing.T) {
 	p := r.Phases[0]
 	for what, got := range map[string][2]float64{
 		"headline":            {r.Headline, 300},
-		"prepared headline":   {r.Headlines.Prepared.P99, 200},
-		"unprepared headline": {r.Headlines.Unprepared.P99, 300},
 		"one-shot claims":     {float64(p.OneShot.ClaimUncontested.Completed), 1},
 		"city 3":              {p.Cities[3].ClaimUncontested.P99, 200},
 		"updates":             {float64(p.Update.Completed), 2},

@@ -36,7 +36,7 @@ func (r *Report) Summary(w io.Writer) {
 		}
 	}
 	line("\nlies            %v", r.Lies)
-	line("deciding round  %v", r.DecidingRound)
+	line("log             %d slots certified ahead of it and %d by it; %d views and %d epochs began", r.DecidingRound[Early], r.DecidingRound[Folded], r.Views, r.Epochs)
 	line("liars           won %d names, stole %d; convicted by evidence: %v", r.WonByLiars, r.Stolen, r.Convicted)
 	line("counts          %v", r.Counts)
 	for _, c := range r.RosterChanges {
@@ -58,9 +58,6 @@ func (r *Report) Summary(w io.Writer) {
 	for _, note := range r.Notes {
 		line("note: %s", note)
 	}
-	if late := int64(r.Counts[SentLate]); late*100 > all.Offered {
-		line("note: the generator was short of CPU, and sent %d operations late. Their latency includes that delay", late)
-	}
 	for _, e := range r.Errors {
 		line("ERROR: %s", e)
 	}
@@ -74,11 +71,12 @@ func (r *Report) Summary(w io.Writer) {
 		line("violations: %d (%v)", r.Violations, r.Kinds)
 	}
 	line("of %d operations, %d refused and %d unresolved, which no percentile includes", all.Offered, all.Refused, all.Unresolved)
-	if r.Headlines.Prepared.Claims > 0 {
-		line("prepared claims, p99: %v", r.Headlines.Prepared)
-		line("other claims, p99: %v", r.Headlines.Unprepared)
+	headline := fmt.Sprint("headline p99: ", r.Headlines.All)
+	if late := int64(r.Counts[SentLate]); late*100 > all.Offered {
+		headline += fmt.Sprintf(", but THE LOAD WAS LATE: short of CPU, it sent %.1f%% of its requests over 50 ms late, and their latency includes that",
+			100*float64(late)/float64(max(all.Offered, late)))
 	}
-	line("headline p99: %v", r.Headlines.All)
+	line("%s", headline)
 }
 
 func (h Headline) String() string {

@@ -80,7 +80,7 @@ type Phase struct {
 	// A one-shot operation is done by a new client that has only the genesis file. Its connecting is timed.
 	OneShotWriteShare  float64 `json:"one_shot_write_share"`
 	OneShotLookupShare float64 `json:"one_shot_lookup_share"`
-	// PreparedShare of the claimants know the time in advance, and do before it whatever the protocol allows.
+	// PreparedShare is accepted, and changes nothing: a sealed claim has nothing to prepare.
 	PreparedShare float64 `json:"prepared_share"`
 }
 
