@@ -36,14 +36,14 @@ func Apply(fs disk.FS, v *cert.Verifier, shard int, carried []*record.Record, co
 	if err != nil && !damaged {
 		return false, err
 	}
-	var last signer.Frame
+	last := new(signer.Frame)
 	if len(frames) > 0 {
 		last = frames[len(frames)-1]
 	}
 	if err := members.LoadRosters(fs, v); err != nil {
 		return false, err
 	}
-	switch ran := last.Roster >= version && last.Number > 1; {
+	switch ran := last.Roster >= version && last.Serial > 0; {
 	case v.Roster().Version() > version || ran && copied == nil:
 		return false, ErrApplied
 	case ran:

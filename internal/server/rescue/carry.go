@@ -3,7 +3,6 @@ package rescue
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
@@ -12,16 +11,28 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A rank is how well the surveys show that a record was saved. A rank between named and certified is one more than the last
-// round in which the record had a proof. By the lock rule, a proof shows that no rival was certified in an earlier round. An
-// endorsement by an honest operator shows that there was a proof in its round.
+// A rank is how well the surveys show that a record was saved.
+//
+// Endorsements are not simply counted. With four survivors and four liars, a count would award names to thieves. What matters is
+// whether the endorsers are too many to all be liars.
 type rank int
 
 const (
-	unnamed   rank = -1
-	named     rank = 0 // in a vote, or in so few endorsements that they may all be liars'
-	certified rank = math.MaxInt32
+	marked   rank = iota // good, by some operator
+	endorsed             // by so few that they may all be liars
+	// early means that an honest operator endorsed it ahead of the log. No rival was then certified ahead of the log in that
+	// epoch, but the fold may have taken one.
+	early
+	// won means that an honest operator's fold took it, as every other's would have.
+	won
+	certified
 )
+
+// An endorsement is one record, endorsed in one of the two ways. Its rank is what it has once an honest operator is behind it.
+type endorsement struct {
+	record record.Digest
+	rank   rank
+}
 
 // A tally gathers what the surveys show of one shard's slots.
 type tally struct {
@@ -29,92 +40,71 @@ type tally struct {
 	shard     int
 	records   map[record.Digest]*record.Record
 	ranks     map[record.Digest]rank
-	endorsers map[cert.Entry]roster.Set
+	endorsers map[endorsement]roster.Set
 	succeeded map[record.Slot]bool // the next version shows which record was certified, which may itself be missing
 }
 
 func newTally(v *cert.Verifier, shard int) *tally {
-	return &tally{v, shard, map[record.Digest]*record.Record{}, map[record.Digest]rank{}, map[cert.Entry]roster.Set{}, map[record.Slot]bool{}}
+	return &tally{v, shard, map[record.Digest]*record.Record{}, map[record.Digest]rank{}, map[endorsement]roster.Set{}, map[record.Slot]bool{}}
 }
 
-func (t *tally) rank(digest record.Digest) rank {
-	if r, ok := t.ranks[digest]; ok {
-		return r
-	}
-	return unnamed
-}
+func (t *tally) raise(digest record.Digest, to rank) { t.ranks[digest] = max(t.ranks[digest], to) }
 
-func (t *tally) raise(digest record.Digest, to rank) { t.ranks[digest] = max(t.rank(digest), to) }
-
-func (t *tally) addRecords(records ...*record.Record) {
-	for _, r := range records {
-		if r.Slot().Name.Shard(t.verifier.Shards()) == t.shard {
-			t.records[r.Digest()] = r
-		}
+// add notes that a record has at least some rank.
+func (t *tally) add(r *record.Record, least rank) {
+	if r.Slot().Name.Shard(t.verifier.Shards()) == t.shard {
+		t.records[r.Digest()] = r
+		t.raise(r.Digest(), least)
 	}
 }
 
-// addCertificates passes over those that do not verify, as addSurvey does over batches: a liar must not be able to stop a plan.
+// addCertificates passes over those that do not verify: a liar must not be able to stop a plan.
 func (t *tally) addCertificates(certificates []*cert.Certified) {
 	for _, c := range certificates {
 		verdict, q, shown := t.verifier.Certified(c), c.Certificate, certified
 		if c.Checkpoint != nil {
 			q = c.Checkpoint.Certificate
-		} else if verdict != nil && q != nil {
-			shown = rank(q.Round) + 1 // retired keys could have completed it
+		} else if verdict != nil && q != nil { // Retired keys could have completed it.
+			if shown = won; q.Kind == cert.KindEarly {
+				shown = early
+			}
 		}
 		if !hasHonestSigner(t.verifier, verdict, q) {
 			continue
 		}
 		for _, r := range append([]*record.Record{c.Record}, c.Later...) {
-			t.addRecords(r)
-			t.raise(r.Digest(), shown)
+			t.add(r, shown)
 		}
 	}
 }
 
+// addSurvey takes one whose signature has been checked.
 func (t *tally) addSurvey(s *Survey) {
 	t.addCertificates(s.Certificates)
-	t.addRecords(s.Records...)
-	for _, proof := range s.Proofs {
-		if t.verifier.Quorum(proof, t.shard) == nil {
-			t.raise(proof.Digest, rank(proof.Round)+1)
-		}
+	for _, r := range s.Marked {
+		t.add(r, marked)
 	}
-	bundles := map[record.Digest]*cert.Bundle{}
-	for _, b := range s.Bundles {
-		bundles[b.Root()] = b
-		t.addRecords(b.Records...)
+	for _, r := range s.Early {
+		t.addEndorsement(s.Operator, r, early)
 	}
-	for _, b := range s.Batches {
-		if b.Header.Shard != t.shard || !authentic(t.verifier.Batch(b)) {
-			continue
-		}
-		for _, e := range b.Entries {
-			t.addEntry(b.Header, e)
-		}
-		for _, run := range b.Runs {
-			if bundle := bundles[run.Bundle]; bundle != nil && len(bundle.Records) == run.Count {
-				for i := range run.Selected.All() {
-					t.addEntry(b.Header, run.Entry(bundle.Records[i]))
-				}
-			}
+	for _, r := range s.Won {
+		t.addEndorsement(s.Operator, r, won)
+	}
+}
+
+// addEndorsement counts only the keys of the old roster towards a higher rank. A key that the rescue itself seats could be a
+// fifth liar's.
+func (t *tally) addEndorsement(by record.PublicKey, r *record.Record, kind rank) {
+	t.add(r, endorsed)
+	if seat, seated := t.verifier.Roster().Seat(by); seated {
+		e := endorsement{r.Digest(), kind}
+		if t.endorsers[e] = t.endorsers[e].With(seat); t.endorsers[e].Len() >= t.verifier.Size().OneHonest() {
+			t.add(r, kind)
 		}
 	}
 }
 
-func (t *tally) addEntry(h *cert.Header, e cert.Entry) {
-	t.raise(e.Digest, named)
-	if e.Kind != cert.Endorsement || t.verifier.Unseated(h) {
-		return
-	}
-	t.endorsers[e] = t.endorsers[e].With(h.Seat)
-	if t.endorsers[e].Len() >= t.verifier.Size().OneHonest() {
-		t.raise(e.Digest, rank(e.Round)+1)
-	}
-}
-
-// beyond returns, in the order of their slots, the records with any rank that a ledger lacks.
+// beyond returns, in the order of their slots, the records that a ledger lacks.
 func (t *tally) beyond(l *ledger.Ledger) []*record.Record {
 	records := slices.DeleteFunc(slices.Collect(maps.Values(t.records)), func(r *record.Record) bool {
 		return r.Version <= l.Newest(r.Slot().Name).Slot.Version
@@ -122,14 +112,14 @@ func (t *tally) beyond(l *ledger.Ledger) []*record.Record {
 	slices.SortFunc(records, func(a, b *record.Record) int {
 		return cmp.Or(a.Slot().Compare(b.Slot()), slices.Compare(a.Bytes(), b.Bytes()))
 	})
-	// An honest operator votes for a record only after the version before it is certified.
+	// An honest operator endorses a record only once the version before it has won for good.
 	for _, r := range slices.Backward(records) {
-		if t.rank(r.Digest()) > named {
+		if t.ranks[r.Digest()] >= early {
 			t.raise(r.Prev, certified)
 			t.succeeded[record.Slot{Name: r.Slot().Name, Version: r.Version - 1}] = true
 		}
 	}
-	return slices.DeleteFunc(records, func(r *record.Record) bool { return t.rank(r.Digest()) == unnamed })
+	return records
 }
 
 // carry chooses, for each slot after a ledger's checkpoint, the valid record that outranks all others. It notes the rest in a.
@@ -171,9 +161,9 @@ func (t *tally) choose(prev *record.Record, rivals []*record.Record, a *Account)
 		}
 		return nil
 	}
-	slices.SortStableFunc(rivals, func(a, b *record.Record) int { return cmp.Compare(t.rank(b.Digest()), t.rank(a.Digest())) })
-	switch best := t.rank(rivals[0].Digest()); {
-	case len(rivals) > 1 && t.rank(rivals[1].Digest()) == best:
+	slices.SortStableFunc(rivals, func(a, b *record.Record) int { return cmp.Compare(t.ranks[b.Digest()], t.ranks[a.Digest()]) })
+	switch best := t.ranks[rivals[0].Digest()]; {
+	case len(rivals) > 1 && t.ranks[rivals[1].Digest()] == best:
 		a.giveUp(first, "it has rivals, and nothing shows which one won")
 		return nil
 	case best == certified:

@@ -22,8 +22,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A Survey is what one operator's disk holds of one shard, but for the ledger's pages. It may be a liar's, so only what is
-// signed inside it is believed.
+// A Survey is what one operator's disk holds of one shard, but for the ledger's pages. It may be a liar's. Its certificates
+// speak for themselves, and the rest is one operator's word.
 type Survey struct {
 	Operator     record.PublicKey
 	Shard        int
@@ -31,11 +31,10 @@ type Survey struct {
 	Changes      []*cert.Certified
 	Checkpoint   *cert.CertifiedCheckpoint // nil if there is none
 	Certificates []*cert.Certified
-	Batches      []*cert.Batch
-	Proofs       []*cert.Quorum
-	Bundles      []*cert.Bundle
-	Records      []*record.Record
-	Signature    record.Signature
+	// These are the records in its log. It has endorsed those that Won in the fold, and the Early ones ahead of the log. The
+	// Marked ones are updates that it has marked good.
+	Won, Early, Marked []*record.Record
+	Signature          record.Signature
 }
 
 func (s *Survey) signed(c *codec.Codec) {
@@ -45,10 +44,9 @@ func (s *Survey) signed(c *codec.Codec) {
 	codec.Pointers(c, &s.Changes, math.MaxInt32)
 	codec.Optional(&s.Checkpoint, c)
 	codec.Pointers(c, &s.Certificates, math.MaxInt32)
-	codec.Pointers(c, &s.Batches, math.MaxInt32)
-	codec.Pointers(c, &s.Proofs, math.MaxInt32)
-	codec.Pointers(c, &s.Bundles, math.MaxInt32)
-	codec.Pointers(c, &s.Records, math.MaxInt32)
+	codec.Pointers(c, &s.Won, math.MaxInt32)
+	codec.Pointers(c, &s.Early, math.MaxInt32)
+	codec.Pointers(c, &s.Marked, math.MaxInt32)
 }
 
 // Code is the binary layout.
@@ -89,10 +87,15 @@ func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey)
 	s := &Survey{Shard: shard, Changes: v.Changes(0), Checkpoint: k}
 	for _, f := range frames {
 		s.Remembers = !f.Lost
-		s.Bundles, s.Records = append(s.Bundles, f.Bundles...), append(s.Records, f.Records...)
-		s.Proofs = append(s.Proofs, f.Proofs...)
-		if f.Batch != nil {
-			s.Batches = append(s.Batches, f.Batch)
+		for _, list := range f.Winners {
+			s.Won = append(s.Won, list...)
+		}
+		for _, m := range f.Marks {
+			if m.Early {
+				s.Early = append(s.Early, m.Record)
+			} else {
+				s.Marked = append(s.Marked, m.Record)
+			}
 		}
 	}
 	s.Certificates, err = members.LoadOutcomes(fs)
