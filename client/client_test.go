@@ -548,6 +548,10 @@ func TestClientsAndMirrorsFollowTheRoster(t *testing.T) {
 				}
 			}
 		}
+		// A client that has only the genesis file seals for the first roster, until a seat tells it of the second.
+		for _, name := range names {
+			must(cluster.Client().Save(ctx, claim(cluster, "late-"+name, alice)))
+		}
 		if history := must(c.History(ctx, record.RosterName)); len(history) != 2 {
 			t.Fatalf("%d rosters", len(history))
 		}

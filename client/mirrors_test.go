@@ -45,6 +45,19 @@ func TestCertifiedMirrorsStandInForTheirSeats(t *testing.T) {
 	must(c.Evidence(t.Context()))
 }
 
+func TestAClaimForAnOldRosterIsSealedAgainThroughAMirror(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{Mirrors: 1, Certified: true})
+		first := cluster.Genesis.Roster
+		rules := first.Rules
+		rules.ClaimBytes++
+		must(c.ChangeRoster(ctx, must(must(first.Amend(rules)).Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...))))
+		must(c.Save(ctx, claim(cluster, "a.ark", alice))) // by now the new epoch has begun
+		stale := cluster.ClientWith(client.Config{Relays: map[int][]string{0: cluster.Genesis.Mirrors}, Dial: onlyMirrors(cluster)})
+		must(stale.Save(ctx, claim(cluster, "b.ark", alice)))
+	})
+}
+
 func TestOneSeatsMirrorCannotPassForAnothers(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		cluster, key := inproc.StartSimulated(t, inproc.Options{Mirrors: 1, Certified: true}), record.GenerateKey()

@@ -43,6 +43,7 @@ func fourSeats(t *testing.T) *roster.Roster {
 		name := fmt.Sprint("operator-", i)
 		operators[i] = roster.Operator{
 			Name: name, Country: "ZZ", Key: record.GenerateKey().Public(), OfflineKey: record.GenerateKey().Public(), Addrs: []string{name + ":1"},
+			SealingKey: roster.SealingKeyOf(record.GenerateKey()),
 		}
 	}
 	r, err := roster.NewWithRules("test", roster.DefaultRules(), operators)
