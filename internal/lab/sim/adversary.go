@@ -5,425 +5,401 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/agree"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
-// grace is the operators' first timer, at whose edge the adversary aims.
-const grace = 200 * ms
-
-type mood uint8
-
-const (
-	silent  mood = iota
-	helpful      // the liars second whatever each operator says, at once
-	hostile
-	scripted // a test makes their moves
-)
-
-// The adversary is all the liars and the network, as one mind. It has no honest code inside: it hears every message as
-// it is sent, signs what it likes, and reaches any operator at the moment it chooses.
+// The adversary holds the liars' keys. Each liar runs the real core, so that it knows what a useful lie would be, and the
+// adversary tampers with what those machines hear and say. It also signs things of its own: see forgery.go.
 type adversary struct {
 	*world
-	seats roster.Set
-	mood  mood
+	keys map[record.PublicKey]bool
 
-	twoFaced bool    // it does not mind being convicted
-	reckless bool    // nor having its lanes shut
-	ambushes float64 // the chance that it strikes at an operator that has just spoken
-	plans    map[cert.Entry]plan
+	vices   vice
+	side    roster.Set // the honest seats that hear the liars' twins, and not their first machines
+	victims roster.Set // of the vices that pick on some
+	kept    []bool     // by kindOf: the messages that are withheld
 
-	minted       map[mint]*cert.Batch
-	packed       map[packing]*cert.Bundle
-	junked       int
-	numbered     uint64
-	incarnations [roster.MaxSeats]uint64
-	bodies       map[record.Digest]*wire.Dossier
-	overheard    []wire.Message
+	heard    []overheard // lately
+	smuggled []wire.BundleKey
+	forks    map[record.Digest]*wire.Block // what the victims are shown in place of each block
+	numbers  uint64                        // of the batches that it has signed
 }
 
-func newAdversary(w *world) adversary {
-	return adversary{
-		world: w, plans: map[cert.Entry]plan{}, minted: map[mint]*cert.Batch{}, packed: map[packing]*cert.Bundle{},
-		bodies: map[record.Digest]*wire.Dossier{},
-	}
+type overheard struct {
+	shard int
+	wire.Message
 }
 
-// A plan is how the liars vote in one round of one slot.
-type plan struct {
-	tactic  tactic
-	digest  record.Digest // for a bloc
-	targets roster.Set    // those who hear the votes
-}
-
-type tactic uint8
+// A vice is one way of lying. The liars have any number at once.
+type vice uint
 
 const (
-	echo    tactic = iota // each operator is told its own vote
-	bloc                  // all are told one
-	scatter               // each is told anything
+	// Each liar has two machines, one for each side of the honest operators. So it equivocates in all that it does, and each of
+	// its two stories is sound in itself (Bano and others, "Twins", 2020).
+	twins       vice = 1 << iota
+	withholding      // some kinds of message do not reach the victims
+	stalling         // as leader, it is nearly as late as it can be
+	censoring        // as leader, it leaves the victims' reports out
+	forking          // as leader, it shows the victims other blocks, and opens a view without regard to the locks
+	flattering       // it tells each operator that it has voted as that operator has
+	boasting         // its reports mark everything good and first, tick early, and say that it is done
+	spoiling         // its shares and its copies are wrong
+	posing           // its pulses say that it is far ahead, and has missed everything
+	thieving         // it claims each name that it can read
+	silent           // it helps with nothing
 )
 
-// scheme draws the adversary's character for a storm.
-func (a *adversary) scheme(length time.Duration) {
-	a.mood, a.twoFaced, a.reckless, a.ambushes = hostile, a.chance(0.7), a.chance(0.3), oneOf(a.world, 0, 0, 0.05, 0.2)
-	if a.chance(0.08) || a.seats == 0 {
-		a.mood = silent
-		return
-	}
-	for _, attack := range []func(){a.flood, a.overspend, a.respell, a.pester, a.replay, a.replay, a.reincarnate, a.proposeCheckpoint} {
-		for range oneOf(a.world, 0, 0, 1, 3) {
-			a.after(a.upTo(length), attack)
-		}
+func newAdversary(w *world) adversary {
+	return adversary{world: w, keys: map[record.PublicKey]bool{}, forks: map[record.Digest]*wire.Block{}}
+}
+
+func (a *adversary) has(v vice) bool { return a.vices&v != 0 }
+
+// corrupt takes over an operator.
+func (a *adversary) corrupt(key record.PublicKey) {
+	a.keys[key] = true
+	for _, m := range a.machines {
+		m.lies = m.lies || m.public == key
 	}
 }
 
-// seatsIn returns the seats that the liars hold in a version of the roster.
+// seatsIn returns the seats that the liars have in a roster.
 func (a *adversary) seatsIn(r *roster.Roster) (seats roster.Set) {
-	for seat := range a.seats.Seats() {
-		if r.Operators[seat].Key == a.cast.keys[seat].Public() {
+	for seat := range r.Operators {
+		if a.keys[r.Operators[seat].Key] {
 			seats = seats.With(seat)
 		}
 	}
 	return seats
 }
 
-// tell has a liar send a message that arrives after delay, unless the adversary's mood has changed by then.
-func (a *adversary) tell(o *operator, liar int, delay time.Duration, m wire.Message) {
-	mood := a.mood
-	m = a.network.carry(m)
-	o.turn(delay, func() {
-		if a.mood == mood && mood != silent {
-			if a.trace != nil {
-				a.logLie(o, liar, m)
+// plot draws the liars' vices afresh.
+func (a *adversary) plot() {
+	a.vices = vice(a.Uint32()&a.Uint32())%silent | thieving | oneOf(a.world, 0, 0, twins)
+	if a.chance(0.1) {
+		a.vices = silent
+	}
+	a.side, a.victims, a.kept = a.someSeats(), a.someSeats(), make([]bool, kinds)
+	for kind := range a.kept {
+		a.kept[kind] = a.chance(0.3)
+	}
+	a.log("the liars have vices %011b, side %013b, victims %013b", a.vices, a.side, a.victims)
+	if a.has(twins) {
+		a.makeTwins()
+	}
+	a.network.cut(func(r *route) bool { return !a.joins(r.from, r.to) })
+}
+
+// makeTwins gives each liar a second machine, with a copy of the first one's disk.
+func (a *adversary) makeTwins() {
+	for _, m := range a.machines {
+		isTwin := func(other *machine) bool { return other.twin && other.public == m.public && other.shard == m.shard }
+		if m.lies && !m.off && !slices.ContainsFunc(a.machines, isTwin) {
+			twin := a.newMachine(m.seat, m.shard, m.key)
+			twin.lies, twin.twin, twin.disk = true, true, m.disk.Clone()
+			twin.crash(0)
+		}
+	}
+}
+
+// silence switches the liars' machines off for good.
+func (a *adversary) silence() {
+	a.vices = silent
+	for _, m := range a.machines {
+		if m.lies && !m.off {
+			m.switchOff()
+		}
+	}
+}
+
+// joins reports whether the adversary lets one machine speak to another.
+func (a *adversary) joins(from, to *machine) bool {
+	switch {
+	case from.lies && to.lies:
+		return from.twin == to.twin
+	case from.lies:
+		return !a.has(silent) && from.twin == (a.has(twins) && a.side.Has(to.seat))
+	}
+	return true
+}
+
+// The kinds of message that liars withhold.
+const (
+	otherKind = iota
+	batchKind
+	reportKind
+	proposalKind
+	bundleKind
+	sharesKind
+	copyKind
+	kinds
+)
+
+func kindOf(m wire.Message) int {
+	switch m.(type) {
+	case *wire.Batch:
+		return batchKind
+	case *wire.Reports:
+		return reportKind
+	case *wire.Proposal:
+		return proposalKind
+	case *wire.Bundle:
+		return bundleKind
+	case *wire.Shares:
+		return sharesKind
+	case *wire.Copy, *wire.Blocks, *wire.Snapshot:
+		return copyKind
+	}
+	return otherKind
+}
+
+// tamper returns what arrives in place of a message from or to a liar, if anything does, and how late.
+func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Message, late time.Duration) {
+	if to.lies {
+		return a.screen(message), 0
+	}
+	victim := a.victims.Has(to.seat)
+	if a.has(withholding) && victim && a.kept[kindOf(message)] {
+		return nil, 0
+	}
+	switch m := message.(type) {
+	case *wire.Proposal:
+		if a.has(stalling) {
+			late = a.limits.Patience * 3 / 4
+		}
+		if a.has(forking) && victim {
+			return a.fork(m), late
+		}
+	case *wire.Reports:
+		if a.has(boasting) {
+			return a.boast(from, m), 0
+		}
+	case *wire.Shares:
+		if a.has(spoiling) && len(m.Column) > 0 {
+			spoilt := &wire.Shares{Epoch: m.Epoch, Height: m.Height, Column: slices.Clone(m.Column[a.IntN(2):])}
+			spoilt.Column[a.IntN(len(spoilt.Column))] ^= 1
+			return spoilt, 0
+		}
+	case *wire.Copy:
+		if a.has(spoiling) {
+			return &wire.Copy{Key: m.Key, Bundle: a.contraband(from.seat, from.shard, 0)}, 0
+		}
+	case *wire.Pulse:
+		if a.has(posing) {
+			posed := *m
+			posed.Checkpoint, posed.Decided, posed.Settled, posed.Missed, posed.Headers = m.Checkpoint+5, m.Decided+100, 0, m.Serial, nil
+			return &posed, 0
+		}
+	}
+	return message, late
+}
+
+// screen returns what a liar's machine hears of a message. It must not learn what else its key has signed, or it would take
+// itself to have lost its memory.
+func (a *adversary) screen(message wire.Message) wire.Message {
+	switch m := message.(type) {
+	case *wire.Pulse:
+		bare := *m
+		bare.Headers = nil
+		return &bare
+	case *wire.Reports:
+		if a.has(censoring) {
+			return &wire.Reports{Reports: slices.DeleteFunc(slices.Clone(m.Reports), func(r *wire.Report) bool { return a.victims.Has(r.Seat()) })}
+		}
+	}
+	return message
+}
+
+// fork returns a rival of a proposal, on a chain of its own that lacks one seat's reports. If the proposal opens a view, the
+// rival may instead extend an earlier block than the locks allow, with all the leaves or only those that suit it.
+func (a *adversary) fork(p *wire.Proposal) *wire.Proposal {
+	b, rival := p.Block, &wire.Proposal{Block: a.forks[p.Block.Digest()], Opening: p.Opening}
+	if rival.Block != nil {
+		return rival
+	}
+	parent := a.referee.blocks[b.Parent]
+	if forked := a.forks[b.Parent]; forked != nil && len(p.Opening) == 0 {
+		parent = forked
+	} else if parent != nil && len(p.Opening) > 0 && a.chance(0.5) {
+		parent = a.referee.blocks[parent.Parent]
+	}
+	rival.Block = &wire.Block{Epoch: b.Epoch, View: b.View, Height: 1}
+	if parent != nil {
+		rival.Block.Height, rival.Block.Parent, rival.Block.Next = parent.Height+1, parent.Digest(), parent.Next
+	}
+	for _, r := range b.Reports {
+		if next := &rival.Block.Next[r.Seat()]; r.Number == *next && r.Seat() != int(b.View)%int(a.size) {
+			rival.Block.Reports, *next = append(rival.Block.Reports, r), *next+1
+		}
+	}
+	a.forks[b.Digest()] = rival.Block
+	return rival
+}
+
+// boast signs a liar's reports again, with all that could be to its advantage.
+func (a *adversary) boast(from *machine, m *wire.Reports) *wire.Reports {
+	boasts := new(wire.Reports)
+	for _, r := range m.Reports {
+		if r.Seat() == from.seat {
+			boast := &wire.Report{Number: r.Number, Tick: from.checkpoint + 1, Change: true, Done: true, Rejoins: r.Rejoins}
+			keys := slices.Clone(a.smuggled[max(len(a.smuggled)-3, 0):])
+			for _, receipt := range r.Receipts {
+				keys = append(keys, receipt.Bundle)
 			}
-			o.receive(liar, a.cast.keys[liar].Public(), m)
+			for _, key := range keys[:min(len(keys), wire.MaxReceipts)] {
+				boast.Receipts = append(boast.Receipts, wire.Receipt{Bundle: key, Good: wire.All(key.Count), First: wire.All(key.Count)})
+			}
+			boast.Member = a.say(*r.Member.Header, from.seat, boast.Entry()).Signed(0).Member
+			r = boast
+		}
+		boasts.Reports = append(boasts.Reports, r)
+	}
+	return boasts
+}
+
+// overhear takes a message as it is sent.
+func (a *adversary) overhear(from *machine, message wire.Message) {
+	if len(a.keys) == 0 {
+		return
+	}
+	if _, isPulse := message.(*wire.Pulse); !isPulse || a.chance(0.05) {
+		if len(a.heard) < 256 {
+			a.heard = append(a.heard, overheard{from.shard, message})
+		} else {
+			a.heard[a.IntN(len(a.heard))] = overheard{from.shard, message}
+		}
+	}
+	if m, ok := message.(*wire.Batch); ok && a.has(flattering) && !from.lies && m.Header == from.last {
+		for seat := range a.seatsIn(from.verifier.RosterAt(m.Header.Roster)).Seats() {
+			a.tell(from, seat, &wire.Batch{Batch: a.say(*m.Header, seat, m.Entries...)})
+		}
+	}
+}
+
+// say signs entries with a liar's key, in the shard and epoch of some header.
+func (a *adversary) say(like cert.Header, seat int, entries ...cert.Entry) *cert.Batch {
+	a.numbers++
+	like.Seat, like.Number = seat, a.numbers
+	return cert.NewBatch(a.cast.id, a.cast.private[a.referee.rosters[like.Roster-1].Operators[seat].Key], like, entries)
+}
+
+// tell sends a machine a message from a liar's seat, if the machine still takes the liar for that seat's holder.
+func (a *adversary) tell(to *machine, seat int, m wire.Message) {
+	to.turn(a.upTo(ms), func() {
+		if a.keys[to.node.Roster().Operators[seat].Key] {
+			to.receive(seat, m, true)
 		}
 	})
 }
 
-func (a *adversary) logLie(o *operator, liar int, m wire.Message) {
-	switch m := m.(type) {
-	case *wire.Batch:
-		for _, e := range m.Entries[:min(1, len(m.Entries))] {
-			a.log("    liar %d to %v: %v %v round %d %x", liar, o, e.Kind, e.Slot, e.Round, e.Digest[:3])
+// steal claims a name that the liars have just been able to read.
+func (a *adversary) steal(claim *record.Record) {
+	if a.has(thieving) && a.chance(0.5) {
+		a.note("thefts tried", claim.Name)
+		var prev *record.Record
+		if k := a.referee.records[claim.Prev]; k != nil {
+			prev = k.Record
 		}
-		for _, run := range m.Runs[:min(1, len(m.Runs))] {
-			a.log("    liar %d to %v: %v round %d of %b %s", liar, o, run.Kind, run.Round, run.Selected[0], spelt(a.referee.bundles[run.Bundle]))
-		}
-	case *wire.Bundle:
-		a.log("    liar %d to %v: %d records %s", liar, o, len(m.Records), spelt(m.Bundle))
-	case *wire.Dossier:
-		if q := m.Quorum; q != nil {
-			a.log("    liar %d to %v: quorum of %v %v round %d %x", liar, o, q.Kind, q.Slot, q.Round, q.Digest[:3])
-		}
-		if c := m.Credential; c != nil {
-			a.log("    liar %d to %v: credential of seat %d for %v %x", liar, o, c.Header.Seat, c.Slot, c.Digest[:3])
-		}
+		a.submit(a.sign(claim.Name, prev), a.size.All())
 	}
 }
 
-// anyLiar returns a liar that an operator still takes for a peer, if there is one.
-func (a *adversary) anyLiar(o *operator) (int, bool) {
-	if o.node == nil {
+// contraband returns a bundle that no honest seat would send.
+func (a *adversary) contraband(seat, shard int, epoch uint64) *wire.Bundle {
+	b, name := &wire.Bundle{Epoch: epoch, Seat: seat, Number: a.Uint64N(1000)}, oneOf(a.world, names...)
+	prev, sealed := a.referee.newest[record.HashName(name)], a.chance(0.3)
+	for range 1 + a.IntN(3) {
+		r := oneOf(a.world, a.forge, a.sign, a.sign)(name, prev)
+		if sealed {
+			b.Envelopes = append(b.Envelopes, a.spoil(a.seal(r), a.someSeats()&a.someSeats()))
+		} else {
+			b.Updates = append(b.Updates, r)
+		}
+	}
+	// An envelope that has been seen is sent again, in any shard or epoch, and with fewer good shares.
+	if len(a.heard) > 0 && sealed {
+		if seen, ok := oneOf(a.world, a.heard...).Message.(*wire.Bundle); ok && len(seen.Envelopes) > 0 {
+			b.Envelopes = append(b.Envelopes, a.spoil(oneOf[seal.Envelope](a.world, seen.Envelopes...), a.someSeats()))
+		}
+	}
+	return b
+}
+
+// aLiar returns a seat that a machine takes a liar for the holder of.
+func (a *adversary) aLiar(to *machine) (seat int, ok bool) {
+	if to.node == nil || a.has(silent) {
 		return 0, false
 	}
-	seats := slices.Collect(a.seatsIn(o.verifier.Roster()).Seats())
+	seats := slices.Collect(a.seatsIn(to.node.Roster()).Seats())
 	if len(seats) == 0 {
 		return 0, false
 	}
 	return oneOf(a.world, seats...), true
 }
 
-func (a *adversary) whisper(o *operator, delay time.Duration, m wire.Message) {
-	if liar, ok := a.anyLiar(o); ok {
-		a.tell(o, liar, delay, m)
-	}
-}
-
-// moment is when a message does the most harm: at once, around the end of a timer, or long after.
-func (a *adversary) moment() time.Duration {
-	switch a.IntN(8) {
-	case 0, 1:
-		return grace - 10*ms + a.upTo(20*ms+2*a.network.latency)
-	case 2:
-		return a.upTo(4 * grace)
-	case 3:
-		return a.upTo(10 * grace)
-	}
-	return a.upTo(a.network.latency)
-}
-
-// pulse keeps the liars present. They show nobody's headers, so that an operator with an old disk learns nothing.
-func (a *adversary) pulse() {
-	a.after(300*ms, a.pulse)
-	if a.mood == silent {
+// smuggle shows some operators a bundle of rivals, forgeries or spoilt envelopes.
+func (a *adversary) smuggle() {
+	first := a.anyone()
+	seat, ok := a.aLiar(first)
+	if !ok {
 		return
 	}
-	for _, o := range a.operators {
-		if o.node == nil {
-			continue
-		}
-		pulse := a.pulseFor(o)
-		for liar := range a.seats.Seats() {
-			a.tell(o, liar, 0, pulse)
-		}
-		if a.mood == helpful {
-			a.secondAgain(o)
+	a.note("bundles smuggled")
+	b, to := a.contraband(seat, first.shard, first.node.Status().Epoch), a.someSeats()|a.someSeats()
+	a.smuggled = append(a.smuggled, b.Key())
+	for _, m := range a.machines {
+		if to.Has(m.seat) && m.shard == first.shard {
+			a.after(a.upTo(oneOf(a.world, 0, 0, 8*time.Second)), func() { a.tell(m, seat, b) })
 		}
 	}
 }
 
-// pulseFor returns what the liars tell an operator of themselves. Hostile ones would have old rosters closed too soon.
-func (a *adversary) pulseFor(o *operator) *wire.Pulse {
-	pulse := &wire.Pulse{Remembers: true, Live: true, Roster: 1, Answered: o.bundled}
-	if a.mood == hostile {
-		pulse.Answered = oneOf(a.world, 0, o.bundled, o.bundled+1, 1<<40)
-	}
-	if a.mood == hostile && a.twoFaced {
-		pulse.Checkpoint = 1 << 30
-	}
-	if known := o.verifier.Roster().Version(); known > 1 && a.mood != scripted {
-		pulse.Roster, pulse.Open, pulse.Unsettled = known, 1, known
-		if a.mood == hostile {
-			pulse.Open, pulse.Checkpoint = oneOf(a.world, 1, known), oneOf(a.world, 0, pulse.Checkpoint)
-			pulse.Roster, pulse.Unsettled = oneOf(a.world, 1, known, known+1), oneOf(a.world, 0, 1, known, known+1)
-		}
-	}
-	return pulse
-}
-
-// secondAgain makes up for what an operator lost in a crash, or was never told in the storm.
-func (a *adversary) secondAgain(o *operator) {
-	for _, s := range a.referee.order {
-		if o.holds(s.id) || !slices.ContainsFunc(s.said, func(u utterance) bool { return u.by == o }) {
-			continue
-		}
-		for _, u := range s.said {
-			if u.by == o {
-				a.second(o, u.Entry)
-			}
-		}
-		if len(s.proofs) > 0 { // which may rest on a vote that only the liars remember
-			newest := slices.MaxFunc(s.proofs, func(p, q cert.Entry) int { return int(p.Round) - int(q.Round) })
-			d := a.body(s.id, newest.Digest)
-			d.Quorum = a.assemble(s, newest)
-			a.whisper(o, ms, d)
-		}
-	}
-}
-
-// overhear takes every message that an honest operator sends.
-func (a *adversary) overhear(from *operator, to int, m wire.Message) {
-	switch m := m.(type) {
-	case *wire.Pulse:
-		if !a.chance(0.02) {
-			return
-		}
-	case *wire.Dossier:
-		if m.Draft != nil {
-			a.learnDraft(m.Draft)
-		}
-	case *wire.Rejoin:
-		if a.seats.Has(to) {
-			a.clear(from, to, m.Header)
-		}
-	case *wire.Want:
-		if body := a.body(m.Slot, m.Digest); a.seats.Has(to) && a.mood == hostile && a.chance(0.7) {
-			a.tell(from, to, a.moment(), body)
-		}
+// babble sends an operator something that was overheard, from any shard or epoch: as it was, with bytes changed, or signed
+// again with absurd numbers.
+func (a *adversary) babble() {
+	to := a.anyone()
+	seat, ok := a.aLiar(to)
+	if !ok || len(a.heard) == 0 {
 		return
-	case *wire.WantBundle:
-		if a.seats.Has(to) && a.mood == hostile {
-			a.answerWant(from, to, m.Root)
-		}
-		return
-	case *wire.Notices:
-		if a.seats.Has(to) && a.mood == hostile && a.chance(0.3) {
-			a.tell(a.anyone(), to, a.moment(), m)
-		}
-		return
+	}
+	absurd := func(n uint64) uint64 { return oneOf(a.world, n, n, n+1, max(n, 1)-1, 0, n+1000, 1<<20, 1<<63-1) }
+	message := oneOf(a.world, a.heard...).Message
+	switch m := message.(type) {
 	case *wire.Batch:
-		return
-	}
-	if a.mood == hostile {
-		a.overheard = append(a.overheard, m)
-	}
-}
-
-// second has every liar tell an operator what it has just said itself.
-func (a *adversary) second(o *operator, e cert.Entry) {
-	if e.Kind != cert.Proposal || isPass(e) {
-		a.chorus(o, ms, e)
-	}
-}
-
-func isPass(e cert.Entry) bool { return e.Kind == cert.Proposal && e.Digest.IsZero() }
-
-// react takes each entry that an honest operator issues.
-func (a *adversary) react(s *history, u utterance) {
-	if a.stormy && (u.Kind != cert.Proposal || isPass(u.Entry)) && a.chance(a.ambushes) {
-		a.ambush(u.by)
-	}
-	switch {
-	case a.mood == helpful:
-		a.second(u.by, u.Entry)
-	case a.mood != hostile:
-	case isPass(u.Entry) && a.chance(0.5):
-		a.chorus(u.by, a.moment(), u.Entry)
-	case u.Kind == cert.Vote || isPass(u.Entry):
-		u.Kind = cert.Vote
-		a.vote(s, u)
-	case u.Kind == cert.Endorsement && a.chance(0.4):
-		a.chorus(u.by, a.moment(), u.Entry)
-	}
-}
-
-// ambush keeps what an operator is about to send from the other honest operators, and perhaps from its own future.
-func (a *adversary) ambush(o *operator) {
-	a.network.hold(o, a.size.All()&^a.someOf(a.someOf(a.size.All())), a.upTo(2*time.Second))
-	switch a.IntN(4) {
-	case 0:
-		o.later(a.moment(), func() {
-			if a.stormy {
-				o.crash(a.upTo(grace))
-			}
-		})
-	case 1:
-		o.later(a.moment(), o.wipe)
-	}
-}
-
-// vote answers an operator's vote with the liars', and gets their proposals for the next round in first.
-func (a *adversary) vote(s *history, u utterance) {
-	key := cert.Entry{Round: u.Round, Slot: u.Slot}
-	p, ok := a.plans[key]
-	if !ok {
-		p = plan{bloc, a.anyDigest(s), oneOf(a.world, a.size.All(), a.size.All(), a.someOf(a.size.All()))}
-		if a.twoFaced {
-			p.tactic = oneOf(a.world, echo, echo, bloc, scatter)
-		} else if a.chance(0.5) {
-			p.digest = u.Digest
+		entries := slices.Clone(m.Entries)
+		for i := range entries {
+			e := &entries[i]
+			e.Number, e.Round, e.Digest[0] = absurd(e.Number), absurd(e.Round), e.Digest[0]^byte(a.IntN(2))
 		}
-		a.plans[key] = p
-		if u.Round+1 >= agree.FirstCoordinated && a.chance(0.6) {
-			a.propose(s, u.Round+1)
+		if a.keys[a.referee.rosters[m.Header.Roster-1].Operators[seat].Key] {
+			message = &wire.Batch{Batch: a.say(*m.Header, seat, entries...)}
+		}
+	case *wire.Reports:
+		if len(m.Reports) == 0 {
+			break
+		}
+		h := *m.Reports[0].Member.Header
+		r := &wire.Report{Number: absurd(m.Reports[0].Number), Tick: absurd(to.checkpoint), Done: true, Change: true}
+		key := wire.BundleKey{Seat: a.IntN(roster.MaxSeats), Count: a.IntN(wire.MaxBundle + 1)}
+		r.Receipts = []wire.Receipt{{Bundle: key, Good: wire.All(key.Count), First: wire.All(key.Count)}}
+		r.Rejoins = []*wire.Rejoin{{Epoch: h.Epoch, Seat: a.IntN(roster.MaxSeats)}}
+		if a.keys[a.referee.rosters[h.Roster-1].Operators[seat].Key] {
+			r.Member = a.say(h, seat, r.Entry()).Signed(0).Member
+			message = &wire.Reports{Reports: []*wire.Report{r}}
 		}
 	}
-	e := u.Entry
-	switch p.tactic {
-	case bloc:
-		e.Digest = p.digest
-	case scatter:
-		e.Digest = a.anyDigest(s)
-	}
-	if p.targets.Has(u.by.seat) {
-		a.chorus(u.by, a.moment(), e)
-	}
-	if u.Slot.Name != cert.CheckpointName && u.Round < agree.FirstCoordinated && a.chance(0.3) {
-		a.showCredential(oneOf(a.world, u.by, a.anyone()), s)
-	}
-}
-
-func (a *adversary) anyDigest(s *history) record.Digest {
-	if len(s.bodies) == 0 || a.chance(0.15) {
-		return oneOf(a.world, record.Digest{}, record.Digest{1})
-	}
-	return oneOf(a.world, s.bodies...)
-}
-
-// propose has every liar propose, in case it is the coordinator, perhaps with an old proof.
-func (a *adversary) propose(s *history, round uint32) {
-	e := cert.Entry{Kind: cert.Proposal, Round: round, Slot: s.id, Digest: a.anyDigest(s)}
-	for _, o := range a.operators {
-		if a.twoFaced && a.chance(0.5) {
-			e.Digest = a.anyDigest(s)
-		}
-		delay := a.upTo(a.network.latency)
-		if len(s.proofs) > 0 && a.chance(0.5) {
-			a.whisper(o, delay, &wire.Dossier{Slot: s.id, Quorum: a.assemble(s, oneOf(a.world, s.proofs...))})
-		}
-		a.chorus(o, delay, e)
-	}
-}
-
-// showCredential gives an operator another reason to change its favourite: a liar's round-0 vote, or an honest operator's,
-// which may be a forgotten one.
-func (a *adversary) showCredential(o *operator, s *history) {
-	liar, ok := a.anyLiar(o)
-	if !ok {
+	encoded, err := wire.Append(nil, message)
+	if err != nil {
 		return
 	}
-	var credential cert.Signed
-	switch u := oneOf(a.world, s.said...); {
-	case a.twoFaced && a.chance(0.6):
-		credential = a.say(liar, o.verifier.Roster().Version(), cert.Entry{Slot: s.id, Digest: a.anyDigest(s)}).Signed(0)
-	case u.Kind == cert.Vote && u.Round == 0:
-		credential = u.signed()
-	default:
-		return
+	for range a.IntN(3) {
+		encoded[a.IntN(min(len(encoded), oneOf(a.world, 24, 1<<20)))] ^= 1 << a.IntN(8)
 	}
-	a.result.Counts["credentials shown"]++
-	d := oneOf(a.world, a.body(s.id, credential.Digest), &wire.Dossier{Slot: s.id})
-	d.Credential = &credential
-	a.tell(o, liar, a.moment(), d)
-}
-
-// reveal takes a proof or a certificate that only the adversary knows to exist, and shows it late, to some.
-func (a *adversary) reveal(s *history, e cert.Entry) {
-	if a.mood != hostile || a.chance(0.4) {
-		return
-	}
-	d := a.body(e.Slot, e.Digest)
-	d.Quorum = a.assemble(s, e)
-	var m wire.Message = d
-	if e.Kind == cert.Endorsement && d.Draft != nil && a.chance(0.5) {
-		m = &wire.Checkpoint{Certified: &cert.CertifiedCheckpoint{Checkpoint: d.Draft.Checkpoint, Certificate: d.Quorum}}
-	}
-	for _, o := range a.operators {
-		if a.chance(0.5) {
-			a.whisper(o, a.moment(), m)
-		}
-	}
-}
-
-// glimpse takes a record that a client has sent to some seats. A liar among those may bundle it for only a few operators.
-func (a *adversary) glimpse(r *record.Record, to roster.Set) {
-	if a.mood != hostile || r.Name == record.RosterName || a.referee.records[r.Digest()] == nil {
-		return
-	}
-	if to&a.seats != 0 && a.chance(0.5) {
-		a.note("records that a lying seat passed to some")
-		a.voteFirst(r, oneOf(a.world, 0.3, 0.7), oneOf(a.world, 0, grace))
-	}
-	if a.stormy && slices.Contains(names, r.Name) && len(a.referee.slot(r.Slot()).bodies) < 16 {
-		a.frontRun(r, a.referee.winner(record.Slot{Name: r.Slot().Name, Version: r.Version - 1}))
-	}
-}
-
-// frontRun answers a client's record with one of the liars' own: a valid rival if they can sign one, or else a forgery.
-func (a *adversary) frontRun(r, prev *record.Record) {
-	if a.mood != hostile || a.chance(0.5) {
-		return
-	}
-	sign := a.sign
-	if a.reckless && a.chance(0.5) {
-		sign = a.forge
-	}
-	rival := sign(r.Name, prev)
-	a.learn(rival.Digest(), &wire.Dossier{Records: []*record.Record{rival}})
-	a.voteFirst(rival, 0.7, oneOf(a.world, 0, 25*ms, grace))
-}
-
-// voteFirst bundles a record for a share of the operators, each within spread, and has the liars vote for it.
-func (a *adversary) voteFirst(r *record.Record, share float64, spread time.Duration) {
-	for _, o := range a.operators {
-		if a.chance(share) {
-			delay := a.upTo(spread)
-			a.slip(o, delay, r)
-			a.chorus(o, delay, cert.Entry{Kind: cert.Vote, Slot: r.Slot(), Digest: r.Digest()})
-		}
+	if message, err = wire.Decode(encoded); err == nil {
+		a.note("garbage from peers")
+		a.tell(to, seat, message)
 	}
 }

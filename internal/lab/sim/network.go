@@ -7,24 +7,28 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// The network joins the honest operators. As with TCP, a link keeps its order, and loses messages only by breaking. There is
-// a link for each wire.Channel, and each is delayed and broken by itself.
+// The network joins the machines of each shard. As with TCP, a connection keeps its order, and loses messages only by breaking.
 type network struct {
 	*world
-	latency  time.Duration
-	spikes   float64 // the chance that a message, or a piece of work, takes very long
-	encodes  bool    // messages travel as bytes, which is slower
-	pageless bool    // catch-up gets no replies
-	blocked  [roster.MaxSeats]roster.Set
+	latency time.Duration
+	spikes  float64 // the chance that a message, or a piece of work, takes very long
+	encodes bool    // messages travel as bytes, which is slower
+	doubles bool    // the channel of votes has two connections, and each message goes over both
+	blocked [roster.MaxSeats]roster.Set
+	// drops lets a scenario lose single messages, which no real network does without breaking a connection.
+	drops func(from, to *machine, m wire.Message) bool
 }
 
-// A link is one of the connections on which one operator speaks to a seat.
-type link struct {
-	from     *operator
-	seat     int
-	channel  wire.Channel
-	to       *operator // nil while it is down
-	stranger bool      // the other end did not know the caller's key
+// A route is the connections on which one machine speaks to another: one for each channel, and a second for votes.
+type route struct {
+	from, to    *machine
+	connections [wire.Channels + 1]connection
+}
+
+const secondVotes = wire.Channels
+
+type connection struct {
+	up       bool
 	session  int
 	busyTill time.Duration
 }
@@ -36,116 +40,152 @@ func (n *network) delay() time.Duration {
 	return n.latency/2 + n.upTo(n.latency)
 }
 
-// callee returns the honest operator that the caller takes for the seat's holder, or nil.
-func (l *link) callee() *operator {
-	key := l.from.verifier.Roster().Operators[l.seat].Key
-	for _, o := range l.from.operators {
-		if o.key.Public() == key {
-			return o
-		}
-	}
-	return nil
+// open reports whether the two machines can reach each other, and take each other for peers.
+func (r *route) open() bool {
+	from, to := r.from, r.to
+	return from.node != nil && to.node != nil && !from.network.blocked[from.seat].Has(to.seat) && from.adversary.joins(from, to) &&
+		from.takes(to.seat, to.public) && to.takes(from.seat, from.public)
 }
 
-func (l *link) redial(within time.Duration) {
-	from := l.from
-	from.turn(from.upTo(within), func() {
-		to := l.callee()
-		if to == nil && from.world.verifier != nil {
-			return // a liar's seat, for good
+// maintain makes the connections that can be made, and breaks the others, again and again.
+func (n *network) maintain() {
+	for _, m := range n.machines {
+		if m.node != nil && len(n.changes) > 0 && n.chance(0.2) {
+			m.askForRosters()
 		}
-		if to == nil || to.node == nil || from.network.blocked[from.seat].Has(l.seat) {
-			l.redial(min(2*within, 500*ms))
+		for _, r := range m.routes {
+			r.maintain()
+		}
+	}
+	n.after(n.upTo(80*ms), n.maintain)
+}
+
+func (r *route) maintain() {
+	if !r.open() {
+		r.cut()
+		return
+	}
+	for i := range r.connections {
+		if c := &r.connections[i]; !c.up && r.from.chance(0.8) {
+			c.up, c.busyTill = true, 0
+			r.from.turn(0, func() { r.from.node.Connected(r.to.seat) })
+		}
+	}
+}
+
+func (r *route) cut() {
+	for i := range r.connections {
+		r.connections[i].cut()
+	}
+}
+
+func (c *connection) cut() { c.up, c.session = false, c.session+1 }
+
+func (r *route) send(m wire.Message) {
+	n := &r.from.network
+	if n.drops != nil && n.drops(r.from, r.to, m) {
+		return
+	}
+	genuine, late := m, time.Duration(0)
+	if r.from.lies || r.to.lies {
+		if m, late = n.adversary.tamper(r.from, r.to, m); m == nil {
 			return
 		}
-		_, known := to.verifier.Roster().Seat(from.key.Public())
-		l.to, l.stranger, l.busyTill = to, !known, 0
-		if l.stranger {
-			from.verifier.Follow(to.verifier.Changes(1)...)
-		}
-		from.node.Connected(l.seat, l.channel)
-	})
-}
-
-func (l *link) send(m wire.Message) {
-	from, to, session := l.from, l.to, l.session
-	if to == nil {
-		return
 	}
-	m = from.network.carry(m)
-	l.busyTill = max(l.busyTill, from.now+from.network.delay())
-	to.turn(l.busyTill-from.now, func() {
-		if l.session == session {
-			if err := to.receive(from.seat, from.key.Public(), m); err != nil {
-				to.violate("%v takes %v for faulty: %T: %v", to, from, m, err)
-			}
-		}
-	})
-}
-
-func (n *network) carry(m wire.Message) wire.Message {
+	verify := m != genuine || r.mustVerify(m)
 	if n.encodes {
-		return must(wire.Decode(must(wire.Append(nil, m))))
+		m = must(wire.Decode(must(wire.Append(nil, m))))
 	}
-	return m
+	channel := wire.ChannelOf(m)
+	if r.carry(channel, m, late, verify); channel == wire.Votes && n.doubles {
+		r.carry(secondVotes, m, late, verify)
+	}
 }
 
-// cut breaks some links, and loses what is on its way over them.
-func (n *network) cut(which func(*link) bool) {
-	for _, o := range n.operators {
-		for l := range o.linksTo(n.size.All()) {
-			if l.to != nil && which(l) {
-				l.to, l.session = nil, l.session+1
-				o.turn(0, func() { o.node.Disconnected(l.seat, l.channel) })
-				l.redial(50 * ms)
+// mustVerify spares most of the signatures on the commonest messages, if their receiver knows the roster that they were made
+// under. Checking them would take most of a run's time.
+func (r *route) mustVerify(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Batch, *wire.Reports, *wire.Proposal, *wire.Pulse, *wire.Checkpoint:
+		return r.to.node == nil || r.from.verifier.Roster().Version() != r.to.verifier.Roster().Version() || r.from.chance(0.02)
+	}
+	return true
+}
+
+func (r *route) carry(channel wire.Channel, m wire.Message, late time.Duration, verify bool) {
+	from, to, c := r.from, r.to, &r.connections[channel]
+	if !c.up {
+		return
+	}
+	session, arrival := c.session, max(c.busyTill, from.now+late+from.network.delay())
+	if channel != wire.Bundles { // Bundles travel over several connections, and so in any order.
+		c.busyTill = arrival
+	}
+	to.turn(arrival-from.now, func() {
+		switch {
+		case c.session != session:
+		case !to.takes(from.seat, from.public):
+			r.cut()
+		default:
+			if err := to.receive(from.seat, m, verify); err != nil && !from.lies {
+				to.violate("%v takes %v for a liar: %T: %v", to, from, m, err)
+			}
+		}
+	})
+}
+
+// cut breaks some routes, and loses what is on its way over them.
+func (n *network) cut(which func(*route) bool) {
+	for _, m := range n.machines {
+		for _, r := range m.routes {
+			if which(r) {
+				r.cut()
 			}
 		}
 	}
 }
 
+// reset breaks single connections.
 func (n *network) reset() {
-	n.note("reset")
-	n.cut(func(*link) bool { return n.chance(0.4) })
+	n.note("resets")
+	for _, m := range n.machines {
+		for _, r := range m.routes {
+			for i := range r.connections {
+				if n.chance(0.3) {
+					r.connections[i].cut()
+				}
+			}
+		}
+	}
 }
 
-// stall holds up an operator's links to some seats: all of them, or those of one channel, which the others then overtake.
+// stall holds up a machine's connections to some seats: all of them, or one, which the others then overtake.
 func (n *network) stall() {
-	from, to, length := n.anyone(), n.someOf(n.size.All()), n.upTo(1500*ms)
-	if n.chance(0.5) {
-		n.hold(from, to, length)
-		return
-	}
-	channel := wire.Channel(n.IntN(int(wire.Channels)))
-	n.note("stall of one channel", from, channel, length)
-	for l := range from.linksTo(to) {
-		if l.channel == channel {
-			l.busyTill = max(l.busyTill, n.now+length)
+	from, to, length := oneOf(n.world, n.machines...), n.someSeats(), n.upTo(2500*ms)
+	only := n.IntN(2 * int(secondVotes))
+	n.note("stalls", from, to, length, only)
+	for _, r := range from.routes {
+		for i := range r.connections {
+			if c := &r.connections[i]; to.Has(r.to.seat) && (i == only || only > int(secondVotes)) {
+				c.busyTill = max(c.busyTill, n.now+length)
+			}
 		}
 	}
 }
 
-// hold delays, and does not lose, what an operator sends to some seats from now on.
-func (n *network) hold(from *operator, to roster.Set, length time.Duration) {
-	n.note("stall", from, length)
-	for l := range from.linksTo(to) {
-		l.busyTill = max(l.busyTill, n.now+length)
-	}
-}
-
-// partition splits the operators for a while, sometimes in one direction only. The liars reach both sides.
-func (n *network) partition() {
-	side, oneWay := n.someOf(n.size.All()), n.chance(0.3)
-	n.note("partition", side, oneWay)
-	for seat := range int(n.size) {
-		n.blocked[seat] = 0
+// split keeps some seats from reaching the others, and unless oneWay from being reached. The liars' seats reach both sides.
+func (n *network) split(side roster.Set, oneWay bool) {
+	n.note("partitions", side, oneWay)
+	honest := n.size.All() &^ n.adversary.seatsIn(n.referee.roster())
+	n.heal()
+	for seat := range honest.Seats() {
 		if side.Has(seat) {
-			n.blocked[seat] = n.size.All() &^ side
+			n.blocked[seat] = honest &^ side
 		} else if !oneWay {
-			n.blocked[seat] = side
+			n.blocked[seat] = honest & side
 		}
 	}
-	n.cut(func(l *link) bool { return n.blocked[l.from.seat].Has(l.seat) })
-	n.after(n.upTo(3*time.Second), n.heal)
+	n.cut(func(r *route) bool { return n.blocked[r.from.seat].Has(r.to.seat) })
 }
 
-func (n *network) heal() { n.blocked, n.pageless = [roster.MaxSeats]roster.Set{}, false }
+func (n *network) heal() { n.blocked = [roster.MaxSeats]roster.Set{} }

@@ -1,14 +1,17 @@
 // Package sim runs a whole registry in one goroutine, on a virtual clock, from a seed.
 //
-// The operators are the production code: package node, with its log and its ledger, on disks in memory. All else belongs
-// to the adversary: the network, the order in which background work finishes, the power, and the liars' keys. A referee
-// sees every signature that an honest operator issues, and judges by the certificates that could be made of them, not
-// only by those that someone did make.
+// The operators are the production code: package node, with its write-ahead log and its ledger, on disks in memory. All else
+// belongs to the adversary: the network, the order in which background work finishes, the power, and the liars' keys. A referee
+// sees every signature that an honest operator sends, and judges by the certificates that could be made of them with the liars'
+// help, not only by those that someone did make.
 //
-// A run has two parts. In the storm anything may happen, and only safety is demanded. In the calm the network heals, the
-// liars fall silent (or, in some runs, fight on) and no client retries; every write that an honest operator has voted on
-// must then be decided and reach every ledger, a new write and a fresh read must succeed, and every old roster must be
-// closed. The liars help only for as long as they and the operators without memory are more than the threat model allows.
+// A run has two parts. In the storm anything may happen, and only safety is demanded. In the calm the network is timely, and
+// the liars fall silent or fight on. Every operator must then take part again, all that may have been certified or shown must
+// reach every ledger, and new writes and fresh reads must succeed.
+//
+// To see all that happens in one run:
+//
+//	go test ./internal/lab/sim -run 'TestSeeds$' -seed 17
 package sim
 
 import (
@@ -19,8 +22,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/internal/core/limits"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -29,66 +31,65 @@ const ms = time.Millisecond
 // A Result is what one run did. Its seed determines all of it.
 type Result struct {
 	Size        roster.Size
-	Err         error  // the first violation
-	Fingerprint uint64 // of every event and signature
-	Counts      map[string]int
-	Calm        time.Duration // how long the operators took to settle everything in the calm
+	Err         error          // the first violation
+	Fingerprint uint64         // of every event and signature
+	Counts      map[string]int // of the things that a run is meant to exercise
+	Calm        time.Duration  // how long the operators took to settle everything in the calm
 }
-
-// One seed in changesEvery has changes of roster.
-const changesEvery = 13
 
 // Run simulates one seed. If trace is not nil, it is told what happens.
 func Run(seed uint64, trace io.Writer) Result {
-	size := roster.Size(4)
-	switch {
-	case seed%50 == 0:
-		size = 13
-	case seed%10 == 0, seed%(3*changesEvery) == 0: // with 4, only one seat at a time can be without its memory
-		size = 7
-	}
-	rules := [...]roster.Rules{roomy(0), roomy(0), roomy(0), roomy(1300 * ms), tight(0), tight(0), tight(300 * ms)}
-	w := newWorld(seed, size, rules[seed%uint64(len(rules))], trace)
-	if seed%changesEvery == 0 {
-		w.verifier = nil
-	}
+	w := newWorld(seed, trace)
 	return w.run(func() {
+		w.found(w.drawSetting(seed))
 		w.storm()
 		w.calm()
 	})
 }
 
+// A setting is what stays the same throughout a run.
+type setting struct {
+	size   roster.Size
+	shards int
+	liars  roster.Set // at the start
+	rules  roster.Rules
+	limits limits.Limits
+}
+
 type world struct {
 	*rand.Rand
+	setting
 	trace  io.Writer
 	now    time.Duration
 	events events
 	result Result
 
-	size      roster.Size
 	cast      *cast
-	verifier  *cert.Verifier // shared, so that each signature is verified once; nil if the roster is to change
-	operators []*operator    // the honest ones: past, present and to come
+	machines  []*machine
 	network   network
 	adversary adversary
 	referee   referee
-
-	stormy    bool
-	clockless bool             // operators get no help from the time of day
-	changes   []*record.Record // of the roster, as they were submitted
-	// segmentBytes is the size of the logs' files. With 1 each frame has its own, and so is deleted as soon as it is given up.
-	segmentBytes int64
-	coined       int // names that are written to only once
+	owners
+	weather
 }
 
-func newWorld(seed uint64, size roster.Size, rules roster.Rules, trace io.Writer) *world {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 0xa12c)), trace: trace, now: time.Second, size: size, cast: castOf(size, rules), segmentBytes: 1}
-	w.result = Result{Size: size, Counts: map[string]int{}}
-	w.verifier = cert.NewVerifier(w.cast.genesis)
+func newWorld(seed uint64, trace io.Writer) *world {
+	return &world{Rand: rand.New(rand.NewPCG(seed, 0xa12c)), trace: trace, now: time.Second, result: Result{Counts: map[string]int{}}}
+}
+
+// found starts a registry.
+func (w *world) found(s setting) {
+	w.setting, w.cast, w.result.Size = s, newCast(s), s.size
 	w.network = network{world: w, latency: 5 * ms}
-	w.adversary = newAdversary(w)
-	w.referee = newReferee(w)
-	return w
+	w.adversary, w.referee = newAdversary(w), newReferee(w)
+	for seat := range int(s.size) {
+		w.install(seat, w.cast.keys[seat], true)
+	}
+	for seat := range s.liars.Seats() {
+		w.adversary.corrupt(w.cast.keys[seat].Public())
+	}
+	w.network.maintain()
+	w.log("%d seats, %d shards, liars %013b", s.size, s.shards, s.liars)
 }
 
 // A violation unwinds a run. One without an error ends a run that has left the threat model.
@@ -110,35 +111,58 @@ func (w *world) run(script func()) (result Result) {
 		result = w.result
 	}()
 	script()
+	w.referee.judgeReads()
 	return
 }
 
 // note counts something that a run is meant to exercise.
 func (w *world) note(what string, details ...any) {
 	w.result.Counts[what]++
-	if w.trace != nil {
-		w.log("%s %v", what, details)
-	}
+	w.log("%s %v", what, details)
 }
 
 func (w *world) log(format string, args ...any) {
-	fmt.Fprintf(w.trace, "%9.4f  %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%9.4f  %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
 }
 
 func (w *world) mix(value uint64) {
 	w.result.Fingerprint = (w.result.Fingerprint ^ value) * 0x100000001b3
 }
 
-func (w *world) chance(p float64) bool { return w.Float64() < p }
+func (w *world) chance(p float64) bool { return p > 0 && w.Float64() < p }
 
 func (w *world) upTo(limit time.Duration) time.Duration {
 	return time.Duration(w.Int64N(int64(limit) + 1))
 }
 
-// someOf returns each seat of a set with even odds.
-func (w *world) someOf(seats roster.Set) roster.Set { return seats & roster.Set(w.Uint32()) }
+// someSeats returns each seat with even odds.
+func (w *world) someSeats() roster.Set { return w.size.All() & roster.Set(w.Uint32()) }
+
+// Read makes the world a source of random bytes.
+func (w *world) Read(p []byte) (int, error) {
+	for i := range p {
+		p[i] = byte(w.Uint32())
+	}
+	return len(p), nil
+}
 
 func oneOf[T any](w *world, choices ...T) T { return choices[w.IntN(len(choices))] }
+
+func setOf(seats ...int) (set roster.Set) {
+	for _, seat := range seats {
+		set = set.With(seat)
+	}
+	return set
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
 
 type event struct {
 	at     time.Duration
@@ -172,7 +196,7 @@ func (w *world) after(delay time.Duration, do func()) {
 }
 
 // maxEvents is far more than any run needs, so that one which spins without time passing fails.
-const maxEvents = 20_000_000
+const maxEvents = 50_000_000
 
 func (w *world) pass(d time.Duration) {
 	end := w.now + d
@@ -188,16 +212,29 @@ func (w *world) pass(d time.Duration) {
 	w.now = end
 }
 
-// patience is how long progress may take. Timers grow with the round, and liars can push a slot through many.
-const patience = 2 * time.Minute
+// patience is how long any one step of progress may take. It allows for four lying leaders in a row, after a storm has doubled
+// the operators' own patience.
+const patience = 90 * time.Second
 
 // await lets time pass until nothing is missing.
 func (w *world) await(missing func() string) {
-	for deadline := w.now + patience; ; w.pass(100 * ms) {
+	for deadline := w.now + patience; ; w.pass(50 * ms) {
 		if what := missing(); what == "" {
 			return
 		} else if w.now > deadline {
-			w.violate("no progress: %s", what)
+			w.violate("no progress: %s%s", what, w.standings())
 		}
 	}
+}
+
+// standings describes every machine, for someone who has to find out why there is no progress.
+func (w *world) standings() (all string) {
+	for _, m := range w.machines {
+		if m.node != nil {
+			s, stats := m.node.Status(), m.node.Stats()
+			all += fmt.Sprintf("\n\t%v: %v, roster %d, epoch %d, checkpoint %d, view %d, height %d, lost %v, closing %v, behind %d",
+				m, s.State, s.Roster, s.Epoch, m.checkpoint, s.View, s.Height, stats.Lost, stats.Closing, stats.Behind)
+		}
+	}
+	return all
 }

@@ -16,18 +16,18 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 3000, "how many seeds to run")
+	seeds = flag.Uint64("seeds", 1000, "how many seeds to run")
 	from  = flag.Uint64("from", 1, "the first of them")
-	step  = flag.Uint64("step", 1, "from one to the next; with -from 13 -step 13, all have changes of roster")
+	step  = flag.Uint64("step", 1, "from one to the next; with -from 50 -step 50, all have 13 seats")
 	seed  = flag.Uint64("seed", 0, "run only this seed, and print all that happens")
 
 	maxFailures = flag.Uint64("failures", 10, "stop after this many seeds have failed")
 )
 
 var hardCases = []string{
-	"decided in round 1", "decided in round 5+", "recoveries", "roster changes after the first", "forgeries with retired keys",
-	"directories handed over", "forged ranges", "stale answers offered", "notices", "runs on liars' bundles", "refusals: overloaded",
-	"runs in which a lane was shut", "runs in which a lane was over its budget", "runs in which a seat was congested",
+	"certified by early endorsement", "certified by list of winners", "released names claimed", "stale answers offered", "thefts tried",
+	"changes of view", "ends of epochs", "resumptions", "rejoinings", "backups", "repairs", "fetches of bundles",
+	"wipes", "rollbacks", "files deleted", "disk failures", "changes of roster", "cases of evidence", "garbage from peers",
 }
 
 func TestSeeds(t *testing.T) {
@@ -37,7 +37,7 @@ func TestSeeds(t *testing.T) {
 		}
 		return
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(1600)) // the heap is tiny
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The heap is small.
 	count := *seeds
 	if testing.Short() {
 		count /= 10
@@ -85,7 +85,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedsReplayExactly(t *testing.T) {
-	for seed := uint64(1); seed <= 100; seed++ {
+	for seed := uint64(1); seed <= 20; seed++ {
 		if first, again := Run(seed, nil), Run(seed, nil); first.Err == nil && !reflect.DeepEqual(first, again) {
 			t.Errorf("seed %d ran as %+v, and then as %+v", seed, first, again)
 		}

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// conduct is what the referee remembers of one honest machine, whatever happens to its disk.
+type conduct struct {
+	batches map[place]*cert.Header // all that it has sent
+	last    *cert.Header           // the newest of those
+
+	lost     bool         // its disk has been tampered with, and it has not spoken since
+	onDisk   *cert.Header // where its disk stood at its last start, if that is short of what it has sent
+	reminded bool         // a peer has shown it a batch that is not on that disk
+
+	checkpoint uint64 // its ledger's
+	inForce    uint64 // the roster of the last epoch in which it has spoken
+}
+
+// says notes a batch that the machine sends, and reports whether that is for the first time.
+func (m *machine) says(h *cert.Header) bool {
+	m.referee.inspect(m)
+	at := place{epoch: h.Epoch, number: h.Number}
+	if earlier := m.batches[at]; earlier != nil {
+		if earlier.Contradicts(h) {
+			m.violate("%v signs two batches numbered %d", m, h.Number)
+		}
+		return false
+	}
+	if m.batches == nil {
+		m.batches = map[place]*cert.Header{}
+	}
+	if m.batches[at] = h; m.last == nil || h.Compare(m.last) > 0 {
+		m.last, m.lost, m.inForce = h, false, h.Roster
+	}
+	return true
+}
+
+// stored returns the frames that the machine would find after a power cut, or none if its log is damaged.
+func (m *machine) stored() []*signer.Frame {
+	disk := m.disk.Clone()
+	disk.Crash(nil)
+	frames, _ := signer.Frames(disk)
+	return frames
+}
+
+func (m *machine) storedList(digest record.Digest) []*record.Record {
+	for _, f := range slices.Backward(m.stored()) {
+		for _, list := range f.Winners {
+			if cert.NewWinners(list).Digest() == digest {
+				return list
+			}
+		}
+	}
+	m.violate("%v endorses winners that it has not stored", m)
+	return nil
+}
+
+func (m *machine) storedEarly(digest record.Digest) bool {
+	return m.holds(m.referee.records[digest].Slot()) || slices.ContainsFunc(m.stored(), func(f *signer.Frame) bool {
+		return slices.ContainsFunc(f.Marks, func(mark signer.Mark) bool { return mark.Record.Digest() == digest })
+	})
+}
+
+// examineDisk finds out, before a start, whether the machine has forgotten anything that it has sent.
+func (r *referee) examineDisk(m *machine) {
+	if m.onDisk, m.reminded = nil, false; m.lies || m.last == nil {
+		return
+	}
+	stands := new(cert.Header)
+	for _, f := range m.stored() {
+		if b := f.Batch; b != nil {
+			if sent := m.batches[place{epoch: f.Epoch, number: f.Batches}]; sent != nil && sent.Contradicts(b.Header) {
+				r.note("disks from a past that was undone", m)
+				break
+			}
+		}
+		stands = &cert.Header{Epoch: f.Epoch, Number: f.Batches}
+	}
+	if stands.Compare(m.last) < 0 {
+		if m.onDisk = stands; !m.lost {
+			r.violate("%v sent batch %d before it was durable", m, m.last.Number)
+		}
+	}
+}
+
+// delivered takes a message that is about to be given to a node.
+func (r *referee) delivered(to *machine, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Proposal:
+		r.blocks[m.Block.Digest()] = m.Block
+	case *wire.Pulse:
+		for _, h := range m.Headers {
+			to.reminded = to.reminded || to.onDisk != nil && h == to.batches[place{epoch: h.Epoch, number: h.Number}] && h.Compare(to.onDisk) > 0
+		}
+	}
+}
+
+// inspect checks that a machine which has forgotten what it said in an epoch takes no more part in that one. If none of the
+// peers that it has heard could tell it so, it has become a liar through no fault of the core's, and the run ends.
+func (r *referee) inspect(m *machine) {
+	if m.onDisk == nil || m.lies {
+		return
+	}
+	switch s := m.node.Status(); {
+	case s.State != wire.Live:
+	case s.Epoch > m.last.Epoch:
+		m.onDisk = nil
+	case m.reminded || m.onDisk.Number == 0 && len(m.backups) == 0:
+		r.violate("%v takes part again in an epoch in which it has forgotten what it said", m)
+	default:
+		r.note("rollbacks that nobody could notice", m)
+		panic(violation{})
+	}
+}
+
+// countWork notes which of the core's paths a machine has taken in this life.
+func (r *referee) countWork(m *machine) {
+	if m.lies {
+		return
+	}
+	c := m.node.Stats().Counters
+	for what, count := range map[string]uint64{
+		"changes of view": c.Views, "ends of epochs": c.Epochs, "resumptions": c.Resumptions, "rejoinings": c.Rejoinings,
+		"backups": c.Backups, "repairs": c.Repairs, "fetches of bundles": c.Fetches, "overruns of lanes": c.Overruns,
+	} {
+		r.result.Counts[what] += int(count)
+	}
+}

@@ -1,0 +1,317 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/node"
+	"github.com/ark-registry/ark/internal/core/signer"
+	core "github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A machine runs one operator of one shard, and is its node's Env. The liars have machines too, whose messages the adversary
+// tampers with.
+type machine struct {
+	*world
+	seat, shard int
+	key         record.PrivateKey
+	public      record.PublicKey
+	disk        *faultfs.Memory
+	backups     []*faultfs.Memory
+	routes      []*route // from this machine
+
+	lies bool
+	twin bool // it is the second machine with its key
+	side bool // of the two into which the adversary divides the machines
+	off  bool // for good
+
+	node     *node.Node // nil while it is down
+	ledger   *ledger.Ledger
+	verifier *cert.Verifier
+
+	life                int // counts its starts and crashes; what was scheduled in another life does not happen
+	wakeAt, pausedUntil time.Duration
+	poked               bool
+
+	conduct
+}
+
+// install starts a machine for each shard. Unless they are prepared, their empty disks look like lost ones.
+func (w *world) install(seat int, key record.PrivateKey, prepared bool) {
+	for shard := range w.shards {
+		m := w.newMachine(seat, shard, key)
+		if m.lost = !prepared; prepared {
+			must(0, signer.Init(m.disk))
+		}
+		m.later(w.upTo(20*ms), m.start)
+	}
+}
+
+func (w *world) newMachine(seat, shard int, key record.PrivateKey) *machine {
+	m := &machine{world: w, seat: seat, shard: shard, key: key, public: key.Public(), disk: faultfs.NewMemory()}
+	for _, other := range w.machines {
+		if other.shard == shard && other.seat != seat {
+			m.routes, other.routes = append(m.routes, &route{from: m, to: other}), append(other.routes, &route{from: other, to: m})
+		}
+	}
+	w.machines = append(w.machines, m)
+	return m
+}
+
+func (m *machine) String() string {
+	role := "operator"
+	switch {
+	case m.twin:
+		role = "twin"
+	case m.lies:
+		role = "liar"
+	case m.public != m.cast.keys[m.seat].Public():
+		role = "newcomer"
+	}
+	if m.shards > 1 {
+		return fmt.Sprintf("%s %d of shard %d", role, m.seat, m.shard)
+	}
+	return fmt.Sprintf("%s %d", role, m.seat)
+}
+
+func (m *machine) start() {
+	if m.off {
+		return
+	}
+	m.life++
+	m.wakeAt, m.poked = core.Never, false
+	switch err := m.open(); {
+	case errors.Is(err, faultfs.ErrInjected) || errors.Is(err, node.ErrNoSeat):
+		m.crash(200 * ms)
+	case err != nil:
+		m.violate("%v cannot start: %v", m, err)
+	default:
+		m.tick()
+	}
+}
+
+func (m *machine) open() (err error) {
+	m.referee.examineDisk(m)
+	m.verifier = cert.NewVerifier(m.cast.genesis)
+	if err := members.LoadRosters(m.disk, m.verifier); err != nil {
+		return err
+	}
+	if _, seated := m.cast.genesis.Roster.Seat(m.public); !seated {
+		m.askForRosters()
+	}
+	if m.ledger, err = ledger.Open(m.disk, m.verifier, m.shard); err != nil {
+		return err
+	}
+	// Each frame has a file of its own, and so is deleted as soon as the operator gives it up.
+	cfg := node.Config{Verifier: m.verifier, Key: m.key, Shard: m.shard, FS: m.disk, Ledger: m.ledger, Log: m.logger(), Limits: m.limits, SegmentBytes: 1}
+	m.Read(cfg.Seed[:])
+	m.node, err = node.Open(cfg, m)
+	return err
+}
+
+// askForRosters is how a server learns of a change from outside its node: from another shard, or from a peer that refuses its key.
+func (m *machine) askForRosters() {
+	if peer := oneOf(m.world, m.machines...); peer.node != nil && !peer.lies && !m.network.blocked[peer.seat].Has(m.seat) {
+		if err := m.verifier.Follow(peer.verifier.Changes(m.verifier.Roster().Version())...); err != nil {
+			m.violate("%v cannot follow the rosters of %v: %v", m, peer, err)
+		}
+	}
+}
+
+func (m *machine) logger() *slog.Logger {
+	if m.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	virtualTime := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.Duration(a.Key, m.now)
+		}
+		return a
+	}
+	return slog.New(slog.NewTextHandler(m.trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: virtualTime})).With("at", m.String())
+}
+
+// crash cuts the power, and brings it back later.
+func (m *machine) crash(downtime time.Duration) {
+	if m.node != nil {
+		m.note("crashes", m, downtime)
+		m.referee.countWork(m)
+	}
+	m.life++
+	m.node, m.pausedUntil = nil, 0
+	m.disk.Crash(m.Rand)
+	m.network.cut(func(r *route) bool { return r.from == m || r.to == m })
+	m.later(downtime, m.start)
+}
+
+func (m *machine) switchOff() {
+	m.off = true
+	m.crash(0)
+}
+
+// backUp keeps a copy of the disk, as a snapshot of a virtual machine does.
+func (m *machine) backUp() *faultfs.Memory {
+	backup := m.disk.Clone()
+	backup.Crash(m.Rand)
+	m.backups = append(m.backups, backup)
+	return backup
+}
+
+// replaceDisk restarts the machine on a copy of another disk.
+func (m *machine) replaceDisk(disk *faultfs.Memory) {
+	m.disk, m.lost = disk.Clone(), true
+	m.crash(m.upTo(300 * ms))
+}
+
+// later schedules something within this life of the process, and after any pause.
+func (m *machine) later(delay time.Duration, do func()) {
+	life := m.life
+	m.after(delay, func() { m.within(life, do) })
+}
+
+func (m *machine) within(life int, do func()) {
+	switch {
+	case m.life != life:
+	case m.now < m.pausedUntil:
+		m.later(m.pausedUntil-m.now, do)
+	default:
+		do()
+	}
+}
+
+// turn schedules something in the node's turn. As in production, several turns may share the Tick that follows.
+func (m *machine) turn(delay time.Duration, do func()) {
+	if m.node == nil {
+		return
+	}
+	m.later(delay, func() {
+		if do(); !m.poked {
+			m.poked = true
+			m.later(m.upTo(ms), func() { m.poked = false; m.tick() })
+		}
+	})
+}
+
+func (m *machine) tick() {
+	wake := m.node.Tick()
+	switch err := m.node.Err(); {
+	case errors.Is(err, faultfs.ErrInjected):
+		m.note("disk failures", m)
+		m.crash(m.upTo(300 * ms))
+		return
+	case err != nil:
+		m.violate("%v stopped: %v", m, err)
+	case wake <= m.now:
+		m.violate("%v asks to be woken at %v, which has come", m, wake)
+	}
+	m.referee.inspect(m)
+	if wake < m.wakeAt {
+		m.wakeAt = wake
+		m.later(wake-m.now, func() {
+			if m.wakeAt == wake {
+				m.wakeAt = core.Never
+				m.tick()
+			}
+		})
+	}
+}
+
+// takes reports whether the machine takes a key for that of a seat's holder.
+func (m *machine) takes(seat int, key record.PublicKey) bool {
+	return m.node.Roster().Operators[seat].Key == key
+}
+
+// receive does with a peer's message what a server does, and returns the error of one that shows its sender to lie.
+func (m *machine) receive(seat int, message wire.Message, verify bool) error {
+	if verify {
+		if err := m.node.Verify(message); errors.Is(err, node.ErrStale) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	m.referee.delivered(m, message)
+	m.node.Receive(seat, message)
+	return nil
+}
+
+// Now implements core.Env.
+func (m *machine) Now() time.Duration { return m.now }
+
+// Send implements core.Env. The referee and the adversary hear everything, whether or not it arrives.
+func (m *machine) Send(to roster.Set, message wire.Message) {
+	m.referee.overhear(m, message)
+	m.adversary.overhear(m, message)
+	for _, r := range m.routes {
+		if to.Has(r.to.seat) {
+			r.send(message)
+		}
+	}
+}
+
+// Go implements core.Env. A crash may come before the work, or between it and the node's hearing of it.
+func (m *machine) Go(work func() (then func())) {
+	m.later(m.workTime(), func() {
+		then := work()
+		m.referee.inspectLedger(m)
+		m.turn(m.workTime(), then)
+	})
+}
+
+func (m *machine) workTime() time.Duration {
+	if m.chance(m.network.spikes) {
+		return m.upTo(300 * ms)
+	}
+	return m.upTo(2 * ms)
+}
+
+// CatchUp implements core.Env, a page or two at a time from anyone.
+func (m *machine) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
+	m.catchUp(target, m.now, then)
+}
+
+const catchUpPatience = 2 * time.Second
+
+func (m *machine) catchUp(target *cert.CertifiedCheckpoint, lastPage time.Duration, then func(error)) {
+	m.later(m.network.delay()+5*ms, func() {
+		err := m.ledger.Advance(target)
+		if errors.Is(err, ledger.ErrIncomplete) {
+			held := m.ledger.Held()
+			if err = m.fetchPages(&target.Checkpoint); m.ledger.Held() > held {
+				lastPage = m.now
+			}
+			if err == nil && m.now < lastPage+catchUpPatience {
+				m.catchUp(target, lastPage, then)
+				return
+			}
+		}
+		m.turn(m.workTime(), func() { then(err) })
+	})
+}
+
+// fetchPages asks one peer. Liars serve no pages, which is the worst that they can do, since pages are proven by their hashes.
+func (m *machine) fetchPages(target *cert.Checkpoint) error {
+	peer, first := oneOf(m.world, m.routes...).to, m.ledger.Held()
+	if peer.node == nil || peer.lies && !m.lies || m.network.blocked[peer.seat].Has(m.seat) {
+		return nil
+	}
+	reply := peer.ledger.Pages(&wire.GetPages{First: first, Count: uint64(1 + m.IntN(2)), Size: target.Pages})
+	if pages, err := ledger.Verify(target, first, reply); err == nil {
+		return m.ledger.Extend(pages)
+	}
+	return nil
+}
+
+// holds reports whether a slot is in the machine's ledger.
+func (m *machine) holds(slot record.Slot) bool {
+	return m.node != nil && slot.Version <= m.ledger.Newest(slot.Name).Slot.Version
+}

@@ -1,0 +1,299 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/limits"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// weather is how a run's storm stands.
+type weather struct {
+	stormy bool
+	// A reckless storm loses disks beside a full set of liars. That must be safe, but nothing promises progress after it.
+	reckless bool
+}
+
+// usual is a setting with the limits of production. Only rejoining is allowed sooner.
+func usual(size roster.Size, liars roster.Set) setting {
+	s := setting{size: size, shards: 1, liars: liars, rules: roster.DefaultRules(), limits: limits.Default()}
+	s.rules.RejoinCheckpoints = 3
+	return s
+}
+
+// drawSetting makes most registries small, since those are cheap and every quorum in them is tight. In some it lowers limits so
+// far that a few writes meet them.
+func (w *world) drawSetting(seed uint64) setting {
+	size := roster.Size(4)
+	if seed%50 == 0 {
+		size = 13
+	} else if seed%10 == 0 {
+		size = 7
+	}
+	s := usual(size, setOf(w.Perm(int(size))[:oneOf(w, size.Liars(), size.Liars(), w.IntN(size.Liars()))]...))
+	if w.chance(0.1) {
+		s.shards = 2
+	}
+	l := &s.limits
+	for _, tighten := range []func(){
+		func() { s.rules.ClaimBytes, s.rules.UpdateBytes = 10_000, 10_000 },
+		func() { l.TallyLife, l.LaneQueue, l.Patience = 4, time.Second, 800*ms },
+		func() { l.OpenReceipts = 4 },
+		func() { l.InFlight = 2 },
+		func() { l.Kept = 2 },
+		func() { l.Owed = 1 },
+		func() { l.AheadBytes = 2000 },
+		func() { l.UndecidedReports = 4 },
+		func() { l.Behind = 3 },
+		func() { l.HelpBytes = 100_000 },
+	} {
+		if w.chance(0.15) {
+			tighten()
+		}
+	}
+	return s
+}
+
+// Owners fight over a few names, so that their chains grow long.
+var names = []string{"a.ark", "b.ark", "c.ark"}
+
+// storm lets each kind of trouble come at a rate of its own, and leaves some kinds out. A run with all of them at once would
+// seldom get far enough for any to matter.
+func (w *world) storm() {
+	n, length := &w.network, 2*time.Second+w.upTo(oneOf(w, 4*time.Second, 4*time.Second, 14*time.Second))
+	w.stormy, w.reckless = true, w.chance(0.1)
+	n.latency, n.spikes = oneOf(w, 2*ms, 10*ms, 40*ms, 120*ms), oneOf(w, 0, 0, 0.002, 0.02)
+	n.encodes, n.doubles = w.chance(0.1), w.chance(0.2)
+	w.adversary.plot()
+
+	sometimes := func(odds float64, pause time.Duration, do func()) {
+		if !w.chance(odds) {
+			return
+		}
+		for at, pause := time.Duration(0), pause*oneOf[time.Duration](w, 1, 2, 4); at < length; {
+			at += w.upTo(pause)
+			w.after(at, func() {
+				if w.stormy {
+					do()
+				}
+			})
+		}
+	}
+	sometimes(1, 250*ms, func() { w.write(oneOf(w, names...)) })
+	sometimes(0.5, 500*ms, func() { w.write(w.coin(w.IntN(w.shards))) })
+	sometimes(0.1, time.Second, w.rush)
+	sometimes(0.3, 500*ms, w.writeGarbage)
+	sometimes(0.3, 500*ms, func() { w.look(record.HashName(oneOf(w, names...))) })
+	sometimes(0.7, 200*ms, func() { w.referee.read(record.HashName(oneOf(w, names...)), oneOf(w, 0, 0, 2*time.Second)) })
+
+	sometimes(0.4, time.Second, n.reset)
+	sometimes(0.5, 500*ms, n.stall)
+	sometimes(0.4, 2*time.Second, w.partition)
+	sometimes(0.5, time.Second, func() { w.anyone().crash(w.upTo(oneOf(w, 50*ms, time.Second, 5*time.Second))) })
+	sometimes(0.3, time.Second, func() { w.anyone().disk.FailStep(1+w.IntN(40), faultfs.Failure(w.chance(0.5))) })
+	sometimes(0.1, 3*time.Second, w.blackout)
+	sometimes(0.2, time.Second, func() { w.anyone().pausedUntil = w.now + w.upTo(2*time.Second) })
+	sometimes(0.5, time.Second, w.damageDisk)
+	sometimes(0.2, 2*time.Second, w.reseat)
+
+	sometimes(0.5, 2*time.Second, w.adversary.plot)
+	sometimes(0.4, 300*ms, w.adversary.smuggle)
+	sometimes(0.3, 50*ms, w.adversary.babble)
+	w.pass(length)
+}
+
+// anyone returns an honest machine.
+func (w *world) anyone() *machine {
+	for {
+		if m := oneOf(w, w.machines...); !m.lies && !m.off {
+			return m
+		}
+	}
+}
+
+// write has one or more owners race for a name's next version. Some insist, and some are gone after one try. Some go on to
+// further versions without waiting to hear whether they have won.
+func (w *world) write(name string) {
+	newest := w.referee.newest[record.HashName(name)]
+	for range oneOf(w, 1, 1, 1, 2, 2, 3) {
+		prev := newest
+		for range oneOf(w, 1, 1, 1, 2, 4) {
+			if prev != nil && !prev.Owner.IsNobody() && w.chance(0.15) {
+				prev = w.release(prev)
+			} else {
+				prev = w.sign(name, prev)
+			}
+			if w.chance(0.3) {
+				w.insist(prev)
+			} else {
+				w.submit(prev, oneOf(w, w.someSeats(), setOf(w.IntN(int(w.size)))))
+			}
+			if prev.Owner.IsNobody() { // A claim must wait until the release is certified, or it could be shown and lose.
+				break
+			}
+		}
+	}
+}
+
+// rush sends one seat more claims at once than a narrow lane has room for.
+func (w *world) rush() {
+	seat := setOf(w.IntN(int(w.size)))
+	for range 2 + w.IntN(12) {
+		w.submit(w.sign(w.coin(w.IntN(w.shards)), nil), seat)
+	}
+}
+
+// writeGarbage submits what no honest client would.
+func (w *world) writeGarbage() {
+	name := oneOf(w, names...)
+	prev := w.referee.newest[record.HashName(name)]
+	c := w.newClient(oneOf(w, w.forge, w.sign)(name, prev))
+	c.spoilt = true
+	switch w.IntN(5) {
+	case 0: // A claim comes unsealed, or an update sealed.
+		if c.envelope == nil {
+			c.envelope = w.seal(c.record)
+		} else {
+			c.envelope = nil
+		}
+	case 1: // Too few seats may have good shares for it ever to be due, so that its tally lapses.
+		c.envelope = w.spoil(w.seal(c.record), w.someSeats())
+	case 2:
+		c.envelope = w.seal(w.forge(name, prev))
+		c.envelope[w.IntN(len(c.envelope))] ^= 1
+		c.record = nil
+	}
+	w.note("garbage from clients")
+	for _, m := range w.machines { // of any shard
+		if w.chance(0.5) {
+			c.sendTo(m)
+		}
+	}
+}
+
+// partition splits the honest operators for a while, often just as the liars' twins do.
+func (w *world) partition() {
+	w.network.split(oneOf(w, w.someSeats(), w.adversary.side), w.chance(0.2))
+	w.after(w.upTo(4*time.Second), w.network.heal)
+}
+
+// blackout cuts everybody's power at once.
+func (w *world) blackout() {
+	w.note("blackouts")
+	for _, m := range w.machines {
+		m.crash(w.upTo(500 * ms))
+	}
+}
+
+// faulty returns the seats in which some machine lies or has lost its memory, and has not been switched off.
+func (w *world) faulty() (seats roster.Set) {
+	for _, m := range w.machines {
+		if m.lies && w.adversary.keys[m.public] && !m.ousted() || m.lost && !m.off {
+			seats = seats.With(m.seat)
+		}
+	}
+	return seats
+}
+
+// ousted reports whether a machine has lost its seat, and every honest operator has left the epochs in which it had one.
+func (m *machine) ousted() bool {
+	if m.seated() || m.verifier == nil || len(m.changes) == len(m.referee.rosters) {
+		return false
+	}
+	return !slices.ContainsFunc(m.serving(), func(other *machine) bool {
+		return other.lost || other.inForce == 0 || m.referee.rosters[other.inForce-1].Operators[m.seat].Key == m.public
+	})
+}
+
+func (w *world) canSpare(seat int) bool { return w.faulty().With(seat).Len() <= w.size.Liars() }
+
+// damageDisk backs a disk up, or replaces it with a backup or an empty one, or damages its write-ahead log.
+func (w *world) damageDisk() {
+	m := w.anyone()
+	if m.backUp(); !w.reckless && !w.canSpare(m.seat) {
+		return
+	}
+	switch disk := m.disk.Clone(); w.IntN(6) {
+	case 0:
+		w.note("wipes", m)
+		m.replaceDisk(faultfs.NewMemory())
+	case 1, 2:
+		w.note("rollbacks", m)
+		m.replaceDisk(oneOf(w, m.backups...))
+	case 3:
+		if segments := segmentsOf(disk); len(segments) > 1 {
+			w.note("files deleted", m)
+			disk.Remove(oneOf(w, segments...))
+			m.replaceDisk(disk)
+		}
+	}
+}
+
+// segmentsOf returns the files of a write-ahead log, oldest first.
+func segmentsOf(disk *faultfs.Memory) []string {
+	return slices.DeleteFunc(must(disk.List()), func(name string) bool { return !strings.HasPrefix(name, "wal-0") })
+}
+
+// reseat switches off the operators that have retired, and has the adversary make up for any liar that has been ousted. Then it
+// gives some seat to a newcomer, unless the last change has yet to be certified.
+func (w *world) reseat() {
+	for _, m := range w.machines {
+		if !m.lies && !m.off && m.ousted() {
+			m.switchOff()
+		}
+	}
+	if m := w.anyone(); m.seated() && w.faulty().Len() < w.liars.Len() && w.canSpare(m.seat) && w.absent() == "" {
+		w.note("operators coerced", m)
+		w.adversary.corrupt(m.public)
+	}
+	if len(w.changes) < len(w.referee.rosters) && len(w.changes) < maxChanges {
+		seat := w.IntN(int(w.size))
+		if liars := slices.Collect(w.adversary.seatsIn(w.referee.roster()).Seats()); len(liars) > 0 && w.chance(0.4) {
+			seat = oneOf(w, liars...)
+		}
+		w.changeRoster(seat, !w.canSpare(seat) || w.chance(0.7))
+	}
+}
+
+// calm ends the storm, and demands progress.
+func (w *world) calm() {
+	w.note("calms")
+	w.stormy = false
+	w.network.heal()
+	w.network.spikes, w.network.latency = 0, min(w.network.latency, 40*ms)
+	for _, m := range w.machines {
+		m.disk.FailStep(0, faultfs.Lost)
+	}
+	if w.chance(0.6) {
+		w.adversary.silence()
+	}
+	if w.reckless {
+		w.pass(3 * time.Second)
+		return
+	}
+	began := w.now
+	w.settle()
+	w.result.Calm = w.now - began
+}
+
+// settle demands that every honest operator takes part, that all which is owed gets done, and that new writes and reads work.
+func (w *world) settle() {
+	w.await(w.unanswered)
+	w.await(w.absent)
+	w.await(w.referee.unsaved)
+	for shard := range w.shards {
+		name := w.coin(shard)
+		w.save(w.sign(name, w.save(w.sign(name, nil))))
+		w.await(func() string { return w.unreadable(name) })
+	}
+	for _, name := range names { // Whatever the storm has left of its rivals, no name is frozen.
+		w.insist(w.sign(name, w.referee.newest[record.HashName(name)]))
+	}
+	w.await(w.unanswered)
+	w.await(w.absent)
+	w.referee.audit()
+}
