@@ -58,7 +58,11 @@ type candidate struct {
 func (f *Fold) Shares(from int, m *wire.Shares) {
 	c := column{from, m.Column}
 	sameSeat := func(other column) bool { return other.seat == from }
-	if m.Epoch == f.term.Epoch && m.Height > f.drawn && !slices.ContainsFunc(f.columns[m.Height], sameSeat) && f.holdAhead(from, c.size()) {
+	if m.Epoch != f.term.Epoch || m.Height <= f.drawn || slices.ContainsFunc(f.columns[m.Height], sameSeat) {
+		return
+	}
+	// The block that is next to be drawn always has room. What is held for later ones is not freed until it has been.
+	if len(f.jobs) > 0 && f.jobs[0].height == m.Height || f.holdAhead(from, c.size()) {
 		f.columns[m.Height] = append(f.columns[m.Height], c)
 	}
 }

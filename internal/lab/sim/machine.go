@@ -203,6 +203,9 @@ func (m *machine) turn(delay time.Duration, do func()) {
 
 func (m *machine) tick() {
 	wake := m.node.Tick()
+	if wake <= m.now { // It may have asked for that time in an earlier turn.
+		wake = m.node.Tick()
+	}
 	switch err := m.node.Err(); {
 	case errors.Is(err, faultfs.ErrInjected):
 		m.note("disk failures", m)
@@ -249,6 +252,9 @@ func (m *machine) Now() time.Duration { return m.now }
 
 // Send implements core.Env. The referee and the adversary hear everything, whether or not it arrives.
 func (m *machine) Send(to roster.Set, message wire.Message) {
+	if _, isPulse := message.(*wire.Pulse); m.trace != nil && !isPulse {
+		m.log("%v to %013b: %s", m, to, describe(message))
+	}
 	m.referee.overhear(m, message)
 	m.adversary.overhear(m, message)
 	for _, r := range m.routes {
@@ -314,4 +320,41 @@ func (m *machine) fetchPages(target *cert.Checkpoint) error {
 // holds reports whether a slot is in the machine's ledger.
 func (m *machine) holds(slot record.Slot) bool {
 	return m.node != nil && slot.Version <= m.ledger.Newest(slot.Name).Slot.Version
+}
+
+// describe says enough of a message for a trace.
+func describe(message wire.Message) string {
+	text := fmt.Sprintf("%T", message)
+	switch m := message.(type) {
+	case *wire.Batch:
+		text += fmt.Sprintf(" %d of epoch %d", m.Header.Number, m.Header.Epoch)
+		for _, e := range m.Entries {
+			text += fmt.Sprintf(", %v %d/%d %.4s", e.Kind, e.Number, e.Round, e.Digest)
+		}
+	case *wire.Reports:
+		for _, r := range m.Reports {
+			text += fmt.Sprintf(", %d of seat %d, done %v", r.Number, r.Seat(), r.Done)
+			for _, receipt := range r.Receipts {
+				text += fmt.Sprintf(" (%.4s %b %b)", receipt.Bundle.ID, receipt.Good[0], receipt.First[0])
+			}
+		}
+	case *wire.Proposal:
+		text += fmt.Sprintf(" %d/%d %.4s after %.4s, %d leaves", m.Block.Height, m.Block.View, m.Block.Digest(), m.Block.Parent, len(m.Opening))
+	case *wire.Bundle:
+		text += fmt.Sprintf(" %.4s, %d envelopes", m.Key().ID, len(m.Envelopes))
+		for _, r := range m.Updates {
+			text += fmt.Sprintf(", %s %d %.4s", r.Name, r.Version, r.Digest())
+		}
+	case *wire.WantBundle:
+		text += fmt.Sprintf(" %.4s", m.Key.ID)
+	case *wire.Copy:
+		text += fmt.Sprintf(" %.4s %v", m.Key.ID, m.Bundle != nil)
+	case *wire.Shares:
+		text += fmt.Sprintf(" %d", m.Height)
+	case *wire.Checkpoint:
+		text += fmt.Sprintf(" %d", m.Certified.Number)
+	case *wire.Snapshot:
+		text += fmt.Sprintf(" %d", m.Checkpoint.Number)
+	}
+	return text
 }

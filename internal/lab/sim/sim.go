@@ -89,7 +89,7 @@ func (w *world) found(s setting) {
 		w.adversary.corrupt(w.cast.keys[seat].Public())
 	}
 	w.network.maintain()
-	w.log("%d seats, %d shards, liars %013b", s.size, s.shards, s.liars)
+	w.log("%d seats, %d shards, liars %013b, rules %+v, limits %+v", s.size, s.shards, s.liars, s.rules, s.limits)
 }
 
 // A violation unwinds a run. One without an error ends a run that has left the threat model.

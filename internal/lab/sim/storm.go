@@ -127,7 +127,7 @@ func (w *world) write(name string) {
 			} else {
 				prev = w.sign(name, prev)
 			}
-			if w.chance(0.3) {
+			if w.chance(0.3) && (newest == nil && prev.Version == 1 || newest != nil && prev.Prev == newest.Digest()) {
 				w.insist(prev)
 			} else {
 				w.submit(prev, oneOf(w, w.someSeats(), setOf(w.IntN(int(w.size)))))
@@ -163,9 +163,8 @@ func (w *world) writeGarbage() {
 	case 1: // Too few seats may have good shares for it ever to be due, so that its tally lapses.
 		c.envelope = w.spoil(w.seal(c.record), w.someSeats())
 	case 2:
-		c.envelope = w.seal(w.forge(name, prev))
+		c.envelope = w.seal(c.record)
 		c.envelope[w.IntN(len(c.envelope))] ^= 1
-		c.record = nil
 	}
 	w.note("garbage from clients")
 	for _, m := range w.machines { // of any shard
