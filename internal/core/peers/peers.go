@@ -91,7 +91,7 @@ func (ps *Peers) Interrupt(seats roster.Set) {
 // TakeRecap reports whether a peer should now be sent again all that matters. The caller must then do so.
 func (ps *Peers) TakeRecap(seat int) bool {
 	p := &ps.peers[seat]
-	if !p.recapDue || !ps.world.MayHelp(seat) {
+	if !p.recapDue || !ps.world.MayRecap(seat) {
 		return false
 	}
 	p.recapDue = false

@@ -127,6 +127,10 @@ func One(seat int) roster.Set { return roster.Set(0).With(seat) }
 // MayHelp reports whether a peer can be sent more of what it has missed. Liars can always claim to have missed something.
 func (w *World) MayHelp(seat int) bool { return w.Reached(w.help[seat].Next(w.FetchAfter)) }
 
+// MayRecap is MayHelp for sending again all that matters. A peer that is behind keeps asking for that, and it can take all the
+// help there is. So it waits for longer than the blocks and checkpoints do, without which the peer would stay behind for good.
+func (w *World) MayRecap(seat int) bool { return w.Reached(w.help[seat].Next(0)) }
+
 // Help sends a peer something that it has missed, of about so many bytes.
 func (w *World) Help(seat int, m wire.Message, bytes int) {
 	w.help[seat].Spend(w.Now, TimeFor(bytes, w.HelpBytes))
