@@ -130,5 +130,5 @@ func readWarrant(v *cert.Verifier, keyPath, warrantPath string) (*relay.Seat, er
 	if err := file.Warrant.Verify(v.ID(), time.Now()); err != nil {
 		return nil, fmt.Errorf("%s: %w. Make a new one with \"ark operator certify\"", warrantPath, err)
 	}
-	return relay.NewSeat(key, file.Warrant, v.Shards()), nil
+	return relay.NewSeat(key, file.Warrant, v.Shards(), v.Size()), nil
 }

@@ -20,7 +20,6 @@ const devStartLimit = 3 * time.Minute
 
 func (a *app) devCommand() *cobra.Command {
 	var o dev.Options
-	var notice time.Duration
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a whole registry on this machine",
@@ -37,12 +36,6 @@ its names from one run to the next. Remove that directory to start over.`,
 			if o.Shards < 0 || o.Shards > roster.MaxShards || o.Mirrors < 0 || o.Mirrors > dev.MaxMirrors {
 				return fail(exitUsage, "use 1 to %d shards, and 1 to %d mirrors", roster.MaxShards, dev.MaxMirrors)
 			}
-			if notice < 0 || notice > roster.MaxNotice {
-				return fail(exitUsage, "use a --notice of 0 to %v", roster.MaxNotice)
-			}
-			if cmd.Flags().Changed("notice") {
-				o.Notice = &notice
-			}
 			o.Dir, err = filepath.Abs(a.devDir())
 			if err != nil {
 				return err
@@ -53,7 +46,6 @@ its names from one run to the next. Remove that directory to start over.`,
 	flags := cmd.Flags()
 	flags.IntVar(&o.Shards, "shards", 0, "how many shards a new registry has (default 1)")
 	flags.IntVar(&o.Mirrors, "mirrors", 0, "how many mirrors a new registry has (default 5)")
-	flags.DurationVar(&notice, "notice", roster.DefaultRules().Notice(), "the longest that a claim waits in a new registry; a script may want 0")
 	flags.IntVar(&o.Port, "port", 7400, "a new registry takes two or three ports for each process, from this one up")
 	flags.StringVar(&o.HTTP, "http", "127.0.0.1:8300", "`address` for the web page, HTTP API and RDAP")
 	flags.StringVar(&o.DNS, "dns", "127.0.0.1:5300", "`address` for DNS")

@@ -210,7 +210,9 @@ func (a *app) printDraft(d *draft, path string) {
 // handover says in words what the signers of a draft would give away, or returns "" if they keep all that they have.
 func (d *draft) handover() string {
 	if before, after, err := d.rosters(); err == nil {
-		sameKeys := func(o, p roster.Operator) bool { return o.Key == p.Key && o.OfflineKey == p.OfflineKey }
+		sameKeys := func(o, p roster.Operator) bool {
+			return o.Key == p.Key && o.SealingKey == p.SealingKey && o.OfflineKey == p.OfflineKey
+		}
 		if slices.EqualFunc(before.Operators, after.Operators, sameKeys) {
 			return ""
 		}
@@ -312,7 +314,7 @@ func (a *app) submitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "submit DRAFT...",
 		Short: "Send a draft that has enough signatures",
-		Long:  "Pool the signatures in copies of one draft, and send the record. Anyone may do so, and it is safe to do again.",
+		Long:  "Pool the signatures in copies of one draft, and send the record. Anyone may do so, and it is safe to do again.\nA claim is sealed now, as it is sent. The draft itself shows the name to whoever reads it.",
 		Args:  cobra.MinimumNArgs(1),
 		RunE:  func(cmd *cobra.Command, args []string) error { return a.submitDrafts(cmd.Context(), args, out) },
 	}
@@ -333,5 +335,5 @@ func (a *app) submitDrafts(ctx context.Context, paths []string, out string) erro
 	if err != nil {
 		return err
 	}
-	return a.writing(ctx, signed.Name, d.fingerprint(), out, func(w *writer) error { return w.conclude(w.save(signed)) })
+	return a.writing(ctx, signed.Name, d.fingerprint(), out, func(w *writer) error { return w.conclude(w.save(d.previous, signed)) })
 }

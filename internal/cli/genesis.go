@@ -36,16 +36,18 @@ func (a *app) operatorSeatCommand() *cobra.Command {
 		Use:   "seat",
 		Short: "Write the public file that describes you as an operator",
 		Long: `Write the public file that a genesis ceremony, or a change to the roster, needs from an operator.
-It takes only the public halves of two keys: one that the server signs with, and one that is
-kept offline and signs changes to the roster.`,
+Run it on the server. It reads the key that the server signs with, and derives from that the public key
+for which claims are sealed. Of the key that is kept offline, and signs changes to the roster, it takes
+only the public half.`,
 		Example: `  ark operator seat --name norway --country NO --addr ark.example.no:7400 \
-    --key operator.pub --offline-key offline.pub --out norway.json`,
+    --key operator.key --offline-key offline.pub --out norway.json`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) (err error) {
-			o.Key, err = keyfile.Public(key)
+			private, err := keyfile.Read(key)
 			if err != nil {
-				return err
+				return fail(exitUsage, "--key must name the server's private key, from which its sealing key is derived: %w", err)
 			}
+			o.Key, o.SealingKey = private.Public(), roster.SealingKeyOf(private)
 			o.OfflineKey, err = keyfile.Public(offlineKey)
 			if err != nil {
 				return err
@@ -64,7 +66,7 @@ kept offline and signs changes to the roster.`,
 	flags.StringVar(&o.Name, "name", "", "a short `name` for the operator")
 	flags.StringVar(&o.Country, "country", "", "its two-letter country `code`")
 	flags.StringSliceVar(&o.Addrs, "addr", nil, "its public `host:port`; repeat for each shard, in order")
-	flags.StringVar(&key, "key", "", "the server's public `key`, or its .pub file")
+	flags.StringVar(&key, "key", "", "the `file` with the server's private key")
 	flags.StringVar(&offlineKey, "offline-key", "", "the offline public `key`, or its .pub file")
 	flags.StringVarP(&out, "out", "o", "", "the `file` to write")
 	return required(cmd, "name", "country", "addr", "key", "offline-key", "out")
@@ -80,6 +82,8 @@ func checkSeat(o roster.Operator) error {
 		return fail(exitUsage, "the country must be two capital letters, such as NO")
 	case o.Key == o.OfflineKey:
 		return fail(exitUsage, "the offline key must differ from the server's")
+	case o.SealingKey == roster.SealingKey{}:
+		return fail(exitUsage, "the sealing key is missing; make the file with \"ark operator seat\"")
 	}
 	for _, addr := range o.Addrs {
 		if host, port, _ := net.SplitHostPort(addr); host == "" || port == "" {
@@ -95,7 +99,7 @@ type seatFile struct {
 	roster.Operator
 }
 
-const seatFormat = "ark/seat/1"
+const seatFormat = "ark/seat/2"
 
 func readSeat(path string) (o roster.Operator, err error) {
 	var file seatFile
@@ -114,11 +118,12 @@ func readSeat(path string) (o roster.Operator, err error) {
 
 func (a *app) genesisCreateCommand() *cobra.Command {
 	var label, out string
+	var leaders []string
 	var flags ruleFlags
 	cmd := &cobra.Command{
 		Use:     "create SEAT-FILE...",
 		Short:   "Make the genesis file from the operators' public files",
-		Long:    "Make the genesis file. The same files, in any order, with the same label, rules and mirrors give the same registry.\nAddresses given with --mirror are written into it, as hints for clients, and cannot be changed later.\nThe rules can be: see \"ark roster amend\".",
+		Long:    "Make the genesis file. The same files, in any order, with the same flags give the same registry.\nSeats lead the log in their order, which is by name, except that those given with --leaders come first.\nAddresses given with --mirror are written into it, as hints for clients, and cannot be changed later.\nThe rules can be: see \"ark roster amend\".",
 		Example: "  ark genesis create seats/*.json --label ark-2027 --out genesis.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -126,7 +131,7 @@ func (a *app) genesisCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			first, err := firstRoster(label, rules, args)
+			first, err := firstRoster(label, rules, leaders, args)
 			if err != nil {
 				return err
 			}
@@ -134,12 +139,13 @@ func (a *app) genesisCreateCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd, roster.DefaultRules())
+	cmd.Flags().StringSliceVar(&leaders, "leaders", nil, "the `operators` that get the first seats, in this order; name the best connected")
 	cmd.Flags().StringVar(&label, "label", "", "`text` that tells this registry from others with the same operators")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write")
 	return required(cmd, "label", "out")
 }
 
-func firstRoster(label string, rules roster.Rules, seatFiles []string) (*roster.Roster, error) {
+func firstRoster(label string, rules roster.Rules, leaders, seatFiles []string) (*roster.Roster, error) {
 	var operators []roster.Operator
 	for _, path := range seatFiles {
 		o, err := readSeat(path)
@@ -152,6 +158,14 @@ func firstRoster(label string, rules roster.Rules, seatFiles []string) (*roster.
 		operators = append(operators, o)
 	}
 	slices.SortFunc(operators, func(o, p roster.Operator) int { return cmp.Compare(o.Name, p.Name) })
+	for seat, name := range leaders {
+		at := slices.IndexFunc(operators, func(o roster.Operator) bool { return o.Name == name })
+		if at < seat {
+			return nil, fail(exitUsage, "--leaders names %q twice, or no seat file has that name", name)
+		}
+		leader := operators[at]
+		operators = slices.Insert(slices.Delete(operators, at, at+1), seat, leader)
+	}
 	return roster.NewWithRules(label, rules, operators)
 }
 

@@ -18,7 +18,7 @@ func TestFilesOfAnotherFormatAreRefusedAndLeftAlone(t *testing.T) {
 	for newer, use := range map[string]func() error{
 		"ark/seen/2\n7\n":                    func() error { return writeNote(path, seenFormat, []byte("8\n")) },
 		"ark/keys/2\n":                       func() error { _, err := readNote(path, keysFormat); return err },
-		`{"format":"ark/seat/2","name":"a"}`: func() error { _, err := readSeat(path); return err },
+		`{"format":"ark/seat/3","name":"a"}`: func() error { _, err := readSeat(path); return err },
 	} {
 		if err := os.WriteFile(path, []byte(newer), 0o644); err != nil {
 			t.Fatal(err)

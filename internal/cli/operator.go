@@ -29,11 +29,12 @@ func (a *app) operatorCommand() *cobra.Command {
 	var imported string
 	initialise := configured(&cobra.Command{
 		Use:   "init",
-		Short: "Prepare the data directory, once, before the registry's first start",
-		Long: `Prepare the data directory, and so declare that this key has never signed anything.
+		Short: "Prepare the data directory, once, before a key's first start",
+		Long: `Prepare the data directory, and so declare that this key has never signed anything. It is for
+the founders of a registry, and for a new key that is about to be given a seat.
 
-Never use it after losing a disk, or to join a running registry: just use "run", which finds the
-directory empty and recovers safely from the other operators.`,
+Never use it after losing a disk: just use "run", which finds the directory empty and recovers
+safely from the other operators.`,
 	}, func(_ context.Context, s *operatorSetup) error { return a.initOperator(s, imported) })
 	initialise.Flags().StringVar(&imported, "import", "", "the --ledger `directory` of \"ark genesis import\"")
 
@@ -86,7 +87,7 @@ func readOperatorSetup(path string) (s *operatorSetup, err error) {
 
 func (a *app) initOperator(s *operatorSetup, imported string) error {
 	if _, founder := s.genesis.Roster.Seat(s.key.Public()); !founder {
-		return fail(exitUsage, "the key in %s is not in the genesis file. A newcomer needs no init: use \"ark operator run\".", s.Key)
+		a.notef("the key in %s is not in the genesis file, so \"run\" will wait for a roster that lists it", s.Key)
 	}
 	data, err := disk.OpenDir(s.Data)
 	if err != nil {

@@ -155,10 +155,10 @@ func (a *app) claimChange(f *claimFlags, args []string) (ch change, err error) {
 	return ch, err
 }
 
-const noticeHelp = `
+const sealHelp = `
 
-A claim first sends a notice that hides the name, and waits under a second, so that nobody who
-sees the claim can take the name. With --at, that wait is over by the time given.`
+The claim is sealed, so that nobody can read the name before the claim's place is fixed. Do not look
+the name up first: that tells the operators what you want.`
 
 const rerunHelp = `
 
@@ -172,7 +172,7 @@ func (a *app) claimCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "claim NAME [LINE...]",
 		Short: "Register a name",
-		Long:  "Register a name that has no owner. Each LINE is a line of its zone file." + noticeHelp + rerunHelp,
+		Long:  "Register a name that has no owner. Each LINE is a line of its zone file." + sealHelp + rerunHelp,
 		Example: `  ark claim example '@ A 192.0.2.1' 'www CNAME @'
   ark claim example --import example.com.zone
   ark claim example --at 2030-01-01T12:00:00Z
@@ -182,6 +182,9 @@ func (a *app) claimCommand() *cobra.Command {
 			ch, err := a.claimChange(&f, args)
 			if err != nil {
 				return err
+			}
+			if f.released && f.propose == "" {
+				return fail(exitUsage, "--released is only for --propose; a claim that is sent at once finds that out by itself")
 			}
 			if at != "" {
 				a.claimAt, err = parseMoment(at, time.Now())
@@ -193,7 +196,8 @@ func (a *app) claimCommand() *cobra.Command {
 		},
 	}
 	f.writeFlags.register(cmd)
-	cmd.Flags().StringVar(&at, "at", "", "send the claim at this `time`, as 2030-01-01T12:00:00Z or +90s, with its wait already behind it")
+	cmd.Flags().StringVar(&at, "at", "", "send the claim at this `time`, as 2030-01-01T12:00:00Z or +90s, on connections that are opened beforehand")
+	cmd.Flags().BoolVar(&f.released, "released", false, "with --propose: the name has been released, so look it up and draft its next version")
 	cmd.MarkFlagsMutuallyExclusive("at", "propose")
 	f.register(cmd)
 	return cmd

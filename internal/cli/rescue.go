@@ -27,7 +27,7 @@ docs/operating.md has the whole procedure.`,
 		a.rescueHaltCommand(), a.rescuePlanCommand(), a.rescueSignCommand(), a.rescueApplyCommand())
 }
 
-const surveyFormat = "ark/survey/1"
+const surveyFormat = "ark/survey/2"
 
 type surveyFile struct {
 	Format string `json:"format"`

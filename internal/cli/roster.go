@@ -17,7 +17,7 @@ func (a *app) rosterCommand() *cobra.Command {
 	sign := a.signCommand()
 	sign.Example = "  ark roster sign change.json --review\n  ark roster sign change.json --key offline.key"
 	submit := a.submitCommand()
-	submit.Flags().BoolVar(&a.handover, "handover", false, "the new key will start from the outgoing operator's directory, so count that operator among those who stay")
+	submit.Flags().BoolVar(&a.handover, "handover", false, "the outgoing operator will run until its epoch ends, and the new key has a prepared directory, so count that seat as live")
 	return group("roster", "Show the operators and the rules, or change them", `The roster lists the operators and their rules. It changes, one seat at a time, with the signatures
 of 9 of their offline keys: one party drafts, each signer works separately and offline, and anyone submits.
 docs/operating.md has the whole procedure.`,

@@ -27,11 +27,15 @@ type operatorView struct {
 	Error       string        `json:"error,omitempty"`
 	RoundTripMS float64       `json:"round_trip_ms"`
 	Roster      uint64        `json:"roster"`
-	Incarnation uint64        `json:"incarnation"`
+	Epoch       uint64        `json:"epoch"`
+	View        uint64        `json:"view"`
+	Leader      int           `json:"leader"`
+	Height      uint64        `json:"height"`
 	Checkpoint  *uint64       `json:"checkpoint"`
 	Names       uint64        `json:"names"`
 	Root        record.Digest `json:"root,omitzero"`
-	OpenSlots   int           `json:"open_slots"`
+	Waiting     int           `json:"waiting"`
+	LaneBytes   []int         `json:"lane_bytes,omitempty"` // by seat: the cost of its bundles that wait for this operator's receipt
 	PagesHave   uint64        `json:"pages_have"`
 	PagesWant   uint64        `json:"pages_want"`
 	Fetched     uint64        `json:"bytes_fetched"`
@@ -45,16 +49,30 @@ type shardView struct {
 	Shard      int    `json:"shard"`
 	Live       int    `json:"live"`
 	Checkpoint uint64 `json:"checkpoint"` // the newest
-	Current    int    `json:"current"`    // how many operators have it
+	Current    int    `json:"current"`    // how many operators have it, or are a moment behind
 	// RootsAgree is false if two operators hold different certified checkpoints under one number.
 	RootsAgree bool           `json:"roots_agree"`
+	Log        *logView       `json:"log"` // nil unless more operators agree on it than can lie
 	Operators  []operatorView `json:"operators"`
 }
+
+// A logView is how a shard's log stands, by the word of most of its operators.
+type logView struct {
+	Epoch  uint64 `json:"epoch"`
+	View   uint64 `json:"view"`
+	Leader int    `json:"leader"`
+}
+
+func (o operatorView) log() logView { return logView{o.Epoch, o.View, o.Leader} }
+
+// momentBehind is by how many checkpoints operators that keep up may differ. They make about two a second, and are not all asked at once.
+const momentBehind = 3
 
 func viewOperator(r *roster.Roster, s client.Status) operatorView {
 	view := operatorView{
 		Seat: s.Seat, Name: s.Operator.Name, Country: s.Operator.Country, State: s.State, RoundTripMS: s.RoundTrip.Seconds() * 1000,
-		Roster: s.Roster, Incarnation: s.Incarnation, OpenSlots: s.OpenSlots, Accuses: operatorNames(r, s.Convicted),
+		Roster: s.Roster, Epoch: s.Epoch, View: s.View, Leader: s.Leader, Height: s.Height, Waiting: s.Waiting, LaneBytes: s.Lanes,
+		Accuses:   operatorNames(r, s.Convicted),
 		PagesHave: s.PagesHave, PagesWant: s.PagesWant, Fetched: s.BytesFetched, Version: s.Version,
 	}
 	for seat, roundTrip := range s.Links[:min(len(s.Links), len(r.Operators))] {
@@ -74,7 +92,7 @@ func viewOperator(r *roster.Roster, s client.Status) operatorView {
 
 func viewShard(r *roster.Roster, shard int, all []client.Status) shardView {
 	view := shardView{Shard: shard, RootsAgree: true}
-	digests, holders := map[uint64]record.Digest{}, map[uint64]int{}
+	digests := map[uint64]record.Digest{}
 	for _, s := range all {
 		if s.Shard != shard {
 			continue
@@ -88,21 +106,34 @@ func viewShard(r *roster.Roster, shard int, all []client.Status) shardView {
 				view.RootsAgree = false
 			}
 			digests[k.Number] = k.Digest()
-			holders[k.Number]++
 			view.Checkpoint = max(view.Checkpoint, k.Number)
 		}
 	}
-	view.Current = holders[view.Checkpoint]
+	backers, most := map[logView]int{}, r.Size().Liars()
+	for _, o := range view.Operators {
+		if o.Checkpoint != nil && *o.Checkpoint+momentBehind >= view.Checkpoint {
+			view.Current++
+		}
+		if o.State == "live" && o.Leader < len(view.Operators) {
+			if backers[o.log()]++; backers[o.log()] > most {
+				view.Log, most = new(o.log()), backers[o.log()]
+			}
+		}
+	}
 	return view
 }
 
 func (a *app) statusCommand() *cobra.Command {
-	var links bool
+	var links, lanes bool
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show each operator's state, version and checkpoint",
+		Short: "Show each operator's state and checkpoint, and who leads",
 		Long: `Show each operator's state, its version, its checkpoint, how far it has caught up, and the peers that
-it cannot reach. Checkpoints are verified; the rest is each operator's own word.
+it cannot reach. WAITING counts the writes that it has taken from clients and not answered.
+
+The leader puts writes in order. A new view begins whenever a leader is replaced, and a new epoch
+whenever the roster changes or an operator rejoins after losing its disk. Checkpoints are verified;
+the rest is each operator's own word.
 
 It exits with 6 if a shard has fewer than 9 operators live, and with 8 if two certified
 checkpoints conflict, which takes more than 4 liars.`,
@@ -111,14 +142,15 @@ checkpoints conflict, which takes more than 4 liars.`,
 			if !cmd.Flags().Changed("timeout") {
 				a.timeout = statusWait
 			}
-			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.status(ctx, c, links) })
+			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.status(ctx, c, links, lanes) })
 		},
 	}
 	cmd.Flags().BoolVar(&links, "links", false, "also show the round trip from each operator to each other")
+	cmd.Flags().BoolVar(&lanes, "lanes", false, "also show how much of each seat's lane waits at each operator")
 	return cmd
 }
 
-func (a *app) status(ctx context.Context, c *client.Client, links bool) error {
+func (a *app) status(ctx context.Context, c *client.Client, links, lanes bool) error {
 	all := c.Status(ctx)
 	v := c.Verifier()
 	var shards []shardView
@@ -134,7 +166,10 @@ func (a *app) status(ctx context.Context, c *client.Client, links bool) error {
 		for _, shard := range shards {
 			a.printShard(shard)
 			if links {
-				a.printLinks(shard)
+				a.printGrid(shard, "MS TO", "from", operatorView.link)
+			}
+			if lanes {
+				a.printGrid(shard, "KB WAITING OF", "at", operatorView.lane)
 			}
 		}
 	})
@@ -153,13 +188,13 @@ func (a *app) status(ctx context.Context, c *client.Client, links bool) error {
 
 func (a *app) printShard(s shardView) {
 	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nSEAT\tOPERATOR\tSTATE\tCHECKPOINT\tNAMES\tROOT\tVERSION\tNOTES")
+	fmt.Fprintln(table, "\nSEAT\tOPERATOR\tSTATE\tCHECKPOINT\tNAMES\tROOT\tWAITING\tVERSION\tNOTES")
 	for _, o := range s.Operators {
 		checkpoint := "-\t-\t-"
 		if o.Checkpoint != nil {
 			checkpoint = fmt.Sprintf("%d\t%d\t%.12s", *o.Checkpoint, o.Names, o.Root)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", o.Seat, oneLine(o.Name+" ("+o.Country+")"), o.State, checkpoint, oneLine(cmp.Or(o.Version, "-")), oneLine(o.notes()))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%s\t%s\n", o.Seat, oneLine(o.Name+" ("+o.Country+")"), o.State, checkpoint, o.Waiting, oneLine(cmp.Or(o.Version, "-")), oneLine(o.notes(s.Log)))
 	}
 	table.Flush()
 	verdict := "roots agree"
@@ -170,38 +205,61 @@ func (a *app) printShard(s shardView) {
 		a.printf("Shard %d: no operator shows a checkpoint.", s.Shard)
 		return
 	}
-	a.printf("Shard %d: %d of %d live; %d at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
+	a.printf("Shard %d: %d of %d live; %d up to date, at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
+	if s.Log == nil {
+		a.printf("Too few operators agree on a leader.")
+	} else {
+		a.printf("The leader is %s, in view %d of epoch %d.", oneLine(s.Operators[s.Log.Leader].Name), s.Log.View, s.Log.Epoch)
+	}
 }
 
-// printLinks prints a row for each operator, and a column for each of its peers.
-func (a *app) printLinks(s shardView) {
+// printGrid prints a row for each operator, and in it a cell for each seat.
+func (a *app) printGrid(s shardView, heading, rowHeading string, cell func(o operatorView, seat int) string) {
 	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(table, "\nMS TO\t")
-	for _, to := range s.Operators {
-		fmt.Fprintf(table, "%d\t", to.Seat)
+	fmt.Fprintf(table, "\n%s\t", heading)
+	for _, o := range s.Operators {
+		fmt.Fprintf(table, "%d\t", o.Seat)
 	}
-	for _, from := range s.Operators {
-		fmt.Fprintf(table, "\nfrom %d\t", from.Seat)
-		for to := range s.Operators {
-			switch {
-			case to == from.Seat || to >= len(from.LinksMS):
-				fmt.Fprint(table, "-\t")
-			case from.LinksMS[to] == 0:
-				fmt.Fprint(table, "down\t")
-			default:
-				fmt.Fprintf(table, "%.0f\t", from.LinksMS[to])
-			}
+	for _, o := range s.Operators {
+		fmt.Fprintf(table, "\n%s %d\t", rowHeading, o.Seat)
+		for seat := range s.Operators {
+			fmt.Fprint(table, cell(o, seat), "\t")
 		}
 	}
 	fmt.Fprintln(table)
 	table.Flush()
 }
 
-func (o operatorView) notes() string {
+func (o operatorView) link(seat int) string {
+	switch {
+	case seat == o.Seat || seat >= len(o.LinksMS):
+		return "-"
+	case o.LinksMS[seat] == 0:
+		return "down"
+	}
+	return fmt.Sprintf("%.0f", o.LinksMS[seat])
+}
+
+func (o operatorView) lane(seat int) string {
+	if seat >= len(o.LaneBytes) {
+		return "-"
+	}
+	return fmt.Sprintf("%.0f", float64(o.LaneBytes[seat])/1000)
+}
+
+// notes says what is remarkable about an operator, in a shard whose log stands as given.
+func (o operatorView) notes(log *logView) string {
 	if o.Error != "" {
 		return o.Error
 	}
 	notes := []string{fmt.Sprintf("%.0f ms", o.RoundTripMS)}
+	switch {
+	case o.State != "live":
+	case log == nil || o.log() != *log:
+		notes = append(notes, fmt.Sprintf("in view %d of epoch %d", o.View, o.Epoch))
+	case o.Seat == log.Leader:
+		notes = append(notes, "leads")
+	}
 	if o.PagesHave < o.PagesWant {
 		notes = append(notes, fmt.Sprintf("catching up: %d of %d pages (%.0f%%), %.1f MB fetched",
 			o.PagesHave, o.PagesWant, 100*float64(o.PagesHave)/float64(o.PagesWant), float64(o.Fetched)/1e6))

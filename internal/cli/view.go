@@ -105,7 +105,7 @@ func describeOwner(o *record.Owner) string {
 }
 
 func describeOperator(o roster.Operator) string {
-	return fmt.Sprintf("%s (%s) at %s\n  key     %v\n  offline %v", oneLine(o.Name), oneLine(o.Country), oneLine(strings.Join(o.Addrs, ", ")), o.Key.Checksummed(), o.OfflineKey.Checksummed())
+	return fmt.Sprintf("%s (%s) at %s\n  key     %v\n  sealing %v\n  offline %v", oneLine(o.Name), oneLine(o.Country), oneLine(strings.Join(o.Addrs, ", ")), o.Key.Checksummed(), o.SealingKey, o.OfflineKey.Checksummed())
 }
 
 type certificateView struct {

@@ -15,17 +15,8 @@ import (
 
 // showProgress tells the owner why a write is taking its time. One that is quick says nothing.
 func (a *app) showProgress(p client.Progress) {
-	const noticeable = 200 * time.Millisecond
-	last := a.lastProgress
-	switch {
-	case p.Stage == client.Noticed && time.Until(p.Until) > noticeable && p.Until.Sub(last.Until) > noticeable:
-		a.notef("%d operators have a notice of the claim; the name stays secret for another %.1f s", p.Seats, time.Until(p.Until).Seconds())
-	case p.Stage == client.Sent && p.Retries > last.Retries:
+	if p.Stage == client.Sent && p.Retries > a.lastProgress.Retries {
 		a.notef("no certificate yet; trying more operators")
-	case p.Stage == client.Sent && last.Stage == client.Noticed:
-		a.notef("the claim is with %d operators", p.Seats)
-	default:
-		return
 	}
 	a.lastProgress = p
 }
@@ -71,15 +62,21 @@ func parseMoment(text string, now time.Time) (time.Time, error) {
 // which the next would send at once.
 const storeAhead = 500 * time.Millisecond
 
+// connectAhead is how long before its time a claim's connections are opened. Much earlier, and they would be closed as idle.
+const connectAhead = 20 * time.Second
+
 // beforeSending stores a signed record, and holds it back until the time of --at.
 func (w *writer) beforeSending(signed *record.Record) error {
 	if w.resuming || !time.Now().Before(w.claimAt) {
 		return w.remember(signed)
 	}
-	if err := w.client.Prepare(signed, w.claimAt); err != nil {
+	w.notef("the claim is signed, and will be sent at %s by this machine's clock; keep this running", w.claimAt.Format(time.RFC3339))
+	if err := w.sleepUntil(w.claimAt.Add(-connectAhead)); err != nil {
 		return err
 	}
-	w.notef("the claim is signed, and will be sent at %s by this machine's clock; keep this running", w.claimAt.Format(time.RFC3339))
+	connecting, stop := context.WithDeadline(w.ctx, w.claimAt.Add(-storeAhead))
+	w.client.Connect(connecting) // If that fails, the claim makes its own connections.
+	stop()
 	if err := w.sleepUntil(w.claimAt.Add(-storeAhead)); err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ type writeFlags struct {
 	out, propose string
 	base         baseFlags
 	yes          bool
+	released     bool // a claim that is drafted is of a name that has been released
 }
 
 func (f *writeFlags) register(cmd *cobra.Command) {
@@ -104,7 +105,7 @@ func (w *writer) attempt(f *writeFlags, ch change, keys []record.Signer, mayRedo
 
 // base returns the version that a change is made from, which is nil for a name that was never claimed.
 func (w *writer) base(f *writeFlags, ch change) (*record.Record, error) {
-	if ch.Verb == claim && f.propose == "" {
+	if ch.Verb == claim && !f.released {
 		return nil, nil // a lookup would tell the operators which name is wanted
 	}
 	current, err := w.client.Lookup(w.ctx, w.target)
@@ -264,7 +265,7 @@ func (w *writer) resume() (done bool, err error) {
 	}
 	w.notef("finishing an earlier write of %s version %d", signed.Name, signed.Version)
 	w.resuming, w.replacesData = true, earlier.ReplacesData
-	result, certified, err := w.interpret(w.save(signed))
+	result, certified, err := w.interpret(w.save(nil, signed))
 	switch {
 	case err != nil:
 		return false, err
@@ -278,12 +279,12 @@ func (w *writer) resume() (done bool, err error) {
 	return false, errors.Join(err, w.forget())
 }
 
-// save sends a record that is already signed.
-func (w *writer) save(signed *record.Record) (*client.Outcome, error) {
+// save sends a record that is already signed. The one before it may be nil; otherwise it spares the client a lookup.
+func (w *writer) save(prev, signed *record.Record) (*client.Outcome, error) {
 	if w.handover && signed.Name == record.RosterName {
 		return w.client.HandOverSeat(w.ctx, signed)
 	}
-	return w.client.Save(w.ctx, signed)
+	return w.client.SaveAfter(w.ctx, prev, signed)
 }
 
 // remember puts a record on disk before the client sends it.
@@ -387,6 +388,9 @@ func (w *writer) finish(result outcome, certified *cert.Certified) error {
 	})
 	if err := w.forget(); err != nil || result != lost {
 		return err
+	}
+	if certified.Record.Owner.IsNobody() && w.sending == 1 {
+		return fail(exitLost, "your record was not saved, since it claims %s as new, and the name has been released. Draft the claim again with --released.", w.target)
 	}
 	return fail(exitLost, "your record was not saved. To see %s as it is now: ark lookup %[1]s", w.target)
 }

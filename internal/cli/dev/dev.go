@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -22,6 +21,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/server/operator"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -33,7 +33,7 @@ var seats = [...]struct{ name, country string }{
 }
 
 const (
-	// DefaultMirrors is as many as the web page needs to protect a claim: one more than there can be liars.
+	// DefaultMirrors is one more than there can be liars, so that the web page can always reach an honest seat.
 	DefaultMirrors = 5
 	// MaxMirrors bounds Options.Mirrors.
 	MaxMirrors = 16
@@ -46,8 +46,6 @@ type Options struct {
 	Mirrors   int
 	Port      int // the first of those that a new registry takes
 	HTTP, DNS string
-	// Notice is how long a claim waits, or nil for as long as in the registry in Dir, or else under the default rules.
-	Notice *time.Duration
 }
 
 // A Cluster is a registry's directory, locked, and the processes that serve it.
@@ -78,8 +76,12 @@ func Open(o Options) (*Cluster, error) {
 func (c *Cluster) open() error {
 	err := files.ReadJSON(GenesisPath(c.Dir), c.Genesis)
 	isNew := errors.Is(err, os.ErrNotExist)
-	if isNew {
+	switch {
+	case isNew:
 		err = c.create()
+	case errors.Is(err, record.ErrProtocol1):
+		return fmt.Errorf("the registry in %s was made by an earlier release, for version 1 of the protocol, and has been left as it is.\n"+
+			"To start afresh without its names, run \"rm -r %[1]s\"; or keep it, and use another --home", c.Dir)
 	}
 	if err != nil {
 		return err
@@ -89,9 +91,6 @@ func (c *Cluster) open() error {
 	}
 	if have := len(c.Genesis.Mirrors); c.Mirrors != 0 && c.Mirrors != have {
 		return fmt.Errorf("the registry in %s was made with --mirrors %d, which is fixed at genesis; remove it to start over, or use another --home", c.Dir, have)
-	}
-	if have := c.Genesis.Roster.Rules.Notice(); c.Notice != nil && c.Notice.Truncate(time.Millisecond) != have {
-		return fmt.Errorf("the registry in %s was made with --notice %v; remove it to start over, or use another --home", c.Dir, have)
 	}
 	c.Shards, c.Mirrors = c.Genesis.Roster.Shards(), len(c.Genesis.Mirrors)
 	first, err := netip.ParseAddrPort(c.Genesis.Roster.Operators[0].Addrs[0])
@@ -182,11 +181,7 @@ func (c *Cluster) create() (err error) {
 			return err
 		}
 	}
-	rules := roster.DefaultRules()
-	if c.Notice != nil {
-		rules.NoticeMS = int(c.Notice.Milliseconds())
-	}
-	c.Genesis.Roster, err = roster.NewWithRules("development", rules, operators)
+	c.Genesis.Roster, err = roster.New("development", operators)
 	return err
 }
 
@@ -199,7 +194,7 @@ func (c *Cluster) createOperator(seat int) (roster.Operator, error) {
 	if err := errors.Join(removeErr, keyErr, offlineErr); err != nil {
 		return o, err
 	}
-	o.Key, o.OfflineKey = key.Public(), offline.Public()
+	o.Key, o.SealingKey, o.OfflineKey = key.Public(), roster.SealingKeyOf(key), offline.Public()
 	for shard := range c.Shards {
 		settings := config.Default()
 		settings.Genesis, settings.Key, settings.Data, settings.Shard = "../genesis.json", "operator.key", shardName(shard), shard
