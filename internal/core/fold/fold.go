@@ -147,7 +147,7 @@ func (f *Fold) Vote(v ballot.Vote) {
 // holdAhead reports whether there is room for so many more bytes of what a peer says about blocks that have yet to be drawn. If
 // there is not, this operator is far behind, and will have the peer say it again.
 func (f *Fold) holdAhead(peer, bytes int) bool {
-	if f.ahead[peer] > f.term.AheadBytes {
+	if f.ahead[peer] > f.term.AheadBytes && peer != f.term.Self {
 		f.term.Missed = f.term.Missed.With(peer)
 		return false
 	}

@@ -38,7 +38,7 @@ func (l *Log) Report(from int, reports ...*wire.Report) {
 		in, undecided := &l.inboxes[r.Seat()], l.decided.Next[r.Seat()]
 		switch held := in.reports[r.Number]; {
 		case r.Number < undecided:
-		case r.Number >= undecided+window:
+		case r.Number >= undecided+window && from != t.Self: // After a restart, nobody else could give the operator its own again.
 			t.Missed = t.Missed.With(from)
 		case held == nil:
 			in.reports[r.Number] = &report{Report: r, from: from}
@@ -87,12 +87,14 @@ func (l *Log) retire(b *wire.Block) {
 	}
 }
 
-// undecided returns the reports of some seats that have been heard and not decided, in messages of a modest size.
+// undecided returns the reports of some seats that have been heard and not decided, in messages of a modest size. The
+// operator's own count even if it has yet to hear them, as after a restart, since nothing would send them later.
 func (l *Log) undecided(seats roster.Set) (messages []*wire.Reports) {
 	var all []*wire.Report
 	for seat := range seats.Seats() {
-		for number := l.decided.Next[seat]; number < l.inboxes[seat].next; number++ {
-			all = append(all, l.inboxes[seat].reports[number].Report)
+		in := &l.inboxes[seat]
+		for number := l.decided.Next[seat]; number < in.next || seat == l.term.Self && in.reports[number] != nil; number++ {
+			all = append(all, in.reports[number].Report)
 		}
 	}
 	for some := range slices.Chunk(all, 64) {
