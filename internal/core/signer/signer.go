@@ -123,8 +123,10 @@ func (s *Signer) Write(report *wire.Report, headers []*cert.Header, issue func(*
 	f.Standing, f.Headers, f.Report = s.Standing, headers, report
 	s.next, s.writing = &Frame{Serial: f.Serial + 1}, true
 
+	began := s.world.Now
 	s.world.Background(func() error { return s.store(f, entries) }, func() {
 		s.writing = false
+		s.world.Counters.Storing += s.world.Now - began
 		issue(f)
 		for _, then := range waiting {
 			then()

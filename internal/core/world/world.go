@@ -66,6 +66,8 @@ type Counters struct {
 	Rejoinings          uint64 // after it had lost its memory
 	Recaps              uint64 // in which it sent a peer again all that mattered
 
+	Storing time.Duration // for which a frame was being written, so that nothing else could be said
+
 	Bundled  uint64 // items that this seat sent in bundles
 	Backups  uint64 // of those, clients' writes that a peer's bundle had failed to get through
 	Repairs  uint64 // of those, updates that it had marked and that had not settled

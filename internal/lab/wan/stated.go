@@ -13,6 +13,11 @@ import (
 
 // state begins a connection with its host's address.
 func state(conn net.Conn, from Host) error {
+	// One machine stands for thousands of clients here. If each of their connections kept its port for a minute after closing, the
+	// kernel would spend most of that machine's time looking for a free one.
+	if tcp, ok := conn.(*net.TCPConn); ok && from.Kind != Server {
+		tcp.SetLinger(0)
+	}
 	_, err := conn.Write(from.Addr(PacketNetwork).AsSlice())
 	return err
 }
