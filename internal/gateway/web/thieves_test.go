@@ -70,6 +70,7 @@ func openDen(t *testing.T) *den {
 		d.openCrookedMirror(number)
 	}
 	d.genuine = must(d.client.Save(t.Context(), d.theirClaim("decoy.ark"))).Certified
+	d.answered.Store("decoy.ark", true) // some thieves give this certificate in reply to any claim, and for that name it is true
 	return d
 }
 
