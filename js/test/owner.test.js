@@ -108,6 +108,7 @@ test('one refusal brings in the next seat at once, a second ends the try, and th
 });
 
 test('a slow seat is still heard after quick liars have ended every try', async (t) => {
+  t.mock.method(Math, 'random', () => 0); // the shortest rests, with which the last try ends after 16 s
   const { claim } = simulate(t, ({ path }, calls) => (path === 'names' ? proof(mine) : calls.length === 1 ? after(19_000, proof(mine)) : refusal(503)));
   assert.equal((await claim()).record.digest, mine.digest);
 });
