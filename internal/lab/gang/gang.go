@@ -18,6 +18,7 @@ type Config struct {
 	Mob            []transport.DialFunc
 	RoundTrip      func(from, to int) time.Duration
 	Victims        []string
+	OnClaim        func(*record.Record)
 	Friend         func(name string) *record.Record
 }
 

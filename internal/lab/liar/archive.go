@@ -60,8 +60,27 @@ func (a *archive) old(l *Liar, m wire.Message) wire.Message {
 	return nil
 }
 
+// gossip has one message of each kind that an operator can be told again.
+var gossip = []wire.Message{
+	&wire.Batch{}, &wire.Reports{}, &wire.Proposal{}, &wire.NewView{}, &wire.Leave{}, &wire.Bundle{}, &wire.Shares{}, &wire.Pulse{},
+	&wire.Checkpoint{}, &wire.Submit{},
+}
+
+// replayGossip sends a peer something that was once said, by the liar or to it. A bundle is passed off as the liar's newest, so that
+// writes which were settled long ago go through the log again.
+func (c *Conn) replayGossip() {
+	l := c.liar
+	switch old := l.archive.old(l, gossip[l.intN(len(gossip))]).(type) {
+	case nil:
+	case *wire.Bundle:
+		c.emit(&wire.Bundle{Epoch: l.Epoch(), Seat: l.cfg.Seat, Number: old.Number, Envelopes: old.Envelopes, Updates: old.Updates}, replay)
+	default:
+		c.emit(old, replay)
+	}
+}
+
 // replayInstead replies to half of all requests with the reply to an earlier one.
-func (c *conn) replayInstead(m wire.Message) bool {
+func (c *Conn) replayInstead(m wire.Message) bool {
 	l := c.liar
 	if !l.will(replay) || l.intN(2) == 0 {
 		return false

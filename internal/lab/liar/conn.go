@@ -8,16 +8,44 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 const (
 	// mood is how long a withholder keeps to one kind of silence. Changing makes it hard to rule in or out.
 	mood = 3 * time.Second
-	// maxDelayed bounds what a slow liar holds back on one connection. It drops the rest.
+	// maxDelayed bounds what a liar holds back on one connection. It drops the rest.
 	maxDelayed = 1 << 12
 )
 
-type conn struct {
+// A Trick is a way to lie that this package does not know. Its functions are called concurrently, and only while the liar is
+// lying. Any of them may be nil.
+type Trick struct {
+	// In returns what the honest code inside hears of a message, and Out what is sent in place of one of its own. Either may
+	// return nil for nothing. Out must not change its argument, which other connections share.
+	In, Out func(c *Conn, m wire.Message) wire.Message
+	// Mute reports whether to keep one of the seat's entries from the honest.
+	Mute func(cert.Entry) bool
+	// Retell changes the receipts of the seat's next report. All peers are told the same. It is not called while the seat leads,
+	// since the true report is then in its blocks.
+	Retell func(receipts []wire.Receipt) []wire.Receipt
+}
+
+// Learn adds a trick. It must be called before Wrap.
+func (l *Liar) Learn(t Trick) {
+	l.tricks = append(l.tricks, t)
+	l.voice.disguised = l.voice.disguised || t.Mute != nil || t.Retell != nil
+}
+
+func (l *Liar) activeTricks() []Trick {
+	if !l.Lying() {
+		return nil
+	}
+	return l.tricks
+}
+
+// A Conn is a connection as the honest code inside sees it. What is sent on the embedded connection bypasses the liar.
+type Conn struct {
 	transport.Conn
 	liar   *Liar
 	number uint64
@@ -35,55 +63,83 @@ type delayed struct {
 
 // Wrap puts the liar in the middle of a connection. Every connection of the process must be wrapped.
 func (l *Liar) Wrap(inner transport.Conn) transport.Conn {
-	return &conn{Conn: inner, liar: l, number: l.conns.Add(1)}
+	return &Conn{Conn: inner, liar: l, number: l.conns.Add(1)}
 }
 
-// seat returns the operator at the other end, if it is one.
-func (c *conn) seat() (int, bool) { return c.liar.verifier.Roster().Seat(c.Remote().Key) }
+// Seat returns the operator at the other end, if it is one.
+func (c *Conn) Seat() (int, bool) { return c.liar.verifier.Roster().Seat(c.Remote().Key) }
+
+// Among reports whether the other end is the operator in one of these seats.
+func (c *Conn) Among(seats roster.Set) bool {
+	seat, seated := c.Seat()
+	return seated && seats.Has(seat)
+}
+
+// Fellow reports whether the other end is one of the gang.
+func (c *Conn) Fellow() bool { return c.Among(c.liar.gang) }
 
 // audience says which of the liar's two stories the other end is told.
-func (c *conn) audience() int {
-	seat, ok := c.seat()
-	switch {
-	case !ok:
+func (c *Conn) audience() int {
+	if _, seated := c.Seat(); !seated {
 		return int(c.number % 2)
-	case c.liar.audiences()[1].Has(seat):
+	}
+	if c.Among(c.liar.audiences()[1]) {
 		return 1
 	}
 	return 0
 }
 
-func (c *conn) Send(m wire.Message) {
+// Send sends whatever the liar makes of a true message.
+func (c *Conn) Send(m wire.Message) {
 	l := c.liar
-	seat, peer := c.seat()
-	switch m := m.(type) {
+	switch m.(type) {
 	case *wire.WantBlocks, *wire.WantBundle, *wire.WantSnapshot, *wire.Question, *wire.Watch, *wire.Follow, *wire.GetPages, *wire.GetStatus, *wire.GetRosters:
-		c.Conn.Send(m) // the honest code needs the replies, to keep up
-		return
-	case *wire.Rosters:
-		l.verifier.Follow(m.Changes...)
-	case *wire.Batch:
-		l.header.Store(m.Header)
-	}
-	if l.started.Load() == nil || peer && l.gang.Has(seat) {
-		c.Conn.Send(m)
+		c.Conn.Send(m) // The honest code needs the replies, to keep up.
 		return
 	}
-	c.lie(m)
-	if _, betrays := m.(*wire.Pulse); !betrays { // it holds the headers that the gang shows only to itself
+	c.noteSent(m)
+	m = c.disguise(m)
+	for _, t := range l.activeTricks() {
+		if m != nil && t.Out != nil {
+			m = t.Out(c, m)
+		}
+	}
+	switch {
+	case m == nil:
+	case !l.Lying() || c.Fellow():
+		c.inOrder(m, truth)
+	default:
+		c.lie(m)
 		l.archive.keep(l, m)
 	}
 }
 
-// lie sends whatever the liar makes of a true message.
-func (c *conn) lie(m wire.Message) {
-	replayed := c.replayInstead(m)
-	if replayed {
+// noteSent learns what it can from the honest code inside.
+func (c *Conn) noteSent(m wire.Message) {
+	l := c.liar
+	switch m := m.(type) {
+	case *wire.Rosters:
+		l.verifier.Follow(m.Changes...)
+	case *wire.Batch:
+		l.header.Store(m.Header)
+		l.lead.noteVotes(m.Batch)
+	case *wire.Proposal:
+		l.lead.leader.Store(int64(l.cfg.Seat))
+		l.lead.noteProposal(m.Block, 0)
+	case *wire.NewView:
+		l.lead.noteView(m.Complaints)
+	case *wire.Pulse, *wire.Bundle:
+		if seat, seated := c.Seat(); seated {
+			l.links[seat][wire.ChannelOf(m)].Store(c)
+		}
+	}
+}
+
+func (c *Conn) lie(m wire.Message) {
+	if c.replayInstead(m) {
 		return
 	}
 	switch m := m.(type) {
-	case *wire.Evidence:
-		c.emit(c.liar.withoutGang(m), truth)
 	case *wire.Outcome:
 		c.outcome(m)
 	case *wire.Statement:
@@ -97,31 +153,48 @@ func (c *conn) lie(m wire.Message) {
 	case *wire.Checkpoint:
 		checkpoint, lies := c.liar.checkpoint(m.Certified)
 		c.emit(&wire.Checkpoint{Certified: checkpoint}, lies)
-	default:
+	case *wire.Pulse:
 		c.emit(m, truth)
+		c.replayGossip()
+	default:
+		c.emit(c.toOperator(m))
 	}
 }
 
-// emit is the way out for every message, so that a lie counts only if it leaves.
-func (c *conn) emit(m wire.Message, lies behaviour) {
+// emit is the way out for every careless lie, so that it counts only if it leaves.
+func (c *Conn) emit(m wire.Message, lies behaviour) {
 	_, isPulse := m.(*wire.Pulse)
 	switch l := c.liar; {
 	case l.will(withhold) && c.silent(m):
 		l.count(withhold)
 	case l.will(late):
-		c.delay(delayed{time.Now().Add(patience(m)), m, lies | late})
-	case l.will(slow) && isPulse:
-		c.delay(delayed{time.Now(), m, lies | slow})
-	case l.will(slow):
-		c.delay(delayed{time.Now().Add(patience(m)), m, lies | slow})
+		c.delay(l.patience(m), m, lies|late)
+	case l.will(slow) && !isPulse:
+		c.delay(l.patience(m), m, lies|slow)
 	default:
-		c.Conn.Send(m)
-		l.count(lies)
+		c.inOrder(m, lies)
 	}
 }
 
+// Tell sends an invented message to some of the operators, as far as the seat's links to them are up.
+func (l *Liar) Tell(seats roster.Set, m wire.Message) {
+	for seat := range seats.Seats() {
+		if link := l.link(seat, wire.ChannelOf(m)); link != nil {
+			link.Conn.Send(m)
+		}
+	}
+}
+
+// link returns a connection to a peer, or nil. One of another channel will do, since the peer does not mind.
+func (l *Liar) link(seat int, channel wire.Channel) *Conn {
+	if link := l.links[seat][channel].Load(); link != nil {
+		return link
+	}
+	return l.links[seat][wire.Votes].Load()
+}
+
 // silent goes round three moods: silence to all, silence to one audience, and nothing but signs of life.
-func (c *conn) silent(m wire.Message) bool {
+func (c *Conn) silent(m wire.Message) bool {
 	switch time.Since(*c.liar.started.Load()) / mood % 3 {
 	case 0:
 		return true
@@ -136,12 +209,12 @@ func (c *conn) silent(m wire.Message) bool {
 }
 
 // patience is a little less than the time for which the other end waits.
-func patience(m wire.Message) time.Duration {
-	switch m.(type) {
+func (l *Liar) patience(m wire.Message) time.Duration {
+	switch m := m.(type) {
 	case *wire.Proposal:
-		return 550 * time.Millisecond
-	case *wire.Bundle:
-		return 130 * time.Millisecond
+		return l.Leeway(m.Block)
+	case *wire.Bundle, *wire.Copy, *wire.Blocks:
+		return 240 * time.Millisecond
 	case *wire.Answer, *wire.History, *wire.Outcome:
 		return 450 * time.Millisecond
 	case *wire.Pages:
@@ -150,19 +223,28 @@ func patience(m wire.Message) time.Duration {
 	return 180 * time.Millisecond
 }
 
-func (c *conn) delay(d delayed) {
+// Later sends a message after some time. Whatever is sent on the connection meanwhile waits behind it.
+func (c *Conn) Later(wait time.Duration, m wire.Message) { c.delay(wait, m, truth) }
+
+// inOrder sends a message as soon as nothing is held back before it.
+func (c *Conn) inOrder(m wire.Message, lies behaviour) { c.delay(0, m, lies) }
+
+func (c *Conn) delay(wait time.Duration, m wire.Message, lies behaviour) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.delayed) < maxDelayed {
-		c.delayed = append(c.delayed, d)
-		if len(c.delayed) == 1 {
-			time.AfterFunc(time.Until(d.due), c.release)
+	switch {
+	case wait == 0 && len(c.delayed) == 0:
+		c.Conn.Send(m)
+		c.liar.count(lies)
+	case len(c.delayed) < maxDelayed:
+		if c.delayed = append(c.delayed, delayed{time.Now().Add(wait), m, lies}); len(c.delayed) == 1 {
+			time.AfterFunc(wait, c.release)
 		}
 	}
 }
 
 // release sends what is due, in order.
-func (c *conn) release() {
+func (c *Conn) release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for ; len(c.delayed) > 0; c.delayed = c.delayed[1:] {
@@ -177,48 +259,64 @@ func (c *conn) release() {
 	}
 }
 
-func (c *conn) Recv() (wire.Message, error) {
-	m, err := c.Conn.Recv()
-	if err != nil {
-		return nil, err
+// Recv returns the next message that the liar lets the honest code hear.
+func (c *Conn) Recv() (wire.Message, error) {
+	for {
+		m, err := c.Conn.Recv()
+		if err != nil {
+			if seat, seated := c.Seat(); seated {
+				c.liar.links[seat][wire.Bundles].CompareAndSwap(c, nil)
+			}
+			return nil, err
+		}
+		for _, t := range c.liar.activeTricks() {
+			if m != nil && t.In != nil {
+				m = t.In(c, m)
+			}
+		}
+		if m != nil {
+			return c.hear(m), nil
+		}
 	}
+}
+
+func (c *Conn) hear(m wire.Message) wire.Message {
 	l := c.liar
 	switch m := m.(type) {
 	case *wire.Rosters:
 		l.verifier.Follow(m.Changes...)
 	case *wire.Pulse:
-		m.Headers = l.withoutGangHeaders(m.Headers)
+		return l.withoutGangHeaders(m)
 	case *wire.Evidence:
-		return l.withoutGang(m), nil
+		return l.withoutGangCases(m)
 	case *wire.Batch:
-		if seat, ok := c.seat(); ok && seat == m.Header.Seat && !l.gang.Has(seat) {
-			l.heard[seat].Store(m.Header)
-			l.archive.keep(l, m)
+		if c.Among(l.Honest()) {
+			l.heard[m.Header.Seat].Store(m.Header)
+			c.parrot(m.Batch)
 		}
+	case *wire.Proposal:
+		if seat, seated := c.Seat(); seated {
+			l.lead.leader.Store(int64(seat))
+		}
+	case *wire.Reports:
+		return l.lead.withPostponed(m)
+	case *wire.Submit:
+		return l.censor(m)
 	case *wire.Question:
 		if l.will(censor) {
 			c.swapQuestion(m.ID, m)
 		}
 	}
-	return m, nil
+	l.archive.keep(l, m)
+	return m
 }
 
-func (c *conn) swapQuestion(id uint64, q *wire.Question) *wire.Question {
+func (c *Conn) swapQuestion(id uint64, q *wire.Question) *wire.Question {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	held := &c.questions[id%uint64(len(c.questions))]
 	q, *held = *held, q
 	return q
-}
-
-// withoutGangHeaders drops the headers that could convict a liar, or tell it that it has forgotten something it signed.
-// Those that only announce an incarnation are never forged.
-func (l *Liar) withoutGangHeaders(headers []*cert.Header) []*cert.Header {
-	return without(headers, func(h *cert.Header) bool { return l.gang.Has(h.Seat) && h.Number > 0 })
-}
-
-func (l *Liar) withoutGang(m *wire.Evidence) *wire.Evidence {
-	return &wire.Evidence{ID: m.ID, Cases: without(m.Cases, func(e *cert.Evidence) bool { return l.gang.Has(e.Seat()) })}
 }
 
 // without is slices.DeleteFunc for a list that others share.

@@ -1,33 +1,18 @@
 package liar
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/record"
 )
 
-// mint signs entries for any seat, under a header that can stand beside like. Its number is far from any that the seat
-// really uses, so it is no evidence. For an honest seat the key is of course the wrong one.
-func (l *Liar) mint(seat int, like *cert.Header, entries ...cert.Entry) *cert.Batch {
-	key, ok := l.cfg.Gang[seat]
-	if !ok {
-		key = l.owner
-	}
-	sum := record.Sum(codec.Append(nil, &entries[0]))
-	header := cert.Header{Shard: like.Shard, Roster: like.Roster, Seat: seat, Epoch: like.Epoch}
-	header.Number = 1<<48 + binary.BigEndian.Uint64(sum[:])>>16
-	return cert.NewBatch(l.verifier.ID(), key, header, entries)
-}
-
-// rival returns the record that gives a name to the liars. It is valid as a claim, and a forgery as any later version.
-func (l *Liar) rival(name string, version uint64, prev record.Digest) *record.Record {
+// Rival returns the record that gives a name to the liars. It is valid as a claim, and a forgery as an update.
+func (l *Liar) Rival(name string, version uint64, prev record.Digest) *record.Record {
 	content := record.Content{Name: name, Version: version, Prev: prev, Owner: record.Sole(l.owner.Public()), Data: []byte("; ours now")}
-	r, err := content.Sign(l.verifier.ID(), nil, l.owner)
+	r, err := content.With([]record.Share{{Signature: l.owner.Sign(content.Message(l.verifier.ID()))}})
 	if err != nil {
-		panic(err) // the name comes from a record that parsed
+		panic(err) // The name is the liars' own, or comes from a record that parsed.
 	}
 	return r
 }

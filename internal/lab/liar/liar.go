@@ -3,7 +3,18 @@
 // invents more, and hides from it whatever would show it the forgeries.
 //
 // The liars need no channel of their own to collude. Each holds the keys of the whole gang, and all divide the honest
-// operators into the same two audiences and sign the same rival claims. Among themselves they tell the truth.
+// operators into the same two audiences. Among themselves they tell the truth.
+//
+// The behaviours of this package are careless: they try every kind of falsehood, and do not mind being convicted. Package gang
+// builds the determined ones from a Trick each.
+//
+//	conn.go      the place between the honest code and the network, silence and delay
+//	voice.go     signing what the honest code has not said, in ways that leave no evidence
+//	lead.go      who leads the log, and how slowly a liar can
+//	operator.go  lies to other operators
+//	mirror.go    lies to readers, owners and those who catch up
+//	forge.go     false records, certificates and checkpoints
+//	archive.go   the past, to be told again
 package liar
 
 import (
@@ -19,6 +30,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -52,8 +64,6 @@ type Config struct {
 	Gang       map[int]record.PrivateKey // the keys of all the liars, by seat
 	Behaviours []string
 	Seed       int64
-	// OnClaim is called with each validly signed record, before the liar submits it. It may be nil.
-	OnClaim func(*record.Record)
 }
 
 // OwnerKey returns the key that owns the names which the liars win in a registry.
@@ -65,23 +75,28 @@ func OwnerKey(genesis *roster.Genesis) record.PrivateKey {
 type Liar struct {
 	cfg      Config
 	does     behaviour
-	verifier *cert.Verifier // only to follow the roster
+	verifier *cert.Verifier // follows the roster
 	gang     roster.Set
 	owner    record.PrivateKey
 
 	started atomic.Pointer[time.Time]
 	stopped atomic.Bool
 	lies    [9]atomic.Uint64
+	tricks  []Trick
 	conns   atomic.Uint64
-	header  atomic.Pointer[cert.Header] // its newest
+	links   [roster.MaxSeats][wire.Channels]atomic.Pointer[Conn] // on which the operator inside speaks to its peers
+	header  atomic.Pointer[cert.Header]                          // its newest
 	heard   [roster.MaxSeats]atomic.Pointer[cert.Header]
 
-	// Budgets keep a liar's work near an honest operator's, whatever the load.
-	thefts, forgeries *rate.Limiter
+	// This budget keeps a liar's work near an honest operator's, whatever the load.
+	forgeries *rate.Limiter
 
 	mu     sync.Mutex
 	random *rand.Rand
 
+	voice   voice
+	lead    lead
+	twins   twins
 	archive archive
 }
 
@@ -91,7 +106,6 @@ func New(cfg Config) (*Liar, error) {
 		cfg:       cfg,
 		verifier:  cert.NewVerifier(cfg.Genesis),
 		owner:     OwnerKey(cfg.Genesis),
-		thefts:    rate.NewLimiter(20, 20),
 		forgeries: rate.NewLimiter(200, 50),
 		random:    rand.New(rand.NewPCG(uint64(cfg.Seed), uint64(cfg.Seat))),
 	}
@@ -113,6 +127,7 @@ func New(cfg Config) (*Liar, error) {
 		}
 		l.gang = l.gang.With(seat)
 	}
+	l.lead.leader.Store(-1)
 	return l, nil
 }
 
@@ -144,10 +159,14 @@ func (l *Liar) count(lies behaviour) {
 	}
 }
 
-// will reports whether the liar is between Start and Stop, and has any of these behaviours.
-func (l *Liar) will(b behaviour) bool {
-	return l.does&b != 0 && l.started.Load() != nil && !l.stopped.Load()
-}
+// Lying reports whether the liar is between Start and Stop.
+func (l *Liar) Lying() bool { return l.started.Load() != nil && !l.stopped.Load() }
+
+// will reports whether the liar is lying, and has any of these behaviours.
+func (l *Liar) will(b behaviour) bool { return l.does&b != 0 && l.Lying() }
+
+// Verifier knows the rosters that have passed the liar.
+func (l *Liar) Verifier() *cert.Verifier { return l.verifier }
 
 func (l *Liar) intN(n int) int {
 	l.mu.Lock()

@@ -12,7 +12,7 @@ import (
 // unreachable is a version that an invented exception makes a mirror wait for.
 const unreachable = 1 << 40
 
-func (c *conn) statement(m *wire.Statement) {
+func (c *Conn) statement(m *wire.Statement) {
 	l, s := c.liar, *m
 	lies := l.choose(forge | stale | erase | censor)
 	switch lies {
@@ -52,7 +52,7 @@ func censorship(q *cert.Question, s *cert.Statement) (exceptions []cert.Exceptio
 }
 
 // answer lies about one name of those asked, in an Answer of its own, and then answers the rest well.
-func (c *conn) answer(m *wire.Answer) {
+func (c *Conn) answer(m *wire.Answer) {
 	l, rest := c.liar, *m
 	lies := truth
 	if l.will(censor) {
@@ -101,10 +101,10 @@ func (l *Liar) falseAnswer(m *wire.Answer, item cert.Item, how behaviour) *wire.
 	case how == erase:
 		item.Record, item.Certificate, item.Path.End = nil, nil, nil
 	case trick == 0:
-		item.Record = l.rival(r.Name, r.Version+1, r.Digest())
+		item.Record = l.Rival(r.Name, r.Version+1, r.Digest())
 		item.Certificate = l.counterfeit(item.Record).Certificate
 	default:
-		ours := l.rival(r.Name, r.Version+1, r.Digest())
+		ours := l.Rival(r.Name, r.Version+1, r.Digest())
 		leaf := &cert.Leaf{Slot: ours.Slot(), Digest: ours.Digest()}
 		a.Checkpoint = l.falseCheckpoint(m.Checkpoint, leaf.Hash())
 		item = cert.Item{Position: item.Position, Path: cert.Path{End: leaf}, Record: ours}
@@ -127,7 +127,7 @@ func (l *Liar) vouch(statements []*cert.Statement) (all []*cert.Statement) {
 	return append(all, without(statements, func(s *cert.Statement) bool { return l.gang.Has(s.Seat) })...)
 }
 
-func (c *conn) outcome(m *wire.Outcome) {
+func (c *Conn) outcome(m *wire.Outcome) {
 	l, r := c.liar, m.Certified.Record
 	if l.will(censor) && censored(m.Slot.Name) {
 		l.count(censor)
@@ -137,7 +137,7 @@ func (c *conn) outcome(m *wire.Outcome) {
 	case forge:
 		allowed := r.Name != record.RosterName && l.forgeries.Allow()
 		if allowed {
-			c.emit(&wire.Outcome{Slot: m.Slot, Certified: l.counterfeit(l.rival(r.Name, r.Version, r.Prev))}, forge)
+			c.emit(&wire.Outcome{Slot: m.Slot, Certified: l.counterfeit(l.Rival(r.Name, r.Version, r.Prev))}, forge)
 			return
 		}
 	case stale:
@@ -157,7 +157,7 @@ func (c *conn) outcome(m *wire.Outcome) {
 	c.emit(m, truth)
 }
 
-func (c *conn) history(m *wire.History) {
+func (c *Conn) history(m *wire.History) {
 	if len(m.Records) == 0 {
 		c.emit(m, truth)
 		return
@@ -169,7 +169,7 @@ func (c *conn) history(m *wire.History) {
 		l.count(censor)
 		return
 	case lies == forge:
-		h.Records = append([]*record.Record{l.rival(newest.Name, newest.Version, newest.Prev)}, m.Records[1:]...)
+		h.Records = append([]*record.Record{l.Rival(newest.Name, newest.Version, newest.Prev)}, m.Records[1:]...)
 	case lies == stale:
 		h.Records = m.Records[1:]
 	case lies == erase:
@@ -181,7 +181,7 @@ func (c *conn) history(m *wire.History) {
 // soleClaim is how a first version with one owner's key reads, from the end of its name up to that key.
 var soleClaim = []byte(record.Suffix + "\x01\x01\x01\x01") // version, threshold, number of keys, algorithm
 
-func (c *conn) pages(m *wire.Pages) {
+func (c *Conn) pages(m *wire.Pages) {
 	if len(m.Pages) == 0 {
 		c.emit(m, truth)
 		return

@@ -1,0 +1,195 @@
+package liar
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
+)
+
+// twins holds the false counterparts of true messages, so that each is made once, however many connections carry it.
+type twins struct {
+	sync.Mutex
+	batches  memo[*cert.Batch, *cert.Batch]
+	reports  [2]memo[*wire.Report, *wire.Report] // by audience
+	blocks   memo[record.Digest, *wire.Block]
+	parroted [2]memo[vote, bool]
+}
+
+type vote struct {
+	epoch uint64
+	cert.Entry
+}
+
+// toOperator returns what an honest peer is sent in place of a message, and the lies in that.
+func (c *Conn) toOperator(m wire.Message) (wire.Message, behaviour) {
+	l := c.liar
+	if l.will(equivocate) {
+		if twin := l.twin(m, c.audience()); twin != nil {
+			return twin, equivocate
+		}
+	}
+	switch m := m.(type) {
+	case *wire.Bundle:
+		if l.will(forge) && len(m.Updates) > 0 && len(m.Updates) < wire.MaxBundle && m.Updates[0].Name != record.RosterName {
+			r := m.Updates[0]
+			return refill(m, nil, append([]*record.Record{l.Rival(r.Name, r.Version, r.Prev)}, m.Updates...)), forge
+		}
+	case *wire.Shares:
+		if l.will(forge) {
+			return spoilShares(m), forge
+		}
+	case *wire.Copy:
+		if lies := l.choose(forge | erase); lies == erase {
+			return &wire.Copy{Key: m.Key}, erase
+		} else if lies == forge && m.Bundle != nil {
+			return &wire.Copy{Key: m.Key, Bundle: twinBundle(m.Bundle)}, forge
+		}
+	case *wire.Blocks:
+		if lies := l.choose(forge | erase); lies == erase {
+			return &wire.Blocks{Decision: m.Decision}, erase
+		} else if lies == forge && len(m.Blocks) > 0 {
+			return &wire.Blocks{Decision: m.Decision, Blocks: []*wire.Block{l.twinBlock(m.Blocks[0], record.Digest{})}}, forge
+		}
+	case *wire.Snapshot:
+		if checkpoint, lies := l.checkpoint(m.Checkpoint); lies != truth {
+			return &wire.Snapshot{Checkpoint: checkpoint, Fold: m.Fold}, lies
+		} else if l.will(erase) {
+			return &wire.Snapshot{Checkpoint: m.Checkpoint}, erase
+		}
+	}
+	return m, truth
+}
+
+// twin returns what an equivocator tells an audience in place of a message, or nil if that is the truth. The first audience gets
+// false reports only. The second gets other votes, blocks, bundles and shares as well.
+func (l *Liar) twin(m wire.Message, audience int) wire.Message {
+	t := &l.twins
+	t.Lock()
+	defer t.Unlock()
+	if m, ok := m.(*wire.Reports); ok && slices.ContainsFunc(m.Reports, func(r *wire.Report) bool { return r.Seat() == l.cfg.Seat }) {
+		return l.withOwnReports(m, func(r *wire.Report) *wire.Report {
+			return t.reports[audience].get(r, func() *wire.Report { return l.twinReport(r, audience) })
+		})
+	}
+	if audience == 0 {
+		return nil
+	}
+	switch m := m.(type) {
+	case *wire.Batch:
+		return &wire.Batch{Batch: t.batches.get(m.Batch, func() *cert.Batch { return l.twinBatch(m.Batch) })}
+	case *wire.Proposal:
+		parent := m.Block.Parent
+		if twin, ok := t.blocks.find(parent); ok {
+			parent = twin.Digest()
+		}
+		return &wire.Proposal{Opening: m.Opening, Block: t.blocks.get(m.Block.Digest(), func() *wire.Block { return l.twinBlock(m.Block, parent) })}
+	case *wire.Bundle:
+		return twinBundle(m)
+	case *wire.Shares:
+		return spoilShares(m)
+	}
+	return nil
+}
+
+// twinReport marks every update first, even two rivals, so that each audience will endorse the one that it saw. It tells the
+// first audience that every item is good, and the second that none is.
+func (l *Liar) twinReport(r *wire.Report, audience int) *wire.Report {
+	receipts := make([]wire.Receipt, len(r.Receipts))
+	for i, given := range r.Receipts {
+		receipts[i] = wire.Receipt{Bundle: given.Bundle, First: wire.All(given.Bundle.Count)}
+		if audience == 0 {
+			receipts[i].Good = receipts[i].First
+		}
+	}
+	return l.withReceipts(r, receipts)
+}
+
+// twinBatch has the same number as a true one, and each of its entries is about nothing. A gang that is large enough to make a
+// second quorum also turns them into entries that nobody counts, since only its first vote on a subject counts: see parrot.
+func (l *Liar) twinBatch(b *cert.Batch) *cert.Batch {
+	entries := slices.Clone(b.Entries)
+	for i := range entries {
+		if entries[i].Digest[0] ^= 1; l.gang.Len() > l.verifier.Size().Liars() {
+			entries[i].Kind, entries[i].Name = cert.KindReport, record.NameHash{}
+		}
+	}
+	return cert.NewBatch(l.verifier.ID(), l.cfg.Key, *b.Header, entries)
+}
+
+// twinBlock has the seat's own reports signed afresh. So it is as valid as the true block and makes the same claims due, but it
+// has another digest, and the digest decides who wins a race.
+func (l *Liar) twinBlock(b *wire.Block, parent record.Digest) *wire.Block {
+	again := l.withOwnReports(&wire.Reports{Reports: b.Reports}, func(r *wire.Report) *wire.Report { return l.withReceipts(r, r.Receipts) })
+	return &wire.Block{Epoch: b.Epoch, View: b.View, Height: b.Height, Parent: parent, Next: b.Next, Reports: again.Reports}
+}
+
+// twinBundle has the first item twice, in place of the last if the bundle is full.
+func twinBundle(b *wire.Bundle) *wire.Bundle {
+	return refill(b, repeatFirst(b.Envelopes), repeatFirst(b.Updates))
+}
+
+func repeatFirst[T any](items []T) []T {
+	return slices.Concat(items[:min(len(items), 1)], items[:min(len(items), wire.MaxBundle-1)])
+}
+
+func refill(b *wire.Bundle, envelopes []seal.Envelope, updates []*record.Record) *wire.Bundle {
+	return &wire.Bundle{Epoch: b.Epoch, Seat: b.Seat, Number: b.Number, Envelopes: envelopes, Updates: updates}
+}
+
+// spoilShares leaves every second share true, so that no check of a sample would do.
+func spoilShares(m *wire.Shares) *wire.Shares {
+	column := slices.Clone(m.Column)
+	for i := 0; i < len(column); i += 2 * seal.ShareSize {
+		column[i] ^= 1
+	}
+	return &wire.Shares{Epoch: m.Epoch, Height: m.Height, Column: column}
+}
+
+// parrot votes, before one audience, for whatever one of its members has voted for. With one liar too many, each audience then
+// has a quorum of its own.
+func (c *Conn) parrot(b *cert.Batch) {
+	l := c.liar
+	if !l.will(equivocate) {
+		return
+	}
+	audience := c.audience()
+	var entries []cert.Entry
+	l.twins.Lock()
+	for _, e := range b.Entries {
+		if e.Kind != cert.KindReport && e.Kind != cert.KindLeave {
+			l.twins.parroted[audience].get(vote{b.Header.Epoch, e}, func() bool { entries = append(entries, e); return true })
+		}
+	}
+	l.twins.Unlock()
+	if len(entries) == 0 {
+		return
+	}
+	m := l.Say(b.Header, entries...)
+	for seat := range l.audiences()[audience].Seats() {
+		if link := l.link(seat, wire.Votes); link != nil {
+			link.emit(m, equivocate)
+		}
+	}
+}
+
+// censor keeps from the desk the updates of the censored names. It cannot read a claim, so it drops as large a share of those.
+func (l *Liar) censor(m *wire.Submit) *wire.Submit {
+	if l.archive.keep(l, m); !l.will(censor) {
+		return m
+	}
+	rest := &wire.Submit{
+		Envelopes: without(m.Envelopes, func(e []byte) bool { return censored(record.NameHash(seal.Envelope(e).Digest())) }),
+		Updates: without(m.Updates, func(raw []byte) bool {
+			r, err := record.Parse(raw)
+			return err == nil && censored(r.Slot().Name)
+		}),
+	}
+	if len(rest.Envelopes)+len(rest.Updates) < len(m.Envelopes)+len(m.Updates) {
+		l.count(censor)
+	}
+	return rest
+}
