@@ -1,5 +1,5 @@
 # Prometheus rules for operators (scraped as the job ark-operator) and mirrors (ark-mirror).
-# Checkpoints are made only when there are writes, so one that stands still is no cause for alarm.
+# A shard makes a checkpoint about every second, even when it is idle, so one that stands still shows that the log has stopped.
 groups:
   - name: ark-operator
     rules:
@@ -20,28 +20,36 @@ groups:
           action: It is waiting for the other operators. Run "ark status", and check the network both ways.
 
       - alert: ArkWritesStalled
-        expr: ark_operator_open_slots > 0 and sum without (round) (increase(ark_operator_decided_total[2m])) == 0
+        expr: ark_operator_waiting_writes > 0 and increase(ark_operator_due_total[2m]) == 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has writes waiting, and decides none."
+          summary: "{{ $labels.instance }} has writes waiting, and none gets its place in the log."
           action: Fewer than 9 operators can reach each other, or this one is cut off. Run "ark status".
 
       - alert: ArkCheckpointsStalled
-        expr: changes(ark_operator_checkpoint[5m]) == 0 and sum without (round) (increase(ark_operator_decided_total[3m] offset 1m)) > 0
+        expr: changes(ark_operator_checkpoint[2m]) == 0 and ignoring (state) ark_operator_state{state="live"} == 1
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} decides writes, but stores no checkpoint."
-          action: Compare its checkpoint with the others' in "ark status", and read its log.
+          summary: "{{ $labels.instance }} is live, but stores no checkpoint."
+          action: Run "ark status". If all stand still, fewer than 9 can reach each other. If only this one does, read its log.
 
-      - alert: ArkOldRosterOpen
-        expr: ark_operator_oldest_open_roster < ark_operator_roster_version
+      - alert: ArkEpochNotEnding
+        expr: ark_operator_epoch_closing == 1 or ark_operator_epoch_roster_version < ark_operator_roster_version
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has not closed an old roster, so a retired key may still count there."
-          action: Fewer than 9 operators have settled the writes from before the change. Run "ark status".
+          summary: "The epoch of {{ $labels.instance }} should have ended. Until it does, a retired key still counts there, and nobody can rejoin."
+          action: It takes 9 operators of the old roster to end it. Run "ark status", and ask an outgoing operator to keep running.
+
+      # Four liars in a row can each lead badly, but only once in a round of all the seats.
+      - alert: ArkLeadersChanging
+        expr: increase(ark_operator_views_total[15m]) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has seen {{ $value | humanize }} leaders replaced in a quarter of an hour."
+          action: The network is slow, or the registry is overloaded. Run "ark status --links", and see "The leader" in docs/operating.md.
 
       - alert: ArkOperatorLied
         expr: ark_operator_convicted > 0
@@ -67,7 +75,7 @@ groups:
           action: Its log says why. "ark status --links" shows whether the others can.
 
       - alert: ArkOperatorLostMemory
-        expr: ark_operator_recoveries_total > 0 and time() - process_start_time_seconds < 3600
+        expr: ark_operator_memory_lost == 1 or (ark_operator_rejoinings_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} started on an empty or old disk."
@@ -81,28 +89,26 @@ groups:
           action: Once its successor is live, stop it and destroy its keys.
 
       - alert: ArkOperatorRefusing
-        expr: rate(ark_operator_refused_total[5m]) > 1 + 0.1 * sum without (round) (rate(ark_operator_decided_total[5m]))
+        expr: rate(ark_operator_refused_total[5m]) > 1 + 0.1 * rate(ark_operator_bundled_total[5m])
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} refuses many writes."
-          action: It is overloaded or being flooded. Check its CPU and disk, and [limits] in its configuration.
+          action: It is overloaded or being flooded. Check its CPU and disk, the roster's rates, and [limits] in its configuration.
 
-      - alert: ArkSeatCongested
-        expr: avg_over_time(ark_operator_congested[5m]) > 0.5
-        for: 5m
+      - alert: ArkOperatorFallingBehind
+        expr: increase(ark_operator_resumptions_total[15m]) > 3
         labels: {severity: ticket}
         annotations:
-          summary: "The peers are late with the bundles of {{ $labels.instance }}, so it refuses claims."
-          action: If no other seat is congested, check this one's link. See "Why a write waits" in docs/operating.md.
+          summary: "{{ $labels.instance }} keeps falling behind the log, and has to fetch checkpoints to go on from."
+          action: It is too slow for the load, and counts as one of the 4 faults. Check its CPU, disk and link.
 
-      # A lane is barred for only a minute, so the alert is kept up for long enough to be seen.
-      - alert: ArkLaneBarred
-        expr: max_over_time(ark_operator_lane_barred[30m]) == 1
+      - alert: ArkLaneBackedUp
+        expr: min_over_time(ark_operator_lane_waiting_bytes[5m]) > 1000000
         labels: {severity: ticket}
         annotations:
-          summary: "Seat {{ $labels.seat }} has passed an invalid record to {{ $labels.instance }}, which no honest operator does."
-          action: Tell that party and the others. If it cannot explain it, replace its key.
+          summary: "The bundles of seat {{ $labels.seat }} queue up at {{ $labels.instance }}."
+          action: Run "ark status --lanes". A full column is a seat that sends more than its share, and a full row is an operator that is too slow.
 
   - name: ark-mirror
     rules:

@@ -53,9 +53,8 @@ func TestRescue(t *testing.T) {
 	t.Parallel()
 	d := newDrill(t)
 	honest, all := slices.Concat(survivors, wiped), slices.Concat(survivors, wiped, liars)
-	d.start(honest...)
+	d.start(all...)
 	d.eventually("claim", "early", "@ TXT old", "--key", "offline-0.key", "--out", "early.cert")
-	d.start(liars...) // only now, since the notice is too short to keep them from racing that claim
 	load := startLoad(t, d.genesis)
 	load.await(20 * *rescueWriters)
 
@@ -68,7 +67,7 @@ func TestRescue(t *testing.T) {
 	child.Stop(time.Minute, d.processes(slices.Concat(survivors, liars)...)...)
 	d.ark(0, "keygen", "new.key")
 	must(0, os.Rename(d.path("new.key"), d.path("operator-4.key")))
-	seatFile := []string{"operator", "seat", "--name", "reborn", "--country", "NO", "--key", "new.pub", "--offline-key", "offline-4.key", "--out", "reborn.json"}
+	seatFile := []string{"operator", "seat", "--name", "reborn", "--country", "NO", "--key", "operator-4.key", "--offline-key", "offline-4.key", "--out", "reborn.json"}
 	for _, addr := range d.genesis.Roster.Operators[4].Addrs {
 		seatFile = append(seatFile, "--addr", addr)
 	}
@@ -162,7 +161,7 @@ func newDrill(t *testing.T) *drill {
 	for i := range 13 * *rescueShards {
 		addrs[i%13] = append(addrs[i%13], fmt.Sprintf("127.%d.%d.%d:%d", 128+pid>>16, byte(pid>>8), byte(pid), 9300+i))
 	}
-	d.genesis = must(cluster.NewGenesis(w, 10*time.Millisecond, addrs, nil))
+	d.genesis = must(cluster.NewGenesis(w, addrs, nil))
 	must(0, cluster.WriteJSON(d.path("genesis.json"), d.genesis))
 	for seat := range 13 {
 		for _, kind := range []string{"operator", "offline"} {

@@ -53,7 +53,9 @@ func newCeremony() *ceremony {
 	var operators []roster.Operator
 	for seat := range 4 {
 		c.keys, c.offline = append(c.keys, record.GenerateKey()), append(c.offline, record.GenerateKey())
-		operators = append(operators, roster.Operator{Key: c.keys[seat].Public(), OfflineKey: c.offline[seat].Public(), Addrs: []string{"a:1"}})
+		operators = append(operators, roster.Operator{
+			Key: c.keys[seat].Public(), SealingKey: roster.SealingKeyOf(c.keys[seat]), OfflineKey: c.offline[seat].Public(), Addrs: []string{"a:1"},
+		})
 	}
 	c.v = cert.NewVerifier(&roster.Genesis{Roster: must(roster.New("test", operators))})
 	return c
@@ -71,9 +73,9 @@ func (c *ceremony) plan() *plan {
 func (c *ceremony) amend() {
 	current := c.v.Roster()
 	change := must(must(current.Amend(current.Rules)).Sign(c.v.ID(), current.Record, c.offline...))
-	q := &cert.Quorum{Entry: cert.Entry{Kind: cert.Endorsement, Slot: change.Slot(), Digest: change.Digest()}}
+	q := &cert.Quorum{Entry: cert.EarlyEntry(change)}
 	for seat, key := range c.keys[:3] {
-		header := cert.Header{Roster: current.Version(), Seat: seat, Incarnations: make([]uint64, 4)}
+		header := cert.Header{Roster: current.Version(), Seat: seat}
 		q.Members = append(q.Members, cert.NewBatch(c.v.ID(), key, header, []cert.Entry{q.Entry}).Signed(0).Member)
 	}
 	must(0, c.v.Follow(&cert.Certified{Record: change, Certificate: q}))

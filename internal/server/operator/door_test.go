@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -68,7 +69,7 @@ func TestAFullOperatorStillLetsInPeersAndCertifiedMirrors(t *testing.T) {
 
 func TestOnlyASeatsOwnMirrorsMayRelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, m := inproc.StartSimulated(t, inproc.Options{}), &wire.Relay{Number: 7, Message: &wire.Notify{}}
+		c, m := inproc.StartSimulated(t, inproc.Options{}), &wire.Relay{Number: 7, Message: &wire.Submit{}}
 		for who, dialer := range map[string]transport.Dialer{"a stranger": {}, "a peer": {Key: &c.Keys[1]}, "another seat's mirror": certified(c, c.Keys[1])} {
 			if reply := knock(t, c, 1, dialer, m); reply != nil {
 				t.Errorf("%s got %T", who, reply)
@@ -76,6 +77,28 @@ func TestOnlyASeatsOwnMirrorsMayRelay(t *testing.T) {
 		}
 		if taken, _ := knock(t, c, 1, certified(c, c.Keys[0]), m).(*wire.Taken); taken == nil || taken.Number != 7 {
 			t.Errorf("its own mirror got %v", taken)
+		}
+	})
+}
+
+// A peer that knows of a newer roster may be honest, and one that sends a bad signature is not.
+func TestAPeerIsHungUpOnForALieButNotForNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := inproc.StartSimulated(t, inproc.Options{})
+		c.Stop(3)
+		o := c.Genesis.Roster.Operators[0]
+		for version, wantServed := range map[uint64]bool{1: false, 2: true} {
+			conn, err := transport.Dialer{Registry: c.Genesis.ID(), Key: &c.Keys[3], TCP: c.Dial}.Dial(t.Context(), o.Addrs[0], 0, o.Key)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			header := cert.Header{Roster: version, Seat: 3, Number: 1}
+			conn.Send(&wire.Batch{Batch: cert.NewBatch(c.Genesis.ID(), record.GenerateKey(), header, make([]cert.Entry, 1))})
+			conn.Send(&wire.GetStatus{})
+			if _, err := conn.Recv(); (err == nil) != wantServed {
+				t.Errorf("after a stranger's signature under roster %d: %v", version, err)
+			}
 		}
 	})
 }

@@ -29,12 +29,12 @@ func TestALinksFaultsAreLoggedOnceTheyLast(t *testing.T) {
 			t.Errorf("the round trip is %v, want %v; the log says %q, want %q", got, roundTrip, said.String(), want)
 		}
 	}
-	h.down(wire.Errands, syscall.ECONNREFUSED)
+	h.down(probedLink, syscall.ECONNREFUSED)
 	expect(time.Second, 0, "")
-	expect(complainEvery, 0, "errands: connection refused")
-	expect(complainEvery, 0, "errands: connection refused")
+	expect(complainEvery, 0, "shares: connection refused")
+	expect(complainEvery, 0, "shares: connection refused")
 
-	h.up(now, wire.Errands, mute{})
+	h.up(now, probedLink, mute{})
 	expect(time.Second, 0, "reached again")
 	h.answered(now, &wire.Status{Release: "v\xff"})
 	if _, release := h.account(now); release != "v?" {

@@ -34,6 +34,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "names", "Names in that checkpoint.", names, nil)
 	emit(gauge, "roster_version", "The newest roster that the operator knows.", status.Roster, nil)
 	emit(gauge, "epoch", "The number of the checkpoint at which the operator's epoch began.", status.Epoch, nil)
+	emit(gauge, "epoch_roster_version", "The roster of that epoch. Until it is the newest, a retired key still counts here.", c.o.snapshot.Load().seated, nil)
 	emit(gauge, "epoch_closing", "1 while the epoch is about to end, for a change of roster or for an operator to rejoin.", flag(stats.Closing), nil)
 	emit(gauge, "memory_lost", "1 while the operator has lost its memory, and has yet to rejoin.", flag(stats.Lost), nil)
 	emit(gauge, "view", "The view of the log. It grows by one whenever a leader is replaced, and starts again in each epoch.", status.View, nil)

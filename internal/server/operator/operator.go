@@ -90,6 +90,7 @@ type snapshot struct {
 	status   wire.Status
 	stats    node.Stats
 	evidence []*cert.Evidence
+	seated   uint64 // the version of the epoch's roster
 }
 
 // The operator's own mirror serves so many lookups a second for each core, which takes about a fifth of it. More readers than that
@@ -255,7 +256,7 @@ func (o *Operator) loop() error {
 		o.followRosters()
 		if o.now >= published+publishEvery {
 			published = o.now
-			o.snapshot.Store(&snapshot{o.node.Status(), o.node.Stats(), o.node.Evidence()})
+			o.snapshot.Store(&snapshot{o.node.Status(), o.node.Stats(), o.node.Evidence(), o.seated.Version()})
 		}
 		o.busy.Add(int64(o.clock() - began))
 		if anyone || wake <= o.now {

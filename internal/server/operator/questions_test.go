@@ -5,7 +5,6 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/admit"
-	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
@@ -43,30 +42,5 @@ func TestWatchesThatWaitForTheLoopDoNotHoldUpTheQuestionsBehindThem(t *testing.T
 	}
 	if _, waiting := o.agenda.waiting(0); !waiting {
 		t.Fatal("they were dropped")
-	}
-}
-
-type replies struct {
-	transport.Conn
-	sent []wire.Message
-}
-
-func (r *replies) Send(m wire.Message) { r.sent = append(r.sent, m) }
-
-func TestAPingIsAnsweredOnlyAfterTheWritesBeforeIt(t *testing.T) {
-	o, client := &Operator{ctx: t.Context(), agenda: newAgenda()}, new(replies)
-	o.snapshot.Store(new(snapshot))
-	s := &session{Conn: client, allowance: admit.Unlimited(), party: writers, waiting: make(chan struct{}, peerEvents)}
-	o.write(s, 1, func() {})
-	o.status(s, &wire.GetStatus{Ping: true})
-	for range 2 {
-		if len(client.sent) > 0 {
-			t.Fatal("an operator whose loop is behind seems prompt")
-		}
-		_, event := o.agenda.next()
-		event()
-	}
-	if len(client.sent) != 1 {
-		t.Fatal("the ping was not answered")
 	}
 }

@@ -3,11 +3,11 @@ package operator_test
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -49,22 +49,22 @@ func (c *ceremony) replace(seat int, newcomer roster.Operator) {
 	conn, err := transport.Dialer{Registry: c.Genesis.ID()}.Dial(c.ctx, to.Addrs[shard], shard, to.Key)
 	c.check(err)
 	c.t.Cleanup(func() { conn.Close() })
-	conn.Send(&wire.Submit{Records: [][]byte{change.Bytes()}})
+	conn.Send(&wire.Submit{Updates: [][]byte{change.Bytes()}})
 }
 
-// awaitChange waits until each of an operator's disks knows of the change. Asking over the network could carry the news.
+// awaitChange waits until each of an operator's disks shows that it takes part under the new roster. Asking over the network could carry the news.
 func (c *ceremony) awaitChange(seat int) {
 	for shard, disk := range c.Disks[seat] {
 		for {
 			synced := disk.Clone()
 			synced.Crash(nil)
-			_, memory, err := signer.Open(signer.Config{FS: synced, Log: slog.New(slog.DiscardHandler)})
+			frames, err := signer.Frames(synced)
 			c.check(err)
-			if memory.Roster == 2 {
+			if frames[len(frames)-1].Roster == 2 {
 				break
 			}
 			if c.ctx.Err() != nil {
-				c.t.Fatalf("shard %d is still at roster %d", shard, memory.Roster)
+				c.t.Fatalf("shard %d is still at roster 1", shard)
 			}
 			time.Sleep(20 * time.Millisecond)
 		}
@@ -79,26 +79,31 @@ func TestAChangeReachesEveryShardByItself(t *testing.T) {
 	c.check(c.AwaitLive(c.ctx))
 }
 
-// One operator of four is gone for good, so there are too few to clear a newcomer, and every write needs the new key.
+// One operator of four is gone for good, so the old key is needed to end its epoch, and the new one for every write after that.
 func TestANewKeyCarriesOnFromTheOldKeysDirectory(t *testing.T) {
 	c := newCeremony(t, 2)
 	c.Stop(3)
 	key, rekeyed := record.GenerateKey(), c.Genesis.Roster.Operators[2]
-	rekeyed.Key = key.Public()
+	rekeyed.Key, rekeyed.SealingKey = key.Public(), roster.SealingKeyOf(key)
 	c.replace(2, rekeyed)
-	c.awaitChange(2)
+	for watcher := c.Client(); ; time.Sleep(20 * time.Millisecond) {
+		c.check(c.ctx.Err())
+		if !slices.ContainsFunc(watcher.Status(c.ctx), func(s client.Status) bool { return s.Seat < 2 && s.Epoch == 0 }) {
+			break
+		}
+	}
 	c.Keys[2] = key
 	c.Restart(2)
 	c.check(c.AwaitLive(c.ctx))
 
-	client, owner := c.Client(), record.GenerateKey()
+	writer, owner := c.Client(), record.GenerateKey()
 	for i := range 8 {
 		content := record.Content{Name: fmt.Sprintf("n%d.ark", i), Version: 1, Owner: record.Sole(owner.Public())}
 		claim, err := content.Sign(c.Genesis.ID(), nil, owner)
 		c.check(err)
-		_, err = client.Save(c.ctx, claim)
+		_, err = writer.Save(c.ctx, claim)
 		c.check(err)
-		_, err = client.Lookup(c.ctx, claim.Name)
+		_, err = writer.Lookup(c.ctx, claim.Name)
 		c.check(err)
 	}
 }

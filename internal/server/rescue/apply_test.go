@@ -6,14 +6,15 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
-	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/record"
 )
 
 // A signedPlan keeps a checkpoint that is in one copy of the ledger only, and carries over one write.
@@ -39,20 +40,19 @@ func (p signedPlan) apply(fs, copied disk.FS) (bool, error) {
 }
 
 // run adds a frame to the log, as an operator does once it has started.
-func run(fs disk.FS, proofs ...*cert.Quorum) {
-	s, memory, err := signer.Open(signer.Config{FS: fs})
+func run(fs disk.FS, f signer.Frame) {
+	frames := must(signer.Frames(fs))
+	last := frames[len(frames)-1]
+	f.Standing, f.Serial = last.Standing, last.Serial+1
+	log, _, err := wal.Open(fs)
 	must(0, err)
-	defer s.Close()
-	for _, proof := range proofs {
-		s.KeepProof(func() *cert.Quorum { return proof })
-	}
-	must(0, s.Seal(0, wire.Starting, memory.Standing, nil, nil).Store())
+	must(0, errors.Join(log.Append(codec.Append(nil, &f), f.Serial), log.Close()))
 }
 
 func halted() *faultfs.Memory {
 	fs := faultfs.NewMemory()
 	must(0, signer.Init(fs))
-	run(fs)
+	run(fs, signer.Frame{})
 	must(0, members.Halt(fs))
 	return fs
 }
@@ -65,11 +65,15 @@ func damageLog(fs *faultfs.Memory) string {
 	return fs.Contents()[firstSegment]
 }
 
-func TestASurveyHasTheProofsInTheLog(t *testing.T) {
+func TestASurveyHasTheRecordsInTheLog(t *testing.T) {
 	s, fs := newScene(), halted()
-	run(fs, s.quorum(cert.Entry{Kind: cert.Vote, Round: 1}, quorum))
-	if survey := must(rescue.Halt(fs, s.v.Genesis(), 0, s.keys[0])); len(survey.Proofs) != 1 {
-		t.Errorf("it has %d", len(survey.Proofs))
+	own := s.claim(3)
+	run(fs, signer.Frame{Winners: [][]*record.Record{own[:1]}, Marks: []signer.Mark{{Record: own[1], Early: true}, {Record: own[2], First: true}}})
+	survey := must(rescue.Halt(fs, s.v.Genesis(), 0, s.keys[0]))
+	for i, list := range [][]*record.Record{survey.Won, survey.Early, survey.Marked} {
+		if len(list) != 1 || list[0].Digest() != own[i].Digest() {
+			t.Errorf("in place of version %d, it has %v", i+1, list)
+		}
 	}
 }
 
@@ -86,7 +90,7 @@ func TestApplySetsADamagedLogAside(t *testing.T) {
 func TestApplyDoesNotHideMemoryThatWasLostSince(t *testing.T) {
 	p, damaged := newSignedPlan(), halted()
 	must(p.apply(damaged, p.copied))
-	run(damaged)
+	run(damaged, signer.Frame{})
 	damageLog(damaged)
 	for name, fs := range map[string]disk.FS{"a damaged log": damaged, "a new disk": faultfs.NewMemory()} {
 		if _, err := p.apply(fs, p.copied); !errors.Is(err, rescue.ErrNotHalted) {
@@ -99,7 +103,7 @@ func TestApplyDoesNotHideMemoryThatWasLostSince(t *testing.T) {
 func TestTheLedgerCanBeSuppliedAfterTheStart(t *testing.T) {
 	p, fs := newSignedPlan(), halted()
 	must(p.apply(fs, nil))
-	run(fs)
+	run(fs, signer.Frame{})
 	log := fs.Contents()[firstSegment]
 	if reached, err := p.apply(fs, p.copied); !reached || !errors.Is(err, rescue.ErrApplied) || fs.Contents()[firstSegment] != log {
 		t.Errorf("reached: %v, %v; or else the log has changed", reached, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // These clusters have 4 operators, so two lost disks stop them, and three make a rescue.
@@ -178,7 +180,7 @@ func TestWhoeverWentPastTheCheckpointComesBack(t *testing.T) {
 	c.Restart(2)
 	awaitRecords(t, mirrorOnly(c, 0), append(kept, again...)...)
 	awaitRecords(t, owner, again...)
-	amended := must(must(v.Roster().Amend(inproc.QuickRules())).Sign(v.ID(), v.Roster().Record, c.OfflineKeys[:3]...))
+	amended := must(must(v.Roster().Amend(roster.DefaultRules())).Sign(v.ID(), v.Roster().Record, c.OfflineKeys[:3]...))
 	eventually(t, func(ctx context.Context) error {
 		_, err := owner.ChangeRoster(ctx, amended)
 		return err
@@ -226,13 +228,13 @@ func TestASurvivorKeepsTheCertificatesThatReachedNoCheckpoint(t *testing.T) {
 	t.Parallel()
 	var blocked atomic.Bool
 	blocked.Store(true)
-	c := inproc.Start(t, inproc.Options{Wrap: dropping(func(_ inproc.Server, m wire.Message) bool { return isDraft(m) && blocked.Load() })})
+	c := inproc.Start(t, inproc.Options{Wrap: dropping(func(_ inproc.Server, m wire.Message) bool { return signsCheckpoint(m) && blocked.Load() })})
 	owner := c.Client()
 	c.Stop(3)
 	saved := claimAll(t, owner, "late")
 	lie := new(cert.Evidence)
 	for i, side := range []*cert.Signed{&lie.A, &lie.B} {
-		header := cert.Header{Roster: 1, Seat: 3, Number: 1, Incarnations: make([]uint64, 4)}
+		header := cert.Header{Roster: 1, Seat: 3, Number: 1}
 		side.Header = cert.NewBatch(c.Genesis.ID(), c.Keys[3], header, make([]cert.Entry, i)).Header
 	}
 	awaitStatus := func(what string, holds func(client.Status) bool) {
@@ -282,7 +284,7 @@ func TestASurvivorKeepsTheCertificatesThatReachedNoCheckpoint(t *testing.T) {
 
 func TestAMirrorForgetsTheCertificatesThatARescueGaveUp(t *testing.T) {
 	t.Parallel()
-	c := inproc.Start(t, inproc.Options{Mirrors: 1, Wrap: dropping(func(_ inproc.Server, m wire.Message) bool { return isDraft(m) })})
+	c := inproc.Start(t, inproc.Options{Mirrors: 1, Wrap: dropping(func(_ inproc.Server, m wire.Message) bool { return signsCheckpoint(m) })})
 	c.Stop(0)
 	lost, reader := claimAll(t, c.Client(), "lost"), mirrorOnly(c, 0)
 	awaitRecords(t, reader, lost...)
@@ -299,8 +301,8 @@ func TestAMirrorForgetsTheCertificatesThatARescueGaveUp(t *testing.T) {
 	})
 }
 
-// isDraft picks the messages without which no checkpoint can be proposed.
-func isDraft(m wire.Message) bool {
-	dossier, ok := m.(*wire.Dossier)
-	return ok && dossier.Draft != nil
+// signsCheckpoint picks the messages without which no checkpoint can be certified.
+func signsCheckpoint(m wire.Message) bool {
+	batch, ok := m.(*wire.Batch)
+	return ok && slices.ContainsFunc(batch.Entries, func(e cert.Entry) bool { return e.Kind == cert.KindCheckpoint })
 }

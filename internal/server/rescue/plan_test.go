@@ -25,14 +25,16 @@ type scene struct {
 	rescue.Sources
 	v             *cert.Verifier
 	keys, offline []record.PrivateKey
+	owners        map[record.Digest]record.PrivateKey // by claim
 }
 
 func newScene() *scene {
-	s := new(scene)
+	s := &scene{owners: map[record.Digest]record.PrivateKey{}}
 	for seat := range 13 {
 		s.keys, s.offline = append(s.keys, record.GenerateKey()), append(s.offline, record.GenerateKey())
 		s.Operators = append(s.Operators, roster.Operator{
-			Name: fmt.Sprint(seat), Key: s.keys[seat].Public(), OfflineKey: s.offline[seat].Public(), Addrs: []string{"a:1"},
+			Name: fmt.Sprint(seat), Key: s.keys[seat].Public(), SealingKey: roster.SealingKeyOf(s.keys[seat]),
+			OfflineKey: s.offline[seat].Public(), Addrs: []string{"a:1"},
 		})
 		s.Surveys = append(s.Surveys, new(rescue.Survey))
 	}
@@ -48,24 +50,48 @@ func (s *scene) claim(versions int) []*record.Record {
 	for i := range versions - 1 {
 		chain = append(chain, must(chain[i].Next().Sign(s.v.ID(), chain[i], key)))
 	}
+	s.owners[chain[0].Digest()] = key
 	return chain
 }
 
-func (s *scene) batch(seat int, e cert.Entry) *cert.Batch {
-	return cert.NewBatch(s.v.ID(), s.keys[seat], cert.Header{Roster: s.v.Roster().Version(), Seat: seat, Incarnations: make([]uint64, 13)}, []cert.Entry{e})
+// otherUpdate returns a second record that the owner of a claim has signed to follow it.
+func (s *scene) otherUpdate(claim *record.Record) *record.Record {
+	next := claim.Next()
+	next.Data = []byte("other")
+	return must(next.Sign(s.v.ID(), claim, s.owners[claim.Digest()]))
 }
 
-// say puts an entry for r in some seats' surveys.
-func (s *scene) say(kind cert.Kind, round uint32, r *record.Record, seats ...int) {
+// newKey gives a seat another key in the rescue's roster, and has that sign the seat's survey.
+func (s *scene) newKey(seat int) {
+	s.keys[seat], s.Operators = record.GenerateKey(), slices.Clone(s.Operators)
+	s.Operators[seat].Key, s.Operators[seat].SealingKey = s.keys[seat].Public(), roster.SealingKeyOf(s.keys[seat])
+}
+
+func (s *scene) batch(seat int, e cert.Entry) *cert.Batch {
+	return cert.NewBatch(s.v.ID(), s.keys[seat], cert.Header{Roster: s.v.Roster().Version(), Seat: seat}, []cert.Entry{e})
+}
+
+// A word is how an operator has spoken of a record.
+type word func(*rescue.Survey) *[]*record.Record
+
+func marked(s *rescue.Survey) *[]*record.Record { return &s.Marked }
+func early(s *rescue.Survey) *[]*record.Record  { return &s.Early }
+func won(s *rescue.Survey) *[]*record.Record    { return &s.Won }
+
+// say puts r in some seats' surveys.
+func (s *scene) say(how word, r *record.Record, seats ...int) {
 	for _, seat := range seats {
-		survey := s.Surveys[seat]
-		survey.Batches = append(survey.Batches, s.batch(seat, cert.Entry{Kind: kind, Round: round, Slot: r.Slot(), Digest: r.Digest()}))
-		survey.Records = append(survey.Records, r)
+		list := how(s.Surveys[seat])
+		*list = append(*list, r)
 	}
 }
 
-func (s *scene) certificate(slot record.Slot, digest record.Digest, seats []int) *cert.Quorum {
-	return s.quorum(cert.Entry{Kind: cert.Endorsement, Slot: slot, Digest: digest}, seats)
+// certified returns r with the fold's certificate.
+func (s *scene) certified(r *record.Record, seats []int) *cert.Certified {
+	list := cert.NewWinners([]*record.Record{r})
+	q := s.quorum(cert.Entry{Kind: cert.KindWinners, Number: 1, Digest: list.Digest()}, seats)
+	q.Place = list.Place(0)
+	return &cert.Certified{Record: r, Certificate: q}
 }
 
 func (s *scene) quorum(e cert.Entry, seats []int) *cert.Quorum {
@@ -77,7 +103,7 @@ func (s *scene) quorum(e cert.Entry, seats []int) *cert.Quorum {
 }
 
 func (s *scene) handIn(r *record.Record, seats []int) {
-	s.Certificates = append(s.Certificates, &cert.Certified{Record: r, Certificate: s.certificate(r.Slot(), r.Digest(), seats)})
+	s.Certificates = append(s.Certificates, s.certified(r, seats))
 }
 
 // ledgerOf returns a directory whose checkpoint 1 holds r, and that checkpoint.
@@ -86,7 +112,7 @@ func (s *scene) ledgerOf(r *record.Record, seats []int) (disk.FS, *cert.Certifie
 	l := must(ledger.Open(fs, s.v, 0))
 	defer l.Close()
 	update := must(l.Prepare([]*record.Record{r}))
-	must(0, l.Commit(update, s.certificate(update.Checkpoint.Slot(), update.Checkpoint.Digest(), seats)))
+	must(0, l.Commit(update, s.quorum(update.Checkpoint.Entry(), seats)))
 	return fs, l.Checkpoint()
 }
 
@@ -98,68 +124,78 @@ func (s *scene) plan() (*rescue.Plan, error) {
 }
 
 func TestWhatIsCarriedOver(t *testing.T) {
-	const vote, endorse = cert.Vote, cert.Endorsement
 	for _, test := range []struct {
 		name             string
 		carried, givenUp int // versions of the true chain; no other record may be carried
 		set              func(s *scene, own []*record.Record, rival *record.Record)
 	}{
-		{"one survivor's vote, with no rival", 1, 0, func(s *scene, own []*record.Record, _ *record.Record) { s.say(vote, 0, own[0], 0) }},
-		{"a record that is only held", 0, 0, func(s *scene, own []*record.Record, _ *record.Record) { s.Surveys[0].Records = own }},
-		{"four against four", 0, 2, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(endorse, 0, own[0], survivors...)
-			s.say(endorse, 0, own[1], survivors...)
-			s.say(endorse, 9, rival, liars...)
+		{"one survivor's endorsement, with no rival", 1, 0, func(s *scene, own []*record.Record, _ *record.Record) { s.say(won, own[0], 0) }},
+		{"an update that one survivor has marked good", 2, 0, func(s *scene, own []*record.Record, _ *record.Record) {
+			s.say(won, own[0], 0)
+			s.say(marked, own[1], 0)
 		}},
-		{"one vote against four endorsements", 0, 1, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(vote, 0, own[0], 0)
-			s.say(endorse, 0, rival, liars...)
+		{"four against four", 0, 2, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(won, own[0], survivors...)
+			s.say(early, own[1], survivors...)
+			s.say(won, rival, liars...)
+		}},
+		{"one against four", 0, 1, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(won, own[0], 0)
+			s.say(won, rival, liars...)
 		}},
 		{"five against four, who say it often", 1, 1, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(endorse, 0, own[0], 0, 1, 2, 3, 4)
-			s.say(endorse, 9, rival, append(liars, liars...)...)
-			s.say(endorse, 8, rival, liars...)
-			s.say(vote, 9, rival, 0, 9, 10, 11, 12)
+			s.say(won, own[0], 0, 1, 2, 3, 4)
+			s.say(won, rival, append(liars, liars...)...)
+			s.say(early, rival, liars...)
+			s.say(marked, rival, 0, 9, 10, 11, 12)
 		}},
-		{"five in a later round", 1, 1, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(endorse, 0, rival, 0, 9, 10, 11, 12)
-			s.say(endorse, 1, own[0], 0, 1, 2, 3, 4)
+		{"one endorsement against good marks", 2, 1, func(s *scene, own []*record.Record, _ *record.Record) {
+			s.handIn(own[0], quorum)
+			s.say(early, own[1], 0)
+			s.say(marked, s.otherUpdate(own[0]), 1, 9, 10, 11, 12)
 		}},
-		{"a fifth endorsement that is forged", 0, 1, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(endorse, 0, own[0], survivors...)
-			s.say(endorse, 0, rival, append(liars, 4)...)
-			s.Surveys[4].Batches[0].Header.Signature[0]++
+		{"five in the fold against five ahead of the log", 2, 1, func(s *scene, own []*record.Record, _ *record.Record) {
+			s.handIn(own[0], quorum)
+			s.say(early, s.otherUpdate(own[0]), 0, 9, 10, 11, 12)
+			s.say(won, own[1], 0, 1, 2, 3, 4)
+		}},
+		{"five ahead of the log against four in the fold", 2, 1, func(s *scene, own []*record.Record, _ *record.Record) {
+			s.say(marked, own[0], 0)
+			s.say(early, own[1], 0, 1, 2, 3, 4)
+			s.say(won, s.otherUpdate(own[0]), liars...)
+		}},
+		{"endorsements of two kinds, which do not add up", 1, 1, func(s *scene, own []*record.Record, _ *record.Record) {
+			s.handIn(own[0], quorum)
+			other := s.otherUpdate(own[0])
+			s.say(won, own[1], survivors...)
+			s.say(early, other, 0)
+			s.say(won, other, liars...)
+		}},
+		{"a fifth endorsement by a key that the rescue seats", 0, 1, func(s *scene, own []*record.Record, rival *record.Record) {
+			s.say(won, own[0], survivors...)
+			s.say(won, rival, append(liars, 4)...)
+			s.newKey(4)
 		}},
 		{"a rival that its owner did not sign", 1, 0, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(endorse, 0, own[0], 0)
-			s.say(endorse, 0, must(rival.With(own[0].Shares)), liars...)
+			s.say(won, own[0], 0)
+			s.say(won, must(rival.With(own[0].Shares)), liars...)
 		}},
 		{"an owner's certificate, which settles the version before too", 2, 0, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.Surveys[0].Records = []*record.Record{own[0]}
-			s.say(endorse, 0, rival, 0, 9, 10, 11, 12)
+			s.say(marked, own[0], 0)
+			s.say(won, rival, 0, 9, 10, 11, 12)
 			s.handIn(own[1], quorum)
 		}},
 		{"a certificate of eight", 1, 0, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(endorse, 0, own[0], 0)
+			s.say(won, own[0], 0)
 			s.handIn(rival, quorum[1:])
 		}},
-		{"a proof from a later round than the rival's five", 1, 1, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(endorse, 0, rival, 0, 9, 10, 11, 12)
-			s.say(endorse, 1, own[0], survivors...)
-			s.Surveys[0].Proofs = []*cert.Quorum{s.quorum(cert.Entry{Kind: vote, Round: 1, Slot: own[0].Slot(), Digest: own[0].Digest()}, quorum)}
-		}},
-		{"a proof of eight", 0, 1, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(endorse, 0, own[0], survivors...)
-			s.say(vote, 1, rival, liars...)
-			s.Surveys[9].Proofs = []*cert.Quorum{s.quorum(cert.Entry{Kind: vote, Round: 1, Slot: rival.Slot(), Digest: rival.Digest()}, quorum[1:])}
-		}},
 		{"a certificate whose version before is gone, but for a rival", 0, 2, func(s *scene, own []*record.Record, rival *record.Record) {
-			s.say(vote, 0, rival, liars...)
+			s.say(won, rival, liars...)
 			s.handIn(own[1], quorum)
 		}},
 		{"an update of a claim that is not the one carried over", 1, 1, func(s *scene, own []*record.Record, _ *record.Record) {
-			s.say(vote, 0, own[0], liars...)
-			s.say(endorse, 0, s.claim(2)[1], survivors...)
+			s.say(won, own[0], liars...)
+			s.say(early, s.claim(2)[1], survivors...)
 		}},
 		{"a certificate whose version before is gone", 0, 1, func(s *scene, own []*record.Record, _ *record.Record) { s.handIn(own[1], quorum) }},
 	} {
@@ -171,6 +207,9 @@ func TestWhatIsCarriedOver(t *testing.T) {
 			carried := slices.DeleteFunc(p.Carried[0], func(r *record.Record) bool { return r.Name == record.RosterName })
 			if !slices.Equal(carried, own[:test.carried]) || len(p.Accounts[0].GivenUp) != test.givenUp {
 				t.Errorf("%d records are carried over: %+v", len(carried), p.Accounts[0])
+			}
+			if p.Restarts[0].Checkpoint.Fold != (record.Digest{}) {
+				t.Error("the shard does not restart with an empty epoch")
 			}
 			slices.Reverse(s.Surveys)
 			if again := must(rescue.NewPlan(s.v, s.Sources)); again.Restarts[0] != p.Restarts[0] {
@@ -222,10 +261,10 @@ func TestTheDisksAreLostJustAfterAChangeOfRoster(t *testing.T) {
 	s.handIn(own[1], quorum)
 	newKey, first := record.GenerateKey(), s.v.Roster()
 	s.Operators = slices.Clone(s.Operators)
-	s.Operators[4].Key = newKey.Public()
+	s.Operators[4].Key, s.Operators[4].SealingKey = newKey.Public(), roster.SealingKeyOf(newKey)
 	change := must(must(first.Replace(4, s.Operators[4])).Sign(s.v.ID(), first.Record, s.offline...))
-	s.say(cert.Vote, 0, change, 0)
-	certified := &cert.Certified{Record: change, Certificate: s.certificate(change.Slot(), change.Digest(), quorum)}
+	s.say(marked, change, 0)
+	certified := s.certified(change, quorum)
 	if lost := must(s.plan()).Accounts[0].GivenUp; len(lost) != 1 || lost[0].Name != record.RosterName {
 		t.Errorf("without the change's certificate, the plan gives up %+v", lost)
 	}
@@ -243,9 +282,9 @@ func (s *scene) rekey(seats ...int) {
 	for _, seat := range seats {
 		key, current := record.GenerateKey(), s.v.Roster()
 		s.Operators = slices.Clone(s.Operators)
-		s.Operators[seat].Key = key.Public()
+		s.Operators[seat].Key, s.Operators[seat].SealingKey = key.Public(), roster.SealingKeyOf(key)
 		change := must(must(current.Replace(seat, s.Operators[seat])).Sign(s.v.ID(), current.Record, s.offline...))
-		must(0, s.v.Follow(&cert.Certified{Record: change, Certificate: s.certificate(change.Slot(), change.Digest(), quorum)}))
+		must(0, s.v.Follow(s.certified(change, quorum)))
 		s.keys[seat] = key
 	}
 }
@@ -257,7 +296,7 @@ func TestChangesOfRosterDoNotTakeAPlanBack(t *testing.T) {
 	newest, head := s.ledgerOf(own[0], quorum)
 	s.Ledgers, s.Surveys[0].Checkpoint = append(s.Ledgers, newest), head
 	s.handIn(own[1], quorum)
-	s.say(cert.Endorsement, 0, own[2], 0)
+	s.say(early, own[2], 0)
 	s.rekey(0, 4, 5, 6, 7)
 	if p := must(s.plan()); p.Restarts[0].Checkpoint.Prev != head.Digest() || p.Accounts[0].Certified+p.Accounts[0].Unproven != 2 {
 		t.Errorf("with five of the signers still seated, the plan starts from checkpoint %d: %+v", p.Restarts[0].From, p.Accounts[0])

@@ -1,0 +1,71 @@
+package operator
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A counter is a connection that counts what is sent on it.
+type counter struct {
+	transport.Conn
+	sent int
+}
+
+func (c *counter) Send(wire.Message) { c.sent++ }
+
+func TestVotesGoOnEveryConnectionAndBundlesOnEachInTurn(t *testing.T) {
+	o := new(Operator)
+	for _, id := range linkIDs {
+		link := &o.links[1][id.channel]
+		link.conns = append(link.conns, new(counter))
+	}
+	bundles := &o.links[1][wire.Bundles]
+	bundles.remove(bundles.conns[0]) // It is down, so the others must carry its share.
+	count := 2 * len(bundles.conns)
+	for range count {
+		for _, m := range []wire.Message{&wire.Pulse{}, &wire.Bundle{}} {
+			env{o}.Send(roster.Set(0).With(1).With(2), m) // Seat 2 has no connection at all.
+		}
+	}
+	for channel, want := range map[wire.Channel]int{wire.Votes: count, wire.Bundles: 2, wire.Unsealing: 0, wire.Copies: 0} {
+		if slices.ContainsFunc(o.links[1][channel].conns, func(c transport.Conn) bool { return c.(*counter).sent != want }) {
+			t.Errorf("a connection for %v did not carry %d messages", channel, want)
+		}
+	}
+}
+
+func TestAPeerThatOverspendsOneChannelIsReadMoreSlowlyOnThatAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b budgets
+		rules := roster.DefaultRules()
+		took := func(channel wire.Channel, messages, size int) time.Duration {
+			began := time.Now()
+			for range messages {
+				if err := b.spend(t.Context(), rules, channel, size); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return time.Since(began).Round(100 * time.Millisecond)
+		}
+		if wait := took(wire.Votes, (budgetSeconds+1)*channelPlans[wire.Votes].messages, 1); wait != time.Second {
+			t.Errorf("a second's worth of messages too many waited %v", wait)
+		}
+		perSecond := int(channelPlans[wire.Bundles].bytes.under(rules))
+		if wait := took(wire.Bundles, budgetSeconds+2, perSecond); wait != 2*time.Second {
+			t.Errorf("two seconds' worth of bytes too many waited %v", wait)
+		}
+		if wait := took(wire.Copies, 1, peerMessageBytes); wait != 0 {
+			t.Errorf("the largest message waited %v, on a channel that had been idle", wait)
+		}
+		rules.ClaimBytes *= 10
+		if wait := took(wire.Bundles, budgetSeconds, rules.ClaimBytes); wait != 0 {
+			t.Errorf("a full lane waited %v, once the roster had raised its rate", wait)
+		}
+	})
+}
