@@ -1,7 +1,6 @@
 package fold
 
 import (
-	"errors"
 	"maps"
 	"slices"
 
@@ -123,9 +122,12 @@ func (f *Fold) commit(next *filing, certificate *cert.Quorum) {
 	k := &cert.CertifiedCheckpoint{Checkpoint: next.update.Checkpoint, Certificate: certificate}
 	landing := &Landing{Snapshot: &wire.Snapshot{Checkpoint: k, Fold: next.state}, Frame: next.frame}
 	t.File(func() error {
-		var err error
-		landing.State, err = Restore(&k.Checkpoint, next.state, t.Verifier)
-		return errors.Join(err, t.Ledger.Commit(next.update, certificate))
+		err := t.Ledger.Commit(next.update, certificate)
+		if err == nil {
+			f.signer.Witness.Land(k.Number, next.records, t.Kept)
+			landing.State, err = Restore(&k.Checkpoint, next.state, t.Verifier)
+		}
+		return err
 	}, func() {
 		f.land(next)
 		f.Landed = append(f.Landed, landing)
@@ -136,7 +138,6 @@ func (f *Fold) commit(next *filing, certificate *cert.Quorum) {
 func (f *Fold) land(done *filing) {
 	f.filings[0], f.filings, f.shown = nil, f.filings[1:], nil
 	f.certified, f.behind = done.number, f.behind-done.items
-	f.signer.Witness.Land(done.number, done.records, f.term.Kept)
 	for _, w := range done.winners {
 		if w.before = nil; f.newest[w.Slot().Name] == w {
 			delete(f.newest, w.Slot().Name)

@@ -72,7 +72,7 @@ type due struct {
 // New returns a fold that goes on from the state at the ledger's checkpoint.
 func New(t *world.Term, s *signer.Signer, opener *seal.Opener, state *State) *Fold {
 	return &Fold{
-		term: t, signer: s, opener: opener, state: state, epoch: state.Epoch, endedAt: t.Now, drawn: state.Log.Height,
+		term: t, signer: s, opener: opener, state: state, epoch: state.Epoch, endedAt: t.Now - t.TickAfter, drawn: state.Log.Height,
 		shares: shares{columns: map[uint64][]column{}},
 		names:  names{newest: map[record.NameHash]*winner{}, lists: map[listKey]*list{}},
 		files:  files{certified: state.Ended, ballots: map[uint64]*ballot.Box{}},

@@ -197,6 +197,7 @@ func (n *Node) write() {
 	}
 	var report *wire.Report
 	if t != nil {
+		t.log.Lead()
 		report, n.signer.Decided = t.report(), t.log.Height()
 	}
 	if report == nil && !n.signer.Pending() {

@@ -3,11 +3,13 @@ package order
 import (
 	"slices"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// propose makes the next block, if this operator leads. A block holds reports by value, so voting never waits for a bundle.
-func (l *Log) propose() {
+// Lead makes the next block, if this operator leads and it is time. A block holds reports by value, so voting never waits for a
+// bundle. It should be called just before a frame is written, since the block leaves with that frame's batch.
+func (l *Log) Lead() {
 	t := l.term
 	if t.Self != l.Leader() || l.number < l.decided.View {
 		return
@@ -27,8 +29,24 @@ func (l *Log) propose() {
 		return
 	}
 	l.nextSend, p.Block = t.Now+t.BlockEvery, l.blockAfter(parent)
-	t.Send(t.Live, p)
-	l.Propose(t.Self, p)
+	if l.Propose(t.Self, p); len(p.Opening) > 0 {
+		l.signer.Note().Opening = p
+	}
+}
+
+// announce sends a block of this operator's to all, once its own prepare for that block is durable. If the block left sooner, a
+// leader that lost power could come back and propose another at the same height, which nobody would prepare.
+func (l *Log) announce(prepare cert.Entry) {
+	if b := l.blocks[prepare.Digest]; b != nil {
+		l.term.Send(l.term.Live, l.proposal(b))
+	}
+}
+
+func (l *Log) proposal(b *wire.Block) *wire.Proposal {
+	if l.opening != nil && l.opening.Block.Digest() == b.Digest() {
+		return l.opening
+	}
+	return &wire.Proposal{Block: b}
 }
 
 func (l *Log) hasReportsAfter(parent Position) bool {
@@ -53,17 +71,15 @@ func (l *Log) blockAfter(parent Position) *wire.Block {
 	return b
 }
 
-// proposeAgain sends a peer this view's blocks that are not decided yet.
+// proposeAgain sends a peer the blocks of this view that have been announced, and are not decided yet.
 func (l *Log) proposeAgain(peer int) {
 	if l.tip == nil {
 		return
 	}
 	for _, b := range slices.Backward(l.ancestry(l.tip.digest, l.decided.Height)) {
-		switch {
-		case l.opening != nil && b == l.opening.Block:
-			l.term.Help(peer, l.opening, b.Size()+len(l.opening.Opening)*quorumBytes)
-		case b.View == l.number:
-			l.term.Help(peer, &wire.Proposal{Block: b}, b.Size())
+		if box := l.prepares[b.Height]; b.View == l.number && box != nil && box.Has(l.term.Self) {
+			p := l.proposal(b)
+			l.term.Help(peer, p, b.Size()+len(p.Opening)*quorumBytes)
 		}
 	}
 }

@@ -118,17 +118,21 @@ func New(t *world.Term, s *signer.Signer, firstLeader int, decided Position, fra
 // recall restores the operator's view, its lock, and the blocks that it has prepared.
 func (l *Log) recall(frames []*signer.Frame) {
 	var last *wire.Block
+	var opening *wire.Proposal
 	for _, f := range frames {
 		if f.View != nil {
 			l.view = newView(f.View.Round+1, l.term.Now, f.View)
 		}
-		l.lock = cmp.Or(f.Lock, l.lock)
+		l.lock, opening = cmp.Or(f.Lock, l.lock), cmp.Or(f.Opening, opening)
 		for _, last = range f.Blocks {
 			l.blocks[last.Digest()] = last
 		}
 	}
 	if last != nil && last.View == l.number {
 		l.tip = &tip{last.Height, last.Digest()}
+	}
+	if opening != nil && opening.Block.View == l.number {
+		l.opening = opening
 	}
 }
 
@@ -144,7 +148,6 @@ func (l *Log) Height() uint64 { return l.decided.Height }
 // Tick does what is due. Complaints count together only within one era, which the caller derives from the decided blocks.
 func (l *Log) Tick(era uint64) {
 	l.hearReports()
-	l.propose()
 	l.watchLeader(era)
 	l.catchUp()
 }
@@ -247,8 +250,11 @@ func (l *Log) Vote(v ballot.Vote) {
 		l.countComplaint(v)
 	case e.Kind == cert.KindLeave:
 		l.sendLeave(v)
-	case e.Number <= l.decided.Height || !l.within(v.Seat(), e.Number):
+	case e.Number <= l.decided.Height || v.Seat() != l.term.Self && !l.within(v.Seat(), e.Number):
 	case e.Kind == cert.KindPrepare:
+		if v.Seat() == l.term.Self && v.Seat() == l.Leader() {
+			l.announce(e)
+		}
 		if q := l.count(l.prepares, v); q != nil {
 			l.commit(q)
 		}

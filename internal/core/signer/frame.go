@@ -38,6 +38,7 @@ type Frame struct {
 	Bundles  []*wire.Bundle     // that it gives receipts for
 	Marks    []Mark             // that are new or have changed
 	Blocks   []*wire.Block      // that it prepares
+	Opening  *wire.Proposal     // of the first of those in a view that it leads
 	View     *cert.Quorum       // the complaints by which it entered its view
 	Lock     *cert.Quorum       // the highest prepares on which it has voted to commit
 	Winners  [][]*record.Record // the lists that it endorses
@@ -69,6 +70,7 @@ func (f *Frame) Code(c *codec.Codec) {
 	codec.Pointers(c, &f.Bundles, unbounded)
 	codec.List(c, &f.Marks, unbounded, (*Mark).code)
 	codec.Pointers(c, &f.Blocks, unbounded)
+	codec.Optional(&f.Opening, c)
 	codec.Optional(&f.View, c)
 	codec.Optional(&f.Lock, c)
 	codec.List(c, &f.Winners, unbounded, func(list *[]*record.Record, c *codec.Codec) { codec.Pointers(c, list, cert.MaxWinners) })

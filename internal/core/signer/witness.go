@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/ark-registry/ark/cert"
@@ -25,7 +26,7 @@ type endorsed struct {
 
 type landing struct {
 	checkpoint uint64
-	names      []record.NameHash
+	records    []*record.Record
 }
 
 // Reset stops the statements, and starts afresh from a checkpoint. Before Open, Note must be told of every endorsement that
@@ -46,37 +47,44 @@ func (w *Witness) Open(roster uint64) {
 
 // Note must be told of each record before its endorsement is sent.
 func (w *Witness) Note(records ...*record.Record) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, r := range records {
-		if name := r.Slot().Name; r.Version > w.endorsed[name].version {
-			w.endorsed[name] = endorsed{version: r.Version}
+	w.inSteps(records, func(name record.NameHash, version uint64) {
+		if version > w.endorsed[name].version {
+			w.endorsed[name] = endorsed{version: version}
 		}
-	}
+	})
 }
 
 // Land notes that the operator has reached a checkpoint, which adds these records. A mirror may lag by as many checkpoints as
 // are remembered, and still be answered relative to its own.
 func (w *Witness) Land(checkpoint uint64, records []*record.Record, remembered int) {
+	w.inSteps(records, func(name record.NameHash, version uint64) {
+		if w.endorsed[name].version == version {
+			w.endorsed[name] = endorsed{version, checkpoint}
+		}
+	})
+	var oldest landing
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	names := make([]record.NameHash, 0, len(records))
-	for _, r := range records {
-		if name := r.Slot().Name; w.endorsed[name].version == r.Version {
-			w.endorsed[name] = endorsed{r.Version, checkpoint}
-			names = append(names, name)
-		}
-	}
-	w.newest, w.landings = checkpoint, append(w.landings, landing{checkpoint, names})
-	if len(w.landings) > remembered {
-		oldest := w.landings[0]
+	if w.newest, w.landings = checkpoint, append(w.landings, landing{checkpoint, records}); len(w.landings) > remembered {
+		oldest, w.landings[0], w.landings = w.landings[0], landing{}, w.landings[1:]
 		w.floor = oldest.checkpoint
-		w.landings[0], w.landings = landing{}, w.landings[1:]
-		for _, name := range oldest.names {
-			if w.endorsed[name].landed == oldest.checkpoint {
-				delete(w.endorsed, name)
-			}
+	}
+	w.mu.Unlock()
+	w.inSteps(oldest.records, func(name record.NameHash, _ uint64) {
+		if w.endorsed[name].landed == oldest.checkpoint {
+			delete(w.endorsed, name)
 		}
+	})
+}
+
+// inSteps calls change for each record under the lock, which it lets go now and then. In a landrush a checkpoint has so many
+// records that statements and endorsements would otherwise wait for tens of milliseconds.
+func (w *Witness) inSteps(records []*record.Record, change func(name record.NameHash, version uint64)) {
+	for some := range slices.Chunk(records, cert.MaxWinners) {
+		w.mu.Lock()
+		for _, r := range some {
+			change(r.Slot().Name, r.Version)
+		}
+		w.mu.Unlock()
 	}
 }
 
