@@ -91,13 +91,6 @@ func seen[M wire.Message](s *stage) (visits []visit) {
 	return visits
 }
 
-func seatsOf(visits []visit) (seats roster.Set) {
-	for _, v := range visits {
-		seats = seats.With(v.seat)
-	}
-	return seats
-}
-
 // digestsIn returns what a seat would name in refusing each write of a message.
 func digestsIn(m wire.Message) (digests []record.Digest) {
 	submit, ok := m.(*wire.Submit)
