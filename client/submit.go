@@ -123,7 +123,14 @@ func (c *Client) submit(ctx context.Context, prev, r *record.Record, patient boo
 	if err != nil {
 		return nil, err
 	}
-	return c.judge(ctx, r, shown)
+	// The history that judge may need is served only from checkpoints, which can be slow to come while operators restart.
+	for attempt := 0; ; attempt++ {
+		outcome, err := c.judge(ctx, r, shown)
+		again := patient && RetryAfter(err) > 0 && c.pauseAfter(ctx, attempt, err)
+		if !again {
+			return outcome, err
+		}
+	}
 }
 
 // decide returns a verified certificate of r's version of the name, or of a later version. It sends r unless it finds that the

@@ -118,6 +118,24 @@ func TestOfTwoEditsOfOneVersionOnlyOneIsSaved(t *testing.T) {
 	})
 }
 
+func TestSaveWaitsForTheHistoryThatShowsItsOutcome(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 4)
+		c, r := s.Client(), claim(s.Cluster, "a.ark", alice)
+		must(c.Set(s.ctx, must(c.Save(s.ctx, r)).Certified.Record, []byte("later"), alice))
+		awaitCheckpointed(s.ctx, c, "a.ark")
+		until := time.Now().Add(20 * time.Second)
+		s.direct(func(_ int, _ transport.Conn, m wire.Message) bool {
+			_, wantsHistory := m.(*wire.GetHistory)
+			return wantsHistory && time.Now().Before(until)
+		})
+		if _, err := c.Submit(s.ctx, r); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatal(err)
+		}
+		expect(t, s.Cluster, true, 1)(c.Save(s.ctx, r))
+	})
+}
+
 func awaitCheckpointed(ctx context.Context, c *client.Client, name string) {
 	for must(c.Lookup(ctx, name)).Certified().Checkpoint == nil {
 		time.Sleep(20 * time.Millisecond)
