@@ -127,8 +127,8 @@ func (c *Client) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, 
 	return c.changeRoster(ctx, r, false, false)
 }
 
-// HandOverSeat is Save for a change of roster whose new key will start from the outgoing operator's directory. That key
-// needs nobody to let it in, so the outgoing operator counts towards the quorum that must be live.
+// HandOverSeat is Save for a change of roster whose seat will stay live: the outgoing operator runs until its epoch has ended, and
+// the new key has a directory that is prepared for it, or the outgoing one's. So that seat counts towards the quorum that must be live.
 func (c *Client) HandOverSeat(ctx context.Context, r *record.Record) (*Outcome, error) {
 	return c.saveRoster(ctx, r, true)
 }

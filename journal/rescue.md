@@ -46,6 +46,15 @@ shared machine, over loopback, so they say nothing of time:
 
 Those given up were claims that the liars had raced. A rescue has not been timed at 40 million names, nor tried on separate machines.
 
+## With the third core
+
+Rounds and proofs are gone, so the ranks are now those of [the protocol](../docs/protocol.md#11-making-a-rescue): a certificate, five operators' folds, five early endorsements, fewer endorsements, and good marks.
+The fold outranks an early endorsement because one honest fold shows what every other would take, while the fold may still take a rival of an update that only some endorsed early.
+
+A survey used to hold the operator's signed batches, and the bundles that gave them meaning. It only ever held that operator's own, and the survey is signed too, so it now just lists the records under what the operator said of them.
+The one thing that the batches did besides was to show that the endorser's key was in the old roster. The plan checks that of the survey's signer, or a key that the rescue itself seats could be a fifth liar.
+The drill's figures above, and the rounds and proofs below, are of the second core.
+
 ## What we got wrong
 
 - The first design had the signatures in the record, and forked as above. That was seen on paper.

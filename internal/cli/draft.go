@@ -335,5 +335,19 @@ func (a *app) submitDrafts(ctx context.Context, paths []string, out string) erro
 	if err != nil {
 		return err
 	}
-	return a.writing(ctx, signed.Name, d.fingerprint(), out, func(w *writer) error { return w.conclude(w.save(d.previous, signed)) })
+	return a.writing(ctx, signed.Name, d.fingerprint(), out, func(w *writer) error {
+		err := w.conclude(w.save(d.previous, signed))
+		if d.previous == nil && (err == nil || exitCode(err) == exitLost) {
+			w.warnIfReleased()
+		}
+		return err
+	})
+}
+
+// warnIfReleased is for a drafted claim that has had its outcome. A draft is made without a lookup, so it claims the name as new.
+// If the name has been released, the draft has lost to its first owner, or is the very record with which that owner began.
+func (w *writer) warnIfReleased() {
+	if now, err := w.client.Lookup(w.ctx, w.target); err == nil && now.Record != nil && now.Record.Owner.IsNobody() {
+		w.notef("warning: %s has been released since version 1, and has no owner now. To claim it, make the draft again with --released", w.target)
+	}
 }

@@ -43,6 +43,9 @@ func (f *ownerFlags) owner(signers []record.Signer) (record.Owner, error) {
 	}
 	// The same keys make the same owner, in whatever order they were typed.
 	slices.SortFunc(owner.Keys, func(j, k record.PublicKey) int { return bytes.Compare(j[:], k[:]) })
+	if len(owner.Keys) == 0 {
+		return owner, fail(exitUsage, "say whose the name is to be, with --owner or --key")
+	}
 	if owner.Threshold == 0 && len(owner.Keys) != 1 {
 		return owner, fail(exitUsage, "say with --threshold how many of the %d keys must sign", len(owner.Keys))
 	} else if owner.Threshold == 0 {

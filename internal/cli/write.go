@@ -389,8 +389,5 @@ func (w *writer) finish(result outcome, certified *cert.Certified) error {
 	if err := w.forget(); err != nil || result != lost {
 		return err
 	}
-	if certified.Record.Owner.IsNobody() && w.sending == 1 {
-		return fail(exitLost, "your record was not saved, since it claims %s as new, and the name has been released. Draft the claim again with --released.", w.target)
-	}
 	return fail(exitLost, "your record was not saved. To see %s as it is now: ark lookup %[1]s", w.target)
 }

@@ -3,6 +3,7 @@
 package inproc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/core/limits"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -42,6 +44,8 @@ type Options struct {
 	Rules *roster.Rules
 	// Limits is the servers' policy. If nil, it is the default with loopback trusted.
 	Limits *admit.Limits
+	// Core is read as each operator starts. If nil, the core has its usual timers and limits.
+	Core *limits.Limits
 	// Wrap is called as each server starts, and may return a wrapper for its connections.
 	Wrap func(c *Cluster, s Server) func(transport.Conn) transport.Conn
 	// Dial is called as each server starts, and may return its way to make connections.
@@ -190,6 +194,7 @@ func (c *Cluster) Restart(seats ...int) {
 			runs = append(runs, must(operator.New(operator.Config{
 				Genesis: c.Genesis, Key: c.Keys[seat], Shard: shard, FS: c.Disks[seat][shard], Listener: p.open(),
 				Dial: c.dial(s), Wrap: c.wrap(s), Limits: *c.options.Limits, Log: logger("seat", seat),
+				Core: *cmp.Or(c.options.Core, new(limits.Limits)),
 			})).Run)
 		}
 		c.stops[seat] = launch(runs...)

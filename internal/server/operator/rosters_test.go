@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -86,12 +85,8 @@ func TestANewKeyCarriesOnFromTheOldKeysDirectory(t *testing.T) {
 	key, rekeyed := record.GenerateKey(), c.Genesis.Roster.Operators[2]
 	rekeyed.Key, rekeyed.SealingKey = key.Public(), roster.SealingKeyOf(key)
 	c.replace(2, rekeyed)
-	for watcher := c.Client(); ; time.Sleep(20 * time.Millisecond) {
-		c.check(c.ctx.Err())
-		if !slices.ContainsFunc(watcher.Status(c.ctx), func(s client.Status) bool { return s.Seat < 2 && s.Epoch == 0 }) {
-			break
-		}
-	}
+	c.awaitChange(0)
+	c.awaitChange(1)
 	c.Keys[2] = key
 	c.Restart(2)
 	c.check(c.AwaitLive(c.ctx))

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/core/limits"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -226,9 +226,8 @@ func dropping(drops func(inproc.Server, wire.Message) bool) func(*inproc.Cluster
 
 func TestASurvivorKeepsTheCertificatesThatReachedNoCheckpoint(t *testing.T) {
 	t.Parallel()
-	var blocked atomic.Bool
-	blocked.Store(true)
-	c := inproc.Start(t, inproc.Options{Wrap: dropping(func(_ inproc.Server, m wire.Message) bool { return signsCheckpoint(m) && blocked.Load() })})
+	core := limits.Default()
+	c := startWithOneCheckpoint(t, inproc.Options{Core: &core})
 	owner := c.Client()
 	c.Stop(3)
 	saved := claimAll(t, owner, "late")
@@ -259,18 +258,19 @@ func TestASurvivorKeepsTheCertificatesThatReachedNoCheckpoint(t *testing.T) {
 	c.Wipe(1)
 	c.Wipe(2)
 	awaitStatus("still has a quorum", func(s client.Status) bool { return s.Present.Len() == 1 })
-	blocked.Store(false)
+	core = limits.Default()
 	c.Stop(0)
 	must(0, members.SaveEvidence(c.Disks[0][0], []*cert.Evidence{lie}))
 
 	plan := c.Rescue(0, 1, 2)
-	if a := plan.Accounts[0]; plan.Restarts[0].From != 0 || a.Certified != 1 || a.Remembered != 1 {
+	if a := plan.Accounts[0]; plan.Restarts[0].From != 1 || a.Certified != 1 || a.Remembered != 1 {
 		t.Errorf("from checkpoint %d: %+v", plan.Restarts[0].From, a)
 	}
 	awaitRecords(t, owner, saved...)
 	awaitStatus("has pardoned a liar", func(s client.Status) bool { return s.Convicted.Has(3) })
 
 	// The rescue cannot be applied again over the votes since, and an operator that has halted does not start.
+	claimAll(t, owner, "since")
 	c.Stop(0)
 	fs := c.Disks[0][0]
 	if _, err := rescue.Apply(fs, owner.Verifier(), 0, plan.Carried[0], nil); !errors.Is(err, rescue.ErrApplied) {
@@ -284,7 +284,7 @@ func TestASurvivorKeepsTheCertificatesThatReachedNoCheckpoint(t *testing.T) {
 
 func TestAMirrorForgetsTheCertificatesThatARescueGaveUp(t *testing.T) {
 	t.Parallel()
-	c := inproc.Start(t, inproc.Options{Mirrors: 1, Wrap: dropping(func(_ inproc.Server, m wire.Message) bool { return signsCheckpoint(m) })})
+	c := startWithOneCheckpoint(t, inproc.Options{Mirrors: 1, Core: new(limits.Default())})
 	c.Stop(0)
 	lost, reader := claimAll(t, c.Client(), "lost"), mirrorOnly(c, 0)
 	awaitRecords(t, reader, lost...)
@@ -301,8 +301,19 @@ func TestAMirrorForgetsTheCertificatesThatARescueGaveUp(t *testing.T) {
 	})
 }
 
-// signsCheckpoint picks the messages without which no checkpoint can be certified.
-func signsCheckpoint(m wire.Message) bool {
-	batch, ok := m.(*wire.Batch)
-	return ok && slices.ContainsFunc(batch.Entries, func(e cert.Entry) bool { return e.Kind == cert.KindCheckpoint })
+// startWithOneCheckpoint returns a cluster that has made the checkpoint for which operators ask as they start. It changes
+// options.Core, so that they ask for no other for as long as a test can last.
+func startWithOneCheckpoint(t *testing.T, options inproc.Options) *inproc.Cluster {
+	options.Core.TickAfter = time.Hour
+	c := inproc.Start(t, options)
+	watcher := c.Client()
+	eventually(t, func(ctx context.Context) error {
+		for _, s := range watcher.Status(ctx) {
+			if s.Checkpoint == nil || s.Checkpoint.Number == 0 {
+				return fmt.Errorf("operator %d has made no checkpoint", s.Seat)
+			}
+		}
+		return nil
+	})
+	return c
 }
