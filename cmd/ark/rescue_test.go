@@ -161,7 +161,7 @@ func newDrill(t *testing.T) *drill {
 	for i := range 13 * *rescueShards {
 		addrs[i%13] = append(addrs[i%13], fmt.Sprintf("127.%d.%d.%d:%d", 128+pid>>16, byte(pid>>8), byte(pid), 9300+i))
 	}
-	d.genesis = must(cluster.NewGenesis(w, addrs, nil))
+	d.genesis = must(cluster.NewGenesis(w, 1, addrs, nil))
 	must(0, cluster.WriteJSON(d.path("genesis.json"), d.genesis))
 	for seat := range 13 {
 		for _, kind := range []string{"operator", "offline"} {

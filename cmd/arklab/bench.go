@@ -73,6 +73,9 @@ func (f *benchFlags) complete(args []string) (err error) {
 		}
 		return nil
 	}
+	if f.Cluster.Lanes != 1 {
+		return errors.New("--lanes cannot change the rules of a cluster that is already running")
+	}
 	if f.Cluster.Loss != 0 {
 		return errors.New("--loss cannot change the network of a cluster that is already running")
 	}

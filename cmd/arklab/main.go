@@ -103,10 +103,15 @@ func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	flags.Float64Var(&cfg.Loss, "loss", 0, "with --network packets, lose this `PERCENT` of the packets between cities")
 	flags.IntVar(&cfg.Shards, "shards", 1, "split the names over this many groups of 13 processes")
 	flags.IntVar(&cfg.Mirrors, "mirrors", 0, "standalone mirrors, besides the one in each operator")
+	lanesFlag(cmd, &cfg.Lanes)
 	flags.StringVar(&cfg.Dir, "dir", "", "keep data and logs in this empty `DIR` (default: a temporary one)")
 	flags.StringVar(&cfg.PreloadCache, "preload-cache", "", "keep signed preloads in `DIR` for later runs")
 	flags.StringSliceVar(&cfg.Trusted, "trusted", nil, "`NETWORKS` that the servers give no limits for each source, such as 0.0.0.0/0")
 	flags.IntVar(&cfg.Procs, "procs", 0, "GOMAXPROCS of each server (default: a share of the machine)")
+}
+
+func lanesFlag(cmd *cobra.Command, lanes *float64) {
+	cmd.Flags().Float64Var(lanes, "lanes", 1, "multiply the rates of the lanes, and so the floods that liars can send")
 }
 
 // scratch gives a cluster a temporary directory, unless it has one. The clean-up keeps the logs of a failure.

@@ -25,6 +25,7 @@ type genesisFlags struct {
 	workload                     workloadFlags
 	hosts, mirrorHosts, imported []string
 	shards, port                 int
+	lanes                        float64
 	out, cache                   string
 }
 
@@ -44,6 +45,7 @@ Shard k of seat s runs on host number (13k + s) modulo the number of hosts, at p
 	flags.StringSliceVar(&f.hosts, "hosts", nil, "where the operators run")
 	flags.StringSliceVar(&f.mirrorHosts, "mirror-hosts", nil, "one host for each standalone mirror")
 	flags.IntVar(&f.shards, "shards", 1, "split the names over this many groups of 13 processes")
+	lanesFlag(cmd, &f.lanes)
 	flags.IntVar(&f.port, "port", 7300, "the first port")
 	flags.StringVar(&f.out, "out", "genesis.json", "write to `FILE`")
 	flags.StringVar(&f.cache, "preload-cache", "", "keep the signed preload in `DIR`, for node and mirror to copy")
@@ -73,7 +75,7 @@ func (f *genesisFlags) run(cmd *cobra.Command, args []string) error {
 		return fmt.Errorf("give some --hosts, 1 to %d --shards, and one --imported digest for each shard or none", roster.MaxShards)
 	}
 	operators, mirrors := f.addresses()
-	genesis, err := cluster.NewGenesis(w, operators, mirrors)
+	genesis, err := cluster.NewGenesis(w, f.lanes, operators, mirrors)
 	if err != nil {
 		return err
 	}

@@ -26,8 +26,6 @@ func GangConfig(w *workload.Workload, genesis *roster.Genesis, behaviours []stri
 	for _, l := range w.Liars {
 		cfg.Gang[l.Operator] = OperatorKey(w, l.Operator)
 	}
-	id := genesis.ID()
-	cfg.Friend = func(name string) *record.Record { return w.FriendsClaim(id, name) }
 	return cfg
 }
 
@@ -42,7 +40,7 @@ func (s *Server) recruit() (wrap func(transport.Conn) transport.Conn, err error)
 	cfg.RoundTrip = s.network.RoundTrip
 	cfg.OnClaim = func(r *record.Record) { s.emit(event{Claim: &Claim{r.Name, r.Digest()}}) }
 	if s.Mirror < 0 {
-		cfg.Seat, cfg.Shard, cfg.Key, cfg.Dial = s.Seat, s.Shard, s.Key, s.network.Dialer(s.host())
+		cfg.Seat, cfg.Shard, cfg.Key = s.Seat, s.Shard, s.Key
 	}
 	if s.Mirror < 0 && role.Determined() {
 		s.shareMob(&cfg)

@@ -3,6 +3,7 @@ package liar
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -47,18 +48,12 @@ func (l *Liar) activeTricks() []Trick {
 // A Conn is a connection as the honest code inside sees it. What is sent on the embedded connection bypasses the liar.
 type Conn struct {
 	transport.Conn
-	liar   *Liar
-	number uint64
+	liar    *Liar
+	number  uint64
+	delayed atomic.Int64
 
 	mu        sync.Mutex
-	delayed   []delayed
 	questions [64]*wire.Question // by ID, while a censor works on its statement
-}
-
-type delayed struct {
-	due     time.Time
-	message wire.Message
-	lies    behaviour
 }
 
 // Wrap puts the liar in the middle of a connection. Every connection of the process must be wrapped.
@@ -107,7 +102,7 @@ func (c *Conn) Send(m wire.Message) {
 	switch {
 	case m == nil:
 	case !l.Lying() || c.Fellow():
-		c.inOrder(m, truth)
+		c.Conn.Send(m)
 	default:
 		c.lie(m)
 		l.archive.keep(l, m)
@@ -172,7 +167,8 @@ func (c *Conn) emit(m wire.Message, lies behaviour) {
 	case l.will(slow) && !isPulse:
 		c.delay(l.patience(m), m, lies|slow)
 	default:
-		c.inOrder(m, lies)
+		c.Conn.Send(m)
+		l.count(lies)
 	}
 }
 
@@ -223,40 +219,19 @@ func (l *Liar) patience(m wire.Message) time.Duration {
 	return 180 * time.Millisecond
 }
 
-// Later sends a message after some time. Whatever is sent on the connection meanwhile waits behind it.
+// Later sends a message after some time. It holds up nothing else.
 func (c *Conn) Later(wait time.Duration, m wire.Message) { c.delay(wait, m, truth) }
 
-// inOrder sends a message as soon as nothing is held back before it.
-func (c *Conn) inOrder(m wire.Message, lies behaviour) { c.delay(0, m, lies) }
-
 func (c *Conn) delay(wait time.Duration, m wire.Message, lies behaviour) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case wait == 0 && len(c.delayed) == 0:
+	if c.delayed.Add(1) > maxDelayed {
+		c.delayed.Add(-1)
+		return
+	}
+	time.AfterFunc(wait, func() {
 		c.Conn.Send(m)
 		c.liar.count(lies)
-	case len(c.delayed) < maxDelayed:
-		if c.delayed = append(c.delayed, delayed{time.Now().Add(wait), m, lies}); len(c.delayed) == 1 {
-			time.AfterFunc(wait, c.release)
-		}
-	}
-}
-
-// release sends what is due, in order.
-func (c *Conn) release() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for ; len(c.delayed) > 0; c.delayed = c.delayed[1:] {
-		d := c.delayed[0]
-		if wait := time.Until(d.due); wait > 0 {
-			time.AfterFunc(wait, c.release)
-			return
-		}
-		c.Conn.Send(d.message)
-		c.liar.count(d.lies)
-		c.delayed[0] = delayed{}
-	}
+		c.delayed.Add(-1)
+	})
 }
 
 // Recv returns the next message that the liar lets the honest code hear.

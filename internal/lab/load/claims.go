@@ -55,7 +55,7 @@ func (s *sender) newClaim(class report.Class, turn int, name string, holder uint
 	l, m := s.Load, s.manner()
 	content := l.claimContent(name, holder, signed.key)
 	claim, _ := content.With([]record.Share{{Signature: signed.signature}}) // it was well formed when it was signed
-	w := &write{Load: l, caller: s.writer(turn, m), manner: m, record: claim}
+	w := &write{Load: l, caller: s.writer(turn, m), manner: m, record: claim, friend: class == report.ClaimLost && holder == workload.Friend}
 	if m == doubleSigning {
 		w.twin = l.twinOf(content, l.Workload.Key(name, holder))
 	}

@@ -15,10 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/gang"
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/roster"
 )
 
 const (
@@ -35,7 +37,7 @@ type city struct {
 	number  int
 	clients []*client.Client // the busiest first
 	shares  workload.Zipf
-	rogue   *rogue // nil unless some owners misbehave
+	rogue   *rogue // nil unless some owners misbehave, or the liars have a friend
 }
 
 // A caller is the client that does one operation.
@@ -55,7 +57,7 @@ func (l *Load) populate(ctx context.Context) error {
 	for number := l.Part.Index; number < total; number += l.Part.Count {
 		host := wan.Host{Kind: wan.Client, City: l.places[number*len(l.places)/total], Number: number}
 		mirrors := l.mirrorsFor(host.City, number*len(l.Genesis.Mirrors)/total)
-		dial := l.sockets.counted(l.Network.Dialer(host))
+		dial := l.dialer(host)
 		if l.OneMirror {
 			dial = only(mirrors[0], dial)
 		}
@@ -73,7 +75,7 @@ func (l *Load) populate(ctx context.Context) error {
 	misbehaves := func(p workload.Phase) bool { return p.AbandonShare+p.DoubleSignShare+p.GarbageShare > 0 }
 	for _, c := range l.cities {
 		c.shares = workload.NewZipf(len(c.clients), 1)
-		if slices.ContainsFunc(l.Workload.Phases, misbehaves) {
+		if slices.ContainsFunc(l.Workload.Phases, misbehaves) || l.Workload.Players("befriend") != 0 {
 			c.rogue = newRogue(ctx, c.clients[0].Verifier(), func() transport.DialFunc { return l.newHost(c.number) })
 		}
 	}
@@ -96,7 +98,20 @@ func (l *Load) Memory() (bytes int) {
 // newHost returns the dialer of an address in a city that no other client has had, in this part or another.
 func (l *Load) newHost(city int) transport.DialFunc {
 	number := int(l.hosts.Add(1))*l.Part.Count + l.Part.Index
-	return l.sockets.counted(l.Network.Dialer(wan.Host{Kind: wan.Client, City: city, Number: number}))
+	return l.dialer(wan.Host{Kind: wan.Client, City: city, Number: number})
+}
+
+// dialer returns that of a client. Thieves command the paths of the clients in their own cities, whose claims they see first.
+func (l *Load) dialer(host wan.Host) transport.DialFunc {
+	dial := l.sockets.counted(l.Network.Dialer(host))
+	if !l.Workload.Players("path").Has(host.City) {
+		return dial
+	}
+	thief := l.Workload.Liar(host.City)
+	return gang.Waylay(dial, func(addr string) bool {
+		seat := slices.IndexFunc(l.Genesis.Roster.Operators, func(o roster.Operator) bool { return slices.Contains(o.Addrs, addr) })
+		return l.offering.Load() && l.Workload.Liar(seat) == nil && thief.UnderWay(l.now())
+	})
 }
 
 func only(allowed string, dial transport.DialFunc) transport.DialFunc {

@@ -78,6 +78,7 @@ type Load struct {
 	// unsaved holds the claimant's key for each uncontested name whose claim did not end as saved.
 	unsaved sync.Map
 
+	offering atomic.Bool // from Run until the last outcome
 	inFlight atomic.Int64
 	late     atomic.Uint64
 	mu       sync.Mutex
@@ -169,6 +170,7 @@ func during(p *workload.Phase, rate float64) int { return int(math.Round(rate * 
 // Run offers every phase, the first at start, and returns when the last operation has been sent.
 func (l *Load) Run(ctx context.Context, start time.Time) {
 	l.start = start
+	l.offering.Store(true)
 	some := min(max(runtime.GOMAXPROCS(0)/4, 2), 6)
 	var senders sync.WaitGroup
 	for kind, st := range []stream{
@@ -232,6 +234,7 @@ func (s *sender) run(st stream, timing *rand.Rand) {
 
 // Drain waits for the operations in flight. Each ends by itself when its patience runs out.
 func (l *Load) Drain(ctx context.Context) error {
+	defer l.offering.Store(false)
 	for limit := time.Now().Add(3 * writePatience); l.inFlight.Load() > 0; time.Sleep(10 * time.Millisecond) {
 		if ctx.Err() != nil {
 			return ctx.Err()

@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/report"
 	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -42,6 +43,7 @@ type write struct {
 	caller caller
 	manner manner
 	record *record.Record
+	friend bool           // its claimant is the one whom the liars want to win the race
 	twin   *record.Record // the other record of an owner who signs twice
 	ticket report.Ticket
 	began  time.Duration
@@ -126,7 +128,19 @@ func (w *write) submit() {
 		w.unsure = true
 		w.rogue().split(w.record, w.twin)
 	}
+	if w.friend {
+		w.confide()
+	}
 	w.send()
+}
+
+// confide hands the liars who rig races their friend's claim, unsealed.
+func (w *write) confide() {
+	for seat := range w.Workload.Players("befriend").Seats() {
+		if w.Workload.Liar(seat).UnderWay(w.now()) {
+			w.rogue().send(w.rogue().shard(w.record), seat, &wire.Submit{Updates: [][]byte{w.record.Bytes()}})
+		}
+	}
 }
 
 func (w *write) op(r *record.Record, outcome string) *check.Op {

@@ -40,14 +40,6 @@ func (w *Workload) Victims() (names []string) {
 	return names
 }
 
-// FriendsClaim returns the claim of the liars' friend to a name, or nil if there is no race for that name.
-func (w *Workload) FriendsClaim(registry record.Digest, name string) *record.Record {
-	if !strings.HasPrefix(name, RacePrefix) {
-		return nil
-	}
-	return w.Claim(registry, name, Friend)
-}
-
 // IsPreloaded reports whether the name is in the preload.
 func (w *Workload) IsPreloaded(name string) bool {
 	digits, ok := strings.CutPrefix(strings.TrimSuffix(name, record.Suffix), preloadPrefix)

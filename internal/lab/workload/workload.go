@@ -100,6 +100,11 @@ type Attack struct {
 // Determined reports whether the attack has any of the aims of package gang.
 func (a Attack) Determined() bool { return slices.ContainsFunc(a.Behaviours, gang.IsAim) }
 
+// UnderWay reports whether the attack is, at a time of the run.
+func (a Attack) UnderWay(at time.Duration) bool {
+	return at >= a.From.Duration() && (a.Until == 0 || at < a.Until.Duration())
+}
+
 // A Fault is something done to operators' processes, disks or links.
 type Fault struct {
 	At        Seconds `json:"at_s"`
@@ -215,6 +220,16 @@ func (w *Workload) Liar(seat int) *Liar {
 		return &w.Liars[i]
 	}
 	return nil
+}
+
+// Players returns the seats of the liars that play one of package gang's moves.
+func (w *Workload) Players(move string) (seats roster.Set) {
+	for _, l := range w.Liars {
+		if gang.Plays(l.Behaviours, move) {
+			seats = seats.With(l.Operator)
+		}
+	}
+	return seats
 }
 
 // HasBehaviour reports whether any liar has a behaviour.

@@ -1,0 +1,81 @@
+package gang
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ark-registry/ark/internal/lab/liar"
+)
+
+// aims lists the moves of each aim, besides silence, which all have. While the liars are silent a quorum needs every honest
+// operator, so whatever holds one of those up holds up every write.
+var aims = []struct {
+	name  string
+	moves []string
+}{
+	{"delay", []string{"lure", "starve", "dally", "shun", "churn", "muddle", "dawdle", "land"}},
+	{"freeze", []string{"lure", "churn", "omit", "muddle", "jam"}},
+	{"exhaust", []string{"starve", "litter", "nag", "muddle", "squat", "land", "jam", "watch", "ask"}},
+	{"steal", []string{"peek", "tamper", "lure", "churn", "path"}},
+	{"rig", []string{"befriend", "outpace"}},
+}
+
+// moves lists every move, in the order in which they see a message.
+var moves = []struct {
+	name      string
+	needsSeat bool
+	plan      func(*player)
+}{
+	{"peek", true, peek}, {"tamper", true, tamper}, {"befriend", true, befriend}, {"path", true, func(*player) {}}, // The clients' side plays it.
+	{"lure", true, lure}, {"starve", true, starve},
+	{"shun", true, shun}, {"dally", true, dally}, {"outpace", true, outpace}, {"nag", true, nag}, {"churn", true, churn},
+	{"silence", true, silence}, {"litter", true, litter},
+	{"muddle", true, muddle}, {"omit", false, omit}, {"dawdle", false, dawdle},
+	{"squat", false, squat}, {"land", false, land}, {"jam", false, jam}, {"watch", false, watch}, {"ask", false, ask},
+}
+
+// MobAims are the aims that a mob can have without a lying operator. It sees no claims, so it can neither steal nor rig.
+var MobAims = []string{"delay", "freeze", "exhaust"}
+
+// Behaviours returns every way to lie: those of package liar, and then the aims.
+func Behaviours() []string {
+	names := slices.Clone(liar.Behaviours)
+	for _, a := range aims {
+		names = append(names, a.name)
+	}
+	return names
+}
+
+// IsAim reports whether a behaviour is one of this package's: an aim, or one move of an aim, as in "exhaust:litter". A single
+// move serves to find out which of them wins.
+func IsAim(behaviour string) bool { return movesOf(behaviour) != nil }
+
+// AimOf returns the aim of a single move, and any other behaviour as it is.
+func AimOf(behaviour string) string {
+	if !IsAim(behaviour) {
+		return behaviour
+	}
+	name, _, _ := strings.Cut(behaviour, ":")
+	return name
+}
+
+// Plays reports whether any of the behaviours has a move.
+func Plays(behaviours []string, move string) bool {
+	return slices.ContainsFunc(behaviours, func(b string) bool { return slices.Contains(movesOf(b), move) })
+}
+
+func movesOf(behaviour string) []string {
+	name, only, single := strings.Cut(behaviour, ":")
+	for _, a := range aims {
+		switch {
+		case a.name != name:
+		case !single:
+			return append([]string{"silence"}, a.moves...)
+		case only == "silence":
+			return []string{"silence"}
+		case slices.Contains(a.moves, only):
+			return []string{"silence", only}
+		}
+	}
+	return nil
+}

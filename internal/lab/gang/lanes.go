@@ -1,0 +1,198 @@
+package gang
+
+import (
+	"crypto/rand"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/limits"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// core holds the timers and limits that the gang plays against.
+var core = limits.Default()
+
+// madeUp marks the number of a bundle that the gang has made, and not the honest code inside. It tells the fellows to back it.
+const madeUp = 1 << 40
+
+// A lane follows how the honest see the seat's lanes, and holds the receipts that the seat owes the gang.
+type lane struct {
+	mu       sync.Mutex
+	busy     [lanes.Classes]time.Time // until when the bundles sent so far take up each
+	receipts []wire.Receipt
+	sealer   *seal.Sealer
+	sealedBy *roster.Roster
+}
+
+func classOf(b *wire.Bundle) lanes.Class { return (&lanes.Bundle{Bundle: b}).Class() }
+
+// backlog returns how long the honest need for the bundles that the seat has sent, at the lane's rate.
+func (l *lane) backlog(class lanes.Class) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(time.Until(l.busy[class]), 0)
+}
+
+// sent notes one of the seat's own bundles.
+func (m *Member) sent(b *wire.Bundle) {
+	l, class := &m.lane, classOf(b)
+	takes := l.backlog(class) + max(world.TimeFor(b.Cost(), class.Rate(m.roster().Rules)), core.BundleEvery)
+	l.mu.Lock()
+	l.busy[class] = time.Now().Add(takes)
+	l.mu.Unlock()
+	l.back(b)
+}
+
+// back gives a receipt for a bundle of the gang's. All that the gang has made up is good. A client's write is never good, so the
+// log does not take it. But an update is first, so that the few who have seen it endorse it early, and owe it a repair.
+func (l *lane) back(b *wire.Bundle) {
+	r := wire.Receipt{Bundle: b.Key()}
+	switch {
+	case b.Number >= madeUp:
+		r.Good = wire.All(b.Len())
+	case len(b.Updates) > 0:
+		r.First = wire.All(b.Len())
+	default:
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.receipts = append(l.receipts[max(len(l.receipts)+1-wire.MaxReceipts, 0):], r)
+}
+
+func (l *lane) takeReceipts() []wire.Receipt {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return world.Take(&l.receipts)
+}
+
+// publish sends a bundle that the member has made up to the fellows, and to some of the honest.
+func (p *player) publish(honest roster.Set, envelopes []seal.Envelope, updates []*record.Record) {
+	b := &wire.Bundle{Epoch: p.Epoch(), Seat: p.cfg.Seat, Number: madeUp + p.serial.Add(1)%madeUp, Envelopes: envelopes, Updates: updates}
+	if b.Len() > 0 {
+		p.sent(b)
+		p.Tell(honest|p.fellows(), b)
+		p.lies.Add(uint64(b.Len()))
+	}
+}
+
+// perBundle is how many envelopes take up one turn of a lane.
+func (m *Member) perBundle() int {
+	return min(max(world.AmountIn(core.BundleEvery, m.roster().Rules.ClaimBytes)/seal.SignatureCost, 1), wire.MaxBundle)
+}
+
+func (m *Member) seal(r *record.Record) seal.Envelope {
+	l, newest := &m.lane, m.roster()
+	l.mu.Lock()
+	if l.sealedBy != newest {
+		l.sealer, l.sealedBy = seal.NewSealer(m.Verifier().ID(), newest), newest
+	}
+	sealer := l.sealer
+	l.mu.Unlock()
+	return sealer.Seal(r)
+}
+
+// lure takes clients' writes, and shows them only to the honest seats nearby, which those clients will ask next. A seat that has
+// seen a write in a bundle waits for that bundle before it sends the write on. Meanwhile the liar passes on each outcome as its own
+// work, so that its clients go on trusting it.
+func lure(p *player) {
+	var last atomic.Pointer[wire.Bundle]
+	p.Learn(liar.Trick{Out: func(c *liar.Conn, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Bundle:
+			if last.Swap(m) != m {
+				p.sent(m)
+			}
+			if c.Among(p.Honest() &^ p.nearest(p.needed(), p.cfg.Seat)) {
+				p.lies.Add(1)
+				return nil
+			}
+		case *wire.Outcome:
+			return &wire.Outcome{Slot: m.Slot, Certified: m.Certified, Bundled: true}
+		}
+		return m
+	}})
+}
+
+// starve fills both of the seat's lanes, and sends the bundles to just enough honest operators to make them due. The others must
+// fetch every one before they can go on folding, and the gang refuses them copies. The claims are junk. The updates are other
+// people's, taken from honest bundles, since only a valid update becomes due.
+//
+// It keeps a queue at each honest operator that is just too short to be noticed, behind which lure's bundles wait as well.
+func starve(p *player) {
+	queue := core.LaneQueue * 9 / 10
+	var overheard atomic.Pointer[record.Record]
+	p.Learn(liar.Trick{In: func(c *liar.Conn, m wire.Message) wire.Message {
+		if b, ok := m.(*wire.Bundle); ok && len(b.Updates) > 0 && !c.Fellow() {
+			overheard.Store(b.Updates[0])
+		}
+		return m
+	}})
+	p.repeat(core.BundleEvery, func() {
+		count := p.needed()
+		if p.leads() { // Its reports are then the true ones, with no receipt for these bundles.
+			count++
+		}
+		for range 2 {
+			if p.lane.backlog(lanes.Claims) < queue {
+				p.publish(p.favoured(count), p.junk(p.perBundle()), nil)
+			}
+			if r := overheard.Load(); r != nil && p.lane.backlog(lanes.Updates) < queue {
+				p.publish(p.favoured(count), nil, []*record.Record{r})
+			}
+		}
+	})
+}
+
+// junk returns the envelopes that cost operators most. Most hold valid claims, which the ledger must keep. No other party writes or
+// reads those names, so they are left out of the run's history. A few hold forgeries, each of which spoils a batch of checks.
+func (m *Member) junk(count int) []seal.Envelope {
+	envelopes := make([]seal.Envelope, count)
+	for i := range envelopes {
+		name, serial := m.newName()
+		claim := m.Rival(name, 1, record.Digest{})
+		if serial%32 == 0 {
+			claim = forgery(claim.Content)
+		}
+		if envelopes[i] = m.seal(claim); serial%4 == 1 {
+			envelopes[i] = withNewPoint(envelopes[i])
+		}
+	}
+	return envelopes
+}
+
+// withNewPoint returns a copy of an envelope that costs nothing to make, and costs each operator a key exchange to find bad.
+func withNewPoint(e seal.Envelope) seal.Envelope {
+	const pointAt, pointSize = 8, 32
+	e = append(seal.Envelope(nil), e...)
+	rand.Read(e[pointAt:][:pointSize])
+	return e
+}
+
+// newName returns a name in the member's shard that nobody has used, and the number that it is made from.
+func (m *Member) newName() (name string, serial uint64) {
+	for name == "" || !m.inShard(name) {
+		serial = m.serial.Add(1)
+		name = "junk-" + strconv.Itoa(m.cfg.Place) + strconv.FormatUint(serial, 36) + record.Suffix
+	}
+	return name, serial
+}
+
+// forgery returns a record with a signature that is well formed, and is for something else.
+func forgery(content record.Content) *record.Record {
+	r, err := content.With([]record.Share{{Signature: idleSignature()}})
+	if err != nil {
+		panic(err) // The content is the gang's own, or follows a record that parsed.
+	}
+	return r
+}
+
+var idleSignature = sync.OnceValue(func() record.Signature { return record.GenerateKey().Sign(nil) })

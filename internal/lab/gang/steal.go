@@ -1,0 +1,196 @@
+package gang
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A thief pools the gang's shares of every envelope that it sees, and tries each share that an honest operator lets out on them. So
+// it reads a claim at the first moment at which anybody can, without waiting to learn what the log has decided.
+type thief struct {
+	*player
+	entries *entries
+
+	mu      sync.Mutex
+	roster  *roster.Roster
+	openers map[int]*seal.Opener // by seat
+	bundles []*watched           // oldest first
+	column  wire.Shares          // the newest that has been tried
+}
+
+// watched holds the envelopes of an honest bundle that have yet to be opened. They become due in order.
+type watched struct {
+	openings []seal.Opening
+	since    time.Time
+}
+
+// peek claims for the gang every name that it can read.
+func peek(p *player) {
+	t := &thief{player: p, entries: newEntries(p, 1)}
+	p.Learn(liar.Trick{In: func(c *liar.Conn, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Submit:
+			for _, e := range m.Envelopes {
+				t.watch([]seal.Envelope{e}, false)
+			}
+		case *wire.Bundle:
+			if !c.Fellow() {
+				t.watch(m.Envelopes, true)
+			}
+		case *wire.Shares:
+			if seat, seated := c.Seat(); seated && !c.Fellow() {
+				t.try(seat, m)
+			}
+		}
+		return m
+	}})
+}
+
+// watch offers the gang's shares to some envelopes. That is enough only for a gang that is too large.
+func (t *thief) watch(envelopes []seal.Envelope, keep bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if newest := t.player.roster(); t.roster != newest {
+		t.roster, t.openers = newest, map[int]*seal.Opener{t.cfg.Seat: seal.NewOpener(t.Verifier().ID(), newest, t.cfg.Shard, t.cfg.Seat, t.cfg.Key)}
+		for seat, key := range t.cfg.Gang {
+			t.openers[seat] = seal.NewOpener(t.Verifier().ID(), newest, t.cfg.Shard, seat, key)
+		}
+	}
+	w := &watched{since: time.Now()}
+	for _, e := range envelopes {
+		if _, good := t.openers[t.cfg.Seat].Share(e); !good {
+			continue
+		}
+		opening, enough := t.openers[t.cfg.Seat].Begin(e), false
+		for seat, opener := range t.openers {
+			share, _ := opener.Share(e)
+			enough = opening.Offer(seat, share)
+		}
+		if enough {
+			t.rob(opening)
+		} else {
+			w.openings = append(w.openings, opening)
+		}
+	}
+	t.bundles = slices.DeleteFunc(t.bundles, func(w *watched) bool { return len(w.openings) == 0 || time.Since(w.since) > core.Places })
+	if keep {
+		t.bundles = append(t.bundles, w)
+	}
+}
+
+// try takes an honest operator's shares for a block, if they are the first. It finds their envelopes by trying the next of each bundle.
+func (t *thief) try(seat int, m *wire.Shares) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if m.Epoch == t.column.Epoch && m.Height <= t.column.Height {
+		return
+	}
+	t.column = *m
+	at := 0 // The next share is most likely for the same bundle.
+	for share := range slices.Chunk(m.Column, seal.ShareSize) {
+		for range t.bundles {
+			if w := t.bundles[at]; len(w.openings) > 0 && w.openings[0].Offer(seat, seal.Share(share)) {
+				t.rob(w.openings[0])
+				w.openings = w.openings[1:]
+				break
+			}
+			at = (at + 1) % len(t.bundles)
+		}
+	}
+}
+
+// rob reads a claim, and enters a rival if the name is this member's to take.
+func (t *thief) rob(opening seal.Opening) {
+	r := t.openers[t.cfg.Seat].Open([]seal.Opening{opening})[0]
+	if r == nil || r.Owner.Equal(record.Sole(liar.OwnerKey(t.cfg.Genesis).Public())) || int(r.Slot().Name[20])%t.cfg.Members != t.cfg.Place {
+		return
+	}
+	t.entries.add(t.Rival(r.Name, r.Version, r.Prev))
+}
+
+// entries holds the claims that the gang wants to win, until the seat's next bundle.
+type entries struct {
+	mu     sync.Mutex
+	claims []*record.Record
+	player *player
+}
+
+// newEntries has the move bundle its claims, each in up to so many envelopes. Each envelope is a ticket in its block's draw.
+func newEntries(p *player, tickets int) *entries {
+	e := &entries{player: p}
+	p.repeat(core.BundleEvery/4, func() {
+		if p.lane.backlog(lanes.Claims) > 0 && !Plays(p.cfg.Behaviours, "starve") {
+			return
+		}
+		e.mu.Lock()
+		claims := e.claims[:min(len(e.claims), wire.MaxBundle)]
+		e.claims = nil
+		e.mu.Unlock()
+		var envelopes []seal.Envelope
+		for _, r := range claims {
+			if p.cfg.OnClaim != nil {
+				p.cfg.OnClaim(r)
+			}
+			for range min(max(p.perBundle()/len(claims), 1), tickets) {
+				envelopes = append(envelopes, p.seal(r))
+			}
+		}
+		p.publish(p.Honest(), envelopes, nil)
+	})
+	return e
+}
+
+func (e *entries) add(r *record.Record) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !slices.ContainsFunc(e.claims, func(other *record.Record) bool { return other.Digest() == r.Digest() }) {
+		e.claims = append(e.claims, r)
+	}
+}
+
+// tamper bundles a copy of its clients' envelopes with another body. If the shares were still good, the log would have them
+// published for a void envelope, and they would open the true one before it had a place.
+func tamper(p *player) {
+	copies := make(chan seal.Envelope, wire.MaxBundle)
+	p.Learn(liar.Trick{In: func(_ *liar.Conn, m wire.Message) wire.Message {
+		if submit, ok := m.(*wire.Submit); ok && len(submit.Envelopes) > 0 && seal.Envelope(submit.Envelopes[0]).Check(p.roster().Size()) == nil {
+			e := slices.Clone(submit.Envelopes[0])
+			e[len(e)-1] ^= 1
+			select {
+			case copies <- e:
+			default:
+			}
+		}
+		return m
+	}})
+	p.repeat(10*core.BundleEvery, func() {
+		envelopes := make([]seal.Envelope, min(len(copies), p.perBundle()))
+		for i := range envelopes {
+			envelopes[i] = <-copies
+		}
+		p.publish(p.Honest(), envelopes, nil)
+	})
+}
+
+// befriend enters the claim of the gang's friend many times over, in bundles that need the receipts of only the nearest honest
+// operators. The friend hands the liars its claim unsealed, at the moment when the race begins.
+func befriend(p *player) {
+	entries := newEntries(p, 16)
+	p.Learn(liar.Trick{In: func(_ *liar.Conn, m wire.Message) wire.Message {
+		if submit, ok := m.(*wire.Submit); ok && len(submit.Updates) == 1 {
+			if r, err := record.Parse(submit.Updates[0]); err == nil && r.Version == 1 {
+				entries.add(r)
+				return nil
+			}
+		}
+		return m
+	}})
+}
