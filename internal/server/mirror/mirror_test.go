@@ -234,6 +234,31 @@ func TestAMirrorCanBeFollowedInTurn(t *testing.T) {
 	})
 }
 
+// An idle registry still certifies checkpoints. A mirror must keep up with them without fetching anything, and answer from them.
+func TestAMirrorFollowsAnIdleRegistry(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := start(t, inproc.Options{})
+		r.claim("a.ark")
+		status := func() *wire.Status {
+			r.Send(&wire.GetStatus{})
+			return must(r.Recv()).(*wire.Status)
+		}
+		first := status()
+		for ; first.Checkpoint.Names == 0; first = status() {
+			time.Sleep(100 * time.Millisecond)
+		}
+		for now := first; now.Checkpoint.Number < first.Checkpoint.Number+20; time.Sleep(70 * time.Millisecond) {
+			now = status()
+			if now.State != wire.Live || now.BytesFetched != first.BytesFetched || now.Checkpoint.Pages != first.Checkpoint.Pages {
+				t.Fatalf("it is %v at checkpoint %d, and has fetched %d bytes", now.State, now.Checkpoint.Number, now.BytesFetched)
+			}
+			if _, refusal := r.ask("a.ark", "free.ark"); refusal != nil {
+				t.Fatalf("at checkpoint %d: %+v", now.Checkpoint.Number, refusal)
+			}
+		}
+	})
+}
+
 func TestWithNoOperatorToSpareAStalledConnectionDoesNotHoldALookupUp(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		var stalled, twice atomic.Bool
