@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -90,7 +91,7 @@ func TestAMobCannotSpendAllThatTheOperatorsAllowAMirror(t *testing.T) {
 
 func TestSourcesBehindOneMirrorTakeTurnsAtTheDesk(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		limits, rules := admit.Default(), inproc.QuickRules()
+		limits, rules := admit.Default(), roster.DefaultRules()
 		rules.ClaimBytes = 50 * seal.SignatureCost // fifty claims a second
 		r := start(t, inproc.Options{Certified: true, Limits: &limits, Rules: &rules})
 		key, names := record.GenerateKey(), new(atomic.Int64)

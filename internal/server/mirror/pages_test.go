@@ -33,7 +33,8 @@ func imported(t *testing.T) *ledger.Ledger {
 	}
 	operators := make([]roster.Operator, 4)
 	for i := range operators {
-		operators[i] = roster.Operator{Key: record.GenerateKey().Public(), OfflineKey: record.GenerateKey().Public(), Addrs: []string{"unused"}}
+		key := record.GenerateKey()
+		operators[i] = roster.Operator{Key: key.Public(), SealingKey: roster.SealingKeyOf(key), OfflineKey: record.GenerateKey().Public(), Addrs: []string{"unused"}}
 	}
 	first, err := roster.New("test", operators)
 	check(err)
