@@ -60,7 +60,7 @@ type Node struct {
 	desk   *desk.Desk
 
 	term   *term                         // nil while the operator takes no part
-	roster atomic.Pointer[roster.Roster] // that term's
+	roster atomic.Pointer[roster.Roster] // that term's, or that of the one which it is about to begin
 	resumption
 
 	nextBatch time.Duration
@@ -117,8 +117,9 @@ func (n *Node) Close() error { return n.signer.Close() }
 // Seat returns the operator's seat. It is safe for concurrent use.
 func (n *Node) Seat() int { return n.world.Self }
 
-// Roster returns the one whose keys the operator takes for its peers': that of its epoch, or between terms the newest. After a
-// change of roster, the old holder of a seat is needed until the epoch has ended. It is safe for concurrent use.
+// Roster returns the one whose keys the operator takes for its peers': that of the epoch which it is in or is waiting to take up
+// again, and otherwise the newest. After a change of roster, the old holder of a seat is needed until the epoch has ended.
+// It is safe for concurrent use.
 func (n *Node) Roster() *roster.Roster {
 	if r := n.roster.Load(); r != nil {
 		return r

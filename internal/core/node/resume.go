@@ -187,6 +187,7 @@ func (n *Node) fetch(m *wire.Snapshot) {
 		after = stale
 	}
 	n.end()
+	n.roster.Store(nil)
 	n.snapshot, n.state, n.step, note.Snapshot = nil, nil, fetching, m.Fold
 	n.signer.Sync(func() {
 		w.CatchUp(k, func() {
@@ -226,6 +227,8 @@ func (n *Node) join() {
 		state := n.state
 		n.state, n.rejoin, n.confirmed, n.behindSince = nil, nil, true, 0
 		n.begin(state, current)
+	default: // The peers that must answer are those of the epoch, and a key that is on its way out may be one of only eight.
+		n.roster.Store(current)
 	}
 }
 

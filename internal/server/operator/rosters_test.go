@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -101,4 +103,28 @@ func TestANewKeyCarriesOnFromTheOldKeysDirectory(t *testing.T) {
 		_, err = writer.Lookup(c.ctx, claim.Name)
 		c.check(err)
 	}
+}
+
+// The power fails when every operator has heard of a change, and before the epoch has ended. One operator of four is gone for
+// good, so the others can take that epoch up again only with the key that is on its way out.
+func TestOperatorsThatRestartDuringAChangeStillHearTheOutgoingKey(t *testing.T) {
+	c := newCeremony(t, 1)
+	c.Stop(0, 1, 2, 3)
+	first, key := c.Genesis.Roster, record.GenerateKey()
+	rekeyed := first.Operators[2]
+	rekeyed.Key, rekeyed.SealingKey = key.Public(), roster.SealingKeyOf(key)
+	content, err := first.Replace(2, rekeyed)
+	c.check(err)
+	change, err := content.Sign(c.Genesis.ID(), first.Record, c.signers...)
+	c.check(err)
+	q := &cert.Quorum{Entry: cert.EarlyEntry(change)}
+	for seat := range 3 {
+		batch := cert.NewBatch(c.Genesis.ID(), c.Keys[seat], cert.Header{Roster: 1, Seat: seat}, []cert.Entry{q.Entry})
+		q.Members = append(q.Members, batch.Signed(0).Member)
+	}
+	for seat := range 3 {
+		c.check(members.SaveRosters(c.Disks[seat][0], []*cert.Certified{{Record: change, Certificate: q}}))
+	}
+	c.Restart(0, 1, 2)
+	c.awaitChange(0)
 }
