@@ -64,7 +64,11 @@ func (w *Witness) Land(checkpoint uint64, records []*record.Record, remembered i
 	})
 	var oldest landing
 	w.mu.Lock()
-	if w.newest, w.landings = checkpoint, append(w.landings, landing{checkpoint, records}); len(w.landings) > remembered {
+	// A checkpoint that adds nothing is not counted, or an idle registry would leave a mirror behind in a few seconds.
+	if w.newest = checkpoint; len(records) > 0 {
+		w.landings = append(w.landings, landing{checkpoint, records})
+	}
+	if len(w.landings) > remembered {
 		oldest, w.landings[0], w.landings = w.landings[0], landing{}, w.landings[1:]
 		w.floor = oldest.checkpoint
 	}
