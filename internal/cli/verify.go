@@ -72,6 +72,8 @@ func parseCertFile(path string) (file cert.File, err error) {
 	}
 	err = file.UnmarshalText(text)
 	switch {
+	case errors.Is(err, record.ErrProtocol1):
+		return file, fail(exitError, "%s: %w.\nThe file has been left as it is. Only the release of ark that wrote it can read it.", path, err)
 	case errors.Is(err, record.ErrUnsupported):
 		return file, fail(exitError, "%s: %w.\nThe file has been left as it is. Upgrade ark to read it.", path, err)
 	case err != nil:
