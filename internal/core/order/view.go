@@ -60,7 +60,7 @@ func (l *Log) countComplaint(v ballot.Vote) {
 	switch {
 	case at < 0:
 		l.complaints = append(l.complaints, v.Signed())
-	case l.complaints[at].Number < v.Entry().Number:
+	case l.complaints[at].Header.Number < v.Batch.Header.Number: // Its era may be an earlier one, if the seat has restarted.
 		l.complaints[at] = v.Signed()
 	}
 	if q := ballot.Assemble(l.complaints, v.Entry(), l.term.Size); q != nil {
