@@ -182,7 +182,7 @@ func (n *Node) fetch(m *wire.Snapshot) {
 	}
 	w.Log.Info("fetching a checkpoint to resume from", "checkpoint", k.Number)
 	w.Counters.Resumptions++
-	after, note := resting, n.signer.Note()
+	before, after, note := n.snapshot, resting, n.signer.Note()
 	if n.term != nil {
 		after = stale
 	}
@@ -191,15 +191,24 @@ func (n *Node) fetch(m *wire.Snapshot) {
 	n.snapshot, n.state, n.step, note.Snapshot = nil, nil, fetching, m.Fold
 	n.signer.Sync(func() {
 		w.CatchUp(k, func() {
-			if n.step, n.behindSince = after, 0; w.Ledger.Checkpoint() != nil && w.Ledger.Checkpoint().Checkpoint == k.Checkpoint {
+			switch n.step, n.behindSince = after, 0; {
+			case n.ledgerIsAt(m):
 				n.snapshot, n.state = m, state
-				n.desk.Land()
-			}
-			if n.snapshot != nil && (n.signer.Lost || n.signer.Epoch < state.Epoch.Number) {
-				n.signer.Trim(k.Number, note.Serial)
+				if n.desk.Land(); n.signer.Lost || n.signer.Epoch < state.Epoch.Number {
+					n.signer.Trim(k.Number, note.Serial)
+				}
+			case n.ledgerIsAt(before): // Only liars may have had those pages. If all gave up their state for them, none could go on.
+				n.snapshot = before
+				n.state, err = fold.Restore(&before.Checkpoint.Checkpoint, before.Fold, w.Verifier)
+				w.Fail(err)
 			}
 		})
 	})
+}
+
+func (n *Node) ledgerIsAt(m *wire.Snapshot) bool {
+	k := n.world.Ledger.Checkpoint()
+	return m != nil && k != nil && k.Checkpoint == m.Checkpoint.Checkpoint
 }
 
 // join begins a term from the state at the ledger's checkpoint, if the operator may.
