@@ -18,14 +18,15 @@ type adversary struct {
 	keys map[record.PublicKey]bool
 
 	vices   vice
-	side    roster.Set // the honest seats that hear the liars' twins, and not their first machines
-	victims roster.Set // of the vices that pick on some
-	kept    []bool     // by kindOf: the messages that are withheld
+	side    roster.Set  // the honest seats that hear the liars' twins, and not their first machines
+	victims roster.Set  // of the vices that pick on some
+	kept    [kinds]bool // by kindOf: the messages that are withheld
 
-	heard    []overheard // lately
-	smuggled []wire.BundleKey
-	forks    map[record.Digest]*wire.Block // what the victims are shown in place of each block
-	numbers  uint64                        // of the batches that it has signed
+	eavesdrop func(wire.Message) // for a scenario
+	heard     []overheard        // lately
+	smuggled  []wire.BundleKey
+	forks     map[record.Digest]*wire.Block // what the victims are shown in place of each block
+	numbers   uint64                        // of the batches that it has signed
 }
 
 type overheard struct {
@@ -82,7 +83,7 @@ func (a *adversary) plot() {
 	if a.chance(0.1) {
 		a.vices = silent
 	}
-	a.side, a.victims, a.kept = a.someSeats(), a.someSeats(), make([]bool, kinds)
+	a.side, a.victims = a.someSeats(), a.someSeats()
 	for kind := range a.kept {
 		a.kept[kind] = a.chance(0.3)
 	}
@@ -262,8 +263,8 @@ func (a *adversary) boast(from *machine, m *wire.Reports) *wire.Reports {
 
 // overhear takes a message as it is sent.
 func (a *adversary) overhear(from *machine, message wire.Message) {
-	if len(a.keys) == 0 {
-		return
+	if a.eavesdrop != nil {
+		a.eavesdrop(message)
 	}
 	if _, isPulse := message.(*wire.Pulse); !isPulse || a.chance(0.05) {
 		if len(a.heard) < 256 {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/desk"
@@ -324,12 +323,4 @@ func (w *world) absent() string {
 		}
 	}
 	return ""
-}
-
-// within runs a step of progress, and fails if it takes longer than a limit.
-func (w *world) inTime(limit time.Duration, what string, step func()) {
-	began := w.now
-	if step(); w.now-began > limit {
-		w.violate("%s took %v", what, w.now-began)
-	}
 }

@@ -13,6 +13,7 @@ import (
 type conduct struct {
 	batches map[place]*cert.Header // all that it has sent
 	last    *cert.Header           // the newest of those
+	words   map[uint64]*word       // by epoch
 
 	lost     bool         // its disk has been tampered with, and it has not spoken since
 	onDisk   *cert.Header // where its disk stood at its last start, if that is short of what it has sent
@@ -31,9 +32,6 @@ func (m *machine) says(h *cert.Header) bool {
 			m.violate("%v signs two batches numbered %d", m, h.Number)
 		}
 		return false
-	}
-	if m.batches == nil {
-		m.batches = map[place]*cert.Header{}
 	}
 	if m.batches[at] = h; m.last == nil || h.Compare(m.last) > 0 {
 		m.last, m.lost, m.inForce = h, false, h.Roster
@@ -94,6 +92,8 @@ func (r *referee) delivered(to *machine, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Proposal:
 		r.blocks[m.Block.Digest()] = m.Block
+	case *wire.Bundle:
+		r.bundles[m.Key()] = m
 	case *wire.Pulse:
 		for _, h := range m.Headers {
 			to.reminded = to.reminded || to.onDisk != nil && h == to.batches[place{epoch: h.Epoch, number: h.Number}] && h.Compare(to.onDisk) > 0

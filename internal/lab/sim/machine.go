@@ -58,6 +58,7 @@ func (w *world) install(seat int, key record.PrivateKey, prepared bool) {
 
 func (w *world) newMachine(seat, shard int, key record.PrivateKey) *machine {
 	m := &machine{world: w, seat: seat, shard: shard, key: key, public: key.Public(), disk: faultfs.NewMemory()}
+	m.batches, m.words = map[place]*cert.Header{}, map[uint64]*word{}
 	for _, other := range w.machines {
 		if other.shard == shard && other.seat != seat {
 			m.routes, other.routes = append(m.routes, &route{from: m, to: other}), append(other.routes, &route{from: other, to: m})
@@ -304,10 +305,12 @@ func (m *machine) catchUp(target *cert.CertifiedCheckpoint, lastPage time.Durati
 	})
 }
 
-// fetchPages asks one peer. Liars serve no pages, which is the worst that they can do, since pages are proven by their hashes.
+// fetchPages asks one peer of the newest roster. Liars serve no pages, which is the worst that they can do, since pages are proven
+// by their hashes.
 func (m *machine) fetchPages(target *cert.Checkpoint) error {
 	peer, first := oneOf(m.world, m.routes...).to, m.ledger.Held()
-	if peer.node == nil || peer.lies && !m.lies || m.network.blocked[peer.seat].Has(m.seat) {
+	seated := m.verifier.Roster().Operators[peer.seat].Key == peer.public
+	if peer.node == nil || !seated || peer.lies && !m.lies || m.network.blocked[peer.seat].Has(m.seat) {
 		return nil
 	}
 	reply := peer.ledger.Pages(&wire.GetPages{First: first, Count: uint64(1 + m.IntN(2)), Size: target.Pages})

@@ -92,7 +92,7 @@ func (r *route) send(m wire.Message) {
 			return
 		}
 	}
-	verify := m != genuine || r.mustVerify(m)
+	verify := r.mustVerify(m) || m != genuine && !r.to.lies
 	if n.encodes {
 		m = must(wire.Decode(must(wire.Append(nil, m))))
 	}
@@ -106,7 +106,7 @@ func (r *route) send(m wire.Message) {
 // under. Checking them would take most of a run's time.
 func (r *route) mustVerify(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Batch, *wire.Reports, *wire.Proposal, *wire.Pulse, *wire.Checkpoint:
+	case *wire.Batch, *wire.Reports, *wire.Proposal, *wire.Pulse, *wire.Checkpoint, *wire.NewView, *wire.Leave, *wire.Blocks:
 		return r.to.node == nil || r.from.verifier.Roster().Version() != r.to.verifier.Roster().Version() || r.from.chance(0.02)
 	}
 	return true

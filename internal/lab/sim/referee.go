@@ -14,7 +14,8 @@ import (
 )
 
 // The referee keeps the promises. It takes the liars to have signed everything, so an entry counts as certified as soon as enough
-// honest operators have sent it. This file judges what they say together, and conduct.go what each does alone.
+// honest operators have sent it. This file judges what they say together, rules.go what each says alone, conduct.go what each
+// remembers, and reads.go what they tell readers.
 type referee struct {
 	*world
 	rosters []*roster.Roster // that are certified
@@ -24,15 +25,21 @@ type referee struct {
 	lists   map[record.Digest][]*record.Record // of winners
 	winners map[record.Slot]*record.Record
 	newest  map[record.NameHash]*record.Record
-	landed  map[record.Slot]uint64 // the first checkpoint that holds it
-	owed    []record.Slot          // that must reach every ledger, oldest first
+	owed    []record.Slot // that must reach every ledger, oldest first
+	proofs  map[record.Slot]proof
+
+	landed   map[record.Slot]uint64 // the first checkpoint that holds it
+	unlanded []record.Slot
+	epochs   [2][]uint64 // by shard
 
 	checkpoints map[place]record.Digest
 	blocks      map[record.Digest]*wire.Block
 	decided     map[place]record.Digest
+	decidedIn   map[place]uint64 // the view
+	bundles     map[wire.BundleKey]*wire.Bundle
 
 	shares map[seal.Share]*record.Record // of the claims that have been sealed
-	shown  map[record.Slot]time.Duration // when the liars could first read a claim of it
+	shown  map[record.Slot]showing
 	reads  []*read
 }
 
@@ -41,6 +48,18 @@ type known struct {
 	*record.Record
 	valid bool
 	made  time.Duration
+}
+
+// A showing is when the liars could first read a claim of some slot.
+type showing struct {
+	at    time.Duration
+	epoch uint64
+}
+
+// A proof is the first certificate that could be made for a slot.
+type proof struct {
+	epoch, roster uint64
+	honest        roster.Set
 }
 
 // A place is a block's height in an epoch, or with no epoch a checkpoint's number.
@@ -69,7 +88,8 @@ func newReferee(w *world) referee {
 		records: map[record.Digest]*known{}, lists: map[record.Digest][]*record.Record{},
 		winners: map[record.Slot]*record.Record{}, newest: map[record.NameHash]*record.Record{}, landed: map[record.Slot]uint64{},
 		checkpoints: map[place]record.Digest{}, blocks: map[record.Digest]*wire.Block{}, decided: map[place]record.Digest{},
-		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]time.Duration{},
+		proofs: map[record.Slot]proof{}, decidedIn: map[place]uint64{}, bundles: map[wire.BundleKey]*wire.Bundle{},
+		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{},
 	}
 }
 
@@ -79,6 +99,9 @@ func (r *referee) roster() *roster.Roster { return r.rosters[len(r.rosters)-1] }
 // meet notes a record that has just been made.
 func (r *referee) meet(made *record.Record, valid bool) *record.Record {
 	r.records[made.Digest()] = cmp.Or(r.records[made.Digest()], &known{made, valid, r.now})
+	if r.landed[made.Slot()] == 0 && !slices.Contains(r.unlanded, made.Slot()) {
+		r.unlanded = append(r.unlanded, made.Slot())
+	}
 	return made
 }
 
@@ -87,17 +110,38 @@ func (r *referee) overhear(from *machine, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Proposal:
 		r.blocks[m.Block.Digest()] = m.Block
+	case *wire.Bundle:
+		r.bundles[m.Key()] = m
+	}
+	if from.lies {
+		return
+	}
+	switch m := message.(type) {
 	case *wire.Batch:
-		if !from.lies && from.says(m.Header) {
-			r.mix(binary.LittleEndian.Uint64(m.Header.Root[:]))
-			for _, e := range m.Entries {
-				r.count(from, m.Header, e)
+		if from.says(m.Header) {
+			r.hear(from, m.Batch)
+		}
+	case *wire.Reports:
+		for _, report := range m.Reports {
+			if report.Seat() == from.seat {
+				r.judgeReport(from, report)
 			}
 		}
+	case *wire.Leave:
+		r.judgeLeave(from, m)
 	case *wire.Shares:
-		if !from.lies {
-			r.expose(from, m)
-		}
+		r.expose(from, m)
+	}
+}
+
+func (r *referee) hear(from *machine, b *cert.Batch) {
+	r.mix(binary.LittleEndian.Uint64(b.Header.Root[:]))
+	if epochs := &r.epochs[from.shard]; !slices.Contains(*epochs, b.Header.Epoch) {
+		*epochs = append(*epochs, b.Header.Epoch)
+	}
+	for _, e := range b.Entries {
+		r.count(from, b.Header, e)
+		r.judgeEntry(from, b.Header, e)
 	}
 }
 
@@ -126,11 +170,13 @@ func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) {
 	}
 	t.certified = true
 	for _, winner := range endorsed {
-		r.certify(winner, e.Kind)
+		if r.certify(winner, e.Kind); r.proofs[winner.Slot()].honest == 0 {
+			r.proofs[winner.Slot()] = proof{h.Epoch, h.Roster, t.seats}
+		}
 	}
 	switch e.Kind {
 	case cert.KindCommit:
-		r.decide(s.place, e.Digest)
+		r.decide(s.place, e.Round, e.Digest)
 	case cert.KindCheckpoint:
 		r.agree(place{shard: h.Shard, number: e.Number}, e.Digest)
 	}
@@ -174,7 +220,7 @@ func (r *referee) certify(winner *record.Record, how cert.Kind) {
 		r.violate("version %d of %s is certified, and is not valid", slot.Version, winner.Name)
 	case winner.Follows(before) != nil:
 		r.violate("version %d of %s is certified, and does not follow a certified record", slot.Version, winner.Name)
-	case was && k.made >= shown:
+	case was && k.made >= shown.at:
 		r.violate("%s is stolen by a claim that was made after the liars could read another", winner.Name)
 	}
 	r.note("certified by "+how.String(), winner.Name, slot.Version)
@@ -185,7 +231,7 @@ func (r *referee) certify(winner *record.Record, how cert.Kind) {
 }
 
 // decide takes a block for which nine commits could be shown. All such blocks must lie on one chain.
-func (r *referee) decide(at place, digest record.Digest) {
+func (r *referee) decide(at place, view uint64, digest record.Digest) {
 	for ; at.number > 0 && r.decided[at] != digest; at.number-- {
 		if !r.decided[at].IsZero() {
 			r.violate("two blocks are decided at height %d of epoch %d", at.number, at.epoch)
@@ -194,7 +240,7 @@ func (r *referee) decide(at place, digest record.Digest) {
 		if b == nil || b.Height != at.number {
 			r.violate("a block is decided at height %d that was not proposed for it", at.number)
 		}
-		r.decided[at], digest = digest, b.Parent
+		r.decided[at], r.decidedIn[at], digest = digest, view, b.Parent
 	}
 }
 
@@ -210,19 +256,16 @@ func (r *referee) agree(at place, checkpoint record.Digest) {
 func (r *referee) expose(from *machine, m *wire.Shares) {
 	for share := range slices.Chunk(m.Column, seal.ShareSize) {
 		claim := r.shares[seal.Share(share)]
-		if claim == nil || r.shown[claim.Slot()] != 0 {
+		if claim == nil || r.shown[claim.Slot()].at != 0 {
 			continue
 		}
-		if !r.fixed(place{from.shard, m.Epoch, m.Height}) {
+		if r.decided[place{from.shard, m.Epoch, m.Height}].IsZero() {
 			r.violate("%v shows the claim of %s before its block is decided", from, claim.Name)
 		}
-		r.shown[claim.Slot()], r.owed = r.now, append(r.owed, claim.Slot())
+		r.shown[claim.Slot()], r.owed = showing{r.now, m.Epoch}, append(r.owed, claim.Slot())
 		r.adversary.steal(claim)
 	}
 }
-
-// fixed reports whether a block is decided.
-func (r *referee) fixed(at place) bool { return !r.decided[at].IsZero() }
 
 // inspectLedger notes what a checkpoint holds, the first time that any machine has it.
 func (r *referee) inspectLedger(m *machine) {
@@ -232,9 +275,28 @@ func (r *referee) inspectLedger(m *machine) {
 	}
 	m.checkpoint = k.Number
 	r.agree(place{shard: m.shard, number: k.Number}, k.Digest())
-	for _, slot := range r.owed {
-		if at, ok := r.landed[slot]; (!ok || at > k.Number) && m.holds(slot) {
+	r.unlanded = slices.DeleteFunc(r.unlanded, func(slot record.Slot) bool {
+		if m.holds(slot) {
 			r.landed[slot] = k.Number
+		}
+		return m.holds(slot)
+	})
+}
+
+// judgeEpochs keeps promise 1 through the ends of epochs. Nothing that was said in one counts in the next, so the checkpoint
+// between them must hold all that could have been certified, and all that has been shown.
+func (r *referee) judgeEpochs() {
+	for _, slot := range r.owed {
+		p, certified := r.proofs[slot]
+		if shown, was := r.shown[slot]; was && (!certified || shown.epoch < p.epoch) {
+			p.epoch = shown.epoch
+		} else if !certified {
+			continue
+		}
+		for _, next := range r.epochs[slot.Name.Shard(r.shards)] {
+			if next > p.epoch && (r.landed[slot] == 0 || r.landed[slot] > next) {
+				r.violate("%v was certified or shown in epoch %d, and is not in the checkpoint that begins epoch %d", slot, p.epoch, next)
+			}
 		}
 	}
 }
@@ -269,69 +331,4 @@ func (r *referee) audit() {
 		}
 		r.countWork(m)
 	}
-}
-
-// A read is one fresh lookup through a mirror of the adversary's, and the honest statements that were gathered for it.
-type read struct {
-	floor      record.Slot // the newest that was certified when it began
-	liars      map[uint64]roster.Set
-	statements []*cert.Statement
-}
-
-// read asks each operator about a name when the adversary likes, across any partition.
-func (r *referee) read(name record.NameHash, spread time.Duration) {
-	if r.newest[name] == nil {
-		return
-	}
-	lookup := &read{floor: r.newest[name].Slot(), liars: map[uint64]roster.Set{}}
-	r.reads = append(r.reads, lookup)
-	question := &cert.Question{Asks: []cert.Ask{{Names: []record.NameHash{name}}}}
-	if r.chance(0.7) {
-		question.Checkpoint = max(cmp.Or(r.landed[lookup.floor], oneOf(r.world, r.machines...).checkpoint+1), 1) - 1
-	}
-	for _, m := range r.machines {
-		r.after(r.upTo(spread), func() {
-			if m.lies || m.node == nil || m.shard != name.Shard(r.shards) {
-				return
-			}
-			if s := m.node.Statement(question); s != nil {
-				r.inspect(m)
-				lookup.statements, lookup.liars[s.Roster] = append(lookup.statements, s), r.adversary.seatsIn(m.verifier.RosterAt(s.Roster))
-			}
-		})
-	}
-}
-
-// judgeReads keeps promise 3. For each read, it shows the version before the floor with the last checkpoint that lacks the
-// floor, which satisfies the most statements. That is done last, when it is known which checkpoint that is.
-func (r *referee) judgeReads() {
-	for _, lookup := range r.reads {
-		for _, known := range r.rosters {
-			stale := &cert.Answer{Checkpoint: new(cert.CertifiedCheckpoint)}
-			stale.Checkpoint.Number = r.landed[lookup.floor] - 1 // If it has not landed, any checkpoint will do.
-			for _, s := range lookup.statements {
-				if s.Roster == known.Version() {
-					stale.Statements = append(stale.Statements, s)
-				}
-			}
-			// To a reader who has not heard of a change, the key that it retired is one of the four.
-			liars := lookup.liars[known.Version()]
-			if len(stale.Statements) == 0 || (liars|r.retiredSince(known)).Len() > r.size.Liars() {
-				continue
-			}
-			r.note("stale answers offered")
-			if (stale.Vouchers(0, lookup.floor.Version-1) | liars).Len() >= r.size.Quorum() {
-				r.violate("a reader takes an older version for fresh, after %v was certified", lookup.floor)
-			}
-		}
-	}
-}
-
-func (r *referee) retiredSince(known *roster.Roster) (seats roster.Set) {
-	for seat, o := range known.Operators {
-		if o.Key != r.roster().Operators[seat].Key {
-			seats = seats.With(seat)
-		}
-	}
-	return seats
 }

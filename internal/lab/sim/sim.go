@@ -111,6 +111,7 @@ func (w *world) run(script func()) (result Result) {
 		result = w.result
 	}()
 	script()
+	w.referee.judgeEpochs()
 	w.referee.judgeReads()
 	return
 }
@@ -222,6 +223,7 @@ func (w *world) await(missing func() string) {
 		if what := missing(); what == "" {
 			return
 		} else if w.now > deadline {
+			w.excuseStranding()
 			w.violate("no progress: %s%s", what, w.standings())
 		}
 	}

@@ -152,6 +152,9 @@ func (w *world) writeGarbage() {
 	name := oneOf(w, names...)
 	prev := w.referee.newest[record.HashName(name)]
 	c := w.newClient(oneOf(w, w.forge, w.sign)(name, prev))
+	if prev != nil && !prev.Owner.IsNobody() && w.chance(0.2) {
+		c = w.newClient(w.release(prev))
+	}
 	c.spoilt = true
 	switch w.IntN(5) {
 	case 0: // A claim comes unsealed, or an update sealed.
@@ -229,6 +232,13 @@ func (w *world) damageDisk() {
 			disk.Remove(oneOf(w, segments...))
 			m.replaceDisk(disk)
 		}
+	case 4:
+		file := oneOf(w, "ledger-pages", "ledger-checkpoint")
+		if size := len(disk.Contents()[file]); size > 512 { // The first bytes name the format, and an unknown one is left alone.
+			w.note("ledgers damaged", m)
+			disk.Flip(file, 512+w.Int64N(int64(size-512)))
+			m.replaceDisk(disk)
+		}
 	}
 }
 
@@ -277,6 +287,27 @@ func (w *world) calm() {
 	began := w.now
 	w.settle()
 	w.result.Calm = w.now - began
+}
+
+// excuseStranding ends a run in which changes of roster have come so fast that a shard's newest checkpoint has fewer than five
+// signers who are still seated. A retired key is one of the four until its epoch has ended, so nobody may believe that checkpoint.
+func (w *world) excuseStranding() {
+	for shard := range w.shards {
+		var newest *machine
+		for _, m := range w.machines {
+			if m.shard == shard && !m.lies && m.node != nil && (newest == nil || m.checkpoint > newest.checkpoint) {
+				newest = m
+			}
+		}
+		if newest == nil || newest.checkpoint == 0 {
+			continue
+		}
+		q := newest.ledger.Checkpoint().Certificate
+		if (q.Signers() &^ w.referee.retiredSince(w.referee.rosters[q.Members[0].Header.Roster-1])).Len() < w.size.OneHonest() {
+			w.note("shards stranded by changes of roster", shard)
+			panic(violation{})
+		}
+	}
 }
 
 // settle demands that every honest operator takes part, that all which is owed gets done, and that new writes and reads work.

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A read is one fresh lookup through a mirror of the adversary's, and the honest statements that were gathered for it.
+type read struct {
+	floor      record.Slot // the newest that was certified when it began
+	proof      proof       // of that
+	liars      map[uint64]roster.Set
+	statements []*cert.Statement
+}
+
+// read asks each operator about a name when the adversary likes, across any partition.
+func (r *referee) read(name record.NameHash, spread time.Duration) {
+	if r.newest[name] == nil {
+		return
+	}
+	lookup := &read{floor: r.newest[name].Slot(), liars: map[uint64]roster.Set{}}
+	lookup.proof, r.reads = r.proofs[lookup.floor], append(r.reads, lookup)
+	question := &cert.Question{Asks: []cert.Ask{{Names: []record.NameHash{name}}}}
+	if r.chance(0.7) {
+		question.Checkpoint = max(cmp.Or(r.landed[lookup.floor], oneOf(r.world, r.machines...).checkpoint+1), 1) - 1
+	}
+	for _, m := range r.machines {
+		r.after(r.upTo(spread), func() {
+			if m.lies || m.node == nil || m.shard != name.Shard(r.shards) {
+				return
+			}
+			if s := m.node.Statement(question); s != nil {
+				r.inspect(m)
+				lookup.statements, lookup.liars[s.Roster] = append(lookup.statements, s), r.adversary.seatsIn(m.verifier.RosterAt(s.Roster))
+			}
+		})
+	}
+}
+
+// judgeReads keeps promise 3. For each read, it shows the version before the floor with the last checkpoint that lacks the
+// floor, which satisfies the most statements. That is done last, when it is known which checkpoint that is.
+func (r *referee) judgeReads() {
+	for _, lookup := range r.reads {
+		for _, known := range r.rosters {
+			stale := &cert.Answer{Checkpoint: new(cert.CertifiedCheckpoint)}
+			stale.Checkpoint.Number = r.landed[lookup.floor] - 1 // If it has not landed, any checkpoint will do.
+			for _, s := range lookup.statements {
+				if s.Roster == known.Version() {
+					stale.Statements = append(stale.Statements, s)
+				}
+			}
+			// To a reader who has not heard of a change, the key that it retired is one of the four.
+			liars := lookup.liars[known.Version()]
+			if len(stale.Statements) == 0 || (liars|r.retiredSince(known)).Len() > r.size.Liars() {
+				continue
+			}
+			r.note("stale answers offered")
+			vouchers, p := stale.Vouchers(0, lookup.floor.Version-1), lookup.proof
+			if (vouchers | liars).Len() >= r.size.Quorum() {
+				r.violate("a reader takes an older version for fresh, after %v was certified", lookup.floor)
+			}
+			if p.roster <= known.Version() && vouchers&p.honest != 0 {
+				r.violate("seats %013b, or their successors, have endorsed %v and vouch for an older version", vouchers&p.honest, lookup.floor)
+			}
+		}
+	}
+}
+
+func (r *referee) retiredSince(known *roster.Roster) (seats roster.Set) {
+	for seat, o := range known.Operators {
+		if o.Key != r.roster().Operators[seat].Key {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
