@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -75,8 +76,9 @@ type budgets struct {
 	messages, bytes [wire.Channels]admit.Budget
 }
 
-// spend waits until the peer can afford a message of so many bytes.
-func (b *budgets) spend(ctx context.Context, rules roster.Rules, channel wire.Channel, size int) error {
+// spend waits until the peer can afford a message of so many bytes, and returns for how long. Time that merely passed on a
+// busy machine is not counted, or honest peers would seem to overspend.
+func (b *budgets) spend(ctx context.Context, rules roster.Rules, channel wire.Channel, size int) (waited time.Duration, _ error) {
 	b.mu.Lock()
 	if rules != b.rules {
 		b.rules = rules
@@ -88,7 +90,12 @@ func (b *budgets) spend(ctx context.Context, rules roster.Rules, channel wire.Ch
 	}
 	messages, bytes := b.messages[channel], b.bytes[channel]
 	b.mu.Unlock()
-	return errors.Join(messages.Wait(ctx), bytes.WaitFor(ctx, size))
+	affordable, began := messages.Left() > 0 && bytes.Left() >= size, time.Now()
+	err := errors.Join(messages.Wait(ctx), bytes.WaitFor(ctx, size))
+	if affordable {
+		return 0, err
+	}
+	return time.Since(began), err
 }
 
 // A meter counts the bytes that are read from a socket. Only the goroutine that reads may use it.

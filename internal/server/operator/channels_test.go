@@ -45,13 +45,18 @@ func TestAPeerThatOverspendsOneChannelIsReadMoreSlowlyOnThatAlone(t *testing.T) 
 		var b budgets
 		rules := roster.DefaultRules()
 		took := func(channel wire.Channel, messages, size int) time.Duration {
-			began := time.Now()
+			began, counted := time.Now(), time.Duration(0)
 			for range messages {
-				if err := b.spend(t.Context(), rules, channel, size); err != nil {
+				waited, err := b.spend(t.Context(), rules, channel, size)
+				if err != nil {
 					t.Fatal(err)
 				}
+				counted += waited
 			}
-			return time.Since(began).Round(100 * time.Millisecond)
+			if counted != time.Since(began) {
+				t.Errorf("of a wait of %v, %v was counted", time.Since(began), counted)
+			}
+			return counted.Round(100 * time.Millisecond)
 		}
 		if wait := took(wire.Votes, (budgetSeconds+1)*channelPlans[wire.Votes].messages, 1); wait != time.Second {
 			t.Errorf("a second's worth of messages too many waited %v", wait)

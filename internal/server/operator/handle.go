@@ -78,11 +78,14 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 
 // handlePeer verifies what another operator says, no faster than its budgets allow, and passes it to the loop.
 func (o *Operator) handlePeer(s *session, m wire.Message, size int) error {
-	channel, began := wire.ChannelOf(m), time.Now()
-	if err := s.budgets.spend(o.ctx, o.node.Roster().Rules, channel, size); err != nil {
+	channel := wire.ChannelOf(m)
+	waited, err := s.budgets.spend(o.ctx, o.node.Roster().Rules, channel, size)
+	if err != nil {
 		return err
 	}
-	o.throttled[channel].Add(int64(time.Since(began).Truncate(time.Millisecond)))
+	if waited > 0 {
+		o.throttled[channel].Add(int64(waited))
+	}
 	switch err := o.node.Verify(m); {
 	case errors.Is(err, node.ErrStale):
 		return nil
