@@ -5,6 +5,8 @@
 The page could only read. A browser cannot reach the operators' own ports, and a claim that is posted to one gateway is that gateway's to take. The gateway also serves
 the page, so it may be a liar's twice over: in what it answers, and in the code that it sends.
 
+[With sealed claims](#with-sealed-claims), at the end, says how a browser claims today. What the sections before it say of notices and five seats was true of the second core.
+
 ## Against a gateway that lies in its answers
 
 | Where the page learns the seats' addresses | |
@@ -71,8 +73,38 @@ The library also ran in Node against `ark dev`, on 8 cores of a shared and overl
 while two operators and two mirrors were killed, and three operators and two mirrors paused. Of 476 names none had two winners, and no saved write was missing afterwards. One claim ended as unknown.
 Lone claims then took 1.8 s at the median, and up to 14 s, of which 8 had no quorum.
 
-## What falls short
+## What fell short
 
 - A full mirror may close an idle connection between the notice and the claim. The claim then reaches that seat a handshake late, which a page cannot see. We have not measured what thieves gain by it.
 - A dead mirror among the five costs a claim one more wait, and a silent one 1.5 s besides.
+
+## With sealed claims
+
+The page now seals a claim itself, so any one gateway may carry it. The difficulty has moved to the gateway: a seat's `Outcome` names a slot, and a gateway that cannot read an envelope cannot tell which slot is the envelope's.
+
+| How an ordinary mirror matches outcomes to envelopes | |
+|---|---|
+| The browser tells it the slot | That is a hash of the name, which a dictionary undoes. |
+| Each `Outcome` names the envelope too | It would work, at 32 bytes on every outcome, for the sake of gateways alone. This is the way to go if mirrors' handshakes ever matter. |
+| **A connection for each envelope** | Chosen. It costs a seat what `ark claim` does, and the claim two round trips. A certified mirror needs none to its own seat, whose replies come addressed to each caller. |
+
+Nor can the gateway tell a true outcome from a liar's genuine certificate of some other name. So it gives an envelope to one seat only, and the browser chooses the next, by the rules of the Go client.
+A request stays open when its try ends. Otherwise two liars that refuse at once would cut off an honest seat that is merely slow.
+
+The sealer was written from the protocol's text without reading the Go package, and matched every vector at its first run. The text left two things to guess, and now says them: that a name's length counts its `.ark`, and that the id hashes the
+envelope's own fields with no lengths. It takes AES from `@noble/ciphers`, which the page already held for age, because WebCrypto is missing from a page that is served without TLS.
+
+**The tests' retry loop is gone.** It pressed the button again after a refused notice, or after a lookup that timed out once. There are no notices, and a lookup now goes on for as long as a write does, which an owner wants too.
+The operators' theft is part of every run, since it no longer depends on time: the thieves try each share that reaches them on the browser's envelope, and claim the name at once when it opens.
+Four copies of the browser tests at once, on two cores of an AMD EPYC at a load average of 150, all passed.
+
+The library ran in Node against `ark dev` with two shards, all on three cores of that machine, over loopback. A lone claim by a new client took 335 ms at the median of 15, and 1,058 at worst. An update took 96 and 309.
+Then 32 clients in one process raced claims and edits in pairs for 60 s. Meanwhile the leader, another operator and a mirror were killed, the gateway was paused for 10 s, and three more operators for 8 s, which left no quorum.
+All 584 writes ended as saved or lost, none of 148 names had two winners, and no saved write was missing afterwards. Claims then took 5 s at the median and 16 s at worst. That is one run, and we did not look into how much of it was the clients' one thread.
+
+What falls short:
+
+- The JavaScript client believes a seat that says `bundled` and answers within 2 s. It asks no [witness](hedged-writes.md), so a liar can keep a client that stays at just under 2 s.
+- A page does not know which seats are near. After the gateway's nearest, it takes them in turn from a random one.
+- A gateway that lies, and hides every honest mirror, can refuse service. The page then says that the outcome is not known.
 - It has run only in Chromium, and on no real phone.

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/gateway/web"
 	"github.com/ark-registry/ark/internal/lab/liar"
@@ -57,6 +59,11 @@ func TestOwning(t *testing.T) {
 	}
 	if opened, _ := d.opened.Load("lighthouse.ark"); opened != first.Digest() {
 		t.Fatal("the browser's envelope did not open to the claim that is saved")
+	}
+	var theft any
+	await(t, "the thieves' attempt", func() (made bool) { theft, made = d.rivalled.Load("lighthouse.ark"); return made })
+	if err, _ := theft.(error); !errors.Is(err, client.ErrLost) {
+		t.Fatal("the thieves' claim ended in", err)
 	}
 	b.photograph("claimed")
 	b.click("#outcome a")

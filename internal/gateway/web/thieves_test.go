@@ -45,6 +45,8 @@ type den struct {
 	hidesHonest, passesClaimsOn atomic.Bool
 	genuine                     *cert.Certified // of some other name, to forge from
 
+	watched  sync.Map // the envelopes that thieves have been posted, as strings, until they can open them
+	rivalled sync.Map // for each name that the thieves have read and then claimed, the error that their claim ended in
 	opened   sync.Map // the digest of the claim of each name that has come in an envelope, which it takes an honest key to learn
 	answered sync.Map // the names whose claims have had a true outcome, and that it is then no secret to ask for
 }
@@ -84,7 +86,57 @@ func (d *den) recruit(c *inproc.Cluster, s inproc.Server) func(transport.Conn) t
 	}
 	member := must(gang.New(gang.Config{Config: cfg, Place: len(d.members), Members: len(liars)}))
 	d.members = append(d.members, member)
-	return member.Wrap
+	return func(conn transport.Conn) transport.Conn { return member.Wrap(sharesTap{conn, d}) }
+}
+
+// A sharesTap is a thief's connection. It tries every share that comes on the envelopes that the browser has posted, so the thieves
+// claim a name at the first moment at which they can read it.
+type sharesTap struct {
+	transport.Conn
+	den *den
+}
+
+func (c sharesTap) Recv() (wire.Message, error) {
+	m, err := c.Conn.Recv()
+	if shares, ok := m.(*wire.Shares); ok {
+		seat, _ := c.den.Genesis.Roster.Seat(c.Remote().Key)
+		for envelope := range c.den.watched.Range {
+			c.den.rob(envelope.(string), seat, shares.Column)
+		}
+	}
+	return m, err
+}
+
+func (d *den) rob(envelope string, seat int, column []byte) {
+	claim := d.open(seal.Envelope(envelope), seat, column)
+	if claim == nil {
+		return
+	}
+	if _, first := d.watched.LoadAndDelete(envelope); first {
+		go func() {
+			_, err := d.client.Save(d.t.Context(), d.theirClaim(claim.Name))
+			d.rivalled.Store(claim.Name, err)
+		}()
+	}
+}
+
+func (d *den) opener(seat int) *seal.Opener {
+	return seal.NewOpener(d.Genesis.ID(), d.Genesis.Roster, 0, seat, d.Keys[seat])
+}
+
+// open returns an envelope's claim, if the thieves' own shares and one of those in another seat's column are enough.
+func (d *den) open(envelope seal.Envelope, seat int, column []byte) *record.Record {
+	opening := d.opener(liars[0]).Begin(envelope)
+	for _, thief := range liars {
+		share, _ := d.opener(thief).Share(envelope)
+		opening.Offer(thief, share)
+	}
+	for share := range slices.Chunk(column, seal.ShareSize) {
+		if opening.Offer(seat, seal.Share(share)) {
+			return d.opener(liars[0]).Open([]seal.Opening{opening})[0]
+		}
+	}
+	return nil
 }
 
 func (d *den) theirClaim(name string) *record.Record {
@@ -161,15 +213,9 @@ func (d *den) writeIn(r *http.Request) (*wire.Submit, *record.Record) {
 		}
 		return &wire.Submit{Updates: [][]byte{posted.Record}}, update
 	}
-	opener := func(seat int) *seal.Opener {
-		return seal.NewOpener(d.Genesis.ID(), d.Genesis.Roster, 0, seat, d.Keys[seat])
-	}
-	opening := opener(0).Begin(posted.Envelope)
-	for _, seat := range append([]int{0}, liars...) {
-		share, _ := opener(seat).Share(posted.Envelope)
-		opening.Offer(seat, share)
-	}
-	claim := opener(0).Open([]seal.Opening{opening})[0]
+	d.watched.Store(string(posted.Envelope), true)
+	borrowed, _ := d.opener(0).Share(posted.Envelope)
+	claim := d.open(posted.Envelope, 0, borrowed[:])
 	if label := []byte(strings.TrimSuffix(claim.Name, record.Suffix)); bytes.Contains(text, label) || bytes.Contains(posted.Envelope, label) {
 		d.t.Errorf("%s can be read in its envelope", claim.Name)
 	}
