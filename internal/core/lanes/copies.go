@@ -14,13 +14,15 @@ import (
 // If requests were repeated on a timer, a slow network would be sent each bundle many times, and become slower still. So nobody
 // is asked twice, nobody is asked while it owes many copies, and a request waits in a queue until it can be answered.
 type copies struct {
-	missing []*Bundle                         // that are due, oldest first
+	missing []*Bundle                         // oldest first
+	failed  [roster.MaxSeats]int              // how often each peer has lately been asked for a copy in vain
 	owed    [roster.MaxSeats][]wire.BundleKey // what each peer has been asked for, and has not answered
 	wanted  [roster.MaxSeats][]wire.BundleKey // what each peer has asked for
 }
 
 type search struct {
 	holders, asked roster.Set
+	last           int // who was asked
 	next           time.Duration
 }
 
@@ -29,17 +31,23 @@ type search struct {
 func (l *Lanes) Need(key wire.BundleKey, items wire.Selection, holders roster.Set) *Bundle {
 	b := l.bundle(key)
 	b.Due, b.until = b.Due.With(items), max(b.until, l.height)
+	l.seek(b, holders)
+	return b
+}
+
+// seek has a bundle fetched unless it has come. It must have nine holders. Five of those are honest, and each takes only so much
+// from a lane, so liars cannot make an operator fetch much more than their lanes carry.
+func (l *Lanes) seek(b *Bundle, holders roster.Set) {
 	if b.Bundle == nil {
 		if b.search == nil {
 			b.search, l.missing = new(search), append(l.missing, b)
 		}
 		b.search.holders |= holders
 	}
-	return b
 }
 
-// fetch asks for each missing bundle: first one of its holders, after a pause two more, and after another the rest. It prefers
-// those who owe the fewest copies, so a liar that never answers is soon left alone.
+// fetch asks one holder for each missing bundle, and after each pause one more. It prefers those who owe few copies and have not
+// failed it lately, so a liar that answers late, wrongly or never is soon left alone.
 func (l *Lanes) fetch() {
 	t := l.term
 	l.missing = slices.DeleteFunc(l.missing, func(b *Bundle) bool { return b.search == nil })
@@ -55,26 +63,31 @@ func (l *Lanes) fetch() {
 		if candidates == 0 || !t.Reached(s.next) {
 			continue
 		}
-		count := candidates.Len()
-		if s.asked.Len() < 2 {
-			count = min(count, s.asked.Len()+1)
+		if s.asked != 0 {
+			l.failed[s.last]++
 		}
-		for range count {
-			peer := l.leastOwing(candidates &^ s.asked)
-			if l.owed[peer] = append(l.owed[peer], b.key); len(l.owed[peer]) == t.Owed {
-				able = able.Without(peer)
-			}
-			s.asked, s.next = s.asked.With(peer), t.Now+t.FetchAfter
-			t.Counters.Fetches++
-			t.Send(world.One(peer), &wire.WantBundle{Key: b.key})
+		peer := l.likeliest(candidates)
+		if l.owed[peer] = append(l.owed[peer], b.key); len(l.owed[peer]) == t.Owed {
+			able = able.Without(peer)
 		}
+		s.asked, s.last, s.next = s.asked.With(peer), peer, t.Now+t.FetchAfter
+		t.Counters.Fetches++
+		t.Send(world.One(peer), &wire.WantBundle{Key: b.key})
 	}
 }
 
-func (l *Lanes) leastOwing(among roster.Set) int {
+func (l *Lanes) likeliest(among roster.Set) int {
 	peers := slices.Collect(among.Seats())
 	l.term.Dice.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return slices.MinFunc(peers, func(a, b int) int { return len(l.owed[a]) - len(l.owed[b]) })
+	doubt := func(peer int) int { return len(l.owed[peer]) + l.term.Owed*l.failed[peer] }
+	return slices.MinFunc(peers, func(a, b int) int { return doubt(a) - doubt(b) })
+}
+
+// forgive halves what is held against each peer.
+func (c *copies) forgive() {
+	for peer := range c.failed {
+		c.failed[peer] /= 2
+	}
 }
 
 // Copy takes a peer's reply. A copy gets no receipt.
@@ -84,7 +97,7 @@ func (l *Lanes) Copy(from int, m *wire.Copy) {
 	case b == nil || b.search == nil:
 	case m.Bundle != nil && m.Bundle.Key() == m.Key:
 		l.arrive(b, m.Bundle)
-	case b.search.asked.Has(from):
+	case b.search.asked.Has(from) && b.search.last == from:
 		b.search.next = 0
 	}
 }

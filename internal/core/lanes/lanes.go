@@ -57,7 +57,7 @@ type Bundle struct {
 	announced     wire.Selection // the items that have been handed on as having nine firsts
 
 	own    *promise // nil before this operator has checked the bundle, and after the log has no more use for its receipt
-	search *search  // while it is due and missing
+	search *search  // while it is being fetched
 
 	unwrap sync.Once
 	shares []seal.Share
@@ -307,6 +307,7 @@ func (l *Lanes) Recap(peer int) {
 // no block above the height of horizon needs, and returns the first frame that it must keep.
 func (l *Lanes) Land(reported uint64, counted func(wire.BundleKey) bool, horizon uint64) (floor uint64) {
 	floor = l.signer.Note().Serial
+	l.forgive()
 	l.all = slices.DeleteFunc(l.all, func(b *Bundle) bool {
 		if b.own != nil && b.own.report < reported && !counted(b.key) {
 			b.own = nil
@@ -317,7 +318,8 @@ func (l *Lanes) Land(reported uint64, counted func(wire.BundleKey) bool, horizon
 		if b.own != nil || b.queued || b.until > horizon {
 			return false
 		}
-		if delete(l.bundles, b.key); b.Bundle != nil {
+		delete(l.bundles, b.key)
+		if b.search = nil; b.Bundle != nil {
 			l.Dropped = append(l.Dropped, b)
 		}
 		return true

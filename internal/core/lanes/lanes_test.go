@@ -97,7 +97,7 @@ func TestLatenessRepeatsNoRequestForACopy(t *testing.T) {
 		return len(world.Take(&r.Sent))
 	}
 	r.Need(wire.BundleKey{Seat: 1, Count: 1}, wire.All(1), holders)
-	for i, want := range []int{1, 2, 6, 0} {
+	for i, want := range []int{1, 1, 1, 1, 1, 1, 1, 1, 1, 0} {
 		if got := asked(); got != want {
 			t.Fatalf("at try %d, %d peers were asked, and %d should have been", i, got, want)
 		}

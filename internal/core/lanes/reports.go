@@ -34,8 +34,8 @@ func (l *Lanes) recall(r *wire.Report, stored map[*Bundle]uint64) {
 	}
 }
 
-// Hear takes a report that may not be decided yet. Nothing that follows from it is final: it frees room at the desk, and it
-// lets an update be endorsed early.
+// Hear takes a report that may not be decided yet. Nothing that follows from it is final: it frees room at the desk, starts
+// the search for a missing bundle, and lets an update be endorsed early.
 func (l *Lanes) Hear(r *wire.Report) {
 	quorum := l.term.Size.Quorum()
 	for _, receipt := range r.Receipts {
@@ -46,6 +46,7 @@ func (l *Lanes) Hear(r *wire.Report) {
 		b.heard = b.heard.With(r.Seat())
 		if b.goods = append(b.goods, receipt.Good); len(b.goods) >= quorum {
 			b.Assured = wire.Common(b.goods, quorum)
+			l.seek(b, b.heard) // A copy then has the time that the log takes to come.
 		}
 		if receipt.First != (wire.Selection{}) {
 			b.firsts = append(b.firsts, receipt.First)

@@ -14,6 +14,9 @@ type Limits struct {
 	// Patience, or T, is how long a report may wait to be decided, and a leader may be silent, before an operator complains.
 	// With four operators silent a report took up to 950 ms over world-wide links, so a shorter time deposes good leaders.
 	Patience time.Duration
+	// RelayAfter is how long an operator waits to see a report in a block, before it sends that report to the leader itself. It
+	// covers the detour by way of the leader for nearly any two operators, and leaves most of Patience to decide the report.
+	RelayAfter time.Duration
 	// ForgiveAfter is how long one view must last to take back one earlier change of view, and so one doubling of Patience.
 	ForgiveAfter time.Duration
 	// BackupAfter, or S, is how long a seat relies on a peer's bundle, counted from when its own receipt for that bundle was
@@ -61,7 +64,8 @@ type Limits struct {
 	// Behind is how many items may be due and not yet under a certified checkpoint, before an operator gives no more receipts
 	// for claims. It is three seconds of a landrush.
 	Behind int
-	// ReportBytes is the rate at which a seat's reports are heard, by their Size. It is twice what 13 full lanes need.
+	// ReportBytes is the rate at which a seat's reports are heard, by their Size. The lanes of 16 seats need 205,000 at most. A liar
+	// can fill it with receipts for nothing, which the leader must then send to all.
 	ReportBytes int
 	// InFlight is how many blocks a leader may have proposed beyond the last that is decided.
 	InFlight int
@@ -88,11 +92,11 @@ type Limits struct {
 func Default() Limits {
 	const ms = time.Millisecond
 	return Limits{
-		Patience: 1200 * ms, ForgiveAfter: 10 * time.Second, BackupAfter: 700 * ms, FetchAfter: 300 * ms,
+		Patience: 1200 * ms, RelayAfter: 200 * ms, ForgiveAfter: 10 * time.Second, BackupAfter: 700 * ms, FetchAfter: 300 * ms,
 		ResumeAfter: 3 * time.Second, TickAfter: 500 * ms, RequestLife: 15 * time.Second,
 		BatchEvery: 8 * ms, ReportEvery: 16 * ms, BlockEvery: 16 * ms, BundleEvery: 20 * ms, PulseEvery: 200 * ms,
 		Room: 500 * ms, Places: 10 * time.Second, LaneQueue: 2 * time.Second, Watches: 1 << 16,
-		UndecidedReports: 96, UpdateGrace: 5, Behind: 60_000, ReportBytes: 400_000, InFlight: 128,
+		UndecidedReports: 96, UpdateGrace: 5, Behind: 60_000, ReportBytes: 250_000, InFlight: 128,
 		TallyLife: 10, OpenReceipts: 2000, Kept: 4,
 		Owed: 16, HelpBytes: 4 << 20, AheadBytes: 8 << 20,
 	}
@@ -101,11 +105,13 @@ func Default() Limits {
 // Check reports the first way in which the limits would work against each other.
 func (l *Limits) Check() error {
 	switch {
-	case min(l.BatchEvery, l.ReportEvery, l.BlockEvery, l.BundleEvery, l.PulseEvery, l.FetchAfter, l.TickAfter, l.Room, l.ForgiveAfter, l.RequestLife) <= 0,
+	case min(l.BatchEvery, l.ReportEvery, l.BlockEvery, l.BundleEvery, l.PulseEvery, l.FetchAfter, l.TickAfter, l.Room, l.ForgiveAfter, l.RequestLife, l.RelayAfter) <= 0,
 		min(l.Watches, l.UndecidedReports, l.UpdateGrace, l.Behind, l.ReportBytes, l.InFlight, l.OpenReceipts, l.Owed, l.HelpBytes, l.AheadBytes) <= 0:
 		return errors.New("every timer and limit must be above 0")
 	case l.Patience < 3*l.PulseEvery:
 		return errors.New("a leader would be blamed for one late pulse")
+	case l.Patience < 3*l.RelayAfter:
+		return errors.New("a leader would be blamed for a report that it was given too late")
 	case l.BackupAfter < l.FetchAfter:
 		return errors.New("a seat would bundle a write again before its peers could have answered")
 	case l.ResumeAfter < l.Patience:

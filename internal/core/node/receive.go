@@ -175,7 +175,7 @@ func (t *term) receive(from int, m wire.Message) {
 	case *wire.WantBlocks:
 		t.log.WantBlocks(from, m)
 	case *wire.Blocks:
-		t.log.Blocks(m)
+		t.log.Blocks(from, m)
 	case *wire.Bundle:
 		t.lanes.Receive(from, m)
 	case *wire.WantBundle:

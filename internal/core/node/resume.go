@@ -186,14 +186,16 @@ func (n *Node) fetch(m *wire.Snapshot) {
 	if n.term != nil {
 		after = stale
 	}
+	seated := n.roster.Load()
 	n.end()
-	n.roster.Store(nil)
+	n.roster.Store(seated) // Liars may have completed an epoch's last checkpoint for the outgoing operator alone, who then has the only pages.
 	n.snapshot, n.state, n.step, note.Snapshot = nil, nil, fetching, m.Fold
 	n.signer.Sync(func() {
 		w.CatchUp(k, func() {
 			switch n.step, n.behindSince = after, 0; {
 			case n.ledgerIsAt(m):
 				n.snapshot, n.state = m, state
+				n.roster.Store(nil)
 				if n.desk.Land(); n.signer.Lost || n.signer.Epoch < state.Epoch.Number {
 					n.signer.Trim(k.Number, note.Serial)
 				}

@@ -1,10 +1,12 @@
 package order
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -16,7 +18,9 @@ type chain struct {
 	blocks    map[record.Digest]*wire.Block
 	decided   Position
 	decidedBy *cert.Quorum // nine commits of that block, unless the operator started from it
-	decision  *cert.Quorum // nine commits of a later block, while some of the blocks up to it are missing
+	// These are nine commits of later blocks, while some of the blocks up to them are missing. The first is the one whose blocks
+	// are asked for. It stays until they have come, or each reply would be about a decision that had been dropped meanwhile.
+	sought, newest *cert.Quorum
 
 	// How far each peer says that the log is decided: now, and when the operator last looked.
 	claimed, claimedBefore [roster.MaxSeats]uint64
@@ -47,35 +51,41 @@ func (l *Log) ancestry(tip record.Digest, above uint64) (blocks []*wire.Block) {
 
 // learn takes nine commits.
 func (l *Log) learn(decision *cert.Quorum) {
-	if decision.Number > l.decided.Height && (l.decision == nil || decision.Number > l.decision.Number) {
-		l.decision = decision
+	if decision.Number > l.decided.Height && (l.newest == nil || decision.Number > l.newest.Number) {
+		l.newest, l.sought = decision, cmp.Or(l.sought, decision)
 		l.decide()
 	}
 }
 
-// decide takes the log as far as the newest decision, if all the blocks up to it are held.
+// decide takes the log as far as it has both a decision and all the blocks.
 func (l *Log) decide() {
-	if l.decision == nil {
-		return
+	for l.sought != nil && l.reach(l.sought) {
+		if l.sought = l.newest; l.newest.Number <= l.decided.Height {
+			l.sought, l.newest = nil, nil
+		}
 	}
-	blocks := l.ancestry(l.decision.Digest, l.decided.Height)
+}
+
+func (l *Log) reach(decision *cert.Quorum) bool {
+	blocks := l.ancestry(decision.Digest, l.decided.Height)
 	if len(blocks) == 0 || blocks[len(blocks)-1].Parent != l.decided.Digest {
-		return
+		return false
 	}
 	for _, b := range slices.Backward(blocks) {
 		l.retire(b)
 		l.Decided = append(l.Decided, b)
 	}
-	l.decided, l.decidedBy, l.decision = At(blocks[0]), l.decision, nil
+	l.decided, l.decidedBy = At(blocks[0]), decision
 	l.adoptDecided()
 	l.prepare()
+	return true
 }
 
 // gaps returns the newest block that is missing from each chain that nine have voted for, and that the operator needs.
 func (l *Log) gaps() (missing []record.Digest) {
 	var needed []cert.Entry
-	if l.decision != nil {
-		needed = append(needed, l.decision.Entry)
+	if l.sought != nil {
+		needed = append(needed, l.sought.Entry)
 	}
 	if l.tip == nil && l.opening != nil {
 		needed = append(needed, highestLock(l.opening.Opening))
@@ -111,7 +121,7 @@ func (l *Log) catchUp() {
 	for _, tip := range gaps {
 		t.Send(t.Draw(askedAtOnce, t.Live), &wire.WantBlocks{Above: l.decided.Height, Tip: tip})
 	}
-	if l.decision == nil {
+	if l.sought == nil {
 		t.Send(t.Draw(askedAtOnce, ahead), &wire.WantBlocks{Above: l.decided.Height})
 	}
 }
@@ -137,7 +147,8 @@ func (l *Log) WantBlocks(peer int, m *wire.WantBlocks) {
 
 // Blocks takes a reply whose decision has been verified. It keeps only the blocks that fill a gap. Those need no other check,
 // since five honest operators have prepared them.
-func (l *Log) Blocks(m *wire.Blocks) {
+func (l *Log) Blocks(from int, m *wire.Blocks) {
+	before := l.decided.Height
 	if m.Decision != nil && l.term.OwnsQuorum(m.Decision, cert.KindCommit) {
 		l.learn(m.Decision)
 	}
@@ -148,4 +159,9 @@ func (l *Log) Blocks(m *wire.Blocks) {
 	}
 	l.prepare()
 	l.decide()
+	// An operator that the leader goes on leaving out stays with the peer who was quickest to help, and so keeps close behind.
+	if l.decided.Height > before && l.sought != nil {
+		l.nextLook = l.term.Now + l.term.FetchAfter
+		l.term.Send(world.One(from), &wire.WantBlocks{Above: l.decided.Height, Tip: l.sought.Digest})
+	}
 }

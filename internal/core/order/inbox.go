@@ -17,13 +17,13 @@ import (
 // heard only once all before it have been, and only within a rate.
 type inbox struct {
 	next    uint64 // the first that has not been heard
+	relayed uint64 // the first that the leader is not known to have
 	reports map[uint64]*report
 	pace    world.Pace
 }
 
 type report struct {
 	*wire.Report
-	from  int
 	heard time.Duration // or 0
 }
 
@@ -41,7 +41,7 @@ func (l *Log) Report(from int, reports ...*wire.Report) {
 		case r.Number >= undecided+window && from != t.Self: // After a restart, nobody else could give the operator its own again.
 			t.Missed = t.Missed.With(from)
 		case held == nil:
-			in.reports[r.Number] = &report{Report: r, from: from}
+			in.reports[r.Number] = &report{Report: r}
 		case held.Member.Header.Root != r.Member.Header.Root:
 			a, b := cert.Signed{Entry: held.Entry(), Member: held.Member}, cert.Signed{Entry: r.Entry(), Member: r.Member}
 			if a.Contradicts(b.Entry) {
@@ -55,7 +55,7 @@ func (l *Log) Report(from int, reports ...*wire.Report) {
 	}
 }
 
-// hearReports hears those whose turn has come, and passes them on to the leader, in case their author has left it out.
+// hearReports hears those whose turn has come.
 func (l *Log) hearReports() {
 	t := l.term
 	for seat := range int(t.Size) {
@@ -63,17 +63,28 @@ func (l *Log) hearReports() {
 		for r := in.reports[in.next]; r != nil && t.Reached(in.pace.Next(t.FetchAfter)); r = in.reports[in.next] {
 			in.pace.Spend(t.Now, max(world.TimeFor(r.Size(), t.ReportBytes), t.ReportEvery/2))
 			in.next, r.heard, l.Heard = in.next+1, t.Now, append(l.Heard, r.Report)
-			if seat != t.Self && r.from != l.Leader() {
-				l.passOn = append(l.passOn, r.Report)
-			}
 		}
 	}
-	if len(l.passOn) > 0 && t.Self != l.Leader() && t.Reached(l.nextSend) {
-		l.nextSend = t.Now + t.BlockEvery
-		t.Send(world.One(l.Leader())&t.Live, &wire.Reports{Reports: world.Take(&l.passOn)})
+}
+
+// relay gives the leader the reports that its blocks have not shown in good time. Otherwise a liar could depose it by telling
+// everyone else. If every report were relayed at once, the leader would receive each of them 12 times.
+func (l *Log) relay() {
+	t := l.term
+	if t.Self == l.Leader() || !t.Reached(l.nextSend) {
+		return
 	}
-	if t.Self == l.Leader() {
-		l.passOn = nil
+	var late []*wire.Report
+	for seat := range t.Size.All().Without(t.Self).Seats() {
+		in := &l.inboxes[seat]
+		in.relayed = max(in.relayed, l.decided.Next[seat])
+		for ; in.relayed < in.next && len(late) < wire.MaxReports && t.Reached(in.reports[in.relayed].heard+t.RelayAfter); in.relayed++ {
+			late = append(late, in.reports[in.relayed].Report)
+		}
+	}
+	if len(late) > 0 {
+		l.nextSend = t.Now + t.BlockEvery
+		t.Send(world.One(l.Leader())&t.Live, &wire.Reports{Reports: late})
 	}
 }
 

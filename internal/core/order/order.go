@@ -67,9 +67,8 @@ type Log struct {
 	viewChange
 	chain
 	inboxes  [roster.MaxSeats]inbox
-	passOn   []*wire.Report // heard, and not yet passed on to the leader
 	lock     *cert.Quorum
-	nextSend time.Duration // of a block if the operator leads, and otherwise of what it passes on
+	nextSend time.Duration // of a block if the operator leads, and otherwise of what it relays
 }
 
 // A view holds what an operator forgets when it leaves one.
@@ -148,6 +147,7 @@ func (l *Log) Height() uint64 { return l.decided.Height }
 // Tick does what is due. Complaints count together only within one era, which the caller derives from the decided blocks.
 func (l *Log) Tick(era uint64) {
 	l.hearReports()
+	l.relay()
 	l.watchLeader(era)
 	l.catchUp()
 }
@@ -171,6 +171,9 @@ func (l *Log) Propose(from int, p *wire.Proposal) {
 	}
 	l.blocks[b.Digest()] = b
 	l.Report(from, b.Reports...)
+	for seat := range l.inboxes {
+		l.inboxes[seat].relayed = max(l.inboxes[seat].relayed, b.Next[seat])
+	}
 	l.prepare()
 	l.decide()
 }

@@ -172,3 +172,18 @@ func TestPatienceDoublesFromTheFifthLeaderAndIsForgiven(t *testing.T) {
 		t.Fatalf("the patience is still %v", r.log.Patience())
 	}
 }
+
+func TestAnOperatorThatIsLeftOutKeepsUpWhileTheLogMovesOn(t *testing.T) {
+	r := newRig(t)
+	first := r.block(0, nil, 1)
+	second := r.block(0, first, 1)
+	r.votes(9, entry(cert.KindCommit, first))
+	r.votes(9, entry(cert.KindCommit, second))
+	if r.log.Blocks(5, &wire.Blocks{Blocks: []*wire.Block{first}}); r.log.Height() != 1 {
+		t.Fatal("a reply was thrown away, because a later decision had come meanwhile")
+	}
+	want := &wire.WantBlocks{Above: 1, Tip: second.Digest()}
+	if last := r.Sent[len(r.Sent)-1]; !last.To.Has(5) || *last.Message.(*wire.WantBlocks) != *want {
+		t.Fatalf("the operator did not go on to ask for the next block: %+v", last)
+	}
+}

@@ -74,7 +74,7 @@ func (l *Log) NewView(complaints *cert.Quorum) {
 	if !t.OwnsQuorum(complaints, cert.KindComplaint) || complaints.Round < l.number {
 		return
 	}
-	l.changes, l.complaints, l.passOn = l.unforgiven()+1, nil, nil
+	l.changes, l.complaints = l.unforgiven()+1, nil
 	l.view, l.signer.Note().View = newView(complaints.Round+1, t.Now, complaints), complaints
 	t.Counters.Views++
 	t.Log.Info("a new view begins", "view", l.number, "leader", l.Leader())
@@ -82,6 +82,9 @@ func (l *Log) NewView(complaints *cert.Quorum) {
 	t.Send(t.Live, &wire.NewView{Complaints: complaints})
 	for _, m := range l.undecided(t.Size.All()) {
 		t.Send(world.One(l.Leader())&t.Live, m)
+	}
+	for seat := range l.inboxes {
+		l.inboxes[seat].relayed = l.inboxes[seat].next
 	}
 	l.sayLeave()
 	l.adoptDecided()

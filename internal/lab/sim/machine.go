@@ -309,7 +309,7 @@ func (m *machine) catchUp(target *cert.CertifiedCheckpoint, lastPage time.Durati
 // by their hashes.
 func (m *machine) fetchPages(target *cert.Checkpoint) error {
 	peer, first := oneOf(m.world, m.routes...).to, m.ledger.Held()
-	seated := m.verifier.Roster().Operators[peer.seat].Key == peer.public
+	seated := m.takes(peer.seat, peer.public)
 	if peer.node == nil || !seated || peer.lies && !m.lies || m.network.blocked[peer.seat].Has(m.seat) {
 		return nil
 	}

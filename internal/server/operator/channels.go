@@ -21,7 +21,8 @@ type channelPlan struct {
 	// queue bounds the bytes that wait on one connection for a peer that does not read. The connection is then dropped, and what
 	// still matters is sent again on the next.
 	queue allotment
-	// warm is the bytes a second that each connection is kept ready for, which is about what it carries at 20,000 writes a second.
+	// warm is the bytes a second that each connection is kept ready for, which is about three times what it carries at 20,000
+	// writes a second. The kernel spreads a message over the time that it takes at that rate.
 	warm int
 	// messages and bytes are what one peer may send in a second, on all its connections together, before it is read more slowly.
 	// They are several times what an honest peer needs, even while liars make it pass on all that they may.
@@ -39,10 +40,10 @@ func (a allotment) under(rules roster.Rules) int64 {
 const mib = 1 << 20
 
 var channelPlans = [wire.Channels]channelPlan{
-	wire.Votes:     {connections: 2, repeat: true, queue: allotment{16 * mib, 0}, warm: 1_000_000, messages: 10_000, bytes: allotment{16 * mib, 0}},
-	wire.Bundles:   {connections: 4, queue: allotment{4 * mib, 2}, warm: 500_000, messages: 1_000, bytes: allotment{4 * mib, 3}},
-	wire.Unsealing: {connections: 1, queue: allotment{4 * mib, 1}, warm: 350_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
-	wire.Copies:    {connections: 1, queue: allotment{2 * peerMessageBytes, 0}, warm: 250_000, messages: 2_000, bytes: allotment{16 * mib, 0}},
+	wire.Votes:     {connections: 2, repeat: true, queue: allotment{16 * mib, 0}, warm: 2_000_000, messages: 10_000, bytes: allotment{16 * mib, 0}},
+	wire.Bundles:   {connections: 4, queue: allotment{4 * mib, 2}, warm: 1_500_000, messages: 1_000, bytes: allotment{4 * mib, 3}},
+	wire.Unsealing: {connections: 1, queue: allotment{4 * mib, 1}, warm: 1_000_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
+	wire.Copies:    {connections: 1, queue: allotment{2 * peerMessageBytes, 0}, warm: 1_000_000, messages: 2_000, bytes: allotment{16 * mib, 0}},
 }
 
 const (

@@ -18,6 +18,11 @@ func (o *Operator) dial(ctx context.Context, seat int) (transport.Conn, error) {
 	return o.dialWith(ctx, o.verifier.Roster().Operators[seat], transport.Generous)
 }
 
+// dialPeer is dial for the holder of a seat in the node's epoch, which after a change of roster may be the one on its way out.
+func (o *Operator) dialPeer(ctx context.Context, seat int) (transport.Conn, error) {
+	return o.dialWith(ctx, o.node.Roster().Operators[seat], transport.Generous)
+}
+
 func (o *Operator) dialWith(ctx context.Context, peer roster.Operator, limits transport.Limits) (transport.Conn, error) {
 	dialer := transport.Dialer{Limits: limits, Registry: o.verifier.ID(), Key: &o.cfg.Key, TCP: o.cfg.Dial, Log: o.cfg.Log}
 	conn, err := dialer.Dial(ctx, peer.Addrs[o.cfg.Shard], o.cfg.Shard, peer.Key)

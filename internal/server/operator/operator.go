@@ -186,7 +186,7 @@ func (o *Operator) Run(ctx context.Context) error {
 	defer o.node.Close()
 	disk.WarnOfAside(o.cfg.FS, o.cfg.Log)
 
-	fetcher := catchup.New(o.ledger, o.dial, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)
+	fetcher := catchup.New(o.ledger, o.dialPeer, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)
 	o.fetcher.Store(fetcher)
 	defer fetcher.Close()
 	defer o.workers.Wait()
