@@ -26,6 +26,7 @@ import (
 	"github.com/ark-registry/ark/internal/server/operator"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // unsyncable is a disk on which fsync fails once broken is set.
@@ -107,10 +108,17 @@ func TestAFailingDiskStopsTheOperator(t *testing.T) {
 			}))
 			ended := make(chan error, 1)
 			go func() { ended <- op.Run(t.Context()) }()
-			owner, key := c.ClientWith(client.Config{Seats: 4}), record.GenerateKey() // so that seat 0 has outcomes to send
-			claim := func(name string) func(context.Context) error {
+			owner, key := c.Client(), record.GenerateKey()
+			// This one reaches seat 0 alone, which so has outcomes to send.
+			neighbour := c.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+				if addr != c.Genesis.Roster.Operators[0].Addrs[0] {
+					return nil, errors.New("out of reach")
+				}
+				return c.Dial(ctx, listener.Addr().String())
+			}})
+			claim := func(through *client.Client, name string) func(context.Context) error {
 				return func(ctx context.Context) error {
-					return saved(owner.Claim(ctx, name, record.Sole(key.Public()), nil, key))
+					return saved(through.Claim(ctx, name, record.Sole(key.Public()), nil, key))
 				}
 			}
 			insist(t, "going live", func(context.Context) error {
@@ -119,7 +127,7 @@ func TestAFailingDiskStopsTheOperator(t *testing.T) {
 				}
 				return nil
 			})
-			insist(t, "a claim", claim("before"))
+			insist(t, "a claim", claim(neighbour, "before"))
 			if gathered := fmt.Sprint(must(metrics.Gather())); !strings.Contains(gathered, "ark_mirror_lookups") || !strings.Contains(gathered, "ark_operator_state") {
 				t.Error("the operator's metrics, or its mirror's, are missing")
 			}
@@ -127,7 +135,8 @@ func TestAFailingDiskStopsTheOperator(t *testing.T) {
 			if fs.broken.Store(cause == syscall.EIO); cause == syscall.ENOSPC {
 				fs.SetCapacity(fs.Used() + 10)
 			}
-			insist(t, "a claim without the operator", claim("after"))
+			go claim(neighbour, "stranded")(t.Context())
+			insist(t, "a claim without the operator", claim(owner, "after"))
 			select {
 			case err := <-ended:
 				if !errors.Is(err, cause) {
@@ -138,14 +147,14 @@ func TestAFailingDiskStopsTheOperator(t *testing.T) {
 			}
 			fs.Crash(nil)
 			fs.SetCapacity(0)
-			if !slices.ContainsFunc(must(signer.Batches(fs.Clone())), func(b *cert.Batch) bool { return b.Header.Compare(newest.Load()) >= 0 }) {
+			if !slices.ContainsFunc(must(signer.Frames(fs.Clone())), func(f *signer.Frame) bool { return f.Batch != nil && f.Batch.Header.Compare(newest.Load()) >= 0 }) {
 				t.Error("it sent a batch that is not on its disk")
 			}
 
 			seat0.Store(nil)
 			c.Restart(0)
 			rejoin(t, c)
-			insist(t, "a claim with the mended operator", claim("mended"))
+			insist(t, "a claim with the mended operator", claim(owner, "mended"))
 		})
 	}
 }
@@ -161,7 +170,9 @@ func rejoin(t *testing.T, c *inproc.Cluster) {
 }
 
 func TestFlippedBytes(t *testing.T) {
-	c := inproc.Start(t, inproc.Options{})
+	rules := roster.DefaultRules()
+	rules.RejoinCheckpoints = 1 // One seat loses its memory three times, and would otherwise wait half a minute for each turn.
+	c := inproc.Start(t, inproc.Options{Rules: &rules})
 	owner, key := c.Client(), record.GenerateKey()
 	seat0 := c.Genesis.Roster.Operators[0].Addrs[0]
 	reader := must(client.Dial(t.Context(), client.Config{Genesis: c.Genesis, Dial: func(ctx context.Context, addr string) (net.Conn, error) {

@@ -17,6 +17,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
 )
 
 var big = record.HashName("big.ark")
@@ -86,11 +87,6 @@ func TestUnfinishedMessages(t *testing.T) {
 	})
 }
 
-// submit sends the records that next returns, from each of a few sources, to every operator, and names each of them first.
-func (r *rig) submit(sources int, next func() [][]byte) {
-	r.broadcast(sources, func() wire.Message { return &wire.Submit{First: true, Records: next()} })
-}
-
 // broadcast sends what next returns, from each of a few sources, to every operator.
 func (r *rig) broadcast(sources int, next func() wire.Message) {
 	for source := range sources {
@@ -118,17 +114,21 @@ func (r *rig) broadcast(sources int, next func() wire.Message) {
 // The forgeries are for the very slots that the honest clients are about to use, and for new names.
 func TestBadSignatures(t *testing.T) {
 	r := newRig(t)
-	current := must(r.client(from(2, 1)).Lookup(t.Context(), "big.ark")).Record
-	r.submit(8, func() (records [][]byte) {
-		for i := range 100 {
-			content, prev := record.Content{Name: fmt.Sprintf("honest%d.ark", i), Version: 1, Owner: current.Owner}, (*record.Record)(nil)
-			if i >= 90 {
-				content, prev = current.Next(), current
-			}
-			content.Data = []byte(rand.Text())
-			records = append(records, must(content.Sign(record.Digest{}, prev, r.key)).Bytes()) // for another registry
+	current, sealer := must(r.client(from(2, 1)).Lookup(t.Context(), "big.ark")).Record, seal.NewSealer(r.Genesis.ID(), r.Genesis.Roster)
+	forge := func(content record.Content, prev *record.Record) *record.Record {
+		content.Data = []byte(rand.Text())
+		return must(content.Sign(record.Digest{}, prev, r.key)) // for another registry
+	}
+	r.broadcast(8, func() wire.Message {
+		m := &wire.Submit{Envelopes: make([][]byte, 50), Updates: make([][]byte, 50)}
+		for i := range 90 {
+			claim := forge(record.Content{Name: fmt.Sprintf("honest%d.ark", i), Version: 1, Owner: current.Owner}, nil)
+			m.Envelopes = append(m.Envelopes, sealer.Seal(claim))
 		}
-		return append(records, make([][]byte, 100)...)
+		for range 10 {
+			m.Updates = append(m.Updates, forge(current.Next(), current).Bytes())
+		}
+		return m
 	})
 	r.survive(64 << 20)
 }
@@ -136,24 +136,30 @@ func TestBadSignatures(t *testing.T) {
 func TestValidClaims(t *testing.T) {
 	r := newRig(t)
 	var made atomic.Int64
-	r.submit(4, func() (records [][]byte) {
-		for len(records) < 64 && made.Load() < 20_000 {
+	sealer := seal.NewSealer(r.Genesis.ID(), r.Genesis.Roster)
+	r.broadcast(4, func() wire.Message {
+		m := new(wire.Submit)
+		for len(m.Envelopes) < 64 && made.Load() < 20_000 {
 			claim := record.Content{Name: fmt.Sprintf("squat%d.ark", made.Add(1)), Version: 1, Owner: record.Sole(r.key.Public())}
-			records = append(records, must(claim.Sign(r.Genesis.ID(), nil, r.key)).Bytes())
+			m.Envelopes = append(m.Envelopes, sealer.Seal(must(claim.Sign(r.Genesis.ID(), nil, r.key))))
 		}
-		return records
+		return m
 	})
 	r.survive(120 << 20)
 	t.Logf("%d hostile claims", made.Load())
 }
 
-// The sources offer more notices than a seat may pass on, and operators may evict none.
-func TestNotices(t *testing.T) {
+// The sources offer more than a seat may pass on, in envelopes that nobody can open. Those never become due, so operators keep
+// each until its tally lapses.
+func TestHollowEnvelopes(t *testing.T) {
 	r := newRig(t)
+	claim := must(record.Content{Name: "hollow.ark", Version: 1, Owner: record.Sole(r.key.Public())}.Sign(r.Genesis.ID(), nil, r.key))
+	pattern := seal.NewSealer(r.Genesis.ID(), r.Genesis.Roster).Seal(claim)
 	r.broadcast(16, func() wire.Message {
-		m := &wire.Notify{Notices: make([]record.Digest, 48)}
-		for i := range m.Notices {
-			rand.Read(m.Notices[i][:])
+		m := &wire.Submit{Envelopes: make([][]byte, 48)}
+		for i := range m.Envelopes {
+			m.Envelopes[i] = slices.Clone(pattern)
+			rand.Read(m.Envelopes[i][len(pattern)-16:])
 		}
 		return m
 	})

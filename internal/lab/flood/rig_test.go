@@ -212,7 +212,7 @@ func (r *rig) pause(d time.Duration) {
 // secure returns a connection that shakes hands when it is first used.
 func (r *rig) secure(conn net.Conn) net.Conn {
 	id := r.Genesis.ID()
-	return tls.Client(conn, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{fmt.Sprintf("ark/1/%x/0", id[:8])}})
+	return tls.Client(conn, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{fmt.Sprintf("ark/%d/%x/0", wire.Version, id[:8])}})
 }
 
 func (r *rig) write(conn net.Conn, data []byte) bool {
