@@ -20,9 +20,14 @@ const tolerated = (rig.Seats - 1) / 3
 var behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow"}
 
 // drawLies gives each liar two behaviours in turn, so that four of them have all eight, and each other one by chance.
+// Too many liars are there to show that the checks can fail, so they all equivocate, and do nothing that would get in the way.
 func drawLies(rng *rand.Rand, liars []int) map[int][]string {
 	lies, order := map[int][]string{}, rng.Perm(len(behaviours))
 	for i, seat := range liars {
+		if len(liars) > tolerated {
+			lies[seat] = []string{"equivocate"}
+			continue
+		}
 		for b, behaviour := range behaviours {
 			if order[b]/2 == i%4 || rng.IntN(4) == 0 {
 				lies[seat] = append(lies[seat], behaviour)
