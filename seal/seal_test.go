@@ -44,7 +44,9 @@ func newWorld(size roster.Size) *world {
 		operators[seat] = roster.Operator{Name: fmt.Sprint("operator ", seat), Country: "AQ", Addrs: []string{"192.0.2.1:1", "192.0.2.1:2"},
 			Key: operatorKey(seat).Public(), SealingKey: roster.SealingKeyOf(operatorKey(seat)), OfflineKey: offlineKey(seat).Public()}
 	}
-	genesis := &roster.Genesis{Roster: must(roster.New("sealing", operators))}
+	// The rules are spelt out, or a change to the defaults would change the registry's id, and with it the published vectors.
+	rules := roster.Rules{ClaimBytes: 3_000_000, UpdateBytes: 500_000, RejoinCheckpoints: 30, Unicode: "15.0.0"}
+	genesis := &roster.Genesis{Roster: must(roster.NewWithRules("sealing", rules, operators))}
 	return worldOf(genesis, genesis.ID(), genesis.Roster)
 }
 
