@@ -6,13 +6,16 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // One operator is shown the decision that begins an era, complains in that era, and restarts before anyone has learned of the
 // decision from it. It is then back in the era before, with everybody else, and its complaint there is needed for nine.
 func TestAttackByRestartingIntoAnEarlierEra(t *testing.T) {
-	mislead(t, func(w *world, p *podium) {
+	mislead(t, leaders, func(w *world, p *podium) {
 		last, victim := leadToAnEra(p), w.at(12)
 		mend := w.drop(func(from, _ *machine, m wire.Message) bool { return from == victim && is[*wire.Blocks](m) })
 		p.put(last, setOf(1, 2, 4, 5, 12), setOf(12))
@@ -114,6 +117,171 @@ func TestAttackByStarvingALaggard(t *testing.T) {
 			w.pass(30 * ms)
 		}
 		w.adversary.silence()
+		mend()
+		w.settle()
+	})
+}
+
+// Liars lead the first three views. A block is decided in the second, which only they know. In the third they try each way
+// of opening a view without it, and then a proper opening that is followed by a block of another chain.
+func TestAttackOnADecidedBlock(t *testing.T) {
+	mislead(t, setOf(0, 1, 2, 3), func(w *world, p *podium) {
+		five := setOf(4, 5, 6, 7, 8)
+		leaves := func(view uint64, honest roster.Set) (all []*wire.Leave) {
+			w.until(func() bool { return len(p.leaves[view]) == w.honest().Len() })
+			for liar := range w.liars.Seats() {
+				leave := &wire.Leave{View: view}
+				leave.Member = w.adversary.say(w.present(), liar, leave.Entry()).Signed(0).Member
+				all = append(all, leave)
+			}
+			for _, leave := range p.leaves[view] {
+				if honest.Has(leave.Member.Header.Seat) {
+					all = append(all, leave)
+				}
+			}
+			return all
+		}
+		offer := func(view uint64, parent *wire.Block, opening []*wire.Leave) *wire.Block {
+			b := p.block(parent)
+			b.View = view
+			w.tell(w.honest(), int(view), &wire.Proposal{Block: b, Opening: opening})
+			w.pass(50 * ms)
+			return b
+		}
+		w.drop(func(_, to *machine, m wire.Message) bool { return !five.Has(to.seat) && says(m, cert.KindPrepare) })
+		decided := offer(1, nil, leaves(1, five))
+		w.drop(func(_, _ *machine, m wire.Message) bool { return says(m, cert.KindPrepare) })
+		stray := offer(1, decided, nil)
+		w.assume(w.referee.decided[place{number: 1}] == decided.Digest())
+
+		offer(2, nil, leaves(2, w.honest()&^five))
+		offer(2, nil, leaves(1, five))
+		offer(2, nil, leaves(2, five))
+		offer(2, decided, leaves(2, five))
+		offer(2, stray, nil)
+		p.stopped = true
+		w.drop(nil)()
+		w.settle()
+	})
+}
+
+// strand has an update certified early, and keeps its repairs from arriving until the function that it returns is called.
+func strand(w *world, five roster.Set) (claim *record.Record, mend func()) {
+	claim = w.claimed("a.ark")
+	mend = w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Bundle](m) })
+	w.certifyAhead(five, 3, 0, w.sign(claim.Name, claim))
+	return claim, mend
+}
+
+// An early endorsement must outlast every tally that has counted the update, and then a restart.
+func TestAttackOnAnOldEarlyEndorsement(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		claim, mend := strand(w, setOf(1, 2, 4, 5, 7))
+		lapsed := w.at(1).checkpoint + w.limits.TallyLife + 2
+		w.until(func() bool { return w.at(1).checkpoint > lapsed })
+		w.at(1).crash(0)
+		w.until(func() bool { return w.at(1).status().State == wire.Live })
+		w.bundle(w.honest(), 3, w.sign(claim.Name, claim))
+		w.pass(time.Second)
+		mend()
+		w.settle()
+	})
+}
+
+// askToRejoin has a liar ask for the end of the epoch, and every liar report that it is done.
+func askToRejoin(w *world, liar int, number uint64) {
+	request := &wire.Rejoin{Epoch: w.present().Epoch, Seat: liar}
+	request.Signature = w.cast.keys[liar].Sign(request.Message(w.cast.id, 0))
+	w.tell(w.honest(), liar, &wire.Pulse{Run: 1, Serial: 1, Rejoin: request})
+	w.until(func() bool { return w.at(0).node.Stats().Closing })
+	w.liarsReport(w.honest(), wire.Report{Number: number, Done: true})
+}
+
+// Eight are done with an epoch, and none of them has heard of an update that the other five have endorsed early.
+func TestAttackToEndAnEpochWithoutAnEarlyUpdate(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		_, mend := strand(w, setOf(1, 2, 4, 5, 7))
+		askToRejoin(w, 3, 1)
+		w.pass(3 * time.Second)
+		mend()
+		w.settle()
+		w.assume(w.present().Epoch > 0)
+	})
+}
+
+// An operator reports that it is done, and restarts from a checkpoint at which the epoch was not yet closing. The liars replay
+// the reports that it needs to hear an update marked first, before it has seen the log again.
+func TestAttackByRestartingAfterDone(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		replay := w.recordReports()
+		other, victim := w.claimed("b.ark"), w.at(8)
+		strand(w, setOf(1, 2, 4, 5, 7))
+		repairs := w.network.drops
+		w.drop(func(from, to *machine, m wire.Message) bool {
+			learns := is[*wire.Checkpoint](m) || says(m, cert.KindCheckpoint) || victim.life > 1 && !is[*wire.Pulse](m)
+			return repairs(from, to, m) || to == victim && learns
+		})
+		askToRejoin(w, 3, 1)
+		w.until(func() bool { return victim.wordIn(0).done })
+		victim.crash(0)
+		w.until(func() bool { return victim.status().State == wire.Live })
+
+		w.bundle(w.honest(), 3, w.sign(other.Name, other))
+		w.pass(200 * ms)
+		replay(setOf(victim.seat), 3)
+		w.assume(victim.status().Height < w.at(0).status().Height)
+		w.drop(nil)()
+		w.settle()
+	})
+}
+
+// Liars pass on every honest report in every other shard and epoch, where its number is yet to come.
+func TestAttackByReplayingReportsElsewhere(t *testing.T) {
+	s := usual(4, setOf(3))
+	s.shards = 2
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		replay := w.recordReports()
+		for range 5 {
+			w.claimed(w.coin(1))
+		}
+		replay(w.honest(), 3)
+		askToRejoin(w, 3, 0)
+		w.until(func() bool { return w.present().Epoch > 0 })
+		replay(w.honest(), 3)
+		w.settle()
+	})
+}
+
+// Nobody guards a key that has left the roster. Two of those and one liar's are a quorum of the first roster.
+func TestAttackWithRetiredKeys(t *testing.T) {
+	play(t, usual(4, setOf(3)), func(w *world) {
+		w.adversary.silence()
+		for seat := range 2 {
+			w.changeRoster(seat, true)
+			w.await(w.unanswered)
+			w.await(w.absent)
+		}
+		forged := *w.at(2).ledger.Checkpoint()
+		forged.Number += 100
+		forged.Certificate = &cert.Quorum{Entry: forged.Entry()}
+		for _, seat := range []int{0, 1, 3} {
+			forged.Certificate.Members = append(forged.Certificate.Members, w.adversary.say(cert.Header{Roster: 1}, seat, forged.Entry()).Signed(0).Member)
+		}
+		if w.at(2).node.Verify(&wire.Checkpoint{Certified: &forged}) == nil {
+			w.violate("an operator believes a checkpoint that retired keys have signed")
+		}
+	})
+}
+
+// Only the liars have heard what an operator said before its disk was wiped, so no peer can remind it.
+func TestAttackByWipingWhatOnlyLiarsHaveHeard(t *testing.T) {
+	play(t, usual(7, setOf(6)), func(w *world) {
+		victim := w.machines[1]
+		mend := w.drop(func(from, to *machine, m wire.Message) bool { return from == victim && !is[*wire.Pulse](m) })
+		w.await(w.absent)
+		victim.replaceDisk(faultfs.NewMemory())
 		mend()
 		w.settle()
 	})

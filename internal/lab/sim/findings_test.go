@@ -47,7 +47,9 @@ func TestAttackByAnOustedLiarWithReports(t *testing.T) {
 		r.Change, r.Done = true, true
 		for seat := range int(w.size) {
 			if like, speaks := headers[seat]; speaks {
-				w.tell(w.honest(), 6, w.report(like, seat, r))
+				for r.Number = 0; r.Number < 20; r.Number++ { // The newcomer has used some numbers already.
+					w.tell(w.honest(), 6, w.report(like, seat, r))
+				}
 			}
 		}
 	})
@@ -145,14 +147,19 @@ func TestAttackToHoldUpAWipedOperator(t *testing.T) {
 }
 
 // The first rollback goes unnoticed, since the batches that it undoes have reached nobody. The second brings those batches back,
-// and the disk then goes further than anything that the peers hold, though it lacks what they do.
+// and the disk then goes further than anything that the peers hold, though it lacks what they do. It still has its own
+// batches of those numbers, since it has reached no checkpoint meanwhile.
 func TestAttackByRollingADiskBackTwice(t *testing.T) {
 	attack(t, setOf(3, 6, 9), func(w *world) {
 		victim := w.at(1)
 		early := victim.backUp()
-		mend := w.drop(func(from, _ *machine, m wire.Message) bool { return from == victim && !is[*wire.Pulse](m) })
-		w.claimed("a.ark")
-		w.pass(time.Second)
+		mend := w.drop(func(from, to *machine, m wire.Message) bool {
+			return from == victim && !is[*wire.Pulse](m) || to == victim && (is[*wire.Checkpoint](m) || says(m, cert.KindCheckpoint))
+		})
+		for range 10 {
+			w.submit(w.sign(w.coin(0), nil), setOf(0))
+			w.pass(100 * ms)
+		}
 		late, reached := victim.backUp(), victim.last.Number
 
 		victim.replaceDisk(early)
@@ -299,7 +306,7 @@ func leadToAnEra(p *podium) *wire.Block {
 // Complaints count together only within an era. The liars show one operator the decision that begins the next, but not its
 // block, and fall silent.
 func TestAttackByADecisionWithoutItsBlock(t *testing.T) {
-	mislead(t, func(w *world, p *podium) {
+	mislead(t, leaders, func(w *world, p *podium) {
 		last := leadToAnEra(p)
 		p.put(last, w.honest(12), setOf(12))
 		p.stopped = true

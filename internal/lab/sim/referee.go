@@ -240,6 +240,11 @@ func (r *referee) decide(at place, view uint64, digest record.Digest) {
 		if b == nil || b.Height != at.number {
 			r.violate("a block is decided at height %d that was not proposed for it", at.number)
 		}
+		for _, report := range b.Reports {
+			if h := report.Member.Header; h.Shard != at.shard || h.Epoch != at.epoch {
+				r.violate("a report of shard %d and epoch %d is decided in another", h.Shard, h.Epoch)
+			}
+		}
 		r.decided[at], r.decidedIn[at], digest = digest, view, b.Parent
 	}
 }

@@ -196,22 +196,44 @@ func says(m wire.Message, kind cert.Kind) bool {
 	return ok && slices.ContainsFunc(b.Entries, func(e cert.Entry) bool { return e.Kind == kind })
 }
 
+// recordReports returns a function by which a liar passes on all the reports that have been sent since.
+func (w *world) recordReports() (replay func(to roster.Set, liar int)) {
+	var reports []wire.Message
+	w.adversary.eavesdrop = func(m wire.Message) {
+		if is[*wire.Reports](m) {
+			reports = append(reports, m)
+		}
+	}
+	return func(to roster.Set, liar int) {
+		for _, m := range reports {
+			w.tell(to, liar, m)
+		}
+		w.pass(time.Second)
+	}
+}
+
 // A podium is where the liar in seat 0 leads the first view, and makes its blocks by hand.
 type podium struct {
 	*world
 	reports map[[2]uint64]*wire.Report // that the honest have sent, by seat and number
-	stopped bool                       // its pulses have
+	leaves  map[uint64][]*wire.Leave   // by view
+	stopped bool                       // the liars' pulses have
 }
 
 // mislead plays a script in which the liars lead.
-func mislead(t *testing.T, script func(w *world, p *podium)) {
-	play(t, usual(13, leaders), func(w *world) {
-		p := &podium{world: w, reports: map[[2]uint64]*wire.Report{}}
+func mislead(t *testing.T, liars roster.Set, script func(w *world, p *podium)) {
+	play(t, usual(13, liars), func(w *world) {
+		p := &podium{world: w, reports: map[[2]uint64]*wire.Report{}, leaves: map[uint64][]*wire.Leave{}}
 		w.adversary.silence()
 		w.adversary.eavesdrop = func(message wire.Message) {
-			if m, ok := message.(*wire.Reports); ok {
+			switch m := message.(type) {
+			case *wire.Reports:
 				for _, r := range m.Reports {
 					p.reports[[2]uint64{uint64(r.Seat()), r.Number}] = r
+				}
+			case *wire.Leave:
+				if !slices.Contains(p.leaves[m.View], m) {
+					p.leaves[m.View] = append(p.leaves[m.View], m)
 				}
 			}
 		}
@@ -223,7 +245,9 @@ func mislead(t *testing.T, script func(w *world, p *podium)) {
 
 func (p *podium) pulse(serial uint64) {
 	if !p.stopped {
-		p.tell(p.honest(), 0, &wire.Pulse{Serial: serial, Live: true, Remembers: true, Roster: 1})
+		for liar := range p.liars.Seats() {
+			p.tell(p.honest(), liar, &wire.Pulse{Serial: serial, Live: true, Remembers: true, Roster: 1})
+		}
 		p.after(100*ms, func() { p.pulse(serial + 1) })
 	}
 }

@@ -213,13 +213,13 @@ func (m *machine) ousted() bool {
 
 func (w *world) canSpare(seat int) bool { return w.faulty().With(seat).Len() <= w.size.Liars() }
 
-// damageDisk backs a disk up, or replaces it with a backup or an empty one, or damages its write-ahead log.
+// damageDisk backs a disk up, or replaces it with a backup or an empty one, or damages some of its files.
 func (w *world) damageDisk() {
 	m := w.anyone()
 	if m.backUp(); !w.reckless && !w.canSpare(m.seat) {
 		return
 	}
-	switch disk := m.disk.Clone(); w.IntN(6) {
+	switch disk := m.disk.Clone(); w.IntN(8) {
 	case 0:
 		w.note("wipes", m)
 		m.replaceDisk(faultfs.NewMemory())
@@ -239,6 +239,11 @@ func (w *world) damageDisk() {
 			disk.Flip(file, 512+w.Int64N(int64(size-512)))
 			m.replaceDisk(disk)
 		}
+	case 5:
+		w.note("ledgers deleted", m)
+		disk.Remove("ledger-pages")
+		disk.Remove("ledger-checkpoint")
+		m.replaceDisk(disk)
 	}
 }
 

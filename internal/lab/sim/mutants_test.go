@@ -1,0 +1,103 @@
+package sim
+
+// The files are named from internal/core.
+const (
+	orderGo, viewGo, inboxGo = "order/order.go", "order/view.go", "order/inbox.go"
+	earlyGo, lanesGo         = "early/early.go", "lanes/lanes.go"
+	foldGo, stateGo          = "fold/fold.go", "fold/state.go"
+	openGo, drawGo           = "fold/open.go", "fold/draw.go"
+	epochGo, clerkGo         = "epoch/epoch.go", "epoch/clerk.go"
+	termGo, resumeGo         = "node/term.go", "node/resume.go"
+	signerGo, witnessGo      = "signer/signer.go", "signer/witness.go"
+	worldGo, itemsGo         = "world/world.go", "desk/items.go"
+	walGo                    = "../store/wal/wal.go"
+)
+
+// safety breaks one rule at a time on which a promise rests.
+var safety = []mutation{
+	// The log.
+	{"preparing a block that is not on the chain", orderGo, theAttack("OnADecidedBlock"), []string{" && b.Parent == l.tip.digest", ""}},
+	{"preparing a second opening", orderGo, theSeeds, []string{
+		"if l.opening != nil || !l.opens(p) {\n\t\t\treturn\n\t\t}\n", "if l.opening != nil && l.opening.Block.Digest() == b.Digest() || !l.opens(p) {\n\t\t\treturn\n\t\t}\n\t\tl.tip = nil\n"}},
+	{"forgetting the prepared blocks in a restart", orderGo, theSeeds, []string{"if last != nil && last.View == l.number {", "if false {"}},
+	{"forgetting the view in a restart", orderGo, theSeeds, []string{"if f.View != nil {", "if false {"}},
+	{"forgetting the lock in a restart", orderGo, theSeeds, []string{"l.lock, l.signer.Note().Lock = prepared, prepared", "l.lock = prepared"}},
+	{"keeping a lower lock", orderGo, theSeeds, []string{"l.lock == nil || outranks(prepared.Entry, l.lock.Entry)", "l.lock == nil"}},
+	{"deciding on prepares", orderGo, theSeeds, []string{"\t\t\tl.commit(q)\n", "\t\t\tl.commit(q)\n\t\t\tl.learn(q)\n"}},
+	{"counting the votes of another view", orderGo, theSeeds, []string{"case e.Round != l.number:", "case e.Round > l.number:"}},
+	{"opening a view without regard to the locks", viewGo, theAttack("OnADecidedBlock"), []string{" && p.Block.Parent == lock.Digest && p.Block.Height == lock.Number+1", " && lock.Number < 1<<62"}},
+	{"opening a view with too few leaves", viewGo, theAttack("OnADecidedBlock"), []string{"left.Len() >= l.term.Size.Quorum()", "left.Len() > 0"}},
+	{"opening a view with the leaves of another", viewGo, theAttack("OnADecidedBlock"), []string{"return m.View == l.number &&", "return m.View <= l.number &&"}},
+
+	// The fold.
+	{"making an item due with eight good bits", stateGo, theSeeds, []string{
+		"if len(t.voters) < size.Quorum() {", "if len(t.voters) < size.Quorum()-1 {", "wire.Common(t.goods, size.Quorum())", "wire.Common(t.goods, size.Quorum()-1)"}},
+	{"counting a voter twice", stateGo, theSeeds, []string{"(t.finished || slices.Contains(t.voters, voter))", "t.finished"}},
+	{"taking a record that does not follow the newest", drawGo, theSeeds, []string{" && r.Prev == newest.Digest", ""}},
+	{"letting a claim take a name that has an owner", drawGo, theSeeds, []string{" && f.free(c)", ""}},
+	{"taking a claim with a bad signature", openGo, theSeeds, []string{"if errs[i] != nil {", "if false {"}},
+	{"endorsing winners that are not stored", drawGo, theSeeds, []string{"note.Winners = append(note.Winners, l.records)", "_ = note"}},
+	{"sending shares beyond the end of an epoch", foldGo, theSeeds, []string{"if f.Over() {\n\t\treturn\n\t}\n", ""}},
+	{"remembering ticks that a checkpoint does not hold", stateGo, theSeeds, []string{"s.ticks, s.Epoch.Forgers = 0, 0", "s.Epoch.Forgers = 0"}},
+
+	// Updates ahead of the log.
+	{"marking good a rival of an early endorsement", earlyGo, theSeeds, []string{"(others == nil || others.early == nil ||", "(true || others.early == nil ||"}},
+	{"endorsing early after marking a rival good", earlyGo, theSeeds, []string{" || ms.rivals[r.Prev].good > 1", ""}},
+	{"marking two rivals first", earlyGo, theSeeds, []string{"ms.rivals[r.Prev].good == 1 && ", ""}},
+	{"marking first after a record that may lose", earlyGo, theSeeds, []string{"before != nil && before.box.Quorum != nil", "before != nil"}},
+	{"marking a release first", earlyGo, theSeeds, []string{"!r.Owner.IsNobody() && r.Name", "r.Name"}},
+	{"marking a change of roster first", earlyGo, theSeeds, []string{" && r.Name != record.RosterName && ms", " && ms"}},
+	{"marking good what is not valid", earlyGo, theSeeds, []string{"errs[i] != nil || !ms.mayMarkGood(r)", "!ms.mayMarkGood(r)"}},
+	{"marking good a claim that is not sealed", earlyGo, theSeeds, []string{"err == nil && prevs[at].Owner.IsNobody()", "false"}},
+	{"forgetting good marks in a restart", earlyGo, theSeeds, []string{"if fresh {", "if fresh && m.First {"}},
+	{"forgetting early endorsements in a restart", earlyGo, theSeeds, []string{"\t\t\tms.rivals[m.Record.Prev].early = m\n", ""}},
+	{"forgetting a good mark that the log still counts", earlyGo, theSeeds, []string{" && !counted[r.Digest()]", ""}},
+	{"trimming the frames that hold marks", termGo, theAttack("OnAnOldEarlyEndorsement"), []string{"floor = min(floor, t.marks.Land(t.lanes.Promised))", "t.marks.Land(t.lanes.Promised)"}},
+	{"trimming the frames that hold votes", termGo, theSeeds, []string{"floor = min(floor, s.since)", "_ = s"}},
+	{"giving up a bundle that the log still counts", lanesGo, theSeeds, []string{" && !counted(b.key)", ""}},
+
+	// Epochs.
+	{"reporting done too soon", clerkGo, theAttack("ToEndAnEpochWithoutAnEarlyUpdate"), []string{" && settled()", ""}},
+	{"endorsing early while the epoch closes", termGo, theSeeds, []string{"if !t.clerk.Closing(standing) {", "if standing != nil {"}},
+	{"forgetting a report of done in a restart", clerkGo, theAttack("ByRestartingAfterDone"), []string{"return c.done || e.Closing(c.term.Size)", "return e.Closing(c.term.Size)"}},
+	{"ending an epoch on eight reports of done", epochGo, theAttack("ToEndAnEpochWithoutAnEarlyUpdate"), []string{"e.Done.Len() >= size.Quorum()", "e.Done.Len() >= size.Quorum()-1"}},
+	{"believing four who report a newer roster", epochGo, theSeeds, []string{"e.Changing.Len() >= size.OneHonest()", "e.Changing.Len() >= size.Liars()"}},
+	{"taking an earlier grant for this one", epochGo, theSeeds, []string{" && e.Rejoins[seat].Nonce == nonce", ""}},
+	{"counting what was said in another epoch", worldGo, theAttack("ByReplayingReportsElsewhere"), []string{"h.Epoch == t.Epoch && ", ""}},
+	{"counting what was said in another shard", worldGo, theAttack("ByReplayingReportsElsewhere"), []string{" && h.Shard == t.Shard", ""}},
+	{"counting what an ousted liar says", worldGo, theAttack("ByAnOustedLiarWithReports"), []string{" && h.Roster == t.Roster.Version()", ""}},
+
+	// Memory.
+	{"speaking before it is durable", walGo, theSeeds, []string{"if err := l.file.Sync(); err != nil {", "if err := error(nil); err != nil {"}},
+	{"taking an empty disk for a new one", signerGo, theAttack("ByWipingWhatOnlyLiarsHaveHeard"), []string{"Standing: Standing{Lost: true}, next", "next"}},
+	{"overlooking that the oldest files are gone", walGo, theAttack("ByDeletingTheOldestFilesOfALog"), []string{"i == 0 && first > uint64(from)", "false"}},
+	{"overlooking a rollback", resumeGo, theSeeds, []string{"if forgotten {", "if forgotten && false {"}},
+	{"overlooking a second rollback", resumeGo, theAttack("ByRollingADiskBackTwice"), []string{"f.Batch != nil && f.Batch.Header.Contradicts(h)", "f == nil"}},
+	{"starting once eight peers have answered", resumeGo, theAttack("ByRollingBackWhatOnePeerHasHeard"), []string{"return answered == int(w.Size)-1 ||", "return true ||"}},
+	{"resuming from before the frames that are kept", resumeGo, theSeeds, []string{" || n.snapshot.Checkpoint.Number < n.signer.Checkpoint", ""}},
+	{"believing a checkpoint of retired keys", "node/receive.go", theAttack("WithRetiredKeys"), []string{"if seated < v.Size().OneHonest() {", "if seated < 0 {"}},
+
+	// Readers.
+	{"keeping an early endorsement from readers", earlyGo, theSeeds, []string{"\tms.signer.Witness.Note(r)\n", ""}},
+	{"keeping it from them after a restart", earlyGo, theSeeds, []string{"\t\t\ts.Witness.Note(m.Record)\n", ""}},
+	{"keeping a winner from readers", drawGo, theSeeds, []string{"\t\tf.signer.Witness.Note(l.records...)\n", ""}},
+	{"keeping a winner from them after a restart", termGo, theSeeds, []string{"return t.fold.Settled(r.Slot()) })...)", "return true })...)"}},
+	{"naming a checkpoint that is no longer remembered", witnessGo, theSeeds, []string{"max(q.Checkpoint, w.floor)", "q.Checkpoint"}},
+	{"answering between terms", signerGo, theSeeds, []string{"!open || since", "!open && false || since"}},
+}
+
+// progress takes out one mechanism at a time that an attack has shown to be needed.
+var progress = []mutation{
+	{"no repairs", termGo, theSeeds, []string{"n.desk.Repair(r)", "_ = r"}},
+	{"no copies of bundles", lanesGo, theSeeds, []string{"\tl.fetch()\n", ""}},
+	{"no backup for a peer's bundle", itemsGo, theAttack("ByLullingTheSeatOfAClaim"), []string{"w.Now < b.ReceiptDecided+wait", "wait > 0"}},
+	{"hearing reports at any rate", inboxGo, theAttack("ToDeposeAGoodLeader"), []string{"t.Reached(in.pace.Next(t.FetchAfter))", "(seat != 12 || t.Self != 0 || t.Reached(in.pace.Next(0)))"}},
+	{"not showing why a view has begun", orderGo, theSeeds, []string{"if l.enteredBy != nil {", "if false {"}},
+	{"keeping the complaint of the later era", viewGo, theAttack("ByRestartingIntoAnEarlierEra"), []string{
+		"l.complaints[at].Header.Number < v.Batch.Header.Number", "l.complaints[at].Number < v.Entry().Number"}},
+	{"giving up the state for pages that do not come", resumeGo, theAttack("ByASnapshotWithoutPages"), []string{"case n.ledgerIsAt(before):", "case false:"}},
+	{"dropping its own reports", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" && from != t.Self:", ":"}},
+	{"not offering its own reports until they are heard", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" || seat == l.term.Self && in.reports[number] != nil", ""}},
+	{"no room for the next block's shares", openGo, theAttack("ByLosingTheOldestShares"), []string{"len(f.jobs) > 0 && f.jobs[0].height == m.Height || ", ""}},
+	{"recaps that take all the help", worldGo, theAttack("ByStarvingALaggard"), []string{"w.help[seat].Next(0)", "w.help[seat].Next(w.FetchAfter)"}},
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var (
+	mutate      = flag.Bool("mutate", false, "build the tests with each mutation, and demand that they fail (some minutes)")
+	mutantSeeds = flag.Int("mutant-seeds", 3000, "how many seeds may be needed to catch a mutation")
+)
+
+// A mutation breaks the production code on purpose. Its edits are pairs: some text in the file, and what replaces it.
+type mutation struct {
+	name, file string
+	by         judge
+	edits      []string
+}
+
+// A judge is the pattern of the simulator's tests that must notice a mutation.
+type judge string
+
+const theSeeds judge = "^TestSeeds$"
+
+func theAttack(name string) judge { return judge("^TestAttack" + name + "$") }
+
+// run returns the first failure that counts, or nil. A mutation can also derail an attack's script, or fail to compile, and
+// that is not catching it.
+func (j judge) run(flags ...string) (failure [][]byte, out []byte, _ error) {
+	args := append([]string{"test", "-vet=off", "-ldflags=-s -w", "-timeout=0", "-run", string(j)}, flags...)
+	out, err := exec.Command("go", append(args, ".", "-seeds", fmt.Sprint(*mutantSeeds), "-failures", "1")...).CombinedOutput()
+	return verdict.FindSubmatch(out), out, err
+}
+
+var verdict = regexp.MustCompile(`(?:-seed (\d+)|the attack worked) .*`)
+
+// Without -mutate this only checks that each mutation still fits the code.
+func TestMutationsAreCaught(t *testing.T) {
+	for _, m := range append(safety, progress...) {
+		t.Run(m.name, func(t *testing.T) {
+			overlay := m.overlay(t)
+			if !*mutate {
+				return
+			}
+			t.Parallel()
+			failure, out, _ := m.by.run("-overlay", overlay)
+			if failure == nil {
+				t.Fatalf("not caught:\n%s", out)
+			}
+			if seed, err := strconv.ParseUint(string(failure[1]), 10, 64); err == nil {
+				if Run(seed, nil).Err != nil {
+					t.Fatalf("seed %d fails without the mutation too", seed)
+				}
+			} else if _, _, err := m.by.run(); err != nil {
+				t.Fatalf("%s fails without the mutation too", m.by)
+			}
+			t.Logf("%s", failure[0])
+		})
+	}
+}
+
+// overlay writes the mutated file, and returns a file that has the go command use it in place of the real one.
+func (m mutation) overlay(t *testing.T) string {
+	path := must(filepath.Abs(filepath.Join("..", "..", "core", m.file)))
+	source := string(must(os.ReadFile(path)))
+	for i := 0; i < len(m.edits); i += 2 {
+		if count := strings.Count(source, m.edits[i]); count != 1 {
+			t.Fatalf("%s has %q %d times: bring the mutation up to date", m.file, m.edits[i], count)
+		}
+		source = strings.Replace(source, m.edits[i], m.edits[i+1], 1)
+	}
+	dir := t.TempDir()
+	mutated, overlay := filepath.Join(dir, "mutated.go"), filepath.Join(dir, "overlay.json")
+	replace := fmt.Appendf(nil, `{"Replace": %s}`, must(json.Marshal(map[string]string{path: mutated})))
+	for name, data := range map[string][]byte{mutated: []byte(source), overlay: replace} {
+		if err := os.WriteFile(name, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlay
+}
