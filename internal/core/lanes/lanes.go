@@ -223,7 +223,9 @@ func (l *Lanes) arrive(b *Bundle, m *wire.Bundle) {
 
 func (l *Lanes) enqueue(b *Bundle) {
 	lane := &l.lanes[b.Seat][b.Class()]
-	b.queued, b.Prompt = true, lane.waiting <= l.term.LaneQueue/2
+	burst := l.term.LaneQueue / 2
+	debt := max(lane.pace.Next(burst)-l.term.Now, 0) // One costly bundle leaves the queue at once, and holds up the next for long.
+	b.queued, b.Prompt = true, debt+lane.waiting <= burst
 	lane.queue, lane.waiting = append(lane.queue, b), lane.waiting+l.Time(b.Class(), b.Cost())
 }
 
