@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -99,24 +100,6 @@ func TestAttackByLosingTheOldestShares(t *testing.T) {
 			w.pass(200 * ms)
 			w.network.drops = nil
 		}
-		mend()
-		w.settle()
-	})
-}
-
-// An operator is too far behind to keep what its peers say, and so keeps asking them to say it again. That must not use up the
-// help that it needs to get the blocks.
-func TestAttackByStarvingALaggard(t *testing.T) {
-	s := usual(4, setOf(3))
-	s.limits.InFlight, s.limits.HelpBytes = 2, 20_000
-	play(t, s, func(w *world) {
-		w.await(w.absent)
-		mend := w.drop(func(_, to *machine, m wire.Message) bool { return to.seat == 1 })
-		for range 30 {
-			w.submit(w.sign(w.coin(0), nil), setOf(0))
-			w.pass(30 * ms)
-		}
-		w.adversary.silence()
 		mend()
 		w.settle()
 	})
@@ -284,5 +267,24 @@ func TestAttackByWipingWhatOnlyLiarsHaveHeard(t *testing.T) {
 		victim.replaceDisk(faultfs.NewMemory())
 		mend()
 		w.settle()
+	})
+}
+
+// A seat relies on a peer's bundle only if its receipt for that will come soon. A liar spends many seconds of its lane on one
+// bundle, which leaves the queue at once, and sends an owner's update in the next.
+func TestAttackByPuttingALaneInDebt(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		claim := w.claimed("victim.ark")
+		shares := make([]record.Share, record.MaxKeys)
+		for i := range shares {
+			shares[i].Key = i
+		}
+		costly := w.referee.meet(must(w.content(claim.Name, claim).With(shares)), false)
+		w.bundle(w.honest(), 3, slices.Repeat([]*record.Record{costly}, wire.MaxBundle)...)
+		w.pass(20 * ms)
+		update := w.sign(claim.Name, claim)
+		w.bundle(w.honest(), 3, update)
+		w.pass(20 * ms)
+		w.inTime(2*time.Second, "the update", func() { w.mustWin(w.insist(update)) })
 	})
 }

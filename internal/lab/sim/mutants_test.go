@@ -91,6 +91,7 @@ var progress = []mutation{
 	{"no repairs", termGo, theSeeds, []string{"n.desk.Repair(r)", "_ = r"}},
 	{"no copies of bundles", lanesGo, theSeeds, []string{"\tl.fetch()\n", ""}},
 	{"no backup for a peer's bundle", itemsGo, theAttack("ByLullingTheSeatOfAClaim"), []string{"w.Now < b.ReceiptDecided+wait", "wait > 0"}},
+	{"relying on a lane that is in debt", lanesGo, theAttack("ByPuttingALaneInDebt"), []string{"debt+lane.waiting <= burst", "debt*0+lane.waiting <= burst"}},
 	{"hearing reports at any rate", inboxGo, theAttack("ToDeposeAGoodLeader"), []string{"t.Reached(in.pace.Next(t.FetchAfter))", "(seat != 12 || t.Self != 0 || t.Reached(in.pace.Next(0)))"}},
 	{"not showing why a view has begun", orderGo, theSeeds, []string{"if l.enteredBy != nil {", "if false {"}},
 	{"keeping the complaint of the later era", viewGo, theAttack("ByRestartingIntoAnEarlierEra"), []string{
@@ -99,5 +100,5 @@ var progress = []mutation{
 	{"dropping its own reports", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" && from != t.Self:", ":"}},
 	{"not offering its own reports until they are heard", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" || seat == l.term.Self && in.reports[number] != nil", ""}},
 	{"no room for the next block's shares", openGo, theAttack("ByLosingTheOldestShares"), []string{"len(f.jobs) > 0 && f.jobs[0].height == m.Height || ", ""}},
-	{"recaps that take all the help", worldGo, theAttack("ByStarvingALaggard"), []string{"w.help[seat].Next(0)", "w.help[seat].Next(w.FetchAfter)"}},
+	{"recaps that take all the help", worldGo, theSeeds, []string{"w.help[seat].Next(0)", "w.help[seat].Next(w.FetchAfter)"}},
 }

@@ -29,6 +29,10 @@ var (
 // violation, since a mutation that merely derails a script has not been caught.
 func play(t *testing.T, s setting, script func(w *world)) {
 	t.Parallel()
+	perform(t, s, script)
+}
+
+func perform(t *testing.T, s setting, script func(w *world)) {
 	var trace io.Writer
 	if *traced {
 		trace = os.Stdout

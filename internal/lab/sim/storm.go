@@ -291,7 +291,9 @@ func (w *world) calm() {
 	}
 	began := w.now
 	w.settle()
-	w.result.Calm = w.now - began
+	if w.result.Calm = w.now - began; w.chance(0.2) {
+		w.demandTidiness()
+	}
 }
 
 // excuseStranding ends a run in which changes of roster have come so fast that a shard's newest checkpoint has fewer than five
@@ -331,4 +333,21 @@ func (w *world) settle() {
 	w.await(w.unanswered)
 	w.await(w.absent)
 	w.referee.audit()
+}
+
+// demandTidiness lets all tallies lapse, and demands that no operator still keeps a frame from before. One mark or promise that
+// is never given up would keep every later frame, until the disk was full.
+func (w *world) demandTidiness() {
+	from := map[*machine]uint64{}
+	for _, m := range w.serving() {
+		from[m] = m.checkpoint
+	}
+	w.await(func() string {
+		for _, m := range w.serving() {
+			if m.checkpoint <= from[m]+w.limits.TallyLife+uint64(w.limits.Kept) || m.stored()[0].Checkpoint < from[m] {
+				return m.String() + " does not trim its write-ahead log"
+			}
+		}
+		return ""
+	})
 }
