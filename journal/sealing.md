@@ -60,6 +60,7 @@ The tests open envelopes with every possible choice of f+1 shares, for 4 to 16 s
 [seal-vectors.json](../docs/seal-vectors.json) is for other implementations. We took 17 rules out of the code by hand, one at a time, and a test failed each time.
 One fuzz target sends any bytes, and another plays a claimant who wraps correctly but chooses its shares and body. They have run for 15 s each, 780,000 and 86,000 inputs, and found nothing.
 From the outside, `arkcheck` claims names that cannot be guessed while it cuts the network, and fails if a stranger gets one.
+Its usual liars do not try to open envelopes, so we ran it twice with liars that pool their shares (the lab's `steal:peek`). Four of them got none of 181 names, and five got 13 of 29.
 
 No cryptographer has reviewed the construction, and it has no proof.
 
