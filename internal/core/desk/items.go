@@ -38,6 +38,7 @@ func newWrites() writes {
 // sent is a bundle of this seat's, and the room that it holds.
 type sent struct {
 	bundle *lanes.Bundle
+	at     time.Duration
 	room   []*holding
 }
 
@@ -204,7 +205,7 @@ func (d *Desk) review() {
 			d.watched = append(d.watched, it)
 			continue
 		}
-		if it.wanted() && !it.repair {
+		if it.wanted() && len(it.tickets) > 0 {
 			w.Counters.Backups++
 		}
 		it.via = lanes.Item{}
@@ -217,13 +218,21 @@ func (d *Desk) review() {
 // A client sends its write to a second seat in case the first is lying. If the second seat sent it on after a fixed time, a slow
 // network would double its own load. So the wait starts only when this operator's receipt for the first bundle is decided, which
 // on a slow network is late too.
+//
+// That wait is twice as long as a whole update takes, and updates have lanes of their own, in which a second copy does little
+// harm. So for a client's update, a peer's bundle is relied on only if nine have already been heard to mark it good.
 func (d *Desk) reliable(it *item) bool {
 	w, b := d.world, it.via.Bundle
 	wait := w.BackupAfter
-	if b.Assured.Has(it.via.Index) { // A leader that keeps those receipts back for longer is deposed, unless liars faked them.
+	switch own := b.Seat == w.Self; {
+	case b.Due.Has(it.via.Index) || own && !it.repair:
+		return true
+	case b.Assured.Has(it.via.Index): // A leader that keeps those receipts back for longer is deposed, unless liars faked them.
 		wait += w.Patience
+	case it.update != nil && len(it.tickets) > 0 && !own:
+		return false
 	}
-	return b.Due.Has(it.via.Index) || b.ReceiptDecided == 0 || w.Now < b.ReceiptDecided+wait || b.Seat == w.Self && !it.repair
+	return b.ReceiptDecided == 0 || w.Now < b.ReceiptDecided+wait
 }
 
 // bundle sends the next bundle of a class, if the lane is free. Repairs get half of it first, lowest version first, and then
@@ -231,6 +240,9 @@ func (d *Desk) reliable(it *item) bool {
 func (d *Desk) bundle(class lanes.Class) {
 	w := d.world
 	if len(d.queues[class]) == 0 && (class == lanes.Claims || len(d.repairs) == 0) || !w.Reached(d.pace[class].Next(0)) {
+		return
+	}
+	if class == lanes.Claims && d.congested() {
 		return
 	}
 	// A bundle may take several turns' worth, or the lane would lose a little of its rate at each late turn.
@@ -245,18 +257,26 @@ func (d *Desk) bundle(class lanes.Class) {
 	if len(p.items) == 0 {
 		return
 	}
-	s := sent{bundle: d.parts.Lanes.Publish(p.envelopes, p.updates)}
+	s := sent{bundle: d.parts.Lanes.Publish(p.envelopes, p.updates), at: w.Now}
 	for i, it := range p.items {
-		if it.repair {
+		if len(it.tickets) == 0 {
 			w.Counters.Repairs++
 		}
 		s.room, d.watched = append(s.room, it.room), append(d.watched, it)
-		it.via, it.bundled, it.room = lanes.Item{Bundle: s.bundle, Index: i}, true, nil
+		// That this seat has bundled an update after a peer did shows nothing against that peer, so the client is not told.
+		it.bundled = it.bundled || it.update == nil || it.bundles == 0
+		it.via, it.room = lanes.Item{Bundle: s.bundle, Index: i}, nil
 	}
 	d.sent = append(d.sent, s)
 	d.pace[class].Spend(w.Now, d.parts.Lanes.Time(class, p.cost))
 	w.Reached(d.pace[class].Next(0))
 }
+
+// congested reports whether nine have yet to store a bundle that this seat sent longer ago than its room is good for.
+//
+// Votes share the operators' links with bundles. A seat with few clients is far from filling its room, so it would go on adding
+// to a queue until the votes behind that were late enough to depose the leader. It sends no more claims instead.
+func (d *Desk) congested() bool { return len(d.sent) > 0 && d.world.Now > d.sent[0].at+d.world.Room }
 
 // A packing is a bundle in the making.
 type packing struct {

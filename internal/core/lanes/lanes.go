@@ -48,9 +48,9 @@ type Bundle struct {
 	// ReceiptDecided is when this operator's own receipt was, or 0.
 	ReceiptDecided time.Duration
 
-	key    wire.BundleKey
-	until  uint64 // the height of the last block that may need it
-	queued bool
+	key             wire.BundleKey
+	until           uint64 // the height of the last block that may need it
+	queued, dropped bool
 
 	heard         roster.Set // whose receipts
 	goods, firsts []wire.Selection
@@ -96,8 +96,10 @@ func (b *Bundle) Shares(opener *seal.Opener) []seal.Share {
 	return b.shares
 }
 
-// Carried reports whether nine have stored the bundle, or the log has taken all of it.
-func (b *Bundle) Carried(size roster.Size) bool { return b.heard.Len() >= size.Quorum() || b.allDue() }
+// Carried reports whether nine have stored the bundle, or the log is done with it.
+func (b *Bundle) Carried(size roster.Size) bool {
+	return b.heard.Len() >= size.Quorum() || b.allDue() || b.dropped
+}
 
 func (b *Bundle) allDue() bool { return b.Due == wire.All(b.key.Count) }
 
@@ -321,7 +323,7 @@ func (l *Lanes) Land(reported uint64, counted func(wire.BundleKey) bool, horizon
 			return false
 		}
 		delete(l.bundles, b.key)
-		if b.search = nil; b.Bundle != nil {
+		if b.search, b.dropped = nil, true; b.Bundle != nil {
 			l.Dropped = append(l.Dropped, b)
 		}
 		return true

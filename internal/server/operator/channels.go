@@ -14,10 +14,9 @@ import (
 // A channelPlan says how one class of messages travels between two operators. Every connection carries messages one way, from
 // the operator that dialled it.
 type channelPlan struct {
-	// connections is how many the channel has to each peer. A lost packet holds up all that follows it on a connection. With
-	// repeat, each message goes on every connection, so that a loss delays nothing. Otherwise they take turns, so that it delays few.
+	// connections is how many the channel has to each peer. A lost packet holds up all that follows it on a connection, so they
+	// take turns. Votes must keep their order, and have one. journal/third-core.md says why they are not sent twice.
 	connections int
-	repeat      bool
 	// queue bounds the bytes that wait on one connection for a peer that does not read. The connection is then dropped, and what
 	// still matters is sent again on the next.
 	queue allotment
@@ -40,7 +39,7 @@ func (a allotment) under(rules roster.Rules) int64 {
 const mib = 1 << 20
 
 var channelPlans = [wire.Channels]channelPlan{
-	wire.Votes:     {connections: 2, repeat: true, queue: allotment{16 * mib, 0}, warm: 2_000_000, messages: 10_000, bytes: allotment{16 * mib, 0}},
+	wire.Votes:     {connections: 1, queue: allotment{16 * mib, 0}, warm: 2_000_000, messages: 10_000, bytes: allotment{16 * mib, 0}},
 	wire.Bundles:   {connections: 4, queue: allotment{4 * mib, 2}, warm: 1_500_000, messages: 1_000, bytes: allotment{4 * mib, 3}},
 	wire.Unsealing: {connections: 1, queue: allotment{4 * mib, 1}, warm: 1_000_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
 	wire.Copies:    {connections: 1, queue: allotment{2 * peerMessageBytes, 0}, warm: 1_000_000, messages: 2_000, bytes: allotment{16 * mib, 0}},

@@ -18,9 +18,9 @@ func (e env) Now() time.Duration { return e.clock() }
 
 func (e env) Send(to roster.Set, m wire.Message) {
 	channel := wire.ChannelOf(m)
-	conns := make([]transport.Conn, 0, 2*roster.MaxSeats)
+	conns := make([]transport.Conn, 0, roster.MaxSeats)
 	for seat := range to.Seats() {
-		conns = e.links[seat][channel].choose(conns, channelPlans[channel].repeat)
+		conns = e.links[seat][channel].choose(conns)
 	}
 	transport.Broadcast(conns, m)
 }

@@ -43,10 +43,10 @@ type link struct {
 	turn  int
 }
 
-// choose appends the connections that the next message goes on: all of them, or else the one whose turn it is.
-func (l *link) choose(chosen []transport.Conn, all bool) []transport.Conn {
-	if all || len(l.conns) == 0 {
-		return append(chosen, l.conns...)
+// choose appends the connection whose turn it is, if any is up.
+func (l *link) choose(chosen []transport.Conn) []transport.Conn {
+	if len(l.conns) == 0 {
+		return chosen
 	}
 	l.turn = (l.turn + 1) % len(l.conns)
 	return append(chosen, l.conns[l.turn])
