@@ -43,6 +43,7 @@ measures only that one: read it as history. Other pages from that time describe 
 | [genesis-id](genesis-id.md) | one id for the whole genesis file, imports included |
 | [writing-through-seats](writing-through-seats.md) | which seats a client picks, when it lets a name out, and finding them with few handshakes |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
+| [dynamic-updates](dynamic-updates.md) | editing a name with DNS tools, and applying each update once |
 | [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
 | [packaging](packaging.md) | releases, what running them found, and the test of a rolling upgrade |
 

@@ -10,8 +10,8 @@ homepage: https://github.com/ark-registry/ark
 license: Apache-2.0
 description: |
   own, read and serve names in the .ark registry
-  The ark command, with systemd units for an operator, a mirror and a DNS
-  gateway. No service is enabled, started or restarted by this package.
+  The ark command, with systemd units for an operator, a mirror, a DNS gateway
+  and dynamic updates. No service is enabled, started or restarted by this package.
 
 contents:
   - {src: "${TREE}/bin/ark", dst: /usr/bin/ark, expand: true}

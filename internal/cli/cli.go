@@ -100,7 +100,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 		a.requestCommand(), a.transferCommand(), a.releaseCommand(), a.pageCommand())
 	add("Keys:", a.keygenCommand(), a.pubkeyCommand(), a.passphraseCommand(), a.signCommand(), a.submitCommand())
 	add("Read and check:", a.lookupCommand(), a.historyCommand(), a.verifyCommand(), a.renewCommand(), a.statusCommand(), a.evidenceCommand(), a.auditCommand(), a.zoneCommand())
-	add("Serve:", a.dnsCommand(), a.mirrorCommand(), a.operatorCommand())
+	add("Serve:", a.dnsCommand(), a.updatesCommand(), a.mirrorCommand(), a.operatorCommand())
 	add("Govern:", a.genesisCommand(), a.rosterCommand(), a.rescueCommand())
 	a.markBeginnings(root)
 	return root

@@ -28,8 +28,8 @@ const (
 // connectionLimits apply to TCP, TLS and HTTPS, each by itself.
 var connectionLimits = admit.Limits{Connections: 1024, ConnectionsPerSource: 128, Requests: 100_000}
 
-// listen opens one port for both protocols. A port that was free for TCP may be taken for UDP, so port 0 takes some tries.
-func listen(addr string) (udp *net.UDPConn, tcp net.Listener, err error) {
+// Listen opens one port for both protocols. A port that was free for TCP may be taken for UDP, so port 0 takes some tries.
+func Listen(addr string) (udp *net.UDPConn, tcp net.Listener, err error) {
 	for range 10 {
 		tcp, err = net.Listen("tcp", addr)
 		if err != nil {

@@ -114,7 +114,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	udp, tcp, err := listen(cfg.Addr)
+	udp, tcp, err := Listen(cfg.Addr)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/miekg/dns"
 )
 
-// The functions here change one record of a name's data, and leave the owner's layout and comments as they are.
+// The functions here change some records of a name's data, and leave the owner's layout and comments as they are.
 
 // A dataEntry is one entry of the data, with the lines that it takes up.
 type dataEntry struct {
@@ -67,7 +67,8 @@ func parseOne(name, line string) (dns.RR, error) {
 	return p.records[0], nil
 }
 
-func sameRecord(a, b dns.RR) bool {
+// SameRecord reports whether two records have the same host, type and data, whatever their TTLs.
+func SameRecord(a, b dns.RR) bool {
 	return a.Header().Name == b.Header().Name && a.Header().Rrtype == b.Header().Rrtype && bytes.Equal(Rdata(a), Rdata(b))
 }
 
@@ -80,7 +81,7 @@ func Add(name string, data []byte, line string) ([]byte, error) {
 		return nil, err
 	}
 	_, found := findEntries(name, data, math.MaxInt)
-	if slices.ContainsFunc(found, func(e dataEntry) bool { return e.rr != nil && sameRecord(e.rr, rr) }) {
+	if slices.ContainsFunc(found, func(e dataEntry) bool { return e.rr != nil && SameRecord(e.rr, rr) }) {
 		return data, nil
 	}
 	data = bytes.Clone(data)
@@ -100,8 +101,17 @@ func Remove(name string, data []byte, pattern string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	data, removed := without(name, data, matches)
+	if removed == 0 {
+		return nil, fmt.Errorf("%s has no record that matches %q", name, pattern)
+	}
+	return data, nil
+}
+
+// without returns a name's data less the records that match, and how many those were.
+func without(name string, data []byte, matches func(dns.RR) bool) (_ []byte, removed int) {
 	lines, found := findEntries(name, data, math.MaxInt)
-	removed, hostRemoved := 0, false
+	hostRemoved := false
 	for _, e := range found {
 		switch {
 		case e.host == "":
@@ -117,17 +127,14 @@ func Remove(name string, data []byte, pattern string) ([]byte, error) {
 			hostRemoved = false
 		}
 	}
-	if removed == 0 {
-		return nil, fmt.Errorf("%s has no record that matches %q", name, pattern)
-	}
-	return bytes.Join(lines, nil), nil
+	return bytes.Join(lines, nil), removed
 }
 
 func matcher(name, pattern string) (func(dns.RR) bool, error) {
 	words := strings.Fields(pattern)
 	if len(words) == 0 || len(words) > 2 {
 		want, err := parseOne(name, pattern)
-		return func(rr dns.RR) bool { return sameRecord(rr, want) }, err
+		return func(rr dns.RR) bool { return SameRecord(rr, want) }, err
 	}
 	host := newParser(name).absolute(words[0])
 	return func(rr dns.RR) bool {

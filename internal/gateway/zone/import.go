@@ -116,7 +116,7 @@ func (im *importer) take(from Omission, rr dns.RR) {
 		im.omit(from, cmp.Or(errors.Unwrap(err), err))
 		return
 	}
-	if slices.ContainsFunc(im.moved, func(m movedRecord) bool { return sameRecord(m.rr, moved) }) {
+	if slices.ContainsFunc(im.moved, func(m movedRecord) bool { return SameRecord(m.rr, moved) }) {
 		return
 	}
 	if im.origin != im.name+"." && targetOf(rr) == nil && strings.Contains(strings.ToLower(line), strings.TrimSuffix(im.origin, ".")) {

@@ -133,7 +133,7 @@ func (p *parser) entry(text string) error {
 		return fmt.Errorf(`%w (write records like "www A 192.0.2.1", and start free text with ";")`, err)
 	}
 	rr.Header().Name = p.owner
-	if err := normalize(rr); err != nil {
+	if err := Normalize(rr); err != nil {
 		return err
 	}
 	return p.records.add(rr)

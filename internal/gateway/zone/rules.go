@@ -35,8 +35,8 @@ var (
 	sshfpDigits = map[uint8]int{1: 40, 2: 64}
 )
 
-// normalize checks one record, and puts it in the form that DNSSEC signs.
-func normalize(rr dns.RR) error {
+// Normalize checks one record, and puts it in the form that DNSSEC signs.
+func Normalize(rr dns.RR) error {
 	plainTargets := lowerTargets(rr)
 	h, ok := rr.Header(), true
 	if slices.Contains(ofZones, h.Rrtype) {

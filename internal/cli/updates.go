@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/gateway/updates"
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+type updatesFlags struct {
+	keyFiles                 []string
+	listen, tsig, dir, admin string
+}
+
+func (a *app) updatesCommand() *cobra.Command {
+	var f updatesFlags
+	cmd := &cobra.Command{
+		Use:   "updates NAME...",
+		Short: "Let nsupdate, ACME clients and other DNS tools edit your names",
+		Long: `Take dynamic updates (RFC 2136), sign them with the owner's key, and answer once they are saved.
+The tools hold only a TSIG secret, which cannot transfer or release a name.
+
+The --tsig file holds secrets as tsig-keygen writes them. Each may change every record, unless the
+file limits them with lines like these. docs/dns.md has a recipe.
+
+  grant web name _acme-challenge.example.ark TXT;
+  grant dhcp subdomain lan.example.ark A AAAA;`,
+		Example: "  (umask 077; tsig-keygen web > tsig.conf)\n  ark updates example --listen 127.0.0.1:5302 --tsig tsig.conf",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    func(cmd *cobra.Command, names []string) error { return a.updates(cmd.Context(), f, names) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:5302", "`address` for UDP and TCP")
+	flags.StringVar(&f.tsig, "tsig", "", "the `file` of the secrets that may sign updates, and their grants")
+	flags.StringVar(&f.dir, "dir", "", "the `directory` for what keeps updates from being replayed (default: in --home)")
+	registerKeys(cmd, &f.keyFiles)
+	registerAdmin(cmd, &f.admin)
+	return required(cmd, "tsig")
+}
+
+func (a *app) updates(ctx context.Context, f updatesFlags, names []string) (err error) {
+	cfg := updates.Config{Timeout: a.timeout}
+	for _, typed := range names {
+		name, err := a.ownedName(typed)
+		if err != nil {
+			return err
+		}
+		cfg.Names = append(cfg.Names, name)
+	}
+	cfg.Secrets, err = readSecrets(f.tsig)
+	if err != nil {
+		return err
+	}
+	cfg.Keys, err = a.keys(f.keyFiles)
+	if err != nil {
+		return err
+	}
+	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
+		dir, err := disk.OpenDir(cmp.Or(f.dir, a.registryPath(c.Verifier(), "updates")))
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		return a.serve(ctx, config.Log{}, func(s *service) error {
+			cfg.Registry, cfg.Dir, cfg.Log, cfg.Metrics = c, dir, s.log, s.metrics
+			return a.serveUpdates(s, f, cfg)
+		})
+	})
+}
+
+func (a *app) serveUpdates(s *service, f updatesFlags, cfg updates.Config) error {
+	server, err := updates.New(cfg)
+	if err != nil {
+		return err
+	}
+	var listening atomic.Bool
+	s.tasks.Go(func() error {
+		return server.Serve(s.ctx, f.listen, func(addr string) {
+			a.report(map[string]any{"updates": addr, "names": cfg.Names}, func() { a.printf("Taking updates on %s.", addr) })
+			listening.Store(true)
+		})
+	})
+	// Neither an outage nor the loss of one name is a reason not to start.
+	s.tasks.Go(func() error {
+		if err := server.Check(s.ctx); err != nil && s.ctx.Err() == nil {
+			s.log.Warn("some updates would fail now", "err", err)
+		}
+		return nil
+	})
+	return s.serveAdmin(f.admin, func() error {
+		if !listening.Load() {
+			return errors.New("starting")
+		}
+		return server.Check(s.ctx)
+	})
+}
+
+// readSecrets holds a file of secrets to the rule for an owner's key: other users must not be able to read or change it.
+func readSecrets(path string) (updates.Secrets, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fail(exitUsage, "%w", err)
+	}
+	if info, err := os.Stat(path); err == nil && runtime.GOOS != "windows" && info.Mode().Perm()&0o007 != 0 {
+		return nil, fail(exitUsage, "%s is open to every user of this machine; run: chmod 600 %[1]s", path)
+	}
+	secrets, err := updates.ParseSecrets(string(text))
+	if err != nil {
+		return nil, fail(exitUsage, "%s: %w", path, err)
+	}
+	return secrets, nil
+}

@@ -1,0 +1,177 @@
+package updates
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/record"
+)
+
+// This file holds the rules of RFC 2136, section 3, as functions of a message and a version of a name.
+
+// A refusal is an error that has a DNS response code, and after which nothing has changed.
+type refusal struct {
+	rcode int
+	error
+}
+
+func refuse(rcode int, format string, args ...any) error {
+	return refusal{rcode, fmt.Errorf(format, args...)}
+}
+
+func rcodeOf(err error) int {
+	if r, ok := errors.AsType[refusal](err); ok {
+		return r.rcode
+	} else if err != nil {
+		return dns.RcodeServerFailure
+	}
+	return dns.RcodeSuccess
+}
+
+// An update is a well-formed request, which concerns one registered name.
+type update struct {
+	name                   string
+	prerequisites, changes []dns.RR
+}
+
+// parseUpdate checks all that can be checked without the registry (sections 3.1, 3.2, 3.3 and 3.4.1).
+func parseUpdate(m *dns.Msg, signer *secret) (*update, error) {
+	q, all := m.Question[0], slices.Concat(m.Answer, m.Ns)
+	top := dns.CanonicalName(q.Name)
+	// A tool that asks a gateway for the zone is told "ark.". Its update still has to stay within one name, because the
+	// registry cannot change two at once.
+	if top == zone.Apex && len(all) > 0 {
+		top = zone.Registered(dns.CanonicalName(all[0].Header().Name)) + "."
+	}
+	u := &update{name: zone.Registered(top), prerequisites: m.Answer, changes: m.Ns}
+	switch {
+	case q.Qtype != dns.TypeSOA:
+		return nil, refuse(dns.RcodeFormatError, "the zone section is not of type SOA")
+	case q.Qclass != dns.ClassINET || top != u.name+".":
+		return nil, refuse(dns.RcodeNotAuth, "%s is not a zone here", top)
+	case len(all) > maxRecords:
+		return nil, refuse(dns.RcodeRefused, "an update may have at most %d records", maxRecords)
+	}
+	for i, rr := range all {
+		h, isChange := rr.Header(), i >= len(u.prerequisites)
+		h.Name = dns.CanonicalName(h.Name)
+		switch {
+		case !zone.Within(h.Name, top):
+			return nil, refuse(dns.RcodeNotZone, "%s is not in %s", h.Name, top)
+		case !wellFormed(rr, isChange):
+			return nil, refuse(dns.RcodeFormatError, "the %v record of %s is malformed", dns.Type(h.Rrtype), h.Name)
+		case isChange && !signer.allows(h.Name, h.Rrtype):
+			return nil, refuse(dns.RcodeRefused, "the secret has no grant for %s %v", h.Name, dns.Type(h.Rrtype))
+		case h.Rdlength > 0:
+			// A record that is only to be compared or deleted need not be valid. It will match nothing.
+			if err := zone.Normalize(rr); err != nil && isChange && h.Class == dns.ClassINET {
+				return nil, refusal{dns.RcodeRefused, err}
+			}
+		}
+	}
+	return u, nil
+}
+
+// wellFormed reports whether a record has one of the forms of section 2.4, or if it is a change, of section 2.5.
+func wellFormed(rr dns.RR, isChange bool) bool {
+	h := rr.Header()
+	isData := h.Rrtype != 0 && h.Rrtype != dns.TypeOPT && (h.Rrtype < 128 || h.Rrtype > dns.TypeANY)
+	switch {
+	case h.Class == dns.ClassANY, h.Class == dns.ClassNONE && !isChange:
+		return h.Ttl == 0 && h.Rdlength == 0 && (isData || h.Rrtype == dns.TypeANY)
+	case h.Class == dns.ClassINET, h.Class == dns.ClassNONE:
+		if !isData || h.Rdlength == 0 || h.Ttl != 0 && (!isChange || h.Class == dns.ClassNONE) {
+			return false
+		}
+		// The library reads some data that stops short, and then cannot write it again.
+		_, err := dns.PackRR(rr, make([]byte, dns.Len(rr)+1), 0, nil, false)
+		return err == nil
+	}
+	return false
+}
+
+// apply returns the data that the update makes of a version of its name.
+func (u *update) apply(from *record.Record) ([]byte, error) {
+	records, _ := zone.Parse(from.Name, from.Data)
+	if err := u.checkPrerequisites(append(zone.Records{soaOf(from)}, records...)); err != nil {
+		return nil, err
+	}
+	for _, rr := range u.changes {
+		records = change(records, rr)
+	}
+	data, err := zone.Rewrite(from.Name, from.Data, records)
+	switch {
+	case err != nil:
+		return nil, refusal{dns.RcodeRefused, err}
+	case len(data) > record.MaxData:
+		return nil, refuse(dns.RcodeRefused, "a name has room for %d bytes, and this would take %d", record.MaxData, len(data))
+	}
+	return data, nil
+}
+
+// checkPrerequisites follows section 3.2.5.
+func (u *update) checkPrerequisites(records zone.Records) error {
+	var exact zone.Records
+	for _, rr := range u.prerequisites {
+		h := rr.Header()
+		exists, ifPresent, ifAbsent := len(records.Set(h.Name, h.Rrtype)) > 0, dns.RcodeYXRrset, dns.RcodeNXRrset
+		if h.Rrtype == dns.TypeANY {
+			exists, ifPresent, ifAbsent = len(records.Types(h.Name)) > 0, dns.RcodeYXDomain, dns.RcodeNameError
+		}
+		switch {
+		case h.Class == dns.ClassINET:
+			exact = append(exact, rr)
+		case h.Class == dns.ClassANY && !exists:
+			return refuse(ifAbsent, "%s %v does not exist", h.Name, dns.Type(h.Rrtype))
+		case h.Class == dns.ClassNONE && exists:
+			return refuse(ifPresent, "%s %v exists", h.Name, dns.Type(h.Rrtype))
+		}
+	}
+	for _, rr := range exact {
+		h := rr.Header()
+		isUnlisted := func(held dns.RR) bool { return !exact.Has(held) }
+		if !records.Has(rr) || slices.ContainsFunc(records.Set(h.Name, h.Rrtype), isUnlisted) {
+			return refuse(dns.RcodeNXRrset, "%s %v has other values", h.Name, dns.Type(h.Rrtype))
+		}
+	}
+	return nil
+}
+
+// change makes one change to records, in place (section 3.4.2).
+func change(records zone.Records, rr dns.RR) zone.Records {
+	h := rr.Header()
+	isAdded := h.Class == dns.ClassINET
+	clashes := func(held uint16) bool { return (held == dns.TypeCNAME) != (h.Rrtype == dns.TypeCNAME) }
+	if isAdded && slices.ContainsFunc(records.Types(h.Name), clashes) {
+		return records // The RFC has a server ignore what would put a CNAME beside another record.
+	}
+	wholeSet := h.Class == dns.ClassANY || isAdded && (h.Rrtype == dns.TypeCNAME || h.Rrtype == dns.TypeDNAME)
+	records = slices.DeleteFunc(records, func(held dns.RR) bool {
+		if wholeSet {
+			return held.Header().Name == h.Name && (held.Header().Rrtype == h.Rrtype || h.Rrtype == dns.TypeANY)
+		}
+		return zone.SameRecord(held, rr)
+	})
+	if isAdded {
+		for _, held := range records.Set(h.Name, h.Rrtype) {
+			held.Header().Ttl = h.Ttl // an RRset has one TTL, which is the last that was given
+		}
+		records = append(records, dns.Copy(rr))
+	}
+	return records
+}
+
+// soaOf returns the SOA record that tools expect a zone to have. Its serial is the name's version.
+func soaOf(r *record.Record) dns.RR {
+	return &dns.SOA{
+		Hdr: dns.RR_Header{Name: r.Name + ".", Rrtype: dns.TypeSOA, Class: dns.ClassINET},
+		Ns:  ownHost, Mbox: "nobody.invalid.", Serial: uint32(r.Version), Refresh: 600, Retry: 300, Expire: 604800,
+	}
+}
+
+// ownHost stands for this server in SOA and NS records. It has no name of its own, so tools must be given its address.
+const ownHost = "localhost."

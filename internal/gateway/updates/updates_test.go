@@ -1,0 +1,507 @@
+package updates
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
+)
+
+const patience = time.Minute
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func valueOf(secret string) string {
+	return base64.StdEncoding.EncodeToString([]byte("the test's secret named " + secret))
+}
+
+func keyOf(secret string) string {
+	return fmt.Sprintf("key %q {\n\talgorithm hmac-sha256;\n\tsecret %q;\n};\n", secret, valueOf(secret))
+}
+
+var testSecrets = keyOf("all") + keyOf("acme") + `
+grant all subdomain ark ANY;
+grant acme name _acme-challenge.a.ark TXT; # and its machines:
+grant acme subdomain lan.a.ark A AAAA;`
+
+// A world is a real registry, in which one owner has a.ark and b.ark.
+type world struct {
+	*testing.T
+	cluster *inproc.Cluster
+	client  *client.Client
+	owner   record.PrivateKey
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{T: t, cluster: inproc.Start(t, inproc.Options{}), owner: record.GenerateKey()}
+	w.client = w.cluster.Client()
+	for _, name := range []string{"a", "b"} {
+		must(w.client.Claim(t.Context(), name, record.Sole(w.owner.Public()), nil, w.owner))
+	}
+	return w
+}
+
+func (w *world) newest() *record.Record { return must(w.client.Lookup(w.Context(), "a")).Record }
+
+func (w *world) set(data string) { must(w.client.Set(w.Context(), w.newest(), []byte(data), w.owner)) }
+
+func (w *world) expectData(want string) {
+	w.Helper()
+	if got := string(w.newest().Data); got != want {
+		w.Errorf("the data is\n%s\nwant\n%s", got, want)
+	}
+}
+
+// serve runs a server for both names, and fills in what cfg leaves out.
+func (w *world) serve(cfg Config) (addr string, stop func()) {
+	if cfg.Registry == nil {
+		cfg.Registry = w.cluster.Client()
+	}
+	if cfg.Dir == nil {
+		cfg.Dir = faultfs.NewMemory()
+	}
+	if cfg.Timeout == 0 {
+		cfg.Timeout = patience
+	}
+	cfg.Names, cfg.Keys, cfg.Secrets = []string{"a.ark", "b.ark"}, []record.Signer{w.owner}, must(ParseSecrets(testSecrets))
+	cfg.Log, cfg.Metrics = slog.New(slog.DiscardHandler), prometheus.NewRegistry()
+	ctx, cancel := context.WithCancel(w.Context())
+	listening, ended := make(chan string), make(chan error, 1)
+	go func() { ended <- must(New(cfg)).Serve(ctx, "127.0.0.1:0", func(addr string) { listening <- addr }) }()
+	select {
+	case addr = <-listening:
+	case err := <-ended:
+		w.Fatal(err)
+	}
+	stop = sync.OnceFunc(func() {
+		cancel()
+		<-ended
+	})
+	w.Cleanup(stop)
+	return addr, stop
+}
+
+// adding returns an update of a.ark that adds records.
+func adding(records ...string) *dns.Msg {
+	m := new(dns.Msg).SetUpdate("a.ark.")
+	for _, text := range records {
+		m.Insert([]dns.RR{must(dns.NewRR(text))})
+	}
+	return m
+}
+
+func signedAt(m *dns.Msg, secret string, at time.Time) []byte {
+	m.SetTsig(secret+".", dns.HmacSHA256, 3600, at.Unix())
+	wire, _, err := dns.TsigGenerate(m, valueOf(secret), "", false)
+	return must(wire, err)
+}
+
+func signed(m *dns.Msg, secret string) []byte { return signedAt(m, secret, time.Now()) }
+
+func dial(t *testing.T, network, addr string) *dns.Conn {
+	conn := must(dns.Dial(network, addr))
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// receive returns the code of the next reply, and its TSIG error if it has one.
+func receive(conn *dns.Conn) string {
+	conn.SetReadDeadline(time.Now().Add(2 * patience))
+	var reply dns.Msg
+	must(0, reply.Unpack(must(conn.ReadMsgHeader(nil))))
+	if t := reply.IsTsig(); t != nil && t.Error != 0 {
+		return dns.RcodeToString[reply.Rcode] + " " + dns.RcodeToString[int(t.Error)]
+	}
+	return dns.RcodeToString[reply.Rcode]
+}
+
+func exchange(conn *dns.Conn, wire []byte) string {
+	must(conn.Write(wire))
+	return receive(conn)
+}
+
+func (w *world) expect(conn *dns.Conn, wire []byte, want string) {
+	w.Helper()
+	if got := exchange(conn, wire); got != want {
+		w.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestNsupdate(t *testing.T) {
+	nsupdate, w := dnstest.Need(t, "nsupdate"), newWorld(t)
+	addr, _ := w.serve(Config{})
+	const (
+		top   = "; mine\n@ MX 10 mail\n"
+		www   = "www 60 A 192.0.2.1\n  A 192.0.2.2 ; spare\n"
+		alias = "ftp CNAME www\n"
+		base  = top + www + alias
+		add   = "add x.a.ark 5 TXT hi"
+		added = base + "x 5 TXT \"hi\"\n"
+	)
+	// Each case starts from base, and wants either new data or an error. Commands are parted by "|".
+	for _, c := range []struct{ secret, commands, want string }{
+		{"all", add, added},
+		{"all", "zone ark|" + add, added},
+		{"all", "add X.A.ark 5 MX 1 Mail.A.ark", base + "x 5 MX 1 mail.a.ark.\n"},
+		{"all", `add x.a.ark 5 TXT "a;\"(\010$" b`, base + `x 5 TXT "a;\"(\010$" "b"` + "\n"},
+		{"all", `add *.a.ark 5 TYPE4000 \# 2 beef`, base + `* 5 TYPE4000 \# 2 beef` + "\n"},
+		{"all", "add www.a.ark 60 A 192.0.2.2", base},
+		{"all", "add www.a.ark 9 A 192.0.2.3", top + alias + "www 9 A 192.0.2.1\nwww 9 A 192.0.2.2\nwww 9 A 192.0.2.3\n"},
+		{"all", "del www.a.ark A 192.0.2.1", top + alias + "www 60 A 192.0.2.2\n"},
+		{"all", "del www.a.ark A", top + alias},
+		{"all", "del www.a.ark TXT|del a.ark SOA|del nothing.a.ark", base},
+		{"all", "del a.ark", "; mine\n" + www + alias},
+		{"all", "del ftp.a.ark|add ftp.a.ark 300 CNAME www.a.ark", base},
+		{"all", "add ftp.a.ark 5 CNAME b.ark", top + www + "ftp 5 CNAME b.ark.\n"},
+		{"all", "add ftp.a.ark 5 A 192.0.2.9|add www.a.ark 5 CNAME b.ark", base},
+
+		{"all", "prereq yxdomain www.a.ark|prereq nxdomain x.a.ark|prereq yxrrset a.ark SOA|prereq nxrrset www.a.ark TXT|" + add, added},
+		{"all", "prereq yxrrset www.a.ark A 192.0.2.2|prereq yxrrset www.a.ark A 192.0.2.1|" + add, added},
+		{"all", "prereq yxrrset www.a.ark A 192.0.2.1|" + add, "NXRRSET"},
+		{"all", "prereq yxrrset x.a.ark A 192.0.2.1|" + add, "NXRRSET"},
+		{"all", "prereq yxrrset www.a.ark TXT|" + add, "NXRRSET"},
+		{"all", "prereq nxrrset www.a.ark A|" + add, "YXRRSET"},
+		{"all", "prereq yxdomain x.a.ark|" + add, "NXDOMAIN"},
+		{"all", "prereq nxdomain www.a.ark|" + add, "YXDOMAIN"},
+
+		{"all", "zone ark|" + add + "|add b.ark 5 TXT hi", "NOTZONE"},
+		{"all", "zone www.a.ark|del www.a.ark", "NOTAUTH"},
+		{"all", "zone c.ark|del c.ark", "NOTAUTH"},
+		{"all", add + "|add a.ark 5 NS ns.example.org", "REFUSED"},
+		{"all", "add a.ark 5 SOA a. b. 9 9 9 9 9", "REFUSED"},
+		{"all", `add \$ORIGIN.a.ark 5 TXT hi`, "REFUSED"},
+		{"all", "add x.a.ark 5 TXT " + strings.Repeat(strings.Repeat("x", 250)+" ", 16), "REFUSED"},
+
+		{"acme", "add _acme-challenge.a.ark 5 TXT hi", base + "_acme-challenge 5 TXT \"hi\"\n"},
+		{"acme", "add pc.lan.a.ark 5 A 192.0.2.9", base + "pc.lan 5 A 192.0.2.9\n"},
+		{"acme", "add _acme-challenge.a.ark 5 TXT hi|del www.a.ark A", "REFUSED"},
+		{"acme", "add _acme-challenge.a.ark 5 CNAME b.ark", "REFUSED"},
+		{"acme", "add x._acme-challenge.a.ark 5 TXT hi", "REFUSED"},
+		{"acme", "add plan.a.ark 5 A 192.0.2.9", "REFUSED"},
+		{"acme", "del lan.a.ark", "REFUSED"},
+		{"", add, "REFUSED"},
+		{"stranger", "zone a.ark|" + add, "NOTAUTH(BADKEY)"},
+	} {
+		w.set(base)
+		cmd := exec.Command(nsupdate, "-v", "-t", "120")
+		if c.secret != "" {
+			cmd.Args = append(cmd.Args, "-k", dnstest.File(t, "key", keyOf(c.secret)))
+		}
+		cmd.Stdin = strings.NewReader("server " + strings.Replace(addr, ":", " ", 1) + "\n" + strings.ReplaceAll(c.commands, "|", "\n") + "\nsend\n")
+		out, err := cmd.CombinedOutput()
+		data := string(w.newest().Data)
+		saved := err == nil && len(out) == 0 && data == c.want
+		refused := err != nil && strings.Contains(string(out), "update failed: "+c.want+"\n") && data == base
+		if !saved && !refused {
+			t.Errorf("%.200s: %v\n%s\nthe data is\n%s\nwant\n%s", c.commands, err, out, data, c.want)
+		}
+	}
+}
+
+func TestForgedAndMalformedUpdatesChangeNothing(t *testing.T) {
+	w := newWorld(t)
+	addr, _ := w.serve(Config{})
+	update := func() *dns.Msg { return adding("x.a.ark. 5 TXT hi") }
+	altered := func(alter func(*dns.Msg)) []byte {
+		m := update()
+		alter(m)
+		return signed(m, "all")
+	}
+	tampered := func(alter func(*dns.Msg)) []byte {
+		var m dns.Msg
+		must(0, m.Unpack(signed(update(), "all")))
+		alter(&m)
+		return must(m.Pack())
+	}
+	// The holder of "acme" signs a message that will have two TSIG records, and then adds one that names "all".
+	impostor := func() []byte {
+		m, now := update(), time.Now().Unix()
+		m.SetTsig("acme.", dns.HmacSHA256, 300, now)
+		wire, _, err := dns.TsigGenerateWithProvider(m, twoRecordSigner{must(ParseSecrets(testSecrets))}, "", false)
+		must(0, m.Unpack(must(wire, err)))
+		return must(m.SetTsig("all.", dns.HmacSHA256, 300, now).Pack())
+	}
+	for what, c := range map[string]struct {
+		wire []byte
+		want string
+	}{
+		"a changed record": {tampered(func(m *dns.Msg) { m.Ns[0].Header().Ttl++ }), "NOTAUTH BADSIG"},
+		"a shortened MAC":  {tampered(func(m *dns.Msg) { t := m.IsTsig(); t.MAC, t.MACSize = t.MAC[:32], 16 }), "NOTAUTH BADSIG"},
+		"a weaker hash":    {tampered(func(m *dns.Msg) { m.IsTsig().Algorithm = dns.HmacSHA1 }), "NOTAUTH BADKEY"},
+		"an old signature": {signedAt(update(), "all", time.Now().Add(-30*time.Minute)), "NOTAUTH BADTIME"},
+		"an early one":     {signedAt(update(), "all", time.Now().Add(30*time.Minute)), "NOTAUTH BADTIME"},
+		"two signatures":   {impostor(), "FORMERR"},
+		"half a message":   {signed(update(), "all")[:30], "FORMERR"},
+		"only a header":    {signed(update(), "all")[:12], "FORMERR"},
+		"no zone":          {altered(func(m *dns.Msg) { m.Question[0].Qtype = dns.TypeA }), "FORMERR"},
+		"another class":    {altered(func(m *dns.Msg) { m.Ns[0].Header().Class = dns.ClassCHAOS }), "FORMERR"},
+		"a deletion's TTL": {altered(func(m *dns.Msg) { m.Ns[0].Header().Class = dns.ClassNONE }), "FORMERR"},
+		"no data":          {altered(func(m *dns.Msg) { m.Ns = append(m.Ns, &dns.ANY{Hdr: *m.Ns[0].Header()}) }), "FORMERR"},
+		"a NOTIFY":         {altered(func(m *dns.Msg) { m.Opcode = dns.OpcodeNotify }), "NOTIMP"},
+	} {
+		if got := exchange(dial(t, "udp", addr), c.wire); got != c.want {
+			t.Errorf("%s: got %s, want %s", what, got, c.want)
+		}
+	}
+	w.expectData("")
+
+	must(w.client.Transfer(t.Context(), w.newest(), record.Sole(record.GenerateKey().Public()), w.owner))
+	w.expect(dial(t, "udp", addr), signed(update(), "all"), "NOTAUTH")
+}
+
+// twoRecordSigner signs a message as if it had one more additional record.
+type twoRecordSigner struct{ Secrets }
+
+func (s twoRecordSigner) Generate(message []byte, t *dns.TSIG) ([]byte, error) {
+	binary.BigEndian.PutUint16(message[10:], 1)
+	return s.Secrets.Generate(message, t)
+}
+
+// hooked is a registry that calls beforeSet ahead of each write.
+type hooked struct {
+	*client.Client
+	beforeSet func()
+}
+
+func (h hooked) Set(ctx context.Context, from *record.Record, data []byte, keys ...record.Signer) (*client.Outcome, error) {
+	h.beforeSet()
+	return h.Client.Set(ctx, from, data, keys...)
+}
+
+func TestAnUpdateIsAppliedOnce(t *testing.T) {
+	w, dir, writing, proceed := newWorld(t), faultfs.NewMemory(), make(chan struct{}), make(chan struct{})
+	addr, stop := w.serve(Config{Dir: dir, Registry: hooked{w.client, sync.OnceFunc(func() { close(writing); <-proceed })}})
+	// The tool's clock is ahead, so the time at which the server restarts is no guide to what it has seen.
+	ahead := time.Now().Add(4 * time.Minute)
+	wire, tool := signedAt(adding("x.a.ark. 5 TXT hi"), "all", ahead), dial(t, "udp", addr)
+	must(tool.Write(wire))
+	<-writing
+	must(tool.Write(wire)) // as if it had grown impatient
+	w.expect(dial(t, "udp", addr), wire, "NOTAUTH BADTIME")
+	close(proceed)
+	if got := receive(tool); got != "NOERROR" {
+		t.Fatal(got)
+	}
+
+	w.set("; since replaced\n")
+	w.expect(tool, wire, "NOERROR") // as if the reply had been lost
+	w.expect(dial(t, "tcp", addr), append([]byte{^wire[0]}, wire[1:]...), "NOTAUTH BADTIME")
+
+	failing := adding("x.a.ark. 5 TXT hi")
+	failing.NameUsed([]dns.RR{must(dns.NewRR("y.a.ark. TXT hi"))})
+	failed, tool := signed(failing, "all"), dial(t, "udp", addr)
+	w.expect(tool, failed, "NXDOMAIN")
+	w.set("y TXT hi\n")
+	w.expect(tool, failed, "NXDOMAIN")
+
+	stop()
+	addr, _ = w.serve(Config{Dir: dir})
+	tool = dial(t, "udp", addr)
+	w.expect(dial(t, "tcp", addr), wire, "NOTAUTH BADTIME")
+	w.expect(tool, wire, "SERVFAIL") // its sender may still be waiting, and must not think that nothing was saved
+	w.expectData("y TXT hi\n")
+	w.expect(tool, signedAt(adding("x.a.ark. 5 TXT hi"), "all", ahead.Add(time.Second)), "NOERROR")
+	w.expect(tool, signed(adding("lan.a.ark. 5 A 192.0.2.1"), "acme"), "NOERROR")
+}
+
+func TestAForgottenUpdateIsStillRefused(t *testing.T) {
+	g := must(openReplayGuard(faultfs.NewMemory()))
+	isNew := func(n uint64) bool {
+		a := &arrival{mac: fmt.Sprint(n), signed: 1 + n/100}
+		return must(g.admit("all.", a)) == a
+	}
+	for _, want := range []bool{true, false} {
+		for n := range uint64(rememberedUpdates + 500) {
+			if isNew(n) != want {
+				t.Fatalf("update %d is new: %v", n, !want)
+			}
+		}
+	}
+	if held := len(g.recent["all."]); held > rememberedUpdates {
+		t.Errorf("%d are held", held)
+	}
+}
+
+func TestAnUpdateThatLosesIsJudgedAgain(t *testing.T) {
+	w := newWorld(t)
+	for rival, want := range map[string]struct{ code, data string }{
+		"y TXT rival\n": {"NOERROR", "y TXT rival\nx 5 TXT \"hi\"\n"},
+		"x TXT rival\n": {"YXDOMAIN", "x TXT rival\n"},
+	} {
+		w.set("")
+		addr, _ := w.serve(Config{Registry: hooked{w.client, sync.OnceFunc(func() { w.set(rival) })}})
+		m := adding("x.a.ark. 5 TXT hi")
+		m.NameNotUsed(m.Ns)
+		w.expect(dial(t, "tcp", addr), signed(m, "all"), want.code)
+		w.expectData(want.data)
+	}
+}
+
+func TestOneSecretCannotTakeEveryPlace(t *testing.T) {
+	w, proceed := newWorld(t), make(chan struct{})
+	addr, _ := w.serve(Config{Registry: hooked{w.client, func() { <-proceed }}})
+	flood := dial(t, "udp", addr)
+	for i := range maxWaiting + 1 {
+		m := adding("lan.a.ark. 5 A 192.0.2.1")
+		m.Id = uint16(i)
+		must(flood.Write(signed(m, "acme")))
+	}
+	if got := receive(flood); got != "SERVFAIL" {
+		t.Error(got)
+	}
+	w.expect(dial(t, "udp", addr), signed(new(dns.Msg).SetUpdate("b.ark."), "all"), "NOERROR")
+	close(proceed)
+}
+
+func TestQueriesAndTransfers(t *testing.T) {
+	dig, w := dnstest.Need(t, "dig"), newWorld(t)
+	addr, _ := w.serve(Config{})
+	w.set("www A 192.0.2.1")
+	const soa = "a.ark. 0 IN SOA localhost. nobody.invalid. 2 600 300 604800 0"
+	key := " -k " + dnstest.File(t, "key", keyOf("acme"))
+	for query, want := range map[string]string{
+		"a.ark SOA":          "ANSWER SECTION: " + soa,
+		"x.A.ark SOA" + key:  "AUTHORITY SECTION: " + soa,
+		"a.ark AXFR" + key:   soa + " www.a.ark. 300 IN A 192.0.2.1 a.ark. 0 IN NS localhost. " + soa,
+		"a.ark IXFR=1" + key: soa + " www.a.ark.",
+		"a.ark AXFR":         "Transfer failed",
+		"www.a.ark A":        "REFUSED",
+		"c.ark SOA":          "REFUSED",
+		". SOA":              "REFUSED",
+	} {
+		out := must(exec.Command(dig, strings.Fields("+time=60 @"+strings.Replace(addr, ":", " -p ", 1)+" "+query)...).CombinedOutput())
+		if got := strings.Join(strings.Fields(string(out)), " "); !strings.Contains(got, want) || strings.Contains(got, "verify") {
+			t.Errorf("%s: want %q in\n%s", query, want, out)
+		}
+	}
+}
+
+// Tools race through two servers to replace one value, each on condition that it is still what they saw, while operators lose power: one at a time, and then so many
+// that nothing can be saved. The name's history must agree with every reply.
+func TestRepliesMatchTheHistoryWhileOperatorsFail(t *testing.T) {
+	w := newWorld(t)
+	w.set("n TXT 0\n")
+	first, _ := w.serve(Config{Timeout: 2 * time.Second})
+	second, _ := w.serve(Config{Timeout: 2 * time.Second})
+	var (
+		tools         sync.WaitGroup
+		replies       sync.Map // by the value that an update tried to write
+		saved, failed atomic.Int64
+		done          atomic.Bool
+		known         atomic.Pointer[[]string] // the value in the last update that was saved or looked up
+	)
+	txt := func(value []string) []dns.RR {
+		return []dns.RR{&dns.TXT{Hdr: dns.RR_Header{Name: "n.a.ark.", Rrtype: dns.TypeTXT}, Txt: value}}
+	}
+	valueIn := func(r *record.Record) []string { return must(dns.NewRR(string(r.Data))).(*dns.TXT).Txt }
+	known.Store(&[]string{"0"})
+	for tool := range 8 {
+		conn := dial(t, "tcp", []string{first, second}[tool%2])
+		tools.Go(func() {
+			for i := 0; !done.Load(); i++ {
+				// A value names its own update, and then the value that the update requires.
+				from := *known.Load()
+				to := []string{fmt.Sprint(tool, "-", i), from[0]}
+				m := adding()
+				m.Used(txt(from))
+				m.RemoveRRset(txt(from))
+				m.Insert(txt(to))
+				reply := exchange(conn, signed(m, "all"))
+				replies.Store(to[0], reply)
+				switch reply {
+				case "NOERROR":
+					saved.Add(1)
+					known.Store(&to)
+				case "SERVFAIL":
+					failed.Add(1)
+				default:
+					if found, err := w.client.Lookup(t.Context(), "a"); err == nil {
+						known.Store(new(valueIn(found.Record)))
+					}
+				}
+			}
+		})
+	}
+	finish := func() { done.Store(true); tools.Wait() }
+	defer finish()
+	await := func(count *atomic.Int64, more int64) {
+		t.Helper()
+		want := count.Load() + more
+		dnstest.Eventually(t, "more updates are answered", func() bool { return count.Load() >= want })
+	}
+	await(&saved, 10)
+	for _, seats := range [][]int{{0}, {3}, {1, 2}} {
+		w.cluster.Stop(seats...)
+		if len(seats) == 1 {
+			await(&saved, 10)
+		} else {
+			await(&failed, 8)
+		}
+		w.cluster.Restart(seats...)
+		must(0, w.cluster.AwaitLive(t.Context()))
+		await(&saved, 10)
+	}
+	finish()
+
+	last, found := "0", int64(0)
+	for _, r := range must(w.client.History(t.Context(), "a"))[2:] {
+		value := valueIn(r)
+		if reply, _ := replies.Load(value[0]); reply == "NOERROR" {
+			found++
+		} else if reply != "SERVFAIL" {
+			t.Errorf("update %s was saved, and answered %v", value[0], reply)
+		}
+		if value[1] != last {
+			t.Errorf("update %s required %s, and replaced %s", value[0], value[1], last)
+		}
+		last = value[0]
+	}
+	if found != saved.Load() {
+		t.Errorf("%d updates were answered NOERROR, and the history has %d of them", saved.Load(), found)
+	}
+}
+
+func TestSecretsFilesWithSlips(t *testing.T) {
+	for text, want := range map[string]string{
+		"# nothing":                                        "no key",
+		keyOf("a") + keyOf("A."):                           "line 5: each key needs",
+		keyOf("a") + "grant b name a.ark A;":               `no key named "b"`,
+		keyOf("a") + "grant a name www A;":                 "not under .ark",
+		keyOf("a") + "grant a name a.ark TEXT;":            "not a type",
+		keyOf("a") + "/*\n*/ grant a name a.ark;":          "line 6: expected",
+		keyOf("a") + "grant a name a.ark A":                "line 5: expected",
+		testSecrets + "\n" + keyOf("b"):                    "b. needs one",
+		strings.Replace(keyOf("a"), "sha256", "md5", 1):    "not supported",
+		`key a { algorithm hmac-sha256; secret "AAAA"; };`: "at least 16 bytes",
+	} {
+		if _, err := ParseSecrets(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s\ngot %v, want %s", text, err, want)
+		}
+	}
+	slashes := must(ParseSecrets(`key a { algorithm hmac-sha512; secret "` + strings.Repeat("/", 24) + `"; }; // no grants`))["a."]
+	if hex.EncodeToString(slashes.value) != strings.Repeat("ff", 18) || !slashes.allows("x.a.ark.", dns.TypeANY) {
+		t.Errorf("%+v", slashes)
+	}
+}
