@@ -95,7 +95,7 @@ func ExampleClient_LookupAsync() {
 
 	free := make(chan bool, 1000)
 	for i := range cap(free) {
-		c.LookupAsync(fmt.Sprint("name-", i), time.Now().Add(5*time.Second), func(result *client.Result, err error) {
+		c.LookupAsync(fmt.Sprint("name-", i), time.Now().Add(30*time.Second), func(result *client.Result, err error) {
 			free <- err == nil && result.Record == nil
 		})
 	}

@@ -59,7 +59,11 @@ var proofs = [][3]string{
 func expect(t *testing.T, tool, addr, args string, wanted ...string) {
 	t.Helper()
 	host, port, _ := net.SplitHostPort(addr)
-	out, _ := exec.Command(dnstest.Need(t, tool), append([]string{"@" + host, "-p", port}, strings.Fields(args)...)...).CombinedOutput()
+	options := []string{"@" + host, "-p", port}
+	if tool == "dig" { // It would give up after 5 s, and ask again. Delv has no such option.
+		options = append(options, "+tries=1", fmt.Sprint("+timeout=", 2*patience.Seconds()))
+	}
+	out, _ := exec.Command(dnstest.Need(t, tool), append(options, strings.Fields(args)...)...).CombinedOutput()
 	for _, want := range wanted {
 		if !strings.Contains(string(out), want) {
 			t.Errorf("%s %s: want %q in:\n%s", tool, args, want, out)
@@ -75,7 +79,7 @@ func TestRealToolsAgainstARealCluster(t *testing.T) {
 	}
 	must(c.Claim(t.Context(), "released.ark", record.Sole(owner.Public()), []byte("@ A 192.0.2.66"), owner))
 	must(c.Release(t.Context(), must(c.Lookup(t.Context(), "released.ark")).Record, owner))
-	addr := start(t, Config{Client: cluster.Client(), Key: key})
+	addr := start(t, Config{Client: cluster.Client(), Key: key, Timeout: patience})
 
 	t.Run("dig", func(t *testing.T) {
 		for _, p := range proofs {

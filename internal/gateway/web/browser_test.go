@@ -275,7 +275,8 @@ func openBrowser(t *testing.T) *browser {
 		t.Skip("needs chromium")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.Flag("no-sandbox", os.Getuid() == 0), chromedp.WindowSize(1280, 900))
-	options = append(options, chromedp.IgnoreCertErrors) // the mirrors' certificates are the test's own
+	options = append(options, chromedp.IgnoreCertErrors)                // the mirrors' certificates are the test's own
+	options = append(options, chromedp.WSURLReadTimeout(3*time.Minute)) // Chromium is slow to start from a cold disk
 	ctx, cancel := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
