@@ -86,4 +86,4 @@ measures only that one: read it as history. Other pages from that time describe 
 | [missed](missed.md) | why all of those checks missed what a review then found |
 | [read-through](read-through.md) | reading the code as a newcomer would: what that found, and what it left |
 | [changed-tests](changed-tests.md) | each test that was changed after it failed, and a second opinion on it |
-| [steady](steady.md) | flaky tests, the faults behind them, and convicting two-faced batches for certain |
+| [steady](steady.md) | flaky tests, the faults behind them, a registry on a simulated clock, and convicting two-faced batches for certain |

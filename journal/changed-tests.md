@@ -568,3 +568,28 @@ Two tests of the node demanded the very rule by which [claims were stolen](bugs.
 | `TestASeatPledgesAClaimThatIsOverdue` | A seat pledges the claims with no votes and with only a proof, and not the one with a certificate |
 
 Their times are unchanged. The mutation "no staying out after a proof" went with the rule.
+
+## On a simulated clock
+
+These tests now run under `testing/synctest`, on a network in memory: see [steady](steady.md#a-third-round-a-simulated-clock). `git show -w 05e5b53` shows the change without its indentation. No second reader has judged it yet.
+
+| Tests | Why | The change |
+|---|---|---|
+| `TestLiarsAndOnePassingRefusalDoNotEndAQuestion`, `TestOneLiarCannotFillAClientsMemory`, `TestAPreparedClaimWaitsForNothingAndIsNotRevealedAhead`, `TestAClaimIsRevealedOnlyWhenEnoughSeatsHaveKeptItsNotice` | They failed when their process was frozen for 3.5 s at a time | Only the clock and the network. Their limits, load and demands are the same |
+| `TestHangingUpOnAForgerCostsNoClaimItsNotice` | The same | One attempt in place of four, and no excuse |
+| `TestAColdClientShakesHandsOnlyWithTheNearestThatItNeeds`, `TestAColdClaimsNoticeRidesInTheHandshakeAndIsNotGivenAgain`, `TestTheFirstRefusalForGoodWidensAWrite`, `TestANearSeatThatRefusedTheNoticeIsToldWhenTheNameIsOut` | They passed if one attempt in ten, or in 40 s, went well | One attempt |
+| The gateway's `giveNotice`, and the client's `readUntil` | One asked twenty times, and the other allowed refusals | Any refusal fails the test |
+| The other tests with a registry in `client`, `mirror` and `httpapi`, the two of an operator's door, and `TestOneSourceIsHeldToItsShare` | By reading, a stall could run into the product's own timeouts | Only the clock and the network. All of `httpapi`'s tests use the network in memory, so it is the scripts and the browser that reach it over TCP |
+| The client's five tests of races and of dying operators, and its examples | | They stay on real sockets. The four that ran in parallel with others now run alone, since the simulated take every core |
+
+We broke the code in nine ways to see that the simulated tests still notice. Seven were caught: a mirror that counts one refusal as two, has no ration, never asks twice or takes any statement; a client that forgets a forger's notices; and a gateway with no
+timeout for a request, or no limit on a source's connections. `TestABadMirrorIsLeft` passes when bans last no time, and `TestOverloadedServersAreNotPressed` when a server's time to retry is ignored. **Both did on the real clock too.**
+
+Four tests that cannot be simulated were changed after reading, and had not failed:
+
+| Test | The change |
+|---|---|
+| `TestRealToolsAgainstARealCluster` | Its gateway waits 20 s for a proof in place of 2, and `dig` asks once and waits 40 s, where it asked three times. **It no longer shows that SERVFAIL comes before `dig` gives up.** The script `outage` does, with the defaults of both |
+| The script `owner` | It demanded that a claim for `+3s` said that it would wait, which it does not if it takes that long to start. It now demands that the command does not end before its time. The claim for `+1h` still checks those words and that form |
+| The browser's tests | Chromium has three minutes to start, in place of 20 s |
+| `ExampleClient_LookupAsync` | It has 30 s, as the other examples do, in place of 5 |

@@ -56,7 +56,36 @@ A machine that is throttled stops a whole process for a moment, which many copie
 *Wrong guesses.* That a stalled seat's refusal of a notice had failed `TestAWriteIsRefusedOnlyIfItCanNeverBeSaved`: without notices it failed as often. And that a cheaper disk in memory would make `catchup` quick under the
 race detector: it saved about a quarter, since the time goes into the detector's own memory. That package now takes 58 s where it took 219.
 
+## A third round: a simulated clock
+
+Two of three runs of CI had failed on a test that needed a quick machine. So we ran all of `make -k test`, with no cached results, beside one busy loop on each core. The cores were vCPUs of a shared AMD EPYC.
+
+| Commit | Cores | Took | Failures |
+|---|--:|--:|--:|
+| 5d46f13, before the change below | 8 | 25 min | 0 |
+| c153b5f, twice | 4 | 32 and 33 min | 0 |
+
+Other tests ran on the same cores for part of each run. **Busy loops did not reproduce the failures**, even before anything was changed, so these runs do not show a cure. A busy loop takes half of a core, but lets a test run within milliseconds.
+Freezing the tests of the client, the mirror and the HTTP gateway for 0.3 to 0.8 s, half of the time, failed none in three runs either. Freezing them for 3.5 s in every five did: five tests failed, in one run.
+
+Those tests ask what a client or a server does by a certain time, such as whether it turns to a second server, or gives up. There is no event for them to wait for, since the timer is their subject. Earlier rounds had given several of them ten attempts, or an excuse for a stall.
+
+| Option | For | Against |
+|---|---|---|
+| longer limits | a small change | the limits are the product's own, and any of them can be outlasted |
+| a clock that is passed to every package | exact | it changes the client, the mirror and the transport only for tests' sake, and a test must still know when to move it |
+| **`testing/synctest`, with a network in memory** | the real code runs unchanged, TLS included, and the clock moves only when nobody has work to do | no real sockets, and work seems to take no time |
+
+The last is [`inproc.StartSimulated`](../internal/lab/inproc/inproc.go), on [`wan.Memory`](../internal/lab/wan/memory.go). Under the long freezes the same three packages then passed their one run. Beside the busy loops, the client's tests passed 15 runs in a row,
+the mirror's 60 and the gateway's 40. They needed no change to the product, and [lost their repeated attempts](changed-tests.md#on-a-simulated-clock).
+
+A simulated test has two costs. It cannot notice that some work has become slow, which is the benchmark's business. And all its operators keep step, so the client's tests of races and of dying operators stay on real sockets.
+Code that sleeps while it holds a mutex that another wants would stop the simulated clock for good; none of these runs met any.
+
 ## What remains
+
+Tests that start processes, name servers or a browser cannot be simulated. Most wait for events, with a minute or more to spare. These still need the machine to do a little work in a few seconds, and passed in every run above:
+the scripts that test `--timeout` itself (2 s in `outage`, and 5 s in `owner` and `slips`), every command that has its default of 15 s, `delv`, and the DNS gateway's recursion, which gives a server 2 s.
 
 Tests that offer a fixed load need a machine that can bear it. `TestSmoke` took all of 2 cores, with lookups of 2.5 s at the median, and now and then had some refused. Giving its load generator a higher priority only had
 claims refused instead. A tenth of the load still took 1.3 cores, and a profile showed no one cause. So on a small machine the test now [spreads its operations out](changed-tests.md#under-stalls).
