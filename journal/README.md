@@ -45,6 +45,7 @@ measures only that one: read it as history. Other pages from that time describe 
 | [hedged-writes](hedged-writes.md) | which seat a client writes to, and how it finds out that one is lying |
 | [writing-through-seats](writing-through-seats.md) | finding the nearest seats with few handshakes, and how a client wrote to the second core |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
+| [dynamic-updates](dynamic-updates.md) | editing a name with DNS tools, and applying each update once |
 | [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
 | [packaging](packaging.md) | releases, what running them found, and the test of a rolling upgrade |
 
@@ -87,4 +88,4 @@ measures only that one: read it as history. Other pages from that time describe 
 | [missed](missed.md) | why all of those checks missed what a review then found |
 | [read-through](read-through.md) | reading the code as a newcomer would: what that found, and what it left |
 | [changed-tests](changed-tests.md) | each test that was changed after it failed, and a second opinion on it |
-| [steady](steady.md) | flaky tests, the faults behind them, and convicting two-faced batches for certain |
+| [steady](steady.md) | flaky tests, the faults behind them, a registry on a simulated clock, and convicting two-faced batches for certain |
