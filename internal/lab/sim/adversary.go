@@ -65,6 +65,7 @@ func (a *adversary) corrupt(key record.PublicKey) {
 	for _, m := range a.machines {
 		m.lies = m.lies || m.public == key
 	}
+	a.referee.weighAgain()
 }
 
 // seatsIn returns the seats that the liars have in a roster.

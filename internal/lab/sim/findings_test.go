@@ -163,7 +163,6 @@ func TestAttackByRollingADiskBackTwice(t *testing.T) {
 		late, reached := victim.backUp(), victim.last.Number
 
 		victim.replaceDisk(early)
-		victim.conduct = conduct{batches: map[place]*cert.Header{}, words: map[uint64]*word{}}
 		w.referee.forgive(victim)
 		mend()
 		w.until(func() bool { return victim.last != nil })

@@ -18,8 +18,9 @@ import (
 // remembers, and reads.go what they tell readers.
 type referee struct {
 	*world
-	rosters []*roster.Roster // that are certified
-	tallies map[subject][]tally
+	rosters    []*roster.Roster // that are certified
+	tallies    map[subject][]*tally
+	allTallies []*tally // the same, oldest first
 
 	records map[record.Digest]*known
 	lists   map[record.Digest][]*record.Record // of winners
@@ -76,15 +77,19 @@ type subject struct {
 	name  record.NameHash
 }
 
+// A tally holds the honest operators that have said one entry.
 type tally struct {
+	subject
 	digest    record.Digest
+	roster    *roster.Roster
+	endorsed  []*record.Record
 	seats     roster.Set
 	certified bool
 }
 
 func newReferee(w *world) referee {
 	return referee{
-		world: w, rosters: []*roster.Roster{w.cast.genesis.Roster}, tallies: map[subject][]tally{},
+		world: w, rosters: []*roster.Roster{w.cast.genesis.Roster}, tallies: map[subject][]*tally{},
 		records: map[record.Digest]*known{}, lists: map[record.Digest][]*record.Record{},
 		winners: map[record.Slot]*record.Record{}, newest: map[record.NameHash]*record.Record{}, landed: map[record.Slot]uint64{},
 		checkpoints: map[place]record.Digest{}, blocks: map[record.Digest]*wire.Block{}, decided: map[place]record.Digest{},
@@ -148,37 +153,50 @@ func (r *referee) hear(from *machine, b *cert.Batch) {
 // count takes an entry of an honest operator's.
 func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) {
 	s := subject{place{h.Shard, h.Epoch, e.Number}, e.Kind, e.Round, e.Name}
-	tallies, at := r.tallies[s], -1
-	for i, t := range tallies {
+	var own *tally
+	for _, t := range r.tallies[s] {
 		switch {
 		case t.digest == e.Digest:
-			at = i
+			own = t
 		case t.seats.Has(m.seat):
 			r.violate("%v contradicts its own %v (number %d, round %d)", m, e.Kind, e.Number, e.Round)
 		case e.Kind == cert.KindWinners || e.Kind == cert.KindCheckpoint:
 			r.violate("the fold of %v differs from another's in its %v %d", m, e.Kind, e.Number)
 		}
 	}
-	if at < 0 {
-		at, tallies = len(tallies), append(tallies, tally{digest: e.Digest})
-		r.tallies[s] = tallies
+	if own == nil {
+		own = &tally{subject: s, digest: e.Digest, roster: m.verifier.RosterAt(h.Roster)}
+		r.tallies[s], r.allTallies = append(r.tallies[s], own), append(r.allTallies, own)
 	}
-	t, endorsed := &tallies[at], r.endorsed(m, e)
-	t.seats = t.seats.With(m.seat)
-	if t.certified || (t.seats|r.adversary.seatsIn(m.verifier.RosterAt(h.Roster))).Len() < r.size.Quorum() {
+	own.seats, own.endorsed = own.seats.With(m.seat), r.endorsed(m, e)
+	r.weigh(own)
+}
+
+// weigh sees whether the liars could complete a tally.
+func (r *referee) weigh(t *tally) {
+	if t.certified || (t.seats|r.adversary.seatsIn(t.roster)).Len() < r.size.Quorum() {
 		return
 	}
 	t.certified = true
-	for _, winner := range endorsed {
-		if r.certify(winner, e.Kind); r.proofs[winner.Slot()].honest == 0 {
-			r.proofs[winner.Slot()] = proof{h.Epoch, h.Roster, t.seats}
+	for _, winner := range t.endorsed {
+		if r.certify(winner, t.kind); r.proofs[winner.Slot()].honest == 0 {
+			r.proofs[winner.Slot()] = proof{t.epoch, t.roster.Version(), t.seats}
 		}
 	}
-	switch e.Kind {
+	switch t.kind {
 	case cert.KindCommit:
-		r.decide(s.place, e.Round, e.Digest)
+		r.decide(t.place, t.round, t.digest)
 	case cert.KindCheckpoint:
-		r.agree(place{shard: h.Shard, number: e.Number}, e.Digest)
+		r.agree(place{shard: t.shard, number: t.number}, t.digest)
+	}
+}
+
+// weighAgain is for when the liars have gained a key. In a roster where they then have more than four, nothing is promised.
+func (r *referee) weighAgain() {
+	for _, t := range r.allTallies {
+		if r.adversary.seatsIn(t.roster).Len() <= r.size.Liars() {
+			r.weigh(t)
+		}
 	}
 }
 

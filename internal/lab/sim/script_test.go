@@ -283,9 +283,8 @@ func (p *podium) put(b *wire.Block, to, deciders roster.Set) {
 
 // forgive has the referee forget what an operator has said, which a script has kept from everybody.
 func (r *referee) forgive(m *machine) {
-	for _, tallies := range r.tallies {
-		for i := range tallies {
-			tallies[i].seats = tallies[i].seats.Without(m.seat)
-		}
+	m.conduct = conduct{batches: map[place]*cert.Header{}, words: map[uint64]*word{}}
+	for _, t := range r.allTallies {
+		t.seats = t.seats.Without(m.seat)
 	}
 }
