@@ -121,10 +121,23 @@ func (n *Node) Seat() int { return n.world.Self }
 // again, and otherwise the newest. After a change of roster, the old holder of a seat is needed until the epoch has ended.
 // It is safe for concurrent use.
 func (n *Node) Roster() *roster.Roster {
-	if r := n.roster.Load(); r != nil {
+	newest := n.world.Verifier.Roster()
+	if r := n.roster.Load(); r != nil && !outlived(r, newest) {
 		return r
 	}
-	return n.world.Verifier.Roster()
+	return newest
+}
+
+// outlived reports whether fewer than five keys of a roster are still seated. Nobody would believe a checkpoint of theirs, and an
+// operator that has been away for so long would wait for ever for them to answer.
+func outlived(r, newest *roster.Roster) bool {
+	seated := 0
+	for seat := range r.Operators {
+		if r.Operators[seat].Key == newest.Operators[seat].Key {
+			seated++
+		}
+	}
+	return seated < r.Size().OneHonest()
 }
 
 // Err returns what stopped the Node, if anything has. That is nearly always a failure of storage.
