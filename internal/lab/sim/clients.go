@@ -234,7 +234,7 @@ func (c caller) believe(certified *cert.Certified) {
 	case err != nil:
 		c.violate("%v gives a certificate of %s that does not verify: %v", c.at, certified.Record.Name, err)
 	default:
-		c.referee.certify(certified.Record, cert.KindCheckpoint)
+		c.referee.certify(certified.Record, "a quorum that the referee has not heard")
 		c.outcome = certified.Record
 	}
 }
@@ -288,39 +288,6 @@ func (w *world) unreadable(name string) string {
 	}
 	if err != nil {
 		return fmt.Sprintf("%s cannot be read: %v", name, err)
-	}
-	return ""
-}
-
-// changeRoster submits the change that gives a seat to a newcomer, and starts the newcomer's machines.
-func (w *world) changeRoster(seat int, prepared bool) {
-	current, member := w.referee.roster(), int(w.size)+len(w.changes)
-	w.note("changes of roster", seat, prepared)
-	change := must(must(current.Replace(seat, w.cast.operator(member))).Sign(w.cast.id, current.Record, w.cast.offline...))
-	w.changes = append(w.changes, w.referee.meet(change, true))
-	w.install(seat, w.cast.keys[member], prepared)
-	w.insist(change)
-}
-
-// seated reports whether a machine's key is in the newest roster.
-func (m *machine) seated() bool { return m.referee.roster().Operators[m.seat].Key == m.public }
-
-// serving returns the honest machines that are seated.
-func (w *world) serving() (machines []*machine) {
-	for _, m := range w.machines {
-		if !m.lies && !m.off && m.seated() {
-			machines = append(machines, m)
-		}
-	}
-	return machines
-}
-
-// absent names an honest operator that has yet to take part under the newest roster, if there is one.
-func (w *world) absent() string {
-	for _, m := range w.serving() {
-		if m.node == nil || m.lost || m.inForce != w.referee.roster().Version() || m.node.Status().State != wire.Live {
-			return m.String() + " takes no part"
-		}
 	}
 	return ""
 }

@@ -31,7 +31,6 @@ type machine struct {
 
 	lies bool
 	twin bool // it is the second machine with its key
-	side bool // of the two into which the adversary divides the machines
 	off  bool // for good
 
 	node     *node.Node // nil while it is down
@@ -305,8 +304,7 @@ func (m *machine) catchUp(target *cert.CertifiedCheckpoint, lastPage time.Durati
 	})
 }
 
-// fetchPages asks one peer of the newest roster. Liars serve no pages, which is the worst that they can do, since pages are proven
-// by their hashes.
+// fetchPages asks one peer. Liars serve no pages, which is the worst that they can do, since pages are proven by their hashes.
 func (m *machine) fetchPages(target *cert.Checkpoint) error {
 	peer, first := oneOf(m.world, m.routes...).to, m.ledger.Held()
 	seated := m.takes(peer.seat, peer.public)

@@ -97,6 +97,7 @@ var progress = []mutation{
 	{"keeping the complaint of the later era", viewGo, theAttack("ByRestartingIntoAnEarlierEra"), []string{
 		"l.complaints[at].Header.Number < v.Batch.Header.Number", "l.complaints[at].Number < v.Entry().Number"}},
 	{"giving up the state for pages that do not come", resumeGo, theAttack("ByASnapshotWithoutPages"), []string{"case n.ledgerIsAt(before):", "case false:"}},
+	{"waiting for peers that have all been replaced", "node/node.go", "^TestAnOperatorOutlastsAllItsPeers$", []string{" && !outlived(r, newest)", ""}},
 	{"dropping its own reports", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" && from != t.Self:", ":"}},
 	{"not offering its own reports until they are heard", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" || seat == l.term.Self && in.reports[number] != nil", ""}},
 	{"no room for the next block's shares", openGo, theAttack("ByLosingTheOldestShares"), []string{"len(f.jobs) > 0 && f.jobs[0].height == m.Height || ", ""}},

@@ -179,7 +179,7 @@ func (r *referee) weigh(t *tally) {
 	}
 	t.certified = true
 	for _, winner := range t.endorsed {
-		if r.certify(winner, t.kind); r.proofs[winner.Slot()].honest == 0 {
+		if r.certify(winner, t.kind.String()); r.proofs[winner.Slot()].honest == 0 {
 			r.proofs[winner.Slot()] = proof{t.epoch, t.roster.Version(), t.seats}
 		}
 	}
@@ -220,7 +220,7 @@ func (r *referee) endorsed(m *machine, e cert.Entry) (records []*record.Record) 
 }
 
 // certify takes a record for which a certificate could be made. It keeps promises 2 and 5, and notes what promise 1 demands.
-func (r *referee) certify(winner *record.Record, how cert.Kind) {
+func (r *referee) certify(winner *record.Record, how string) {
 	slot, k := winner.Slot(), r.records[winner.Digest()]
 	if earlier := r.winners[slot]; earlier != nil {
 		if earlier.Digest() != winner.Digest() {
@@ -241,7 +241,7 @@ func (r *referee) certify(winner *record.Record, how cert.Kind) {
 	case was && k.made >= shown.at:
 		r.violate("%s is stolen by a claim that was made after the liars could read another", winner.Name)
 	}
-	r.note("certified by "+how.String(), winner.Name, slot.Version)
+	r.note("certified by "+how, winner.Name, slot.Version)
 	if before != nil && before.Owner.IsNobody() {
 		r.note("released names claimed")
 	}

@@ -142,3 +142,22 @@ func restartAt(w *world, seat, step int) (steps int) {
 	w.referee.audit()
 	return steps
 }
+
+// An operator is switched off while all its peers are replaced. None of the keys of the epoch that it remembers will ever answer.
+func TestAnOperatorOutlastsAllItsPeers(t *testing.T) {
+	play(t, usual(4, 0), func(w *world) {
+		w.await(w.absent)
+		sleeper := w.at(3)
+		sleeper.switchOff()
+		for seat := range 3 {
+			old := w.at(seat)
+			w.changeRoster(seat, true)
+			w.await(w.unanswered)
+			w.await(w.absent)
+			old.switchOff()
+		}
+		sleeper.off = false
+		sleeper.crash(0)
+		w.settle()
+	})
+}

@@ -141,6 +141,9 @@ func (w *world) upTo(limit time.Duration) time.Duration {
 // someSeats returns each seat with even odds.
 func (w *world) someSeats() roster.Set { return w.size.All() & roster.Set(w.Uint32()) }
 
+// fewSeats returns each seat with odds of one in four.
+func (w *world) fewSeats() roster.Set { return w.someSeats() & roster.Set(w.Uint32()) }
+
 // Read makes the world a source of random bytes.
 func (w *world) Read(p []byte) (int, error) {
 	for i := range p {

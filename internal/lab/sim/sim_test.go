@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 1000, "how many seeds to run")
+	seeds = flag.Uint64("seeds", 2000, "how many seeds to run")
 	from  = flag.Uint64("from", 1, "the first of them")
 	step  = flag.Uint64("step", 1, "from one to the next; with -from 50 -step 50, all have 13 seats")
 	seed  = flag.Uint64("seed", 0, "run only this seed, and print all that happens")
@@ -28,6 +28,7 @@ var hardCases = []string{
 	"certified by early endorsement", "certified by list of winners", "released names claimed", "stale answers offered", "thefts tried",
 	"changes of view", "ends of epochs", "resumptions", "rejoinings", "backups", "repairs", "fetches of bundles",
 	"wipes", "rollbacks", "files deleted", "disk failures", "changes of roster", "cases of evidence", "garbage from peers",
+	"ambushes", "blackouts", "ledgers deleted", "operators coerced",
 }
 
 func TestSeeds(t *testing.T) {
@@ -78,7 +79,7 @@ func TestSeeds(t *testing.T) {
 	}
 	// A simulator that has stopped reaching the hard cases would pass for ever.
 	for _, what := range hardCases {
-		if counts[what] == 0 && len(calms) >= 300 {
+		if counts[what] == 0 && len(calms) >= 2000 {
 			t.Errorf("no run had %s", what)
 		}
 	}

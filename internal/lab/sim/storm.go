@@ -96,6 +96,7 @@ func (w *world) storm() {
 	sometimes(0.5, time.Second, func() { w.anyone().crash(w.upTo(oneOf(w, 50*ms, time.Second, 5*time.Second))) })
 	sometimes(0.3, time.Second, func() { w.anyone().disk.FailStep(1+w.IntN(40), faultfs.Failure(w.chance(0.5))) })
 	sometimes(0.1, 3*time.Second, w.blackout)
+	sometimes(0.3, 500*ms, w.adversary.layAmbush)
 	sometimes(0.2, time.Second, func() { w.anyone().pausedUntil = w.now + w.upTo(2*time.Second) })
 	sometimes(0.5, time.Second, w.damageDisk)
 	sometimes(0.2, 2*time.Second, w.reseat)
@@ -201,16 +202,6 @@ func (w *world) faulty() (seats roster.Set) {
 	return seats
 }
 
-// ousted reports whether a machine has lost its seat, and every honest operator has left the epochs in which it had one.
-func (m *machine) ousted() bool {
-	if m.seated() || m.verifier == nil || len(m.changes) == len(m.referee.rosters) {
-		return false
-	}
-	return !slices.ContainsFunc(m.serving(), func(other *machine) bool {
-		return other.lost || other.inForce == 0 || m.referee.rosters[other.inForce-1].Operators[m.seat].Key == m.public
-	})
-}
-
 func (w *world) canSpare(seat int) bool { return w.faulty().With(seat).Len() <= w.size.Liars() }
 
 // damageDisk backs a disk up, or replaces it with a backup or an empty one, or damages some of its files.
@@ -252,27 +243,6 @@ func segmentsOf(disk *faultfs.Memory) []string {
 	return slices.DeleteFunc(must(disk.List()), func(name string) bool { return !strings.HasPrefix(name, "wal-0") })
 }
 
-// reseat switches off the operators that have retired, and has the adversary make up for any liar that has been ousted. Then it
-// gives some seat to a newcomer, unless the last change has yet to be certified.
-func (w *world) reseat() {
-	for _, m := range w.machines {
-		if !m.lies && !m.off && m.ousted() {
-			m.switchOff()
-		}
-	}
-	if m := w.anyone(); m.seated() && w.faulty().Len() < w.liars.Len() && w.canSpare(m.seat) && w.absent() == "" {
-		w.note("operators coerced", m)
-		w.adversary.corrupt(m.public)
-	}
-	if len(w.changes) < len(w.referee.rosters) && len(w.changes) < maxChanges {
-		seat := w.IntN(int(w.size))
-		if liars := slices.Collect(w.adversary.seatsIn(w.referee.roster()).Seats()); len(liars) > 0 && w.chance(0.4) {
-			seat = oneOf(w, liars...)
-		}
-		w.changeRoster(seat, !w.canSpare(seat) || w.chance(0.7))
-	}
-}
-
 // calm ends the storm, and demands progress.
 func (w *world) calm() {
 	w.note("calms")
@@ -293,27 +263,6 @@ func (w *world) calm() {
 	w.settle()
 	if w.result.Calm = w.now - began; w.chance(0.2) {
 		w.demandTidiness()
-	}
-}
-
-// excuseStranding ends a run in which changes of roster have come so fast that a shard's newest checkpoint has fewer than five
-// signers who are still seated. A retired key is one of the four until its epoch has ended, so nobody may believe that checkpoint.
-func (w *world) excuseStranding() {
-	for shard := range w.shards {
-		var newest *machine
-		for _, m := range w.machines {
-			if m.shard == shard && !m.lies && m.node != nil && (newest == nil || m.checkpoint > newest.checkpoint) {
-				newest = m
-			}
-		}
-		if newest == nil || newest.checkpoint == 0 {
-			continue
-		}
-		q := newest.ledger.Checkpoint().Certificate
-		if (q.Signers() &^ w.referee.retiredSince(w.referee.rosters[q.Members[0].Header.Roster-1])).Len() < w.size.OneHonest() {
-			w.note("shards stranded by changes of roster", shard)
-			panic(violation{})
-		}
 	}
 }
 

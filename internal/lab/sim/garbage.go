@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// contraband returns a bundle that no honest seat would send.
+func (a *adversary) contraband(seat, shard int, epoch uint64) *wire.Bundle {
+	b, name := &wire.Bundle{Epoch: epoch, Seat: seat, Number: a.Uint64N(1000)}, oneOf(a.world, names...)
+	prev, sealed := a.referee.newest[record.HashName(name)], a.chance(0.3)
+	for range 1 + a.IntN(3) {
+		r := oneOf(a.world, a.forge, a.sign, a.sign)(name, prev)
+		if sealed {
+			b.Envelopes = append(b.Envelopes, a.spoil(a.seal(r), a.fewSeats()))
+		} else {
+			b.Updates = append(b.Updates, r)
+		}
+	}
+	// An envelope that has been seen is sent again, in any shard or epoch, and with fewer good shares.
+	if len(a.heard) > 0 && sealed {
+		if seen, ok := oneOf(a.world, a.heard...).Message.(*wire.Bundle); ok && len(seen.Envelopes) > 0 {
+			b.Envelopes = append(b.Envelopes, a.spoil(oneOf[seal.Envelope](a.world, seen.Envelopes...), a.someSeats()))
+		}
+	}
+	return b
+}
+
+// aLiar returns a seat that a machine takes a liar for the holder of.
+func (a *adversary) aLiar(to *machine) (seat int, ok bool) {
+	if to.node == nil || a.has(silent) {
+		return 0, false
+	}
+	seats := slices.Collect(a.seatsIn(to.node.Roster()).Seats())
+	if len(seats) == 0 {
+		return 0, false
+	}
+	return oneOf(a.world, seats...), true
+}
+
+// smuggle shows some operators a bundle of rivals, forgeries or spoilt envelopes.
+func (a *adversary) smuggle() {
+	first := a.anyone()
+	seat, ok := a.aLiar(first)
+	if !ok {
+		return
+	}
+	a.note("bundles smuggled")
+	b, to := a.contraband(seat, first.shard, first.node.Status().Epoch), a.size.All()&^a.fewSeats()
+	a.smuggled = append(a.smuggled, b.Key())
+	for _, m := range a.machines {
+		if to.Has(m.seat) && m.shard == first.shard {
+			a.after(a.upTo(oneOf(a.world, 0, 0, 8*time.Second)), func() { a.tell(m, seat, b) })
+		}
+	}
+}
+
+// babble sends an operator something that was overheard, from any shard or epoch: as it was, with bytes changed, or signed
+// again with absurd numbers.
+func (a *adversary) babble() {
+	to := a.anyone()
+	seat, ok := a.aLiar(to)
+	if !ok || len(a.heard) == 0 {
+		return
+	}
+	absurd := func(n uint64) uint64 { return oneOf(a.world, n, n, n+1, max(n, 1)-1, 0, n+1000, 1<<20, 1<<63-1) }
+	message := oneOf(a.world, a.heard...).Message
+	switch m := message.(type) {
+	case *wire.Batch:
+		entries := slices.Clone(m.Entries)
+		for i := range entries {
+			e := &entries[i]
+			e.Number, e.Round, e.Digest[0] = absurd(e.Number), absurd(e.Round), e.Digest[0]^byte(a.IntN(2))
+		}
+		if a.keys[a.referee.rosters[m.Header.Roster-1].Operators[seat].Key] {
+			message = &wire.Batch{Batch: a.say(*m.Header, seat, entries...)}
+		}
+	case *wire.Reports:
+		if len(m.Reports) == 0 {
+			break
+		}
+		h := *m.Reports[0].Member.Header
+		r := &wire.Report{Number: absurd(m.Reports[0].Number), Tick: absurd(to.checkpoint), Done: true, Change: true}
+		key := wire.BundleKey{Seat: a.IntN(roster.MaxSeats), Count: a.IntN(wire.MaxBundle + 1)}
+		r.Receipts = []wire.Receipt{{Bundle: key, Good: wire.All(key.Count), First: wire.All(key.Count)}}
+		r.Rejoins = []*wire.Rejoin{{Epoch: h.Epoch, Seat: a.IntN(roster.MaxSeats)}}
+		if a.keys[a.referee.rosters[h.Roster-1].Operators[seat].Key] {
+			r.Member = a.say(h, seat, r.Entry()).Signed(0).Member
+			message = &wire.Reports{Reports: []*wire.Report{r}}
+		}
+	}
+	encoded, err := wire.Append(nil, message)
+	if err != nil {
+		return
+	}
+	for range a.IntN(3) {
+		encoded[a.IntN(min(len(encoded), oneOf(a.world, 24, 1<<20)))] ^= 1 << a.IntN(8)
+	}
+	if message, err = wire.Decode(encoded); err == nil {
+		a.note("garbage from peers")
+		a.tell(to, seat, message)
+	}
+}
