@@ -77,6 +77,7 @@ measures only that one: read it as history. Other pages from that time describe 
 | [runs](runs.md) | what changed for safety when votes became runs over bundles, and how that is checked |
 | [simulator](simulator.md) | the code, under a seeded adversary |
 | [liars](liars.md) | liars that lie in every role |
+| [third-liars](third-liars.md) | the liars that were written to beat the third core, and what they achieve |
 | [determined-liars](determined-liars.md) | liars that mean to win, and a mob: the baseline under attack |
 | [attack-round-2](attack-round-2.md) | passes, lingering, flags and buffers under attack: five cures, and what stays open |
 | [old-against-new](old-against-new.md) | the old protocol and the redesign, timed in turn: what each wins and loses |

@@ -1,5 +1,7 @@
 # Determined liars
 
+This is about the first two cores. The moves that it names are gone: see [the liars of the third](third-liars.md).
+
 The [first liars](liars.md) lie in every role, but most are convicted within a second and are then only silent, and each tries 20 thefts a
 second. A review of 05ae98e showed that liars who want something can freeze a name, stall every write and steal claims, and leave no
 evidence. A benchmark without them would steer the redesign by the wrong numbers. So `internal/lab/gang` has five behaviours that are

@@ -1,5 +1,7 @@
 # Liars
 
+This is about the first two cores. [The liars of the third](third-liars.md) keep its frame, and little else.
+
 The benchmark's figures mean something only if its liars really try to win, and only if lying does not make a liar so
 slow that it amounts to a crashed operator.
 

@@ -13,9 +13,9 @@ var aims = []struct {
 	name  string
 	moves []string
 }{
-	{"delay", []string{"lure", "starve", "dally", "shun", "churn", "muddle", "dawdle", "land"}},
+	{"delay", []string{"lure", "starve", "dally", "shun", "bypass", "churn", "muddle", "dawdle", "land"}},
 	{"freeze", []string{"lure", "churn", "omit", "muddle", "jam"}},
-	{"exhaust", []string{"starve", "litter", "nag", "muddle", "squat", "land", "jam", "watch", "ask"}},
+	{"exhaust", []string{"starve", "litter", "bypass", "nag", "muddle", "squat", "land", "jam", "watch", "ask"}},
 	{"steal", []string{"peek", "tamper", "lure", "churn", "path"}},
 	{"rig", []string{"befriend", "outpace"}},
 }
@@ -28,7 +28,8 @@ var moves = []struct {
 }{
 	{"peek", true, peek}, {"tamper", true, tamper}, {"befriend", true, befriend}, {"path", true, func(*player) {}}, // The clients' side plays it.
 	{"lure", true, lure}, {"starve", true, starve},
-	{"shun", true, shun}, {"dally", true, dally}, {"outpace", true, outpace}, {"nag", true, nag}, {"churn", true, churn},
+	{"shun", true, shun}, {"dally", true, dally}, {"outpace", true, outpace},
+	{"bypass", true, bypass}, {"nag", true, nag}, {"churn", true, churn},
 	{"silence", true, silence}, {"litter", true, litter},
 	{"muddle", true, muddle}, {"omit", false, omit}, {"dawdle", false, dawdle},
 	{"squat", false, squat}, {"land", false, land}, {"jam", false, jam}, {"watch", false, watch}, {"ask", false, ask},

@@ -1,5 +1,5 @@
 // Package gang holds the lab's determined liars: those who work to an aim, with their seats, their mirrors and a mob of
-// anonymous addresses, and who leave no evidence. journal/determined-liars.md says what each aim achieves.
+// anonymous addresses, and who leave no evidence. journal/third-liars.md says what each aim achieves.
 //
 // An aim is a list of moves, and aims.go has the lists. A move is a liar.Trick, or something that the member does unprompted:
 //

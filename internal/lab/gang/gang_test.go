@@ -59,7 +59,7 @@ func TestEachAimActsAndLeavesNoEvidence(t *testing.T) {
 		idle  []string // the moves that have nothing to do in that place
 		deeds []string // that must reach the honest
 	}{
-		{"delay", leader, nil, []string{"made-up claims", "stolen updates", "churn", "muddle", "land"}},
+		{"delay", leader, []string{"bypass"}, []string{"made-up claims", "stolen updates", "churn", "muddle", "land"}},
 		{"delay", follower, []string{"dally", "shun"}, []string{"made-up claims", "refused copy"}},
 		{"freeze", follower, nil, []string{"churn", "muddle", "jam"}},
 		{"exhaust", follower, nil, []string{"made-up claims", "litter", "nag", "muddle", "squat", "land", "jam", "watch", "ask"}},

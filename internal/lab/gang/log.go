@@ -80,6 +80,18 @@ func litter(p *player) {
 	}})
 }
 
+// bypass keeps the seat's reports from an honest leader. Every other operator must then relay them, and has that much less patience
+// left. It takes only five honest complaints to depose a leader.
+func bypass(p *player) {
+	p.Learn(liar.Trick{Out: func(c *liar.Conn, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Reports); ok && p.Leader() >= 0 && c.Among(p.Honest()&world.One(p.Leader())) {
+			p.lies.Add(1)
+			return nil
+		}
+		return m
+	}})
+}
+
 // nag has the seat claim, in every pulse, to have missed all that its peers have said lately, so that they say it again.
 func nag(p *player) {
 	p.Learn(liar.Trick{Out: func(c *liar.Conn, m wire.Message) wire.Message {

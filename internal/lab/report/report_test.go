@@ -2,6 +2,7 @@ package report
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -97,6 +98,23 @@ func TestAHeadlineIsVoidIfOverOnePercentHadNoOutcome(t *testing.T) {
 		r.AddPeriods(recorder.Periods())
 		if h := r.Headlines.All; h.Void != void || h.WithoutOutcome != int64(refused) {
 			t.Errorf("with %d refused of 100: %+v", refused, h)
+		}
+	}
+}
+
+func TestTheLastLineSaysIfOverOnePercentWereSentLate(t *testing.T) {
+	for late, said := range []bool{false, false, true} {
+		recorder, r := NewRecorder(1, time.Minute), New()
+		for range 100 {
+			recorder.Offer(Ticket{Class: Lookup})
+		}
+		r.AddPeriods(recorder.Periods())
+		r.Counts[SentLate] = uint64(late)
+		var out strings.Builder
+		r.Summary(&out)
+		lines := strings.Split(strings.TrimSpace(out.String()), "\n")
+		if last := lines[len(lines)-1]; strings.Contains(last, "50 ms late") != said {
+			t.Errorf("with %d late of 100: %s", late, last)
 		}
 	}
 }
