@@ -121,7 +121,7 @@ Putting that number in each frame would have saved the file, but a trim would th
 and liars can complete a proof for one seat alone. So they stole up to 78% of lone claims, and held up updates for 20 to 26 s. Now only a certificate lets a seat stay out.
 The review's attacks were then run again, once each, with 13 real operators in one process on 6 cores: three ways of stealing took 0 of 200 claims each, and ten attacked updates took 0.9 to 1.0 s. What the extra bundles and pledges cost in a landrush has not been measured.
 
-The review also found that [one liar can hold up a recovery](../docs/threat-model.md#a-liar-that-holds-up-a-recovery), and [thefts that follow from the design](../docs/threat-model.md#how-claims-have-been-stolen). Those stay open.
+The review also found that one liar can hold up a recovery, and [thefts that follow from the design](../docs/reports/second-core.md#how-claims-have-been-stolen). Those stayed open until [the third core](third-core.md).
 
 ## Looked at and left
 

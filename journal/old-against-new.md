@@ -99,7 +99,7 @@ The third command, after [the work on a write's cost](cost-of-a-write.md). The d
 | between operators for a write, kB | | 8.5 |
 
 **The redesign still loses here, by about three times**, and not twelve. Half a second of that is the wait, and the rest is the phase of three-way races on a full machine. One old run collapsed too, so neither has much to spare.
-With [machines of their own](../docs/performance.md#the-target-and-the-highest-rates) the same workload takes 1,376 ms.
+With [machines of their own](../docs/reports/second-core.md#the-target-and-the-highest-rates) the same workload takes 1,376 ms.
 
 ## The landrush over packets, again
 

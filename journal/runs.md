@@ -48,6 +48,6 @@ A reader who had not written the new core looked for a second certificate or a f
 
 - a signer who reviewed a change of roster was not shown a change of the rules, so one could have ridden on a replacement;
 - a peer's budget of the operator's time was fixed at the start, so raising the rules would have throttled honest peers until each operator restarted;
-- a claim after a release has no notice, which [the threat model](../docs/threat-model.md#names-that-can-be-guessed) now says.
+- a claim after a release has no notice, which the threat model then said.
 
 The first two are fixed. Nothing had changed the rules of a running registry before, which is why no test had seen them.

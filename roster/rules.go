@@ -27,7 +27,7 @@ type Rules struct {
 
 // DefaultRules carry 20,000 claims and 2,000 updates a second on 9 seats, with room for some seats to be busier than others.
 func DefaultRules() Rules {
-	return Rules{ClaimBytes: 3_000_000, UpdateBytes: 500_000, RejoinCheckpoints: 60, Unicode: record.UnicodeVersion}
+	return Rules{ClaimBytes: 3_000_000, UpdateBytes: 500_000, RejoinCheckpoints: 30, Unicode: record.UnicodeVersion}
 }
 
 const maxUnicode = 16

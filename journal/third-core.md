@@ -1,0 +1,83 @@
+# The third core: sealed claims, one log, and updates ahead of it
+
+The second core's last commit is b4d1bb4. This page says why it lost, where its successor departs from its design, and what real machines then taught us.
+[ARCHITECTURE.md](../ARCHITECTURE.md) says how the third core works, and [experiments/sealed](../experiments/sealed) is the prototype that came before it.
+
+## Why the second core lost
+
+It protected a claim with a head start, and settled each race in rounds of its own. Both rested on timers. Each failure under load got a timer or a limit of its own, until there were 122, and
+[the pages that tell of them](README.md#the-second-core) are a history of cures for cures. After all that, [an independent review](../docs/reports/second-core.md#on-a-real-network) found this:
+
+| | The second core | The cause |
+|---|---|---|
+| Liars delay one of a client's links by 250 ms | Every claim is stolen | Secrecy rested on time |
+| Races of two, at 20,000 claims a second | 5.9 s | Each race has rounds of its own, so work grows with the number of races |
+| The same with four liars | 25 s | A late round begins another, so lateness makes work |
+| One liar and a wiped operator | No bound on its return | Recovery waits for each open slot, and liars can keep opening them |
+
+No tuning removes any of these causes. The third core removes each: a cipher in place of the head start, one log in place of the rounds, and an epoch in place of the wait for slots.
+It has about 5,700 lines and 28 timers and limits, of which only the patience with a leader ever changes.
+
+**What we gave up.** There is a leader now, who can [slow claims and decide races](../docs/threat-model.md#a-lying-leader). Every claim must be opened by every operator, even one of 300 for the same name,
+so a claim that loses costs 15 kB between operators where it used to cost almost nothing. And a quiet registry is no longer free: the log and the checkpoints tick on.
+
+## Why the log is not CometBFT
+
+We had [built the same writes on CometBFT](ordered-log.md), and tuned it. With emulated delays on one machine, no loss, no TLS and no sealing, its worst p99 at 20,000 claims a second was 914 to 1,373 ms, and 1,368 to 1,418 ms with four operators silent.
+With the silent four in neighbouring seats it was 2.0 to 6.7 s. Sealing would add a step after each block, and then a step for the certificate, since a block of envelopes proves no outcome. The third core has done all of that in 720 to 750 ms, on real machines with loss.
+
+The difference is in the design. CometBFT has one block in flight, so a write waits for the last block before its own begins. Its proposer changes with every block, so each silent operator costs a timeout in every round of 13.
+And a block holds the writes themselves, so the proposer must send all 17 MB/s of them to twelve peers. Our log keeps its leader, has up to 128 blocks in flight, and orders only receipts. That part, package `order`, knows nothing of names.
+
+## Where the code departs from the design
+
+| The design said | The code does | Why |
+|---|---|---|
+| Reports, votes and endorsements are signed apart | All are entries of one kind of batch | One header's number then detects a rollback of any of them, and one kind of evidence covers all |
+| Certificates have runs over bundles | Nine plain entries, or nine entries for a list of winners and one place in it | Three verifiers got shorter, and updates are too few to need runs |
+| Epochs count up | An epoch has the number of the checkpoint at which it began, and begins only once that is certified | Restarting, resuming and beginning an epoch became one function |
+| The roster lists a separate sealing key | It is derived from the signing key | An operator has one secret to guard |
+| A change of roster is a request in the log | Five operators say in their reports that they know of one | The fold need not verify a certificate, and one of the five has it |
+| A peer that is ahead is not read | What comes too early is dropped, and asked for again by a recap | Not reading a connection also stops the votes that are behind on it |
+| The leader proposes at once | It sends a block once its own prepare is durable | A leader that lost power forgot a block that others had prepared, and its view stalled: 6 runs of 13, and then 0 of 26 |
+| Every report is relayed to the leader | Only one that is in no block after 200 ms | Below |
+| Small messages go on two connections | Votes go on one | Below |
+
+The [simulator](simulator.md) found most of the faults in progress, and the lab's liars found one that it had missed. A leader that left four honest operators out of its proposals took claims to 6.5 s, with no change of view.
+Those four kept moving the target of their fetch to the newest decision, and so threw each reply away. An operator now fills the decision that it has sought before it seeks a newer one.
+
+## On real machines
+
+All of these are single runs of [claims.json](../workloads/claims.json), in the setting of [performance.md](../docs/performance.md), as the code changed. The figure is the worst p99 of any class of claim in any phase.
+
+| Without liars | p99, ms |
+|---|--:|
+| The first run. The load machines ran out of ports for their one-shot clients, so it is void | 7,963 |
+| With that mended | 860 |
+| With the bookkeeping for statements off the node's loop | 750 |
+| With links kept warm for three times their load | 717 |
+| With votes on one connection | 737 |
+
+A claim spends 160 to 265 ms until nine have stored it, and is due at 415 to 490. Five shares take 35 to 70 ms more, and the certificate 160.
+
+**With four liars it collapsed at first, for a reason that one machine had hidden.** These machines carry about 40 MB/s or 130,000 packets a second each, and nine honest operators need most of that.
+With four liars every honest operator is in every quorum, so the registry is as slow as the fullest link. Anything that sends more when things are late then tips it over.
+
+| With liars | What happened |
+|---|---|
+| As designed | Collapse, and eight changes of view. A missing bundle was asked of one holder, then three, then nine, and liars that answered at once and wrongly were preferred |
+| Ask one holder at a time, and shun those who fail. Relay a report only if it is late | It held for 10 s |
+| Lanes at 2,100 claims a second, and not 3,000 | It collapsed sooner |
+| A desk sends no claims behind a bundle that nine have not stored in 500 ms | Collapse |
+| Batches, reports and bundles half as often again | 6,390 ms |
+| Votes on one connection, and not two | **1,294 ms** in a shorter run, and 1,507 ms in full, with nothing refused and no change of view |
+MORE
+
+The prototype had gained 200 ms by sending small messages twice, so that a lost packet held nothing up. In the product the second copy cost more packets than the links had to spare.
+
+**Wrong guesses.** We first blamed the clients' retries, and limited them further, which changed nothing and was taken back. We read the padding that warms a new link as load. And we tried hedging every update from the client,
+before we saw that the delay was the desk's: it waited 700 ms on a liar's bundle, which is twice what a whole update takes. It now bundles a client's update at once, unless nine have marked it good.
+
+## What we would try next
+
+NEXT
