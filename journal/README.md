@@ -7,28 +7,23 @@ names. For how things stand now, read [the protocol](../docs/protocol.md) and [t
 
 Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, for the words. Then these tell the story, in order:
 
-1. [ordered-log](ordered-log.md): why each name is agreed on by itself.
-2. [missed](missed.md) and the first half of [determined-liars](determined-liars.md): how the first protocol passed every check, and then fell to a review.
-3. [lanes](lanes.md), [notices](notices.md) and [rounds](rounds.md): the three parts of the redesign, which is how writes work now.
-4. [old-against-new](old-against-new.md) and [siege](siege.md): what the redesign cost, and what it took to hold up under attack.
-5. [fresh-reads](fresh-reads.md) and [storage](storage.md): how reads work.
+1. [third-core](third-core.md): how writes work now, why the design before it lost, and what real machines taught us.
+2. [sealing](sealing.md) and [hedged-writes](hedged-writes.md): what a client does to a claim, and where it sends it.
+3. [fresh-reads](fresh-reads.md) and [storage](storage.md): how reads work.
+4. [model](model.md) and [simulator](simulator.md): how the rules and the code are checked.
+5. [missed](missed.md): how an earlier design passed every check, and then fell to a review.
 
-**There have been two protocols.** The first ended at 9d29f01. In it a client sent each record to all 13 operators, and a *panel* settled races. A page marked † is about that protocol, or
-measures only that one: read it as history. Other pages from that time describe parts that the redesign kept, though their figures are as old as the commits that they name.
+**There have been three cores.** The first ended at 9d29f01. In it a client sent each record to all 13 operators, and a *panel* settled races. A page marked † is about that one, or measures only that one.
+The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. Read both kinds as history. Other pages from those times describe parts that were kept, though their figures are as old as the commits that they name.
 
 ## The design
 
 | | |
 |---|---|
+| [third-core](third-core.md) | sealed claims, one log to break ties, and updates ahead of it |
 | [prior-art](prior-art.md) | the work that we build on, and where we depart from it |
 | [ordered-log](ordered-log.md) | the rival: the same registry on one BFT log |
 | [sealing](sealing.md) | hiding a claim with a cipher that any five operators open together |
-| [lanes](lanes.md) | a budget for each sender, and what still gets past it |
-| [notices](notices.md) | why asking does not give a name away, and how long that takes |
-| [theft-under-load](theft-under-load.md) | keeping that so beside a mob, and while an honest operator is down |
-| [siege](siege.md) | which of the liars' moves stalled the registry, and why |
-| [rounds](rounds.md) | settling a race without a panel |
-| [stalled-checkpoints](stalled-checkpoints.md) | passing in place of a nil vote, and what else kept starved operators from a checkpoint |
 | [split-votes](split-votes.md) † | the panel, which those rounds replaced |
 | [batching](batching.md) | one signature and one fsync for many votes |
 | [fresh-reads](fresh-reads.md) | proving that an answer is the newest |
@@ -37,13 +32,10 @@ measures only that one: read it as history. Other pages from that time describe 
 | [storage](storage.md) | a log of pages, against Pebble |
 | [formats](formats.md) | files and messages that can change after a genesis |
 | [catch-up](catch-up.md) | fetching that log from peers that may lie |
-| [recovery](recovery.md) | coming back from lost memory |
 | [rescue](rescue.md) | restarting after five lost disks, and what that may give up |
 | [retired-keys](retired-keys.md) | why a certificate can go out of date |
-| [changing-the-roster](changing-the-roster.md) | when an old roster stops counting, and handing a seat over |
 | [genesis-id](genesis-id.md) | one id for the whole genesis file, imports included |
 | [hedged-writes](hedged-writes.md) | which seat a client writes to, and how it finds out that one is lying |
-| [writing-through-seats](writing-through-seats.md) | finding the nearest seats with few handshakes, and how a client wrote to the second core |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
 | [dynamic-updates](dynamic-updates.md) | editing a name with DNS tools, and applying each update once |
 | [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
@@ -60,7 +52,6 @@ measures only that one: read it as history. Other pages from that time describe 
 | [baseline](baseline.md) † | where the first working version stood |
 | [before-the-redesign](before-the-redesign.md) † | the one commit that the redesign is measured against, its reports, and overload over packets |
 | [bottlenecks](bottlenecks.md) † | what limited it, one after another |
-| [cost-of-a-write](cost-of-a-write.md) | the same after the redesign: a loop that waits for memory, and what is still missed |
 | [lookup-tail](lookup-tail.md) | why one lookup in a hundred was late: a cold connection, and the ninth statement |
 | [cost-of-a-crowd](cost-of-a-crowd.md) | signatures, handshakes, and keeping readers from starving an operator |
 | [overload](overload.md) † | slowing down instead of stopping |
@@ -74,19 +65,36 @@ measures only that one: read it as history. Other pages from that time describe 
 | [model](model.md) | the rules, searched exhaustively |
 | [vectors](vectors.md) | taking each rule out of the verifiers |
 | [second-verifier](second-verifier.md) | a verifier written from the protocol alone, and where it had to guess |
-| [runs](runs.md) | what changed for safety when votes became runs over bundles, and how that is checked |
 | [simulator](simulator.md) | the code, under a seeded adversary |
 | [liars](liars.md) | liars that lie in every role |
 | [third-liars](third-liars.md) | the liars that were written to beat the third core, and what they achieve |
 | [determined-liars](determined-liars.md) | liars that mean to win, and a mob: the baseline under attack |
-| [attack-round-2](attack-round-2.md) | passes, lingering, flags and buffers under attack: five cures, and what stays open |
-| [old-against-new](old-against-new.md) | the old protocol and the redesign, timed in turn: what each wins and loses |
 | [independent-check](independent-check.md) † | the promises, checked from the outside |
 | [final-check](final-check.md) † | that check again, on the first protocol, with power cuts |
-| [redesign-check](redesign-check.md) | the same after the redesign, with power cuts, and what a fifth fault costs |
-| [check-after-the-siege](check-after-the-siege.md) | the same with shards, mirrors, changes of roster and overload, and checkpoints that stop on starved machines |
 | [bugs](bugs.md) | what was wrong, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |
 | [read-through](read-through.md) | reading the code as a newcomer would: what that found, and what it left |
 | [changed-tests](changed-tests.md) | each test that was changed after it failed, and a second opinion on it |
 | [steady](steady.md) | flaky tests, the faults behind them, a registry on a simulated clock, and convicting two-faced batches for certain |
+
+## The second core
+
+It protected a claim with a head start, settled each race in rounds of its own, and had no leader. [Its last figures](../docs/reports/second-core.md) are kept.
+
+| | |
+|---|---|
+| [notices](notices.md) | why asking does not give a name away, and how long that takes |
+| [theft-under-load](theft-under-load.md) | keeping that so beside a mob, and while an honest operator is down |
+| [siege](siege.md) | which of the liars' moves stalled the registry, and why |
+| [rounds](rounds.md) | settling a race without a panel |
+| [stalled-checkpoints](stalled-checkpoints.md) | passing in place of a nil vote, and what else kept starved operators from a checkpoint |
+| [lanes](lanes.md) | a budget for each sender, and what still gets past it |
+| [runs](runs.md) | what changed for safety when votes became runs over bundles, and how that is checked |
+| [attack-round-2](attack-round-2.md) | passes, lingering, flags and buffers under attack: five cures, and what stays open |
+| [old-against-new](old-against-new.md) | the old protocol and the redesign, timed in turn: what each wins and loses |
+| [recovery](recovery.md) | coming back from lost memory |
+| [changing-the-roster](changing-the-roster.md) | when an old roster stops counting, and handing a seat over |
+| [cost-of-a-write](cost-of-a-write.md) | the same after the redesign: a loop that waits for memory, and what is still missed |
+| [redesign-check](redesign-check.md) | the same after the redesign, with power cuts, and what a fifth fault costs |
+| [check-after-the-siege](check-after-the-siege.md) | the same with shards, mirrors, changes of roster and overload, and checkpoints that stop on starved machines |
+| [writing-through-seats](writing-through-seats.md) | finding the nearest seats with few handshakes, and how a client wrote to the second core |
