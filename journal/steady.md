@@ -63,7 +63,7 @@ Two of three runs of CI had failed on a test that needed a quick machine. So we 
 | Commit | Cores | Took | Failures |
 |---|--:|--:|--:|
 | 5d46f13, before the change below | 8 | 25 min | 0 |
-| c153b5f, twice | 4 | 32 and 33 min | 0 |
+| c153b5f, four times | 4 | 32 to 36 min | 0 |
 
 Other tests ran on the same cores for part of each run. **Busy loops did not reproduce the failures**, even before anything was changed, so these runs do not show a cure. A busy loop takes half of a core, but lets a test run within milliseconds.
 Freezing the tests of the client, the mirror and the HTTP gateway for 0.3 to 0.8 s, half of the time, failed none in three runs either. Freezing them for 3.5 s in every five did: five tests failed, in one run.
