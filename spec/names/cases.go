@@ -1,0 +1,118 @@
+package names
+
+import "github.com/ark-registry/ark/spec/search"
+
+// A world bounds a search.
+type world struct {
+	name    string
+	records set // that anyone may submit
+
+	liar     bool // One operator lies from the start.
+	request  bool // The first epoch may be asked to end.
+	restarts bool
+	wipe     bool // One operator may lose its disk, and then asks to rejoin.
+	oust     bool // The second epoch gives the liar's seat to a successor, after which another operator may turn liar.
+	rollback bool // One operator may lose its memory without noticing, and in the second epoch another may turn liar.
+
+	safetyOnly bool // It has more faults than progress is promised for.
+}
+
+var (
+	rivals        = world{name: "rivals", records: A | B, liar: true, request: true}
+	forgery       = world{name: "forgery", records: A | Forged, liar: true}
+	chain         = world{name: "chain", records: A | B | C, liar: true}
+	chainOfRivals = world{name: "chain of rivals", records: A | B | C | D, liar: true}
+	chainAcross   = world{name: "chain across epochs", records: A | C, liar: true, request: true}
+	release       = world{name: "release", records: A | R | X | Y, liar: true}
+	restarts      = world{name: "restarts", records: A | B, liar: true, request: true, restarts: true}
+	restartsChain = world{name: "restarts in a chain", records: A | B | C, liar: true, restarts: true}
+	wipe          = world{name: "wipe", records: A | B, wipe: true}
+	wipeAndLiar   = world{name: "wipe beside a liar", records: A | B, liar: true, request: true, wipe: true, safetyOnly: true}
+	oust          = world{name: "oust and coerce", records: A | B, liar: true, request: true, oust: true}
+	oustChain     = world{name: "oust and coerce in a chain", records: A | C, liar: true, request: true, oust: true}
+	rollback      = world{name: "unnoticed rollback, and a liar later", records: A, request: true, rollback: true}
+)
+
+// Cases returns every search of this model.
+func Cases() []search.Case {
+	return []search.Case{
+		holds(chainOfRivals),
+		holds(chainAcross),
+		holds(restarts),
+		holds(oust),
+		holds(wipe),
+		holds(wipeAndLiar),
+		holds(chain),
+		holds(rivals),
+		holds(forgery),
+		holds(release),
+		large(oustChain),
+		large(restartsChain),
+
+		// This breaks with every rule in force. An operator that has spoken after a rollback is a liar until its key is replaced.
+		without(rollback, "", Lost),
+
+		without(rivals, "fold: an item is due with nine good bits", TwoOwners),
+		without(chain, "fold: a winner follows the newest record", Lost),
+		without(rivals, "fold: an envelope wins only a name that is free", TwoOwners),
+		without(chain, "fold: an update that comes too soon is not settled", Stale),
+
+		without(forgery, "good: the update is valid", Stolen),
+		without(release, "good: the record before is no release", TwoOwners),
+		without(rivals, "good, early: the slot is not settled", TwoOwners),
+		without(rivals, "good: it has endorsed no rival early", TwoOwners),
+		without(rivals, "first: it has marked no rival good", search.Stall),
+		without(chain, "first: the record before is folded or certified", Lost),
+		without(oustChain, "first: that certificate is of this epoch", Lost),
+		without(release, "first: the update is no release", Exposed),
+		without(rivals, "early: nine have marked it first", search.Stall),
+		without(rivals, "early: it has marked no rival good", TwoOwners),
+		without(rivals, "early: it has not said that it is done", Lost),
+		without(rivals, "repair: what is marked first or endorsed early is bundled until it is settled", search.Stall),
+		without(rivals, "repair: a full lane loses its firsts, and not its receipts", search.Stall),
+		without(chain, "lapse: a mark that is only good is forgotten", search.Stall),
+		without(rivals, "lapse: a mark outlasts the tally that counts it", TwoOwners),
+		without(rivals, "lapse: the operator waits for its own ledger to show it", TwoOwners),
+		without(rivals, "lapse: a first is not forgotten", search.Stall),
+		without(rivals, "lapse: an early endorsement is not forgotten", Stale),
+
+		without(rivals, "statement: it counts early endorsements", Stale),
+		without(rivals, "statement: it counts the fold's endorsements", Stale),
+		without(rivals, "statement: it names no checkpoint before the one resumed from", Stale),
+
+		without(rivals, "epoch: it is done once its early endorsements are settled", Lost),
+		without(rivals, "epoch: it ends with the ninth done", Lost),
+		without(rivals, "epoch: later blocks are ignored", Lost),
+		without(rivals, "epoch: no certificate mixes epochs", Stale),
+		without(rivals, "epoch: no nine firsts mix epochs", search.Stall),
+		without(rivals, "epoch: tallies are dropped", TwoOwners),
+		without(rivals, "epoch: early endorsements are dropped", search.Stall),
+		without(wipeAndLiar, "rejoin: without its memory it marks and endorses nothing", TwoOwners),
+		without(wipeAndLiar, "rejoin: without its memory it signs no statement", Stale),
+		without(wipeAndLiar, "rejoin: the nonce is fresh", Stale),
+
+		without(restarts, "restart: it remembers its marks", TwoOwners),
+		without(restarts, "restart: it remembers its early endorsements", Stale),
+		without(restarts, "restart: it remembers the winners that it has endorsed", Stale),
+		without(restarts, "restart: it remembers that it is done", Lost),
+		without(restarts, "restart: marks are kept until their slot is in the ledger", TwoOwners),
+
+		// README.md says why the code has these rules all the same.
+		without(rivals, "early: it has marked it good itself", search.Holds),
+		without(rivals, "epoch: marks are dropped", search.Holds),
+	}
+}
+
+func holds(w world) search.Case { return without(w, "", search.Holds) }
+
+func large(w world) search.Case {
+	c := holds(w)
+	c.Large = true
+	return c
+}
+
+func without(w world, rule string, want search.Verdict) search.Case {
+	return search.Case{World: w.name, Without: rule, Want: want, Run: func() search.Result {
+		return search.Run(&model{world: w, without: rule})
+	}}
+}

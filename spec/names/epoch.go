@@ -1,0 +1,69 @@
+package names
+
+// sayDone is an operator's share of closing the first epoch.
+func (m *model) sayDone(s *state, i int, to next) {
+	o := &s.operators[i]
+	unsettled := o.early&^upTo[o.settled] != 0
+	if !s.requested || s.epoch > 0 || o.done || unsettled && m.keeps("epoch: it is done once its early endorsements are settled") {
+		return
+	}
+	t := *s
+	t.operators[i].done, t.operators[i].saidDone = true, true
+	to(t, by(i, "says", "done", true))
+}
+
+// endEpoch has the log's steps: a request, the ninth done, and the certificate of the checkpoint which that ends.
+func (m *model) endEpoch(s *state, to next) {
+	saidDone := func(o *operator) bool { return o.saidDone }
+	signs := func(o *operator) bool { return o.role == honest && o.settled == s.cut }
+	switch t := *s; {
+	case !s.requested && m.request:
+		t.requested = true
+		to(t, byLog("takes", "a request", false))
+
+	case s.requested && s.epoch == 0:
+		sincere, liars := s.count(saidDone)
+		if sincere+liars < quorum-1 || sincere+liars < quorum && m.keeps("epoch: it ends with the ninth done") {
+			return
+		}
+		t.epoch, t.cut = 1, s.newest
+		for i := range t.operators {
+			o := &t.operators[i]
+			if o.saidDone = false; m.keeps("epoch: tallies are dropped") {
+				o.bits = 0
+			}
+			if o.role == liar && m.oust {
+				*o = operator{role: waiting, ousted: true}
+			}
+		}
+		to(t, byLog("ends", "the epoch", sincere >= quorum))
+		for _, r := range records {
+			if due, _ := m.due(s, r); due && m.follows(s, r) && !m.keeps("epoch: later blocks are ignored") {
+				t.beyond = r.id
+				to(t, byLog("ends the epoch, and goes on to fold", r.name, false))
+			}
+		}
+
+	case s.epoch == 1 && !s.closed && s.nine(func(o *operator) bool { return signs(o) || o.ousted }):
+		t.closed = true
+		to(t, byLog("has", "its last checkpoint certified", s.nineHonest(signs)))
+	}
+}
+
+// enter begins the second epoch at one operator.
+func (m *model) enter(s *state, i int, to next) {
+	o := &s.operators[i]
+	if !s.closed || o.epoch == 1 || o.role == stranded && m.keeps("rejoin: the nonce is fresh") {
+		return
+	}
+	t := *s
+	n := &t.operators[i]
+	if n.role, n.epoch, n.done = honest, 1, false; m.keeps("epoch: marks are dropped") {
+		n.good, n.first = 0, 0
+	}
+	if m.keeps("epoch: early endorsements are dropped") {
+		n.early = 0
+	}
+	m.resume(n, s.cut)
+	to(t, by(i, "enters", "the new epoch from its checkpoint", true))
+}

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/ark-registry/ark/spec/names"
+	"github.com/ark-registry/ark/spec/order"
+	"github.com/ark-registry/ark/spec/search"
+)
+
+// Rules are named by strings, so that they read well where they apply. The compiler cannot see a rule that no case removes, or a
+// case whose rule is misspelt and which therefore removes nothing.
+func TestEachRuleHasACaseAndEachCaseARule(t *testing.T) {
+	keeps := regexp.MustCompile(`keeps\("([^"]+)"\)`)
+	for dir, cases := range map[string][]search.Case{"order": order.Cases(), "names": names.Cases()} {
+		files, err := filepath.Glob(filepath.Join(dir, "*.go"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		removed := map[string]bool{} // by rule
+		for _, file := range files {
+			source, err := os.ReadFile(file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, match := range keeps.FindAllSubmatch(source, -1) {
+				removed[string(match[1])] = false
+			}
+		}
+		for _, c := range cases {
+			if _, known := removed[c.Without]; known {
+				removed[c.Without] = removed[c.Without] || !c.Large
+			} else if c.Without != "" {
+				t.Errorf("%s has no rule %q", dir, c.Without)
+			}
+		}
+		for rule, checked := range removed {
+			if !checked {
+				t.Errorf("no small case of %s removes %q", dir, rule)
+			}
+		}
+	}
+}
