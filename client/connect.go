@@ -326,7 +326,7 @@ func (s *server) address() string {
 func (s *server) shakeHands(raw net.Conn, addr string) (transport.Conn, error) {
 	sh := s.shard
 	dialer := transport.Dialer{
-		Registry: sh.verifier.ID(), Skip: sh.writes.superfluous,
+		Registry: sh.verifier.ID(), Skip: func(head []byte) bool { return sh.writes.superfluous(s, head) },
 		TCP: func(context.Context, string) (net.Conn, error) { return raw, nil },
 	}
 	if s.seat == noSeat {

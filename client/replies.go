@@ -13,13 +13,20 @@ import (
 // This file has what writes does with the seats' replies. Each method is called from the goroutine of the seat's connection.
 
 // superfluous reports whether a message that begins with head is an outcome that nobody waits for. It is then dropped unread.
-func (ws *writes) superfluous(head []byte) bool {
+//
+// A server can tell whether its outcome was read, if only by the time that this takes. So one that sent an outcome for each name
+// of a dictionary would learn which of them a sealed claim is for. It gets one outcome for each write that it has been sent.
+func (ws *writes) superfluous(s *server, head []byte) bool {
 	slot, isOutcome := wire.OutcomeSlot(head)
 	if !isOutcome {
 		return false
 	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
+	if s.owed == 0 {
+		return true
+	}
+	s.owed--
 	return len(ws.bySlot[slot]) == 0
 }
 

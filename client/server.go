@@ -58,6 +58,7 @@ type server struct {
 	attempt  attempt      // guarded by the lock of shard.connector
 	unheard  atomic.Bool  // it has been probed, and has said nothing since
 	spoke    atomic.Int64 // when it last said anything, in Unix nanoseconds
+	owed     int          // how many more outcomes it may send; guarded by the lock of shard.writes
 	standing standing     // guarded by the lock of shard.reads
 }
 

@@ -321,6 +321,7 @@ func (ws *writes) stuck(w *write, now time.Time, then *callbacks) {
 func (ws *writes) flush() (sent bool) {
 	for seat := range ws.outbox {
 		out, s := &ws.outbox[seat], ws.operators[seat]
+		s.owed += len(out.Envelopes) + len(out.Updates)
 		for len(out.Envelopes)+len(out.Updates) > 0 {
 			s.used.Store(true)
 			s.send(&wire.Submit{Envelopes: takeSome(&out.Envelopes), Updates: takeSome(&out.Updates)})
