@@ -193,11 +193,15 @@ func (l *Lanes) Publish(envelopes []seal.Envelope, updates []*record.Record) *Bu
 	return b
 }
 
+// maxCost is that of a bundle full of the costliest writes, with a change of roster among them. A liar could pad one to 16 MB with
+// false rosters, and its holders would then spend seconds on copies of it, in which they could help their peers with nothing else.
+const maxCost = wire.MaxBundle*seal.MaxEnvelope + record.MaxSize
+
 // Receive takes a bundle from its seat. It is kept at once, though its receipt may have to wait: the fold may need the bundle,
 // and the receipt may be waiting for the fold.
 func (l *Lanes) Receive(from int, m *wire.Bundle) {
 	t := l.term
-	if m.Seat != from || m.Epoch != t.Epoch {
+	if m.Seat != from || m.Epoch != t.Epoch || m.Cost() > maxCost {
 		return
 	}
 	b := l.bundles[m.Key()]

@@ -42,7 +42,7 @@ func (l *Log) Report(from int, reports ...*wire.Report) {
 			t.Missed = t.Missed.With(from)
 		case held == nil:
 			in.reports[r.Number] = &report{Report: r}
-		case held.Member.Header.Root != r.Member.Header.Root:
+		case !sameEntry(&held.Member, &r.Member):
 			a, b := cert.Signed{Entry: held.Entry(), Member: held.Member}, cert.Signed{Entry: r.Entry(), Member: r.Member}
 			if a.Contradicts(b.Entry) {
 				t.Accuse(&cert.Evidence{A: a, B: b, Entries: true})
@@ -53,6 +53,12 @@ func (l *Log) Report(from int, reports ...*wire.Report) {
 			}
 		}
 	}
+}
+
+// sameEntry reports whether two verified members stand for one entry, which spares hashing a report each time that it is passed on.
+// The root alone does not show that, since a liar can sign two reports in one batch.
+func sameEntry(a, b *cert.Member) bool {
+	return a.Header.Root == b.Header.Root && a.Header.Count == b.Header.Count && a.Index == b.Index
 }
 
 // hearReports hears those whose turn has come.
