@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
@@ -10,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -114,5 +116,23 @@ func TestAnUnansweredWriteIsBundledAgainInTheNextTermAndThenRefused(t *testing.T
 	}
 	if r.Pass(r.RequestLife); r.bundled() != 2 || len(c.refusals) != 1 || r.desk.Waiting() != 0 || r.desk.places[lanes.Claims].used != 0 {
 		t.Fatalf("the desk still has %d waiting, after refusing for %v", r.desk.Waiting(), c.refusals)
+	}
+}
+
+func TestTicketsOfOneNameAndOneItemCloseInAnyOrder(t *testing.T) {
+	r, c := newRig(t), new(client)
+	claim := r.Claim("example")
+	update := r.Update(claim, "a")
+	for range 100 {
+		r.desk.Watch(c, update.Slot())
+		r.desk.Submit(c, nil, []*record.Record{update}, true)
+	}
+	it, name := r.desk.items[update.Digest()], claim.Slot().Name
+	for _, at := range r.Dice.Perm(len(r.desk.tickets)) {
+		closed := r.desk.tickets[at]
+		r.desk.close(closed)
+		if left := r.desk.waiting[name]; len(left) != r.desk.Waiting() || slices.Contains(left, closed) || slices.Contains(it.tickets, closed) {
+			t.Fatalf("ticket %d is closed, and another has left the lists in its place", at)
+		}
 	}
 }

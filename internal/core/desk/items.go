@@ -110,7 +110,8 @@ func (d *Desk) turnAwayAll(it *item, reason wire.Reason) {
 // attach gives a ticket its write, and sees to it that the write gets into the log.
 func (d *Desk) attach(t *ticket, digest record.Digest, e seal.Envelope, update *record.Record) {
 	it := d.item(digest)
-	it.envelope, it.update, it.tickets, t.item = e, update, append(it.tickets, t), it
+	t.item, t.inItem = it, len(it.tickets)
+	it.envelope, it.update, it.tickets = e, update, append(it.tickets, t)
 	switch {
 	case it.settled:
 		d.await(t, it.slot)

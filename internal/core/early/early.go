@@ -42,9 +42,9 @@ type Names interface {
 // Marks holds what one operator has said of updates in one epoch.
 type Marks struct {
 	// Repairs gathers the updates that this operator must see into the log, because they may have been certified early.
-	// Certified gathers the names of which a record has been. The node takes both away.
+	// Certified gathers the slots whose records have been. The node takes both away.
 	Repairs   []Repair
-	Certified []record.NameHash
+	Certified []record.Slot
 
 	term   *world.Term
 	signer *signer.Signer
@@ -188,7 +188,7 @@ func (ms *Marks) Vote(v ballot.Vote) {
 		if newest := ms.certified[name]; newest == nil || newest.Record.Version < m.Record.Version {
 			ms.certified[name] = m
 		}
-		ms.Certified = append(ms.Certified, name)
+		ms.Certified = append(ms.Certified, m.Record.Slot())
 		ms.term.Counters.Early++
 	}
 }
@@ -275,9 +275,14 @@ func (ms *Marks) Check(updates []*record.Record, then func([]error)) {
 			}
 		}
 		for at, err := range record.VerifyAll(t.Verifier.ID(), records, prevs) {
-			if errs[unchecked[at]] = err; err == nil && prevs[at].Owner.IsNobody() {
-				errs[unchecked[at]] = wire.Unsealed.Err()
+			switch {
+			case err != nil:
+			case prevs[at].Owner.IsNobody():
+				err = wire.Unsealed.Err()
+			case records[at].Name == record.RosterName: // This takes a key exchange for each seat, so it comes after the signatures.
+				_, err = t.Roster.Successor(records[at])
 			}
+			errs[unchecked[at]] = err
 		}
 		return nil
 	}, func() { then(errs) })
@@ -296,8 +301,7 @@ func (ms *Marks) before(r *record.Record) (*record.Record, error) {
 		if r.Version > t.Roster.Version()+1 {
 			return nil, wire.FutureVersion.Err()
 		}
-		_, err := t.Roster.Successor(r)
-		return t.Roster.Record, err
+		return t.Roster.Record, nil
 	case newest.Digest == r.Prev:
 		return ms.names.Recent(name), nil
 	case newest.Slot.Version+1 == r.Version:

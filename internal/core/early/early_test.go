@@ -1,6 +1,7 @@
 package early
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // folded stands for a fold whose newest record of the one name in these tests is given.
@@ -130,4 +132,25 @@ func TestAGoodMarkLastsAsLongAsTheLogMayCountIt(t *testing.T) {
 	r.endorses(r.a, false)
 	r.Land(slices.Values([]record.Digest{}))
 	r.endorses(r.a, true)
+}
+
+// Reading a roster costs far more than its lane is charged, so nobody but its owners may have an operator do that.
+func TestAChangeOfRosterIsReadOnlyOnceItsSignaturesHavePassed(t *testing.T) {
+	r := newRig(t)
+	nonsense := r.Roster.Record.Next()
+	nonsense.Data = []byte("no roster")
+	var offline []record.PrivateKey
+	for seat := range byte(coretest.Seats) {
+		offline = append(offline, record.KeyFromSeed([32]byte{3, seat}))
+	}
+	unsigned, err := nonsense.With(nil)
+	signed, err2 := nonsense.Sign(r.Verifier.ID(), r.Roster.Record, offline...)
+	if err := errors.Join(err, err2); err != nil {
+		t.Fatal(err)
+	}
+	var errs []error
+	r.Check([]*record.Record{unsigned, signed}, func(found []error) { errs = found })
+	if r.Work(); !errors.Is(errs[0], record.ErrBadSignature) || !errors.Is(errs[1], roster.ErrBadRoster) {
+		t.Fatalf("the two were refused for %v", errs)
+	}
 }

@@ -201,7 +201,7 @@ func (f *Fold) countWinners(v ballot.Vote) {
 func (f *Fold) announce(l *list) {
 	if l.Quorum != nil {
 		for _, r := range l.records {
-			f.Certified = append(f.Certified, r.Slot().Name)
+			f.Certified = append(f.Certified, r.Slot())
 		}
 	}
 }

@@ -28,10 +28,10 @@ import (
 
 // A Fold is one operator's, for one term.
 type Fold struct {
-	// Verdicts gathers what has become of each due item, and Certified the names of which a record has got its certificate.
+	// Verdicts gathers what has become of each due item, and Certified the slots whose records have got their certificates.
 	// Landed gathers the checkpoints that are certified and in the ledger. The node takes all three away.
 	Verdicts  []Verdict
-	Certified []record.NameHash
+	Certified []record.Slot
 	Landed    []*Landing
 
 	term   *world.Term

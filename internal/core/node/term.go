@@ -142,8 +142,8 @@ func (n *Node) tellDesk(t *term) {
 	for _, v := range world.Take(&t.fold.Verdicts) {
 		n.desk.Verdict(v)
 	}
-	for _, name := range append(world.Take(&t.fold.Certified), world.Take(&t.marks.Certified)...) {
-		n.desk.Certified(name)
+	for _, slot := range append(world.Take(&t.fold.Certified), world.Take(&t.marks.Certified)...) {
+		n.desk.Certified(slot)
 	}
 }
 

@@ -48,7 +48,7 @@ var safety = []mutation{
 	{"marking a release first", earlyGo, theSeeds, []string{"!r.Owner.IsNobody() && r.Name", "r.Name"}},
 	{"marking a change of roster first", earlyGo, theSeeds, []string{" && r.Name != record.RosterName && ms", " && ms"}},
 	{"marking good what is not valid", earlyGo, theSeeds, []string{"errs[i] != nil || !ms.mayMarkGood(r)", "!ms.mayMarkGood(r)"}},
-	{"marking good a claim that is not sealed", earlyGo, theSeeds, []string{"err == nil && prevs[at].Owner.IsNobody()", "false"}},
+	{"marking good a claim that is not sealed", earlyGo, theSeeds, []string{"prevs[at].Owner.IsNobody()", "false"}},
 	{"forgetting good marks in a restart", earlyGo, theSeeds, []string{"if fresh {", "if fresh && m.First {"}},
 	{"forgetting early endorsements in a restart", earlyGo, theSeeds, []string{"\t\t\tms.rivals[m.Record.Prev].early = m\n", ""}},
 	{"forgetting a good mark that the log still counts", earlyGo, theSeeds, []string{" && !counted[r.Digest()]", ""}},
