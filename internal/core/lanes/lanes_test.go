@@ -109,3 +109,20 @@ func TestLatenessRepeatsNoRequestForACopy(t *testing.T) {
 		t.Fatalf("peers that never answer were sent %d requests", got)
 	}
 }
+
+func TestWhatAPeerCanDrawByAskingIsBounded(t *testing.T) {
+	r := newRig(t)
+	b := &wire.Bundle{Seat: 1, Envelopes: slices.Repeat([]seal.Envelope{r.envelope}, wire.MaxBundle)}
+	r.Receive(1, b)
+	drawn := func(peer, requests int) (copies int) {
+		for range requests {
+			r.WantBundle(peer, &wire.WantBundle{Key: b.Key()})
+			r.Tick(0)
+		}
+		return len(world.Take(&r.Sent))
+	}
+	allowed := 1 + world.AmountIn(r.FetchAfter, r.HelpBytes)/b.Cost()
+	if greedy, modest := drawn(9, 1000), drawn(2, 1); greedy > allowed || modest != 1 {
+		t.Fatalf("one peer drew %d copies where %d are allowed, and the next drew %d", greedy, allowed, modest)
+	}
+}

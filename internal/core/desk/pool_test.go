@@ -1,0 +1,24 @@
+package desk
+
+import "testing"
+
+func TestGreedySourcesLeaveRoomForAModestOne(t *testing.T) {
+	const size = 1 << 20
+	var p pool
+	var holdings []*holding
+	for greedy := range 9 {
+		for h := p.take(greedy, 100, size); h != nil; h = p.take(greedy, 100, size) {
+			holdings = append(holdings, h)
+		}
+	}
+	modest := p.take("owner", 100, size)
+	if modest == nil || p.used > size {
+		t.Errorf("nine sources hold %d of %d, and leave none", p.used, size)
+	}
+	for _, h := range append(holdings, modest, modest) {
+		h.release()
+	}
+	if p.used != 0 || len(p.held) != 0 {
+		t.Errorf("%d is still held, by %d sources", p.used, len(p.held))
+	}
+}
