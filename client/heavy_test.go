@@ -66,21 +66,26 @@ func TestAHeavyWritersLookupsDoNotWaitBehindItsWrites(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		stuck := make(chan struct{})
 		defer close(stuck)
-		var stuckSeats atomic.Int32
-		ctx, cluster, _ := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+		var stuckSeats atomic.Uint32 // a bit for each
+		ctx, cluster, _ := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
 			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
 				if _, ok := m.(*wire.Submit); ok {
-					stuckSeats.Add(1)
+					stuckSeats.Or(1 << s.Seat)
 					<-stuck // as when the operator's loop is busy
 				}
 				return m
 			}}
 		})})
 		c := cluster.Client()
+		// Save goes round the seats. All must be stuck, or the lookups could simply go to one that is not.
+		var saves sync.WaitGroup
+		defer saves.Wait()
+		saving, giveUp := context.WithCancel(ctx)
+		defer giveUp()
 		for i := range 40 {
-			c.SubmitAsync(claim(cluster, fmt.Sprintf("name-%d.ark", i), alice), time.Time{}, func(*client.Outcome, error) {})
+			saves.Go(func() { c.Save(saving, claim(cluster, fmt.Sprintf("name-%d.ark", i), alice)) })
 		}
-		for stuckSeats.Load() < 2 {
+		for stuckSeats.Load() != 0b1111 {
 			check(t, ctx.Err())
 			time.Sleep(time.Millisecond)
 		}

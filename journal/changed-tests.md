@@ -593,3 +593,40 @@ Four tests that cannot be simulated were changed after reading, and had not fail
 | The script `owner` | It demanded that a claim for `+3s` said that it would wait, which it does not if it takes that long to start. It now demands that the command does not end before its time. The claim for `+1h` still checks those words and that form |
 | The browser's tests | Chromium has three minutes to start, in place of 20 s |
 | `ExampleClient_LookupAsync` | It has 30 s, as the other examples do, in place of 5 |
+
+## The third core's tests, checked by a second reader
+
+The reader wrote none of them, and compared 5d46f13 with 41e095b, which includes the move to a simulated clock. "Fails" means that the code was broken on purpose and the test then
+failed. The other verdicts are by reading. The vectors in `cert` were not judged case by case.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `TestAHeavyWritersLookupsDoNotWaitBehindItsWrites` waited for two stuck seats in place of four | **It could not fail.** The lookups went to the other two, so it passed with no separate connection for them | All four are stuck again, and it fails |
+| The simulator excuses a shard whose newest checkpoint has too few seated signers | The limit is real, and it excused 1 seed of 3,000. But the excuse also **skipped the last checks of safety**, and nothing bounded how often it was used | Those checks run, and more than about one excuse in 1,000 seeds fails the test |
+| The simulator runs 2,000 seeds in place of 3,000, and replayed 20 in place of 100 | Fewer, but it hid nothing: seeds 1 to 3,000 passed at f66c1d2. The first 20 include no registry of 13 | 100 are replayed |
+| The scenarios of the deleted log files, the ousted liar and the lulled seat | As strict. Each fails without its rule | kept |
+| The lanes ask one holder at a time for a copy | As strict, under the new rule. It fails if a holder is asked twice, or while it owes too many | kept |
+| `TestSourcesBehindOneMirrorTakeTurnsAtTheDesk` | As strict: the same fifty claims a second and the same limit. It fails if the desk has one queue | kept |
+| `FuzzDecode` lets the filler of a Padding be any bytes | That is the format. Nothing else is excused, and it now also examines what decodes | kept |
+| `TestOwning`, and the Python tests against a cluster | Stricter. The thieves always steal, and the retries are gone | kept |
+| The ceremony, the import, `TestRescue`, and the tests of `httpapi`, `js` and the rest of `client` | As strict or stricter. What they lost was about notices. A write to a minority is now unknown and not refused, since a sealed claim may be sent to anyone | kept |
+| The rescue's plans and survivors | As strict. The cases of rounds and proofs gave way to cases of the two kinds of endorsement | kept |
+| `ark updates` | New. Its tests fail without the check of the MAC, and without either check of replays | kept |
+| `arkcheck` | Stricter, and no limit changed. Its tests fail if it overlooks a retired key or a stolen name | kept |
+| Five liars, in `arklab` and `arkcheck`, all equivocate, and in `arklab` they lead | A workload was changed to get a pass, but these runs must *break* the registry, to show that the checks can fail | kept |
+| The gang's and the liars' tests; the floods | As strict, with the same limits of memory. `TestFlippedBytes` lets a seat rejoin at once, so it says nothing of the new wait | kept |
+| The simulated clock, and the four longer waits | As strict. No demand was dropped but the one noted above, which `outage` still makes | kept |
+
+**These had no successor, though what they tested still exists.** They are back in the third core's terms, and each was seen to fail with the code broken.
+
+- In the simulator: a laggard that misses changes of roster, or is shown a checkpoint of retired keys; a rollback to before a change; two changes of key beside four silent liars; a handover of an old copy;
+  races while operators restart in turn; 300 claimants; a liar that fills the registry; and forgeries aimed at a change of roster. Each has one seed, where some had several.
+- `TestFloodsLeaveMemoryBounded`, with the same 4 MiB. It now weighs the heap after 50 s of flood and not 5, **and failed at 10 s**: while the log stands still, an operator goes on storing a liar's bundles at
+  its lane's rate, until 480 of its own reports are undecided. The heap of three operators, their disks included, then stayed at 139 MB. The reader chose that longer wait, and nobody else has judged it.
+- In the parts: the bounds on what a peer can draw by asking, on a batch's entries and on a source's places, and that evidence is passed on.
+
+**Two are still lost, because the third core does less.**
+
+- `TestCheckpointsKeepComingAmongStarvedOperators` **fails**, and is not in the suite. Four liars are silent, and every 0.6 s one honest operator hears nothing for 2 s. It demands two checkpoints in half a minute, and gets one. In 8 seeds of 8, no claim
+  was certified in the first 15 s, since T doubles only from the fifth leader. After about 25 s a checkpoint came every 5 s.
+- `TestOneTwoFacedBatchIsEnoughToConvict` tested that operators compare every batch. Pulses now carry only the newest headers, so one two-faced batch among many honest ones may go unnoticed.

@@ -339,6 +339,9 @@ func (r *referee) unsaved() string {
 // audit checks that every ledger has the very records that were certified, and that no honest operator stands accused.
 func (r *referee) audit() {
 	for _, m := range r.serving() {
+		if m.node == nil { // Only a run that is excused from progress ends with one down.
+			continue
+		}
 		for _, slot := range r.owed {
 			if slot.Name.Shard(r.shards) != m.shard || !m.holds(slot) {
 				continue

@@ -87,8 +87,11 @@ func (w *world) reseat() {
 	}
 }
 
+const stranded = "shards stranded by changes of roster"
+
 // excuseStranding ends a run in which changes of roster have come so fast that a shard's newest checkpoint has fewer than five
 // signers who are still seated. A retired key is one of the four until its epoch has ended, so nobody may believe that checkpoint.
+// Only progress is excused: the run is still judged for safety.
 func (w *world) excuseStranding() {
 	for shard := range w.shards {
 		var newest *machine
@@ -102,7 +105,10 @@ func (w *world) excuseStranding() {
 		}
 		q := newest.ledger.Checkpoint().Certificate
 		if (q.Signers() &^ w.referee.retiredSince(w.referee.rosters[q.Members[0].Header.Roster-1])).Len() < w.size.OneHonest() {
-			w.note("shards stranded by changes of roster", shard)
+			w.note(stranded, shard)
+			w.referee.audit()
+			w.referee.judgeEpochs()
+			w.referee.judgeReads()
 			panic(violation{})
 		}
 	}

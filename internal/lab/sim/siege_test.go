@@ -29,7 +29,7 @@ func (m *machine) snapshot() *wire.Snapshot {
 // The operators restart in turn, each soon after all are live again, so that none lives long enough to complain of a leader.
 func TestRacesAreSettledWhileOperatorsRestartInTurn(t *testing.T) {
 	for _, latency := range []time.Duration{ms, 5 * ms, 20 * ms} {
-		for _, pause := range []time.Duration{125 * ms, 150 * ms, 250 * ms} {
+		for _, pause := range []time.Duration{60 * ms, 125 * ms, 150 * ms, 250 * ms} {
 			t.Run(fmt.Sprint(latency, " and ", pause), func(t *testing.T) {
 				play(t, usual(4, 0), func(w *world) {
 					w.network.latency = latency

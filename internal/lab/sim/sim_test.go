@@ -83,10 +83,15 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("no run had %s", what)
 		}
 	}
+	// About one run in 3,000 is excused from progress. A fault that stalled shards would leave many more stranded.
+	if counts[stranded] > 2+len(calms)/1000 {
+		t.Errorf("%d runs were excused, since they had %s", counts[stranded], stranded)
+	}
 }
 
 func TestSeedsReplayExactly(t *testing.T) {
-	for seed := uint64(1); seed <= 20; seed++ {
+	t.Parallel()
+	for seed := uint64(1); seed <= 100; seed++ {
 		if first, again := Run(seed, nil), Run(seed, nil); first.Err == nil && !reflect.DeepEqual(first, again) {
 			t.Errorf("seed %d ran as %+v, and then as %+v", seed, first, again)
 		}
