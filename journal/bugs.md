@@ -5,7 +5,7 @@ certificates, a lost write or a stale read. They were stalls and ways to exhaust
 
 ## Found on paper, before the code
 
-The design was attacked before it was built. The first three are also mutations in `spec/`: see [model.md](model.md).
+The design was attacked before it was built. The first three were also mutations of the second core's model: see [model.md](model.md).
 
 | The attack | The code's answer |
 |---|---|

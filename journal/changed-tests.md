@@ -630,3 +630,16 @@ failed. The other verdicts are by reading. The vectors in `cert` were not judged
 - `TestCheckpointsKeepComingAmongStarvedOperators` **fails**, and is not in the suite. Four liars are silent, and every 0.6 s one honest operator hears nothing for 2 s. It demands two checkpoints in half a minute, and gets one. In 8 seeds of 8, no claim
   was certified in the first 15 s, since T doubles only from the fifth leader. After about 25 s a checkpoint came every 5 s.
 - `TestOneTwoFacedBatchIsEnoughToConvict` tested that operators compare every batch. Pulses now carry only the newest headers, so one two-faced batch among many honest ones may go unnoticed.
+
+## The models of the third core
+
+The 74 Spin cases checked rules of the second core, and went with it. [The new models](../spec/README.md) check the same promises of the new rules, and progress besides.
+
+| Was | Is now |
+|---|---|
+| `slot`, `runs`: one certificate for a slot, through rounds and restarts | `log`, `rivals`, `chain` and `restarts` |
+| `slot WIPE`, `slot ROSTER`, `closing` | `wipe`, `wipe beside a liar` and `oust and coerce`. A handover of one operator's memory to a new key is gone from the protocol |
+| `read`, alone and across a wipe or a change of roster | Freshness is judged in every world of a name, and each part of the reader's rule is removed in turn |
+| `wipes`: two overlapping wipes, at 7 operators with two liars | `two wipes beside a liar`, **at 4 operators only**. It needed 7 because two of the old recoveries could not overlap at 4 |
+| `HEAD_START` | Nothing. Sealing replaced the head start, and the model takes the cipher as perfect |
+| 15 states that a search had to reach | No such cases. A removed rule must break a promise, and progress must reach its goal from every state, so a model in which nothing happens fails both |

@@ -46,7 +46,7 @@ operators, take the one that has closed the most. All 9 say that its oldest open
 later one, so all accept it, and it holds every older slot.
 
 That last step is why an operator's own checkpoint counts as unsettled business. It matters only in a shard that does not decide the roster, where no write
-comes with a change. No seed found the lack of it, since the simulator has one shard, so that attack is scripted. [closing.pml](../spec/closing.pml) checks both
+comes with a change. No seed found the lack of it, since the simulator has one shard, so that attack is scripted. `closing.pml`, [since replaced](model.md), checked both
 rules; the old count is one of its mutations.
 
 **Other shards** used to learn of a change from the client that submitted it. Now each of their operators listens to the roster's shard, starting at its own

@@ -25,7 +25,7 @@ A seat's new holder is the same case, so a change of roster has no mechanism of 
 | Time | one round trip, and the catch-up | one or two checkpoints more |
 | With four liars that answer but never vote | goes on | waits: that is five faults |
 
-Both are in `spec/`, with their mutations. Only the barrier was written in Go.
+Both [were modelled](model.md#the-second-cores-models), with their mutations. Only the barrier was written in Go.
 
 Measured shortly before 78c005e, on a shared Xeon with `wan.json`, one run each: a wiped operator voted again after 6.4 s at 2
 million names (522 MB fetched for a state of 539) and after 3.9 s at 150,000. A rolled-back one took 7.2 s. After all 13 were killed,

@@ -15,7 +15,7 @@ The stall is cured in part: see [what falls short](#what-falls-short).
 | Eight had voted, and left the round just before the ninth could; and again in the next. | A *promising* round lingers for 30G. So that a lying coordinator cannot use that, everyone follows five votes. |
 | Checkpoints came again, and still nobody was cleared: 20,000 slots of one liar's lane were stuck, and were bundled again at 20 a second, since an operator with many overdue slots holds back. | That number doubles with each 5 s of a slot's age. |
 
-A pass is a proposal of nil, so no message changed. It is not a vote, and it has no part in a proof or a lock. [The model](../spec/README.md) already lets an operator leave a round at any time.
+A pass is a proposal of nil, so no message changed. It is not a vote, and it has no part in a proof or a lock. [The model](model.md#the-second-cores-models) already let an operator leave a round at any time.
 
 ## The numbers
 

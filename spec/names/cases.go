@@ -10,9 +10,9 @@ type world struct {
 	liar     bool // One operator lies from the start.
 	request  bool // The first epoch may be asked to end.
 	restarts bool
-	wipe     bool // One operator may lose its disk, and then asks to rejoin.
-	oust     bool // The second epoch gives the liar's seat to a successor, after which another operator may turn liar.
-	rollback bool // One operator may lose its memory without noticing, and in the second epoch another may turn liar.
+	wipes    uint8 // So many operators may lose their disks, and then ask to rejoin.
+	oust     bool  // The second epoch gives the liar's seat to a successor, after which another operator may turn liar.
+	rollback bool  // One operator may lose its memory without noticing, and in the second epoch another may turn liar.
 
 	safetyOnly bool // It has more faults than progress is promised for.
 }
@@ -26,8 +26,9 @@ var (
 	release       = world{name: "release", records: A | R | X | Y, liar: true}
 	restarts      = world{name: "restarts", records: A | B, liar: true, request: true, restarts: true}
 	restartsChain = world{name: "restarts in a chain", records: A | B | C, liar: true, restarts: true}
-	wipe          = world{name: "wipe", records: A | B, wipe: true}
-	wipeAndLiar   = world{name: "wipe beside a liar", records: A | B, liar: true, request: true, wipe: true, safetyOnly: true}
+	wipe          = world{name: "wipe", records: A | B, wipes: 1}
+	wipeAndLiar   = world{name: "wipe beside a liar", records: A | B, liar: true, request: true, wipes: 1, safetyOnly: true}
+	twoWipes      = world{name: "two wipes beside a liar", records: A | B, liar: true, request: true, wipes: 2, safetyOnly: true}
 	oust          = world{name: "oust and coerce", records: A | B, liar: true, request: true, oust: true}
 	oustChain     = world{name: "oust and coerce in a chain", records: A | C, liar: true, request: true, oust: true}
 	rollback      = world{name: "unnoticed rollback, and a liar later", records: A, request: true, rollback: true}
@@ -40,6 +41,7 @@ func Cases() []search.Case {
 		holds(chainAcross),
 		holds(restarts),
 		holds(oust),
+		holds(twoWipes),
 		holds(wipe),
 		holds(wipeAndLiar),
 		holds(chain),
@@ -79,6 +81,12 @@ func Cases() []search.Case {
 		without(rivals, "statement: it counts early endorsements", Stale),
 		without(rivals, "statement: it counts the fold's endorsements", Stale),
 		without(rivals, "statement: it names no checkpoint before the one resumed from", Stale),
+		without(rivals, "read: nine vouch", Stale),
+		without(rivals, "read: the statements have the reader's nonce", Stale),
+		without(rivals, "read: no statement names a checkpoint later than the answer's", Stale),
+		without(rivals, "read: no statement has an exception above the answer", Stale),
+		without(oust, "read: the statements are of the newest roster", Stale),
+		without(oust, "read: a certificate with a retired key is refused", Lost),
 
 		without(rivals, "epoch: it is done once its early endorsements are settled", Lost),
 		without(rivals, "epoch: it ends with the ninth done", Lost),

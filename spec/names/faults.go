@@ -28,14 +28,14 @@ func (m *model) restart(s *state, i int, to next) {
 	}
 }
 
-// fail has the faults that a world allows only once.
+// fail has the faults that a world allows only so often.
 func (m *model) fail(s *state, i int, to next) {
 	o, t := &s.operators[i], *s
 	n := &t.operators[i]
 	t.faults++
 	allEntered := s.nineHonest(func(p *operator) bool { return p.role == honest && p.epoch == 1 })
 	switch {
-	case m.wipe && s.faults == 0 && (s.epoch == 0 || m.safetyOnly):
+	case s.faults < m.wipes && o.role == honest && (s.epoch == 0 || m.safetyOnly):
 		if n.memory, n.role, t.requested = (memory{}), waiting, true; s.epoch == 1 {
 			n.role = stranded
 		}

@@ -18,7 +18,7 @@ func (m *model) Judge(s *state) search.Verdict {
 			continue
 		}
 		byFold := s.folded&r.id != 0 && s.nine(func(o *operator) bool { return o.endorsed >= r.version })
-		if byFold || m.certifiedEarly(s, r.id, 0, false) || m.certifiedEarly(s, r.id, 1, false) {
+		if byFold || m.certifiedEarly(s, r.id, 0, !m.keeps("read: a certificate with a retired key is refused")) || m.certifiedEarly(s, r.id, 1, false) {
 			s.certified |= r.id
 		}
 	}
@@ -38,7 +38,7 @@ func (m *model) Judge(s *state) search.Verdict {
 			return TwoOwners
 		case taken&r.prev != r.prev, s.epoch == 1 && s.folded&r.id == 0 && !m.certifiedEarly(s, r.id, 1, false):
 			return Lost
-		case s.nine(func(o *operator) bool { return o.stale>>r.version&1 == 1 }):
+		case m.readsBelow(s, r.version):
 			return Stale
 		}
 	}
@@ -53,7 +53,19 @@ func (m *model) Judge(s *state) search.Verdict {
 func (m *model) vouchesBelow(o *operator, version uint8) bool {
 	speaks := o.role == honest || o.role != liar && !m.keeps("rejoin: without its memory it signs no statement")
 	excepts := o.early&^upTo[version-1] != 0 && m.keeps("statement: it counts early endorsements")
-	return speaks && o.noted < version && !excepts
+	if o.filed >= version { // The statement may name a checkpoint that has the version, and then needs no exception.
+		return speaks && (o.noted < version || !m.keeps("read: no statement names a checkpoint later than the answer's"))
+	}
+	return speaks && (o.noted < version && !excepts || !m.keeps("read: no statement has an exception above the answer"))
+}
+
+// readsBelow reports whether a reader that began after a version was certified can be brought to accept an older one as fresh.
+func (m *model) readsBelow(s *state, version uint8) bool {
+	sincere, liars := s.count(func(o *operator) bool {
+		return o.stale>>version&1 == 1 || !m.keeps("read: the statements have the reader's nonce") ||
+			o.ousted && !m.keeps("read: the statements are of the newest roster")
+	})
+	return sincere+liars >= quorum || sincere+liars == quorum-1 && !m.keeps("read: nine vouch")
 }
 
 // Goal is that every mark has been settled or has lapsed, and that an epoch which was asked for has admitted everyone.
