@@ -25,7 +25,7 @@ var (
 	chainAcross   = world{name: "chain across epochs", records: A | C, liar: true, request: true}
 	release       = world{name: "release", records: A | R | X | Y, liar: true}
 	restarts      = world{name: "restarts", records: A | B, liar: true, request: true, restarts: true}
-	restartsChain = world{name: "restarts in a chain", records: A | B | C, liar: true, restarts: true}
+	restartsChain = world{name: "restarts in a chain", records: A | C, liar: true, restarts: true}
 	wipe          = world{name: "wipe", records: A | B, wipes: 1}
 	wipeAndLiar   = world{name: "wipe beside a liar", records: A | B, liar: true, request: true, wipes: 1, safetyOnly: true}
 	twoWipes      = world{name: "two wipes beside a liar", records: A | B, liar: true, request: true, wipes: 2, safetyOnly: true}

@@ -66,7 +66,7 @@ func Cases() []search.Case {
 		without(short, "restart: it remembers its view", Fork),
 
 		// README.md says why the code has this rule all the same.
-		without(short, "open: a lock is of an earlier view", search.Holds),
+		without(long, "open: a lock is of an earlier view", search.Holds),
 	}
 }
 
