@@ -602,7 +602,7 @@ failed. The other verdicts are by reading. The vectors in `cert` were not judged
 | Change | Verdict | Now |
 |---|---|---|
 | `TestAHeavyWritersLookupsDoNotWaitBehindItsWrites` waited for two stuck seats in place of four | **It could not fail.** The lookups went to the other two, so it passed with no separate connection for them | All four are stuck again, and it fails |
-| The simulator excuses a shard whose newest checkpoint has too few seated signers | The limit is real, and it excused 1 seed of 3,000. But the excuse also **skipped the last checks of safety**, and nothing bounded how often it was used | Those checks run, and more than about one excuse in 1,000 seeds fails the test |
+| The simulator excuses a shard whose newest checkpoint has too few seated signers | The limit is real, and it excuses 3 of seeds 1 to 4,500. But the excuse also **skipped the last checks of safety**, and nothing bounded how often it was used | Those checks run, and pass in those three. More than about one excuse in 1,000 seeds fails the test |
 | The simulator runs 2,000 seeds in place of 3,000, and replayed 20 in place of 100 | Fewer, but it hid nothing: seeds 1 to 3,000 passed at f66c1d2. The first 20 include no registry of 13 | 100 are replayed |
 | The scenarios of the deleted log files, the ousted liar and the lulled seat | As strict. Each fails without its rule | kept |
 | The lanes ask one holder at a time for a copy | As strict, under the new rule. It fails if a holder is asked twice, or while it owes too many | kept |

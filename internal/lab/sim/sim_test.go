@@ -83,7 +83,7 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("no run had %s", what)
 		}
 	}
-	// About one run in 3,000 is excused from progress. A fault that stalled shards would leave many more stranded.
+	// About one run in 1,500 is excused from progress. A fault that stalled shards would leave many more stranded.
 	if counts[stranded] > 2+len(calms)/1000 {
 		t.Errorf("%d runs were excused, since they had %s", counts[stranded], stranded)
 	}
