@@ -15,7 +15,8 @@ import (
 // many hold it that one is honest. A refusal brings in the next seat at once. A second refusal ends the try, and the next try
 // begins after a back-off with seats that have not been asked, or else two liars could refuse the write for ever.
 type delivery struct {
-	size roster.Size
+	size    roster.Size
+	isClaim bool
 
 	holders roster.Set // the seats that were sent it, have not refused it, and are still connected
 	asked   roster.Set // the seats that have had their turn
@@ -55,10 +56,13 @@ func (d *delivery) pause() time.Duration {
 	switch holders := d.holders.Len(); {
 	case holders == 0:
 		return 0
-	case holders < d.size.OneHonest():
+	case holders >= d.size.OneHonest():
+		return holdLimit
+	case holders > 1 && d.isClaim:
+		return claimHedgeAfter
+	default:
 		return hedgeAfter << (holders - 1)
 	}
-	return holdLimit
 }
 
 // distrust takes back the longer time that the only holder was given.

@@ -86,7 +86,7 @@ func (c *Client) deliverAsync(r *record.Record, isClaim bool, deadline time.Time
 			c.inBackground(deadline, done, closed, func(ctx context.Context) (*Outcome, error) { return c.judge(ctx, r, shown) })
 		}
 	}
-	c.shardOf(r.Slot().Name).writes.begin(&write{record: r, isClaim: isClaim, deadline: deadline, done: decided})
+	c.shardOf(r.Slot().Name).writes.begin(&write{record: r, delivery: delivery{isClaim: isClaim}, deadline: deadline, done: decided})
 }
 
 // inBackground hands done the result of a call that blocks, or else ifClosed.
@@ -166,7 +166,7 @@ func (c *Client) deliver(ctx context.Context, r *record.Record, isClaim, patient
 	ws := c.shardOf(r.Slot().Name).writes
 	for attempt := 0; ; attempt++ {
 		shown, err := wait(ctx, func(done func(*cert.Certified, error)) func(error) {
-			w := &write{record: r, isClaim: isClaim, patient: patient, done: done}
+			w := &write{record: r, delivery: delivery{isClaim: isClaim}, patient: patient, done: done}
 			ws.begin(w)
 			return func(cause error) { ws.locked(func(then *callbacks) { ws.giveUp(w, cause, then) }) }
 		})

@@ -10,8 +10,11 @@ import (
 // 1,300. None of these adapts to load. See journal/hedged-writes.md.
 const (
 	// hedgeAfter is how long a seat has a write to itself before a second is sent it too. By then an honest seat's bundle has
-	// reached the second, which therefore does not bundle the write again. The wait doubles with each seat that is added.
+	// reached the second, which therefore does not bundle the write again. For an update, the wait doubles with each seat that is added.
 	hedgeAfter = 250 * time.Millisecond
+	// claimHedgeAfter is how long a claim waits for each seat after the second. It is longer than a claim takes beside four liars.
+	// A third seat costs a new Client another race of connections, and a crowd that all ran it filled the operators' links.
+	claimHedgeAfter = 1250 * time.Millisecond
 	// provenHedgeAfter takes the place of hedgeAfter for a seat that has bundled for this Client. Nearly all writes are over by
 	// then, so a Client that stays sends each write once.
 	provenHedgeAfter = 2 * time.Second

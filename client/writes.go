@@ -17,7 +17,6 @@ import (
 // A write is one caller's wait for the outcome of a record.
 type write struct {
 	record   *record.Record
-	isClaim  bool
 	patient  bool      // it goes on trying while the seats are overloaded
 	deadline time.Time // zero for none
 	done     func(*cert.Certified, error)
