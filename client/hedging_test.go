@@ -31,7 +31,7 @@ func wantSeats(t *testing.T, offers []*offer, want ...int) {
 	}
 }
 
-func TestAClaimGoesToFiveSeatsAtPausesThatDoubleAndShowsNothing(t *testing.T) {
+func TestAClaimGoesToFiveSeatsInTurnAndShowsNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 600*ms)
 		d.direct(silent, everySeat...)
@@ -43,7 +43,7 @@ func TestAClaimGoesToFiveSeatsAtPausesThatDoubleAndShowsNothing(t *testing.T) {
 		}
 		offers := d.seen()
 		wantSeats(t, offers, 0, 1, 2, 3, 4)
-		for i, want := range []time.Duration{0, 250 * ms, 750 * ms, 1750 * ms, 3750 * ms} {
+		for i, want := range []time.Duration{0, 250 * ms, 1500 * ms, 2750 * ms, 4000 * ms} {
 			o := offers[i]
 			if got := o.at.Sub(offers[0].at); got != want {
 				t.Errorf("seat %d got it after %v, want %v", i, got, want)
@@ -54,6 +54,27 @@ func TestAClaimGoesToFiveSeatsAtPausesThatDoubleAndShowsNothing(t *testing.T) {
 		}
 		if len(d.others) > 0 {
 			t.Errorf("the client also sent %T", d.others[0])
+		}
+	})
+}
+
+func TestAnUpdateGoesToFiveSeatsAtPausesThatDouble(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 300*ms)
+		d.direct(silent, everySeat...)
+		first := d.claim("a.ark")
+		second := must(first.Next().Sign(d.genesis.ID(), first, alice))
+		ctx, cancel := context.WithTimeout(t.Context(), wire.WriteLife)
+		defer cancel()
+		if _, err := d.connected().Update(ctx, second); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatal(err)
+		}
+		offers := d.seen()
+		wantSeats(t, offers, 0, 1, 2, 3, 4)
+		for i, want := range []time.Duration{0, 250 * ms, 750 * ms, 1750 * ms, 3750 * ms} {
+			if got := offers[i].at.Sub(offers[0].at); got != want {
+				t.Errorf("seat %d got it after %v, want %v", i, got, want)
+			}
 		}
 	})
 }

@@ -643,3 +643,7 @@ The 74 Spin cases checked rules of the second core, and went with it. [The new m
 | `wipes`: two overlapping wipes, at 7 operators with two liars | `two wipes beside a liar`, **at 4 operators only**. It needed 7 because two of the old recoveries could not overlap at 4 |
 | `HEAD_START` | Nothing. Sealing replaced the head start, and the model takes the cipher as perfect |
 | 15 states that a search had to reach | No such cases. A removed rule must break a promise, and progress must reach its goal from every state, so a model in which nothing happens fails both |
+
+## A claim's third seat
+
+`TestAClaimGoesToFiveSeatsAtPausesThatDouble…` stated the client's pauses to the millisecond, and [those changed](third-core.md#on-real-machines). It now states the new ones as exactly, and a new test states the old ones for an update.

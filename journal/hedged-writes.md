@@ -31,6 +31,8 @@ We had not foreseen the second row. The four were pardoned together, and each th
 Some things remain. A liar that behaves until it is trusted delays the writes of about the next second, or the next 32, by up to 2 s. One that delays each write by less than 250 ms is never found out.
 And when writes take over 2 s, each is sent to more seats, which leave it to the first unless that one's lane is behind.
 
+A claim's third seat comes 1.25 s after its second. At first it came after 500 ms, as an update's does, and that [brought down a landrush](third-core.md#on-real-machines).
+
 ## Whether a record is a claim
 
 Version 1 is a claim, and so is whatever follows a release. Such a claim is signed by the owner that it names, exactly like an ordinary edit, so a record that was signed elsewhere does not show which it is.

@@ -71,13 +71,25 @@ With four liars every honest operator is in every quorum, so the registry is as 
 | A desk sends no claims behind a bundle that nine have not stored in 500 ms | Collapse |
 | Batches, reports and bundles half as often again | 6,390 ms |
 | Votes on one connection, and not two | **1,294 ms** in a shorter run, and 1,507 ms in full, with nothing refused and no change of view |
-MORE
+| The same, in three more runs, with the desk stepping in for updates | Collapse each time, 10 s into the landrush |
+| Fetch a missing bundle only once it is due | Collapse, and sooner. The later copy makes every claim later |
+| Reports and bundles half as often | The operators held, but 6,193 ms in the liars' four cities, whose load machines could not keep up. Without liars it cost 90 ms |
+| **A claim goes to a third seat after 1.5 s, and not after 750 ms** | **1,270, 1,352 and 1,311 ms**, with reports every 32, 24 and 16 ms. We kept 16 |
+
+**The cause was in the client.** Without liars a claim is over before 750 ms, and with them it is not. So just when the links were fullest, every new client raced eleven more TCP connections and made a third handshake.
+That was a fifth of an operator's packets: 60,000 a second came in before the change, and 48,000 after. The hint was that the four cities with the latest claims were also the only ones whose load machines fell behind.
+The price is paid by a new client whose two nearest seats both lie, which now takes 750 ms longer.
 
 The prototype had gained 200 ms by sending small messages twice, so that a lost packet held nothing up. In the product the second copy cost more packets than the links had to spare.
 
-**Wrong guesses.** We first blamed the clients' retries, and limited them further, which changed nothing and was taken back. We read the padding that warms a new link as load. And we tried hedging every update from the client,
+**Wrong guesses.** We spent five rounds on the links between operators, because that is where the bytes are, although the limit was in packets. We read the padding that warms a new link as load. And we tried hedging every update from the client,
 before we saw that the delay was the desk's: it waited 700 ms on a liar's bundle, which is twice what a whole update takes. It now bundles a client's update at once, unless nine have marked it good.
 
 ## What we would try next
 
-NEXT
+The margin is thin: an honest operator still sends 30 to 48 MB/s. In the order in which we would try them:
+
+1. **Send each peer only its own wrapped share.** The other twelve are a fifth of a bundle. An envelope's digest would have to stop covering them.
+2. **Propose reports by reference.** Every operator has heard them already, and they are about 8 MB/s of the leader's upload.
+3. **Remember the order of the first race**, so that a third seat costs a new client one dial and not eleven.
+4. **Keep overload from deposing leaders.** With four liars joining every complaint, five late operators are enough, and each change of view sends every undecided report again.
