@@ -20,11 +20,15 @@ type inbox struct {
 	relayed uint64 // the first that the leader is not known to have
 	reports map[uint64]*report
 	pace    world.Pace
+	// leaderPace is that of a leader which had heard none of the undecided reports when its view began. Liars can build up a long
+	// backlog at five operators while one of them leads, and the next leader cannot hear that any faster than the five did.
+	leaderPace world.Pace
 }
 
 type report struct {
 	*wire.Report
 	heard time.Duration // or 0
+	owed  time.Duration // since when this view's leader is answerable for it
 }
 
 // Report takes reports whose signatures have been verified, from their author or from anyone who passes them on.
@@ -67,8 +71,30 @@ func (l *Log) hearReports() {
 	for seat := range int(t.Size) {
 		in := &l.inboxes[seat]
 		for r := in.reports[in.next]; r != nil && t.Reached(in.pace.Next(t.FetchAfter)); r = in.reports[in.next] {
-			in.pace.Spend(t.Now, max(world.TimeFor(r.Size(), t.ReportBytes), t.ReportEvery/2))
+			in.pace.Spend(t.Now, l.timeToHear(r))
+			l.expect(in, r)
 			in.next, r.heard, l.Heard = in.next+1, t.Now, append(l.Heard, r.Report)
+		}
+	}
+}
+
+func (l *Log) timeToHear(r *report) time.Duration {
+	return max(world.TimeFor(r.Size(), l.term.ReportBytes), l.term.ReportEvery/2)
+}
+
+// expect notes when the leader can have heard a seat's next report.
+func (l *Log) expect(in *inbox, r *report) {
+	r.owed = max(l.term.Now, in.leaderPace.Next(l.term.FetchAfter))
+	in.leaderPace.Spend(l.term.Now, l.timeToHear(r))
+}
+
+// handOver notes that a new leader has been given all the reports that are heard and not decided.
+func (l *Log) handOver() {
+	for seat := range l.inboxes {
+		in := &l.inboxes[seat]
+		in.relayed, in.leaderPace = in.next, world.Pace{}
+		for number := l.decided.Next[seat]; number < in.next; number++ {
+			l.expect(in, in.reports[number])
 		}
 	}
 }
@@ -120,12 +146,12 @@ func (l *Log) undecided(seats roster.Set) (messages []*wire.Reports) {
 	return messages
 }
 
-// oldestHeard returns when the operator heard the report that has waited longest, or world.Never if none is waiting.
-func (l *Log) oldestHeard() time.Duration {
+// oldestOwed returns since when the leader is answerable for the report that has waited longest, or world.Never if none is waiting.
+func (l *Log) oldestOwed() time.Duration {
 	oldest := world.Never
 	for seat := range int(l.term.Size) {
 		if r := l.inboxes[seat].reports[l.decided.Next[seat]]; r != nil && r.heard != 0 {
-			oldest = min(oldest, r.heard)
+			oldest = min(oldest, r.owed)
 		}
 	}
 	return oldest

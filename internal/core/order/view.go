@@ -44,7 +44,7 @@ func (l *Log) Pulse(peer int, decided uint64) {
 // counts only in its era. Otherwise any nine hiccups, however far apart, would add up.
 func (l *Log) watchLeader(era uint64) {
 	t, complaint := l.term, cert.Entry{Kind: cert.KindComplaint, Number: era, Round: l.number}
-	since := max(l.oldestHeard(), l.entered)
+	since := l.oldestOwed()
 	if t.Self != l.Leader() {
 		since = min(since, l.heardFrom[l.Leader()])
 	}
@@ -83,9 +83,7 @@ func (l *Log) NewView(complaints *cert.Quorum) {
 	for _, m := range l.undecided(t.Size.All()) {
 		t.Send(world.One(l.Leader())&t.Live, m)
 	}
-	for seat := range l.inboxes {
-		l.inboxes[seat].relayed = l.inboxes[seat].next
-	}
+	l.handOver()
 	l.sayLeave()
 	l.adoptDecided()
 }
