@@ -136,3 +136,23 @@ func TestTicketsOfOneNameAndOneItemCloseInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+// Whoever has seen a write can hand it to a desk before its owner does, from a source that has used up its room.
+func TestAWriteIsNotRefusedBecauseAGreedySourceBroughtItFirst(t *testing.T) {
+	r, greedy, owner := newRig(t), new(client), new(client)
+	e := r.sealer.Seal(r.Claim("example"))
+	r.lanes.Receive(5, &wire.Bundle{Seat: 5, Envelopes: []seal.Envelope{e}})
+	r.bundled()
+	for filler := r.Claim("filler"); len(greedy.refusals) == 0; {
+		r.submit(greedy, r.sealer.Seal(filler))
+	}
+	r.submit(greedy, e)
+	r.submit(owner, e)
+	var report wire.Report
+	r.lanes.Complete(&report)
+	r.lanes.Decide(&wire.Block{Height: 1, Reports: []*wire.Report{r.Report(0, report)}})
+	r.Pass(r.BackupAfter)
+	if r.bundled(); len(owner.refusals) > 0 || len(greedy.refusals) != 2 {
+		t.Fatalf("the owner was refused for %v, and the greedy source for %v", owner.refusals, greedy.refusals)
+	}
+}

@@ -163,15 +163,22 @@ func (d *Desk) pursue(it *item) {
 		d.watched = append(d.watched, it)
 	case it.repair || it.update != nil && it.update.Name == record.RosterName:
 		d.repairs = append(d.repairs, it)
-	default:
-		it.room = d.room[class].take(it.tickets[0].client.Source(), it.cost(), d.capacity(class, d.world.Room))
-		if it.room == nil {
-			d.turnAwayAll(it, wire.Overloaded)
-			d.unlist(it)
-			return
-		}
+	case d.findRoom(it):
 		d.queues[class] = append(d.queues[class], it)
+	default:
+		d.unlist(it)
 	}
+}
+
+// findRoom charges an item to one of the clients that have brought it, and refuses those before that one. If all were refused for
+// the first, a source with no room left could keep any write that it has seen from ever being bundled.
+func (d *Desk) findRoom(it *item) bool {
+	for class := it.class(); len(it.tickets) > 0; d.turnAway(it.tickets[0], wire.Overloaded) {
+		if it.room = d.room[class].take(it.tickets[0].client.Source(), it.cost(), d.capacity(class, d.world.Room)); it.room != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // Repair has the desk see an update into the log, for as long as that takes.
