@@ -647,3 +647,9 @@ The 74 Spin cases checked rules of the second core, and went with it. [The new m
 ## A claim's third seat
 
 `TestAClaimGoesToFiveSeatsAtPausesThatDouble…` stated the client's pauses to the millisecond, and [those changed](third-core.md#on-real-machines). It now states the new ones as exactly, and a new test states the old ones for an update.
+
+## Hearing reports at any rate
+
+This mutation stopped being caught when [a review](review-of-the-third-core.md) gave each inbox a second pace, which times the leader: that one alone now keeps a burst of reports from deposing it.
+The mutation now takes out both, and the same attack catches it as before. A new mutation takes out the second alone. No mutation shows the need for the first alone, which bounds what a liar's reports cost.
+The change has yet to have a second opinion.
