@@ -27,6 +27,7 @@ import (
 const usage = `Check the promises of a .ark registry, and exit with 1 if any is broken.
 
   arkcheck [--seed N] [--rounds N]                     start 13 operators with liars, and harm them under load
+  arkcheck --aimed [--seed N] [--rounds N]             the same, but aim at the leader, at disks and at changes of roster
   arkcheck --arklab OLD --upgrade-to NEW               the same, but upgrade them in turn, and take some back
   arkcheck --genesis FILE --duration D --record FILE   load a running cluster, while someone else harms it
   arkcheck RECORD...                                   check recordings again, or those of arklab bench --history-proofs
@@ -41,6 +42,7 @@ type options struct {
 	liars                        []int // nil: none, or drawn from the seed if the cluster is ours
 	genesis, record, dir, arklab string
 	upgradeTo                    string
+	aimed                        bool
 	out                          io.Writer
 }
 
@@ -56,6 +58,7 @@ func main() {
 	flag.StringVar(&o.dir, "dir", "", "keep data and logs in this new `directory` (default: a temporary one, kept on failure)")
 	flag.StringVar(&o.arklab, "arklab", "", "the arklab `program` (default: build it)")
 	flag.StringVar(&o.upgradeTo, "upgrade-to", "", "in place of the faults, upgrade each operator to this arklab `program`")
+	flag.BoolVar(&o.aimed, "aimed", false, "in place of the random faults, aim at the leader, at disks and at changes of roster")
 	flag.Usage = func() { fmt.Fprint(os.Stderr, usage); flag.PrintDefaults() }
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -134,7 +137,10 @@ func (o options) ownCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	script := func(s *schedule) { s.run(o.rounds) }
+	script := func(s *schedule) { s.play(s.random(), o.rounds) }
+	if o.aimed {
+		script = func(s *schedule) { s.play(s.aimed(), o.rounds) }
+	}
 	if o.upgradeTo != "" {
 		newer, err := filepath.Abs(o.upgradeTo)
 		if err != nil {

@@ -37,7 +37,7 @@ func drawLies(rng *rand.Rand, liars []int) map[int][]string {
 	return lies
 }
 
-// A schedule draws every fault from the seed alone, whatever the cluster does in between.
+// A schedule draws every fault from the seed alone, whatever the cluster does in between, except that some aim at the leader.
 type schedule struct {
 	ctx    context.Context
 	rng    *rand.Rand
@@ -49,13 +49,18 @@ type schedule struct {
 	latest string // fault
 }
 
-// run goes through every episode in a random order, rounds times. After each it repairs all that it broke, and demands
-// that everyone recovers: so those that lost their memory never add up. It stops at a stall.
-func (s *schedule) run(rounds int) {
+// random returns the episodes whose victims are drawn by chance.
+func (s *schedule) random() []func() {
 	episodes := []func(){s.tolerable, s.killFive, s.pauseFive, s.split, s.splitBrain, s.oneWay, s.flap, s.killAll, s.churn}
 	if s.spare() > 0 {
 		episodes = append(episodes, s.wipe, s.rollBack, s.wipeInTrouble)
 	}
+	return episodes
+}
+
+// play goes through the episodes in a random order, rounds times. After each it repairs all that it broke, and demands
+// that everyone recovers: so those that lost their memory never add up. It stops at a stall.
+func (s *schedule) play(episodes []func(), rounds int) {
 	for range rounds {
 		for _, i := range s.rng.Perm(len(episodes)) {
 			episodes[i]()

@@ -37,6 +37,9 @@ func (j *judge) cluster() {
 			closed = closed || e.Kind == history.Converged
 		}
 	}
+	for seat, what := range j.registry.Contradictions() {
+		j.require(Innocent, slices.Contains(j.Liars, seat), "the certificates show that honest seat %d signed %s", seat, what)
+	}
 	j.require(EqualRoots, closed, "the recording stops before the operators' roots were compared")
 }
 

@@ -36,6 +36,7 @@ type story struct {
 	genesis                *roster.Genesis
 	v1, v2, rival, refused *record.Record
 	events                 map[string]*history.Event
+	batches                uint64 // that each operator has signed
 }
 
 func newStory() *story {
@@ -77,10 +78,11 @@ func (s *story) certify(r *record.Record, kind cert.Kind, seats ...int) []byte {
 	q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
 	if kind != cert.KindEarly {
 		winners := cert.NewWinners([]*record.Record{s.refused, r})
-		q.Entry, q.Place = cert.Entry{Kind: kind, Number: 1, Digest: winners.Digest()}, winners.Place(1)
+		q.Entry, q.Place = cert.Entry{Kind: kind, Number: s.batches, Digest: winners.Digest()}, winners.Place(1)
 	}
+	s.batches++
 	for _, seat := range seats {
-		header := cert.Header{Roster: 1, Seat: seat, Number: 1}
+		header := cert.Header{Roster: 1, Seat: seat, Number: s.batches}
 		q.Members = append(q.Members, cert.NewBatch(s.genesis.ID(), key(seat), header, []cert.Entry{{}, q.Entry, {}}).Signed(1).Member)
 	}
 	return must((&cert.Certified{Record: r, Certificate: q}).MarshalBinary())
@@ -184,6 +186,11 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{Progress, "no recovery", func(s *story) { s.events["end"].Operators[1].State = "recovering" }},
 		{Innocent, "evidence", func(s *story) { s.events["evidence"].Accused = []int{liar, 4} }},
 		{Innocent, "a conviction", func(s *story) { s.events["end"].Operators[0].Convicted = []int{1} }},
+		{Innocent, "a batch's number used again", func(s *story) {
+			s.batches = 0
+			s.events["replay"].Proof = s.certify(s.v2, cert.KindEarly, nine...)
+		}},
+		{Innocent, "two early endorsements", func(s *story) { s.events["rival"] = s.write(31, s.rival, s.rival) }},
 		{EqualRoots, "a fork", func(s *story) { s.events["end"].Operators[1].Digest = "b" }},
 		{EqualRoots, "a laggard", func(s *story) { s.events["end"].Operators[1].Checkpoint = 6 }},
 		{EqualRoots, "cut short", func(s *story) { delete(s.events, "end") }},

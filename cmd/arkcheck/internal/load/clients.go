@@ -39,6 +39,7 @@ type Load struct {
 	id      record.Digest
 	clients []*client.Client
 	keys    []record.PrivateKey
+	rosters uint64 // how many changes of roster the recording had at the start
 	prefix  string // keeps this recording's names apart from any other's
 
 	mu      sync.Mutex
@@ -61,6 +62,9 @@ func New(ctx context.Context, h *history.History, rec *history.Recorder, dial Di
 		l.keys = append(l.keys, record.GenerateKey())
 	}
 	for _, e := range h.Events {
+		if e.Kind == history.Roster {
+			l.rosters++
+		}
 		if e.Name != "" {
 			l.newest[e.Name] = nil
 		}

@@ -81,7 +81,7 @@ func (l *Load) Await(ctx context.Context, kind history.Kind, when string) bool {
 	})
 }
 
-// Audit ends a recording: it reads every version of every name, gathers the evidence, and compares the operators' roots.
+// Audit ends a recording: it reads every version of every name and of the roster, gathers the evidence, and compares the operators' roots.
 func (l *Load) Audit(ctx context.Context) {
 	l.mu.Lock()
 	names := slices.Sorted(maps.Keys(l.newest))
@@ -99,6 +99,7 @@ func (l *Load) Audit(ctx context.Context) {
 		})
 	}
 	readers.Wait()
+	l.recordRosters()
 	insist(ctx, l.evidence)
 	l.Await(ctx, history.Converged, "the end")
 }

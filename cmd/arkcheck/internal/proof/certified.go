@@ -116,14 +116,15 @@ func (g *Registry) members(r *reader, shard, known uint64, entry []byte) error {
 		case i > 0 && (before.roster != h.roster || before.epoch != h.epoch):
 			return errors.New("the members sign under different rosters, or in different epochs")
 		}
+		g.remember(h, shard, entry)
 		before = h
 	}
 	return nil
 }
 
 type header struct {
-	roster, epoch, seat, count uint64
-	root                       Digest
+	roster, epoch, seat, number, count uint64
+	root                               Digest
 }
 
 func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
@@ -137,7 +138,7 @@ func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 		return h, errors.New("a header is from before a rescue")
 	}
 	keys := g.rosters[h.roster-1].signers
-	h.epoch, h.seat, _ = r.number(), r.int(uint64(len(keys)-1)), r.number()
+	h.epoch, h.seat, h.number = r.number(), r.int(uint64(len(keys)-1)), r.number()
 	h.count, h.root = r.int(4096), r.digest()
 	fields := r.since(mark)
 	signed := g.verify(g.id, keys[h.seat], "ark/batch", fields, r.take(64))

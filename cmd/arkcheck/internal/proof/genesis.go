@@ -11,6 +11,7 @@ import (
 
 // A Registry is what a genesis file says, and the changes of roster since.
 type Registry struct {
+	said
 	id        Digest
 	enrolment Digest    // the id that imported claims are signed for
 	rosters   []*roster // by version, from 1
@@ -69,7 +70,7 @@ func NewRegistry(genesis []byte) (*Registry, error) {
 	if err != nil || file.Format != "ark/genesis/2" || !bytes.Equal(id[:], file.ID) {
 		return nil, errGenesis
 	}
-	return &Registry{id, file.id(rec.Digest, nil), []*roster{first}, rescue{}, file.Imported, map[Digest]bool{}}, nil
+	return &Registry{said{}, id, file.id(rec.Digest, nil), []*roster{first}, rescue{}, file.Imported, map[Digest]bool{}}, nil
 }
 
 // firstRoster encodes version 1 of @roster.

@@ -30,6 +30,7 @@ type Rig struct {
 	OnCrash func(seat int, err error)
 
 	arklab, dir, host string
+	seed              uint64
 	listeners         []net.Listener
 	operators         [Seats]operator
 	err               error
@@ -40,13 +41,14 @@ type operator struct {
 	watched chan struct{}                 // closed once any crash of that process has been told
 	starts  int
 	program string // the arklab that it runs, if not the rig's
+	key     string // the file of its key, if that is not the seat's first
 }
 
 // New prepares a cluster in dir, in which the given seats tell the given lies. No operator runs yet.
 func New(arklab, dir string, seed uint64, lies map[int][]string) (*Rig, error) {
 	// An address of its own lets several rigs use the same ports.
 	pid := os.Getpid()
-	r := &Rig{arklab: arklab, dir: dir, host: net.IPv4(127, byte(128+pid>>16), byte(pid>>8), byte(pid)).String()}
+	r := &Rig{arklab: arklab, dir: dir, seed: seed, host: net.IPv4(127, byte(128+pid>>16), byte(pid>>8), byte(pid)).String()}
 	r.changed, r.conns = sync.NewCond(&r.mu), map[net.Conn]bool{}
 	var liars []any
 	for seat := range Seats {
@@ -129,7 +131,7 @@ func (r *Rig) Start(seats ...int) {
 func (r *Rig) spawn(seat int, o *operator) error {
 	cmd := r.command(cmp.Or(o.program, r.arklab), "node", "--seat", fmt.Sprint(seat), "--dir", fmt.Sprintf("data-%d", seat), "--listen", r.backDoor(seat),
 		"--trusted", "127.0.0.0/8", // because everyone calls from the relay's address
-		fmt.Sprintf("--init=%t", o.starts == 0))
+		fmt.Sprintf("--init=%t", o.starts == 0), "--key="+o.key)
 	p, err := child.Start(cmd, r.path("operator-%d.%d.log", seat, o.starts))
 	if err != nil {
 		return err
@@ -163,6 +165,25 @@ func (r *Rig) Install(seat int, arklab string) {
 	child.Stop(30*time.Second, r.running(seat)...)
 	r.Kill(seat)
 	r.operators[seat].program = arklab
+}
+
+// Rekey stops a seat as systemd would, and has it sign with the key in a file from its next start, on the same directory.
+func (r *Rig) Rekey(seat int, keyFile string) {
+	r.Install(seat, r.operators[seat].program)
+	r.operators[seat].key = filepath.Base(keyFile) // It runs in the directory where DraftNewKey put that.
+}
+
+// Damage kills a seat, and inverts one byte in the middle of each of its files whose name matches a pattern.
+func (r *Rig) Damage(seat int, pattern string) {
+	r.Kill(seat)
+	files, err := filepath.Glob(r.path("data-%d/%s", seat, pattern))
+	r.try(err)
+	for _, file := range files {
+		if data, err := os.ReadFile(file); r.try(err) && len(data) > 0 {
+			data[len(data)/2] ^= 0xff
+			r.try(os.WriteFile(file, data, 0o600))
+		}
+	}
 }
 
 // Pause stops the seats, and waits until every thread has stopped.

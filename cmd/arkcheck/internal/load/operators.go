@@ -1,0 +1,61 @@
+package load
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/history"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Foremost returns the status of the honest operator that is in the latest epoch and view.
+func (l *Load) Foremost(ctx context.Context) (foremost client.Status) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for _, s := range l.clients[Observer].Status(ctx) {
+		later := slices.Compare([]uint64{s.Epoch, s.View}, []uint64{foremost.Epoch, foremost.View}) >= 0
+		if later && s.State == "live" && !slices.Contains(l.liars, s.Seat) {
+			foremost = s
+		}
+	}
+	return foremost
+}
+
+// Roster returns the newest roster that the observer knows.
+func (l *Load) Roster() *roster.Roster { return l.clients[Observer].Verifier().Roster() }
+
+// ChangeRoster submits a change until it is certified, calls meanwhile, and waits for a new epoch, as docs/operating.md says to.
+// Failing at either is recorded as a lack of progress.
+func (l *Load) ChangeRoster(ctx context.Context, change *record.Record, meanwhile func()) bool {
+	window := history.Event{Kind: history.Calm, Start: l.rec.Now(), Name: change.Name, Note: "a change of roster"}
+	epoch := l.Foremost(ctx).Epoch
+	changed := insist(ctx, func(ctx context.Context) bool {
+		ctx, cancel := context.WithTimeout(ctx, attempt)
+		defer cancel()
+		_, err := l.clients[Observer].HandOverSeat(ctx, change)
+		if err != nil {
+			window.Error = err.Error()
+		}
+		return err == nil
+	})
+	if changed {
+		meanwhile()
+		window.Error = "the epoch did not end"
+		changed = insist(ctx, func(ctx context.Context) bool { return l.Foremost(ctx).Epoch > epoch })
+	}
+	if !changed {
+		l.rec.Add(window)
+	}
+	return changed
+}
+
+// recordRosters adds the changes of roster that the observer has had to learn in order to get fresh answers.
+func (l *Load) recordRosters() {
+	for _, change := range l.clients[Observer].Verifier().Changes(1 + l.rosters) {
+		proof, _ := change.MarshalBinary() // The judge refuses a change that has no proof.
+		l.rec.Add(history.Event{Kind: history.Roster, Start: l.rec.Now(), Proof: proof})
+	}
+}
