@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 // One operator is shown the decision that begins an era, complains in that era, and restarts before anyone has learned of the
@@ -67,7 +68,6 @@ func TestAttackByRestartingWithManyReports(t *testing.T) {
 	s := usual(4, setOf(3))
 	s.limits.UndecidedReports = 12
 	play(t, s, func(w *world) {
-		w.adversary.silence()
 		w.await(w.absent)
 		victim := w.at(1)
 		mend := w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Shares](m) })
@@ -83,7 +83,9 @@ func TestAttackByRestartingWithManyReports(t *testing.T) {
 		w.assume(victim.wordIn(0).reports > 80)
 		victim.crash(0)
 		mend()
-		w.settle()
+		w.pass(time.Second)
+		w.adversary.silence()
+		w.inTime(10*time.Second, "the calm", w.settle)
 	})
 }
 
@@ -160,7 +162,7 @@ func strand(w *world, five roster.Set) (claim *record.Record, mend func()) {
 func TestAttackOnAnOldEarlyEndorsement(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		claim, mend := strand(w, setOf(1, 2, 4, 5, 7))
-		lapsed := w.at(1).checkpoint + w.limits.TallyLife + 2
+		lapsed := w.at(1).checkpoint + w.limits.TallyLife + 3
 		w.until(func() bool { return w.at(1).checkpoint > lapsed })
 		w.at(1).crash(0)
 		w.until(func() bool { return w.at(1).status().State == wire.Live })
@@ -270,21 +272,35 @@ func TestAttackByWipingWhatOnlyLiarsHaveHeard(t *testing.T) {
 	})
 }
 
-// A seat relies on a peer's bundle only if its receipt for that will come soon. A liar spends many seconds of its lane on one
-// bundle, which leaves the queue at once, and sends an owner's update in the next.
+// A seat relies on a peer's bundle only if its receipt for that will come soon. Where lanes are narrow, a liar spends many seconds
+// of its own on one bundle, which leaves the queue at once, and sends a client's envelope in the next.
 func TestAttackByPuttingALaneInDebt(t *testing.T) {
-	attack(t, followers, func(w *world) {
-		claim := w.claimed("victim.ark")
-		shares := make([]record.Share, record.MaxKeys)
-		for i := range shares {
-			shares[i].Key = i
-		}
-		costly := w.referee.meet(must(w.content(claim.Name, claim).With(shares)), false)
-		w.bundle(w.honest(), 3, slices.Repeat([]*record.Record{costly}, wire.MaxBundle)...)
+	s := usual(13, followers)
+	s.rules.ClaimBytes = 200_000
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		costly := w.seal(w.forge("junk.ark", nil))
+		costly = append(costly, make([]byte, seal.MaxEnvelope-len(costly))...)
+		w.tell(w.honest(), 3, &wire.Bundle{Seat: 3, Envelopes: slices.Repeat([]seal.Envelope{costly}, wire.MaxBundle)})
 		w.pass(20 * ms)
-		update := w.sign(claim.Name, claim)
-		w.bundle(w.honest(), 3, update)
+		c := w.newClient(w.sign("victim.ark", nil))
+		w.tell(w.honest(), 3, &wire.Bundle{Seat: 3, Envelopes: []seal.Envelope{c.envelope}})
 		w.pass(20 * ms)
-		w.inTime(2*time.Second, "the update", func() { w.mustWin(w.insist(update)) })
+		c.send(w.honest())
+		w.inTime(2*time.Second, "the claim", func() { w.mustWin(c) })
+	})
+}
+
+// A seat's bundles reach nobody for so long that the log gives one up. The seat must not go on waiting for nine to store that one.
+func TestAttackByLosingASeatsBundleForGood(t *testing.T) {
+	play(t, usual(4, 0), func(w *world) {
+		w.await(w.absent)
+		mend := w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Bundle](m) })
+		w.submit(w.sign("a.ark", nil), setOf(1))
+		w.pass(time.Second)
+		w.demandTidiness()
+		mend()
+		w.settle()
 	})
 }

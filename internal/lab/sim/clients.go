@@ -132,8 +132,11 @@ func (w *world) submit(r *record.Record, to roster.Set) *client {
 }
 
 // insist sends a record to one seat after another, until it has an outcome.
-func (w *world) insist(r *record.Record) *client {
-	c, seat := w.newClient(r), w.IntN(int(w.size))
+func (w *world) insist(r *record.Record) *client { return w.insistAt(r, w.size.All()) }
+
+func (w *world) insistAt(r *record.Record, among roster.Set) *client {
+	c, seats := w.newClient(r), slices.Collect(among.Seats())
+	next := w.IntN(len(seats))
 	w.patient = append(w.patient, c)
 	var try func()
 	try = func() {
@@ -143,8 +146,8 @@ func (w *world) insist(r *record.Record) *client {
 		if c.envelope != nil && c.envelope.Roster() < w.referee.roster().Version() {
 			c.envelope = w.seal(r)
 		}
-		seat = (seat + 1) % int(w.size)
-		c.send(setOf(seat))
+		next = (next + 1) % len(seats)
+		c.send(setOf(seats[next]))
 		w.after(250*ms+w.upTo(500*ms), try)
 	}
 	try()

@@ -71,6 +71,7 @@ var safety = []mutation{
 	{"speaking before it is durable", walGo, theSeeds, []string{"if err := l.file.Sync(); err != nil {", "if err := error(nil); err != nil {"}},
 	{"taking an empty disk for a new one", signerGo, theAttack("ByWipingWhatOnlyLiarsHaveHeard"), []string{"Standing: Standing{Lost: true}, next", "next"}},
 	{"overlooking that the oldest files are gone", walGo, theAttack("ByDeletingTheOldestFilesOfALog"), []string{"i == 0 && first > uint64(from)", "false"}},
+	{"trimming before a batch has followed the note", signerGo, theAttack("ByDeletingTheNewestFilesOfALog"), []string{"\tfloor, s.givenUp = s.givenUp, floor\n", ""}},
 	{"overlooking a rollback", resumeGo, theSeeds, []string{"if forgotten {", "if forgotten && false {"}},
 	{"overlooking a second rollback", resumeGo, theAttack("ByRollingADiskBackTwice"), []string{"f.Batch != nil && f.Batch.Header.Contradicts(h)", "f == nil"}},
 	{"starting once eight peers have answered", resumeGo, theAttack("ByRollingBackWhatOnePeerHasHeard"), []string{"return answered == int(w.Size)-1 ||", "return true ||"}},
@@ -99,6 +100,7 @@ var progress = []mutation{
 	{"blaming a new leader for a backlog", inboxGo, theAttack("ByABacklogOfReports"), []string{"min(oldest, r.owed)", "min(oldest, max(r.heard, l.entered))"}},
 	{"telling reports apart by their batch alone", inboxGo, theAttack("ByTwoReportsInOneBatch"), []string{" && a.Index == b.Index", ""}},
 	{"taking a bundle of any cost", lanesGo, theAttack("ByAHugeBundle"), []string{" || m.Cost() > maxCost", ""}},
+	{"waiting for a bundle that the log has given up", lanesGo, theAttack("ByLosingASeatsBundleForGood"), []string{" || b.dropped", ""}},
 	{"not showing why a view has begun", orderGo, theSeeds, []string{"if l.enteredBy != nil {", "if false {"}},
 	{"keeping the complaint of the later era", viewGo, theAttack("ByRestartingIntoAnEarlierEra"), []string{
 		"l.complaints[at].Header.Number < v.Batch.Header.Number", "l.complaints[at].Number < v.Entry().Number"}},

@@ -276,6 +276,9 @@ func (w *world) settle() {
 		w.save(w.sign(name, w.save(w.sign(name, nil))))
 		w.await(func() string { return w.unreadable(name) })
 	}
+	for _, m := range w.serving() { // Clients who move on would hide a seat that no longer serves.
+		w.insistAt(w.sign(w.coin(m.shard), nil), setOf(m.seat))
+	}
 	for _, name := range names { // Whatever the storm has left of its rivals, no name is frozen.
 		w.insist(w.sign(name, w.referee.newest[record.HashName(name)]))
 	}
