@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -302,5 +303,23 @@ func TestAttackByLosingASeatsBundleForGood(t *testing.T) {
 		w.demandTidiness()
 		mend()
 		w.settle()
+	})
+}
+
+// Peers notice the loss of a log's newest files only if those held a batch. So at no moment may the frames after the last batch
+// be the only ones that hold the operator's lock.
+func TestAttackByDeletingTheNewestFilesOfALog(t *testing.T) {
+	play(t, usual(4, 0), func(w *world) {
+		w.claimed("a.ark")
+		for range 3000 {
+			frames := w.at(1).stored()
+			for len(frames) > 0 && frames[len(frames)-1].Batch == nil {
+				frames = frames[:len(frames)-1]
+			}
+			if len(frames) > 0 && !slices.ContainsFunc(frames, func(f *signer.Frame) bool { return f.Lock != nil }) {
+				w.violate("the lock could be lost, and no peer would know")
+			}
+			w.pass(ms)
+		}
 	})
 }

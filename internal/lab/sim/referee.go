@@ -282,11 +282,26 @@ func (r *referee) expose(from *machine, m *wire.Shares) {
 		if claim == nil || r.shown[claim.Slot()].at != 0 {
 			continue
 		}
-		if r.decided[place{from.shard, m.Epoch, m.Height}].IsZero() {
+		block := place{from.shard, m.Epoch, m.Height}
+		if r.decided[block].IsZero() {
+			r.countUnsent(from)
+		}
+		if r.decided[block].IsZero() {
 			r.violate("%v shows the claim of %s before its block is decided", from, claim.Name)
 		}
 		r.shown[claim.Slot()], r.owed = showing{r.now, m.Epoch}, append(r.owed, claim.Slot())
 		r.adversary.steal(claim)
+	}
+}
+
+// countUnsent counts the commits that an operator made durable while no peer was listening. It has counted those itself.
+func (r *referee) countUnsent(m *machine) {
+	for _, f := range m.stored() {
+		for i := 0; f.Batch != nil && i < len(f.Batch.Entries); i++ {
+			if e := f.Batch.Entries[i]; e.Kind == cert.KindCommit {
+				r.count(m, f.Batch.Header, e)
+			}
+		}
 	}
 }
 
