@@ -35,6 +35,8 @@ type Signer struct {
 	since   uint64   // the frame that was being filled when the first of those was queued
 	waiting []func() // for the next frame to be durable
 
+	givenUp uint64 // the floor of the last Trim
+
 	writing, trimming bool
 }
 
@@ -148,11 +150,14 @@ func (s *Signer) store(f *Frame, entries []cert.Entry) (err error) {
 	return s.log.Append(s.buf, f.Serial)
 }
 
-// Trim notes that the ledger has reached a checkpoint, and deletes the frames before floor once that note is durable.
+// Trim notes that the ledger has reached a checkpoint, and gives up the frames before floor. They are deleted only at the next
+// call. The note that replaces them is in a frame that may have no batch, and no peer would notice the loss of such a frame until
+// a batch has followed it.
 func (s *Signer) Trim(checkpoint, floor uint64) {
 	if s.Checkpoint = checkpoint; len(s.entries) > 0 {
 		floor = min(floor, s.since)
 	}
+	floor, s.givenUp = s.givenUp, floor
 	s.Sync(func() {
 		if log := s.log; !s.trimming && !s.writing {
 			s.trimming = true
