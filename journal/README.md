@@ -65,7 +65,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [model](model.md) | the rules, searched exhaustively |
 | [vectors](vectors.md) | taking each rule out of the verifiers |
 | [second-verifier](second-verifier.md) | a verifier written from the protocol alone, and where it had to guess |
-| [simulator](simulator.md) | the code, under a seeded adversary |
+| [simulator](simulator.md) | the code, under a seeded adversary, and [the same for the second core](simulator-of-the-second-core.md) |
 | [liars](liars.md) | liars that lie in every role |
 | [third-liars](third-liars.md) | the liars that were written to beat the third core, and what they achieve |
 | [review-of-the-third-core](review-of-the-third-core.md) | an independent attack on the sealing and the core: seven cures, what held, and what is open |

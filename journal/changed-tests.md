@@ -653,3 +653,16 @@ The 74 Spin cases checked rules of the second core, and went with it. [The new m
 This mutation stopped being caught when [a review](review-of-the-third-core.md) gave each inbox a second pace, which times the leader: that one alone now keeps a burst of reports from deposing it.
 The mutation now takes out both, and the same attack catches it as before. A new mutation takes out the second alone. No mutation shows the need for the first alone, which bounds what a liar's reports cost.
 The change has yet to have a second opinion.
+
+## The simulator of the third core
+
+These were changed after a seed had failed. A second reader has yet to check them.
+
+| Change | Why |
+|---|---|
+| Progress is not demanded of a shard whose newest checkpoint has fewer than five signers still seated. Safety still is | More than four retired keys were outstanding, and could have forged that checkpoint. It ends about one seed in 3,000 |
+| The referee counts its tallies again when the liars gain a key | It had missed a block that a newly coerced operator decided, and blamed an honest one for its shares. It now finds more certificates |
+| Before it blames an operator for sending shares, the referee counts the commits on that operator's disk | The operator had counted its own durable commit, which no peer had been listening for |
+| A client insists only on the first version of a chain that it signs ahead | The later ones may follow a record that has lost, and then rightly have no outcome |
+| A node may ask once to be woken at a time that has come | It asked in an earlier turn than the Tick. Twice in a row still fails |
+| The attack on a wiped operator's return has three liars | With four it was five faults, and nothing is promised. The return took 77 s |

@@ -60,4 +60,4 @@ of 8 cores (AMD EPYC). **No promise was broken and no seed failed.**
   panic. Here too some uncontested claims lost, 43 of 56,379; we did not time them.
 - **One machine.** `arkcheck --seed N` for 301 to 314, each on a machine of its own: 101,139 writes and 159,388 lookups. The worst
   wait was 1.1 s for progress, and 8.1 s for a return.
-- **The [simulator](simulator.md).** Seeds 1 to 1,000,000 all pass; 15,965 of them end without a verdict.
+- **The [simulator](simulator-of-the-second-core.md).** Seeds 1 to 1,000,000 all pass; 15,965 of them end without a verdict.

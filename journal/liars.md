@@ -53,4 +53,4 @@ shows only to itself, so its censoring and erasing colleagues, who tell all the 
 evidence, were convicted and thenceforth ignored. Only the equivocators are convicted now.
 
 Not attacked here: changes of roster and the recovery barrier, beyond false checkpoints in clearances. The
-[simulator](simulator.md) does those.
+[simulator](simulator-of-the-second-core.md) does those.
