@@ -83,6 +83,13 @@ func TestNothingIsEndorsedEarlyAfterARivalIsMarkedGood(t *testing.T) {
 	r.endorses(r.b, false)
 }
 
+func TestNothingIsEndorsedEarlyOnceItsSlotIsSettled(t *testing.T) {
+	r := newRig(t)
+	r.marks(r.a, "first")
+	r.fold.Record = r.b
+	r.endorses(r.a, false)
+}
+
 func TestMarksSurviveARestart(t *testing.T) {
 	r := newRig(t)
 	r.marks(r.a, "first")

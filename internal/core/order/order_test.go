@@ -3,10 +3,12 @@ package order
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/coretest"
 	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
@@ -157,6 +159,25 @@ func TestOnlyAReportThatCouldHaveBeenDecidedDrawsAComplaint(t *testing.T) {
 	}
 	if r.log.Report(3, r.Report(3, wire.Report{Number: 0})); !complains() {
 		t.Fatal("the leader kept a report waiting, and was not blamed")
+	}
+}
+
+// Every report that is heard is relayed, proposed and folded, so a liar's must cost no more than its rate.
+func TestASeatsReportsAreHeardOnlyAtItsRate(t *testing.T) {
+	r := newRig(t)
+	var size int
+	for number := range uint64(60) {
+		report := r.Report(3, wire.Report{Number: number, Receipts: make([]wire.Receipt, wire.MaxReceipts)})
+		size = report.Size()
+		r.log.Report(3, report)
+	}
+	for _, passed := range []time.Duration{0, time.Second} {
+		r.Pass(passed)
+		r.log.Tick(0)
+		burst := world.AmountIn(r.FetchAfter, r.ReportBytes)
+		if heard := len(world.Take(&r.log.Heard)) * size; heard < burst || heard > burst+size {
+			t.Fatalf("%d bytes of reports were heard at once, and a burst is %d", heard, burst)
+		}
 	}
 }
 

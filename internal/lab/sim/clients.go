@@ -114,6 +114,7 @@ type client struct {
 	spoilt   bool           // its envelope is, so it may be refused for good
 	outcome  *record.Record // once it holds a certificate
 	refused  bool           // for good
+	ahead    bool           // it has signed ahead, so it is owed an outcome only once the record before its own has won
 }
 
 func (w *world) newClient(r *record.Record) *client {
@@ -140,7 +141,7 @@ func (w *world) insistAt(r *record.Record, among roster.Set) *client {
 	w.patient = append(w.patient, c)
 	var try func()
 	try = func() {
-		if c.outcome != nil || c.refused {
+		if c.outcome != nil || c.refused || c.ahead && w.referee.isDoomed(r.Prev) {
 			return
 		}
 		if c.envelope != nil && c.envelope.Roster() < w.referee.roster().Version() {
@@ -175,7 +176,7 @@ func (c *client) sendTo(m *machine) {
 // unanswered names a record whose client insists, and has no outcome.
 func (w *world) unanswered() string {
 	for _, c := range w.patient {
-		if c.outcome == nil && !c.refused {
+		if c.outcome == nil && !c.refused && (!c.ahead || w.referee.hasWon(c.record.Prev)) {
 			return fmt.Sprintf("version %d of %s has no outcome", c.record.Version, c.record.Name)
 		}
 	}

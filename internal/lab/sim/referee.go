@@ -110,6 +110,24 @@ func (r *referee) meet(made *record.Record, valid bool) *record.Record {
 	return made
 }
 
+// hasWon reports whether a record that the simulator has made is certified.
+func (r *referee) hasWon(digest record.Digest) bool {
+	winner := r.winners[r.records[digest].Slot()]
+	return winner != nil && winner.Digest() == digest
+}
+
+// isDoomed reports whether a record, or one that it follows, has lost to a rival.
+func (r *referee) isDoomed(digest record.Digest) bool {
+	k := r.records[digest]
+	if k == nil {
+		return false
+	}
+	if r.winners[k.Slot()] != nil {
+		return !r.hasWon(digest)
+	}
+	return r.isDoomed(k.Prev)
+}
+
 // overhear takes a message as it is sent.
 func (r *referee) overhear(from *machine, message wire.Message) {
 	switch m := message.(type) {

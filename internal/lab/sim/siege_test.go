@@ -162,9 +162,13 @@ func TestFloodsLeaveMemoryBounded(t *testing.T) {
 			runtime.ReadMemStats(&stats)
 			return stats.HeapAlloc
 		}
+		idle := flood(0)
 		before, after := flood(1000), flood(400) // The first fills every limit, of which the liar's lane takes the longest.
 		if after > before+4<<20 {
 			w.violate("400 more rounds of junk have grown the heap from %d to %d bytes", before, after)
+		}
+		if after > idle+144<<20 { // The limits hold 128 MiB, for three operators and their disks. A looser one would fill up too.
+			w.violate("the junk holds %d MiB", (after-idle)>>20)
 		}
 		w.network.heal()
 		w.mustWin(stuck)

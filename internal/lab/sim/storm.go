@@ -128,8 +128,8 @@ func (w *world) write(name string) {
 			} else {
 				prev = w.sign(name, prev)
 			}
-			if w.chance(0.3) && (newest == nil && prev.Version == 1 || newest != nil && prev.Prev == newest.Digest()) {
-				w.insist(prev)
+			if w.chance(0.3) {
+				w.insist(prev).ahead = w.referee.records[prev.Prev] != nil && !w.referee.hasWon(prev.Prev)
 			} else {
 				w.submit(prev, oneOf(w, w.someSeats(), setOf(w.IntN(int(w.size)))))
 			}
