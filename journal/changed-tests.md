@@ -571,7 +571,7 @@ Their times are unchanged. The mutation "no staying out after a proof" went with
 
 ## On a simulated clock
 
-These tests now run under `testing/synctest`, on a network in memory: see [steady](steady.md#a-third-round-a-simulated-clock). `git show -w 05e5b53` shows the change without its indentation. No second reader has judged it yet.
+These tests now run under `testing/synctest`, on a network in memory: see [steady](steady.md#a-third-round-a-simulated-clock). `git show -w 05e5b53` shows the change without its indentation. [A second reader](#the-third-cores-tests-checked-by-a-second-reader) has judged it.
 
 | Tests | Why | The change |
 |---|---|---|
@@ -622,7 +622,7 @@ failed. The other verdicts are by reading. The vectors in `cert` were not judged
 - In the simulator: a laggard that misses changes of roster, or is shown a checkpoint of retired keys; a rollback to before a change; two changes of key beside four silent liars; a handover of an old copy;
   races while operators restart in turn; 300 claimants; a liar that fills the registry; and forgeries aimed at a change of roster. Each has one seed, where some had several.
 - `TestFloodsLeaveMemoryBounded`, with the same 4 MiB. It now weighs the heap after 50 s of flood and not 5, **and failed at 10 s**: while the log stands still, an operator goes on storing a liar's bundles at
-  its lane's rate, until 480 of its own reports are undecided. The heap of three operators, their disks included, then stayed at 139 MB. The reader chose that longer wait, and nobody else has judged it.
+  its lane's rate, until 480 of its own reports are undecided. The heap of three operators, their disks included, then stayed at 139 MB. The reader chose that longer wait, and [another has judged it](#the-last-changes-checked-by-a-third-reader).
 - In the parts: the bounds on what a peer can draw by asking, on a batch's entries and on a source's places, and that evidence is passed on.
 
 **Two are still lost, because the third core does less.**
@@ -651,18 +651,41 @@ The 74 Spin cases checked rules of the second core, and went with it. [The new m
 ## Hearing reports at any rate
 
 This mutation stopped being caught when [a review](review-of-the-third-core.md) gave each inbox a second pace, which times the leader: that one alone now keeps a burst of reports from deposing it.
-The mutation now takes out both, and the same attack catches it as before. A new mutation takes out the second alone. No mutation shows the need for the first alone, which bounds what a liar's reports cost.
-The change has yet to have a second opinion.
+The mutation now takes out both, and the same attack catches it as before. A new mutation takes out the second alone. The first alone, which bounds what a liar's reports cost,
+has had a test in `order` since [a third reader](#the-last-changes-checked-by-a-third-reader) judged the change.
 
 ## The simulator of the third core
 
-These were changed after a seed had failed. A second reader has yet to check them.
+These were changed after a seed had failed. The second reader judged the first, and [a third](#the-last-changes-checked-by-a-third-reader) the rest.
 
 | Change | Why |
 |---|---|
 | Progress is not demanded of a shard whose newest checkpoint has fewer than five signers still seated. Safety still is | More than four retired keys were outstanding, and could have forged that checkpoint. It ends about one seed in 3,000 |
 | The referee counts its tallies again when the liars gain a key | It had missed a block that a newly coerced operator decided, and blamed an honest one for its shares. It now finds more certificates |
 | Before it blames an operator for sending shares, the referee counts the commits on that operator's disk | The operator had counted its own durable commit, which no peer had been listening for |
-| A client insists only on the first version of a chain that it signs ahead | The later ones may follow a record that has lost, and then rightly have no outcome |
+| A client insists only on the first version of a chain that it signs ahead | The later ones may follow a record that has lost, and then rightly have no outcome. This has since been tightened |
 | A node may ask once to be woken at a time that has come | It asked in an earlier turn than the Tick. Twice in a row still fails |
 | The attack on a wiped operator's return has three liars | With four it was five faults, and nothing is promised. The return took 77 s |
+
+## The last changes, checked by a third reader
+
+The reader wrote none of them, and judged 02e050a. "Fails" means that the code was broken on purpose and the test then failed. The other verdicts are by reading.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `TestFloodsLeaveMemoryBounded` warms up for 50 s | The short wait was wrong, since it took a limit that was filling for a leak. The test fails without the window on reports, or the limit on shares. But it was **weaker**: any amount could pile up in those 50 s | It also has a ceiling of 144 MiB, where 128 are held. It fails with 112 undecided reports in place of 96 |
+| "Hearing reports at any rate" takes out both paces | Right, since either pace stops that attack. But **no test of the pace was left**: without it, `order`'s test of complaints and the three attacks by reports passed | `TestASeatsReportsAreHeardOnlyAtItsRate` fails without it |
+| `TestAClaimGoesToFiveSeatsInTurnAndShowsNothing` | As strict. The product's pauses changed for a measured reason, and the test fails if the third seat comes at the old time | kept |
+| The Go models in place of Spin's | The 87 small cases end as stated, and the large were not run again. Stricter in having the change of view and progress. **Weaker in size**: nothing is checked at 7 operators, so never with two liars at once. Two worlds in which a rule is removed are shown to hold with it only by `-large` | kept |
+| The referee counts again after a coercion, and counts unsent commits | The old referee was wrong: both kinds of vote exist, and the operator may count them. With blocks decided on prepares, each of seeds 1 to 6 fails for showing a claim too soon | kept |
+| Clients insist only on the first version of a chain | The old demand was wrong, but the new was **weaker than it need be**, since a later version is owed an outcome once the one before has won. It hid nothing | That is demanded, and seeds 1 to 2,000 pass |
+| One wake time that has come is tolerated | As strict. It costs a real operator one more turn, and a node that spins still fails | kept |
+| The attack on a wiped operator has three liars | The old test was wrong: four and a wipe are five faults. It demands a return within 10 s | kept |
+| Two mutations were dropped | Neither bears on safety. With early endorsements of settled slots allowed, every small world of the model still holds, unless an operator may also endorse what it has not marked. But the code has both rules, and that one had no test | `TestNothingIsEndorsedEarlyOnceItsSlotIsSettled` fails without it, and `TestAnOperatorThatIsLeftOutKeepsUpWhileTheLogMovesOn` without the other |
+| `rejoin_checkpoints` defaults to 30, and not 60 | No test's limit changed, and the rule's test fails without the rule. But **it halves a fault and does not cure it**: a crash during a rejoin still waits, and `arkcheck` had come within seconds of its limit of 60. Liars may now end epochs twice as often, and the reader did not measure what that costs | kept; the wait is in the threat model |
+
+The stricter clients gave the seeds new histories, and none of 3,000 then caught "giving up a bundle that the log still counts". Seed 1144 had, by two certificates. A rule that is caught by luck needs a script, so it now has `TestAttackByVouchingLate`, which catches it by a stall.
+The other mutations were all caught as before.
+
+The reader also read b1295ff, which deletes frames a checkpoint later, and found it sound. An operator signs each checkpoint that it folds, so a batch is durable between the note of its lock and the deletion of the older note.
+After a restart the first checkpoint deletes nothing, so an operator that restarts at every checkpoint does not trim its log until that stops.

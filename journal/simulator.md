@@ -69,8 +69,8 @@ The last long run was of 6,000 seeds, before the last fix above. Two failed: tha
 
 ## Mutations
 
-Each of 74 mutations takes one rule or mechanism out of the core. The seeds catch 44, and scripted attacks the other 30. A first pass with 250 seeds missed 19. Most of those got an attack: on a decided block,
+Each of 74 mutations takes one rule or mechanism out of the core. The seeds catch 43, and scripted attacks the other 31. A first pass with 250 seeds missed 19. Most of those got an attack: on a decided block,
 on an old early endorsement, on the end of an epoch, and with retired keys. Two were dropped, since the core turned out not to need the rule: an early endorsement of a slot that is already settled can
-never have nine, and an operator that does not ask for a decision's block gets it at the next change of view.
+never have nine, and an operator that does not ask for a decision's block gets it at the next change of view. Each has a test in its own package.
 
 One attack was at first vacuous: the liars' own machines had led a few blocks before the script began, so its blocks were ignored and an honest leader took over. Scripts now check that they have reached the state which they are about.

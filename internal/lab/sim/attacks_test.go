@@ -174,6 +174,21 @@ func TestAttackOnAnOldEarlyEndorsement(t *testing.T) {
 	})
 }
 
+// The liars show a claim to five operators alone, and keep their own receipts back until its tally has nearly lapsed.
+// The claim then falls due, so the fold stops unless the five still have it.
+func TestAttackByVouchingLate(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		five, c := setOf(1, 2, 4, 5, 7), w.newClient(w.sign("a.ark", nil))
+		b := &wire.Bundle{Seat: 3, Envelopes: []seal.Envelope{c.envelope}}
+		w.tell(five, 3, b)
+		late := w.at(1).checkpoint + w.limits.TallyLife - 1
+		w.until(func() bool { return w.at(1).checkpoint >= late })
+		w.liarsReport(w.honest(), wire.Report{Receipts: []wire.Receipt{{Bundle: b.Key(), Good: wire.All(1)}}})
+		w.settle()
+		w.assume(w.referee.hasWon(c.record.Digest()))
+	})
+}
+
 // askToRejoin has a liar ask for the end of the epoch, and every liar report that it is done.
 func askToRejoin(w *world, liar int, number uint64) {
 	request := &wire.Rejoin{Epoch: w.present().Epoch, Seat: liar}

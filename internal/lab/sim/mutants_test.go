@@ -54,7 +54,7 @@ var safety = []mutation{
 	{"forgetting a good mark that the log still counts", earlyGo, theSeeds, []string{" && !counted[r.Digest()]", ""}},
 	{"trimming the frames that hold marks", termGo, theAttack("OnAnOldEarlyEndorsement"), []string{"floor = min(floor, t.marks.Land(t.lanes.Promised))", "t.marks.Land(t.lanes.Promised)"}},
 	{"trimming the frames that hold votes", termGo, theSeeds, []string{"floor = min(floor, s.since)", "_ = s"}},
-	{"giving up a bundle that the log still counts", lanesGo, theSeeds, []string{" && !counted(b.key)", ""}},
+	{"giving up a bundle that the log still counts", lanesGo, theAttack("ByVouchingLate"), []string{" && !counted(b.key)", ""}},
 
 	// Epochs.
 	{"reporting done too soon", clerkGo, theAttack("ToEndAnEpochWithoutAnEarlyUpdate"), []string{" && settled()", ""}},
