@@ -110,14 +110,14 @@ The mends of the next section gave that seed another course, and it passes. They
 
 The review read the core at 5d46f13, and scripted what the simulator's storms had never drawn. Each bug below has a scenario that fails without its mend.
 
-**An ousted liar's word still counted** ([ousted_test.go](../internal/lab/sim/ousted_test.go)). An operator believes five voices, since one must be honest. We counted them by seat, and forgot that a seat can change hands while a slot is open.
+**An ousted liar's word still counted** (ousted_test.go). An operator believes five voices, since one must be honest. We counted them by seat, and forgot that a seat can change hands while a slot is open.
 So a liar that had been replaced, and four who lied later, made five, though there were never more than four liars. They put a claim that its owner had never signed into the certified ledger. They also dragged a slot into round 2²⁰, which froze the name for good,
 and from there made an operator say a round that cannot be encoded, so that it stopped at every start. Now an operator forgets what a seat's last holder has said in undecided slots, and never leaves the last round.
 
-**A log that had lost its oldest files passed for trimmed** ([damage_test.go](../internal/lab/sim/damage_test.go)), and its operator contradicted its own vote. The log now writes down where it starts before it deletes anything, in a file of its own.
+**A log that had lost its oldest files passed for trimmed** (damage_test.go), and its operator contradicted its own vote. The log now writes down where it starts before it deletes anything, in a file of its own.
 Putting that number in each frame would have saved the file, but a trim would then have had to wait for the next frame, and an idle operator writes none. If the file is lost too, the log must start at frame 0, so that hides nothing.
 
-**A seat that had seen a proof neither bundled nor pledged** ([hidden_proofs_test.go](../internal/lab/sim/hidden_proofs_test.go)). We had reasoned that five honest votes let everyone fetch the record. They do not if they are on bundles that the others refuse,
+**A seat that had seen a proof neither bundled nor pledged** (hidden_proofs_test.go). We had reasoned that five honest votes let everyone fetch the record. They do not if they are on bundles that the others refuse,
 and liars can complete a proof for one seat alone. So they stole up to 78% of lone claims, and held up updates for 20 to 26 s. Now only a certificate lets a seat stay out.
 The review's attacks were then run again, once each, with 13 real operators in one process on 6 cores: three ways of stealing took 0 of 200 claims each, and ten attacked updates took 0.9 to 1.0 s. What the extra bundles and pledges cost in a landrush has not been measured.
 

@@ -3,7 +3,7 @@
 **The problem.** [A quorum with a retired key does not verify](retired-keys.md). But at a change, such a quorum may be the only proof that
 frees a lock, the only certificate of a slot, or the only checkpoint there is. So operators honoured those of the roster just before, for
 16 checkpoints. A review of 05ae98e stopped checkpoints and fresh lookups for good in three ways, each with 9 honest operators up and no
-help from the liars. They are now in [rosters_test.go](../internal/lab/sim/rosters_test.go).
+help from the liars. They are now in rosters_test.go.
 
 - An operator that had missed 20 checkpoints used up its 16 by catching up, and refused the newest.
 - One that was locked, and cut off for 18, refused the proof that would have freed it.
@@ -34,7 +34,7 @@ These were weighed on paper. Only the first and the last have run.
 
 ## The rule
 
-[closing.go](../internal/core/membership/closing.go) adds two numbers to a pulse, and changes nothing that is signed or that a reader checks.
+closing.go adds two numbers to a pulse, and changes nothing that is signed or that a reader checks.
 
 *An operator closes a roster once 9 say that all they said under it is in a checkpoint that it has reached.* A real quorum of that roster shares 5 seats with
 those 9, and one is honest. Either that operator signed the quorum, and so the slot is in the checkpoint; or it came later, and passed the

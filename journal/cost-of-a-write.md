@@ -43,8 +43,8 @@ at 0.35 of the load on 16 cores of a busy machine, for each slot. Its time is th
 |---|---|---|---|
 | 0. Before | | | phase 2 has a p99 of 3.3 to 7.0 s |
 | 1. Fewer messages: bundles every 20 ms and not 8, with the notices in the same write; batches every 18 and not 12 | | 46 µs | no change beyond the noise |
-| 2. Clients gather for 6 ms and not 1. A run's slots are [read ahead](../internal/core/slots/warm.go) together | 41 µs | 43 µs | 2.9 to 3.3 s; the load needs 0.8 cores less |
-| 3. Certificates are made and encoded beside the loop. A [sieve](../internal/store/tree/sieve.go) spares a free name its walk down the tree. [Sightings](../internal/core/lanes/sightings.go) are read ahead | 32 µs | 36 µs | after a warm start, 1.2 to 2.6 s |
+| 2. Clients gather for 6 ms and not 1. A run's slots are read ahead together | 41 µs | 43 µs | 2.9 to 3.3 s; the load needs 0.8 cores less |
+| 3. Certificates are made and encoded beside the loop. A [sieve](../internal/store/tree/sieve.go) spares a free name its walk down the tree. Sightings are read ahead | 32 µs | 36 µs | after a warm start, 1.2 to 2.6 s |
 | 4. The lab gives a server 3 threads and not 8. A draft is hashed on half of them | | | phase 2 holds; phase 3 tipped in 2 runs of 3 |
 | 5. A backup that is behind waits up to 250 ms longer | | | 4 s of phase 3 held in 3 runs of 3, two of them at 1.1 of the load |
 | 6. A race is stepped only for entries that can move it | | | not measured apart |
@@ -82,8 +82,8 @@ On separate machines the loop's profile was still all waits for memory: Go maps 
 
 | Change | Why |
 |---|---|
-| A lone slot is [lulled](../internal/core/slots/lull.go): its votes are counted in the bundle, and heard together at the ninth | It is touched some 6 times and not 27. The simulator's fingerprint of 60 seeds is the same with lulls and without |
-| Slots and vigils are in [a table that can be read ahead](../internal/core/hashed/hashed.go), and a ticket points to its vigil | One wait for each lookup, and half as many lookups |
+| A lone slot is lulled: its votes are counted in the bundle, and heard together at the ninth | It is touched some 6 times and not 27. The simulator's fingerprint of 60 seeds is the same with lulls and without |
+| Slots and vigils are in a table that can be read ahead, and a ticket points to its vigil | One wait for each lookup, and half as many lookups |
 | A slot keeps its ranking, and the last choice of a quorum is remembered | A race hashed its name at every step |
 | A proof that is kept for a restart is put together beside the loop | It was 4% of the loop in races |
 | A round is hopeless without the absent too | See [rounds](rounds.md#the-tail-of-a-race) |

@@ -20,7 +20,7 @@ or source, and have measured only [CometBFT](ordered-log.md).
 | Giridharan, Suri-Payer, Abraham, Alvisi and Crooks, [Autobahn](https://arxiv.org/abs/2401.10369), SOSP 2024 | Each replica spreads data in a lane of its own, apart from consensus | [Lanes](lanes.md) and bundles. Ours are not chained or certified, since nothing orders them |
 | Camaioni and others, [Chop Chop](https://arxiv.org/abs/2304.07081), OSDI 2024 | Untrusted brokers gather clients' messages, so that servers see batches | Mirrors gather readers' asks, and [certified ones](mirrors-for-crowds.md) pass on writes |
 | Bronson, Aghayev, Charapko and Zhu, [Metastable Failures in Distributed Systems](https://doi.org/10.1145/3458336.3465286), HotOS 2021 | A feedback loop keeps a system down after the trigger has gone | The first protocol [had several such loops](overload.md). Clients now keep retries to a small share of their writes |
-| Shreedhar and Varghese, *Efficient Fair Queuing Using Deficit Round Robin*, SIGCOMM 1995 | Fair shares among senders whose items differ in size | [`lanes.Fair`](../internal/core/lanes/fair.go) |
+| Shreedhar and Varghese, *Efficient Fair Queuing Using Deficit Round Robin*, SIGCOMM 1995 | Fair shares among senders whose items differ in size | `lanes.Fair` |
 
 ## Proving
 

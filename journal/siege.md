@@ -31,7 +31,7 @@ The protocol's own attacks were already beaten. What won was plain load, in two 
 | Backups and repairs were put off while the seat was congested, which a mob makes for ever | claims whose first seat lied ended when the attack did | Put off in proportion to lateness |
 | A claim without a notice was answered at once and checked 1.3 s later, so the window steered blind | 30,000 slots waiting to ripen | It is refused if its notice would be |
 | Claims that had just ripened counted as lonely | honest lanes shut, with no liar sending anything | Count from ripeness |
-| Votes and updates queued behind claims | updates as slow as claims | [The intake](../internal/core/slots/intake.go): claims wait in a queue for each seat, and all else passes them |
+| Votes and updates queued behind claims | updates as slow as claims | The intake: claims wait in a queue for each seat, and all else passes them |
 | The window doubled each second, and was cut when answers were late | answers swung between 150 and 1,100 ms | It follows what the peers get through, for as long as it is filled |
 
 With those, `land` alone gave 4,129, 3,588, 1,450 and 371 ms.
@@ -62,7 +62,7 @@ Without `squat` and `ask`, those moves then gave 1,401, 1,720, 745 and 285 ms, w
 | | Decided each second, at one operator | Afterwards |
 |---|---|---|
 | Notices refused only while claims have waited 400 ms | falls to 4,000 | 12,000 still queued 8 s later |
-| **Notices [throttled](../internal/core/lanes/throttle.go) to the claims that get through** | 13,000 to 23,000 | still swinging 6 s later |
+| **Notices throttled to the claims that get through** | 13,000 to 23,000 | still swinging 6 s later |
 
 An on-off gate cannot work, since a claim comes 650 ms after its notice: each time it opens, seconds of work get in. The throttle made the siege worse at first, with 19% of claims refused, because a mob that skips notices kept
 the queue long and so shut the throttle on everyone else. A junior claim now takes six of its source's turns.
@@ -76,7 +76,7 @@ answer everything and vote on nothing (`flatter`), and the seats ran at the pace
 |---|---|
 | A peer pauses a lane whose slots are slow to reach a quorum (ca7886d) | Lanes stalled: each operator waited for slots that the others would not open |
 | Narrow the whole seat's window | Not built. A mob can make its own claims slow, and would so shut out everyone |
-| **Limit each source whose claims are late** ([flights.go](../internal/core/desk/flights.go)), and repair less while many slots are overdue | Checkpoints go on, and the registry recovers. Beside `steal` and the mob, 0 of 25,000 were stolen, and lone claims took 3,146 ms. The whole siege with it still takes them to 24 s |
+| **Limit each source whose claims are late** (flights.go), and repair less while many slots are overdue | Checkpoints go on, and the registry recovers. Beside `steal` and the mob, 0 of 25,000 were stolen, and lone claims took 3,146 ms. The whole siege with it still takes them to 24 s |
 
 `bank`, in which the liars pass on the mob's notices, gave lone claims 2,687 ms with none refused, once no backed-up source could shut the throttle.
 

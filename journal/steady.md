@@ -24,7 +24,7 @@ newest header, and three peers were shown a sample of those that had come and go
 | pass on every header to all | 120 kB/s | yes |
 | **tell all a 16-byte hash of every header, and show the header only where two differ** | 21 kB/s | yes |
 
-The last is [`sightings.go`](../internal/core/membership/sightings.go). Eight bytes would let a liar search for two batches with one hash. It is certain while the link between the two
+The last is `sightings.go`. Eight bytes would let a liar search for two batches with one hash. It is certain while the link between the two
 operators stays up and both still hold the number, which is for 512 batches. A liar that takes care leaves no evidence anyway, since it can give each audience numbers of their own.
 In 48 runs of `TestPage`, 24 at a time, every liar was convicted. That is too few to show a cure by itself: the evidence is the argument, and `TestOneTwoFacedBatchIsEnoughToConvict`.
 

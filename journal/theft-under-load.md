@@ -21,7 +21,7 @@ At 6d07ce1 the pause lost 140 of 12,692 (11 of the load's 13 parts reported), an
 ## What each step found
 
 **1. The rule that we had blamed was a small part.** A junior claim was let in after two failed repairs, or as soon as five votes stood against the first claim, which is the liars and one honest
-operator. Now it needs five against, and then either a majority or four failed coordinators ([juniors.go](../internal/core/slots/juniors.go)). With fewer than five, no time will do. An operator that was away
+operator. Now it needs five against, and then either a majority or four failed coordinators (juniors.go). With fewer than five, no time will do. An operator that was away
 follows the claim that more have named. That closed the case that the check had traced, and the thieves still took 41% of all claims: **the honest had never voted for those at all.** With no ninth answer the
 seats' windows shut, and the claims sat in their queues while the thieves' own lanes stayed open.
 
