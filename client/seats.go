@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -30,13 +31,18 @@ type seats struct {
 }
 
 type seat struct {
-	roundTrip          time.Duration
+	roundTrip          time.Duration // with the handicap
+	handicap           time.Duration
 	refusal, suspicion penalty
 	fullUntil          time.Time // the time that it named when it had no place for a connection
 }
 
 func newSeats(size roster.Size) seats {
-	return seats{all: make([]seat, size), order: slices.Collect(size.All().Seats()), unchecked: checkEvery}
+	all := make([]seat, size)
+	for i := range all {
+		all[i].handicap = rand.N(asNear)
+	}
+	return seats{all: all, order: slices.Collect(size.All().Seats()), unchecked: checkEvery}
 }
 
 // rank puts the seats in order. It calls distance to learn how each one's connection stands.
@@ -46,7 +52,7 @@ func (ss *seats) rank(now time.Time, distance func(seat int) (roundTrip time.Dur
 		s := &ss.all[number]
 		roundTrip, up := distance(number)
 		if up {
-			s.roundTrip, connected = roundTrip, connected.With(number)
+			s.roundTrip, connected = roundTrip+s.handicap, connected.With(number)
 		}
 		if now.Before(s.suspicion.until) {
 			suspects = suspects.With(number)
