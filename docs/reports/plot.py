@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws the plots of docs/performance.md and first-design.md from the reports beside this file. Needs matplotlib."""
+"""Draws the plots of second-core.md and first-design.md from the reports beside this file. Needs matplotlib."""
 import json
 from pathlib import Path
 
