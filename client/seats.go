@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -31,18 +30,13 @@ type seats struct {
 }
 
 type seat struct {
-	roundTrip          time.Duration // with the handicap
-	handicap           time.Duration
+	roundTrip          time.Duration
 	refusal, suspicion penalty
 	fullUntil          time.Time // the time that it named when it had no place for a connection
 }
 
 func newSeats(size roster.Size) seats {
-	all := make([]seat, size)
-	for i := range all {
-		all[i].handicap = rand.N(asNear)
-	}
-	return seats{all: all, order: slices.Collect(size.All().Seats()), unchecked: checkEvery}
+	return seats{all: make([]seat, size), order: slices.Collect(size.All().Seats()), unchecked: checkEvery}
 }
 
 // rank puts the seats in order. It calls distance to learn how each one's connection stands.
@@ -52,7 +46,7 @@ func (ss *seats) rank(now time.Time, distance func(seat int) (roundTrip time.Dur
 		s := &ss.all[number]
 		roundTrip, up := distance(number)
 		if up {
-			s.roundTrip, connected = roundTrip+s.handicap, connected.With(number)
+			s.roundTrip, connected = roundTrip, connected.With(number)
 		}
 		if now.Before(s.suspicion.until) {
 			suspects = suspects.With(number)

@@ -38,9 +38,6 @@ const (
 	// penaltyGrowth bounds how many times longer either becomes, as it doubles for a seat that keeps earning it.
 	penaltyGrowth = 32
 
-	// asNear is the difference in round trips that does not matter. Each Client adds a random part of it to each seat's, or a crowd
-	// that is near several seats would fill the lane of the one that is a millisecond nearer.
-	asNear = 10 * time.Millisecond
 	// readySeats is how many connections a new write opens, if there are none. Almost every first write is hedged, and one race
 	// for the nearest two costs half as many dials as two races.
 	readySeats = 2
