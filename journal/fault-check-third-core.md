@@ -53,3 +53,5 @@ The check fails when the server ignores the types in a grant.
 A dead leader did not hold up updates: with four leaders killed at once, their 99th percentile stayed under 0.5 s while that of claims was 2.1 s. With the leader paused it was 2.2 s, about the time for which a client waits for a seat that is connected and silent.
 
 Rescues, wrong clocks, full or slow disks and lost packets were not part of this check.
+
+The check was repeated at 6283a1b, after the last change to the core, without the heaviest runs. All eight of its parts passed. The longest wait for a wiped operator's return was 36 s.
