@@ -354,14 +354,7 @@ func logger(role string, number int) *slog.Logger {
 type port struct {
 	net.Listener
 	mu      sync.Mutex
-	current *listener
-}
-
-type listener struct {
-	addr   net.Addr
-	conns  chan net.Conn
-	closed chan struct{}
-	once   sync.Once
+	current *wan.Handover
 }
 
 func (c *Cluster) newPort() *port {
@@ -373,9 +366,7 @@ func (c *Cluster) newPort() *port {
 			p.mu.Lock()
 			l := p.current
 			p.mu.Unlock()
-			select {
-			case l.conns <- conn:
-			case <-l.closed:
+			if !l.Offer(context.Background(), conn) {
 				conn.Close()
 			}
 		}
@@ -386,24 +377,8 @@ func (c *Cluster) newPort() *port {
 func (p *port) open() net.Listener {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.current = &listener{addr: p.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
+	p.current = wan.NewHandover(p.Addr())
 	return p.current
-}
-
-func (l *listener) Addr() net.Addr { return l.addr }
-
-func (l *listener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.conns:
-		return conn, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *listener) Close() error {
-	l.once.Do(func() { close(l.closed) })
-	return nil
 }
 
 func check(err error) {

@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -19,17 +20,17 @@ const memoryDelay = 100 * time.Microsecond
 // zero value is an empty network.
 type Memory struct {
 	mu        sync.Mutex
-	listeners map[string]*memoryListener
+	listeners map[string]*Handover
 	lastPort  uint16
 }
 
 // Listen returns a listener at a new port of 127.0.0.1.
 func (m *Memory) Listen() net.Listener {
-	l := &memoryListener{addr: m.newPort(netip.MustParseAddr("127.0.0.1")), calls: make(chan net.Conn), closed: make(chan struct{})}
+	l := NewHandover(m.newPort(netip.MustParseAddr("127.0.0.1")))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.listeners == nil {
-		m.listeners = map[string]*memoryListener{}
+		m.listeners = map[string]*Handover{}
 	}
 	m.listeners[l.addr.String()] = l
 	return l
@@ -46,14 +47,10 @@ func (m *Memory) Dial(ctx context.Context, source netip.Addr, addr string) (net.
 	}
 	from := m.newPort(source)
 	near, far := net.Pipe()
-	select {
-	case l.calls <- addressed{far, l.addr, from}:
-		return delay(addressed{near, from, l.addr}, memoryDelay), nil
-	case <-l.closed:
-		return nil, refused
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if !l.Offer(ctx, addressed{far, l.addr, from}) {
+		return nil, cmp.Or(ctx.Err(), refused)
 	}
+	return delay(addressed{near, from, l.addr}, memoryDelay), nil
 }
 
 func (m *Memory) newPort(host netip.Addr) net.Addr {
@@ -63,16 +60,33 @@ func (m *Memory) newPort(host netip.Addr) net.Addr {
 	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(host, m.lastPort))
 }
 
-type memoryListener struct {
+// A Handover is a listener with no socket, which accepts the connections that it is offered.
+type Handover struct {
 	addr   net.Addr
 	calls  chan net.Conn
 	closed chan struct{}
 	once   sync.Once
 }
 
-func (l *memoryListener) Addr() net.Addr { return l.addr }
+// NewHandover returns one that gives addr as its address.
+func NewHandover(addr net.Addr) *Handover {
+	return &Handover{addr: addr, calls: make(chan net.Conn), closed: make(chan struct{})}
+}
 
-func (l *memoryListener) Accept() (net.Conn, error) {
+// Offer waits for conn to be accepted. It reports false if the listener is closed, or ctx ends, before that.
+func (l *Handover) Offer(ctx context.Context, conn net.Conn) (accepted bool) {
+	select {
+	case l.calls <- conn:
+		return true
+	case <-l.closed:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func (l *Handover) Addr() net.Addr { return l.addr }
+
+func (l *Handover) Accept() (net.Conn, error) {
 	select {
 	case conn := <-l.calls:
 		return conn, nil
@@ -81,7 +95,7 @@ func (l *memoryListener) Accept() (net.Conn, error) {
 	}
 }
 
-func (l *memoryListener) Close() error {
+func (l *Handover) Close() error {
 	l.once.Do(func() { close(l.closed) })
 	return nil
 }
