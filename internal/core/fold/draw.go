@@ -88,10 +88,11 @@ func (f *Fold) stored(name record.NameHash) (*record.Record, error) {
 func (f *Fold) draw(j *job) {
 	var updates []*record.Record
 	for _, d := range j.due {
+		if len(d.Updates) == 0 {
+			continue
+		}
 		for i := range d.items.Indexes() {
-			if len(d.Updates) > 0 {
-				updates = append(updates, d.Updates[i])
-			}
+			updates = append(updates, d.Updates[i])
 		}
 	}
 	slices.SortStableFunc(updates, func(a, b *record.Record) int { return cmp.Compare(a.Version, b.Version) })

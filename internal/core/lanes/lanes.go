@@ -75,8 +75,10 @@ type promise struct {
 const unreported = math.MaxUint64
 
 // Class returns that of a bundle that has come.
-func (b *Bundle) Class() Class {
-	if len(b.Updates) > 0 {
+func (b *Bundle) Class() Class { return classOf(b.Bundle) }
+
+func classOf(m *wire.Bundle) Class {
+	if len(m.Updates) > 0 {
 		return Updates
 	}
 	return Claims
@@ -208,7 +210,7 @@ func (l *Lanes) Receive(from int, m *wire.Bundle) {
 	if b != nil && (b.queued || b.heard.Has(t.Self) || b.own != nil) {
 		return
 	}
-	room := l.lanes[from][(&Bundle{Bundle: m}).Class()].waiting < t.LaneQueue
+	room := l.lanes[from][classOf(m)].waiting < t.LaneQueue
 	if !room {
 		t.Counters.Overruns++
 		if t.Missed = t.Missed.With(from); b == nil || b.search == nil {
