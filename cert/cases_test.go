@@ -502,6 +502,18 @@ func (w *world) answerVectors() (vectors []vector) {
 	add("a statement about an older checkpoint", ok, claimed, 0, one(func(s *Statement) { s.Checkpoint-- }), nil)
 	add("after a roster change", ok, claimed, 1, nil, nil)
 
+	// twin asks for a name whose hash first differs in the given byte, and shows it absent.
+	twin := func(at int) func(*Ask, *Answer, *Item) {
+		return func(ask *Ask, _ *Answer, it *Item) {
+			ask.Names[0][at]++
+			*it = Item{Path: w.names.path(ask.Names[0])}
+		}
+	}
+	add("another name with the same prefix", ok, claimed, 0, nil, twin(len(Prefix{})))
+	add("another name with the same prefix, and an exception", notFresh, claimed, 0, except(Exception{2, 0, 3}), twin(len(Prefix{})))
+	add("another name with the same prefix, and the first one's record", invalid, claimed, 0, nil, func(ask *Ask, _ *Answer, _ *Item) { ask.Names[0][len(Prefix{})]++ })
+	add("another name with nearly the same prefix", invalid, claimed, 0, nil, twin(len(Prefix{})-1))
+
 	add("8 statements", notFresh, claimed, 0, nil, func(_ *Ask, a *Answer, _ *Item) { a.Statements = a.Statements[1:] })
 	add("no statements", notFresh, claimed, 0, nil, func(_ *Ask, a *Answer, _ *Item) { a.Statements = nil })
 	add("a repeated statement", notFresh, claimed, 0, nil, func(_ *Ask, a *Answer, _ *Item) { a.Statements[0] = a.Statements[1] })

@@ -129,6 +129,7 @@ var excuses = map[string][]string{
 		"cert.Batch.Code: raise MaxEntries …",
 		"cert.Certified.Code: raise 1<<20 …",
 		"cert.Ask.Code: raise MaxQuestion …",
+		"cert.ShortAsk.Code: …",
 		"cert.Question.Code: …",
 	},
 }

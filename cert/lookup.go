@@ -31,20 +31,53 @@ func (a *Ask) Code(c *codec.Codec) {
 	codec.List(c, &a.Names, MaxQuestion, (*record.NameHash).Code)
 }
 
-func (a *Ask) leaf() record.Digest {
-	return sha256.Sum256(codec.Append(append(make([]byte, 0, 20+32*len(a.Names)), merkle.LeafPrefix), a))
+// Short returns the ask as operators see it.
+func (a *Ask) Short() ShortAsk {
+	short := ShortAsk{a.Nonce, make([]Prefix, len(a.Names))}
+	for i, name := range a.Names {
+		short.Names[i] = PrefixOf(name)
+	}
+	return short
+}
+
+// A Prefix is the start of a name's hash. Every lookup travels to every operator, and whole hashes would fill their links.
+//
+// What an operator says of a prefix holds for every name that has it. So when two names share one, a write to either can hold up
+// a lookup of the other, but cannot make it stale. Finding a name with the prefix of a given one takes 2^96 hashes.
+type Prefix [12]byte
+
+// PrefixOf returns the prefix of a name's hash.
+func PrefixOf(name record.NameHash) Prefix { return Prefix(name[:]) }
+
+// Code is the binary layout.
+func (p *Prefix) Code(c *codec.Codec) { c.Fixed(p[:]) }
+
+// A ShortAsk is an Ask with a prefix for each name. It is what goes to operators, and what their statements cover.
+type ShortAsk struct {
+	Nonce [16]byte
+	Names []Prefix
+}
+
+// Code is the binary layout.
+func (a *ShortAsk) Code(c *codec.Codec) {
+	c.Fixed(a.Nonce[:])
+	codec.List(c, &a.Names, MaxQuestion, (*Prefix).Code)
+}
+
+func (a ShortAsk) leaf() record.Digest {
+	return sha256.Sum256(codec.Append(append(make([]byte, 0, 20+len(Prefix{})*len(a.Names)), merkle.LeafPrefix), &a))
 }
 
 // A Question is the asks that a mirror has gathered, put to every operator at once.
 type Question struct {
 	Checkpoint uint64 // the mirror's; operators answer relative to it, if they remember that far back
-	Asks       []Ask
+	Asks       []ShortAsk
 }
 
 // Code is the binary layout.
 func (q *Question) Code(c *codec.Codec) {
 	c.Uint64(&q.Checkpoint)
-	codec.List(c, &q.Asks, MaxQuestion, (*Ask).Code)
+	codec.List(c, &q.Asks, MaxQuestion, (*ShortAsk).Code)
 	if q.Names() > MaxQuestion {
 		c.Fail(errors.New("too many names in one question"))
 	}
@@ -76,7 +109,8 @@ func (q *Question) Tree() AskTree {
 	return AskTree{merkle.New(leaves)}
 }
 
-// An Exception says that the name at Position in ask number Ask has been endorsed at Version, beyond the checkpoint.
+// An Exception says that a name with the prefix at Position in ask number Ask has been endorsed at Version, beyond the
+// checkpoint, and none at a higher version.
 type Exception struct {
 	Ask, Position int
 	Version       uint64
@@ -225,7 +259,7 @@ func (v *Verifier) Answer(ask *Ask, a *Answer) (Reading, error) {
 	if err := a.complete(ask); err != nil {
 		return Reading{}, err
 	}
-	leaf := ask.leaf()
+	leaf := ask.Short().leaf()
 	for _, s := range a.Statements {
 		if s.Shard != a.Checkpoint.Shard || s.Roster != a.Statements[0].Roster || !merkle.Check(s.Question, leaf, a.Index, s.Asks, a.Path) {
 			return Reading{}, fmt.Errorf("%w: operator %d's statement answers another question", ErrInvalid, s.Seat)

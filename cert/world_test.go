@@ -182,7 +182,7 @@ func (w *world) certify(k Checkpoint, shard int) *CertifiedCheckpoint {
 func (w *world) lookup(name string, version uint64, edits ...func(*Statement)) (*Ask, *Answer) {
 	hash := record.HashName(name)
 	ask := Ask{Nonce: [16]byte([]byte("sixteen by chance")), Names: []record.NameHash{hash}}
-	question := (&Question{Asks: []Ask{{Nonce: [16]byte{1}}, {Nonce: [16]byte{2}}, ask}}).Tree()
+	question := (&Question{Asks: []ShortAsk{{Nonce: [16]byte{1}}, {Nonce: [16]byte{2}}, ask.Short()}}).Tree()
 	a := &Answer{Index: 2, Path: question.Path(2), Checkpoint: w.checkpoint(5, w.names, version), Items: []Item{{Path: w.names.path(hash)}}}
 	if name == claimed {
 		a.Items[0].Record = w.chain[1]

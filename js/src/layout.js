@@ -61,7 +61,7 @@ export function certified(r) {
   return { ...c, ...proofs[r.int(2)]() };
 }
 
-export const ask = (r) => r.keeping(() => ({ nonce: r.fixed(16), names: r.list(4096, () => r.digest()) }));
+export const ask = (r) => ({ nonce: r.fixed(16), names: r.list(4096, () => r.digest()) });
 
 const statement = (r) =>
   withSignature(r, () => ({

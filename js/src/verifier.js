@@ -12,6 +12,10 @@ const REMEMBERED_SIGNATURES = 4096;
 
 const encodeAsk = (nonce, name) => concat(nonce, encodeInt(1), unhex(hashName(name)));
 
+// Statements cover an ask in its short form, which has only the start of each name's hash.
+const PREFIX_BYTES = 12;
+const encodeShortAsk = ({ nonce, names }) => concat(nonce, encodeInt(names.length), ...names.map((name) => unhex(name).subarray(0, PREFIX_BYTES)));
+
 /** Makes the ask for one canonical name, with a new nonce. Send `nonce` to the mirror, and keep `bytes` for Verifier.answer. */
 export function newAsk(name) {
   const nonce = crypto.getRandomValues(new Uint8Array(16));
@@ -338,7 +342,7 @@ export class Verifier {
 
   #statement(s, ask, answer) {
     const relevant = s.shard === answer.checkpoint.shard && s.roster === answer.statements[0].roster;
-    need(relevant && climb(ask.raw, answer.index, s.asks, answer.path) === s.question, `operator ${s.seat}'s statement answers another question`);
+    need(relevant && climb(encodeShortAsk(ask), answer.index, s.asks, answer.path) === s.question, `operator ${s.seat}'s statement answers another question`);
     const places = s.exceptions.map((e) => e.ask * 4096 + e.position);
     need(places.every((place, i) => i === 0 || places[i - 1] < place), 'exceptions are out of order');
     this.#signature('ark/statement', s);

@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from . import ed25519
 from .hashes import find_leaf, hash_for, list_root
 from .verdicts import Rejected, as_invalid, require
-from .wire import CHECKPOINT, EARLY, ROSTER, WINNERS, Entry, Reader, are_usable, ascends, decode, put_entry, put_int, put_slot
+from .wire import CHECKPOINT, EARLY, ROSTER, WINNERS, Entry, Reader, are_usable, ascends, decode, put_entry, put_int, put_short_ask, put_slot
 
 
 def read_roster(record):
@@ -196,7 +196,7 @@ class Registry:
         self.check_checkpoint(checkpoint, checkpoint.shard)
         for statement in statements:
             require((statement.shard, statement.roster) == (checkpoint.shard, statements[0].roster), "a statement is of another shard or roster")
-            require(list_root(ask.bytes, answer.index, statement.asks, answer.path) == statement.question, "a statement answers another ask")
+            require(list_root(put_short_ask(ask), answer.index, statement.asks, answer.path) == statement.question, "a statement answers another ask")
             require(ascends([place for place, _ in statement.exceptions]), "a statement's exceptions are out of order")
             self.check_signer(statement, "ark/statement")
         require(item.position < len(ask.names), "an item was not asked for")

@@ -34,6 +34,10 @@ def put_slot(slot):
     return slot.name + put_int(slot.version)
 
 
+def put_short_ask(ask):
+    return ask.nonce + put_list([name[:12] for name in ask.names])
+
+
 def put_entry(entry):
     return put_int(entry.kind) + entry.name + put_int(entry.number) + put_int(entry.round) + entry.digest
 

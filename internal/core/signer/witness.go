@@ -12,14 +12,17 @@ import (
 // lacks. It is safe for concurrent use, so a statement takes no turn of the node.
 type Witness struct {
 	mu       sync.RWMutex
-	roster   uint64 // of the epoch, or 0 while the operator may sign no statement
-	floor    uint64 // a checkpoint that holds everything else that the operator has endorsed
-	newest   uint64 // the operator's own checkpoint
-	endorsed map[record.NameHash]endorsed
+	roster   uint64    // of the epoch, or 0 while the operator may sign no statement
+	floor    uint64    // a checkpoint that holds everything else that the operator has endorsed
+	newest   uint64    // the operator's own checkpoint
 	landings []landing // oldest first
+	// endorsed is kept by prefix, since that is all that a question tells of a name. A list nearly always has one name.
+	endorsed map[cert.Prefix][]endorsed
 }
 
+// An endorsed is the highest version of a name that the operator has endorsed.
 type endorsed struct {
+	name    record.NameHash
 	version uint64
 	landed  uint64 // a checkpoint that holds it, or 0
 }
@@ -35,7 +38,7 @@ func (w *Witness) Reset(checkpoint uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.roster, w.floor, w.newest = 0, checkpoint, checkpoint
-	w.endorsed, w.landings = map[record.NameHash]endorsed{}, nil
+	w.endorsed, w.landings = map[cert.Prefix][]endorsed{}, nil
 }
 
 // Open lets the operator sign statements, in an epoch of this roster.
@@ -47,19 +50,33 @@ func (w *Witness) Open(roster uint64) {
 
 // Note must be told of each record before its endorsement is sent.
 func (w *Witness) Note(records ...*record.Record) {
-	w.inSteps(records, func(name record.NameHash, version uint64) {
-		if version > w.endorsed[name].version {
-			w.endorsed[name] = endorsed{version: version}
-		}
-	})
+	w.inSteps(records, w.note)
+}
+
+func (w *Witness) note(slot record.Slot) {
+	prefix, fresh := cert.PrefixOf(slot.Name), endorsed{name: slot.Name, version: slot.Version}
+	switch e := w.find(slot.Name); {
+	case e == nil:
+		w.endorsed[prefix] = append(w.endorsed[prefix], fresh)
+	case slot.Version > e.version:
+		*e = fresh
+	}
+}
+
+func (w *Witness) find(name record.NameHash) *endorsed {
+	sharing := w.endorsed[cert.PrefixOf(name)]
+	if i := slices.IndexFunc(sharing, func(e endorsed) bool { return e.name == name }); i >= 0 {
+		return &sharing[i]
+	}
+	return nil
 }
 
 // Land notes that the operator has reached a checkpoint, which adds these records. A mirror may lag by as many checkpoints as
 // are remembered, and still be answered relative to its own.
 func (w *Witness) Land(checkpoint uint64, records []*record.Record, remembered int) {
-	w.inSteps(records, func(name record.NameHash, version uint64) {
-		if w.endorsed[name].version == version {
-			w.endorsed[name] = endorsed{version, checkpoint}
+	w.inSteps(records, func(slot record.Slot) {
+		if e := w.find(slot.Name); e != nil && e.version == slot.Version {
+			e.landed = checkpoint
 		}
 	})
 	var oldest landing
@@ -73,20 +90,23 @@ func (w *Witness) Land(checkpoint uint64, records []*record.Record, remembered i
 		w.floor = oldest.checkpoint
 	}
 	w.mu.Unlock()
-	w.inSteps(oldest.records, func(name record.NameHash, _ uint64) {
-		if w.endorsed[name].landed == oldest.checkpoint {
-			delete(w.endorsed, name)
+	w.inSteps(oldest.records, func(slot record.Slot) {
+		prefix := cert.PrefixOf(slot.Name)
+		if rest := slices.DeleteFunc(w.endorsed[prefix], func(e endorsed) bool { return e.landed == oldest.checkpoint }); len(rest) > 0 {
+			w.endorsed[prefix] = rest
+		} else {
+			delete(w.endorsed, prefix)
 		}
 	})
 }
 
 // inSteps calls change for each record under the lock, which it lets go now and then. In a landrush a checkpoint has so many
 // records that statements and endorsements would otherwise wait for tens of milliseconds.
-func (w *Witness) inSteps(records []*record.Record, change func(name record.NameHash, version uint64)) {
+func (w *Witness) inSteps(records []*record.Record, change func(record.Slot)) {
 	for some := range slices.Chunk(records, cert.MaxWinners) {
 		w.mu.Lock()
 		for _, r := range some {
-			change(r.Slot().Name, r.Version)
+			change(r.Slot())
 		}
 		w.mu.Unlock()
 	}
@@ -98,11 +118,22 @@ func (w *Witness) fill(s *cert.Statement, q *cert.Question) (roster uint64, open
 	defer w.mu.RUnlock()
 	s.Checkpoint = min(max(q.Checkpoint, w.floor), w.newest)
 	for ask := range q.Asks {
-		for position, name := range q.Asks[ask].Names {
-			if e, ok := w.endorsed[name]; ok && (e.landed == 0 || e.landed > s.Checkpoint) {
-				s.Exceptions = append(s.Exceptions, cert.Exception{Ask: ask, Position: position, Version: e.version})
+		for position, prefix := range q.Asks[ask].Names {
+			if version := w.beyond(s.Checkpoint, prefix); version > 0 {
+				s.Exceptions = append(s.Exceptions, cert.Exception{Ask: ask, Position: position, Version: version})
 			}
 		}
 	}
 	return w.roster, w.roster != 0
+}
+
+// beyond returns the highest version that the operator has endorsed and a checkpoint lacks, among the names with a prefix, or 0.
+// The reader may have meant any of them, and a lower version would let it take an old record of that one for fresh.
+func (w *Witness) beyond(checkpoint uint64, prefix cert.Prefix) (version uint64) {
+	for _, e := range w.endorsed[prefix] {
+		if e.landed == 0 || e.landed > checkpoint {
+			version = max(version, e.version)
+		}
+	}
+	return version
 }

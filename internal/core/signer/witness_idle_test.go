@@ -27,7 +27,7 @@ func TestIdleCheckpointsDoNotLeaveAMirrorBehind(t *testing.T) {
 	want := func(mirror, checkpoint uint64, exceptions int) {
 		t.Helper()
 		var s cert.Statement
-		w.fill(&s, &cert.Question{Checkpoint: mirror, Asks: []cert.Ask{{Names: []record.NameHash{record.HashName("a.ark")}}}})
+		w.fill(&s, &cert.Question{Checkpoint: mirror, Asks: []cert.ShortAsk{{Names: []cert.Prefix{cert.PrefixOf(record.HashName("a.ark"))}}}})
 		if s.Checkpoint != checkpoint || len(s.Exceptions) != exceptions {
 			t.Errorf("a mirror at %d is told of checkpoint %d, with %v", mirror, s.Checkpoint, s.Exceptions)
 		}

@@ -202,4 +202,6 @@ func (l *Liar) audiences() [2]roster.Set {
 }
 
 // censored is the quarter of all names that a censor ignores.
-func censored(name record.NameHash) bool { return name[16]%4 == 0 }
+func censored(name record.NameHash) bool { return censoredPrefix(cert.PrefixOf(name)) }
+
+func censoredPrefix(p cert.Prefix) bool { return p[len(p)-1]%4 == 0 }

@@ -38,9 +38,9 @@ func (c *Conn) statement(m *wire.Statement) {
 // censorship returns exceptions that make a statement useless for the censored names alone.
 func censorship(q *cert.Question, s *cert.Statement) (exceptions []cert.Exception) {
 	for i, ask := range q.Asks {
-		for j, name := range ask.Names {
+		for j, prefix := range ask.Names {
 			version := s.Exception(i, j)
-			if censored(name) {
+			if censoredPrefix(prefix) {
 				version = unreachable
 			}
 			if version > 0 {

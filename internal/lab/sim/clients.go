@@ -267,8 +267,8 @@ func (w *world) look(name record.NameHash) {
 
 // unreadable says why an honest mirror cannot prove a name's newest record fresh, if it cannot.
 func (w *world) unreadable(name string) string {
-	question := &cert.Question{Asks: []cert.Ask{{Names: []record.NameHash{record.HashName(name)}}}}
-	ask, answer := &question.Asks[0], new(cert.Answer)
+	ask, answer := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}, new(cert.Answer)
+	question := &cert.Question{Asks: []cert.ShortAsk{ask.Short()}}
 	var mirror *machine
 	for _, m := range w.serving() {
 		if m.node == nil || m.shard != ask.Names[0].Shard(w.shards) {

@@ -24,7 +24,7 @@ func (r *referee) read(name record.NameHash, spread time.Duration) {
 	}
 	lookup := &read{floor: r.newest[name].Slot(), liars: map[uint64]roster.Set{}}
 	lookup.proof, r.reads = r.proofs[lookup.floor], append(r.reads, lookup)
-	question := &cert.Question{Asks: []cert.Ask{{Names: []record.NameHash{name}}}}
+	question := &cert.Question{Asks: []cert.ShortAsk{{Names: []cert.Prefix{cert.PrefixOf(name)}}}}
 	if r.chance(0.7) {
 		question.Checkpoint = max(cmp.Or(r.landed[lookup.floor], oneOf(r.world, r.machines...).checkpoint+1), 1) - 1
 	}

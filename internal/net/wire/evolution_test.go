@@ -47,11 +47,11 @@ func TestNewStateCanBeShown(t *testing.T) {
 }
 
 func TestAppendRefusesWhatAReceiverWould(t *testing.T) {
-	fullAsk := cert.Ask{Names: make([]record.NameHash, cert.MaxQuestion)}
+	fullAsk := cert.ShortAsk{Names: make([]cert.Prefix, cert.MaxQuestion)}
 	for why, m := range map[string]Message{
 		"a long list":           &Watch{Slots: make([]record.Slot, MaxSubmit+1)},
 		"a negative integer":    &Refusal{RetryMS: -1},
-		"a rule across fields":  &Question{Question: cert.Question{Asks: []cert.Ask{fullAsk, fullAsk}}},
+		"a rule across fields":  &Question{Question: cert.Question{Asks: []cert.ShortAsk{fullAsk, fullAsk}}},
 		"too many bytes in all": &Pages{Pages: slices.Repeat([][]byte{make([]byte, MaxMessage/128)}, 128)},
 		"no type":               &Unknown{Type: 255},
 	} {

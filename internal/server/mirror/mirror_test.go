@@ -56,11 +56,16 @@ func (r *reader) claim(name string) {
 
 // ask returns the verified answers for names, and the refusal that ended them if there was one.
 func (r *reader) ask(names ...string) (answers []*wire.Answer, refusal *wire.Refusal) {
-	r.lastID++
-	ask := &wire.Ask{ID: r.lastID}
+	var hashes []record.NameHash
 	for _, name := range names {
-		ask.Names = append(ask.Names, record.HashName(name))
+		hashes = append(hashes, record.HashName(name))
 	}
+	return r.askHashes(hashes...)
+}
+
+func (r *reader) askHashes(names ...record.NameHash) (answers []*wire.Answer, refusal *wire.Refusal) {
+	r.lastID++
+	ask := &wire.Ask{ID: r.lastID, Ask: cert.Ask{Names: names}}
 	r.Send(ask)
 	for open := len(names); open > 0; {
 		switch m := must(r.Recv()).(type) {
@@ -115,6 +120,54 @@ func TestAMirrorThatIsBehindFetchesWhatStatementsDemand(t *testing.T) {
 			answers, refusal := r.ask("free.ark", name)
 			if refusal != nil || !slices.ContainsFunc(answers, func(a *wire.Answer) bool { return a.Items[len(a.Items)-1].Record != nil }) {
 				t.Fatalf("%s: %+v, %+v", name, answers, refusal)
+			}
+		}
+	})
+}
+
+// Nobody has two names whose hashes share a prefix, but a reader may ask for any hash.
+func TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var behind atomic.Bool
+		var watched atomic.Int64
+		behind.Store(true)
+		name := record.HashName("a.ark")
+		twin := name
+		twin[len(cert.Prefix{})]++
+		r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.GetPages:
+				if s.Mirror == 0 && behind.Load() {
+					return nil
+				}
+			case *wire.Watch:
+				watched.Add(int64(len(slices.DeleteFunc(slices.Clone(m.Slots), func(s record.Slot) bool { return s.Name != twin }))))
+			}
+			return m
+		})})
+		r.claim("a.ark")
+		for range 3 {
+			answers, refusal := r.askHashes(append(slices.Repeat([]record.NameHash{twin}, 1000), name)...)
+			if len(answers) != 1 || len(answers[0].Items) != 1 || answers[0].Items[0].Version() != 1 || refusal == nil || refusal.Reason != wire.NotReady {
+				t.Fatalf("%+v, %+v", answers, refusal)
+			}
+			// Each operator is asked once at most for the certificate that does not exist.
+			if n := watched.Swap(0); n == 0 || n > int64(r.verifier.Size()) {
+				t.Fatalf("it was watched %d times", n)
+			}
+		}
+		// The operators are still heard, and still asked for certificates.
+		r.claim("b.ark")
+		if answers, refusal := r.ask("b.ark"); refusal != nil || answers[0].Items[0].Version() != 1 {
+			t.Fatalf("%+v, %+v", answers, refusal)
+		}
+		behind.Store(false)
+		for {
+			if answers, refusal := r.askHashes(twin); refusal == nil {
+				if answers[0].Items[0].Record != nil {
+					t.Fatalf("%+v", answers[0])
+				}
+				return
 			}
 		}
 	})

@@ -93,7 +93,7 @@ func newQuestion(s *Service, asks []*ask) *question {
 			lookups[j] = lookup{name: name, ask: i, item: cert.Item{Position: j}}
 			q.open = append(q.open, &lookups[j])
 		}
-		q.message.Asks, q.byAsk = append(q.message.Asks, a.Ask.Ask), append(q.byAsk, lookups)
+		q.message.Asks, q.byAsk = append(q.message.Asks, a.Short()), append(q.byAsk, lookups)
 	}
 	return q
 }

@@ -6,13 +6,12 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/record"
 )
 
 func TestAMobsQuestionsDoNotHoldUpAModestMirrors(t *testing.T) {
 	const mob = 50
 	of := func(names int) *wire.Question {
-		return &wire.Question{Question: cert.Question{Asks: []cert.Ask{{Names: make([]record.NameHash, names)}}}}
+		return &wire.Question{Question: cert.Question{Asks: []cert.ShortAsk{{Names: make([]cert.Prefix, names)}}}}
 	}
 	qs, large := newQuestions(), of(cert.MaxQuestion)
 	for range mob {
