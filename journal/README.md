@@ -57,6 +57,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [overload](overload.md) † | slowing down instead of stopping |
 | [hostile-clients](hostile-clients.md) | floods, and what bounds them |
 | [separate-machines](separate-machines.md) † | scale, power cuts and replacement, with a machine for each operator |
+| [deaf-operator](deaf-operator.md) | why operators that seemed live gave no status on separate machines |
 
 ## Checking
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/check"
 	"github.com/ark-registry/ark/internal/lab/cluster"
 	"github.com/ark-registry/ark/internal/lab/history"
@@ -34,7 +35,18 @@ func (r *run) askRoots(ctx context.Context) (seats [][]*cluster.Stats) {
 		}
 		behind := laggards(seats)
 		if !slices.ContainsFunc(behind, func(l laggard) bool { return l.State != "" }) || ctx.Err() != nil || time.Now().After(limit) {
+			r.noteSilent(statuses)
 			return seats
+		}
+	}
+}
+
+// noteSilent says which honest operators gave no status, and why. One that refuses a connection is down. One that lets the time run out
+// may be serving its old connections and taking no new ones, which spoils the figures of its city.
+func (r *run) noteSilent(statuses []client.Status) {
+	for _, s := range statuses {
+		if s.Err != nil && r.workload.Liar(s.Seat) == nil {
+			r.report.Notes = append(r.report.Notes, fmt.Sprintf("in shard %d operator %d did not answer, so its root was not compared: %v", s.Shard, s.Seat, s.Err))
 		}
 	}
 }
@@ -73,8 +85,7 @@ func (r *run) compareRoots(seats [][]*cluster.Stats) {
 			l.shard, l.seat, l.State, l.Checkpoint, l.Digest, l.newest.Checkpoint, l.newest.Digest)
 		forked := l.Checkpoint == l.newest.Checkpoint && l.Digest != l.newest.Digest && !l.Digest.IsZero()
 		switch {
-		case l.State == "" && r.cluster == nil:
-			r.report.Notes = append(r.report.Notes, fmt.Sprintf("in shard %d operator %d did not answer, so its root was not compared", l.shard, l.seat))
+		case l.State == "" && r.cluster == nil: // askRoots has made a note of it
 		case !forked && l.State == wire.Recovering.String() && len(r.workload.Liars) >= workload.Operators.Liars():
 			r.report.Notes = append(r.report.Notes, what+": with the liars it is one fault too many, so it may have to wait")
 		default:

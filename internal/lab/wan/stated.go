@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 )
 
@@ -28,31 +29,52 @@ func (l Links) Listen(addr string) (net.Listener, error) {
 	if err != nil || !l.Stated {
 		return inner, err
 	}
-	believer := &believingListener{Listener: inner, ready: make(chan net.Conn), failed: make(chan struct{})}
-	go believer.run()
-	return believer, nil
+	return believe(inner), nil
 }
+
+// maxGreeted bounds the connections that have been accepted and that the server has yet to see. A server keeps 1,024 files for its
+// disk and its own links, by counting the connections that it has. A mob must not take those files behind its back.
+const maxGreeted = 512
 
 type believingListener struct {
 	net.Listener
-	ready  chan net.Conn
-	failed chan struct{}
-	err    error // set before failed is closed
+	greeted chan struct{} // holds a token for each connection that has yet to be handed over
+	ready   chan net.Conn
+	errs    chan error
+	closed  chan struct{}
+	closing sync.Once
 }
 
+func believe(inner net.Listener) net.Listener {
+	l := &believingListener{
+		Listener: inner, greeted: make(chan struct{}, maxGreeted),
+		ready: make(chan net.Conn), errs: make(chan error), closed: make(chan struct{}),
+	}
+	go l.run()
+	return l
+}
+
+// run accepts until the listener is closed. An error is passed on and ends nothing, since it may only mean that the process was
+// out of files for a moment.
 func (l *believingListener) run() {
-	defer close(l.failed)
 	for {
+		l.greeted <- struct{}{}
 		conn, err := l.Listener.Accept()
-		if err != nil {
-			l.err = err
+		if err == nil {
+			go l.greet(conn.(*net.TCPConn))
+			continue
+		}
+		<-l.greeted
+		select {
+		case l.errs <- err:
+		case <-l.closed:
 			return
 		}
-		go l.greet(conn.(*net.TCPConn))
 	}
 }
 
 func (l *believingListener) greet(conn *net.TCPConn) {
+	defer func() { <-l.greeted }()
 	var addr [4]byte
 	conn.SetReadDeadline(time.Now().Add(dialTimeout))
 	if _, err := io.ReadFull(conn, addr[:]); err != nil {
@@ -62,7 +84,7 @@ func (l *believingListener) greet(conn *net.TCPConn) {
 	conn.SetReadDeadline(time.Time{})
 	select {
 	case l.ready <- statedConn{conn, net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom4(addr), 0))}:
-	case <-l.failed:
+	case <-l.closed:
 		conn.Close()
 	}
 }
@@ -71,9 +93,16 @@ func (l *believingListener) Accept() (net.Conn, error) {
 	select {
 	case conn := <-l.ready:
 		return conn, nil
-	case <-l.failed:
-		return nil, l.err
+	case err := <-l.errs:
+		return nil, err
+	case <-l.closed:
+		return nil, net.ErrClosed
 	}
+}
+
+func (l *believingListener) Close() error {
+	l.closing.Do(func() { close(l.closed) })
+	return l.Listener.Close()
 }
 
 type statedConn struct {
