@@ -126,30 +126,6 @@ func conclude(cmd *cobra.Command, r *report.Report, path string) (err error) {
 	return errors.Join(err, r.Err())
 }
 
-func mergeCommand() *cobra.Command {
-	var out string
-	cmd := &cobra.Command{
-		Use:   "merge REPORT.json...",
-		Short: "Merge the reports of one run's parts",
-		Args:  cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, paths []string) error {
-			whole := report.New()
-			for _, path := range paths {
-				part, err := report.Read(path)
-				if err != nil {
-					return err
-				}
-				if err := whole.Merge(part); err != nil {
-					return err
-				}
-			}
-			return conclude(cmd, whole, out)
-		},
-	}
-	cmd.Flags().StringVar(&out, "report", "", "write the merged report to `FILE`")
-	return cmd
-}
-
 func checkCommand() *cobra.Command {
 	var genesisPath string
 	var partial bool

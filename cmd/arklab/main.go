@@ -41,7 +41,7 @@ func root() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 		PersistentPreRunE: checkOutputs,
 	}
-	cmd.AddCommand(benchCommand(), upCommand(), checkCommand(), mergeCommand(), genesisCommand(), nodeCommand(), mirrorCommand(), forwardCommand())
+	cmd.AddCommand(benchCommand(), upCommand(), checkCommand(), mergeCommand(), verdictCommand(), plotCommand(), genesisCommand(), nodeCommand(), mirrorCommand(), forwardCommand())
 	return cmd
 }
 

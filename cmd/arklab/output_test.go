@@ -13,7 +13,7 @@ func TestNoOutputReplacesAKey(t *testing.T) {
 	if err := os.WriteFile(key, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for _, command := range []string{"bench missing.json --report", "bench missing.json --history", "merge missing.json --report", "genesis missing.json --out"} {
+	for _, command := range []string{"bench missing.json --report", "bench missing.json --history", "merge missing.json --report", "genesis missing.json --out", "plot missing.json --out"} {
 		_, err := arklab(t, append(strings.Fields(command), key)...)
 		if left, _ := os.ReadFile(key); err == nil || !strings.Contains(err.Error(), "never overwritten") || string(left) != text {
 			t.Errorf("%s: %v, and the key is now %q", command, err, left)

@@ -3,11 +3,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -195,6 +197,7 @@ func (r *run) offer(ctx context.Context) {
 	if r.cluster != nil {
 		tasks.Go(func() {
 			faults = r.cluster.Play(ctx, r.start, r.workload.Duration(), func(what string) {
+				r.report.AddMarks(report.Mark{What: what, At: time.Since(r.start).Round(100 * time.Millisecond).Seconds()})
 				r.tell("%5.1f s  %s", time.Since(r.start).Seconds(), what)
 				r.record(history.Event{Kind: history.Fault, Note: what})
 			})
@@ -333,8 +336,30 @@ func (r *run) describe() {
 		out.Kinds[kind] = uint64(count)
 	}
 	out.Clients = r.workload.Clients
+	r.describeTimes()
 	if rules := r.Genesis.Roster.Rules; rules != roster.DefaultRules() {
 		out.Notes = append(out.Notes, fmt.Sprintf("the rules were not the default: %+v", rules))
 	}
 	r.load.Tally(out, liar.OwnerKey(r.Genesis).Public())
+}
+
+// describeTimes puts in the report when the phases ended, and the attacks that did not last the whole run.
+func (r *run) describeTimes() {
+	out, end := r.report, 0.0
+	for _, p := range r.workload.Phases {
+		end += float64(p.Seconds)
+		out.PhaseEnds = append(out.PhaseEnds, end)
+	}
+	mark := func(a workload.Attack) {
+		if a.From > 0 || a.Until > 0 {
+			out.AddMarks(report.Mark{What: "attack", At: float64(a.From), Until: cmp.Or(float64(a.Until), end)})
+		}
+	}
+	for _, l := range r.workload.Liars {
+		mark(l.Attack)
+	}
+	if r.workload.Mob != nil {
+		mark(*r.workload.Mob)
+	}
+	out.DelayedCities = slices.Collect(r.workload.DelayedCities().Seats())
 }

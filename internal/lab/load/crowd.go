@@ -104,7 +104,7 @@ func (l *Load) newHost(city int) transport.DialFunc {
 // dialer returns that of a client. Thieves command the paths of the clients in their own cities, whose claims they see first.
 func (l *Load) dialer(host wan.Host) transport.DialFunc {
 	dial := l.sockets.counted(l.Network.Dialer(host))
-	if !l.Workload.Players("path").Has(host.City) {
+	if !l.Workload.DelayedCities().Has(host.City) {
 		return dial
 	}
 	thief := l.Workload.Liar(host.City)

@@ -89,6 +89,7 @@ type Load struct {
 func New(ctx context.Context, cfg Config) (*Load, error) {
 	l := &Load{Config: cfg, id: cfg.Genesis.ID(), places: cfg.Network.Cities(), counts: report.Counts{}, start: time.Now()}
 	l.Recorder = report.NewRecorder(len(cfg.Workload.Phases), cfg.Workload.Duration()+2*writePatience)
+	l.Recorder.SetDelayed(cfg.Workload.DelayedCities())
 	l.sockets.limit = socketLimit()
 	l.names.owners = map[int]*owner{}
 	l.presigned = make([]presigned, len(cfg.Workload.Phases))

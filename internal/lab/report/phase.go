@@ -1,5 +1,7 @@
 package report
 
+import "cmp"
+
 // A Class is a kind of operation whose latency is reported.
 type Class int
 
@@ -73,9 +75,34 @@ func (p *Period) merge(q *Period) {
 	p.Completions.Add(q.Completions)
 }
 
+// Sum returns the stats of several classes as one.
+func (p *Period) Sum(of ...Class) *Stats {
+	all := new(Stats)
+	for _, c := range of {
+		all.merge(p.Of(c))
+	}
+	return all
+}
+
+// A Span holds the operations of a phase or of a second, and again those that no thief could delay.
+type Span struct {
+	Period
+	// Undelayed leaves out the cities in which thieves command the clients' paths, since no registry could keep a limit on latency
+	// there. It is nil if the workload has no such city.
+	Undelayed *Period `json:"undelayed,omitempty"`
+}
+
+func (s *Span) merge(t *Span) {
+	s.Period.merge(&t.Period)
+	if t.Undelayed != nil {
+		s.Undelayed = cmp.Or(s.Undelayed, new(Period))
+		s.Undelayed.merge(t.Undelayed)
+	}
+}
+
 // A Phase holds the operations scheduled in one phase: all together, and some parts of them again.
 type Phase struct {
-	Period
+	Span
 	Races Races `json:"races"`
 	// OneShot holds the operations of clients that connected for that one operation.
 	OneShot Period `json:"one_shot"`
@@ -90,7 +117,7 @@ type Races struct {
 }
 
 func (p *Phase) merge(q *Phase) {
-	p.Period.merge(&q.Period)
+	p.Span.merge(&q.Span)
 	p.Races.Total += q.Races.Total
 	p.Races.WonByGang += q.Races.WonByGang
 	p.OneShot.merge(&q.OneShot)
@@ -130,11 +157,16 @@ func (h *Headline) include(p *Period) {
 // Headlines holds the headline with the claims that it leaves out.
 type Headlines struct {
 	All Headline `json:"all"`
+	// Undelayed is the headline of the phases' Undelayed, if they have any.
+	Undelayed Headline `json:"undelayed,omitzero"`
 }
 
 func headlinesOf(phases []Phase) (h Headlines) {
 	for i := range phases {
 		h.All.include(&phases[i].Period)
+		if undelayed := phases[i].Undelayed; undelayed != nil {
+			h.Undelayed.include(undelayed)
+		}
 	}
 	return h
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/lab/workload"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A Recorder counts operations as they happen. It is safe for concurrent use. Times are since the first phase began.
@@ -14,6 +15,9 @@ type Recorder struct {
 	// An operation is counted in one row of its phase. The phase's totals are added up only when they are asked for.
 	phases  [][workload.Operators]bySort
 	seconds []row
+
+	delayed   roster.Set // cities
+	undelayed []row      // the seconds again, without those cities; nil if there are none
 }
 
 type bySort struct{ resident, oneShot row }
@@ -27,7 +31,14 @@ type cell struct {
 
 // NewRecorder has room for operations that end within longest.
 func NewRecorder(phases int, longest time.Duration) *Recorder {
-	return &Recorder{make([][workload.Operators]bySort, phases), make([]row, longest/time.Second+1)}
+	return &Recorder{phases: make([][workload.Operators]bySort, phases), seconds: make([]row, longest/time.Second+1)}
+}
+
+// SetDelayed names the cities that Span.Undelayed leaves out. It must be called before anything is counted.
+func (r *Recorder) SetDelayed(cities roster.Set) {
+	if cities != 0 {
+		r.delayed, r.undelayed = cities, make([]row, len(r.seconds))
+	}
 }
 
 // A Ticket stands for an operation that has been offered. It is unresolved until it is completed or refused.
@@ -40,8 +51,15 @@ type Ticket struct {
 	Victim  bool // it is a lookup or an update of a name that the liars try to freeze
 }
 
-func (r *Recorder) second(at time.Duration) *row {
-	return &r.seconds[min(int(at/time.Second), len(r.seconds)-1)]
+func (r *Recorder) second(at time.Duration) int { return min(int(at/time.Second), len(r.seconds)-1) }
+
+// inSeconds adds to a list the rows that hold what happens in a city at a time.
+func (r *Recorder) inSeconds(rows []*row, city int, at time.Duration) []*row {
+	rows = append(rows, &r.seconds[r.second(at)])
+	if r.undelayed != nil && !r.delayed.Has(city) {
+		rows = append(rows, &r.undelayed[r.second(at)])
+	}
+	return rows
 }
 
 // count applies a change to every cell that holds the ticket's operation.
@@ -50,7 +68,7 @@ func (r *Recorder) count(t Ticket, change func(*cell)) {
 	if t.OneShot {
 		inPhase = &r.phases[t.Phase][t.City].oneShot
 	}
-	for _, row := range [...]*row{inPhase, r.second(t.Due)} {
+	for _, row := range r.inSeconds(append(make([]*row, 0, 3), inPhase), t.City, t.Due) {
 		change(&row[t.Class])
 		switch {
 		case t.Victim && t.Class == Lookup:
@@ -75,7 +93,9 @@ func (r *Recorder) Move(t Ticket, to Class) Ticket {
 // Complete counts a verified outcome.
 func (r *Recorder) Complete(t Ticket, now time.Duration) {
 	r.count(t, func(c *cell) { c.latencies.Add(now - t.Due) })
-	r.second(now)[t.Class].completions.Add(1)
+	for _, row := range r.inSeconds(make([]*row, 0, 2), t.City, now) {
+		row[t.Class].completions.Add(1)
+	}
 }
 
 // Refuse counts a refusal that the client has stopped retrying.
@@ -96,26 +116,35 @@ func period(cells *row) (p Period) {
 	return p
 }
 
-func phase(cities *[workload.Operators]bySort) Phase {
+func (r *Recorder) phase(cities *[workload.Operators]bySort) Phase {
 	p := Phase{Cities: make([]Period, len(cities))}
+	if r.delayed != 0 {
+		p.Undelayed = new(Period)
+	}
 	for city := range cities {
 		resident, oneShot := period(&cities[city].resident), period(&cities[city].oneShot)
 		p.OneShot.merge(&oneShot)
 		p.Cities[city].merge(&resident)
 		p.Cities[city].merge(&oneShot)
 		p.Period.merge(&p.Cities[city])
+		if p.Undelayed != nil && !r.delayed.Has(city) {
+			p.Undelayed.merge(&p.Cities[city])
+		}
 	}
 	return p
 }
 
 // Periods returns what has been counted, by phase and by second.
-func (r *Recorder) Periods() (phases []Phase, series []Period) {
+func (r *Recorder) Periods() (phases []Phase, series []Span) {
 	for i := range r.phases {
-		phases = append(phases, phase(&r.phases[i]))
+		phases = append(phases, r.phase(&r.phases[i]))
 	}
 	busy := 0
 	for i := range r.seconds {
-		series = append(series, period(&r.seconds[i]))
+		series = append(series, Span{Period: period(&r.seconds[i])})
+		if r.undelayed != nil {
+			series[i].Undelayed = new(period(&r.undelayed[i]))
+		}
 		for c := range classes {
 			if p := &series[i]; p.Of(c).Offered > 0 || p.Completions != nil {
 				busy = i + 1
@@ -127,7 +156,7 @@ func (r *Recorder) Periods() (phases []Phase, series []Period) {
 
 // Progress describes, in one line, the operations scheduled in the second that holds at.
 func (r *Recorder) Progress(at time.Duration) string {
-	p := period(r.second(at))
+	p := period(&r.seconds[r.second(at)])
 	var line strings.Builder
 	for c := range VictimUpdate {
 		if s := p.Of(c); s.Offered > 0 {

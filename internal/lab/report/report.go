@@ -41,6 +41,22 @@ type RosterChange struct {
 	Finished bool    `json:"finished"`
 }
 
+// A Mark is a fault or an attack, for a plot to show.
+type Mark struct {
+	What  string  `json:"what"`
+	At    float64 `json:"at_s"`
+	Until float64 `json:"until_s,omitzero"` // 0 for what takes only a moment
+}
+
+// AddMarks adds those of the marks that the report does not have.
+func (r *Report) AddMarks(marks ...Mark) {
+	for _, m := range marks {
+		if !slices.Contains(r.Marks, m) {
+			r.Marks = append(r.Marks, m)
+		}
+	}
+}
+
 // ByRole holds a total for each kind of process.
 type ByRole struct {
 	Operators float64 `json:"operators"`
@@ -103,6 +119,10 @@ type Report struct {
 	Seconds  float64  `json:"seconds"`
 	Hardware []string `json:"hardware"`
 
+	PhaseEnds     []float64 `json:"phase_ends_s"`
+	Marks         []Mark    `json:"marks,omitempty"`
+	DelayedCities []int     `json:"delayed_cities,omitempty"` // those that Span.Undelayed leaves out
+
 	Phases        []Phase        `json:"phases"`
 	Headline      float64        `json:"headline_p99_ms"`
 	Headlines     Headlines      `json:"headlines"`
@@ -127,12 +147,12 @@ type Report struct {
 	Wire          ByRole         `json:"wire_bytes"` // by the side that dialled
 	PeakRSS       Largest        `json:"peak_rss_mb"`
 	Disk          Largest        `json:"disk_bytes"`
-	Series        []Period       `json:"series"`
+	Series        []Span         `json:"series"`
 }
 
 // New returns a report of nothing, in which no list or map is null.
 func New() *Report {
-	return &Report{Phases: []Phase{}, Kinds: Counts{}, Lies: Counts{}, DecidingRound: Counts{}, Counts: Counts{}, Convicted: []int{}, Recoveries: []Recovery{}}
+	return &Report{PhaseEnds: []float64{}, Phases: []Phase{}, Kinds: Counts{}, Lies: Counts{}, DecidingRound: Counts{}, Counts: Counts{}, Convicted: []int{}, Recoveries: []Recovery{}}
 }
 
 // Merge adds the report of another part of the same run.
@@ -142,7 +162,8 @@ func (r *Report) Merge(part *Report) error {
 	}
 	r.Workload, r.Scale, r.WAN, r.Shards, r.Mirrors, r.Seconds = part.Workload, part.Scale, part.WAN, part.Shards, part.Mirrors, part.Seconds
 	r.Hardware = append(r.Hardware, part.Hardware...)
-	r.Clients = part.Clients
+	r.Clients, r.PhaseEnds, r.DelayedCities = part.Clients, part.PhaseEnds, part.DelayedCities
+	r.AddMarks(part.Marks...)
 	r.Violations += part.Violations
 	r.Kinds.Add(part.Kinds)
 	r.FinalLookups.Answered += part.FinalLookups.Answered
@@ -166,9 +187,9 @@ func (r *Report) Merge(part *Report) error {
 }
 
 // AddPeriods adds operations, and works out the percentiles, the headlines and the cost of a write again.
-func (r *Report) AddPeriods(phases []Phase, series []Period) {
+func (r *Report) AddPeriods(phases []Phase, series []Span) {
 	r.Phases = mergeEach(r.Phases, phases, (*Phase).merge)
-	r.Series = mergeEach(r.Series, series, (*Period).merge)
+	r.Series = mergeEach(r.Series, series, (*Span).merge)
 	r.Headlines = headlinesOf(r.Phases)
 	r.Headline = r.Headlines.All.P99
 	writes := r.Headlines.All.Claims - r.Headlines.All.WithoutOutcome

@@ -27,14 +27,11 @@ func (r *Report) Summary(w io.Writer) {
 	line := func(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
 	line("\n%s at scale %g, %g s, wan %v, %d shards, %d standalone mirrors, %d clients", r.Workload, r.Scale, r.Seconds, r.WAN, r.Shards, r.Mirrors, r.Clients)
 	line("on %s\n", strings.Join(slices.Compact(slices.Sorted(slices.Values(r.Hardware))), "; "))
-	line("phase class                        offered completed  refused unresolved   p50 ms   p99 ms   max ms")
-	var all Stats
+	line("phase class                         offered completed  refused unresolved   p50 ms   p99 ms   max ms")
 	for i := range r.Phases {
 		r.Phases[i].summary(i+1, line)
-		for c := range VictimUpdate {
-			all.merge(r.Phases[i].Of(c))
-		}
 	}
+	all := r.total()
 	line("\nlies            %v", r.Lies)
 	line("log             %d slots certified ahead of it and %d by it; %d views and %d epochs began", r.DecidingRound[Early], r.DecidingRound[Folded], r.Views, r.Epochs)
 	line("liars           won %d names, stole %d; convicted by evidence: %v", r.WonByLiars, r.Stolen, r.Convicted)
@@ -71,12 +68,33 @@ func (r *Report) Summary(w io.Writer) {
 		line("violations: %d (%v)", r.Violations, r.Kinds)
 	}
 	line("of %d operations, %d refused and %d unresolved, which no percentile includes", all.Offered, all.Refused, all.Unresolved)
+	if len(r.DelayedCities) > 0 {
+		line("undelayed p99, without the clients in the thieves' cities %v: %v", r.DelayedCities, r.Headlines.Undelayed)
+	}
 	headline := fmt.Sprint("headline p99: ", r.Headlines.All)
-	if late := int64(r.Counts[SentLate]); late*100 > all.Offered {
-		headline += fmt.Sprintf(", but THE LOAD WAS LATE: short of CPU, it sent %.1f%% of its requests over 50 ms late, and their latency includes that",
-			100*float64(late)/float64(max(all.Offered, late)))
+	if late := r.lateShare(); late > 0 {
+		headline += fmt.Sprintf(", but THE LOAD WAS LATE: short of CPU, it sent %.1f%% of its requests over 50 ms late, and their latency includes that", 100*late)
 	}
 	line("%s", headline)
+}
+
+// total adds up every operation of the run.
+func (r *Report) total() (all Stats) {
+	for i := range r.Phases {
+		for c := range VictimUpdate {
+			all.merge(r.Phases[i].Of(c))
+		}
+	}
+	return all
+}
+
+// lateShare returns the part of the requests that the generator sent late, or 0 if that is too small to spoil a p99.
+func (r *Report) lateShare() float64 {
+	late, offered := int64(r.Counts[SentLate]), r.total().Offered
+	if late*100 <= offered {
+		return 0
+	}
+	return float64(late) / float64(max(offered, late))
 }
 
 func (h Headline) String() string {
@@ -91,12 +109,15 @@ func (p *Phase) summary(number int, line func(format string, args ...any)) {
 	rows := func(prefix string, period *Period, end Class) {
 		for c := range end {
 			if s := period.Of(c); s.Offered > 0 {
-				line("%5d %-26s %9d %9d %8d %10d %8.1f %8.1f %8.1f", number, prefix+c.String(), s.Offered, s.Completed, s.Refused, s.Unresolved, s.P50, s.P99, s.Max)
+				line("%5d %-27s %9d %9d %8d %10d %8.1f %8.1f %8.1f", number, prefix+c.String(), s.Offered, s.Completed, s.Refused, s.Unresolved, s.P50, s.P99, s.Max)
 			}
 		}
 	}
 	rows("", &p.Period, classes)
 	rows("one-shot ", &p.OneShot, VictimUpdate)
+	if p.Undelayed != nil {
+		rows("undelayed ", p.Undelayed, classes)
+	}
 	var byCity []string
 	var claims int64
 	for i := range p.Cities {

@@ -232,6 +232,9 @@ func (w *Workload) Players(move string) (seats roster.Set) {
 	return seats
 }
 
+// DelayedCities returns the cities whose clients have their claims delayed by thieves.
+func (w *Workload) DelayedCities() roster.Set { return w.Players("path") }
+
 // HasBehaviour reports whether any liar has a behaviour.
 func (w *Workload) HasBehaviour(behaviour string) bool {
 	return slices.ContainsFunc(w.Liars, func(l Liar) bool {
