@@ -7,6 +7,8 @@ We agree on each slot separately. The serious rival puts every write through one
     cd experiments/cometbft
     go run . bench ../../workloads/landrush.json --wan ../../wan.json [--scale 0.1] [--silent 1,4,7,10] [--report r.json]
 
+The figures and the "defaults" below are from commit 5d46f13 and earlier, with emulated delays, except in [On real packets](#on-real-packets).
+
 ## What it is
 
 - 13 processes, and a relay process that delays every peer and client link by `wan.json`.
@@ -123,3 +125,49 @@ uncontested claims under 600 ms. Anyone content with 1.4 s, and with a proposer 
   late or never defeats the skip (compare steps 5 and 6), and any proposer picks the winners of its block's races.
 - With gossip this slow, an operator that misses pushed messages recovers slowly. Restarts were not tested.
 - Proposers take turns in the order of the seats, which is a tour of the globe.
+
+## On real packets
+
+Emulated delays have no slow start, no loss and no limit on a link, so the log must also be run on the network that we judge ourselves by.
+
+    CGO_ENABLED=0 go build
+
+    # on one machine, as root, over the lab's packets
+    ./cometbft bench claims.json --wan wan.json --network packets --loss 0.1 --scale 0.05 [--silent 1,4,7,10]
+
+    # on each operator's machine, in any order, with an empty directory
+    ./cometbft node --hosts h0,h1,...,h12 --seat 3 --dir data [--silent 1,4,7,10]
+
+    # on each of 13 machines for load, where machine I is beside operator I
+    ./cometbft load claims.json --hosts h0,h1,...,h12 --part I/13 --start-at UNIXTIME --report rI.json [--silent 1,4,7,10]
+    ./cometbft merge --report whole.json r*.json
+
+Every part draws the same schedule and offers its own city's writes, so a race's claimants start together on different machines. The operators refuse nothing, so overload shows as delay.
+
+**The tuning for loopback was unfair to it here.** At 20,000 fresh claims a second, blocks hold about 5.4 MB/s. One proposer at a time sends that to twelve peers, which is 65 MB/s from a machine that carries 40.
+And its gossip sends a block again to any peer that is not yet known to have it. So we gave it four more things, still without forking CometBFT:
+
+- **Short blocks** (`compact.go`). Clients send to every operator anyway, so the proposer sends six bytes for each record, and its peers put the block together. This trusts clients to reach everyone. One that does not costs a second or more.
+- **Gossip of blocks only as a repair** (`repair.go`), to a peer that has lacked one for a second or is three behind. Votes are gossiped every 500 ms.
+- **What our own links have**: BBR, started afresh before it pauses, and a megabyte of padding to open each window between operators.
+- **A propose timeout of 2 s.** Silent proposers are skipped anyway, and a timeout that is too short wastes a whole block's bytes.
+
+These are single runs of fresh claims over packets with 0.1% loss, p50 / p99 in ms. Everything shared four cores of an AMD EPYC virtual machine, and kept them up to 90% busy. All had BBR and the padding.
+So few cores cannot check 20,000 signatures a second 13 times, so the large records stand for the bytes of about 7,500 ordinary claims a second.
+
+| | Flags | None silent | 1, 4, 7, 10 silent |
+|---|---|---|---|
+| 500 claims a second, of 4 kB | the old tuning: `--compact=false --repair-after 0s --gossip 3s --timeout-propose 700ms` | 944 / 1,428 | collapsed: 95% unresolved |
+| | `--compact=false` | 956 / 1,496 | 1,611 / 2,659 |
+| | **the default** | 616 / 961 | 813 / 1,341 |
+| 500 claims a second, of the usual size | the old tuning | 507 / 714 | 773 / 1,399 |
+| | `--gossip 100ms` | 548 / 776 | 773 / 1,404 |
+| | `--gossip 3s` | 540 / 762 | 773 / 1,346 |
+| | **the default** | 535 / 749 | 777 / 1,247 |
+
+Short blocks cost about 30 ms when blocks are small, perhaps because a peer must wait for any client's packet that was lost, and gain 330 to 800 ms at the median when they are large. The rate of gossip no longer matters.
+
+All of `claims.json` at 0.05 had a worst p99 of 833 and 871 ms in two runs, and 1,405 and 1,428 ms with the four silent. Every write completed. In the run of 871 the forwarder was 39 ms late at its p99, and in the others 3 ms at most.
+The commands for separate machines were tried with 26 processes on one.
+
+Besides [what flattered it before](#where-the-comparison-flatters-the-log), each city has one client that is already connected. The workload's 832 clients and its one-shot quarter, whose handshakes count in our figures, are ignored.

@@ -42,10 +42,8 @@ func parseBlock(txs [][]byte) (*block, error) {
 	if len(txs) != 2 {
 		return nil, errors.New("a block has two transactions")
 	}
-	var raws [][]byte
-	err := codec.Decode(txs[1], codec.Func(func(c *codec.Codec) {
-		codec.List(c, &raws, maxRecords, func(raw *[]byte, c *codec.Codec) { c.Bytes(raw, record.MaxSize) })
-	}))
+	var raws rawBundle
+	err := codec.Decode(txs[1], &raws)
 	b.records = make(bundle, len(raws))
 	errs := make([]error, len(raws))
 	spread(len(raws), 512, func(from, to int) {

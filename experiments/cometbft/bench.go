@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -12,6 +13,10 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/ark-registry/ark/internal/child"
+	"github.com/ark-registry/ark/internal/lab/packets"
+	"github.com/ark-registry/ark/internal/lab/wan"
 )
 
 func bench(o *options) error {
@@ -19,8 +24,14 @@ func bench(o *options) error {
 	if err != nil {
 		return err
 	}
+	if o.Packets && o.WAN == nil {
+		return errors.New("--network packets needs --wan")
+	}
+	if o.Packets && os.Getenv(isolated) == "" {
+		return benchInNamespace()
+	}
 	debug.SetGCPercent(400)
-	l := newLoad(w, o.scale)
+	l := newLoad(w, o.scale, part{0, 1}, "bench")
 	if o.Dir, err = os.MkdirTemp(o.Dir, "ark-cometbft"); err != nil {
 		return err
 	}
@@ -35,19 +46,31 @@ func bench(o *options) error {
 		return err
 	}
 	r.PeakRSS = map[string]int64{"operator": c.stop()}
-	r.Scale, r.Preloaded, r.Silent, r.Tuning = o.scale, w.Preload, o.Silent, o.tuning
-	if r.print(); o.report != "" {
-		err = writeJSON(o.report, r)
+	r.Tuning = &o.tuning
+	return o.finish(r, w)
+}
+
+// isolated is set in the environment of a run that has a network namespace to itself.
+const isolated = "ARK_COMETBFT_ISOLATED"
+
+func benchInNamespace() error {
+	again := child.Self(os.Args[1:]...)
+	again.Env, again.Stdout, again.Stderr = append(os.Environ(), isolated+"=1"), os.Stdout, os.Stderr
+	p, err := packets.Isolate(again)
+	if err != nil {
+		return fmt.Errorf("--network packets: %w", err)
 	}
-	if r.Violations+r.Unresolved > 0 {
-		return errors.New("outcomes are wrong or missing")
-	}
-	return err
+	return p.Wait()
+}
+
+func (o *options) finish(r *report, w workload) error {
+	r.Scale, r.Preloaded, r.Silent = o.scale, w.Preload, o.Silent
+	return r.publish(o.report)
 }
 
 func (o *options) readInputs() (w workload, err error) {
-	if err = readJSON(o.workload, &w); err == nil && o.wan != "" {
-		err = readJSON(o.wan, &o.WAN)
+	if err = readJSON(o.workload, &w); err == nil {
+		o.WAN, err = wan.Read(o.wan, seats)
 	}
 	if err != nil {
 		return w, err
@@ -68,20 +91,30 @@ func (o *options) readInputs() (w workload, err error) {
 }
 
 // A cluster is the relay's process, then the operators'.
-type cluster []*exec.Cmd
+type cluster []process
+
+type process struct {
+	*exec.Cmd
+	stdin io.Closer
+}
 
 func (c *cluster) start(p *plan) error {
-	p.Genesis = time.Now()
 	planFile := filepath.Join(p.Dir, "plan.json")
 	if err := writeJSON(planFile, p); err != nil {
 		return err
 	}
 	live := p.live()
-	if err := c.spawn(planFile, "relay", p.clientRelay(seats-1, live[len(live)-1])); err != nil {
+	for offset := 0; offset < ports && !p.Packets; offset++ { // Otherwise the load might go to some other program.
+		listener, err := net.Listen("tcp", p.address(loopback, offset))
+		if err != nil {
+			return fmt.Errorf("%w; try another --port", err)
+		}
+		listener.Close()
+	}
+	if err := c.spawn(planFile, "relay", p.clientRoute(seats-1, live[len(live)-1])); err != nil {
 		return err
 	}
-	for i := range live { // last first, since each dials those after it
-		seat := live[len(live)-1-i]
+	for _, seat := range live {
 		if err := c.spawn(planFile, fmt.Sprint(seat), p.clientAddress(seat)); err != nil {
 			return err
 		}
@@ -93,52 +126,42 @@ func (c *cluster) start(p *plan) error {
 func (c *cluster) spawn(planFile, role, address string) error {
 	cmd := exec.Command(must(os.Executable()), "child", planFile, role)
 	cmd.Env, cmd.Stderr = append([]string{"GOGC=300", "GOMAXPROCS=8"}, os.Environ()...), os.Stderr
-	must(cmd.StdinPipe())
+	cmd.Stdout = os.Stdout
+	stdin := must(cmd.StdinPipe())
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	*c = append(*c, cmd)
-	for range 1000 {
-		if conn, err := net.Dial("tcp", address); err == nil {
-			return conn.Close()
-		}
-		time.Sleep(20 * time.Millisecond)
-	}
-	return fmt.Errorf("process %q did not start; try another --port", role)
+	*c = append(*c, process{cmd, stdin})
+	return awaitListener(address, 20*time.Second)
 }
 
 // stop returns the largest operator's peak memory, in MB.
 func (c *cluster) stop() (peak int64) {
-	for _, cmd := range *c {
-		cmd.Process.Signal(syscall.SIGSTOP) // so that none logs the others' deaths
+	if len(*c) == 0 {
+		return 0
 	}
-	for i, cmd := range *c {
-		cmd.Process.Kill()
-		if cmd.Wait(); i > 0 {
-			peak = max(peak, cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10)
-		}
+	relay, operators := (*c)[0], (*c)[1:]
+	for _, p := range operators {
+		p.Process.Signal(syscall.SIGSTOP) // so that none logs the others' deaths
 	}
+	for _, p := range operators {
+		p.Process.Kill()
+		p.Wait()
+		peak = max(peak, p.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10)
+	}
+	relay.stdin.Close()
+	relay.Wait()
 	*c = nil
 	return peak
 }
 
 func (c cluster) measure(p *plan, l *load) (*report, error) {
 	t := newTally()
-	var clients []*client
-	for city := range seats {
-		client, err := dialClient(p, city, t)
-		if err != nil {
-			return nil, err
-		}
-		clients = append(clients, client)
+	clients, err := l.prepare(p, t)
+	if err != nil {
+		return nil, err
 	}
-	if l.play(l.preload, clients, t, time.Minute); t.report(l.preload, 1).Unresolved > 0 {
-		return nil, errors.New("the preload did not finish")
-	}
-	time.Sleep(4 * time.Second) // for the last links to come up
-	t.mu.Lock()
-	clear(t.rounds)
-	t.mu.Unlock()
+	time.Sleep(4 * time.Second) // for the preload to pass
 
 	byPhase, before := make(chan []map[string]float64), c.cpu(nil)
 	go func() {
@@ -150,10 +173,9 @@ func (c cluster) measure(p *plan, l *load) (*report, error) {
 		}
 		byPhase <- used
 	}()
-	l.play(l.steps, clients, t, 30*time.Second)
-	used := c.cpu(before)
-	r := t.report(l.steps, len(l.Phases))
-	r.CPU, r.PhaseCPU = used, <-byPhase
+	r := l.measure(clients, t, time.Now())
+	r.CPU = c.cpu(before)
+	r.PhaseCPU = <-byPhase
 	return r, nil
 }
 

@@ -29,7 +29,7 @@ func (w *write) saved() bool { return w.winner == w.record.Digest() }
 
 // A client is all the owners of one city.
 type client struct {
-	conns  []net.Conn // nearest first
+	links  []*link // nearest first
 	report *tally
 
 	mu      sync.Mutex
@@ -37,17 +37,35 @@ type client struct {
 	waiting map[record.Slot][]*write
 }
 
+// A link is a connection with a queue of its own, so that one which is slow holds up no other.
+type link struct {
+	net.Conn
+	roundTrip time.Duration
+	frames    chan []byte
+}
+
 func dialClient(p *plan, city int, t *tally) (*client, error) {
 	c := &client{report: t, waiting: map[record.Slot][]*write{}}
-	live := p.live()
-	slices.SortStableFunc(live, func(a, b int) int { return cmp.Compare(p.WAN.RTT[city][a], p.WAN.RTT[city][b]) })
-	for _, seat := range live {
-		conn, err := net.Dial("tcp", p.clientRelay(city, seat))
+	for _, seat := range p.live() {
+		if err := awaitListener(p.clientRoute(city, seat), time.Minute); err != nil {
+			return nil, err
+		}
+		conn, err := net.Dial("tcp", p.clientRoute(city, seat))
 		if err != nil {
 			return nil, err
 		}
-		c.conns = append(c.conns, conn)
+		l := &link{conn, p.WAN.RoundTrip(city, seat, true), make(chan []byte, 1<<14)}
+		if p.Hosts != nil {
+			l.roundTrip = roundTrip(conn)
+		}
+		c.links = append(c.links, l)
+		go func() {
+			for f := range l.frames {
+				l.Write(f) // A broken connection shows as unresolved writes.
+			}
+		}()
 	}
+	slices.SortStableFunc(c.links, func(a, b *link) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
 	go c.send()
 	go c.receive()
 	return c, nil
@@ -70,18 +88,17 @@ func (c *client) send() {
 		if n == 0 {
 			continue
 		}
-		// A broken connection shows as unresolved writes.
-		c.conns[0].Write(frame(&request{true, records}))
+		c.links[0].frames <- frame(&request{true, records})
 		others := frame(&request{false, records})
-		for _, conn := range c.conns[1:] {
-			conn.Write(others)
+		for _, l := range c.links[1:] {
+			l.frames <- others
 		}
 	}
 }
 
 func (c *client) receive() {
 	operators := validators()
-	for in := bufio.NewReaderSize(c.conns[0], 256<<10); ; {
+	for in := bufio.NewReaderSize(c.links[0], 256<<10); ; {
 		var r reply
 		if readFrame(in, &r) != nil {
 			return

@@ -23,6 +23,7 @@ const (
 // A desk takes clients' records to the application, and outcomes back.
 type desk struct {
 	app    *app
+	shelf  *shelf
 	store  *store.BlockStore
 	inbox  chan bundle
 	events chan func() // run in order by one goroutine, which owns the fields below
@@ -39,8 +40,8 @@ type certified struct {
 	certificate certificate
 }
 
-func startDesk(address string, a *app, blocks *store.BlockStore) (*desk, error) {
-	d := &desk{app: a, store: blocks, height: blocks.Height(), inbox: make(chan bundle, 8192), events: make(chan func(), 8192),
+func newDesk(a *app, records *shelf, blocks *store.BlockStore) *desk {
+	d := &desk{app: a, shelf: records, store: blocks, height: blocks.Height(), inbox: make(chan bundle, 8192), events: make(chan func(), 8192),
 		waiting: map[record.Slot][]outbox{}, recent: map[int64]*certified{}}
 	go d.admit()
 	go func() {
@@ -48,7 +49,7 @@ func startDesk(address string, a *app, blocks *store.BlockStore) (*desk, error) 
 			event()
 		}
 	}()
-	return d, listen(address, d.serve)
+	return d
 }
 
 func (d *desk) serve(conn net.Conn) {
@@ -70,6 +71,7 @@ func (d *desk) serve(conn net.Conn) {
 		if readFrame(in, &req) != nil {
 			return
 		}
+		d.shelf.add(req.Records)
 		if d.inbox <- req.Records; req.Answer {
 			d.events <- func() { d.watch(out, req.Records) }
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -42,27 +43,47 @@ type owner struct {
 type step struct {
 	write
 	name     string // of a claim
+	number   int    // in the whole run, from which a claimant's key comes
 	transfer bool
 }
 
+// A part is one of several machines that share the load.
+type part struct{ index, of int }
+
+func (p part) has(city int) bool { return city%p.of == p.index }
+
 type load struct {
 	workload
+	part    part
+	run     string // is in every name, so that a cluster can be loaded again
 	random  *rand.Rand
 	preload []*step
 	owners  []owner
 	steps   []*step
 	ranks   [][]float64 // for each phase, the running sum of the owners' popularity
+	late    int         // steps that were sent over 50 ms after their time
 }
 
-func newLoad(w workload, scale float64) *load {
-	l := &load{workload: w, random: rand.New(rand.NewPCG(w.Seed, 0)), owners: make([]owner, w.Preload)}
-	for i := range l.owners {
-		l.preload = append(l.preload, &step{name: fmt.Sprintf("old%d.ark", i), write: write{city: i % seats}})
+// newLoad draws the whole run, and keeps the steps of the part's cities. A part changes only the names that it has preloaded.
+func newLoad(w workload, scale float64, mine part, run string) *load {
+	l := &load{workload: w, part: mine, run: run, random: rand.New(rand.NewPCG(w.Seed, 0))}
+	for i := range w.Preload {
+		l.preload = append(l.preload, &step{name: fmt.Sprintf("old%d-%s.ark", i, run), write: write{city: i % seats}})
 	}
 	start := 0.0
 	for i, p := range w.Phases {
 		l.schedule(i, start, scale)
 		start += p.Seconds
+	}
+	for i, s := range slices.Concat(l.preload, l.steps) {
+		s.number = i
+	}
+	others := func(s *step) bool { return !mine.has(s.city) }
+	l.preload, l.steps = slices.DeleteFunc(l.preload, others), slices.DeleteFunc(l.steps, others)
+	slices.SortStableFunc(l.steps, func(a, b *step) int { return cmp.Compare(a.at, b.at) })
+
+	l.owners = make([]owner, len(l.preload))
+	for _, p := range w.Phases {
 		sums, sum := make([]float64, len(l.owners)), 0.0
 		for rank := range sums {
 			sum += math.Pow(float64(rank+1), -p.Zipf)
@@ -70,7 +91,6 @@ func newLoad(w workload, scale float64) *load {
 		}
 		l.ranks = append(l.ranks, sums)
 	}
-	slices.SortStableFunc(l.steps, func(a, b *step) int { return cmp.Compare(a.at, b.at) })
 	l.signClaims()
 	return l
 }
@@ -82,7 +102,7 @@ func (l *load) schedule(index int, start, scale float64) {
 		for n := range int(rate * scale * p.Seconds / float64(group)) {
 			like.phase, like.at = index, time.Duration((start+l.random.Float64()*p.Seconds)*float64(time.Second))
 			if kind != "" {
-				like.name = fmt.Sprintf("%s%d-%d.ark", kind, index, n)
+				like.name = fmt.Sprintf("%s%d-%d-%s.ark", kind, index, n, l.run)
 			}
 			cities := l.random.Perm(seats)
 			for i := range group {
@@ -106,7 +126,7 @@ func (l *load) signClaims() {
 				continue
 			}
 			var seed [32]byte
-			binary.BigEndian.PutUint64(seed[:], uint64(i))
+			binary.BigEndian.PutUint64(seed[:], uint64(all[i].number))
 			key := record.KeyFromSeed(seed)
 			claim := record.Content{Name: all[i].name, Version: 1, Owner: record.Sole(key.Public()), Data: l.data()}
 			if all[i].record = must(claim.Sign(registry, nil, key)); i < len(l.owners) {
@@ -145,12 +165,42 @@ func (l *load) signChange(s *step) (release func()) {
 	return nil
 }
 
+// prepare connects a client for each of the part's cities, and claims the names that the run will update.
+func (l *load) prepare(p *plan, t *tally) ([]*client, error) {
+	clients, errs := make([]*client, seats), make([]error, seats)
+	spread(seats, 1, func(city, _ int) {
+		if l.part.has(city) {
+			clients[city], errs[city] = dialClient(p, city, t)
+		}
+	})
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	if l.play(l.preload, clients, t, time.Now(), time.Minute); t.report(l.preload, 1).Unresolved > 0 {
+		return nil, errors.New("the preload did not finish")
+	}
+	return clients, nil
+}
+
+// measure plays the phases from a given time.
+func (l *load) measure(clients []*client, t *tally, start time.Time) *report {
+	t.mu.Lock()
+	clear(t.rounds)
+	t.mu.Unlock()
+	l.late = 0
+	l.play(l.steps, clients, t, start, 30*time.Second)
+	r := t.report(l.steps, len(l.Phases))
+	r.Late = l.late
+	return r
+}
+
 // play sends the steps on schedule, and waits a while for their outcomes.
-func (l *load) play(steps []*step, clients []*client, t *tally, patience time.Duration) {
+func (l *load) play(steps []*step, clients []*client, t *tally, start time.Time, patience time.Duration) {
 	var open atomic.Int64
-	start := time.Now()
 	for _, s := range steps {
-		time.Sleep(time.Until(start.Add(s.at)))
+		if time.Sleep(time.Until(start.Add(s.at))); time.Since(start)-s.at > 50*time.Millisecond {
+			l.late++
+		}
 		release := func() {}
 		if s.name == "" {
 			if release = l.signChange(s); release == nil {

@@ -1,10 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -33,14 +33,15 @@ func (v voter) SignVote(chain string, vote *cmtproto.Vote) error {
 }
 
 // startOperator runs an unmodified CometBFT node with the application in the same process.
-func startOperator(p *plan, seat int) error {
+func startOperator(p *plan, seat int) (*node.Node, error) {
 	c := p.config(seat)
 	config.EnsureRoot(c.RootDir)
 	signer := privval.NewFilePV(keys[seat], c.PrivValidatorKeyFile(), c.PrivValidatorStateFile())
 	if _, err := os.Stat(c.PrivValidatorStateFile()); err != nil {
 		signer.Save()
 	}
-	a, push := newApp(), newPusher()
+	a, records := newApp(), new(shelf)
+	push := newPusher(p.Compact, records)
 	// expect sets the wait for a round's proposal. Only consensus calls it, and reads its timeouts afresh for each round.
 	expect := func(height int64, round int32) {
 		wait := p.Propose + time.Duration(round)*proposeDelta
@@ -54,22 +55,51 @@ func startOperator(p *plan, seat int) error {
 		node.DefaultMetricsProvider(c.Instrumentation), log.NewFilter(log.NewTMLogger(os.Stderr), log.AllowError()),
 		node.CustomReactors(map[string]p2p.Reactor{"PUSH": push}))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if p.Push {
 		if err := push.attach(n, seat); err != nil {
-			return err
+			return nil, err
 		}
+		n.Switch().RemoveReactor("CONSENSUS", n.ConsensusReactor())
+		n.Switch().AddReactor("CONSENSUS", repairer{n.ConsensusReactor(), n.BlockStore(), p.Repair})
 	}
-	d, err := startDesk(p.clientAddress(seat), a, n.BlockStore())
-	if err != nil {
-		return err
-	}
+	d := newDesk(a, records, n.BlockStore())
 	a.applied = func(height int64, b *block) {
 		d.publish(height, b)
 		expect(height+1, 0)
 	}
-	return n.Start()
+	if err := n.Start(); err != nil {
+		return nil, err
+	}
+	if err := listen(p.listenAt(p.clientAddress(seat)), d.serve); err != nil {
+		return nil, err
+	}
+	return n, p.connect(n.Switch(), seat)
+}
+
+// connect dials the later seats, once every live operator has started. If the first nine began without the rest, those would have
+// to catch up, and the run might measure that.
+func (p *plan) connect(links p2p.Switcher, seat int) error {
+	errs := make([]error, seats)
+	spread(seats, 1, func(to, _ int) {
+		if !p.isSilent(to) {
+			errs[to] = awaitListener(p.clientAddress(to), 5*time.Minute)
+		}
+	})
+	var peers []string
+	for _, to := range p.live() {
+		if to > seat {
+			peers = append(peers, fmt.Sprint(peerID(to), "@", p.peerRoute(seat, to)))
+		}
+	}
+	if err := errors.Join(append(errs, links.AddPersistentPeers(peers))...); err != nil {
+		return err
+	}
+	for _, peer := range peers {
+		go links.DialPeerWithAddress(must(p2p.NewNetAddressString(peer))) // After a failure it tries again by itself.
+	}
+	return nil
 }
 
 // openDB can tune LevelDB for blocks of megabytes, which fill its default 4 MB buffer every other block.
@@ -83,7 +113,7 @@ func (p *plan) openDB(c *config.DBContext) (dbm.DB, error) {
 }
 
 func (p *plan) genesis() (*types.GenesisDoc, error) {
-	doc := &types.GenesisDoc{ChainID: chainID, GenesisTime: p.Genesis, ConsensusParams: types.DefaultConsensusParams()}
+	doc := &types.GenesisDoc{ChainID: chainID, GenesisTime: time.Unix(1e9, 0), ConsensusParams: types.DefaultConsensusParams()}
 	doc.ConsensusParams.Block.MaxBytes = 2 * maxBlockBytes
 	for _, key := range keys {
 		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: key.PubKey(), Power: 1})
@@ -98,13 +128,7 @@ func (p *plan) config(seat int) *config.Config {
 	c.Storage.DiscardABCIResponses = true
 	c.Mempool.Type = config.MempoolTypeNop // clients feed every proposer directly
 
-	var peers []string
-	for _, to := range p.live() {
-		if to > seat {
-			peers = append(peers, fmt.Sprint(peerID(to), "@", p.peerRelay(seat, to)))
-		}
-	}
-	c.P2P.ListenAddress, c.P2P.PersistentPeers = "tcp://"+p.peerAddress(seat), strings.Join(peers, ",")
+	c.P2P.ListenAddress = "tcp://" + p.listenAt(p.peerAddress(seat))
 	c.P2P.PexReactor, c.P2P.AddrBookStrict, c.P2P.AllowDuplicateIP = false, false, true
 	c.P2P.SendRate, c.P2P.RecvRate, c.P2P.MaxPacketMsgPayloadSize = 1<<30, 1<<30, 64<<10
 	c.P2P.FlushThrottleTimeout = p.Flush

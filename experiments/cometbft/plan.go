@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/ark-registry/ark/internal/lab/wan"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -44,31 +46,73 @@ func validators() *types.ValidatorSet {
 type plan struct {
 	Dir      string
 	BasePort int
-	Genesis  time.Time
+	Hosts    []string // of the operators, unless all are on this machine
 	Silent   []int
-	WAN      struct {
-		ClientRTT float64               `json:"client_rtt_ms"`
-		RTT       [seats][seats]float64 `json:"rtt_ms"`
-	}
+	Packets  bool
+	Loss     float64
+	WAN      *wan.Matrix
 	tuning
 }
 
 type tuning struct {
-	Push, Skip, BigBuffers                             bool
-	Propose, Prevote, Precommit, Commit, Gossip, Flush time.Duration
+	Push, Skip, Compact, BigBuffers                            bool
+	Propose, Prevote, Precommit, Commit, Gossip, Flush, Repair time.Duration
 }
+
+func (p *plan) isSilent(seat int) bool { return slices.Contains(p.Silent, seat) }
 
 func (p *plan) live() (live []int) {
 	for seat := range seats {
-		if !slices.Contains(p.Silent, seat) {
+		if !p.isSilent(seat) {
 			live = append(live, seat)
 		}
 	}
 	return live
 }
 
-func (p *plan) address(offset int) string         { return fmt.Sprint("127.0.0.1:", p.BasePort+offset) }
-func (p *plan) peerAddress(seat int) string       { return p.address(seat) }
-func (p *plan) clientAddress(seat int) string     { return p.address(20 + seat) }
-func (p *plan) peerRelay(from, to int) string     { return p.address(100 + from*seats + to) }
-func (p *plan) clientRelay(city, seat int) string { return p.address(300 + city*seats + seat) }
+func (p *plan) host(seat int) string {
+	switch {
+	case p.Hosts != nil:
+		return p.Hosts[seat]
+	case p.Packets:
+		return wan.OperatorHost(seat).Addr(wan.PacketNetwork).String()
+	}
+	return loopback
+}
+
+const (
+	loopback = "127.0.0.1"
+	ports    = 500 // that a run on one machine takes
+)
+
+func (p *plan) address(host string, offset int) string {
+	return net.JoinHostPort(host, fmt.Sprint(p.BasePort+offset))
+}
+
+func (p *plan) peerAddress(seat int) string   { return p.address(p.host(seat), seat) }
+func (p *plan) clientAddress(seat int) string { return p.address(p.host(seat), 20+seat) }
+
+// listenAt returns where an operator listens for what is sent to one of its addresses. A machine's own name may not lead to the
+// interface by which others reach it.
+func (p *plan) listenAt(address string) string {
+	if _, port, _ := net.SplitHostPort(address); p.Hosts != nil {
+		return "0.0.0.0:" + port
+	}
+	return address
+}
+
+// peerRoute returns what one operator dials to reach another. On one machine, that is a port of the relay.
+func (p *plan) peerRoute(from, to int) string {
+	if p.Hosts != nil {
+		return p.peerAddress(to)
+	}
+	return p.address(loopback, 100+from*seats+to)
+}
+
+// clientRoute is the same for a city's client.
+func (p *plan) clientRoute(city, seat int) string {
+	if p.Hosts != nil {
+		return p.clientAddress(seat)
+	}
+	return p.address(loopback, 300+city*seats+seat)
+}

@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"context"
+	"log"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,12 +13,17 @@ import (
 	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
 
 const (
 	pushChannel = 0x70
 	pushQueue   = 4096
+
+	// A BlockPart with one of these for its index holds a whole short block, or nothing of use.
+	shortBlock = math.MaxUint32
+	padding    = math.MaxUint32 - 1
 )
 
 // A pusher sends this operator's proposals and votes straight to every peer, and holds those it receives until consensus
@@ -26,6 +33,8 @@ const (
 type pusher struct {
 	p2p.BaseReactor
 	peers     map[p2p.ID]*pushPeer
+	compact   bool
+	shelf     *shelf
 	proposing bool // in the current round; only handle touches it
 
 	moved  *sync.Cond
@@ -38,8 +47,8 @@ type pushPeer struct {
 	heard atomic.Int64 // Unix nanoseconds
 }
 
-func newPusher() *pusher {
-	p := &pusher{peers: map[p2p.ID]*pushPeer{}, moved: sync.NewCond(new(sync.Mutex))}
+func newPusher(compact bool, records *shelf) *pusher {
+	p := &pusher{compact: compact, shelf: records, peers: map[p2p.ID]*pushPeer{}, moved: sync.NewCond(new(sync.Mutex))}
 	p.BaseReactor = *p2p.NewBaseReactor("Push", p)
 	for seat := range seats {
 		p.peers[peerID(seat)] = &pushPeer{held: make(chan p2p.Envelope, pushQueue)}
@@ -52,6 +61,13 @@ func (p *pusher) GetChannels() []*p2p.ChannelDescriptor {
 		RecvBufferCapacity: 128 << 10, RecvMessageCapacity: 1 << 20, MessageType: &cmtcons.Message{}}}
 }
 
+// AddPeer opens the link's congestion window with a megabyte, as the registry's operators do.
+func (p *pusher) AddPeer(peer p2p.Peer) {
+	for range 16 {
+		peer.TrySend(p2p.Envelope{ChannelID: pushChannel, Message: &cmtcons.BlockPart{Part: cmtproto.Part{Index: padding, Bytes: make([]byte, 64<<10)}}})
+	}
+}
+
 func (p *pusher) Receive(e p2p.Envelope) {
 	if peer := p.peers[e.Src.ID()]; peer != nil {
 		peer.heard.Store(time.Now().UnixNano())
@@ -62,9 +78,14 @@ func (p *pusher) Receive(e p2p.Envelope) {
 	}
 }
 
-// silent reports whether the operator has missed several blocks' worth of votes.
+// silent reports whether the operator has missed several blocks' worth of votes. It compares with the other peers and not with the
+// clock, or one slow block would make them all seem silent.
 func (p *pusher) silent(seat int) bool {
-	return time.Since(time.Unix(0, p.peers[peerID(seat)].heard.Load())) > 2*time.Second
+	var newest int64
+	for _, peer := range p.peers {
+		newest = max(newest, peer.heard.Load())
+	}
+	return time.Duration(newest-p.peers[peerID(seat)].heard.Load()) > 2*time.Second
 }
 
 func (p *pusher) attach(n *node.Node, seat int) error {
@@ -114,6 +135,10 @@ func (p *pusher) handle(event any, state *consensus.State, self types.Address) {
 			return
 		}
 		p.broadcast(&cmtcons.Proposal{Proposal: *rs.Proposal.ToProto()})
+		if p.compact {
+			p.broadcast(&cmtcons.BlockPart{Height: e.Height, Round: e.Round, Part: cmtproto.Part{Index: shortBlock, Bytes: shorten(rs.ProposalBlock)}})
+			return
+		}
 		for i := range int(rs.ProposalBlockParts.Total()) {
 			p.broadcast(&cmtcons.BlockPart{Height: e.Height, Round: e.Round, Part: *must(rs.ProposalBlockParts.GetPart(i).ToProto())})
 		}
@@ -133,7 +158,13 @@ func (p *pusher) deliver(held <-chan p2p.Envelope, to *consensus.Reactor) {
 		case *cmtcons.Proposal:
 			p.await(m.Proposal.Height, m.Proposal.Round)
 		case *cmtcons.BlockPart:
-			p.await(m.Height, m.Round)
+			if m.Part.Index == padding {
+				continue
+			}
+			if p.await(m.Height, m.Round); m.Part.Index == shortBlock {
+				go p.deliverShort(e.Src, m, to) // The proposer's votes need not wait for it.
+				continue
+			}
 		case *cmtcons.Vote:
 			if m.Vote == nil {
 				continue
@@ -144,6 +175,18 @@ func (p *pusher) deliver(held <-chan p2p.Envelope, to *consensus.Reactor) {
 			continue
 		}
 		to.Receive(e)
+	}
+}
+
+func (p *pusher) deliverShort(from p2p.Peer, m *cmtcons.BlockPart, to *consensus.Reactor) {
+	parts, err := p.shelf.restore(m.Part.Bytes)
+	if err != nil {
+		log.Printf("height %d: %v", m.Height, err)
+		return
+	}
+	for i := range int(parts.Total()) {
+		part := &cmtcons.BlockPart{Height: m.Height, Round: m.Round, Part: *must(parts.GetPart(i).ToProto())}
+		to.Receive(p2p.Envelope{Src: from, ChannelID: consensus.DataChannel, Message: part})
 	}
 }
 

@@ -2,30 +2,51 @@ package main
 
 import (
 	"bytes"
+	"fmt"
+	"io"
 	"net"
+	"os"
 	"time"
+
+	"github.com/ark-registry/ark/internal/lab/packets"
+	"github.com/ark-registry/ark/internal/lab/wan"
 )
 
-// startRelay opens one port for each link, and delays what passes by half the link's round trip in each direction.
-func startRelay(p *plan) error {
+// runRelay opens one port for each link of a run on one machine, and serves them until its standard input is closed.
+func runRelay(p *plan) (err error) {
+	var forwarder *packets.Forwarder
+	if p.Packets {
+		if forwarder, err = packets.Forward(packets.Config{Matrix: p.WAN, Cities: seats, Loss: p.Loss}); err != nil {
+			return err
+		}
+	}
 	for from := range seats {
 		for _, to := range p.live() {
-			rtt := p.WAN.RTT[from][to]
-			if err := relay(p.peerRelay(from, to), p.peerAddress(to), rtt); err != nil {
+			if err := p.relay(p.peerRoute(from, to), wan.OperatorHost(from), to, p.peerAddress(to)); err != nil {
 				return err
 			}
-			if err := relay(p.clientRelay(from, to), p.clientAddress(to), rtt+p.WAN.ClientRTT); err != nil {
+			if err := p.relay(p.clientRoute(from, to), wan.Host{Kind: wan.Client, City: from}, to, p.clientAddress(to)); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	if _, err = io.Copy(io.Discard, os.Stdin); p.Packets {
+		a := forwarder.Account()
+		fmt.Printf("%d packets, %d lost; the forwarder missed %d, and was %.1f ms late at the p99\n", a.Sent, a.Lost, a.Missed, a.LateP99)
+	}
+	return err
 }
 
-func relay(address, target string, rttMillis float64) error {
-	delay := time.Duration(rttMillis / 2 * float64(time.Millisecond))
+// relay delays what passes by half the link's round trip in each direction. On a network of packets it adds no delay, and only gives
+// the connection its host's address, which CometBFT cannot be told to do.
+func (p *plan) relay(address string, from wan.Host, seat int, target string) error {
+	var dialer net.Dialer
+	delay := p.WAN.RoundTrip(from.City, seat, from.Kind == wan.Client) / 2
+	if p.Packets {
+		delay, dialer.LocalAddr = 0, &net.TCPAddr{IP: from.Addr(wan.PacketNetwork).AsSlice()}
+	}
 	return listen(address, func(near net.Conn) {
-		far, err := net.Dial("tcp", target)
+		far, err := dialer.Dial("tcp", target)
 		if err != nil {
 			near.Close()
 			return

@@ -28,6 +28,13 @@ type bundle []*record.Record
 
 func (b *bundle) Code(c *codec.Codec) { codec.Pointers(c, (*[]*record.Record)(b), maxRecords) }
 
+// A rawBundle is a bundle whose records have not been parsed.
+type rawBundle [][]byte
+
+func (b *rawBundle) Code(c *codec.Codec) {
+	codec.List(c, (*[][]byte)(b), maxRecords, func(raw *[]byte, c *codec.Codec) { c.Bytes(raw, record.MaxSize) })
+}
+
 func (b bundle) tree() merkle.Tree {
 	leaves := make([]record.Digest, len(b))
 	for i, r := range b {
