@@ -599,6 +599,11 @@ func (d *draftRoster) content() record.Content {
 		}
 		c.String(&d.rules.Unicode, 255)
 		codec.List(c, &d.operators, roster.MaxSeats, (*roster.Operator).Code)
+		if slices.ContainsFunc(d.operators, func(o roster.Operator) bool { return o.Relays != nil }) {
+			for _, o := range d.operators {
+				codec.List(c, &o.Relays, 255, func(addr *string, c *codec.Codec) { c.String(addr, 1000) })
+			}
+		}
 	}))
 	return content
 }
@@ -625,6 +630,13 @@ func (w *world) rosterVectors() (vectors vectorList) {
 	moved := edited(func(d *draftRoster) { d.operators[2].Addrs = []string{"b:1", "b:2"} })
 	add("a seat changes hands", ok, w.changes[0])
 	add("an operator moves", ok, moved)
+	relayed := func(relays int, after ...func(*record.Content)) *Certified {
+		return edited(func(d *draftRoster) { d.operators[2].Relays = slices.Repeat([]string{"r:1"}, relays) }, after...)
+	}
+	add("a seat gets 8 relays", ok, relayed(8))
+	add("a seat gets 9 relays", invalid, relayed(9))
+	add("an empty list of relays for every seat", ok, relayed(0))
+	add("no list of relays for the last seat", invalid, relayed(1, func(c *record.Content) { c.Data = c.Data[:len(c.Data)-1] }))
 	ruled := func(claims, updates, rejoin int, unicode string) *Certified {
 		rules := roster.Rules{ClaimBytes: claims, UpdateBytes: updates, RejoinCheckpoints: rejoin, Unicode: unicode}
 		return edited(func(d *draftRoster) { d.rules = rules })

@@ -94,6 +94,7 @@ func genesisVectors() (vectors []vector) {
 	add("4 operators", ok, plain)
 	add("16 operators", ok, draft(16, same))
 	add("an import and a mirror", ok, draft(4, func(d *draftGenesis) { d.imported, d.mirrors = []record.Digest{{1}, {2}}, []string{"m:1"} }))
+	add("a seat with relays", ok, draft(4, func(d *draftGenesis) { d.operators[1].Relays = []string{"r:1", "r:2"} }))
 	add("a label that looks like JSON", ok, draft(4, func(d *draftGenesis) { d.label = `\": "<a>", "b\` }))
 	add("spaces, escapes and another order", ok, "\n"+strings.Replace(edited(`,"mirrors":[]`, " "), `{"format"`, `{ "\u006dirrors" : [ ],"format"`, 1)+"\n")
 
@@ -111,6 +112,10 @@ func genesisVectors() (vectors []vector) {
 	add("another rule", invalid, edited(rejoin+"1", rejoin+"2"))
 	add("another version of Unicode", invalid, edited("15.0.0", "16.0.0"))
 	add("an import added", invalid, edited(`"imported":[]`, `"imported":`+imports))
+	add("a relay added", invalid, edited(`"addrs"`, `"relays":["r:1"],"addrs"`))
+	add("an empty list of relays", invalid, edited(`"addrs"`, `"relays":[],"addrs"`))
+	emptyRelays := draft(4, func(d *draftGenesis) { d.operators[0].Relays = []string{} })
+	add("an empty list of relays, which the id covers", invalid, strings.Replace(emptyRelays, `"addrs"`, `"relays":[],"addrs"`, 1))
 	add("a mirror added", invalid, edited(`"mirrors":[]`, `"mirrors":["m:1"]`))
 
 	add("an import added in another case", invalid, edited(`"mirrors"`, `"Imported":`+imports+`,"mirrors"`))
@@ -153,6 +158,8 @@ func genesisVectors() (vectors []vector) {
 	}
 	add("no shards", invalid, draft(4, addrs()))
 	add("65 shards", invalid, draft(4, addrs(slices.Repeat([]string{"a"}, 65)...)))
+	add("a relay's address of 255 bytes", ok, draft(4, func(d *draftGenesis) { d.operators[0].Relays = []string{long(255)} }))
+	add("a relay's address of 256 bytes", invalid, draft(4, func(d *draftGenesis) { d.operators[0].Relays = []string{long(256)} }))
 	add("an address of 256 bytes", invalid, draft(4, addrs(long(256))))
 	add("a label of 256 bytes", invalid, draft(4, func(d *draftGenesis) { d.label = long(256) }))
 	add("a name of 65 bytes", invalid, draft(4, func(d *draftGenesis) { d.operators[0].Name = long(65) }))

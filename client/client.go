@@ -5,8 +5,8 @@
 // is fixed.
 //
 // A lookup goes to one mirror, which is trusted for nothing, and ends with the word of 9 operators that the
-// record is the newest. A server that lies, drags or stays silent is left for another. Shards and changes to the roster
-// are handled here and do not show.
+// record is the newest. A server that lies, drags or stays silent is left for another. Shards, the seats' relays and changes to the
+// roster are handled here and do not show.
 //
 // A nil error means that the write is yours, and any other error says what may have happened. After a [LostError] another
 // record has the place. After a [RefusedError] nothing has changed. After [ErrOutcomeUnknown] the record may be saved,
@@ -20,7 +20,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -38,9 +37,6 @@ type Config struct {
 	Genesis *roster.Genesis
 	// Mirrors are addresses to try for lookups, besides the operators themselves. If there are none, those in Genesis are tried.
 	Mirrors []string
-	// Relays are, for each seat, addresses of mirrors that it has certified: see CertifiedMirrors. One of them is used in place
-	// of the operator, and counts as that seat if its warrant verifies. The operator is dialled only when they have all failed.
-	Relays map[int][]string
 	// RosterChanges are those remembered from an earlier Verifier().Changes(0). Enough retired keys can fool a client
 	// that knows only the first roster.
 	RosterChanges []*cert.Certified
@@ -117,19 +113,15 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	mirrors := slices.Compact(slices.Sorted(slices.Values(cfg.Mirrors)))
 	for number := range c.verifier.Shards() {
-		c.shards = append(c.shards, c.newShard(number, mirrors, cfg.Relays))
+		c.shards = append(c.shards, c.newShard(number, mirrors))
 	}
 	return c, nil
 }
 
-func (c *Client) newShard(number int, mirrors []string, relays map[int][]string) *shard {
+func (c *Client) newShard(number int, mirrors []string) *shard {
 	sh := &shard{Client: c, number: number}
 	for seat := range c.verifier.Size().All().Seats() {
-		s := newServer(sh, seat, "")
-		for _, i := range rand.Perm(len(relays[seat])) { // so that a crowd spreads over them
-			s.relays = append(s.relays, relays[seat][i])
-		}
-		sh.servers = append(sh.servers, s)
+		sh.servers = append(sh.servers, newServer(sh, seat, ""))
 	}
 	sh.operators = sh.servers
 	for _, addr := range mirrors {

@@ -57,7 +57,7 @@ type attempt struct {
 	notBefore time.Time
 	missed    bool // its last connection, or attempt at one, failed
 	shunned   time.Time
-	route     int // counts its failures, to try a seat's mirrors and its operator in turn; it changes only between attempts
+	route     route // changes only while there is no connection
 }
 
 // A connector makes a shard's connections, as they are needed.
@@ -247,7 +247,7 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 		}
 		a.redial = min(max(2*a.redial, firstRedial), longestRedial)
 		a.missed = true
-		a.route++
+		a.route = a.route.next(s.relays())
 		if next := now.Add(a.redial); next.After(a.notBefore) {
 			a.notBefore = next
 		}
@@ -267,14 +267,17 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 // connect dials a server after a delay, and shakes hands if the server is still needed by then. Otherwise it returns
 // errOutrun.
 func (c *connector) connect(race context.Context, s *server, delay time.Duration) (transport.Conn, error) {
-	sh, addr := c.shard, s.address()
 	if delay > 0 {
-		if err := sh.sleep(race, delay); err != nil {
+		if err := c.shard.sleep(race, delay); err != nil {
 			return nil, errOutrun
 		}
 	}
-	began := time.Now()
-	raw, err := sh.dialTCP(race, addr)
+	way, began := c.routeTo(s), time.Now()
+	raw, err := s.dialTCP(race, way)
+	for err != nil && race.Err() == nil && c.passOverRelay(s) {
+		way, began = c.routeTo(s), time.Now()
+		raw, err = s.dialTCP(race, way)
+	}
 	roundTrip := time.Since(began)
 	switch {
 	case err != nil && race.Err() != nil:
@@ -288,7 +291,7 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 		return nil, errOutrun
 	}
 	began = time.Now()
-	conn, err := s.shakeHands(raw, addr)
+	conn, err := s.shakeHands(raw, way)
 	if err != nil {
 		return nil, err
 	}
@@ -300,39 +303,66 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 	return conn, nil
 }
 
+func (c *connector) routeTo(s *server) route {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return s.attempt.route
+}
+
+// passOverRelay takes the next route to a seat if the present one leads to a relay, and reports whether it did. So a seat whose
+// relay is down stays in the race.
+func (c *connector) passOverRelay(s *server) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := &s.attempt
+	_, isRelay := s.address(a.route)
+	if isRelay {
+		a.route = a.route.next(s.relays())
+	}
+	return isRelay
+}
+
 // connectAgain makes one more connection to a server that is connected.
 func (c *connector) connectAgain(s *server) (transport.Conn, error) {
-	c.mu.Lock()
-	addr := s.address()
-	c.mu.Unlock()
-	raw, err := c.shard.dialTCP(c.shard.ctx, addr)
+	return c.connectBy(s, c.routeTo(s))
+}
+
+func (c *connector) connectBy(s *server, way route) (transport.Conn, error) {
+	raw, err := s.dialTCP(c.shard.ctx, way)
 	if err != nil {
 		return nil, err
 	}
-	return s.shakeHands(raw, addr)
+	return s.shakeHands(raw, way)
 }
 
-// address returns where the server's present attempt leads.
-func (s *server) address() string {
-	if s.seat == noSeat {
-		return s.addr
+// approach returns where a route leads, and the context for one step of connecting there.
+func (s *server) approach(ctx context.Context, way route) (_ context.Context, done func(), addr string) {
+	addr, isRelay := s.address(way)
+	if !isRelay {
+		return ctx, func() {}, addr
 	}
-	if turn := s.attempt.route % (len(s.relays) + 1); turn < len(s.relays) {
-		return s.relays[turn]
-	}
-	return s.shard.verifier.Roster().Operators[s.seat].Addrs[s.shard.number]
+	ctx, done = context.WithTimeout(ctx, relayPatience)
+	return ctx, done, addr
 }
 
-func (s *server) shakeHands(raw net.Conn, addr string) (transport.Conn, error) {
+func (s *server) dialTCP(ctx context.Context, way route) (net.Conn, error) {
+	ctx, done, addr := s.approach(ctx, way)
+	defer done()
+	return s.shard.dialTCP(ctx, addr)
+}
+
+func (s *server) shakeHands(raw net.Conn, way route) (transport.Conn, error) {
 	sh := s.shard
+	ctx, done, addr := s.approach(sh.ctx, way)
+	defer done()
 	dialer := transport.Dialer{
 		Registry: sh.verifier.ID(), Skip: func(head []byte) bool { return sh.writes.superfluous(s, head) },
 		TCP: func(context.Context, string) (net.Conn, error) { return raw, nil },
 	}
 	if s.seat == noSeat {
-		return dialer.Dial(sh.ctx, addr, sh.number, record.PublicKey{})
+		return dialer.Dial(ctx, addr, sh.number, record.PublicKey{})
 	}
-	return dialer.DialSeat(sh.ctx, addr, sh.number, sh.verifier.Roster().Operators[s.seat].Key)
+	return dialer.DialSeat(ctx, addr, sh.number, sh.verifier.Roster().Operators[s.seat].Key)
 }
 
 // keepRacer reports whether a server whose TCP connection is made is still needed, and counts on it if so.

@@ -51,6 +51,7 @@ func (c *Client) Forward(ctx context.Context, shard, seat int, envelope seal.Env
 		case *wire.Full:
 			return Forwarded{}, &RefusedError{ErrOverloaded, max(m.RetryAfter(), retrySoon)}
 		case *wire.Refusal:
+			s.leaveRelayFor(m.Reason)
 			refusal := &RefusedError{Reason: m.Reason.Err()}
 			if m.Reason.Temporary() {
 				refusal.RetryAfter = retryTime(m)
@@ -72,9 +73,7 @@ func (s *server) dialAlone(ctx context.Context) (transport.Conn, error) {
 	}
 	s.used.Store(true)
 	sh := s.shard
-	sh.connector.mu.Lock()
-	addr := s.address()
-	sh.connector.mu.Unlock()
+	addr, _ := s.address(sh.connector.routeTo(s))
 	dialer := transport.Dialer{Registry: sh.verifier.ID(), TCP: sh.dialTCP}
 	return dialer.DialSeat(ctx, addr, sh.number, sh.verifier.Roster().Operators[s.seat].Key)
 }

@@ -13,7 +13,7 @@ import (
 // A CertifiedMirror takes writes for a seat, by that seat's signed word.
 type CertifiedMirror struct {
 	Seat    int
-	Addr    string // for Config.Relays, or empty
+	Addr    string // where native clients reach it, or empty
 	URL     string // of its HTTP API, or empty
 	Expires time.Time
 	Warrant []byte // the signed word, encoded

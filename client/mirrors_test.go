@@ -27,12 +27,11 @@ func onlyMirrors(cluster *inproc.Cluster) func(context.Context, string) (net.Con
 }
 
 func TestCertifiedMirrorsStandInForTheirSeats(t *testing.T) {
-	cluster, key := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 4, Certified: true}), record.GenerateKey()
-	relays := map[int][]string{}
-	for _, m := range must(cluster.Client().CertifiedMirrors(t.Context())) {
-		relays[m.Seat] = append(relays[m.Seat], m.Addr)
+	cluster, key := inproc.Start(t, inproc.Options{Shards: 2, Mirrors: 4, Certified: true, Relays: true}), record.GenerateKey()
+	if mirrors := must(cluster.Client().CertifiedMirrors(t.Context())); len(mirrors) != 4 {
+		t.Fatalf("the certified mirrors are %v", mirrors)
 	}
-	c := cluster.ClientWith(client.Config{Relays: relays, Dial: onlyMirrors(cluster)})
+	c := cluster.ClientWith(client.Config{Dial: onlyMirrors(cluster)})
 	claim := must(c.Claim(t.Context(), "a.ark", record.Sole(key.Public()), nil, key)).Certified.Record
 	for seat := range 4 { // whichever operator dies behind its mirror
 		cluster.Stop(seat)
@@ -47,23 +46,28 @@ func TestCertifiedMirrorsStandInForTheirSeats(t *testing.T) {
 
 func TestAClaimForAnOldRosterIsSealedAgainThroughAMirror(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		ctx, cluster, c := start(t, inproc.Options{Mirrors: 1, Certified: true})
+		ctx, cluster, c := start(t, inproc.Options{Mirrors: 1, Certified: true, Relays: true})
 		first := cluster.Genesis.Roster
 		rules := first.Rules
 		rules.ClaimBytes++
 		must(c.ChangeRoster(ctx, must(must(first.Amend(rules)).Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...))))
 		must(c.Save(ctx, claim(cluster, "a.ark", alice))) // by now the new epoch has begun
-		stale := cluster.ClientWith(client.Config{Relays: map[int][]string{0: cluster.Genesis.Mirrors}, Dial: onlyMirrors(cluster)})
+		stale := cluster.ClientWith(client.Config{Dial: onlyMirrors(cluster)})
 		must(stale.Save(ctx, claim(cluster, "b.ark", alice)))
 	})
 }
 
 func TestOneSeatsMirrorCannotPassForAnothers(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		cluster, key := inproc.StartSimulated(t, inproc.Options{Mirrors: 1, Certified: true}), record.GenerateKey()
-		one := cluster.Genesis.Mirrors
-		// The mirror is seat 0's, and is offered as that of each other seat.
-		c := cluster.ClientWith(client.Config{Relays: map[int][]string{1: one, 2: one, 3: one}, Dial: onlyMirrors(cluster)})
+		cluster, key := inproc.StartSimulated(t, inproc.Options{Mirrors: 4, Certified: true, Relays: true}), record.GenerateKey()
+		// Seat 0's mirror answers at the address of each other seat's relay.
+		mirrors := cluster.Genesis.Mirrors
+		c := cluster.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if !slices.Contains(mirrors[1:], addr) {
+				return nil, net.ErrClosed
+			}
+			return cluster.Dial(ctx, mirrors[0])
+		}})
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		_, err := c.Claim(ctx, "a.ark", record.Sole(key.Public()), nil, key)
@@ -106,16 +110,12 @@ func TestAReaderIsNotSentItsCheckpointAgain(t *testing.T) {
 
 func TestACrowdWritesThroughMirrorsWhileAnOperatorDies(t *testing.T) {
 	const clients, claimsEach = 20, 100
-	cluster, key := inproc.Start(t, inproc.Options{Mirrors: 4, Certified: true}), record.GenerateKey()
-	relays := map[int][]string{}
-	for seat, addr := range cluster.Genesis.Mirrors {
-		relays[seat] = []string{addr}
-	}
+	cluster, key := inproc.Start(t, inproc.Options{Mirrors: 4, Certified: true, Relays: true}), record.GenerateKey()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	ended := make(chan error, clients*claimsEach)
 	for i := range clients {
-		c := cluster.ClientWith(client.Config{Relays: relays, Dial: onlyMirrors(cluster)})
+		c := cluster.ClientWith(client.Config{Dial: onlyMirrors(cluster)})
 		for j := range claimsEach {
 			time.AfterFunc(time.Duration(j)*10*time.Millisecond, func() {
 				_, err := c.Claim(ctx, fmt.Sprintf("n%d-%d.ark", i, j), record.Sole(key.Public()), nil, key)

@@ -55,7 +55,7 @@ func (c *Client) Status(ctx context.Context) []Status {
 	var calls sync.WaitGroup
 	for i, s := range servers {
 		calls.Go(func() {
-			accounts[i] = s.status(ctx)
+			accounts[i] = s.itself().status(ctx)
 			accounts[i].Shard, accounts[i].Seat, accounts[i].Operator = s.shard.number, s.seat, before.Operators[s.seat]
 		})
 	}

@@ -35,21 +35,23 @@ var (
 // A server is the connection to one operator or mirror, in one shard.
 type server struct {
 	shard  *shard
-	seat   int      // noSeat for a mirror
-	addr   string   // a mirror's; an operator's is in the roster
-	relays []string // the seat's certified mirrors, which are tried first
+	seat   int    // noSeat for a mirror
+	addr   string // a mirror's; a seat's are in the roster
+	direct bool   // it is another server's bypass, and carries only calls
 
 	mu        sync.Mutex
 	conn      transport.Conn // nil while there is none
 	dialErr   error          // why there is none; nil unless the last one, or the last attempt at one, failed
 	roundTrip time.Duration  // the shortest seen on this connection
 	ticker    *time.Timer
+	ticks     int // of this connection
 	idleTicks int
 	pingID    uint64
 	pinged    time.Time
 	calls     map[uint64]chan wire.Message
 	parked    parking
 	stripes   stripes
+	bypass    *server // to the operator of a seat that has relays; nil until it is needed
 
 	// answering is held while an answer is verified. Answers on different stripes share statements, which are then verified once.
 	answering sync.Mutex
@@ -63,14 +65,16 @@ type server struct {
 }
 
 func newServer(sh *shard, seat int, addr string) *server {
-	return &server{shard: sh, seat: seat, addr: addr}
+	return &server{shard: sh, seat: seat, addr: addr, attempt: attempt{route: randomRoute()}}
 }
+
+func (s *server) takesWrites() bool { return s.seat != noSeat && !s.direct }
 
 // attach takes a new connection.
 func (s *server) attach(conn transport.Conn, roundTrip time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.conn, s.dialErr, s.roundTrip, s.idleTicks, s.pingID = conn, nil, roundTrip, 0, 0
+	s.conn, s.dialErr, s.roundTrip, s.ticks, s.idleTicks, s.pingID = conn, nil, roundTrip, 0, 0, 0
 	s.unheard.Store(false)
 }
 
@@ -109,7 +113,7 @@ func (s *server) use(conn transport.Conn) error {
 	s.mu.Unlock()
 	s.closeStripes()
 	s.shard.reads.lost(s)
-	if s.seat != noSeat {
+	if s.takesWrites() {
 		s.shard.writes.lost(s.seat)
 	}
 	if wasIdle {
@@ -165,7 +169,8 @@ func (s *server) send(m wire.Message) {
 	}
 }
 
-// tick pings the server, or hangs up if the connection has long been unused.
+// tick pings the server, or hangs up if the connection has long been unused, or is to a relay that has said nothing since
+// the last ping.
 func (s *server) tick(conn transport.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -177,9 +182,14 @@ func (s *server) tick(conn transport.Conn) {
 	if used {
 		s.idleTicks = 0
 	}
-	if s.idleTicks >= maxIdleTicks {
+	silent := s.pingID != 0 && s.spoke.Load() < s.pinged.UnixNano()
+	if s.idleTicks >= maxIdleTicks || silent && s.isRelay(conn) {
 		conn.Close()
 		return
+	}
+	s.ticks++
+	if s.ticks%returnTicks == 0 && !s.isRelay(conn) && len(s.relays()) > 0 {
+		s.shard.spawn(func() { s.returnToRelay(conn) })
 	}
 	s.pingID, s.pinged = s.shard.lastID.Add(1), time.Now()
 	conn.Send(&wire.GetStatus{ID: s.pingID, Ping: true})
@@ -221,11 +231,12 @@ func (s *server) receive(m wire.Message) (err error) {
 			err = s.shard.reads.answered(s, m)
 		}
 	case *wire.Outcome:
-		if s.seat != noSeat {
+		if s.takesWrites() {
 			err = s.shard.writes.outcome(s, m)
 		}
 	case *wire.Refusal:
-		if !m.Record.IsZero() && s.seat != noSeat {
+		defer s.leaveRelayFor(m.Reason)
+		if !m.Record.IsZero() && s.takesWrites() {
 			s.shard.writes.refused(s.seat, m)
 			break
 		}
@@ -256,7 +267,7 @@ func (s *server) full(retryAfter time.Duration) {
 	until := now.Add(retryTime(refusal))
 	s.shard.connector.postpone(s, until)
 	s.shard.reads.locked(func(*callbacks) { s.standing.busyUntil, s.standing.overloaded = until, true })
-	if s.seat != noSeat {
+	if s.takesWrites() {
 		s.shard.writes.full(s.seat, refusal, until)
 	}
 	s.hangUp()

@@ -16,6 +16,9 @@ import (
 // MaxShards bounds the number of shards.
 const MaxShards = 64
 
+// MaxRelays bounds the addresses of one seat's relays. A host name may stand for any number of machines.
+const MaxRelays = 8
+
 // ErrBadRoster is wrapped by the error for a roster that is not usable, or not a lawful successor.
 var ErrBadRoster = errors.New("bad roster")
 
@@ -27,16 +30,20 @@ type Operator struct {
 	SealingKey SealingKey       `json:"sealing_key"` // unwraps this operator's shares of sealed claims
 	OfflineKey record.PublicKey `json:"offline_key"` // signs changes to the roster
 	Addrs      []string         `json:"addrs"`       // host:port, one for each shard
+	// Relays are where clients try first, as host:port. A server there counts as this seat if it shows a warrant from Key.
+	Relays []string `json:"relays,omitempty"`
 }
 
-// Code is the layout in the roster's data. The offline keys are the record's owner.
+// Code is the layout in the roster's data. The offline keys are the record's owner, and the relays follow the last operator.
 func (o *Operator) Code(c *codec.Codec) {
 	c.String(&o.Name, 64)
 	c.String(&o.Country, 8)
 	o.Key.Code(c)
 	o.SealingKey.Code(c)
-	codec.List(c, &o.Addrs, MaxShards, func(addr *string, c *codec.Codec) { c.String(addr, 255) })
+	codec.List(c, &o.Addrs, MaxShards, codeAddr)
 }
+
+func codeAddr(addr *string, c *codec.Codec) { c.String(addr, 255) }
 
 // A Roster is one version of the list of operators. It must not be modified.
 type Roster struct {
@@ -50,6 +57,13 @@ func (r *Roster) layout(c *codec.Codec) {
 	c.String(&r.Label, 255)
 	r.Rules.layout(c)
 	codec.List(c, &r.Operators, MaxSeats, (*Operator).Code)
+	// A roster in which no seat has relays ends here.
+	hasRelays := func(o Operator) bool { return len(o.Relays) > 0 }
+	if c.Reading() && c.More() || slices.ContainsFunc(r.Operators, hasRelays) {
+		for seat := range r.Operators {
+			codec.List(c, &r.Operators[seat].Relays, MaxRelays, codeAddr)
+		}
+	}
 }
 
 // Version is 1 at genesis, and grows with each change.

@@ -17,7 +17,7 @@ import (
 func operators(n int) (list []Operator) {
 	for i := range byte(n) {
 		key, offline := record.KeyFromSeed([32]byte{i}), record.KeyFromSeed([32]byte{i, 1})
-		list = append(list, Operator{"somebody", "AQ", key.Public(), SealingKeyOf(key), offline.Public(), []string{"a:1"}})
+		list = append(list, Operator{"somebody", "AQ", key.Public(), SealingKeyOf(key), offline.Public(), []string{"a:1"}, nil})
 	}
 	return list
 }

@@ -76,6 +76,9 @@ func (f *benchFlags) complete(args []string) (err error) {
 	if f.Cluster.Lanes != 1 {
 		return errors.New("--lanes cannot change the rules of a cluster that is already running")
 	}
+	if f.Cluster.Relays {
+		return errors.New("--relays cannot change the roster of a cluster that is already running: give it to \"arklab genesis\"")
+	}
 	if f.Cluster.Loss != 0 {
 		return errors.New("--loss cannot change the network of a cluster that is already running")
 	}

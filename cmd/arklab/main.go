@@ -103,11 +103,16 @@ func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	flags.Float64Var(&cfg.Loss, "loss", 0, "with --network packets, lose this `PERCENT` of the packets between cities")
 	flags.IntVar(&cfg.Shards, "shards", 1, "split the names over this many groups of 13 processes")
 	flags.IntVar(&cfg.Mirrors, "mirrors", 0, "standalone mirrors, besides the one in each operator")
+	relaysFlag(cmd, &cfg.Relays)
 	lanesFlag(cmd, &cfg.Lanes)
 	flags.StringVar(&cfg.Dir, "dir", "", "keep data and logs in this empty `DIR` (default: a temporary one)")
 	flags.StringVar(&cfg.PreloadCache, "preload-cache", "", "keep signed preloads in `DIR` for later runs")
 	flags.StringSliceVar(&cfg.Trusted, "trusted", nil, "`NETWORKS` that the servers give no limits for each source, such as 0.0.0.0/0")
 	flags.IntVar(&cfg.Procs, "procs", 0, "GOMAXPROCS of each server (default: a share of the machine)")
+}
+
+func relaysFlag(cmd *cobra.Command, relays *bool) {
+	cmd.Flags().BoolVar(relays, "relays", false, "list each standalone mirror in the roster as a relay for the seat of its city, so that clients write through it")
 }
 
 func lanesFlag(cmd *cobra.Command, lanes *float64) {

@@ -26,6 +26,7 @@ type genesisFlags struct {
 	hosts, mirrorHosts, imported []string
 	shards, port                 int
 	lanes                        float64
+	relays                       bool
 	out, cache                   string
 }
 
@@ -45,6 +46,7 @@ Shard k of seat s runs on host number (13k + s) modulo the number of hosts, at p
 	flags.StringSliceVar(&f.hosts, "hosts", nil, "where the operators run")
 	flags.StringSliceVar(&f.mirrorHosts, "mirror-hosts", nil, "one host for each standalone mirror")
 	flags.IntVar(&f.shards, "shards", 1, "split the names over this many groups of 13 processes")
+	relaysFlag(cmd, &f.relays)
 	lanesFlag(cmd, &f.lanes)
 	flags.IntVar(&f.port, "port", 7300, "the first port")
 	flags.StringVar(&f.out, "out", "genesis.json", "write to `FILE`")
@@ -76,6 +78,9 @@ func (f *genesisFlags) run(cmd *cobra.Command, args []string) error {
 	}
 	operators, mirrors := f.addresses()
 	genesis, err := cluster.NewGenesis(w, f.lanes, operators, mirrors)
+	if err == nil && f.relays {
+		err = cluster.ListRelays(genesis)
+	}
 	if err != nil {
 		return err
 	}

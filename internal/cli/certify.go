@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,6 +42,7 @@ func (a *app) certifyCommand() *cobra.Command {
 		Short: "Let a mirror take writes for your seat",
 		Long: `Sign a warrant for a mirror's key. Clients will count that mirror as your seat, and your operator will trust it
 to limit them, so certify only machines that you run, near your operator. It gets no vote.
+Clients look for such mirrors at your seat's relay addresses in the roster: see "ark operator seat".
 
 A warrant cannot be taken back. It ends when it expires, or when your seat's key is replaced.`,
 		Example: `  ark operator certify --config operator.toml --mirror-key mirror.pub \
@@ -95,20 +94,6 @@ func (a *app) certify(s *operatorSetup, f certifyFlags) error {
 		a.printf("Wrote %s, good until %s. It holds nothing secret. Next: ark mirror --key FILE --warrant %s", f.out, expiry.Format(time.DateOnly), f.out)
 	})
 	return nil
-}
-
-// parseRelays reads the values of --relay.
-func parseRelays(args []string, v *cert.Verifier) (map[int][]string, error) {
-	relays := map[int][]string{}
-	for _, arg := range args {
-		number, addr, _ := strings.Cut(arg, "=")
-		seat, err := strconv.Atoi(number)
-		if err != nil || seat < 0 || seat >= int(v.Size()) || addr == "" {
-			return nil, fail(exitUsage, "--relay takes a seat from 0 to %d and an address, as in 0=m1.example.no:7300", v.Size()-1)
-		}
-		relays[seat] = append(relays[seat], addr)
-	}
-	return relays, nil
 }
 
 // readWarrant reads a certified mirror's key and warrant.

@@ -25,7 +25,7 @@ import (
 // An app is one run of the command: its global flags and its output.
 type app struct {
 	home, genesisPath string
-	mirrors, relays   []string
+	mirrors           []string
 	timeout           time.Duration
 	json              bool
 
@@ -84,7 +84,6 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	flags.StringVar(&a.home, "home", defaultHome(), "`directory` for keys, certificates and the dev registry; also $ARK_HOME")
 	flags.StringVar(&a.genesisPath, "genesis", os.Getenv("ARK_GENESIS"), "genesis `file`; also $ARK_GENESIS (default: genesis.json in --home, or else the dev registry's)")
 	flags.StringSliceVar(&a.mirrors, "mirror", nil, "`address` of a mirror to try, instead of those in the genesis file")
-	flags.StringSliceVar(&a.relays, "relay", nil, "write to a seat through a mirror that it has certified, given as `SEAT=ADDRESS`")
 	flags.DurationVar(&a.timeout, "timeout", 15*time.Second, "how long to wait for the registry")
 	flags.BoolVar(&a.json, "json", false, "write results, errors and logs as JSON")
 

@@ -38,9 +38,12 @@ func (a *app) operatorSeatCommand() *cobra.Command {
 		Long: `Write the public file that a genesis ceremony, or a change to the roster, needs from an operator.
 Run it on the server. It reads the key that the server signs with, and derives from that the public key
 for which claims are sealed. Of the key that is kept offline, and signs changes to the roster, it takes
-only the public half.`,
+only the public half.
+
+Name your relays now, even if you run none yet, since a later change takes a quorum of offline keys.
+Under a host name you can add and remove machines as you like. While none answers, clients come to --addr.`,
 		Example: `  ark operator seat --name norway --country NO --addr ark.example.no:7400 \
-    --key operator.key --offline-key offline.pub --out norway.json`,
+    --relay-addr relays.example.no:7300 --key operator.key --offline-key offline.pub --out norway.json`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) (err error) {
 			private, err := keyfile.Read(key)
@@ -66,6 +69,7 @@ only the public half.`,
 	flags.StringVar(&o.Name, "name", "", "a short `name` for the operator")
 	flags.StringVar(&o.Country, "country", "", "its two-letter country `code`")
 	flags.StringSliceVar(&o.Addrs, "addr", nil, "its public `host:port`; repeat for each shard, in order")
+	flags.StringSliceVar(&o.Relays, "relay-addr", nil, "a `host:port` of the mirrors that it will certify, which clients then try first; may be repeated")
 	flags.StringVar(&key, "key", "", "the `file` with the server's private key")
 	flags.StringVar(&offlineKey, "offline-key", "", "the offline public `key`, or its .pub file")
 	flags.StringVarP(&out, "out", "o", "", "the `file` to write")
@@ -84,8 +88,10 @@ func checkSeat(o roster.Operator) error {
 		return fail(exitUsage, "the offline key must differ from the server's")
 	case o.SealingKey == roster.SealingKey{}:
 		return fail(exitUsage, "the sealing key is missing; make the file with \"ark operator seat\"")
+	case len(o.Relays) > roster.MaxRelays:
+		return fail(exitUsage, "a seat has at most %d relay addresses; give several machines one host name", roster.MaxRelays)
 	}
-	for _, addr := range o.Addrs {
+	for _, addr := range slices.Concat(o.Addrs, o.Relays) {
 		if host, port, _ := net.SplitHostPort(addr); host == "" || port == "" {
 			return fail(exitUsage, "the address %q must be host:port", addr)
 		}

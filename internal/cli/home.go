@@ -111,12 +111,8 @@ func (a *app) connected(ctx context.Context, use func(context.Context, *client.C
 	if err != nil {
 		return err
 	}
-	relays, err := parseRelays(a.relays, v)
-	if err != nil {
-		return err
-	}
 	c, err := client.Dial(ctx, client.Config{
-		Genesis: v.Genesis(), Mirrors: a.mirrors, Relays: relays, RosterChanges: v.Changes(0), BeforeSend: a.beforeSend, Progress: a.onProgress,
+		Genesis: v.Genesis(), Mirrors: a.mirrors, RosterChanges: v.Changes(0), BeforeSend: a.beforeSend, Progress: a.onProgress,
 	})
 	if err != nil {
 		return err

@@ -105,7 +105,11 @@ func describeOwner(o *record.Owner) string {
 }
 
 func describeOperator(o roster.Operator) string {
-	return fmt.Sprintf("%s (%s) at %s\n  key     %v\n  sealing %v\n  offline %v", oneLine(o.Name), oneLine(o.Country), oneLine(strings.Join(o.Addrs, ", ")), o.Key.Checksummed(), o.SealingKey, o.OfflineKey.Checksummed())
+	where := strings.Join(o.Addrs, ", ")
+	if len(o.Relays) > 0 {
+		where += ", with relays at " + strings.Join(o.Relays, ", ")
+	}
+	return fmt.Sprintf("%s (%s) at %s\n  key     %v\n  sealing %v\n  offline %v", oneLine(o.Name), oneLine(o.Country), oneLine(where), o.Key.Checksummed(), o.SealingKey, o.OfflineKey.Checksummed())
 }
 
 type certificateView struct {

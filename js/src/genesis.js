@@ -14,7 +14,9 @@ const isListOf = (isItem) => (value) => Array.isArray(value) && value.every(isIt
 const isObjectOf = (members) => (value) =>
   Object.keys(value ?? {}).length === Object.keys(members).length && Object.entries(members).every(([name, is]) => is(value[name]));
 
-const isOperator = isObjectOf({ name: isText, country: isText, key: isHex, sealing_key: isHex, offline_key: isHex, addrs: isListOf(isText) });
+const SEAT = { name: isText, country: isText, key: isHex, sealing_key: isHex, offline_key: isHex, addrs: isListOf(isText) };
+const isRelays = (value) => isListOf(isText)(value) && value.length > 0;
+const isOperator = (value) => isObjectOf(SEAT)(value) || isObjectOf({ ...SEAT, relays: isRelays })(value);
 
 const isRules = isObjectOf({ claim_bytes_per_s: isCount, update_bytes_per_s: isCount, rejoin_checkpoints: isCount, unicode: isText });
 
@@ -48,7 +50,8 @@ const encodeKey = (digits) => concat(encodeInt(1), unhex(digits));
 function firstRecord({ label, rules, operators }) {
   const operator = (o) => concat(encodeText(o.name), encodeText(o.country), encodeKey(o.key), unhex(o.sealing_key), encodeList(o.addrs, encodeText));
   const numbers = [rules.claim_bytes_per_s, rules.update_bytes_per_s, rules.rejoin_checkpoints];
-  const data = concat(encodeText(label), ...numbers.map(encodeInt), encodeText(rules.unicode), encodeList(operators, operator));
+  const relays = operators.some((o) => o.relays) ? operators.map((o) => encodeList(o.relays ?? [], encodeText)) : [];
+  const data = concat(encodeText(label), ...numbers.map(encodeInt), encodeText(rules.unicode), encodeList(operators, operator), ...relays);
   const owner = concat(encodeInt(quorumOf(operators.length)), encodeList(operators, (o) => encodeKey(o.offline_key)));
   return parseRecord(concat(encodeInt(1), encodeText(ROSTER), encodeInt(1), owner, encodeBytes(data), encodeInt(0)));
 }

@@ -13,7 +13,12 @@ const operator = (r) => ({ name: r.text(64), country: r.text(8), key: r.key(), s
 
 const rules = (r) => ({ claimBytes: r.int(2 ** 31 - 1), updateBytes: r.int(2 ** 31 - 1), rejoinCheckpoints: r.int(2 ** 31 - 1), unicode: r.text(16) });
 
-const data = (r) => ({ label: r.text(255), rules: rules(r), operators: r.list(16, operator) });
+function data(r) {
+  const roster = { label: r.text(255), rules: rules(r), operators: r.list(16, operator) };
+  const listsRelays = r.at < r.input.length;
+  for (const o of roster.operators) o.relays = listsRelays ? r.list(8, () => r.text(255)) : [];
+  return roster;
+}
 
 /** A sealing key has several spellings, so keys are compared by what each shares with one fixed secret. */
 function fingerprint({ sealingKey }) {

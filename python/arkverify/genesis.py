@@ -11,7 +11,7 @@ from .wire import ROSTER, Reader, decode, put_bytes, put_int, put_list
 FORMAT = "ark/genesis/2"
 NUMBERS = ("claim_bytes_per_s", "update_bytes_per_s", "rejoin_checkpoints")
 SHAPE = {"format": str, "id": str, "label": str, "rules": dict.fromkeys(NUMBERS, int) | {"unicode": str},
-         "operators": [{"name": str, "country": str, "key": str, "sealing_key": str, "offline_key": str, "addrs": [str]}],
+         "operators": [{"name": str, "country": str, "key": str, "sealing_key": str, "offline_key": str, "addrs": [str], "relays": [str]}],
          "imported": [str], "mirrors": [str]}
 
 
@@ -30,6 +30,8 @@ def read_genesis(data):
 def shaped(value, shape):
     """Holds a value to its shape. An object comes as a tuple of pairs, so that a repeated member shows."""
     if isinstance(shape, dict):
+        if isinstance(value, tuple) and not dict(value).get("relays"):  # An operator that has none must leave that member out.
+            shape = {name: part for name, part in shape.items() if name != "relays"}
         require(isinstance(value, tuple) and sorted(name for name, _ in value) == sorted(shape), f"expected the members {list(shape)}")
         return {name: shaped(member, shape[name]) for name, member in value}
     if isinstance(shape, list):
@@ -45,6 +47,8 @@ def found(file):
     data = text(file["label"]) + rules + put_list([
         text(each["name"]) + text(each["country"]) + b"\1" + unhex(each["key"]) + unhex(each["sealing_key"]) + texts(each["addrs"])
         for each in operators])
+    if any("relays" in each for each in operators):
+        data += b"".join(texts(each.get("relays", [])) for each in operators)
     threshold = len(operators) - (len(operators) - 1) // 3
     owner = put_int(threshold) + put_list([b"\1" + unhex(operator["offline_key"]) for operator in operators])
     record = decode(b"\1" + put_bytes(ROSTER) + put_int(1) + owner + put_bytes(data) + put_list([]), Reader.bare_record)

@@ -148,8 +148,12 @@ class Reader:
     # Section 3.
 
     def roster(self):
-        return Struct(label=self.bytes(255), rates=[self.int(INT31), self.int(INT31)], rejoin_checkpoints=self.int(INT31),
-                      unicode=self.bytes(16), operators=self.list(16, self.operator))
+        roster = Struct(label=self.bytes(255), rates=[self.int(INT31), self.int(INT31)], rejoin_checkpoints=self.int(INT31),
+                        unicode=self.bytes(16), operators=self.list(16, self.operator))
+        lists_relays = self.at < len(self.data)
+        for operator in roster.operators:
+            operator.relays = self.list(8, lambda: self.bytes(255)) if lists_relays else []
+        return roster
 
     def operator(self):
         return Struct(name=self.bytes(64), country=self.bytes(8), key=self.key(), sealing_key=self.take(32),

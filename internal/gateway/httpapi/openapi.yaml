@@ -449,5 +449,6 @@ components:
               sealing_key: { $ref: "#/components/schemas/Hex32" }
               offline_key: { $ref: "#/components/schemas/Hex32" }
               addrs: { type: array, items: { type: string } }
+              relays: { type: array, items: { type: string } }
         imported: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
         mirrors: { type: array, items: { type: string } }

@@ -28,6 +28,7 @@ type Config struct {
 	Packets         bool    // the links go through a forwarder of packets, in the namespace that packets.Isolate has made
 	Loss            float64 // the percentage of the packets between cities that the forwarder loses
 	Shards, Mirrors int
+	Relays          bool     // as in ListRelays
 	Lanes           float64  // as in RulesFor
 	Dir             string   // must be empty
 	PreloadCache    string   // where imports are kept; if "", they are built afresh
@@ -102,6 +103,9 @@ func (c *Cluster) create(ctx context.Context) error {
 		return err
 	}
 	c.Genesis, err = NewGenesis(c.Workload, c.Lanes, slices.Collect(slices.Chunk(addrs[:operators], c.Shards)), addrs[operators:])
+	if err == nil && c.Relays {
+		err = ListRelays(c.Genesis)
+	}
 	if err != nil {
 		return err
 	}

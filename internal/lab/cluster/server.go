@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,9 +25,11 @@ import (
 	"github.com/ark-registry/ark/internal/lab/workload"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/warrant"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/mirror"
 	"github.com/ark-registry/ark/internal/server/operator"
+	"github.com/ark-registry/ark/internal/server/relay"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -217,9 +220,20 @@ func (s *Server) runMirror(ctx context.Context, listener net.Listener, wrap func
 		return wire.Status{State: wire.Recovering}
 	}, nil)
 	return mirror.Run(ctx, mirror.Config{
-		Genesis: s.Genesis, FS: func(shard int) disk.FS { return dirs[shard] }, Listener: listener,
+		Genesis: s.Genesis, FS: func(shard int) disk.FS { return dirs[shard] }, Listener: listener, Seat: s.relaySeat(),
 		Dial: s.network.Dialer(s.host()), Wrap: wrap, Limits: limits, Log: s.Log, Ready: func() { ready.Store(true) },
 	})
+}
+
+// relaySeat returns a mirror's standing as the seat of its city, or nil if the roster does not list it as a relay.
+func (s *Server) relaySeat() *relay.Seat {
+	first, addr := s.Genesis.Roster, s.Genesis.Mirrors[s.Mirror]
+	if !slices.Contains(first.Operators[s.city()].Relays, addr) {
+		return nil
+	}
+	key := s.Workload.Key("@mirror", uint64(s.Mirror))
+	w := warrant.Warrant{Mirror: key.Public(), Expires: uint64(time.Now().AddDate(1, 0, 0).Unix()), Addr: addr}
+	return relay.NewSeat(key, w.Sign(s.Genesis.ID(), OperatorKey(s.Workload, s.city())), first.Shards(), first.Size())
 }
 
 // takeOrders obeys the first orders before it returns, so that a process restarted inside a partition stays inside it.

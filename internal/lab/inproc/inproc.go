@@ -36,6 +36,8 @@ type Options struct {
 	Operators, Shards, Mirrors int
 	// Certified has mirror i certified by seat i, or by that modulo the number of seats.
 	Certified bool
+	// Relays lists each certified mirror in the roster, as a relay of its seat.
+	Relays bool
 	// OneShardEach has mirror i follow only shard i, or that modulo the number of shards.
 	OneShardEach bool
 	// URLs are where the warrants say that browsers reach the first mirrors. It is for the test to serve them.
@@ -121,11 +123,15 @@ func newOn(network *wan.Memory, options Options) (*Cluster, error) {
 	for seat := range n {
 		operators[seat] = c.Newcomer(seat)
 	}
-	c.Genesis = &roster.Genesis{Roster: must(roster.NewWithRules("test", rules, operators))}
-	for range options.Mirrors {
+	c.Genesis = new(roster.Genesis)
+	for i := range options.Mirrors {
 		p := c.newPort()
 		c.mirrors, c.Genesis.Mirrors = append(c.mirrors, p), append(c.Genesis.Mirrors, p.Addr().String())
+		if o := &operators[i%n]; options.Relays {
+			o.Relays = append(o.Relays, p.Addr().String())
+		}
 	}
+	c.Genesis.Roster = must(roster.NewWithRules("test", rules, operators))
 	for seat := range n {
 		c.Restart(seat)
 	}

@@ -109,7 +109,9 @@ func (l *Load) dialer(host wan.Host) transport.DialFunc {
 	}
 	thief := l.Workload.Liar(host.City)
 	return gang.Waylay(dial, func(addr string) bool {
-		seat := slices.IndexFunc(l.Genesis.Roster.Operators, func(o roster.Operator) bool { return slices.Contains(o.Addrs, addr) })
+		seat := slices.IndexFunc(l.Genesis.Roster.Operators, func(o roster.Operator) bool {
+			return slices.Contains(o.Addrs, addr) || slices.Contains(o.Relays, addr)
+		})
 		return l.offering.Load() && l.Workload.Liar(seat) == nil && thief.UnderWay(l.now())
 	})
 }

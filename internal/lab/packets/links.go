@@ -72,6 +72,7 @@ func (p pipes) enter(addr [4]byte, bytes int, now time.Duration) (turn time.Dura
 type tally struct {
 	sent, bytes, lost, cut, overflowed uint64
 	late                               *report.Histogram
+	operators                          [len(report.Packets{}.Operators)]report.Traffic
 }
 
 func (t *tally) add(u tally) {
@@ -81,6 +82,25 @@ func (t *tally) add(u tally) {
 	t.cut += u.cut
 	t.overflowed += u.overflowed
 	t.late.Merge(u.late)
+	for party, traffic := range u.operators {
+		t.operators[party].Packets += traffic.Packets
+		t.operators[party].Bytes += traffic.Bytes
+	}
+}
+
+// countAt counts packets that have crossed a host's link, either way, if that host is an operator.
+func (t *tally) countAt(host, other wan.Host, packets, bytes int) {
+	if host != wan.OperatorHost(host.City) {
+		return
+	}
+	party := report.WithClients
+	if other == wan.OperatorHost(other.City) {
+		party = report.WithPeers
+	} else if other.Kind == wan.Server {
+		party = report.WithMirrors
+	}
+	t.operators[party].Packets += uint64(packets)
+	t.operators[party].Bytes += uint64(bytes)
 }
 
 // A carrier carries one worker's share of the packets. A packet queues for its sender's link, crosses the world, and queues for
@@ -112,6 +132,10 @@ func (l *carrier) send(f frame, now, unseen time.Duration) {
 	count, bytes := f.onWire()
 	l.tally.sent += uint64(count)
 	l.tally.bytes += uint64(bytes)
+	if from != to {
+		l.tally.countAt(from, to, count, bytes)
+		l.tally.countAt(to, from, count, bytes)
+	}
 	if l.isCut(from, to) {
 		l.tally.cut += uint64(count)
 		return

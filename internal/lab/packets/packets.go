@@ -72,7 +72,7 @@ func (f *Forwarder) Account() *report.Packets {
 	account := &report.Packets{
 		CongestionControl: congestionControl(), LossPercent: f.links.Loss,
 		Sent: total.sent, Bytes: total.bytes, Lost: total.lost, Cut: total.cut, Overflowed: total.overflowed, Missed: missed - f.missed,
-		CPU: cpu - f.cpu, Cores: (cpu - f.cpu) / now.Sub(f.at).Seconds(),
+		Operators: total.operators, CPU: cpu - f.cpu, Cores: (cpu - f.cpu) / now.Sub(f.at).Seconds(),
 		LateP50: total.late.Quantile(0.5), LateP99: total.late.Quantile(0.99), LateMax: total.late.Quantile(1),
 	}
 	f.at, f.cpu, f.missed = now, cpu, missed

@@ -14,6 +14,8 @@ type Packets struct {
 	Cut        uint64 `json:"cut"`        // to a partition
 	Overflowed uint64 `json:"overflowed"` // a host's link
 	Missed     uint64 `json:"missed"`     // because the forwarder did not keep up
+	// Operators is what all the operators' links have carried, both ways, by who was at the other end.
+	Operators [3]Traffic `json:"operators_with_peers_mirrors_clients"`
 
 	// The forwarder's processor time includes the kernel's work to receive each packet.
 	CPU   float64 `json:"forwarder_cpu_s"`
@@ -24,10 +26,27 @@ type Packets struct {
 	LateMax float64 `json:"late_max_ms"`
 }
 
+// The indices of Packets.Operators.
+const (
+	WithPeers = iota
+	WithMirrors
+	WithClients
+)
+
+// Traffic is an amount on a link, with the packets' headers.
+type Traffic struct {
+	Packets uint64 `json:"packets"`
+	Bytes   uint64 `json:"bytes"`
+}
+
+func (t Traffic) String() string { return fmt.Sprintf("%d (%.1f MB)", t.Packets, float64(t.Bytes)/1e6) }
+
 func (p *Packets) String() string {
 	return fmt.Sprintf("%d sent under %s: %d lost (%g%% between cities), %d cut, %d overflowed a link\n"+
+		"at operators    %v with peers, %v with mirrors, %v with clients\n"+
 		"forwarder       %.2f cores, %d packets missed, late by at most %.2f ms (p50), %.2f ms (p99), %.1f ms (max)",
-		p.Sent, p.CongestionControl, p.Lost, p.LossPercent, p.Cut, p.Overflowed, p.Cores, p.Missed, p.LateP50, p.LateP99, p.LateMax)
+		p.Sent, p.CongestionControl, p.Lost, p.LossPercent, p.Cut, p.Overflowed,
+		p.Operators[WithPeers], p.Operators[WithMirrors], p.Operators[WithClients], p.Cores, p.Missed, p.LateP50, p.LateP99, p.LateMax)
 }
 
 // lateLimit is the lateness, in milliseconds, beyond which the forwarder has a real part in the latencies.

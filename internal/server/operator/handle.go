@@ -48,6 +48,11 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 			return errNotOurs
 		}
 		o.relay(s, m)
+	case *wire.Abridge:
+		if !s.own {
+			return errNotOurs
+		}
+		o.request(s, s.party, 1, func() { s.abridger = new(wire.Abridger) })
 	case *wire.Watch:
 		o.watch(s, m)
 	case *wire.Peek:

@@ -80,7 +80,14 @@ type relayed struct {
 
 type relayedSource [8]byte
 
-func (r relayed) Send(m wire.Message) { r.mirror.Send(&wire.Relay{Client: r.number, Message: m}) }
+// Send may be given an Outcome only by the loop.
+func (r relayed) Send(m wire.Message) {
+	if outcome, ok := m.(*wire.Outcome); ok && r.mirror.abridger != nil {
+		m = r.mirror.abridger.Abridge(outcome)
+	}
+	r.mirror.Send(&wire.Relay{Client: r.number, Message: m})
+}
+
 func (r relayed) Source() desk.Source { return r.source }
 
 // Forged does nothing, since the mirror fines the source when it sees the refusal.

@@ -34,14 +34,15 @@ const peerBufferBytes = 128 << 20
 type session struct {
 	transport.Conn
 	*allowance
-	seat    int      // if it is from an operator, or -1
-	budgets *budgets // that operator's
-	meter   *meter
-	watches admit.Budget
-	fleet   *fleet // if it is from a certified mirror
-	own     bool   // that mirror is this seat's
-	party   party
-	waiting chan struct{} // holds a token for each of its events that the loop has yet to run
+	seat     int      // if it is from an operator, or -1
+	budgets  *budgets // that operator's
+	meter    *meter
+	watches  admit.Budget
+	fleet    *fleet         // if it is from a certified mirror
+	own      bool           // that mirror is this seat's
+	abridger *wire.Abridger // if it has asked for one; only the loop uses it
+	party    party
+	waiting  chan struct{} // holds a token for each of its events that the loop has yet to run
 }
 
 // How many events a peer's connection may have waiting for the loop, and how many one that speaks for all of a mirror's clients.

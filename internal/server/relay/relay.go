@@ -175,6 +175,8 @@ func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) {
 	defer r.hangUp()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	var abridger wire.Abridger
+	uplink.Send(&wire.Abridge{})
 	go ping(ctx, uplink)
 	for {
 		m, err := uplink.Recv()
@@ -189,14 +191,18 @@ func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) {
 		case *wire.Taken:
 			r.taken(m.Number)
 		case *wire.Relay:
-			r.reply(m)
+			reply := m.Message
+			if outcome, ok := reply.(*wire.Outcome); ok {
+				reply = abridger.Restore(outcome)
+			}
+			r.reply(m.Client, reply)
 		}
 	}
 }
 
 func ping(ctx context.Context, uplink transport.Conn) {
 	for ticks := time.Tick(pingEvery); ; {
-		uplink.Send(&wire.GetStatus{})
+		uplink.Send(&wire.GetStatus{Ping: true})
 		select {
 		case <-ctx.Done():
 			return
@@ -221,14 +227,14 @@ func (r *Relay) taken(number uint64) {
 }
 
 // reply hands the operator's reply to its client, and charges the source for what only the reply reveals.
-func (r *Relay) reply(m *wire.Relay) {
+func (r *Relay) reply(caller uint64, m wire.Message) {
 	r.mu.Lock()
-	c := r.callers[m.Client]
+	c := r.callers[caller]
 	r.mu.Unlock()
 	if c == nil {
 		return
 	}
-	switch m := m.Message.(type) {
+	switch m := m.(type) {
 	case *wire.Refusal:
 		if !m.Reason.Temporary() {
 			c.source.Forged()
@@ -236,7 +242,7 @@ func (r *Relay) reply(m *wire.Relay) {
 	case *wire.Outcome: // a small claim of a name that is taken can fetch a large record
 		c.source.Writes(m.Slot.Version).Charge(len(m.Certified.Record.Bytes()) / unitBytes)
 	}
-	c.client.Send(m.Message)
+	c.client.Send(m)
 }
 
 // hangUp closes the connection of everyone who has written through an uplink that is gone.

@@ -62,7 +62,7 @@ func connected(t *testing.T) (*Relay, *end) {
 	go r.Serve(t.Context(), operator)
 	t.Cleanup(func() { operator.says <- nil })
 	operator.says <- &wire.Status{State: wire.Live}
-	synctest.Wait()
+	operator.take() // the relay's greeting
 	return r, operator
 }
 

@@ -50,7 +50,7 @@ type genesisFile struct {
 		Key           hex32
 		SealingKey    hex32 `json:"sealing_key"`
 		OfflineKey    hex32 `json:"offline_key"`
-		Addrs         []string
+		Addrs, Relays []string
 	}
 }
 
@@ -78,9 +78,14 @@ func (f *genesisFile) firstRoster() []byte {
 	seats, one := len(f.Operators), integer(1)
 	rules := slices.Concat(integer(f.Rules.Claims), integer(f.Rules.Updates), integer(f.Rules.Rejoin), text(f.Rules.Unicode))
 	data, owner := slices.Concat(text(f.Label), rules, integer(seats)), slices.Concat(integer(seats-(seats-1)/3), integer(seats))
+	var relays []byte
 	for _, o := range f.Operators {
+		relays = append(relays, texts(o.Relays)...)
 		data = slices.Concat(data, text(o.Name), text(o.Country), one, o.Key, o.SealingKey, texts(o.Addrs))
 		owner = slices.Concat(owner, one, o.OfflineKey)
+	}
+	if anySeatHasOne := len(relays) > seats; anySeatHasOne { // an empty list is one byte
+		data = append(data, relays...)
 	}
 	return slices.Concat(one, text("@roster"), one, owner, text(string(data)), integer(0))
 }

@@ -39,6 +39,13 @@ func parseRoster(rec *Record) (*roster, error) {
 		list.signers, list.sealing, list.shards = append(list.signers, key), append(list.sealing, sealing), addrs
 	}
 	seats := len(list.signers)
+	if listsRelays := len(r.rest) > 0; listsRelays {
+		for range seats {
+			for range r.int(8) {
+				r.bytes(255)
+			}
+		}
+	}
 	if !r.done() || rec.Name != "@roster" || list.shards == 0 || len(rec.keys) != seats || rec.threshold != seats-(seats-1)/3 {
 		return nil, errors.New("it is not a roster")
 	}
