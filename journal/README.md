@@ -30,6 +30,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [owning-in-a-browser](owning-in-a-browser.md) | a page that claims through five seats, keeps no key, and can be kept as a file |
 | [mirrors-for-crowds](mirrors-for-crowds.md) | a full server, certified mirrors, and writing from a browser |
 | [finding-relays](finding-relays.md) | how a client with only the genesis file stays off an operator's link |
+| [operator-check](operator-check.md) | measuring a stranger's machine and links, beside a live registry |
 | [storage](storage.md) | a log of pages, against Pebble |
 | [formats](formats.md) | files and messages that can change after a genesis |
 | [catch-up](catch-up.md) | fetching that log from peers that may lie |

@@ -19,22 +19,37 @@ import (
 
 func (a *app) operatorCheckCommand() *cobra.Command {
 	var paths []string
+	var quick bool
 	cmd := &cobra.Command{
 		Use:   "check",
-		Short: "Check each shard's configuration, key, genesis file and data directory",
+		Short: "Check the configuration, and measure the machine and its links against the roster's rates",
 		Long: `Check a shard's configuration file, the key and the genesis file that it names, and that its data directory
-belongs to this shard of this registry. It changes nothing, so the operator may be running. It does not read
-the ledger's pages: "ark audit" does that.`,
+belongs to this shard of this registry. It does not read the ledger's pages: "ark audit" does that.
+
+Then measure the processor, the memory, the disk, and the links to the other operators, and say what falls short
+of the rates in the roster's rules. Name every shard that this machine runs, since their needs add up. It takes about
+20 seconds, or up to 3 minutes for each shard if links are slow. Only an operator with a seat can try its links.
+
+It changes nothing, and the operator may be running. But it fills the processor for a second, and the link as a
+rush would, so choose a quiet time. Peers refuse or break off the test of a link while the registry is busy.`,
 		Example: "  ark operator check --config 0.toml --config 1.toml",
 		Args:    cobra.NoArgs,
-		RunE:    func(*cobra.Command, []string) error { return a.checkOperator(paths) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			setups, err := a.checkSetups(paths)
+			if err != nil || quick {
+				return err
+			}
+			a.reported = false // Under --json, an error in measuring follows the shards.
+			return a.checkFitness(cmd.Context(), setups)
+		},
 	}
 	cmd.Flags().StringArrayVarP(&paths, "config", "c", nil, "the configuration `file`; repeat for each shard")
+	cmd.Flags().BoolVar(&quick, "quick", false, "check the files only, and measure nothing")
 	return required(cmd, "config")
 }
 
-// checkOperator reports on every shard that is in order, and returns all that is wrong with the others.
-func (a *app) checkOperator(paths []string) error {
+// checkSetups reports on every shard that is in order, and returns all that is wrong with the others.
+func (a *app) checkSetups(paths []string) (setups []*operatorSetup, _ error) {
 	var problems []error
 	namedBy := map[string]string{} // the configuration file, by data directory
 	for _, path := range paths {
@@ -55,15 +70,16 @@ func (a *app) checkOperator(paths []string) error {
 			continue
 		}
 		a.reportSetup(s, state)
+		setups = append(setups, s)
 	}
 	if len(problems) > 0 {
 		a.reported = false // Under --json, the error follows the good shards.
-		return fail(exitUsage, "%w", errors.Join(problems...))
+		return nil, fail(exitUsage, "%w", errors.Join(problems...))
 	}
 	for _, advice := range transport.Advice() {
 		a.notef("warning: %s. See deploy/sysctl.conf.", advice)
 	}
-	return nil
+	return setups, nil
 }
 
 func (a *app) reportSetup(s *operatorSetup, data string) {

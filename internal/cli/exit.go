@@ -28,6 +28,7 @@ const (
 	exitUnknown
 	exitInvalid
 	exitRetired
+	exitShort
 )
 
 var exits = [...]struct{ kind, meaning string }{
@@ -41,12 +42,13 @@ var exits = [...]struct{ kind, meaning string }{
 	exitUnknown:     {"unknown", "the write may or may not be saved; run the same command again"},
 	exitInvalid:     {"invalid", "something does not verify"},
 	exitRetired:     {"retired", "a proof is in order, but there has been a change of roster or a rescue since it was signed; see \"ark renew\""},
+	exitShort:       {"short", "the machine or its links cannot carry the roster's rates; see \"ark operator check\""},
 }
 
 func exitHelp() string {
 	lines := []string{"Exit codes:"}
 	for code, e := range exits {
-		lines = append(lines, fmt.Sprintf("  %d  %-12s %s", code, e.kind, e.meaning))
+		lines = append(lines, fmt.Sprintf(" %2d  %-12s %s", code, e.kind, e.meaning))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -65,6 +65,8 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 		o.question(s, m)
 	case *wire.GetStatus:
 		s.Send(o.status(m))
+	case *wire.Trial:
+		return o.trials.Serve(s.Conn, s.seat, m)
 	case *wire.GetEvidence:
 		s.Send(o.evidence(m))
 	case *wire.GetWarrants:

@@ -27,6 +27,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/catchup"
+	"github.com/ark-registry/ark/internal/server/fitness"
 	"github.com/ark-registry/ark/internal/server/mirror"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -63,7 +64,8 @@ type Operator struct {
 	node      *node.Node // only the loop may use it, but for the methods that say otherwise
 	reads     *mirror.Service
 	questions *questions
-	mirrors   *fleet // this seat's own
+	mirrors   *fleet       // this seat's own
+	trials    fitness.Host // of links, for peers that run "ark operator check"
 	fetcher   atomic.Pointer[catchup.Fetcher]
 
 	ctx     context.Context
@@ -112,6 +114,7 @@ func New(cfg Config) (*Operator, error) {
 	}
 	o := &Operator{cfg: cfg, verifier: cert.NewVerifier(cfg.Genesis), questions: newQuestions(), mirrors: newFleet(cfg.Limits)}
 	o.agenda = newAgenda()
+	o.trials.Roster, o.trials.Activity = o.verifier.Roster, o.activity
 	if err := members.CheckNotHalted(cfg.FS); err != nil {
 		return nil, err
 	}
@@ -157,6 +160,11 @@ func (o *Operator) Status() wire.Status {
 
 // Stats returns what the operator has done since it started, and how its parts stand.
 func (o *Operator) Stats() node.Stats { return o.snapshot.Load().stats }
+
+func (o *Operator) activity() fitness.Activity {
+	stats := o.Stats()
+	return fitness.Activity{Writes: stats.Due, Complaints: stats.Complaints}
+}
 
 // Strain says whether an operator has time to spare. Its seconds only grow.
 type Strain struct {

@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/server/fitness"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/roster"
+)
+
+// checkFitness measures the machine that runs some shards of one operator, and fails if any part of it falls short.
+func (a *app) checkFitness(ctx context.Context, setups []*operatorSetup) error {
+	first := setups[0]
+	isOthers := func(s *operatorSetup) bool {
+		return s.genesis.ID() != first.genesis.ID() || s.key.Public() != first.key.Public()
+	}
+	if slices.ContainsFunc(setups, isOthers) {
+		return fail(exitUsage, "these configurations are of different operators or registries. Measure one at a time, or add --quick.")
+	}
+	v := cert.NewVerifier(first.genesis)
+	m, err := a.measure(ctx, v, setups)
+	if err != nil {
+		return err
+	}
+	findings := m.Judge(v.Roster())
+	a.report(map[string]any{"rules": v.Roster().Rules, "measured": m, "findings": findings}, func() {
+		a.printMeasurements(m, v.Roster())
+		a.printFindings(findings)
+	})
+	if short := partsThatAre(fitness.Short, findings); short != "" {
+		return fail(exitShort, "this machine falls short in: %s. Mend that, or ask the other operators for lower rates: see \"ark roster amend\".", short)
+	}
+	return nil
+}
+
+// measure takes one measurement after another, so that none disturbs the next. It leaves v at the newest roster.
+func (a *app) measure(ctx context.Context, v *cert.Verifier, setups []*operatorSetup) (_ *fitness.Measurements, err error) {
+	m := &fitness.Measurements{Memory: fitness.Memory()}
+	prober := fitness.Prober{Verifier: v, Key: setups[0].key, Note: func(doing string) { a.notef("%s", doing) }}
+	a.notef("measuring the processor and the disk")
+	m.Processor, err = fitness.MeasureProcessor(v.Size())
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range setups {
+		shard := fitness.Shard{Stored: s.stored(v)}
+		shard.Disk, err = fitness.MeasureDisk(s.Data)
+		if err != nil {
+			return nil, fmt.Errorf("cannot measure the disk: %w\nRun this as a user who may write to %s, or add --quick", err, s.Data)
+		}
+		m.Shards, prober.Shards = append(m.Shards, shard), append(prober.Shards, s.Shard)
+	}
+	m.Links = prober.Measure(ctx)
+	return m, ctx.Err()
+}
+
+// stored returns the size of the shard's ledger, and has v follow the rosters that lie beside it. Whatever is missing or damaged
+// counts as empty: describeData has told of it.
+func (s *operatorSetup) stored(v *cert.Verifier) (size fitness.Ledger) {
+	data := disk.ReadOnly(s.Data)
+	_ = members.LoadRosters(data, v)
+	if checkpoint, _ := ledger.Stored(data, v); checkpoint != nil {
+		size.Names = checkpoint.Names
+	}
+	names, _ := data.List()
+	for _, name := range names {
+		if file, err := os.Stat(filepath.Join(s.Data, name)); err == nil && strings.HasPrefix(name, "ledger-") {
+			size.Bytes += uint64(file.Size())
+		}
+	}
+	return size
+}
+
+func (a *app) printMeasurements(m *fitness.Measurements, r *roster.Roster) {
+	needs, can := fitness.NeedsOf(r, fitness.Ledger{}), m.Processor.Work
+	a.printf("\nThe rules of roster %d allow each shard %.0f writes a second, which takes %s each way with every peer.",
+		r.Version(), needs.Writes, fitness.Speed(needs.PeerBytes))
+	a.printf("In a second, %s can check %.0f signatures, or open %.0f sealed claims, or make %.0f key exchanges.",
+		counted(m.Processor.Cores, "core"), can.Signatures, can.Openings, can.Exchanges)
+	a.printf("Links are tried at only a little more than they need: all at once, and alone if that was too slow.\n")
+	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "PEER\tSHARD\tROUND TRIP\tUPLOAD\tDOWNLOAD\tNOTE")
+	for _, l := range m.Links {
+		roundTrip := "-"
+		if l.RoundTrip > 0 {
+			roundTrip = l.RoundTrip.Round(100 * time.Microsecond).String()
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", oneLine(l.Peer), l.Shard, roundTrip, describeFlow(l.Up), describeFlow(l.Down), oneLine(l.Problem))
+	}
+	table.Flush()
+}
+
+func describeFlow(f fitness.Flow) string {
+	switch {
+	case f.Together == nil:
+		return "-"
+	case f.Alone == nil:
+		return fitness.Speed(*f.Together)
+	}
+	return fmt.Sprintf("%s (%s alone)", fitness.Speed(*f.Together), fitness.Speed(*f.Alone))
+}
+
+func (a *app) printFindings(findings []fitness.Finding) {
+	table := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nPART\tHAS\tNEEDS\tVERDICT")
+	for _, f := range findings {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", f.Part, f.Has, f.Needs, f.Verdict)
+	}
+	table.Flush()
+	for _, f := range findings {
+		if f.Advice != "" {
+			a.printf("\n%s: %s", f.Part, oneLine(f.Advice))
+		}
+	}
+	if unmeasured := partsThatAre(fitness.Unmeasured, findings); unmeasured != "" {
+		a.printf("\nNot measured, and so not known to be enough: %s.", unmeasured)
+	} else if partsThatAre(fitness.Short, findings) == "" {
+		a.printf("\nThis machine and its links can carry the roster's rates.")
+	}
+}
+
+func partsThatAre(verdict fitness.Verdict, findings []fitness.Finding) string {
+	var parts []string
+	for _, f := range findings {
+		if f.Verdict == verdict {
+			parts = append(parts, f.Part)
+		}
+	}
+	return strings.Join(parts, ", ")
+}
