@@ -181,6 +181,18 @@ func TestASeatsReportsAreHeardOnlyAtItsRate(t *testing.T) {
 	}
 }
 
+// A report costs a signature and a place in a block, however little it holds.
+func TestEmptyReportsAreHeardAtMostTwiceAsOftenAsAnHonestSeatSendsThem(t *testing.T) {
+	r := newRig(t)
+	for number := range uint64(200) {
+		r.log.Report(3, r.Report(3, wire.Report{Number: number}))
+	}
+	r.log.Tick(0)
+	if heard, burst := len(r.log.Heard), int(2*r.FetchAfter/r.ReportEvery); heard < burst || heard > burst+1 {
+		t.Fatalf("%d reports were heard at once, and a burst is %d", heard, burst)
+	}
+}
+
 func TestPatienceDoublesFromTheFifthLeaderAndIsForgiven(t *testing.T) {
 	r := newRig(t)
 	for view, times := range []int{1, 1, 1, 1, 2, 4} {

@@ -36,7 +36,8 @@ type story struct {
 	genesis                *roster.Genesis
 	v1, v2, rival, refused *record.Record
 	events                 map[string]*history.Event
-	batches                uint64 // that each operator has signed
+	batches                uint64 // that each honest operator has signed. The liar gives all of its batches one number.
+	epoch                  uint64
 }
 
 func newStory() *story {
@@ -82,7 +83,10 @@ func (s *story) certify(r *record.Record, kind cert.Kind, seats ...int) []byte {
 	}
 	s.batches++
 	for _, seat := range seats {
-		header := cert.Header{Roster: 1, Seat: seat, Number: s.batches}
+		header := cert.Header{Roster: 1, Epoch: s.epoch, Seat: seat, Number: s.batches}
+		if seat == liar {
+			header.Number = 1
+		}
 		q.Members = append(q.Members, cert.NewBatch(s.genesis.ID(), key(seat), header, []cert.Entry{{}, q.Entry, {}}).Signed(1).Member)
 	}
 	return must((&cert.Certified{Record: r, Certificate: q}).MarshalBinary())
@@ -139,6 +143,15 @@ func TestATrueHistoryPasses(t *testing.T) {
 		if v.Checked[p] == 0 || v.Broken[p] != nil {
 			t.Errorf("%s: checked %d times, broken %q", p, v.Checked[p], v.Broken[p])
 		}
+	}
+}
+
+func TestBatchesAreNumberedAfreshInEachEpoch(t *testing.T) {
+	s := newStory()
+	s.epoch, s.batches = 5, 0
+	s.events["replay"].Proof = s.certify(s.v2, cert.KindEarly, nine...)
+	if broken := s.verdict().Broken; len(broken) > 0 {
+		t.Fatalf("broken are %q", broken)
 	}
 }
 
