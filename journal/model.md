@@ -40,6 +40,23 @@ A test of the client had already found that a leader which sends a block before 
 
 Going on from a decided block is needed under an honest leader too, and not only after a fork. The liar helps two operators to decide a block, and falls silent. The leader no longer offers that block, so the third could never prepare the next.
 
+## Three rules that broke nothing
+
+At first three removals broke nothing. A second reader compared each with the code, and in each the model had removed less than the rule.
+
+- **Marks are dropped in a new epoch.** We had thought that an old mark only makes its operator more careful. But the code decides a first once, and repeats it in every later receipt, while the model decided it afresh each time.
+  The model now repeats it, which adds no state while the rule is kept. Without the rule, an ousted liar and a coerced operator complete an early certificate for A after the epoch has ended without it. Two honest operators mark C first
+  on the strength of that, and carry those firsts into the new epoch, where C is certified though A never will be. It takes 17 steps, and the rule is needed.
+- **An operator endorses early only what it has marked good itself.** The code checks twice that a slot is not settled, when it marks and when it endorses, and the model had made one rule of the two. Apart, they show that it is the second check which is spare, and that it hid the need for this rule.
+- **A leave's lock is of an earlier view.** The tree had no block whose parent is of a later view, so half of what this rule forbids could not happen even without it. With such blocks it still breaks nothing, and [the README](../spec/README.md#the-rules) says why.
+
+With both spare conditions taken out of the code, the simulator's scenarios and seeds 1 to 2,000 passed, and so did the core's own tests, but for the one that states the second check.
+
+## Seven operators
+
+Sorting the operators is not enough at seven. Two views and two heights, which are 26,308 states at four, were given up at 25 million. Only the smallest worlds can be searched in full, so the rest get random walks.
+Each walk draws a weight for every operator, kind of step and record or block, and keeps those throughout, so that some walks have a laggard and some never change view. We judged the walks as we judge the search, by whether they catch each removed rule, and they catch all.
+
 ## Wrong guesses
 
 - *A removal that breaks something has shown what its rule is for.* Two of ours broke for the wrong reason. Forgetting the view also forgot the last block prepared, and a wiped operator that was allowed to mark was also allowed to sign statements.

@@ -5,9 +5,9 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -18,12 +18,20 @@ import (
 
 func main() {
 	large := flag.Bool("large", false, "search the large worlds instead of the small ones")
-	only := flag.String("run", "", "search only the cases whose names contain this `text`, and show how each breaks")
+	only := flag.String("run", "", "search only the cases whose names match this `regexp`, and show how each breaks")
 	parallel := flag.Int("parallel", runtime.GOMAXPROCS(0), "search so many `cases` at once")
+	var budget search.Budget
+	flag.IntVar(&budget.States, "states", 0, "give a search up at this `number` of states")
+	flag.IntVar(&budget.Walks, "walks", 0, "and then take this `number` of random walks")
 	flag.Parse()
 
+	chosen, err := regexp.Compile(*only)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "-run:", err)
+		os.Exit(2)
+	}
 	cases := slices.DeleteFunc(slices.Concat(order.Cases(), names.Cases()), func(c search.Case) bool {
-		return c.Large != *large || !strings.Contains(name(c), *only)
+		return c.Large != *large || c.Vast && budget.States == 0 || !chosen.MatchString(name(c))
 	})
 	if len(cases) == 0 || flag.NArg() > 0 || *parallel < 1 {
 		fmt.Fprintln(os.Stderr, "These arguments choose no case.")
@@ -32,26 +40,28 @@ func main() {
 	}
 
 	var (
-		running sync.WaitGroup
-		turns   = make(chan struct{}, *parallel)
-		mu      sync.Mutex
-		failed  int
+		running  sync.WaitGroup
+		turns    = make(chan struct{}, *parallel)
+		mu       sync.Mutex
+		outcomes = map[string]int{}
 	)
 	for _, c := range cases {
 		turns <- struct{}{}
 		running.Go(func() {
 			began := time.Now()
-			result := c.Run()
+			result := c.Run(budget)
 			mu.Lock()
 			defer mu.Unlock()
-			if report(c, result, time.Since(began), *only != ""); result.Verdict != c.Want {
-				failed++
-			}
+			outcomes[report(c, result, time.Since(began), *only != "")]++
 			<-turns
 		})
 	}
 	running.Wait()
-	if fmt.Printf("%d passed, %d failed\n", len(cases)-failed, failed); failed > 0 {
+	fmt.Printf("%d passed, %d failed", outcomes[passed], outcomes[failed])
+	if outcomes[unfinished] > 0 {
+		fmt.Printf(", %d found nothing within the budget", outcomes[unfinished])
+	}
+	if fmt.Println(); outcomes[failed] > 0 {
 		os.Exit(1)
 	}
 }
@@ -63,13 +73,29 @@ func name(c search.Case) string {
 	return fmt.Sprintf("%s, without %q", c.World, c.Without)
 }
 
-func report(c search.Case, r search.Result, took time.Duration, trace bool) {
-	outcome, expected := "ok", ""
-	if r.Verdict != c.Want {
-		outcome, expected, trace = "FAIL", fmt.Sprintf(" (expected: %s)", c.Want), true
+const passed, failed, unfinished = "ok", "FAIL", "part"
+
+func report(c search.Case, r search.Result, took time.Duration, trace bool) (outcome string) {
+	var remark string
+	if r.Walks > 0 {
+		remark = fmt.Sprintf(", and %d walks", r.Walks)
 	}
-	fmt.Printf("%-4s %9d states %4.0f s  %-14s  %s%s\n", outcome, r.States, took.Seconds(), r.Verdict, name(c), expected)
+	if r.Verdict != c.Want {
+		remark += fmt.Sprintf(" (expected: %s)", c.Want)
+	}
+	switch {
+	case r.Partial && r.Verdict == search.Holds:
+		outcome = unfinished
+	case r.Verdict == c.Want:
+		outcome = passed
+	case r.Partial && c.Want != search.Holds: // A removal may break several promises, and a walk need not meet the nearest.
+		outcome = passed
+	default:
+		outcome, trace = failed, true
+	}
+	fmt.Printf("%-4s %9d states %4.0f s  %-14s  %s%s\n", outcome, r.States, took.Seconds(), r.Verdict, name(c), remark)
 	for i := 0; trace && i < len(r.Trace); i++ {
 		fmt.Printf("%8d. %s %s %s\n", i+1, r.Trace[i].Actor, r.Trace[i].Verb, r.Trace[i].Object)
 	}
+	return outcome
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/spec/names"
@@ -31,10 +32,12 @@ func TestEachRuleHasACaseAndEachCaseARule(t *testing.T) {
 			}
 		}
 		for _, c := range cases {
-			if _, known := removed[c.Without]; known {
-				removed[c.Without] = removed[c.Without] || !c.Large
-			} else if c.Without != "" {
-				t.Errorf("%s has no rule %q", dir, c.Without)
+			for rule := range strings.SplitSeq(c.Without, search.And) {
+				if _, known := removed[rule]; known {
+					removed[rule] = removed[rule] || !c.Large
+				} else if rule != "" {
+					t.Errorf("%s has no rule %q", dir, rule)
+				}
 			}
 		}
 		for rule, checked := range removed {

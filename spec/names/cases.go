@@ -1,41 +1,50 @@
 package names
 
-import "github.com/ark-registry/ark/spec/search"
+import (
+	"strings"
+
+	"github.com/ark-registry/ark/spec/search"
+	"github.com/ark-registry/ark/spec/size"
+)
 
 // A world bounds a search.
 type world struct {
 	name    string
 	records set // that anyone may submit
 
-	liar     bool // One operator lies from the start.
+	liars    int  // So many operators lie from the start.
 	request  bool // The first epoch may be asked to end.
 	restarts bool
 	wipes    uint8 // So many operators may lose their disks, and then ask to rejoin.
-	oust     bool  // The second epoch gives the liar's seat to a successor, after which another operator may turn liar.
+	oust     bool  // The second epoch gives one liar's seat to a successor, after which another operator may turn liar.
 	rollback bool  // One operator may lose its memory without noticing, and in the second epoch another may turn liar.
 
 	safetyOnly bool // It has more faults than progress is promised for.
 }
 
 var (
-	rivals        = world{name: "rivals", records: A | B, liar: true, request: true}
-	forgery       = world{name: "forgery", records: A | Forged, liar: true}
-	chain         = world{name: "chain", records: A | B | C, liar: true}
-	chainOfRivals = world{name: "chain of rivals", records: A | B | C | D, liar: true}
-	chainAcross   = world{name: "chain across epochs", records: A | C, liar: true, request: true}
-	release       = world{name: "release", records: A | R | X | Y, liar: true}
-	restarts      = world{name: "restarts", records: A | B, liar: true, request: true, restarts: true}
-	restartsChain = world{name: "restarts in a chain", records: A | C, liar: true, restarts: true}
-	wipe          = world{name: "wipe", records: A | B, wipes: 1}
-	wipeAndLiar   = world{name: "wipe beside a liar", records: A | B, liar: true, request: true, wipes: 1, safetyOnly: true}
-	twoWipes      = world{name: "two wipes beside a liar", records: A | B, liar: true, request: true, wipes: 2, safetyOnly: true}
-	oust          = world{name: "oust and coerce", records: A | B, liar: true, request: true, oust: true}
-	oustChain     = world{name: "oust and coerce in a chain", records: A | C, liar: true, request: true, oust: true}
-	rollback      = world{name: "unnoticed rollback, and a liar later", records: A, request: true, rollback: true}
+	rivals          = world{name: "rivals", records: A | B, liars: size.Liars, request: true}
+	rivalsAlone     = world{name: "rivals in one epoch", records: A | B, liars: size.Liars}
+	forgery         = world{name: "forgery", records: A | Forged, liars: size.Liars}
+	chain           = world{name: "chain", records: A | B | C, liars: size.Liars}
+	chainOfRivals   = world{name: "chain of rivals", records: A | B | C | D, liars: size.Liars}
+	chainAcross     = world{name: "chain across epochs", records: A | C, liars: size.Liars, request: true}
+	release         = world{name: "release", records: A | R | X | Y, liars: size.Liars}
+	restarts        = world{name: "restarts", records: A | B, liars: size.Liars, request: true, restarts: true}
+	restartsChain   = world{name: "restarts in a chain", records: A | C, liars: size.Liars, restarts: true}
+	wipe            = world{name: "wipe", records: A | B, liars: size.Liars - 1, wipes: 1}
+	wipeAndLiar     = world{name: "wipe beside a liar", records: A | B, liars: size.Liars, request: true, wipes: 1, safetyOnly: true}
+	twoWipes        = world{name: "two wipes beside a liar", records: A | B, liars: size.Liars, request: true, wipes: 2, safetyOnly: true}
+	oust            = world{name: "oust and coerce", records: A | B, liars: size.Liars, request: true, oust: true}
+	oustChain       = world{name: "oust and coerce in a chain", records: A | C, liars: size.Liars, request: true, oust: true}
+	everything      = world{name: "every record, restarts, oust and coerce", records: ^set(0), liars: size.Liars, request: true, restarts: true, oust: true}
+	everythingWiped = world{name: "every record, restarts and a wipe", records: ^set(0), liars: size.Liars - 1, request: true, restarts: true, wipes: 1}
+	rollback        = world{name: "unnoticed rollback, and a liar later", records: A, liars: size.Liars - 1, request: true, rollback: true}
 )
 
 // Cases returns every search of this model.
 func Cases() []search.Case {
+	const secondCheck = "early: the slot is not settled"
 	return []search.Case{
 		holds(chainOfRivals),
 		holds(chainAcross),
@@ -46,10 +55,13 @@ func Cases() []search.Case {
 		holds(wipeAndLiar),
 		holds(chain),
 		holds(rivals),
+		holds(rivalsAlone),
 		holds(forgery),
 		holds(release),
 		large(oustChain),
 		large(restartsChain),
+		vast(everything, ""),
+		vast(everythingWiped, ""),
 
 		// This breaks with every rule in force. An operator that has spoken after a rollback is a liar until its key is replaced.
 		without(rollback, "", Lost),
@@ -61,7 +73,6 @@ func Cases() []search.Case {
 
 		without(forgery, "good: the update is valid", Stolen),
 		without(release, "good: the record before is no release", TwoOwners),
-		without(rivals, "good, early: the slot is not settled", TwoOwners),
 		without(rivals, "good: it has endorsed no rival early", TwoOwners),
 		without(rivals, "first: it has marked no rival good", search.Stall),
 		without(chain, "first: the record before is folded or certified", Lost),
@@ -94,6 +105,7 @@ func Cases() []search.Case {
 		without(rivals, "epoch: no certificate mixes epochs", Stale),
 		without(rivals, "epoch: no nine firsts mix epochs", search.Stall),
 		without(rivals, "epoch: tallies are dropped", TwoOwners),
+		without(oustChain, "epoch: marks are dropped", Lost),
 		without(rivals, "epoch: early endorsements are dropped", search.Stall),
 		without(wipeAndLiar, "rejoin: without its memory it marks and endorses nothing", TwoOwners),
 		without(wipeAndLiar, "rejoin: without its memory it signs no statement", Stale),
@@ -105,9 +117,11 @@ func Cases() []search.Case {
 		without(restarts, "restart: it remembers that it is done", Lost),
 		without(restarts, "restart: marks are kept until their slot is in the ledger", TwoOwners),
 
-		// README.md says why the code has these rules all the same.
-		without(rivals, "early: it has marked it good itself", search.Holds),
-		without(rivals, "epoch: marks are dropped", search.Holds),
+		// This rule is not needed, as README.md shows. It hides the need for two others, which together do its work.
+		without(rivals, secondCheck, search.Holds),
+		vast(everything, secondCheck),
+		without(rivals, secondCheck+search.And+"early: it has marked it good itself", TwoOwners),
+		without(rivals, secondCheck+search.And+"good: the slot is not settled", TwoOwners),
 	}
 }
 
@@ -119,8 +133,14 @@ func large(w world) search.Case {
 	return c
 }
 
+func vast(w world, rule string) search.Case {
+	c := without(w, rule, search.Holds)
+	c.Large, c.Vast = true, true
+	return c
+}
+
 func without(w world, rule string, want search.Verdict) search.Case {
-	return search.Case{World: w.name, Without: rule, Want: want, Run: func() search.Result {
-		return search.Run(&model{world: w, without: rule})
+	return search.Case{World: w.name, Without: rule, Want: want, Run: func(budget search.Budget) search.Result {
+		return search.Run(&model{world: w, without: strings.Split(rule, search.And)}, budget)
 	}}
 }

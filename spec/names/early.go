@@ -25,7 +25,7 @@ func (m *model) mark(s *state, i int, r record, to next) {
 	case !prevFolded && !prevMarked, // It has nothing to check the update against.
 		r.id == Forged && m.keeps("good: the update is valid"),
 		r.isClaim() && m.keeps("good: the record before is no release"),
-		r.version <= o.settled && m.keeps("good, early: the slot is not settled"),
+		r.version <= o.settled && m.keeps("good: the slot is not settled"),
 		o.early&r.rivals() != 0 && m.keeps("good: it has endorsed no rival early"):
 		return
 	}
@@ -34,6 +34,8 @@ func (m *model) mark(s *state, i int, r record, to next) {
 	if n.good |= r.id; o.epoch == s.epoch || !m.keeps("epoch: tallies are dropped") {
 		n.bits |= r.id
 	}
+	// A first is decided once, and then repeated in every receipt for the record.
+	n.firsts[o.epoch] |= o.first & r.id
 	// To have a lane that is full, B is put at the head of every lane, and one update that has not settled is too many.
 	blocked := o.marked()&B != 0 && r.id != B && !m.keeps("repair: a full lane loses its firsts, and not its receipts")
 	to(t, by(i, "marks good", r.name, m.repaired(s, r, o.epoch) && !blocked))
@@ -58,7 +60,7 @@ func (m *model) endorseEarly(s *state, i int, r record, to next) {
 		return p.firsts[o.epoch]&r.id != 0 || o.epoch == 0 && p.ousted || p.firsts[0]&r.id != 0 && !m.keeps("epoch: no nine firsts mix epochs")
 	})
 	switch {
-	case r.version <= o.settled && m.keeps("good, early: the slot is not settled"),
+	case r.version <= o.settled && m.keeps("early: the slot is not settled"),
 		!firsts && m.keeps("early: nine have marked it first"),
 		o.marked()&r.id == 0 && m.keeps("early: it has marked it good itself"),
 		o.marked()&r.rivals() != 0 && m.keeps("early: it has marked no rival good"),

@@ -1,5 +1,7 @@
 package names
 
+import "slices"
+
 // sayDone is an operator's share of closing the first epoch.
 func (m *model) sayDone(s *state, i int, to next) {
 	o := &s.operators[i]
@@ -32,9 +34,10 @@ func (m *model) endEpoch(s *state, to next) {
 			if o.saidDone = false; m.keeps("epoch: tallies are dropped") {
 				o.bits = 0
 			}
-			if o.role == liar && m.oust {
-				*o = operator{role: waiting, ousted: true}
-			}
+		}
+		if m.oust {
+			seat := slices.IndexFunc(t.operators[:], func(o operator) bool { return o.role == liar })
+			t.operators[seat] = operator{role: waiting, ousted: true}
 		}
 		to(t, byLog("ends", "the epoch", sincere >= quorum))
 		for _, r := range records {

@@ -3,15 +3,17 @@
 //
 // There are four operators, so three stand for the protocol's nine. A liar has signed everything, and there is no network: a
 // certificate exists as soon as it could be assembled. The log is taken as agreed, which package order checks.
+// Package size can make that seven operators, of whom two lie.
 package names
 
 import (
 	"slices"
 
 	"github.com/ark-registry/ark/spec/search"
+	"github.com/ark-registry/ark/spec/size"
 )
 
-const quorum = 3
+const quorum = size.Quorum
 
 // A set is some of the records.
 type set uint8
@@ -88,7 +90,7 @@ type operator struct {
 }
 
 type state struct {
-	operators [4]operator
+	operators [size.Operators]operator
 
 	folded    set   // the winners, as the log has them
 	newest    uint8 // the version of the last of those
@@ -106,14 +108,14 @@ type state struct {
 	exposed bool
 }
 
-// A model is a world, and the rule that has been removed from it, if any.
+// A model is a world, and the rules that have been removed from it, if any.
 type model struct {
 	world
-	without string
+	without []string
 }
 
 // keeps reports whether a rule is in force.
-func (m *model) keeps(rule string) bool { return m.without != rule }
+func (m *model) keeps(rule string) bool { return !slices.Contains(m.without, rule) }
 
 // count returns how many honest operators have said something, and how many liars will say whatever helps.
 func (s *state) count(said func(*operator) bool) (sincere, liars int) {
@@ -140,18 +142,16 @@ func (s *state) nineHonest(said func(*operator) bool) bool {
 }
 
 func (m *model) Start() (s state) {
-	if m.liar {
-		s.operators[3].role = liar
+	for i := range m.liars {
+		s.operators[size.Operators-1-i].role = liar
 	}
 	return s
 }
 
 type next = func(state, search.Step)
 
-var seats = [...]string{"operator 0", "operator 1", "operator 2", "operator 3"}
-
 func by(seat int, verb, object string, owed bool) search.Step {
-	return search.Step{Actor: seats[seat], Verb: verb, Object: object, Owed: owed}
+	return search.Step{Actor: size.Seats[seat], Verb: verb, Object: object, Owed: owed}
 }
 
 func byLog(verb, object string, owed bool) search.Step {

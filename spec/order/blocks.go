@@ -27,11 +27,14 @@ type blockInfo struct {
 	chain        set   // the block and all before it
 }
 
-func newTree(views, heights uint8) tree {
+func newTree(w world) tree {
 	t := tree{blocks: []blockInfo{{chain: set{}.with(start)}}}
 	for parent := start; int(parent) < len(t.blocks); parent++ {
 		p := t.blocks[parent]
-		for view := p.view; view < views && p.height < heights; view++ {
+		for view := range w.views {
+			if p.height == w.heights || view < p.view && !w.backwards {
+				continue
+			}
 			twin := start
 			for _, letter := range "ab" {
 				b, name := block(len(t.blocks)), fmt.Sprintf("%d%c", view, letter)

@@ -11,6 +11,7 @@ type world struct {
 	views, heights uint8
 	honestLeader   bool // of the last view. The search then checks progress too.
 	noTwins        bool // A leader gives each block at most one child in its view, so chains part only between views.
+	backwards      bool // A block may follow one of a later view.
 }
 
 func (w world) String() string {
@@ -20,6 +21,9 @@ func (w world) String() string {
 	}
 	if w.noTwins {
 		name += ", no twins"
+	}
+	if w.backwards {
+		name += ", parents of any view"
 	}
 	return name
 }
@@ -39,11 +43,15 @@ func Cases() []search.Case {
 		holds(world{views: 4, heights: 1}),
 		holds(world{views: 2, heights: 3, honestLeader: true}),
 		holds(world{views: 3, heights: 2, honestLeader: true}),
+		holds(world{views: 2, heights: 1}),
+		holds(world{views: 3, heights: 1}),
 		holds(short),
 		holds(calm),
 		large(wide),
 		large(world{views: 3, heights: 3, honestLeader: true}),
 		large(world{views: 4, heights: 2, noTwins: true}),
+		vast(world{views: 3, heights: 3}, ""),
+		vast(world{views: 4, heights: 2}, ""),
 
 		without(short, "prepare: the block follows the last one prepared", Fork),
 		without(calm, "prepare: it may go on from a decided block", search.Stall),
@@ -65,8 +73,10 @@ func Cases() []search.Case {
 		without(short, "restart: it remembers its lock", Fork),
 		without(short, "restart: it remembers its view", Fork),
 
-		// README.md says why the code has this rule all the same.
-		without(long, "open: a lock is of an earlier view", search.Holds),
+		// This rule is not needed, as README.md shows. Only without it could anyone prepare a block whose parent is of a later view.
+		without(world{views: 3, heights: 2, backwards: true}, "open: a lock is of an earlier view", search.Holds),
+		without(tall, "open: a lock is of an earlier view", search.Holds),
+		without(world{views: 3, heights: 2, backwards: true, honestLeader: true}, "open: a lock is of an earlier view", search.Holds),
 	}
 }
 
@@ -78,8 +88,14 @@ func large(w world) search.Case {
 	return c
 }
 
+func vast(w world, rule string) search.Case {
+	c := without(w, rule, search.Holds)
+	c.Large, c.Vast = true, true
+	return c
+}
+
 func without(w world, rule string, want search.Verdict) search.Case {
-	return search.Case{World: w.String(), Without: rule, Want: want, Run: func() search.Result {
-		return search.Run(&model{world: w, tree: newTree(w.views, w.heights), without: rule})
+	return search.Case{World: w.String(), Without: rule, Want: want, Run: func(budget search.Budget) search.Result {
+		return search.Run(&model{world: w, tree: newTree(w), without: rule}, budget)
 	}}
 }

@@ -3,25 +3,23 @@
 // There are three honest operators and a liar, so three stand for the protocol's nine. The liar has signed everything, and there is
 // no network: a quorum exists as soon as two honest operators have voted, and anyone may see it at any later time, or never.
 // The liar leads every view, unless the world gives the last to an honest operator. Any operator may move to a later view at any
-// time, which covers every pattern of complaints.
+// time, which covers every pattern of complaints. Package size can make that five honest operators and two liars.
 package order
 
 import (
 	"cmp"
 
 	"github.com/ark-registry/ark/spec/search"
+	"github.com/ark-registry/ark/spec/size"
 )
 
 // Fork says that two blocks have been decided which do not lie on one chain.
 const Fork search.Verdict = "fork"
 
 const (
-	honest   = 3 // operators
-	quorum   = 3
+	honest   = size.Operators - size.Liars
 	maxViews = 4
 )
-
-var seats = [honest]string{"operator 0", "operator 1", "operator 2"}
 
 // absent takes the place of a lock where an operator has signed no leave.
 const absent block = 255
@@ -60,9 +58,9 @@ func (m *model) keeps(rule string) bool { return m.without != rule }
 // needs returns how many honest operators must join the liar to make nine, or to make too few if a rule has been removed.
 func needs(nine bool) int {
 	if nine {
-		return quorum - 1
+		return size.Quorum - size.Liars
 	}
-	return quorum - 2
+	return size.Quorum - size.Liars - 1
 }
 
 func (s *state) count(has func(*operator) bool) (n int) {
@@ -144,11 +142,11 @@ func (m *model) prepare(s *state, i int, b block, to next) {
 	if t.prepares(b) >= needs(m.keeps("commit: nine have prepared the block")) {
 		t.prepared = t.prepared.with(b)
 	}
-	to(t, search.Step{Actor: seats[i], Verb: "prepares", Object: info.name, Owed: owed})
+	to(t, search.Step{Actor: size.Seats[i], Verb: "prepares", Object: info.name, Owed: owed})
 
 	if t := *s; o.leads && m.calm(o.view) && s.unsaved == start && !m.keeps("lead: a block is sent once it is durable") {
 		t.unsaved = b
-		to(t, search.Step{Actor: seats[i], Verb: "loses power after sending", Object: info.name})
+		to(t, search.Step{Actor: size.Seats[i], Verb: "loses power after sending", Object: info.name})
 	}
 }
 
@@ -221,7 +219,7 @@ func (m *model) commit(s *state, i int, b block, to next) {
 		}
 		t.forked = !m.extends(t.longest, b)
 	}
-	to(t, search.Step{Actor: seats[i], Verb: "votes to commit", Object: info.name, Owed: m.calm(o.view) && s.prepares(b) == honest})
+	to(t, search.Step{Actor: size.Seats[i], Verb: "votes to commit", Object: info.name, Owed: m.calm(o.view) && s.prepares(b) == honest})
 }
 
 var viewNames = [maxViews]string{"view 0", "view 1", "view 2", "view 3"}
@@ -231,7 +229,7 @@ func (m *model) leave(s *state, i int, view uint8, to next) {
 	t := *s
 	n := &t.operators[i]
 	n.view, n.tip, n.leaves[view] = view, start, n.lock
-	to(t, search.Step{Actor: seats[i], Verb: "leaves for", Object: viewNames[view], Owed: m.calm(view)})
+	to(t, search.Step{Actor: size.Seats[i], Verb: "leaves for", Object: viewNames[view], Owed: m.calm(view)})
 }
 
 // learn lets the honest leader see a decision, which it then gives to any peer that asks.
@@ -239,7 +237,7 @@ func (m *model) learn(s *state, i int, to next) {
 	for b := range s.decided.and(m.ofView[m.views-1]).all() {
 		if t := *s; m.blocks[b].height > m.blocks[s.learned].height {
 			t.learned = b
-			to(t, search.Step{Actor: seats[i], Verb: "sees the decision of", Object: m.blocks[b].name, Owed: s.commits(b) == honest})
+			to(t, search.Step{Actor: size.Seats[i], Verb: "sees the decision of", Object: m.blocks[b].name, Owed: s.commits(b) == honest})
 		}
 	}
 }
@@ -257,7 +255,7 @@ func (m *model) restart(s *state, i int, to next) {
 	default:
 		return
 	}
-	to(t, search.Step{Actor: seats[i], Verb: "is", Object: "restarted"})
+	to(t, search.Step{Actor: size.Seats[i], Verb: "is", Object: "restarted"})
 }
 
 func (m *model) Judge(s *state) search.Verdict {
@@ -279,7 +277,10 @@ func (m *model) Reduce(s *state) {
 	if m.honestLeader {
 		prepared, decided = prepared.minus(m.ofView[m.views-1]), decided.minus(m.ofView[m.views-1])
 	}
-	over := min(s.operators[0].view, s.operators[1].view, s.operators[2].view) // how many views everyone has left
+	over := m.views // how many views everyone has left
+	for i := range s.operators {
+		over = min(over, s.operators[i].view)
+	}
 	if m.looksBack() {
 		over = 0
 	}

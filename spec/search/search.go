@@ -1,4 +1,5 @@
 // Package search visits every state of a model, breadth first, and so finds the shortest way to break a promise if there is one.
+// Where there are too many states, it takes random walks instead.
 package search
 
 import (
@@ -41,8 +42,19 @@ type Model[S comparable] interface {
 type Result struct {
 	Verdict Verdict
 	States  int
+	Partial bool   // The budget ran out before the states did.
+	Walks   int    // that were taken after that
 	Trace   []Step // the way to the state that earned the verdict, unless that is Holds
 }
+
+// A Budget bounds a search. The zero Budget does not.
+type Budget struct {
+	States int
+	Walks  int // to take at random, if there are more states than that
+}
+
+// And joins the names of rules that are removed together.
+const And = "; and "
 
 // A Case is one search, and what it must find.
 type Case struct {
@@ -50,11 +62,12 @@ type Case struct {
 	Without string // the rule that is removed, if any
 	Want    Verdict
 	Large   bool // It takes minutes and gigabytes.
-	Run     func() Result
+	Vast    bool // It is large, and no machine holds all its states, so it runs only within a Budget.
+	Run     func(Budget) Result
 }
 
 // Run searches a model until a promise breaks. If none does, it checks that owed steps can lead from every state to a goal.
-func Run[S comparable](m Model[S]) Result {
+func Run[S comparable](m Model[S], budget Budget) Result {
 	g := graph[S]{seed: maphash.MakeSeed(), slots: make([]id, 1024)}
 	var next S // One variable serves every step, since a new one would be allocated each time.
 	next = m.Start()
@@ -63,6 +76,12 @@ func Run[S comparable](m Model[S]) Result {
 
 	verdict, culprit := Holds, id(0)
 	for at := id(0); int(at) < len(g.states) && verdict == Holds; at++ {
+		if budget.States > 0 && len(g.states) >= budget.States {
+			states := len(g.states)
+			r := wander(m, budget.Walks)
+			r.States, r.Partial = states, true
+			return r
+		}
 		m.Steps(g.states[at], func(s S, step Step) {
 			if s == g.states[at] || verdict != Holds {
 				return

@@ -31,20 +31,32 @@ func (w walk) Judge(s *int) Verdict {
 }
 
 func TestEveryStateIsVisitedOnce(t *testing.T) {
-	if r := Run(walk{end: 10_000, broken: -1, idle: -1}); r.Verdict != Holds || r.States != 10_001 {
+	if r := Run(walk{end: 10_000, broken: -1, idle: -1}, Budget{}); r.Verdict != Holds || r.States != 10_001 {
 		t.Fatalf("%s after %d states", r.Verdict, r.States)
 	}
 }
 
 func TestABrokenPromiseComesWithTheShortestTrace(t *testing.T) {
-	r := Run(walk{end: 100, broken: 21, idle: -1})
+	r := Run(walk{end: 100, broken: 21, idle: -1}, Budget{})
 	if want := []Step{{Verb: "step", Owed: true}, {Verb: "leap"}, {Verb: "leap"}}; r.Verdict != "broken" || !slices.Equal(r.Trace, want) {
 		t.Fatalf("%s after %v", r.Verdict, r.Trace)
 	}
 }
 
 func TestProgressThatNeedsALiarIsAStall(t *testing.T) {
-	if r := Run(walk{end: 100, broken: -1, idle: 50}); r.Verdict != Stall {
+	if r := Run(walk{end: 100, broken: -1, idle: 50}, Budget{}); r.Verdict != Stall {
 		t.Fatal(r.Verdict)
+	}
+}
+
+func TestWalksGoOnWhereTheBudgetOfStatesEnds(t *testing.T) {
+	for want, model := range map[Verdict]walk{
+		Holds:    {end: 100, broken: -1, idle: -1},
+		"broken": {end: 100, broken: 77, idle: -1},
+		Stall:    {end: 100, broken: -1, idle: 77},
+	} {
+		if r := Run(model, Budget{States: 10, Walks: 100}); r.Verdict != want || !r.Partial || r.States > 12 {
+			t.Errorf("%s after %d states and %d walks, and should be %s", r.Verdict, r.States, r.Walks, want)
+		}
 	}
 }
