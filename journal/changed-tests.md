@@ -689,3 +689,19 @@ The other mutations were all caught as before.
 
 The reader also read b1295ff, which deletes frames a checkpoint later, and found it sound. An operator signs each checkpoint that it folds, so a batch is durable between the note of its lock and the deletion of the older note.
 After a restart the first checkpoint deletes nothing, so an operator that restarts at every checkpoint does not trim its log until that stops.
+
+## The third reader's own tests, and `arkcheck`'s fixture
+
+A fourth reader, who wrote none of them, judged these at 49cbd4f by breaking the rule that each stands for. Each passed with the code unchanged.
+
+| Change | What was broken | Verdict |
+|---|---|---|
+| The judge's fixture numbers its batches, where all had number 1 (a1673ca) | With the old fixture and the new check, the true history fails, since its honest operators sign several batches under one number. With the old fixture and no check, only the two new cases fail. Those also fail, one each, without the comparison of batches and of entries | The old fixture was wrong, and the new one is stricter. But **nothing failed** if the judge blamed a liar for its contradiction, or compared batches across epochs |
+| `TestASeatsReportsAreHeardOnlyAtItsRate` | It fails with no pace, with twice the rate, and with half of it | Sound. But it sends only large reports, so **no test of `order` failed** without the least time for a report |
+| `TestNothingIsEndorsedEarlyOnceItsSlotIsSettled` | It fails without that condition, and is the only test of the core or the simulator that does | Sound, but [the rule is not needed](../spec/README.md#the-rules). If that goes, so should the test |
+| The ceiling of 144 MiB in `TestFloodsLeaveMemoryBounded` | With 112 undecided reports it fails, at 146 MiB. Without the limit on shares, or the window on reports, the test of growth still fails first | Stricter. It would miss a limit that was looser by less than a seventh |
+| A client that has signed ahead is owed an outcome once the record before has won | The desk was made to hold for ever an update that came too early. Seed 8 then fails. With the clients as they were before, seeds 1 to 300 all pass | Stricter, and it catches a fault that was not caught |
+| `TestAttackByVouchingLate` | When an operator gives up a bundle that the log still counts, it fails by a stall, and not by a derailed script | Sound |
+
+The gaps now have tests, each of which was seen to fail with its rule broken. The fixture's liar gives all its batches one number, `TestBatchesAreNumberedAfreshInEachEpoch` reuses a number in a later epoch,
+and `TestEmptyReportsAreHeardAtMostTwiceAsOftenAsAnHonestSeatSendsThem` sends reports that hold nothing.
