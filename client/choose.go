@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -13,8 +14,12 @@ const (
 	// raceEvery after that.
 	racers    = 3
 	raceEvery = time.Second
-	// operatorHandicap keeps lookups off the operators while a mirror does about as well.
-	operatorHandicap = 25 * time.Millisecond
+	// operatorHandicap keeps lookups off the operators while a mirror does about as well. An answer is a hundred times as large
+	// as the name in a question, and an operator's link is needed for writes. It is well above the 25 ms for which a busy mirror
+	// gathers asks and an idle operator does not.
+	operatorHandicap = 75 * time.Millisecond
+	// maxMirrorsTried is how many mirrors a reader connects to at most, in search of one that does as well as an operator.
+	maxMirrorsTried = 8
 	// overdueHandicap puts a server that is behind with its answers after those that have yet to prove themselves.
 	overdueHandicap = 3 * firstPatience
 	// seekMirrorEvery is how often a reader dials the mirrors again, if all have failed it.
@@ -39,6 +44,7 @@ type standing struct {
 	// usual averages the time to answer any ask.
 	usual time.Duration
 
+	asked       time.Time // when it was last sent an ask
 	heard       time.Time // when the latest ask that it has mostly answered was sent
 	overdue     bool      // most of a later ask is still unanswered, past its patience
 	probed      time.Time
@@ -46,6 +52,11 @@ type standing struct {
 	overloaded  bool      // it gave overload as its reason then
 	ban         time.Duration
 	bannedUntil time.Time
+
+	// checkpoint is the newest that its answers have shown, and checkedUnder the version of the roster at that time. Its answers
+	// can leave that one out. Another server's would not do, since servers reach a checkpoint at different times.
+	checkpoint   *cert.CertifiedCheckpoint
+	checkedUnder uint64
 }
 
 func (st *standing) observe(took time.Duration, race bool) {
@@ -125,8 +136,25 @@ func promoteBest(list []candidate) {
 			best = i
 		}
 	}
-	for ; best > 0; best-- {
-		list[best], list[best-1] = list[best-1], list[best]
+	promote(list, best)
+}
+
+// promoteChallenger moves to the front the mirror that has waited longest to be asked, of those that are not banned. Otherwise
+// the nearest would take every race, however badly it did.
+func promoteChallenger(list []candidate, now time.Time) {
+	best := -1
+	for i, c := range list {
+		if c.seat == noSeat && !now.Before(c.standing.bannedUntil) && (best < 0 || c.standing.asked.Before(list[best].standing.asked)) {
+			best = i
+		}
+	}
+	promote(list, best)
+}
+
+// promote moves the candidate at an index to the front, and keeps the others in order.
+func promote(list []candidate, i int) {
+	for ; i > 0; i-- {
+		list[i], list[i-1] = list[i-1], list[i]
 	}
 }
 
@@ -151,7 +179,7 @@ func (r *reads) census(now time.Time) (c census) {
 	for _, s := range r.servers {
 		conn, err := s.state()
 		if conn == nil {
-			c.untried = c.untried || err == nil
+			c.untried = c.untried || err == nil && !s.spare
 			c.untriedMirror = c.untriedMirror || err == nil && s.seat == noSeat
 			if s.seat != noSeat && s.standing.overloaded && now.Before(s.standing.busyUntil) {
 				operators++ // it is full
@@ -180,9 +208,13 @@ func (r *reads) recruit(c census, short int, now time.Time) {
 		r.connector.seek(reading, c.connected+short)
 	}
 	// Whoever keeps on reading should try a mirror, even if it is connected to operators for the sake of its writes.
-	if r.asked > racers && c.mirrors == 0 && (c.untriedMirror || now.Sub(r.mirrorSought) > seekMirrorEvery) {
+	// If an operator beats the mirrors that it has, as when those of its own city lie, it tries one more after each race.
+	since := now.Sub(r.mirrorSought)
+	first := c.mirrors == 0 && (c.untriedMirror || since > seekMirrorEvery)
+	another := r.onOperator && c.untriedMirror && c.mirrors < maxMirrorsTried && since > raceEvery
+	if r.asked > racers && (first || another) {
 		r.mirrorSought = now
-		r.connector.seek(mirroring, 1)
+		r.connector.seek(mirroring, c.mirrors+1)
 	}
 	r.connector.revisit(now)
 }

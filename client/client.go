@@ -35,7 +35,8 @@ import (
 // Config says which registry to use, and how to reach it.
 type Config struct {
 	Genesis *roster.Genesis
-	// Mirrors are addresses to try for lookups, besides the operators themselves. If there are none, those in Genesis are tried.
+	// Mirrors are addresses to try for lookups, besides the operators themselves. Those in Genesis are tried if there are none,
+	// or if these do so badly that the Client would otherwise keep reading from an operator.
 	Mirrors []string
 	// RosterChanges are those remembered from an earlier Verifier().Changes(0). Enough retired keys can fool a client
 	// that knows only the first roster.
@@ -111,21 +112,22 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	if len(cfg.Mirrors) == 0 {
 		cfg.Mirrors = cfg.Genesis.Mirrors
 	}
-	mirrors := slices.Compact(slices.Sorted(slices.Values(cfg.Mirrors)))
 	for number := range c.verifier.Shards() {
-		c.shards = append(c.shards, c.newShard(number, mirrors))
+		c.shards = append(c.shards, c.newShard(number, cfg))
 	}
 	return c, nil
 }
 
-func (c *Client) newShard(number int, mirrors []string) *shard {
+func (c *Client) newShard(number int, cfg Config) *shard {
 	sh := &shard{Client: c, number: number}
 	for seat := range c.verifier.Size().All().Seats() {
 		sh.servers = append(sh.servers, newServer(sh, seat, ""))
 	}
 	sh.operators = sh.servers
-	for _, addr := range mirrors {
-		sh.servers = append(sh.servers, newServer(sh, noSeat, addr))
+	for _, addr := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(cfg.Mirrors, cfg.Genesis.Mirrors)))) {
+		s := newServer(sh, noSeat, addr)
+		s.spare = !slices.Contains(cfg.Mirrors, addr)
+		sh.servers = append(sh.servers, s)
 	}
 	sh.reads, sh.writes = newReads(sh), newWrites(sh)
 	sh.connector.shard = sh

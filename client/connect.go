@@ -19,8 +19,11 @@ const (
 	handshakeSlack = 250 * time.Millisecond
 	// shunnedHandicap lets any other server in the world win a race against one that has lied.
 	shunnedHandicap = 500 * time.Millisecond
-	// maxMirrorsRaced bounds a race, however many mirrors there are.
-	maxMirrorsRaced = 16
+	// maxMirrorsRaced bounds a race, however many mirrors there are. A reader that keeps on asking can afford a wider one, and
+	// needs it: a mirror that is not among the nearest would lose to an operator that is.
+	maxMirrorsRaced, maxMirrorsSought = 16, 64
+	// mirrorsHeadStart is how long after the mirrors the operators join a race.
+	mirrorsHeadStart = 25 * time.Millisecond
 	// revisitEvery is how often a Client that is in use dials the servers that have failed it. They may be its nearest.
 	revisitEvery = 5 * time.Second
 )
@@ -33,7 +36,7 @@ type use int
 const (
 	writing   use = iota // Writing needs operators.
 	reading              // Any server will do for reading.
-	mirroring            // A reader that keeps on asking wants a mirror.
+	mirroring            // A reader that keeps on asking wants a mirror, even a spare one.
 	uses
 )
 
@@ -111,18 +114,21 @@ func (c *connector) race(u use, now time.Time) {
 	operators := c.shard.operators
 	mirrors, handicap := c.shard.servers[len(operators):], time.Duration(0)
 	if u != writing && len(mirrors) > 0 {
-		handicap = operatorHandicap
-		entrants := 0
+		handicap = mirrorsHeadStart
+		entrants, most := 0, maxMirrorsRaced
+		if u == mirroring {
+			most = maxMirrorsSought
+		}
 		for _, s := range mirrors {
 			if s.attempt.phase == racing {
 				entrants++
 			}
 		}
 		for _, i := range rand.Perm(len(mirrors)) {
-			if entrants >= maxMirrorsRaced {
+			if entrants >= most {
 				break
 			}
-			entered := c.enter(mirrors[i], 0, now)
+			entered := (u == mirroring || !mirrors[i].spare) && c.enter(mirrors[i], 0, now)
 			if entered {
 				entrants++
 			}

@@ -120,3 +120,43 @@ func TestAReaderFindsTheMirrorThatFollowsItsShard(t *testing.T) {
 		readUntil(ctx, t, c, 10, func() bool { return reached[0].Load() && reached[1].Load() })
 	})
 }
+
+// The reader has been told only of its own city's mirrors, which all let it down. An operator is nearer than any other mirror.
+func TestAReaderWhoseMirrorsFailItDoesNotStayWithAnOperator(t *testing.T) {
+	t.Parallel()
+	for name, delay := range map[string]time.Duration{"silent": time.Hour, "slow": 90 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				const bad = 3
+				var streak atomic.Int64 // names that the good mirror has answered since an operator last answered many
+				ctx, cluster, _ := start(t, inproc.Options{Mirrors: bad + 1, Wrap: tapped(func(s inproc.Server) tap {
+					return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
+						a, ok := m.(*wire.Answer)
+						switch {
+						case !ok:
+						case s.Mirror < 0 && len(a.Items) > 1:
+							streak.Store(0)
+						case s.Mirror == bad:
+							streak.Add(int64(len(a.Items)))
+							time.AfterFunc(40*time.Millisecond, func() { conn.Send(m) })
+							return nil
+						case s.Mirror >= 0:
+							time.AfterFunc(delay, func() { conn.Send(m) })
+							return nil
+						}
+						return m
+					}}
+				})})
+				mirrors := cluster.Genesis.Mirrors
+				c := cluster.ClientWith(client.Config{Mirrors: mirrors[:bad], Dial: distantly(cluster, func(addr string) time.Duration {
+					if addr == mirrors[bad] {
+						return 40 * time.Millisecond
+					}
+					return 0
+				})})
+				check(t, c.Connect(ctx)) // as a writer does
+				readUntil(ctx, t, c, 10, func() bool { return streak.Load() > 500 })
+			})
+		})
+	}
+}

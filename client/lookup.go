@@ -127,7 +127,8 @@ func (c *Client) LookupStale(ctx context.Context, name string) (*Result, error) 
 		return nil, &RefusedError{Reason: err}
 	}
 	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
-	results, err := poll(ctx, c.shardOf(ask.Names[0]).servers, 1, stragglerGrace, func(ctx context.Context, s *server) (*Result, error) {
+	servers := slices.DeleteFunc(slices.Clone(c.shardOf(ask.Names[0]).servers), func(s *server) bool { return s.spare })
+	results, err := poll(ctx, servers, 1, stragglerGrace, func(ctx context.Context, s *server) (*Result, error) {
 		return s.peek(ctx, name, ask)
 	})
 	if len(results) == 0 {

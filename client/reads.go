@@ -114,9 +114,7 @@ type reads struct {
 
 	asked        int // counts the asks sent
 	mirrorSought time.Time
-	// checkpoint is the newest that an answer has shown, and checkedUnder the version of the roster at that time.
-	checkpoint   *cert.CertifiedCheckpoint
-	checkedUnder uint64
+	onOperator   bool // the favourite server has proved itself, and is an operator
 }
 
 func newReads(sh *shard) *reads {
@@ -390,6 +388,10 @@ func (r *reads) dispatch(now time.Time, then *callbacks) {
 	promoteBest(list)
 	promoteBest(list[1:])
 	r.usual = list[0].standing.usual
+	r.onOperator = list[0].seat != noSeat && list[0].standing.raced > 0
+	if r.onOperator && len(list) > racers {
+		promoteChallenger(list[racers-1:], now)
+	}
 	if len(list) > 1 { // the runner-up's stripes must be there before they are needed
 		list[1].widen(r.stripesFor(list[1]), now)
 	}
@@ -482,11 +484,12 @@ func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) *
 		rand.Read(a.Nonce[:])
 	}
 	// A change of roster may have retired the keys of its certificate.
-	if r.checkpoint != nil && r.checkedUnder == r.verifier.Roster().Version() {
-		a.held, a.Has = r.checkpoint, r.checkpoint.Number+1
+	if st := &to.standing; st.checkpoint != nil && st.checkedUnder == r.verifier.Roster().Version() {
+		a.held, a.Has = st.checkpoint, st.checkpoint.Number+1
 	}
 	r.asks[a.ID] = a
 	r.asked++
+	to.standing.asked = now
 	to.used.Store(true)
 	a.on = to.carrier()
 	if a.on != nil {
@@ -585,10 +588,10 @@ func (r *reads) verifyAnswer(ask *cert.Ask, answer *cert.Answer) ([]roster.Set, 
 func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived time.Time) {
 	results, ended := make([]Result, 0, len(m.Items)*5/4), make([]*lookup, 0, len(m.Items)*5/4)
 	r.mu.Lock()
-	if under := m.Statements[0].Roster; under > r.checkedUnder || m.Checkpoint.Number > r.checkpoint.Number {
+	if st, under := &a.to.standing, m.Statements[0].Roster; under > st.checkedUnder || m.Checkpoint.Number > st.checkpoint.Number {
 		own := new(cert.CertifiedCheckpoint) // a copy does not keep the rest of the message in memory
 		if err := codec.Decode(codec.Append(nil, m.Checkpoint), own); err == nil {
-			r.checkpoint, r.checkedUnder = own, under
+			st.checkpoint, st.checkedUnder = own, under
 		}
 	}
 	for i := range m.Items {

@@ -38,6 +38,7 @@ type server struct {
 	seat   int    // noSeat for a mirror
 	addr   string // a mirror's; a seat's are in the roster
 	direct bool   // it is another server's bypass, and carries only calls
+	spare  bool   // a mirror of the genesis file, when the caller has named others
 
 	mu        sync.Mutex
 	conn      transport.Conn // nil while there is none

@@ -83,7 +83,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.home, "home", defaultHome(), "`directory` for keys, certificates and the dev registry; also $ARK_HOME")
 	flags.StringVar(&a.genesisPath, "genesis", os.Getenv("ARK_GENESIS"), "genesis `file`; also $ARK_GENESIS (default: genesis.json in --home, or else the dev registry's)")
-	flags.StringSliceVar(&a.mirrors, "mirror", nil, "`address` of a mirror to try, instead of those in the genesis file")
+	flags.StringSliceVar(&a.mirrors, "mirror", nil, "`address` of a mirror to try before those in the genesis file")
 	flags.DurationVar(&a.timeout, "timeout", 15*time.Second, "how long to wait for the registry")
 	flags.BoolVar(&a.json, "json", false, "write results, errors and logs as JSON")
 
