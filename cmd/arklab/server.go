@@ -138,6 +138,7 @@ func mirrorCommand() *cobra.Command {
 	f := &serverFlags{}
 	cmd := f.command("mirror WORKLOAD.json --genesis FILE --index N --dir DIR", "Run a standalone mirror, which lies if the operator of its city does")
 	cmd.Flags().IntVar(&f.Mirror, "index", 0, "the mirror's place in the genesis file, from 0")
+	cmd.Flags().StringSliceVar(&f.Upstreams, "upstream", nil, "fetch the ledger from the mirrors at `ADDRS`, or with \"\" from the operators (default: a tree in each city)")
 	return cmd
 }
 

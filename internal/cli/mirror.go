@@ -26,6 +26,7 @@ type mirrorFlags struct {
 	listen, http, admin, data, limits string
 	key, warrant, tlsCert, tlsKey     string
 	shards                            []int
+	upstreams                         []string
 }
 
 func (a *app) mirrorCommand() *cobra.Command {
@@ -47,6 +48,7 @@ With a key and a warrant from "ark operator certify", it also takes writes for t
 	flags.StringVar(&f.http, "http", "127.0.0.1:8300", "`address` for the web page, HTTP API and RDAP; empty for none")
 	flags.StringVar(&f.limits, "limits", "", "a TOML `file` with a [limits] table, as in an operator's configuration")
 	flags.IntSliceVar(&f.shards, "shard", nil, "serve only these shards")
+	flags.StringSliceVar(&f.upstreams, "upstream", nil, "`address` of a nearby mirror to fetch new records from, to spare the operators")
 	flags.StringVar(&f.key, "key", "", "the key `file` of a certified mirror")
 	flags.StringVar(&f.warrant, "warrant", "", "its warrant `file`")
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "a PEM `file` with a certificate, to serve --http over TLS; it is read again when renewed")
@@ -63,7 +65,7 @@ func registerAdmin(cmd *cobra.Command, addr *string) {
 
 // read checks the flags, and reads the files that they name. https is nil unless there is a certificate.
 func (f mirrorFlags) read(v *cert.Verifier) (settings mirror.Config, https *tls.Config, err error) {
-	settings = mirror.Config{Genesis: v.Genesis(), Shards: f.shards, Limits: admit.Default()}
+	settings = mirror.Config{Genesis: v.Genesis(), Shards: f.shards, Upstreams: f.upstreams, Limits: admit.Default()}
 	if f.limits != "" {
 		settings.Limits, err = config.ReadLimits(f.limits)
 		if err != nil {

@@ -86,7 +86,8 @@ type Server struct {
 
 	Key         record.PrivateKey // an operator's
 	Seat, Shard int
-	Mirror      int // its place in the genesis file, or -1 for an operator
+	Mirror      int      // its place in the genesis file, or -1 for an operator
+	Upstreams   []string // a mirror's, if not the usual
 
 	// Orders, if not nil, come from a supervisor, and the process ends when they do. Otherwise it follows First, and a liar
 	// starts its own from_s after Start.
@@ -220,7 +221,7 @@ func (s *Server) runMirror(ctx context.Context, listener net.Listener, wrap func
 		return wire.Status{State: wire.Recovering}
 	}, nil)
 	return mirror.Run(ctx, mirror.Config{
-		Genesis: s.Genesis, FS: func(shard int) disk.FS { return dirs[shard] }, Listener: listener, Seat: s.relaySeat(),
+		Genesis: s.Genesis, FS: func(shard int) disk.FS { return dirs[shard] }, Listener: listener, Seat: s.relaySeat(), Upstreams: s.upstreams(),
 		Dial: s.network.Dialer(s.host()), Wrap: wrap, Limits: limits, Log: s.Log, Ready: func() { ready.Store(true) },
 	})
 }
@@ -234,6 +235,32 @@ func (s *Server) relaySeat() *relay.Seat {
 	key := s.Workload.Key("@mirror", uint64(s.Mirror))
 	w := warrant.Warrant{Mirror: key.Public(), Expires: uint64(time.Now().AddDate(1, 0, 0).Unix()), Addr: addr}
 	return relay.NewSeat(key, w.Sign(s.Genesis.ID(), OperatorKey(s.Workload, s.city())), first.Shards(), first.Size())
+}
+
+// upstreams arranges the mirrors as docs/operating.md advises. The first in each city fetches the ledger from the operators, and
+// the others form a tree below it. Each also has its parent's counterpart in the nearest city, in case its own city's lie.
+func (s *Server) upstreams() []string {
+	if s.Upstreams != nil {
+		return s.Upstreams
+	}
+	cities := make([][]string, s.Genesis.Roster.Size())
+	for i, addr := range s.Genesis.Mirrors {
+		city := wan.MirrorCity(s.Genesis, i)
+		cities[city] = append(cities[city], addr)
+	}
+	home := s.city()
+	place := slices.Index(cities[home], s.Genesis.Mirrors[s.Mirror])
+	if place == 0 {
+		return nil
+	}
+	parent, nearest := place/2, home
+	for i := 1; i < len(cities); i++ {
+		city := (home + i) % len(cities)
+		if len(cities[city]) > parent && (nearest == home || s.network.RoundTrip(home, city) < s.network.RoundTrip(home, nearest)) {
+			nearest = city
+		}
+	}
+	return slices.Compact([]string{cities[home][parent], cities[nearest][parent]})
 }
 
 // takeOrders obeys the first orders before it returns, so that a process restarted inside a partition stays inside it.

@@ -38,6 +38,8 @@ type Options struct {
 	Certified bool
 	// Relays lists each certified mirror in the roster, as a relay of its seat.
 	Relays bool
+	// Chained has each mirror but the first take the one before it as its upstream.
+	Chained bool
 	// OneShardEach has mirror i follow only shard i, or that modulo the number of shards.
 	OneShardEach bool
 	// URLs are where the warrants say that browsers reach the first mirrors. It is for the test to serve them.
@@ -212,6 +214,9 @@ func (c *Cluster) startMirror(ctx context.Context, i int) error {
 	cfg := mirror.Config{
 		Genesis: c.Genesis, FS: func(int) disk.FS { return faultfs.NewMemory() }, Listener: c.mirrors[i].open(), Limits: *c.options.Limits,
 		Dial: c.dial(s), Wrap: c.wrap(s), Log: logger("mirror", i), Ready: func() { close(ready) },
+	}
+	if c.options.Chained && i > 0 {
+		cfg.Upstreams = c.Genesis.Mirrors[i-1 : i]
 	}
 	if c.options.OneShardEach {
 		cfg.Shards = []int{i % c.options.Shards}

@@ -50,8 +50,17 @@ func New(l *ledger.Ledger, dial func(ctx context.Context, seat int) (transport.C
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	for i := range seats {
 		if seat := (self + 1 + i) % seats; seat != self { // so that operators do not all turn to the same peer first
-			f.peers = append(f.peers, &peer{seat: seat, window: 1})
+			f.peers = append(f.peers, &peer{seat: seat, window: 1, mostRest: mostRest})
 		}
+	}
+	return f
+}
+
+// NewUpstream returns a Fetcher for so many mirrors, which may be fetching the same pages at the same time.
+func NewUpstream(l *ledger.Ledger, dial func(ctx context.Context, mirror int) (transport.Conn, error), mirrors int, log *slog.Logger) *Fetcher {
+	f := New(l, dial, mirrors, -1, log)
+	for _, p := range f.peers {
+		p.mostRest = mostUpstreamRest
 	}
 	return f
 }

@@ -21,20 +21,23 @@ const (
 
 	// A peer that fails rests, twice as long each time in a row.
 	leastRest, mostRest = 20 * time.Millisecond, 2 * time.Second
+	// An upstream mirror is expected to lack the newest pages at first, so it is asked again sooner.
+	mostUpstreamRest = 60 * time.Millisecond
 	// liarRest is long, but ends: the seat may change hands.
 	liarRest = time.Minute
 )
 
-// A peer is what the Fetcher knows of one operator.
+// A peer is what the Fetcher knows of one server.
 type peer struct {
-	seat    int
-	link    *link         // nil when there is none
-	pending []*request    // oldest first
-	window  int           // how many requests may be pending
-	took    time.Duration // over its last request
-	replied time.Time
-	rest    time.Duration
-	resting time.Time // when its rest ends
+	seat     int
+	link     *link         // nil when there is none
+	pending  []*request    // oldest first
+	window   int           // how many requests may be pending
+	took     time.Duration // over its last request
+	replied  time.Time
+	rest     time.Duration
+	resting  time.Time // when its rest ends
+	mostRest time.Duration
 }
 
 // free reports whether p may be sent a request.
@@ -83,7 +86,7 @@ func (p *peer) note(r reply, patience time.Duration) {
 
 func (p *peer) fail(now time.Time, advised time.Duration) {
 	if !now.Before(p.resting) { // failures of one window count once
-		p.rest = min(max(2*p.rest, leastRest), mostRest)
+		p.rest = min(max(2*p.rest, leastRest), p.mostRest)
 		p.window, p.resting = max(1, p.window/2), now.Add(max(p.rest, min(advised, mostRest)))
 	}
 }

@@ -43,12 +43,13 @@ type Config struct {
 	Limits   admit.Limits
 
 	// The rest may be nil.
-	Seat    *relay.Seat // makes it a certified mirror, which takes writes for that seat
-	Dial    transport.DialFunc
-	Wrap    func(transport.Conn) transport.Conn // is given every connection, accepted or dialled
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
-	Ready   func() // is called once, when every shard has caught up and can answer lookups
+	Seat      *relay.Seat // makes it a certified mirror, which takes writes for that seat
+	Upstreams []string    // are mirrors to fetch the ledger from, in place of the operators
+	Dial      transport.DialFunc
+	Wrap      func(transport.Conn) transport.Conn // is given every connection, accepted or dialled
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
+	Ready     func() // is called once, when every shard has caught up and can answer lookups
 }
 
 // A standalone is a mirror that is not part of an operator.
@@ -61,14 +62,16 @@ type standalone struct {
 // A follower keeps one shard's ledger at the newest checkpoint that any operator has announced.
 type follower struct {
 	*Service
-	fs      disk.FS
-	fetcher *catchup.Fetcher
-	relay   *relay.Relay // nil unless the mirror is certified
-	wake    chan struct{}
+	fs       disk.FS
+	fetcher  *catchup.Fetcher // from the operators
+	upstream *catchup.Fetcher // from other mirrors; nil if there are none
+	relay    *relay.Relay     // nil unless the mirror is certified
+	wake     chan struct{}
 
 	targetMu sync.Mutex
 	target   *cert.CertifiedCheckpoint
 	abandon  context.CancelFunc // ends the catch-up that is under way
+	source   *catchup.Fetcher   // of that catch-up
 }
 
 // Run is a standalone mirror. It returns nil when ctx ends, or an error if its disk fails.
@@ -83,6 +86,9 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 		defer f.Ledger.Close()
 		defer f.fetcher.Close()
+		if f.upstream != nil {
+			defer f.upstream.Close()
+		}
 		m.followers[shard] = f
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -156,6 +162,9 @@ func (m *standalone) open(shard int) (*follower, error) {
 		fs:      fs, wake: make(chan struct{}, 1),
 	}
 	f.announced = f.aim
+	if len(m.Upstreams) > 0 {
+		f.upstream = catchup.NewUpstream(l, m.upstreamDialer(shard), len(m.Upstreams), log.With("upstream", true))
+	}
 	if m.Seat != nil {
 		f.relay = m.Seat.Shards[shard]
 	}
@@ -174,6 +183,18 @@ func (m *standalone) dialer(shard int, limits transport.Limits) func(ctx context
 	return func(ctx context.Context, seat int) (transport.Conn, error) {
 		o := m.verifier.Roster().Operators[seat]
 		conn, err := dialer.Dial(ctx, o.Addrs[shard], shard, o.Key)
+		if err != nil {
+			return nil, err
+		}
+		return m.Wrap(conn), nil
+	}
+}
+
+// upstreamDialer returns the way to connect to an upstream mirror. Every page is verified, so its key does not matter.
+func (m *standalone) upstreamDialer(shard int) func(ctx context.Context, upstream int) (transport.Conn, error) {
+	dialer := transport.Dialer{Registry: m.Genesis.ID(), TCP: m.Dial, Log: m.Log.With("shard", shard), Limits: transport.Generous}
+	return func(ctx context.Context, upstream int) (transport.Conn, error) {
+		conn, err := dialer.Dial(ctx, m.Upstreams[upstream], shard, record.PublicKey{})
 		if err != nil {
 			return nil, err
 		}
@@ -235,6 +256,9 @@ func (f *follower) aim(k *cert.CertifiedCheckpoint) error {
 	if f.abandon != nil && f.Verifier.RestartBetween(f.Shard, f.target.Number, k.Number) != nil {
 		f.abandon() // nobody may have the pages of a checkpoint that a rescue gave up
 	}
+	if f.abandon != nil && f.source == f.upstream && f.sourceOf(k) != f.upstream {
+		f.abandon()
+	}
 	f.target = k
 	select {
 	case f.wake <- struct{}{}:
@@ -266,13 +290,26 @@ func (f *follower) reach(ctx context.Context) error {
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
 	f.targetMu.Lock()
-	target := f.target
-	f.abandon = abandon
+	target, source := f.target, f.sourceOf(f.target)
+	f.abandon, f.source = abandon, source
 	f.targetMu.Unlock()
-	if err := f.fetcher.Reach(ctx, target); !errors.Is(err, context.Canceled) {
+	if err := source.Reach(ctx, target); !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil
+}
+
+// upstreamLag is how many checkpoints a mirror may be behind, and still leave the fetching to its upstreams. It must be well
+// within the checkpoints that operators remember, or their statements would be of no use to a mirror whose upstreams are down.
+const upstreamLag = 2
+
+// sourceOf returns whom to fetch a checkpoint from. Every mirror needs every record, and in a landrush the operators' links have
+// no room to send so many copies. So they serve only a mirror that has no upstreams, or that those have let fall behind.
+func (f *follower) sourceOf(k *cert.CertifiedCheckpoint) *catchup.Fetcher {
+	if have := f.Ledger.Checkpoint(); f.upstream != nil && have != nil && have.Number+upstreamLag >= k.Number {
+		return f.upstream
+	}
+	return f.fetcher
 }
 
 // maxLag is how many checkpoints a live mirror may be behind.
