@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"runtime"
 	"strings"
 	"time"
 
@@ -13,6 +14,10 @@ import (
 
 // stopGrace is how long a process has to end by itself before it is killed.
 const stopGrace = 15 * time.Second
+
+// maxCores is how many cores one process may use at once. Together they can still fill a large machine, and each message that
+// wakes one costs less when its scheduler has fewer idle cores to search.
+const maxCores = 4
 
 // A process is one child. It logs to path+".log", and its id is in path+".pid" while it runs.
 type process struct {
@@ -27,6 +32,7 @@ type process struct {
 func (p *process) start(died func(error)) (err error) {
 	cmd := child.Self(p.args...)
 	cmd.Args[0] = "ark"
+	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), maxCores)))
 	p.Process, err = child.Start(cmd, p.path+".log")
 	if err != nil {
 		return err

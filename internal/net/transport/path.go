@@ -23,6 +23,8 @@ const (
 	// warmings is how many windows of padding a link may send in a row. After that it may send one a minute, so that a path which
 	// is too slow for Limits.Warm is not burdened for ever.
 	warmings = 12
+	// firstWindow is the ten packets that TCP lets any connection send at once.
+	firstWindow = 14_000
 	// paddingBytes is the size of one message of padding, which is well within what any server takes.
 	paddingBytes = 32 << 10
 )
@@ -77,11 +79,13 @@ func (r *renewer) renew(now time.Time) {
 	}
 }
 
-// padding returns how many bytes to send now, for the window to grow towards one that carries a rate with room to spare. They
+// wanted returns the size at which the window carries a rate with room to spare.
+func (w window) wanted(perSecond int) int { return 2 * int(float64(perSecond)*w.roundTrip.Seconds()) }
+
+// padding returns how many bytes to send now, for the window to grow towards the size that is wanted. They
 // fit in the window, so a message that follows them waits for a fraction of a round trip at most.
 func (w window) padding(perSecond int) int {
-	wanted := 2 * int(float64(perSecond)*w.roundTrip.Seconds())
-	if w.size >= wanted || w.unsent > 0 {
+	if w.size >= w.wanted(perSecond) || w.unsent > 0 {
 		return 0
 	}
 	return max(0, w.size*3/4-w.inFlight)
@@ -95,7 +99,11 @@ func (c *conn) keepWarm(s socket) {
 	}
 	allowed := rate.NewLimiter(rate.Every(time.Minute), warmings)
 	for time.Sleep(warmEvery); !c.isClosed(); time.Sleep(warmEvery) {
-		for w, _ := s.window(); w.padding(c.limits.Warm) > 0 && allowed.Allow(); w, _ = s.window() {
+		w, known := s.window()
+		if known && w.wanted(c.limits.Warm) <= firstWindow {
+			return // The peer is so near that any window will do, and waking to look at this one would cost more than all else at rest.
+		}
+		for ; w.padding(c.limits.Warm) > 0 && allowed.Allow(); w, _ = s.window() {
 			for bytes := w.padding(c.limits.Warm); bytes > 0; bytes -= paddingBytes {
 				c.Send(&wire.Padding{Size: uint16(min(bytes, paddingBytes))})
 			}

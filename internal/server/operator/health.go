@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// probeEvery is how often a peer is asked for its status, and how often its link is reviewed.
-	probeEvery = time.Second
+	// reviewEvery is how often a peer's link is reviewed, and probeEvery how often the peer is asked for its status.
+	reviewEvery, probeEvery = time.Second, 4 * time.Second
 	// probePatience is how long it has to answer. TCP takes many minutes to give up on a path that only drops packets.
 	probePatience = 5 * time.Second
 	// complainAfter keeps a link that mends at once out of the log, and complainEvery one that stays down from filling it.
@@ -32,8 +32,9 @@ type health struct {
 	faults     map[linkID]error // why each connection that is down is so
 	probed     transport.Conn   // the connection that probes go on, while it is up
 	askedAt    time.Time        // when the probe that awaits its answer was sent, or zero
-	roundTrip  time.Duration    // of the last probe, or 0 if there has been none on this connection
-	release    string           // the peer's own word
+	nextProbe  time.Time
+	roundTrip  time.Duration // of the last probe, or 0 if there has been none on this connection
+	release    string        // the peer's own word
 	downSince  time.Time
 	complained time.Time
 }
@@ -65,7 +66,7 @@ func (h *health) down(id linkID, why error) {
 // probe asks the peer for its status, unless it still owes an answer. The caller holds the lock.
 func (h *health) probe(now time.Time) {
 	if h.probed != nil && h.askedAt.IsZero() {
-		h.askedAt = now
+		h.askedAt, h.nextProbe = now, now.Add(probeEvery)
 		h.probed.Send(&wire.GetStatus{})
 	}
 }
@@ -103,12 +104,18 @@ func (h *health) account(now time.Time) (roundTrip time.Duration, release string
 	return h.roundTrip, h.release
 }
 
-// review sends the next probe, and logs a fault that has lasted, or its end.
+// review sends the next probe if it is due, and logs a fault that has lasted, or its end.
 func (h *health) review(now time.Time, log *slog.Logger) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.probe(now)
-	switch fault := h.fault(now); {
+	if !now.Before(h.nextProbe) {
+		h.probe(now)
+	}
+	fault := h.fault(now)
+	if fault == errSilent && h.downSince.IsZero() {
+		h.downSince = h.askedAt
+	}
+	switch {
 	case fault == nil:
 		if !h.complained.IsZero() {
 			log.Info("a peer can be reached again", "after", now.Sub(h.downSince).Round(time.Second))
@@ -124,7 +131,7 @@ func (h *health) review(now time.Time, log *slog.Logger) {
 
 // watchLinks reviews every peer's link until the operator stops.
 func (o *Operator) watchLinks() {
-	ticker := time.NewTicker(probeEvery)
+	ticker := time.NewTicker(reviewEvery)
 	defer ticker.Stop()
 	for {
 		select {

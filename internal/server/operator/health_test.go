@@ -22,7 +22,7 @@ func TestALinksFaultsAreLoggedOnceTheyLast(t *testing.T) {
 	expect := func(after time.Duration, roundTrip time.Duration, want string) {
 		t.Helper()
 		said.Reset()
-		for end := now.Add(after); now.Before(end); now = now.Add(probeEvery) {
+		for end := now.Add(after); now.Before(end); now = now.Add(reviewEvery) {
 			h.review(now, log)
 		}
 		if got, _ := h.account(now); got != roundTrip || strings.Count(said.String(), "\n") != min(len(want), 1) || !strings.Contains(said.String(), want) {
