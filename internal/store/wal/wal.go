@@ -19,6 +19,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -29,6 +30,9 @@ const (
 	// condemned exists while SetAside is at work, so that half a log is never taken for a whole one.
 	condemned   = prefix + "condemned"
 	segmentSize = 8 << 20
+	// segmentTrims ends a segment that has seen so many calls of Trim, however small it is. Only whole segments can be deleted, so
+	// a log that is written slowly would otherwise keep hours of frames that nobody needs.
+	segmentTrims = 8
 )
 
 // ErrCorrupt means that frames which were once durable have been lost.
@@ -60,6 +64,7 @@ type Log struct {
 	buf    []byte
 	failed error
 
+	trims    atomic.Int64 // since the last segment began
 	trimming sync.Mutex
 	mu       sync.Mutex
 	segments []segment // those with frames, oldest first
@@ -244,7 +249,7 @@ func (l *Log) LimitSegments(bytes int64) { l.limit = bytes }
 
 // prepareSegment makes sure that the last segment has room, and a durable preamble.
 func (l *Log) prepareSegment() error {
-	if l.file == nil || l.file.Size()-sector >= l.limit {
+	if l.file == nil || l.file.Size()-sector >= l.limit || l.file.Size() > sector && l.trims.Load() >= segmentTrims {
 		file, err := l.fs.Open(segmentName(l.next))
 		if err != nil {
 			return err
@@ -253,6 +258,7 @@ func (l *Log) prepareSegment() error {
 			l.file.Close()
 		}
 		l.file = file
+		l.trims.Store(0)
 	}
 	if l.file.Size() > 0 {
 		return nil
@@ -267,6 +273,7 @@ func (l *Log) prepareSegment() error {
 func (l *Log) Trim(floor uint64) error {
 	l.trimming.Lock()
 	defer l.trimming.Unlock()
+	l.trims.Add(1)
 	old, from := l.below(floor)
 	if len(old) == 0 {
 		return nil

@@ -224,3 +224,18 @@ func TestFullDisk(t *testing.T) {
 		t.Fatalf("kept %d frames", end)
 	}
 }
+
+func TestASlowLogStaysShort(t *testing.T) {
+	fs := faultfs.NewMemory()
+	l, _, _ := open(t, fs)
+	l.limit = segmentSize
+	const frames = 20 * segmentTrims
+	for i := range frames {
+		if err := errors.Join(l.Append(payload(i), uint64(i)), l.Trim(uint64(i))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, first, end := open(t, fs); end != frames || end-first > segmentTrims {
+		t.Errorf("it holds the frames from %d to %d, of which only the last is needed", first, end)
+	}
+}
