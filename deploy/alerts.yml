@@ -1,5 +1,5 @@
 # Prometheus rules for operators (scraped as the job ark-operator) and mirrors (ark-mirror).
-# A shard makes a checkpoint about every second, even when it is idle, so one that stands still shows that the log has stopped.
+# A shard makes a checkpoint every five seconds, even when it is idle, so one that stands still shows that the log has stopped.
 groups:
   - name: ark-operator
     rules:

@@ -112,11 +112,20 @@ func (f *Fold) Apply(b *wire.Block, bundles *lanes.Lanes) {
 	}
 }
 
+// Resting reports whether nothing waits for a checkpoint. Whatever is due has a tally until a checkpoint has it. A seat that has
+// rejoined must wait for some checkpoints before it may do so again, so those are not slowed either.
+func (f *Fold) Resting() bool {
+	return len(f.state.tallies) == 0 && f.state.Ended >= f.term.Epoch+uint64(f.term.Roster.Rules.RejoinCheckpoints)
+}
+
 // NextTick returns the number of the next checkpoint, once, when it is time to ask for its end. Otherwise it returns 0. It waits
 // while the ledger is far behind, so that checkpoints cannot pile up.
 func (f *Fold) NextTick() uint64 {
-	t, next := f.term, f.state.Ended+1
-	if f.ticked == next || next > f.certified+uint64(t.Kept) || !t.Reached(f.endedAt+t.TickAfter) {
+	t, next, at := f.term, f.state.Ended+1, f.endedAt+f.term.TickAfter
+	if f.Resting() {
+		at += t.RestAfter
+	}
+	if f.ticked == next || next > f.certified+uint64(t.Kept) || !t.Reached(at) {
 		return 0
 	}
 	f.ticked = next

@@ -30,6 +30,8 @@ type Limits struct {
 	ResumeAfter time.Duration
 	// TickAfter is the pause from the end of one checkpoint to asking for the next. It bounds how much work a checkpoint is.
 	TickAfter time.Duration
+	// RestAfter is added to that pause while the fold is at rest. A checkpoint then only shows that the log still works.
+	RestAfter time.Duration
 	// RequestLife is how long a seat holds a client's write or watch that has no outcome.
 	RequestLife time.Duration
 
@@ -43,6 +45,7 @@ type Limits struct {
 	// BundleEvery is the least that a bundle takes of its lane's time, however small it is. Each costs 13 receipts in the log.
 	BundleEvery time.Duration
 	// PulseEvery is the time between two pulses. Several must fit in Patience, since they are how a leader is heard from.
+	// At rest, the operators that do not lead send only about two in that time.
 	PulseEvery time.Duration
 
 	// Room is how much of its lane's time a seat may have promised to writes that nine operators have yet to store. It is the
@@ -93,7 +96,7 @@ func Default() Limits {
 	const ms = time.Millisecond
 	return Limits{
 		Patience: 1200 * ms, RelayAfter: 200 * ms, ForgiveAfter: 10 * time.Second, BackupAfter: 700 * ms, FetchAfter: 300 * ms,
-		ResumeAfter: 3 * time.Second, TickAfter: 500 * ms, RequestLife: 15 * time.Second,
+		ResumeAfter: 3 * time.Second, TickAfter: 500 * ms, RestAfter: 4500 * ms, RequestLife: 15 * time.Second,
 		BatchEvery: 8 * ms, ReportEvery: 16 * ms, BlockEvery: 16 * ms, BundleEvery: 20 * ms, PulseEvery: 200 * ms,
 		Room: 500 * ms, Places: 10 * time.Second, LaneQueue: 2 * time.Second, Watches: 1 << 16,
 		UndecidedReports: 96, UpdateGrace: 5, Behind: 60_000, ReportBytes: 250_000, InFlight: 128,
@@ -105,7 +108,7 @@ func Default() Limits {
 // Check reports the first way in which the limits would work against each other.
 func (l *Limits) Check() error {
 	switch {
-	case min(l.BatchEvery, l.ReportEvery, l.BlockEvery, l.BundleEvery, l.PulseEvery, l.FetchAfter, l.TickAfter, l.Room, l.ForgiveAfter, l.RequestLife, l.RelayAfter) <= 0,
+	case min(l.BatchEvery, l.ReportEvery, l.BlockEvery, l.BundleEvery, l.PulseEvery, l.FetchAfter, l.TickAfter, l.RestAfter, l.Room, l.ForgiveAfter, l.RequestLife, l.RelayAfter) <= 0,
 		min(l.Watches, l.UndecidedReports, l.UpdateGrace, l.Behind, l.ReportBytes, l.InFlight, l.OpenReceipts, l.Owed, l.HelpBytes, l.AheadBytes) <= 0:
 		return errors.New("every timer and limit must be above 0")
 	case l.Patience < 3*l.PulseEvery:

@@ -199,8 +199,14 @@ func (n *Node) Tick() (wake time.Duration) {
 	}
 	n.save()
 	n.write()
-	n.peers.SendPulses(n.pulse)
+	n.peers.SendPulses(n.pulse, n.resting())
 	return n.world.Wake()
+}
+
+// resting reports whether the operator has nothing to do. A leader never rests, since its silence ends a view.
+func (n *Node) resting() bool {
+	t := n.term
+	return t != nil && t.fold.Resting() && t.log.Leader() != t.Self && n.desk.Waiting() == 0
 }
 
 // write stores the next frame, and then sends what it says, if there is anything and it is time.

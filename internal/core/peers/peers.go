@@ -22,6 +22,7 @@ type Peers struct {
 
 	run, serial uint64 // of this operator's pulses
 	nextPulse   time.Duration
+	restUntil   time.Duration // when the next is due at rest; 0 if a peer is waiting for it
 }
 
 type peer struct {
@@ -85,7 +86,7 @@ func (ps *Peers) Interrupt(seats roster.Set) {
 	for seat := range seats.Seats() {
 		ps.peers[seat].recapDue = true
 	}
-	ps.nextPulse = 0
+	ps.nextPulse, ps.restUntil = 0, 0
 }
 
 // TakeRecap reports whether a peer should now be sent again all that matters. The caller must then do so.
@@ -94,14 +95,18 @@ func (ps *Peers) TakeRecap(seat int) bool {
 	if !p.recapDue || !ps.world.MayRecap(seat) {
 		return false
 	}
-	p.recapDue = false
+	p.recapDue, ps.restUntil = false, 0
 	p.recaps++
 	return true
 }
 
-// SendPulses tells each peer where this operator stands, if it is time to.
-func (ps *Peers) SendPulses(standing func() wire.Pulse) {
+// SendPulses tells each peer where this operator stands, if it is time to. One that is at rest has little news, and speaks less often.
+func (ps *Peers) SendPulses(standing func() wire.Pulse, resting bool) {
 	w := ps.world
+	if resting && w.Missed == 0 && w.Now < ps.restUntil {
+		w.Reached(ps.restUntil + w.PulseEvery) // A peer's pulse should wake it sooner. So they fall into step, and are woken less often.
+		return
+	}
 	if !w.Reached(ps.nextPulse) {
 		return
 	}
@@ -118,7 +123,7 @@ func (ps *Peers) SendPulses(standing func() wire.Pulse) {
 		m.Headers = slices.DeleteFunc([]*cert.Header{p.newest, other.newest}, func(h *cert.Header) bool { return h == nil })
 		w.Send(world.One(seat), &m)
 	}
-	w.Missed, ps.nextPulse = 0, w.Now+w.PulseEvery
+	w.Missed, ps.nextPulse, ps.restUntil = 0, w.Now+w.PulseEvery, w.Now+w.Patience/2
 	w.Reached(ps.nextPulse)
 }
 

@@ -109,5 +109,7 @@ var progress = []mutation{
 	{"dropping its own reports", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" && from != t.Self:", ":"}},
 	{"not offering its own reports until they are heard", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" || seat == l.term.Self && in.reports[number] != nil", ""}},
 	{"no room for the next block's shares", openGo, theAttack("ByLosingTheOldestShares"), []string{"len(f.jobs) > 0 && f.jobs[0].height == m.Height || ", ""}},
+	{"resting while a tally is open", foldGo, "^TestARestDelaysNothing$", []string{"len(f.state.tallies) == 0 && ", ""}},
+	{"resting while a seat may not rejoin", foldGo, "^TestASeatRejoinsTwiceAtRest$", []string{" && f.state.Ended >= f.term.Epoch+uint64(f.term.Roster.Rules.RejoinCheckpoints)", ""}},
 	{"recaps that take all the help", worldGo, theSeeds, []string{"w.help[seat].Next(0)", "w.help[seat].Next(w.FetchAfter)"}},
 }

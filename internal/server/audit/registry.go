@@ -98,7 +98,7 @@ func newest(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc) (*c
 	return best, nil
 }
 
-// clash reports whether two checkpoints cannot be of one history. A shard has a new checkpoint each second even when it is
+// clash reports whether two checkpoints cannot be of one history. A shard makes new checkpoints even when it is
 // idle, so two operators that are asked at once often show different numbers.
 func clash(v *cert.Verifier, a, b *cert.Checkpoint) bool {
 	if a.Number > b.Number {
