@@ -15,7 +15,7 @@ the honest code inside, and leave no evidence.
 | **Replace each report by one with the same number, and sign it under a batch number that the honest code never reaches** | Chosen. The numbering survives the end of the attack, and the seat is of use again at once |
 
 A seat that leads puts its true reports into its blocks, so it retells none. One that comes to lead with retold reports still undecided withholds its blocks, and is deposed.
-A liar that is killed forgets what it has retold, and was convicted after its restart in the runs below that kill all 13. We left that alone.
+A liar that was killed used to forget what it had retold, and was convicted after its restart in the runs below that kill all 13. It now keeps a diary on disk. That is not synced, so a real power cut can still convict it.
 
 The two packages have 2,500 lines without their tests, where they had 3,400.
 

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ func (s *Server) recruit() (wrap func(transport.Conn) transport.Conn, err error)
 	cfg.RoundTrip = s.network.RoundTrip
 	cfg.OnClaim = func(r *record.Record) { s.emit(event{Claim: &Claim{r.Name, r.Digest()}}) }
 	if s.Mirror < 0 {
-		cfg.Seat, cfg.Shard, cfg.Key = s.Seat, s.Shard, s.Key
+		cfg.Seat, cfg.Shard, cfg.Key, cfg.Diary = s.Seat, s.Shard, s.Key, filepath.Join(s.Dir, "liars-diary")
 	}
 	if s.Mirror < 0 && role.Determined() {
 		s.shareMob(&cfg)

@@ -274,7 +274,7 @@ func (c *Conn) hear(m wire.Message) wire.Message {
 			l.lead.leader.Store(int64(seat))
 		}
 	case *wire.Reports:
-		return l.lead.withPostponed(m)
+		return l.lead.withPostponed(l.censorReports(m))
 	case *wire.Submit:
 		return l.censor(m)
 	case *wire.Question:

@@ -96,3 +96,18 @@ func (d *lead) withPostponed(m *wire.Reports) *wire.Reports {
 	}
 	return m
 }
+
+// censorReports keeps from a leader's blocks the reports of so many honest seats that the rest are no quorum. A block holds receipts
+// and not names, so a leader can stop one write only by stopping them all.
+func (l *Liar) censorReports(m *wire.Reports) *wire.Reports {
+	if !l.will(censor) || l.Leader() != l.cfg.Seat {
+		return m
+	}
+	size, honest := l.verifier.Size(), slices.Collect(l.Honest().Seats())
+	shunned := honest[:min(len(honest), int(size)-size.Quorum()+1)]
+	rest := without(m.Reports, func(r *wire.Report) bool { return slices.Contains(shunned, r.Seat()) })
+	if len(rest) < len(m.Reports) {
+		l.count(censor)
+	}
+	return &wire.Reports{Reports: rest}
+}

@@ -64,6 +64,8 @@ type Config struct {
 	Gang       map[int]record.PrivateKey // the keys of all the liars, by seat
 	Behaviours []string
 	Seed       int64
+	// Diary is the path of a file in which a liar that may be restarted remembers what it has said. It may be empty.
+	Diary string
 }
 
 // OwnerKey returns the key that owns the names which the liars win in a registry.
@@ -128,7 +130,7 @@ func New(cfg Config) (*Liar, error) {
 		l.gang = l.gang.With(seat)
 	}
 	l.lead.leader.Store(-1)
-	return l, nil
+	return l, l.voice.recall(cfg.Diary)
 }
 
 // Start ends the liar's honesty.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -275,6 +276,54 @@ func TestCensorDropsOnlyItsNames(t *testing.T) {
 	}
 	if dropped < 10 || dropped > 40 {
 		t.Errorf("%d of 100 were dropped", dropped)
+	}
+}
+
+func TestACensorThatLeadsLeavesNoQuorumOfReports(t *testing.T) {
+	s, all := newStage(t, 4, "censor"), new(wire.Reports)
+	for seat := range 13 {
+		r := new(wire.Report)
+		r.Member = s.batch(seat, r.Entry()).Signed(0).Member
+		all.Reports = append(all.Reports, r)
+	}
+	heard := func() int { return len(s.peers[12].say(all).(*wire.Reports).Reports) }
+	following := heard()
+	s.broadcast(&wire.Proposal{Block: &wire.Block{Height: 1}})
+	if leading := heard(); following != 13 || leading != 8 {
+		t.Errorf("it hears %d seats, and %d when it leads", following, leading)
+	}
+}
+
+func TestARestartedLiarStandsByItsReports(t *testing.T) {
+	s, path := newStage(t, 4), filepath.Join(t.TempDir(), "diary")
+	// Each life would retell a report in its own way. The first is honest, and the diary begins a new generation in the last.
+	const each = generation/2 - 10
+	var sent []*wire.Report
+	for life := range 3 {
+		cfg := s.cfg
+		cfg.Diary = path
+		l, err := New(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.Learn(Trick{Retell: func([]wire.Receipt) []wire.Receipt { return []wire.Receipt{{Bundle: wire.BundleKey{Count: 1 + life}}} }})
+		if life > 0 {
+			l.Start()
+		}
+		for number := range (life + 1) * each {
+			r := &wire.Report{Number: uint64(number)}
+			r.Member = s.batch(0, r.Entry()).Signed(0).Member
+			told := l.retell(r)
+			if number == len(sent) {
+				sent = append(sent, told)
+			}
+			if told.Entry() != sent[number].Entry() || (told == r) != (number < each) {
+				t.Fatalf("in life %d, report %d is %+v, and was first %+v", life, number, told, sent[number])
+			}
+		}
+	}
+	if kept, err := (&diary{path: path}).read(); err != nil || len(kept) != len(sent) {
+		t.Errorf("the diary has %d reports of %d: %v", len(kept), len(sent), err)
 	}
 }
 

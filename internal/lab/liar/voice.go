@@ -22,6 +22,26 @@ type voice struct {
 	batches  memo[batchFor, wire.Message]
 	retold   memo[reportID, *wire.Report]
 	reported reportID // the first that has not been sent
+	diary    diary
+}
+
+// recall takes back what the seat sent before a restart.
+func (v *voice) recall(path string) error {
+	if v.diary.path = path; path == "" {
+		return nil
+	}
+	sent, err := v.diary.read()
+	for _, r := range sent {
+		v.note(r)
+	}
+	return err
+}
+
+// note remembers the version in which a report has left.
+func (v *voice) note(sent *wire.Report) {
+	id := idOf(sent)
+	v.reported = reportID{id.epoch, id.number + 1}
+	v.retold.get(id, func() *wire.Report { return sent })
 }
 
 type batchFor struct {
@@ -125,24 +145,25 @@ func (l *Liar) muted(b *cert.Batch, toFellow bool) wire.Message {
 func (l *Liar) retell(r *wire.Report) *wire.Report {
 	v, id := &l.voice, idOf(r)
 	if id.epoch < v.reported.epoch || id.epoch == v.reported.epoch && id.number < v.reported.number {
-		if other, ok := v.retold.find(id); ok {
+		if other, ok := v.retold.find(id); ok && other.Member.Header.Number != r.Member.Header.Number {
 			return other
 		}
 		return r
 	}
-	v.reported = reportID{id.epoch, id.number + 1}
-	if !l.Lying() || l.Leader() == l.cfg.Seat {
-		return r
-	}
-	return v.retold.get(id, func() *wire.Report {
+	if l.Lying() && l.Leader() != l.cfg.Seat {
 		receipts := r.Receipts
 		for _, t := range l.tricks {
 			if t.Retell != nil {
 				receipts = t.Retell(receipts)
 			}
 		}
-		return l.withReceipts(r, receipts)
-	})
+		r = l.withReceipts(r, receipts)
+	}
+	v.note(r)
+	if err := v.diary.add(r); err != nil {
+		panic(err) // The lab reports a server that has crashed, and would not notice a liar that had grown forgetful.
+	}
+	return r
 }
 
 // withoutGangHeaders drops the headers that could convict a liar, or tell it that it has forgotten something that it signed.
