@@ -48,3 +48,8 @@ We first rested for ten seconds. The simulator demands that a log be trimmed, ov
 `ark claim` took 77, 63 and 58 ms after 16 s or more of silence, and 53 to 98 ms for the three that followed each of those. The simulator holds a claim after a minute's rest to the same time as one before it, and likewise its checkpoint.
 
 What remains is the pulses, the checkpoints, and the mirrors' pings and keep-alives.
+
+## A test that the rest had blunted
+
+`TestAttackByDeletingTheNewestFilesOfALog` watched a log being trimmed for three seconds after a claim. At rest too few checkpoints fell in that time, so it went on passing, but no longer caught its mutation.
+It now watches for those three seconds and also until six checkpoints have passed. Every other mutation was still caught.

@@ -326,7 +326,9 @@ func TestAttackByLosingASeatsBundleForGood(t *testing.T) {
 func TestAttackByDeletingTheNewestFilesOfALog(t *testing.T) {
 	play(t, usual(4, 0), func(w *world) {
 		w.claimed("a.ark")
-		for range 3000 {
+		// The log is trimmed at checkpoints, which are far apart at rest. Six are what a busy log makes in three seconds, at most.
+		for end, last := w.now+3*time.Second, w.at(1).checkpoint+6; w.now < end || w.at(1).checkpoint < last; {
+			w.assume(w.now < end+patience)
 			frames := w.at(1).stored()
 			for len(frames) > 0 && frames[len(frames)-1].Batch == nil {
 				frames = frames[:len(frames)-1]
