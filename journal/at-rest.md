@@ -52,4 +52,5 @@ What remains is the pulses, the checkpoints, and the mirrors' pings and keep-ali
 ## A test that the rest had blunted
 
 `TestAttackByDeletingTheNewestFilesOfALog` watched a log being trimmed for three seconds after a claim. At rest too few checkpoints fell in that time, so it went on passing, but no longer caught its mutation.
-It now watches for those three seconds and also until six checkpoints have passed. Every other mutation was still caught.
+Watching six checkpoints at rest did not catch it either, since the moment that the test looks for comes only with some checkpoints. So the test keeps its fold from resting, and catches the mutation as before.
+Every other mutation was still caught.

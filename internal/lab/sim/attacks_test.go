@@ -324,11 +324,11 @@ func TestAttackByLosingASeatsBundleForGood(t *testing.T) {
 // Peers notice the loss of a log's newest files only if those held a batch. So at no moment may the frames after the last batch
 // be the only ones that hold the operator's lock.
 func TestAttackByDeletingTheNewestFilesOfALog(t *testing.T) {
-	play(t, usual(4, 0), func(w *world) {
+	s := usual(4, 0)
+	s.rules.RejoinCheckpoints = 1000 // The log is trimmed at checkpoints, so the fold must not come to rest.
+	play(t, s, func(w *world) {
 		w.claimed("a.ark")
-		// The log is trimmed at checkpoints, which are far apart at rest. Six are what a busy log makes in three seconds, at most.
-		for end, last := w.now+3*time.Second, w.at(1).checkpoint+6; w.now < end || w.at(1).checkpoint < last; {
-			w.assume(w.now < end+patience)
+		for range 3000 {
 			frames := w.at(1).stored()
 			for len(frames) > 0 && frames[len(frames)-1].Batch == nil {
 				frames = frames[:len(frames)-1]
