@@ -137,10 +137,13 @@ func (c *connector) race(u use, now time.Time) {
 	if u == mirroring {
 		return
 	}
-	// Among equals the first to start wins, so each Client starts with another.
-	first := rand.IntN(len(operators))
-	for i := range operators {
-		c.enter(operators[(first+i)%len(operators)], handicap, now)
+	// A Client that has the nearest seats, and needs one more, dials one at a time. Every newcomer needs one more when the registry
+	// stalls, and a second race of theirs would be a fifth of an operator's packets.
+	oneMore := u == writing && c.shortfall(u, now) == 1 && c.targets[u] > readySeats
+	for _, i := range rand.Perm(len(operators)) {
+		if s := operators[i]; c.enter(s, handicap+s.handicap, now) && oneMore {
+			return
+		}
 	}
 }
 

@@ -41,13 +41,12 @@ func (d *delivery) due(now time.Time) bool {
 	return !now.Before(d.nextAt)
 }
 
-// ask notes that the write has been sent to a seat. If that seat is trusted and is the only holder, it is given longer.
-func (d *delivery) ask(seat int, trusted bool, now time.Time) {
+// ask notes that the write has been sent to a seat. If no other holds it, that seat has it to itself for the time alone.
+func (d *delivery) ask(seat int, alone time.Duration, now time.Time) {
 	d.ahead[seat], d.askedAt = d.holders, now
 	d.holders, d.asked = d.holders.With(seat), d.asked.With(seat)
-	d.nextAt = now.Add(d.pause())
-	if trusted && d.holders.Len() == 1 {
-		d.nextAt = now.Add(provenHedgeAfter)
+	if d.nextAt = now.Add(d.pause()); d.holders.Len() == 1 {
+		d.nextAt = now.Add(alone)
 	}
 }
 

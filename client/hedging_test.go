@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +33,29 @@ func wantSeats(t *testing.T, offers []*offer, want ...int) {
 	}
 }
 
+// wantPauses checks the times between the offers of a client's first write. The second comes after 80 ms and the round trip to
+// the first seat, to which a client adds up to 6 ms at random.
+func wantPauses(t *testing.T, offers []*offer, later ...time.Duration) {
+	t.Helper()
+	if pause := offers[1].at.Sub(offers[0].at) - 80*ms - hop; pause < 0 || pause > 6*ms {
+		t.Errorf("the second seat got it %v late", pause)
+	}
+	for i, want := range later {
+		if got := offers[i+2].at.Sub(offers[i+1].at); got != want {
+			t.Errorf("seat %d got it %v after the one before, want %v", i+2, got, want)
+		}
+	}
+}
+
+// wantSpread is wantSeats for a new client, which races for the nearest two and then dials any others.
+func wantSpread(t *testing.T, offers []*offer, count int) {
+	t.Helper()
+	got := seatsOffered(offers)
+	if len(got) != count || got[0] != 0 || got[1] != 1 || len(slices.Compact(slices.Sorted(slices.Values(got)))) != count {
+		t.Fatalf("the write went to seats %v, want 0, 1 and %d others", got, count-2)
+	}
+}
+
 func TestAClaimGoesToFiveSeatsInTurnAndShowsNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 600*ms)
@@ -43,11 +68,8 @@ func TestAClaimGoesToFiveSeatsInTurnAndShowsNothing(t *testing.T) {
 		}
 		offers := d.seen()
 		wantSeats(t, offers, 0, 1, 2, 3, 4)
-		for i, want := range []time.Duration{0, 250 * ms, 1500 * ms, 2750 * ms, 4000 * ms} {
-			o := offers[i]
-			if got := o.at.Sub(offers[0].at); got != want {
-				t.Errorf("seat %d got it after %v, want %v", i, got, want)
-			}
+		wantPauses(t, offers, 1250*ms, 1250*ms, 1250*ms)
+		for i, o := range offers {
 			if o.sealed == nil || o.digest != offers[0].digest || bytes.Contains(o.sealed, []byte("secret")) {
 				t.Errorf("seat %d did not get the same envelope, or could read it", i)
 			}
@@ -71,11 +93,7 @@ func TestAnUpdateGoesToFiveSeatsAtPausesThatDouble(t *testing.T) {
 		}
 		offers := d.seen()
 		wantSeats(t, offers, 0, 1, 2, 3, 4)
-		for i, want := range []time.Duration{0, 250 * ms, 750 * ms, 1750 * ms, 3750 * ms} {
-			if got := offers[i].at.Sub(offers[0].at); got != want {
-				t.Errorf("seat %d got it after %v, want %v", i, got, want)
-			}
-		}
+		wantPauses(t, offers, 500*ms, 1000*ms, 2000*ms)
 	})
 }
 
@@ -85,7 +103,8 @@ func TestFiveSeatsThatNeverAnswerAreGivenUpOn(t *testing.T) {
 		d.direct(silent, 0, 1, 2, 3, 4)
 		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
-		wantSeats(t, offers, 0, 1, 2, 3, 4, 5)
+		wantSeats(t, offers[:5], 0, 1, 2, 3, 4)
+		wantSpread(t, offers, 6)
 		if waited := offers[5].at.Sub(offers[4].at); waited < wire.WriteLife {
 			t.Errorf("a sixth seat was asked after %v", waited)
 		}
@@ -94,7 +113,7 @@ func TestFiveSeatsThatNeverAnswerAreGivenUpOn(t *testing.T) {
 
 func TestARefusalBringsInTheNextSeatAndASecondEndsTheTry(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 100*ms)
+		d := newDesks(t, 50*ms)
 		d.direct(refusing(wire.Overloaded), 0, 1, 2, 3)
 		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
@@ -132,7 +151,7 @@ func TestARefusalIsBelievedOnlyFromFiveSeats(t *testing.T) {
 				if _, refused := errors.AsType[*client.RefusedError](err); refused != test.refused || !errors.Is(err, test.want) {
 					t.Error(err)
 				}
-				wantSeats(t, d.seen(), everySeat[:test.seats]...)
+				wantSpread(t, d.seen(), test.seats)
 			})
 		})
 	}
@@ -140,7 +159,7 @@ func TestARefusalIsBelievedOnlyFromFiveSeats(t *testing.T) {
 
 func TestABadRecordIsNotHeldAgainstTheSeatsThatRefuseIt(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 100*ms)
+		d := newDesks(t, 50*ms)
 		c := d.client()
 		d.direct(refusing(wire.BadSignature), everySeat...)
 		_, err := c.Submit(t.Context(), d.claim("bad.ark"))
@@ -159,7 +178,7 @@ func TestSaveGoesRoundOverloadedSeatsSlowlyWithOneEnvelope(t *testing.T) {
 		time.AfterFunc(30*time.Second, func() { d.direct(honest, everySeat...) })
 		must(d.client().Save(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
-		wantSeats(t, offers[:13], everySeat...)
+		wantSpread(t, offers[:13], 13)
 		if len(offers) > 45 || slices.ContainsFunc(offers, func(o *offer) bool { return o.digest != offers[0].digest }) {
 			t.Errorf("it was sent %d times in 30 s, or in several envelopes", len(offers))
 		}
@@ -168,7 +187,7 @@ func TestSaveGoesRoundOverloadedSeatsSlowlyWithOneEnvelope(t *testing.T) {
 
 func TestABrokenConnectionBringsInTheNextSeatAtOnce(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 100*ms)
+		d := newDesks(t, 50*ms)
 		d.direct(func(o *offer) { o.conn.Close() }, 0)
 		must(d.connected().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
@@ -181,7 +200,7 @@ func TestABrokenConnectionBringsInTheNextSeatAtOnce(t *testing.T) {
 
 func TestAClaimIsSealedAgainForANewRoster(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 100*ms)
+		d := newDesks(t, 50*ms)
 		rules := d.roster.Rules
 		rules.ClaimBytes++
 		change := must(must(d.roster.Amend(rules)).Sign(d.genesis.ID(), d.roster.Record, d.offline...))
@@ -204,7 +223,7 @@ func TestAClaimIsSealedAgainForANewRoster(t *testing.T) {
 
 func TestASeatThatOnlySaysThatTheRosterIsOldIsLeft(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		d := newDesks(t, 100*ms)
+		d := newDesks(t, 50*ms)
 		d.direct(refusing(wire.OldRoster), 0)
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
 		wantSeats(t, d.seen(), 0, 1)
@@ -218,7 +237,7 @@ func TestAOneShotClaimTakesOneRaceAndTwoHandshakes(t *testing.T) {
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
 		wantSeats(t, offers, 0, 1)
-		if waited := offers[0].at.Sub(began); waited != hop || d.dials != 13 || d.handshakes != 2 {
+		if waited := offers[0].at.Sub(began); waited < hop || waited > hop+6*ms || d.dials != 13 || d.handshakes != 2 {
 			t.Errorf("it left after %v, with %d dials and %d handshakes", waited, d.dials, d.handshakes)
 		}
 	})
@@ -254,6 +273,46 @@ func TestAClientReturnsToANearSeatThatHasRecovered(t *testing.T) {
 		d.seen()
 		d.stream(c, 100*ms, 100*ms)
 		wantSeats(t, d.seen()[:1], 0)
+	})
+}
+
+// While the registry stalls, hedging can get nothing through. It would only give the seats several times as much to answer.
+func TestAStallIsNotHedged(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 300*ms)
+		c := d.connected()
+		d.stream(c, 100*ms, 100*ms)
+		d.seen()
+		resumes := time.Now().Add(8 * time.Second)
+		d.direct(func(o *offer) { time.Sleep(time.Until(resumes)); honest(o) }, everySeat...)
+		writes := len(d.stream(c, 10*ms, 4*time.Second))
+		if copies := float64(len(d.seen())) / float64(writes); copies > 1.4 { // Hedging each in its turn would make it over 4.
+			t.Errorf("each write was sent %.2f times", copies)
+		}
+	})
+}
+
+func TestAnOverloadedRegistryIsSparedMostWrites(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 50*ms)
+		c := d.connected()
+		d.stream(c, 100*ms, 100*ms)
+		d.direct(func(o *offer) { time.Sleep(time.Duration(1+o.seat) * hop); o.refuse(wire.Overloaded) }, everySeat...)
+		d.seen()
+		const writes = 1000
+		var all sync.WaitGroup
+		for i := range writes {
+			claim := d.claim(fmt.Sprintf("name%d.ark", i))
+			all.Go(func() {
+				if _, err := c.Submit(t.Context(), claim); !errors.Is(err, client.ErrOverloaded) {
+					t.Error(err)
+				}
+			})
+			time.Sleep(10 * ms)
+		}
+		if all.Wait(); len(d.offers) > writes {
+			t.Errorf("%d writes were offered %d times", writes, len(d.offers))
+		}
 	})
 }
 

@@ -26,10 +26,11 @@ const (
 	slack = 100 * time.Millisecond
 
 	// Each name that is asked of a second server (a hedged request) adds one to a debt, and every repaidShare new names pay one
-	// off. The debt may grow far enough to move all pending lookups off a dead server, but no further, so that a crowd of Clients
-	// does not make a slow registry slower. Races may use only the first half of that credit.
-	leastCredit, creditPerPending = 256, 4
-	repaidShare                   = 10
+	// off, as does every repaidEvery that passes. The debt may grow far enough to move the lookups that are usually pending off four
+	// dead servers in turn, but no further, so that a crowd of Clients does not make a slow registry slower. It must not grow with
+	// the lookups that are pending in fact, since those pile up just then. Races may use only the first half of that credit.
+	leastCredit, creditTime  = 32, 2 * time.Second
+	repaidShare, repaidEvery = 10, time.Second
 	// gatherShare is the part of an answer's usual time for which lookups may be gathered into one ask.
 	gatherShare = 8
 )
@@ -106,9 +107,10 @@ type reads struct {
 	cohorts         []*cohort
 	asks            map[uint64]*ask
 	byName          map[record.NameHash]*query // scratch
-	debt            int                        // in names
-	rate            meter                      // of queries
-	usual           time.Duration              // of the favourite server
+	debt            float64                    // in names
+	repaid          time.Time
+	rate            meter         // of queries
+	usual           time.Duration // of the favourite server
 	lastRace        time.Time
 	lastProbe       time.Time
 
@@ -218,17 +220,19 @@ func (r *reads) makeQueries(now time.Time) {
 	clear(r.byName)
 	clear(r.arrived)
 	r.arrived, r.cohorts, r.waiting = r.arrived[:0], append(r.cohorts, c), append(r.waiting, c.queries...)
-	r.debt = max(0, r.debt-1-len(queries)/repaidShare)
+	r.debt = max(0, r.debt-float64(len(queries))/repaidShare)
 	r.rate.add(len(queries), now)
 }
 
-// credit is how many names may be asked for twice, in all.
-func (r *reads) credit() int { return leastCredit + creditPerPending*r.pending }
+// credit is how many more names may be asked for twice, if only a part of the whole credit is to be used.
+func (r *reads) credit(part float64) int {
+	return int(part*float64(leastCredit+r.rate.in(creditTime)) - r.debt)
+}
 
 // hedge has another server asked for all that is open in a, if the debt allows it.
 func (r *reads) hedge(a *ask) {
-	if r.debt+a.open <= r.credit() {
-		r.debt += r.backUp(a)
+	if r.credit(1) > 0 {
+		r.debt += float64(r.backUp(a))
 	}
 }
 
@@ -255,6 +259,7 @@ var errLookupTimeout = unavailable(context.DeadlineExceeded)
 
 // supervise turns to other servers for what is overdue, and bans a server that others have left far behind.
 func (r *reads) supervise(now time.Time) {
+	r.debt, r.repaid = max(0, r.debt-float64(now.Sub(r.repaid))/float64(repaidEvery)), now
 	for _, s := range r.servers {
 		s.standing.overdue = false
 	}
@@ -448,9 +453,9 @@ func (r *reads) owes(s *server, q *query) bool {
 // askAndRace asks list[0] for queries, and its nearest rivals too if a race is due.
 func (r *reads) askAndRace(list []candidate, queries []*query, now time.Time) {
 	rivals, shared := list[1:min(racers, len(list))], queries[:0]
-	if cost := len(rivals) * len(queries); list[0].standing.raced == 0 && r.debt+cost <= r.credit()/2 {
+	if cost := len(rivals) * len(queries); list[0].standing.raced == 0 && cost <= r.credit(0.5) {
 		shared = queries
-		r.debt += cost
+		r.debt += float64(cost)
 	} else if now.Sub(r.lastRace) > raceEvery {
 		shared = queries[:1]
 	}

@@ -61,9 +61,10 @@ func (ws *writes) outcome(s *server, m *wire.Outcome) error {
 func (ws *writes) settle(w *write, shown *cert.Certified, then *callbacks) {
 	for seat, m := range w.refusals {
 		if !aboutTheSeat(m.Reason) {
-			ws.seats.refused(seat, time.Now())
+			ws.seatsFor(w).refused(seat, time.Now())
 		}
 	}
+	ws.answered = max(ws.answered, w.serial)
 	ws.end(w, shown, nil, then)
 }
 
@@ -82,7 +83,11 @@ func (ws *writes) verify(s *server, m *wire.Outcome) error {
 	honest := err == nil || errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired)
 	if !honest {
 		now := time.Now()
-		ws.locked(func(*callbacks) { ws.seats.suspect(s.seat, now) })
+		ws.locked(func(*callbacks) {
+			for _, ss := range ws.allSeats() {
+				ss.suspect(s.seat, now)
+			}
+		})
 		ws.connector.shun(s, now.Add(suspectsPenalty))
 	}
 	return err
@@ -90,7 +95,7 @@ func (ws *writes) verify(s *server, m *wire.Outcome) error {
 
 // bundledBy takes a seat's word that it bundled a write. If that puts others under suspicion, what they hold is hedged sooner.
 func (ws *writes) bundledBy(seat int, w *write) {
-	suspects := ws.seats.bundled(seat, w.ahead[seat], time.Now())
+	suspects := ws.seatsFor(w).bundled(seat, w.ahead[seat], time.Now())
 	for suspect := range suspects.Seats() {
 		for _, held := range ws.heldBy(suspect) {
 			held.distrust()
@@ -120,7 +125,11 @@ func (ws *writes) weigh(w *write, seat int, m *wire.Refusal, now time.Time, then
 	}
 	w.drop(seat, m, now)
 	if aboutTheSeat(m.Reason) {
-		ws.seats.refused(seat, now)
+		ws.seatsFor(w).refused(seat, now)
+	}
+	if m.Reason == wire.Overloaded { // All that is sent before a refusal comes back is wasted, so a far or slow seat rests for longer.
+		rest := max(retryTime(m), min(restFactor*now.Sub(w.askedAt), longestRest))
+		ws.seatsFor(w).all[seat].room = room{restUntil: now.Add(rest)}
 	}
 	agreeing := w.refusedFor(m.Reason)
 	oneHonest, quorum := agreeing >= w.size.OneHonest(), agreeing >= w.size.Quorum()
@@ -134,7 +143,7 @@ func (ws *writes) weigh(w *write, seat int, m *wire.Refusal, now time.Time, then
 		ws.giveUp(w, ErrOverloaded, then)
 	case !w.patient && m.Reason == wire.NotReady && quorum:
 		ws.giveUp(w, ErrUnavailable, then)
-	default:
+	case !ws.shed(w, now, then):
 		ws.reschedule(w)
 	}
 }
@@ -143,7 +152,9 @@ func (ws *writes) weigh(w *write, seat int, m *wire.Refusal, now time.Time, then
 func (ws *writes) full(seat int, m *wire.Refusal, until time.Time) {
 	now := time.Now()
 	ws.locked(func(then *callbacks) {
-		ws.seats.all[seat].fullUntil = until
+		for _, ss := range ws.allSeats() {
+			ss.all[seat].room = room{restUntil: until}
+		}
 		for _, w := range ws.heldBy(seat) {
 			ws.weigh(w, seat, m, now, then)
 		}
@@ -157,7 +168,7 @@ func (ws *writes) lost(seat int) {
 	now := time.Now()
 	for _, w := range ws.heldBy(seat) {
 		w.drop(seat, nil, now)
-		ws.seats.refused(seat, now)
+		ws.seatsFor(w).refused(seat, now)
 		ws.reschedule(w)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// seats is what a Client thinks of one shard's operators as places to write. It does no I/O and reads no clock.
+// seats is what a Client thinks of one shard's operators as places for one kind of write. It does no I/O and reads no clock.
 //
 // The best seat is the nearest that has bundled for this Client, unless it has lately refused a write or is suspected of sitting on
 // them. A seat that drops writes can still be the quickest to pass on their outcomes, and can say that it bundled them. What gives
@@ -32,7 +32,23 @@ type seats struct {
 type seat struct {
 	roundTrip          time.Duration
 	refusal, suspicion penalty
-	fullUntil          time.Time // the time that it named when it had no place for a connection
+	room
+}
+
+// A room is what a seat has lately shown of its room for writes. After it has refused one for want of room, it is left to rest.
+// Meanwhile it is sent only one write for each that it answers, which keeps up the share that it was giving this Client. Otherwise
+// each write would be offered to many seats in vain, and an overloaded registry would have many times as much to read.
+type room struct {
+	restUntil time.Time
+	freed     int
+}
+
+// closedFor returns how long the seat is to be sent nothing more, unless it answers a write.
+func (r *room) closedFor(now time.Time) time.Duration {
+	if r.freed > 0 {
+		return 0
+	}
+	return max(r.restUntil.Sub(now), 0)
 }
 
 func newSeats(size roster.Size) seats {
@@ -76,32 +92,36 @@ func (ss *seats) disrepute(number int) time.Duration {
 
 func membersLast(set roster.Set, a, b int) int { return int(set>>a&1) - int(set>>b&1) }
 
-// choose returns the connected seat that a write should go to next, given those that it has been to. It also reports whether
-// that seat is trusted to have a write to itself for longer.
+// choose returns the connected seat that a write should go to next, given those that it has been to. It also says for how long
+// that seat may have the write to itself.
 //
 // A spot check trusts nobody. It goes to the nearest seat in good standing, proven or not, which is how a seat that is nearer than
 // the best comes back into use at the risk of only one write.
-func (ss *seats) choose(asked roster.Set, now time.Time) (number int, trusted, found bool) {
-	at := slices.IndexFunc(ss.order, (ss.connected &^ asked).Has)
+func (ss *seats) choose(asked roster.Set, now time.Time) (number int, alone time.Duration, found bool) {
+	full := ss.full(now)
+	at := slices.IndexFunc(ss.order, (ss.connected &^ asked &^ full).Has)
 	if at < 0 {
-		return 0, false, false
+		return 0, 0, false
 	}
-	number = ss.order[at]
-	trusted = ss.proven.Has(number)
-	if asked != 0 || !trusted {
-		return number, trusted, true
+	switch number = ss.order[at]; {
+	case ss.proven == 0:
+		return number, min(firstHedgeAfter+ss.all[number].roundTrip, hedgeAfter), true
+	case !ss.proven.Has(number):
+		return number, hedgeAfter, true
+	case asked != 0:
+		return number, provenHedgeAfter, true
 	}
 	ss.unchecked--
 	if ss.unchecked > 0 || now.Sub(ss.checkedAt) < hedgeAfter {
-		return number, true, true
+		return number, provenHedgeAfter, true
 	}
 	ss.unchecked, ss.checkedAt = checkEvery, now
-	for other := range (ss.connected &^ ss.suspects &^ ss.refusers).Seats() {
+	for other := range (ss.connected &^ ss.suspects &^ ss.refusers &^ full).Seats() {
 		if ss.all[other].roundTrip < ss.all[number].roundTrip {
 			number = other
 		}
 	}
-	return number, false, true
+	return number, hedgeAfter, true
 }
 
 // bundled takes a seat's word that it had to bundle a write, although the seats ahead had been given it earlier. It returns
@@ -111,7 +131,8 @@ func (ss *seats) bundled(number int, ahead roster.Set, now time.Time) (newSuspec
 	for other := range newSuspects.Seats() {
 		ss.suspect(other, now)
 	}
-	ss.proven = ss.proven.With(number)
+	ss.proven, ss.all[number].refusal = ss.proven.With(number), penalty{}
+	ss.all[number].freed++
 	return newSuspects
 }
 
@@ -121,20 +142,35 @@ func (ss *seats) suspect(number int, now time.Time) {
 	ss.suspects, ss.unchecked = ss.suspects.With(number), 0
 }
 
-// refused puts a seat behind those that have not refused anything lately.
+// refused puts a seat behind those that have not refused anything lately, until it bundles a write again.
 func (ss *seats) refused(number int, now time.Time) {
 	ss.all[number].refusal.impose(refusersPenalty, now)
 }
 
-// full reports whether more seats than can lie have no place for a connection, and how soon the first may have one.
-func (ss *seats) full(now time.Time) (soonest time.Duration, overloaded bool) {
-	var waits []time.Duration
-	for i := range ss.all {
-		if wait := ss.all[i].fullUntil.Sub(now); wait > 0 {
-			waits = append(waits, wait)
+// full returns the seats that are to be sent no write just now.
+func (ss *seats) full(now time.Time) (full roster.Set) {
+	for number := range ss.all {
+		if ss.all[number].closedFor(now) > 0 {
+			full = full.With(number)
 		}
 	}
-	if len(waits) < roster.Size(len(ss.all)).OneHonest() {
+	return full
+}
+
+// overloaded reports whether more seats are full than can lie, before the best that could be asked. If so, it says how soon the
+// first of them may have room. A Client that has been served before looks as far as nine seats, since beside a mob each of them
+// gives it only a small share.
+func (ss *seats) overloaded(asked roster.Set, now time.Time) (relief time.Duration, _ bool) {
+	var waits []time.Duration
+	for _, number := range ss.order {
+		if wait := ss.all[number].closedFor(now); wait > 0 {
+			waits = append(waits, wait)
+		} else if (ss.connected &^ asked).Has(number) {
+			break
+		}
+	}
+	size := roster.Size(len(ss.all))
+	if len(waits) < size.OneHonest() || ss.proven != 0 && len(waits) < size.Quorum() {
 		return 0, false
 	}
 	return slices.Min(waits), true

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,8 @@ type server struct {
 	addr   string // a mirror's; a seat's are in the roster
 	direct bool   // it is another server's bypass, and carries only calls
 	spare  bool   // a mirror of the genesis file, when the caller has named others
+	// handicap is a little time, drawn at random, by which the server is dialled late and counted as farther than it is.
+	handicap time.Duration
 
 	mu        sync.Mutex
 	conn      transport.Conn // nil while there is none
@@ -66,7 +69,7 @@ type server struct {
 }
 
 func newServer(sh *shard, seat int, addr string) *server {
-	return &server{shard: sh, seat: seat, addr: addr, attempt: attempt{route: randomRoute()}}
+	return &server{shard: sh, seat: seat, addr: addr, handicap: rand.N(asNear), attempt: attempt{route: randomRoute()}}
 }
 
 func (s *server) takesWrites() bool { return s.seat != noSeat && !s.direct }

@@ -12,6 +12,9 @@ const (
 	// hedgeAfter is how long a seat has a write to itself before a second is sent it too. By then an honest seat's bundle has
 	// reached the second, which therefore does not bundle the write again. For an update, the wait doubles with each seat that is added.
 	hedgeAfter = 250 * time.Millisecond
+	// firstHedgeAfter and the round trip take its place until some seat has bundled for this Client. The write may well have gone to
+	// a liar then, and an honest seat's bundle nearly always reaches the second that soon.
+	firstHedgeAfter = 80 * time.Millisecond
 	// claimHedgeAfter is how long a claim waits for each seat after the second. It is longer than a claim takes beside four liars.
 	// A third seat costs a new Client another race of connections, and a crowd that all ran it filled the operators' links.
 	claimHedgeAfter = 1250 * time.Millisecond
@@ -38,9 +41,16 @@ const (
 	// penaltyGrowth bounds how many times longer either becomes, as it doubles for a seat that keeps earning it.
 	penaltyGrowth = 32
 
+	// A seat that has no room is sent nothing for the time that it names, or for restFactor times as long as its refusal took
+	// to come, up to longestRest.
+	restFactor, longestRest = 20, 3 * time.Second
+
 	// readySeats is how many connections a new write opens, if there are none. Almost every first write is hedged, and one race
 	// for the nearest two costs half as many dials as two races.
 	readySeats = 2
+	// asNear is how much farther a seat may be than the nearest, and still be some Clients' first choice. Otherwise a crowd would
+	// all choose the one of several neighbours that is a little quicker.
+	asNear = 6 * time.Millisecond
 	// lookAgain is how often a write that has no seat to go to has the seats dialled again.
 	lookAgain = 50 * time.Millisecond
 	// newSeatWait is how long a write waits for a connection to a seat that it has not been to, before it returns to those

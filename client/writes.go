@@ -27,6 +27,7 @@ type write struct {
 	digest     record.Digest // of what is sent, which is how a refusal names it
 	wake       time.Time     // when to look at it next
 	index      int           // in the schedule
+	serial     uint64        // counts the writes in the order in which they began
 	stuckSince time.Time     // since when it has been due with no seat to go to, or zero
 	reported   Progress
 	ended      bool // its caller has been answered; it may stay a little longer to hear witnesses
@@ -43,8 +44,11 @@ type writes struct {
 	schedule        schedule
 	bySlot          index[record.Slot]
 	byDigest        index[record.Digest]
-	seats           seats
-	stirred         bool // a connection has come since the last step
+	// A seat has separate room for claims and for updates, and a liar may serve one kind and drop the other.
+	forClaims, forUpdates seats
+	stirred               bool      // a connection has come since the last step
+	begun, answered       uint64    // the serial of the last write, and the highest that has had an outcome
+	nextProbe             time.Time // when another write may be hedged although none after it has had an outcome
 
 	// These are gathered during one step.
 	outbox []wire.Submit // by seat
@@ -66,10 +70,19 @@ func (x index[K]) remove(key K, w *write) {
 func newWrites(sh *shard) *writes {
 	size := sh.verifier.Size()
 	return &writes{
-		shard: sh, woken: pace.New(), seats: newSeats(size), outbox: make([]wire.Submit, size),
+		shard: sh, woken: pace.New(), forClaims: newSeats(size), forUpdates: newSeats(size), outbox: make([]wire.Submit, size),
 		bySlot: index[record.Slot]{}, byDigest: index[record.Digest]{},
 	}
 }
+
+func (ws *writes) seatsFor(w *write) *seats {
+	if w.isClaim {
+		return &ws.forClaims
+	}
+	return &ws.forUpdates
+}
+
+func (ws *writes) allSeats() [2]*seats { return [2]*seats{&ws.forClaims, &ws.forUpdates} }
 
 func (ws *writes) locked(f func(then *callbacks)) {
 	var then callbacks
@@ -112,6 +125,8 @@ func (ws *writes) admit(w *write) error {
 		return errFull
 	}
 	ws.pending++
+	ws.begun++
+	w.serial = ws.begun
 	ws.bySlot.add(w.record.Slot(), w)
 	ws.byDigest.add(w.digest, w)
 	heap.Push(&ws.schedule, w)
@@ -221,7 +236,7 @@ func (ws *writes) step(now time.Time, then *callbacks) {
 		}
 	}
 	if ws.short > 0 {
-		ws.connector.seek(writing, ws.seats.connected.Len()+ws.short)
+		ws.connector.seek(writing, ws.forClaims.connected.Len()+ws.short)
 		ws.short = 0
 	}
 	ws.connector.revisit(now)
@@ -229,7 +244,12 @@ func (ws *writes) step(now time.Time, then *callbacks) {
 }
 
 func (ws *writes) rank(now time.Time) {
-	ws.seats.rank(now, func(seat int) (time.Duration, bool) { return ws.operators[seat].distance() })
+	for _, ss := range ws.allSeats() {
+		ss.rank(now, func(seat int) (time.Duration, bool) {
+			roundTrip, connected := ws.operators[seat].distance()
+			return roundTrip + ws.operators[seat].handicap, connected
+		})
+	}
 }
 
 // look does what is due for a write. It either ends the write, or schedules it for later.
@@ -251,8 +271,7 @@ func (ws *writes) look(w *write, now time.Time, then *callbacks) {
 		ws.byDigest.add(w.digest, w)
 		w.restart(now)
 	}
-	due := w.due(now)
-	if due {
+	if w.due(now) && !ws.putOff(w, now) {
 		ws.askAnother(w, now, then)
 	}
 	if w.ended {
@@ -267,6 +286,21 @@ func (ws *writes) look(w *write, now time.Time, then *callbacks) {
 	heap.Fix(&ws.schedule, w.index)
 }
 
+// putOff reports whether a write that has had a long wait must wait again before it is hedged. If no later write has had an
+// outcome, the whole registry may have stalled, and hedging everything would multiply its work. So only one write at a time is
+// hedged then. If the holder was to blame, that one or a spot check gets through, and the rest follow.
+func (ws *writes) putOff(w *write, now time.Time) bool {
+	if w.holders == 0 || w.serial < ws.answered || now.Sub(w.askedAt) < claimHedgeAfter {
+		return false
+	}
+	if now.Before(ws.nextProbe) {
+		w.nextAt = now.Add(hedgeAfter)
+		return true
+	}
+	ws.nextProbe = now.Add(hedgeAfter)
+	return false
+}
+
 // outdated reports whether a claim is sealed for a roster that has been replaced.
 func (ws *writes) outdated(w *write) bool {
 	return w.isClaim && w.envelope.Roster() < ws.verifier.Roster().Version()
@@ -274,19 +308,24 @@ func (ws *writes) outdated(w *write) bool {
 
 // askAnother puts a write in the outbox of the best seat that has not had its turn, if one is connected.
 func (ws *writes) askAnother(w *write, now time.Time, then *callbacks) {
-	if !w.hasLeft() {
-		ws.short = max(ws.short, readySeats-(ws.seats.connected&^ws.seats.suspects).Len())
+	if ws.shed(w, now, then) {
+		return
 	}
-	seat, trusted, found := ws.seats.choose(w.asked, now)
+	ss := ws.seatsFor(w)
+	if !w.hasLeft() {
+		ws.short = max(ws.short, readySeats-(ss.connected&^ss.suspects).Len())
+	}
+	seat, alone, found := ss.choose(w.asked, now)
 	if !found && (w.asked == w.size.All() || !w.stuckSince.IsZero() && now.Sub(w.stuckSince) >= newSeatWait) {
 		w.comeRound()
-		seat, trusted, found = ws.seats.choose(w.asked, now)
+		seat, alone, found = ss.choose(w.asked, now)
 	}
 	if !found {
 		ws.stuck(w, now, then)
 		return
 	}
-	w.ask(seat, trusted, now)
+	w.ask(seat, alone, now)
+	ss.all[seat].freed = max(ss.all[seat].freed-1, 0)
 	w.stuckSince = time.Time{}
 	if out := &ws.outbox[seat]; w.isClaim {
 		out.Envelopes = append(out.Envelopes, w.envelope)
@@ -295,18 +334,27 @@ func (ws *writes) askAnother(w *write, now time.Time, then *callbacks) {
 	}
 }
 
+// shed ends a write that no seat holds, if the registry is overloaded and the caller will not wait. It reports whether it did.
+func (ws *writes) shed(w *write, now time.Time, then *callbacks) bool {
+	if w.patient || w.holders != 0 {
+		return false
+	}
+	relief, overloaded := ws.seatsFor(w).overloaded(w.asked, now)
+	if overloaded && w.hasLeft() {
+		ws.giveUp(w, ErrOverloaded, then)
+	} else if overloaded {
+		ws.end(w, nil, &RefusedError{ErrOverloaded, relief}, then)
+	}
+	return overloaded
+}
+
 // stuck deals with a write that has no seat to go to. Another is dialled, unless the seats are full: a crowd that answered that
 // with more handshakes would make it worse.
 func (ws *writes) stuck(w *write, now time.Time, then *callbacks) {
 	if w.stuckSince.IsZero() {
 		w.stuckSince = now
 	}
-	relief, overloaded := ws.seats.full(now)
-	switch {
-	case overloaded && !w.patient && !w.hasLeft():
-		ws.end(w, nil, &RefusedError{ErrOverloaded, relief}, then)
-	case overloaded && !w.patient && w.holders == 0:
-		ws.giveUp(w, ErrOverloaded, then)
+	switch _, overloaded := ws.seatsFor(w).overloaded(w.asked, now); {
 	case overloaded && w.holders != 0: // it waits for those that have it
 	case !overloaded && !w.hasLeft() && now.Sub(w.stuckSince) > connectTimeout:
 		ws.giveUp(w, context.DeadlineExceeded, then)
