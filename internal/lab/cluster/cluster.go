@@ -29,7 +29,7 @@ type Config struct {
 	Loss            float64 // the percentage of the packets between cities that the forwarder loses
 	Shards, Mirrors int
 	Relays          bool     // as in ListRelays
-	Lanes           float64  // as in RulesFor
+	Lanes           float64  // as in Rules
 	Dir             string   // must be empty
 	PreloadCache    string   // where imports are kept; if "", they are built afresh
 	Procs           int      // GOMAXPROCS of each process; 0 for a share of the machine

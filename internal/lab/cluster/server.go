@@ -237,30 +237,23 @@ func (s *Server) relaySeat() *relay.Seat {
 	return relay.NewSeat(key, w.Sign(s.Genesis.ID(), OperatorKey(s.Workload, s.city())), first.Shards(), first.Size())
 }
 
-// upstreams arranges the mirrors as docs/operating.md advises. The first in each city fetches the ledger from the operators, and
-// the others form a tree below it. Each also has its parent's counterpart in the nearest city, in case its own city's lie.
+// upstreams arranges the mirrors as docs/operating.md advises. The first in each city fetches the ledger from that city's operator,
+// and the others form a tree below it.
 func (s *Server) upstreams() []string {
 	if s.Upstreams != nil {
 		return s.Upstreams
 	}
-	cities := make([][]string, s.Genesis.Roster.Size())
+	var neighbours []string
 	for i, addr := range s.Genesis.Mirrors {
-		city := wan.MirrorCity(s.Genesis, i)
-		cities[city] = append(cities[city], addr)
-	}
-	home := s.city()
-	place := slices.Index(cities[home], s.Genesis.Mirrors[s.Mirror])
-	if place == 0 {
-		return nil
-	}
-	parent, nearest := place/2, home
-	for i := 1; i < len(cities); i++ {
-		city := (home + i) % len(cities)
-		if len(cities[city]) > parent && (nearest == home || s.network.RoundTrip(home, city) < s.network.RoundTrip(home, nearest)) {
-			nearest = city
+		if wan.MirrorCity(s.Genesis, i) == s.city() {
+			neighbours = append(neighbours, addr)
 		}
 	}
-	return slices.Compact([]string{cities[home][parent], cities[nearest][parent]})
+	const children = 3
+	if place := slices.Index(neighbours, s.Genesis.Mirrors[s.Mirror]); place > 0 {
+		return []string{neighbours[(place-1)/children]}
+	}
+	return s.Genesis.Roster.Operators[s.city()].Addrs
 }
 
 // takeOrders obeys the first orders before it returns, so that a process restarted inside a partition stays inside it.

@@ -44,7 +44,7 @@ type Config struct {
 
 	// The rest may be nil.
 	Seat      *relay.Seat // makes it a certified mirror, which takes writes for that seat
-	Upstreams []string    // are mirrors to fetch the ledger from, in place of the operators
+	Upstreams []string    // are servers nearby to fetch the ledger from, in place of all the operators
 	Dial      transport.DialFunc
 	Wrap      func(transport.Conn) transport.Conn // is given every connection, accepted or dialled
 	Log       *slog.Logger

@@ -359,6 +359,7 @@ func (q *question) settle() {
 	})
 	if len(ready) > 0 && !q.reviewed {
 		q.reviewed = true
+		q.lastWait.Store(int64(time.Since(q.began)))
 		q.review(time.Now())
 	}
 	q.release(ready)

@@ -41,6 +41,9 @@ const (
 	// historyBytes is where a page of history ends, if its records are large.
 	historyBytes = 256 << 10
 	retryMS      = 250
+	// gatherShare is the part of an answer's time for which asks are gathered, however few they are. A question costs every operator
+	// several packets, so otherwise a mirror with few readers would cost them ten times as much as a busy one.
+	gatherShare = 8
 	// shedRetryMS is short, or the queue would run dry while every reader stays away.
 	shedRetryMS = 50
 )
@@ -77,6 +80,7 @@ type Service struct {
 	answered, refused, asked atomic.Uint64 // names answered, names refused and questions asked
 	ration                   *ration
 	capacity                 *capacity
+	lastWait                 atomic.Int64 // how long the last question waited for its first answer
 	readAhead                atomic.Int64 // bytes of records that questions hold
 
 	mu        sync.Mutex
@@ -128,7 +132,7 @@ func (s *Service) Run(ctx context.Context) {
 			sent += countNames(asks)
 			running.Go(func() { s.serve(ctx, asks) })
 		}
-		return pace.After(sent, 0), false
+		return pace.After(sent, time.Duration(s.lastWait.Load())/gatherShare), false
 	})
 }
 
@@ -247,15 +251,19 @@ func (s *Service) hasRoom(a *ask) bool {
 	return all <= maxNames && len(s.questions) < maxQuestions
 }
 
-// gather divides the asks that have come in, so that each part fits in a question.
+// usualQuestion bounds a question, unless one ask is larger. Every reader is sent the exceptions of the whole question, nine times
+// over, so with no bound a busy mirror's answers would grow with its load.
+const usualQuestion = 192
+
+// gather divides the asks that have come in into questions.
 func (s *Service) gather() (parts [][]*ask) {
 	s.mu.Lock()
 	asks := s.gathered
 	s.gathered = nil
 	s.mu.Unlock()
 	for len(asks) > 0 {
-		n, names := 0, 0
-		for ; n < len(asks) && names+len(asks[n].Names) <= cert.MaxQuestion; n++ {
+		n, names := 1, len(asks[0].Names)
+		for ; n < len(asks) && names+len(asks[n].Names) <= usualQuestion; n++ {
 			names += len(asks[n].Names)
 		}
 		parts, asks = append(parts, asks[:n]), asks[n:]
