@@ -13,8 +13,8 @@ import (
 type Rules struct {
 	// ClaimBytes and UpdateBytes are the rates of each seat's lane in each shard: how much it may add in a second, in sealed
 	// claims and in updates. A write costs its length, and at least 1,000 for each signature. Names are free, so this is all
-	// that keeps a lying seat from filling the registry. The slowest operator must be able to check all lanes at once, and to
-	// send its own to every peer.
+	// that keeps a lying seat from filling the registry. All lanes of a kind together carry as much as a majority of them would if
+	// full, which is 7 of 13. The slowest operator must be able to take that in, and to send its own lane to every peer.
 	ClaimBytes  int `json:"claim_bytes_per_s"`
 	UpdateBytes int `json:"update_bytes_per_s"`
 	// RejoinCheckpoints is how many checkpoints must pass before a seat that has rejoined, after losing its memory, may do so
@@ -25,9 +25,9 @@ type Rules struct {
 	Unicode string `json:"unicode"`
 }
 
-// DefaultRules carry 20,000 claims and 2,000 updates a second on 9 seats, with room for some seats to be busier than others.
+// DefaultRules carry about 26,000 claims and 3,500 updates a second, of which any one seat may bring a seventh.
 func DefaultRules() Rules {
-	return Rules{ClaimBytes: 3_000_000, UpdateBytes: 500_000, RejoinCheckpoints: 30, Unicode: record.UnicodeVersion}
+	return Rules{ClaimBytes: 4_000_000, UpdateBytes: 500_000, RejoinCheckpoints: 30, Unicode: record.UnicodeVersion}
 }
 
 const maxUnicode = 16

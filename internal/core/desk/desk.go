@@ -162,8 +162,9 @@ func (d *Desk) Tick() {
 	d.age()
 }
 
-// A pool is something that a desk has a fixed amount of. A source may hold no more of it than is still free (Choudhury and
-// Hahne, 1998). So one source gets half at most, and a mob of any size leaves as much free as each of its members holds.
+// A pool is something that a desk has a fixed amount of. What one source may hold shrinks with what is still free (Choudhury and
+// Hahne, 1998), as twice the square of that fraction. So one source gets half at most, and a mob of 32 leaves an eighth for those
+// who ask for less than each of its members. Without the square it left so little that any hiccup used it up.
 type pool struct {
 	used int
 	held map[Source]int
@@ -178,7 +179,7 @@ type holding struct {
 
 // take returns nil if the source has had its share of a pool of that size.
 func (p *pool) take(source Source, amount, size int) *holding {
-	if p.held[source] >= size-p.used {
+	if free := float64(max(size-p.used, 0)); float64(p.held[source]) >= 2*free*free/float64(size) {
 		return nil
 	}
 	if p.held == nil {
@@ -188,6 +189,9 @@ func (p *pool) take(source Source, amount, size int) *holding {
 	p.held[source] += amount
 	return &holding{p, source, amount}
 }
+
+// share returns all that the holding's source has of the pool.
+func (h *holding) share() int { return h.pool.held[h.source] }
 
 func (h *holding) release() {
 	if h == nil || h.amount == 0 {

@@ -30,6 +30,7 @@ type rig struct {
 	desk   *Desk
 	lanes  *lanes.Lanes
 	sealer *seal.Sealer
+	behind int // what the lanes are told of the fold
 }
 
 func newRig(t *testing.T) *rig {
@@ -57,28 +58,70 @@ func (r *rig) bundled() uint64 {
 		r.desk.Arrived(b)
 	}
 	r.desk.Tick()
-	r.lanes.Tick(0)
+	r.lanes.Tick(r.behind)
 	r.Work()
 	return r.Counters.Bundled
 }
 
-func TestABackupWaitsForTheLogAndNotForTheClock(t *testing.T) {
+func TestABackupWaitsForThisSeatsReceiptAndNotForTheClock(t *testing.T) {
 	r, c := newRig(t), new(client)
 	e := r.sealer.Seal(r.Claim("example"))
 	r.lanes.Receive(5, &wire.Bundle{Seat: 5, Envelopes: []seal.Envelope{e}})
+	r.behind = r.Behind
 	r.bundled()
 	r.submit(c, e)
 	if r.Pass(5 * r.BackupAfter); r.bundled() != 0 {
-		t.Fatal("the seat bundled a peer's item again while the log stood still")
+		t.Fatal("the seat bundled a peer's item again while the registry stood still")
 	}
-	var report wire.Report
-	r.lanes.Complete(&report)
-	r.lanes.Decide(&wire.Block{Height: 1, Reports: []*wire.Report{r.Report(0, report)}})
-	if r.bundled() != 0 {
+	r.behind = 0
+	if r.bundled(); r.bundled() != 0 {
 		t.Fatal("the seat did not wait for the other receipts")
 	}
 	if r.Pass(r.BackupAfter); r.bundled() != 1 || len(c.refusals) > 0 {
 		t.Fatalf("the seat should have stepped in, and refused for %v", c.refusals)
+	}
+}
+
+func TestABundleThatNineHaveMarkedGoodIsReliedOnWhileTheLogStandsStill(t *testing.T) {
+	r := newRig(t)
+	e := r.sealer.Seal(r.Claim("example"))
+	b := &wire.Bundle{Seat: 5, Envelopes: []seal.Envelope{e}}
+	r.lanes.Receive(5, b)
+	for seat := range r.Size.Quorum() {
+		r.lanes.Hear(r.Report(1+seat, wire.Report{Receipts: []wire.Receipt{{Bundle: b.Key(), Good: wire.All(1)}}}))
+	}
+	r.bundled()
+	r.submit(new(client), e)
+	if r.Pass(10 * r.Patience); r.bundled() != 0 {
+		t.Fatal("the seat bundled it again")
+	}
+}
+
+func TestAModestSourceGoesAheadOfAGreedyOne(t *testing.T) {
+	r, greedy := newRig(t), new(client)
+	for claim := r.Claim("junk"); len(greedy.refusals) == 0; {
+		r.submit(greedy, r.sealer.Seal(claim))
+	}
+	e := r.sealer.Seal(r.Claim("example"))
+	r.submit(new(client), e)
+	if r.bundled(); !slices.Contains(r.Sent[0].Message.(*wire.Bundle).Digests(), e.Digest()) {
+		t.Fatal("its claim waited behind all of the other's")
+	}
+}
+
+func TestASeatSendsNothingWhileItsOwnBundleWaitsForTheRoad(t *testing.T) {
+	r, c := newRig(t), new(client)
+	r.behind = r.Behind
+	for range 3 {
+		r.submit(c, r.sealer.Seal(r.Claim("example")))
+		r.bundled()
+	}
+	if r.Counters.Bundled != 1 {
+		t.Fatalf("it sent %d claims that its peers had no room for", r.Counters.Bundled)
+	}
+	r.behind = 0
+	if r.bundled(); r.bundled() != 3 {
+		t.Fatal("it did not go on")
 	}
 }
 

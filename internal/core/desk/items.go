@@ -52,9 +52,11 @@ type item struct {
 	update   *record.Record
 	tickets  []*ticket
 	repair   bool
-	listed   bool // in one of the desk's lists
+	ahead    int64 // by how many versions a repair is beyond the fold
+	listed   bool  // in one of the desk's lists
 	room     *holding
-	bundled  bool // by this seat
+	turn     time.Duration // orders the queue
+	bundled  bool          // by this seat
 
 	settled  bool // the fold has taken it, and its slot has a winner
 	slot     record.Slot
@@ -154,7 +156,7 @@ func (d *Desk) check() {
 // next. A client's write that finds no room is refused at once, so that a crowd spreads to other seats.
 func (d *Desk) pursue(it *item) {
 	it.listed = true
-	switch class := it.class(); {
+	switch {
 	case !it.wanted() || it.update != nil && d.decided(it.update.Slot()):
 		it.repair = false
 		d.unlist(it)
@@ -164,10 +166,20 @@ func (d *Desk) pursue(it *item) {
 	case it.repair || it.update != nil && it.update.Name == record.RosterName:
 		d.repairs = append(d.repairs, it)
 	case d.findRoom(it):
-		d.queues[class] = append(d.queues[class], it)
+		d.enqueue(it)
 	default:
 		d.unlist(it)
 	}
+}
+
+// enqueue puts a client's write behind those that are to go sooner. The more room its source holds, the later it goes, so a mob
+// that keeps the desk full hardly delays anyone who asks for less.
+func (d *Desk) enqueue(it *item) {
+	const crowd = 32 // The write goes as if the lane were shared among so many sources.
+	class, queue := it.class(), d.queues[it.class()]
+	it.turn = d.world.Now + min(world.TimeFor(crowd*it.room.share(), class.Rate(d.rules())), d.world.Patience)
+	at, _ := slices.BinarySearchFunc(queue, it.turn+1, func(other *item, turn time.Duration) int { return cmp.Compare(other.turn, turn) })
+	d.queues[class] = slices.Insert(queue, at, it)
 }
 
 // findRoom charges an item to one of the clients that have brought it, and refuses those before that one. If all were refused for
@@ -223,9 +235,9 @@ func (d *Desk) review() {
 
 // reliable reports whether an item's bundle may still get it through.
 //
-// A client sends its write to a second seat in case the first is lying. If the second seat sent it on after a fixed time, a slow
-// network would double its own load. So the wait starts only when this operator's receipt for the first bundle is decided, which
-// on a slow network is late too.
+// A client sends its write to a second seat in case the first is lying. If the second seat sent it on a fixed time later, a stall
+// would double the load. So the wait starts with this operator's own receipt, and receipts stop when the registry is behind. A
+// repair is in no hurry, and waits until the log has taken that receipt too.
 //
 // That wait is twice as long as a whole update takes, and updates have lanes of their own, in which a second copy does little
 // harm. So for a client's update, a peer's bundle is relied on only if nine have already been heard to mark it good.
@@ -237,26 +249,24 @@ func (d *Desk) reliable(it *item) bool {
 		return true
 	case b.Assured.Has(it.via.Index): // A leader that keeps those receipts back for longer is deposed, unless liars faked them.
 		wait += w.Patience
-	case it.update != nil && len(it.tickets) > 0 && !own:
-		return false
+	case len(it.tickets) > 0 && !own:
+		return it.update == nil && (b.Receipted == 0 || w.Now < b.Receipted+wait)
 	}
 	return b.ReceiptDecided == 0 || w.Now < b.ReceiptDecided+wait
 }
 
-// bundle sends the next bundle of a class, if the lane is free. Repairs get half of it first, lowest version first, and then
-// whatever the clients leave.
+// bundle sends the next bundle of a class, if the lane is free. Repairs get half of it first, and then whatever the clients leave.
 func (d *Desk) bundle(class lanes.Class) {
 	w := d.world
 	if len(d.queues[class]) == 0 && (class == lanes.Claims || len(d.repairs) == 0) || !w.Reached(d.pace[class].Next(0)) {
 		return
 	}
-	if class == lanes.Claims && d.congested() {
+	if !d.parts.Lanes.Free(class) || class == lanes.Claims && d.congested() {
 		return
 	}
-	// A bundle may take several turns' worth, or the lane would lose a little of its rate at each late turn.
-	p := packing{room: d.capacity(class, 4*w.BundleEvery)}
+	p := packing{room: d.parts.Lanes.Full(class)}
 	if class == lanes.Updates {
-		slices.SortStableFunc(d.repairs, func(a, b *item) int { return cmp.Compare(a.update.Version, b.update.Version) })
+		d.orderRepairs()
 		d.pack(&p, &d.repairs, p.room/2)
 	}
 	if d.pack(&p, &d.queues[class], p.room); class == lanes.Updates {
@@ -280,11 +290,23 @@ func (d *Desk) bundle(class lanes.Class) {
 	w.Reached(d.pace[class].Next(0))
 }
 
-// congested reports whether nine have yet to store a bundle that this seat sent longer ago than its room is good for.
+// orderRepairs puts first those that are next for their names, since the fold passes over any other. Equals go in a random order.
+// Several operators owe the same repairs, and if all took them in one order their lanes would carry no more than one does.
+func (d *Desk) orderRepairs() {
+	d.world.Dice.Shuffle(len(d.repairs), func(i, j int) { d.repairs[i], d.repairs[j] = d.repairs[j], d.repairs[i] })
+	for _, it := range d.repairs {
+		it.ahead = int64(it.update.Version - d.parts.Fold.Newest(it.update.Slot().Name).Slot.Version)
+	}
+	slices.SortStableFunc(d.repairs, func(a, b *item) int { return cmp.Compare(a.ahead, b.ahead) })
+}
+
+// congested reports whether nine have yet to store a bundle that this seat sent long ago.
 //
-// Votes share the operators' links with bundles. A seat with few clients is far from filling its room, so it would go on adding
-// to a queue until the votes behind that were late enough to depose the leader. It sends no more claims instead.
-func (d *Desk) congested() bool { return len(d.sent) > 0 && d.world.Now > d.sent[0].at+d.world.Room }
+// Votes share the operators' links with bundles. A seat whose link is too slow for its lane would go on adding to a queue until the
+// votes behind that were late enough to depose the leader. It sends no more claims instead.
+func (d *Desk) congested() bool {
+	return len(d.sent) > 0 && d.world.Now > d.sent[0].at+d.world.BackupAfter
+}
 
 // A packing is a bundle in the making.
 type packing struct {

@@ -132,12 +132,18 @@ func (f *Fold) NextTick() uint64 {
 	return next
 }
 
+// drawnAtOnce is the number of items after which a turn draws no more blocks. They take a few milliseconds.
+const drawnAtOnce = 512
+
 // Tick takes each block as far as it can go.
 func (f *Fold) Tick() {
 	for _, j := range f.jobs {
 		f.open(j)
 	}
-	for len(f.jobs) > 0 && f.jobs[0].stage == opened {
+	// After a stall many blocks are ready at once. If they were all drawn in one turn, this operator's votes would be late, and
+	// there would be another stall.
+	for items := 0; len(f.jobs) > 0 && f.jobs[0].stage == opened && (items < drawnAtOnce || f.term.Reached(f.term.Now+1)); {
+		items += f.jobs[0].items
 		f.draw(f.jobs[0])
 		f.jobs[0], f.jobs = nil, f.jobs[1:]
 	}

@@ -23,7 +23,7 @@ type copies struct {
 type search struct {
 	holders, asked roster.Set
 	last           int // who was asked
-	next           time.Duration
+	began, next    time.Duration
 }
 
 // Need notes that some items of a bundle have become due in the block that was last decided, by the receipts of these holders.
@@ -40,7 +40,7 @@ func (l *Lanes) Need(key wire.BundleKey, items wire.Selection, holders roster.Se
 func (l *Lanes) seek(b *Bundle, holders roster.Set) {
 	if b.Bundle == nil {
 		if b.search == nil {
-			b.search, l.missing = new(search), append(l.missing, b)
+			b.search, l.missing = &search{began: l.term.Now}, append(l.missing, b)
 		}
 		b.search.holders |= holders
 	}
@@ -57,10 +57,20 @@ func (l *Lanes) fetch() {
 			able = able.With(peer)
 		}
 	}
+	// If bundles are missing from more seats than liars and a lost packet explain, it is this operator's link that is behind. Those
+	// bundles are then on their way, and copies would only slow them down.
+	var late roster.Set
+	var grace time.Duration
+	for _, b := range l.missing {
+		late = late.With(b.key.Seat)
+	}
+	if late.Len() > t.Size.Liars()+1 {
+		grace = t.Patience
+	}
 	for _, b := range l.missing {
 		s := b.search
 		candidates := s.holders & able &^ s.asked
-		if candidates == 0 || !t.Reached(s.next) {
+		if candidates == 0 || !t.Reached(max(s.next, s.began+grace)) {
 			continue
 		}
 		if s.asked != 0 {
@@ -97,6 +107,7 @@ func (l *Lanes) Copy(from int, m *wire.Copy) {
 	case b == nil || b.search == nil:
 	case m.Bundle != nil && m.Bundle.Key() == m.Key:
 		l.arrive(b, m.Bundle)
+		l.travel(b) // Those who were sent it have less room for this seat's lane too.
 	case b.search.asked.Has(from) && b.search.last == from:
 		b.search.next = 0
 	}

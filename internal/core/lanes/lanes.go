@@ -1,8 +1,8 @@
 // Package lanes carries each seat's bundles to this operator, and this operator's receipts to the log.
 //
-// Each seat has a lane for claims and one for updates, at the rates that the roster sets. A bundle waits in its lane's queue,
-// is checked and stored, and gets one receipt, with a bit for each item that is good. So whatever a seat sends beyond its rate
-// delays only that seat. Receipts leave in numbered reports.
+// Each seat has a lane for claims and one for updates, at the rates that the roster sets, and the lanes of each class share a road.
+// A bundle waits in its lane's queue, is checked and stored, and gets one receipt, with a bit for each item that is good. So
+// whatever a seat sends beyond its share delays only that seat. Receipts leave in numbered reports.
 package lanes
 
 import (
@@ -36,6 +36,9 @@ func (c Class) Rate(rules roster.Rules) int {
 	return rules.UpdateBytes
 }
 
+// Total returns the cost that all lanes of this class carry in a second, together.
+func (c Class) Total(r *roster.Roster) int { return c.Rate(r.Rules) * (int(r.Size())/2 + 1) }
+
 // A Bundle is what an operator knows of one. Receipts can come before the bundle that they name.
 type Bundle struct {
 	*wire.Bundle // nil until it has come
@@ -45,8 +48,8 @@ type Bundle struct {
 	Prompt bool
 	// Assured holds the items that nine have been heard to mark good, and Due those for which the log says so.
 	Assured, Due wire.Selection
-	// ReceiptDecided is when this operator's own receipt was, or 0.
-	ReceiptDecided time.Duration
+	// Receipted is when this operator gave its own receipt, and ReceiptDecided when the log took that. Each is 0 until then.
+	Receipted, ReceiptDecided time.Duration
 
 	key             wire.BundleKey
 	until           uint64 // the height of the last block that may need it
@@ -128,7 +131,7 @@ type Lanes struct {
 	opener *seal.Opener
 	marker Marker
 
-	lanes   [roster.MaxSeats][Classes]lane
+	roads   [Classes]road
 	bundles map[wire.BundleKey]*Bundle
 	all     []*Bundle // the same, oldest first
 	height  uint64    // of the log
@@ -137,11 +140,21 @@ type Lanes struct {
 	copies
 }
 
+// A road is all seats' lanes of one class. Together they carry less than the sum of their rates, so that one seat can be much
+// busier than the rest, and yet all of them at once cannot send more than an operator can take.
+type road struct {
+	lanes [roster.MaxSeats]lane
+	pace  world.Pace
+	clock time.Duration // the mark at which the last bundle was served
+}
+
 type lane struct {
 	queue   []*Bundle
 	waiting time.Duration // the lane's time that the queue will take
 	pace    world.Pace
 	busy    bool // a bundle is being checked
+	// mark is how much of the road the lane has had. When the road is full, the lowest goes next (Goyal, Vin and Cheng, 1996).
+	mark time.Duration
 }
 
 // New returns the lanes as of a checkpoint, at which the log had this height and so many of the operator's reports. It takes
@@ -195,22 +208,27 @@ func (l *Lanes) Publish(envelopes []seal.Envelope, updates []*record.Record) *Bu
 	return b
 }
 
-// maxCost is that of a bundle full of the costliest writes, with a change of roster among them. A liar could pad one to 16 MB with
-// false rosters, and its holders would then spend seconds on copies of it, in which they could help their peers with nothing else.
-const maxCost = wire.MaxBundle*seal.MaxEnvelope + record.MaxSize
+// turns is how many of its lane's turns a bundle may take. With only one, the lane would lose a little of its rate at each late turn.
+const turns = 4
+
+// Full returns the cost at which a seat adds nothing more to a bundle. One that is larger by more than a write is dropped, since it
+// could hold up all the lanes.
+func (l *Lanes) Full(class Class) int {
+	return world.AmountIn(turns*l.term.BundleEvery, class.Rate(l.term.Roster.Rules))
+}
 
 // Receive takes a bundle from its seat. It is kept at once, though its receipt may have to wait: the fold may need the bundle,
 // and the receipt may be waiting for the fold.
 func (l *Lanes) Receive(from int, m *wire.Bundle) {
 	t := l.term
-	if m.Seat != from || m.Epoch != t.Epoch || m.Cost() > maxCost {
+	if m.Seat != from || m.Epoch != t.Epoch || m.Cost() > l.Full(classOf(m))+max(record.MaxSize, seal.MaxEnvelope) {
 		return
 	}
 	b := l.bundles[m.Key()]
 	if b != nil && (b.queued || b.heard.Has(t.Self) || b.own != nil) {
 		return
 	}
-	room := l.lanes[from][classOf(m)].waiting < t.LaneQueue
+	room := l.roads[classOf(m)].lanes[from].waiting < t.LaneQueue
 	if !room {
 		t.Counters.Overruns++
 		if t.Missed = t.Missed.With(from); b == nil || b.search == nil {
@@ -230,10 +248,10 @@ func (l *Lanes) arrive(b *Bundle, m *wire.Bundle) {
 }
 
 func (l *Lanes) enqueue(b *Bundle) {
-	lane := &l.lanes[b.Seat][b.Class()]
+	lane := &l.roads[b.Class()].lanes[b.Seat]
 	burst := l.term.LaneQueue / 2
 	debt := max(lane.pace.Next(burst)-l.term.Now, 0) // One costly bundle leaves the queue at once, and holds up the next for long.
-	b.queued, b.Prompt = true, debt+lane.waiting <= burst
+	b.queued, b.Prompt = true, debt+lane.waiting <= l.term.BackupAfter
 	lane.queue, lane.waiting = append(lane.queue, b), lane.waiting+l.Time(b.Class(), b.Cost())
 }
 
@@ -246,36 +264,58 @@ func (l *Lanes) Tick(behind int) {
 		Claims:  undecided < t.UndecidedReports && behind < t.Behind,
 		Updates: undecided < t.UpdateGrace*t.UndecidedReports && behind < t.UpdateGrace*t.Behind,
 	}
-	for seat := range int(t.Size) {
-		for class := range Classes {
-			l.serve(&l.lanes[seat][class], open[class] && len(l.receipts) < wire.MaxReceipts)
-		}
+	for class := range Classes {
+		l.serve(class, open[class] && len(l.receipts) < wire.MaxReceipts)
 	}
 	l.fetch()
 	l.serveCopies()
 }
 
-// serve checks the next bundle of a lane. One that the log has taken whole meanwhile needs no receipt, so an operator that is
-// slower than the rest does not fall ever further behind.
-func (l *Lanes) serve(lane *lane, open bool) {
-	for len(lane.queue) > 0 && !lane.busy {
-		b := lane.queue[0]
-		if !b.allDue() && !(open && l.term.Reached(lane.pace.Next(l.term.LaneQueue/2))) {
+// serve checks the next bundle of each lane, as far as the road has room.
+func (l *Lanes) serve(class Class, open bool) {
+	t, road := l.term, &l.roads[class]
+	for {
+		var next *lane
+		for seat := range int(t.Size) {
+			if lane := &road.lanes[seat]; l.ready(lane, class, open) && (next == nil || lane.mark < next.mark) {
+				next = lane
+			}
+		}
+		if next == nil || !t.Reached(road.pace.Next(t.LaneQueue/8)) {
 			return
 		}
-		takes := l.Time(b.Class(), b.Cost())
-		lane.queue[0], lane.queue, lane.waiting = nil, lane.queue[1:], lane.waiting-takes
-		if b.allDue() {
-			b.queued = false
-			continue
-		}
-		lane.busy = true
-		lane.pace.Spend(l.term.Now, takes)
+		b := l.pop(next, class)
+		takes := l.travel(b)
+		next.pace.Spend(t.Now, l.Time(class, b.Cost()))
+		road.clock = max(road.clock, next.mark)
+		next.mark, next.busy = road.clock+takes, true
 		l.check(b, func(good, first wire.Selection) {
-			lane.busy, b.queued = false, false
+			next.busy, b.queued = false, false
 			l.promise(b, good, first)
 		})
 	}
+}
+
+// travel charges a bundle to its road, and returns how much of the road's time it takes.
+func (l *Lanes) travel(b *Bundle) time.Duration {
+	takes := world.TimeFor(b.Cost(), b.Class().Total(l.term.Roster))
+	l.roads[b.Class()].pace.Spend(l.term.Now, takes)
+	return takes
+}
+
+// ready reports whether a lane's next bundle may be checked. One that the log has taken whole meanwhile needs no receipt, so an
+// operator that is slower than the rest does not fall ever further behind.
+func (l *Lanes) ready(lane *lane, class Class, open bool) bool {
+	for len(lane.queue) > 0 && lane.queue[0].allDue() {
+		l.pop(lane, class).queued = false
+	}
+	return open && len(lane.queue) > 0 && !lane.busy && l.term.Reached(lane.pace.Next(l.term.LaneQueue/2))
+}
+
+func (l *Lanes) pop(lane *lane, class Class) *Bundle {
+	b := lane.queue[0]
+	lane.queue[0], lane.queue, lane.waiting = nil, lane.queue[1:], lane.waiting-l.Time(class, b.Cost())
+	return b
 }
 
 func (l *Lanes) check(b *Bundle, then func(good, first wire.Selection)) {
@@ -290,15 +330,19 @@ func (l *Lanes) check(b *Bundle, then func(good, first wire.Selection)) {
 func (l *Lanes) promise(b *Bundle, good, first wire.Selection) {
 	note := l.signer.Note()
 	note.Bundles = append(note.Bundles, b.Bundle)
-	b.own = &promise{good: good, frame: note.Serial, report: unreported}
+	b.own, b.Receipted = &promise{good: good, frame: note.Serial, report: unreported}, l.term.Now
 	l.receipts = append(l.receipts, wire.Receipt{Bundle: b.key, Good: good, First: first})
 	l.announceFirsts(b)
 }
 
+// Free reports whether this seat's lane has no bundle waiting here. Its peers share their roads out as this operator does, so a
+// seat that sends only then keeps to its share, and no queue builds up on the links.
+func (l *Lanes) Free(class Class) bool { return len(l.roads[class].lanes[l.term.Self].queue) == 0 }
+
 // Waiting returns the cost of a seat's bundles that wait for this operator's receipt.
 func (l *Lanes) Waiting(seat int) (cost int) {
 	for class := range Classes {
-		cost += world.AmountIn(l.lanes[seat][class].waiting, class.Rate(l.term.Roster.Rules))
+		cost += world.AmountIn(l.roads[class].lanes[seat].waiting, class.Rate(l.term.Roster.Rules))
 	}
 	return cost
 }

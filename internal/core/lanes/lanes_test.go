@@ -126,3 +126,47 @@ func TestWhatAPeerCanDrawByAskingIsBounded(t *testing.T) {
 		t.Fatalf("one peer drew %d copies where %d are allowed, and the next drew %d", greedy, allowed, modest)
 	}
 }
+
+// Twelve seats keep their lanes full, and one sends little.
+func TestAllLanesTogetherKeepToTheRoadAndShareItFairly(t *testing.T) {
+	r := newRig(t)
+	perTurn := slices.Repeat([]seal.Envelope{r.envelope}, world.AmountIn(r.BundleEvery, r.Roster.Rules.ClaimBytes)/r.envelope.Cost())
+	const turns, modest = 60, 12
+	var served [coretest.Seats]int
+	for turn := range turns {
+		for seat := range modest {
+			r.Receive(seat, &wire.Bundle{Seat: seat, Number: uint64(turn), Envelopes: perTurn})
+		}
+		r.send(modest)
+		r.Pass(r.BundleEvery)
+		for _, receipt := range r.report(0).Receipts {
+			served[receipt.Bundle.Seat] += receipt.Bundle.Count * r.envelope.Cost()
+		}
+	}
+	total, room := 0, world.AmountIn(turns*r.BundleEvery+r.LaneQueue/8, Claims.Total(r.Roster))
+	for _, cost := range served {
+		total += cost
+	}
+	if total < room*9/10 || total > room*11/10 {
+		t.Errorf("the lanes carried %d on a road for %d", total, room)
+	}
+	if least, most := slices.Min(served[:modest]), slices.Max(served[:modest]); least < most*9/10 || served[modest] < (turns-2)*r.envelope.Cost() {
+		t.Errorf("the shares were %v", served)
+	}
+}
+
+func TestCopiesAreNotFetchedAtOnceWhenManyLanesAreLate(t *testing.T) {
+	for seats, atOnce := range map[int]bool{5: true, 6: false} {
+		r := newRig(t)
+		for seat := range seats {
+			r.Need(wire.BundleKey{Seat: 1 + seat, Count: 1}, wire.All(1), r.Size.All())
+		}
+		if r.Tick(0); (r.Counters.Fetches > 0) != atOnce {
+			t.Errorf("with bundles of %d seats missing, %d were asked for at once", seats, r.Counters.Fetches)
+		}
+		r.Pass(r.Patience)
+		if r.Tick(0); r.Counters.Fetches < uint64(seats) {
+			t.Errorf("with bundles of %d seats missing, only %d were ever asked for", seats, r.Counters.Fetches)
+		}
+	}
+}

@@ -14,13 +14,16 @@ type Limits struct {
 	// Patience, or T, is how long a report may wait to be decided, and a leader may be silent, before an operator complains.
 	// With four operators silent a report took up to 950 ms over world-wide links, so a shorter time deposes good leaders.
 	Patience time.Duration
+	// Settle is how much longer a leader is given at the start of its view, when it must first gather the operators' locks, and
+	// then send them all that has piled up. Without it, one change of view at full load led to another.
+	Settle time.Duration
 	// RelayAfter is how long an operator waits to see a report in a block, before it sends that report to the leader itself. It
 	// covers the detour by way of the leader for nearly any two operators, and leaves most of Patience to decide the report.
 	RelayAfter time.Duration
 	// ForgiveAfter is how long one view must last to take back one earlier change of view, and so one doubling of Patience.
 	ForgiveAfter time.Duration
-	// BackupAfter, or S, is how long a seat relies on a peer's bundle, counted from when its own receipt for that bundle was
-	// decided. It covers the receipt of the farthest operator, with one lost packet on its way.
+	// BackupAfter, or S, is how long a bundle may take to get nine receipts. It covers the receipt of the farthest operator, with
+	// one lost packet on its way. After that a seat stops relying on a peer's bundle, and sends no claims behind one of its own.
 	BackupAfter time.Duration
 	// FetchAfter, or F, is how long an operator waits for what it has asked a peer for, before it asks others. It is the longest
 	// round trip on earth.
@@ -48,24 +51,25 @@ type Limits struct {
 	// At rest, the operators that do not lead send only about two in that time.
 	PulseEvery time.Duration
 
-	// Room is how much of its lane's time a seat may have promised to writes that nine operators have yet to store. It is the
-	// longest that a write queues at a desk, since the seat refuses whatever has no room.
+	// Room is how much of its lane's time a seat may have promised to writes that nine operators have yet to store. The seat
+	// refuses whatever has no room.
 	Room time.Duration
 	// Places is how much of its lane's time a seat may have taken in writes and not answered.
 	Places time.Duration
-	// LaneQueue is how much of a lane's time may wait for this operator's receipts. Half of it may be used up in one burst.
+	// LaneQueue is how much of a lane's time may wait for this operator's receipts. Half of it may be used up in one burst, and
+	// an eighth by all lanes at once.
 	LaneQueue time.Duration
 	// Watches bounds the slots for whose outcomes mirrors are waiting.
 	Watches int
 
 	// UndecidedReports is how many of its own reports may be undecided before an operator gives no more receipts for claims. It
-	// is a little more than are made in Patience.
+	// covers one change of leader, so that a landrush passes through that with nothing refused.
 	UndecidedReports int
 	// UpdateGrace is how many times as long an operator goes on giving receipts for updates, so that those outlast a change of
 	// leader. For as many times Patience, it goes on marking a lane's updates first while none of them settles.
 	UpdateGrace int
 	// Behind is how many items may be due and not yet under a certified checkpoint, before an operator gives no more receipts
-	// for claims. It is three seconds of a landrush.
+	// for claims. It is five seconds of a landrush, or what piles up in one change of leader.
 	Behind int
 	// ReportBytes is the rate at which a seat's reports are heard, by their Size. The lanes of 16 seats need 205,000 at most. A liar
 	// can fill it with receipts for nothing, which the leader must then send to all.
@@ -95,11 +99,11 @@ type Limits struct {
 func Default() Limits {
 	const ms = time.Millisecond
 	return Limits{
-		Patience: 1200 * ms, RelayAfter: 200 * ms, ForgiveAfter: 10 * time.Second, BackupAfter: 700 * ms, FetchAfter: 300 * ms,
+		Patience: 1200 * ms, Settle: 600 * ms, RelayAfter: 200 * ms, ForgiveAfter: 10 * time.Second, BackupAfter: 700 * ms, FetchAfter: 300 * ms,
 		ResumeAfter: 3 * time.Second, TickAfter: 500 * ms, RestAfter: 4500 * ms, RequestLife: 15 * time.Second,
 		BatchEvery: 8 * ms, ReportEvery: 16 * ms, BlockEvery: 16 * ms, BundleEvery: 20 * ms, PulseEvery: 200 * ms,
-		Room: 500 * ms, Places: 10 * time.Second, LaneQueue: 2 * time.Second, Watches: 1 << 16,
-		UndecidedReports: 96, UpdateGrace: 5, Behind: 60_000, ReportBytes: 250_000, InFlight: 128,
+		Room: 800 * ms, Places: 10 * time.Second, LaneQueue: 2 * time.Second, Watches: 1 << 16,
+		UndecidedReports: 160, UpdateGrace: 3, Behind: 100_000, ReportBytes: 250_000, InFlight: 128,
 		TallyLife: 10, OpenReceipts: 2000, Kept: 4,
 		Owed: 16, HelpBytes: 4 << 20, AheadBytes: 8 << 20,
 	}
@@ -108,7 +112,7 @@ func Default() Limits {
 // Check reports the first way in which the limits would work against each other.
 func (l *Limits) Check() error {
 	switch {
-	case min(l.BatchEvery, l.ReportEvery, l.BlockEvery, l.BundleEvery, l.PulseEvery, l.FetchAfter, l.TickAfter, l.RestAfter, l.Room, l.ForgiveAfter, l.RequestLife, l.RelayAfter) <= 0,
+	case min(l.BatchEvery, l.ReportEvery, l.BlockEvery, l.BundleEvery, l.PulseEvery, l.FetchAfter, l.TickAfter, l.RestAfter, l.Room, l.ForgiveAfter, l.RequestLife, l.RelayAfter, l.Settle) <= 0,
 		min(l.Watches, l.UndecidedReports, l.UpdateGrace, l.Behind, l.ReportBytes, l.InFlight, l.OpenReceipts, l.Owed, l.HelpBytes, l.AheadBytes) <= 0:
 		return errors.New("every timer and limit must be above 0")
 	case l.Patience < 3*l.PulseEvery:
@@ -119,7 +123,7 @@ func (l *Limits) Check() error {
 		return errors.New("a seat would bundle a write again before its peers could have answered")
 	case l.ResumeAfter < l.Patience:
 		return errors.New("an operator would give up on folding during a change of leader")
-	case l.LaneQueue < 2*l.Room || l.Places < l.Room:
+	case l.LaneQueue < max(l.Room, l.BackupAfter) || l.Places < l.Room:
 		return errors.New("a seat would take more writes than its peers' queues, or its own desk, can hold")
 	case time.Duration(l.TallyLife)*l.TickAfter < l.LaneQueue+l.Patience:
 		return errors.New("a tally could lapse before an honest operator's receipt is decided")

@@ -262,6 +262,7 @@ func (n *Node) pulse() wire.Pulse {
 	}
 	if t := n.term; t != nil {
 		p.Epoch, p.Settled, p.Decided = t.Epoch, t.landed[len(t.landed)-1].Height, t.log.Height()
+		p.Heard = t.log.Counts()
 	}
 	return p
 }

@@ -215,7 +215,7 @@ func (n *Node) hearPulse(from int, p *wire.Pulse) {
 	}
 	if t.Live = t.Live.Without(from); t.joined(p) {
 		t.Live |= world.One(from)
-		t.log.Pulse(from, p.Decided)
+		t.log.Pulse(from, p)
 	}
 	if p.Rejoin != nil {
 		standing, checkpoints := t.fold.Epoch()

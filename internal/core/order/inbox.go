@@ -88,28 +88,36 @@ func (l *Log) expect(in *inbox, r *report) {
 	in.leaderPace.Spend(l.term.Now, l.timeToHear(r))
 }
 
-// handOver notes that a new leader has been given all the reports that are heard and not decided.
+// Counts returns how many of each seat's reports have been heard.
+func (l *Log) Counts() (heard [roster.MaxSeats]uint64) {
+	for seat := range heard {
+		heard[seat] = l.inboxes[seat].next
+	}
+	return heard
+}
+
+// handOver makes a new leader answerable for the reports that are heard and not decided.
 func (l *Log) handOver() {
 	for seat := range l.inboxes {
 		in := &l.inboxes[seat]
-		in.relayed, in.leaderPace = in.next, world.Pace{}
+		in.relayed, in.leaderPace = 0, world.Pace{}
 		for number := l.decided.Next[seat]; number < in.next; number++ {
 			l.expect(in, in.reports[number])
 		}
 	}
 }
 
-// relay gives the leader the reports that its blocks have not shown in good time. Otherwise a liar could depose it by telling
+// relay gives the leader the reports that neither its blocks nor its pulses have shown in good time. Otherwise a liar could depose it by telling
 // everyone else. If every report were relayed at once, the leader would receive each of them 12 times.
 func (l *Log) relay() {
 	t := l.term
-	if t.Self == l.Leader() || !t.Reached(l.nextSend) {
+	if t.Self == l.Leader() || !t.Reached(max(l.nextSend, l.entered+t.RelayAfter)) {
 		return
 	}
 	var late []*wire.Report
 	for seat := range t.Size.All().Without(t.Self).Seats() {
 		in := &l.inboxes[seat]
-		in.relayed = max(in.relayed, l.decided.Next[seat])
+		in.relayed = max(in.relayed, l.decided.Next[seat], l.peersHave[l.Leader()][seat])
 		for ; in.relayed < in.next && len(late) < wire.MaxReports && t.Reached(in.reports[in.relayed].heard+t.RelayAfter); in.relayed++ {
 			late = append(late, in.reports[in.relayed].Report)
 		}

@@ -58,12 +58,13 @@ func (l *Log) hasReportsAfter(parent Position) bool {
 	return false
 }
 
-// blockAfter returns a block with as many of each seat's next reports as fit.
+// blockAfter returns a block with each seat's next reports. It is kept well below the most that a block may hold, so that after a
+// stall the first is decided soon, and none is much work to fold.
 func (l *Log) blockAfter(parent Position) *wire.Block {
 	b := &wire.Block{Epoch: l.term.Epoch, View: l.number, Height: parent.Height + 1, Parent: parent.Digest, Next: parent.Next}
 	for seat := range int(l.term.Size) {
-		in, room := &l.inboxes[seat], wire.SeatBytes
-		for r := in.reports[b.Next[seat]]; r != nil && r.heard != 0 && r.Size() <= room; r = in.reports[b.Next[seat]] {
+		in, room := &l.inboxes[seat], wire.SeatBytes/8
+		for r := in.reports[b.Next[seat]]; r != nil && r.heard != 0 && room > 0; r = in.reports[b.Next[seat]] {
 			b.Reports, room = append(b.Reports, r.Report), room-r.Size()
 			b.Next[seat]++
 		}

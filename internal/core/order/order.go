@@ -66,9 +66,10 @@ type Log struct {
 	view
 	viewChange
 	chain
-	inboxes  [roster.MaxSeats]inbox
-	lock     *cert.Quorum
-	nextSend time.Duration // of a block if the operator leads, and otherwise of what it relays
+	inboxes   [roster.MaxSeats]inbox
+	peersHave [roster.MaxSeats][roster.MaxSeats]uint64 // how many of each seat's reports each peer has said that it has heard
+	lock      *cert.Quorum
+	nextSend  time.Duration // of a block if the operator leads, and otherwise of what it relays
 }
 
 // A view holds what an operator forgets when it leaves one.
@@ -76,6 +77,7 @@ type view struct {
 	number    uint64
 	entered   time.Duration
 	enteredBy *cert.Quorum // nine complaints of the view before
+	joined    roster.Set   // who has been heard to enter it
 
 	tip      *tip                   // the last block that the operator has prepared in it
 	opening  *wire.Proposal         // of its first block
@@ -155,6 +157,9 @@ func (l *Log) Tick(era uint64) {
 // Propose takes a proposal whose signatures have been verified.
 func (l *Log) Propose(from int, p *wire.Proposal) {
 	b := p.Block
+	if b.Epoch == l.term.Epoch && b.View > l.number { // It has overtaken the complaints, which travel on another channel.
+		l.term.Missed = l.term.Missed.With(from)
+	}
 	if from != l.Leader() || b.Epoch != l.term.Epoch || b.View != l.number || b.Height <= l.decided.Height || !l.wellFormed(b) {
 		return
 	}
@@ -252,6 +257,7 @@ func (l *Log) Vote(v ballot.Vote) {
 	case e.Kind == cert.KindComplaint:
 		l.countComplaint(v)
 	case e.Kind == cert.KindLeave:
+		l.countLeave(v.Seat())
 		l.sendLeave(v)
 	case e.Number <= l.decided.Height || v.Seat() != l.term.Self && !l.within(v.Seat(), e.Number):
 	case e.Kind == cert.KindPrepare:

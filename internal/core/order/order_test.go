@@ -150,7 +150,7 @@ func TestOnlyAReportThatCouldHaveBeenDecidedDrawsAComplaint(t *testing.T) {
 	complains := func() bool {
 		r.log.Tick(0)
 		r.Pass(r.Patience)
-		r.log.Pulse(0, 0)
+		r.log.Pulse(0, new(wire.Pulse))
 		r.log.Tick(0)
 		return r.said(cert.Entry{Kind: cert.KindComplaint})
 	}
@@ -218,5 +218,63 @@ func TestAnOperatorThatIsLeftOutKeepsUpWhileTheLogMovesOn(t *testing.T) {
 	want := &wire.WantBlocks{Above: 1, Tip: second.Digest()}
 	if last := r.Sent[len(r.Sent)-1]; !last.To.Has(5) || *last.Message.(*wire.WantBlocks) != *want {
 		t.Fatalf("the operator did not go on to ask for the next block: %+v", last)
+	}
+}
+
+func TestPatienceDoublesAtOnceIfNineAreSlowToEnterAView(t *testing.T) {
+	for late, times := range map[int]time.Duration{8: 2, 9: 1} {
+		r := newRig(t)
+		r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
+		leave := (&wire.Leave{View: 1}).Entry()
+		r.votes(late, leave)
+		r.Pass(r.Patience + 1)
+		if r.log.Vote(r.Vote(late, leave)); r.log.Patience() != times*r.Patience {
+			t.Errorf("after %d had entered in time the patience is %v", late, r.log.Patience())
+		}
+	}
+}
+
+func TestANewLeaderIsGivenTimeToSettleUnlessItIsSilent(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		r := newRig(t)
+		r.log.Report(3, r.Report(3, wire.Report{}))
+		r.log.Tick(0)
+		r.Pass(r.Patience / 2)
+		r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
+		complains := func(after time.Duration) bool {
+			if r.Pass(after); !silent {
+				r.log.Pulse(1, new(wire.Pulse))
+			}
+			r.log.Tick(0)
+			return r.said(cert.Entry{Kind: cert.KindComplaint, Round: 1})
+		}
+		if complains(r.Patience) != silent || !silent && !complains(r.Settle) {
+			t.Errorf("the complaint came at the wrong time, with silent %v", silent)
+		}
+	}
+}
+
+func TestANewLeaderIsSentOnlyTheReportsThatItLacks(t *testing.T) {
+	r := newRig(t)
+	for number := range uint64(3) {
+		r.log.Report(3, r.Report(3, wire.Report{Number: number}))
+	}
+	r.log.Tick(0)
+	var pulse wire.Pulse
+	pulse.Heard[3] = 2
+	r.log.Pulse(1, &pulse)
+	r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
+	r.Pass(r.RelayAfter)
+	r.log.Tick(0)
+	var sent []uint64
+	for _, s := range r.Sent {
+		if m, ok := s.Message.(*wire.Reports); ok {
+			for _, report := range m.Reports {
+				sent = append(sent, report.Number)
+			}
+		}
+	}
+	if !slices.Equal(sent, []uint64{2}) {
+		t.Fatalf("it was sent reports %v", sent)
 	}
 }

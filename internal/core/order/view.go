@@ -35,16 +35,16 @@ func (l *Log) unforgiven() int {
 	return max(l.changes-int((l.term.Now-l.entered)/l.term.ForgiveAfter), 0)
 }
 
-// Pulse notes that a peer takes part in this epoch, and how far it says that the log is decided.
-func (l *Log) Pulse(peer int, decided uint64) {
-	l.heardFrom[peer], l.claimed[peer] = l.term.Now, decided
+// Pulse notes that a peer takes part in this epoch, and how far it says that it has got.
+func (l *Log) Pulse(peer int, p *wire.Pulse) {
+	l.heardFrom[peer], l.claimed[peer], l.peersHave[peer] = l.term.Now, p.Decided, p.Heard
 }
 
 // watchLeader complains if a report has waited too long in this view, or if the leader has been silent for as long. A complaint
 // counts only in its era. Otherwise any nine hiccups, however far apart, would add up.
 func (l *Log) watchLeader(era uint64) {
 	t, complaint := l.term, cert.Entry{Kind: cert.KindComplaint, Number: era, Round: l.number}
-	since := l.oldestOwed()
+	since := max(l.oldestOwed(), l.entered+t.Settle)
 	if t.Self != l.Leader() {
 		since = min(since, l.heardFrom[l.Leader()])
 	}
@@ -80,12 +80,19 @@ func (l *Log) NewView(complaints *cert.Quorum) {
 	t.Log.Info("a new view begins", "view", l.number, "leader", l.Leader())
 
 	t.Send(t.Live, &wire.NewView{Complaints: complaints})
-	for _, m := range l.undecided(t.Size.All()) {
-		t.Send(world.One(l.Leader())&t.Live, m)
-	}
 	l.handOver()
 	l.sayLeave()
 	l.adoptDecided()
+}
+
+// countLeave notes that a seat has entered the view. Nine honest operators do so whatever its leader does. So if that takes longer
+// than T, the network is slow, and there is no need to try four more leaders to find that out.
+func (l *Log) countLeave(seat int) {
+	t := l.term
+	if l.joined.Len() < t.Size.Quorum() && t.Now > l.entered+t.Patience {
+		l.changes = max(l.changes, t.Size.OneHonest())
+	}
+	l.joined = l.joined.With(seat)
 }
 
 func (l *Log) sayLeave() {

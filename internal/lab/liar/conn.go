@@ -240,7 +240,7 @@ func (c *Conn) Recv() (wire.Message, error) {
 		m, err := c.Conn.Recv()
 		if err != nil {
 			if seat, seated := c.Seat(); seated {
-				c.liar.links[seat][wire.Bundles].CompareAndSwap(c, nil)
+				c.liar.links[seat][wire.Claims].CompareAndSwap(c, nil)
 			}
 			return nil, err
 		}

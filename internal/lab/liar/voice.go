@@ -110,7 +110,7 @@ func (c *Conn) disguise(m wire.Message) wire.Message {
 	case *wire.Evidence:
 		return l.withoutGangCases(m)
 	}
-	if !v.disguised || wire.ChannelOf(m) != wire.Votes {
+	if channel := wire.ChannelOf(m); !v.disguised || channel != wire.Votes && channel != wire.Proposals {
 		return m
 	}
 	v.mu.Lock()

@@ -169,7 +169,12 @@ func (w *write) done(outcome *client.Outcome, err error) {
 	if err != nil {
 		var refused *client.RefusedError
 		w.unsure = w.unsure || !errors.As(err, &refused)
-		w.tries++
+		if w.tries++; w.tries == 1 && errors.Is(err, client.ErrOverloaded) {
+			w.count("writes_told_of_overload")
+			if w.now() > w.ticket.Due+time.Second {
+				w.count("writes_told_of_overload_after_1_s")
+			}
+		}
 		retrying := w.retry(err, w.tries, w.ticket.Due, writePatience, w.send)
 		if retrying {
 			return

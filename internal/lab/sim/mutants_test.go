@@ -91,15 +91,15 @@ var safety = []mutation{
 var progress = []mutation{
 	{"no repairs", termGo, theSeeds, []string{"n.desk.Repair(r)", "_ = r"}},
 	{"no copies of bundles", lanesGo, theSeeds, []string{"\tl.fetch()\n", ""}},
-	{"no backup for a peer's bundle", itemsGo, theAttack("ByLullingTheSeatOfAClaim"), []string{"w.Now < b.ReceiptDecided+wait", "wait > 0"}},
-	{"relying on a lane that is in debt", lanesGo, theAttack("ByPuttingALaneInDebt"), []string{"debt+lane.waiting <= burst", "debt*0+lane.waiting <= burst"}},
+	{"no backup for a peer's bundle", itemsGo, theAttack("ByLullingTheSeatOfAClaim"), []string{"w.Now < b.Receipted+wait", "wait > 0"}},
+	{"relying on a lane that is in debt", lanesGo, theAttack("ByPuttingALaneInDebt"), []string{"debt+lane.waiting <=", "debt*0+lane.waiting <="}},
 	{"hearing reports at any rate", inboxGo, theAttack("ToDeposeAGoodLeader"), []string{
 		"t.Reached(in.pace.Next(t.FetchAfter))", "(seat != 12 || t.Self != 0 || t.Reached(in.pace.Next(0)))",
 		"min(oldest, r.owed)", "min(oldest, max(r.heard, l.entered))",
 	}},
 	{"blaming a new leader for a backlog", inboxGo, theAttack("ByABacklogOfReports"), []string{"min(oldest, r.owed)", "min(oldest, max(r.heard, l.entered))"}},
 	{"telling reports apart by their batch alone", inboxGo, theAttack("ByTwoReportsInOneBatch"), []string{" && a.Index == b.Index", ""}},
-	{"taking a bundle of any cost", lanesGo, theAttack("ByAHugeBundle"), []string{" || m.Cost() > maxCost", ""}},
+	{"taking a bundle of any cost", lanesGo, theAttack("ByAHugeBundle"), []string{" || m.Cost() > l.Full(classOf(m))+max(record.MaxSize, seal.MaxEnvelope)", ""}},
 	{"waiting for a bundle that the log has given up", lanesGo, theAttack("ByLosingASeatsBundleForGood"), []string{" || b.dropped", ""}},
 	{"not showing why a view has begun", orderGo, theSeeds, []string{"if l.enteredBy != nil {", "if false {"}},
 	{"keeping the complaint of the later era", viewGo, theAttack("ByRestartingIntoAnEarlierEra"), []string{

@@ -118,7 +118,7 @@ func (r *route) carry(channel wire.Channel, m wire.Message, late time.Duration, 
 		return
 	}
 	session, arrival := c.session, max(c.busyTill, from.now+late+from.network.delay())
-	if channel != wire.Bundles { // Bundles travel over several connections, and so in any order.
+	if channel != wire.Claims { // Their bundles travel over several connections, and so in any order.
 		c.busyTill = arrival
 	}
 	to.turn(arrival-from.now, func() {

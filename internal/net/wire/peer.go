@@ -16,19 +16,28 @@ type Channel int
 
 const (
 	Votes     Channel = iota // all that is small and urgent. Its messages must come in order, and any may come twice
-	Bundles                  // the sender's own, in any order
+	Proposals                // the leader's blocks, which after a stall are many, and must not hold up its votes
+	Claims                   // the sender's own bundles of envelopes, in any order
+	Updates                  // and of updates, which must not wait behind those
 	Unsealing                // shares of envelopes
 	Copies                   // what the peer has asked for: bundles, blocks and the fold's state
 	Channels                 // how many there are
 )
 
-func (c Channel) String() string { return [...]string{"votes", "bundles", "shares", "copies"}[c] }
+func (c Channel) String() string {
+	return [...]string{"votes", "proposals", "claims", "updates", "shares", "copies"}[c]
+}
 
 // ChannelOf returns the channel on which a message travels.
 func ChannelOf(m Message) Channel {
-	switch m.(type) {
+	switch m := m.(type) {
+	case *Proposal:
+		return Proposals
 	case *Bundle:
-		return Bundles
+		if len(m.Updates) > 0 {
+			return Updates
+		}
+		return Claims
 	case *Shares:
 		return Unsealing
 	case *Copy, *Blocks, *Snapshot:
@@ -49,6 +58,8 @@ type Pulse struct {
 	Checkpoint uint64 // one more than the number of its ledger's, or 0 if that has none
 	Settled    uint64 // the height of the block that ended that checkpoint
 	Decided    uint64 // the height of the last block that it knows to be decided
+	// Heard counts, for each seat, the reports that the sender has heard. If it leads, it need not be sent those.
+	Heard [roster.MaxSeats]uint64
 
 	// Missed grows whenever the sender may have lost messages of the receiver's, which then sends again all that still matters.
 	// Recaps counts the times that the sender has done that for the receiver.
@@ -67,6 +78,9 @@ func (m *Pulse) Code(c *codec.Codec) {
 	c.Bool(&m.Live)
 	for _, field := range []*uint64{&m.Roster, &m.Epoch, &m.Checkpoint, &m.Settled, &m.Decided, &m.Missed, &m.Recaps} {
 		c.Uint64(field)
+	}
+	for seat := range m.Heard {
+		c.Uint64(&m.Heard[seat])
 	}
 	codec.Pointers(c, &m.Headers, 2)
 	codec.Optional(&m.Rejoin, c)

@@ -5,6 +5,7 @@ package fitness
 import (
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/limits"
 	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
@@ -59,7 +60,7 @@ func NeedsOf(r *roster.Roster, stored Ledger) Needs {
 	)
 	seats, core := float64(r.Size()), limits.Default()
 	ownLanes := float64(r.Rules.ClaimBytes) + float64(r.Rules.UpdateBytes)
-	claimBytes, updateBytes := seats*float64(r.Rules.ClaimBytes), seats*float64(r.Rules.UpdateBytes) // of all lanes
+	claimBytes, updateBytes := float64(lanes.Claims.Total(r)), float64(lanes.Updates.Total(r))
 	claims := claimBytes / seal.SignatureCost
 	writes := claims + updateBytes/seal.SignatureCost
 	return Needs{

@@ -39,8 +39,10 @@ func (a allotment) under(rules roster.Rules) int64 {
 const mib = 1 << 20
 
 var channelPlans = [wire.Channels]channelPlan{
-	wire.Votes:     {connections: 1, queue: allotment{16 * mib, 0}, warm: 2_000_000, messages: 10_000, bytes: allotment{16 * mib, 0}},
-	wire.Bundles:   {connections: 4, queue: allotment{4 * mib, 2}, warm: 1_500_000, messages: 1_000, bytes: allotment{4 * mib, 3}},
+	wire.Votes:     {connections: 1, queue: allotment{16 * mib, 0}, warm: 1_000_000, messages: 10_000, bytes: allotment{8 * mib, 0}},
+	wire.Proposals: {connections: 1, queue: allotment{16 * mib, 0}, warm: 2_500_000, messages: 1_000, bytes: allotment{8 * mib, 0}},
+	wire.Updates:   {connections: 1, queue: allotment{4 * mib, 1}, warm: 500_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
+	wire.Claims:    {connections: 4, queue: allotment{4 * mib, 2}, warm: 1_500_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
 	wire.Unsealing: {connections: 1, queue: allotment{4 * mib, 1}, warm: 1_000_000, messages: 1_000, bytes: allotment{4 * mib, 1}},
 	wire.Copies:    {connections: 1, queue: allotment{2 * peerMessageBytes, 0}, warm: 1_000_000, messages: 2_000, bytes: allotment{16 * mib, 0}},
 }

@@ -25,7 +25,7 @@ func TestVotesGoOnEveryConnectionAndBundlesOnEachInTurn(t *testing.T) {
 		link := &o.links[1][id.channel]
 		link.conns = append(link.conns, new(counter))
 	}
-	bundles := &o.links[1][wire.Bundles]
+	bundles := &o.links[1][wire.Claims]
 	bundles.remove(bundles.conns[0]) // It is down, so the others must carry its share.
 	count := 2 * len(bundles.conns)
 	for range count {
@@ -33,7 +33,7 @@ func TestVotesGoOnEveryConnectionAndBundlesOnEachInTurn(t *testing.T) {
 			env{o}.Send(roster.Set(0).With(1).With(2), m) // Seat 2 has no connection at all.
 		}
 	}
-	for channel, want := range map[wire.Channel]int{wire.Votes: count, wire.Bundles: 2, wire.Unsealing: 0, wire.Copies: 0} {
+	for channel, want := range map[wire.Channel]int{wire.Votes: count, wire.Claims: 2, wire.Unsealing: 0, wire.Copies: 0} {
 		if slices.ContainsFunc(o.links[1][channel].conns, func(c transport.Conn) bool { return c.(*counter).sent != want }) {
 			t.Errorf("a connection for %v did not carry %d messages", channel, want)
 		}
@@ -61,15 +61,15 @@ func TestAPeerThatOverspendsOneChannelIsReadMoreSlowlyOnThatAlone(t *testing.T) 
 		if wait := took(wire.Votes, (budgetSeconds+1)*channelPlans[wire.Votes].messages, 1); wait != time.Second {
 			t.Errorf("a second's worth of messages too many waited %v", wait)
 		}
-		perSecond := int(channelPlans[wire.Bundles].bytes.under(rules))
-		if wait := took(wire.Bundles, budgetSeconds+2, perSecond); wait != 2*time.Second {
+		perSecond := int(channelPlans[wire.Claims].bytes.under(rules))
+		if wait := took(wire.Claims, budgetSeconds+2, perSecond); wait != 2*time.Second {
 			t.Errorf("two seconds' worth of bytes too many waited %v", wait)
 		}
 		if wait := took(wire.Copies, 1, peerMessageBytes); wait != 0 {
 			t.Errorf("the largest message waited %v, on a channel that had been idle", wait)
 		}
 		rules.ClaimBytes *= 10
-		if wait := took(wire.Bundles, budgetSeconds, rules.ClaimBytes); wait != 0 {
+		if wait := took(wire.Claims, budgetSeconds, rules.ClaimBytes); wait != 0 {
 			t.Errorf("a full lane waited %v, once the roster had raised its rate", wait)
 		}
 	})

@@ -99,6 +99,18 @@ type snapshot struct {
 // need standalone mirrors.
 const lookupsPerCore, fewestCores = 25_000, 3
 
+// lookupsBehindRelays takes the place of that for a seat that has relays. Its link is meant for writes, and if readers who had lost
+// their mirrors could fill it, they would stop those too.
+const lookupsBehindRelays = 5_000
+
+func (o *Operator) readCapacity() float64 {
+	r := o.verifier.Roster()
+	if seat, seated := r.Seat(o.cfg.Key.Public()); seated && len(r.Operators[seat].Relays) > 0 {
+		return lookupsBehindRelays
+	}
+	return lookupsPerCore * float64(max(runtime.GOMAXPROCS(0), fewestCores))
+}
+
 // New reads the operator's directory, which takes about a second for each million names.
 func New(cfg Config) (*Operator, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
@@ -131,7 +143,7 @@ func New(cfg Config) (*Operator, error) {
 	o.snapshot.Store(&snapshot{status: wire.Status{Checkpoint: o.ledger.Checkpoint()}})
 	o.reads = mirror.NewService(mirror.ServiceConfig{
 		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
-		Capacity: lookupsPerCore * float64(max(runtime.GOMAXPROCS(0), fewestCores)),
+		Capacity: o.readCapacity(),
 		Dial: func(ctx context.Context, seat int) (transport.Conn, error) {
 			return o.dialWith(ctx, o.verifier.Roster().Operators[seat], mirror.Link)
 		},
@@ -252,15 +264,17 @@ func (o *Operator) openNode() (err error) {
 func (o *Operator) loop() error {
 	const publishEvery = 20 * time.Millisecond
 	timer := time.NewTimer(0)
-	var published time.Duration
+	var published, ticked time.Duration
 	for o.node.Err() == nil && o.ctx.Err() == nil {
 		began := o.clock()
-		o.work()
+		o.work(ticked)
 		seats, anyone := o.agenda.waiting(o.now)
 		if seats >= o.verifier.Size().OneHonest() {
 			o.reads.Yield()
 		}
+		ticked = o.now
 		wake := o.node.Tick()
+		ticked = o.clock() - ticked
 		o.followRosters()
 		if o.now >= published+publishEvery {
 			published = o.now
@@ -280,10 +294,11 @@ func (o *Operator) loop() error {
 	return o.node.Err()
 }
 
-// work runs the events that are waiting, but stops in time for the node's timers.
-func (o *Operator) work() {
+// work runs the events that are waiting, but stops in time for the node's timers. It may take as long as the last tick did,
+// or a backlog in the node would leave it no time to hear its peers.
+func (o *Operator) work(lastTick time.Duration) {
 	const tickEvery = 3 * time.Millisecond
-	for until := o.now + tickEvery; o.now < until; {
+	for until := o.now + max(tickEvery, lastTick); o.now < until; {
 		party, event := o.agenda.next()
 		if event == nil {
 			return
