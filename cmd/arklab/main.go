@@ -103,7 +103,7 @@ func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	flags.Float64Var(&cfg.Loss, "loss", 0, "with --network packets, lose this `PERCENT` of the packets between cities")
 	flags.IntVar(&cfg.Shards, "shards", 1, "split the names over this many groups of 13 processes")
 	flags.IntVar(&cfg.Mirrors, "mirrors", 0, "standalone mirrors, besides the one in each operator")
-	relaysFlag(cmd, &cfg.Relays)
+	relaysFlag(cmd, &cfg.Relays, func() int { return cfg.Mirrors })
 	lanesFlag(cmd, &cfg.Lanes)
 	flags.StringVar(&cfg.Dir, "dir", "", "keep data and logs in this empty `DIR` (default: a temporary one)")
 	flags.StringVar(&cfg.PreloadCache, "preload-cache", "", "keep signed preloads in `DIR` for later runs")
@@ -111,8 +111,13 @@ func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	flags.IntVar(&cfg.Procs, "procs", 0, "GOMAXPROCS of each server (default: a share of the machine)")
 }
 
-func relaysFlag(cmd *cobra.Command, relays *bool) {
-	cmd.Flags().BoolVar(relays, "relays", false, "list each standalone mirror in the roster as a relay for the seat of its city, so that clients write through it")
+func relaysFlag(cmd *cobra.Command, relays *bool, mirrors func() int) {
+	cmd.Flags().BoolVar(relays, "relays", false, "list each standalone mirror in the roster as a relay for the seat of its city, so that clients write through it (default: if every city has one)")
+	cmd.PreRun = func(*cobra.Command, []string) {
+		if !cmd.Flags().Changed("relays") {
+			*relays = mirrors() >= int(workload.Operators)
+		}
+	}
 }
 
 func lanesFlag(cmd *cobra.Command, lanes *float64) {

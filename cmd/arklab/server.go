@@ -46,7 +46,7 @@ Shard k of seat s runs on host number (13k + s) modulo the number of hosts, at p
 	flags.StringSliceVar(&f.hosts, "hosts", nil, "where the operators run")
 	flags.StringSliceVar(&f.mirrorHosts, "mirror-hosts", nil, "one host for each standalone mirror")
 	flags.IntVar(&f.shards, "shards", 1, "split the names over this many groups of 13 processes")
-	relaysFlag(cmd, &f.relays)
+	relaysFlag(cmd, &f.relays, func() int { return len(f.mirrorHosts) })
 	lanesFlag(cmd, &f.lanes)
 	flags.IntVar(&f.port, "port", 7300, "the first port")
 	flags.StringVar(&f.out, "out", "genesis.json", "write to `FILE`")

@@ -291,14 +291,19 @@ func TestAttackByWipingWhatOnlyLiarsHaveHeard(t *testing.T) {
 // A seat relies on a peer's bundle only if its receipt for that will come soon. Where lanes are narrow, a liar spends many seconds
 // of its own on one bundle, which leaves the queue at once, and sends a client's envelope in the next.
 func TestAttackByPuttingALaneInDebt(t *testing.T) {
+	t.Run("with a full bundle", func(t *testing.T) { putInDebt(t, 200_000, wire.MaxBundle) })
+	t.Run("with the costliest that is taken", func(t *testing.T) { putInDebt(t, 10_000, record.MaxSize/seal.MaxEnvelope) })
+}
+
+func putInDebt(t *testing.T, claimBytes, envelopes int) {
 	s := usual(13, followers)
-	s.rules.ClaimBytes = 200_000
+	s.rules.ClaimBytes = claimBytes
 	play(t, s, func(w *world) {
 		w.adversary.silence()
 		w.await(w.absent)
 		costly := w.seal(w.forge("junk.ark", nil))
 		costly = append(costly, make([]byte, seal.MaxEnvelope-len(costly))...)
-		w.tell(w.honest(), 3, &wire.Bundle{Seat: 3, Envelopes: slices.Repeat([]seal.Envelope{costly}, wire.MaxBundle)})
+		w.tell(w.honest(), 3, &wire.Bundle{Seat: 3, Envelopes: slices.Repeat([]seal.Envelope{costly}, envelopes)})
 		w.pass(20 * ms)
 		c := w.newClient(w.sign("victim.ark", nil))
 		w.tell(w.honest(), 3, &wire.Bundle{Seat: 3, Envelopes: []seal.Envelope{c.envelope}})

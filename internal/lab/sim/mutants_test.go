@@ -91,7 +91,7 @@ var safety = []mutation{
 var progress = []mutation{
 	{"no repairs", termGo, theSeeds, []string{"n.desk.Repair(r)", "_ = r"}},
 	{"no copies of bundles", lanesGo, theSeeds, []string{"\tl.fetch()\n", ""}},
-	{"no backup for a peer's bundle", itemsGo, theAttack("ByLullingTheSeatOfAClaim"), []string{"w.Now < b.Receipted+wait", "wait > 0"}},
+	{"no backup for a peer's bundle", itemsGo, theAttack("ByLullingTheSeatOfAClaim"), []string{"w.Now < b.ReceiptDecided+wait", "wait > 0"}},
 	{"relying on a lane that is in debt", lanesGo, theAttack("ByPuttingALaneInDebt"), []string{"debt+lane.waiting <=", "debt*0+lane.waiting <="}},
 	{"hearing reports at any rate", inboxGo, theAttack("ToDeposeAGoodLeader"), []string{
 		"t.Reached(in.pace.Next(t.FetchAfter))", "(seat != 12 || t.Self != 0 || t.Reached(in.pace.Next(0)))",
