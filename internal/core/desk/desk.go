@@ -42,13 +42,14 @@ type Desk struct {
 	world *world.World
 	parts *Parts // nil between terms
 
-	places  [lanes.Classes]pool // for the writes that it has taken and not answered
-	watches pool
-	tickets []*ticket // oldest first
-	waiting map[record.NameHash][]*ticket
-	proofs  []*ticket // whose outcome must be read from the ledger
-	proving bool
-	nextAge time.Duration
+	places     [lanes.Classes]pool // for the writes that it has taken and not answered
+	watches    pool
+	tickets    []*ticket // oldest first
+	unanswered int       // those of them that are not closed
+	waiting    map[record.NameHash][]*ticket
+	proofs     []*ticket // whose outcome must be read from the ledger
+	proving    bool
+	nextAge    time.Duration
 
 	writes
 }
@@ -88,6 +89,8 @@ func (d *Desk) Submit(c Client, envelopes []seal.Envelope, updates []*record.Rec
 			d.refuse(c, digest, wire.NotReady)
 		case e.Roster() < d.parts.Term.Roster.Version():
 			d.refuseOldRoster(c, digest, e)
+		case !d.room[lanes.Claims].allows(c.Source(), d.capacity(lanes.Claims, d.world.Room)) && d.items[digest] == nil:
+			d.refuse(c, digest, wire.Overloaded) // It would be refused below too, but after much more work.
 		default:
 			if t := d.admit(c, digest, lanes.Claims, e.Cost()); t != nil {
 				d.attach(t, digest, e, nil)
@@ -177,9 +180,15 @@ type holding struct {
 	amount int
 }
 
-// take returns nil if the source has had its share of a pool of that size.
+// allows reports whether a source has yet to have its share of a pool of that size.
+func (p *pool) allows(source Source, size int) bool {
+	free := float64(max(size-p.used, 0))
+	return float64(p.held[source]) < 2*free*free/float64(size)
+}
+
+// take returns nil unless the pool allows it.
 func (p *pool) take(source Source, amount, size int) *holding {
-	if free := float64(max(size-p.used, 0)); float64(p.held[source]) >= 2*free*free/float64(size) {
+	if !p.allows(source, size) {
 		return nil
 	}
 	if p.held == nil {

@@ -280,7 +280,10 @@ func (d *Desk) bundle(class lanes.Class) {
 		if len(it.tickets) == 0 {
 			w.Counters.Repairs++
 		}
-		s.room, d.watched = append(s.room, it.room), append(d.watched, it)
+		// A client's write needs no more looking after, and a mob can leave tens of thousands that never become due.
+		if s.room, it.listed = append(s.room, it.room), it.repair; it.listed {
+			d.watched = append(d.watched, it)
+		}
 		// That this seat has bundled an update after a peer did shows nothing against that peer, so the client is not told.
 		it.bundled = it.bundled || it.update == nil || it.bundles == 0
 		it.via, it.room = lanes.Item{Bundle: s.bundle, Index: i}, nil

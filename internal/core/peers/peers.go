@@ -32,6 +32,7 @@ type peer struct {
 	// The counts in this operator's pulses to it.
 	missed, recaps uint64
 	recapDue       bool
+	recapPace      world.Pace
 
 	newest *cert.Header
 	recent [256]*cert.Header // by number. That is two seconds' worth, which is longer than a pulse takes to come.
@@ -91,10 +92,14 @@ func (ps *Peers) Interrupt(seats roster.Set) {
 
 // TakeRecap reports whether a peer should now be sent again all that matters. The caller must then do so.
 func (ps *Peers) TakeRecap(seat int) bool {
-	p := &ps.peers[seat]
-	if !p.recapDue || !ps.world.MayRecap(seat) {
+	w, p := ps.world, &ps.peers[seat]
+	// A recap is megabytes in a landrush, and a liar can always claim to need one. A few may come close together, as a link's
+	// connections come back one by one.
+	const together = 3
+	if !p.recapDue || !w.Reached(p.recapPace.Next(together*w.LaneQueue)) || !w.MayRecap(seat) {
 		return false
 	}
+	p.recapPace.Spend(w.Now, w.LaneQueue)
 	p.recapDue, ps.restUntil = false, 0
 	p.recaps++
 	return true
