@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
+)
+
+// Each of these attacks beat the third core in an independent review: see journal/review-of-the-road.md.
+
+// Nobody enters an epoch's first view by a leave. A liar says one all the same, late, so that it seems to have taken nine a long
+// time to enter. Four liars then lead in turn, and none of them may be given more than the plain patience.
+func TestAttackByLeavingForTheFirstView(t *testing.T) {
+	mislead(t, setOf(0, 1, 2, 3), func(w *world, _ *podium) {
+		w.pass(w.limits.Patience + 100*ms)
+		w.assume(w.at(4).status().View == 0)
+		w.tell(w.honest(), 3, &wire.Batch{Batch: w.adversary.say(w.present(), 3, new(wire.Leave).Entry())})
+		w.inTime(4*(w.limits.Patience+w.limits.Settle)+time.Second, "a claim", func() { w.mustWin(w.insist(w.sign("a.ark", nil))) })
+	})
+}
+
+// The liars fill their lanes with false updates at five operators for some seconds, and keep back their own receipts. When those
+// come, the other four fetch it all. If they gave no receipts until their road had paid for that, no update would have nine.
+func TestAttackByChargingCopiesToTheRoad(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		a, five := w.claimed("a.ark"), setOf(0, 1, 2, 4, 5)
+		padding := w.referee.meet(must(record.Content{Name: record.RosterName, Version: 9, Owner: a.Owner, Data: make([]byte, 50_000)}.With(nil)), false)
+		var saved wire.Report
+		for range 25 {
+			for liar := range followers.Seats() {
+				saved.Receipts = append(saved.Receipts, wire.Receipt{Bundle: w.bundle(five, liar, slices.Repeat([]*record.Record{padding}, 2)...).Key()})
+			}
+			w.pass(100 * ms)
+		}
+		w.pass(time.Second)
+		w.liarsReport(w.honest(), saved)
+		w.pass(500 * ms)
+		w.assume(w.at(7).node.Stats().Fetches > 50)
+		w.inTime(500*ms, "an update", func() { w.mustWin(w.insist(w.sign(a.Name, a))) })
+	})
+}
+
+// The liars keep five operators' queues full of repairs that are next for their names, by showing each of them updates that no other
+// sees. Behind those they have a chain of versions certified early. The epoch cannot end until all of that chain is in the log.
+func TestAttackByCrowdingOutTheRepairsThatEndAnEpoch(t *testing.T) {
+	const perSecond, depth = 10, 30
+	s, five := usual(13, followers), setOf(1, 2, 4, 5, 7)
+	s.rules.UpdateBytes = perSecond * seal.SignatureCost
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		var floods []func()
+		for seat := range five.Seats() {
+			for liar := range followers.Without(3).Seats() {
+				floods = append(floods, w.repairsFor(seat, liar, 3*perSecond))
+			}
+		}
+		chain := w.claimed("chain.ark")
+		var flood func()
+		flood = func() {
+			for _, oneMore := range floods {
+				oneMore()
+			}
+			w.after(time.Second/perSecond, flood)
+		}
+		flood()
+		w.pass(5 * time.Second)
+		for number := range uint64(depth) {
+			chain = w.sign(chain.Name, chain)
+			w.certifyAhead(five, 3, number, chain)
+			w.liarsSay(five, cert.EarlyEntry(chain))
+			w.pass(100 * ms)
+		}
+		askToRejoin(w, 3, depth)
+		w.inTime(3*depth*time.Second/perSecond, "ending the epoch", func() { w.until(func() bool { return w.present().Epoch > 0 }) })
+	})
+}
+
+// repairsFor claims some names. The function that it returns has a liar show one operator alone an update of one of them, if any
+// has its last version in that operator's ledger.
+func (w *world) repairsFor(seat, liar, count int) (oneMore func()) {
+	newest := make([]*record.Record, count)
+	for i := range newest {
+		newest[i] = w.insist(w.sign(w.coin(0), nil)).record
+	}
+	return func() {
+		landed := func(r *record.Record) bool { return w.at(seat).ledger.Newest(r.Slot().Name).Slot == r.Slot() }
+		if i := slices.IndexFunc(newest, landed); i >= 0 {
+			newest[i] = w.sign(newest[i].Name, newest[i])
+			w.bundle(setOf(seat), liar, newest[i])
+		}
+	}
+}
