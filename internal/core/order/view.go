@@ -94,9 +94,12 @@ func (l *Log) NewView(complaints *cert.Quorum) {
 
 // countLeave notes that a seat has entered the view. Nine honest operators do so whatever its leader does. So if that takes longer
 // than T, the network is slow, and there is no need to try four more leaders to find that out.
+//
+// That holds only of a view that this operator saw begin. In an epoch's first, or after a restart, it hears no honest leaves, and
+// one late word from a liar would double the patience.
 func (l *Log) countLeave(seat int) {
 	t := l.term
-	if l.joined.Len() < t.Size.Quorum() && t.Now > l.entered+t.Patience {
+	if l.changes > 0 && l.joined.Len() < t.Size.Quorum() && t.Now > l.entered+t.Patience {
 		l.changes = max(l.changes, t.Size.OneHonest())
 	}
 	l.joined = l.joined.With(seat)
