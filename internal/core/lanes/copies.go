@@ -107,7 +107,8 @@ func (l *Lanes) Copy(from int, m *wire.Copy) {
 	case b == nil || b.search == nil:
 	case m.Bundle != nil && m.Bundle.Key() == m.Key:
 		l.arrive(b, m.Bundle)
-		l.travel(b) // Those who were sent it have less room for this seat's lane too.
+		lane := &l.roads[b.Class()].lanes[b.Seat] // Those who were sent it have less room for this seat's lane too.
+		lane.toll = min(lane.toll+l.roadTime(b), l.term.LaneQueue/8)
 	case b.search.asked.Has(from) && b.search.last == from:
 		b.search.next = 0
 	}

@@ -155,6 +155,8 @@ type lane struct {
 	busy    bool // a bundle is being checked
 	// mark is how much of the road the lane has had. When the road is full, the lowest goes next (Goyal, Vin and Cheng, 1996).
 	mark time.Duration
+	// toll is the road's time that the lane owes for copies. It is paid in the lane's own turns, so it holds up no other lane.
+	toll time.Duration
 }
 
 // New returns the lanes as of a checkpoint, at which the log had this height and so many of the operator's reports. It takes
@@ -284,11 +286,15 @@ func (l *Lanes) serve(class Class, open bool) {
 		if next == nil || !t.Reached(road.pace.Next(t.LaneQueue/8)) {
 			return
 		}
+		if part := min(next.toll, t.BundleEvery); part > 0 {
+			next.toll -= part
+			road.travel(next, t.Now, part)
+			continue
+		}
 		b := l.pop(next, class)
-		takes := l.travel(b)
+		road.travel(next, t.Now, l.roadTime(b))
 		next.pace.Spend(t.Now, l.Time(class, b.Cost()))
-		road.clock = max(road.clock, next.mark)
-		next.mark, next.busy = road.clock+takes, true
+		next.busy = true
 		l.check(b, func(good, first wire.Selection) {
 			next.busy, b.queued = false, false
 			l.promise(b, good, first)
@@ -296,20 +302,25 @@ func (l *Lanes) serve(class Class, open bool) {
 	}
 }
 
-// travel charges a bundle to its road, and returns how much of the road's time it takes.
-func (l *Lanes) travel(b *Bundle) time.Duration {
-	takes := world.TimeFor(b.Cost(), b.Class().Total(l.term.Roster))
-	l.roads[b.Class()].pace.Spend(l.term.Now, takes)
-	return takes
+// travel gives one of the road's lanes a turn.
+func (r *road) travel(lane *lane, now, takes time.Duration) {
+	r.pace.Spend(now, takes)
+	r.clock = max(r.clock, lane.mark)
+	lane.mark = r.clock + takes
 }
 
-// ready reports whether a lane's next bundle may be checked. One that the log has taken whole meanwhile needs no receipt, so an
-// operator that is slower than the rest does not fall ever further behind.
+// roadTime returns how much of its road's time a bundle takes.
+func (l *Lanes) roadTime(b *Bundle) time.Duration {
+	return world.TimeFor(b.Cost(), b.Class().Total(l.term.Roster))
+}
+
+// ready reports whether a lane has a toll to pay, or a bundle that may be checked. One that the log has taken whole meanwhile needs
+// no receipt, so an operator that is slower than the rest does not fall ever further behind.
 func (l *Lanes) ready(lane *lane, class Class, open bool) bool {
 	for len(lane.queue) > 0 && lane.queue[0].allDue() {
 		l.pop(lane, class).queued = false
 	}
-	return open && len(lane.queue) > 0 && !lane.busy && l.term.Reached(lane.pace.Next(l.term.LaneQueue/2))
+	return lane.toll > 0 || open && len(lane.queue) > 0 && !lane.busy && l.term.Reached(lane.pace.Next(l.term.LaneQueue/2))
 }
 
 func (l *Lanes) pop(lane *lane, class Class) *Bundle {
