@@ -3,6 +3,7 @@ package desk
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -295,10 +296,18 @@ func (d *Desk) bundle(class lanes.Class) {
 
 // orderRepairs puts first those that are next for their names, since the fold passes over any other. Equals go in a random order.
 // Several operators owe the same repairs, and if all took them in one order their lanes would carry no more than one does.
+//
+// An epoch cannot end until all that was endorsed early is settled, so those go before any others while it is closing. Liars can
+// supply others without end, and a chain of versions would otherwise get through only one at a time, by chance.
 func (d *Desk) orderRepairs() {
+	standing, _ := d.parts.Fold.Epoch()
+	closing := standing.Closing(d.world.Size)
 	d.world.Dice.Shuffle(len(d.repairs), func(i, j int) { d.repairs[i], d.repairs[j] = d.repairs[j], d.repairs[i] })
 	for _, it := range d.repairs {
 		it.ahead = int64(it.update.Version - d.parts.Fold.Newest(it.update.Slot().Name).Slot.Version)
+		if closing && !d.parts.Marks.Endorsed(it.digest) {
+			it.ahead = math.MaxInt64
+		}
 	}
 	slices.SortStableFunc(d.repairs, func(a, b *item) int { return cmp.Compare(a.ahead, b.ahead) })
 }

@@ -211,6 +211,11 @@ func (ms *Marks) Certificates() (all []*cert.Certified) {
 	return all
 }
 
+// Endorsed reports whether the operator has endorsed an update early.
+func (ms *Marks) Endorsed(update record.Digest) bool {
+	return ms.marks[update] != nil && ms.marks[update].Early
+}
+
 // AllSettled reports whether everything that the operator has endorsed early is settled.
 func (ms *Marks) AllSettled() bool {
 	return !slices.ContainsFunc(ms.all, func(m *mark) bool { return m.Early && !ms.names.Settled(m.Record.Slot()) })
