@@ -29,6 +29,7 @@ type write struct {
 	index      int           // in the schedule
 	serial     uint64        // counts the writes in the order in which they began
 	stuckSince time.Time     // since when it has been due with no seat to go to, or zero
+	probe      bool          // it is hedged even while the registry seems to have stalled
 	reported   Progress
 	ended      bool // its caller has been answered; it may stay a little longer to hear witnesses
 }
@@ -287,18 +288,29 @@ func (ws *writes) look(w *write, now time.Time, then *callbacks) {
 }
 
 // putOff reports whether a write that has had a long wait must wait again before it is hedged. If no later write has had an
-// outcome, the whole registry may have stalled, and hedging everything would multiply its work. So only one write at a time is
-// hedged then. If the holder was to blame, that one or a spot check gets through, and the rest follow.
+// outcome, the whole registry may have stalled, and hedging everything would multiply its work. So only a few probes are hedged
+// then. If the holders were to blame, a probe gets through, and the rest follow.
+//
+// Each probe is the newest of those that wait, so its outcome frees them all, and it is never put off again. Otherwise liars could
+// have the probes spread over all the writes, and serve each one just before it reached an honest seat.
 func (ws *writes) putOff(w *write, now time.Time) bool {
-	if w.holders == 0 || w.serial < ws.answered || now.Sub(w.askedAt) < claimHedgeAfter {
+	waits := func(w *write) bool {
+		return !w.ended && !w.probe && w.holders != 0 && w.serial >= ws.answered && now.Sub(w.askedAt) >= claimHedgeAfter
+	}
+	if waits(w) && !now.Before(ws.nextProbe) {
+		newest := w
+		for _, other := range ws.schedule {
+			if other.serial > newest.serial && waits(other) {
+				newest = other
+			}
+		}
+		newest.probe, ws.nextProbe = true, now.Add(hedgeAfter)
+	}
+	if !waits(w) {
 		return false
 	}
-	if now.Before(ws.nextProbe) {
-		w.nextAt = now.Add(hedgeAfter)
-		return true
-	}
-	ws.nextProbe = now.Add(hedgeAfter)
-	return false
+	w.nextAt = now.Add(hedgeAfter)
+	return true
 }
 
 // outdated reports whether a claim is sealed for a roster that has been replaced.
