@@ -113,6 +113,7 @@ type reads struct {
 	usual           time.Duration // of the favourite server
 	lastRace        time.Time
 	lastProbe       time.Time
+	lastResort      time.Time // when an ask was last hedged with no credit
 
 	asked        int // counts the asks sent
 	mirrorSought time.Time
@@ -230,9 +231,14 @@ func (r *reads) credit(part float64) int {
 }
 
 // hedge has another server asked for all that is open in a, if the debt allows it.
-func (r *reads) hedge(a *ask) {
+//
+// One large ask can leave a debt that takes minutes to pay, in which a server could leave out any name. So now and then an ask that
+// has had half of its time is hedged all the same, and that is enough to find such a server out.
+func (r *reads) hedge(a *ask, now time.Time) {
 	if r.credit(1) > 0 {
 		r.debt += float64(r.backUp(a))
+	} else if now.Sub(a.sent) > lookupTimeout/2 && now.Sub(r.lastResort) > raceEvery && r.backUp(a) > 0 {
+		r.lastResort = now
 	}
 }
 
@@ -279,17 +285,17 @@ func (r *reads) supervise(now time.Time) {
 			if !a.heard && !a.refused && a.sent.After(a.to.standing.heard) {
 				a.to.standing.overdue = true
 			} else {
-				r.hedge(a)
+				r.hedge(a, now)
 			}
 		case a.lone && rivalled:
-			r.hedge(a)
+			r.hedge(a, now)
 		}
 	}
 	// What a server that has stopped was asked since will not come either, and need not wait out its own patience.
 	for _, a := range r.asks {
 		if !a.heard && !a.backedUp && (a.to.standing.overdue || a.to.silent(now, quietLimit)) {
 			r.probe(now)
-			r.hedge(a)
+			r.hedge(a, now)
 		}
 	}
 }
