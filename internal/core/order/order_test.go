@@ -278,3 +278,36 @@ func TestANewLeaderIsSentOnlyTheReportsThatItLacks(t *testing.T) {
 		t.Fatalf("it was sent reports %v", sent)
 	}
 }
+
+// While a liar leads, the liars can show five operators a full window of large reports. If those five sent it all to the next leader
+// at once, their votes would wait behind it, and so again in each view. A leader hears only so much in a second anyway.
+func TestABacklogIsRelayedNoFasterThanALeaderHearsIt(t *testing.T) {
+	r := newRig(t)
+	r.Live = r.Size.All()
+	const backlog = 600
+	for number := range uint64(backlog) {
+		r.log.Report(3, r.Report(3, wire.Report{Number: number, Receipts: make([]wire.Receipt, wire.MaxReceipts)}))
+	}
+	run := func(length time.Duration) (reports, bytes int) {
+		r.Sent = nil
+		for range length / r.BlockEvery {
+			r.Pass(r.BlockEvery)
+			r.log.Tick(0)
+		}
+		for _, sent := range r.Sent {
+			if m, ok := sent.Message.(*wire.Reports); ok {
+				reports, bytes = reports+len(m.Reports), bytes+(&wire.Block{Reports: m.Reports}).Size()
+			}
+		}
+		return reports, bytes
+	}
+	run(70 * time.Second)
+	r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
+	first, bytes := run(time.Second)
+	if bytes > 2*r.ReportBytes {
+		t.Errorf("%d bytes of one seat's reports were relayed in the view's first second", bytes)
+	}
+	if rest, _ := run(70 * time.Second); first+rest != backlog {
+		t.Errorf("%d of %d reports were relayed", first+rest, backlog)
+	}
+}
