@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 )
 
 // Each of these attacks beat the client in an independent review: see journal/review-of-the-road.md.
@@ -112,5 +113,32 @@ func TestAMirrorCannotCensorAReaderThatItHasPutInDebt(t *testing.T) {
 			time.Sleep(100 * ms)
 		}
 		lookups.Wait()
+	})
+}
+
+// Anyone can run mirrors, so any number of them may lie. These say at once that they are overloaded, whenever one name is asked for.
+func TestMirrorsCannotCensorANameByRefusingIt(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		censored := record.HashName("censored.ark")
+		var answered atomic.Int64
+		ctx, _, c := start(t, inproc.Options{Mirrors: 5, Wrap: tapped(func(s inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+				ask, ok := m.(*wire.Ask)
+				if ok && s.Mirror >= 0 && slices.Contains(ask.Names, censored) {
+					conn.Send(&wire.Refusal{ID: ask.ID, Reason: wire.Overloaded})
+					return nil
+				} else if ok && s.Mirror >= 0 {
+					answered.Add(1)
+				}
+				return m
+			}}
+		})})
+		readUntil(ctx, t, c, 5, func() bool { return answered.Load() > 50 })
+		for range 10 {
+			if _, err := c.Lookup(ctx, "censored.ark"); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(300 * ms)
+		}
 	})
 }
