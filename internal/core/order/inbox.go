@@ -31,6 +31,10 @@ type report struct {
 	owed  time.Duration // since when this view's leader is answerable for it
 }
 
+// relayAt returns when the report is to be relayed. Liars can build up a backlog of many megabytes, and votes would wait behind it if
+// a new leader were sent it at once. So none goes before the leader could hear it.
+func (r *report) relayAt(after time.Duration) time.Duration { return max(r.heard+after, r.owed) }
+
 // Report takes reports whose signatures have been verified, from their author or from anyone who passes them on.
 func (l *Log) Report(from int, reports ...*wire.Report) {
 	t := l.term
@@ -118,7 +122,7 @@ func (l *Log) relay() {
 	for seat := range t.Size.All().Without(t.Self).Seats() {
 		in := &l.inboxes[seat]
 		in.relayed = max(in.relayed, l.decided.Next[seat], l.peersHave[l.Leader()][seat])
-		for ; in.relayed < in.next && len(late) < wire.MaxReports && t.Reached(in.reports[in.relayed].heard+t.RelayAfter); in.relayed++ {
+		for ; in.relayed < in.next && len(late) < wire.MaxReports && t.Reached(in.reports[in.relayed].relayAt(t.RelayAfter)); in.relayed++ {
 			late = append(late, in.reports[in.relayed].Report)
 		}
 	}
