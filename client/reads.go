@@ -55,7 +55,7 @@ type query struct {
 	answeredAt time.Time
 	answeredBy *ask
 	asked      []*ask
-	refusers   []*server // that have said that they are overloaded
+	refusers   []*server // the operators that have said that they are overloaded
 }
 
 func (q *query) waiting() bool {
@@ -534,8 +534,12 @@ func (r *reads) refused(s *server, m *wire.Refusal) {
 	})
 }
 
-// shed fails the queries that more servers have turned away than can be lying.
+// shed fails the queries that more operators have turned away than can be lying. Mirrors do not count, since any number of them may
+// lie, and could then keep one name from being read.
 func (r *reads) shed(a *ask, err error, then *callbacks) {
+	if a.to.seat == noSeat {
+		return
+	}
 	for i, q := range a.queries {
 		if q == nil || slices.Contains(q.refusers, a.to.server) {
 			continue
