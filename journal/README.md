@@ -74,6 +74,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [liars](liars.md) | liars that lie in every role |
 | [third-liars](third-liars.md) | the liars that were written to beat the third core, and what they achieve |
 | [review-of-the-third-core](review-of-the-third-core.md) | an independent attack on the sealing and the core: seven cures, what held, and what is open |
+| [review-of-the-road](review-of-the-road.md) | an independent attack on the shared road, the change of view and the client's restraint: seven cures, what did not work, and what is open |
 | [determined-liars](determined-liars.md) | liars that mean to win, and a mob: the baseline under attack |
 | [independent-check](independent-check.md) † | the promises, checked from the outside |
 | [final-check](final-check.md) † | that check again, on the first protocol, with power cuts |
