@@ -77,6 +77,7 @@ type view struct {
 	number    uint64
 	entered   time.Duration
 	enteredBy *cert.Quorum // nine complaints of the view before
+	seenBegin bool         // the operator has not restarted since
 	joined    roster.Set   // who has been heard to enter it
 
 	tip      *tip                   // the last block that the operator has prepared in it

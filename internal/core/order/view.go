@@ -83,6 +83,7 @@ func (l *Log) NewView(complaints *cert.Quorum) {
 	}
 	l.changes, l.complaints = l.unforgiven()+1, nil
 	l.view, l.signer.Note().View = newView(complaints.Round+1, t.Now, complaints), complaints
+	l.seenBegin = true
 	t.Counters.Views++
 	t.Log.Info("a new view begins", "view", l.number, "leader", l.Leader())
 
@@ -99,7 +100,7 @@ func (l *Log) NewView(complaints *cert.Quorum) {
 // one late word from a liar would double the patience.
 func (l *Log) countLeave(seat int) {
 	t := l.term
-	if l.changes > 0 && l.joined.Len() < t.Size.Quorum() && t.Now > l.entered+t.Patience {
+	if l.seenBegin && l.joined.Len() < t.Size.Quorum() && t.Now > l.entered+t.Patience {
 		l.changes = max(l.changes, t.Size.OneHonest())
 	}
 	l.joined = l.joined.With(seat)
