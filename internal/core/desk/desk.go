@@ -49,6 +49,7 @@ type Desk struct {
 	waiting    map[record.NameHash][]*ticket
 	proofs     []*ticket // whose outcome must be read from the ledger
 	proving    bool
+	postponed  bool // a proof that the ledger gave was of no use, and must be read again at the next checkpoint
 	nextAge    time.Duration
 
 	writes
@@ -74,7 +75,7 @@ func (d *Desk) Begin(parts *Parts) {
 		}
 		d.attach(t, old.digest, old.envelope, old.update)
 	}
-	d.Land()
+	d.Survey()
 }
 
 // End ends a term.

@@ -40,7 +40,8 @@ type filing struct {
 type Landing struct {
 	Snapshot *wire.Snapshot
 	State    *State
-	Frame    uint64 // that holds the state
+	Records  []*record.Record // that it adds
+	Frame    uint64           // that holds the state
 }
 
 func (f *Fold) gather(j *job, winners []*winner) {
@@ -120,7 +121,7 @@ func (f *Fold) commit(next *filing, certificate *cert.Quorum) {
 	t := f.term
 	next.busy = true
 	k := &cert.CertifiedCheckpoint{Checkpoint: next.update.Checkpoint, Certificate: certificate}
-	landing := &Landing{Snapshot: &wire.Snapshot{Checkpoint: k, Fold: next.state}, Frame: next.frame}
+	landing := &Landing{Snapshot: &wire.Snapshot{Checkpoint: k, Fold: next.state}, Records: next.records, Frame: next.frame}
 	t.File(func() error {
 		err := t.Ledger.Commit(next.update, certificate)
 		if err == nil {

@@ -117,10 +117,14 @@ func (f *Fold) unseal(j *job, columns []column) {
 	j.stage, j.tried = working, j.tried+len(columns)
 	next := awaitingShares
 	f.term.Background(func() error {
-		if !offer(j.openings, columns) {
+		parallel.Modestly(1, false, func(int) { // After a stall there are many blocks, which must not take every core.
+			if offer(j.openings, columns) {
+				j.claims, j.openings, next = f.opener.Open(j.openings), nil, opened
+			}
+		})
+		if next != opened {
 			return nil
 		}
-		j.claims, j.openings, next = f.opener.Open(j.openings), nil, opened
 		return f.nominate(j)
 	}, func() { j.stage = next })
 }

@@ -102,7 +102,7 @@ func Default() Limits {
 		Patience: 1200 * ms, Settle: 600 * ms, RelayAfter: 200 * ms, ForgiveAfter: 10 * time.Second, BackupAfter: 700 * ms, FetchAfter: 300 * ms,
 		ResumeAfter: 3 * time.Second, TickAfter: 500 * ms, RestAfter: 4500 * ms, RequestLife: 15 * time.Second,
 		BatchEvery: 8 * ms, ReportEvery: 16 * ms, BlockEvery: 16 * ms, BundleEvery: 20 * ms, PulseEvery: 200 * ms,
-		Room: 800 * ms, Places: 10 * time.Second, LaneQueue: 2 * time.Second, Watches: 1 << 16,
+		Room: 600 * ms, Places: 10 * time.Second, LaneQueue: 2 * time.Second, Watches: 1 << 16,
 		UndecidedReports: 160, UpdateGrace: 3, Behind: 100_000, ReportBytes: 250_000, InFlight: 128,
 		TallyLife: 10, OpenReceipts: 2000, Kept: 4,
 		Owed: 16, HelpBytes: 4 << 20, AheadBytes: 8 << 20,

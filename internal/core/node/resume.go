@@ -196,7 +196,7 @@ func (n *Node) fetch(m *wire.Snapshot) {
 			case n.ledgerIsAt(m):
 				n.snapshot, n.state = m, state
 				n.roster.Store(nil)
-				if n.desk.Land(); n.signer.Lost || n.signer.Epoch < state.Epoch.Number {
+				if n.desk.Survey(); n.signer.Lost || n.signer.Epoch < state.Epoch.Number {
 					n.signer.Trim(k.Number, note.Serial)
 				}
 			case n.ledgerIsAt(before): // Only liars may have had those pages. If all gave up their state for them, none could go on.

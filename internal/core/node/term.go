@@ -161,7 +161,7 @@ func (n *Node) land(t *term, landing *fold.Landing) {
 		n.state = state
 		n.join()
 		n.signer.Trim(state.Ended, landing.Frame)
-		n.desk.Land()
+		n.desk.Land(landing.Records)
 		return
 	}
 	t.landed = append(t.landed[max(len(t.landed)-t.Kept, 0):], state.Log)
@@ -181,7 +181,7 @@ func (n *Node) land(t *term, landing *fold.Landing) {
 	for _, b := range world.Take(&t.lanes.Dropped) {
 		n.desk.Dropped(b)
 	}
-	n.desk.Land()
+	n.desk.Land(landing.Records)
 }
 
 // followRoster learns of a change that the ledger has. Other operators, and other shards, learn of it from each other too.
