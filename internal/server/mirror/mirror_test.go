@@ -345,3 +345,77 @@ func TestWithNoOperatorToSpareAStalledConnectionDoesNotHoldALookupUp(t *testing.
 		}
 	})
 }
+
+// A far connection sends each question late, and notes the number of the last.
+type far struct {
+	transport.Conn
+	last *atomic.Uint64
+}
+
+func (c far) Send(m wire.Message) {
+	if q, ok := m.(*wire.Question); ok {
+		c.last.Store(q.ID)
+		time.AfterFunc(160*time.Millisecond, func() { c.Conn.Send(m) })
+		return
+	}
+	c.Conn.Send(m)
+}
+
+func TestAFarMirrorGathersAsksThatComeOneByOne(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var questions atomic.Uint64
+		r := start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+			return func(conn transport.Conn) transport.Conn { return far{conn, &questions} }
+		}})
+		for _, refusal := r.ask("a.ark"); refusal != nil; _, refusal = r.ask("a.ark") {
+			time.Sleep(20 * time.Millisecond)
+		}
+		const asks = 100
+		before := questions.Load()
+		for i := range uint64(asks) {
+			r.Send(&wire.Ask{ID: 1000 + i, Ask: cert.Ask{Names: []record.NameHash{{}}}})
+			time.Sleep(4 * time.Millisecond)
+		}
+		for range asks {
+			if m, ok := must(r.Recv()).(*wire.Refusal); ok {
+				t.Fatal(m.Reason)
+			}
+		}
+		if asked := questions.Load() - before; asked > asks/4 {
+			t.Errorf("%d asks made %d questions", asks, asked)
+		}
+	})
+}
+
+// The mirror has a large record, and never gets the next version, so each lookup waits with the old one in hand.
+func TestRecordsThatWaitForAWriteAreBounded(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var cut atomic.Bool
+		r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+			switch m.(type) {
+			case *wire.GetPages, *wire.Watch:
+				if s.Mirror == 0 && cut.Load() {
+					return nil
+				}
+			}
+			return m
+		})})
+		key, c := record.GenerateKey(), r.cluster.Client()
+		first := must(c.Claim(t.Context(), "a.ark", record.Sole(key.Public()), make([]byte, record.MaxData), key)).Certified.Record
+		time.Sleep(10 * time.Second)
+		cut.Store(true)
+		must(c.Set(t.Context(), first, nil, key))
+		const asks, fit = 6, 3 // Each holds a little over 16 MiB.
+		for id := range uint64(asks) {
+			r.Send(&wire.Ask{ID: 1 + id, Ask: cert.Ask{Names: slices.Repeat([]record.NameHash{first.Slot().Name}, cert.MaxQuestion)}})
+			time.Sleep(200 * time.Millisecond)
+		}
+		reasons := map[wire.Reason]int{}
+		for range asks {
+			reasons[must(r.Recv()).(*wire.Refusal).Reason]++
+		}
+		if reasons[wire.NotReady] != fit || reasons[wire.Overloaded] != asks-fit {
+			t.Errorf("the asks were refused for %v", reasons)
+		}
+	})
+}

@@ -28,7 +28,7 @@ const (
 	firstHelpers = 2
 	// maxItems keeps an answer far below the largest message, even if each item has a certificate.
 	maxItems = 512
-	// maxReadAhead bounds the bytes of the records that wait for statements.
+	// maxReadAhead bounds the bytes of the records that wait for statements. As many again may wait for a write to be decided.
 	maxReadAhead = 32 << 20
 )
 
@@ -119,10 +119,15 @@ func (q *question) end(reason wire.Reason) {
 	q.mu.Lock()
 	delete(q.questions, q.message.ID)
 	q.mu.Unlock()
-	q.release(q.open)
-	q.refused.Add(uint64(len(q.open)))
-	for i, e := range q.open {
-		if a := q.asks[e.ask]; i == 0 || q.open[i-1].ask != e.ask {
+	q.refuse(q.open, reason)
+}
+
+// refuse ends some lookups, which are in the order of their asks.
+func (q *question) refuse(lookups []*lookup, reason wire.Reason) {
+	q.release(lookups)
+	q.refused.Add(uint64(len(lookups)))
+	for i, e := range lookups {
+		if a := q.asks[e.ask]; i == 0 || lookups[i-1].ask != e.ask {
 			a.conn.Send(refusal(a.ID, reason))
 		}
 	}
@@ -139,10 +144,9 @@ func (q *question) answer(ctx context.Context) wire.Reason {
 		quorum := q.dropOutdated() >= size.Quorum()
 		if quorum {
 			newCheckpoint, newRecord = q.Ledger.Changed(), q.recent.changed()
-			if err := q.fetchLate(); err != nil {
+			if err := q.advance(); err != nil {
 				return wire.NotReady
 			}
-			q.settle()
 			if len(q.open) == 0 {
 				return 0
 			}
@@ -192,24 +196,80 @@ func from(seat int) func(*cert.Statement) bool {
 // fetch proves every lookup for the first time.
 func (q *question) fetch() error {
 	q.fetched = true
-	err := q.prove(q.open)
+	defer q.weigh()
+	return q.prove(q.open)
+}
+
+// weigh counts the records of the open lookups as all that the question holds.
+func (q *question) weigh() {
+	before := q.bytes
+	q.bytes = 0
 	for _, e := range q.open {
 		if e.item.Record != nil {
 			q.bytes += int64(len(e.item.Record.Bytes()))
 		}
 	}
-	q.readAhead.Add(q.bytes)
-	return err
+	q.readAhead.Add(q.bytes - before)
 }
 
-// fetchLate waits for a turn at the ledger and fetches, if begin had no room to do so.
-func (q *question) fetchLate() error {
-	if q.fetched {
+// advance answers the names that can be. If it must read the ledger for that, it waits for a turn, and keeps it until the answers
+// are sent. Otherwise hundreds of questions could each hold records that nothing has counted, while they waited for the processor.
+func (q *question) advance() error {
+	behind := q.behind()
+	if q.fetched && len(behind) == 0 {
+		q.settle()
 		return nil
 	}
 	q.proving <- struct{}{}
 	defer func() { <-q.proving }()
-	return q.fetch()
+	if q.fetched {
+		_ = q.prove(behind) // they keep what they had
+	} else if err := q.fetch(); err != nil {
+		return err
+	}
+	q.settle()
+	q.lighten()
+	return nil
+}
+
+// behind returns the lookups that a newer checkpoint than theirs might satisfy.
+func (q *question) behind() (behind []*lookup) {
+	newest := q.Ledger.Checkpoint()
+	if !q.fetched || newest == nil {
+		return nil
+	}
+	for _, e := range q.open {
+		if newest.Number > e.checkpoint.Number && !q.satisfied(e) {
+			behind = append(behind, e)
+		}
+	}
+	return behind
+}
+
+// lighten refuses the open lookups of sources that ask for much, if too many records are held. A mob that asks for large
+// records while they are being updated could otherwise have the mirror hold one for each of maxNames.
+func (q *question) lighten() {
+	if q.readAhead.Load() <= 2*maxReadAhead {
+		return
+	}
+	var kept, dropped []*lookup
+	for _, e := range q.open {
+		if q.asks[e.ask].source.Asking.Load() <= fewNames {
+			kept = append(kept, e)
+		} else {
+			dropped = append(dropped, e)
+		}
+	}
+	q.refuse(dropped, wire.Overloaded)
+	q.open = kept
+	for _, lookups := range q.byAsk {
+		for i := range lookups {
+			if e := &lookups[i]; !slices.Contains(kept, e) {
+				e.item = cert.Item{}
+			}
+		}
+	}
+	q.weigh()
 }
 
 // prove takes the lookups' records and paths from the ledger's newest checkpoint.
@@ -334,18 +394,8 @@ func (q *question) retired(c *cert.Quorum) bool {
 		slices.ContainsFunc(c.Members, func(m cert.Member) bool { return q.Verifier.Retired(m.Header) })
 }
 
-// settle answers the names that can be. A certificate costs far more than a path, so it is shown only where it must be.
+// settle answers the names that are satisfied. A certificate costs far more than a path, so it is shown only where it must be.
 func (q *question) settle() {
-	var behind []*lookup
-	newest := q.Ledger.Checkpoint()
-	for _, e := range q.open {
-		if !q.satisfied(e) && newest != nil && newest.Number > e.checkpoint.Number {
-			behind = append(behind, e)
-		}
-	}
-	if len(behind) > 0 {
-		_ = q.prove(behind) // they keep what they had
-	}
 	ready := make([]*lookup, 0, len(q.open))
 	q.open = slices.DeleteFunc(q.open, func(e *lookup) bool {
 		if !q.satisfied(e) {

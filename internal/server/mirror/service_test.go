@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -144,4 +145,18 @@ func TestARationIsEasedAndNotLiftedAtOnce(t *testing.T) {
 			t.Errorf("in the end it still allows only %d", names)
 		}
 	})
+}
+
+func TestAQuestionIsSmallUnlessOneAskIsLarge(t *testing.T) {
+	s := new(Service)
+	for _, names := range []int{usualQuestion - 1, 1, 1, cert.MaxQuestion, 1} {
+		s.gathered = append(s.gathered, &ask{Ask: &wire.Ask{Ask: cert.Ask{Names: make([]record.NameHash, names)}}})
+	}
+	var sizes []int
+	for _, asks := range s.gather() {
+		sizes = append(sizes, countNames(asks))
+	}
+	if !slices.Equal(sizes, []int{usualQuestion, 1, cert.MaxQuestion, 1}) {
+		t.Errorf("the questions have %v names", sizes)
+	}
 }
