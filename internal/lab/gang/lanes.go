@@ -126,9 +126,10 @@ func lure(p *player) {
 // fetch every one before they can go on folding, and the gang refuses them copies. The claims are junk. The updates are other
 // people's, taken from honest bundles, since only a valid update becomes due.
 //
-// It keeps a queue at each honest operator that is just too short to be noticed, behind which lure's bundles wait as well.
+// It keeps a queue at each honest operator that is just too short to be noticed, behind which lure's bundles wait as well. It
+// reckons with the lane's own rate, so the queue is noticed once the road is full.
 func starve(p *player) {
-	queue := core.LaneQueue * 9 / 10
+	queue := core.LaneQueue/2 + core.BackupAfter*4/5 // The first part is served at once, as a burst.
 	var overheard atomic.Pointer[record.Record]
 	p.Learn(liar.Trick{In: func(c *liar.Conn, m wire.Message) wire.Message {
 		if b, ok := m.(*wire.Bundle); ok && len(b.Updates) > 0 && !c.Fellow() {

@@ -143,7 +143,9 @@ func newEntries(p *player, tickets int) *entries {
 				envelopes = append(envelopes, p.seal(r))
 			}
 		}
-		p.publish(p.Honest(), envelopes, nil)
+		for part := range slices.Chunk(envelopes, 4*p.perBundle()) { // The honest drop a bundle that is much larger.
+			p.publish(p.Honest(), part, nil)
+		}
 	})
 	return e
 }
