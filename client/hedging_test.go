@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -351,4 +352,114 @@ func TestAClientThatStaysLeavesLyingSeats(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACrowdSpreadsOverSeatsThatAreAboutAsNear(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 20*ms)
+		// The first four seats are within a millisecond of each other, and the rest are far.
+		dial := func(ctx context.Context, addr string) (net.Conn, error) {
+			seat := time.Duration(slices.IndexFunc(d.roster.Operators, func(o roster.Operator) bool { return o.Addrs[0] == addr }))
+			if seat < 4 {
+				time.Sleep((3-seat)*hop + seat*ms/4)
+			} else {
+				time.Sleep(10 * hop)
+			}
+			return d.dial(ctx, addr)
+		}
+		for _, connect := range []bool{false, true} {
+			var chosen roster.Set
+			for i := range 40 {
+				c := must(client.Dial(t.Context(), client.Config{Genesis: d.genesis, Dial: dial}))
+				if connect {
+					check(t, c.Connect(t.Context()))
+				}
+				must(c.Submit(t.Context(), d.claim(fmt.Sprintf("n%d.ark", i))))
+				c.Close()
+				chosen = chosen.With(d.seen()[0].seat)
+			}
+			if chosen.Len() < 3 || chosen >= 1<<4 {
+				t.Errorf("with connect %v, the first choices were %v", connect, slices.Collect(chosen.Seats()))
+			}
+		}
+	})
+}
+
+func TestANewClientFindsAThirdSeatWithoutASecondRace(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 50*ms)
+		d.direct(silent, 0, 1)
+		must(d.client().Submit(t.Context(), d.claim("a.ark")))
+		if wantSpread(t, d.seen(), 3); d.dials > 13+3 { // It dials another each 50 ms, and the farthest takes 130.
+			t.Errorf("it dialled %d times", d.dials)
+		}
+	})
+}
+
+func TestASeatThatHasNoRoomForClaimsIsStillSentUpdates(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 50*ms)
+		c := d.connected()
+		d.direct(refusing(wire.Overloaded), 0)
+		must(c.Submit(t.Context(), d.claim("a.ark")))
+		d.direct(honest, 0)
+		d.stream(c, ms, ms)
+		wantSeats(t, d.seen(), 0, 1, 0)
+	})
+}
+
+// The client has been served by seat 0 alone, which now refuses everything, and seat 1 is silent.
+func TestASeatThatIsNotProvenHasAWriteFor250ms(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 50*ms)
+		c := d.connected()
+		d.stream(c, ms, ms)
+		d.direct(refusing(wire.Overloaded), 0)
+		d.direct(silent, 1)
+		d.seen()
+		d.stream(c, ms, ms)
+		offers := d.seen()
+		wantSeats(t, offers, 0, 1, 2)
+		if pause := offers[2].at.Sub(offers[1].at); pause != 250*ms {
+			t.Errorf("seat 1 had it for %v", pause)
+		}
+	})
+}
+
+// Seat 0 sits on a burst of claims, and then serves a later one. So the registry has not stalled, and nothing is to be put off.
+func TestWritesThatALaterOneHasOvertakenAreAllHedged(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 50*ms)
+		c := d.connected()
+		d.direct(silent, 0, 1)
+		var burst sync.WaitGroup
+		began := time.Now()
+		for i := range 20 {
+			burst.Go(func() { must(c.Submit(t.Context(), d.claim(fmt.Sprintf("n%d.ark", i)))) })
+		}
+		time.Sleep(500 * ms)
+		d.direct(honest, 0)
+		must(c.Submit(t.Context(), d.claim("later.ark")))
+		if burst.Wait(); time.Since(began) > 1500*ms {
+			t.Errorf("the burst took %v", time.Since(began))
+		}
+	})
+}
+
+// The caller gives up after two refusals. The other seats have refused nothing, and would go first if those two were blamed.
+func TestSeatsThatRefuseABadRecordKeepTheirPlaces(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 50*ms)
+		c := d.connected()
+		d.direct(refusing(wire.BadSignature), everySeat...)
+		ctx, cancel := context.WithTimeout(t.Context(), 50*ms)
+		defer cancel()
+		if _, err := c.Submit(ctx, d.claim("bad.ark")); err == nil {
+			t.Fatal("it was saved")
+		}
+		wantSeats(t, d.seen(), 0, 1)
+		d.direct(honest, everySeat...)
+		must(c.Submit(t.Context(), d.claim("good.ark")))
+		wantSeats(t, d.seen(), 0)
+	})
 }

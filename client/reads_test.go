@@ -146,6 +146,41 @@ func TestALightReaderCannotGoOnAskingTwice(t *testing.T) {
 	}
 }
 
+func TestAHeavyReaderCanMoveAllItsLookupsOffASilentServer(t *testing.T) {
+	r := newRig(t, 2)
+	for range 10 {
+		r.step(time.Millisecond, 100)
+	}
+	r.speak(1)
+	r.step(time.Second, 0, 1000, 1000)
+}
+
+func TestABacklogEarnsNoCreditForAskingTwice(t *testing.T) {
+	const rounds, each = 300, 10
+	r := newRig(t, 4)
+	for range rounds { // nothing is answered
+		r.lastResort = r.now // That hedge needs no credit.
+		r.step(100*time.Millisecond, each)
+		r.speak(0, 1, 2, 3)
+	}
+	asked := 0
+	for _, s := range r.sinks {
+		asked += s.names
+	}
+	if asked > rounds*each*5/4 {
+		t.Fatalf("%d names were asked for %d lookups", asked, rounds*each)
+	}
+}
+
+func TestAnIdleReaderGetsItsCreditBack(t *testing.T) {
+	r := newRig(t, 2)
+	r.step(0, 0)
+	r.debt = leastCredit
+	if r.step(leastCredit*repaidEvery, 0); r.credit(1) != leastCredit {
+		t.Fatalf("it has %d", r.credit(1))
+	}
+}
+
 func TestWhatAFullServerRefusesSpillsOverToAnother(t *testing.T) {
 	r := newRig(t, 3)
 	r.step(0, 5, 5, 0, 0)

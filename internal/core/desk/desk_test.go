@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -197,5 +198,75 @@ func TestAWriteIsNotRefusedBecauseAGreedySourceBroughtItFirst(t *testing.T) {
 	r.Pass(r.BackupAfter)
 	if r.bundled(); len(owner.refusals) > 0 || len(greedy.refusals) != 2 {
 		t.Fatalf("the owner was refused for %v, and the greedy source for %v", owner.refusals, greedy.refusals)
+	}
+}
+
+func TestAGreedySourcesWritesAreNotOvertakenForEver(t *testing.T) {
+	r, greedy := newRig(t), new(client)
+	for claim := r.Claim("junk"); len(greedy.refusals) == 0; {
+		r.submit(greedy, r.sealer.Seal(claim))
+	}
+	r.Pass(r.Patience)
+	e := r.sealer.Seal(r.Claim("example"))
+	r.submit(new(client), e)
+	if queue := r.desk.queues[lanes.Claims]; queue[len(queue)-1].digest != e.Digest() {
+		t.Fatal("a new claim went ahead of some that had waited for Patience")
+	}
+}
+
+func TestNoClaimsFollowABundleThatNineAreSlowToStore(t *testing.T) {
+	r, c := newRig(t), new(client)
+	r.submit(c, r.sealer.Seal(r.Claim("first")))
+	r.bundled()
+	r.Pass(r.BackupAfter)
+	if r.submit(c, r.sealer.Seal(r.Claim("second"))); r.bundled() != 1 {
+		t.Fatal("the seat added to the queue on its link")
+	}
+	receipt := wire.Receipt{Bundle: r.Sent[0].Message.(*wire.Bundle).Key()}
+	for seat := range r.Size.Quorum() {
+		r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{receipt}}))
+	}
+	if r.bundled() != 2 {
+		t.Fatal("it did not go on")
+	}
+}
+
+func TestARepairWaitsForTheLogAndNotForTheClock(t *testing.T) {
+	r := newRig(t)
+	update := r.Update(r.Claim("example"), "a")
+	r.lanes.Receive(5, &wire.Bundle{Seat: 5, Updates: []*record.Record{update}})
+	via := lanes.Item{Bundle: r.lanes.Arrived[0]}
+	r.bundled()
+	r.desk.Repair(early.Repair{Record: update, Item: via})
+	if r.Pass(5 * r.BackupAfter); r.bundled() != 0 {
+		t.Fatal("the seat repaired an update while the log stood still")
+	}
+	var report wire.Report
+	r.lanes.Complete(&report)
+	r.lanes.Decide(&wire.Block{Height: 1, Reports: []*wire.Report{r.Report(0, report)}})
+	if r.bundled() != 0 {
+		t.Fatal("the seat did not wait for the other receipts")
+	}
+	if r.Pass(r.BackupAfter); r.bundled() != 1 {
+		t.Fatal("the seat never repaired it")
+	}
+}
+
+func TestRepairsGoNextVersionsFirstAndOtherwiseAtRandom(t *testing.T) {
+	r := newRig(t)
+	var seconds []*record.Record
+	for i := range 15 {
+		second := r.Update(r.Claim(fmt.Sprint("name", i)), "a")
+		seconds = append(seconds, second)
+		r.desk.Repair(early.Repair{Record: r.Update(second, "b")})
+		r.desk.Repair(early.Repair{Record: second})
+	}
+	r.bundled()
+	first := r.Sent[0].Message.(*wire.Bundle).Updates[:len(seconds)]
+	if slices.ContainsFunc(first, func(u *record.Record) bool { return u.Version != 2 }) {
+		t.Error("a version went before the one that it follows")
+	}
+	if slices.Equal(first, seconds) {
+		t.Error("they went in the order in which every other operator has them too")
 	}
 }

@@ -22,3 +22,17 @@ func TestGreedySourcesLeaveRoomForAModestOne(t *testing.T) {
 		t.Errorf("%d is still held, by %d sources", p.used, len(p.held))
 	}
 }
+
+func TestAMobOf32LeavesAboutAnEighthFree(t *testing.T) {
+	const size = 1 << 20
+	var p pool
+	for before := -1; before < p.used; {
+		before = p.used
+		for source := range 32 {
+			p.take(source, 100, size)
+		}
+	}
+	if free := size - p.used; free < size/9 || free > size/7 {
+		t.Errorf("%d of %d are free", free, size)
+	}
+}

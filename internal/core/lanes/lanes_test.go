@@ -170,3 +170,67 @@ func TestCopiesAreNotFetchedAtOnceWhenManyLanesAreLate(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneThatWasIdleHasSavedUpNoShareOfTheRoad(t *testing.T) {
+	r := newRig(t)
+	perTurn := slices.Repeat([]seal.Envelope{r.envelope}, world.AmountIn(r.BundleEvery, r.Roster.Rules.ClaimBytes)/r.envelope.Cost())
+	fill := func(seats, turns int) (served [coretest.Seats]int) {
+		for range turns {
+			r.numbered++
+			for seat := range seats {
+				r.Receive(seat, &wire.Bundle{Seat: seat, Number: r.numbered, Envelopes: perTurn})
+			}
+			r.Pass(r.BundleEvery)
+			for _, receipt := range r.report(0).Receipts {
+				served[receipt.Bundle.Seat]++
+			}
+		}
+		return served
+	}
+	fill(12, 40)
+	if served := fill(13, 20); served[12] > slices.Max(served[:12])+2 {
+		t.Errorf("the shares were %v", served)
+	}
+}
+
+func TestCopiesTakeTheirPartOfTheRoad(t *testing.T) {
+	r := newRig(t)
+	envelopes := slices.Repeat([]seal.Envelope{r.envelope}, wire.MaxBundle)
+	for left := world.AmountIn(r.LaneQueue/2, Claims.Total(r.Roster)); left > 0; {
+		r.numbered++
+		b := &wire.Bundle{Seat: 1 + int(r.numbered%2), Number: r.numbered, Envelopes: envelopes}
+		r.Need(b.Key(), wire.All(b.Len()), r.Size.All())
+		r.Copy(2, &wire.Copy{Key: b.Key(), Bundle: b})
+		left -= b.Cost()
+	}
+	r.Tick(0)
+	if r.send(3); len(r.report(0).Receipts) != 0 {
+		t.Fatal("the road had room for a bundle besides the copies")
+	}
+	if r.Pass(r.BundleEvery); len(r.report(0).Receipts) != 1 {
+		t.Fatal("another lane had to wait until the copies were paid for")
+	}
+}
+
+func TestABundleIsPromptOnlyIfItsReceiptIsDueWithinBackupAfter(t *testing.T) {
+	r := newRig(t)
+	prompt := int(r.BackupAfter/r.BundleEvery) + 1
+	for range prompt + 1 {
+		r.send(1)
+	}
+	if first := slices.IndexFunc(r.Arrived, func(b *Bundle) bool { return !b.Prompt }); first != prompt {
+		t.Fatalf("the first bundle that is not prompt is number %d, want %d", first, prompt)
+	}
+}
+
+func TestABundleMayBeOverfullByOneWrite(t *testing.T) {
+	r := newRig(t)
+	r.Roster.Rules.ClaimBytes = 100_000
+	most := (r.Full(Claims) + record.MaxSize) / r.envelope.Cost()
+	for _, count := range []int{most, most + 1} {
+		r.Receive(1, &wire.Bundle{Seat: 1, Envelopes: slices.Repeat([]seal.Envelope{r.envelope}, count)})
+	}
+	if len(r.Arrived) != 1 {
+		t.Fatalf("%d of the two bundles were taken", len(r.Arrived))
+	}
+}

@@ -123,7 +123,7 @@ func (l *Limits) Check() error {
 		return errors.New("a seat would bundle a write again before its peers could have answered")
 	case l.ResumeAfter < l.Patience:
 		return errors.New("an operator would give up on folding during a change of leader")
-	case l.LaneQueue < max(l.Room, l.BackupAfter) || l.Places < l.Room:
+	case l.LaneQueue < max(2*l.Room, l.BackupAfter) || l.Places < l.Room:
 		return errors.New("a seat would take more writes than its peers' queues, or its own desk, can hold")
 	case time.Duration(l.TallyLife)*l.TickAfter < l.LaneQueue+l.Patience:
 		return errors.New("a tally could lapse before an honest operator's receipt is decided")

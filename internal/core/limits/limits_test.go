@@ -3,6 +3,7 @@ package limits
 import (
 	"reflect"
 	"testing"
+	"time"
 )
 
 func TestTheDefaultsPassAndNoneMayBeLeftOut(t *testing.T) {
@@ -14,6 +15,15 @@ func TestTheDefaultsPassAndNoneMayBeLeftOut(t *testing.T) {
 		l := Default()
 		if reflect.ValueOf(&l).Elem().FieldByName(field.Name).SetZero(); l.Check() == nil {
 			t.Errorf("a %s of 0 passes", field.Name)
+		}
+	}
+}
+
+func TestALanesQueueMustHoldADesksRoomTwice(t *testing.T) {
+	for over, passes := range map[time.Duration]bool{0: true, 1: false} {
+		l := Default()
+		if l.Room = l.LaneQueue/2 + over; (l.Check() == nil) != passes {
+			t.Errorf("a Room of %v: %v", l.Room, l.Check())
 		}
 	}
 }

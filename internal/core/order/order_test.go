@@ -311,3 +311,38 @@ func TestABacklogIsRelayedNoFasterThanALeaderHearsIt(t *testing.T) {
 		t.Errorf("%d of %d reports were relayed", first+rest, backlog)
 	}
 }
+
+func TestNothingIsRelayedToANewLeaderBeforeItCouldHavePulsed(t *testing.T) {
+	r := newRig(t)
+	r.log.Report(3, r.Report(3, wire.Report{}))
+	r.log.Tick(0)
+	r.Pass(r.Patience / 2)
+	r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
+	r.log.Tick(0)
+	if slices.ContainsFunc(r.Sent, func(s coretest.Sent) bool { _, ok := s.Message.(*wire.Reports); return ok }) {
+		t.Fatal("it was sent a report at once")
+	}
+}
+
+func TestAProposalThatOvertakesItsViewIsAskedForAgain(t *testing.T) {
+	r := newRig(t)
+	if r.prepares(r.block(0, nil, 3), true); r.Missed != 0 {
+		t.Fatal("a proposal of the present view counts as missed")
+	}
+	if r.prepares(r.block(1, nil, 3), false, r.leaves(9, 1, nil)...); r.Missed != world.One(1) {
+		t.Fatal("the next leader will not be asked for its opening")
+	}
+}
+
+func TestABacklogOfReportsIsProposedInSmallBlocks(t *testing.T) {
+	r := newRig(t)
+	for number := range uint64(100) {
+		r.log.Report(3, r.Report(3, wire.Report{Number: number}))
+		r.Pass(r.ReportEvery)
+		r.log.Tick(0)
+	}
+	each := new(wire.Report).Size()
+	if size := each * len(r.log.blockAfter(Position{}).Reports); size < wire.SeatBytes/8 || size >= wire.SeatBytes/8+each {
+		t.Fatalf("the block has %d of one seat's reports, by size", size)
+	}
+}

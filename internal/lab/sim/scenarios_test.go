@@ -161,3 +161,20 @@ func TestAnOperatorOutlastsAllItsPeers(t *testing.T) {
 		w.settle()
 	})
 }
+
+// A new leader is spared the reports that its pulses show, so they must show them.
+func TestPulsesCountTheReportsThatHaveBeenHeard(t *testing.T) {
+	play(t, usual(4, 0), func(w *world) {
+		var heard uint64
+		w.drop(func(from, _ *machine, m wire.Message) bool {
+			if p, ok := m.(*wire.Pulse); ok && from.seat == 1 {
+				heard = p.Heard[2]
+			}
+			return false
+		})
+		w.claimed("a.ark")
+		if w.pass(time.Second); heard == 0 {
+			w.violate("seat 1 has not said that it has heard seat 2")
+		}
+	})
+}

@@ -41,7 +41,7 @@ func (w *world) drawSetting(seed uint64) setting {
 	l := &s.limits
 	for _, tighten := range []func(){
 		func() { s.rules.ClaimBytes, s.rules.UpdateBytes = 10_000, 10_000 },
-		func() { l.TallyLife, l.LaneQueue, l.Patience = 4, time.Second, 800*ms },
+		func() { l.TallyLife, l.LaneQueue, l.Room, l.Patience = 4, time.Second, 500*ms, 800*ms },
 		func() { l.OpenReceipts = 4 },
 		func() { l.InFlight = 2 },
 		func() { l.Kept = 2 },

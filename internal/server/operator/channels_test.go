@@ -8,7 +8,9 @@ import (
 
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 // A counter is a connection that counts what is sent on it.
@@ -73,4 +75,23 @@ func TestAPeerThatOverspendsOneChannelIsReadMoreSlowlyOnThatAlone(t *testing.T) 
 			t.Errorf("a full lane waited %v, once the roster had raised its rate", wait)
 		}
 	})
+}
+
+func TestVotesAndUpdatesDoNotWaitBehindBlocksAndClaims(t *testing.T) {
+	o := new(Operator)
+	var conns []*counter
+	for _, id := range linkIDs {
+		link, conn := &o.links[1][id.channel], new(counter)
+		link.conns, conns = append(link.conns, conn), append(conns, conn)
+	}
+	messages := []wire.Message{&wire.Batch{}, &wire.Proposal{}, &wire.Bundle{Updates: make([]*record.Record, 1)}}
+	for range channelPlans[wire.Claims].connections {
+		messages = append(messages, &wire.Bundle{Envelopes: make([]seal.Envelope, 1)})
+	}
+	for _, m := range messages {
+		env{o}.Send(roster.Set(0).With(1), m)
+	}
+	if at := slices.IndexFunc(conns, func(c *counter) bool { return c.sent > 1 }); at >= 0 {
+		t.Errorf("two of them shared a connection for %v", linkIDs[at].channel)
+	}
 }

@@ -62,7 +62,9 @@ func connected(t *testing.T) (*Relay, *end) {
 	go r.Serve(t.Context(), operator)
 	t.Cleanup(func() { operator.says <- nil })
 	operator.says <- &wire.Status{State: wire.Live}
-	operator.take() // the relay's greeting
+	if got := operator.take(); len(got) != 1 || !reflect.DeepEqual(got[0], &wire.Abridge{}) {
+		t.Fatalf("the relay began with %#v", got)
+	}
 	return r, operator
 }
 
