@@ -625,10 +625,10 @@ failed. The other verdicts are by reading. The vectors in `cert` were not judged
   its lane's rate, until 480 of its own reports are undecided. The heap of three operators, their disks included, then stayed at 139 MB. The reader chose that longer wait, and [another has judged it](#the-last-changes-checked-by-a-third-reader).
 - In the parts: the bounds on what a peer can draw by asking, on a batch's entries and on a source's places, and that evidence is passed on.
 
-**Two are still lost, because the third core does less.**
+**Two were still lost, because the third core did less.**
 
-- `TestCheckpointsKeepComingAmongStarvedOperators` **fails**, and is not in the suite. Four liars are silent, and every 0.6 s one honest operator hears nothing for 2 s. It demands two checkpoints in half a minute, and gets one. In 8 seeds of 8, no claim
-  was certified in the first 15 s, since T doubles only from the fifth leader. After about 25 s a checkpoint came every 5 s.
+- `TestCheckpointsKeepComingAmongStarvedOperators` failed, and was taken out of the suite. Four liars are silent, and every 0.6 s one honest operator hears nothing for 2 s. It demands two checkpoints in half a minute, and got one. In 8 seeds of 8, no claim
+  was certified in the first 15 s, since T doubled only from the fifth leader. After about 25 s a checkpoint came every 5 s. **It is back, unchanged, and [passes](#the-road-and-the-cheaper-change-of-view-checked-by-a-fifth-reader).**
 - `TestOneTwoFacedBatchIsEnoughToConvict` tested that operators compare every batch. Pulses now carry only the newest headers, so one two-faced batch among many honest ones may go unnoticed.
 
 ## The models of the third core
@@ -705,3 +705,47 @@ A fourth reader, who wrote none of them, judged these at 49cbd4f by breaking the
 
 The gaps now have tests, each of which was seen to fail with its rule broken. The fixture's liar gives all its batches one number, `TestBatchesAreNumberedAfreshInEachEpoch` reuses a number in a later epoch,
 and `TestEmptyReportsAreHeardAtMostTwiceAsOftenAsAnHonestSeatSendsThem` sends reports that hold nothing.
+
+## The road and the cheaper change of view, checked by a fifth reader
+
+The reader wrote none of them, and judged every change to an existing test between 49cbd4f and the commit that brought in the road. "Fails" means that the code was broken on purpose and the test then failed.
+The figures are of that commit, on 4 shared vCPUs of an Intel Xeon, model 207.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The client's pauses before its second seat | The rule changed on purpose. As strict but for the 6 ms that are now random: it fails with the old first pause, and with a later one that is 50 ms short. But **no test was left of the 250 ms**, which still holds for a seat that is not proven | `TestASeatThatIsNotProvenHasAWriteFor250ms` |
+| `wantSpread` in place of a fixed order of seats | Right, since a third seat is now dialled at random. It still demands the count, and no seat twice. It fails if four refusals are believed | kept; the single dial has a test |
+| Writes take 50 ms in place of 100, in five of the client's tests | Needed, or the earlier hedge would add a seat. They fail if a refusal or a broken connection does not bring in the next seat at once, or if a claim is not sealed again. The test that a bad record is not held against seats **does not fail** if it is, since all of the client's seats have then refused | `TestSeatsThatRefuseABadRecordKeepTheirPlaces` |
+| A backup waits for this seat's receipt, and not for the log | The rule changed on purpose, and the test fails with no wait, an endless one, or one by the clock. But a repair still follows the old rule, and **no test of the desk failed** if that never waited, or waited for ever | `TestARepairWaitsForTheLogAndNotForTheClock` |
+| The mutation "no backup for a peer's bundle" was moved to the new rule | **It was no longer caught.** The attack fakes nine good bits, and so meets the old rule | The old mutation is back, and is caught |
+| The mutation "relying on a lane that is in debt" | **It was no longer caught, and its attack could not fail**, since the costly bundle had become too large to be taken at all | The attack now also uses the largest bundle that is taken, in the narrowest lane, with the same limit of 2 s. Without the rule the claim takes 5.6 s |
+| The mutation "taking a bundle of any cost" | As strict. Nothing tested where the new bound lies | `TestABundleMayBeOverfullByOneWrite` |
+| `limits.Check` let `LaneQueue` be as short as `Room` | **A rule of the product was halved to suit a test.** The defaults meet the old rule. Only the simulator's tightened setting did not, because `Room` had grown | The old rule is back, with a test. That setting keeps the 500 ms of `Room` that it had |
+| `TestAttackByDeletingTheNewestFilesOfALog` keeps the fold from resting | Right. It fails without its rule | kept |
+| The client's tests of certified mirrors take relays from the roster | As strict. One fails if a seat's mirror can pass for another's | kept |
+| The relay's tests threw its greeting away | Weaker than it need be, since anything else sent at the start went with it | They demand exactly the greeting |
+| `ceremony.txtar` and `founding.txtar`, by reading | `--quick` is the old check, and `--relay` is gone. Neither the old script nor the new shows that the claim went through the relay, since a client falls back on the operator. The client's tests do | kept |
+| The fourth reader's tests (689545a) | Sound. They fail if a liar is blamed, if batches are compared across epochs, and with no least time for a report | kept |
+| The rest, by reading | New cases, new names, or the new default rate. None drops a demand | kept |
+
+`TestCheckpointsKeepComingAmongStarvedOperators` fails, with one checkpoint, without the rule that a slow entry into a view doubles the patience. With it, seeds 1 to 20 all pass, **but narrowly**:
+they make 2 to 5 checkpoints where 2 are demanded, and the first claim is certified after 9.6 to 13.8 s.
+
+Each new mechanism was then taken out in turn. Where its own package's tests all passed, it now has a test that was seen to fail:
+
+- in the desk: the square in a source's share, the bound on being overtaken, the order of repairs, and the pause behind a bundle that is slow to be stored;
+- in the lanes: that copies take part of the road, that an idle lane saves nothing up, and when a bundle is prompt;
+- in the log and the fold: small blocks, the counts in a pulse, the pause before relaying to a new leader, a proposal that overtakes its view, and drawing a backlog over several turns;
+- in the client: the spreading of a crowd, the credit for asking twice, hedging what a later write has overtaken, separate room for claims and updates, and a resting seat's share.
+
+The new channels, the loop's time for events, the lookups of a seat with relays, the half of the cores that modest jobs share, and the size and gathering of a mirror's questions have such tests too.
+All 76 of the simulator's mutations are caught, and seeds 1 to 2,000 pass. The two that were not caught had gone unnoticed because, without `-mutate`, a mutation is only checked to fit the code.
+
+### A mirror's memory under slow readers
+
+`TestSlowReaders/mirror` failed once on a busy machine, at 214 MiB where 205 are allowed. The test is unchanged. That failure was not seen again, but heap profiles showed records piling up in two places that `maxReadAhead` did not bound.
+A question that read the ledger again for a newer checkpoint took no turn to do so, and one that read it late gave its turn up before it had answered. And a lookup of a name that was being written kept its record until
+the write was decided, which for `maxNames` large records is 270 MB.
+
+A question now keeps its turn until its answers are sent. Beyond twice `maxReadAhead`, it refuses the waiting lookups of sources that ask for much, and `TestRecordsThatWaitForAWriteAreBounded` fails without that.
+With the heap weighed throughout the flood, in eight runs of each side by side on busy cores, the peaks were 66 to 98 MiB and once 183 before, and 72 to 99 after. One outlier in eight is weak evidence that this was the only cause.
