@@ -248,6 +248,8 @@ func (d *Desk) reliable(it *item) bool {
 	switch own := b.Seat == w.Self; {
 	case b.Due.Has(it.via.Index) || own && !it.repair:
 		return true
+	case !own && d.holdsUpEpoch(it):
+		return false
 	case b.Assured.Has(it.via.Index): // A leader that keeps those receipts back for longer is deposed, unless liars faked them.
 		wait += w.Patience
 	case len(it.tickets) > 0 && !own:
@@ -300,17 +302,23 @@ func (d *Desk) bundle(class lanes.Class) {
 // An epoch cannot end until all that was endorsed early is settled, so those go before any others while it is closing. Liars can
 // supply others without end, and a chain of versions would otherwise get through only one at a time, by chance.
 func (d *Desk) orderRepairs() {
-	standing, _ := d.parts.Fold.Epoch()
-	closing := standing.Closing(d.world.Size)
 	d.world.Dice.Shuffle(len(d.repairs), func(i, j int) { d.repairs[i], d.repairs[j] = d.repairs[j], d.repairs[i] })
 	for _, it := range d.repairs {
 		it.ahead = int64(it.update.Version - d.parts.Fold.Newest(it.update.Slot().Name).Slot.Version)
-		if closing && !d.parts.Marks.Endorsed(it.digest) {
+		if d.closing() && !d.holdsUpEpoch(it) {
 			it.ahead = math.MaxInt64
 		}
 	}
 	slices.SortStableFunc(d.repairs, func(a, b *item) int { return cmp.Compare(a.ahead, b.ahead) })
 }
+
+func (d *Desk) closing() bool {
+	standing, _ := d.parts.Fold.Epoch()
+	return standing.Closing(d.world.Size)
+}
+
+// holdsUpEpoch reports whether this operator must see an item settled before it can let the epoch end.
+func (d *Desk) holdsUpEpoch(it *item) bool { return d.closing() && d.parts.Marks.Endorsed(it.digest) }
 
 // congested reports whether nine have yet to store a bundle that this seat sent long ago.
 //
