@@ -60,6 +60,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [overload](overload.md) † | slowing down instead of stopping |
 | [hostile-clients](hostile-clients.md) | floods, and what bounds them |
 | [separate-machines](separate-machines.md) † | scale, power cuts and replacement, with a machine for each operator |
+| [overload-and-the-road](overload-and-the-road.md) | why the third core collapsed under overload, a dead leader and the crowd, what cured most of that, and what is still wrong |
 | [at-rest](at-rest.md) | why an idle registry took a whole core, and how it came to take a sixth |
 | [deaf-operator](deaf-operator.md) | why operators that seemed live gave no status on separate machines |
 

@@ -4,7 +4,7 @@ The third core met its aim for a landrush only while nothing went wrong. Offer i
 Nearly all were one fault in different places: **something sent more when things were late.**
 
 The figures are single runs on separate machines, in [the usual setting](../docs/performance.md), as the code changed. Unless a row says otherwise, the workloads were shortened and had almost no lookups.
-Only the ends of this path are commits: it began at 49cbd4f, and be6ddb1 has all but the last section.
+Only the ends of this path are commits: it began at 49cbd4f, and be6ddb1 has all but the last two sections.
 
 ## What a machine can carry
 
@@ -77,3 +77,29 @@ By adding up the delays between the nine honest cities we get about 900 ms for t
 | Votes on two connections, now that the client's third race is gone | No city gained, and a claim took 18.4 kB in place of 15.8 |
 | Letting writes keep their room through the end of an epoch | Built, but not run: a mob's hollow envelopes would have kept theirs too, and shut everyone out for 16 s |
 | Timing the leader by how fast peers answer pulses | Not built: liars can answer pulses and withhold votes |
+
+## What is still wrong
+
+**The crowd collapsed in one run of five, and did not recover in the 55 s that were left.** The code was that of the two best runs. Claims were late from the first second, at 1.2 to 1.7 s. Operator 8, which is honest, fell behind from the fifth: in the end it had taken 783,000 writes
+as due, where most had 970,000. We do not know why it was slow; its host took no more of its cores than in other runs. With four liars that was enough to depose the leader. From then on operators took in a fifth more packets than in a good run, each bundled 10,000 to 46,000 backups where most
+had bundled about 1,000, and eight more leaders fell. So the cures above raised the threshold and did not remove it: beside four liars, a stall still leaves more work behind than the links have room for.
+
+**The siege is far from its aim.** We ran [its moves](third-liars.md#what-each-move-achieves) apart, in short runs:
+
+| The liars and the mob | Claims' p99, s |
+|---|--:|
+| `land`: hollow envelopes at every desk | 1.3 |
+| The moves of `exhaust` | 1.8 |
+| `dally`, `shun`, `lure` and `churn` | 3.7 to 5.2 |
+| `land`, `starve` and `lure` | 6 to 8, with 1 to 4% refused |
+| All, for 60 s | 18 to 27, with 13 to 26% refused |
+
+Doubling the patience at once when a view is slow to begin, and keeping it through an epoch, took the changes of view from 17 to 8. That did little for claims. Two causes remain.
+
+1. **The mob fills one operator's link.** It aims at operator 12, which takes in 60,000 to 79,000 packets a second where the others take 41,000. With four liars silent every quorum waits for it, so the other desks stop and go.
+   An operator that has relays should cost a stranger almost no packets, and today it still accepts their connections.
+2. **The end of an epoch is dear.** Each seat attaches its waiting writes again, and refuses about 20,000 of them for want of room.
+
+**After a pause of five operators**, the backlog of five seconds takes about twelve to clear, since the registry completes only a third more than it is offered.
+
+All three come back to the margin. We would widen it before adding any rule: first with [slimmer bundles and proposals](third-core.md#what-we-would-try-next), and then by keeping strangers off an operator's link.

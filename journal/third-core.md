@@ -16,7 +16,7 @@ It protected a claim with a head start, and settled each race in rounds of its o
 | One liar and a wiped operator | No bound on its return | Recovery waits for each open slot, and liars can keep opening them |
 
 No tuning removes any of these causes. The third core removes each: a cipher in place of the head start, one log in place of the rounds, and an epoch in place of the wait for slots.
-It has about 5,900 lines and 28 timers and limits, of which only the patience with a leader ever changes.
+It has about 6,100 lines and 30 timers and limits, of which only the patience with a leader ever changes.
 
 **What we gave up.** There is a leader now, who can [slow claims and decide races](../docs/threat-model.md#a-lying-leader). Every claim must be opened by every operator, even one of 300 for the same name,
 so a claim that loses costs 15 kB between operators where it used to cost almost nothing. And a quiet registry is no longer free: the log and the checkpoints tick on.
@@ -85,16 +85,16 @@ The prototype had gained 200 ms by sending small messages twice, so that a lost 
 **Wrong guesses.** We spent five rounds on the links between operators, because that is where the bytes are, although the limit was in packets. We read the padding that warms a new link as load. And we tried hedging every update from the client,
 before we saw that the delay was the desk's: it waited 700 ms on a liar's bundle, which is twice what a whole update takes. It now bundles a client's update at once, unless nine have marked it good.
 
-**Without liars we miss 800 ms in three runs of four.** The latest claims come from the site that has four seats, where one seat bundles 105,000 claims and its neighbours 33,000 to 47,000. We guessed that every client prefers the seat that is a
+**Without liars we then missed 800 ms in three runs of four.** The latest claims come from the site that has four seats, where one seat bundles 105,000 claims and its neighbours 33,000 to 47,000. We guessed that every client prefers the seat that is a
 fraction of a millisecond nearer, and had each add up to 10 ms at random to each seat's distance (db6d096). That seat still took 100,000, and two runs took 872 and 889 ms, on busier hosts. With liars they took 1,294 and 1,376, with updates at 893 and 758.
 So the choice is made somewhere else, perhaps by whose handshake ends first, after which the seat is proven and keeps its place. We took the change back.
 
+[The road](overload-and-the-road.md) goes on from here. It found that the choice was indeed made by the first handshake, and kept overload from deposing leaders.
+
 ## What we would try next
 
-The margin is thin: an honest operator still sends 30 to 48 MB/s. In the order in which we would try them:
+The margin is thin: an honest operator sends up to 68 MB/s. In the order in which we would try them:
 
-1. **Find why a crowd prefers one of several equal seats**, or have a desk turn clients away while its lane is far busier than its peers'.
-2. **Send each peer only its own wrapped share.** The other twelve are a fifth of a bundle. An envelope's digest would have to stop covering them.
-3. **Propose reports by reference.** Every operator has heard them already, and they are about 8 MB/s of the leader's upload.
-4. **Remember the order of the first race**, so that a third seat costs a new client one dial and not eleven.
-5. **Keep overload from deposing leaders.** With four liars joining every complaint, five late operators are enough, and each change of view sends every undecided report again. A convicted liar also still gets its turn to lead.
+1. **Send each peer only its own wrapped share.** The other twelve are a fifth of a bundle. An envelope's digest would have to stop covering them.
+2. **Propose reports by reference.** Every operator has heard them already, and they are about 8 MB/s of the leader's upload.
+3. **Pass over a convicted liar's turn to lead.**
