@@ -24,7 +24,9 @@ so a claim that loses costs 15 kB between operators where it used to cost almost
 ## Why the log is not CometBFT
 
 We had [built the same writes on CometBFT](ordered-log.md), and tuned it. With emulated delays on one machine, no loss, no TLS and no sealing, its worst p99 at 20,000 claims a second was 914 to 1,373 ms, and 1,368 to 1,418 ms with four operators silent.
-With the silent four in neighbouring seats it was 2.0 to 6.7 s. Sealing would add a step after each block, and then a step for the certificate, since a block of envelopes proves no outcome. The third core does all of that in 760 to 860 ms, and in 1,290 to 1,360 beside four liars, on real machines with loss.
+With the silent four in neighbouring seats it was 2.0 to 6.7 s. Sealing would add a step after each block, and then a step for the certificate, since a block of envelopes proves no outcome.
+
+We then ran both on [the same separate machines](../docs/performance.md#claims-alone), with loss and ordinary packets. CometBFT, in one run each, took 3,257 ms, and 3,128 with four operators silent. The third core, sealing included, took 729 to 1,056 ms, and 1,044 to 1,097 beside four liars.
 
 The difference is in the design. CometBFT has one block in flight, so a write waits for the last block before its own begins. Its proposer changes with every block, so each silent operator costs a timeout in every round of 13.
 And a block holds the writes themselves, so the proposer must send all 17 MB/s of them to twelve peers. Our log keeps its leader, has up to 128 blocks in flight, and orders only receipts. That part, package `order`, knows nothing of names.
