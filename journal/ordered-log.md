@@ -168,6 +168,6 @@ So few cores cannot check 20,000 signatures a second 13 times, so the large reco
 Short blocks cost about 30 ms when blocks are small, perhaps because a peer must wait for any client's packet that was lost, and gain 330 to 800 ms at the median when they are large. The rate of gossip no longer matters.
 
 All of `claims.json` at 0.05 had a worst p99 of 833 and 871 ms in two runs, and 1,405 and 1,428 ms with the four silent. Every write completed. In the run of 871 the forwarder was 39 ms late at its p99, and in the others 3 ms at most.
-The commands for separate machines were tried with 26 processes on one.
+On [separate machines](../docs/performance.md#claims-alone), at the full rate and with these settings, it took 3,257 ms, and 3,128 with the four silent. It was not tuned again there.
 
 Besides [what flattered it before](#where-the-comparison-flatters-the-log), each city has one client that is already connected. The workload's 832 clients and its one-shot quarter, whose handshakes count in our figures, are ignored.

@@ -29,7 +29,7 @@ With the silent four in neighbouring seats it was 2.0 to 6.7 s. Sealing would ad
 We then ran both on [the same separate machines](../docs/performance.md#claims-alone), with loss and ordinary packets. CometBFT, in one run each, took 3,257 ms, and 3,128 with four operators silent. The third core, sealing included, took 729 to 1,056 ms, and 1,044 to 1,097 beside four liars.
 
 The difference is in the design. CometBFT has one block in flight, so a write waits for the last block before its own begins. Its proposer changes with every block, so each silent operator costs a timeout in every round of 13.
-And a block holds the writes themselves, so the proposer must send all 17 MB/s of them to twelve peers. Our log keeps its leader, has up to 128 blocks in flight, and orders only receipts. That part, package `order`, knows nothing of names.
+And a block holds the writes themselves, so the proposer must send all 17 MB/s of them to twelve peers. Our tuned copy works round those last two, by skipping silent proposers and by having clients send to every operator, but it cannot work round the first. Our log keeps its leader, has up to 128 blocks in flight, and orders only receipts. That part, package `order`, knows nothing of names.
 
 ## Where the code departs from the design
 
