@@ -105,4 +105,5 @@ It protected a claim with a head start, settled each race in rounds of its own, 
 | [redesign-check](redesign-check.md) | the same after the redesign, with power cuts, and what a fifth fault costs |
 | [check-after-the-siege](check-after-the-siege.md) | the same with shards, mirrors, changes of roster and overload, and checkpoints that stop on starved machines |
 | [fault-check-third-core](fault-check-third-core.md) | the same on the third core, with faults that aim at the leader, and three slow recoveries |
+| [fault-check-of-the-road](fault-check-of-the-road.md) | the same with relays, rest and overload: two broken promises of progress, and a fault of the lab |
 | [writing-through-seats](writing-through-seats.md) | finding the nearest seats with few handshakes, and how a client wrote to the second core |

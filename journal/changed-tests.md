@@ -749,3 +749,20 @@ the write was decided, which for `maxNames` large records is 270 MB.
 
 A question now keeps its turn until its answers are sent. Beyond twice `maxReadAhead`, it refuses the waiting lookups of sources that ask for much, and `TestRecordsThatWaitForAWriteAreBounded` fails without that.
 With the heap weighed throughout the flood, in eight runs of each side by side on busy cores, the peaks were 66 to 98 MiB and once 183 before, and 72 to 99 after. One outlier in eight is weak evidence that this was the only cause.
+
+## After the review of the road, checked by a sixth reader
+
+The reader wrote none of them, and judged the changes between be6ddb1 and e571a5e that had no verdict, by breaking the rule that each stands for. The commits of [the review](review-of-the-road.md) added tests, and changed none that existed.
+
+| Change | What was broken | Verdict |
+|---|---|---|
+| `TestAttackByPuttingALaneInDebt` has two subtests | If a desk relies on a lane in debt, only the new one fails, at 5.6 s. If bundles of any cost are taken, neither does. With both rules broken both fail, the old one at 9.4 s | As strict as before. The old subtest now guards only the two rules together. The bound alone is guarded by `TestABundleMayBeOverfullByOneWrite` and `TestAttackByAHugeBundle`, which both fail without it |
+| The simulator's tightened setting has a `Room` of 500 ms | With the default of 600 ms its operators refuse to start. With `limits.Check` loosened again, `TestALanesQueueMustHoldADesksRoomTwice` fails, while seeds 1 to 300 pass at 600 ms | Right. It is the value that the setting had until be6ddb1, and the most that the rule allows. It hides no failure in those seeds |
+| `TestABacklogEarnsNoCreditForAskingTwice` switches off the hedge that needs no credit | It allows 3,750 names, and 3,680 are asked. It fails if credit grows with the backlog (6,360), if hedges add no debt (41,040), and if that hedge has no ration (19,250) | Sound for the rule in its name. But with that hedge left on, **the real client asks 3,930, which is over the limit**, so the test does not bound the client as it is. And **no test of the client fails if the hedge is never noted** in `lastResort`, which lifts its ration |
+| The review's seven tests | Each fails with its cure taken out: 10 lookups refused; 27.5 s; 53 s; 16 MB; 5 lookups refused; 1.55 s; 18 s | Sound. But the seventh cure has two halves, and **no test of the client fails if a probe can be put off again** |
+| cf7056a: `seenBegin` in place of `changes > 0` | The old condition was put back | **It has no test.** The simulator's scripted attacks and the tests of `order` pass. Those attacks also pass without `Inherit`, from 0846c2a, which [has done harm](fault-check-of-the-road.md) |
+| e571a5e: what holds up an epoch is repaired at once | The new case was taken out | **It has no test.** The desk's tests and the attacks on an epoch's end all pass |
+
+The reader also read 21b84be for deadlock, and found none. A question takes one turn at a time, and holds no lock while it waits for it. With the turn it reads the ledger, takes short locks, and queues answers, and `Send` closes a full connection and never waits for one.
+`TestRecordsThatWaitForAWriteAreBounded` fails without `lighten`. Two things are left. The wait for a turn does not watch the question's life or its context, so a stuck disk holds questions beyond their 3 s.
+And `lighten` runs only when a question reads the ledger again, so one that read ahead is not lightened before the next checkpoint.

@@ -1,0 +1,91 @@
+# The road, relays and rest under faults
+
+A reader who wrote none of the code listed what the documents promise, ran real processes under load while operators and mirrors failed, and judged what the clients sent and got back. It was done at e571a5e, and nothing in the system was changed.
+**No run broke a promise of safety. Two promises of progress were broken**, and one overloaded run did not recover in time.
+
+Everything ran on 16 cores of a shared virtual machine (AMD EPYC, 32 cores, a load average of 45 to 190), with up to five clusters at once. So the times say little about speed. No machine lost its power, and no packets were lost.
+
+## The promises
+
+[docs/promises.md](../docs/promises.md) has the list, and [the last check](fault-check-third-core.md) says how it was tried. No promise has been added since 49cbd4f, but these things now stand between a client and the old ones:
+
+| What is new | What must still hold | Runs |
+|---|---|---|
+| Lanes share a road; clients shed writes and put them off | A refused write changes nothing, a saved one stays, and after an overload everything is answered again | overload, overload on two shards, a gang |
+| A cheaper change of view, and a patience that outlasts an epoch | With nine honest operators in touch, writes and lookups complete | `arkcheck --aimed`, four leaders, overload |
+| An idle registry rests | Dead leaders are replaced, wiped operators return, and the roster changes, with no writes to help | the two at rest |
+| Relays are found in the roster | A client leaves a relay that is dead, silent or cut off from its operator, and comes to the operator. A liar's relay counts as that liar | those with mirrors |
+| Mirrors fetch from upstream mirrors | An upstream is trusted for nothing, and a mirror that falls behind turns to the operators | upstreams, with honest ones only |
+| Questions carry 12 bytes of a name's hash | Lookups are fresh or refused | all; but no two names shared a prefix |
+
+## What was found
+
+### 1. Four deaf leaders stopped all claims for 65 s
+
+`arkcheck --aimed --seed 1 --liars ""` broke `progress`, which allows 60 s, in the episode "the next leaders hear only clients". Nine honest operators were in touch throughout. Meanwhile about 2 updates a second were saved, and a sixth of the lookups were refused.
+
+Earlier episodes had killed leaders and wiped four, which made nine changes of view in 37 s, and raised the patience to 38.4 s. The four then rejoined. The new epoch used to begin with the plain patience, but since 0846c2a it inherits the count of changes.
+Every 10 s takes one change back, even in a view that decides nothing, so each deaf leader lasted 10 to 20 s. With exactly nine operators able to complain, the most patient decides: three of them stood at 1.2 s, but the one that had never restarted stood at 19 to 38 s.
+
+| | Longest wait for progress | For a recovery |
+|---|--:|--:|
+| The run that failed | over 60 s | 47 s |
+| The same command twice more, to see how usual it is | 36 and 41 s | 45 and 43 s |
+| The same with the call of `Inherit` taken out | 8.7 s | 26 s |
+
+The simulator shows it every time, on a timely network with no liars. Some leaders go silent and come back, an operator is wiped and rejoins, and then four leaders in a row are silent. A claim then waits:
+
+| Changes of view before the rejoin | 0 | 4 | 6 | 8 | 10 |
+|---|--:|--:|--:|--:|--:|
+| As the code is | 3.5 s | 10.9 s | 30 s | 39 s | 40 s |
+| Without `Inherit` | 3.5 s | 2.1 s | 2.1 s | 3.4 s | 2.1 s |
+
+`Inherit` only widens an older fault, which the last check found: changes of view add up although decisions were made between them, so they are no evidence of a slow network.
+
+### 2. Mirrors that answer nothing keep a new client from reading
+
+All 13 mirrors, each a seat's relay, were cut off from the operators for 25 s. They still shook hands and answered pings. The operators were well, and their ports were open. **115 of 206 lookups by new clients failed**, each after 10 s of tries, and 29 of the 30 in the first 5 s.
+Clients that were already connected lost none. A busier run, with a cut of 12 s, lost 2 of 29. The threat model gives the attacker any number of mirrors, though not every seat's relay; mirrors that are not relays were not tried in this way.
+
+By reading, a reader that needs another server races for any, and mirrors have a head start in every race. So it tries mirror after mirror, and its 5 s end before it reaches an operator.
+
+Writes all had their outcomes, but took up to 13 s, and a new client's usually took 5 s for as long as the cut lasted. That is so too when each relay loses only its own operator.
+
+### 3. An overload on two shards did not drain in time
+
+With 26 operator processes short of CPU, the load sent 80% of its requests late. From 15 to 20 s after the overload, 5 of 141 claims and 993 of 1,401 updates still had no outcome. Most of those updates were left over from the overload, and were more than the narrow road carries.
+A second run, on quieter cores, answered everything in that phase. That does not show that CPU was the only cause.
+
+### 4. A fault of the lab: a cut link ignores its deadline
+
+On loopback, a connection that `wan.Network.Cut` has stalled does not honour a read deadline, unless it is also delayed. So in such a partition no server ever times a connection out, as it would on a real network.
+That spoilt the first two runs in which relays were cut off, since they never noticed. In one, 3 lookups failed. In the other, 212 writes had no outcome, and hardly any was saved for 40 s.
+
+Both were repeated with the same workload, seed and demands, on a lab whose links honour the deadline. The first still failed, as in finding 2, and the second passed. **That replacement has not been checked by another reader**, and the lab in the repository is unchanged.
+The spoilt run does show that a client never goes past a relay that answers pings and swallows writes. The threat model counts such a seat among the liars.
+
+## What was run
+
+The last check's eight parts were repeated unchanged. Seven passed, and the eighth is finding 1.
+
+A workload cannot name a mirror, so the new runs used an `arklab` that can also kill, wipe, pause and cut off mirrors. Each was judged by the lab's checker and by `arkcheck`, and had to answer every operation from 15 s after its last fault or overload at the latest.
+Where only mirrors failed, and in the bursts that woke a registry at rest, every operation was demanded. The usual load was 400 lookups and 110 writes a second, with races, rival updates, transfers and new clients.
+
+| Run | Faults | Result |
+|---|---|---|
+| Relays alone | all 13 killed, paused, cut off, and cut from their own operators; six wiped | **failed**: finding 2 |
+| Mirrors cut off, for 25 s | | **failed**: finding 2 |
+| Relays cut from their own operators, for 40 s | | passed |
+| Upstreams: 26 mirrors, with world-wide delays | upstreams paused, killed, cut off and wiped, while operators were killed, paused, partitioned and wiped; a change of roster | passed |
+| Four careless liars with relays | the nine honest relays killed, and then paused; a partition; all honest operators restarted | passed |
+| A gang of three that steals and delays, with relays and narrow lanes | ten relays killed; a wipe, pauses and a change of roster | passed; nothing stolen |
+| At rest, with short bursts between the faults | four leaders killed; pauses; a blackout; a partition; a wipe and a rollback; a change of roster | passed; no operation took over 2.9 s |
+| At rest on two shards, with only lookups | the leader wiped, a rollback, a change of roster and a blackout | passed; returns took 2.7 s at most |
+| Overload: twice the road's claims and six times its updates, through relays | three leaders killed, the fourth wiped and the fifth paused; a change of roster | passed; 43% of all operations were refused, and none was unresolved |
+| Overload on two shards, with a lying leader | two killed, one wiped, eight restarted; a change of roster | **failed** once in two runs: finding 3 |
+| Two shards with relays | three changes of roster, among crashes, a wipe and a partition; relays paused and killed | passed |
+| Two random schedules, with 2 and 3 liars | operators and relays fail every few seconds; wipes or rollbacks, and a change of roster | passed; one claim took 27 s |
+
+Six of these were run once more, with the same results: the two of finding 2 failed again, with 111 lookups and with one.
+
+Rescues, wrong clocks, slow disks, lying upstreams and trials of a link were not part of this check.
