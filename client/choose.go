@@ -205,6 +205,11 @@ func (r *reads) census(now time.Time) (c census) {
 // recruit seeks connections to short more servers, unless the census says that there are enough.
 func (r *reads) recruit(c census, short int, now time.Time) {
 	if short > 0 && !c.enough {
+		// Any number of mirrors may shake hands and answer nothing, and they would win every race. So once its first servers and
+		// their successors have all failed it, a reader tries the operators too.
+		if short >= standby && c.connected >= 2*standby {
+			r.connector.seek(bypassing, c.connected-c.mirrors+short)
+		}
 		r.connector.seek(reading, c.connected+short)
 	}
 	// Whoever keeps on reading should try a mirror, even if it is connected to operators for the sake of its writes.

@@ -37,6 +37,7 @@ const (
 	writing   use = iota // Writing needs operators.
 	reading              // Any server will do for reading.
 	mirroring            // A reader that keeps on asking wants a mirror, even a spare one.
+	bypassing            // A reader whom mirrors and relays have failed wants the operators themselves.
 	uses
 )
 
@@ -61,6 +62,7 @@ type attempt struct {
 	missed    bool // its last connection, or attempt at one, failed
 	shunned   time.Time
 	route     route // changes only while there is no connection
+	direct    bool  // this attempt goes to the operator, wherever the route leads
 }
 
 // A connector makes a shard's connections, as they are needed.
@@ -113,7 +115,7 @@ func (c *connector) shortfalls(now time.Time) (open [uses]int) {
 func (c *connector) race(u use, now time.Time) {
 	operators := c.shard.operators
 	mirrors, handicap := c.shard.servers[len(operators):], time.Duration(0)
-	if u != writing && len(mirrors) > 0 {
+	if (u == reading || u == mirroring) && len(mirrors) > 0 {
 		handicap = mirrorsHeadStart
 		entrants, most := 0, maxMirrorsRaced
 		if u == mirroring {
@@ -141,8 +143,11 @@ func (c *connector) race(u use, now time.Time) {
 	// stalls, and a second race of theirs would be a fifth of an operator's packets.
 	oneMore := u == writing && c.shortfall(u, now) == 1 && c.targets[u] > readySeats
 	for _, i := range rand.Perm(len(operators)) {
-		if s := operators[i]; c.enter(s, handicap+s.handicap, now) && oneMore {
-			return
+		if s := operators[i]; c.enter(s, handicap+s.handicap, now) {
+			s.attempt.direct = u == bypassing
+			if oneMore {
+				return
+			}
 		}
 	}
 }
@@ -248,7 +253,7 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 	}
 	c.mu.Lock()
 	a, now := &s.attempt, time.Now()
-	a.phase, a.named = unconnected, false
+	a.phase, a.named, a.direct = unconnected, false, false
 	failed := err != errOutrun && err != errIdle
 	if failed {
 		if now.Sub(began) > longestRedial {
@@ -315,6 +320,9 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 func (c *connector) routeTo(s *server) route {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if s.attempt.direct {
+		return route{failed: relaysTried}
+	}
 	return s.attempt.route
 }
 

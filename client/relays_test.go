@@ -198,6 +198,41 @@ func TestAClientLeavesRelaysThatAreCutOffFromTheirOperators(t *testing.T) {
 	})
 }
 
+// The mirrors are also the seats' relays. They shake hands and answer pings, and have not noticed that no operator hears them.
+func TestANewReaderGetsPastMirrorsThatAnswerNothing(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var mu sync.Mutex
+		var uplinks []*tappedConn
+		cut, opts := false, threeRelaysEach
+		opts.Dial = func(c *inproc.Cluster, s inproc.Server) transport.DialFunc {
+			if s.Mirror < 0 {
+				return nil
+			}
+			return func(ctx context.Context, addr string) (net.Conn, error) {
+				conn, err := c.Dial(ctx, addr)
+				if err != nil {
+					return nil, err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				tapped := &tappedConn{Conn: conn}
+				tapped.cut.Store(cut)
+				uplinks = append(uplinks, tapped)
+				return tapped, nil
+			}
+		}
+		ctx, cluster, _ := start(t, opts)
+		time.Sleep(time.Second)
+		mu.Lock()
+		cut = true
+		for _, conn := range uplinks {
+			conn.cut.Store(true)
+		}
+		mu.Unlock()
+		must(cluster.ClientWith(client.Config{}).Lookup(ctx, "a.ark"))
+	})
+}
+
 func TestStatusIsTheOperatorsOwnAndNotItsRelays(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		ctx, cluster, c := start(t, inproc.Options{Mirrors: 4, Certified: true, Relays: true})

@@ -21,7 +21,6 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/desk"
 	"github.com/ark-registry/ark/internal/core/limits"
-	"github.com/ark-registry/ark/internal/core/order"
 	"github.com/ark-registry/ark/internal/core/peers"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
@@ -60,9 +59,8 @@ type Node struct {
 	peers  *peers.Peers
 	desk   *desk.Desk
 
-	term    *term                         // nil while the operator takes no part
-	roster  atomic.Pointer[roster.Roster] // that term's, or that of the one which it is about to begin
-	lastLog *order.Log                    // of that term, or of the last
+	term   *term                         // nil while the operator takes no part
+	roster atomic.Pointer[roster.Roster] // that term's, or that of the one which it is about to begin
 	resumption
 
 	nextBatch time.Duration

@@ -60,8 +60,6 @@ func (n *Node) begin(state *fold.State, current *roster.Roster) {
 	t := &term{Term: &world.Term{World: w, Epoch: state.Epoch.Number, Roster: current}, landed: []order.Position{state.Log}}
 	opener := seal.NewOpener(w.Verifier.ID(), current, w.Shard, w.Self, n.cfg.Key)
 	t.log = order.New(t.Term, s, state.Epoch.FirstLeader, state.Log, frames)
-	t.log.Inherit(n.lastLog)
-	n.lastLog = t.log
 	t.clerk = epoch.NewClerk(t.Term, frames)
 	t.fold = fold.New(t.Term, s, opener, state)
 	t.marks = early.New(t.Term, s, t.fold, frames)

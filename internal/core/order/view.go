@@ -31,13 +31,6 @@ func (l *Log) Patience() time.Duration {
 	return l.term.Patience << min(max(l.unforgiven()-l.term.Size.Liars(), 0), maxDoublings)
 }
 
-// Inherit takes over how slow the network has been found in the term before, or liars could undo that by ending an epoch.
-func (l *Log) Inherit(before *Log) {
-	if before != nil {
-		l.changes = before.unforgiven()
-	}
-}
-
 func (l *Log) unforgiven() int {
 	return max(l.changes-int((l.term.Now-l.entered)/l.term.ForgiveAfter), 0)
 }
