@@ -206,6 +206,24 @@ func TestPatienceDoublesFromTheFifthLeaderAndIsForgiven(t *testing.T) {
 	}
 }
 
+func TestALateLeaveDoublesThePatienceOnlyInAViewThatWasSeenToBegin(t *testing.T) {
+	r := newRig(t)
+	r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
+	r.frames = append(r.frames, r.Flush())
+	lateLeave := func() time.Duration {
+		r.Pass(2 * r.Patience)
+		r.log.Vote(r.Vote(0, (&wire.Leave{View: 1}).Entry()))
+		return r.log.Patience() / r.Patience
+	}
+	if got := lateLeave(); got != 2 {
+		t.Errorf("the patience is %d times the usual, after a view that was slow to begin", got)
+	}
+	r.restart()
+	if got := lateLeave(); r.log.number != 1 || got != 1 {
+		t.Errorf("the patience is %d times the usual, after a restart into view %d", got, r.log.number)
+	}
+}
+
 func TestAnOperatorThatIsLeftOutKeepsUpWhileTheLogMovesOn(t *testing.T) {
 	r := newRig(t)
 	first := r.block(0, nil, 1)

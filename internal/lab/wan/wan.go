@@ -205,16 +205,52 @@ type link struct {
 	city    int
 	once    sync.Once
 	closed  chan struct{}
+
+	deadline atomic.Pointer[time.Time] // of reads
+	held     []byte                    // what arrived during a cut that outlasted a read
 }
 
-func (l *link) Read(p []byte) (int, error) {
-	n, err := l.Conn.Read(p)
-	reachable := l.network.await(l.city, l.closed)
-	if !reachable {
-		return 0, net.ErrClosed
+func (l *link) Read(p []byte) (n int, err error) {
+	if len(l.held) > 0 {
+		n = copy(p, l.held)
+		l.held = l.held[n:]
+	} else {
+		n, err = l.Conn.Read(p)
+	}
+	if cut := l.awaitHealing(); cut != nil {
+		l.held = slices.Concat(p[:n], l.held)
+		return 0, cut
 	}
 	l.network.bytes.Add(uint64(n))
 	return n, err
+}
+
+// awaitHealing waits out a cut, but only until the read's deadline, or nobody would ever time a connection out across one.
+func (l *link) awaitHealing() error {
+	for c := l.network.cut.Load(); c.cities.Has(l.city); c = l.network.cut.Load() {
+		var expired <-chan time.Time
+		if t := l.deadline.Load(); t != nil && !t.IsZero() {
+			expired = time.After(time.Until(*t))
+		}
+		select {
+		case <-c.over:
+		case <-l.closed:
+			return net.ErrClosed
+		case <-expired:
+			return os.ErrDeadlineExceeded
+		}
+	}
+	return nil
+}
+
+func (l *link) SetReadDeadline(t time.Time) error {
+	l.deadline.Store(&t)
+	return l.Conn.SetReadDeadline(t)
+}
+
+func (l *link) SetDeadline(t time.Time) error {
+	l.deadline.Store(&t)
+	return l.Conn.SetDeadline(t)
 }
 
 func (l *link) Write(p []byte) (int, error) {

@@ -19,6 +19,10 @@ const roundTrip = 50 * time.Millisecond
 
 // dial connects a client in city 0 to a server in city 1.
 func dial(t *testing.T) (n *Network, client, server net.Conn) {
+	return dialAcross(t, &Matrix{ClientRTT: 10, RTT: [][]float64{{0, 40}, {40, 0}}}, roundTrip)
+}
+
+func dialAcross(t *testing.T, matrix *Matrix, atLeast time.Duration) (n *Network, client, server net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -26,9 +30,9 @@ func dial(t *testing.T) (n *Network, client, server net.Conn) {
 	defer listener.Close()
 	addr := listener.Addr().String()
 	genesis := &roster.Genesis{Roster: &roster.Roster{Operators: []roster.Operator{{}, {Addrs: []string{addr}}}}}
-	n = New(&Matrix{ClientRTT: 10, RTT: [][]float64{{0, 40}, {40, 0}}}, genesis)
+	n = New(matrix, genesis)
 	began := time.Now()
-	if client, err = n.Dialer(Host{Kind: Client})(context.Background(), addr); err != nil || time.Since(began) < roundTrip {
+	if client, err = n.Dialer(Host{Kind: Client})(context.Background(), addr); err != nil || time.Since(began) < atLeast {
 		t.Fatalf("dialled in %v: %v", time.Since(began), err)
 	}
 	if server, err = listener.Accept(); err != nil {
@@ -90,5 +94,21 @@ func TestACutStallsBothWaysUntilHealed(t *testing.T) {
 		if _, err := end.Read(make([]byte, 1)); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestAReadAcrossACutTimesOutWithoutDelaysToo(t *testing.T) {
+	n, client, server := dialAcross(t, nil, 0)
+	n.Cut(roster.Set(0).With(1))
+	server.Write([]byte("kept"))
+	server.Close()
+	client.SetReadDeadline(time.Now().Add(roundTrip))
+	if _, err := client.Read(make([]byte, 3)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("a read across the cut gave %v", err)
+	}
+	n.Cut(0)
+	client.SetReadDeadline(time.Time{})
+	if got, err := io.ReadAll(client); err != nil || string(got) != "kept" {
+		t.Errorf("after the cut it read %q, %v", got, err)
 	}
 }
