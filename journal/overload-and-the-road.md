@@ -94,7 +94,11 @@ had bundled about 1,000, and eight more leaders fell. So the cures above raised 
 | `land`, `starve` and `lure` | 6 to 8, with 1 to 4% refused |
 | All, for 60 s | 18 to 27, with 13 to 26% refused |
 
-Doubling the patience at once when a view is slow to begin, and keeping it through an epoch, took the changes of view from 17 to 8. That did little for claims. Two causes remain.
+Doubling the patience at once when a view is slow to begin, and keeping it through an epoch, took the changes of view from 17 to 8. That did little for claims, and **we took the second half back**:
+[a fault check](fault-check-of-the-road.md) showed that four deaf leaders could inherit a patience of 38 s, and stop claims for over a minute. So the siege may now change leaders more often than in those runs.
+The older fault beneath it remains: within an epoch, changes of view add up even if there were decisions between them. Counting only the views that decide nothing would cure that, but a liar could then reset the count by deciding one block.
+
+Two causes of the siege's delay remain.
 
 1. **The mob fills one operator's link.** It aims at operator 12, which takes in 60,000 to 79,000 packets a second where the others take 41,000. With four liars silent every quorum waits for it, so the other desks stop and go.
    An operator that has relays should cost a stranger almost no packets, and today it still accepts their connections.
