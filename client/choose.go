@@ -161,6 +161,10 @@ func promote(list []candidate, i int) {
 // standby is how many servers a reader is connected to while all is well, and how many more it seeks when they fail it.
 const standby = 2
 
+// bypassAfter is how many servers must fail a reader before it dials the operators themselves. It is more than a city with one
+// lying seat usually has, since every new reader there would otherwise come to the operators' links.
+const bypassAfter = 3 * standby
+
 // A census counts the servers of a shard, as sources of lookups.
 type census struct {
 	connected     int
@@ -205,9 +209,9 @@ func (r *reads) census(now time.Time) (c census) {
 // recruit seeks connections to short more servers, unless the census says that there are enough.
 func (r *reads) recruit(c census, short int, now time.Time) {
 	if short > 0 && !c.enough {
-		// Any number of mirrors may shake hands and answer nothing, and they would win every race. So once its first servers and
-		// their successors have all failed it, a reader tries the operators too.
-		if short >= standby && c.connected >= 2*standby {
+		// Any number of mirrors may shake hands and answer nothing, and they would win every race. So a reader that has been
+		// failed by enough of them tries the operators too.
+		if short >= standby && c.connected >= bypassAfter {
 			r.connector.seek(bypassing, c.connected-c.mirrors+short)
 		}
 		r.connector.seek(reading, c.connected+short)
