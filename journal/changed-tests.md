@@ -766,3 +766,16 @@ The reader wrote none of them, and judged the changes between be6ddb1 and e571a5
 The reader also read 21b84be for deadlock, and found none. A question takes one turn at a time, and holds no lock while it waits for it. With the turn it reads the ledger, takes short locks, and queues answers, and `Send` closes a full connection and never waits for one.
 `TestRecordsThatWaitForAWriteAreBounded` fails without `lighten`. Two things are left. The wait for a turn does not watch the question's life or its context, so a stuck disk holds questions beyond their 3 s.
 And `lighten` runs only when a question reads the ledger again, so one that read ahead is not lightened before the next checkpoint.
+
+## After the fault check of the road, checked by a seventh reader
+
+The reader wrote none of the code, and judged 32babde and 563dfd3 by breaking the rule that each change stands for.
+
+| Change | What was broken | Verdict |
+|---|---|---|
+| A read on a cut `link` honours its deadline | With the old link its test hangs, and it fails if the held bytes are dropped. `TestACutStallsBothWaysUntilHealed` hangs if reads or writes cross a cut. In a further trial, six reads of different sizes timed out during a cut with no bytes and no end of file, and all 5,000 bytes came in order after it | As strict as before. Two things still differ from a socket: a deadline that is set while a read already waits is ignored, and a write waits out the cut whatever its deadline |
+| The stand-in for that link, which the fault check had used | The same trial | Nothing crossed its cuts either, but it lost the bytes of a read that timed out. The repository's link is the more faithful |
+| `TestFourDeadLeadersAfterSomeHiccups` | With `Inherit` put back, five of its six cases fail, at 10.9 to 40.4 s. As the code is, they take 2.1 to 3.5 s | Sound, and stricter than the fault check's copy: 10 s in place of 60. It does not bound a patience that has built up within one epoch |
+| `TestANewReaderGetsPastMirrorsThatAnswerNothing` | It fails if the reader never seeks the operators, and if it seeks them through their relays. It passed 20 times of 20 | Sound for mirrors that stay connected. **It covers neither mirrors that hang up or never shake hands, nor operators that clients cannot reach**, and [the client fails with both](fault-check-of-the-road.md#the-check-again-after-the-cures) |
+| `TestALateLeaveDoublesThePatienceOnlyInAViewThatWasSeenToBegin` | It fails if `seenBegin` is ignored, and if it is never set | Sound. It passes with the older `changes > 0`, which by reading means the same now that nothing is inherited |
+| `dial` in the tests of `wan` calls `dialAcross` | If dialling takes no time, all four older tests that use it fail. If bytes are not delayed, `TestEachDirectionIsDelayed` fails | As strict as before: the matrix and the bound are the same |

@@ -89,3 +89,38 @@ Where only mirrors failed, and in the bursts that woke a registry at rest, every
 Six of these were run once more, with the same results: the two of finding 2 failed again, with 111 lookups and with one.
 
 Rescues, wrong clocks, slow disks, lying upstreams and trials of a link were not part of this check.
+
+## The check again, after the cures
+
+Another reader who wrote none of the code repeated it at 563dfd3, on 24 cores of the same machine, at a load average of up to 230. **No run broke a promise of safety. Finding 1 is cured, finding 2 only in part, and its cure has done harm.**
+
+| Run | Result |
+|---|---|
+| The last check's eight parts | All passed |
+| `arkcheck --aimed --seed 1 --liars ""`, which both sets of runs contain | The longest waits were 19 and 6.2 s for progress, and 47 and 34 s for a recovery |
+| The simulator's four silent leaders | The claim took 2.1 to 3.5 s. The check's own copy of this test no longer builds, since the repository has one of the same name, so the repository's was run |
+| At rest; overload; four liars with relays; two shards with relays | Passed. The longest return took 8 s, and the longest change of roster 10.6 s |
+| Overload on two shards | Passed, in its one run |
+| Mirrors cut off, for 25 s | **Failed**: 5 of 2,560 lookups were refused, where 111 had been |
+| Relays alone | **Failed**: 65 of 26,000 lookups were refused. All began between 4 and 16 s into the load, around the time when every relay was dead |
+
+The two that failed were short of CPU, partly because the reader was compiling on the same cores. Their loads sent 35% and 27% of the requests late, and their operators changed view 6 and 5 times although none was harmed. In both, writes sent before the first fault took over 13 s.
+To tell that cause from others, each was run once more on quiet cores. Neither then changed view or refused a lookup. That does not undo the failures. With the mirrors cut off, a lookup still took up to 6.5 s, which is more than one try, and a write up to 11.5 s.
+
+### 5. A reader that tries the operators keeps its client from the relays
+
+On the simulated clock, 13 operators had a relay each, and the operators' own ports swallowed clients' packets, as under a flood or behind a firewall. The relays were cut off for 3 s while ten new clients looked a name up. Every lookup was answered, and each client then made a claim.
+**All ten claims were refused after 5 s, although every relay was well again.** Sent again, they were saved after 8.6 s in all. Without the cure of finding 2, or with `attempt.direct` never set, they took 39 to 73 ms.
+
+The race for `bypassing` puts every unconnected seat's one attempt on the way to its operator, where a dial may take 5 s. Meanwhile the seat cannot be dialled through its relay. When that dial fails, `passOverRelay` looks at the seat's usual route, and has the operator dialled a second time.
+
+### 6. Mirrors that hang up, or never shake hands, still keep a new client from reading
+
+A reader tries the operators only while four servers are connected at once, and such mirrors can keep it below that. The table counts the lookups that failed, of ten by new clients on the simulated clock, with four healthy operators and mirrors that are not relays.
+
+| The mirrors | 13, before the cure | 13, after | 48, before | 48, after |
+|---|--:|--:|--:|--:|
+| Stay connected and answer nothing | 10 | 0 | 10 | 0 |
+| Answer nothing, and hang up after 0.9 s | 10 | 0 | 10 | **5** |
+| Answer nothing, and hang up after 0.4 s | 9 | **1** | 10 | **5** |
+| Take the connection and never shake hands | 0 | 0 | 10 | **10** |
