@@ -24,6 +24,9 @@ const (
 	overdueHandicap = 3 * firstPatience
 	// seekMirrorEvery is how often a reader dials the mirrors again, if all have failed it.
 	seekMirrorEvery = time.Minute
+	// bypassAfter is how long a reader goes without any answer before it dials the operators themselves. It is longer than a
+	// newcomer needs to get past the mirrors of a lying city, or all of those would come to the operators' links.
+	bypassAfter = lookupTimeout / 2
 	// probeEvery is the least time between two checks of who is still there.
 	probeEvery = time.Second
 	// firstPatience is how long a server that has never answered is given, beyond its round trip.
@@ -161,10 +164,6 @@ func promote(list []candidate, i int) {
 // standby is how many servers a reader is connected to while all is well, and how many more it seeks when they fail it.
 const standby = 2
 
-// bypassAfter is how many servers must fail a reader before it dials the operators themselves. It is more than a city with one
-// lying seat usually has, since every new reader there would otherwise come to the operators' links.
-const bypassAfter = 3 * standby
-
 // A census counts the servers of a shard, as sources of lookups.
 type census struct {
 	connected     int
@@ -209,11 +208,6 @@ func (r *reads) census(now time.Time) (c census) {
 // recruit seeks connections to short more servers, unless the census says that there are enough.
 func (r *reads) recruit(c census, short int, now time.Time) {
 	if short > 0 && !c.enough {
-		// Any number of mirrors may shake hands and answer nothing, and they would win every race. So a reader that has been
-		// failed by enough of them tries the operators too.
-		if short >= standby && c.connected >= bypassAfter {
-			r.connector.seek(bypassing, c.connected-c.mirrors+short)
-		}
 		r.connector.seek(reading, c.connected+short)
 	}
 	// Whoever keeps on reading should try a mirror, even if it is connected to operators for the sake of its writes.
@@ -226,4 +220,16 @@ func (r *reads) recruit(c census, short int, now time.Time) {
 		r.connector.seek(mirroring, c.mirrors+1)
 	}
 	r.connector.revisit(now)
+}
+
+// bypass turns to the operators themselves if no server has answered for long. Any number of mirrors may be useless, each in its
+// own way, and they would win every race that they are in.
+func (r *reads) bypass(now time.Time) {
+	if r.pending == 0 || now.Sub(r.starvedSince) < bypassAfter {
+		return
+	}
+	r.starvedSince = now
+	if c := r.census(now); !c.enough {
+		r.connector.seek(bypassing, c.connected-c.mirrors+standby)
+	}
 }

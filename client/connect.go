@@ -144,7 +144,7 @@ func (c *connector) race(u use, now time.Time) {
 	oneMore := u == writing && c.shortfall(u, now) == 1 && c.targets[u] > readySeats
 	for _, i := range rand.Perm(len(operators)) {
 		if s := operators[i]; c.enter(s, handicap+s.handicap, now) {
-			s.attempt.direct = u == bypassing
+			s.attempt.direct = u == bypassing && len(s.relays()) > 0
 			if oneMore {
 				return
 			}
@@ -253,6 +253,7 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 	}
 	c.mu.Lock()
 	a, now := &s.attempt, time.Now()
+	direct := a.direct
 	a.phase, a.named, a.direct = unconnected, false, false
 	failed := err != errOutrun && err != errIdle
 	if failed {
@@ -261,7 +262,9 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 		}
 		a.redial = min(max(2*a.redial, firstRedial), longestRedial)
 		a.missed = true
-		a.route = a.route.next(s.relays())
+		if !direct {
+			a.route = a.route.next(s.relays())
+		}
 		if next := now.Add(a.redial); next.After(a.notBefore) {
 			a.notBefore = next
 		}
@@ -321,17 +324,21 @@ func (c *connector) routeTo(s *server) route {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.attempt.direct {
-		return route{failed: relaysTried}
+		return route{bypass: true}
 	}
 	return s.attempt.route
 }
 
-// passOverRelay takes the next route to a seat if the present one leads to a relay, and reports whether it did. So a seat whose
-// relay is down stays in the race.
+// passOverRelay takes the next route to a seat if the present one leads to a relay, or bypasses one, and reports whether it did. So
+// a seat whose relay is down stays in the race.
 func (c *connector) passOverRelay(s *server) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a := &s.attempt
+	if a.direct {
+		a.direct = false
+		return true
+	}
 	_, isRelay := s.address(a.route)
 	if isRelay {
 		a.route = a.route.next(s.relays())
@@ -355,7 +362,7 @@ func (c *connector) connectBy(s *server, way route) (transport.Conn, error) {
 // approach returns where a route leads, and the context for one step of connecting there.
 func (s *server) approach(ctx context.Context, way route) (_ context.Context, done func(), addr string) {
 	addr, isRelay := s.address(way)
-	if !isRelay {
+	if !isRelay && !way.bypass {
 		return ctx, func() {}, addr
 	}
 	ctx, done = context.WithTimeout(ctx, relayPatience)

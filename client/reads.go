@@ -114,6 +114,7 @@ type reads struct {
 	lastRace        time.Time
 	lastProbe       time.Time
 	lastResort      time.Time // when an ask was last hedged with no credit
+	starvedSince    time.Time // when there was last an answer, or no lookup to answer, or a bypass
 
 	asked        int // counts the asks sent
 	mirrorSought time.Time
@@ -136,7 +137,9 @@ func (r *reads) begin(l *lookup) {
 	case r.pending >= r.maxPending:
 		err = errFull
 	default:
-		r.pending++
+		if r.pending++; r.pending == 1 {
+			r.starvedSince = time.Now()
+		}
 		r.arrived = append(r.arrived, l)
 		if len(r.arrived) == 1 {
 			r.loop.Wake()
@@ -180,6 +183,7 @@ func (r *reads) run() {
 			r.makeQueries(now)
 			r.expire(now, then)
 			r.supervise(now)
+			r.bypass(now)
 			r.dispatch(now, then)
 			again = len(r.cohorts)+len(r.asks) > 0
 		})
@@ -628,6 +632,7 @@ func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived t
 		}
 	}
 	r.pending -= len(ended)
+	r.starvedSince = arrived
 	// The time that counts is when most has been answered: one quick name must not excuse the rest.
 	if !a.heard && 2*a.open < len(a.queries) {
 		a.heard = true

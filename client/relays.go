@@ -25,6 +25,8 @@ const (
 type route struct {
 	first  int // chooses the relay to begin with
 	failed int // how many relays have failed since
+	// bypass leads to the operator although its relays may be well. Writes to the seat wait meanwhile, so it gets only relayPatience.
+	bypass bool
 }
 
 // randomRoute spreads a crowd over a seat's relays.
@@ -32,7 +34,7 @@ func randomRoute() route { return route{first: rand.IntN(1 << 30)} }
 
 // relay returns the relay that the route leads to, or false if it leads to the operator.
 func (r route) relay(relays []string) (addr string, ok bool) {
-	if r.failed >= min(len(relays), relaysTried) {
+	if r.bypass || r.failed >= min(len(relays), relaysTried) {
 		return "", false
 	}
 	return relays[(r.first+r.failed)%len(relays)], true
@@ -41,7 +43,7 @@ func (r route) relay(relays []string) (addr string, ok bool) {
 // next returns the route to take when this one has failed. After the operator come the relays again.
 func (r route) next(relays []string) route {
 	if _, isRelay := r.relay(relays); isRelay {
-		return route{r.first, r.failed + 1}
+		return route{first: r.first, failed: r.failed + 1}
 	}
 	return randomRoute()
 }

@@ -198,38 +198,88 @@ func TestAClientLeavesRelaysThatAreCutOffFromTheirOperators(t *testing.T) {
 	})
 }
 
-// The mirrors are also the seats' relays. They shake hands and answer pings, and have not noticed that no operator hears them.
-func TestANewReaderGetsPastMirrorsThatAnswerNothing(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		var mu sync.Mutex
-		var uplinks []*tappedConn
-		cut, opts := false, threeRelaysEach
-		opts.Dial = func(c *inproc.Cluster, s inproc.Server) transport.DialFunc {
-			if s.Mirror < 0 {
-				return nil
-			}
-			return func(ctx context.Context, addr string) (net.Conn, error) {
-				conn, err := c.Dial(ctx, addr)
-				if err != nil {
-					return nil, err
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				tapped := &tappedConn{Conn: conn}
-				tapped.cut.Store(cut)
-				uplinks = append(uplinks, tapped)
-				return tapped, nil
-			}
+// startCutOff starts a cluster whose mirrors no operator hears, until heal is called. They still shake hands and answer pings.
+func startCutOff(t *testing.T, opts inproc.Options) (_ context.Context, _ *inproc.Cluster, heal func()) {
+	var mu sync.Mutex
+	var uplinks []*tappedConn
+	cut := false
+	opts.Dial = func(c *inproc.Cluster, s inproc.Server) transport.DialFunc {
+		if s.Mirror < 0 {
+			return nil
 		}
-		ctx, cluster, _ := start(t, opts)
-		time.Sleep(time.Second)
+		return func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := c.Dial(ctx, addr)
+			if err != nil {
+				return nil, err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			tapped := &tappedConn{Conn: conn}
+			tapped.cut.Store(cut)
+			uplinks = append(uplinks, tapped)
+			return tapped, nil
+		}
+	}
+	ctx, cluster, _ := start(t, opts)
+	time.Sleep(time.Second)
+	mu.Lock()
+	defer mu.Unlock()
+	cut = true
+	for _, conn := range uplinks {
+		conn.cut.Store(true)
+	}
+	return ctx, cluster, func() {
 		mu.Lock()
-		cut = true
+		defer mu.Unlock()
+		cut = false
 		for _, conn := range uplinks {
-			conn.cut.Store(true)
+			conn.Close()
 		}
-		mu.Unlock()
-		must(cluster.ClientWith(client.Config{}).Lookup(ctx, "a.ark"))
+	}
+}
+
+func TestANewReaderGetsPastMirrorsThatAnswerNothing(t *testing.T) {
+	manners := map[string]func(*tappedConn){
+		"silent":              func(*tappedConn) {},
+		"hanging up":          func(c *tappedConn) { time.AfterFunc(400*time.Millisecond, func() { c.Close() }) },
+		"never shaking hands": func(c *tappedConn) { c.cut.Store(true) },
+	}
+	for manner, spoil := range manners {
+		for kind, opts := range map[string]inproc.Options{"mirrors": {Mirrors: 48}, "relays": threeRelaysEach} {
+			t.Run(kind+" "+manner, func(t *testing.T) {
+				simulate(t, func(t *testing.T) {
+					ctx, cluster, _ := startCutOff(t, opts)
+					dial := func(ctx context.Context, addr string) (net.Conn, error) {
+						conn, err := cluster.Dial(ctx, addr)
+						if err != nil || !slices.Contains(cluster.Genesis.Mirrors, addr) {
+							return conn, err
+						}
+						tapped := &tappedConn{Conn: conn}
+						spoil(tapped)
+						return tapped, nil
+					}
+					if _, err := cluster.ClientWith(client.Config{Dial: dial}).Lookup(ctx, "a.ark"); err != nil {
+						t.Error(err)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The operators' own ports swallow the client's packets, as they would behind a firewall.
+func TestAReaderThatTriedTheOperatorsCanStillWriteThroughRelays(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, heal := startCutOff(t, inproc.Options{Operators: 13, Mirrors: 13, Certified: true, Relays: true})
+		c := cluster.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if slices.Contains(cluster.Genesis.Mirrors, addr) {
+				return cluster.Dial(ctx, addr)
+			}
+			return neverAnswers(ctx, addr)
+		}})
+		time.AfterFunc(3*time.Second, heal)
+		must(c.Lookup(ctx, "a.ark"))
+		must(c.Submit(ctx, claim(cluster, "b.ark", alice)))
 	})
 }
 

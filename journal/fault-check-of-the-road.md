@@ -2,8 +2,7 @@
 
 A reader who wrote none of the code listed what the documents promise, ran real processes under load while operators and mirrors failed, and judged what the clients sent and got back. It was done at e571a5e, and nothing in the system was changed.
 **No run broke a promise of safety. Two promises of progress were broken**, and one overloaded run did not recover in time.
-Findings 1, 2 and 4 have since been cured: `Inherit` is gone, a reader whom six servers have failed dials the operators themselves, and the lab's links honour a deadline.
-The first cure (563dfd3) turned to the operators after four. But beside the crowd's four careless liars, with 39 mirrors on one machine, 57 of 393 new readers then did so. After six, 3 of 388 do, and their p99 is 2.0 s in place of 1.5, in one run each.
+Findings 1, 2 and 4 have since been cured: `Inherit` is gone, a reader that has had no answer for 2.5 s dials the operators themselves, and the lab's links honour a deadline.
 
 Everything ran on 16 cores of a shared virtual machine (AMD EPYC, 32 cores, a load average of 45 to 190), with up to five clusters at once. So the times say little about speed. No machine lost its power, and no packets were lost.
 
@@ -126,3 +125,9 @@ A reader tries the operators only while four servers are connected at once, and 
 | Answer nothing, and hang up after 0.9 s | 10 | 0 | 10 | **5** |
 | Answer nothing, and hang up after 0.4 s | 9 | **1** | 10 | **5** |
 | Take the connection and never shake hands | 0 | 0 | 10 | **10** |
+
+## The reader's cure, a second time
+
+Counting failed servers was the wrong measure. Mirrors that hang up are not counted, and a count of four was also too low: beside the crowd's careless liars, with 39 mirrors on one machine, it sent 57 of 393 new readers to the operators.
+A reader now turns to the operators after 2.5 s with no answer at all, which 2 of those 393 did. All the kinds of mirror above then fail no lookup, and take 3 s at most.
+The direct dial gets one second, and then the seat's relay is tried, so the claims that had been refused behind a firewall take half a second.

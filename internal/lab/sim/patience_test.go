@@ -13,7 +13,7 @@ import (
 // The network is timely throughout. Leaders drop out one at a time, with a claim saved after each, and then an operator rejoins,
 // which ends the epoch. After that four leaders in a row are silent. They must not be given the patience that the last epoch had reached,
 // which took the claim to 40 s.
-func TestFourDeadLeadersAfterSomeHiccups(t *testing.T) {
+func TestAnEpochBeginsWithThePlainPatience(t *testing.T) {
 	for _, hiccups := range []int{0, 4, 6, 8, 9, 10} {
 		t.Run(fmt.Sprint(hiccups), func(t *testing.T) {
 			play(t, usual(13, 0), func(w *world) {
