@@ -779,3 +779,16 @@ The reader wrote none of the code, and judged 32babde and 563dfd3 by breaking th
 | `TestANewReaderGetsPastMirrorsThatAnswerNothing` | It fails if the reader never seeks the operators, and if it seeks them through their relays. It passed 20 times of 20 | Sound for mirrors that stay connected. **It covers neither mirrors that hang up or never shake hands, nor operators that clients cannot reach**, and [the client fails with both](fault-check-of-the-road.md#the-check-again-after-the-cures) |
 | `TestALateLeaveDoublesThePatienceOnlyInAViewThatWasSeenToBegin` | It fails if `seenBegin` is ignored, and if it is never set | Sound. It passes with the older `changes > 0`, which by reading means the same now that nothing is inherited |
 | `dial` in the tests of `wan` calls `dialAcross` | If dialling takes no time, all four older tests that use it fail. If bytes are not delayed, `TestEachDirectionIsDelayed` fails | As strict as before: the matrix and the bound are the same |
+
+## After the reader's second cure, checked by an eighth reader
+
+The reader wrote none of the code, and judged cd5c091 by breaking the rule that each change stands for.
+
+| Change | What was broken | Verdict |
+|---|---|---|
+| `TestANewReaderGetsPastMirrorsThatAnswerNothing` has six cases | If the reader never turns to the operators, five fail. If it seeks them through their relays, "relays silent" and "relays hanging up" fail. The old test fails in both ways too. With the first cure put back, three of the new cases fail. Each was run three times, with the same result | Stricter than before. "Relays silent" is the old test, with the same cluster and deadline. "Relays never shaking hands" passes without either rule, so it does not test this cure |
+| `TestAReaderThatTriedTheOperatorsCanStillWriteThroughRelays` | It fails with the first cure put back, if the direct dial has no limit of a second, and if `passOverRelay` does not go from that dial to the relay | Sound. It does not assert that the reader tried the operators, and passes if it never does. It also passes if a failed direct attempt moves the seat's route on |
+| `TestAnEpochBeginsWithThePlainPatience` | Nothing, since only its name changed. It was `TestFourDeadLeadersAfterSomeHiccups` | As strict as before. Its cases take 2.1 to 3.5 s |
+
+The client's tests of readers, bad mirrors and failed relays all pass if `bypassAfter` is 0.5 s, if an answer does not restart its clock, and if a first lookup does not. So **none of them keeps readers from turning to the operators too soon**. The client's other tests were not run with those changes.
+They also cover neither a busy reader from whom mirrors withhold one name, nor a reader whose deadline is under 2.5 s, and [the client fails with both](fault-check-of-the-road.md#the-last-check).

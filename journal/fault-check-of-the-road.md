@@ -131,3 +131,35 @@ A reader tries the operators only while four servers are connected at once, and 
 Counting failed servers was the wrong measure. Mirrors that hang up are not counted, and a count of four was also too low: beside the crowd's careless liars, with 39 mirrors on one machine, it sent 57 of 393 new readers to the operators.
 A reader now turns to the operators after 2.5 s with no answer at all, which 2 of those 393 did. All the kinds of mirror above then fail no lookup, and take 3 s at most.
 The direct dial gets one second, and then the seat's relay is tried, so the claims that had been refused behind a firewall take half a second.
+
+## The last check
+
+A reader who wrote none of the code repeated the check at cd5c091, once, on 30 cores of the same machine. Its own runs took the load average to 150.
+**No run broke a promise of safety. Fifteen of the sixteen parts passed, and the run with the mirrors cut off failed again. The second cure also fails two kinds of reader that the first had served.**
+
+| Run | Result |
+|---|---|
+| The earlier check's eight parts | All passed. On two shards with changes of roster, 381 of 32,754 operations were refused and 17 were unresolved, none of them in the last phase |
+| `arkcheck --aimed --seed 1 --liars ""`, which both sets of runs contain | The longest waits were 29 and 8.6 s for progress, and 41 and 55 s for a recovery. The 55 s followed the wipe of four leaders, who were killed as they returned |
+| The simulator's four silent leaders | The claim took 2.1 to 3.5 s |
+| Relays alone; at rest; overload; four liars with relays; two shards with relays | Passed. The longest return took 7.6 s, and the longest change of roster 5.5 s |
+| Mirrors cut off, for 25 s | **Failed**: 94 of 2,560 lookups were refused, and 19 of them were new clients'. Every write that was owed had its outcome, after up to 20 s |
+
+Of the 94, 73 began in the first 2 s of the cut, and none began after its first 12 s. In its last 12 s every lookup was answered, and a new client's took 2.7 s at the median and 4 s at most.
+The run was short of CPU, since it shared 16 cores with two other clusters. Its load sent 31% of the requests late, and three times began nothing for about a second. Its operators changed view four times although none was harmed.
+That may be the cause, but the record does not show that it is the only one, and the run was not repeated.
+
+### 7. Any answer, and any pause, puts off the turn to the operators
+
+The 2.5 s are counted for a whole shard. They begin again at every answer, and whenever a lookup begins while none is pending. The table counts the lookups that failed on the simulated clock, with four healthy operators and mirrors that are not relays.
+
+| The reader | The mirrors | First cure, 13 or 48 mirrors | Second cure, 13 | Second cure, 48 |
+|---|---|--:|--:|--:|
+| Asks for one name only | withhold that name | 0 of 5 | 0 of 5 | 0 of 5 |
+| Also asks for another name twice a second | withhold that name, and answer the other | 0 of 5 | **5 of 5** | **5 of 5** |
+| Asks every 3 s, with a deadline of 2 s | answer nothing | 1 of 10 | **10 of 10** | **10 of 10** |
+| Asks again 0.1 s after each failure, with a deadline of 2 s | answer nothing | the first | the first 3 | **all 10** |
+
+The second row breaks the promise that nobody can freeze a name, since the attacker may have any number of mirrors. The last two matter because 2 s is the DNS gateway's default deadline, though the gateway itself was not tried.
+
+A trial cure also turned to the operators once the oldest pending lookup was 2.5 s old, and kept the clock running after a lookup had failed. The second row then lost no lookup, and the last two lost one each. How many more readers that sends to the operators under load was not measured, and it is not in the repository.
