@@ -24,9 +24,6 @@ const (
 	overdueHandicap = 3 * firstPatience
 	// seekMirrorEvery is how often a reader dials the mirrors again, if all have failed it.
 	seekMirrorEvery = time.Minute
-	// bypassAfter is how long a reader goes without any answer before it dials the operators themselves. It is longer than a
-	// newcomer needs to get past the mirrors of a lying city, or all of those would come to the operators' links.
-	bypassAfter = lookupTimeout / 2
 	// probeEvery is the least time between two checks of who is still there.
 	probeEvery = time.Second
 	// firstPatience is how long a server that has never answered is given, beyond its round trip.
@@ -222,13 +219,15 @@ func (r *reads) recruit(c census, short int, now time.Time) {
 	r.connector.revisit(now)
 }
 
-// bypass turns to the operators themselves if no server has answered for long. Any number of mirrors may be useless, each in its
-// own way, and they would win every race that they are in.
+// bypass turns to the operators themselves if a lookup has used half of its time. Any number of mirrors may be useless, each in its
+// own way, and they would win every race that they are in. Half of lookupTimeout is longer than a newcomer needs to get past the
+// mirrors of a lying city, or all of those would come to the operators' links.
 func (r *reads) bypass(now time.Time) {
-	if r.pending == 0 || now.Sub(r.starvedSince) < bypassAfter {
+	halfGone := func(c *cohort) bool { return now.Sub(c.began) > max(c.deadline.Sub(c.began)/2, firstPatience) }
+	if now.Sub(r.bypassed) < raceEvery || !slices.ContainsFunc(r.cohorts, halfGone) {
 		return
 	}
-	r.starvedSince = now
+	r.bypassed = now
 	if c := r.census(now); !c.enough {
 		r.connector.seek(bypassing, c.connected-c.mirrors+standby)
 	}

@@ -99,6 +99,7 @@ func (c *Client) LookupAsync(name string, deadline time.Time, done func(*Result,
 func (c *Client) lookup(ctx context.Context, l *lookup) (*Result, error) {
 	return wait(ctx, func(done func(*Result, error)) func(error) {
 		l.done = done
+		l.deadline, _ = ctx.Deadline()
 		r := c.beginLookup(l)
 		return func(cause error) {
 			if r != nil {

@@ -74,6 +74,7 @@ func (q *query) wentTo(s *server) bool {
 // A cohort is the queries made in one step. They share one deadline check, which saves a timer for each.
 type cohort struct {
 	queries  []*query
+	began    time.Time
 	deadline time.Time // the earliest
 }
 
@@ -114,10 +115,10 @@ type reads struct {
 	lastRace        time.Time
 	lastProbe       time.Time
 	lastResort      time.Time // when an ask was last hedged with no credit
-	starvedSince    time.Time // when there was last an answer, or no lookup to answer, or a bypass
 
 	asked        int // counts the asks sent
 	mirrorSought time.Time
+	bypassed     time.Time
 	onOperator   bool // the favourite server has proved itself, and is an operator
 }
 
@@ -137,9 +138,7 @@ func (r *reads) begin(l *lookup) {
 	case r.pending >= r.maxPending:
 		err = errFull
 	default:
-		if r.pending++; r.pending == 1 {
-			r.starvedSince = time.Now()
-		}
+		r.pending++
 		r.arrived = append(r.arrived, l)
 		if len(r.arrived) == 1 {
 			r.loop.Wake()
@@ -204,7 +203,7 @@ func (r *reads) makeQueries(now time.Time) {
 		return
 	}
 	queries, limit := make([]query, 0, len(r.arrived)), now.Add(lookupTimeout)
-	c := &cohort{queries: make([]*query, 0, len(r.arrived)), deadline: limit}
+	c := &cohort{queries: make([]*query, 0, len(r.arrived)), began: now, deadline: limit}
 	for _, l := range r.arrived {
 		if l.deadline.IsZero() || l.deadline.After(limit) {
 			l.deadline = limit
@@ -632,7 +631,6 @@ func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived t
 		}
 	}
 	r.pending -= len(ended)
-	r.starvedSince = arrived
 	// The time that counts is when most has been answered: one quick name must not excuse the rest.
 	if !a.heard && 2*a.open < len(a.queries) {
 		a.heard = true

@@ -267,6 +267,51 @@ func TestANewReaderGetsPastMirrorsThatAnswerNothing(t *testing.T) {
 	}
 }
 
+// Two seconds is the DNS gateway's deadline.
+func TestAReaderInAHurryGetsPastSilentMirrors(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, _ := startCutOff(t, inproc.Options{Mirrors: 48})
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		must(cluster.ClientWith(client.Config{}).Lookup(ctx, "a.ark"))
+	})
+}
+
+// A censoringConn answers only for names that do not exist.
+type censoringConn struct{ transport.Conn }
+
+func (c censoringConn) Send(m wire.Message) {
+	if a, ok := m.(*wire.Answer); !ok || a.Items[0].Record == nil && len(a.Items) == 1 {
+		c.Conn.Send(m)
+	}
+}
+
+func TestMirrorsCannotKeepOneNameFromABusyReader(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, owner := start(t, inproc.Options{Mirrors: 48, Wrap: func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+			return func(c transport.Conn) transport.Conn {
+				if s.Mirror < 0 {
+					return c
+				}
+				return censoringConn{c}
+			}
+		}})
+		must(owner.Save(ctx, claim(cluster, "a.ark", alice)))
+		reader := cluster.ClientWith(client.Config{})
+		busy, stop := context.WithCancel(ctx)
+		var others sync.WaitGroup
+		defer others.Wait()
+		defer stop()
+		others.Go(func() {
+			for ; busy.Err() == nil; time.Sleep(500 * time.Millisecond) {
+				reader.Lookup(busy, "other.ark")
+			}
+		})
+		time.Sleep(100 * time.Millisecond)
+		must(reader.Lookup(ctx, "a.ark"))
+	})
+}
+
 // The operators' own ports swallow the client's packets, as they would behind a firewall.
 func TestAReaderThatTriedTheOperatorsCanStillWriteThroughRelays(t *testing.T) {
 	simulate(t, func(t *testing.T) {

@@ -2,7 +2,7 @@
 
 A reader who wrote none of the code listed what the documents promise, ran real processes under load while operators and mirrors failed, and judged what the clients sent and got back. It was done at e571a5e, and nothing in the system was changed.
 **No run broke a promise of safety. Two promises of progress were broken**, and one overloaded run did not recover in time.
-Findings 1, 2 and 4 have since been cured: `Inherit` is gone, a reader that has had no answer for 2.5 s dials the operators themselves, and the lab's links honour a deadline.
+Findings 1, 2 and 4 have since been cured: `Inherit` is gone, a reader whose lookup has used half of its time dials the operators themselves, and the lab's links honour a deadline.
 
 Everything ran on 16 cores of a shared virtual machine (AMD EPYC, 32 cores, a load average of 45 to 190), with up to five clusters at once. So the times say little about speed. No machine lost its power, and no packets were lost.
 
