@@ -163,3 +163,11 @@ The 2.5 s are counted for a whole shard. They begin again at every answer, and w
 The second row breaks the promise that nobody can freeze a name, since the attacker may have any number of mirrors. The last two matter because 2 s is the DNS gateway's default deadline, though the gateway itself was not tried.
 
 A trial cure also turned to the operators once the oldest pending lookup was 2.5 s old, and kept the clock running after a lookup had failed. The second row then lost no lookup, and the last two lost one each. How many more readers that sends to the operators under load was not measured, and it is not in the repository.
+
+## The reader's cure, a third time
+
+One clock for the whole shard was the wrong measure too. The rule (9a63be5) is now about each lookup: one that has used half of its own time sends the reader to the operators, once a second at most. No row of the last table then loses a lookup.
+Beside the crowd's careless liars, on one machine, 1 of 393 new readers turned to the operators.
+
+The author ran the sixteen parts once more at that commit, unchanged, and all passed. The margin is small: with the mirrors cut off, on starved cores, the longest lookup took 10.5 s with its retries. The longest wait for progress was 14 s, and for a recovery 53 s.
+Nobody else has read this last cure or its two new tests, both of which fail on the cure before. No test fails if a reader turns to the operators too soon, and a lookup with a deadline under half a second never does.
