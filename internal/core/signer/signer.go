@@ -167,11 +167,14 @@ func (s *Signer) Trim(checkpoint, floor uint64) {
 }
 
 // Reread gives then the frames that a restart would find. It reports false, and does nothing, if the signer has other work.
+//
+// Those include the frames that the last Trim gave up. The next term takes back their marks, and stores none of them again
+// before it relies on it, so they are given up no longer.
 func (s *Signer) Reread(then func([]*Frame)) bool {
 	if s.writing || s.trimming || s.Pending() {
 		return false
 	}
-	s.writing = true
+	s.writing, s.givenUp = true, 0
 	var frames []*Frame
 	s.world.Background(func() (err error) {
 		if err = s.log.Close(); err == nil {
