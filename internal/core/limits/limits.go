@@ -31,6 +31,9 @@ type Limits struct {
 	// ResumeAfter is how long an operator tries to fold its own way to a checkpoint that is already certified, before it fetches
 	// the result instead. After a restart at full load, it takes about half of that to fetch the bundles.
 	ResumeAfter time.Duration
+	// RejoinWithin is how long an operator that has restarted leaves nine others to end the epoch, before it helps them from its
+	// disk. It covers one change of leader. Liars who pulse and do not vote can stop the log for so long at each restart.
+	RejoinWithin time.Duration
 	// TickAfter is the pause from the end of one checkpoint to asking for the next. It bounds how much work a checkpoint is.
 	TickAfter time.Duration
 	// RestAfter is added to that pause while the fold is at rest. A checkpoint then only shows that the log still works.
@@ -100,7 +103,7 @@ func Default() Limits {
 	const ms = time.Millisecond
 	return Limits{
 		Patience: 1200 * ms, Settle: 600 * ms, RelayAfter: 200 * ms, ForgiveAfter: 10 * time.Second, BackupAfter: 700 * ms, FetchAfter: 300 * ms,
-		ResumeAfter: 3 * time.Second, TickAfter: 500 * ms, RestAfter: 4500 * ms, RequestLife: 15 * time.Second,
+		ResumeAfter: 3 * time.Second, RejoinWithin: 4 * time.Second, TickAfter: 500 * ms, RestAfter: 4500 * ms, RequestLife: 15 * time.Second,
 		BatchEvery: 8 * ms, ReportEvery: 16 * ms, BlockEvery: 16 * ms, BundleEvery: 20 * ms, PulseEvery: 200 * ms,
 		Room: 600 * ms, Places: 10 * time.Second, LaneQueue: 2 * time.Second, Watches: 1 << 16,
 		UndecidedReports: 160, UpdateGrace: 3, Behind: 100_000, ReportBytes: 250_000, InFlight: 128,
@@ -112,7 +115,7 @@ func Default() Limits {
 // Check reports the first way in which the limits would work against each other.
 func (l *Limits) Check() error {
 	switch {
-	case min(l.BatchEvery, l.ReportEvery, l.BlockEvery, l.BundleEvery, l.PulseEvery, l.FetchAfter, l.TickAfter, l.RestAfter, l.Room, l.ForgiveAfter, l.RequestLife, l.RelayAfter, l.Settle) <= 0,
+	case min(l.BatchEvery, l.ReportEvery, l.BlockEvery, l.BundleEvery, l.PulseEvery, l.FetchAfter, l.TickAfter, l.RestAfter, l.Room, l.ForgiveAfter, l.RequestLife, l.RelayAfter, l.Settle, l.RejoinWithin) <= 0,
 		min(l.Watches, l.UndecidedReports, l.UpdateGrace, l.Behind, l.ReportBytes, l.InFlight, l.OpenReceipts, l.Owed, l.HelpBytes, l.AheadBytes) <= 0:
 		return errors.New("every timer and limit must be above 0")
 	case l.Patience < 3*l.PulseEvery:

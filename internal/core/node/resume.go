@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/epoch"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -17,9 +18,12 @@ import (
 //
 //   - a recent checkpoint in its ledger, with the fold's state;
 //   - a seat in that epoch's roster;
-//   - to know that it remembers all that it has said in that epoch. An old disk looks like a good one, so at every start it
-//     waits until eight peers have shown the newest batch that they have seen of it. If it has forgotten anything, it signs
-//     nothing but a request to rejoin, until an epoch has begun that grants the request.
+//   - to know that it remembers all that it has said in that epoch. An old disk looks like a good one, so after every start it
+//     asks to rejoin, and waits until an epoch has begun that grants the request.
+//
+// Ending an epoch takes nine, so the operator may be needed for that. It then votes from its disk, once eight peers have shown
+// the newest batch that they have seen of it, unless one of those shows that it has forgotten anything. It still gives readers
+// no statement before the grant.
 type resumption struct {
 	snapshot *wire.Snapshot  // of the ledger's checkpoint, or nil
 	state    *fold.State     // the same, decoded, until a term begins from it
@@ -33,6 +37,8 @@ type resumption struct {
 	seatedBy  uint64        // the newest roster that gave the operator's key a seat, when it started
 	answered  time.Duration // when the eighth peer did
 	confirmed bool
+	unproven  bool // it may have spoken before it started, and no epoch has granted its request since
+	needed    bool // it has given up waiting for that
 	nonce     [16]byte
 	rejoin    *wire.Rejoin
 	retired   bool
@@ -50,6 +56,7 @@ const (
 // start finds the fold's state at the ledger's checkpoint among the frames.
 func (n *Node) start(seatedBy uint64) {
 	n.seatedBy = seatedBy
+	n.unproven = n.signer.Lost || n.frames[len(n.frames)-1].Serial > 0 // The first frame declares that the key has said nothing.
 	if n.drawNonce(); n.signer.Lost {
 		n.world.Log.Warn("this operator has lost its memory, and will rejoin once it has caught up")
 	}
@@ -96,8 +103,10 @@ func (n *Node) loseMemory(why string) {
 	}
 	n.end()
 	n.signer.Forget()
-	n.frames = nil
-	n.drawNonce()
+	if n.frames = nil; !n.unproven { // Otherwise its request is as good as a new one, and the log may have it already.
+		n.drawNonce()
+	}
+	n.unproven = true
 }
 
 // showCheckpoint takes a verified checkpoint from a peer.
@@ -226,21 +235,44 @@ func (n *Node) join() {
 		}
 	case current.Rules.Unicode != record.UnicodeVersion:
 		w.Fail(fmt.Errorf("%w: it has Unicode %s, and the roster demands %s", errUnicode, record.UnicodeVersion, current.Rules.Unicode))
-	case n.signer.Lost && !e.Grants(w.Self, n.nonce):
-		if n.rejoin == nil || n.rejoin.Epoch != e.Number || n.rejoin.Nonce != n.nonce {
-			n.rejoin = n.signer.Rejoin(e.Number, n.nonce)
-			n.peers.Interrupt(0)
-		}
-	case n.signer.Lost || n.confirm():
+	case n.admitted(e):
+		n.confirmed, n.behindSince = true, 0
+		state := n.state
+		n.state = nil
+		n.begin(state, current)
+	case !n.signer.Lost: // The peers that must answer are those of the epoch, and a key that is on its way out may be one of only eight.
+		n.roster.Store(current)
+	}
+}
+
+// admitted reports whether the operator may take part in an epoch. Unless it is proven, it asks for the end of that epoch.
+func (n *Node) admitted(e *epoch.Epoch) bool {
+	w := n.world
+	switch {
+	case !n.unproven:
+		return n.confirm()
+	case e.Grants(w.Self, n.nonce):
 		if n.signer.Lost {
 			w.Counters.Rejoinings++
 		}
-		state := n.state
-		n.state, n.rejoin, n.confirmed, n.behindSince = nil, nil, true, 0
-		n.begin(state, current)
-	default: // The peers that must answer are those of the epoch, and a key that is on its way out may be one of only eight.
-		n.roster.Store(current)
+		n.unproven, n.rejoin = false, nil
+		return true
+	case n.rejoin == nil || n.rejoin.Epoch != e.Number || n.rejoin.Nonce != n.nonce:
+		n.rejoin = n.signer.Rejoin(e.Number, n.nonce)
+		n.peers.Interrupt(0)
 	}
+	// An old disk must not speak in an epoch that has ended, or what several of them said there, one after another, could add up.
+	level := func(p *wire.Pulse) bool {
+		return p.Remembers && (p.Checkpoint <= n.state.Ended+1 || p.Live && p.Epoch <= e.Number)
+	}
+	if n.signer.Lost || !n.confirm() || n.peers.Where(level).Len() < w.Size.Quorum()-1 {
+		return false
+	}
+	if !n.needed && (n.peers.Present().Len() < w.Size.Quorum() || w.Reached(n.answered+w.RejoinWithin)) {
+		w.Log.Info("the epoch may not end without this operator, which votes from its disk until then")
+		n.needed = true
+	}
+	return n.needed
 }
 
 var errUnicode = errors.New("this release would judge international names otherwise than its peers")

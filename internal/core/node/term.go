@@ -72,7 +72,9 @@ func (n *Node) begin(state *fold.State, current *roster.Roster) {
 			t.hearOwn(f)
 		}
 	}
-	s.Witness.Open(current.Version())
+	if !n.unproven {
+		s.Witness.Open(current.Version())
+	}
 	n.term = t
 	n.roster.Store(current)
 	n.desk.Begin(&desk.Parts{Term: t.Term, Lanes: t.lanes, Fold: t.fold, Marks: t.marks})

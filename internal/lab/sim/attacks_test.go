@@ -66,6 +66,11 @@ func TestAttackByASnapshotWithoutPages(t *testing.T) {
 // The log is decided far beyond the last certified checkpoint, and an operator restarts. It must offer all of its reports again,
 // though they are more than it would keep of a peer's, and take longer to hear than its peers take to ask for them.
 func TestAttackByRestartingWithManyReports(t *testing.T) {
+	t.Run("while the others can end the epoch", func(t *testing.T) { restartWithManyReports(t, false) })
+	t.Run("while it is needed for that", func(t *testing.T) { restartWithManyReports(t, true) })
+}
+
+func restartWithManyReports(t *testing.T, needed bool) {
 	s := usual(4, setOf(3))
 	s.limits.UndecidedReports = 12
 	play(t, s, func(w *world) {
@@ -81,12 +86,17 @@ func TestAttackByRestartingWithManyReports(t *testing.T) {
 		})
 		w.submit(w.sign(w.coin(0), nil), setOf(0))
 		w.pass(100 * ms)
-		w.assume(victim.wordIn(0).reports > 80)
+		if w.assume(victim.wordIn(0).reports > 80); needed {
+			w.adversary.silence()
+		}
 		victim.crash(0)
 		mend()
 		w.pass(time.Second)
 		w.adversary.silence()
 		w.inTime(10*time.Second, "the calm", w.settle)
+		if needed && w.at(0).node.Stats().Views > 0 {
+			w.violate("the leader was deposed for want of reports that it was never sent")
+		}
 	})
 }
 

@@ -102,7 +102,7 @@ func (r *referee) delivered(to *machine, message wire.Message) {
 }
 
 // inspect checks that a machine which has forgotten what it said in an epoch takes no more part in that one. If none of the
-// peers that it has heard could tell it so, it has become a liar through no fault of the core's, and the run ends.
+// peers that it has heard could tell it so, it may vote. It has then become a liar through no fault of the core's, and the run ends.
 func (r *referee) inspect(m *machine) {
 	if m.onDisk == nil || m.lies {
 		return
@@ -113,6 +113,8 @@ func (r *referee) inspect(m *machine) {
 		m.onDisk = nil
 	case m.reminded || m.onDisk.Number == 0 && len(m.backups) == 0:
 		r.violate("%v takes part again in an epoch in which it has forgotten what it said", m)
+	case m.onDisk.Epoch+m.onDisk.Number > 0 && m.node.Statement(new(cert.Question)) != nil: // A disk that has said nothing may look new.
+		r.violate("%v answers readers in an epoch in which it has forgotten what it said", m)
 	default:
 		r.note("rollbacks that nobody could notice", m)
 		panic(violation{})

@@ -150,6 +150,18 @@ func TestAttackToHoldUpAWipedOperator(t *testing.T) {
 // and the disk then goes further than anything that the peers hold, though it lacks what they do. It still has its own
 // batches of those numbers, since it has reached no checkpoint meanwhile.
 func TestAttackByRollingADiskBackTwice(t *testing.T) {
+	t.Run("while the others can end the epoch", func(t *testing.T) { rollBackTwice(t, 0) })
+	t.Run("while it is needed for that", func(t *testing.T) { rollBackTwice(t, setOf(11)) })
+}
+
+// pause stops some operators for so long that one which restarts meanwhile is needed to end the epoch.
+func (w *world) pause(seats roster.Set) {
+	for seat := range seats.Seats() {
+		w.at(seat).pausedUntil = w.now + 2*w.limits.RejoinWithin
+	}
+}
+
+func rollBackTwice(t *testing.T, paused roster.Set) {
 	attack(t, setOf(3, 6, 9), func(w *world) {
 		victim := w.at(1)
 		early := victim.backUp()
@@ -162,6 +174,7 @@ func TestAttackByRollingADiskBackTwice(t *testing.T) {
 		}
 		late, reached := victim.backUp(), victim.last.Number
 
+		w.pause(paused)
 		victim.replaceDisk(early)
 		w.referee.forgive(victim)
 		mend()
@@ -176,6 +189,11 @@ func TestAttackByRollingADiskBackTwice(t *testing.T) {
 
 // Eight peers have answered before the one that holds the operator's last batch.
 func TestAttackByRollingBackWhatOnePeerHasHeard(t *testing.T) {
+	t.Run("while the others can end the epoch", func(t *testing.T) { rollBackWhatOnePeerHasHeard(t, 0) })
+	t.Run("while it seems to be needed for that", func(t *testing.T) { rollBackWhatOnePeerHasHeard(t, setOf(10, 11, 12)) })
+}
+
+func rollBackWhatOnePeerHasHeard(t *testing.T, paused roster.Set) {
 	attack(t, 0, func(w *world) {
 		victim, witness := w.at(1), w.at(2)
 		backup := victim.backUp()
@@ -183,6 +201,7 @@ func TestAttackByRollingBackWhatOnePeerHasHeard(t *testing.T) {
 			return from == victim && to != witness && !is[*wire.Pulse](m) || from == witness && is[*wire.Pulse](m)
 		})
 		w.claimed("a.ark")
+		w.pause(paused)
 		victim.replaceDisk(backup)
 		w.until(func() bool { return victim.node != nil })
 		victim.reminded = true // The referee makes no allowance.

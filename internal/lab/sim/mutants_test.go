@@ -75,14 +75,14 @@ var safety = []mutation{
 	{"overlooking a rollback", resumeGo, theSeeds, []string{"if forgotten {", "if forgotten && false {"}},
 	{"overlooking a second rollback", resumeGo, theAttack("ByRollingADiskBackTwice"), []string{"f.Batch != nil && f.Batch.Header.Contradicts(h)", "f == nil"}},
 	{"starting once eight peers have answered", resumeGo, theAttack("ByRollingBackWhatOnePeerHasHeard"), []string{"return answered == int(w.Size)-1 ||", "return true ||"}},
-	{"resuming from before the frames that are kept", resumeGo, theSeeds, []string{" || n.snapshot.Checkpoint.Number < n.signer.Checkpoint", ""}},
+	{"resuming from before the frames that are kept", resumeGo, theAttack("ByLosingTheLedgerOfANeededOperator"), []string{" || n.snapshot.Checkpoint.Number < n.signer.Checkpoint", ""}},
 	{"believing a checkpoint of retired keys", "node/receive.go", theAttack("WithRetiredKeys"), []string{"if seated < v.Size().OneHonest() {", "if seated < 0 {"}},
 
 	// Readers.
 	{"keeping an early endorsement from readers", earlyGo, theSeeds, []string{"\tms.signer.Witness.Note(r)\n", ""}},
-	{"keeping it from them after a restart", earlyGo, theSeeds, []string{"\t\t\ts.Witness.Note(m.Record)\n", ""}},
+	{"keeping it from them after a resumption", earlyGo, theAttack("ByResumingAfterAnEarlyEndorsement"), []string{"\t\t\ts.Witness.Note(m.Record)\n", ""}},
 	{"keeping a winner from readers", drawGo, theSeeds, []string{"\t\tf.signer.Witness.Note(l.records...)\n", ""}},
-	{"keeping a winner from them after a restart", termGo, theSeeds, []string{"return t.fold.Settled(r.Slot()) })...)", "return true })...)"}},
+	{"keeping a winner from them after a resumption", termGo, theAttack("ByResumingAfterEndorsingAWinner"), []string{"return t.fold.Settled(r.Slot()) })...)", "return true })...)"}},
 	{"naming a checkpoint that is no longer remembered", witnessGo, theSeeds, []string{"max(q.Checkpoint, w.floor)", "q.Checkpoint"}},
 	{"answering between terms", signerGo, theSeeds, []string{"!open || since", "!open && false || since"}},
 }
