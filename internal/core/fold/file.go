@@ -26,6 +26,7 @@ type files struct {
 type filing struct {
 	number  uint64
 	height  uint64 // of the block that ended it
+	roster  uint64 // that is in force after it
 	state   []byte
 	winners []*winner
 	items   int
@@ -113,6 +114,7 @@ func (f *Fold) prepare(next *filing) {
 	}, func() {
 		note := f.signer.Note()
 		next.busy, next.frame, note.Snapshot = false, note.Serial, next.state
+		f.signer.Witness.HandOver(next.roster)
 		f.signer.Say(next.update.Checkpoint.Entry())
 	})
 }

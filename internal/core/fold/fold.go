@@ -104,7 +104,7 @@ func (f *Fold) Apply(b *wire.Block, bundles *lanes.Lanes) {
 		j.due, j.items = append(j.due, due{bundles.Need(d.Key, d.Items, d.Holders), d.Items}), j.items+d.Items.Len()
 	}
 	if ends {
-		f.endedAt, j.ends = t.Now, &filing{number: f.state.Ended, state: codec.Append(nil, f.state)}
+		f.endedAt, j.ends = t.Now, &filing{number: f.state.Ended, roster: f.state.Epoch.Roster, state: codec.Append(nil, f.state)}
 	}
 	if j.items > 0 || ends {
 		f.jobs, f.behind = append(f.jobs, j), f.behind+j.items

@@ -81,6 +81,15 @@ func Hash(encoded []byte) (hash record.Digest) {
 	return hash
 }
 
+// RosterOf returns the roster that is in force in an encoded State, or 0 if there are no bytes.
+func RosterOf(encoded []byte) uint64 {
+	var s State
+	if len(encoded) == 0 || codec.Decode(encoded, &s) != nil {
+		return 0
+	}
+	return s.Epoch.Roster
+}
+
 // Restore returns the state at a verified checkpoint.
 func Restore(k *cert.Checkpoint, encoded []byte, v *cert.Verifier) (*State, error) {
 	if Hash(encoded) != k.Fold {

@@ -65,6 +65,7 @@ func (n *Node) begin(state *fold.State, current *roster.Roster) {
 	t.marks = early.New(t.Term, s, t.fold, frames)
 	t.lanes = lanes.New(t.Term, s, opener, t.marks, state.Log.Height, state.Log.Next[w.Self], frames)
 	for _, f := range frames {
+		s.Witness.HandOver(fold.RosterOf(f.Snapshot))
 		for _, list := range f.Winners {
 			s.Witness.Note(slices.DeleteFunc(list, func(r *record.Record) bool { return t.fold.Settled(r.Slot()) })...)
 		}

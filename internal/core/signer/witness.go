@@ -13,6 +13,7 @@ import (
 type Witness struct {
 	mu       sync.RWMutex
 	roster   uint64    // of the epoch, or 0 while the operator may sign no statement
+	handover uint64    // the roster of the newest epoch whose beginning the operator has signed; Reset keeps it
 	floor    uint64    // a checkpoint that holds everything else that the operator has endorsed
 	newest   uint64    // the operator's own checkpoint
 	landings []landing // oldest first
@@ -46,6 +47,15 @@ func (w *Witness) Open(roster uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.roster = roster
+}
+
+// HandOver must be told the roster that is in force after a checkpoint, before that checkpoint's signature is sent. The operator
+// then signs no statement under an earlier roster. It may never be shown the change, or the checkpoint's certificate, and the next
+// epoch can certify writes without any of the five honest operators who ended this one.
+func (w *Witness) HandOver(roster uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.handover = max(w.handover, roster)
 }
 
 // Note must be told of each record before its endorsement is sent.
@@ -124,7 +134,7 @@ func (w *Witness) fill(s *cert.Statement, q *cert.Question) (roster uint64, open
 			}
 		}
 	}
-	return w.roster, w.roster != 0
+	return w.roster, w.roster != 0 && s.Roster >= w.handover
 }
 
 // beyond returns the highest version that the operator has endorsed and a checkpoint lacks, among the names with a prefix, or 0.

@@ -53,9 +53,8 @@ func (r *referee) judgeReads() {
 					stale.Statements = append(stale.Statements, s)
 				}
 			}
-			// To a reader who has not heard of a change, the key that it retired is one of the four.
 			liars := lookup.liars[known.Version()]
-			if len(stale.Statements) == 0 || (liars|r.retiredSince(known)).Len() > r.size.Liars() {
+			if len(stale.Statements) == 0 || liars.Len() > r.size.Liars() {
 				continue
 			}
 			r.note("stale answers offered")
