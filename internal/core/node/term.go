@@ -92,6 +92,7 @@ func (t *term) joined(p *wire.Pulse) bool { return p.Live && p.Epoch == t.Epoch 
 // end ends the term, if there is one.
 func (n *Node) end() {
 	if n.term != nil {
+		n.signer.Decided = n.term.log.Height() // What it has yet to write may bear on any block up to there.
 		n.term.Over, n.term = true, nil
 		n.roster.Store(nil)
 		n.signer.Witness.Reset(0)
