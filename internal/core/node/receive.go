@@ -112,7 +112,8 @@ func (n *Node) verifyBundle(b *wire.Bundle) error {
 }
 
 // verifyCheckpoint accepts one whose signers have left the roster, as those of an epoch's last may have, provided that five of
-// them are still seated. Nobody guards a retired key, but one of any five that are seated is honest.
+// them are still seated. Nobody guards a retired key, but one of any five that are seated is honest. That one may have been
+// deceived by retired keys after losing its disk, so Receive also asks whether the checkpoint is superseded.
 func (n *Node) verifyCheckpoint(k *cert.CertifiedCheckpoint) error {
 	v := n.world.Verifier
 	err := v.Checkpoint(k, n.world.Shard)
@@ -145,14 +146,18 @@ func (n *Node) Receive(from int, m wire.Message) {
 			n.term.hear(m.Batch)
 		}
 	case *wire.Checkpoint:
-		n.showCheckpoint(m.Certified)
+		if !n.superseded(m.Certified) {
+			n.showCheckpoint(m.Certified)
+		}
 	case *wire.WantSnapshot:
 		if n.snapshot != nil && w.MayHelp(from) {
 			w.Help(from, n.snapshot, certifiedBytes+len(n.snapshot.Fold))
 		}
 	case *wire.Snapshot:
-		n.showCheckpoint(m.Checkpoint)
-		n.fetch(m)
+		if !n.superseded(m.Checkpoint) {
+			n.showCheckpoint(m.Checkpoint)
+			n.fetch(m)
+		}
 	case *wire.Evidence:
 		w.Accusations = append(w.Accusations, m.Cases...)
 	default:

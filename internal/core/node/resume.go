@@ -84,7 +84,8 @@ func (n *Node) drawNonce() {
 // hearOwnHeader takes a verified header of this seat's from a peer, and checks that the operator remembers signing it.
 func (n *Node) hearOwnHeader(h *cert.Header) {
 	s := n.signer
-	if s.Lost || n.world.Verifier.Key(h) != n.cfg.Key.Public() {
+	// A header of an earlier roster is of an epoch that has ended, or that retired keys have forged, whatever number it names.
+	if s.Lost || h.Roster < s.Roster || n.world.Verifier.Key(h) != n.cfg.Key.Public() {
 		return
 	}
 	forgotten := h.Compare(&cert.Header{Epoch: s.Epoch, Number: s.Batches}) > 0
@@ -109,9 +110,31 @@ func (n *Node) loseMemory(why string) {
 	n.unproven = true
 }
 
+// superseded reports whether a verified checkpoint is signed under a roster whose last epoch, as the operator knows, had ended
+// before it. Only retired keys can have begun such a chain, whoever else has signed it since.
+func (n *Node) superseded(k *cert.CertifiedCheckpoint) bool {
+	if k.Certificate == nil {
+		return false
+	}
+	after := func(number, roster uint64) bool { return k.Number > number && signedUnder(k) < roster }
+	afterCheckpoint := func(known *cert.CertifiedCheckpoint) bool {
+		return known != nil && after(known.Number, signedUnder(known))
+	}
+	return after(n.signer.Epoch, n.signer.Roster) || n.state != nil && after(n.state.Ended, n.state.Epoch.Roster) ||
+		afterCheckpoint(n.world.Ledger.Checkpoint()) || afterCheckpoint(n.newest)
+}
+
+// signedUnder returns the roster that a verified checkpoint's signers name, or 0 if it has none.
+func signedUnder(k *cert.CertifiedCheckpoint) uint64 {
+	if k.Certificate == nil {
+		return 0
+	}
+	return k.Certificate.Members[0].Header.Roster
+}
+
 // showCheckpoint takes a verified checkpoint from a peer.
 func (n *Node) showCheckpoint(k *cert.CertifiedCheckpoint) {
-	if n.newest == nil || k.Number > n.newest.Number {
+	if n.newest == nil || k.Number > n.newest.Number || signedUnder(k) > signedUnder(n.newest) && n.newest.Certificate != nil {
 		n.newest = k
 	}
 	if n.term != nil && k.Certificate != nil {

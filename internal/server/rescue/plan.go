@@ -162,13 +162,19 @@ func prepare(l *ledger.Ledger, carried []*record.Record) (*ledger.Update, error)
 // newestLedger opens the sound ledger with a shard's newest checkpoint. Opening checks every page against that, and any
 // directory may be a liar's, so those that fail are passed over. checkSurvey notices if one of them mattered.
 func newestLedger(v *cert.Verifier, shard int, dirs []disk.FS) (*ledger.Ledger, error) {
-	claimed := map[disk.FS]uint64{} // an empty shard has no checkpoint stored, and counts as 0
+	// The roster comes before the number, since retired keys can lead an operator that has lost its disk to sign any checkpoint.
+	type age struct{ roster, number uint64 }
+	claimed := map[disk.FS]age{} // an empty shard has no checkpoint stored, and counts as 0
 	for _, fs := range dirs {
-		if k, err := ledger.Stored(fs, v); err == nil {
-			claimed[fs] = k.Number
+		if k, err := ledger.Stored(fs, v); err == nil && k.Certificate != nil && len(k.Certificate.Members) > 0 {
+			claimed[fs] = age{k.Certificate.Members[0].Header.Roster, k.Number}
+		} else if err == nil {
+			claimed[fs] = age{number: k.Number}
 		}
 	}
-	newestFirst := func(a, b disk.FS) int { return cmp.Compare(claimed[b], claimed[a]) }
+	newestFirst := func(a, b disk.FS) int {
+		return cmp.Or(cmp.Compare(claimed[b].roster, claimed[a].roster), cmp.Compare(claimed[b].number, claimed[a].number))
+	}
 	for _, fs := range slices.SortedFunc(slices.Values(dirs), newestFirst) {
 		l, err := ledger.Open(fs, v, shard)
 		if err != nil {
