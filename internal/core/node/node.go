@@ -62,6 +62,8 @@ type Node struct {
 	term   *term                         // nil while the operator takes no part
 	roster atomic.Pointer[roster.Roster] // that term's, or that of the one which it is about to begin
 	resumption
+	// readmitted is set while the operator takes part by a grant of the nonce that it has drawn in this run. See grant.go.
+	readmitted atomic.Bool
 
 	nextBatch time.Duration
 	// What is on disk: the newest roster, and how many cases of evidence.
@@ -144,7 +146,13 @@ func outlived(r, newest *roster.Roster) bool {
 func (n *Node) Err() error { return n.world.Err() }
 
 // Statement signs the operator's word on a question, or returns nil if it may not. It is safe for concurrent use.
-func (n *Node) Statement(q *cert.Question) *cert.Statement { return n.signer.Statement(q) }
+func (n *Node) Statement(q *cert.Question) *cert.Statement {
+	k := n.world.Ledger.Checkpoint()
+	if s := n.signer.Statement(q); s != nil && (!n.readmitted.Load() || n.attested(k)) {
+		return s
+	}
+	return nil
+}
 
 // Submit takes a client's writes. The envelopes must have passed their Check.
 func (n *Node) Submit(c desk.Client, envelopes []seal.Envelope, updates []*record.Record) {

@@ -256,6 +256,7 @@ func (n *Node) join() {
 			w.Log.Info("this operator's seat has gone to another key, and its last epoch has ended")
 			n.retired = true
 		}
+	case n.doubtsGrant(e): // Peers send it a later checkpoint.
 	case current.Rules.Unicode != record.UnicodeVersion:
 		w.Fail(fmt.Errorf("%w: it has Unicode %s, and the roster demands %s", errUnicode, record.UnicodeVersion, current.Rules.Unicode))
 	case n.admitted(e):

@@ -54,6 +54,7 @@ func (s *said) spent(at *order.Position) bool {
 func (n *Node) begin(state *fold.State, current *roster.Roster) {
 	w, s := n.world, n.signer
 	frames := slices.DeleteFunc(world.Take(&n.frames), func(f *signer.Frame) bool { return f.Lost || f.Epoch != state.Epoch.Number })
+	n.readmitted.Store(state.Epoch.Grants(w.Self, n.nonce))
 	s.Enter(current.Version(), state.Epoch.Number)
 	s.Witness.Reset(state.Ended)
 
