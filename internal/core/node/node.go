@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -94,6 +95,11 @@ func Open(cfg Config, env world.Env) (*Node, error) {
 	if n.signer, n.frames, err = signer.Open(w, cfg.Key, cfg.FS, cfg.SegmentBytes); err != nil {
 		return nil, err
 	}
+	if !n.signer.Lost && slices.ContainsFunc(n.frames, n.borrowed) {
+		w.Log.Warn("the write-ahead log is another operator's")
+		n.signer.Forget()
+		n.frames = nil
+	}
 	var headers []*cert.Header
 	if len(n.frames) > 0 {
 		headers = n.frames[len(n.frames)-1].Headers
@@ -101,6 +107,13 @@ func Open(cfg Config, env world.Env) (*Node, error) {
 	n.peers = peers.New(w, headers, evidence)
 	n.start(seatedBy.Version())
 	return n, nil
+}
+
+// borrowed reports whether a frame of the epoch in which the log ends was written for another seat, under another key. Its count
+// of batches would hide from the peers that this operator has forgotten its own.
+func (n *Node) borrowed(f *signer.Frame) bool {
+	return f.Batch != nil && f.Epoch == n.signer.Epoch && f.Batch.Header.Seat != n.world.Self &&
+		n.world.Verifier.Key(f.Batch.Header) != n.cfg.Key.Public()
 }
 
 // seatOf returns a key's seat, and the newest roster that gives it one.

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/roster"
+)
+
+// An operator loses its disk, and is started on a copy of a peer's directory, to save the download. Nobody lies, and every peer
+// answers. The peer has signed more batches meanwhile, so no header that they show is newer than that disk. The operator has
+// forgotten all that it said, and must rejoin.
+func TestAnOperatorOnAPeersDiskRejoins(t *testing.T) {
+	t.Run("while the others can end the epoch", func(t *testing.T) { borrowADisk(t, 0) })
+	t.Run("while it seems to be needed for that", func(t *testing.T) { borrowADisk(t, setOf(9, 10, 11, 12)) })
+}
+
+func borrowADisk(t *testing.T, paused roster.Set) {
+	attack(t, 0, func(w *world) {
+		w.claimed("a.ark")
+		victim := w.at(1)
+		victim.crash(time.Hour)
+		for range 10 {
+			w.mustWin(w.insistAt(w.sign(w.coin(0), nil), setOf(0)))
+			w.pass(time.Second)
+		}
+		w.pause(paused)
+		victim.replaceDisk(w.at(2).backUp())
+		if paused != 0 {
+			if w.pass(w.limits.RejoinWithin); !victim.node.Stats().Lost {
+				w.violate("%v takes a peer's memory for its own", victim)
+			}
+			w.pass(w.limits.RejoinWithin)
+		}
+		w.pass(5 * time.Second)
+		if s := victim.status(); s.Epoch == 0 {
+			w.violate("%v is %v in epoch %d, in which it has forgotten what it said", victim, s.State, s.Epoch)
+		}
+		w.settle()
+	})
+}
