@@ -233,7 +233,8 @@ func (n *Node) resting() bool {
 // write stores the next frame, and then sends what it says, if there is anything and it is time.
 func (n *Node) write() {
 	w, t := n.world, n.term
-	if n.signer.Busy() || !w.Reached(n.nextBatch) {
+	// A part that has failed in this turn may have gone on with what it could not read, and said something false.
+	if w.Err() != nil || n.signer.Busy() || !w.Reached(n.nextBatch) {
 		return
 	}
 	var report *wire.Report
