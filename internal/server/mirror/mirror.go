@@ -340,6 +340,12 @@ func (f *follower) status(id uint64) *wire.Status {
 	return status
 }
 
+// behind reports whether the mirror has an empty disk, which would show that no name has ever been claimed, and has yet to catch up.
+func (f *follower) behind() bool {
+	have, target := f.Ledger.Checkpoint(), f.newest()
+	return have != nil && have.Number == 0 && (target == nil || target.Pages > have.Pages && target.Number > maxLag)
+}
+
 var errNotServed = errors.New("this mirror does not serve that request")
 
 func (f *follower) serve(ctx context.Context, gated *admit.Conn, conn transport.Conn) {
@@ -352,6 +358,10 @@ func (f *follower) serve(ctx context.Context, gated *admit.Conn, conn transport.
 		write = caller.Handle
 	}
 	_ = front.Converse(ctx, gated, conn, func(m wire.Message) error {
+		if peek, ok := m.(*wire.Peek); ok && f.behind() {
+			conn.Send(refusal(peek.ID, wire.NotReady))
+			return nil
+		}
 		switch m := m.(type) {
 		case *wire.GetStatus:
 			conn.Send(f.status(m.ID))
