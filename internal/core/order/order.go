@@ -316,7 +316,11 @@ func (l *Log) adoptDecided() {
 }
 
 // Land forgets the blocks up to a height. It notes the view and the lock again, so that the frames which held them can go.
+//
+// No recap holds what was said before a checkpoint. So a peer that has missed this operator's complaint, or has restarted since,
+// will never have it, and it is made again if there is still a reason for it.
 func (l *Log) Land(height uint64) {
+	l.complained = cert.Entry{}
 	maps.DeleteFunc(l.blocks, func(_ record.Digest, b *wire.Block) bool { return b.Height <= height })
 	note := l.signer.Note()
 	note.View, note.Lock = l.enteredBy, l.lock
