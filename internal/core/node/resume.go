@@ -325,6 +325,11 @@ func (n *Node) helpResume(peer int, p *wire.Pulse) {
 	if k := w.Ledger.Checkpoint(); k != nil && k.Number >= p.Checkpoint && w.MayHelp(peer) {
 		w.Help(peer, &wire.Checkpoint{Certified: k}, certifiedBytes)
 	}
+	// Liars can complete a certificate for this operator alone, and keep it fetching pages that only they have. Five honest
+	// operators have signed that checkpoint, and lack only the certificate to store it and serve its pages.
+	if k := n.newest; k != nil && k.Number == p.Checkpoint && n.lag() > 0 && w.MayHelp(peer) {
+		w.Help(peer, &wire.Checkpoint{Certified: k}, certifiedBytes)
+	}
 }
 
 // certifiedBytes is about the size of a checkpoint or a change of roster, with its certificate.
