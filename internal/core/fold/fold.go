@@ -132,6 +132,13 @@ func (f *Fold) NextTick() uint64 {
 	return next
 }
 
+// Overdue reports whether the log has long been unable to end another checkpoint, because the ledger is so far behind it. Nothing
+// lapses or is forgotten meanwhile, so the log must stop. The checkpoints that it has ended can be certified without it.
+func (f *Fold) Overdue() bool {
+	t := f.term
+	return f.state.Ended >= f.certified+uint64(t.Kept) && t.Reached(f.endedAt+t.Places)
+}
+
 // drawnAtOnce is the number of items after which a turn draws no more blocks. They take a few milliseconds.
 const drawnAtOnce = 512
 

@@ -105,6 +105,7 @@ func (n *Node) end() {
 // advance lets each part do what is due, and carries its results to the next.
 func (n *Node) advance(t *term) {
 	_, checkpoints := t.fold.Epoch()
+	t.log.Hold(t.fold.Overdue())
 	t.log.Tick(checkpoints / t.TallyLife)
 	for _, r := range world.Take(&t.log.Heard) {
 		t.lanes.Hear(r)

@@ -70,6 +70,7 @@ type Log struct {
 	peersHave [roster.MaxSeats][roster.MaxSeats]uint64 // how many of each seat's reports each peer has said that it has heard
 	lock      *cert.Quorum
 	nextSend  time.Duration // of a block if the operator leads, and otherwise of what it relays
+	held      bool
 }
 
 // A view holds what an operator forgets when it leaves one.
@@ -155,6 +156,15 @@ func (l *Log) Tick(era uint64) {
 	l.catchUp()
 }
 
+// Hold stops the log, or lets it go on. While it is held, the operator votes for no block but a view's first, and blames no leader.
+func (l *Log) Hold(held bool) {
+	released := l.held && !held
+	if l.held = held; released {
+		l.handOver()
+		l.prepare()
+	}
+}
+
 // Propose takes a proposal whose signatures have been verified.
 func (l *Log) Propose(from int, p *wire.Proposal) {
 	b := p.Block
@@ -230,7 +240,7 @@ func (l *Log) nextToPrepare() *wire.Block {
 		return nil
 	case l.tip == nil && l.opening != nil:
 		return l.opening.Block
-	case l.tip == nil:
+	case l.tip == nil || l.held:
 		return nil
 	}
 	if b := l.offered[l.tip.height+1]; b != nil && b.Parent == l.tip.digest {

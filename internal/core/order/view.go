@@ -48,7 +48,7 @@ func (l *Log) watchLeader(era uint64) {
 	if t.Self != l.Leader() {
 		since = min(since, l.heardFrom[l.Leader()])
 	}
-	if complaint != l.complained && since != world.Never && t.Reached(since+l.Patience()) {
+	if !l.held && complaint != l.complained && since != world.Never && t.Reached(since+l.Patience()) {
 		l.complained = complaint
 		t.Counters.Complaints++
 		l.signer.Say(complaint)
