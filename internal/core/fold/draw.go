@@ -116,7 +116,7 @@ func (f *Fold) draw(j *job) {
 		f.Verdicts = append(f.Verdicts, f.verdict(j.digests[i], r, j.forged[r]))
 	}
 	f.drawn = j.height
-	delete(f.columns, j.height)
+	f.spend(j.height)
 	f.gather(j, winners)
 }
 
@@ -190,8 +190,14 @@ func (f *Fold) list(key listKey) *list {
 
 func (f *Fold) countWinners(v ballot.Vote) {
 	key := listKey{v.Entry().Number, v.Entry().Round}
-	if key.height <= f.drawn && f.lists[key] == nil || key.height > f.drawn && !f.holdAhead(v.Seat(), voteBytes) {
+	switch l := f.lists[key]; {
+	case l != nil && l.Has(v.Seat()): // It has come again, and takes no more room.
+	case key.height <= f.drawn && l == nil:
 		return
+	case key.height > f.drawn && f.votesAhead[v.Seat()] > f.term.AheadBytes/8:
+		return // It is not asked for again, since that would take the help which the fold needs. The checkpoint's certificate will do.
+	case key.height > f.drawn:
+		f.votesAhead[v.Seat()] += voteBytes
 	}
 	completed, evidence := f.list(key).Add(v, f.term.Size)
 	if f.term.Accuse(evidence); completed {

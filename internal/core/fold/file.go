@@ -150,7 +150,7 @@ func (f *Fold) land(done *filing) {
 	maps.DeleteFunc(f.lists, func(key listKey, _ *list) bool { return key.height <= done.height })
 	maps.DeleteFunc(f.columns, func(height uint64, _ []column) bool { return height <= f.drawn })
 
-	f.ahead = [roster.MaxSeats]int{}
+	f.ahead, f.votesAhead = [roster.MaxSeats]int{}, [roster.MaxSeats]int{}
 	for _, columns := range f.columns {
 		for _, c := range columns {
 			f.ahead[c.seat] += c.size()
@@ -159,7 +159,7 @@ func (f *Fold) land(done *filing) {
 	for key, l := range f.lists {
 		for seat := 0; seat < int(f.term.Size) && key.height > f.drawn; seat++ {
 			if l.Has(seat) {
-				f.ahead[seat] += voteBytes
+				f.votesAhead[seat] += voteBytes
 			}
 		}
 	}

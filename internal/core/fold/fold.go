@@ -46,7 +46,8 @@ type Fold struct {
 
 	jobs  []*job // that have yet to be drawn, oldest first
 	drawn uint64 // the height of the last that has been
-	ahead [roster.MaxSeats]int
+	// What is held of each peer's for later blocks. The fold cannot go on without shares, so endorsements may not take their room.
+	ahead, votesAhead [roster.MaxSeats]int
 
 	shares
 	names
@@ -166,13 +167,12 @@ func (f *Fold) Vote(v ballot.Vote) {
 	}
 }
 
-// holdAhead reports whether there is room for so many more bytes of what a peer says about blocks that have yet to be drawn. If
+// hasRoom reports whether there is room for more of a peer's shares for blocks that have yet to be drawn. If
 // there is not, this operator is far behind, and will have the peer say it again.
-func (f *Fold) holdAhead(peer, bytes int) bool {
+func (f *Fold) hasRoom(peer int) bool {
 	if f.ahead[peer] > f.term.AheadBytes && peer != f.term.Self {
 		f.term.Missed = f.term.Missed.With(peer)
 		return false
 	}
-	f.ahead[peer] += bytes
 	return true
 }

@@ -62,9 +62,18 @@ func (f *Fold) Shares(from int, m *wire.Shares) {
 		return
 	}
 	// The block that is next to be drawn always has room. What is held for later ones is not freed until it has been.
-	if len(f.jobs) > 0 && f.jobs[0].height == m.Height || f.holdAhead(from, c.size()) {
-		f.columns[m.Height] = append(f.columns[m.Height], c)
+	if len(f.jobs) > 0 && f.jobs[0].height == m.Height || f.hasRoom(from) {
+		f.columns[m.Height], f.ahead[from] = append(f.columns[m.Height], c), f.ahead[from]+c.size()
 	}
+}
+
+// spend frees the room of a drawn block's columns. The next checkpoint may be thousands of blocks away, and if the room were freed
+// only then, each of those would need a recap of its own.
+func (f *Fold) spend(height uint64) {
+	for _, c := range f.columns[height] {
+		f.ahead[c.seat] -= c.size()
+	}
+	delete(f.columns, height)
 }
 
 func (f *Fold) open(j *job) {
