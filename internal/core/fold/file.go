@@ -47,7 +47,7 @@ type Landing struct {
 
 func (f *Fold) gather(j *job, winners []*winner) {
 	g := &f.gathered
-	if g.winners, g.items = append(g.winners, winners...), g.items+j.items; j.ends != nil {
+	if g.winners, g.items = append(g.winners, winners...), g.items+j.weight; j.ends != nil {
 		j.ends.height, j.ends.winners, j.ends.items = j.height, g.winners, g.items
 		f.filings, f.gathered = append(f.filings, j.ends), filing{}
 	}

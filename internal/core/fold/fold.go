@@ -60,6 +60,7 @@ type job struct {
 	block  record.Digest
 	due    []due
 	items  int
+	weight int // what they count as, towards Behind
 	ends   *filing
 
 	opening
@@ -68,6 +69,14 @@ type job struct {
 type due struct {
 	*lanes.Bundle
 	items wire.Selection
+}
+
+// weight counts a bundle, when the first of its items are due, as all that it has paid for. A peer that lacks it must fetch it whole.
+func (d due) weight() int {
+	if d.Bundle.Bundle == nil || d.Due != d.items {
+		return d.items.Len()
+	}
+	return d.Cost() / seal.SignatureCost
 }
 
 // New returns a fold that goes on from the state at the ledger's checkpoint.
@@ -86,7 +95,7 @@ func (f *Fold) Epoch() (_ *epoch.Epoch, checkpoints uint64) { return &f.epoch, f
 // Over reports whether the epoch has had its last block.
 func (f *Fold) Over() bool { return f.state.Epoch.Number != f.term.Epoch }
 
-// Behind counts the items that are due, and not yet under a certified checkpoint.
+// Behind counts the items that are due, and not yet under a certified checkpoint, by the cost of their bundles.
 func (f *Fold) Behind() int { return f.behind }
 
 // Apply takes the next decided block. One that lies beyond the epoch's end is ignored, and above all no share is sent for it:
@@ -102,13 +111,14 @@ func (f *Fold) Apply(b *wire.Block, bundles *lanes.Lanes) {
 	}
 	j := &job{height: b.Height, block: b.Digest()}
 	for _, d := range became {
-		j.due, j.items = append(j.due, due{bundles.Need(d.Key, d.Items, d.Holders), d.Items}), j.items+d.Items.Len()
+		needed := due{bundles.Need(d.Key, d.Items, d.Holders), d.Items}
+		j.due, j.items, j.weight = append(j.due, needed), j.items+d.Items.Len(), j.weight+needed.weight()
 	}
 	if ends {
 		f.endedAt, j.ends = t.Now, &filing{number: f.state.Ended, roster: f.state.Epoch.Roster, state: codec.Append(nil, f.state)}
 	}
 	if j.items > 0 || ends {
-		f.jobs, f.behind = append(f.jobs, j), f.behind+j.items
+		f.jobs, f.behind = append(f.jobs, j), f.behind+j.weight
 		t.Counters.Due += uint64(j.items)
 	}
 }

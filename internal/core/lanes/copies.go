@@ -102,6 +102,9 @@ func (c *copies) forgive() {
 
 // Copy takes a peer's reply. A copy gets no receipt.
 func (l *Lanes) Copy(from int, m *wire.Copy) {
+	if at := slices.Index(l.owed[from], m.Key); at >= 0 && m.Bundle != nil && m.Bundle.Key() == m.Key {
+		l.excuse(from, l.owed[from][at+1:], world.TimeFor(m.Bundle.Cost(), l.term.HelpBytes))
+	}
 	l.owed[from] = slices.DeleteFunc(l.owed[from], func(key wire.BundleKey) bool { return key == m.Key })
 	switch b := l.bundles[m.Key]; {
 	case b == nil || b.search == nil:
@@ -111,6 +114,17 @@ func (l *Lanes) Copy(from int, m *wire.Copy) {
 		lane.toll = min(lane.toll+l.roadTime(b), l.term.LaneQueue/8)
 	case b.search.asked.Has(from) && b.search.last == from:
 		b.search.next = 0
+	}
+}
+
+// excuse gives a peer longer for the copies that were queued behind one that it has delivered, by the time that it has had to spend
+// on that. If others were asked for those meanwhile, then once a queue had formed each bundle would come five times, and the queue
+// would grow. An honest peer answers in order. If later copies counted too, a liar could keep one back for as long as it was asked for more.
+func (l *Lanes) excuse(peer int, behind []wire.BundleKey, spent time.Duration) {
+	for _, key := range behind {
+		if b := l.bundles[key]; b != nil && b.search != nil && b.search.last == peer {
+			b.search.next += spent
+		}
 	}
 }
 

@@ -89,7 +89,8 @@ type Limits struct {
 	// Kept is how many checkpoints' worth of blocks, bundles and shares an operator keeps for peers that are behind.
 	Kept int
 
-	// Owed is how many copies of bundles an operator may be awaiting from one peer.
+	// Owed is how many copies of bundles an operator may be awaiting from one peer. Four liars can send 400 bundles a second to
+	// five operators alone, so five times this must be well over what they send in the longest round trip.
 	Owed int
 	// HelpBytes is the rate at which an operator sends one peer what that peer has missed. It lets five operators supply the
 	// bundles that four liars keep from the rest.
@@ -108,7 +109,7 @@ func Default() Limits {
 		Room: 600 * ms, Places: 10 * time.Second, LaneQueue: 2 * time.Second, Watches: 1 << 16,
 		UndecidedReports: 160, UpdateGrace: 3, Behind: 100_000, ReportBytes: 250_000, InFlight: 128,
 		TallyLife: 10, OpenReceipts: 2000, Kept: 4,
-		Owed: 16, HelpBytes: 4 << 20, AheadBytes: 8 << 20,
+		Owed: 32, HelpBytes: 4 << 20, AheadBytes: 8 << 20,
 	}
 }
 
