@@ -62,6 +62,9 @@ type Node struct {
 
 	term   *term                         // nil while the operator takes no part
 	roster atomic.Pointer[roster.Roster] // that term's, or that of the one which it is about to begin
+	// searching is set while the operator takes the newest roster's keys for its peers' all the same. See search.
+	searching  atomic.Bool
+	aloneSince time.Duration
 	resumption
 	// readmitted is set while the operator takes part by a grant of the nonce that it has drawn in this run. See grant.go.
 	readmitted atomic.Bool
@@ -137,7 +140,7 @@ func (n *Node) Seat() int { return n.world.Self }
 // It is safe for concurrent use.
 func (n *Node) Roster() *roster.Roster {
 	newest := n.world.Verifier.Roster()
-	if r := n.roster.Load(); r != nil && !outlived(r, newest) {
+	if r := n.roster.Load(); r != nil && !outlived(r, newest) && !n.searching.Load() {
 		return r
 	}
 	return newest
@@ -146,13 +149,34 @@ func (n *Node) Roster() *roster.Roster {
 // outlived reports whether fewer than five keys of a roster are still seated. Nobody would believe a checkpoint of theirs, and an
 // operator that has been away for so long would wait for ever for them to answer.
 func outlived(r, newest *roster.Roster) bool {
-	seated := 0
+	return stillSeated(r, newest).Len() < r.Size().OneHonest()
+}
+
+func stillSeated(r, newest *roster.Roster) (seats roster.Set) {
 	for seat := range r.Operators {
 		if r.Operators[seat].Key == newest.Operators[seat].Key {
-			seated++
+			seats = seats.With(seat)
 		}
 	}
-	return seated < r.Size().OneHonest()
+	return seats
+}
+
+// search is for an operator that is itself one of just five who are still seated. If its epoch has ended, the other four may all be
+// liars, and only the newcomers would tell it. If it has not, the outgoing keys are needed to end it. So for as long as it has no
+// quorum, it turns to the newest roster for a third of the time, and stays with that once it has been shown a later epoch.
+func (n *Node) search() {
+	w, r, newest := n.world, n.roster.Load(), n.world.Verifier.Roster()
+	var seated roster.Set
+	if r != nil && r != newest {
+		seated = stillSeated(r, newest)
+	}
+	if seated.Len() != w.Size.OneHonest() || !seated.Has(w.Self) || n.quorate() && !n.searching.Load() {
+		n.aloneSince = w.Now
+		n.searching.Store(false)
+		return
+	}
+	ended := n.newest != nil && signedUnder(n.newest) > r.Version()
+	n.searching.Store(ended || (w.Now-n.aloneSince)/(2*w.ResumeAfter)%3 == 2)
 }
 
 // Err returns what stopped the Node, if anything has. That is nearly always a failure of storage.
@@ -226,6 +250,7 @@ func (n *Node) Tick() (wake time.Duration) {
 	} else {
 		n.desk.Tick()
 	}
+	n.search()
 	n.save()
 	n.write()
 	n.peers.SendPulses(n.pulse, n.resting())
