@@ -258,7 +258,7 @@ func (n *Node) join() {
 		}
 	case n.doubtsGrant(e): // Peers send it a later checkpoint.
 	case current.Rules.Unicode != record.UnicodeVersion:
-		w.Fail(fmt.Errorf("%w: it has Unicode %s, and the roster demands %s", errUnicode, record.UnicodeVersion, current.Rules.Unicode))
+		n.refuseUnicode()
 	case n.admitted(e):
 		n.confirmed, n.behindSince = true, 0
 		state := n.state
@@ -297,6 +297,16 @@ func (n *Node) admitted(e *epoch.Epoch) bool {
 		n.needed = true
 	}
 	return n.needed
+}
+
+// refuseUnicode stops an operator whose tables are not those of its epoch, unless that epoch may be over. An empty disk starts in the
+// first, and only the peers can tell whether the roster has been amended since.
+func (n *Node) refuseUnicode() {
+	w, newest := n.world, n.world.Verifier.Roster()
+	heard := n.peers.Where(func(p *wire.Pulse) bool { return p.Roster <= newest.Version() }).Len()
+	if demanded := newest.Rules.Unicode; demanded != record.UnicodeVersion && heard >= w.Size.OneHonest() {
+		w.Fail(fmt.Errorf("%w: it has Unicode %s, and the roster demands %s", errUnicode, record.UnicodeVersion, demanded))
+	}
 }
 
 var errUnicode = errors.New("this release would judge international names otherwise than its peers")
