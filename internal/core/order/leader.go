@@ -51,11 +51,16 @@ func (l *Log) proposal(b *wire.Block) *wire.Proposal {
 
 func (l *Log) hasReportsAfter(parent Position) bool {
 	for seat := range int(l.term.Size) {
-		if parent.Next[seat] < l.inboxes[seat].next {
+		if parent.Next[seat] < l.inboxes[seat].next && l.mayPropose(seat) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayPropose reports whether the other operators would prepare more of a seat's reports now. Only a liar's backlog has to wait.
+func (l *Log) mayPropose(seat int) bool {
+	return l.term.Reached(l.prepared[seat].Next(l.term.Patience))
 }
 
 // blockAfter returns a block with each seat's next reports. It is kept well below the most that a block may hold, so that after a
@@ -64,7 +69,7 @@ func (l *Log) blockAfter(parent Position) *wire.Block {
 	b := &wire.Block{Epoch: l.term.Epoch, View: l.number, Height: parent.Height + 1, Parent: parent.Digest, Next: parent.Next}
 	for seat := range int(l.term.Size) {
 		in, room := &l.inboxes[seat], wire.SeatBytes/8
-		for r := in.reports[b.Next[seat]]; r != nil && r.heard != 0 && room > 0; r = in.reports[b.Next[seat]] {
+		for r := in.reports[b.Next[seat]]; r != nil && r.heard != 0 && room > 0 && l.mayPropose(seat); r = in.reports[b.Next[seat]] {
 			b.Reports, room = append(b.Reports, r.Report), room-r.Size()
 			b.Next[seat]++
 		}

@@ -88,6 +88,8 @@ type view struct {
 	commits  map[uint64]*ballot.Box
 	leaves   []*wire.Leave // that have come, if this operator leads
 	leave    *wire.Leave   // this operator's own
+
+	prepared [roster.MaxSeats]world.Pace // of each seat's reports, in the blocks that the operator has prepared
 }
 
 type tip struct {
@@ -151,6 +153,7 @@ func (l *Log) Height() uint64 { return l.decided.Height }
 // Tick does what is due. Complaints count together only within one era, which the caller derives from the decided blocks.
 func (l *Log) Tick(era uint64) {
 	l.hearReports()
+	l.prepare()
 	l.relay()
 	l.watchLeader(era)
 	l.catchUp()
@@ -223,7 +226,7 @@ func (l *Log) within(from int, height uint64) bool {
 func (l *Log) prepare() {
 	for b := l.nextToPrepare(); b != nil; b = l.nextToPrepare() {
 		parent, known := l.position(b.Parent)
-		if !known || !follows(b, parent) {
+		if !known || !follows(b, parent) || !l.affords(b) {
 			return
 		}
 		delete(l.offered, b.Height)
@@ -232,6 +235,22 @@ func (l *Log) prepare() {
 		note.Blocks = append(note.Blocks, b)
 		l.signer.Say(cert.Entry{Kind: cert.KindPrepare, Number: b.Height, Round: b.View, Digest: b.Digest()})
 	}
+}
+
+// affords reports whether a block may be prepared now, and counts it if so. Whatever is decided is heard at once, so a lying leader
+// could otherwise fill every operator's memory with reports that none would have heard from their author. A seat's reports are
+// prepared at twice the rate at which they are heard. An honest leader runs ahead of that by only half as much as is allowed here.
+func (l *Log) affords(b *wire.Block) bool {
+	t := l.term
+	for _, r := range b.Reports {
+		if t.Self != l.Leader() && !t.Reached(l.prepared[r.Seat()].Next(2*t.Patience)) {
+			return false
+		}
+	}
+	for _, r := range b.Reports {
+		l.prepared[r.Seat()].Spend(t.Now, world.TimeFor(r.Size(), 2*t.ReportBytes))
+	}
+	return true
 }
 
 func (l *Log) nextToPrepare() *wire.Block {
