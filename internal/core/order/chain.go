@@ -77,6 +77,7 @@ func (l *Log) reach(decision *cert.Quorum) bool {
 	}
 	l.decided, l.decidedBy = At(blocks[0]), decision
 	l.adoptDecided()
+	l.acquit()
 	l.prepare()
 	return true
 }

@@ -80,6 +80,7 @@ type view struct {
 	enteredBy *cert.Quorum // nine complaints of the view before
 	seenBegin bool         // the operator has not restarted since
 	joined    roster.Set   // who has been heard to enter it
+	prompt    bool         // nine did so at once
 
 	tip      *tip                   // the last block that the operator has prepared in it
 	opening  *wire.Proposal         // of its first block

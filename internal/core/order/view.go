@@ -27,7 +27,13 @@ const maxDoublings = 5
 
 // Patience returns how long the leader may now keep a report waiting. Four bad leaders in a row may be liars, but a fifth shows
 // that the network is slow. From there, each change of view doubles the time.
+//
+// A view that nine have entered promptly shows that the network is quick again, and its leader, who may be a liar, has no need of
+// more time. But liars can enter promptly and then leave the voting to a slow operator, so one view in five has it all the same.
 func (l *Log) Patience() time.Duration {
+	if l.prompt && l.number%uint64(l.term.Size.OneHonest()) != 0 {
+		return l.term.Patience
+	}
 	return l.term.Patience << min(max(l.unforgiven()-l.term.Size.Liars(), 0), maxDoublings)
 }
 
@@ -74,7 +80,7 @@ func (l *Log) NewView(complaints *cert.Quorum) {
 	if !t.OwnsQuorum(complaints, cert.KindComplaint) || complaints.Round < l.number {
 		return
 	}
-	l.changes, l.complaints = l.unforgiven()+1, nil
+	l.changes, l.complaints = min(l.unforgiven()+1, t.Size.Liars()+maxDoublings), nil
 	l.view, l.signer.Note().View = newView(complaints.Round+1, t.Now, complaints), complaints
 	l.seenBegin = true
 	t.Counters.Views++
@@ -97,6 +103,16 @@ func (l *Log) countLeave(seat int) {
 		l.changes = max(l.changes, t.Size.OneHonest())
 	}
 	l.joined = l.joined.With(seat)
+	l.prompt = l.prompt || l.seenBegin && l.joined.Len() >= t.Size.Quorum() && t.Now <= l.entered+t.Patience/3
+}
+
+// acquit forgets the earlier changes of view, if this one has decided all that was waiting for it within the plain patience. Their
+// leaders were at fault then, and not the network. A liar can do that only by making real progress.
+func (l *Log) acquit() {
+	t := l.term
+	if l.seenBegin && l.decided.View == l.number && t.Now <= l.entered+t.Patience && l.oldestHeard() > l.entered {
+		l.changes = 0
+	}
 }
 
 func (l *Log) sayLeave() {
