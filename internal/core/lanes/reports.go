@@ -1,6 +1,8 @@
 package lanes
 
 import (
+	"time"
+
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
@@ -13,6 +15,15 @@ type reports struct {
 
 // HasReceipts reports whether any are waiting for a report.
 func (l *Lanes) HasReceipts() bool { return len(l.receipts) > 0 }
+
+// ReportPause returns the least time until the next report. Once the log is so far behind that only updates get receipts, it is
+// four times as long. The reports that are left for them then last 20 s, which outlasts four lying leaders with time to spare.
+func (l *Lanes) ReportPause() time.Duration {
+	if int(l.made-l.reports.decided) < l.term.UndecidedReports {
+		return l.term.ReportEvery
+	}
+	return 4 * l.term.ReportEvery
+}
 
 // Complete gives a report its number, and the receipts that are waiting.
 func (l *Lanes) Complete(r *wire.Report) {

@@ -213,7 +213,7 @@ func (t *term) report() *wire.Report {
 		return nil
 	}
 	t.lanes.Complete(&r)
-	t.nextReport = t.Now + t.ReportEvery
+	t.nextReport = t.Now + t.lanes.ReportPause()
 	return &r
 }
 

@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// Updates are promised to go on whatever the leader does. Here no leader's blocks get through for 20 s, and each of 75 owners
+// updates its name every 1.2 s. That is a small load, but enough for every operator to report as often as it may.
+func TestUpdatesOutlastALogThatStandsStill(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		var newest []*record.Record
+		for range 75 {
+			newest = append(newest, w.insist(w.sign(w.coin(0), nil)).record)
+		}
+		w.await(w.unanswered)
+		w.await(w.referee.unsaved)
+
+		mend, began := w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Proposal](m) }), w.now
+		owners, sent := make([]*client, len(newest)), make([]time.Duration, len(newest))
+		for turn := 0; w.now < began+20*time.Second; turn++ {
+			i := turn % len(owners)
+			if owners[i] != nil && owners[i].outcome == nil {
+				w.violate("an update that was sent %v after the log had stopped has no certificate %v later", sent[i]-began, w.now-sent[i])
+			}
+			newest[i] = w.sign(newest[i].Name, newest[i])
+			owners[i], sent[i] = w.submit(newest[i], setOf(w.anyone().seat)), w.now
+			w.pass(16 * ms)
+		}
+		mend()
+		w.settle()
+	})
+}
