@@ -51,6 +51,8 @@ type Desk struct {
 	proving    bool
 	postponed  bool // a proof that the ledger gave was of no use, and must be read again at the next checkpoint
 	nextAge    time.Duration
+	shown      int       // outcomes sent to watchers since the last Tick
+	putOff     []*ticket // watches that found that count too high, oldest first
 
 	writes
 }
@@ -162,6 +164,7 @@ func (d *Desk) Tick() {
 		d.bundle(lanes.Claims)
 		d.bundle(lanes.Updates)
 	}
+	d.resume()
 	d.prove()
 	d.age()
 }

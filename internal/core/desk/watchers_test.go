@@ -1,0 +1,57 @@
+package desk
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/early"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+type watcher struct{ outcomes int }
+
+func (w *watcher) Source() Source    { return w }
+func (w *watcher) Forged()           {}
+func (w *watcher) Send(wire.Message) { w.outcomes++ }
+
+// A stranger can watch the next version of its own name 32,768 times at every operator, and then write that version. An outcome is up
+// to 7 kB, and is encoded in the node's turn. If one turn sent them all, no operator would vote for a third of a second.
+func TestOneTurnAnswersOnlySoManyWatches(t *testing.T) {
+	for _, way := range []string{"early", "from the ledger"} {
+		r, w := newRig(t), new(watcher)
+		claim := r.Claim("example")
+		update := r.Update(claim, 1)
+		for range r.Watches {
+			r.desk.Watch(w, update.Slot())
+		}
+		watches := r.desk.Waiting()
+
+		if way == "early" {
+			marks := early.New(r.Term, r.Signer, r.desk.parts.Fold, []*signer.Frame{{Marks: []signer.Mark{{Record: update}}}})
+			for seat := range r.Size.Quorum() {
+				marks.Vote(r.Vote(seat, cert.EarlyEntry(update)))
+			}
+			r.desk.parts.Marks = marks
+			r.desk.Certified(update.Slot())
+		} else {
+			records := []*record.Record{claim, update}
+			next, err := r.Ledger.Prepare(records)
+			if err != nil || r.Ledger.Commit(next, r.Quorum(next.Checkpoint.Entry())) != nil {
+				t.Fatal("the ledger does not take the records")
+			}
+			r.desk.Land(records)
+		}
+		const most = 2048
+		for before, turns := 0, 0; before < watches; before, turns = w.outcomes, turns+1 {
+			r.Pass(time.Millisecond)
+			r.desk.Tick()
+			if r.Work(); w.outcomes-before > most || turns > 1000 {
+				t.Errorf("%s: turn %d sent %d outcomes of %d", way, turns, w.outcomes-before, watches)
+				break
+			}
+		}
+	}
+}
