@@ -42,12 +42,25 @@ type said struct {
 	batch  *cert.Batch
 	since  uint64 // the first frame that it rests on
 	height uint64 // of the last block that it may bear on
+	folded uint64 // the same, but for its votes
 	next   uint64 // one more than the number of its report, or 0
 }
 
 // spent reports whether a batch has no more bearing on the log after a position.
 func (s *said) spent(at *order.Position) bool {
 	return s.height <= at.Height && s.next <= at.Next[s.batch.Header.Seat]
+}
+
+// weigh works out the batch's height. A vote for a block that can never be decided does not count, or it would be kept until the
+// log had grown as long as the chain that was abandoned.
+func (s *said) weigh(log *order.Log) {
+	height := s.folded
+	for _, e := range s.batch.Entries {
+		if (e.Kind == cert.KindPrepare || e.Kind == cert.KindCommit) && e.Number <= s.height && !log.Abandoned(e.Digest) {
+			height = max(height, e.Number)
+		}
+	}
+	s.height = height
 }
 
 // begin starts a term from the ledger's checkpoint.
@@ -175,6 +188,9 @@ func (n *Node) land(t *term, landing *fold.Landing) {
 	counted := func(key wire.BundleKey) bool { return state.Counts(t.Self, key) }
 	floor := min(landing.Frame, t.lanes.Land(state.Log.Next[t.Self], counted, horizon.Height))
 	floor = min(floor, t.marks.Land(t.lanes.Promised))
+	for i := range t.said {
+		t.said[i].weigh(t.log)
+	}
 	t.said = slices.DeleteFunc(t.said, func(s said) bool {
 		if !s.spent(&state.Log) {
 			floor = min(floor, s.since)
@@ -219,7 +235,7 @@ func (t *term) report() *wire.Report {
 
 // hearOwn counts what the operator has said itself, now that it is durable.
 func (t *term) hearOwn(f *signer.Frame) {
-	s := said{batch: f.Batch, since: f.Since, height: f.Decided + 1}
+	s := said{batch: f.Batch, since: f.Since, height: f.Decided + 1, folded: f.Decided + 1}
 	for _, e := range f.Batch.Entries {
 		if e.Kind == cert.KindPrepare || e.Kind == cert.KindCommit {
 			s.height = max(s.height, e.Number)

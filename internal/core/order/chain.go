@@ -49,6 +49,16 @@ func (l *Log) ancestry(tip record.Digest, above uint64) (blocks []*wire.Block) {
 	return blocks
 }
 
+// Abandoned reports whether a block above the last decided one is known to lie on another chain, so that it can never be decided.
+func (l *Log) Abandoned(digest record.Digest) bool {
+	blocks := l.ancestry(digest, l.decided.Height)
+	if len(blocks) == 0 {
+		return false
+	}
+	oldest := blocks[len(blocks)-1]
+	return oldest.Height == l.decided.Height+1 && oldest.Parent != l.decided.Digest
+}
+
 // learn takes nine commits.
 func (l *Log) learn(decision *cert.Quorum) {
 	if decision.Number > l.decided.Height && (l.newest == nil || decision.Number > l.newest.Number) {

@@ -345,7 +345,8 @@ func (l *Log) adoptDecided() {
 	}
 }
 
-// Land forgets the blocks up to a height. It notes the view and the lock again, so that the frames which held them can go.
+// Land forgets the blocks up to a height. It notes the view, the lock and the block from which the operator goes on preparing
+// again, so that the frames which held them can go.
 //
 // No recap holds what was said before a checkpoint. So a peer that has missed this operator's complaint, or has restarted since,
 // will never have it, and it is made again if there is still a reason for it.
@@ -354,6 +355,9 @@ func (l *Log) Land(height uint64) {
 	maps.DeleteFunc(l.blocks, func(_ record.Digest, b *wire.Block) bool { return b.Height <= height })
 	note := l.signer.Note()
 	note.View, note.Lock = l.enteredBy, l.lock
+	if l.tip != nil && l.blocks[l.tip.digest] != nil {
+		note.Blocks = append(note.Blocks, l.blocks[l.tip.digest])
+	}
 }
 
 // Recap sends a peer again what it needs of this operator to take part in the current view, but for the operator's votes.
