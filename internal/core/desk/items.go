@@ -30,6 +30,7 @@ type writes struct {
 	room       *[lanes.Classes]pool // in this seat's lanes, which a write holds until nine have stored its bundle
 	pace       [lanes.Classes]world.Pace
 	nextReview time.Duration
+	window
 }
 
 func newWrites() writes {
@@ -40,6 +41,7 @@ func newWrites() writes {
 type sent struct {
 	bundle *lanes.Bundle
 	at     time.Duration
+	claims int // their cost
 	room   []*holding
 }
 
@@ -187,7 +189,7 @@ func (d *Desk) enqueue(it *item) {
 // the first, a source with no room left could keep any write that it has seen from ever being bundled.
 func (d *Desk) findRoom(it *item) bool {
 	for class := it.class(); len(it.tickets) > 0; d.turnAway(it.tickets[0], wire.Overloaded) {
-		if it.room = d.room[class].take(it.tickets[0].client.Source(), it.cost(), d.capacity(class, d.world.Room)); it.room != nil {
+		if it.room = d.room[class].take(it.tickets[0].client.Source(), it.cost(), d.roomFor(class)); it.room != nil {
 			return true
 		}
 	}
@@ -215,6 +217,7 @@ func (d *Desk) review() {
 		for _, h := range s.room {
 			h.release()
 		}
+		d.carried(s)
 		return true
 	})
 	if len(d.watched) == 0 || !w.Reached(d.nextReview) {
@@ -271,6 +274,8 @@ func (d *Desk) bundle(class lanes.Class) {
 	if class == lanes.Updates {
 		d.orderRepairs()
 		d.pack(&p, &d.repairs, p.room/2)
+	} else {
+		p.room = min(p.room, d.opening())
 	}
 	if d.pack(&p, &d.queues[class], p.room); class == lanes.Updates {
 		d.pack(&p, &d.repairs, p.room)
@@ -290,6 +295,9 @@ func (d *Desk) bundle(class lanes.Class) {
 		// That this seat has bundled an update after a peer did shows nothing against that peer, so the client is not told.
 		it.bundled = it.bundled || it.update == nil || it.bundles == 0
 		it.via, it.room = lanes.Item{Bundle: s.bundle, Index: i}, nil
+	}
+	if class == lanes.Claims {
+		s.claims, d.flying = p.cost, d.flying+p.cost
 	}
 	d.sent = append(d.sent, s)
 	d.pace[class].Spend(w.Now, d.parts.Lanes.Time(class, p.cost))

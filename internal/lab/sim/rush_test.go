@@ -1,0 +1,281 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/lab/wan"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// These scenarios are a landrush in small. Each claim stands for 80, so the lanes are narrower by as much, and a link counts each
+// envelope and share 80 times. Votes, reports and blocks count as they are. The links have the delays of wan.json, and all that comes to an
+// operator waits in one queue, which carries a third more than 20,000 claims a second need.
+const (
+	weight    = 80
+	landrush  = 20_000 / weight
+	linkBytes = 30e6
+)
+
+type rush struct {
+	*world
+	t        *testing.T
+	cities   *wan.Matrix
+	rate     int // of claims
+	link     [roster.MaxSeats]float64
+	busyTill [roster.MaxSeats]time.Duration
+	began    time.Duration
+	claims   []*claimant
+	rests    [roster.MaxSeats][roster.MaxSeats]rest // by city and seat
+}
+
+func playRush(t *testing.T, liars roster.Set, script func(r *rush)) {
+	s := usual(13, liars)
+	s.rules.ClaimBytes /= weight
+	s.limits.Behind /= weight
+	s.limits.HelpBytes /= 10 // Much of it goes on votes and reports.
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		r := &rush{world: w, t: t, cities: must(wan.Read("../../../wan.json", 13)), rate: landrush, began: w.now}
+		for seat := range r.link {
+			r.link[seat] = linkBytes
+		}
+		w.network.drops = func(from, to *machine, m wire.Message) bool {
+			r.carry(to, r.cities.RoundTrip(from.seat, to.seat, false)/2, weigh(m), func() { to.receive(from.seat, m, false) })
+			return true
+		}
+		r.offer()
+		r.watch(0)
+		script(r)
+	})
+}
+
+// weigh returns about how many bytes a message stands for.
+func weigh(message wire.Message) int {
+	const headers = 100
+	switch m := message.(type) {
+	case *wire.Bundle:
+		return headers + weight*m.Cost()*9/10
+	case *wire.Copy:
+		if m.Bundle != nil {
+			return weigh(m.Bundle)
+		}
+	case *wire.Shares:
+		return headers + weight*len(m.Column)
+	case *wire.Batch:
+		return headers + 128 + 48*len(m.Entries)
+	case *wire.Reports:
+		return headers + 500*len(m.Reports)
+	case *wire.Proposal:
+		return headers + 500*len(m.Block.Reports)
+	case *wire.Blocks:
+		bytes := headers
+		for _, b := range m.Blocks {
+			bytes += 500 * len(b.Reports)
+		}
+		return bytes
+	}
+	return headers + 400
+}
+
+// carry has some bytes reach a machine's link after a delay, and wait their turn there. Nothing is read during a pause.
+func (r *rush) carry(to *machine, delay time.Duration, bytes int, arrive func()) {
+	r.after(delay, func() {
+		till := &r.busyTill[to.seat]
+		*till = max(*till, r.now, to.pausedUntil) + time.Duration(float64(bytes)/r.link[to.seat]*1e9)
+		to.turn(*till-r.now, arrive)
+	})
+}
+
+// A claimant behaves much as the Go client does. One in four is new, and goes to a second seat almost at once. The rest are their
+// city's one lasting client, which hedges only a few claims, and lets a seat that has refused it rest.
+type claimant struct {
+	*rush
+	envelope     seal.Envelope
+	number       int
+	seats        []*machine // the nearest first
+	rests        *[roster.MaxSeats]rest
+	asked        roster.Set
+	holders      int
+	turn         int
+	sent, took   time.Duration
+	givesUp      time.Duration
+	done, failed bool
+}
+
+type rest struct {
+	until time.Duration
+	freed int
+}
+
+func (r *rush) offer() {
+	c := &claimant{rush: r, envelope: r.seal(r.sign(r.coin(0), nil)), number: len(r.claims), seats: r.serving(), sent: r.now, givesUp: r.now + 30*time.Second}
+	city := oneOf(r.world, c.seats...).seat
+	slices.SortStableFunc(c.seats, func(a, b *machine) int {
+		return cmp.Compare(r.cities.RoundTrip(city, a.seat, true), r.cities.RoundTrip(city, b.seat, true))
+	})
+	if c.rests = &r.rests[city]; c.isNew() {
+		c.rests = new([roster.MaxSeats]rest)
+	}
+	r.claims = append(r.claims, c)
+	c.ask()
+	r.after(r.upTo(2*time.Second/time.Duration(r.rate)), r.offer)
+}
+
+func (c *claimant) isNew() bool { return c.number%4 == 0 }
+
+func (c *claimant) ask() {
+	at := slices.IndexFunc(c.seats, func(m *machine) bool {
+		return !c.asked.Has(m.seat) && (c.rests[m.seat].until <= c.now || c.rests[m.seat].freed > 0)
+	})
+	if c.failed = !c.done && c.holders == 0 && (at < 0 || c.now >= c.givesUp); c.done || c.failed || at < 0 {
+		return
+	}
+	m, began := c.seats[at], c.now
+	c.rests[m.seat].freed, c.asked, c.holders = max(c.rests[m.seat].freed-1, 0), c.asked.With(m.seat), c.holders+1
+	c.carry(m, c.cities.RoundTrip(c.seats[0].seat, m.seat, true)/2, weight*1000, func() {
+		m.node.Submit(&visit{c, m.seat, began}, []seal.Envelope{c.envelope}, nil)
+	})
+	switch {
+	case c.holders >= 5 || !c.isNew() && c.number%16 != 1:
+		c.askAfter(16 * time.Second)
+	case c.holders > 1:
+		c.askAfter(1250 * ms)
+	case c.isNew():
+		c.askAfter(100 * ms)
+	default:
+		c.askAfter(2 * time.Second)
+	}
+}
+
+func (c *claimant) askAfter(pause time.Duration) {
+	c.turn++
+	turn := c.turn
+	c.after(pause, func() {
+		if c.turn == turn {
+			c.ask()
+		}
+	})
+}
+
+// A visit is a claimant at one seat. It is a desk.Client.
+type visit struct {
+	*claimant
+	seat  int
+	began time.Duration
+}
+
+func (v *visit) Source() desk.Source { return v.rests }
+func (v *visit) Forged()             {}
+
+func (v *visit) Send(message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Outcome:
+		if v.rests[v.seat].freed++; !v.done && !v.failed {
+			v.done, v.took = true, v.now-v.sent
+		}
+	case *wire.Refusal:
+		v.rests[v.seat] = rest{until: v.now + max(time.Duration(m.RetryMS)*ms, min(20*(v.now-v.began), 3*time.Second))}
+		v.holders, v.givesUp = v.holders-1, min(v.givesUp, v.now+2*time.Second)
+		if v.holders == 0 {
+			v.askAfter(time.Duration(1-v.asked.Len()%2) * (200*ms + v.upTo(400*ms)))
+		}
+	}
+}
+
+// outcome returns the 99th percentile of the claims that were sent in some stretch and answered, and the share of them that were not.
+func (r *rush) outcome(from, to time.Duration) (p99 time.Duration, unanswered float64) {
+	var times []time.Duration
+	var all float64
+	for _, c := range r.claims {
+		if c.sent >= from && c.sent < to {
+			if all++; c.done {
+				times = append(times, c.took)
+			}
+		}
+	}
+	if slices.Sort(times); len(times) > 0 {
+		p99 = times[len(times)*99/100]
+	}
+	return p99, 1 - float64(len(times))/all
+}
+
+// watch logs how things stand, every two seconds.
+func (r *rush) watch(before int) {
+	var done int
+	var backups, fetches, recaps uint64
+	var slowest time.Duration
+	for _, c := range r.claims {
+		if c.done {
+			if done++; c.sent+c.took > r.now-2*time.Second {
+				slowest = max(slowest, c.took)
+			}
+		}
+	}
+	for _, m := range r.serving() {
+		stats := m.node.Stats()
+		backups, fetches, recaps = backups+stats.Backups, fetches+stats.Fetches, recaps+stats.Recaps
+	}
+	stats := r.at(1).node.Stats()
+	r.t.Logf("%3.0f s: %5d claims a second, the slowest in %5.2f s; longest queue %4.2f s; view %d, patience %v, behind %d; %d backups, %d copies, %d recaps",
+		(r.now - r.began).Seconds(), (done-before)*weight/2, slowest.Seconds(), max(slices.Max(r.busyTill[:])-r.now, 0).Seconds(),
+		r.at(1).status().View, stats.Patience, stats.Behind*weight, backups, fetches, recaps)
+	r.after(2*time.Second, func() { r.watch(done) })
+}
+
+// mustBeWell demands that the claims of the next five seconds are all answered, as quickly as beside four liars on a good day.
+func (r *rush) mustBeWell() {
+	from := r.now
+	r.pass(10 * time.Second)
+	if p99, unanswered := r.outcome(from, from+5*time.Second); p99 > 2*time.Second || unanswered > 0.01 {
+		r.violate("of the claims from %v on, %.0f%% had no answer, and the rest took %v", from-r.began, 100*unanswered, p99)
+	}
+}
+
+// slowDown leaves one honest operator half of its link for 12 s, which is enough for some 12,000 claims a second. The rest should
+// be refused. No leader is at fault, and none should be deposed.
+func (r *rush) slowDown() {
+	r.pass(4 * time.Second)
+	r.link[8] = linkBytes / 2
+	r.pass(12 * time.Second)
+	r.link[8] = linkBytes
+	r.pass(6 * time.Second)
+	if view := r.at(1).status().View; view > 0 {
+		r.violate("one slow operator has cost %d changes of view", view)
+	}
+	r.mustBeWell()
+}
+
+func TestRushBesideASlowOperator(t *testing.T) { playRush(t, followers, (*rush).slowDown) }
+
+// This is the first half of workloads/overload.json.
+func TestRushAfterAnOverload(t *testing.T) {
+	playRush(t, 0, func(r *rush) {
+		r.pass(4 * time.Second)
+		r.rate = 2 * landrush
+		r.pass(8 * time.Second)
+		r.rate = landrush
+		r.pass(5 * time.Second)
+		r.mustBeWell()
+	})
+}
+
+// A stall on a quiet day narrows the seats' windows. That must not hold up a rush that begins later.
+func TestRushAfterAHiccup(t *testing.T) {
+	playRush(t, 0, func(r *rush) {
+		r.rate = 25
+		r.pass(2 * time.Second)
+		for _, seat := range []int{1, 3, 6, 9, 12} {
+			r.at(seat).pausedUntil = r.now + time.Second
+		}
+		r.pass(20 * time.Second)
+		r.rate = landrush
+		r.mustBeWell()
+	})
+}
