@@ -10,7 +10,7 @@ const (
 	termGo, resumeGo         = "node/term.go", "node/resume.go"
 	signerGo, witnessGo      = "signer/signer.go", "signer/witness.go"
 	worldGo, itemsGo         = "world/world.go", "desk/items.go"
-	walGo                    = "../store/wal/wal.go"
+	nodeGo, walGo            = "node/node.go", "../store/wal/wal.go"
 )
 
 // safety breaks one rule at a time on which a promise rests.
@@ -77,6 +77,14 @@ var safety = []mutation{
 	{"starting once eight peers have answered", resumeGo, theAttack("ByRollingBackWhatOnePeerHasHeard"), []string{"return answered == int(w.Size)-1 ||", "return true ||"}},
 	{"resuming from before the frames that are kept", resumeGo, theAttack("ByLosingTheLedgerOfANeededOperator"), []string{" || n.snapshot.Checkpoint.Number < n.signer.Checkpoint", ""}},
 	{"believing a checkpoint of retired keys", "node/receive.go", theAttack("WithRetiredKeys"), []string{"if seated < v.Size().OneHonest() {", "if seated < 0 {"}},
+	{"trimming a mark that a resumption has brought back", signerGo, theAttack("OnAMarkThatAResumptionBringsBack"), []string{"s.writing, s.givenUp = true, 0", "s.writing = true"}},
+	{"trimming the last frame of a term too soon", termGo, theAttack("OnTheLastFrameOfATerm"), []string{"n.signer.Decided = n.term.log.Height()", ""}},
+	{"trimming the last block that was prepared", orderGo, theAttack("ByASecondForkAfterARestart"), []string{"if l.tip != nil && l.blocks[l.tip.digest] != nil {", "if false {"}},
+	{"trusting a disk that no peer can fault", resumeGo, "^TestAnOldDiskThatNoPeerCanTellWaitsForTheNextEpoch$", []string{" || n.frames[len(n.frames)-1].Serial > 0", ""}},
+	{"taking a peer's disk for its own", nodeGo, "^TestAnOperatorOnAPeersDiskRejoins$", []string{"slices.ContainsFunc(n.frames, n.borrowed)", "slices.ContainsFunc(n.frames[:0], n.borrowed)"}},
+	{"signing after a read has failed", nodeGo, "^TestAnOperatorThatCannotReadItsLedgerSignsNothingMore$", []string{"w.Err() != nil || ", ""}},
+	{"believing a checkpoint of a roster that has been left", resumeGo, theAttack("WithRetiredKeysOnOperatorsThatAreUpToDate"), []string{" && signedUnder(k) < roster", " && false"}},
+	{"joining on a grant that retired keys have forged", resumeGo, theAttack("ByAGrantThatRetiredKeysHaveForged"), []string{"case n.doubtsGrant(e):", "case false:"}},
 
 	// Readers.
 	{"keeping an early endorsement from readers", earlyGo, theSeeds, []string{"\tms.signer.Witness.Note(r)\n", ""}},
@@ -85,6 +93,10 @@ var safety = []mutation{
 	{"keeping a winner from them after a resumption", termGo, theAttack("ByResumingAfterEndorsingAWinner"), []string{"return t.fold.Settled(r.Slot()) })...)", "return true })...)"}},
 	{"naming a checkpoint that is no longer remembered", witnessGo, theSeeds, []string{"max(q.Checkpoint, w.floor)", "q.Checkpoint"}},
 	{"answering between terms", signerGo, theSeeds, []string{"!open || since", "!open && false || since"}},
+	{"answering from a disk that may be old", termGo, "^TestRollingBackFiveDisksInTurnGivesNoStaleAnswer$", []string{"if !n.unproven {", "if true {"}},
+	{"answering for a roster that has handed over", witnessGo, theAttack("ByAnEpochThatEndsUnseen"), []string{" && s.Roster >= w.handover", ""}},
+	{"answering for a stand-in", signerGo, theAttack("WithAKeyThatIsSeatedAgain"), []string{"s.seatedThroughout(since, ", "s.seatedThroughout(current.Version(), "}},
+	{"answering on a grant that retired keys have forged", nodeGo, theAttack("ByAGrantThatRetiredKeysHaveForged"), []string{"!n.readmitted.Load() || ", "true || "}},
 }
 
 // progress takes out one mechanism at a time that an attack has shown to be needed.
@@ -105,11 +117,14 @@ var progress = []mutation{
 	{"keeping the complaint of the later era", viewGo, theAttack("ByRestartingIntoAnEarlierEra"), []string{
 		"l.complaints[at].Header.Number < v.Batch.Header.Number", "l.complaints[at].Number < v.Entry().Number"}},
 	{"giving up the state for pages that do not come", resumeGo, theAttack("ByASnapshotWithoutPages"), []string{"case n.ledgerIsAt(before):", "case false:"}},
-	{"waiting for peers that have all been replaced", "node/node.go", "^TestAnOperatorOutlastsAllItsPeers$", []string{" && !outlived(r, newest)", ""}},
+	{"waiting for peers that have all been replaced", nodeGo, "^TestAnOperatorOutlastsAllItsPeers$", []string{" && !outlived(r, newest)", ""}},
 	{"dropping its own reports", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" && from != t.Self:", ":"}},
 	{"not offering its own reports until they are heard", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" || seat == l.term.Self && in.reports[number] != nil", ""}},
 	{"no room for the next block's shares", openGo, theAttack("ByLosingTheOldestShares"), []string{"len(f.jobs) > 0 && f.jobs[0].height == m.Height || ", ""}},
 	{"resting while a tally is open", foldGo, "^TestARestDelaysNothing$", []string{"len(f.state.tallies) == 0 && ", ""}},
 	{"resting while a seat may not rejoin", foldGo, "^TestASeatRejoinsTwiceAtRest$", []string{" && f.state.Ended >= f.term.Epoch+uint64(f.term.Roster.Rules.RejoinCheckpoints)", ""}},
 	{"recaps that take all the help", worldGo, theSeeds, []string{"w.help[seat].Next(0)", "w.help[seat].Next(w.FetchAfter)"}},
+	{"complaining only once", orderGo, "^TestComplaintsThatWereLostAreMadeAgain$", []string{"\tl.complained = cert.Entry{}\n", ""}},
+	{"keeping a certificate from those who signed it", resumeGo, theAttack("ByBaiting.*"), []string{"k.Number == p.Checkpoint && ", "false && "}},
+	{"waiting for four peers who may all lie", nodeGo, "^TestAnOperatorReturnsAfterEightReplacements$", []string{" && !n.searching.Load() {\n\t\treturn r", " {\n\t\treturn r"}},
 }
