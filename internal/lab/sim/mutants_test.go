@@ -123,7 +123,7 @@ var progress = []mutation{
 	{"no room for the next block's shares", openGo, theAttack("ByLosingTheOldestShares"), []string{"len(f.jobs) > 0 && f.jobs[0].height == m.Height || ", ""}},
 	{"resting while a tally is open", foldGo, "^TestARestDelaysNothing$", []string{"len(f.state.tallies) == 0 && ", ""}},
 	{"resting while a seat may not rejoin", foldGo, "^TestASeatRejoinsTwiceAtRest$", []string{" && f.state.Ended >= f.term.Epoch+uint64(f.term.Roster.Rules.RejoinCheckpoints)", ""}},
-	{"recaps that take all the help", worldGo, theSeeds, []string{"w.help[seat].Next(0)", "w.help[seat].Next(w.FetchAfter)"}},
+	{"recaps that take all the help", worldGo, theAttack("ByRecapsThatTakeAllTheHelp"), []string{"w.help[seat].Next(0)", "w.help[seat].Next(w.FetchAfter)"}},
 	{"complaining only once", orderGo, "^TestComplaintsThatWereLostAreMadeAgain$", []string{"\tl.complained = cert.Entry{}\n", ""}},
 	{"keeping a certificate from those who signed it", resumeGo, theAttack("ByBaiting.*"), []string{"k.Number == p.Checkpoint && ", "false && "}},
 	{"waiting for four peers who may all lie", nodeGo, "^TestAnOperatorReturnsAfterEightReplacements$", []string{" && !n.searching.Load() {\n\t\treturn r", " {\n\t\treturn r"}},
