@@ -143,11 +143,23 @@ func (d *Dir) Close() error { return errors.Join(d.unlock(), d.dir.Close()) }
 
 func (d *Dir) path(name string) string { return filepath.Join(d.dir.Name(), name) }
 
+// checkRegular fails if there is anything but a regular file at a path. A liar's copy of a ledger may hold a link, a pipe or a device,
+// and merely to open one of those can hang or do harm.
+func checkRegular(path string) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	return nil
+}
+
 func (d *Dir) Open(name string) (File, error) {
 	if !CanSyncDirs {
 		return nil, fmt.Errorf("a copy of the registry cannot be kept on %s; use Linux", runtime.GOOS)
 	}
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err := checkRegular(d.path(name)); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_APPEND|noFollow, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,9 @@ import (
 // errLockHeld is what lock returns if another process has the lock.
 const errLockHeld = windows.ERROR_SHARING_VIOLATION
 
+// noFollow is not needed where a Dir opens no files.
+const noFollow = 0
+
 // lock keeps other processes out of dir, until unlock is called or the process ends. Windows cannot lock a directory,
 // so lock opens a file in it that nobody else may open, and that is removed when it is closed.
 func lock(dir *os.File) (unlock func() error, err error) {

@@ -14,7 +14,11 @@ var ErrReadOnly = errors.New("the directory is open only for reading")
 type ReadOnly string
 
 func (d ReadOnly) Open(name string) (File, error) {
-	f, err := os.Open(filepath.Join(string(d), name))
+	path := filepath.Join(string(d), name)
+	if err := checkRegular(path); err != nil {
+		return nil, err
+	}
+	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,29 @@
+//go:build unix
+
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+// A plan is made, as root, from copies of ledgers that may be anyone's. A liar's archive can hold symbolic links.
+func TestALiarsCopyOfALedgerCannotWriteOutsideItsDirectory(t *testing.T) {
+	const mine = "the only copy of this operator's log"
+	c, copied, victim := newCeremony(), t.TempDir(), filepath.Join(t.TempDir(), "wal-0000000000000000")
+	must(0, os.WriteFile(victim, []byte(mine), 0o600))
+	line := disk.Format{Kind: "ledger-pages", Version: 2}.Line()
+	must(0, os.WriteFile(filepath.Join(copied, "ledger-pages"), append(line, "\x00\x00\x00\x00 whatever the liar likes, at any length"...), 0o600))
+	must(0, os.Symlink(victim, filepath.Join(copied, "damaged-1-ledger-pages-from-0.new")))
+
+	dir := must(openExisting(copied))
+	defer dir.Close()
+	_, _ = rescue.NewPlan(c.v, rescue.Sources{Ledgers: []disk.FS{dir}, Operators: c.v.Roster().Operators})
+	if now := must(os.ReadFile(victim)); string(now) != mine {
+		t.Errorf("a file outside the copy now holds %q", now)
+	}
+}
