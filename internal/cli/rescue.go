@@ -15,6 +15,8 @@ import (
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -124,6 +126,7 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	if err != nil {
 		return err
 	}
+	a.followLedgers(v, flags.ledgers)
 	sources.Operators, err = replaceSeats(v.Roster(), flags.replacements)
 	if err != nil {
 		return err
@@ -172,6 +175,21 @@ func (a *app) readSources(v *cert.Verifier, surveys, certificates []string) (sou
 		sources.Certificates = append(sources.Certificates, file.Certificates...)
 	}
 	return sources, nil
+}
+
+// followLedgers moves v on through the changes to the roster that lie beside copies of ledgers. The operators may have lost theirs
+// with their disks, and a plan passes over a checkpoint that it cannot verify.
+func (a *app) followLedgers(v *cert.Verifier, paths []string) {
+	for _, path := range paths {
+		if err := members.LoadRosters(disk.ReadOnly(path), v); err != nil && !errors.Is(err, os.ErrNotExist) {
+			a.notef("warning: the changes to the roster in %s cannot be used: %v", path, err)
+		}
+	}
+	for _, path := range paths {
+		if k, err := ledger.Stored(disk.ReadOnly(path), v); err == nil && errors.Is(v.Checkpoint(k, k.Shard), cert.ErrUnknownRoster) {
+			a.notef("warning: %s is passed over, since its checkpoint %d is of a roster that is not known. Get the file \"rosters\" that goes with it.", path, k.Number)
+		}
+	}
 }
 
 func replaceSeats(current *roster.Roster, replacements []string) ([]roster.Operator, error) {
