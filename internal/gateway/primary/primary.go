@@ -161,7 +161,11 @@ func (p *Primary) advance(ctx context.Context) error {
 	var unreachable error
 	grown, rescued := false, false
 	for shard, follower := range p.followers {
-		k, err := follower.Advance(ctx, nil)
+		advance := follower.Advance
+		if len(editions) == 0 { // The first edition replaces every secondary's zone, and the directory may be old or empty.
+			advance = follower.CatchUp
+		}
+		k, err := advance(ctx, nil)
 		if err != nil {
 			unreachable = fmt.Errorf("shard %d: %w", shard, err)
 			if len(editions) == 0 || !errors.Is(err, audit.ErrUnreachable) {

@@ -38,8 +38,18 @@ func (f *Follower) Close() error { return f.ledger.Close() }
 // Advance downloads and audits the newest checkpoint that an operator shows. It never goes back to an older one. After any
 // error but ErrUnreachable, it must not be called again.
 func (f *Follower) Advance(ctx context.Context, progress Progress) (*cert.CertifiedCheckpoint, error) {
+	return f.advance(ctx, progress, 1)
+}
+
+// CatchUp is Advance for a copy that may be old or empty, and is about to be served. A quorum of operators must answer, so that one of
+// them has signed the newest checkpoint. Fewer may all be lying, or behind, and checkpoint 0 verifies as well as any.
+func (f *Follower) CatchUp(ctx context.Context, progress Progress) (*cert.CertifiedCheckpoint, error) {
+	return f.advance(ctx, progress, f.verifier.Size().Quorum())
+}
+
+func (f *Follower) advance(ctx context.Context, progress Progress, least int) (*cert.CertifiedCheckpoint, error) {
 	dial := dialer(f.verifier, f.shard, nil)
-	k, err := newest(ctx, f.verifier, f.shard, dial)
+	k, err := newest(ctx, f.verifier, f.shard, dial, least)
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func dialer(v *cert.Verifier, shard int, tcp transport.DialFunc) dialFunc {
 }
 
 func running(ctx context.Context, v *cert.Verifier, shard int, progress Progress, dial dialFunc) (Report, error) {
-	k, err := newest(ctx, v, shard, dial)
+	k, err := newest(ctx, v, shard, dial, 1)
 	if err != nil {
 		return Report{}, err
 	}
@@ -70,8 +70,8 @@ func running(ctx context.Context, v *cert.Verifier, shard int, progress Progress
 	return verify(ctx, dir, v, k, progress)
 }
 
-// newest asks every operator for its checkpoint, and checks that no two certified ones clash.
-func newest(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc) (*cert.CertifiedCheckpoint, error) {
+// newest asks every operator for its checkpoint, and checks that no two certified ones clash. At least so many must show one.
+func newest(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, least int) (*cert.CertifiedCheckpoint, error) {
 	shown, errs := make([]*cert.CertifiedCheckpoint, v.Size()), make([]error, v.Size())
 	var asking sync.WaitGroup
 	for seat := range shown {
@@ -79,10 +79,12 @@ func newest(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc) (*c
 	}
 	asking.Wait()
 	var best *cert.CertifiedCheckpoint
+	answered := 0
 	for seat, k := range shown {
 		if k == nil {
 			continue
 		}
+		answered++
 		for _, other := range shown[:seat] {
 			if other != nil && clash(v, &other.Checkpoint, &k.Checkpoint) {
 				return nil, fmt.Errorf("%w: checkpoints %d and %d are both certified, and contradict each other", cert.ErrInvalid, other.Number, k.Number)
@@ -94,6 +96,9 @@ func newest(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc) (*c
 	}
 	if best == nil {
 		return nil, fmt.Errorf("%w: %v", ErrUnreachable, errs[0])
+	}
+	if answered < least {
+		return nil, fmt.Errorf("%w: %d of the %d needed show a checkpoint", ErrUnreachable, answered, least)
 	}
 	return best, nil
 }
