@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 const (
@@ -381,12 +383,22 @@ func (s *server) shakeHands(raw net.Conn, way route) (transport.Conn, error) {
 	defer done()
 	dialer := transport.Dialer{
 		Registry: sh.verifier.ID(), Skip: func(head []byte) bool { return sh.writes.superfluous(s, head) },
-		TCP: func(context.Context, string) (net.Conn, error) { return raw, nil },
+		TCP: func(context.Context, string) (net.Conn, error) { return raw, nil }, Rosters: follower{s},
 	}
 	if s.seat == noSeat {
 		return dialer.Dial(ctx, addr, sh.number, record.PublicKey{})
 	}
 	return dialer.DialSeat(ctx, addr, sh.number, sh.verifier.Roster().Operators[s.seat].Key)
+}
+
+// A follower takes the changes of roster from a server that turns out to have another key than its seat had.
+type follower struct{ *server }
+
+func (f follower) Roster() *roster.Roster { return f.shard.verifier.Roster() }
+
+func (f follower) Follow(changes ...*cert.Certified) error {
+	f.followCopies(changes)
+	return nil
 }
 
 // keepRacer reports whether a server whose TCP connection is made is still needed, and counts on it if so.

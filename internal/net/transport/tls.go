@@ -104,6 +104,8 @@ type Dialer struct {
 	// Skip, if set, is shown the first SkipBytes of each message that is longer. If it returns true, the message is dropped
 	// without being decoded or even copied.
 	Skip func(head []byte) bool
+	// Rosters, if set, is shown the changes of roster that a server with the wrong key knows of.
+	Rosters Follower
 
 	versions []int // nil for those that this release speaks
 }
@@ -134,12 +136,11 @@ func (d Dialer) Dial(ctx context.Context, addr string, shard int, pin record.Pub
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", addr, err)
 	}
-	if pin != (record.PublicKey{}) && c.remote.Key != pin {
-		c.Close()
-		return nil, fmt.Errorf("%s: %w", addr, ErrWrongKey)
-	}
 	c.limits, c.skip = cmp.Or(d.Limits, Generous), d.Skip
 	c.out.pace(c.limits.Rate)
+	if pin != (record.PublicKey{}) && c.remote.Key != pin {
+		return nil, d.wrongKey(ctx, c, addr)
+	}
 	if c.remote.Version == noVersion {
 		defer c.Close()
 		err := fmt.Errorf("%s: %w: it speaks %s, and this program %v; upgrade the older", addr, ErrOtherVersion, c.hearVersions(ctx), versions)

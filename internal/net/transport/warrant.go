@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/x509"
-	"fmt"
 	"net/url"
 	"strings"
 	"time"
@@ -45,8 +44,7 @@ func (r Remote) Serves(operator record.PublicKey) bool {
 func (d Dialer) DialSeat(ctx context.Context, addr string, shard int, operator record.PublicKey) (Conn, error) {
 	c, err := d.Dial(ctx, addr, shard, record.PublicKey{})
 	if err == nil && !c.Remote().Serves(operator) {
-		c.Close()
-		return nil, fmt.Errorf("%s: %w", addr, ErrWrongKey)
+		return nil, d.wrongKey(ctx, c, addr)
 	}
 	return c, err
 }

@@ -39,8 +39,13 @@ func Registry(ctx context.Context, v *cert.Verifier, shard int, tcp transport.Di
 
 func dialer(v *cert.Verifier, shard int, tcp transport.DialFunc) dialFunc {
 	return func(ctx context.Context, seat int) (transport.Conn, error) {
-		o := v.Roster().Operators[seat]
-		return transport.Dialer{Registry: v.ID(), TCP: tcp}.Dial(ctx, o.Addrs[shard], shard, o.Key)
+		for {
+			o := v.Roster().Operators[seat]
+			conn, err := transport.Dialer{Registry: v.ID(), TCP: tcp, Rosters: v}.Dial(ctx, o.Addrs[shard], shard, o.Key)
+			if err == nil || v.Roster().Operators[seat].Key == o.Key { // Otherwise it has just learned the seat's new key.
+				return conn, err
+			}
+		}
 	}
 }
 

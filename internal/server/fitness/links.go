@@ -126,7 +126,7 @@ func (p *Prober) connect(ctx context.Context, l *Link, key *record.PrivateKey) (
 	limits := transport.Generous
 	limits.Warm = 1 // Like an operator's own links, it then uses BBR from the start.
 	peer := p.Verifier.Roster().Operators[l.seat]
-	dialer := transport.Dialer{Registry: p.Verifier.ID(), Key: key, TCP: p.Dial, Limits: limits}
+	dialer := transport.Dialer{Registry: p.Verifier.ID(), Key: key, TCP: p.Dial, Limits: limits, Rosters: p.Verifier}
 	conn, err := dialer.Dial(ctx, peer.Addrs[l.Shard], l.Shard, peer.Key)
 	if err != nil {
 		return nil, fmt.Errorf("it cannot be reached: %w", err)

@@ -176,7 +176,7 @@ func (m *standalone) open(shard int) (*follower, error) {
 
 // dialer returns the way to connect to whoever holds a seat now. A certified mirror shows its warrant.
 func (m *standalone) dialer(shard int, limits transport.Limits) func(ctx context.Context, seat int) (transport.Conn, error) {
-	dialer := transport.Dialer{Registry: m.Genesis.ID(), TCP: m.Dial, Log: m.Log.With("shard", shard), Limits: limits}
+	dialer := transport.Dialer{Registry: m.Genesis.ID(), TCP: m.Dial, Log: m.Log.With("shard", shard), Limits: limits, Rosters: m.verifier}
 	if m.Seat != nil {
 		dialer.Key, dialer.Warrant = &m.Seat.Key, m.Seat.Warrant
 	}

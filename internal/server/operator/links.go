@@ -24,7 +24,7 @@ func (o *Operator) dialPeer(ctx context.Context, seat int) (transport.Conn, erro
 }
 
 func (o *Operator) dialWith(ctx context.Context, peer roster.Operator, limits transport.Limits) (transport.Conn, error) {
-	dialer := transport.Dialer{Limits: limits, Registry: o.verifier.ID(), Key: &o.cfg.Key, TCP: o.cfg.Dial, Log: o.cfg.Log}
+	dialer := transport.Dialer{Limits: limits, Registry: o.verifier.ID(), Key: &o.cfg.Key, TCP: o.cfg.Dial, Log: o.cfg.Log, Rosters: o.verifier}
 	conn, err := dialer.Dial(ctx, peer.Addrs[o.cfg.Shard], o.cfg.Shard, peer.Key)
 	if err != nil {
 		return nil, err

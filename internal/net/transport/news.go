@@ -1,0 +1,40 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// A Follower knows the rosters up to some version, and verifies the changes that it is shown. A cert.Verifier is one.
+type Follower interface {
+	Roster() *roster.Roster
+	Follow(changes ...*cert.Certified) error
+}
+
+// newsTimeout is how long a server with the wrong key is given to show the changes of roster.
+const newsTimeout = 2 * time.Second
+
+// wrongKey closes a connection to a server that does not hold the key which was expected. The seat may have had a new key since
+// the caller's roster, and once every seat has, nobody else could say so. So the server is first asked for the changes. Those
+// verify by themselves, and the next attempt then expects the right key.
+func (d Dialer) wrongKey(ctx context.Context, c Conn, addr string) error {
+	defer c.Close()
+	if d.Rosters != nil {
+		ctx, cancel := context.WithTimeout(ctx, newsTimeout)
+		defer cancel()
+		defer context.AfterFunc(ctx, func() { c.Close() })()
+		c.Send(&wire.GetRosters{ID: 1, After: d.Rosters.Roster().Version()})
+		for m, err := c.Recv(); err == nil; m, err = c.Recv() {
+			if rosters, ok := m.(*wire.Rosters); ok {
+				_ = d.Rosters.Follow(rosters.Changes...) // A forgery changes nothing.
+				break
+			}
+		}
+	}
+	return fmt.Errorf("%s: %w", addr, ErrWrongKey)
+}
