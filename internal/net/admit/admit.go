@@ -46,6 +46,8 @@ func Default() Limits {
 type Source struct {
 	// ID is the same for an address in every process, so that an operator can tell apart the sources behind its mirrors.
 	ID [8]byte
+	// Seated is set, before the source is used, if it stands for a seat's operator or certified mirrors. No mob can be many of those.
+	Seated bool
 
 	Claims, Updates, Lookups, Requests, Bytes Budget
 	// Asking counts the source's names that a mirror has yet to answer.

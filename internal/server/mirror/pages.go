@@ -29,6 +29,7 @@ const (
 type pages struct {
 	ledger       *ledger.Ledger
 	newest, bulk pagesQueue
+	yielding     []*pagesQueue // give up half of what is served here, so that they have over a third of the budget left
 
 	mu     sync.Mutex
 	queued map[transport.Conn]int
@@ -135,6 +136,9 @@ func (p *pages) serve(ctx context.Context, l *pagesQueue) {
 		r.conn.Send(reply)
 		if l == &p.newest {
 			p.bulk.bytes.ReserveN(time.Now(), size*3/4)
+		}
+		for _, other := range p.yielding {
+			other.bytes.ReserveN(time.Now(), size/2)
 		}
 		_ = l.bytes.WaitN(ctx, size) // it fails only as ctx ends
 	}

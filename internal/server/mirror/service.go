@@ -71,9 +71,11 @@ type Service struct {
 	loop    pace.Loop
 	links   []*link
 	recent  *recent
-	pages   *pages
 	reading chan struct{} // holds a token for each read in its turn
 	proving chan struct{} // holds one for each question that reads the ledger, so that an overload queues here and not for the processor
+	// Strangers have queues for pages apart from operators, certified mirrors and trusted networks. Anyone can be a stranger many
+	// times over, and in one queue a mob could keep an operator from ever catching up.
+	pages, strangersPages *pages
 	// announced, if set before Run, is given the checkpoints that operators announce, unverified.
 	announced func(*cert.CertifiedCheckpoint) error
 
@@ -104,11 +106,13 @@ func NewService(cfg ServiceConfig) *Service {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Service{
-		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(), pages: newPages(cfg.Ledger, cfg.CatchUpBytes),
+		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(),
+		pages: newPages(cfg.Ledger, cfg.CatchUpBytes), strangersPages: newPages(cfg.Ledger, cfg.CatchUpBytes),
 		ration: newRation(cfg.Lookups), capacity: newCapacity(cfg.Capacity),
 		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{},
 		reading: make(chan struct{}, maxReading), proving: make(chan struct{}, min(maxReading, 2*runtime.GOMAXPROCS(0))),
 	}
+	s.pages.yielding = []*pagesQueue{&s.strangersPages.newest, &s.strangersPages.bulk}
 	for seat := range cfg.Verifier.Size().All().Seats() {
 		s.links = append(s.links, newLink(s, seat))
 	}
@@ -123,8 +127,10 @@ func (s *Service) Run(ctx context.Context) {
 		running.Go(func() { l.run(ctx) })
 		running.Go(func() { l.runDouble(ctx) })
 	}
-	running.Go(func() { s.pages.serve(ctx, &s.pages.newest) })
-	running.Go(func() { s.pages.serve(ctx, &s.pages.bulk) })
+	for _, p := range []*pages{s.pages, s.strangersPages} {
+		running.Go(func() { p.serve(ctx, &p.newest) })
+		running.Go(func() { p.serve(ctx, &p.bulk) })
+	}
 	running.Go(func() { s.watchLedger(ctx) })
 	s.loop.Run(ctx, func(time.Time) (pause time.Duration, again bool) {
 		sent := 0
@@ -158,7 +164,11 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 		s.mu.Unlock()
 		s.announce(conn)
 	case *wire.GetPages:
-		s.pages.enqueue(conn, source, m)
+		if source.Seated || source.Trusted() {
+			s.pages.enqueue(conn, source, m)
+		} else {
+			s.strangersPages.enqueue(conn, source, m)
+		}
 	default:
 		return false
 	}
@@ -179,6 +189,7 @@ func (s *Service) Forget(conn transport.Conn) {
 	delete(s.followers, conn)
 	s.mu.Unlock()
 	s.pages.forget(conn)
+	s.strangersPages.forget(conn)
 }
 
 func refusal(id uint64, reason wire.Reason) *wire.Refusal {
@@ -377,6 +388,7 @@ func (s *Service) watchLedger(ctx context.Context) {
 	for {
 		changed := s.Ledger.Changed()
 		s.pages.advanced()
+		s.strangersPages.advanced()
 		s.mu.Lock()
 		followers := slices.Collect(maps.Keys(s.followers))
 		s.mu.Unlock()

@@ -36,7 +36,7 @@ type fleet struct {
 func newFleet(limits admit.Limits) *fleet {
 	limits.Requests, limits.Lookups, limits.Bytes = fleetMessages, fleetLookups, fleetBytes
 	return &fleet{
-		source: admit.NewSource(limits), watches: admit.NewBudget(seatWatches),
+		source: seatedSource(limits), watches: admit.NewBudget(seatWatches),
 		pool: transport.NewPool(fleetBufferBytes), sessions: map[*session]*warrant.Warrant{},
 	}
 }

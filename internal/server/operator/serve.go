@@ -90,9 +90,15 @@ func newPeer(limits admit.Limits) *peer {
 	own := limits
 	own.Requests, own.Lookups, own.Bytes = peerMessages, peerLookups, peerBytes
 	return &peer{
-		source: admit.NewSource(own), watches: admit.NewBudget(seatWatches),
+		source: seatedSource(own), watches: admit.NewBudget(seatWatches),
 		pool: transport.NewPool(peerBufferBytes), fleet: newFleet(limits),
 	}
+}
+
+func seatedSource(limits admit.Limits) *admit.Source {
+	source := admit.NewSource(limits)
+	source.Seated = true
+	return source
 }
 
 // join makes room for a session, at the cost of the oldest: after a partition that one is dead without knowing it.
