@@ -61,6 +61,9 @@ var errOvertaken = errors.New("overtaken")
 
 // carryOut makes a change, or drafts it.
 func (w *writer) carryOut(f *writeFlags, ch change, keys []record.Signer) error {
+	if err := w.checkNotFinished(ch); err != nil {
+		return err
+	}
 	for redos := 0; ; redos++ {
 		mayRedo := ch.redoable && f.base.version == 0 && redos < maxRedos
 		if err := w.attempt(f, ch, keys, mayRedo); err != errOvertaken {
@@ -276,7 +279,32 @@ func (w *writer) resume() (done bool, err error) {
 	w.notef("that write was %s", result)
 	_, err = w.keep(result, certified)
 	w.resuming, w.replacesData = false, false
+	if err == nil && result == saved && !earlier.Claim {
+		err = writeNote(w.finishedPath(earlier.Intent), finishedFormat, fmt.Append(nil, signed.Version))
+	}
 	return false, errors.Join(err, w.forget())
+}
+
+const finishedFormat = "ark/finished/1"
+
+// finishedPath names the note that a command's pending write has been finished by another command, and as which version.
+func (w *writer) finishedPath(intent record.Digest) string {
+	return w.path(fmt.Sprintf("finished-%.16s", intent))
+}
+
+// checkNotFinished stops a command that is run again after another has finished its write. It would otherwise make the change a
+// second time, and undo what the other wrote. It stops the command only once, since the owner may mean to do just that.
+func (w *writer) checkNotFinished(ch change) error {
+	path := w.finishedPath(w.intent)
+	version, err := readNote(path, finishedFormat)
+	if err != nil || version == "" {
+		return err
+	}
+	if err := os.Remove(path); err != nil || ch.Verb != set || ch.redoable {
+		return err
+	}
+	return fail(exitLost, "nothing more was written: an earlier run of this command is saved, as version %s of %s, and other commands have written since.\n"+
+		"See \"ark history %[2]s\". To make the change once more, run this again.", version, ch.Name)
 }
 
 // save sends a record that is already signed. The one before it may be nil; otherwise it spares the client a lookup.
