@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
@@ -67,17 +68,65 @@ type Sources struct {
 
 // NewPlan works out a rescue. v must have followed the surveys' changes to the roster.
 func NewPlan(v *cert.Verifier, from Sources) (*Plan, error) {
-	next, err := v.Roster().Rescue(from.Operators)
+	before := v.Roster()
+	if followCertificates(v, from); v.Roster() != before {
+		from.Operators = rebase(from.Operators, before, v.Roster())
+		return NewPlan(v, from)
+	}
+	next, err := before.Rescue(from.Operators)
 	if err != nil {
 		return nil, err
 	}
 	p := &Plan{Roster: next}
 	for shard := range v.Shards() {
-		if err := p.addShard(v, shard, from); err != nil {
+		if err := p.addShard(v, shard, from); errors.Is(err, errNewerRoster) {
+			from.Operators = rebase(from.Operators, before, v.Roster())
+			return NewPlan(v, from)
+		} else if err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shard, err)
 		}
 	}
 	return p, nil
+}
+
+// followCertificates has v follow the next change of roster, if a survivor or an owner holds its certificate.
+func followCertificates(v *cert.Verifier, from Sources) {
+	certificates := slices.Clone(from.Certificates)
+	for _, s := range from.Surveys {
+		certificates = append(certificates, s.Certificates...)
+	}
+	for _, c := range certificates {
+		if c.Record.Name == record.RosterName && c.Rescue == nil {
+			_ = v.Follow(c) // A liar must not be able to stop a plan.
+		}
+	}
+}
+
+var errNewerRoster = errors.New("the ledger has a newer roster than any survey")
+
+// followLedger has v follow a change of roster that a ledger proves, and returns errNewerRoster if there is one. Operators store
+// the rosters a little after the ledger, so it may be in no survey.
+func followLedger(v *cert.Verifier, l *ledger.Ledger) error {
+	name := record.HashName(record.RosterName)
+	if l.Newest(name).Slot.Version <= v.Roster().Version() {
+		return nil
+	}
+	k, items, err := l.Prove([]record.NameHash{name})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(v.Follow(&cert.Certified{Record: items[0].Record, Checkpoint: k, Path: items[0].Path}), errNewerRoster)
+}
+
+// rebase returns the operators of a newer roster, but for the seats that wanted has replaced in the older.
+func rebase(wanted []roster.Operator, older, newer *roster.Roster) []roster.Operator {
+	operators := slices.Clone(newer.Operators)
+	for seat := range operators {
+		if !reflect.DeepEqual(wanted[seat], older.Operators[seat]) {
+			operators[seat] = wanted[seat]
+		}
+	}
+	return operators
 }
 
 func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
@@ -86,6 +135,9 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 		return err
 	}
 	defer l.Close()
+	if err := followLedger(v, l); err != nil {
+		return err
+	}
 	base, t := l.Checkpoint(), newTally(v, shard)
 	var account Account
 	for _, s := range from.Surveys {
