@@ -7,6 +7,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strconv"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -144,6 +145,13 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 		if s.Shard != shard {
 			continue
 		}
+		if p.isOutgoing(v, s) {
+			if err := checkNotAhead(v, s, base, "the outgoing operator"); err != nil {
+				return err
+			}
+			t.addSurvey(s)
+			continue
+		}
 		seat, err := p.checkSurvey(v, s, base)
 		if err != nil {
 			return err
@@ -174,6 +182,19 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	return nil
 }
 
+// isOutgoing reports whether a survey is signed by the key that the last change of roster retired. That key votes until its epoch has
+// ended, so its disk may show a saved write. It does not count among those who have halted, nor towards any rank.
+func (p *Plan) isOutgoing(v *cert.Verifier, s *Survey) bool {
+	before := v.RosterAt(v.Roster().Version() - 1)
+	if before == nil || v.LastRescue() == v.Roster().Version() {
+		return false
+	}
+	_, was := before.Seat(s.Operator)
+	_, is := v.Roster().Seat(s.Operator)
+	_, willBe := p.Roster.Seat(s.Operator)
+	return was && !is && !willBe && s.Operator.Verify(s.message(v.ID()), &s.Signature)
+}
+
 // checkSurvey returns the seat whose survey it is, under the old roster or the new.
 func (p *Plan) checkSurvey(v *cert.Verifier, s *Survey, base *cert.CertifiedCheckpoint) (int, error) {
 	seat, seated := v.Roster().Seat(s.Operator)
@@ -183,11 +204,16 @@ func (p *Plan) checkSurvey(v *cert.Verifier, s *Survey, base *cert.CertifiedChec
 	if !seated || !s.Operator.Verify(s.message(v.ID()), &s.Signature) {
 		return 0, fmt.Errorf("the survey of %v is not signed by an operator of this registry", s.Operator.Checksummed())
 	}
+	return seat, checkNotAhead(v, s, base, strconv.Quote(p.Roster.Operators[seat].Name))
+}
+
+// checkNotAhead fails if a survey proves that there is a newer checkpoint than the one which the plan would keep.
+func checkNotAhead(v *cert.Verifier, s *Survey, base *cert.CertifiedCheckpoint, whose string) error {
 	if k := s.Checkpoint; k != nil && k.Number > base.Number && authentic(v.Checkpoint(k, base.Shard)) {
-		return 0, fmt.Errorf("%q has checkpoint %d, and the newest sound ledger here has %d: get a copy of its ledger. If it gives none, leave its survey out",
-			p.Roster.Operators[seat].Name, k.Number, base.Number)
+		return fmt.Errorf("%s has checkpoint %d, and the newest sound ledger here has %d: get a copy of its ledger. If it gives none, leave its survey out",
+			whose, k.Number, base.Number)
 	}
-	return seat, nil
+	return nil
 }
 
 // missingRosters returns the rosters that a ledger lacks, the new one included, if it is of their shard.
