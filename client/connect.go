@@ -26,6 +26,11 @@ const (
 	maxMirrorsRaced, maxMirrorsSought = 16, 64
 	// mirrorsHeadStart is how long after the mirrors the operators join a race.
 	mirrorsHeadStart = 25 * time.Millisecond
+	// letDownLimit is how many operators may fail after winning a race, before one that has not failed is dialled outside any race.
+	letDownLimit = 4
+	// longestTrip bounds the round trip for which a handshake is given time, or a server that was dialled by name could be slow
+	// on purpose, and then be counted on for many seconds.
+	longestTrip = 500 * time.Millisecond
 	// revisitEvery is how often a Client that is in use dials the servers that have failed it. They may be its nearest.
 	revisitEvery = 5 * time.Second
 )
@@ -78,6 +83,7 @@ type connector struct {
 	mu        sync.Mutex
 	targets   [uses]int // how many connections are sought; 0 once a race is over
 	revisited time.Time
+	letDowns  int // operators that have failed after winning a race, since reachOut last dialled one
 }
 
 func (s *server) serves(u use) bool { return u == reading || (u == mirroring) == (s.seat == noSeat) }
@@ -141,6 +147,7 @@ func (c *connector) race(u use, now time.Time) {
 	if u == mirroring {
 		return
 	}
+	c.reachOut(now)
 	// A Client that has the nearest seats, and needs one more, dials one at a time. Every newcomer needs one more when the registry
 	// stalls, and a second race of theirs would be a fifth of an operator's packets.
 	oneMore := u == writing && c.shortfall(u, now) == 1 && c.targets[u] > readySeats
@@ -150,6 +157,21 @@ func (c *connector) race(u use, now time.Time) {
 			if oneMore {
 				return
 			}
+		}
+	}
+}
+
+// reachOut dials an operator that cannot lose the race, if the winners keep failing. The nearest servers win every race, so liars
+// among them could otherwise take turns to win one and hang up, and no honest operator would ever be connected.
+func (c *connector) reachOut(now time.Time) {
+	if c.letDowns < letDownLimit {
+		return
+	}
+	c.letDowns = 0
+	for _, i := range rand.Perm(len(c.shard.operators)) {
+		if s := c.shard.operators[i]; !s.attempt.missed && (s.attempt.phase == racing || c.enter(s, 0, now)) {
+			s.attempt.named = true
+			return
 		}
 	}
 }
@@ -255,7 +277,7 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 	}
 	c.mu.Lock()
 	a, now := &s.attempt, time.Now()
-	direct := a.direct
+	direct, won := a.direct, a.phase != racing
 	a.phase, a.named, a.direct = unconnected, false, false
 	failed := err != errOutrun && err != errIdle
 	if failed {
@@ -264,6 +286,9 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 		}
 		a.redial = min(max(2*a.redial, firstRedial), longestRedial)
 		a.missed = true
+		if won && s.seat != noSeat {
+			c.letDowns++
+		}
 		if !direct {
 			a.route = a.route.next(s.relays())
 		}
@@ -409,7 +434,7 @@ func (c *connector) keepRacer(s *server, roundTrip time.Duration) bool {
 	if !c.needs(s, c.shortfalls(now)) {
 		return false
 	}
-	s.attempt.phase, s.attempt.stallsAt = handshaking, now.Add(2*roundTrip+handshakeSlack)
+	s.attempt.phase, s.attempt.stallsAt = handshaking, now.Add(2*min(roundTrip, longestTrip)+handshakeSlack)
 	c.tidy(now)
 	return true
 }
