@@ -222,13 +222,39 @@ func (r *reads) recruit(c census, short int, now time.Time) {
 // bypass turns to the operators themselves if a lookup has used half of its time. Any number of mirrors may be useless, each in its
 // own way, and they would win every race that they are in. Half of lookupTimeout is longer than a newcomer needs to get past the
 // mirrors of a lying city, or all of those would come to the operators' links.
+//
+// To connect is not enough, since the operators would wait their turn behind every mirror that is connected. So one such lookup at a
+// time is put to more operators at once than can lie. That is a few names a second, however slow the registry is. If one of them
+// answers, the servers that had refused or sat on the name are banned, and the lookups after it do not go to them first.
 func (r *reads) bypass(now time.Time) {
 	halfGone := func(c *cohort) bool { return now.Sub(c.began) > max(c.deadline.Sub(c.began)/2, firstPatience) }
-	if now.Sub(r.bypassed) < raceEvery || !slices.ContainsFunc(r.cohorts, halfGone) {
+	honest := roster.Size(len(r.operators)).OneHonest()
+	if late := slices.IndexFunc(r.cohorts, halfGone); late >= 0 && now.Sub(r.bypassed) >= raceEvery {
+		r.bypassed = now
+		if r.appeal == nil || !r.appeal.waiting() {
+			r.appeal = r.cohorts[late].queries[0] // expire has left one that is waiting at the front
+		}
+		if c := r.census(now); !c.enough {
+			r.connector.seek(bypassing, max(c.connected-c.mirrors+standby, honest))
+		}
+	}
+	if r.appeal == nil || !r.appeal.waiting() {
+		r.appeal = nil
 		return
 	}
-	r.bypassed = now
-	if c := r.census(now); !c.enough {
-		r.connector.seek(bypassing, c.connected-c.mirrors+standby)
+	for _, c := range candidates(r.operators, now) {
+		if !r.appeal.wentTo(c.server) {
+			r.send(c, []*query{r.appeal}, now, false)
+		}
+	}
+}
+
+// blameRefusers bans the mirrors that turned away a query which an operator has answered on appeal. Supervise would not: a
+// server that refuses promptly is forgiven, and enough of those in a row use up any deadline.
+func (q *query) blameRefusers(now time.Time) {
+	for _, a := range q.asked {
+		if a.refused && a.to.seat == noSeat {
+			a.to.standing.strike(now, firstBan)
+		}
 	}
 }

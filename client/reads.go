@@ -119,7 +119,8 @@ type reads struct {
 	asked        int // counts the asks sent
 	mirrorSought time.Time
 	bypassed     time.Time
-	onOperator   bool // the favourite server has proved itself, and is an operator
+	appeal       *query // the late one that is being put to the operators, if any
+	onOperator   bool   // the favourite server has proved itself, and is an operator
 }
 
 func newReads(sh *shard) *reads {
@@ -622,6 +623,9 @@ func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived t
 		a.open--
 		if q.answeredBy == nil {
 			q.answeredAt, q.answeredBy = arrived, a
+			if q == r.appeal && a.to.seat != noSeat {
+				q.blameRefusers(arrived)
+			}
 		}
 		for l := q.first; l != nil; l = l.next {
 			if !l.ended {
