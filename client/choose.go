@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -83,6 +84,7 @@ type candidate struct {
 	*server
 	roundTrip time.Duration
 	handicap  time.Duration
+	itself    bool // it is a seat's operator, and no relay
 }
 
 // patience is how long an answer may take before another server is asked too.
@@ -106,7 +108,7 @@ func candidates(servers []*server, now time.Time) (list []candidate) {
 		if !connected || now.Before(s.standing.busyUntil) {
 			continue
 		}
-		c := candidate{server: s, roundTrip: roundTrip}
+		c := candidate{server: s, roundTrip: roundTrip, itself: s.isOperator()}
 		if s.seat != noSeat {
 			c.handicap += operatorHandicap
 		}
@@ -170,6 +172,9 @@ type census struct {
 	mirrors       int  // that are connected
 	// enough is set if more operators are connected, or full, than can lie. If they all fail a lookup, others would too.
 	enough bool
+	// direct counts those of them that are not reached through a relay. A relay that is cut off from the other operators takes
+	// writes and answers probes, but says nothing of how its own operator would do.
+	direct int
 }
 
 func (c census) canGrow() bool { return c.untried && !c.enough }
@@ -183,6 +188,7 @@ func (r *reads) census(now time.Time) (c census) {
 			c.untriedMirror = c.untriedMirror || err == nil && s.seat == noSeat
 			if s.seat != noSeat && s.standing.overloaded && now.Before(s.standing.busyUntil) {
 				operators++ // it is full
+				c.direct++
 			}
 			continue
 		}
@@ -196,6 +202,9 @@ func (r *reads) census(now time.Time) (c census) {
 		// One that has left a probe unanswered may be beyond a break in the network.
 		if s.seat != noSeat && (!s.unheard.Load() || now.Sub(s.standing.probed) < firstPatience) {
 			operators++
+			if s.isOperator() {
+				c.direct++
+			}
 		}
 	}
 	c.enough = operators >= roster.Size(len(r.operators)).OneHonest()
@@ -228,24 +237,45 @@ func (r *reads) recruit(c census, short int, now time.Time) {
 // answers, the servers that had refused or sat on the name are banned, and the lookups after it do not go to them first.
 func (r *reads) bypass(now time.Time) {
 	halfGone := func(c *cohort) bool { return now.Sub(c.began) > max(c.deadline.Sub(c.began)/2, firstPatience) }
-	honest := roster.Size(len(r.operators)).OneHonest()
-	if late := slices.IndexFunc(r.cohorts, halfGone); late >= 0 && now.Sub(r.bypassed) >= raceEvery {
-		r.bypassed = now
-		if r.appeal == nil || !r.appeal.waiting() {
+	if r.appeal != nil && !r.appeal.waiting() {
+		r.appeal = nil
+	}
+	if now.Sub(r.bypassed) >= raceEvery {
+		late := slices.IndexFunc(r.cohorts, halfGone)
+		if late >= 0 && r.appeal == nil {
 			r.appeal = r.cohorts[late].queries[0] // expire has left one that is waiting at the front
 		}
-		if c := r.census(now); !c.enough {
-			r.connector.seek(bypassing, max(c.connected-c.mirrors+standby, honest))
+		if late >= 0 {
+			r.seekOperators(now)
 		}
 	}
-	if r.appeal == nil || !r.appeal.waiting() {
-		r.appeal = nil
+	if r.appeal == nil {
 		return
 	}
 	for _, c := range candidates(r.operators, now) {
-		if !r.appeal.wentTo(c.server) {
+		if r.appeal.isNewTo(c) {
 			r.send(c, []*query{r.appeal}, now, false)
 		}
+	}
+	for _, a := range r.appeal.asked {
+		a.appealed = true
+	}
+}
+
+// seekOperators seeks connections to more operators than can lie, and not to their relays.
+func (r *reads) seekOperators(now time.Time) {
+	r.bypassed = now
+	c, honest := r.census(now), roster.Size(len(r.operators)).OneHonest()
+	if c.direct >= honest {
+		return
+	}
+	seats := c.connected - c.mirrors
+	r.connector.seek(bypassing, max(seats+standby, honest))
+	// A seat has one connection. If all the seats that have none may be liars, a relay must make way for its operator.
+	relayed := slices.DeleteFunc(candidates(r.operators, now), func(c candidate) bool { return c.itself })
+	if len(r.operators)-seats < honest && len(relayed) > 0 {
+		relayed[rand.IntN(len(relayed))].hangUp()
+		r.bypassed = now.Add(2*firstRedial - raceEvery)
 	}
 }
 

@@ -342,6 +342,7 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.attempt.phase, s.attempt.missed = connected, false
+	s.viaRelay.Store(s.isRelay(conn))
 	s.attach(conn, max(roundTrip, time.Since(began)/2)) // through a proxy, TCP alone seems to take no time
 	c.tidy(time.Now())
 	return conn, nil

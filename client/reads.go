@@ -71,6 +71,11 @@ func (q *query) wentTo(s *server) bool {
 	return slices.ContainsFunc(q.asked, func(a *ask) bool { return a.to.server == s })
 }
 
+// isNewTo reports whether c has yet to be asked for q. To have asked a seat's relay is not to have asked its operator.
+func (q *query) isNewTo(c candidate) bool {
+	return !slices.ContainsFunc(q.asked, func(a *ask) bool { return a.to.server == c.server && (a.to.itself || !c.itself) })
+}
+
 // A cohort is the queries made in one step. They share one deadline check, which saves a timer for each.
 type cohort struct {
 	queries  []*query
@@ -93,6 +98,7 @@ type ask struct {
 	heard    bool // most of it has been answered
 	refused  bool
 	backedUp bool // others have been asked, or soon will be, for all that is open
+	appealed bool // the operators have been asked for one of its names
 }
 
 // reads carries the lookups of one shard.
@@ -277,7 +283,7 @@ func (r *reads) supervise(now time.Time) {
 	for _, a := range r.asks {
 		age := now.Sub(a.sent)
 		switch {
-		case (a.race || a.backedUp) && a.outrun(now):
+		case (a.race || a.backedUp || a.appealed) && a.outrun(now):
 			a.to.standing.strike(now, firstBan)
 			a.to.closeStripes() // one may be dead without knowing it
 			r.turnFrom(a.to.server)
@@ -416,7 +422,7 @@ func (r *reads) dispatch(now time.Time, then *callbacks) {
 	shares, queries := make([][]*query, len(list)), r.waiting
 	r.waiting = nil
 	for _, q := range queries {
-		i := r.next(list, q)
+		i := r.next(list, q, now)
 		if i < 0 || q.wentTo(list[i].server) {
 			short = standby
 		}
@@ -445,8 +451,14 @@ func (r *reads) spread(list []candidate, queries []*query, now time.Time) {
 	}
 }
 
-// next returns the first candidate that q has not been to, or else the first that does not owe it, or -1.
-func (r *reads) next(list []candidate, q *query) int {
+// next returns the first candidate that q has not been to, or else the first that does not owe it, or -1. While lookups are running
+// out of time, one that is asked again goes to the operators themselves first, and once to each.
+func (r *reads) next(list []candidate, q *query, now time.Time) int {
+	if len(q.asked) > 0 && now.Sub(r.bypassed) < lookupTimeout/2 {
+		if i := slices.IndexFunc(list, func(c candidate) bool { return c.itself && q.isNewTo(c) }); i >= 0 {
+			return i
+		}
+	}
 	for i, c := range list {
 		if !q.wentTo(c.server) {
 			return i

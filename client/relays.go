@@ -72,6 +72,9 @@ func (s *server) isRelay(conn transport.Conn) bool {
 	return s.seat != noSeat && conn.Remote().Warrant != nil
 }
 
+// isOperator reports whether the server was last connected to a seat's operator itself.
+func (s *server) isOperator() bool { return s.seat != noSeat && !s.viaRelay.Load() }
+
 // leaveRelayFor hangs up on a relay that has refused a request as not ready, so that the next connection takes another route.
 // The relay may be catching up, or cut off from an operator who is well.
 func (s *server) leaveRelayFor(reason wire.Reason) {

@@ -62,6 +62,7 @@ type server struct {
 
 	used     atomic.Bool  // it has been sent a request since the last tick
 	attempt  attempt      // guarded by the lock of shard.connector
+	viaRelay atomic.Bool  // its last connection was to a relay
 	unheard  atomic.Bool  // it has been probed, and has said nothing since
 	spoke    atomic.Int64 // when it last said anything, in Unix nanoseconds
 	owed     int          // how many more outcomes it may send; guarded by the lock of shard.writes
