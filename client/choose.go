@@ -245,7 +245,7 @@ func (r *reads) bypass(now time.Time) {
 		if late >= 0 && r.appeal == nil {
 			r.appeal = r.cohorts[late].queries[0] // expire has left one that is waiting at the front
 		}
-		if late >= 0 {
+		if late >= 0 || r.neglected(now) {
 			r.seekOperators(now)
 		}
 	}
@@ -260,6 +260,18 @@ func (r *reads) bypass(now time.Time) {
 	for _, a := range r.appeal.asked {
 		a.appealed = true
 	}
+}
+
+// neglected reports whether a name that was asked for a second ago has been answered by nobody, though its callers have given up.
+// A reader whose deadlines are all shorter than firstPatience would otherwise never leave the mirrors.
+func (r *reads) neglected(now time.Time) bool {
+	givenUp := func(q *query) bool { return q != nil && q.answeredBy == nil && !q.waiting() }
+	for _, a := range r.asks {
+		if now.Sub(a.sent) > raceEvery && slices.ContainsFunc(a.queries, givenUp) {
+			return true
+		}
+	}
+	return false
 }
 
 // seekOperators seeks connections to more operators than can lie, and not to their relays.

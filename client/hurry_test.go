@@ -1,0 +1,30 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+)
+
+// Every lookup of this reader has 400 ms, as behind "ark dns --timeout 400ms". The operators are well, and would answer in a few.
+// The first lookups may be lost to the mirrors, but not all of them.
+func TestAReaderWithVeryLittleTimeGetsPastSilentMirrors(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, _ := startCutOff(t, inproc.Options{Mirrors: 48})
+		reader, failed := cluster.ClientWith(client.Config{}), 0
+		for range 20 {
+			short, cancel := context.WithTimeout(ctx, 400*time.Millisecond)
+			if _, err := reader.Lookup(short, "a.ark"); err != nil {
+				failed++
+			}
+			cancel()
+			time.Sleep(500 * time.Millisecond)
+		}
+		if failed > 3 {
+			t.Fatalf("%d lookups of 20 failed", failed)
+		}
+	})
+}
