@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -218,8 +219,9 @@ func (c *Client) versions(ctx context.Context, oldest uint64, newest *record.Rec
 	chain := []*record.Record{newest}
 	var held int64
 	defer func() { c.historyBytes.Add(-held) }()
+	began := time.Now()
 	for last := newest; last.Version > oldest; last = chain[len(chain)-1] {
-		older, err := c.page(ctx, record.Slot{Name: last.Slot().Name, Version: last.Version - 1}, last.Prev)
+		older, err := c.page(ctx, record.Slot{Name: last.Slot().Name, Version: last.Version - 1}, last.Prev, began)
 		if err != nil {
 			return nil, err
 		}
@@ -247,18 +249,28 @@ func (c *Client) Versions(ctx context.Context, name string, version uint64, dige
 	if name == first.Name && version == 1 && digest == first.Digest() {
 		return []*record.Record{first}, nil
 	}
-	return c.page(ctx, record.Slot{Name: record.HashName(name), Version: version}, digest)
+	return c.page(ctx, record.Slot{Name: record.HashName(name), Version: version}, digest, time.Now())
 }
 
-// page is Versions, from the ledger alone.
-func (c *Client) page(ctx context.Context, from record.Slot, digest record.Digest) ([]*record.Record, error) {
+// page is Versions, from the ledger alone. The servers that are connected may all be lying, and still answer lookups well. So once a
+// walk through a history has taken half of lookupTimeout, the rest of it goes to more operators than can lie.
+func (c *Client) page(ctx context.Context, from record.Slot, digest record.Digest, walkBegan time.Time) ([]*record.Record, error) {
 	sh := c.shardOf(from.Name)
+	nearby, cancel := context.WithDeadline(ctx, walkBegan.Add(lookupTimeout/2))
+	defer cancel()
 	for began := time.Now(); time.Since(began) < lookupTimeout; {
-		if records := sh.older(ctx, from, digest); len(records) > 0 {
+		records, pause := sh.older(nearby, from, digest), 200*time.Millisecond
+		if len(records) == 0 && nearby.Err() != nil {
+			records, pause = sh.olderFromOperators(ctx, from, digest), time.Second
+		}
+		if len(records) == 0 && nearby.Err() != nil { // a reader may be able to reach nothing but mirrors
+			records = sh.older(ctx, from, digest)
+		}
+		if len(records) > 0 {
 			return records, nil
 		}
 		// Servers have history only as far as their checkpoint, which is about a second behind.
-		if err := c.sleep(ctx, 200*time.Millisecond); err != nil {
+		if err := c.sleep(ctx, pause); err != nil {
 			return nil, unavailable(err)
 		}
 	}
@@ -275,6 +287,9 @@ func (sh *shard) older(ctx context.Context, from record.Slot, digest record.Dige
 		}
 	})
 	for few := range slices.Chunk(servers, racers) {
+		if ctx.Err() != nil {
+			break
+		}
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		found, _ := poll(ctx, few, 1, 0, func(ctx context.Context, s *server) ([]*record.Record, error) { return s.older(ctx, from, digest) })
 		cancel()
@@ -283,6 +298,22 @@ func (sh *shard) older(ctx context.Context, from record.Slot, digest record.Dige
 		}
 	}
 	return nil
+}
+
+// olderFromOperators is one attempt at a page, from some operators of which one is honest. It takes the longest, since a liar may be
+// quick to send a short one.
+func (sh *shard) olderFromOperators(ctx context.Context, from record.Slot, digest record.Digest) (longest []*record.Record) {
+	var some []*server
+	for _, seat := range rand.Perm(len(sh.operators))[:sh.verifier.Size().OneHonest()] {
+		some = append(some, sh.operators[seat])
+	}
+	found, _ := poll(ctx, some, 1, stragglerGrace, func(ctx context.Context, s *server) ([]*record.Record, error) { return s.older(ctx, from, digest) })
+	for _, records := range found {
+		if len(records) > len(longest) {
+			longest = records
+		}
+	}
+	return longest
 }
 
 func (s *server) older(ctx context.Context, from record.Slot, digest record.Digest) ([]*record.Record, error) {
