@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -255,19 +257,22 @@ func (c *Client) Versions(ctx context.Context, name string, version uint64, dige
 // page is Versions, from the ledger alone. The servers that are connected may all be lying, and still answer lookups well. So once a
 // walk through a history has taken half of lookupTimeout, the rest of it goes to more operators than can lie.
 func (c *Client) page(ctx context.Context, from record.Slot, digest record.Digest, walkBegan time.Time) ([]*record.Record, error) {
-	sh := c.shardOf(from.Name)
+	sh, denials := c.shardOf(from.Name), new(denials)
 	nearby, cancel := context.WithDeadline(ctx, walkBegan.Add(lookupTimeout/2))
 	defer cancel()
 	for began := time.Now(); time.Since(began) < lookupTimeout; {
-		records, pause := sh.older(nearby, from, digest), 200*time.Millisecond
+		records, pause := sh.older(nearby, from, digest, denials), 200*time.Millisecond
 		if len(records) == 0 && nearby.Err() != nil {
-			records, pause = sh.olderFromOperators(ctx, from, digest), time.Second
+			records, pause = sh.olderFromOperators(ctx, from, digest, denials), time.Second
 		}
 		if len(records) == 0 && nearby.Err() != nil { // a reader may be able to reach nothing but mirrors
-			records = sh.older(ctx, from, digest)
+			records = sh.older(ctx, from, digest, denials)
 		}
 		if len(records) > 0 {
 			return records, nil
+		}
+		if denials.convince(c.verifier.Size()) {
+			return nil, unavailable(errOtherRecord)
 		}
 		// Servers have history only as far as their checkpoint, which is about a second behind.
 		if err := c.sleep(ctx, pause); err != nil {
@@ -277,21 +282,50 @@ func (c *Client) page(ctx context.Context, from record.Slot, digest record.Diges
 	return nil, errLookupTimeout
 }
 
+var errOtherRecord = errors.New("that version has another digest")
+
+// denials are the servers that have shown another record than the one asked for. Each sent a whole page with it, and a gateway's
+// caller can name any digest. So none of them is asked again, and nobody is once one of them must be honest.
+type denials struct {
+	mu      sync.Mutex
+	servers []*server
+	seats   roster.Set
+}
+
+// request returns a request for a page, which notes the servers that deny it.
+func (d *denials) request(from record.Slot, digest record.Digest) func(context.Context, *server) ([]*record.Record, error) {
+	return func(ctx context.Context, s *server) ([]*record.Record, error) {
+		records, err := s.older(ctx, from, digest)
+		if err == errOtherRecord {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			if d.servers = append(d.servers, s); s.seat != noSeat {
+				d.seats = d.seats.With(s.seat)
+			}
+		}
+		return records, err
+	}
+}
+
+func (d *denials) convince(size roster.Size) bool { return d.seats.Len() >= size.OneHonest() }
+
 // older is one attempt at a page. It asks the nearest servers first, a few at a time.
-func (sh *shard) older(ctx context.Context, from record.Slot, digest record.Digest) []*record.Record {
+func (sh *shard) older(ctx context.Context, from record.Slot, digest record.Digest, denials *denials) []*record.Record {
 	sh.connector.seek(reading, racers)
 	var servers []*server
 	sh.reads.locked(func(*callbacks) {
 		for _, c := range candidates(sh.servers, time.Now()) {
-			servers = append(servers, c.server)
+			if !slices.Contains(denials.servers, c.server) {
+				servers = append(servers, c.server)
+			}
 		}
 	})
 	for few := range slices.Chunk(servers, racers) {
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || denials.convince(sh.verifier.Size()) {
 			break
 		}
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		found, _ := poll(ctx, few, 1, 0, func(ctx context.Context, s *server) ([]*record.Record, error) { return s.older(ctx, from, digest) })
+		found, _ := poll(ctx, few, 1, 0, denials.request(from, digest))
 		cancel()
 		if len(found) > 0 {
 			return found[0]
@@ -302,12 +336,15 @@ func (sh *shard) older(ctx context.Context, from record.Slot, digest record.Dige
 
 // olderFromOperators is one attempt at a page, from some operators of which one is honest. It takes the longest, since a liar may be
 // quick to send a short one.
-func (sh *shard) olderFromOperators(ctx context.Context, from record.Slot, digest record.Digest) (longest []*record.Record) {
+func (sh *shard) olderFromOperators(ctx context.Context, from record.Slot, digest record.Digest, denials *denials) (longest []*record.Record) {
 	var some []*server
-	for _, seat := range rand.Perm(len(sh.operators))[:sh.verifier.Size().OneHonest()] {
-		some = append(some, sh.operators[seat])
+	for _, seat := range rand.Perm(len(sh.operators)) {
+		// If the digest is right, those that have denied it are liars.
+		if !denials.seats.Has(seat) && len(some)+denials.seats.Len() < sh.verifier.Size().OneHonest() {
+			some = append(some, sh.operators[seat])
+		}
 	}
-	found, _ := poll(ctx, some, 1, stragglerGrace, func(ctx context.Context, s *server) ([]*record.Record, error) { return s.older(ctx, from, digest) })
+	found, _ := poll(ctx, some, 1, stragglerGrace, denials.request(from, digest))
 	for _, records := range found {
 		if len(records) > len(longest) {
 			longest = records
@@ -326,7 +363,7 @@ func (s *server) older(ctx context.Context, from record.Slot, digest record.Dige
 	}
 	r := m.Records[0]
 	if r.Slot() != from || r.Digest() != digest {
-		return nil, record.ErrWrongParent
+		return nil, errOtherRecord
 	}
 	for _, older := range m.Records[1:] {
 		if err := r.Follows(older); err != nil {

@@ -14,6 +14,9 @@ const (
 	pageVersions, pageBytes = 100, 128 << 10
 	// maxHistories is how many pages are fetched at once.
 	maxHistories = 256
+	// pageCost is how many of a source's Bytes a page counts as: what three servers may send for it, whether or not the caller
+	// stays to read it. By default that allows ten pages a second.
+	pageCost = 3 * 256 << 10
 )
 
 type pageView struct {
@@ -66,6 +69,9 @@ func (a *api) olderHistory(r *http.Request) (any, error) {
 }
 
 func (a *api) versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error) {
+	if err := sourceOf(ctx).Bytes.WaitFor(ctx, pageCost); err != nil {
+		return nil, errTooMany
+	}
 	return inTurn(ctx, a.histories, func() ([]*record.Record, error) { return a.client.Versions(ctx, name, version, digest) })
 }
 
