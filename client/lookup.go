@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -246,6 +247,9 @@ func (c *Client) Versions(ctx context.Context, name string, version uint64, dige
 	name, err := record.Canonical(name)
 	if err != nil {
 		return nil, &RefusedError{Reason: err}
+	}
+	if version > codec.MaxUint64 { // No message can hold it, and trying to send one would close the connection.
+		return nil, &RefusedError{Reason: fmt.Errorf("%w: no record can have version %d", record.ErrMalformed, version)}
 	}
 	first := c.verifier.Genesis().Roster.Record // it is in no ledger
 	if name == first.Name && version == 1 && digest == first.Digest() {

@@ -57,7 +57,7 @@ func (a *api) olderHistory(r *http.Request) (any, error) {
 	}
 	var digest record.Digest
 	digestErr := digest.UnmarshalText([]byte(r.PathValue("digest")))
-	version, err := strconv.ParseUint(r.PathValue("version"), 10, 64)
+	version, err := strconv.ParseUint(r.PathValue("version"), 10, 53) // as codec.MaxUint64
 	if err != nil || version == 0 || digestErr != nil {
 		return nil, badRequest("use the path that the page before gives as older")
 	}
