@@ -121,7 +121,8 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 	defer settings.Listener.Close()
 
 	// The HTTP API is a client like any other, of this mirror first, and asks for all of its users from one address.
-	self := ownAddr(settings.Listener)
+	// Callers of the API from that address are not trusted: they may be a proxy, with the whole Internet behind it.
+	self, callers := ownAddr(settings.Listener), settings.Limits
 	a.mirrors = append([]string{self.String()}, a.mirrors...)
 	settings.Limits.Trusted = append(settings.Limits.Trusted, netip.PrefixFrom(self.Addr(), self.Addr().BitLen()))
 
@@ -134,7 +135,7 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 			settings.FS = func(shard int) disk.FS { return dirs[shard] }
 			settings.Log, settings.Metrics, settings.Ready = s.log, s.metrics, func() { ready.Store(true) }
 			s.tasks.Go(func() error { return mirror.Run(s.ctx, settings) })
-			if err := s.serveHTTP("web page, API and RDAP", f.http, httpapi.New(c, settings.Seat), settings.Limits, https); err != nil {
+			if err := s.serveHTTP("web page, API and RDAP", f.http, httpapi.New(c, settings.Seat), callers, https); err != nil {
 				return err
 			}
 			return s.serveAdmin(f.admin, readyWhen(&ready, "catching up"))
