@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -105,6 +106,34 @@ func (a *app) rememberRoster(v *cert.Verifier) {
 	}
 }
 
+// rememberEvery is how often a command looks whether it has learnt of a change to the roster.
+const rememberEvery = 100 * time.Millisecond
+
+// keepRemembering stores each change to the roster soon after v has followed it, and once more when stop is called. A server
+// runs for months, and may then be killed, or lose its power.
+func (a *app) keepRemembering(v *cert.Verifier) (stop func()) {
+	stopping, stopped, known := make(chan struct{}), make(chan struct{}), v.Roster()
+	go func() {
+		defer close(stopped)
+		for {
+			select {
+			case <-stopping:
+				return
+			case <-time.After(rememberEvery):
+			}
+			if newest := v.Roster(); newest != known {
+				known = newest
+				a.rememberRoster(v)
+			}
+		}
+	}()
+	return func() {
+		close(stopping)
+		<-stopped
+		a.rememberRoster(v)
+	}
+}
+
 // connected runs use with a client, for as long as ctx lasts.
 func (a *app) connected(ctx context.Context, use func(context.Context, *client.Client) error) error {
 	v, err := a.verifier()
@@ -118,7 +147,7 @@ func (a *app) connected(ctx context.Context, use func(context.Context, *client.C
 		return err
 	}
 	defer c.Close()
-	defer a.rememberRoster(c.Verifier())
+	defer a.keepRemembering(c.Verifier())()
 	return use(ctx, c)
 }
 

@@ -125,7 +125,7 @@ func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 	if err != nil {
 		return err
 	}
-	defer a.rememberRoster(f.Verifier)
+	defer a.keepRemembering(f.Verifier)()
 	f.Dir = cmp.Or(f.Dir, a.registryPath(f.Verifier, "zone"))
 	if err := checkNoOperatorIn(f.Dir, f.Verifier.Shards()); err != nil {
 		return err
