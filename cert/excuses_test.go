@@ -12,6 +12,7 @@ var excuses = map[string][]string{
 		"merkle.Tree.Path: …",
 		"record.PrivateKey.key: …",
 		"record.Canonical: …",
+		"record.WellSpelt: …",
 		"record.Slot.Compare: …",
 		"record.Owner.Equal: …",
 		"record.Content.SignWith: …",

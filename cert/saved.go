@@ -45,7 +45,7 @@ func (a *Answer) Certified(it *Item) *Certified {
 // Lookup checks a saved lookup by the reader's rule, and returns the operators that vouch for it.
 func (v *Verifier) Lookup(l *Lookup) (roster.Set, error) {
 	// Any other spelling has another hash, so a name that exists could be shown to be absent.
-	if canonical, err := record.Canonical(l.Name); err != nil || canonical != l.Name {
+	if canonical, err := record.Readable(l.Name); err != nil || canonical != l.Name {
 		return 0, fmt.Errorf("%w: %q is not a canonical name", ErrInvalid, l.Name)
 	}
 	if l.Answer == nil || len(l.Answer.Items) != 1 || len(l.Answer.Statements) == 0 || l.Answer.Statements[0] == nil {

@@ -264,6 +264,7 @@ func (w *world) fileVectors() (vectors []vector) {
 	add("a lookup with no item", invalid, saved(claimed, 1, func(a *Answer) { a.Items = nil }))
 	add("a lookup with two items", invalid, saved(claimed, 1, func(a *Answer) { a.Items = slices.Repeat(a.Items, 2) }))
 	add("a lookup of a name in capitals", invalid, saved(nameIn(0, "Alice"), 1))
+	add("a lookup of an A-label that these Unicode tables reject", ok, saved(nameIn(0, "xn--a"), 1))
 	add("a lookup of two labels", invalid, saved(nameIn(0, "www.alice"), 1))
 	newer := func(a *Answer) {
 		a.Items[0].Record, a.Items[0].Certificate = w.chain[2], w.certificate(w.chain[2], 1)

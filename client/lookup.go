@@ -114,7 +114,7 @@ func (c *Client) lookup(ctx context.Context, l *lookup) (*Result, error) {
 }
 
 func (c *Client) beginLookup(l *lookup) *reads {
-	name, err := record.Canonical(l.name)
+	name, err := record.Readable(l.name)
 	if err != nil {
 		l.done(nil, &RefusedError{Reason: err})
 		return nil
@@ -127,7 +127,7 @@ func (c *Client) beginLookup(l *lookup) *reads {
 
 // LookupStale returns the newest authentic record that any reachable server has. It is not proven fresh.
 func (c *Client) LookupStale(ctx context.Context, name string) (*Result, error) {
-	name, err := record.Canonical(name)
+	name, err := record.Readable(name)
 	if err != nil {
 		return nil, &RefusedError{Reason: err}
 	}
@@ -244,7 +244,7 @@ func (c *Client) versions(ctx context.Context, oldest uint64, newest *record.Rec
 // Versions returns a page of a name's history, newest first: the record with a version and a digest, and some of those before
 // it. The hash links prove them, so they are as trustworthy as the digest, which is usually the Prev of a record in hand.
 func (c *Client) Versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error) {
-	name, err := record.Canonical(name)
+	name, err := record.Readable(name)
 	if err != nil {
 		return nil, &RefusedError{Reason: err}
 	}

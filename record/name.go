@@ -47,6 +47,18 @@ func Canonical(name string) (string, error) {
 	return ascii, CheckName(ascii)
 }
 
+// Readable is Canonical for a name that is only to be read. It lets any well-spelt A-label stand, since the operators' tables of
+// Unicode may be newer than this program's, and only they can say that such a name does not exist.
+func Readable(name string) (string, error) {
+	if spelt := strings.TrimSuffix(strings.TrimSuffix(name, "."), Suffix) + Suffix; checkSpelling(spelt) == nil {
+		return spelt, nil
+	}
+	return Canonical(name)
+}
+
+// WellSpelt reports whether some version of Unicode could let a canonical name be registered. The roster's name is not.
+func WellSpelt(name string) bool { return nameProblem(name) == "" }
+
 // CheckName returns an error unless name is canonical: one lower-case LDH label or IDNA A-label, then ".ark".
 func CheckName(name string) error {
 	if err := checkSpelling(name); err != nil {

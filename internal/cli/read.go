@@ -30,7 +30,7 @@ lookup began. That a name has no owner is proven in the same way.`,
 		Example: "  ark lookup example\n  ark lookup example --json | jq -r .record.data",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := a.name(args[0])
+			name, err := a.nameToRead(args[0])
 			if err != nil {
 				return err
 			}
@@ -152,7 +152,7 @@ func (a *app) historyCommand() *cobra.Command {
 		Long:  "Show every version of a name, oldest first. The newest is proven fresh. Each links to the\none before, and its owner's signature is checked.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := a.name(args[0])
+			name, err := a.nameToRead(args[0])
 			if err != nil {
 				return err
 			}

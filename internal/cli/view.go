@@ -168,8 +168,13 @@ func printable(text string) string {
 func oneLine(text string) string { return strings.Join(strings.Fields(printable(text)), " ") }
 
 // name makes what was typed canonical, and warns if it could be taken for another name.
-func (a *app) name(typed string) (string, error) {
-	name, err := record.Canonical(typed)
+func (a *app) name(typed string) (string, error) { return a.nameBy(record.Canonical, typed) }
+
+// nameToRead is name for one that may be newer than this program's tables of Unicode.
+func (a *app) nameToRead(typed string) (string, error) { return a.nameBy(record.Readable, typed) }
+
+func (a *app) nameBy(canonical func(string) (string, error), typed string) (string, error) {
+	name, err := canonical(typed)
 	if err != nil {
 		return "", err
 	}

@@ -269,7 +269,7 @@ func (s *server) hold(q *query, name string) bool {
 		q.holding = s.ownHolding(q.from.addr)
 		return true
 	}
-	if record.CheckName(name) != nil {
+	if !record.WellSpelt(name) {
 		q.holding = holding{name: name} // no record can ever have it
 		return true
 	}

@@ -51,7 +51,7 @@ func (a *api) history(r *http.Request) (any, error) {
 
 // olderHistory returns the page that begins with the record of a version and a digest.
 func (a *api) olderHistory(r *http.Request) (any, error) {
-	name, err := record.Canonical(r.PathValue("name"))
+	name, err := record.Readable(r.PathValue("name"))
 	if err != nil {
 		return nil, badRequest("%v", err)
 	}

@@ -154,7 +154,7 @@ func (a *api) find(r *http.Request) (lookupView, *record.Record, error) {
 }
 
 func (a *api) ask(ctx context.Context, typed string, query url.Values) (*client.Result, error) {
-	name, err := record.Canonical(typed)
+	name, err := record.Readable(typed)
 	if err != nil {
 		return nil, badRequest("%v", err)
 	}

@@ -50,8 +50,8 @@ func New(registry Registry) http.Handler {
 }
 
 func serveDomain(w http.ResponseWriter, r *http.Request, registry Registry, typed string) {
-	name, err := record.Canonical(typed)
-	if err == nil {
+	name, err := record.Readable(typed)
+	if name == record.RosterName {
 		err = record.CheckName(name) // the roster is no domain
 	}
 	if err != nil {

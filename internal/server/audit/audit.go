@@ -4,6 +4,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -87,8 +88,12 @@ func verifyPages(ctx context.Context, v *cert.Verifier, k *cert.CertifiedCheckpo
 
 // check verifies what the ledger does not: the records' signatures and shard, and that changes to the roster are lawful.
 func check(v *cert.Verifier, shard int, records, prevs []*record.Record) error {
-	for i, err := range record.VerifyAll(signedFor(v, records), records, prevs) {
+	registry := signedFor(v, records)
+	for i, err := range record.VerifyAll(registry, records, prevs) {
 		r := records[i]
+		if errors.Is(err, record.ErrBadName) && v.Roster().Rules.Unicode != record.UnicodeVersion {
+			err = r.Authorised(registry, prevs[i]) // the operators judge international names by other tables than this program's
+		}
 		switch home := r.Slot().Name.Shard(v.Shards()); {
 		case v.IsRoster(r) && home == shard: // following it has checked as much, and that of a rescue has no signatures
 			err = nil
@@ -109,7 +114,7 @@ func check(v *cert.Verifier, shard int, records, prevs []*record.Record) error {
 func signedFor(v *cert.Verifier, page []*record.Record) record.Digest {
 	enrolment := v.Genesis().EnrolmentID()
 	onlyClaims := !slices.ContainsFunc(page, func(r *record.Record) bool { return r.Version > 1 })
-	if enrolment != v.ID() && onlyClaims && len(page) > 0 && page[0].Verify(enrolment, nil) == nil {
+	if enrolment != v.ID() && onlyClaims && len(page) > 0 && page[0].Authorised(enrolment, nil) == nil {
 		return enrolment
 	}
 	return v.ID()
