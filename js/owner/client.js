@@ -172,9 +172,12 @@ export class Client {
     }
   }
 
-  /** A record is bad if more seats say so than can lie. Only a seat's own mirror speaks for it, since a gateway could speak for all. */
+  /**
+   * A record is bad if more seats say so than can lie. Only a seat's own mirror speaks for it, since a gateway could speak for all.
+   * Only 422 is a word about the record: an honest mirror replies 400 if the network holds back the body of the request.
+   */
   #condemn(failures) {
-    const seats = failures.filter(({ route, error }) => route.operator && [400, 422].includes(error.status)).map(({ route }) => route.seat);
+    const seats = failures.filter(({ route, error }) => route.operator && error.status === 422).map(({ route }) => route.seat);
     return new Set(seats).size > this.verifier.liars;
   }
 
