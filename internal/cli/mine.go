@@ -167,6 +167,8 @@ func holdingOf(name string, r *record.Record, keys []record.PublicKey) holding {
 		return holding{name, "not yours", view, "none of its keys has been used here"}
 	case held < r.Owner.Threshold:
 		return holding{name, "shared", view, fmt.Sprintf("you have %d of the %d keys needed", held, r.Owner.Threshold)}
+	case len(r.Owner.Keys)-held >= r.Owner.Threshold: // Anyone can name anyone's key in an owner.
+		return holding{name, "shared", view, "keys that have not been used here can change or take it without you"}
 	default:
 		return holding{name, "yours", view, ""}
 	}

@@ -174,6 +174,10 @@ async function openName(name) {
 
 function showHolder(name, record) {
   open(record);
+  // Anyone can name anyone's key in an owner.
+  if (base && base.owner.keys.length - keysHeld(base) >= base.owner.threshold) {
+    return say(verdict('warn', 'Not yours alone', [`Your key can change ${unicode(name)}, but so can keys that are not open here, and they can take it without you.`, showOwner(base)]));
+  }
   if (base) return say(verdict('good', 'Yours', `The operators vouch that your key holds ${unicode(name)}, at version ${record.version}.`));
   if (!record?.owner.keys.length) return say(verdict('warn', 'No owner', `Nobody holds ${unicode(name)}. The mirror and the operators now know that you asked, so claim it soon if you want it.`));
   const why = record.owner.threshold > 1 ? `needs ${record.owner.threshold} of its keys, and too few are open here` : 'is held by another key';
