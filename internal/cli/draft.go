@@ -335,6 +335,11 @@ func (a *app) submitDrafts(ctx context.Context, paths []string, out string) erro
 	if err != nil {
 		return err
 	}
+	if before, after, err := d.rosters(); err == nil && before.Rules.Unicode != after.Rules.Unicode {
+		if err := checkUnicode(after.Rules.Unicode); err != nil {
+			return err
+		}
+	}
 	return a.writing(ctx, signed.Name, d.fingerprint(), out, func(w *writer) error {
 		err := w.conclude(w.save(d.previous, signed))
 		if d.previous == nil && (err == nil || exitCode(err) == exitLost) {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -38,11 +39,24 @@ func (f *ruleFlags) apply(rules roster.Rules) (roster.Rules, error) {
 	set("rejoin-checkpoints", &rules.RejoinCheckpoints, f.given.RejoinCheckpoints)
 	if f.flags.Changed("unicode") {
 		rules.Unicode = f.given.Unicode
+		if err := checkUnicode(rules.Unicode); err != nil {
+			return rules, err
+		}
 	}
 	if err := rules.Check(); err != nil {
 		return rules, fail(exitUsage, "%w", err)
 	}
 	return rules, nil
+}
+
+// checkUnicode refuses to put a version of Unicode in the roster unless this release has it. If no release had it, every operator
+// would stop, and neither another change nor a rescue could put the rule back.
+func checkUnicode(version string) error {
+	if version == record.UnicodeVersion {
+		return nil
+	}
+	return fail(exitUsage, "this release has Unicode %s, and every operator that runs it would stop under a roster that demands %q.\n"+
+		"Use the release that the operators will run, and write its version exactly.", record.UnicodeVersion, version)
 }
 
 func describeRules(r roster.Rules) string {
