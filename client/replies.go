@@ -12,13 +12,10 @@ import (
 
 // This file has what writes does with the seats' replies. Each method is called from the goroutine of the seat's connection.
 
-// superfluous reports whether a message that begins with head is an outcome that nobody waits for. It is then dropped unread.
-//
-// A server can tell whether its outcome was read, if only by the time that this takes. So one that sent an outcome for each name
-// of a dictionary would learn which of them a sealed claim is for. It gets one outcome for each write that it has been sent.
+// superfluous reports whether a message that begins with head is an outcome beyond one for each write that the server has been sent.
+// It is then dropped unread.
 func (ws *writes) superfluous(s *server, head []byte) bool {
-	slot, isOutcome := wire.OutcomeSlot(head)
-	if !isOutcome {
+	if _, isOutcome := wire.OutcomeSlot(head); !isOutcome {
 		return false
 	}
 	ws.mu.Lock()
@@ -27,18 +24,25 @@ func (ws *writes) superfluous(s *server, head []byte) bool {
 		return true
 	}
 	s.owed--
-	return len(ws.bySlot[slot]) == 0
+	return false
 }
 
-func (ws *writes) awaits(slot record.Slot) bool {
+// settled reports whether a slot has just had its certificate, so that its name is no secret any more.
+func (ws *writes) settled(slot record.Slot) bool {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	return slices.ContainsFunc(ws.bySlot[slot], func(w *write) bool { return !w.ended })
+	return len(ws.bySlot[slot]) > 0 && !slices.ContainsFunc(ws.bySlot[slot], func(w *write) bool { return !w.ended })
 }
 
-// outcome ends the writes that a certificate settles. Only the first for a slot is verified, and that is done outside the lock.
+// outcome ends the writes that a certificate settles. It is verified outside the lock, unless the slot has just been settled.
+//
+// A server can tell whether its outcome was verified, if only by the time that this takes. So one for a slot that nobody waits for
+// is treated just like one that is awaited. Otherwise a false outcome would test a guess at the name of a sealed claim.
 func (ws *writes) outcome(s *server, m *wire.Outcome) error {
-	awaited := ws.awaits(m.Slot)
+	if shown := m.Certified.Record.Slot(); shown.Name != m.Slot.Name || shown.Version < m.Slot.Version {
+		return cert.ErrInvalid
+	}
+	awaited := !ws.settled(m.Slot)
 	if awaited {
 		if err := ws.verify(s, m); err != nil {
 			return err
@@ -76,10 +80,7 @@ func aboutTheSeat(reason wire.Reason) bool {
 
 // verify checks an outcome, and hangs up on a seat that has forged it. That seat could otherwise keep this Client verifying.
 func (ws *writes) verify(s *server, m *wire.Outcome) error {
-	err := cert.ErrInvalid
-	if shown := m.Certified.Record.Slot(); shown.Name == m.Slot.Name && shown.Version >= m.Slot.Version {
-		err = ws.verifier.Certified(m.Certified)
-	}
+	err := ws.verifier.Certified(m.Certified)
 	honest := err == nil || errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired)
 	if !honest {
 		now := time.Now()
