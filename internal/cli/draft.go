@@ -157,6 +157,9 @@ func (a *app) propose(v *cert.Verifier, path string, next record.Content, previo
 	if err := files.WriteJSON(files.Create, path, d); err != nil {
 		return explainExists(err)
 	}
+	if previous == nil {
+		a.noteWanted(v, next.Name)
+	}
 	a.noteMine(v, next.Name, publicHalves(keys))
 	a.reportDraft(d, path)
 	return nil
@@ -301,7 +304,11 @@ func (a *app) signDraft(path string, f signFlags) error {
 	if err := files.WriteJSON(files.Replace, path, d); err != nil {
 		return err
 	}
-	a.noteMine(cert.NewVerifier(genesis), d.next.Name, publicHalves(keys))
+	v := cert.NewVerifier(genesis)
+	if d.previous == nil {
+		a.noteWanted(v, d.next.Name)
+	}
+	a.noteMine(v, d.next.Name, publicHalves(keys))
 	a.report(viewDraft(d, path), func() {
 		a.printf("Signed %s.", path)
 		a.printSignatures(d, path)

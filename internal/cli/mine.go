@@ -35,6 +35,18 @@ func (a *app) noteMine(v *cert.Verifier, name string, keys []record.PublicKey) {
 	}
 }
 
+// noteWanted marks a name for which a claim has been drafted, signed or sent here, and has no outcome.
+func (a *app) noteWanted(v *cert.Verifier, name string) {
+	if err := writeNote(a.namePath(v, name, "wanted"), wantedFormat, nil); err != nil {
+		a.notef("warning: do not run \"ark list\" or \"ark watch\" until the claim of %s has an outcome: %v", name, err)
+	}
+}
+
+// stillSecret reports whether a name is wanted, and nothing here shows that it has been claimed. A lookup would give it away.
+func (a *app) stillSecret(v *cert.Verifier, name string) bool {
+	return len(a.filesOf(v, name, "wanted")) > 0 && len(a.filesOf(v, name, "*.cert")) == 0 && a.lastSeen(v, name) == 0
+}
+
 // noteIfMine notes a name whose owner includes the default key, as it may after a transfer made elsewhere.
 func (a *app) noteIfMine(v *cert.Verifier, r *record.Record) {
 	key, err := keyfile.Public(keyfile.PublicPath(a.defaultKey()))
@@ -56,8 +68,17 @@ func (a *app) keysFor(v *cert.Verifier, name string) (keys []record.PublicKey) {
 	return keys
 }
 
-// myNames returns the names that noteMine has been told of, in order.
-func (a *app) myNames(v *cert.Verifier) []string { return a.namesWith(v, "keys") }
+// myNames returns the names that noteMine has been told of, in order, but for those that must not be looked up.
+func (a *app) myNames(v *cert.Verifier) []string {
+	return slices.DeleteFunc(a.namesWith(v, "keys"), func(name string) bool {
+		secret := a.stillSecret(v, name)
+		if secret {
+			a.notef("%s is left out: its claim has no outcome here, and a lookup would give the name away.\n"+
+				"Make the claim again or, once you know that it is saved, run: ark lookup %[1]s", name)
+		}
+		return secret
+	})
+}
 
 func publicHalves(keys []record.Signer) (public []record.PublicKey) {
 	for _, key := range keys {

@@ -100,6 +100,9 @@ func (w *writer) attempt(f *writeFlags, ch change, keys []record.Signer, mayRedo
 	if explained := ch.explain(from, err); explained != nil {
 		return errors.Join(explained, w.forget())
 	}
+	if ch.Verb == claim && errors.Is(err, client.ErrOutcomeUnknown) {
+		w.noteWanted(w.client.Verifier(), ch.Name)
+	}
 	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
 		w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
 	}
