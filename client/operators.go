@@ -122,7 +122,8 @@ func (c *Client) Evidence(ctx context.Context) ([]*cert.Evidence, error) {
 // shard cannot be told, the error matches ErrOutcomeUnknown, and the call should be made again.
 //
 // It refuses to replace a key unless a quorum of the other operators is live in every shard. The newcomer can join only
-// with their help, and no further change could be certified to undo this one.
+// with their help, and no further change could be certified to undo this one. It also refuses any change until every shard has
+// taken up the last. A shard that changes have outrun has checkpoints that its newcomers cannot believe, and stops for good.
 func (c *Client) ChangeRoster(ctx context.Context, r *record.Record) (*Outcome, error) {
 	return c.changeRoster(ctx, r, false, false)
 }
@@ -145,6 +146,9 @@ func (c *Client) changeRoster(ctx context.Context, r *record.Record, handover, p
 		return nil, &RefusedError{Reason: roster.ErrBadRoster}
 	}
 	if err := c.canSpare(ctx, r, handover); err != nil {
+		return nil, err
+	}
+	if err := c.awaitShards(ctx, r); err != nil {
 		return nil, err
 	}
 	shown, err := c.decide(ctx, nil, r, patient)
@@ -188,6 +192,36 @@ func (c *Client) canSpare(ctx context.Context, change *record.Record, handover b
 		return &RefusedError{fmt.Errorf("%w: %d of those who stay are live, and the change needs %d", ErrUnavailable, have, need), time.Second}
 	}
 	return nil
+}
+
+// awaitShards waits a little until every shard has shown a checkpoint that was certified under the roster which a change follows.
+// That is proof that the shard has ended the epochs of all earlier rosters.
+func (c *Client) awaitShards(ctx context.Context, change *record.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*rollCall)
+	defer cancel()
+	for _, sh := range c.shards {
+		for !sh.hasTakenUpRoster(ctx) && change.Version == c.verifier.Roster().Version()+1 {
+			if sh.sleep(ctx, retrySoon) != nil {
+				return &RefusedError{fmt.Errorf("%w: shard %d has yet to begin an epoch under roster %d", ErrUnavailable, sh.number, change.Version-1), time.Second}
+			}
+		}
+	}
+	return nil
+}
+
+func (sh *shard) hasTakenUpRoster(ctx context.Context) bool {
+	version := sh.verifier.Roster().Version()
+	if version == max(sh.verifier.LastRescue(), 1) { // Every shard began with it.
+		return true
+	}
+	shown, _ := poll(ctx, sh.operators, 1, 0, func(ctx context.Context, s *server) (*server, error) {
+		k := s.itself().status(ctx).Checkpoint
+		if k == nil || k.Certificate == nil || k.Certificate.Members[0].Header.Roster < version {
+			return nil, ErrUnavailable
+		}
+		return s, nil
+	})
+	return len(shown) > 0
 }
 
 // announce hands the roster's changes to the shard's operators, until an honest one has this version to pass on.
