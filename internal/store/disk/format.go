@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/record"
@@ -21,6 +22,9 @@ var (
 	// ErrDamaged means that a file is in a known format, and that its bytes have changed since they were written.
 	ErrDamaged = errors.New("damaged")
 )
+
+// Unreadable reports whether a read has failed because the disk, or a file system that keeps checksums, has found the bytes damaged.
+func Unreadable(err error) bool { return errors.Is(err, syscall.EIO) }
 
 // A Format is one version of the layout of one kind of file. Every file names its format in its first line, such as
 //
@@ -76,7 +80,9 @@ func (f Format) Check(name string, start []byte) error {
 // CheckFile is Check for a file that is open.
 func (f Format) CheckFile(name string, file File) error {
 	start, err := io.ReadAll(io.NewSectionReader(file, 0, min(file.Size(), maxLine)))
-	if err != nil {
+	if Unreadable(err) {
+		return fmt.Errorf("the first line of %s is %w: %w", name, ErrDamaged, err)
+	} else if err != nil {
 		return err
 	}
 	return f.Check(name, start)
@@ -114,7 +120,9 @@ func (f Format) Write(dir FS, v codec.Value) error {
 // Read fills v from the file that Write made, and reports whether it did. It changes nothing. A missing file is no error.
 func (f Format) Read(dir FS, v codec.Value) (found bool, _ error) {
 	data, err := ReadFile(dir, f.Kind)
-	if data == nil || err != nil {
+	if data != nil && Unreadable(err) {
+		return false, fmt.Errorf("%s is %w: %w", f.Kind, ErrDamaged, err)
+	} else if data == nil || err != nil {
 		return false, err
 	}
 	if err := f.Check(f.Kind, data); err != nil {
@@ -163,7 +171,29 @@ func CopyAside(dir FS, name string, from int64) error {
 		return err
 	}
 	defer source.Close()
-	return replace(dir, aside, io.NewSectionReader(source, from, source.Size()-from))
+	return replace(dir, aside, io.NewSectionReader(salvaged{source}, from, source.Size()-from))
+}
+
+// A salvaged file has zeros in place of the sectors that cannot be read.
+type salvaged struct{ File }
+
+func (s salvaged) ReadAt(p []byte, off int64) (int, error) {
+	const sector = 512
+	n, err := s.File.ReadAt(p, off)
+	if !Unreadable(err) {
+		return n, err
+	}
+	for n = 0; n < len(p); {
+		at := off + int64(n)
+		part := p[n:min(len(p), n+sector-int(at%sector))]
+		if _, err := s.File.ReadAt(part, at); Unreadable(err) {
+			clear(part)
+		} else if err != nil {
+			return n, err
+		}
+		n += len(part)
+	}
+	return n, nil
 }
 
 func freeAsideName(dir FS, name string) (string, error) {

@@ -75,7 +75,9 @@ func (g *log) readHeaders() error {
 			g.cutShort = rows-headerSize < size || page == 0
 			return nil
 		}
-		if err := g.readAt(header[:], rows-headerSize); err != nil {
+		if err := g.readAt(header[:], rows-headerSize); disk.Unreadable(err) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		length := int64(binary.BigEndian.Uint32(header[:]))
@@ -98,6 +100,8 @@ func (g *log) readAt(buf []byte, position int64) error {
 		return nil
 	case errors.Is(err, io.EOF):
 		return fmt.Errorf("%w: %s is cut short", ErrCorrupt, logFile)
+	case disk.Unreadable(err):
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
 }

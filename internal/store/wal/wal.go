@@ -153,7 +153,9 @@ func (l *Log) replay(first uint64, last bool) (frames [][]byte, err error) {
 		}
 	}()
 	data := make([]byte, file.Size())
-	if _, err := io.ReadFull(io.NewSectionReader(file, 0, file.Size()), data); err != nil {
+	if _, err := io.ReadFull(io.NewSectionReader(file, 0, file.Size()), data); disk.Unreadable(err) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
 		return nil, err
 	}
 	at := 0
