@@ -29,6 +29,12 @@ const (
 	paddingBytes = 32 << 10
 )
 
+// deadAfter is how long what has been sent may go unacknowledged, before the connection is closed. TCP itself keeps trying for a
+// quarter of an hour, at pauses that grow to two minutes. So links that were kept through a partition would stay silent for up
+// to that long after it, where new ones work at once. The peer's kernel acknowledges, so a process that is merely paused or busy
+// keeps its connections until its buffers have been full for as long.
+const deadAfter = 10 * time.Second
+
 // A window is how a connection's sending stands in the kernel. The sizes are in bytes.
 type window struct {
 	size, inFlight, unsent int
@@ -41,6 +47,7 @@ type socket interface {
 	useBBR() bool
 	restartBBR()
 	limitUnsent(bytes int)
+	giveUpAfter(time.Duration)
 }
 
 // socketOf returns the socket beneath conn, or nil if there is none that can be tuned.

@@ -50,6 +50,12 @@ func (s linuxSocket) limitUnsent(bytes int) {
 	s.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
+func (s linuxSocket) giveUpAfter(d time.Duration) {
+	s.control(func(fd int) error {
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
+	})
+}
+
 // Advice returns what in this system's settings would hold a server back in a rush. deploy/sysctl.conf mends all of it.
 func Advice() []string {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)

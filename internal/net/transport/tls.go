@@ -82,6 +82,9 @@ func handshake(ctx context.Context, raw net.Conn, registry record.Digest, cfg *t
 		c.raw.Close()
 		return nil, err
 	}
+	if s := c.renewer.socket; s != nil {
+		s.giveUpAfter(deadAfter)
+	}
 	c.remote = Remote{Addr: c.raw.RemoteAddr()}
 	if len(state.PeerCertificates) > 0 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
