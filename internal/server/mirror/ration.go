@@ -79,20 +79,23 @@ func newCapacity(perSecond float64) *capacity {
 func (c *capacity) yield() { c.yieldUntil.Store(new(time.Now().Add(yieldFor))) }
 
 // take reports whether an ask can be afforded, and pays for it if so.
-func (c *capacity) take(a *ask) bool {
-	if c.used == nil || a.source.Trusted() {
+func (c *capacity) take(a *ask) bool { return c.spend(a.source, len(a.Names)) }
+
+// spend is take for any request that reads so many records.
+func (c *capacity) spend(source *admit.Source, reads int) bool {
+	if c.used == nil || source.Trusted() {
 		return true
 	}
 	now := time.Now()
 	c.fade(now)
-	cost := askCost + len(a.Names)
+	cost := askCost + reads
 	if until := c.yieldUntil.Load(); until != nil && now.Before(*until) {
 		cost *= yieldFactor
 	}
-	if c.used[a.source]+cost > c.budget.Left() {
+	if c.used[source]+cost > c.budget.Left() {
 		return false
 	}
-	c.used[a.source] += cost
+	c.used[source] += cost
 	c.budget.Charge(cost)
 	return true
 }

@@ -36,7 +36,7 @@ const (
 	// A source with at most fewNames under way is served even beyond maxNames and maxQuestions, up to twice those, so that no
 	// flood shuts it out.
 	fewNames = 16
-	// historyCost is how many lookups a request for history counts as, besides one for each record returned.
+	// historyCost is how many lookups a request for history counts as, besides one for each record that it reads.
 	historyCost = 32
 	// historyBytes is where a page of history ends, if its records are large.
 	historyBytes = 256 << 10
@@ -357,15 +357,16 @@ func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
 }
 
 func (s *Service) history(m *wire.GetHistory, source *admit.Source) wire.Message {
-	paid := source.Lookups.Take(historyCost)
+	reads := s.Ledger.HistoryReads(m.Slot, wire.MaxHistory)
+	paid := source.Lookups.Take(historyCost) && s.afford(source, reads)
 	if !paid {
 		return refusal(m.ID, wire.Overloaded)
 	}
+	source.Lookups.Charge(reads)
 	records, err := s.Ledger.History(m.Slot, wire.MaxHistory)
 	if err != nil {
 		return refusal(m.ID, wire.NotReady)
 	}
-	source.Lookups.Charge(len(records))
 	bytes := 0
 	for i, r := range records {
 		if bytes >= historyBytes {
@@ -375,6 +376,13 @@ func (s *Service) history(m *wire.GetHistory, source *admit.Source) wire.Message
 		bytes += len(r.Bytes())
 	}
 	return &wire.History{ID: m.ID, Records: records}
+}
+
+// afford reports whether there is capacity for so many reads of the ledger, and pays for them if so.
+func (s *Service) afford(source *admit.Source, reads int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.capacity.spend(source, reads)
 }
 
 func (s *Service) announce(conn transport.Conn) {

@@ -113,6 +113,15 @@ func (l *Ledger) History(from record.Slot, limit int) ([]*record.Record, error) 
 	return history, nil
 }
 
+// HistoryReads returns how many records History would read. That may be many more than it returns, since it walks back to the first.
+func (l *Ledger) HistoryReads(from record.Slot, limit int) int {
+	start := l.nearest(from).Slot.Version
+	if from.Version == 0 || start < from.Version {
+		return 0
+	}
+	return int(start - from.Version + min(from.Version, uint64(limit)))
+}
+
 // milestoneEvery bounds History's walk to the version asked for: each such version of a name stays in memory.
 const milestoneEvery = 256
 
