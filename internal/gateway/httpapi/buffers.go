@@ -1,0 +1,121 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/ark-registry/ark/internal/net/admit"
+)
+
+// smallBody is the most that a request or a reply may have without being counted. A connection holds about as much in any case.
+const smallBody = 16 << 10
+
+// buffers bounds the bytes that all callers together have the server hold, in requests that they have not finished and in replies
+// that they do not read. When they are full, the source that holds most loses its slowest connection.
+type buffers struct {
+	limit int // 0 for none
+
+	mu      sync.Mutex
+	used    int
+	holders map[*admit.Source]*holder
+}
+
+// A holder is what one source holds.
+type holder struct {
+	bytes  int
+	bodies []*body // oldest first
+}
+
+type body struct {
+	conn *admit.Conn
+	size int
+}
+
+func newBuffers(limit int) *buffers {
+	return &buffers{limit: limit, holders: map[*admit.Source]*holder{}}
+}
+
+// hold takes room for a body until release is called. If nobody holds more than the caller, and there is no room, it ends the
+// handler and its connection.
+func (b *buffers) hold(conn *admit.Conn, size int) (release func()) {
+	if size <= smallBody || b.limit == 0 {
+		return func() {}
+	}
+	mine := &body{conn, 2 * size} // for the buffer's spare room, and for what the body is made from
+	evicted, held := b.add(mine)
+	for _, other := range evicted {
+		other.Close()
+	}
+	if !held {
+		panic(http.ErrAbortHandler)
+	}
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.remove(mine)
+	}
+}
+
+// add counts a body if it can, and returns the connections that must be closed to make room.
+func (b *buffers) add(mine *body) (evicted []*admit.Conn, held bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	own := b.holders[mine.conn.Source]
+	if own == nil {
+		own = new(holder)
+	}
+	for mine.size <= b.limit && b.used+mine.size > b.limit {
+		most := own
+		for _, h := range b.holders {
+			if h.bytes > most.bytes {
+				most = h
+			}
+		}
+		if most == own {
+			break
+		}
+		evicted = append(evicted, most.bodies[0].conn)
+		b.remove(most.bodies[0])
+	}
+	if b.used+mine.size > b.limit {
+		return evicted, false
+	}
+	b.holders[mine.conn.Source] = own
+	b.used, own.bytes, own.bodies = b.used+mine.size, own.bytes+mine.size, append(own.bodies, mine)
+	return evicted, true
+}
+
+// remove stops counting a body, unless it has been evicted already.
+func (b *buffers) remove(gone *body) {
+	h := b.holders[gone.conn.Source]
+	if h == nil || !slices.Contains(h.bodies, gone) {
+		return
+	}
+	b.used, h.bytes = b.used-gone.size, h.bytes-gone.size
+	if h.bodies = slices.DeleteFunc(h.bodies, func(other *body) bool { return other == gone }); len(h.bodies) == 0 {
+		delete(b.holders, gone.conn.Source)
+	}
+}
+
+func (b *buffers) bound(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, size := r.Context().Value(connKey{}).(*admit.Conn), min(r.ContentLength, maxBody)
+		if size < 0 { // It is not known.
+			size = maxBody
+		}
+		defer b.hold(conn, int(size))()
+		next.ServeHTTP(boundWriter{w, b, conn}, r)
+	})
+}
+
+type boundWriter struct {
+	http.ResponseWriter
+	buffers *buffers
+	conn    *admit.Conn
+}
+
+func (w boundWriter) Write(p []byte) (int, error) {
+	defer w.buffers.hold(w.conn, len(p))()
+	return w.ResponseWriter.Write(p)
+}
