@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -150,7 +151,11 @@ func (a *api) save(ctx context.Context, known uint64, rec *record.Record) (any, 
 	if !paid {
 		return nil, errTooMany
 	}
-	outcome, err := a.client.Update(ctx, rec) // Submit would seal the claim of a released name, which this mirror has already read
+	var outcome *client.Outcome
+	err := a.vet(ctx, rec)
+	if err == nil {
+		outcome, err = a.client.Update(ctx, rec) // Submit would seal the claim of a released name, which this mirror has already read
+	}
 	if lost, ok := errors.AsType[*client.LostError](err); ok {
 		return updateView{a.viewOutcome(known, lost.Certified, true), false}, nil
 	}
@@ -162,6 +167,29 @@ func (a *api) save(ctx context.Context, known uint64, rec *record.Record) (any, 
 		source.Forged()
 	}
 	return nil, err
+}
+
+// vet refuses an update that a seat might take for a forgery. A seat fines the address that a forgery comes from, and that would be
+// this mirror's, which all of its callers share. A seat does not check a record whose version is taken, so that may pass.
+func (a *api) vet(ctx context.Context, rec *record.Record) error {
+	now, err := a.client.Lookup(ctx, rec.Name)
+	if err != nil {
+		return err
+	}
+	v, prev := a.client.Verifier(), now.Record
+	if prev == nil && rec.Name == record.RosterName { // The first is in no ledger.
+		prev = v.Genesis().Roster.Record
+	}
+	switch {
+	case prev == nil || prev.Version+1 < rec.Version:
+		return &client.RefusedError{Reason: client.ErrFutureVersion, RetryAfter: time.Second}
+	case prev.Version >= rec.Version:
+		return nil
+	}
+	if err := rec.Verify(v.ID(), prev); err != nil {
+		return &client.RefusedError{Reason: err}
+	}
+	return nil
 }
 
 // writeProblem gives the error of a write its status. A refusal that may pass is left as it is, with its time to retry.
