@@ -121,6 +121,7 @@ func (l *link) receive(m wire.Message) (err error) {
 		for _, other := range s.links {
 			other.checkSeat()
 		}
+		return err // Changes come in order, so there is no excuse, and each takes a millisecond to read.
 	}
 	if errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired) { // an honest operator can send either
 		return nil

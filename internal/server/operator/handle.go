@@ -14,6 +14,8 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/front"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 var errNotOurs = errors.New("only this seat's own mirrors may relay")
@@ -86,7 +88,7 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 // handlePeer verifies what another operator says, no faster than its budgets allow, and passes it to the loop.
 func (o *Operator) handlePeer(s *session, m wire.Message, size int) error {
 	channel := wire.ChannelOf(m)
-	waited, err := s.budgets.spend(o.ctx, o.node.Roster().Rules, channel, size)
+	waited, err := s.budgets.spend(o.ctx, o.node.Roster().Rules, channel, max(size, seal.SignatureCost*signaturesIn(m)))
 	if err != nil {
 		return err
 	}
@@ -110,6 +112,25 @@ func (o *Operator) handlePeer(s *session, m wire.Message, size int) error {
 		}
 	})
 	return nil
+}
+
+// signaturesIn returns how many signatures Verify may have to check in a message. Each takes as little as 100 bytes, so by its
+// bytes alone one peer could keep six cores busy.
+func signaturesIn(m wire.Message) int {
+	const quorum = roster.MaxSeats
+	switch m := m.(type) {
+	case *wire.Reports:
+		return len(m.Reports)
+	case *wire.Proposal:
+		return len(m.Block.Reports) + (1+quorum)*len(m.Opening)
+	case *wire.Evidence:
+		return 2 * len(m.Cases)
+	case *wire.Pulse:
+		return len(m.Headers)
+	case *wire.NewView, *wire.Leave, *wire.Blocks, *wire.Checkpoint, *wire.Snapshot:
+		return quorum
+	}
+	return 0 // One at most, which the budget of messages covers.
 }
 
 // complaints keeps a liar from filling the log.
