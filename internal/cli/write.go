@@ -271,7 +271,13 @@ func (w *writer) resume() (done bool, err error) {
 	}
 	w.notef("finishing an earlier write of %s version %d", signed.Name, signed.Version)
 	w.resuming, w.replacesData = true, earlier.ReplacesData
-	result, certified, err := w.interpret(w.save(nil, signed))
+	ended, err := w.save(nil, signed)
+	if errors.Is(err, client.ErrFutureVersion) && earlier.Intent != w.intent && w.followsNothing(signed) {
+		w.notef("that write follows a version which the registry does not have, so it is dropped")
+		w.resuming, w.replacesData = false, false
+		return false, w.forget()
+	}
+	result, certified, err := w.interpret(ended, err)
 	switch {
 	case err != nil:
 		return false, err
@@ -316,6 +322,19 @@ func (w *writer) save(prev, signed *record.Record) (*client.Outcome, error) {
 		return w.client.HandOverSeat(w.ctx, signed)
 	}
 	return w.client.SaveAfter(w.ctx, prev, signed)
+}
+
+// followsNothing reports whether a fresh lookup shows that the version before a record does not exist. A rescue may have given it
+// up, or the author of a draft may have invented it. No outcome will come then, and the next version is free to be signed.
+func (w *writer) followsNothing(signed *record.Record) bool {
+	if signed.Version == 1 { // One seat's word must not cause the lookup of a name that is being claimed.
+		return false
+	}
+	now, err := w.client.Lookup(w.ctx, signed.Name)
+	if err == nil && now.Record == nil && signed.Name == record.RosterName {
+		return signed.Version > 2 // The first roster is in no ledger.
+	}
+	return err == nil && (now.Record == nil || now.Record.Version < signed.Version-1)
 }
 
 // remember puts a record on disk before the client sends it.
