@@ -209,6 +209,7 @@ type writer struct {
 	claiming     bool
 	replacesData bool // the write's data owes nothing to the version before
 	resuming     bool // the record being sent is an earlier command's, so it may have left already
+	claimSaved   bool // this command has finished an earlier run of the same claim, which is saved
 }
 
 const pendingFormat = "ark/pending/1"
@@ -285,6 +286,7 @@ func (w *writer) resume() (done bool, err error) {
 	case earlier.Intent == w.intent && !earlier.Claim:
 		return true, w.finish(result, certified)
 	}
+	w.claimSaved = earlier.Intent == w.intent && result == saved
 	w.notef("that write was %s", result)
 	_, err = w.keep(result, certified)
 	w.resuming, w.replacesData = false, false
@@ -373,7 +375,7 @@ func (w *writer) interpret(ended *client.Outcome, err error) (outcome, *cert.Cer
 		return lost, rival.Certified, nil
 	case refused != nil && !refused.Temporary():
 		return "", nil, errors.Join(refusal(refused), w.forget())
-	case refused != nil && !w.resuming:
+	case refused != nil && !w.resuming && !w.claimSaved:
 		return "", nil, errors.Join(fail(exitUnavailable, "nothing was written: %w\nSee \"ark status\", and try again.", err), w.forget())
 	}
 	return "", nil, fail(exitUnknown, "outcome unknown: %s version %d may be saved, or may be yet.\n(%v)\n"+
