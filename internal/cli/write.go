@@ -409,12 +409,8 @@ func (w *writer) keep(result outcome, certified *cert.Certified) (path string, e
 	return path, writeCertificate(w.client.Verifier(), path, certified)
 }
 
-func (w *writer) forget() error {
-	if err := os.Remove(w.path("pending")); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return nil
-}
+// forget must outlast a power cut, or the next command would send a record of which the owner was told that nothing was written.
+func (w *writer) forget() error { return files.Remove(w.path("pending")) }
 
 // finish stores the certificate and reports the outcome. Only then is the pending record forgotten.
 func (w *writer) finish(result outcome, certified *cert.Certified) error {

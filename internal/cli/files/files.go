@@ -69,6 +69,16 @@ func write(path string, data []byte, perm os.FileMode, place func(from, to strin
 	return syncDir(dir)
 }
 
+// Remove durably removes a file, if there is one.
+func Remove(path string) error {
+	if err := os.Remove(path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
 // MakeDir durably creates a private directory and its parents, if need be.
 func MakeDir(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
