@@ -59,10 +59,15 @@ export class Client {
 
   follow(changes) {
     const before = this.changes.length;
-    for (const change of changes ?? []) if (this.verifier.follow(base64.decode(change))) this.changes.push(change);
-    if (this.changes.length === before) return;
-    this.#mirrors &&= this.#mirrors.filter(({ seat, operator }) => this.verifier.roster.operators[seat].key === operator);
-    this.onChanges(this.changes);
+    try {
+      for (const change of changes ?? []) if (this.verifier.follow(base64.decode(change))) this.changes.push(change);
+    } finally {
+      // The changes before a forged one stand, and will never be news again.
+      if (this.changes.length > before) {
+        this.#mirrors &&= this.#mirrors.filter(({ seat, operator }) => this.verifier.roster.operators[seat].key === operator);
+        this.onChanges(this.changes);
+      }
+    }
   }
 
   /** Returns the newest record of a canonical name, proven fresh, or null if it was never claimed. This shows the name. */

@@ -28,7 +28,7 @@ async function verifiedChain(verifier, newest, listed) {
     verifyRecord(verifier.id, chain.at(-1), prev);
     if (chain.push(prev) % 20 === 0) await new Promise((wake) => setTimeout(wake)); // keeps a long history from freezing the page
   }
-  if (chain.at(-1).version === 1) verifyRecord(verifier.id, chain.at(-1), null);
+  if (chain.at(-1).version === 1) verifier.history([chain.at(-1)]); // it may have been imported
   return chain;
 }
 

@@ -47,8 +47,10 @@ export async function openRegistry() {
 
   // Changes to the roster are remembered, so that a mirror cannot take this browser back to keys that have been retired.
   const key = `ark/rosters/${verifier.id}`;
-  const client = new Client({ verifier, gateway: gateway.href, onChanges: (changes) => store(key, JSON.stringify(changes)) });
-  client.follow(JSON.parse(stored(key)));
+  const remembered = () => JSON.parse(stored(key)) ?? [];
+  const onChanges = (changes) => changes.length > remembered().length && store(key, JSON.stringify(changes)); // another tab may know more
+  const client = new Client({ verifier, gateway: gateway.href, onChanges });
+  client.follow(remembered());
   client.follow(saved?.roster_changes);
   return Object.assign(client, { pinned: pinned !== null, differs: pinned !== null && idOf(served) !== verifier.id });
 }

@@ -1,0 +1,46 @@
+// The page's own code, with just enough of a browser around it.
+
+import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
+import { test } from 'node:test';
+
+import { decode, unhex } from '../src/codec.js';
+import { parseRecord, Verifier } from '../src/index.js';
+
+const published = JSON.parse(readFileSync(new URL('../../docs/vectors.json', import.meta.url)));
+const genesis = JSON.stringify(published.genesis);
+const changes = published.changes.map((change) => Buffer.from(change, 'hex').toString('base64'));
+
+const storage = new Map();
+const element = () => ({ classList: { add() {} }, children: [], append(...more) { this.children.push(...more); }, replaceChildren(...all) { this.children = all; } });
+const textOf = (node) => (typeof node === 'string' ? node : node.children.map(textOf).join(' '));
+Object.assign(globalThis, { document: { getElementById: () => null, createElement: element }, location: new URL('http://mirror/'), fetch: async () => new Response(genesis) });
+Object.defineProperty(globalThis, 'localStorage', { value: { getItem: (key) => storage.get(key) ?? null, setItem: (key, text) => storage.set(key, text) } });
+
+const { openRegistry } = await import('../page/registry.js');
+const { showHistory } = await import('../page/record.js');
+const remembered = async () => (await openRegistry()).verifier.roster.version;
+
+test('the history of a name that was imported at genesis is not called forged', async () => {
+  const { bytes } = published.vectors.find(({ name }) => name === 'an imported claim, and its update');
+  const [claim] = decode(unhex(bytes), (r) => r.list(2, () => parseRecord(r.bytes(65536))));
+  const shown = element();
+  await showHistory(shown, new Verifier(genesis), claim);
+  assert.match(textOf(shown), /Every hash link/);
+});
+
+test('a mirror cannot keep the page from remembering a change, by sending rubbish after it', async () => {
+  storage.clear();
+  const page = await openRegistry();
+  assert.throws(() => page.follow([changes[0], 'AAAA']));
+  page.follow([changes[0]]); // from an honest mirror
+  assert.equal(await remembered(), 2);
+});
+
+test('a mirror cannot take the page back to an older roster, through a tab that has been open for longer', async () => {
+  storage.clear();
+  const [older, newer] = [await openRegistry(), await openRegistry()];
+  newer.follow(changes.slice(0, 6));
+  older.follow(changes.slice(0, 1));
+  assert.equal(await remembered(), 7);
+});
