@@ -209,6 +209,8 @@ async function change(send, text) {
 }
 
 async function edit() {
+  // Decoding drops a byte order mark, and replaces what is not UTF-8. The review would show neither.
+  if (new TextEncoder().encode(textOf(base)).join() !== base.data.join()) throw new Error('these records hold bytes that this page cannot keep as they are; change them with “ark edit”');
   const text = editedText();
   const data = new TextEncoder().encode(text);
   if (data.length > MAX_DATA) throw new Error(`a name holds ${count(MAX_DATA, 'byte')}, and this is ${data.length}`);

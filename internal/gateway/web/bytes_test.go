@@ -1,0 +1,41 @@
+package web_test
+
+import (
+	"bytes"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/gateway/httpapi"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
+)
+
+// docs/owning.md: "Lines that you do not touch stay exactly as they were", and "No edit is signed unseen".
+func TestAnEditInThePageKeepsBytesThatAreNotUTF8(t *testing.T) {
+	b, cluster := openBrowser(t), inproc.Start(t, inproc.Options{})
+	c := cluster.Client()
+	server := httptest.NewServer(httpapi.New(c, nil))
+	defer server.Close()
+	path := filepath.Join(t.TempDir(), "owner")
+	key, line := must(keyfile.Generate(path)), []byte("@ TXT \"caf\xe9\"\n") // as a zone file in Latin-1 has it
+	saved(t)(c.Claim(t.Context(), "shop", record.Sole(key.Public()), line, key))
+
+	b.run(chromedp.Navigate(server.URL + "/#own"))
+	b.openKey(path, "#keys", key.Public().Checksummed())
+	b.fill("wanted", "shop")
+	b.agree("#open-name", "Look up shop.ark")
+	b.outcome("Yours")
+	b.click("#switch-view")
+	b.run(chromedp.Evaluate[chromedp.Void](`document.getElementById('data').value += 'www A 192.0.2.1\n'`))
+	b.click("#review-edit")
+	b.expect("#review[open], #owner:enabled #outcome .verdict", "")
+	b.run(chromedp.Evaluate[chromedp.Void](`document.querySelector('#review[open] .primary')?.click()`))
+	b.outcome("Saved|Nothing was written")
+	if now := must(c.Lookup(t.Context(), "shop")).Record; !bytes.HasPrefix(now.Data, line) {
+		t.Errorf("a line that was not touched is now %+q", now.Data)
+	}
+}
