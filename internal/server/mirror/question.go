@@ -326,16 +326,23 @@ func (q *question) hear(r reply) {
 	}
 	q.statements = append(q.statements, s)
 	q.overloaded, q.insistent = q.overloaded.Without(s.Seat), q.insistent.Without(s.Seat)
-	var lacking []record.Slot
+	var lacking, unknown []record.Slot
 	for _, x := range s.Exceptions {
 		e := &q.byAsk[x.Ask][x.Position]
 		if e.demands == nil {
 			e.demands = new([roster.MaxSeats]uint64)
 		}
 		e.demands[s.Seat] = x.Version
-		if x.Version > e.item.Version() && x.Version > q.Ledger.Newest(e.name).Slot.Version {
+		switch held := q.Ledger.Newest(e.name).Slot.Version; {
+		case x.Version <= max(e.item.Version(), held):
+		case held == 0:
+			unknown = append(unknown, record.Slot{Name: e.name, Version: x.Version})
+		default:
 			lacking = append(lacking, record.Slot{Name: e.name, Version: x.Version})
 		}
+	}
+	if len(unknown) > 0 {
+		q.watch(s.Seat, q.recent.requestNew(s.Seat, unknown))
 	}
 	if len(lacking) > 0 {
 		q.watch(s.Seat, q.recent.request(s.Seat, lacking))

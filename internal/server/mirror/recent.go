@@ -19,7 +19,8 @@ const (
 	// the loop that makes checkpoints, so the later those are, the less they must be asked.
 	maxRecent = 4096
 	// maxWantsPerSeat bounds the wants that rest on one operator's word. A want stops counting when its certificate comes, so
-	// this bounds what a liar's invented exceptions can cost in each wantLife.
+	// this bounds what a liar's invented exceptions can cost in each wantLife. As many again may be for names that the ledger lacks.
+	// A reader can make up any number of those with the prefix of a name that is being written, and no certificate ever comes.
 	maxWantsPerSeat = 256
 	wantLife        = 3 * time.Second
 )
@@ -29,20 +30,26 @@ type recent struct {
 	mu      sync.Mutex
 	records map[record.NameHash]*cert.Certified // the newest of each name
 	wants   map[record.Slot]*want
-	wantsOf [roster.MaxSeats]int
+	wantsOf map[account]int
 	swept   time.Time
 	arrival chan struct{} // closed when a record is added
 }
 
 // A want is a slot whose certificate has been asked for.
 type want struct {
-	seat  int // the seat whose exception it was
+	account
 	asked roster.Set
 	since time.Time
 }
 
+// An account is what a want counts against.
+type account struct {
+	seat  int  // whose exception it was
+	known bool // the ledger has an earlier version of the name
+}
+
 func newRecent() *recent {
-	return &recent{records: map[record.NameHash]*cert.Certified{}, wants: map[record.Slot]*want{}, arrival: make(chan struct{})}
+	return &recent{records: map[record.NameHash]*cert.Certified{}, wants: map[record.Slot]*want{}, wantsOf: map[account]int{}, arrival: make(chan struct{})}
 }
 
 func (r *recent) get(name record.NameHash) *cert.Certified {
@@ -63,8 +70,18 @@ func (r *recent) has(slot record.Slot) bool {
 	return held != nil && held.Record.Version >= slot.Version
 }
 
-// request notes that an operator lists slots as exceptions, and returns those that are news, to be asked of it.
+// request notes that an operator lists slots as exceptions, and returns those that are news, to be asked of it. It is for names
+// that the ledger has.
 func (r *recent) request(seat int, slots []record.Slot) []record.Slot {
+	return r.charge(account{seat, true}, slots)
+}
+
+// requestNew is request for names that the ledger lacks.
+func (r *recent) requestNew(seat int, slots []record.Slot) []record.Slot {
+	return r.charge(account{seat, false}, slots)
+}
+
+func (r *recent) charge(to account, slots []record.Slot) []record.Slot {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -77,11 +94,11 @@ func (r *recent) request(seat int, slots []record.Slot) []record.Slot {
 		}
 	}
 	return slices.DeleteFunc(slots, func(slot record.Slot) bool {
-		if r.has(slot) || r.wants[slot] != nil || r.wantsOf[seat] >= maxWantsPerSeat || len(r.records) >= maxRecent {
+		if r.has(slot) || r.wants[slot] != nil || r.wantsOf[to] >= maxWantsPerSeat || len(r.records) >= maxRecent {
 			return true
 		}
-		r.wantsOf[seat]++
-		r.wants[slot] = &want{seat, roster.Set(0).With(seat), now}
+		r.wantsOf[to]++
+		r.wants[slot] = &want{to, roster.Set(0).With(to.seat), now}
 		return false
 	})
 }
@@ -100,7 +117,7 @@ func (r *recent) widen(seat int, slots []record.Slot) (ask []record.Slot) {
 
 func (r *recent) drop(slot record.Slot) {
 	if w := r.wants[slot]; w != nil {
-		r.wantsOf[w.seat]--
+		r.wantsOf[w.account]--
 		delete(r.wants, slot)
 	}
 }
