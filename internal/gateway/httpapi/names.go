@@ -199,6 +199,8 @@ func advise(r *http.Request) (any, error) {
 	case len(body.Data) > record.MaxData:
 		return nil, problem{http.StatusRequestEntityTooLarge, record.ErrTooLarge.Error()}
 	}
+	// The data is parsed three times, which can take ten milliseconds. By default a source may ask twenty times a second about the most.
+	sourceOf(r.Context()).Requests.Charge(len(body.Data) / 16)
 	view := adviceView{Warnings: append([]string{}, zone.Slips(name, []byte(body.Data))...)}
 	if err := zone.Check(name, []byte(body.Data)); err != nil {
 		view.Error = err.Error()

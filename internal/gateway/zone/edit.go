@@ -48,7 +48,7 @@ func findEntries(name string, data []byte, limit int) (lines [][]byte, found []d
 
 func newParser(name string) *parser {
 	top := name + "."
-	return &parser{top: top, origin: top, owner: top, ttl: DefaultTTL}
+	return &parser{top: top, origin: top, owner: top, ttl: DefaultTTL, rdata: map[dns.RR][]byte{}}
 }
 
 // parseOne reads a line that holds one record, relative to the name.

@@ -131,11 +131,11 @@ func (im *importer) finish() {
 	// or the other must go. The CNAMEs are added last and so lose, since mail that is not delivered is missed much later
 	// than a web site that does not load.
 	var accepted Records
-	clashes := map[dns.RR]error{}
+	clashes, rdata := map[dns.RR]error{}, map[dns.RR][]byte{}
 	for _, aliases := range []bool{false, true} {
 		for _, m := range im.moved {
 			if (m.rr.Header().Rrtype == dns.TypeCNAME) == aliases {
-				clashes[m.rr] = accepted.add(m.rr)
+				clashes[m.rr] = accepted.add(m.rr, rdata)
 			}
 		}
 	}

@@ -115,6 +115,7 @@ type parser struct {
 	top, origin, owner string
 	ttl                uint32
 	records            Records
+	rdata              map[dns.RR][]byte // of the records
 }
 
 func (p *parser) entry(text string) error {
@@ -126,7 +127,7 @@ func (p *parser) entry(text string) error {
 		p.owner = p.absolute(first)
 	}
 	if !plain(p.owner) || !Within(p.owner, p.top) {
-		return fmt.Errorf("%q is not %s or a name under it, spelled in ASCII", p.owner, p.top)
+		return fmt.Errorf("%.255q is not %s or a name under it, spelled in ASCII", p.owner, p.top)
 	}
 	rr, err := p.scan(rest)
 	if err != nil {
@@ -136,7 +137,7 @@ func (p *parser) entry(text string) error {
 	if err := Normalize(rr); err != nil {
 		return err
 	}
-	return p.records.add(rr)
+	return p.records.add(rr, p.rdata)
 }
 
 func (p *parser) directive(name, argument string) error {

@@ -15,10 +15,13 @@ type Records []dns.RR
 
 // Within reports whether name is ancestor or lies under it.
 func Within(name, ancestor string) bool {
-	for len(name) > len(ancestor) {
-		name = Parent(name)
+	below, ends := strings.CutSuffix(name, ancestor)
+	if !ends || below == "" || ancestor == "" {
+		return ends
 	}
-	return name == ancestor
+	below, dotted := strings.CutSuffix(below, ".")
+	backslashes := len(below) - len(strings.TrimRight(below, `\`))
+	return dotted && backslashes%2 == 0 // An odd number would make the dot a part of its label.
 }
 
 // Parent returns name without its first label. The parent of a top-level domain is "".
@@ -81,14 +84,17 @@ func (rs Records) Addresses(host string) []dns.RR {
 }
 
 // add keeps the rules between records of one name: the earlier line wins.
-func (rs *Records) add(rr dns.RR) error {
+//
+// It is given the Rdata of the earlier records, and adds that of rr. Encoding them for each comparison could take 30 ms a name.
+func (rs *Records) add(rr dns.RR, rdata map[dns.RR][]byte) error {
 	h := rr.Header()
+	rdata[rr] = Rdata(rr)
 	for _, earlier := range *rs {
 		e := earlier.Header()
 		switch {
 		case e.Name != h.Name:
 			continue
-		case e.Rrtype == h.Rrtype && bytes.Equal(Rdata(earlier), Rdata(rr)):
+		case e.Rrtype == h.Rrtype && bytes.Equal(rdata[earlier], rdata[rr]):
 			return nil
 		case e.Rrtype == dns.TypeCNAME || h.Rrtype == dns.TypeCNAME:
 			return fmt.Errorf("%s cannot have both a CNAME and another record", h.Name)
