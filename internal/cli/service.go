@@ -8,7 +8,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -32,6 +35,8 @@ type service struct {
 
 // serve calls start, and then waits until a signal comes or a task fails, and for every task to end.
 func (a *app) serve(ctx context.Context, settings config.Log, start func(*service) error) error {
+	// Go would end the process at the first line that nobody reads, and by a signal that systemd takes for a clean exit.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	options := &slog.HandlerOptions{Level: settings.Level}
 	s := &service{log: slog.New(slog.NewTextHandler(a.stderr, options)), metrics: prometheus.NewRegistry()}
 	if a.json || settings.Format == "json" {
