@@ -37,7 +37,8 @@ const (
 // connection begins no new request, and is closed when its old ones are over. The newcomer comes in at once if there is spare
 // room for both. Otherwise it is told when to return, and the place is kept for it, so that a mob cannot win it by being quick.
 type Gate struct {
-	sockets int // the most that may be open, whatever the limits say
+	sockets    int // the most that may be open, whatever the limits say
+	allSockets int // the same for all the gates of the process together, which share its files
 	// Lobby, if set before serving, lets in the connections that have no place too, so that the handler can tell them when to
 	// return, or find that they are operators. Otherwise they are closed without a word.
 	Lobby bool
@@ -63,12 +64,16 @@ type place struct {
 
 // NewGate returns a gate with no connections.
 func NewGate(limits Limits) *Gate {
+	sockets := mostSockets(openFiles())
 	return &Gate{
-		sockets: mostSockets(openFiles()), limits: limits, handshakes: newHandshakes(limits, 1), furtherHandshakes: newHandshakes(limits, manyShare),
+		sockets: sockets, allSockets: sockets, limits: limits, handshakes: newHandshakes(limits, 1), furtherHandshakes: newHandshakes(limits, manyShare),
 		sources: map[netip.Prefix]*Source{}, placed: map[*Conn]struct{}{}, lobby: map[*Conn]struct{}{},
 		promises: map[*Source]*place{}, known: map[any]*Source{},
 	}
 }
+
+// allOpen counts the connections of every gate in the process.
+var allOpen atomic.Int64
 
 // Serve accepts connections until ctx ends, and runs handle for each one let in. It returns when they all have.
 func (g *Gate) Serve(ctx context.Context, listener net.Listener, handle func(*Conn)) {
@@ -83,7 +88,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, handle func(*Co
 			continue
 		}
 		var c *Conn
-		if int(open.Load()) < g.sockets {
+		if int(open.Load()) < g.sockets && int(allOpen.Load()) < g.allSockets {
 			c = g.enter(raw)
 		}
 		if c == nil {
@@ -91,8 +96,10 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, handle func(*Co
 			continue
 		}
 		open.Add(1)
+		allOpen.Add(1)
 		handlers.Go(func() {
 			defer open.Add(-1)
+			defer allOpen.Add(-1)
 			defer c.Close()
 			defer context.AfterFunc(ctx, func() { c.Close() })()
 			inTime := c.awaitTurn(ctx)
