@@ -52,6 +52,7 @@ rush would, so choose a quiet time. Peers refuse or break off the test of a link
 func (a *app) checkSetups(paths []string) (setups []*operatorSetup, _ error) {
 	var problems []error
 	namedBy := map[string]string{} // the configuration file, by data directory
+	runBy := map[string]string{}   // and by registry, key and shard
 	for _, path := range paths {
 		s, err := readOperatorSetup(path)
 		if err != nil {
@@ -69,6 +70,12 @@ func (a *app) checkSetups(paths []string) (setups []*operatorSetup, _ error) {
 			problems = append(problems, fmt.Errorf("%s: %w", path, err))
 			continue
 		}
+		role := fmt.Sprint(s.genesis.ID(), s.key.Public(), s.Shard)
+		if other, taken := runBy[role]; taken {
+			problems = append(problems, fmt.Errorf("%s and %s both run shard %d with one key, which must never run twice. Correct \"shard\" in one of them", other, path, s.Shard))
+			continue
+		}
+		runBy[role] = path
 		a.reportSetup(s, state)
 		setups = append(setups, s)
 	}
@@ -90,7 +97,7 @@ func (a *app) reportSetup(s *operatorSetup, data string) {
 		if founder {
 			a.field(fmt.Sprint("seat ", seat), describeOperator(s.genesis.Roster.Operators[seat]))
 		} else {
-			a.printf("The key is not in the genesis file, so \"run\" will wait for a roster that lists it.")
+			a.printf("The key is not in the genesis file, so \"run\" will wait for a roster that lists it, unless one does already.")
 		}
 	})
 }
