@@ -127,3 +127,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches {{ $value }} operators, too few to prove a lookup fresh."
           action: Run "ark status" from that machine.
+
+      # A connection whose packets are dropped stays open for a quarter of an hour, so the alert above would not notice.
+      - alert: ArkMirrorStalled
+        expr: changes(ark_mirror_checkpoint{job="ark-mirror"}[2m]) == 0 and ark_mirror_checkpoint > 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} stores no checkpoint, and may be unable to prove a lookup fresh."
+          action: Run "ark status" from that machine. If the registry is well, read the mirror's log. One that has been away may only be catching up.
+
+      - alert: ArkWarrantExpiring
+        expr: ark_mirror_warrant_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The warrant of {{ $labels.instance }} ends within two weeks. The mirror then takes no writes, and does not start again."
+          action: Run "ark operator certify", and restart the mirror with the new warrant.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -127,18 +128,19 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 	settings.Limits.Trusted = append(settings.Limits.Trusted, netip.PrefixFrom(self.Addr(), self.Addr().BitLen()))
 
 	headroom.Tune()
-	var ready atomic.Bool
+	var unready atomic.Pointer[func() error]
+	unready.Store(new(func() error { return errors.New("starting") }))
 	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			s.log.Info("starting", "registry", v.ID(), "addr", settings.Listener.Addr().String(), "data", f.data)
 			s.warnOfSystem()
 			settings.FS = func(shard int) disk.FS { return dirs[shard] }
-			settings.Log, settings.Metrics, settings.Ready = s.log, s.metrics, func() { ready.Store(true) }
+			settings.Log, settings.Metrics, settings.Watch = s.log, s.metrics, func(check func() error) { unready.Store(&check) }
 			s.tasks.Go(func() error { return mirror.Run(s.ctx, settings) })
 			if err := s.serveHTTP("web page, API and RDAP", f.http, httpapi.New(c, settings.Seat), callers, https); err != nil {
 				return err
 			}
-			return s.serveAdmin(f.admin, readyWhen(&ready, "catching up"))
+			return s.serveAdmin(f.admin, func() error { return (*unready.Load())() })
 		})
 	})
 }

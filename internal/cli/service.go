@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,15 +73,6 @@ func (s *service) serveAdmin(addr string, ready func() error) error {
 		fmt.Fprintln(w, "ready")
 	})
 	return s.serveHTTP("admin", addr, mux, admit.Default(), nil)
-}
-
-func readyWhen(flag *atomic.Bool, otherwise string) func() error {
-	return func() error {
-		if !flag.Load() {
-			return errors.New(otherwise)
-		}
-		return nil
-	}
 }
 
 // serveHTTP serves handler at addr, if there is one, and over TLS unless config is nil.

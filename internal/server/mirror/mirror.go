@@ -50,6 +50,8 @@ type Config struct {
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
 	Ready     func() // is called once, when every shard has caught up and can answer lookups
+	// Watch is called once before that. Its argument says, at any time, why some shard cannot answer.
+	Watch func(unready func() error)
 }
 
 // A standalone is a mirror that is not part of an operator.
@@ -90,6 +92,13 @@ func Run(ctx context.Context, cfg Config) error {
 			defer f.upstream.Close()
 		}
 		m.followers[shard] = f
+	}
+	if m.Watch != nil {
+		m.Watch(m.unready)
+	}
+	if m.Metrics != nil && m.Seat != nil {
+		expiry := prometheus.GaugeOpts{Name: "ark_mirror_warrant_expiry_timestamp_seconds", Help: "When the warrant of a certified mirror ends."}
+		m.Metrics.MustRegister(prometheus.NewGaugeFunc(expiry, func() float64 { return float64(m.Seat.Warrant.Expires) }))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, f := range m.followers {
@@ -219,6 +228,15 @@ func (m *standalone) keepUplink(ctx context.Context, f *follower) {
 		}
 		return dial(ctx, seat)
 	}, func(uplink transport.Conn) { f.relay.Serve(ctx, uplink) })
+}
+
+func (m *standalone) unready() error {
+	for _, shard := range m.Shards {
+		if state := m.followers[shard].state(); state != wire.Live {
+			return fmt.Errorf("shard %d is %v", shard, state)
+		}
+	}
+	return nil
 }
 
 func (m *standalone) awaitReady(ctx context.Context) {
