@@ -184,7 +184,9 @@ func (c *Client) canSpare(ctx context.Context, change *record.Record, handover b
 	}
 	staying := make([]int, len(c.shards))
 	for _, a := range accounts {
-		if a.State == wire.Live.String() && (handover || a.Operator.Key == next.Operators[a.Seat].Key) {
+		was, will := a.Operator, next.Operators[a.Seat]
+		stays := was.Key == will.Key && was.SealingKey == will.SealingKey && was.Addrs[a.Shard] == will.Addrs[a.Shard]
+		if a.State == wire.Live.String() && (handover || stays) {
 			staying[a.Shard]++
 		}
 	}

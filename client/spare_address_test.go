@@ -1,0 +1,35 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// docs/operating.md: a change of a seat's key or address is refused "unless 9 other operators are live, since a change that left too
+// few could not be undone".
+func TestASeatThatMovesIsNotCountedAmongThoseWhoStay(t *testing.T) {
+	for name, change := range map[string]func(*roster.Operator){
+		"address":     func(o *roster.Operator) { o.Addrs = []string{"127.0.0.1:1"} },
+		"sealing key": func(o *roster.Operator) { o.SealingKey = roster.SealingKeyOf(record.GenerateKey()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				ctx, cluster, c := start(t, inproc.Options{Operators: 13})
+				cluster.Stop(9, 10, 11, 12)
+				first := cluster.Genesis.Roster
+				moved := first.Operators[5]
+				change(&moved)
+				signed := must(must(first.Replace(5, moved)).Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...))
+				_, err := c.Save(ctx, signed)
+				if err == nil {
+					t.Fatal("the change is saved, although only 8 other operators are live")
+				}
+				wantRefused(t, err, client.ErrUnavailable)
+			})
+		})
+	}
+}
