@@ -353,9 +353,21 @@ func (s *server) await(ctx context.Context) error {
 }
 
 // call sends one request and waits for its one reply, which it does not verify.
-func call[Reply wire.Message](ctx context.Context, s *server, request func(id uint64) wire.Message) (none Reply, err error) {
+//
+// A connection to a machine that has lost its power looks sound until something is sent on it. So if the one that was there already
+// is lost, the request goes once more, on a new one. No call changes anything at the server.
+func call[Reply wire.Message](ctx context.Context, s *server, request func(id uint64) wire.Message) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	old, _ := s.state()
+	reply, err := callOnce[Reply](ctx, s, request)
+	if err == errHungUp && old != nil && s.shard.sleep(ctx, 2*firstRedial) == nil {
+		return callOnce[Reply](ctx, s, request)
+	}
+	return reply, err
+}
+
+func callOnce[Reply wire.Message](ctx context.Context, s *server, request func(id uint64) wire.Message) (none Reply, err error) {
 	if err := s.await(ctx); err != nil {
 		return none, err
 	}
