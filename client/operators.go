@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -22,7 +23,7 @@ type Status struct {
 
 	State      string                    // "starting", "recovering", "live" or "retired"
 	Roster     uint64                    // version
-	Checkpoint *cert.CertifiedCheckpoint // nil until it has one
+	Checkpoint *cert.CertifiedCheckpoint // nil until it has one that no retired key has signed
 	Epoch      uint64                    // the number of the checkpoint at which it began
 	View       uint64
 	Leader     int        // the seat that leads that view
@@ -74,6 +75,9 @@ func (s *server) status(ctx context.Context) Status {
 	}
 	if err == nil && m.Checkpoint != nil {
 		err = s.verify(ctx, func() error { return s.shard.verifier.Checkpoint(m.Checkpoint, s.shard.number) })
+	}
+	if errors.Is(err, cert.ErrRetired) { // After a change of key an honest operator has no other, until the newcomer has signed.
+		m.Checkpoint, err = nil, nil
 	}
 	if err != nil {
 		return Status{Err: err}
