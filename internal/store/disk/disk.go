@@ -65,6 +65,7 @@ func replace(dir FS, name string, contents io.Reader) error {
 		return err
 	}
 	if err := errors.Join(fill(f, contents), f.Close()); err != nil {
+		_ = dir.Remove(name + ".new") // It may have filled the disk.
 		return err
 	}
 	return dir.Rename(name+".new", name)
