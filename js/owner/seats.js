@@ -9,6 +9,9 @@ const warrant = (r) => ({
   signature: r.fixed(64),
 });
 
+// An honest list has none. Each costs the page more than a millisecond, and a reply has room for 19,000.
+const MOST_FORGED = 64;
+
 const isLoopback = (url) => /^(localhost|127\.[0-9.]+|\[::1\])$/.test(new URL(url).hostname);
 
 /**
@@ -18,12 +21,15 @@ const isLoopback = (url) => /^(localhost|127\.[0-9.]+|\[::1\])$/.test(new URL(ur
 export function seatMirrors(verifier, listed) {
   const found = new Map();
   const shuffled = listed.map((entry) => [Math.random(), entry]).sort(([a], [b]) => a - b);
+  let forged = 0;
   for (const [, entry] of shuffled) {
+    if (forged >= MOST_FORGED) break;
     try {
       const { operator, expires, url, raw, signature } = decode(base64.decode(entry.warrant), warrant);
       const seat = verifier.roster.operators.findIndex((o) => o.key === operator);
       const usable = seat >= 0 && !found.has(seat) && expires * 1000 > Date.now() && (url.startsWith('https://') || isLoopback(url));
       if (usable && verifySignature(operator, tagged('ark/warrant', verifier.id, raw), signature)) found.set(seat, { seat, operator, url });
+      else if (usable) forged++;
     } catch {
       // An entry that cannot be read counts for no seat.
     }
