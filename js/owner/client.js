@@ -209,7 +209,7 @@ export class Client {
 
   async #learnFrom(url) {
     const reply = await this.#call(url, 'mirrors', { limitMS: READ_MS }).catch(() => null);
-    const found = Array.isArray(reply?.mirrors) ? seatMirrors(this.verifier, reply.mirrors) : [];
+    const found = Array.isArray(reply?.mirrors) ? seatMirrors(this.verifier, reply.mirrors, this.gateway) : [];
     this.#mirrors = [...found, ...(this.#mirrors ?? []).filter(({ seat }) => !found.some((mirror) => mirror.seat === seat))];
   }
 

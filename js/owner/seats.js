@@ -14,11 +14,14 @@ const MOST_FORGED = 64;
 
 const isLoopback = (url) => /^(localhost|127\.[0-9.]+|\[::1\])$/.test(new URL(url).hostname);
 
+/** The seat chooses the URL. It may not cut off the path that is added to it, nor lead a visitor from elsewhere to its own machine. */
+const mayAsk = (url, gateway) => !/[?#]/.test(url) && (isLoopback(url) ? gateway !== undefined && isLoopback(gateway) : url.startsWith('https://'));
+
 /**
  * Returns {seat, operator, url} for one mirror, drawn at random, of each seat that has any. The list is a stranger's, so only a warrant
  * that the seat has signed counts. Without TLS, anyone on the way could pose as all the mirrors at once.
  */
-export function seatMirrors(verifier, listed) {
+export function seatMirrors(verifier, listed, gateway) {
   const found = new Map();
   const shuffled = listed.map((entry) => [Math.random(), entry]).sort(([a], [b]) => a - b);
   let forged = 0;
@@ -27,7 +30,7 @@ export function seatMirrors(verifier, listed) {
     try {
       const { operator, expires, url, raw, signature } = decode(base64.decode(entry.warrant), warrant);
       const seat = verifier.roster.operators.findIndex((o) => o.key === operator);
-      const usable = seat >= 0 && !found.has(seat) && expires * 1000 > Date.now() && (url.startsWith('https://') || isLoopback(url));
+      const usable = seat >= 0 && !found.has(seat) && expires * 1000 > Date.now() && mayAsk(url, gateway);
       if (usable && verifySignature(operator, tagged('ark/warrant', verifier.id, raw), signature)) found.set(seat, { seat, operator, url });
       else if (usable) forged++;
     } catch {
