@@ -86,11 +86,14 @@ func (w *writer) beforeSending(signed *record.Record) error {
 	return w.sleepUntil(w.claimAt)
 }
 
+// sleepUntil looks at the clock each second, since a timer stands still while the machine is suspended.
 func (w *writer) sleepUntil(t time.Time) error {
-	select {
-	case <-time.After(time.Until(t)):
-		return nil
-	case <-w.ctx.Done():
-		return w.ctx.Err()
+	for t = t.Round(0); time.Now().Before(t); {
+		select {
+		case <-time.After(min(time.Until(t), time.Second)):
+		case <-w.ctx.Done():
+			return w.ctx.Err()
+		}
 	}
+	return nil
 }
