@@ -21,6 +21,7 @@ import (
 
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/load"
 	"github.com/ark-registry/ark/cmd/arkcheck/internal/rig"
+	"github.com/ark-registry/ark/cmd/arkcheck/internal/wide"
 	"github.com/ark-registry/ark/internal/lab/history"
 )
 
@@ -32,6 +33,7 @@ const usage = `Check the promises of a .ark registry, and exit with 1 if any is 
   arkcheck --genesis FILE --duration D --record FILE   load a running cluster, while someone else harms it
   arkcheck RECORD...                                   check recordings again, or those of arklab bench --history-proofs
   arkcheck --genesis FILE RECORD...                    and also that the running cluster still holds all that they show
+  arkcheck wide [--help]                               harm real "ark" processes, with shards, mirrors, relays and gateways
 
 `
 
@@ -47,6 +49,9 @@ type options struct {
 }
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == "wide" {
+		exit(func(ctx context.Context) error { return wide.Main(ctx, os.Args[2:], os.Stdout) })
+	}
 	o := options{out: os.Stdout}
 	flag.Uint64Var(&o.seed, "seed", 1, "decides the liars and the faults; seeds 1, 2 and 3 have 3, 2 and 4 liars, and so on")
 	flag.IntVar(&o.rounds, "rounds", 1, "how often to go through every kind of fault")
@@ -61,13 +66,18 @@ func main() {
 	flag.BoolVar(&o.aimed, "aimed", false, "in place of the random faults, aim at the leader, at disks and at changes of roster")
 	flag.Usage = func() { fmt.Fprint(os.Stderr, usage); flag.PrintDefaults() }
 	flag.Parse()
+	exit(func(ctx context.Context) error { return o.run(ctx, flag.Args()) })
+}
+
+func exit(after func(context.Context) error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := o.run(ctx, flag.Args())
+	err := after(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "arkcheck:", err)
 		os.Exit(1)
 	}
+	os.Exit(0)
 }
 
 func (o *options) setLiars(list string) error {

@@ -1,0 +1,456 @@
+package wide
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+const (
+	hotNames    = 8
+	longLived   = 6
+	writeLimit  = 20 * time.Second
+	lookupLimit = 5 * time.Second
+	maxPending  = 4000
+)
+
+// A load is the owners and readers. They share their keys, and fight over their names.
+type load struct {
+	*cluster
+	ctx     context.Context
+	id      record.Digest
+	clients []*caller
+	keys    []record.PrivateKey
+	signers []record.Signer
+	serial  atomic.Int64
+	rush    atomic.Int64 // plain claims a second, on top of the rest
+	crowd   []*caller    // who make those
+	pending sync.WaitGroup
+
+	observer    *caller
+	checkpoints sync.Map // the digest of each that a status has shown, by shard and number
+
+	mu     sync.Mutex
+	hot    [hotNames]string
+	warm   []string
+	newest map[string]*record.Record // of every name that is to be audited
+	apart  map[string]bool           // the names that only one episode writes to
+}
+
+// A caller is a Go client.
+type caller struct {
+	*client.Client
+	via string
+}
+
+func intN(n int) int       { return mathrand.IntN(n) }
+func pick[T any](of []T) T { return of[intN(len(of))] }
+
+func newLoad(ctx context.Context, c *cluster) *load {
+	l := &load{cluster: c, ctx: ctx, id: c.genesis.ID(), newest: map[string]*record.Record{}, apart: map[string]bool{}}
+	l.observer = l.dial("go")
+	for i := range 8 {
+		key := record.GenerateKey()
+		l.keys, l.signers = append(l.keys, key), append(l.signers, key)
+		writeKey(c.path("owner-%d.key", i), key)
+	}
+	for range longLived {
+		l.clients = append(l.clients, l.dial("go"))
+	}
+	for range 16 {
+		l.crowd = append(l.crowd, l.dial("go"))
+	}
+	return l
+}
+
+// dial returns a client that has only the genesis file.
+func (l *load) dial(via string) *caller {
+	c, err := client.Dial(l.ctx, client.Config{Genesis: l.genesis, Dial: dialFrom(int(l.serial.Add(1) % 60000)), BeforeSend: func(r *record.Record) error {
+		l.rec.add(event{Kind: kindOffer, Start: l.rec.now(), Name: r.Name, Sent: r.Bytes()})
+		return nil
+	}})
+	if err != nil {
+		panic(err)
+	}
+	return &caller{c, via}
+}
+
+// someone is mostly a client that lives long, and sometimes a new one.
+func (l *load) someone(do func(*caller)) {
+	if intN(25) > 0 {
+		do(pick(l.clients))
+		return
+	}
+	c := l.dial("new")
+	defer c.Close()
+	do(c)
+}
+
+// run begins actions at a fixed rate, however the earlier ones fare, until stop is closed.
+func (l *load) run(stop <-chan struct{}) {
+	room, act, rush := make(chan struct{}, maxPending), time.Tick(time.Second/time.Duration(l.rate)), time.Tick(10*time.Millisecond)
+	for {
+		select {
+		case <-stop:
+			l.pending.Wait()
+			return
+		case <-rush:
+			for range l.rush.Load() / 100 {
+				l.pending.Go(l.rushOnce)
+			}
+		case <-act:
+			select {
+			case room <- struct{}{}:
+				l.pending.Go(func() { l.act(); <-room })
+			default:
+			}
+		}
+	}
+}
+
+// rushOnce makes a claim whose owner does not insist. One in ten is recorded in full, and of the rest only the outcome.
+func (l *load) rushOnce() {
+	c, key := pick(l.crowd), pick(l.keys)
+	name := secretName()
+	r := l.sign(record.Content{Name: name, Version: 1, Owner: record.Sole(key.Public()), Data: dataOf(l.token())}, nil)
+	if intN(10) == 0 {
+		l.use(name)
+		l.write(c, event{Call: "Submit", Note: "rush", Name: name, Sent: r.Bytes()}, writeLimit, func(ctx context.Context) (*client.Outcome, error) { return c.Submit(ctx, r) })
+		return
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, writeLimit)
+	defer cancel()
+	c.Submit(ctx, r)
+}
+
+func (l *load) act() {
+	name, prev := l.hotName()
+	if warm, itsPrev := l.warmName(); warm != "" && intN(2) == 0 {
+		name, prev = warm, itsPrev
+	}
+	switch dice := intN(100); {
+	case dice < 42:
+		l.anyRead(name)
+	case dice < 45:
+		l.someone(func(c *caller) { l.lookup(c, kindStale, name) })
+	case dice < 47:
+		l.httpLookup(pick(honest(l.mirrors)), kindStale, name)
+	case dice < 55:
+		l.claim(l.use(secretName()), nil)
+	case dice < 58:
+		l.race(l.use(secretName()), nil, 4)
+	case prev == nil || prev.Owner.IsNobody():
+		l.race(name, prev, 1+intN(3))
+	case dice < 86:
+		l.edit(prev)
+	case dice < 93:
+		l.race(name, prev, 2)
+	default:
+		l.cheat(prev)
+	}
+}
+
+func (l *load) race(name string, prev *record.Record, rivals int) {
+	var racers sync.WaitGroup
+	for range rivals {
+		if prev == nil || prev.Owner.IsNobody() {
+			racers.Go(func() { l.claim(name, prev) })
+		} else {
+			racers.Go(func() { l.edit(prev) })
+		}
+	}
+	racers.Wait()
+}
+
+// patience is sometimes next to none.
+func patience() time.Duration {
+	if intN(12) == 0 {
+		return time.Duration(1+intN(60)) * time.Millisecond
+	}
+	return writeLimit
+}
+
+// claim takes a free name, in any of the ways that there are.
+func (l *load) claim(name string, prev *record.Record) {
+	token, owner := l.token(), l.newOwner(record.Owner{})
+	next, _ := client.DraftClaim(name, prev, owner, dataOf(token))
+	switch dice := intN(40); {
+	case dice == 0:
+		l.cliWrite("claim", name, token, "--key", l.path("owner-%d.key", intN(len(l.keys))))
+	case dice < 7:
+		l.httpWrite(pick(honest(l.mirrors)), l.sign(next, prev), true)
+	case dice < 22:
+		l.someone(func(c *caller) { l.insist(c, "claim", prev, l.sign(next, prev)) })
+	default:
+		l.someone(func(c *caller) {
+			l.write(c, event{Call: "Claim", Name: name, Token: token}, patience(), func(ctx context.Context) (*client.Outcome, error) {
+				return c.Claim(ctx, name, owner, dataOf(token), l.signers...)
+			})
+		})
+	}
+	l.readAtOnce(name)
+}
+
+// edit changes a name's data, transfers it or releases it.
+func (l *load) edit(prev *record.Record) {
+	defer l.readAtOnce(prev.Name)
+	token, next, why := l.token(), prev.Next(), "set"
+	switch dice := intN(10); {
+	case dice < 1:
+		next.Owner, next.Data, why = record.Owner{}, nil, "release"
+	case dice < 3:
+		next.Owner, why = l.newOwner(prev.Owner), "transfer"
+	default:
+		next.Data = dataOf(token)
+	}
+	r := l.sign(next, prev)
+	switch dice := intN(60); {
+	case dice == 0 && why == "set":
+		args := []string{"--from", fmt.Sprint(prev.Version)}
+		for i, key := range l.keys {
+			if slices.Contains(prev.Owner.Keys, key.Public()) {
+				args = append(args, "--key", l.path("owner-%d.key", i))
+			}
+		}
+		l.cliWrite("set", prev.Name, token, args...)
+	case dice < 10:
+		l.httpWrite(pick(honest(l.mirrors)), r, false)
+	case dice < 30:
+		l.someone(func(c *caller) { l.insist(c, why, prev, r) })
+	default:
+		l.someone(func(c *caller) {
+			l.write(c, event{Call: why, Name: r.Name, Sent: r.Bytes()}, patience(), func(ctx context.Context) (*client.Outcome, error) {
+				switch why {
+				case "release":
+					return c.Release(ctx, prev, l.signers...)
+				case "transfer":
+					return c.Transfer(ctx, prev, next.Owner, l.signers...)
+				}
+				return c.Set(ctx, prev, next.Data, l.signers...)
+			})
+		})
+	}
+}
+
+// cheat sends what must never be certified, or what has been already.
+func (l *load) cheat(prev *record.Record) {
+	next, c, wrong := prev.Next(), pick(l.clients), ""
+	next.Data = dataOf(l.token())
+	var shares []record.Share
+	switch intN(4) {
+	case 0:
+		l.write(c, event{Call: "Save", Note: "replay", Name: prev.Name, Sent: prev.Bytes()}, writeLimit, func(ctx context.Context) (*client.Outcome, error) { return c.Save(ctx, prev) })
+		return
+	case 1: // which may well be a key that owned the name before
+		thief := pick(l.keys)
+		if slices.Contains(prev.Owner.Keys, thief.Public()) {
+			return
+		}
+		next.Owner, wrong = record.Sole(thief.Public()), "signed by a key that does not own the name"
+		for i := range prev.Owner.Threshold {
+			shares = append(shares, record.Share{Key: i, Signature: thief.Sign(next.Message(l.id))})
+		}
+	case 2:
+		if shares, wrong = l.sign(next, prev).Shares[1:], "short of one signature"; len(shares) == 0 {
+			return
+		}
+	default:
+		if prev.Owner.Threshold < 2 {
+			return
+		}
+		shares, wrong = slices.Clone(l.sign(next, prev).Shares), "signed twice by one key"
+		shares[1].Signature = shares[0].Signature
+	}
+	if r, err := next.With(shares); err == nil {
+		l.write(c, event{Call: "Update", Name: r.Name, Sent: r.Bytes(), Wrong: wrong}, writeLimit, func(ctx context.Context) (*client.Outcome, error) { return c.Update(ctx, r) })
+	}
+}
+
+// insist sends a record, and once more if the outcome is unknown.
+func (l *load) insist(c *caller, why string, prev, r *record.Record) {
+	if l.save(c, why, prev, r, patience()) == unknown {
+		l.save(pick(l.clients), why, prev, r, writeLimit)
+	}
+}
+
+func (l *load) save(c *caller, why string, prev, r *record.Record, limit time.Duration) string {
+	return l.write(c, event{Call: "SaveAfter", Note: why, Name: r.Name, Sent: r.Bytes()}, limit, func(ctx context.Context) (*client.Outcome, error) { return c.SaveAfter(ctx, prev, r) })
+}
+
+// write records one call. Its clock starts before the call and stops after it, which can only excuse the registry.
+func (l *load) write(c *caller, e event, limit time.Duration, call func(context.Context) (*client.Outcome, error)) string {
+	ctx, cancel := context.WithTimeout(l.ctx, limit)
+	defer cancel()
+	e.Kind, e.Via, e.Limit, e.Known, e.Start = kindWrite, c.via, limit, c.Verifier().Roster().Version(), l.rec.now()
+	outcome, err := call(ctx)
+	e.End = l.rec.now()
+	var certified *cert.Certified
+	_, isRefusal := errors.AsType[*client.RefusedError](err)
+	switch rival, _ := errors.AsType[*client.LostError](err); {
+	case err == nil:
+		e.Outcome, certified = saved, outcome.Certified
+	case rival != nil:
+		e.Outcome, certified = lost, rival.Certified
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		e.Outcome = unknown
+	case isRefusal:
+		e.Outcome = refused
+	default:
+		e.Outcome = undocumented
+	}
+	if certified == nil {
+		e.Note += ": " + err.Error()
+	} else {
+		e.Got = [][]byte{certified.Record.Bytes()}
+		e.Proof, _ = certified.MarshalBinary() // The judge refuses a write with no proof.
+		l.learn(certified.Record)
+	}
+	l.rec.add(e)
+	return e.Outcome
+}
+
+// readAtOnce is when a stale answer is likeliest. A secret name is shown to nobody before it has an owner.
+func (l *load) readAtOnce(name string) {
+	l.mu.Lock()
+	known := l.newest[name] != nil
+	l.mu.Unlock()
+	if known {
+		l.pending.Go(func() { l.anyRead(name) })
+		l.anyRead(name)
+	}
+}
+
+func (l *load) anyRead(name string) {
+	switch dice := intN(200); {
+	case dice == 0:
+		l.cliLookup(name)
+	case dice < 40:
+		l.dnsLookup(l.gateways[0], name)
+	case dice < 55:
+		l.dnsLookup(l.gateways[1], name)
+	case dice < 85:
+		l.httpLookup(pick(honest(l.mirrors)), kindRead, name)
+	case dice < 110:
+		l.rdapLookup(pick(honest(l.mirrors)), name)
+	default:
+		l.someone(func(c *caller) { l.lookup(c, kindRead, name) })
+	}
+}
+
+func (l *load) lookup(c *caller, kind, name string) bool {
+	ctx, cancel := context.WithTimeout(l.ctx, 3*lookupLimit)
+	defer cancel()
+	e, ask := event{Kind: kind, Via: c.via, Name: name, Limit: lookupLimit, Start: l.rec.now(), Outcome: answered}, c.Lookup
+	if kind == kindStale {
+		ask, e.Limit = c.LookupStale, 3*lookupLimit
+	}
+	result, err := ask(ctx, name)
+	_, isRefusal := errors.AsType[*client.RefusedError](err)
+	switch {
+	case isRefusal:
+		e.Outcome, e.Note = refused, err.Error()
+	case err != nil:
+		e.Outcome, e.Note = undocumented, err.Error()
+	case result.Fresh != (kind == kindRead):
+		e.Outcome, e.Note = undocumented, fmt.Sprint("Fresh is ", result.Fresh)
+	case result.Record != nil:
+		e.Got = [][]byte{result.Record.Bytes()}
+		l.learn(result.Record)
+	}
+	l.rec.add(e)
+	return e.Outcome == answered
+}
+
+const secretPrefix = "secret-"
+
+func secretName() string { return secretPrefix + strings.ToLower(rand.Text()) + record.Suffix }
+
+func (l *load) token() string { return fmt.Sprint("token-", l.serial.Add(1)) }
+
+func lineOf(token string) string { return fmt.Sprintf("@ 3600 TXT %q", token) }
+func dataOf(token string) []byte { return []byte(lineOf(token) + "\n") }
+
+// use lists a name for the audit.
+func (l *load) use(name string) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.newest[name] = nil
+	return name
+}
+
+// ours reports whether we can write the version after r.
+func (l *load) ours(r *record.Record) bool {
+	return r == nil || r.Owner.IsNobody() || slices.ContainsFunc(l.keys, func(k record.PrivateKey) bool { return k.Public() == r.Owner.Keys[0] })
+}
+
+// hotName returns one of the names that everyone is busy with. One that a liar has claimed, or that has grown old, makes way for another.
+func (l *load) hotName() (string, *record.Record) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := intN(hotNames)
+	if r := l.newest[l.hot[i]]; l.hot[i] == "" || !l.ours(r) || r != nil && r.Version > 300 {
+		l.hot[i] = fmt.Sprintf("hot-%d.ark", l.serial.Add(1))
+		l.newest[l.hot[i]] = nil
+	}
+	return l.hot[i], l.newest[l.hot[i]]
+}
+
+// warmName returns a name that was claimed earlier in the run, or "".
+func (l *load) warmName() (string, *record.Record) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.warm) == 0 {
+		return "", nil
+	}
+	if r := l.newest[pick(l.warm)]; l.ours(r) {
+		return r.Name, r
+	}
+	return "", nil
+}
+
+func (l *load) learn(r *record.Record) {
+	r, _ = record.Parse(bytes.Clone(r.Bytes())) // so as not to keep the whole answer alive
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	known, listed := l.newest[r.Name]
+	if known == nil && listed && !l.apart[r.Name] {
+		l.warm = append(l.warm, r.Name)
+	}
+	if listed && (known == nil || known.Version < r.Version) {
+		l.newest[r.Name] = r
+	}
+}
+
+// newOwner returns 1 of 1, 1 of 2, 2 of 3, 2 of 4 or 3 of 5 keys.
+func (l *load) newOwner(unlike record.Owner) record.Owner {
+	for {
+		first, count := intN(len(l.keys)), 1+intN(5)
+		owner := record.Owner{Threshold: (count + 1) / 2}
+		for i := range count {
+			owner.Keys = append(owner.Keys, l.keys[(first+i)%len(l.keys)].Public())
+		}
+		if !owner.Equal(unlike) {
+			return owner
+		}
+	}
+}
+
+func (l *load) sign(next record.Content, prev *record.Record) *record.Record {
+	r, err := next.Sign(l.id, prev, l.keys...)
+	if err != nil {
+		panic(err)
+	}
+	return r
+}
