@@ -2,6 +2,8 @@ package audit
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -53,6 +55,10 @@ func (f *Follower) advance(ctx context.Context, progress Progress, least int) (*
 	if err != nil {
 		return nil, err
 	}
+	if held := f.ledger.Checkpoint(); f.forged(held, k) {
+		return nil, fmt.Errorf("%w: the copy's checkpoint %d is signed by retired keys, and checkpoint %d contradicts it; delete the copy",
+			cert.ErrInvalid, held.Number, k.Number)
+	}
 	if err := download(ctx, f.ledger, f.verifier, k, dial, progress); err != nil {
 		return nil, err
 	}
@@ -63,6 +69,16 @@ func (f *Follower) advance(ctx context.Context, progress Progress, least int) (*
 	f.audited = k.Number
 	_, err = verifyPages(ctx, f.verifier, k, progress, f.replayer.To)
 	return k, err
+}
+
+// forged reports whether a verified checkpoint shows that the copy was made by retired keys, before their retirement was known. The
+// roster never goes back along the true chain.
+func (f *Follower) forged(held, k *cert.CertifiedCheckpoint) bool {
+	if held == nil || held.Certificate == nil || k.Certificate == nil || !errors.Is(f.verifier.Checkpoint(held, f.shard), cert.ErrRetired) {
+		return false
+	}
+	earlier := held.Certificate.Members[0].Header.Roster < k.Certificate.Members[0].Header.Roster
+	return earlier && held.Number >= k.Number || clash(f.verifier, &held.Checkpoint, &k.Checkpoint)
 }
 
 // Newest yields each name's last record in the pages from first up to end.

@@ -78,11 +78,15 @@ func running(ctx context.Context, v *cert.Verifier, shard int, progress Progress
 // newest asks every operator for its checkpoint, and checks that no two certified ones clash. At least so many must show one.
 func newest(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, least int) (*cert.CertifiedCheckpoint, error) {
 	shown, errs := make([]*cert.CertifiedCheckpoint, v.Size()), make([]error, v.Size())
+	known := v.Roster()
 	var asking sync.WaitGroup
 	for seat := range shown {
 		asking.Go(func() { shown[seat], errs[seat] = ask(ctx, v, shard, dial, seat) })
 	}
 	asking.Wait()
+	if v.Roster() != known { // The quickest replies were judged by keys that may have been retired since.
+		return newest(ctx, v, shard, dial, least)
+	}
 	var best *cert.CertifiedCheckpoint
 	answered := 0
 	for seat, k := range shown {
