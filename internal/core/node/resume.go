@@ -209,7 +209,7 @@ func (n *Node) fetch(m *wire.Snapshot) {
 		return
 	}
 	state, err := fold.Restore(&k.Checkpoint, m.Fold, w.Verifier)
-	if err != nil {
+	if err != nil || !couldSign(k, state) {
 		return
 	}
 	w.Log.Info("fetching a checkpoint to resume from", "checkpoint", k.Number)
@@ -238,6 +238,13 @@ func (n *Node) fetch(m *wire.Snapshot) {
 			}
 		})
 	})
+}
+
+// couldSign reports whether honest operators of the roster that a checkpoint's signers name could have reached its state. Retired keys
+// could otherwise let an operator into an epoch of any later roster, where what it signs counts for every reader.
+func couldSign(k *cert.CertifiedCheckpoint, state *fold.State) bool {
+	under, e := signedUnder(k), &state.Epoch
+	return k.Certificate == nil || state.Ended == k.Number && (e.Roster == under || e.Roster == under+1 && e.Number == k.Number)
 }
 
 func (n *Node) ledgerIsAt(m *wire.Snapshot) bool {
