@@ -34,6 +34,11 @@ var excuses = map[string][]string{
 		"cert.File.MarshalText: …",
 		"cert.writeBlocks: never err != nil",
 		"cert.Verifier.Changes: …",
+		"cert.Verifier.News: …",
+	},
+	"it takes two changes at once, and a vector has one: see client/rival_roster_test.go": {
+		"cert.Verifier.outgrow: …",
+		"cert.Verifier.Follow: …outgrow(chain, changes[i:])",
 	},
 	"it is between owners, and neither operators nor readers see it: see record/owner_test.go": {
 		"record.ParsePublicKey: …",

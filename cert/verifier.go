@@ -11,6 +11,7 @@
 package cert
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -113,13 +114,13 @@ func (v *Verifier) Changes(after uint64) (changes []*Certified) {
 
 // Follow moves on through certified changes to the roster, oldest first, skipping those already known.
 func (v *Verifier) Follow(changes ...*Certified) error {
-	for _, change := range changes {
+	for i, change := range changes {
 		if err := change.complete(); err != nil {
 			return err
 		}
 		chain := v.chain.Load()
 		if version := change.Record.Version; version <= uint64(len(*chain)) {
-			if !(*chain)[version-1].matches(change) {
+			if !(*chain)[version-1].matches(change) && !v.outgrow(chain, changes[i:]) {
 				return fmt.Errorf("%w: roster %d is not the one already known", ErrInvalid, version)
 			}
 			continue
@@ -134,6 +135,31 @@ func (v *Verifier) Follow(changes ...*Certified) error {
 		v.chain.CompareAndSwap(chain, &longer)
 	}
 	return nil
+}
+
+// outgrow gives up the newest roster for the first of some changes, if that differs only in its signatures and the second follows it.
+// One offline key can make such a rival of any change, and retired keys can certify it. But only the true one ever has a successor,
+// so whoever had been shown the rival would otherwise never learn that those keys are retired.
+func (v *Verifier) outgrow(chain *[]knownRoster, changes []*Certified) bool {
+	last, rival := len(*chain)-1, changes[0].Record
+	if len(changes) < 2 || last == 0 || !bytes.Equal(rival.Message(v.id), (*chain)[last].roster.Record.Message(v.id)) {
+		return false
+	}
+	other := v.knowing((*chain)[:last])
+	if other.Follow(changes[:2]...) != nil || other.Roster().Version() <= rival.Version {
+		return false
+	}
+	v.chain.CompareAndSwap(chain, other.chain.Load())
+	return true
+}
+
+// News returns what to send to one who knows the rosters up to a version: the later changes, if there are any, after the one that
+// they follow. The receiver may hold a rival of that.
+func (v *Verifier) News(known uint64) []*Certified {
+	if known >= v.Roster().Version() {
+		return nil
+	}
+	return v.Changes(max(known, 1) - 1)
 }
 
 // nextRoster checks a change to the newest roster.

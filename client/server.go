@@ -295,15 +295,18 @@ func (s *server) rosters(m *wire.Rosters) {
 // followCopies follows changes to the roster, up to the first that is forged. The Verifier keeps a change for good, so it
 // is given a copy, which does not keep the rest of the message in memory.
 func (s *server) followCopies(changes []*cert.Certified) {
-	for _, change := range changes {
+	for i, change := range changes {
 		if change.Record.Version <= s.shard.verifier.Roster().Version() {
 			continue
 		}
-		own := new(cert.Certified)
-		if err := codec.Decode(codec.Append(nil, change), own); err != nil {
-			return
+		var copies []*cert.Certified
+		for _, c := range changes[max(i-1, 0) : i+1] { // The client may hold a rival of the one before.
+			copies = append(copies, new(cert.Certified))
+			if err := codec.Decode(codec.Append(nil, c), copies[len(copies)-1]); err != nil {
+				return
+			}
 		}
-		if err := s.shard.follow(own); err != nil {
+		if err := s.shard.follow(copies...); err != nil {
 			return
 		}
 	}

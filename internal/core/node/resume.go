@@ -336,7 +336,7 @@ func (n *Node) confirm() bool {
 // helpResume sends a peer what its pulse shows that it lacks: the newer rosters, and a checkpoint to aim for.
 func (n *Node) helpResume(peer int, p *wire.Pulse) {
 	w := n.world
-	if changes := w.Verifier.Changes(p.Roster); len(changes) > 0 && w.MayHelp(peer) {
+	if changes := w.Verifier.News(p.Roster); len(changes) > 0 && w.MayHelp(peer) {
 		w.Help(peer, &wire.Rosters{Changes: changes}, len(changes)*certifiedBytes)
 	}
 	if k := w.Ledger.Checkpoint(); k != nil && k.Number >= p.Checkpoint && w.MayHelp(peer) {

@@ -155,7 +155,7 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 	case *wire.GetHistory:
 		s.inTurn(func() { conn.Send(s.history(m, source)) })
 	case *wire.GetRosters:
-		changes := s.Verifier.Changes(m.After)
+		changes := s.Verifier.News(m.After)
 		source.Requests.Charge(len(changes))
 		conn.Send(&wire.Rosters{ID: m.ID, Changes: changes})
 	case *wire.Follow:

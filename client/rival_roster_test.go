@@ -1,0 +1,59 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Of four seats, the last lies, and the others have had new keys. The liar puts its own offline key's signature in the place of another
+// in the first change. That makes a rival record, since a digest covers the signatures, and the retired keys certify it. A new client
+// that hears of the rival first must still learn of the later changes from the honest, or it trusts the retired keys for good.
+func TestARivalOfAChangeDoesNotHideTheLaterOnes(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		cluster := inproc.StartSimulated(t, inproc.Options{})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		c, id, held := cluster.Client(), cluster.Genesis.ID(), slices.Clone(cluster.Keys)
+		must(c.Save(ctx, claim(cluster, "a.ark", alice)))
+		for seat := range 3 {
+			present, key := c.Verifier().Roster(), record.GenerateKey()
+			successor := present.Operators[seat]
+			successor.Key, successor.SealingKey = key.Public(), roster.SealingKeyOf(key)
+			must(c.HandOverSeat(ctx, must(must(present.Replace(seat, successor)).Sign(id, present.Record, cluster.OfflineKeys[:3]...))))
+			time.Sleep(3 * time.Second)
+			cluster.Keys[seat] = key
+			cluster.Restart(seat)
+			time.Sleep(3 * time.Second)
+		}
+		certify := func(r *record.Record, version uint64) *cert.Certified {
+			q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
+			for seat := 1; seat < 4; seat++ {
+				header := cert.Header{Roster: version, Seat: seat, Number: 1}
+				q.Members = append(q.Members, cert.NewBatch(id, held[seat], header, []cert.Entry{q.Entry}).Signed(0).Member)
+			}
+			return &cert.Certified{Record: r, Certificate: q}
+		}
+		second := c.Verifier().RosterAt(2).Record
+		liars := record.Share{Key: 3, Signature: cluster.OfflineKeys[3].Sign(second.Message(id))}
+		rival := must(second.With(append(slices.Clone(second.Shares[:2]), liars)))
+
+		// Nothing is cut off, and every server is honest from here on.
+		pinned := cluster.ClientWith(client.Config{RosterChanges: []*cert.Certified{certify(rival, 1)}})
+		briefly, stop := context.WithTimeout(ctx, 30*time.Second)
+		defer stop()
+		if _, err := pinned.Lookup(briefly, "a.ark"); err != nil {
+			t.Errorf("after 30 s among honest servers it knows roster %d of %d: %v", pinned.Verifier().Roster().Version(), c.Verifier().Roster().Version(), err)
+		}
+		if theft := claim(cluster, "a.ark", record.GenerateKey()); pinned.Verifier().Certified(certify(theft, 2)) == nil {
+			t.Error("it takes a thief's record for certified, on the word of keys that have been retired")
+		}
+	})
+}
