@@ -265,7 +265,9 @@ func (f *follower) newest() *cert.CertifiedCheckpoint {
 func (f *follower) aim(k *cert.CertifiedCheckpoint) error {
 	f.targetMu.Lock()
 	defer f.targetMu.Unlock()
-	if f.target != nil && k.Number <= f.target.Number {
+	// The roster comes before the number, since retired keys can sign any number for a mirror that has yet to hear of the changes.
+	later := f.target != nil && ledger.SignedBefore(f.target, k)
+	if f.target != nil && k.Number <= f.target.Number && !later {
 		return nil
 	}
 	if err := f.Verifier.Checkpoint(k, f.Shard); err != nil {
@@ -273,6 +275,9 @@ func (f *follower) aim(k *cert.CertifiedCheckpoint) error {
 	}
 	if f.abandon != nil && f.Verifier.RestartBetween(f.Shard, f.target.Number, k.Number) != nil {
 		f.abandon() // nobody may have the pages of a checkpoint that a rescue gave up
+	}
+	if f.abandon != nil && later {
+		f.abandon() // nor those of a forged one
 	}
 	if f.abandon != nil && f.source == f.upstream && f.sourceOf(k) != f.upstream {
 		f.abandon()

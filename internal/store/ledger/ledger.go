@@ -42,7 +42,7 @@ var (
 // A Ledger is safe for concurrent use. It keeps no goroutine and reads no clock.
 type Ledger struct {
 	fs       disk.FS
-	verifier *cert.Verifier // only for the rescues that it knows
+	verifier *cert.Verifier // only for the rescues and the retired keys that it knows
 	registry record.Digest
 	// firstRoster is the digest of the one record that is in the genesis file and not in the ledger.
 	firstRoster record.Digest

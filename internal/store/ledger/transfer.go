@@ -127,15 +127,19 @@ func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
 	return err
 }
 
-// rewind sets aside the pages that a rescue on the way to target has given up. If the checkpoint covers any of them, the ledger
+// rewind sets aside the pages that a rescue on the way to target has given up, or that retired keys have forged. If the checkpoint covers any of them, the ledger
 // is then without one, as after damage. A crash leaves it so too.
 func (l *Ledger) rewind(target *cert.CertifiedCheckpoint) error {
 	now := l.current.Load()
 	if now.checkpoint == nil {
 		return nil
 	}
-	restart := l.verifier.RestartBetween(target.Shard, now.checkpoint.Number, target.Number)
-	if restart == nil || now.checkpoint.Pages <= restart.Kept {
+	var kept uint64
+	if restart := l.verifier.RestartBetween(target.Shard, now.checkpoint.Number, target.Number); restart != nil {
+		if kept = restart.Kept; now.checkpoint.Pages <= kept {
+			return nil
+		}
+	} else if !l.forged(now.checkpoint, target) {
 		return nil
 	}
 	l.paging.Lock()
@@ -144,7 +148,22 @@ func (l *Ledger) rewind(target *cert.CertifiedCheckpoint) error {
 		l.tree, l.milestones, l.indexed, l.rebuilding = new(tree.Tree), nil, 0, true
 		l.current.Store(&state{replaced: now.replaced})
 	})
-	return l.log.setAside(restart.Kept)
+	return l.log.setAside(kept)
+}
+
+// forged reports whether the ledger's checkpoint has retired signers, and cannot lie on the way to one of a later roster. Those keys
+// have then made it up, before the changes of roster were known here.
+func (l *Ledger) forged(now, target *cert.CertifiedCheckpoint) bool {
+	if !SignedBefore(now, target) || !errors.Is(l.verifier.Checkpoint(now, now.Shard), cert.ErrRetired) {
+		return false
+	}
+	return now.Number >= target.Number || now.Pages > target.Pages || target.Pages <= l.log.len() && !l.log.holds(&target.Checkpoint)
+}
+
+// SignedBefore reports whether two checkpoints have certificates, and the first's is under an earlier roster.
+func SignedBefore(a, b *cert.CertifiedCheckpoint) bool {
+	signed := func(k *cert.CertifiedCheckpoint) bool { return k.Certificate != nil && len(k.Certificate.Members) > 0 }
+	return signed(a) && signed(b) && a.Certificate.Members[0].Header.Roster < b.Certificate.Members[0].Header.Roster
 }
 
 // follow moves to target in one step.
