@@ -64,6 +64,10 @@ func (v *Verifier) rescued(current *roster.Roster, change *Certified) (*roster.R
 	if len(change.Later) > 0 || len(r.Restarts) != v.Shards() || len(r.Shares) != offline.Threshold {
 		return nil, fmt.Errorf("%w: a rescue needs one record, a restart for each shard, and %d offline keys", ErrInvalid, offline.Threshold)
 	}
+	// Otherwise retired offline keys could pass an ordinary change off as a rescue, and all the true changes would follow that.
+	if len(change.Record.Shares) > 0 {
+		return nil, fmt.Errorf("%w: the record of a rescue has no signatures of its own", ErrInvalid)
+	}
 	message, last := r.Message(v.ID(), change.Record), -1
 	for _, share := range r.Shares {
 		if share.Key <= last || share.Key >= len(offline.Keys) || !offline.Keys[share.Key].Verify(message, &share.Signature) {

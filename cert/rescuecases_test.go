@@ -63,6 +63,7 @@ func (w *world) rescueChangeVectors() (vectors vectorList) {
 	add(" whose roster is not the one that was signed", invalid, tampered(func(c *Certified) { c.Record = replaced.Record }))
 	add(" with a later version", invalid, tampered(func(c *Certified) { c.Later = []*record.Record{w.changes[1].Record} }))
 	add(" under another label", invalid, w.rescue(first, w.secondRoster(func(d *draftRoster) { d.label = "other" }).Record))
+	add(" with the signed record of an ordinary change", invalid, w.rescue(first, w.changes[0].Record))
 	add(" that skips a version", invalid, w.rescue(first, must(replaced.Rescue(first.Operators)).Record))
 	add(" passed off as an ordinary change", invalid, w.certified(next, 1))
 	add(" in a proof of form 3", malformed, w.rescue(first, next)).Bytes[len(encode(next))+1] = 3

@@ -96,6 +96,7 @@ export class Verifier {
     }
     if (rescue) {
       need(later.length === 0 && follows(record, this.roster.record), 'a rescue does not follow the roster');
+      need(record.shares.length === 0, 'the record of a rescue has no signatures of its own');
       this.#rescue(rescue, record);
       this.#rosters.push({ ...successor(this.roster, record, true), rescue });
       return true;

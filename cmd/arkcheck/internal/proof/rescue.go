@@ -46,7 +46,7 @@ func (g *Registry) readRescue(r *reader, present *roster, next *Record) (rescue,
 		}
 		last = key
 	}
-	if !r.done() || count != present.threshold || len(found.checkpoints) != present.shards || !next.follows(present.Record) {
+	if !r.done() || len(next.shares) > 0 || count != present.threshold || len(found.checkpoints) != present.shards || !next.follows(present.Record) {
 		return found, errors.New("it is no rescue of this roster")
 	}
 	return found, nil
