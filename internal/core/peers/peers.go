@@ -164,13 +164,25 @@ func (ps *Peers) Headers() []*cert.Header {
 func (ps *Peers) Convict(e *cert.Evidence) bool {
 	v := ps.world.Verifier
 	sameKey := func(held *cert.Evidence) bool { return v.Key(held.A.Header) == v.Key(e.A.Header) }
-	if slices.ContainsFunc(ps.evidence, sameKey) || v.Evidence(e) != nil {
+	if slices.ContainsFunc(ps.evidence, sameKey) || v.Evidence(e) != nil || ps.outworn(e.A.Header.Roster) {
 		return false
 	}
 	ps.world.Log.Warn("evidence of lying", "evidence", e.String())
 	ps.evidence = append(slices.Clip(ps.evidence), e)
 	ps.world.Send(ps.world.Size.All(), &wire.Evidence{Cases: []*cert.Evidence{e}})
 	return true
+}
+
+// outworn reports whether a roster no longer has a quorum of keys that are still seated. Its retired keys can then lead an honest
+// operator that has lost its disk back into one of its epochs, and so have it contradict itself.
+func (ps *Peers) outworn(version uint64) bool {
+	v, seated := ps.world.Verifier, 0
+	for seat := range int(v.Size()) {
+		if !v.Unseated(&cert.Header{Roster: version, Seat: seat}) {
+			seated++
+		}
+	}
+	return seated < v.Size().Quorum()
 }
 
 // Evidence returns the evidence held, one case for each key. It must not be modified.
