@@ -108,6 +108,11 @@ func (s *Source) Writes(version uint64) Budget {
 // Trusted reports whether the source has no limits.
 func (s *Source) Trusted() bool { return s.Requests.limiter == nil }
 
+// inDebt reports whether the source has yet to pay for something. If it were forgotten then, hanging up would cancel any fine.
+func (s *Source) inDebt() bool {
+	return min(s.Claims.Left(), s.Updates.Left(), s.Lookups.Left(), s.Requests.Left(), s.Bytes.Left()) < 0
+}
+
 // A Budget is a token bucket. The zero Budget has no limit.
 type Budget struct{ limiter *rate.Limiter }
 

@@ -262,3 +262,18 @@ func TestAGateOfTheDefaultSizeKeepsToIt(t *testing.T) {
 		}
 	})
 }
+
+func TestStayingAwayForAMomentCancelsNoFine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(Default())
+		conn := call(g, "192.0.2.1")
+		for range 100 { // ten seconds' worth
+			conn.Source.Forged()
+		}
+		conn.Close()
+		time.Sleep(5 * time.Second)
+		if call(g, "192.0.2.1").Source.Claims.Take(1) {
+			t.Error("the debt is forgotten")
+		}
+	})
+}

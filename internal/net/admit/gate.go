@@ -283,7 +283,7 @@ func (g *Gate) sweep(now time.Time) {
 		}
 	}
 	for prefix, s := range g.sources {
-		if len(s.placed)+s.dismissed+s.guests+s.known == 0 && g.promises[s] == nil && now.Sub(s.lastSeen) > 2*time.Second {
+		if len(s.placed)+s.dismissed+s.guests+s.known == 0 && g.promises[s] == nil && now.Sub(s.lastSeen) > 2*time.Second && !s.inDebt() {
 			delete(g.sources, prefix)
 		}
 	}

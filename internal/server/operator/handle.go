@@ -42,7 +42,8 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Padding, *wire.Unknown:
 	case *wire.Submit:
-		if event := o.submit(s, s.allowance, m); event != nil {
+		s.bill.Add(m)
+		if event := o.submit(writer{s}, s.allowance, m); event != nil {
 			o.request(s, s.party, len(m.Envelopes)+len(m.Updates), event)
 		}
 	case *wire.Relay:

@@ -38,6 +38,7 @@ type session struct {
 	budgets  *budgets // that operator's
 	meter    *meter
 	watches  admit.Budget
+	bill     front.Bill
 	fleet    *fleet         // if it is from a certified mirror
 	own      bool           // that mirror is this seat's
 	abridger *wire.Abridger // if it has asked for one; only the loop uses it
@@ -70,6 +71,17 @@ func (s *session) sender() any {
 
 // Source implements desk.Client.
 func (s *session) Source() desk.Source { return s.allowance }
+
+// A writer is a session as the desk sees it when it brings writes.
+type writer struct{ *session }
+
+func (w writer) Send(m wire.Message) {
+	w.bill.Charge(w.allowance, m)
+	w.session.Send(m)
+}
+
+// Forged does nothing, since the bill has the refusal.
+func (w writer) Forged() {}
 
 // allowance gives the embedded budgets a name that leaves Source for the method.
 type allowance = admit.Source

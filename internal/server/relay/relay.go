@@ -25,8 +25,6 @@ const (
 	pingEvery = 250 * time.Millisecond
 	// maxUntaken bounds what the operator has yet to take, in small writes, and so the queue on the way to it.
 	maxUntaken = 16 << 10
-	// unitBytes is how much of a write counts as one small one.
-	unitBytes = 1024
 )
 
 // Uplink holds the limits of the connection to the operator, which counts as dead after twenty pings with no reply.
@@ -81,8 +79,12 @@ type Caller struct {
 	relay  *Relay
 	client Client
 	source *admit.Source
+	bill   front.Bill
 
-	number uint64 // 0 until something of it has been passed on; guarded by the Relay
+	// The rest is guarded by the Relay.
+	number     uint64 // 0 until something of it has been passed on
+	unanswered int    // of its writes that have been
+	gone       bool
 }
 
 // Join returns a Caller, which must Leave when its client has gone.
@@ -90,11 +92,18 @@ func (r *Relay) Join(client Client, source *admit.Source) *Caller {
 	return &Caller{relay: r, client: client, source: source}
 }
 
-// Leave stops the replies.
+// Leave stops the replies. The source still pays for them, or a forger could hang up before it is fined.
 func (c *Caller) Leave() {
 	c.relay.mu.Lock()
 	defer c.relay.mu.Unlock()
-	delete(c.relay.callers, c.number)
+	c.gone = true
+	c.forgetIfDone()
+}
+
+func (c *Caller) forgetIfDone() {
+	if c.gone && c.unanswered <= 0 {
+		delete(c.relay.callers, c.number)
+	}
 }
 
 // Handle passes m on or refuses it if it is for the operator, and reports whether it was.
@@ -105,13 +114,14 @@ func (c *Caller) Handle(m wire.Message) bool {
 		screened, cost := new(wire.Submit), 0
 		for _, e := range envelopes {
 			screened.Envelopes = append(screened.Envelopes, e)
-			cost += 1 + len(e)/unitBytes
+			cost += 1 + len(e)/front.WriteBytes
 		}
 		for _, r := range updates {
 			screened.Updates = append(screened.Updates, r.Bytes())
-			cost += 1 + len(r.Bytes())/unitBytes
+			cost += 1 + len(r.Bytes())/front.WriteBytes
 		}
 		if cost > 0 {
+			c.bill.Add(screened)
 			c.pass(screened, cost)
 		}
 	case *wire.GetEvidence, *wire.GetWarrants:
@@ -144,6 +154,9 @@ func (r *Relay) send(c *Caller, m wire.Message, cost int) (_ wire.Reason, sent b
 	r.numbered++
 	if c.number == 0 {
 		c.number = r.numbered
+	}
+	if writes, ok := m.(*wire.Submit); ok {
+		c.unanswered += len(writes.Envelopes) + len(writes.Updates)
 	}
 	r.callers[c.number], r.requests[r.numbered] = c, &request{c.source, cost}
 	r.shares[c.source], r.cost = own, r.cost+cost
@@ -230,19 +243,21 @@ func (r *Relay) taken(number uint64) {
 func (r *Relay) reply(caller uint64, m wire.Message) {
 	r.mu.Lock()
 	c := r.callers[caller]
-	r.mu.Unlock()
 	if c == nil {
+		r.mu.Unlock()
 		return
 	}
-	switch m := m.(type) {
-	case *wire.Refusal:
-		if !m.Reason.Temporary() {
-			c.source.Forged()
-		}
-	case *wire.Outcome: // a small claim of a name that is taken can fetch a large record
-		c.source.Writes(m.Slot.Version).Charge(len(m.Certified.Record.Bytes()) / unitBytes)
+	switch m.(type) {
+	case *wire.Refusal, *wire.Outcome: // The operator gives each write one of these.
+		c.unanswered--
+		c.forgetIfDone()
 	}
-	c.client.Send(m)
+	gone := c.gone
+	r.mu.Unlock()
+	c.bill.Charge(c.source, m)
+	if !gone {
+		c.client.Send(m)
+	}
 }
 
 // hangUp closes the connection of everyone who has written through an uplink that is gone.

@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/server/front"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
@@ -130,7 +131,7 @@ func TestOneSourceCannotTakeTheWindowOrPassItsBudget(t *testing.T) {
 		for range maxUntaken {
 			caller.Handle(claims(1))
 		}
-		if passed, refused := len(operator.take()), len(greedy.take()); passed > maxUntaken/2/(1+len(anEnvelope)/unitBytes) || passed+refused != maxUntaken {
+		if passed, refused := len(operator.take()), len(greedy.take()); passed > maxUntaken/2/(1+len(anEnvelope)/front.WriteBytes) || passed+refused != maxUntaken {
 			t.Errorf("%d were passed on, and %d refused", passed, refused)
 		}
 		limits := admit.Default()
@@ -147,11 +148,42 @@ func TestASourceIsFinedForWhatTheOperatorFindsForged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, operator := connected(t)
 		source := admit.NewSource(admit.Default())
-		r.Join(&end{}, source).Handle(claims(1))
+		r.Join(&end{}, source).Handle(claims(2))
 		operator.says <- &wire.Relay{Client: operator.take()[0].(*wire.Relay).Client, Message: &wire.Refusal{Reason: wire.BadSignature}}
 		synctest.Wait()
 		if source.Updates.Take(int(admit.Default().Updates)) {
 			t.Error("its budget is whole")
 		}
 	})
+}
+
+func TestWhoIsFinedForARefusalThatComesAfterHangingUp(t *testing.T) {
+	claim, _ := record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(record.GenerateKey().Public())}.With(nil)
+	update, _ := claim.Next().With(make([]record.Share, 1))
+	for who, test := range map[string]struct {
+		writes *wire.Submit
+		fined  bool
+	}{
+		"a forger of claims":                 {claims(2), true},
+		"a forger of one update":             {&wire.Submit{Updates: [][]byte{update.Bytes()}}, true},
+		"a gateway that passes on one claim": {claims(1), false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, operator := connected(t)
+			client, source := &end{}, admit.NewSource(admit.Default())
+			caller := r.Join(client, source)
+			caller.Handle(test.writes)
+			caller.Leave()
+			number, before := operator.take()[0].(*wire.Relay).Client, source.Updates.Left()
+			for range len(test.writes.Envelopes) + len(test.writes.Updates) {
+				operator.says <- &wire.Relay{Client: number, Message: &wire.Refusal{Reason: wire.BadSignature}}
+			}
+			if len(client.take()) > 0 || len(r.callers) > 0 {
+				t.Errorf("%s is still served or remembered", who)
+			}
+			if fined := source.Updates.Left() < before; fined != test.fined {
+				t.Errorf("%s: fined is %v", who, fined)
+			}
+		})
+	}
 }

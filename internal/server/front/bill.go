@@ -1,0 +1,40 @@
+package front
+
+import (
+	"sync/atomic"
+
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// WriteBytes is how much of a record counts as one small write.
+const WriteBytes = 1024
+
+// A Bill charges a source for what only the replies to one connection's writes reveal. It is safe for concurrent use.
+//
+// A write that turns out to be invalid is fined. A sealed claim shows that only after every operator has stored and opened it, so
+// without the fine a few forgers could keep the whole registry busy. But a gateway cannot read the claims that it passes on, and if
+// it were fined for them, any one of its callers could have it shut out. It makes a connection for each. So a claim that is its
+// connection's only write is not fined: its sender has paid for a handshake, which is dearer than the claim.
+type Bill struct {
+	envelopes, updates atomic.Int64
+}
+
+// Add notes the writes that the connection has brought.
+func (b *Bill) Add(m *wire.Submit) {
+	b.envelopes.Add(int64(len(m.Envelopes)))
+	b.updates.Add(int64(len(m.Updates)))
+}
+
+// Charge takes a message that is on its way to the connection.
+func (b *Bill) Charge(source *admit.Source, reply wire.Message) {
+	switch m := reply.(type) {
+	case *wire.Refusal:
+		loneClaim := b.envelopes.Load() == 1 && b.updates.Load() == 0
+		if !m.Reason.Temporary() && !loneClaim {
+			source.Forged()
+		}
+	case *wire.Outcome: // A small claim of a name that is taken can fetch a large record.
+		source.Writes(m.Slot.Version).Charge(len(m.Certified.Record.Bytes()) / WriteBytes)
+	}
+}
