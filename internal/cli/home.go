@@ -21,6 +21,7 @@ import (
 // The home directory holds:
 //
 //	genesis.json          the registry to use; without it, the one in dev/
+//	genesis.rosters       the changes of roster that were handed out with it, if any
 //	owner.key, owner.pub  the key to sign with when none is named
 //	dev/                  the registry of "ark dev"
 //	ID/rosters            the certified changes to that registry's roster, as far as they have been seen
@@ -64,26 +65,57 @@ func (a *app) namePath(v *cert.Verifier, name, file string) string {
 	return a.registryPath(v, fileName(name), file)
 }
 
-func (a *app) genesis() (*roster.Genesis, error) {
-	genesis := new(roster.Genesis)
+// genesisFile returns the path of the genesis file that is in use.
+func (a *app) genesisFile() (string, error) {
 	if a.genesisPath != "" {
-		return genesis, files.ReadJSON(a.genesisPath, genesis)
+		return a.genesisPath, nil
 	}
 	for _, path := range []string{filepath.Join(a.home, "genesis.json"), dev.GenesisPath(a.devDir())} {
-		if err := files.ReadJSON(path, genesis); !errors.Is(err, os.ErrNotExist) {
-			return genesis, err
+		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+			return path, nil
 		}
 	}
-	return nil, fail(exitUsage, "there is no registry in %s.\nStart one with \"ark dev\", or name a genesis file with --genesis.", a.home)
+	return "", fail(exitUsage, "there is no registry in %s.\nStart one with \"ark dev\", or name a genesis file with --genesis.", a.home)
 }
 
-// verifier starts from the genesis file and the newest roster ever seen, so that retired keys cannot fool it.
-func (a *app) verifier() (*cert.Verifier, error) {
-	genesis, err := a.genesis()
+func (a *app) genesis() (*roster.Genesis, error) {
+	path, err := a.genesisFile()
 	if err != nil {
 		return nil, err
 	}
+	genesis := new(roster.Genesis)
+	return genesis, files.ReadJSON(path, genesis)
+}
+
+// handedOutWith returns the path of the changes of roster that go with a genesis file: genesis.rosters for genesis.json.
+func handedOutWith(genesisPath string) string {
+	return strings.TrimSuffix(genesisPath, ".json") + ".rosters"
+}
+
+// readRegistry reads a genesis file, and follows the changes of roster that lie beside it, if there are any. Whoever knows only the
+// first roster believes keys that have left it since, and dials addresses that may be gone.
+func readRegistry(genesisPath string) (*cert.Verifier, error) {
+	genesis := new(roster.Genesis)
+	if err := files.ReadJSON(genesisPath, genesis); err != nil {
+		return nil, err
+	}
 	v := cert.NewVerifier(genesis)
+	if _, err := readCertFiles(v, handedOutWith(genesisPath)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return v, nil
+}
+
+// verifier starts from the newest roster that was handed out or has ever been seen, so that retired keys cannot fool it.
+func (a *app) verifier() (*cert.Verifier, error) {
+	path, err := a.genesisFile()
+	if err != nil {
+		return nil, err
+	}
+	v, err := readRegistry(path)
+	if err != nil {
+		return nil, err
+	}
 	if _, err := readCertFiles(v, a.registryPath(v, "rosters")); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}

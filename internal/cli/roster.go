@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -37,15 +38,25 @@ func newestRoster(ctx context.Context, c *client.Client) (*roster.Roster, error)
 }
 
 func (a *app) rosterShowCommand() *cobra.Command {
-	return &cobra.Command{
+	var out string
+	cmd := &cobra.Command{
 		Use:   "show",
 		Short: "Show the newest roster",
-		Args:  cobra.NoArgs,
+		Long: `Show the newest roster. With --out, also save the certified changes that lead to it. Hand that file out with
+the genesis file: every command that reads genesis.json follows the changes in a genesis.rosters beside it.
+Without them a newcomer trusts keys that have been retired, until an honest server tells it better.`,
+		Example: "  ark roster show --out genesis.rosters",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error {
 				newest, err := newestRoster(ctx, c)
 				if err != nil {
 					return err
+				}
+				if out != "" {
+					if err := writeCertFile(c.Verifier(), out, cert.File{}); err != nil {
+						return err
+					}
 				}
 				view := viewRecord(newest.Record)
 				a.report(view, func() {
@@ -56,6 +67,8 @@ func (a *app) rosterShowCommand() *cobra.Command {
 			})
 		},
 	}
+	cmd.Flags().StringVarP(&out, "out", "o", "", "save the changes of roster to this `file`")
+	return cmd
 }
 
 func (a *app) rosterProposeCommand() *cobra.Command {
