@@ -26,7 +26,7 @@ const (
 
 // A Memory is a directory in memory, with faults to order. It is safe for concurrent use.
 //
-// A step is anything that changes it: creating, renaming or removing a file, Append, Sync or Truncate.
+// A step is anything that changes it: creating, renaming or removing a file, Append, Sync, Truncate or Overwrite.
 type Memory struct {
 	mu       sync.RWMutex
 	files    map[string]*inode
@@ -206,6 +206,14 @@ func (f *memoryFile) Truncate(size int64) error {
 	return f.step(func() error {
 		kept := slices.Clip(f.node.data[:min(size, int64(len(f.node.data)))])
 		f.node.data, f.node.synced = append(kept, make([]byte, int(size)-len(kept))...), int(size)
+		return nil
+	})
+}
+
+func (f *memoryFile) Overwrite(data []byte, at int64) error {
+	return f.step(func() error {
+		f.node.data, f.node.synced = slices.Clone(f.node.data), len(f.node.data)
+		copy(f.node.data[at:], data)
 		return nil
 	})
 }

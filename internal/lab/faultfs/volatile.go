@@ -100,3 +100,10 @@ func (f *volatileFile) Truncate(size int64) error {
 	}
 	return f.File.Truncate(size)
 }
+
+func (f *volatileFile) Overwrite(data []byte, at int64) error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	return f.File.Overwrite(data, at)
+}

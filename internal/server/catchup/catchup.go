@@ -19,7 +19,7 @@ import (
 // ErrClosed is what Reach returns once the Fetcher is closed.
 var ErrClosed = errors.New("catch-up is closed")
 
-// A Fetcher is safe for concurrent use. Calls to Reach take turns.
+// A Fetcher is safe for concurrent use. Calls to Reach take turns with each other, and with Repair.
 type Fetcher struct {
 	ledger *ledger.Ledger
 	dial   func(ctx context.Context, seat int) (transport.Conn, error)
@@ -32,7 +32,7 @@ type Fetcher struct {
 
 	want, bytes atomic.Uint64
 
-	turn     chan struct{} // holds a token while Reach runs, and guards the rest
+	turn     chan struct{} // holds a token while anything is fetched, and guards the rest
 	peers    []*peer
 	lastID   uint64
 	pageSize int // the average in the last reply, by which requests are sized
@@ -68,6 +68,20 @@ func NewUpstream(l *ledger.Ledger, dial func(ctx context.Context, mirror int) (t
 // Reach returns nil once the ledger is at target, which the caller has verified, or later. It gives up only when ctx ends
 // or the disk fails. What it has stored by then is kept.
 func (f *Fetcher) Reach(ctx context.Context, target *cert.CertifiedCheckpoint) error {
+	return f.inTurn(ctx, func() error {
+		f.want.Store(target.Pages)
+		for {
+			if err := f.ledger.Advance(target); !errors.Is(err, ledger.ErrIncomplete) {
+				return err
+			}
+			if err := f.download(ctx, &target.Checkpoint, f.ledger.Held); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (f *Fetcher) inTurn(ctx context.Context, fetch func() error) error {
 	select {
 	case f.turn <- struct{}{}:
 		defer func() { <-f.turn }()
@@ -77,15 +91,7 @@ func (f *Fetcher) Reach(ctx context.Context, target *cert.CertifiedCheckpoint) e
 	if f.ctx.Err() != nil {
 		return ErrClosed
 	}
-	f.want.Store(target.Pages)
-	for {
-		if err := f.ledger.Advance(target); !errors.Is(err, ledger.ErrIncomplete) {
-			return err
-		}
-		if err := f.download(ctx, &target.Checkpoint); err != nil {
-			return err
-		}
-	}
+	return fetch()
 }
 
 // Progress returns the pages held, those of the current or last target, and the bytes of all pages ever received.

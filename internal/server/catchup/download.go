@@ -23,8 +23,9 @@ const (
 type download struct {
 	*Fetcher
 	target *cert.Checkpoint
-	parts  []*part // in order, from the first page that the ledger lacks
-	next   uint64  // the page after the last part
+	lacks  func() uint64 // the first of its pages that is still wanted
+	parts  []*part       // in order, from the first page that the ledger lacks
+	next   uint64        // the page after the last part
 }
 
 // A part is some consecutive pages, to be fetched in one reply.
@@ -34,8 +35,8 @@ type part struct {
 	pages      *ledger.Range // once fetched
 }
 
-func (f *Fetcher) download(ctx context.Context, target *cert.Checkpoint) error {
-	d := download{Fetcher: f, target: target, next: f.ledger.Held()}
+func (f *Fetcher) download(ctx context.Context, target *cert.Checkpoint, lacks func() uint64) error {
+	d := download{Fetcher: f, target: target, lacks: lacks, next: lacks()}
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {
@@ -44,7 +45,7 @@ func (f *Fetcher) download(ctx context.Context, target *cert.Checkpoint) error {
 			d.receive(<-f.replies)
 		}
 		d.assign(time.Now())
-		if err := d.store(); err != nil || f.ledger.Held() >= target.Pages {
+		if err := d.store(); err != nil || lacks() >= target.Pages {
 			return err
 		}
 		select {
@@ -166,18 +167,20 @@ func (d *download) forgetBeyond(n int) {
 
 // store hands the ledger the parts that are next in line.
 func (d *download) store() error {
-	for len(d.parts) > 0 && d.parts[0].pages != nil {
-		switch err := d.ledger.Extend(*d.parts[0].pages); {
-		case errors.Is(err, ledger.ErrIncomplete): // it has dropped damaged pages meanwhile
-			d.parts, d.next = nil, d.ledger.Held()
-		case err != nil:
-			return err
-		default:
-			d.parts = slices.Delete(d.parts, 0, 1)
+	for {
+		// Once a gap is filled, the ledger may turn out to have the pages beyond it. It may also find damage in those that it had.
+		lacks := d.lacks()
+		d.parts = slices.DeleteFunc(d.parts, func(p *part) bool { return p.end <= lacks })
+		if len(d.parts) == 0 || d.parts[0].first > lacks {
+			d.parts, d.next = nil, lacks
+			return nil
 		}
+		if d.parts[0].pages == nil {
+			return nil
+		}
+		if err := d.ledger.Extend(*d.parts[0].pages); err != nil && !errors.Is(err, ledger.ErrIncomplete) {
+			return err
+		}
+		d.parts = slices.Delete(d.parts, 0, 1)
 	}
-	if held := d.ledger.Held(); len(d.parts) == 0 && held < d.next {
-		d.next = held
-	}
-	return nil
 }

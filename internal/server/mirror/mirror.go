@@ -104,6 +104,7 @@ func Run(ctx context.Context, cfg Config) error {
 	for _, f := range m.followers {
 		group.Go(func() error { f.Run(ctx); return nil })
 		group.Go(func() error { return f.follow(ctx) })
+		group.Go(func() error { return m.repair(ctx, f) })
 		if f.relay != nil {
 			group.Go(func() error { m.keepUplink(ctx, f); return nil })
 		}
@@ -181,6 +182,13 @@ func (m *standalone) open(shard int) (*follower, error) {
 		prometheus.WrapRegistererWith(prometheus.Labels{"shard": strconv.Itoa(shard)}, m.Metrics).MustRegister(f.Collectors()...)
 	}
 	return f, nil
+}
+
+// repair mends a shard's damaged pages. It has a fetcher of its own, so that it need not wait for a catch-up.
+func (m *standalone) repair(ctx context.Context, f *follower) error {
+	fetcher := catchup.New(f.Ledger, m.dialer(f.Shard, transport.Generous), int(m.verifier.Size()), -1, f.Log)
+	defer fetcher.Close()
+	return fetcher.Repair(ctx)
 }
 
 // dialer returns the way to connect to whoever holds a seat now. A certified mirror shows its warrant.

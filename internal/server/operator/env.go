@@ -8,6 +8,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/server/catchup"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -37,6 +38,16 @@ func (e env) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
 
 // catchUpPatience is how long a catch-up may go without a page. Its target may be one that the peers no longer serve.
 const catchUpPatience = 10 * time.Second
+
+// repairPatience is how long the node waits for a damaged record that it needs. If no peer has served its page by then, the operator stops.
+const repairPatience = 20 * time.Second
+
+// repair mends the ledger until the operator stops. A ledger whose disk has failed says so again at its next write, and that stops the node.
+func (o *Operator) repair(fetcher *catchup.Fetcher) {
+	if err := fetcher.Repair(o.ctx); err != nil {
+		o.cfg.Log.Error("the ledger cannot be mended", "err", err)
+	}
+}
 
 // reach fetches pages for as long as they keep coming.
 func (o *Operator) reach(target *cert.CertifiedCheckpoint) error {

@@ -200,6 +200,7 @@ func (o *Operator) Run(ctx context.Context) error {
 	var stop context.CancelFunc
 	o.ctx, stop = context.WithCancel(ctx)
 	defer stop()
+	o.ledger.AwaitRepairs(func() (context.Context, context.CancelFunc) { return context.WithTimeout(o.ctx, repairPatience) })
 	if err := o.openNode(); err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -213,6 +214,7 @@ func (o *Operator) Run(ctx context.Context) error {
 	defer stop()
 	o.seated, o.announced = o.node.Roster(), o.verifier.Roster().Version()
 	o.workers.Go(func() { o.reads.Run(o.ctx) })
+	o.workers.Go(func() { o.repair(fetcher) })
 	o.workers.Go(o.serve)
 	o.workers.Go(o.watchRoster)
 	o.workers.Go(o.watchLinks)

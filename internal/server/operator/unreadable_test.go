@@ -16,7 +16,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A badSector is a directory in which one byte of one file cannot be read, until the file is renamed or cut off before it.
+// A badSector is a directory in which one byte of one file cannot be read, until the file is renamed or cut off before it, or its
+// whole block is written anew.
 type badSector struct {
 	disk.FS
 	name   string
@@ -50,6 +51,18 @@ func (f *badFile) ReadAt(p []byte, off int64) (int, error) {
 	return f.File.ReadAt(p, off)
 }
 
+func (f *badFile) Overwrite(data []byte, at int64) error {
+	const block = 4096
+	switch bad, end := f.dir.offset/block*block, at+int64(len(data)); {
+	case end <= bad || at >= bad+block:
+	case at > bad || end < min(bad+block, f.Size()):
+		return &fs.PathError{Op: "write", Path: f.dir.name, Err: syscall.EIO}
+	default:
+		f.dir.name = ""
+	}
+	return f.File.Overwrite(data, at)
+}
+
 func (f *badFile) Truncate(size int64) error {
 	if size <= f.dir.offset {
 		f.dir.name = ""
@@ -80,6 +93,9 @@ func TestAFileThatCannotBeReadIsSetAsideLikeADamagedOne(t *testing.T) {
 				}
 				if err != nil {
 					t.Fatalf("the operator does not start: %v", err)
+				}
+				if dir.name == "ledger-pages" {
+					t.Error("the bad sector is still in use")
 				}
 			})
 		})

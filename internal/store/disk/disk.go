@@ -1,4 +1,5 @@
-// Package disk is the little that storage asks of a file system: one flat directory of files that grow at the end.
+// Package disk is the little that storage asks of a file system: one flat directory of files that grow at the end, and are
+// otherwise changed only to mend them.
 // Tests and the lab put faults behind these interfaces.
 //
 // Every file names its Format. One in an unknown format is refused and left alone, and one that is damaged is set aside.
@@ -37,6 +38,8 @@ type File interface {
 	Sync() error
 	// Truncate is durable when it returns.
 	Truncate(size int64) error
+	// Overwrite replaces bytes that the file already has. It is durable when it returns, and a crash may leave any part of it done.
+	Overwrite(data []byte, at int64) error
 }
 
 // ReadFile returns a file's contents, or nil if there is no such file.
@@ -142,6 +145,9 @@ func syncParent(path string) error {
 // Close unlocks the directory.
 func (d *Dir) Close() error { return errors.Join(d.unlock(), d.dir.Close()) }
 
+// String returns the directory's path.
+func (d *Dir) String() string { return d.dir.Name() }
+
 func (d *Dir) path(name string) string { return filepath.Join(d.dir.Name(), name) }
 
 // checkRegular fails if there is anything but a regular file at a path. A liar's copy of a ledger may hold a link, a pipe or a device,
@@ -160,7 +166,7 @@ func (d *Dir) Open(name string) (File, error) {
 	if err := checkRegular(d.path(name)); err != nil {
 		return nil, err
 	}
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_APPEND|noFollow, 0o600)
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|noFollow, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +211,7 @@ type file struct {
 func (f *file) Size() int64 { return f.size.Load() }
 
 func (f *file) Append(data []byte) error {
-	n, err := f.Write(data)
+	n, err := f.WriteAt(data, f.Size())
 	f.size.Add(int64(n))
 	return err
 }
@@ -215,5 +221,12 @@ func (f *file) Truncate(size int64) error {
 		return err
 	}
 	f.size.Store(size)
+	return f.Sync()
+}
+
+func (f *file) Overwrite(data []byte, at int64) error {
+	if _, err := f.WriteAt(data, at); err != nil {
+		return err
+	}
 	return f.Sync()
 }

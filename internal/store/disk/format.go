@@ -147,7 +147,8 @@ func (f Format) ReadOrSetAside(dir FS, v codec.Value) error {
 	return err
 }
 
-// asidePrefix starts the name of whatever has been set aside. Nothing reads or removes such a file: it is there for a person.
+// asidePrefix starts the name of whatever has been set aside. No server reads or removes such a file: it is there for a person,
+// and for a rescue.
 const asidePrefix = "damaged-"
 
 // SetAside renames a damaged file to "damaged-N-" and its name, with the first N that is free.
@@ -162,19 +163,59 @@ func SetAside(dir FS, name string) error {
 // CopyAside is SetAside for a file that stays in use. It durably copies the bytes from an offset on, which the caller may
 // then drop. The copy's name ends in that offset.
 func CopyAside(dir FS, name string, from int64) error {
-	aside, err := freeAsideName(dir, fmt.Sprintf("%s-from-%d", name, from))
-	if err != nil {
-		return err
-	}
 	source, err := dir.Open(name)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	return replace(dir, aside, io.NewSectionReader(salvaged{source}, from, source.Size()-from))
+	return keepAside(dir, name, from, Salvage(source, from, source.Size()))
 }
 
-// A salvaged file has zeros in place of the sectors that cannot be read.
+func keepAside(dir FS, name string, from int64, contents io.Reader) error {
+	aside, err := freeAsideName(dir, fmt.Sprintf("%s-from-%d", name, from))
+	if err != nil {
+		return err
+	}
+	return replace(dir, aside, contents)
+}
+
+// OriginalName returns the name that a file had before it was set aside, or its own if it was not.
+func OriginalName(name string) string {
+	if rest, aside := strings.CutPrefix(name, asidePrefix); aside {
+		_, name, _ = strings.Cut(rest, "-")
+	}
+	return name
+}
+
+// Mend durably puts data in place of as many bytes of the named file, which is open. It first sets those aside, as CopyAside would.
+func Mend(dir FS, name string, file File, data []byte, at int64) error {
+	// To change a part of a block, the system reads the rest of it, and that fails if the block is a bad one.
+	const block = 4096
+	end := at + int64(len(data))
+	from, to := at/block*block, min((end+block-1)/block*block, file.Size())
+	blocks := make([]byte, to-from)
+	if _, err := io.ReadFull(Salvage(file, from, to), blocks); err != nil {
+		return err
+	}
+	old := blocks[at-from : end-from]
+	if !bytes.Equal(old, data) && !Blank(old) {
+		if err := keepAside(dir, name, at, bytes.NewReader(old)); err != nil {
+			return err
+		}
+	}
+	copy(old, data)
+	if err := file.Overwrite(blocks, from); err != nil {
+		return err
+	}
+	_, err := file.ReadAt(old, at) // A disk that cannot heal the place would otherwise be mended for ever.
+	return err
+}
+
+// Salvage reads a part of a file, with zeros in place of the sectors that cannot be read.
+func Salvage(file File, from, to int64) io.Reader {
+	return io.NewSectionReader(salvaged{file}, from, to-from)
+}
+
 type salvaged struct{ File }
 
 func (s salvaged) ReadAt(p []byte, off int64) (int, error) {

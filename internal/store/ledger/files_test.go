@@ -88,8 +88,11 @@ func TestRepairSetsEveryDamagedByteAside(t *testing.T) {
 			fs.Flip(file, int64(at))
 			damaged := fs.Contents()[file]
 			g.Must(ledgertest.Copy(g.Open(fs), peer, k))
-			kept := aside(fs)
-			if len(kept) != 1 || !strings.HasSuffix(damaged, kept[0]) || len(kept[0]) < len(damaged)-at || fs.Contents()[file] != contents {
+			kept, from := aside(fs), 0
+			if len(kept) == 1 {
+				from = strings.Index(damaged, kept[0])
+			}
+			if len(kept) != 1 || from < 0 || at < from || at >= from+len(kept[0]) || fs.Contents()[file] != contents {
 				t.Fatalf("%s, byte %d: %d files are set aside", file, at, len(kept))
 			}
 		}

@@ -6,10 +6,11 @@
 //
 // There are two files. ledger-pages only grows, and holds only pages that some certified checkpoint covers.
 // ledger-checkpoint is replaced once its pages are durable. The log may be ahead of the checkpoint: that is how a
-// catch-up resumes.
+// catch-up resumes. A damaged page is fetched again and mended where it is, while the others go on being served.
 package ledger
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -31,7 +32,7 @@ var (
 	ErrNotReady = errors.New("the ledger is catching up")
 	// ErrIncomplete means that the ledger lacks some of a checkpoint's pages.
 	ErrIncomplete = errors.New("pages are missing")
-	// ErrCorrupt is wrapped by the error for bytes that have changed on disk. Opening the ledger again sets them aside.
+	// ErrCorrupt is wrapped by the error for bytes that have changed on disk. Gaps then says what to fetch.
 	ErrCorrupt = errors.New("the ledger is damaged")
 	// ErrForeign means that the directory is of another registry, import or shard.
 	ErrForeign = errors.New("the ledger is of another registry, import or shard")
@@ -49,6 +50,7 @@ type Ledger struct {
 	log         *log
 	damage      error
 	current     atomic.Pointer[state]
+	patience    func() (context.Context, context.CancelFunc) // see AwaitRepairs
 
 	// A reader of the tree takes either proving or finding, and holds it over no I/O. A writer holds writing throughout, and both of
 	// the others just while it changes the tree. With one lock for all readers, a long Prove that had a writer waiting behind it
@@ -63,6 +65,7 @@ type Ledger struct {
 	milestones map[record.Slot]tree.Entry
 	indexed    uint64 // pages in the tree
 	rebuilding bool   // the tree is not that of the checkpoint
+	refetched  bool   // since the last checkpoint, the pages beyond it have been set aside for not being those of a target
 	failed     error  // after a write has failed, what is on disk is unknown
 	// A damaged head stays where it is until a new one replaces it. Without it, the next start would pass for a first one.
 	headDamaged bool
@@ -71,11 +74,12 @@ type Ledger struct {
 // A state is what changes with each checkpoint.
 type state struct {
 	checkpoint *cert.CertifiedCheckpoint
+	stored     *cert.CertifiedCheckpoint // the same, but it is also there while damage keeps the tree from being built
 	hot        cache
 	replaced   chan struct{}
 }
 
-// Open reads the ledger in fs, checking every page. It sets aside all from the first damaged one on, to be fetched again.
+// Open reads the ledger in fs, checking every page. If one is damaged, it has no checkpoint until that is fetched again.
 // If either file is in an unknown format, Open changes nothing and returns disk.ErrUnknownFormat.
 func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
 	k, damage := readHead(fs, v)
@@ -93,42 +97,46 @@ func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
 	}
 	l := &Ledger{fs: fs, verifier: v, registry: v.ID(), log: log, damage: damage, headDamaged: damage != nil, tree: new(tree.Tree), rebuilding: true}
 	l.firstRoster = v.Genesis().Roster.Record.Digest()
-	l.current.Store(&state{replaced: make(chan struct{})})
+	l.current.Store(&state{stored: k, replaced: make(chan struct{})})
 	if err := l.restore(k); err != nil {
 		return nil, errors.Join(err, log.file.Close())
 	}
 	return l, nil
 }
 
-// restore cuts the log at its first bad page, and builds the tree of k if that leaves k's pages.
+// restore finds the damaged pages, and builds the tree of k if none of them is k's.
 func (l *Ledger) restore(k *cert.CertifiedCheckpoint) error {
-	whole := k != nil && l.log.holds(&k.Checkpoint)
+	whole := k != nil && l.log.holds(&k.Checkpoint) && l.log.lacks(0) >= k.Pages
 	var good uint64
-	var err error
 	if whole {
-		good, err = l.log.scan(0, k.Pages, l.load)
-		whole = err == nil
-	}
-	if err == nil {
-		good, err = l.log.scan(good, l.log.len(), nil)
-	}
-	if err != nil && !errors.Is(err, ErrCorrupt) {
-		return err
-	}
-	if whole {
-		l.tree.Rehash()
-		if err := matches(l.tree, k); err != nil {
+		var err error
+		if good, err = l.log.scan(0, k.Pages, l.load); err != nil && !errors.Is(err, ErrCorrupt) {
 			return err
 		}
-		l.publish(k)
-	} else if k != nil {
-		l.damage = fmt.Errorf("%w: checkpoint %d has %d pages, and %d are left", ErrCorrupt, k.Number, k.Pages, good)
-		l.tree, l.milestones = new(tree.Tree), nil
+		whole = err == nil
 	}
-	if l.damage == nil && good == l.log.len() && l.log.cutShort {
-		return l.log.truncate(good) // A crash interrupted a page that no stored checkpoint covers.
+	if err := l.log.check(good); err != nil {
+		return err
 	}
-	return l.log.setAside(good)
+	if !whole {
+		if k != nil {
+			l.damage = fmt.Errorf("%w: checkpoint %d has %d pages, and the first %d are sound", ErrCorrupt, k.Number, k.Pages, l.log.lacks(0))
+			l.tree, l.milestones = new(tree.Tree), nil
+		}
+		return nil
+	}
+	l.tree.Rehash()
+	if err := matches(l.tree, k); err != nil {
+		return err
+	}
+	l.publish(k)
+	switch pages := l.log.len(); {
+	case l.log.cutShort && l.Held() == pages:
+		return l.log.truncate(pages) // A crash interrupted a page that no stored checkpoint covers.
+	case l.log.beyond() <= syncEvery:
+		return l.log.setAside(pages) // A crash can leave that much nonsense. More is the rest of a long catch-up, behind a gap.
+	}
+	return nil
 }
 
 // rooted is a tree, or a change to one.
@@ -185,7 +193,7 @@ func (l *Ledger) load(entries []tree.Entry) {
 // publish makes k the checkpoint. The tree must be k's.
 func (l *Ledger) publish(k *cert.CertifiedCheckpoint) {
 	old := l.current.Load()
-	l.indexed, l.rebuilding = k.Pages, false
-	l.current.Store(&state{k, old.hot.fitted(k.Names), make(chan struct{})})
+	l.indexed, l.rebuilding, l.refetched = k.Pages, false, false
+	l.current.Store(&state{k, k, old.hot.fitted(k.Names), make(chan struct{})})
 	close(old.replaced)
 }

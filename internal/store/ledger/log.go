@@ -30,15 +30,21 @@ var (
 //
 // The file is empty, or is the format's line and then a header and the rows of each page. Only this type knows that: the
 // offsets that it takes and gives count rows alone, and it calls a place in the file a position.
+//
+// The file may go on beyond the last page, if damage has made a header senseless. Those bytes stay where they are, since
+// the pages in them can be found again once the gap has been filled.
 type log struct {
 	fs       disk.FS
 	file     disk.File
 	unsynced int
-	cutShort bool // when it was opened, the file ended within a page
+	cutShort bool // when its headers were last read, the file ended within a page
 
 	mu     sync.RWMutex // never held over I/O
 	starts []int64      // the offset of each page, and of the next
 	hashes hashes
+	// damaged lists the pages that have failed their check, in order. Their places and hashes above are the best that is known.
+	damaged       []uint64
+	damageChanged chan struct{} // is closed and replaced when that list changes
 }
 
 // position returns where in the file the byte at an offset is, given the page that holds it.
@@ -52,27 +58,29 @@ func openLog(fs disk.FS) (*log, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &log{fs: fs, file: file, starts: []int64{0}}
-	switch err = logFormat.CheckFile(logFile, file); {
-	case err == nil:
+	g := &log{fs: fs, file: file, starts: []int64{0}, damageChanged: make(chan struct{})}
+	line := logFormat.CheckFile(logFile, file)
+	if err = line; line == nil || errors.Is(line, disk.ErrDamaged) {
 		err = g.readHeaders()
-	case errors.Is(err, disk.ErrDamaged):
-		g.cutShort = file.Size() < int64(len(logLine))
-		err = nil // The log has no pages, and whoever needs some will find that out.
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	if line != nil {
+		g.spoil(0) // The line is written with the first page.
+	}
 	return g, nil
 }
 
+// readHeaders adds the pages that follow the last one in the file.
 func (g *log) readHeaders() error {
 	var header [headerSize]byte
 	size := g.file.Size()
-	for page := uint64(0); ; page++ {
-		rows := position(g.starts[page], page)
+	g.cutShort = false
+	for page := g.len(); ; page++ {
+		rows := position(g.start(page), page)
 		if rows > size {
-			g.cutShort = rows-headerSize < size || page == 0
+			g.cutShort = g.fileSize(page) < size
 			return nil
 		}
 		if err := g.readAt(header[:], rows-headerSize); disk.Unreadable(err) {
@@ -88,9 +96,16 @@ func (g *log) readHeaders() error {
 			g.cutShort = true
 			return nil
 		}
-		g.starts = append(g.starts, g.starts[page]+length)
-		g.hashes.add(record.Digest(header[4:]))
+		g.add(int(length), record.Digest(header[4:]))
 	}
+}
+
+// add notes a page that the file has after the last.
+func (g *log) add(length int, hash record.Digest) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.starts = append(g.starts, g.starts[len(g.starts)-1]+int64(length))
+	g.hashes.add(hash)
 }
 
 func (g *log) readAt(buf []byte, position int64) error {
@@ -162,20 +177,29 @@ func (g *log) prove(size, first, end uint64) []record.Digest {
 	return g.hashes.prove(nil, 0, size, first, end)
 }
 
-// readPage returns the rows of page i, in buf if they fit, having checked them against their hash.
-func (g *log) readPage(buf []byte, i uint64) ([]byte, error) {
+// entry returns the offset, the length and the hash of page i, or zeros if there is no such page.
+func (g *log) entry(i uint64) (offset int64, length int, hash record.Digest) {
 	g.mu.RLock()
-	offset, end, hash := g.starts[i], g.starts[i+1], g.hashes[0][i]
-	g.mu.RUnlock()
-	if int64(cap(buf)) < end-offset {
-		buf = make([]byte, end-offset)
+	defer g.mu.RUnlock()
+	if i+1 >= uint64(len(g.starts)) {
+		return 0, 0, hash
 	}
-	buf = buf[:end-offset]
-	if err := g.readAt(buf, position(offset, i)); err != nil {
+	return g.starts[i], int(g.starts[i+1] - g.starts[i]), g.hashes[0][i]
+}
+
+// readPage returns the rows of page i, in buf if they fit, having checked them against their hash. It notes a page that fails.
+func (g *log) readPage(buf []byte, i uint64) ([]byte, error) {
+	offset, length, hash := g.entry(i)
+	buf = slices.Grow(buf[:0], length)[:length]
+	err := g.readAt(buf, position(offset, i))
+	if err == nil && newPage(buf).hash != hash {
+		err = fmt.Errorf("%w: page %d does not match its hash", ErrCorrupt, i)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		g.spoil(i)
+	}
+	if err != nil {
 		return nil, err
-	}
-	if newPage(buf).hash != hash {
-		return nil, fmt.Errorf("%w: page %d does not match its hash", ErrCorrupt, i)
 	}
 	return buf, nil
 }
@@ -184,48 +208,72 @@ func (g *log) readPage(buf []byte, i uint64) ([]byte, error) {
 func (g *log) readRecord(at place, digest record.Digest) (*record.Record, place, error) {
 	offset, length := span(at)
 	buf := make([]byte, length)
-	if err := g.readAt(buf, position(offset, g.pageAt(offset))); err != nil {
-		return nil, 0, err
-	}
-	if row, _, err := cutRow(buf); err == nil {
-		if r, err := record.Parse(row.raw); err == nil && r.Digest() == digest {
-			return r, row.back, nil
+	err := g.readAt(buf, position(offset, g.pageAt(offset)))
+	if err == nil {
+		if row, _, err := cutRow(buf); err == nil {
+			if r, err := record.Parse(row.raw); err == nil && r.Digest() == digest {
+				return r, row.back, nil
+			}
 		}
+		err = fmt.Errorf("%w: the record at offset %d does not match its digest", ErrCorrupt, offset)
 	}
-	return nil, 0, fmt.Errorf("%w: the record at offset %d does not match its digest", ErrCorrupt, offset)
+	g.suspect(at)
+	return nil, 0, err
 }
 
-// append adds pages, which are durable once sync has returned nil.
-func (g *log) append(pages []page) error {
-	if len(pages) == 0 {
-		return nil
-	}
-	size := 0
+// encode returns what the file holds of some pages, from first on.
+func encode(first uint64, pages ...page) []byte {
+	size := len(logLine)
 	for _, p := range pages {
 		size += headerSize + len(p.rows)
 	}
-	buf := make([]byte, 0, len(logLine)+size)
-	if g.file.Size() == 0 {
+	buf := make([]byte, 0, size)
+	if first == 0 {
 		buf = append(buf, logLine...)
 	}
 	for _, p := range pages {
 		buf = append(append(binary.BigEndian.AppendUint32(buf, uint32(len(p.rows))), p.hash[:]...), p.rows...)
 	}
-	if err := g.file.Append(buf); err != nil {
+	return buf
+}
+
+// append adds pages, which are durable once sync has returned nil. If they fill a gap, the pages beyond it are added too.
+func (g *log) append(pages []page) error {
+	if len(pages) == 0 {
+		return nil
+	}
+	buf, beyond := encode(g.len(), pages...), g.beyond()
+	over := min(beyond, int64(len(buf)))
+	if over > 0 {
+		if err := disk.Mend(g.fs, logFile, g.file, buf[:over], g.fileSize(g.len())); err != nil {
+			return err
+		}
+	}
+	if over < int64(len(buf)) {
+		if err := g.file.Append(buf[over:]); err != nil {
+			return err
+		}
+	}
+	for _, p := range pages {
+		g.add(len(p.rows), p.hash)
+	}
+	if g.unsynced += len(buf); g.unsynced >= syncEvery {
+		if err := g.sync(); err != nil {
+			return err
+		}
+	}
+	if over == beyond {
+		return nil
+	}
+	first := g.len()
+	if err := g.readHeaders(); err != nil {
 		return err
 	}
-	g.mu.Lock()
-	for _, p := range pages {
-		g.starts = append(g.starts, g.starts[len(g.starts)-1]+int64(len(p.rows)))
-		g.hashes.add(p.hash)
-	}
-	g.mu.Unlock()
-	g.unsynced += size
-	if g.unsynced >= syncEvery {
-		return g.sync()
-	}
-	return nil
+	return g.check(first)
 }
+
+// beyond returns how many bytes the file has after the last page.
+func (g *log) beyond() int64 { return g.file.Size() - g.fileSize(g.len()) }
 
 func (g *log) sync() error {
 	g.unsynced = 0
@@ -240,7 +288,7 @@ func (g *log) fileSize(pages uint64) int64 {
 	return position(g.start(pages), pages-1)
 }
 
-// setAside is truncate for damage: it first copies what is dropped to a file of its own.
+// setAside is truncate for pages that must not be destroyed: it first copies what is dropped to a file of its own.
 func (g *log) setAside(pages uint64) error {
 	if size := g.fileSize(pages); size < g.file.Size() {
 		if err := disk.CopyAside(g.fs, logFile, size); err != nil {
@@ -252,12 +300,19 @@ func (g *log) setAside(pages uint64) error {
 
 // truncate keeps the first pages, and nothing after them.
 func (g *log) truncate(pages uint64) error {
-	g.mu.Lock()
-	g.starts = g.starts[:pages+1]
-	g.hashes.truncate(pages)
-	g.mu.Unlock()
+	g.forget(pages)
 	if size := g.fileSize(pages); size != g.file.Size() {
 		return g.file.Truncate(size)
 	}
 	return nil
+}
+
+// forget is truncate that leaves the file as it is.
+func (g *log) forget(pages uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.starts = g.starts[:pages+1]
+	g.hashes.truncate(pages)
+	kept, _ := slices.BinarySearch(g.damaged, pages)
+	g.setDamaged(g.damaged[:kept])
 }

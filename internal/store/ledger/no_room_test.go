@@ -4,23 +4,32 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/internal/lab/faultfs"
-	"github.com/ark-registry/ark/internal/store/ledger"
-	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 )
 
-// One bad byte near the start has nearly the whole ledger copied aside. If that does not fit, the half of a copy must not keep the
-// disk full, since the operator's other shards write to it too.
+// A rescue, or a forgery that comes to light, has much of a ledger copied aside. If that does not fit, the half of a copy must not keep
+// the disk full, since the operator's other shards write to it too.
 func TestACopyAsideThatDoesNotFitLeavesTheDiskAsItWas(t *testing.T) {
-	g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
-	l := g.Open(fs)
-	for i := range 10 {
-		g.Commit(l, g.Unsigned(100*i, 100*i+100, 130)...)
-	}
-	fs = fs.Clone()
+	d := newDamageable(t, 10)
+	fs := d.disk.Clone()
 	before := fs.Used()
 	fs.SetCapacity(before * 3 / 2)
-	fs.Flip("ledger-pages", 1000)
-	if _, err := ledger.Open(fs, g.Verifier, 0); err != nil && fs.Used() > before {
-		t.Errorf("the start fails (%v), and %d of the disk's %d bytes are now in use, where %d were", err, fs.Used(), before*3/2, before)
+	if err := d.Open(fs).GiveUp(0); err == nil || fs.Used() > before {
+		t.Errorf("%d of the disk's %d bytes are now in use, where %d were (%v)", fs.Used(), before*3/2, before, err)
+	}
+}
+
+func TestRepairNeedsNoRoomForASecondLedger(t *testing.T) {
+	d := newDamageable(t, 40)
+	for name, damage := range map[string]func(*faultfs.Memory){
+		"a byte":   func(fs *faultfs.Memory) { fs.Flip(pagesFile, 1000) },
+		"a sector": func(fs *faultfs.Memory) { spoil(fs, 512, 1024, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := d.disk.Clone()
+			fs.SetCapacity(fs.Used() * 5 / 4)
+			damage(fs)
+			d.mend(d.Open(fs), d.peer)
+			d.wantWhole(t, fs)
+		})
 	}
 }

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math/bits"
 	"sync/atomic"
 
@@ -38,17 +40,28 @@ func (l *Ledger) find(name record.NameHash) tree.Entry {
 
 // Record returns a name's newest record, or nil if it has none.
 func (l *Ledger) Record(name record.NameHash) (*record.Record, error) {
-	now := l.current.Load()
-	if now.checkpoint == nil {
-		return nil, ErrNotReady
+	r, at, err := l.record(name)
+	if errors.Is(err, ErrCorrupt) && l.awaitRepair(at) {
+		r, _, err = l.record(name)
 	}
-	if e := l.find(name); e.Place != 0 {
-		return now.hot.read(l.log, &e)
-	}
-	return nil, nil
+	return r, err
 }
 
-// Prove returns each name's record, if it has one, and its path to one checkpoint.
+func (l *Ledger) record(name record.NameHash) (*record.Record, place, error) {
+	now := l.current.Load()
+	if now.checkpoint == nil {
+		return nil, 0, ErrNotReady
+	}
+	e := l.find(name)
+	if e.Place == 0 {
+		return nil, 0, nil
+	}
+	r, err := now.hot.read(l.log, &e)
+	return r, e.Place, err
+}
+
+// Prove returns each name's record, if it has one, and its path to one checkpoint. Its error for a damaged record is
+// also ErrNotReady, since that will be mended.
 func (l *Ledger) Prove(names []record.NameHash) (*cert.CertifiedCheckpoint, []cert.Item, error) {
 	items, ends := make([]cert.Item, len(names)), make([]tree.Entry, len(names))
 	now, err := l.paths(names, items, ends)
@@ -63,7 +76,9 @@ func (l *Ledger) Prove(names []record.NameHash) (*cert.CertifiedCheckpoint, []ce
 				continue
 			}
 			items[i].Record, err = now.hot.read(l.log, end)
-			if err != nil {
+			if errors.Is(err, ErrCorrupt) {
+				return nil, nil, fmt.Errorf("%w: %w", ErrNotReady, err)
+			} else if err != nil {
 				return nil, nil, err
 			}
 		}
@@ -100,15 +115,16 @@ func (l *Ledger) History(from record.Slot, limit int) ([]*record.Record, error) 
 		return nil, nil
 	}
 	var history []*record.Record
-	for at, digest := start.Place, start.Digest; len(history) < limit && !digest.IsZero() && digest != l.firstRoster; {
+	for later, at, digest := start.Place, start.Place, start.Digest; len(history) < limit && !digest.IsZero() && digest != l.firstRoster; {
 		r, back, err := l.log.readRecord(at, digest)
 		if err != nil {
+			l.log.suspect(later) // No digest covers the place that a row gives for the version before.
 			return nil, err
 		}
 		if r.Version <= from.Version {
 			history = append(history, r)
 		}
-		at, digest = back, r.Prev
+		later, at, digest = at, back, r.Prev
 	}
 	return history, nil
 }

@@ -34,6 +34,9 @@ func Replay(fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, visit fun
 		return err
 	}
 	defer g.file.Close()
+	if g.lacks(0) < g.len() {
+		return fmt.Errorf("%w: the first line of %s is spoiled", ErrCorrupt, logFile)
+	}
 	return (&Replayer{log: g, firstRoster: v.Genesis().Roster.Record}).To(k, visit)
 }
 

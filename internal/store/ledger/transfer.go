@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -17,11 +19,12 @@ const (
 )
 
 // Pages serves a request with as many pages as fit in a reply. It has none if the checkpoint is too old for the request.
+// A damaged ledger serves its sound pages too, or damage in every server's would leave nobody to mend the others.
 func (l *Ledger) Pages(request *wire.GetPages) *wire.Pages {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
 	reply, first, size := &wire.Pages{ID: request.ID}, request.First, request.Size
-	if k := l.Checkpoint(); k == nil || size > k.Pages || first >= size {
+	if k := l.current.Load().stored; k == nil || size > k.Pages || first >= size || !l.log.holds(&k.Checkpoint) {
 		return reply
 	}
 	end := l.log.fit(first, first+min(request.Count, wire.MaxPages, size-first), MaxRange)
@@ -73,22 +76,45 @@ func Verify(target *cert.Checkpoint, first uint64, reply *wire.Pages) (Range, er
 	return r, nil
 }
 
-// Held returns how many pages the ledger has, which may be more than its checkpoint covers.
-func (l *Ledger) Held() uint64 { return l.log.len() }
+// Held returns the first page beyond the checkpoint that is missing or damaged. The ledger may have more than its checkpoint covers.
+func (l *Ledger) Held() uint64 {
+	if k := l.Checkpoint(); k != nil {
+		return l.log.lacks(k.Pages)
+	}
+	return l.log.lacks(0)
+}
 
-// Extend adds those pages of r that the ledger lacks. It returns ErrIncomplete if r starts after Held.
+// Extend adds those pages of r that the ledger lacks, and mends those that are damaged. It returns ErrIncomplete if r starts beyond its end.
 func (l *Ledger) Extend(r Range) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	switch held := l.log.len(); {
+	switch {
 	case l.failed != nil:
-		return l.failed
-	case r.first > held:
+	case r.first > l.log.len():
 		return ErrIncomplete
-	case r.End() > held:
-		l.failed = l.log.append(r.pages[held-r.first:])
+	default:
+		l.failed = l.fill(r.first, r.pages)
 	}
 	return l.failed
+}
+
+// fill puts pages, of which the first has the number given, wherever the log has a damaged one or none.
+func (l *Ledger) fill(first uint64, pages []page) (err error) {
+	end := first + uint64(len(pages))
+	for i := l.log.lacks(first); i < end && err == nil; i = l.log.lacks(i + 1) {
+		switch p := pages[i-first]; {
+		case l.log.fits(i, p):
+			err = l.log.mend(i, p)
+		case i == l.log.len() && l.log.beyond() == 0:
+			return l.log.append(pages[i-first:])
+		case i >= l.indexed: // The damage has reached the header, so whatever was read of the later ones may be nonsense too.
+			l.paging.Lock()
+			defer l.paging.Unlock()
+			l.log.forget(i)
+			return l.log.append(pages[i-first:])
+		}
+	}
+	return err
 }
 
 // Advance moves to a checkpoint that the caller has verified, unless the ledger is that far already. It is durable if
@@ -109,13 +135,13 @@ func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
 		return nil
 	case target.Pages < l.indexed:
 		return ErrStale
-	case target.Pages > l.log.len():
+	case target.Pages > l.Held():
 		return ErrIncomplete
 	}
 	var err error
 	switch {
 	case !l.log.holds(&target.Checkpoint):
-		err = l.refetch(l.indexed, ErrCorrupt)
+		err = l.refetch(target)
 	case l.rebuilding || target.Number > now.Number+1 && l.log.start(target.Pages)-l.log.start(l.indexed) > maxStep:
 		err = l.rebuild(target)
 	default:
@@ -127,37 +153,82 @@ func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
 	return err
 }
 
-// rewind sets aside the pages that a rescue on the way to target has given up, or that retired keys have forged. If the checkpoint covers any of them, the ledger
-// is then without one, as after damage. A crash leaves it so too.
+// rewind gives up the pages that a rescue on the way to target has given up, or all of them if the numbers alone show that retired
+// keys have forged the ledger's checkpoint. A forgery that only the pages show is left to refetch.
 func (l *Ledger) rewind(target *cert.CertifiedCheckpoint) error {
-	now := l.current.Load()
-	if now.checkpoint == nil {
+	now := l.current.Load().stored
+	if now == nil {
 		return nil
 	}
-	var kept uint64
-	if restart := l.verifier.RestartBetween(target.Shard, now.checkpoint.Number, target.Number); restart != nil {
-		if kept = restart.Kept; now.checkpoint.Pages <= kept {
+	if restart := l.verifier.RestartBetween(target.Shard, now.Number, target.Number); restart != nil {
+		if now.Pages <= restart.Kept {
 			return nil
 		}
-	} else if !l.forged(now.checkpoint, target) {
-		return nil
+		return l.giveUp(restart.Kept)
 	}
+	// Along the true chain, neither the roster nor the number of pages ever goes back.
+	overtaken := now.Number >= target.Number && RosterOf(l.verifier, now) < RosterOf(l.verifier, target)
+	if (overtaken || now.Number < target.Number && now.Pages > target.Pages) && l.retired(now) {
+		return l.giveUp(0)
+	}
+	return nil
+}
+
+// refetch sets aside pages that are not those of target, and asks for them again. It begins with those beyond the checkpoint. If that has not helped,
+// the checkpoint's own are false, which can be only if retired keys have signed it.
+func (l *Ledger) refetch(target *cert.CertifiedCheckpoint) error {
+	ownAreFalse := l.refetched || target.Pages == l.indexed
+	now := l.current.Load().stored
+	switch {
+	case l.rebuilding && (ownAreFalse || l.indexed == 0), ownAreFalse && l.retired(now):
+		return cmp.Or(l.giveUp(0), ErrIncomplete)
+	case l.log.len() == l.indexed:
+		return fmt.Errorf("%w: its pages are not those of checkpoint %d", ErrCorrupt, target.Number)
+	}
+	l.refetched = true
+	return cmp.Or(l.setAside(l.indexed), ErrIncomplete)
+}
+
+func (l *Ledger) retired(k *cert.CertifiedCheckpoint) bool {
+	return errors.Is(l.verifier.Checkpoint(k, k.Shard), cert.ErrRetired)
+}
+
+// GiveUp sets aside all but the first pages, and leaves the ledger without a checkpoint. A crash leaves it so too.
+func (l *Ledger) GiveUp(kept uint64) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.failed == nil {
+		l.failed = l.giveUp(kept)
+	}
+	return l.failed
+}
+
+func (l *Ledger) giveUp(kept uint64) error {
+	l.exclusively(func() {
+		l.tree, l.milestones, l.indexed, l.rebuilding, l.refetched = new(tree.Tree), nil, 0, true, false
+		l.current.Store(&state{replaced: l.current.Load().replaced})
+	})
+	return l.setAside(min(kept, l.log.len()))
+}
+
+func (l *Ledger) setAside(kept uint64) error {
 	l.paging.Lock()
 	defer l.paging.Unlock()
-	l.exclusively(func() {
-		l.tree, l.milestones, l.indexed, l.rebuilding = new(tree.Tree), nil, 0, true
-		l.current.Store(&state{replaced: now.replaced})
-	})
 	return l.log.setAside(kept)
 }
 
-// forged reports whether the ledger's checkpoint has retired signers, and cannot lie on the way to one of a later roster. Those keys
-// have then made it up, before the changes of roster were known here.
-func (l *Ledger) forged(now, target *cert.CertifiedCheckpoint) bool {
-	if !SignedBefore(now, target) || !errors.Is(l.verifier.Checkpoint(now, now.Shard), cert.ErrRetired) {
-		return false
+// RosterOf returns the version of the roster that vouches for a checkpoint: the one that its signers name, or that the rescue
+// made which restarts there. It is 0 if there is neither, as for checkpoint 0.
+func RosterOf(v *cert.Verifier, k *cert.CertifiedCheckpoint) uint64 {
+	if k.Certificate != nil && len(k.Certificate.Members) > 0 {
+		return k.Certificate.Members[0].Header.Roster
 	}
-	return now.Number >= target.Number || now.Pages > target.Pages || target.Pages <= l.log.len() && !l.log.holds(&target.Checkpoint)
+	for _, change := range v.Rescues() {
+		if slices.ContainsFunc(change.Rescue.Restarts, func(r cert.Restart) bool { return r.Checkpoint == k.Checkpoint }) {
+			return change.Record.Version
+		}
+	}
+	return 0
 }
 
 // SignedBefore reports whether two checkpoints have certificates, and the first's is under an earlier roster.
@@ -170,7 +241,7 @@ func SignedBefore(a, b *cert.CertifiedCheckpoint) bool {
 func (l *Ledger) follow(target *cert.CertifiedCheckpoint) error {
 	var entries []tree.Entry
 	if good, err := l.log.scan(l.indexed, target.Pages, func(more []tree.Entry) { entries = append(entries, more...) }); err != nil {
-		return l.refetch(good, err)
+		return l.incomplete(good, err)
 	}
 	marks := milestones(entries)
 	change := l.tree.Prepare(entries)
@@ -184,7 +255,7 @@ func (l *Ledger) follow(target *cert.CertifiedCheckpoint) error {
 func (l *Ledger) rebuild(target *cert.CertifiedCheckpoint) (err error) {
 	l.indexed, err = l.log.scan(l.indexed, target.Pages, l.load)
 	if err != nil {
-		return l.refetch(l.indexed, err)
+		return l.incomplete(l.indexed, err)
 	}
 	l.tree.Rehash() // touches only hashes, which nobody reads while the tree is rebuilding
 	if err := matches(l.tree, target); err != nil {
@@ -197,13 +268,10 @@ func (l *Ledger) rebuild(target *cert.CertifiedCheckpoint) (err error) {
 	return nil
 }
 
-// refetch sets aside the pages from a damaged one on, and asks for them again.
-func (l *Ledger) refetch(damaged uint64, cause error) error {
-	if !errors.Is(cause, ErrCorrupt) || errors.Is(cause, errRow) || damaged == l.log.len() {
-		return cause // fetching would not help
+// incomplete returns ErrIncomplete if a scan has stopped at a page that fetching will mend, and otherwise the scan's error.
+func (l *Ledger) incomplete(page uint64, cause error) error {
+	if errors.Is(cause, ErrCorrupt) && l.log.lacks(page) == page {
+		return ErrIncomplete
 	}
-	if err := l.log.setAside(damaged); err != nil {
-		return err
-	}
-	return ErrIncomplete
+	return cause
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -99,15 +98,15 @@ func (l *Ledger) Commit(u *Update, certificate *cert.Quorum) error {
 
 // putPages makes pages those of the log from first on. A catch-up, or a commit cut short, may have left some there.
 func (l *Ledger) putPages(first uint64, pages []page) error {
-	for ; len(pages) > 0 && first < l.log.len(); first, pages = first+1, pages[1:] {
-		if rows, err := l.log.readPage(nil, first); err != nil || !bytes.Equal(rows, pages[0].rows) {
-			if err := l.log.setAside(first); err != nil {
+	for i := first; i < min(first+uint64(len(pages)), l.log.len()); i++ {
+		_, _ = l.log.readPage(nil, i) // It notes any damage, which fill then mends.
+		if !l.log.fits(i, pages[i-first]) {
+			if err := l.setAside(i); err != nil {
 				return err
 			}
-			break
 		}
 	}
-	return l.log.append(pages)
+	return l.fill(first, pages)
 }
 
 // step stores k, whose pages are in the log, and then takes readers there at once.

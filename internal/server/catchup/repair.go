@@ -1,0 +1,63 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/store/ledger"
+)
+
+const (
+	// repairTurn is how long one gap may keep the other gaps, and any Reach, waiting. Perhaps nobody has its pages.
+	repairTurn = 5 * time.Second
+	// repairPause is how long Repair waits before it tries such a gap again.
+	repairPause = 5 * time.Second
+)
+
+// Repair mends the ledger's damaged pages as they are found, and returns it to its checkpoint if it was opened with damage. It
+// returns nil when ctx ends, or an error if the disk fails.
+func (f *Fetcher) Repair(ctx context.Context) error {
+	for ctx.Err() == nil {
+		gaps, changed := f.ledger.Gaps()
+		var again <-chan time.Time
+		for _, gap := range gaps {
+			switch err := f.fill(ctx, gap); {
+			case ctx.Err() != nil:
+				return nil
+			case errors.Is(err, context.DeadlineExceeded):
+				again = time.After(repairPause)
+			case err != nil:
+				return err
+			}
+		}
+		if err := f.ledger.Recover(); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-again:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (f *Fetcher) fill(ctx context.Context, gap ledger.Gap) error {
+	return f.inTurn(ctx, func() error {
+		// While this waited for its turn, a Reach may have filled the gap, or given up the checkpoint that it was in.
+		if gaps, _ := f.ledger.Gaps(); !slices.ContainsFunc(gaps, func(g ledger.Gap) bool { return g.Proof == gap.Proof }) {
+			return nil
+		}
+		f.log.Warn("fetching a page that is damaged or missing", "page", gap.First)
+		ctx, cancel := context.WithTimeout(ctx, repairTurn)
+		defer cancel()
+		return f.download(ctx, &gap.Proof, func() uint64 {
+			if page := f.ledger.Lacks(gap.First); page >= gap.First {
+				return page
+			}
+			return gap.Proof.Pages // The ledger has given those pages up.
+		})
+	})
+}

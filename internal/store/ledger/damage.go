@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/ark-registry/ark/internal/merkle"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/record"
+)
+
+// This file is how the log finds its damaged pages, and mends them. Every server's file is the same, byte for byte, so a page
+// from a peer fits exactly where the damaged one is.
+
+// setDamaged replaces the list of damaged pages. The caller holds mu.
+func (g *log) setDamaged(pages []uint64) {
+	g.damaged = pages
+	close(g.damageChanged)
+	g.damageChanged = make(chan struct{})
+}
+
+// nextChange returns a channel that is closed when that list next changes.
+func (g *log) nextChange() <-chan struct{} {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.damageChanged
+}
+
+// spoil notes that a page is damaged, if the log has it.
+func (g *log) spoil(page uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if at, noted := slices.BinarySearch(g.damaged, page); !noted && page+1 < uint64(len(g.starts)) {
+		g.setDamaged(slices.Insert(g.damaged, at, page))
+	}
+}
+
+// lacks returns the first page, from one on, that is damaged or is beyond the end.
+func (g *log) lacks(from uint64) uint64 {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if at, _ := slices.BinarySearch(g.damaged, from); at < len(g.damaged) {
+		return g.damaged[at]
+	}
+	return uint64(len(g.starts) - 1)
+}
+
+// suspect checks the page of a row that has led to a bad read, and reports whether it is damaged.
+func (g *log) suspect(at place) bool {
+	offset, _ := span(at)
+	page := g.pageAt(offset)
+	if g.lacks(page) > page {
+		_, _ = g.readPage(nil, page) // It notes any damage.
+	}
+	return g.lacks(page) == page && page < g.len()
+}
+
+// check reads the pages from first on, and notes those that are damaged.
+func (g *log) check(first uint64) error {
+	for {
+		bad, err := g.scan(first, g.len(), nil)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		if err := g.readDamagedHeader(bad); err != nil || bad == g.len() {
+			return err
+		}
+		first = bad + 1
+	}
+}
+
+// readDamagedHeader finds the true length and hash of page i, if its rows are sound and only a little of its header is not. Without the
+// length, the log would lose its way to all later pages. Without the hash, it could prove none of its other pages to a peer.
+func (g *log) readDamagedHeader(i uint64) error {
+	from := position(g.start(i), i) - headerSize
+	if from+headerSize >= g.file.Size() {
+		return nil
+	}
+	data, err := io.ReadAll(disk.Salvage(g.file, from, min(from+headerSize+MaxPage, g.file.Size())))
+	if err != nil {
+		return err
+	}
+	stored, rows, hasher := record.Digest(data[4:]), data[headerSize:], sha256.New()
+	hasher.Write([]byte{merkle.LeafPrefix})
+	for length := 0; ; {
+		_, size, err := cutRow(rows[length:])
+		if err != nil {
+			return nil
+		}
+		hasher.Write(rows[length:][:size])
+		length += size
+		if hash := record.Digest(hasher.Sum(nil)); resembles(hash, stored) {
+			g.forget(i)
+			g.add(length, hash)
+			g.spoil(i)
+			return g.readHeaders()
+		}
+	}
+}
+
+// resembles reports whether two hashes agree in half of their bytes, which those of different pages never do.
+func resembles(a, b record.Digest) bool {
+	same := 0
+	for i := range a {
+		if a[i] == b[i] {
+			same++
+		}
+	}
+	return same >= len(a)/2
+}
+
+// fits reports whether p is the page that the log expects at i.
+func (g *log) fits(i uint64, p page) bool {
+	_, length, hash := g.entry(i)
+	return length == len(p.rows) && hash == p.hash
+}
+
+// mend puts a page that fits in place of the damaged page i.
+func (g *log) mend(i uint64, p page) error {
+	if err := disk.Mend(g.fs, logFile, g.file, encode(i, p), g.fileSize(i)); err != nil {
+		return err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.setDamaged(slices.DeleteFunc(g.damaged, func(page uint64) bool { return page == i }))
+	return nil
+}

@@ -1,0 +1,201 @@
+package ledger_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
+	"github.com/ark-registry/ark/record"
+)
+
+// A damageable is a sound ledger of small pages, to be cloned and spoiled.
+type damageable struct {
+	*ledgertest.Registry
+	disk    *faultfs.Memory
+	peer    *ledger.Ledger
+	records []*record.Record
+	ends    []int64 // of each page, in the file
+}
+
+func newDamageable(t *testing.T, pages int) *damageable {
+	d := &damageable{Registry: ledgertest.New(t, 1), disk: faultfs.NewMemory()}
+	d.peer, d.records = d.Open(d.disk), d.Unsigned(0, 2*pages, 5)
+	for i := range pages {
+		d.Commit(d.peer, d.records[2*i:][:2]...)
+		d.ends = append(d.ends, int64(len(d.disk.Contents()[pagesFile])))
+	}
+	return d
+}
+
+// spoil sets some bytes of the file of pages to one value.
+func spoil(fs *faultfs.Memory, from, to int64, value byte) {
+	data := []byte(fs.Contents()[pagesFile])
+	for i := from; i < min(to, int64(len(data))); i++ {
+		data[i] = value
+	}
+	fs.Put(pagesFile, string(data))
+}
+
+// tryMend fills l's gaps a page at a time, from the first peer that serves each, and returns how many pages it fetched.
+func (d *damageable) tryMend(l *ledger.Ledger, peers ...*ledger.Ledger) (fetched int, _ error) {
+	for before := -1; before < fetched; {
+		before = fetched
+		gaps, _ := l.Gaps()
+		for _, gap := range gaps {
+			for _, peer := range peers {
+				reply := peer.Pages(&wire.GetPages{First: gap.First, Count: 1, Size: gap.Proof.Pages})
+				if len(reply.Pages) == 0 {
+					continue
+				}
+				pages, err := ledger.Verify(&gap.Proof, gap.First, reply)
+				d.Must(err) // An honest peer that served a false proof would be shut out.
+				if err := l.Extend(pages); err != nil {
+					return fetched, err
+				}
+				fetched++
+				break
+			}
+		}
+	}
+	return fetched, l.Recover()
+}
+
+func (d *damageable) mend(l *ledger.Ledger, peers ...*ledger.Ledger) int {
+	fetched, err := d.tryMend(l, peers...)
+	d.Must(err)
+	return fetched
+}
+
+func (d *damageable) wantWhole(t *testing.T, fs *faultfs.Memory) {
+	t.Helper()
+	if fs.Contents()[pagesFile] != d.disk.Contents()[pagesFile] {
+		t.Fatal("the file of pages is not as it was")
+	}
+	wantState(t, d.Registry, d.Open(fs.Clone()), d.peer.Checkpoint(), d.records)
+}
+
+// The bad byte may be in the first line, or in a page's length, hash or rows. The only peer has a bad byte too, in the last page.
+func TestOneBadByteCostsOnePage(t *testing.T) {
+	d := newDamageable(t, 4)
+	for at := range d.ends[2] {
+		fs, peers := d.disk.Clone(), d.disk.Clone()
+		fs.Flip(pagesFile, at)
+		peers.Flip(pagesFile, d.ends[2]+at%(d.ends[3]-d.ends[2]))
+		l, peer := d.Open(fs), d.Open(peers)
+		if theirs, own := d.mend(peer, l), d.mend(l, d.Open(peers.Clone())); theirs != 1 || own != 1 {
+			t.Fatalf("byte %d: %d pages were fetched, and %d by the peer", at, own, theirs)
+		}
+		wantState(t, d.Registry, l, d.peer.Checkpoint(), d.records)
+		d.wantWhole(t, fs)
+		d.wantWhole(t, peers)
+	}
+}
+
+func TestLostHeadersCostOnlyTheirOwnPages(t *testing.T) {
+	d, random := newDamageable(t, 30), rand.New(rand.NewPCG(1, 1))
+	for range 300 {
+		fs, touched := d.disk.Clone(), map[int]bool{}
+		for range 1 + random.IntN(3) {
+			from := 64 + random.Int64N(d.ends[29]-64)
+			to := from + 1 + random.Int64N(600)
+			spoil(fs, from, to, []byte{0, 1, 0xff}[random.IntN(3)])
+			for page, end := range d.ends {
+				if from < end && (page == 0 || to > d.ends[page-1]) {
+					touched[page] = true
+				}
+			}
+		}
+		if fetched := d.mend(d.Open(fs), d.peer); fetched > len(touched) {
+			t.Fatalf("%d pages were fetched for damage to %d", fetched, len(touched))
+		}
+		d.wantWhole(t, fs)
+	}
+}
+
+func TestAPageIsMendedFromAPeerThatIsBehind(t *testing.T) {
+	d := newDamageable(t, 3)
+	behind := d.Open(d.disk.Clone())
+	d.Commit(d.peer, d.Unsigned(100, 101, 5)...)
+	fs := d.disk.Clone()
+	fs.Flip(pagesFile, d.ends[1]-1)
+	d.mend(d.Open(fs), behind)
+	d.wantWhole(t, fs)
+}
+
+func TestRepairSurvivesACrashAtEveryStep(t *testing.T) {
+	d := newDamageable(t, 8)
+	damaged := d.disk.Clone()
+	damaged.Flip(pagesFile, d.ends[0]-1)
+	spoil(damaged, d.ends[3]-9, d.ends[4]+50, 0xee)
+	for _, how := range []faultfs.Failure{faultfs.Lost, faultfs.Kept} {
+		for step, err := 1, faultfs.ErrInjected; err != nil; step++ {
+			fs := damaged.Clone()
+			l := d.Open(fs)
+			fs.FailStep(step, how)
+			_, err = d.tryMend(l, d.peer)
+			fs.Crash(nil)
+			d.mend(d.Open(fs), d.peer)
+			d.wantWhole(t, fs)
+		}
+	}
+}
+
+func TestEveryReadFindsDamageForRepair(t *testing.T) {
+	d := newDamageable(t, 2)
+	first := d.Claims(50, 51, 5)[0]
+	second := d.Next(first)
+	d.Commit(d.peer, first)
+	link := int64(len(d.disk.Contents()[pagesFile])) + 4 + 32 + 1 // in the place that the second version's row gives for the first
+	d.Commit(d.peer, second)
+	for name, test := range map[string]struct {
+		at   int64
+		read func(*ledger.Ledger)
+	}{
+		"a proof":   {d.ends[0] - 1, func(l *ledger.Ledger) { l.Prove(namesOf(d.records)) }},
+		"a peer":    {d.ends[0] - 1, func(l *ledger.Ledger) { l.Pages(&wire.GetPages{Count: 2, Size: 2}) }},
+		"a history": {link, func(l *ledger.Ledger) { l.History(second.Slot(), 2) }},
+	} {
+		fs := d.disk.Clone()
+		l := d.Open(fs)
+		fs.Flip(pagesFile, test.at)
+		if test.read(l); d.mend(l, d.peer) != 1 {
+			t.Errorf("the damage that %s met is not mended", name)
+		}
+		d.wantWhole(t, fs)
+	}
+}
+
+// An operator that takes "not ready" for "no such name" would sign a false list of winners, so Record gives the record or fails.
+func TestRecordWaitsForARepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDamageable(t, 2)
+		fs, wanted := d.disk.Clone(), ledgertest.Sorted(d.records[:2])[1]
+		l := d.Open(fs)
+		l.AwaitRepairs(func() (context.Context, context.CancelFunc) { return context.WithTimeout(t.Context(), time.Minute) })
+		fs.Flip(pagesFile, d.ends[0]-1)
+		if _, err := l.Record(wanted.Slot().Name); !errors.Is(err, ledger.ErrCorrupt) || errors.Is(err, ledger.ErrNotReady) {
+			t.Fatal("with no repair:", err)
+		}
+		time.AfterFunc(time.Second, func() { d.mend(l, d.peer) })
+		if r, err := l.Record(wanted.Slot().Name); err != nil || r.Digest() != wanted.Digest() {
+			t.Fatal("with a repair:", err)
+		}
+	})
+}
+
+func TestACatchUpMendsALedgerOnItsWay(t *testing.T) {
+	d := newDamageable(t, 20)
+	fs := d.disk.Clone()
+	fs.Flip(pagesFile, d.ends[1]-1)
+	spoil(fs, d.ends[9]-9, d.ends[10]+50, 0)
+	target := d.Commit(d.peer, d.Unsigned(100, 101, 5)...)
+	d.Must(ledgertest.Copy(d.Open(fs), d.peer, target))
+	d.wantWhole(t, fs)
+}

@@ -1,0 +1,13 @@
+# Repair needed room for a second ledger
+
+**How it showed.** After one bad byte near the start of `ledger-pages`, a server on a disk that was more than half full did not start. The half of a copy also stayed, and kept the disk full for the operator's other shards.
+
+**The cause.** Everything from the first bad page on was copied aside before it was dropped.
+
+**The fix.** Only the bad page is copied, and it is [mended in place](bug-rot-in-every-ledger.md). A copy that does not fit is removed.
+
+**Tests.** `TestRepairNeedsNoRoomForASecondLedger`, with a bad byte and with a blank sector, and `TestACopyAsideThatDoesNotFitLeavesTheDiskAsItWas`.
+
+**The cost.** The file of pages no longer only grows. A crash in the middle of a repair leaves the page damaged, to be mended again.
+
+**What is left.** Pages that a rescue gives up, or that retired keys have forged, are not damage, and are still copied aside whole. A forged ledger so needs room for its own copy.
