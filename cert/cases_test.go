@@ -20,7 +20,7 @@ func (w *world) vectors() []vector {
 	return slices.Concat(
 		integerVectors(), signatureVectors(), w.recordVectors(), w.claimVectors(), genesisVectors(), w.batchVectors(),
 		w.certifiedVectors(), w.winnerVectors(), w.forgeryVectors(), w.checkpointVectors(), w.answerVectors(), w.rosterVectors(),
-		w.historyVectors(), w.evidenceVectors(), w.fileVectors(), w.rescueVectors(),
+		w.historyVectors(), w.evidenceVectors(), w.fileVectors(), w.rescueVectors(), w.retiredKeyVectors(),
 	)
 }
 
@@ -760,7 +760,7 @@ func (w *world) evidenceVectors() (vectors []vector) {
 	}
 	both := NewBatch(w.id(), key(holder(1, 4)), *a.Header, []Entry{one, other})
 	add("two rivals in one batch", ok, true, both.Signed(0), both.Signed(1))
-	add("by a key that has since been retired", ok, true, w.say(1, 0, one), w.say(1, 0, other, next))
+	add("by a key that has since been retired", retired, true, w.say(1, 0, one), w.say(1, 0, other, next))
 	add("two batches under one number", ok, false, a, w.say(1, 4, nextSlot))
 	recounted := *a.Header
 	recounted.Count++

@@ -47,7 +47,11 @@ func (e *Evidence) String() string {
 	return fmt.Sprintf("operator %d signed two batches numbered %d", e.Seat(), e.A.Header.Number)
 }
 
-// Evidence checks that e proves a lie.
+// ErrEvidenceRetired means that all is in order with some evidence, but that retired keys could have made or provoked it. It
+// matches ErrRetired.
+var ErrEvidenceRetired = fmt.Errorf("%w, or under a roster that has lost too many keys", ErrRetired)
+
+// Evidence checks that e proves a lie by an operator that is still seated.
 func (v *Verifier) Evidence(e *Evidence) error {
 	if err := e.complete(); err != nil {
 		return err
@@ -68,5 +72,27 @@ func (v *Verifier) Evidence(e *Evidence) error {
 	if !clash || a.Seat != b.Seat || a.Roster != b.Roster || a.Shard != b.Shard || a.Epoch != b.Epoch {
 		return fmt.Errorf("%w: an honest operator could have signed both", ErrInvalid)
 	}
+	if v.Unseated(a) || v.couldMislead(a.Roster) {
+		return ErrEvidenceRetired
+	}
 	return nil
+}
+
+// couldMislead reports whether retired keys could lead an honest operator, that has lost its disk and knows no later roster, back
+// into an epoch of this one, and so have it contradict itself. An epoch is opened by a checkpoint under its own roster or, unless
+// a rescue came between, under the one before. The liars and five retired keys of either are a quorum.
+func (v *Verifier) couldMislead(version uint64) bool {
+	known := (*v.chain.Load())[version-1]
+	return v.outworn(version) || version > 1 && known.rescued != version && v.outworn(version-1)
+}
+
+// outworn reports whether so many keys of a roster have left that they make a quorum with the liars.
+func (v *Verifier) outworn(version uint64) bool {
+	left := 0
+	for seat := range int(v.Size()) {
+		if v.Unseated(&Header{Roster: version, Seat: seat}) {
+			left++
+		}
+	}
+	return left+v.Size().Liars() >= v.Size().Quorum()
 }

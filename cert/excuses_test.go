@@ -35,10 +35,17 @@ var excuses = map[string][]string{
 		"cert.writeBlocks: never err != nil",
 		"cert.Verifier.Changes: …",
 		"cert.Verifier.News: …",
+		"cert.Verifier.HasRetiredSigner: …",
 	},
-	"it takes two changes at once, and a vector has one: see client/rival_roster_test.go": {
-		"cert.Verifier.outgrow: …",
-		"cert.Verifier.Follow: …outgrow(chain, changes[i:])",
+	"it is about what a Verifier keeps and returns as it follows changes, and not about a verdict: see rivals_test.go and keep_test.go": {
+		"cert.Verifier.adopt: …",
+		"cert.Verifier.followFirst: ignore v.adopt(…",
+		"cert.Verifier.weigh: ignore …",
+		"cert.Verifier.weigh: always v.stopsAtFork",
+		"cert.Verifier.Follow: ignore v.Forked()",
+		"cert.Verifier.Heard: …",
+		"cert.Verifier.Recall: …",
+		"cert.NewReader: …",
 	},
 	"it is between owners, and neither operators nor readers see it: see record/owner_test.go": {
 		"record.ParsePublicKey: …",

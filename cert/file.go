@@ -137,9 +137,11 @@ func (v *Verifier) File(f *File) error {
 		}
 	}
 	for _, e := range f.Evidence {
-		if err := v.Evidence(e); err != nil {
+		err := v.Evidence(e)
+		if err != nil && !errors.Is(err, ErrRetired) {
 			return err
 		}
+		retired = cmp.Or(retired, err)
 	}
 	return cmp.Or(v.consistent(records), retired)
 }

@@ -61,6 +61,18 @@ func (v *Verifier) Quorum(q *Quorum, shard int) error {
 	return verdict // ErrRetired is reported last, so that it vouches for all the rest
 }
 
+// HasRetiredSigner reports whether a quorum that has been verified no longer counts.
+func (v *Verifier) HasRetiredSigner(q *Quorum) bool { return v.seatedSigners(q) < len(q.Members) }
+
+func (v *Verifier) seatedSigners(q *Quorum) (seated int) {
+	for _, m := range q.Members {
+		if !v.Retired(m.Header) {
+			seated++
+		}
+	}
+	return seated
+}
+
 var errOtherSubject = fmt.Errorf("%w: the certificate is for something else", ErrInvalid)
 
 // certificate checks that q certifies the record of that slot and digest.

@@ -2,6 +2,7 @@ package cert
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"github.com/ark-registry/ark/codec"
@@ -126,7 +127,7 @@ func (v *Verifier) restart(k *Checkpoint) error {
 			err = v.rescuedSince(change.Record.Version)
 		}
 	}
-	return err
+	return cmp.Or(v.Forked(), err)
 }
 
 // rescuedSince returns ErrRescued if there has been a rescue since a version of the roster, and otherwise nil.

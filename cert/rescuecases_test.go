@@ -72,7 +72,7 @@ func (w *world) rescueChangeVectors() (vectors vectorList) {
 	again := func(edit func(*Rescue)) *Certified { return w.rescue(before, known.Record, edit) }
 	add(" that is known, with another ninth signer", ok, again(func(r *Rescue) { r.Shares[8].Key = 12 })).Follow = firstRescue
 	add(" that is known, with an ordinary proof", ok, w.certified(known.Record, 8)).Follow = firstRescue
-	add(" that is a rival of the one known", invalid, again(func(r *Rescue) { r.Restarts[0].Checkpoint.Pages++ })).Follow = firstRescue
+	add(" that is a rival of the one known", forked, again(func(r *Rescue) { r.Restarts[0].Checkpoint.Pages++ })).Follow = firstRescue
 	add(" to a roster that an ordinary change has made", invalid, w.rescue(first, w.changes[0].Record)).Follow = 1
 	add(" after a rescue", ok, w.changes[firstRescue]).Follow = firstRescue
 

@@ -59,6 +59,7 @@ const (
 	unknownRoster = "unknown-roster"
 	rescued       = "rescued"
 	retired       = "retired"
+	forked        = "forked"
 )
 
 // errUndecodable marks an error from decoding, as opposed to one from verifying what was decoded.
@@ -95,6 +96,29 @@ func (n *integer) Code(c *codec.Codec) { c.Uint64((*uint64)(n)) }
 type history []*record.Record
 
 func (h *history) Code(c *codec.Codec) { codec.Pointers(c, (*[]*record.Record)(h), 1<<20) }
+
+// A hearsay is the lists of changes that some servers send to a reader, and a record that it is then shown.
+type hearsay struct {
+	lists [][]*Certified
+	then  *Certified
+}
+
+func (h *hearsay) Code(c *codec.Codec) {
+	codec.List(c, &h.lists, 16, func(list *[]*Certified, c *codec.Codec) { codec.List(c, list, 4096, withLength) })
+	withLength(&h.then, c)
+}
+
+// withLength codes a Certified as bytes, since some verifiers take it in no other form.
+func withLength(certified **Certified, c *codec.Codec) {
+	var raw []byte
+	if !c.Reading() {
+		raw = encode(*certified)
+	}
+	if c.Bytes(&raw, 1<<20); c.Reading() {
+		*certified = new(Certified)
+		must(0, (*certified).UnmarshalBinary(raw))
+	}
+}
 
 // checks has one entry for each type of vector. A new type needs one here, and a row in docs/protocol.md.
 var checks = map[string]check{
@@ -149,6 +173,13 @@ var checks = map[string]check{
 		err := v.Follow(change)
 		return v.Roster().Version(), err
 	}),
+	"hearsay": decoding(func(v *Verifier, _ *vector, h *hearsay) (uint64, error) {
+		v = must(NewReader(v.genesis, v.Changes(0)...))
+		for _, changes := range h.lists {
+			_ = v.Follow(changes...)
+		}
+		return v.Roster().Version(), v.Certified(h.then)
+	}),
 	"checkpoint": decoding(func(v *Verifier, _ *vector, k *CertifiedCheckpoint) (uint64, error) {
 		return k.Number, v.Checkpoint(k, k.Shard)
 	}),
@@ -178,11 +209,7 @@ var checks = map[string]check{
 }
 
 // fork returns a verifier that knows the same rosters as v, and can follow more without moving v.
-func fork(v *Verifier) *Verifier {
-	forked := &Verifier{genesis: v.genesis, id: v.id, passed: map[record.Digest]struct{}{}}
-	forked.chain.Store(v.chain.Load())
-	return forked
-}
+func fork(v *Verifier) *Verifier { return v.knowing(*v.chain.Load()) }
 
 // judge returns what the code makes of a vector.
 func (vec *vector) judge(v *Verifier) (verdict string, value uint64) {
@@ -201,6 +228,8 @@ func (vec *vector) judge(v *Verifier) (verdict string, value uint64) {
 		return notFresh, 0
 	case errors.Is(err, ErrUnknownRoster):
 		return unknownRoster, 0
+	case errors.Is(err, ErrForked):
+		return forked, 0
 	case errors.Is(err, ErrRescued):
 		return rescued, 0
 	case errors.Is(err, ErrRetired), errors.Is(err, ErrOldRoster):
@@ -262,7 +291,8 @@ func TestVectors(t *testing.T) {
 func TestEveryByteMatters(t *testing.T) {
 	vectors, verifiers := published()
 	for _, good := range vectors {
-		if good.Verdict != ok || good.Type == "integer" || good.Type == "signature" || good.Follow > 1 {
+		// A hearsay is no proof: it holds lists that are refused.
+		if good.Verdict != ok || good.Type == "integer" || good.Type == "signature" || good.Type == "hearsay" || good.Follow > 1 {
 			continue
 		}
 		t.Run(good.Type+" "+good.Name, func(t *testing.T) {

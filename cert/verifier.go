@@ -11,7 +11,6 @@
 package cert
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -40,6 +39,13 @@ type Verifier struct {
 	id      record.Digest
 	chain   atomic.Pointer[[]knownRoster] // chain[i] is roster version i+1
 
+	adopting sync.Mutex // held while the chain is changed
+	store    func(changes []*Certified) error
+
+	handed      uint64 // the rosters up to this version are taken on trust
+	stopsAtFork bool
+	disputed    atomic.Pointer[[]*Certified] // the start of the other branch, once it has stopped
+
 	mu                    sync.Mutex
 	passed, passedEarlier map[record.Digest]struct{} // signatures that passed, in two generations
 }
@@ -62,7 +68,7 @@ func newKnownRoster(r *roster.Roster, change *Certified, rescued uint64) knownRo
 
 // NewVerifier returns a Verifier that knows only the first roster. The genesis must not be modified afterwards.
 func NewVerifier(genesis *roster.Genesis) *Verifier {
-	v := &Verifier{genesis: genesis, id: genesis.ID(), passed: map[record.Digest]struct{}{}}
+	v := &Verifier{genesis: genesis, id: genesis.ID(), handed: 1, passed: map[record.Digest]struct{}{}}
 	v.chain.Store(&[]knownRoster{newKnownRoster(genesis.Roster, nil, 0)})
 	return v
 }
@@ -112,45 +118,38 @@ func (v *Verifier) Changes(after uint64) (changes []*Certified) {
 	return changes
 }
 
-// Follow moves on through certified changes to the roster, oldest first, skipping those already known.
+// Follow moves on through certified changes to the roster, oldest first, skipping those already known. Give it all of a server's
+// list at once, since a rival of a known change is judged by what follows it. So the roster of a version may come to be another.
 func (v *Verifier) Follow(changes ...*Certified) error {
-	for i, change := range changes {
-		if err := change.complete(); err != nil {
+	v.adopting.Lock()
+	defer v.adopting.Unlock()
+	if err := v.Forked(); err != nil {
+		return err
+	}
+	for i := range changes {
+		if err := v.followFirst(changes[i:]); err != nil {
 			return err
 		}
-		chain := v.chain.Load()
-		if version := change.Record.Version; version <= uint64(len(*chain)) {
-			if !(*chain)[version-1].matches(change) && !v.outgrow(chain, changes[i:]) {
-				return fmt.Errorf("%w: roster %d is not the one already known", ErrInvalid, version)
-			}
-			continue
-		}
-		// The certificate may hold the very key that it retires, and another goroutine may follow it meanwhile.
-		next, err := v.knowing(*chain).nextRoster(change)
-		if err != nil {
-			return fmt.Errorf("roster %d: %w", change.Record.Version, err)
-		}
-		// If this loses a race, the winner has added the same version: only one is ever certified.
-		longer := append(slices.Clip(*chain), next)
-		v.chain.CompareAndSwap(chain, &longer)
 	}
 	return nil
 }
 
-// outgrow gives up the newest roster for the first of some changes, if that differs only in its signatures and the second follows it.
-// One offline key can make such a rival of any change, and retired keys can certify it. But only the true one ever has a successor,
-// so whoever had been shown the rival would otherwise never learn that those keys are retired.
-func (v *Verifier) outgrow(chain *[]knownRoster, changes []*Certified) bool {
-	last, rival := len(*chain)-1, changes[0].Record
-	if len(changes) < 2 || last == 0 || !bytes.Equal(rival.Message(v.id), (*chain)[last].roster.Record.Message(v.id)) {
-		return false
+func (v *Verifier) followFirst(changes []*Certified) error {
+	chain, change := *v.chain.Load(), changes[0]
+	if err := change.complete(); err != nil {
+		return err
 	}
-	other := v.knowing((*chain)[:last])
-	if other.Follow(changes[:2]...) != nil || other.Roster().Version() <= rival.Version {
-		return false
+	if version := change.Record.Version; version <= uint64(len(chain)) {
+		if chain[version-1].matches(change) {
+			return nil
+		}
+		return v.weigh(changes)
 	}
-	v.chain.CompareAndSwap(chain, other.chain.Load())
-	return true
+	next, err := v.nextRoster(change)
+	if err != nil {
+		return fmt.Errorf("roster %d: %w", change.Record.Version, err)
+	}
+	return v.adopt(append(slices.Clip(chain), next))
 }
 
 // News returns what to send to one who knows the rosters up to a version: the later changes, if there are any, after the one that
@@ -193,6 +192,9 @@ type signedMessage struct {
 
 // signatures verifies operators' signatures. Those that have not passed before are verified together.
 func (v *Verifier) signatures(messages ...signedMessage) error {
+	if err := v.Forked(); err != nil {
+		return err
+	}
 	chain := *v.chain.Load()
 	var seals []record.Seal
 	var ids []record.Digest
@@ -204,7 +206,9 @@ func (v *Verifier) signatures(messages ...signedMessage) error {
 		if w.roster == 0 || uint(w.seat) >= uint(v.Size()) {
 			return fmt.Errorf("%w: roster %d has no seat %d", ErrInvalid, w.roster, w.seat)
 		}
-		if id := sha256.Sum256(append(w.message, w.signature[:]...)); !v.remembers(id) {
+		// The key is part of what is remembered, since the roster of a version may come to be another.
+		key := chain[w.roster-1].roster.Operators[w.seat].Key
+		if id := sha256.Sum256(append(append(w.message, w.signature[:]...), key[:]...)); !v.remembers(id) {
 			seals = append(seals, record.Seal{Key: chain[w.roster-1].keys[w.seat], Message: w.message, Signature: w.signature})
 			ids, seats = append(ids, id), append(seats, w.seat)
 		}

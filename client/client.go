@@ -38,8 +38,11 @@ type Config struct {
 	// Mirrors are addresses to try for lookups, besides the operators themselves. Those in Genesis are tried if there are none,
 	// or if these do so badly that the Client would otherwise keep reading from an operator.
 	Mirrors []string
-	// RosterChanges are those remembered from an earlier Verifier().Changes(0). Enough retired keys can fool a client
-	// that knows only the first roster.
+	// HandedChanges are the changes of roster that came with the genesis file, and are trusted as it is. Enough retired keys can
+	// fool a client that knows only the first roster, or stop it: once it has been shown two chains of rosters that part after
+	// these changes, it closes itself, and Verifier().Forked() says why.
+	HandedChanges []*cert.Certified
+	// RosterChanges are those remembered from an earlier Verifier().Heard().
 	RosterChanges []*cert.Certified
 	// Dial makes a TCP connection. If nil, the system's dialer is used.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
@@ -66,8 +69,8 @@ type Client struct {
 
 	sealing struct {
 		sync.Mutex
-		sealer *seal.Sealer // nil until a claim needs one
-		roster uint64       // the version that it is for
+		sealer *seal.Sealer   // nil until a claim needs one
+		roster *roster.Roster // that it is for
 	}
 
 	mu      sync.Mutex // orders spawn and Close
@@ -95,8 +98,15 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	if cfg.Genesis == nil {
 		return nil, errors.New("client: a genesis file is needed")
 	}
+	verifier, err := cert.NewReader(cfg.Genesis, cfg.HandedChanges...)
+	if err == nil {
+		err = verifier.Recall(cfg.RosterChanges...)
+	}
+	if err != nil {
+		return nil, err
+	}
 	c := &Client{
-		verifier:   cert.NewVerifier(cfg.Genesis),
+		verifier:   verifier,
 		dialTCP:    cfg.Dial,
 		maxPending: cmp.Or(cfg.MaxPending, 1<<16),
 		progress:   cfg.Progress,
@@ -104,9 +114,6 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	if c.dialTCP == nil {
 		c.dialTCP = dialTCP
-	}
-	if err := c.verifier.Follow(cfg.RosterChanges...); err != nil {
-		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	if len(cfg.Mirrors) == 0 {
@@ -182,8 +189,8 @@ func (c *Client) sealer() *seal.Sealer {
 	s := &c.sealing
 	s.Lock()
 	defer s.Unlock()
-	if newest := c.verifier.Roster(); s.roster != newest.Version() {
-		s.sealer, s.roster = seal.NewSealer(c.verifier.ID(), newest), newest.Version()
+	if newest := c.verifier.Roster(); s.roster != newest {
+		s.sealer, s.roster = seal.NewSealer(c.verifier.ID(), newest), newest
 	}
 	return s.sealer
 }
@@ -191,9 +198,13 @@ func (c *Client) sealer() *seal.Sealer {
 // follow takes certified changes to the roster, and hangs up on whoever has lost a seat.
 func (c *Client) follow(changes ...*cert.Certified) error {
 	err := c.verifier.Follow(changes...)
+	if errors.Is(err, cert.ErrForked) {
+		c.cancel() // The seats that it would write to, and seal its claims for, may all be the forger's.
+	}
 	for _, sh := range c.shards {
-		for _, s := range sh.operators {
+		for _, s := range sh.servers {
 			s.checkSeat()
+			s.compareRosters()
 		}
 	}
 	return err

@@ -11,7 +11,6 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
 const (
@@ -419,8 +418,6 @@ func (s *server) shakeHands(raw net.Conn, way route) (transport.Conn, error) {
 
 // A follower takes the changes of roster from a server that turns out to have another key than its seat had.
 type follower struct{ *server }
-
-func (f follower) Roster() *roster.Roster { return f.shard.verifier.Roster() }
 
 func (f follower) Follow(changes ...*cert.Certified) error {
 	f.followCopies(changes)

@@ -57,3 +57,35 @@ func TestARivalOfAChangeDoesNotHideTheLaterOnes(t *testing.T) {
 		}
 	})
 }
+
+// Retired offline keys forge a rescue that has the operators and the version of the true roster. Every honest answer verifies under
+// it, and so would any theft that its restart holds. The client has to notice from the honest servers' changes alone.
+func TestAForgedBranchIsFoundOutByAnyHonestServer(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		id, first := cluster.Genesis.ID(), cluster.Genesis.Roster
+		for range 2 {
+			present := c.Verifier().Roster()
+			must(c.ChangeRoster(ctx, must(must(present.Amend(present.Rules)).Sign(id, present.Record, cluster.OfflineKeys...))))
+			time.Sleep(3 * time.Second)
+		}
+		var branch []*cert.Certified
+		for present := first; len(branch) < 2; {
+			present = must(present.Rescue(present.Operators))
+			rescue := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: 1 << 50}}}}
+			for key := range first.Size().Quorum() {
+				rescue.Shares = append(rescue.Shares, record.Share{Key: key, Signature: cluster.OfflineKeys[key].Sign(rescue.Message(id, present.Record))})
+			}
+			branch = append(branch, &cert.Certified{Record: present.Record, Rescue: rescue})
+		}
+
+		deceived := cluster.ClientWith(client.Config{RosterChanges: branch})
+		if _, err := deceived.Lookup(ctx, "a.ark"); err == nil || deceived.Verifier().Forked() == nil {
+			t.Errorf("among honest servers it keeps to the forged branch, and its lookup gives the error %v", err)
+		}
+		told := cluster.ClientWith(client.Config{HandedChanges: c.Verifier().Changes(0)[:1], RosterChanges: deceived.Verifier().Heard()})
+		if _, err := told.Lookup(ctx, "a.ark"); err != nil {
+			t.Errorf("with the first change in hand: %v", err)
+		}
+	})
+}

@@ -47,6 +47,7 @@ type server struct {
 	conn      transport.Conn // nil while there is none
 	dialErr   error          // why there is none; nil unless the last one, or the last attempt at one, failed
 	roundTrip time.Duration  // the shortest seen on this connection
+	compared  transport.Conn // the last on which the server was asked for all its changes of roster
 	ticker    *time.Timer
 	ticks     int // of this connection
 	idleTicks int
@@ -95,6 +96,7 @@ func (s *server) use(conn transport.Conn) error {
 	defer conn.Close()
 	defer context.AfterFunc(s.shard.ctx, func() { conn.Close() })()
 	s.checkSeat()
+	s.compareRosters()
 	s.mu.Lock()
 	s.ticker = time.AfterFunc(pingEvery, func() { s.tick(conn) })
 	s.mu.Unlock()
@@ -225,6 +227,17 @@ func (s *server) askRosters() {
 	s.send(&wire.GetRosters{ID: s.shard.lastID.Add(1), After: s.shard.verifier.Roster().Version()})
 }
 
+// compareRosters asks, once on each connection, for all the changes that the client has only on some server's word. A forged branch
+// may have the length and the operators of the true one, so that nothing else which an honest server says would show it up.
+func (s *server) compareRosters() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if v := s.shard.verifier; s.conn != nil && s.conn != s.compared && v.Roster().Version() > v.Handed() {
+		s.compared = s.conn
+		s.conn.Send(&wire.GetRosters{ID: s.shard.lastID.Add(1), After: v.Handed()})
+	}
+}
+
 // receive runs in the connection's own goroutine, so the servers' messages are verified side by side.
 func (s *server) receive(m wire.Message) (err error) {
 	switch m := m.(type) {
@@ -296,11 +309,11 @@ func (s *server) rosters(m *wire.Rosters) {
 // is given a copy, which does not keep the rest of the message in memory.
 func (s *server) followCopies(changes []*cert.Certified) {
 	for i, change := range changes {
-		if change.Record.Version <= s.shard.verifier.Roster().Version() {
+		if change.Rescue == nil && s.shard.verifier.IsRoster(change.Record) {
 			continue
 		}
 		var copies []*cert.Certified
-		for _, c := range changes[max(i-1, 0) : i+1] { // The client may hold a rival of the one before.
+		for _, c := range changes[i:min(i+2, len(changes))] { // A rival of a known change is judged by what follows it.
 			copies = append(copies, new(cert.Certified))
 			if err := codec.Decode(codec.Append(nil, c), copies[len(copies)-1]); err != nil {
 				return

@@ -4,7 +4,7 @@ import { base64 } from '@scure/base';
 
 import { concat, hex, ProofError } from '../src/codec.js';
 import { canonical, encodeFile, newAsk } from '../src/index.js';
-import { shardOf } from '../src/record.js';
+import { hashName, shardOf } from '../src/record.js';
 import { hedge, NoResult } from './hedge.js';
 import { canSign } from './keys.js';
 import { seal } from './seal.js';
@@ -14,6 +14,8 @@ import { signRecord } from './sign.js';
 const PATIENCE_MS = 2000; // how long a server that is expected to do well is asked alone
 const WRITE_MS = 20_000; // longer than a mirror works on a write
 const READ_MS = 8000;
+const PROOF_MS = 6000; // how long a roster that has been proven to be the newest may be sealed for
+const PROOF_TRIES = 3;
 const MAX_REPLY_BYTES = 4 << 20;
 
 /** Another record has the place. It is `record`, which is verified. */
@@ -39,6 +41,14 @@ function judged(outcome, wanted, from) {
   return outcome;
 }
 
+/** Returns a random name of a shard. A lookup of it says nothing of the name that is about to be claimed there. */
+function nameIn(shard, shards) {
+  for (;;) {
+    const name = `${hex(crypto.getRandomValues(new Uint8Array(12)))}.ark`;
+    if (shardOf(hashName(name), shards) === shard) return name;
+  }
+}
+
 /**
  * A Client asks one gateway, which may lie, and any seats' mirrors that it finds through that. None of them can read a claim, so the
  * gateway alone is enough. The mirrors are other ways to the seats, for when the gateway fails.
@@ -47,38 +57,72 @@ function judged(outcome, wanted, from) {
  * option is `progress`, which is called with {stage: 'sent' | 'forged' | 'confirm'}.
  */
 export class Client {
-  /** The changes to the roster that have been followed, in base64. Keep them, and give them to the next Client's follow. */
-  changes = [];
   #mirrors = null; // until the gateway has been asked
   #firstSeat = Math.floor(Math.random() * 2 ** 20); // so that a crowd spreads over the seats
   #bundler = null; // the id of the route that last got a write bundled
+  #proofs = new Map(); // by shard, {drawn, answer}: when a nonce was drawn, and a promise of the fresh answer to it
 
+  /** onChanges is called with what the verifier has heard, whenever that changes. Keep it, and give it to the next verifier's recall. */
   constructor({ verifier, gateway, onChanges = () => {} }) {
     Object.assign(this, { verifier, gateway, onChanges });
   }
 
+  /** Follows a server's list of changes to the roster, in base64. */
   follow(changes) {
-    const before = this.changes.length;
+    if (!changes?.length) return;
+    const { roster, forked } = this.verifier;
     try {
-      for (const change of changes ?? []) if (this.verifier.follow(base64.decode(change))) this.changes.push(change);
+      this.verifier.follow(...changes.map((change) => base64.decode(change)));
     } finally {
       // The changes before a forged one stand, and will never be news again.
-      if (this.changes.length > before) {
-        this.#mirrors &&= this.#mirrors.filter(({ seat, operator }) => this.verifier.roster.operators[seat].key === operator);
-        this.onChanges(this.changes);
+      if (this.verifier.roster !== roster || this.verifier.forked !== forked) {
+        this.#mirrors &&= this.#mirrors.filter((mirror) => this.#isSeated(mirror));
+        this.onChanges(this.verifier.heard);
       }
     }
   }
 
+  #isSeated({ seat, operator }) {
+    return this.verifier.roster.operators[seat].key === operator;
+  }
+
   /** Returns the newest record of a canonical name, proven fresh, or null if it was never claimed. This shows the name. */
   async lookup(name) {
+    return (await this.#freshAnswer(name)).record;
+  }
+
+  /** Returns {record, roster}, with the roster whose operators vouch for it. */
+  #freshAnswer(name) {
     const { nonce, bytes } = newAsk(name);
     return this.#hedge({ routes: () => this.#routes(), patienceMS: PATIENCE_MS }, async ({ url }, signal) => {
       const reply = await this.#call(url, `names/${name}?nonce=${nonce}`, { signal, limitMS: READ_MS });
-      return this.verifier.answer(bytes, base64.decode(reply.answer)).record;
+      return { record: this.verifier.answer(bytes, base64.decode(reply.answer)).record, roster: this.verifier.roster };
     }).catch((cause) => {
       throw new Error(`no fresh answer: ${cause.message}`, { cause });
     });
+  }
+
+  /**
+   * Returns the newest roster, once a quorum of its operators in a shard has lately vouched for an answer. Keys that have left the
+   * roster could otherwise open an envelope with the liars, and a server can keep a change to itself.
+   */
+  async #provenRoster(shard) {
+    const isRecent = ({ drawn }) => Math.abs(Date.now() - drawn) <= PROOF_MS;
+    for (let tries = 0; tries < PROOF_TRIES; tries++) {
+      let proof = this.#proofs.get(shard);
+      if (!proof || !isRecent(proof)) {
+        proof = { drawn: Date.now(), answer: this.#freshAnswer(nameIn(shard, this.verifier.shards)) };
+        this.#proofs.set(shard, proof);
+      }
+      const forget = () => this.#proofs.get(shard) === proof && this.#proofs.delete(shard);
+      const { roster } = await proof.answer.catch((error) => {
+        forget();
+        throw error;
+      });
+      if (roster === this.verifier.roster && isRecent(proof) && !this.verifier.forked) return roster;
+      forget();
+    }
+    throw new Error('fresh answers come too slowly');
   }
 
   /**
@@ -133,8 +177,14 @@ export class Client {
 
   /** Sends a record, and returns the verified outcome of its slot, whoever has won that. For a claim it may be of a later version. */
   async #decide(record, { sealed, progress }) {
-    if (!this.#mirrors) await this.#findMirrors(); // which also brings the roster that a claim is sealed for up to date
+    if (!this.#mirrors) await this.#findMirrors();
     const [path, body] = sealed ? ['claims', this.#sealing(record)] : ['records', () => ({ record: base64.encode(record.bytes) })];
+    try {
+      await body();
+    } catch (cause) {
+      // This call has sent nothing, but it may be the repeat of one that has.
+      throw new UnknownError(`the claim is held back until the roster is proven to be the newest (${cause.message})`, { cause });
+    }
     const routes = () => this.#routes({ sealed }).sort((a, b) => (b.id === this.#bundler) - (a.id === this.#bundler));
     const trusted = routes()[0].id === this.#bundler ? this.#bundler : null;
     let asked = 0;
@@ -142,7 +192,7 @@ export class Client {
     try {
       return await this.#hedge({ routes, patienceMS: trusted ? PATIENCE_MS : undefined, hopeless: (failures) => this.#condemn(failures) }, async (route, signal) => {
         asked++;
-        const reply = await this.#call(route.url, path, { signal, limitMS: WRITE_MS, body: { ...body(), seat: route.seat } });
+        const reply = await this.#call(route.url, path, { signal, limitMS: WRITE_MS, body: { ...(await body()), seat: route.seat } });
         const outcome = this.#outcome(record, reply, { sealed, progress });
         // A route that has used up its patience is not trusted again merely on its own word.
         if (!signal.aborted) this.#bundler = reply.bundled === true && !(route.id === trusted && asked > 1) ? route.id : null;
@@ -157,9 +207,10 @@ export class Client {
   /** Returns a function that gives a claim's envelope. Seats know an envelope by its bytes, so it changes only with the roster. */
   #sealing(claim) {
     let [sealedFor, body] = [null, null];
-    return () => {
-      const { id, roster, shards } = this.verifier;
-      if (sealedFor !== roster) [sealedFor, body] = [roster, { envelope: base64.encode(seal(id, roster, claim)), shard: shardOf(claim.nameHash, shards) }];
+    const shard = shardOf(claim.nameHash, this.verifier.shards);
+    return async () => {
+      const roster = await this.#provenRoster(shard);
+      if (sealedFor !== roster) [sealedFor, body] = [roster, { envelope: base64.encode(seal(this.verifier.id, roster, claim)), shard }];
       return body;
     };
   }
@@ -170,7 +221,7 @@ export class Client {
       const won = this.verifier.certified(bytes);
       const answers = won.name === record.name && (won.version === record.version || (sealed && won.version > record.version));
       if (!answers) throw new ProofError('invalid', 'it is for another name or version');
-      return { record: won, certificate: encodeFile({ changes: this.changes.map((change) => base64.decode(change)), certificates: [bytes] }) };
+      return { record: won, certificate: encodeFile({ changes: this.verifier.changes, certificates: [bytes] }) };
     } catch (error) {
       if (!['retired', 'rescued'].includes(error.verdict)) progress({ stage: 'forged' }); // those are only out of date
       throw new Error(`a certificate did not verify (${error.message})`);
@@ -178,16 +229,17 @@ export class Client {
   }
 
   /**
-   * A record is bad if more seats say so than can lie. Only a seat's own mirror speaks for it, since a gateway could speak for all.
+   * A record is bad if more seats say so than can lie. Only a seated key's own mirror speaks for it, since a gateway could speak for all.
    * Only 422 is a word about the record: an honest mirror replies 400 if the network holds back the body of the request.
    */
   #condemn(failures) {
-    const seats = failures.filter(({ route, error }) => route.operator && error.status === 422).map(({ route }) => route.seat);
+    const seats = failures.filter(({ route, error }) => route.operator && this.#isSeated(route) && error.status === 422).map(({ route }) => route.seat);
     return new Set(seats).size > this.verifier.liars;
   }
 
   #hedge(options, ask) {
-    return hedge({ ...options, width: this.verifier.liars + 1, refresh: () => this.#findMirrors() }, ask);
+    const hopeless = (failures) => this.verifier.forked || options.hopeless?.(failures);
+    return hedge({ ...options, hopeless, width: this.verifier.liars + 1, refresh: () => this.#findMirrors() }, ask);
   }
 
   /**
@@ -209,12 +261,13 @@ export class Client {
 
   async #learnFrom(url) {
     const reply = await this.#call(url, 'mirrors', { limitMS: READ_MS }).catch(() => null);
-    const found = Array.isArray(reply?.mirrors) ? seatMirrors(this.verifier, reply.mirrors, this.gateway) : [];
+    const found = Array.isArray(reply?.mirrors) ? seatMirrors(this.verifier, reply.mirrors) : [];
     this.#mirrors = [...found, ...(this.#mirrors ?? []).filter(({ seat }) => !found.some((mirror) => mirror.seat === seat))];
   }
 
   /** Returns the JSON of a reply. A body goes as plain text, which spares the round trip of a preflight. */
   async #call(url, path, { signal, limitMS, body }) {
+    signal?.throwIfAborted(); // a claim may have been settled while its roster was being proven again
     const stop = new AbortController();
     const timer = setTimeout(() => stop.abort(new Error('no reply in time')), limitMS);
     signal?.addEventListener('abort', () => stop.abort(), { signal: stop.signal });

@@ -12,16 +12,25 @@ const warrant = (r) => ({
 // An honest list has none. Each costs the page more than a millisecond, and a reply has room for 19,000.
 const MOST_FORGED = 64;
 
-const isLoopback = (url) => /^(localhost|127\.[0-9.]+|\[::1\])$/.test(new URL(url).hostname);
+const isLoopback = (host) => /^(localhost|127\.[0-9.]+|\[::1\])$/.test(host);
 
-/** The seat chooses the URL. It may not cut off the path that is added to it, nor lead a visitor from elsewhere to its own machine. */
-const mayAsk = (url, gateway) => !/[?#]/.test(url) && (isLoopback(url) ? gateway !== undefined && isLoopback(gateway) : url.startsWith('https://'));
+/**
+ * A seat signs its warrants alone, and could have a crowd of browsers post to anybody's server. So a URL must be at or under a host that
+ * the roster gives for that seat, and may not cut off the path that is added to it.
+ */
+function mayAsk(url, { addrs, relays }) {
+  const { protocol, hostname } = new URL(url);
+  const hosts = [...addrs, ...relays].map((addr) => addr.replace(/:[0-9]+$/, '').toLowerCase());
+  if (/[?#]/.test(url)) return false;
+  if (isLoopback(hostname)) return hosts.some(isLoopback);
+  return protocol === 'https:' && hosts.some((host) => `.${hostname}`.endsWith(`.${host}`));
+}
 
 /**
  * Returns {seat, operator, url} for one mirror, drawn at random, of each seat that has any. The list is a stranger's, so only a warrant
  * that the seat has signed counts. Without TLS, anyone on the way could pose as all the mirrors at once.
  */
-export function seatMirrors(verifier, listed, gateway) {
+export function seatMirrors(verifier, listed) {
   const found = new Map();
   const shuffled = listed.map((entry) => [Math.random(), entry]).sort(([a], [b]) => a - b);
   let forged = 0;
@@ -30,7 +39,7 @@ export function seatMirrors(verifier, listed, gateway) {
     try {
       const { operator, expires, url, raw, signature } = decode(base64.decode(entry.warrant), warrant);
       const seat = verifier.roster.operators.findIndex((o) => o.key === operator);
-      const usable = seat >= 0 && !found.has(seat) && expires * 1000 > Date.now() && mayAsk(url, gateway);
+      const usable = seat >= 0 && !found.has(seat) && expires * 1000 > Date.now() && mayAsk(url, verifier.roster.operators[seat]);
       if (usable && verifySignature(operator, tagged('ark/warrant', verifier.id, raw), signature)) found.set(seat, { seat, operator, url });
       else if (usable) forged++;
     } catch {

@@ -34,15 +34,20 @@ function say(id, tone, text) {
   Object.assign($(id), { className: tone, textContent: text });
 }
 
-function showEvidence({ verifier, changes }, cases, convictions) {
+function showEvidence({ verifier }, cases, convictions) {
   let unfounded = 0;
   for (const { evidence } of listed(cases)) {
-    const found = attempt(() => verifier.evidence(unbase64(evidence)));
-    if (!found) unfounded++;
-    else if (!convictions.has(found.operator.key)) convictions.set(found.operator.key, { ...found, evidence });
+    try {
+      const found = verifier.evidence(unbase64(evidence));
+      if (!convictions.has(found.operator.key)) convictions.set(found.operator.key, { ...found, evidence });
+    } catch (error) {
+      if (error.verdict !== 'retired') unfounded++;
+    }
   }
+  // A change of roster may show that retired keys could have made a case.
+  for (const [key, { evidence }] of convictions) if (!attempt(() => verifier.evidence(unbase64(evidence)))) convictions.delete(key);
   const cards = [...convictions.values()].sort((a, b) => a.seat - b.seat).map(({ operator, lie, digests, evidence }) => {
-    const file = encodeFile({ changes: changes.map(unbase64), evidence: [unbase64(evidence)] });
+    const file = encodeFile({ changes: verifier.changes, evidence: [unbase64(evidence)] });
     const save = Object.assign(download('Save', `${operator.key.slice(0, 8)}.evidence`, file), { title: 'For ark verify' });
     return h('li.card', seat(operator, 'bad'), h('div', h('b', operator.name), ` ${lie}`, h('code', digests.map(short).join(' ≠ '))), save);
   });

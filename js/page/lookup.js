@@ -68,6 +68,7 @@ function summary(lookup) {
   const { tone, error, found, verifier, ms, tampered } = lookup;
   if (error?.verdict === 'rescued') return verdict(tone, 'Out of date', 'The proof is from before the registry was rescued. Try again in a moment.');
   if (error?.verdict === 'retired') return verdict(tone, 'Out of date', 'The proof relies on an operator that has been replaced. Try again in a moment.');
+  if (error?.verdict === 'forked') return verdict(tone, 'Two chains of rosters', `Nothing can be proven: ${error.message}, and pin both files.`);
   if (tone === 'warn') return verdict(tone, 'Not proven fresh', 'This was true once, but too few operators vouch that it still is.');
   if (tone === 'bad') {
     return verdict(tone, 'Forged', `${tampered ? 'With one bit changed, the' : 'The mirror’s'} answer does not verify: ${error.message}.`);

@@ -22,7 +22,7 @@ document.body.classList.toggle('saved', saved !== null);
 
 $('pin').onchange = async ({ target }) => {
   try {
-    pin(await target.files[0].text());
+    pin(await Promise.all([...target.files].map((file) => file.text())));
     location.reload();
   } catch (error) {
     $('pin-problem').textContent = `Not pinned: ${error.message}.`;

@@ -81,7 +81,7 @@ async function alone(action) {
   try {
     await action();
   } catch (error) {
-    if (error instanceof UnknownError) say(verdict('warn', 'Not known', `It was sent, but nothing proves that it is saved: ${error.message}. It is safe to try again.`));
+    if (error instanceof UnknownError) say(verdict('warn', 'Not known', `Nothing proves that it is saved: ${error.message}. It is safe to try again.`));
     else say(verdict('bad', 'Nothing was written', `${error.message.replace(/^./, (c) => c.toUpperCase())}.`));
   }
   showNames();
@@ -209,9 +209,10 @@ async function change(send, text) {
 }
 
 async function edit() {
-  // Decoding drops a byte order mark, and replaces what is not UTF-8. The review would show neither.
-  if (new TextEncoder().encode(textOf(base)).join() !== base.data.join()) throw new Error('these records hold bytes that this page cannot keep as they are; change them with “ark edit”');
   const text = editedText();
+  // Decoding drops a byte order mark and replaces what is not UTF-8, and the field for zone text drops carriage returns.
+  const isKept = new TextEncoder().encode(textOf(base)).join() === base.data.join() && text.includes('\r') === textOf(base).includes('\r');
+  if (!isKept) throw new Error('these records hold bytes that this page cannot keep as they are; change them with “ark edit”');
   const data = new TextEncoder().encode(text);
   if (data.length > MAX_DATA) throw new Error(`a name holds ${count(MAX_DATA, 'byte')}, and this is ${data.length}`);
   if (!isEdited()) throw new Error('the records are as they were');

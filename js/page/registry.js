@@ -1,10 +1,13 @@
 // The mirror that the page asks, and the genesis file against which all that it says is checked.
 
+import { base64 } from '@scure/base';
+
 import { Client } from '../owner/index.js';
-import { Verifier } from '../src/index.js';
+import { encodeFile, Verifier } from '../src/index.js';
 import { store, stored } from './storage.js';
 
 const PINNED = 'ark/genesis';
+const PINNED_ROSTERS = 'ark/genesis.rosters';
 const TIMEOUT_MS = 20_000;
 
 /** What `ark page` put into a page that is kept as a file. It is null in a page that a mirror serves. */
@@ -24,12 +27,19 @@ async function getText(path, request) {
   return response.text();
 }
 
-export function pin(text) {
-  new Verifier(text);
-  localStorage.setItem(PINNED, text);
+/** Takes the texts of a genesis file and, if there is one, of the changes to the roster that came with it, in either order. */
+export function pin(texts) {
+  const isRosters = (text) => text.trimStart().startsWith('-----');
+  const [genesis, rosters] = [texts.find((text) => !isRosters(text)), texts.find(isRosters) ?? ''];
+  if (genesis === undefined) throw new Error('choose the genesis file together with its changes');
+  new Verifier(genesis, rosters);
+  localStorage.setItem(PINNED, genesis);
+  localStorage.setItem(PINNED_ROSTERS, rosters);
 }
 
-export const unpin = () => localStorage.removeItem(PINNED);
+export function unpin() {
+  for (const key of [PINNED, PINNED_ROSTERS]) localStorage.removeItem(key);
+}
 
 function idOf(genesisText) {
   try {
@@ -43,14 +53,23 @@ function idOf(genesisText) {
 export async function openRegistry() {
   const pinned = saved?.genesis ?? stored(PINNED);
   const served = await getText('genesis');
-  const verifier = new Verifier(pinned ?? served);
+  const handed = saved ? encodeFile({ changes: saved.handed_changes?.map(unbase64) }) : pinned && stored(PINNED_ROSTERS);
+  const verifier = new Verifier(pinned ?? served, handed ?? '');
 
   // Changes to the roster are remembered, so that a mirror cannot take this browser back to keys that have been retired.
   const key = `ark/rosters/${verifier.id}`;
-  const remembered = () => JSON.parse(stored(key)) ?? [];
-  const onChanges = (changes) => changes.length > remembered().length && store(key, JSON.stringify(changes)); // another tab may know more
-  const client = new Client({ verifier, gateway: gateway.href, onChanges });
-  client.follow(remembered());
-  client.follow(saved?.roster_changes);
+  function remember() {
+    // Another tab may have heard more, or something else.
+    for (const changes of [JSON.parse(stored(key)), saved?.roster_changes]) {
+      try {
+        verifier.recall(...(changes ?? []).map(unbase64));
+      } catch {
+        // The verifier has stopped at a fork, and says so whenever it is asked. That is remembered too.
+      }
+    }
+    store(key, JSON.stringify(verifier.heard.map((change) => base64.encode(change))));
+  }
+  remember();
+  const client = new Client({ verifier, gateway: gateway.href, onChanges: remember });
   return Object.assign(client, { pinned: pinned !== null, differs: pinned !== null && idOf(served) !== verifier.id });
 }

@@ -62,17 +62,33 @@ function retiredIsInvalid(check) {
   }
 }
 
+/** Reports whether a change says nothing against the one that made a roster. A rescue's record may also come with an ordinary proof. */
+const matches = ({ record, rescue }, roster) => record.digest === roster.record.digest && (!rescue || (roster.rescue && hex(roster.rescue.raw) === hex(rescue.raw)));
+
+/** One ordinary change can be forged with no retired offline key. Anything more takes a quorum of them. */
+const isFirm = (branch) => branch.length > 1 || branch.some((roster) => roster.rescue);
+
+const FORKED =
+  'the registry’s offline keys have signed two chains of rosters, so retired ones have leaked; get the changes of roster from whoever gave you the genesis file';
+
 /** Checks what the operators of one registry sign. Each method takes bytes, and returns what they prove or throws a ProofError. */
 export class Verifier {
   #rosters;
+  #handed = 1; // the rosters up to this version are taken on trust
+  #disputed = []; // the start of the other branch, once a fork has stopped it
   #good = new Set();
 
-  /** genesisText is the text of the genesis file. It is all that is taken on trust. */
-  constructor(genesisText) {
+  /**
+   * genesisText is the text of the genesis file, and rostersText that of any file of changes to the roster that came with it. They
+   * are all that is taken on trust.
+   */
+  constructor(genesisText, rostersText = '') {
     const { id, enrolmentID, roster, imported } = parseGenesis(genesisText);
     const seats = roster.operators.length;
     Object.assign(this, { id, enrolmentID, imported, seats, shards: roster.shards, quorum: quorumOf(seats), liars: liarsAmong(seats) });
     this.#rosters = [roster];
+    this.file(rostersText);
+    this.#handed = this.roster.version;
   }
 
   /** The newest roster known. */
@@ -85,27 +101,73 @@ export class Verifier {
     return this.#rosters.filter((roster) => roster.rescue).map(({ version, rescue }) => ({ version, ...rescue }));
   }
 
-  /** Moves on through a change to the roster, and reports whether it was new. */
-  follow(bytes) {
-    const { record, later, rescue } = decode(bytes, layout.certified);
-    const known = this.#rosters[record.version - 1];
-    if (known) {
-      need(record.digest === known.record.digest, `roster ${record.version} is not the one already known`);
-      need(!rescue || (known.rescue && hex(known.rescue.raw) === hex(rescue.raw)), `rescue ${record.version} is not the one already known`);
-      return false;
+  /** The changes that lead to the newest roster. */
+  get changes() {
+    return this.#rosters.slice(1).map((roster) => roster.change);
+  }
+
+  /** What to keep between runs, and give to the next Verifier's recall: the changes, and then any that dispute them. */
+  get heard() {
+    return [...this.changes, ...this.#disputed.map((roster) => roster.change)];
+  }
+
+  /** Whether it has been shown two chains of rosters. It then verifies nothing more, since its own may be the forged one. */
+  get forked() {
+    return this.#disputed.length > 0;
+  }
+
+  /** Moves on through changes to the roster, oldest first. Give it a server's whole list, since a rival is judged by what follows it. */
+  follow(...changes) {
+    need(!this.forked, FORKED, 'forked');
+    changes.forEach((bytes, i) => {
+      const change = decode(bytes, layout.certified);
+      const known = this.#rosters[change.record.version - 1];
+      if (!known) this.#extend(bytes);
+      else if (!matches(change, known)) this.#weigh(known.version, changes.slice(i, i + 2));
+    });
+  }
+
+  /** Follows what an earlier Verifier had heard, as far as that agrees with the changes that this one was handed. */
+  recall(...heard) {
+    try {
+      this.follow(...heard);
+    } catch (error) {
+      if (this.forked) throw error;
     }
+  }
+
+  #extend(change) {
+    const { record, later, rescue } = decode(change, layout.certified);
     if (rescue) {
       need(later.length === 0 && follows(record, this.roster.record), 'a rescue does not follow the roster');
       need(record.shares.length === 0, 'the record of a rescue has no signatures of its own');
       this.#rescue(rescue, record);
-      this.#rosters.push({ ...successor(this.roster, record, true), rescue });
-      return true;
+      this.#rosters.push({ ...successor(this.roster, record, true), rescue, change });
+      return;
     }
     verifyRecord(this.id, record, this.roster.record);
     const next = successor(this.roster, record);
-    this.certified(bytes);
-    this.#rosters.push(next);
-    return true;
+    this.certified(change);
+    this.#rosters.push({ ...next, change });
+  }
+
+  // The first of the changes is not the one known for its version. See "Retired keys" in docs/protocol.md.
+  #weigh(version, changes) {
+    const notKnown = `roster ${version} is not the one already known`;
+    need(version > this.#handed, notKnown);
+    const [held, common] = [this.#rosters, this.#rosters.slice(0, version - 1)];
+    this.#rosters = [...common];
+    try {
+      for (const change of changes) this.#extend(change);
+    } catch {
+      // What does not verify is no part of the branch.
+    }
+    const rival = this.#rosters.slice(common.length);
+    this.#rosters = held;
+    need(isFirm(rival), notKnown);
+    if (isFirm(held.slice(common.length))) this.#disputed = rival;
+    need(!this.forked, FORKED, 'forked');
+    this.#rosters = [...common, ...rival];
   }
 
   /** Returns the record, which is the one record of its slot but need not be the newest. */
@@ -146,7 +208,8 @@ export class Verifier {
     const nameHash = ask.names[item.position];
 
     need(shardOf(nameHash, this.shards) === checkpoint.shard, 'the name is in another shard');
-    passed('checkpoint', this.#checkpoint(checkpoint));
+    // In an outage that follows a change of key, the old key has signed every checkpoint. One of five seated signers is honest.
+    passed('checkpoint', this.#checkpoint(checkpoint, statements.length > 0 ? this.quorum : this.liars + 1));
 
     for (const statement of statements) this.#statement(statement, ask, answer);
     passed('statements', statements);
@@ -180,6 +243,10 @@ export class Verifier {
       ? x.kind === y.kind && x.nameHash === y.nameHash && x.number === y.number && x.round === y.round && x.digest !== y.digest
       : a.number === b.number && hex(a.raw) !== hex(b.raw);
     need(oneVoice && clash, 'an honest operator could have signed both');
+    need(this.#isSeated(a), 'signed by a key that has left the roster', 'retired');
+    // Retired keys can lead an operator that has lost its disk into an epoch of their own roster, or of the next unless that is a rescue.
+    const opening = this.#rosters[a.roster - 1].rescue ? [a.roster] : [a.roster, Math.max(a.roster - 1, 1)];
+    need(!opening.some((version) => this.#isOutworn(version)), 'signed under a roster that has lost too many keys', 'retired');
     return {
       seat: a.seat,
       operator: this.#signer(a),
@@ -199,7 +266,7 @@ export class Verifier {
    */
   file(text) {
     const file = parseFile(text);
-    for (const bytes of file.changes) retiredIsInvalid(() => this.follow(bytes));
+    retiredIsInvalid(() => this.follow(...file.changes));
     let retired; // reported last, so that it vouches for all the rest
     function allowingRetired(check) {
       try {
@@ -215,7 +282,8 @@ export class Verifier {
     const lookups = file.lookups.map((bytes) => decode(bytes, layout.lookup));
     const verdicts = file.certificates.map((bytes) => allowingRetired(() => this.certified(bytes)));
     for (const lookup of lookups) allowingRetired(() => this.#lookup(lookup));
-    const lies = file.evidence.map((bytes) => this.evidence(bytes));
+    const lies = [];
+    for (const bytes of file.evidence) allowingRetired(() => lies.push(this.evidence(bytes)));
 
     // What is from before a rescue is left out, since its slot may lawfully have been decided again.
     const standing = lookups.filter((l) => l.answer.statements[0].roster >= this.#lastRescue());
@@ -289,6 +357,15 @@ export class Verifier {
     verifyRecord(this.id, record, prev);
   }
 
+  #isSeated(signed) {
+    return this.#signer(signed).key === this.roster.operators[signed.seat].key;
+  }
+
+  // Reports whether so many keys of a roster have left that they make a quorum with the liars.
+  #isOutworn(roster) {
+    return this.roster.operators.filter((_, seat) => !this.#isSeated({ roster, seat })).length + this.liars >= this.quorum;
+  }
+
   #signer({ roster, seat }) {
     need(roster <= this.#rosters.length, `signed under roster ${roster}, which is not known`, 'unknown-roster');
     need(roster >= 1 && seat < this.seats, `roster ${roster} has no seat ${seat}`);
@@ -296,9 +373,10 @@ export class Verifier {
   }
 
   #signature(purpose, signed) {
+    need(!this.forked, FORKED, 'forked');
     const { key } = this.#signer(signed);
     const message = tagged(purpose, this.id, signed.raw);
-    const id = hash(message, signed.signature);
+    const id = hash(message, signed.signature, unhex(key)); // the roster of a version may come to be another
     need(this.#good.has(id) || verifySignature(key, message, signed.signature), `bad signature of operator ${signed.seat}`);
     if (this.#good.size >= REMEMBERED_SIGNATURES) this.#good.clear();
     this.#good.add(id);
@@ -309,7 +387,7 @@ export class Verifier {
     this.#quorum(quorum, shard);
   }
 
-  #quorum(quorum, shard) {
+  #quorum(quorum, shard, seated = this.quorum) {
     need(quorum.members.length === this.quorum, `a certificate needs ${this.quorum} operators, and this has ${quorum.members.length}`);
     const headers = quorum.members.map((member) => {
       need(member.header.shard === shard && holds(member, quorum.entry), `operator ${member.header.seat} did not say that, in this shard`);
@@ -321,19 +399,19 @@ export class Verifier {
       need(a.roster === headers[0].roster && a.epoch === headers[0].epoch, 'a certificate mixes rosters or epochs');
     });
     this.#standing(headers[0].roster);
-    const seated = (h) => this.#signer(h).key === this.roster.operators[h.seat].key;
-    need(headers.every(seated), 'signed by a key that has left the roster', 'retired');
+    need(headers.filter((h) => this.#isSeated(h)).length >= seated, 'signed by a key that has left the roster', 'retired');
   }
 
-  #checkpoint(k) {
+  #checkpoint(k, seated) {
     need(k.shard < this.shards, `there is no shard ${k.shard}`);
     if (k.number > 0 && !k.certificate) {
+      need(!this.forked, FORKED, 'forked');
       const rescue = this.rescues.findLast(({ restarts }) => restarts[k.shard].checkpoint.digest === k.digest);
       need(rescue, `checkpoint ${k.number} has no certificate, and is in no rescue known`, 'unknown-roster');
       this.#standing(rescue.version);
     } else if (k.number > 0) {
       need(isEntry(k.certificate.entry, layout.CHECKPOINT, k.number, k.digest), 'the certificate is for something else');
-      this.#quorum(k.certificate, k.shard);
+      this.#quorum(k.certificate, k.shard, seated);
     } else {
       const expected = this.imported.length > 0 ? k.digest === this.imported[k.shard] : k.raw.subarray(1).every((byte) => byte === 0);
       need(expected && !k.certificate, 'checkpoint 0 is not the one in the genesis file');

@@ -9,10 +9,10 @@ const FOR_OPERATORS = ['claim', 'batch', 'signed', 'quorum'];
 export const vectors = published.vectors.filter((vector) => !FOR_OPERATORS.includes(vector.type));
 
 /** Returns a function that judges vectors with the given exports of src/. Any error but a ProofError escapes: no input may crash it. */
-export function newJudge({ decode, need, parseRecord, ProofError, unhex, Verifier, verifyRecord, verifySignature }) {
+export function newJudge({ decode, encodeFile, need, parseRecord, ProofError, unhex, Verifier, verifyRecord, verifySignature }) {
   function following({ genesis = published.genesis, follow = 0 }) {
     const verifier = new Verifier(JSON.stringify(genesis));
-    for (const change of published.changes.slice(0, follow)) verifier.follow(unhex(change));
+    verifier.follow(...published.changes.slice(0, follow).map(unhex));
     return verifier;
   }
 
@@ -34,6 +34,19 @@ export function newJudge({ decode, need, parseRecord, ProofError, unhex, Verifie
     roster(bytes, vector) {
       const verifier = following(vector);
       verifier.follow(bytes);
+      return verifier.roster.version;
+    },
+    hearsay(bytes, { follow = 0 }) {
+      const { lists, then } = decode(bytes, (r) => ({ lists: r.list(16, () => r.list(4096, () => r.bytes(2 ** 20))), then: r.bytes(2 ** 20) }));
+      const verifier = new Verifier(JSON.stringify(published.genesis), encodeFile({ changes: published.changes.slice(0, follow).map(unhex) }));
+      for (const changes of lists) {
+        try {
+          verifier.follow(...changes);
+        } catch (error) {
+          if (!(error instanceof ProofError)) throw error;
+        }
+      }
+      verifier.certified(then);
       return verifier.roster.version;
     },
     answer: (bytes, vector) => shared(vector).answer(unhex(vector.ask), bytes).record?.version,

@@ -14,7 +14,7 @@ import { parseRecord } from '../src/index.js';
 const newKey = async () => readKeyFile((await newKeyFile()).text);
 const [owner, ...operators] = await Promise.all(Array.from({ length: 14 }, newKey));
 const me = soleOwner(owner.publicKey);
-const seated = operators.map((key) => ({ key: key.publicKey, sealingKey: hex(x25519.keygen().publicKey) }));
+const seated = operators.map((key, seat) => ({ key: key.publicKey, sealingKey: hex(x25519.keygen().publicKey), addrs: ['abc'[seat] ?? 'd'], relays: [`seat${seat}:443`] }));
 
 /** Returns a verifier of 13 seats to which any record's bytes are its own certificate and answer, and any change is the next roster. */
 const newVerifier = () => ({
@@ -55,15 +55,16 @@ const silence = () => new Promise(() => {});
 const after = (ms, reply) => new Promise((wake) => setTimeout(wake, ms, reply));
 
 /**
- * Returns a Client on a simulated clock, of which serve(call, calls) answers every request but those for mirrors. A call is
- * {at, host, path, body}. The gateway shows the mirrors of the first `shown` seats, and those show the first `known`.
+ * Returns a Client on a simulated clock, of which serve(call, calls) answers every request but those for mirrors, and the lookups of
+ * other names than coveted.ark, which prove(url) answers. A call is {at, host, path, body}. The gateway shows the mirrors of the first `shown` seats, and those show the first `known`.
  */
-function simulate(t, serve, { shown = 0, known = shown } = {}) {
+function simulate(t, serve, { shown = 0, known = shown, prove = () => proof(mine) } = {}) {
   const calls = [];
   t.mock.timers.enable({ apis: ['setTimeout', 'Date'] });
   t.mock.method(globalThis, 'fetch', async (url, { body = '{}', signal }) => {
     const [, host, path] = url.match(/https:..(\w+).v1.(\w+)/);
     if (path === 'mirrors') return Response.json({ mirrors: warrants.slice(0, host === 'gateway' ? shown : known) });
+    if (path === 'names' && !url.includes('coveted')) return prove(url);
     calls.push({ at: Date.now(), host, path, body: JSON.parse(body) });
     return Promise.race([serve(calls.at(-1), calls), new Promise((_, fail) => signal.addEventListener('abort', () => fail(signal.reason)))]);
   });
@@ -141,6 +142,35 @@ test('an envelope for an older roster is sealed again', async (t) => {
   const { claim, calls } = simulate(t, (call) => (call.path === 'claims' && rosterOf(call) === 1 ? refusal(412, { roster_changes: ['AA=='] }) : proof(mine)));
   assert.equal((await claim()).record.digest, mine.digest);
   assert.deepEqual(to('claims', calls).map(rosterOf), [1, 2]);
+});
+
+test('no envelope leaves until a fresh answer has shown that its roster is the newest', async (t) => {
+  const { claim, calls } = simulate(t, () => proof(mine), { prove: () => refusal(503) });
+  assert.ok((await claim()) instanceof UnknownError);
+  assert.deepEqual(calls, []);
+});
+
+test('a claim is sealed for the roster that a fresh answer brings, and never for the one that the gateway left it at', async (t) => {
+  const { claim, calls } = simulate(t, () => proof(mine), { prove: () => proof(mine, { roster_changes: ['AA=='] }) });
+  await claim();
+  assert.deepEqual(to('claims', calls).map(({ body }) => Buffer.from(body.envelope, 'base64').readUint8(7)), [2]);
+});
+
+test('an envelope goes to no further seat on a proof that is more than 6 s old', async (t) => {
+  const { claim, calls } = simulate(t, silence, { prove: () => (Date.now() < 1000 ? proof(mine) : refusal(503)) });
+  assert.ok((await claim()) instanceof UnknownError);
+  assert.ok(calls.length > 0 && calls.every(({ at }) => at <= 6100));
+});
+
+test('the mirror of a key that has left the roster has no say in a refusal', async (t) => {
+  t.mock.method(Math, 'random', () => 0); // seat 0 is asked first
+  const serve = ({ host }) => {
+    // Seat 0 has had its say when the news comes that it has a new key.
+    if (host === 'seat1') client.verifier.roster = { ...client.verifier.roster, operators: seated.with(0, { ...seated[0], key: owner.publicKey }) };
+    return refusal(/^seat[0-4]$/.test(host) ? 422 : 503);
+  };
+  const { client, finish } = simulate(t, serve, { shown: 13 });
+  assert.ok((await finish(client.set(mine, utf8('new'), [owner]))) instanceof UnknownError);
 });
 
 test('a released name is claimed again in an envelope, and never as an update', async (t) => {

@@ -28,7 +28,7 @@ test('an honest mirror that could not read the request has not found fault with 
     await new Promise((wake) => setTimeout(wake, 10_000));
     return Response.json({ detail: 'the body is not the JSON that /v1/openapi.yaml describes: i/o timeout' }, { status: 400 });
   });
-  const verifier = { id: ZERO, seats: 13, liars: 4, quorum: 9, shards: 1, roster: { version: 1, operators: operators.map(({ publicKey }) => ({ key: publicKey })) } };
+  const verifier = { id: ZERO, seats: 13, liars: 4, quorum: 9, shards: 1, roster: { version: 1, operators: operators.map(({ publicKey }, seat) => ({ key: publicKey, addrs: [`seat${seat}:1`], relays: [] })) } };
   const mine = await signRecord(ZERO, { name: 'shop.ark', owner: soleOwner(owner.publicKey), data: utf8('') }, null, [owner]);
 
   let ended;

@@ -5,7 +5,7 @@ import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 
 import { decode, unhex } from '../src/codec.js';
-import { parseRecord, Verifier } from '../src/index.js';
+import { encodeFile, parseRecord, Verifier } from '../src/index.js';
 
 const published = JSON.parse(readFileSync(new URL('../../docs/vectors.json', import.meta.url)));
 const genesis = JSON.stringify(published.genesis);
@@ -17,7 +17,7 @@ const textOf = (node) => (typeof node === 'string' ? node : node.children.map(te
 Object.assign(globalThis, { document: { getElementById: () => null, createElement: element }, location: new URL('http://mirror/'), fetch: async () => new Response(genesis) });
 Object.defineProperty(globalThis, 'localStorage', { value: { getItem: (key) => storage.get(key) ?? null, setItem: (key, text) => storage.set(key, text) } });
 
-const { openRegistry } = await import('../page/registry.js');
+const { openRegistry, pin } = await import('../page/registry.js');
 const { showHistory } = await import('../page/record.js');
 const remembered = async () => (await openRegistry()).verifier.roster.version;
 
@@ -43,4 +43,34 @@ test('a mirror cannot take the page back to an older roster, through a tab that 
   newer.follow(changes.slice(0, 6));
   older.follow(changes.slice(0, 1));
   assert.equal(await remembered(), 7);
+});
+
+/** Returns the lists of changes, in base64, that the servers send in one of the vectors. */
+function hearsay(name) {
+  const { bytes } = published.vectors.find((vector) => vector.name === name);
+  const read = (r) => [r.list(16, () => r.list(4096, () => Buffer.from(r.bytes(2 ** 20)).toString('base64'))), r.bytes(2 ** 20)];
+  return decode(unhex(bytes), read)[0];
+}
+
+test('a rival of a change does not pin the page, even once it has been remembered', async () => {
+  storage.clear();
+  const [rival, truth] = hearsay('a change with another signature, and then the true ones');
+  (await openRegistry()).follow(rival);
+  (await openRegistry()).follow(truth);
+  assert.equal(await remembered(), 3);
+});
+
+test('two tabs that are shown two chains stop the page, until the true changes are pinned with the genesis file', async () => {
+  storage.clear();
+  const [forged, truth] = hearsay('a forged branch, and then the true changes');
+  const [deceived, other] = [await openRegistry(), await openRegistry()];
+  deceived.follow(forged);
+  other.follow(truth);
+  assert.ok((await openRegistry()).verifier.forked);
+
+  pin([encodeFile({ changes: [unhex(published.changes[0])] }), genesis]);
+  const page = await openRegistry();
+  assert.throws(() => page.follow(forged));
+  page.follow(truth);
+  assert.deepEqual([page.verifier.forked, page.verifier.roster.version], [false, 3]);
 });

@@ -13,7 +13,7 @@ test('a list of forged warrants costs only a few signature checks', async () => 
   const fields = concat(key, key, encodeInt(2 ** 40), encodeBytes(utf8('')), encodeBytes(utf8('https://a')));
   const forged = { warrant: base64.encode(concat(fields, liar.sign(fields))) };
   let checks = 0; // The registry's id is read once for each signature.
-  const verifier = { roster: { operators: [{ key: honest.publicKey }] }, get id() { return checks++, ZERO; } };
+  const verifier = { roster: { operators: [{ key: honest.publicKey, addrs: ['a:1'], relays: [] }] }, get id() { return checks++, ZERO; } };
   assert.deepEqual(seatMirrors(verifier, Array(2000).fill(forged)), []); // a reply has room for 19,000
-  assert.ok(checks <= 100, `${checks} signatures were checked`);
+  assert.ok(checks > 0 && checks <= 100, `${checks} signatures were checked`);
 });

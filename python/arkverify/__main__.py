@@ -1,13 +1,13 @@
-"""Looks a name up, or verifies a file, trusting only the genesis file. It writes JSON, and exits with 0 only if all is proven."""
+"""Looks a name up, or verifies a file, trusting only the genesis file and any genesis.rosters beside it. It writes JSON, and exits with 0 only if all is proven."""
 
 import argparse
 import json
 import sys
 from pathlib import Path
 
-from .files import CERTIFICATE, LOOKUP, check_file
+from .files import CERTIFICATE, LOOKUP, check_file, hand_over
 from .genesis import read_genesis
-from .live import look_up
+from .live import look_up, look_up_stale
 from .verdicts import Rejected, require
 from .wire import NAME
 
@@ -31,14 +31,21 @@ def main():
     parser = argparse.ArgumentParser(prog="arkverify", description=__doc__)
     parser.add_argument("genesis", type=Path)
     commands = parser.add_subparsers(dest="command", required=True)
-    commands.add_parser("lookup").add_argument("name", type=str.encode, help="in canonical form, such as example.ark")
+    lookup = commands.add_parser("lookup")
+    lookup.add_argument("name", type=str.encode, help="in canonical form, such as example.ark")
+    lookup.add_argument("--stale", action="store_true", help="for an outage: show a certified record that is not proven fresh")
     commands.add_parser("verify").add_argument("file", type=Path)
     args = parser.parse_args()
     if args.command == "lookup" and not NAME.fullmatch(args.name):
         parser.error("the name is not canonical")
     try:
         registry = read_genesis(args.genesis.read_bytes())
-        if args.command == "lookup":
+        handed = args.genesis.with_name(args.genesis.name.removesuffix(".json") + ".rosters")
+        if handed.exists():
+            hand_over(registry, handed.read_bytes().decode("latin-1"))
+        if args.command == "lookup" and args.stale:
+            results = [{"not_fresh": describe(args.name, look_up_stale(registry, args.name))}]
+        elif args.command == "lookup":
             results = [{"fresh": describe(args.name, look_up(registry, args.name))}]
         else:
             results = [describe_block(*block) for block in check_file(registry, args.file.read_bytes().decode("latin-1"))]

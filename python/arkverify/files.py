@@ -38,11 +38,10 @@ def write_block(kind, data):
 def check_file(registry, text):
     """Teaches the registry the file's changes, and returns its other blocks once they all verify."""
     blocks, reservations, records, checkpoints = read_blocks(text), [], [], []
+    with as_invalid("retired", "rescued"):
+        registry.accept(*(block for kind, block in blocks if kind == CHANGE))
     for kind, block in blocks:
-        if kind == CHANGE:
-            with as_invalid("retired", "rescued"):
-                registry.accept(block)
-        elif kind == CERTIFICATE:
+        if kind == CERTIFICATE:
             reservation = outdated(registry.check_certified, block)
             reservations.append(reservation)
             if not reservation or reservation.verdict != "rescued":
@@ -53,12 +52,18 @@ def check_file(registry, text):
             if block.answer.items[0].record and not registry.rescues_after(block.answer.statements[0].roster):
                 records.append(block.answer.items[0].record)
                 checkpoints.append(block.answer.checkpoint)
-        else:
-            registry.check_evidence(block)
+        elif kind == EVIDENCE:
+            reservations.append(outdated(registry.check_evidence, block))
     check_together(registry, records + [roster.record for roster in registry.rosters], checkpoints)
     if any(reservations):
         raise next(filter(None, reservations))
     return [(kind, block) for kind, block in blocks if kind != CHANGE]
+
+
+def hand_over(registry, text):
+    """Teaches the registry the changes that came with its genesis file, which are trusted as that is."""
+    check_file(registry, text)
+    registry.handed = len(registry.rosters)
 
 
 def check_lookup(registry, lookup):

@@ -1,17 +1,18 @@
-"""Fresh lookups from a running registry (sections 8 and 9)."""
+"""Lookups in a running registry (sections 8 and 9)."""
 
 import random
 import secrets
 import socket
 import ssl
 import time
+from contextlib import suppress
 
 from .hashes import name_hash
 from .verdicts import Rejected, require
 from .wire import Reader, ask_for, expect, put_int
 
 VERSION = 2
-REFUSAL, ASK, ANSWER, GET_ROSTERS, ROSTERS, FULL = 5, 6, 8, 15, 16, 32
+REFUSAL, ASK, PEEK, ANSWER, GET_ROSTERS, ROSTERS, FULL = 5, 6, 7, 8, 15, 16, 32
 
 
 class Connection:
@@ -59,26 +60,52 @@ class Connection:
         return bytes(data)
 
 
-def ask_server(registry, address, name, patience):
-    """Learns any new rosters from one server, and returns its fresh record of the name, or None if the name is absent."""
+def request_answer(registry, address, name, patience, kind, fields):
+    """Follows the changes of roster that one server knows, and returns its answer, unverified."""
     connection = Connection(registry, address, registry.shard_of(name_hash(name)), patience)
     with connection.socket:
-        reply = connection.request(GET_ROSTERS, put_int(len(registry.rosters)), ROSTERS)
-        for change in reply.list(4096, reply.certified):
-            registry.accept(change)
-        ask = ask_for(name, secrets.token_bytes(16))
-        reply = connection.request(ASK, ask.bytes + put_int(0), ANSWER)
+        # What an earlier server has said is asked for again, since that may have been a forged branch.
+        reply = connection.request(GET_ROSTERS, put_int(registry.handed), ROSTERS)
+        registry.accept(*reply.list(4096, reply.certified))
+        reply = connection.request(kind, fields, ANSWER)
         require(not reply.int(1), "an answer lacks its checkpoint")
-        return registry.check_answer(ask, reply.answer())
+        return reply.answer()
+
+
+def ask_server(registry, address, name, patience):
+    """Returns one server's fresh record of the name, or None if the name is absent."""
+    ask = ask_for(name, secrets.token_bytes(16))
+    return registry.check_answer(ask, request_answer(registry, address, name, patience, ASK, ask.bytes + put_int(0)))
+
+
+def addresses(registry, name):
+    operators = [operator.addrs[registry.shard_of(name_hash(name))].decode() for operator in registry.newest.operators]
+    return registry.mirrors + random.sample(operators, len(operators))
+
+
+def look_up_stale(registry, name, patience=5):
+    """Returns the newest authentic record that any server has, or None if the name was absent. It is not proven fresh."""
+    answers, records = [], []
+    for address in addresses(registry, name):
+        with suppress(Rejected, OSError):
+            answers.append(request_answer(registry, address, name, patience, PEEK, name_hash(name)))
+    registry.check_not_forked()
+    # They are judged only now, by the rosters that all the servers together have shown.
+    for answer in answers:
+        with suppress(Rejected):
+            records.append(registry.check_authentic(ask_for(name, bytes(16)), answer))
+    if not records:
+        raise ConnectionError("no server has an authentic answer")
+    return max(records, key=lambda record: record.version if record else 0)
 
 
 def look_up(registry, name, patience=5):
     """Tries each mirror and then each operator once, until one proves its answer."""
-    operators = [operator.addrs[registry.shard_of(name_hash(name))].decode() for operator in registry.newest.operators]
     failures = []
-    for address in registry.mirrors + random.sample(operators, len(operators)):
+    for address in addresses(registry, name):
         try:
             return ask_server(registry, address, name, patience)
         except (Rejected, OSError) as error:
+            registry.check_not_forked()
             failures.append(f"{address}: {error}")
     raise ConnectionError("no server proved an answer:\n" + "\n".join(failures))

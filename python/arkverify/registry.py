@@ -1,6 +1,7 @@
 """What a reader trusts, and every check that rests on it (sections 2 to 7)."""
 
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
@@ -17,7 +18,8 @@ def read_roster(record):
     roster.record, roster.rescue = record, None
     roster.keys = [operator.key for operator in roster.operators]
     roster.seats = len(roster.keys)
-    roster.quorum = roster.seats - (roster.seats - 1) // 3
+    roster.liars = (roster.seats - 1) // 3
+    roster.quorum = roster.seats - roster.liars
     require(roster.seats >= 4 and len(record.keys) == roster.seats, "a roster needs 4 operators or more, each with an offline key")
     require(record.threshold == roster.quorum, "a roster's threshold is not a quorum")
     require(are_usable(roster.keys), "an operator's key is repeated or of small order")
@@ -71,6 +73,11 @@ def endorses(quorum, record):
     return entry.digest == hash_for("ark/winners", put_int(place.count) + root)
 
 
+def is_firm(branch):
+    """One ordinary change can be forged with no retired offline key. Anything more takes a quorum of them."""
+    return len(branch) > 1 or any(roster.rescue for roster in branch)
+
+
 @dataclass
 class Registry:
     id: bytes
@@ -78,6 +85,8 @@ class Registry:
     imported: list
     mirrors: list
     rosters: list
+    handed: int = 1  # The rosters up to this version are taken on trust.
+    forked: bool = False
 
     @property
     def newest(self):
@@ -113,15 +122,38 @@ class Registry:
 
     # Section 3.
 
-    def accept(self, change):
-        """Adds the next roster, or skips one that is known."""
-        record, rescue, current = change.record, change.rescue, self.newest
-        require(record.name == ROSTER, "a change is not of the roster")
-        if record.version <= len(self.rosters):
+    def accept(self, *changes):
+        """Moves on through one server's list of changes, and skips those that are known."""
+        self.check_not_forked()
+        for at, change in enumerate(changes):
+            record, rescue = change.record, change.rescue
+            require(record.name == ROSTER, "a change is not of the roster")
+            if record.version > len(self.rosters):
+                self.extend(change)
+                continue
             known = self.roster(record.version)
-            require(record.digest == known.record.digest, "a change rivals a known roster")
-            require(not rescue or known.rescue and known.rescue.bytes == rescue.bytes, "a rescue rivals a known change")
-            return
+            if record.digest != known.record.digest or rescue and not (known.rescue and known.rescue.bytes == rescue.bytes):
+                self.weigh(changes[at:at + 2])
+
+    def weigh(self, changes):
+        """Judges a rival of a known change by what follows it."""
+        common = changes[0].record.version - 1
+        require(common >= self.handed, "a change rivals a roster that came with the genesis file")
+        other = replace(self, rosters=self.rosters[:common])
+        with suppress(Rejected):  # What does not verify is no part of the branch.
+            for change in changes:
+                other.extend(change)
+        require(is_firm(other.rosters[common:]), "a change rivals a known roster")
+        self.forked = is_firm(self.rosters[common:])
+        self.check_not_forked()
+        self.rosters = other.rosters
+
+    def check_not_forked(self):
+        require(not self.forked, "the offline keys have signed two chains of rosters, so retired ones have leaked; "
+                "get the changes of roster from whoever gave you the genesis file", "forked")
+
+    def extend(self, change):
+        record, rescue, current = change.record, change.rescue, self.newest
         roster = read_roster(record)
         require((roster.label, roster.seats, roster.shards) == (current.label, current.seats, current.shards), "a change reshapes the registry")
         if rescue:
@@ -140,12 +172,13 @@ class Registry:
 
     def check_signer(self, signed, purpose):
         """Returns the key that signed a header or a statement."""
+        self.check_not_forked()
         keys = self.roster(signed.roster).keys
         require(signed.seat < len(keys), "there is no such seat")
         require(signed_by(self.id, keys[signed.seat], purpose, signed.bytes, signed.signature), f"seat {signed.seat}'s signature is bad")
         return keys[signed.seat]
 
-    def check_quorum(self, quorum, shard):
+    def check_quorum(self, quorum, shard, may_have_left=0):
         headers = [member.header for member in quorum.members]
         require(len(headers) == self.newest.quorum and ascends([header.seat for header in headers]), "the members are not a quorum in order")
         require(all((header.shard, header.roster, header.epoch) == (shard, headers[0].roster, headers[0].epoch) for header in headers),
@@ -154,7 +187,8 @@ class Registry:
         for member in quorum.members:
             check_holds(member, quorum.entry)
         require(not self.rescues_after(headers[0].roster), "a certificate is from before a rescue", "rescued")
-        require(keys == [self.newest.keys[header.seat] for header in headers], "a member's key has left the roster", "retired")
+        left = sum(key != self.newest.keys[header.seat] for key, header in zip(keys, headers))
+        require(left <= may_have_left, "a member's key has left the roster", "retired")
 
     def check_certificate(self, quorum, record):
         require(endorses(quorum, record), "a certificate is for something else")
@@ -162,7 +196,7 @@ class Registry:
 
     # Section 5.
 
-    def check_checkpoint(self, checkpoint, shard):
+    def check_checkpoint(self, checkpoint, shard, may_have_left=0):
         require(checkpoint.shard == shard < self.newest.shards, "a checkpoint is of another shard")
         if checkpoint.number == 0:
             is_first = checkpoint.digest == self.imported[shard] if self.imported else not any(checkpoint.bytes[1:])
@@ -170,8 +204,9 @@ class Registry:
         elif checkpoint.certificate:
             endorsement = Entry(CHECKPOINT, b"", checkpoint.number, 0, checkpoint.digest)
             require(checkpoint.certificate.entry == endorsement, "a certificate is for something else")
-            self.check_quorum(checkpoint.certificate, shard)
+            self.check_quorum(checkpoint.certificate, shard, may_have_left)
         else:
+            self.check_not_forked()
             restarts = [rescue.restarts[shard].checkpoint.bytes for rescue in self.rescues_after(0)]
             require(checkpoint.bytes in restarts, "a checkpoint has no certificate, and is in no known rescue", "unknown-roster")
             require(checkpoint.bytes == restarts[-1], "a checkpoint is an earlier rescue's", "rescued")
@@ -190,11 +225,12 @@ class Registry:
 
     # Section 6.
 
-    def check_answer(self, ask, answer):
-        """Applies the reader's rule to an answer with one item. Returns the fresh record, or None if the name is absent."""
+    def check_authentic(self, ask, answer):
+        """Checks an answer with one item, but not that it is fresh. Returns the record, or None if the name was absent."""
         require(len(answer.items) == 1, "expected one item")
         checkpoint, statements, item = answer.checkpoint, answer.statements, answer.items[0]
-        self.check_checkpoint(checkpoint, checkpoint.shard)
+        # In an outage that follows a change of key, the old key has signed every checkpoint. One of five seated signers is honest.
+        self.check_checkpoint(checkpoint, checkpoint.shard, 0 if statements else self.newest.quorum - self.newest.liars - 1)
         for statement in statements:
             require((statement.shard, statement.roster) == (checkpoint.shard, statements[0].roster), "a statement is of another shard or roster")
             require(list_root(put_short_ask(ask), answer.index, statement.asks, answer.path) == statement.question, "a statement answers another ask")
@@ -202,7 +238,12 @@ class Registry:
             self.check_signer(statement, "ark/statement")
         require(item.position < len(ask.names), "an item was not asked for")
         self.check_item(item, ask.names[item.position], checkpoint)
+        return item.record
 
+    def check_answer(self, ask, answer):
+        """Applies the reader's rule to an answer with one item. Returns the fresh record, or None if the name is absent."""
+        self.check_authentic(ask, answer)
+        checkpoint, statements, item = answer.checkpoint, answer.statements, answer.items[0]
         version = item.record.version if item.record else 0
         vouching = {each.seat for each in statements
                     if each.checkpoint <= checkpoint.number and dict(each.exceptions).get((answer.index, item.position), 0) <= version}
@@ -235,4 +276,10 @@ class Registry:
             require(x != y and x._replace(digest=y.digest) == y, "the entries do not conflict")
         else:
             require(a.number == b.number and (a.count, a.root) != (b.count, b.root), "the headers do not conflict")
+        its_roster = self.roster(a.roster)
+        require(its_roster.keys[a.seat] == self.newest.keys[a.seat], "the key has left the roster", "retired")
+        # Retired keys can lead an operator that has lost its disk into an epoch of their own roster, or of the next unless that is a rescue.
+        for roster in [its_roster] if its_roster.rescue else self.rosters[max(a.roster - 2, 0):a.roster]:
+            left = sum(then != now for then, now in zip(roster.keys, self.newest.keys))
+            require(left + roster.liars < roster.quorum, "the roster has lost too many keys", "retired")
         return a.seat

@@ -66,6 +66,9 @@ class Live(unittest.TestCase):
         self.assertEqual((present["fresh"]["version"], present["fresh"]["data"]), (2, "@ A 192.0.2.2\n"))
         self.assertEqual(until(lambda: self.arkverify("lookup", "nobody.ark")), [{"fresh": {"name": "nobody.ark", "version": 0}}])
 
+    def test_a_stale_lookup_is_marked_as_not_fresh(self):
+        until(lambda: [result["not_fresh"]["version"] for result in self.arkverify("lookup", "--stale", self.name)] == [2])
+
     def test_the_honest_are_believed_and_the_liars_are_caught(self):
         registry = read_genesis(self.genesis.read_bytes())
 

@@ -2,6 +2,7 @@
 
 import json
 import unittest
+from contextlib import suppress
 from dataclasses import replace
 from functools import cache
 from pathlib import Path
@@ -53,6 +54,14 @@ def judge(vector):
             return checkpoint.number
         case "roster":
             registry.accept(decode(data, Reader.certified))
+            return len(registry.rosters)
+        case "hearsay":
+            lists, then = decode(data, lambda reader: (reader.list(16, lambda: reader.list(4096, lambda: reader.bytes(2**20))), reader.bytes(2**20)))
+            registry.handed = len(registry.rosters)
+            for changes in lists:
+                with suppress(Rejected):
+                    registry.accept(*(decode(change, Reader.certified) for change in changes))
+            registry.check_certified(decode(then, Reader.certified))
             return len(registry.rosters)
         case "answer":
             record = registry.check_answer(decode(field("ask"), Reader.ask), decode(data, Reader.answer))

@@ -101,7 +101,7 @@ func seats(set roster.Set) []int { return slices.AppendSeq([]int{}, set.Seats())
 // rosterChanges must be called after the answer that they go with has been verified, so that none is missing.
 func (a *api) rosterChanges(after uint64) [][]byte {
 	changes := [][]byte{}
-	for _, change := range a.client.Verifier().Changes(after) {
+	for _, change := range a.client.Verifier().News(after) {
 		changes = append(changes, codec.Append(nil, change))
 	}
 	return changes

@@ -42,9 +42,10 @@ func Handler() http.Handler {
 
 // Settings are what a page that is kept as a file carries with it.
 type Settings struct {
-	Gateway       string   `json:"gateway"` // the URL of the mirror that it asks
-	Genesis       string   `json:"genesis"` // the text of the genesis file
-	RosterChanges [][]byte `json:"roster_changes"`
+	Gateway       string   `json:"gateway"`        // the URL of the mirror that it asks
+	Genesis       string   `json:"genesis"`        // the text of the genesis file
+	HandedChanges [][]byte `json:"handed_changes"` // those that came with the genesis file
+	RosterChanges [][]byte `json:"roster_changes"` // those that servers have shown
 }
 
 // File returns the page as one file that loads no code from anywhere, so that no server can change what it does.

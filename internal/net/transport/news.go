@@ -7,12 +7,10 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/roster"
 )
 
 // A Follower knows the rosters up to some version, and verifies the changes that it is shown. A cert.Verifier is one.
 type Follower interface {
-	Roster() *roster.Roster
 	Follow(changes ...*cert.Certified) error
 }
 
@@ -28,7 +26,7 @@ func (d Dialer) wrongKey(ctx context.Context, c Conn, addr string) error {
 		ctx, cancel := context.WithTimeout(ctx, newsTimeout)
 		defer cancel()
 		defer context.AfterFunc(ctx, func() { c.Close() })()
-		c.Send(&wire.GetRosters{ID: 1, After: d.Rosters.Roster().Version()})
+		c.Send(&wire.GetRosters{ID: 1}) // All of them, since the dialler may be on a forged branch.
 		for m, err := c.Recv(); err == nil; m, err = c.Recv() {
 			if rosters, ok := m.(*wire.Rosters); ok {
 				_ = d.Rosters.Follow(rosters.Changes...) // A forgery changes nothing.

@@ -138,7 +138,7 @@ func ask(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, seat i
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	conn.Send(&wire.GetRosters{ID: 1, After: v.Roster().Version()})
+	conn.Send(&wire.GetRosters{ID: 1, After: v.Handed()}) // All that is hearsay, since it may be a forged branch.
 	conn.Send(&wire.Follow{})
 	var k *cert.CertifiedCheckpoint
 	for rosters := false; k == nil || !rosters; {

@@ -352,7 +352,10 @@ func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
 		return refusal(m.ID, wire.NotReady)
 	}
 	e := lookup{checkpoint: checkpoint, item: items[0]}
-	e.upgrade(s.recent.get(m.Name))
+	// Readers allow a checkpoint a retired signer, but not a record's own certificate.
+	if newer := s.recent.get(m.Name); newer != nil && (newer.Certificate == nil || !s.Verifier.HasRetiredSigner(newer.Certificate)) {
+		e.upgrade(newer)
+	}
 	return &wire.Answer{ID: m.ID, Answer: cert.Answer{Checkpoint: e.checkpoint, Items: []cert.Item{e.item}}}
 }
 

@@ -6,6 +6,7 @@
 package members
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -60,7 +61,10 @@ func LoadEvidence(fs disk.FS, v *cert.Verifier) ([]*cert.Evidence, error) {
 		return nil, err
 	}
 	stored := len(cases)
-	cases = slices.DeleteFunc(cases, func(e *cert.Evidence) bool { return v.Evidence(e) != nil })
+	cases = slices.DeleteFunc(cases, func(e *cert.Evidence) bool {
+		err := v.Evidence(e)
+		return err != nil && !errors.Is(err, cert.ErrRetired) // It convicts nobody now, but it did when it was stored.
+	})
 	if len(cases) < stored {
 		return cases, disk.CopyAside(fs, evidenceFormat.Kind, 0)
 	}

@@ -1,0 +1,24 @@
+package cert
+
+import (
+	"errors"
+	"testing"
+)
+
+func TestAChangeTakesEffectOnlyOnceItIsStored(t *testing.T) {
+	w := newWorld()
+	v, failure, stored := w.verifier(0), errors.New("the disk is full"), 0
+	v.Keep(func([]*Certified) error { return failure })
+	if err := v.Follow(w.changes...); !errors.Is(err, failure) || v.Roster().Version() != 1 {
+		t.Fatalf("with nothing stored, it is at roster %d: %v", v.Roster().Version(), err)
+	}
+	v.Keep(func(changes []*Certified) error {
+		if stored = len(changes); len(v.Changes(0)) >= stored {
+			t.Errorf("change %d took effect before it was stored", stored)
+		}
+		return nil
+	})
+	if err := v.Follow(w.changes...); err != nil || stored != len(w.changes) {
+		t.Fatalf("%d changes of %d are stored: %v", stored, len(w.changes), err)
+	}
+}

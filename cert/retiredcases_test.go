@@ -1,0 +1,119 @@
+package cert
+
+import (
+	"slices"
+
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// retiredKeyVectors are for an attacker who has every key that has left the roster.
+func (w *world) retiredKeyVectors() []vector {
+	return slices.Concat(w.hearsayVectors(), w.staleVectors(), w.framingVectors())
+}
+
+// resigned returns the first change with another ninth signature, which makes another record of it. Roster 1's keys certify that.
+func (w *world) resigned() *Certified {
+	r := w.changes[0].Record
+	liars := record.Share{Key: 12, Signature: key(holder(1, 12) + " offline").Sign(r.Message(w.id()))}
+	return w.certified(must(r.With(append(slices.Clone(r.Shares[:8]), liars))), 1)
+}
+
+// forgedBranch returns two ordinary changes to the first roster, which leave all its keys in their seats.
+func (w *world) forgedBranch() (branch []*Certified) {
+	current := w.genesis.Roster
+	for range 2 {
+		rec := w.signRoster(current, must(current.Amend(current.Rules)))
+		branch, current = append(branch, w.certified(rec, 1)), must(roster.Parse(rec))
+	}
+	return branch
+}
+
+func (w *world) hearsayVectors() (vectors vectorList) {
+	add := func(name, verdict string, version uint64, then *Certified, lists ...[]*Certified) *vector {
+		return vectors.add("hearsay", name, verdict, version, &hearsay{lists, then})
+	}
+	first, truth, branch := w.genesis.Roster, w.changes[:2], w.forgedBranch()
+	resigned, dropped := []*Certified{w.resigned()}, branch[:1]
+	rescue := []*Certified{w.rescue(first, must(first.Rescue(first.Operators)).Record)}
+	graft := []*Certified{w.rescue(first, rescue[0].Record, func(r *Rescue) { r.Restarts[0].Checkpoint.Number = 1 << 50 })}
+	under := func(version uint64) *Certified { return w.certified(w.chain[0], version) }
+	restart := &Certified{
+		Record: w.chain[1], Checkpoint: &CertifiedCheckpoint{Checkpoint: graft[0].Rescue.Restarts[0].Checkpoint}, Path: w.names.path(w.chain[1].Slot().Name),
+	}
+
+	add("a change with another signature, and then the true ones", ok, 3, under(3), resigned, truth)
+	add("a change with another signature, the true ones, and then a retired key", retired, 0, under(2), resigned, truth)
+	add("a draft that was dropped, and then the true changes", ok, 3, under(3), dropped, truth)
+	add("a change that was certified as the disks were lost, and then the rescue", rescued, 0, under(1), dropped, rescue)
+	add("a change, and then a lone rival", ok, 2, under(2), truth[:1], dropped)
+	add("a change, and then a rival that no change follows", ok, 2, under(2), truth[:1], []*Certified{branch[0], truth[1]})
+	add("the true changes, and then a lone rival", ok, 3, under(3), truth, resigned)
+	add("a rescue, and then a lone rival", rescued, 0, under(1), rescue, dropped)
+	add("a rival of the first roster", ok, 1, under(1), []*Certified{w.certified(must(roster.NewWithRules("other", vectorRules, first.Operators)).Record, 1), truth[0]})
+
+	add("a forged branch, and then the true changes", forked, 0, under(1), branch, truth)
+	add("the true changes, and then a forged branch", forked, 0, under(3), truth, branch)
+	add("a forged rescue, and then the true changes", forked, 0, under(1), rescue, truth)
+	add("a forged rescue with the true one's record, and then the true one", forked, 0, restart, graft, rescue)
+	add("a forged branch and the true changes, in one list", forked, 0, under(1), slices.Concat(branch, truth))
+	add("a forged branch, after the first change was handed over with the genesis file", ok, 3, under(3), branch, truth, branch).Follow = 1
+	return vectors
+}
+
+// staleVectors are of answers whose checkpoint is signed by seats 0 to 8 of the first roster. Each change retires the next of those.
+func (w *world) staleVectors() (vectors vectorList) {
+	add := func(name, verdict string, follow int, edit func(*Answer)) {
+		ask, a := w.lookup(claimed, uint64(follow+1))
+		a.Checkpoint = w.checkpoint(5, w.names, 1)
+		edit(a)
+		vec := vectors.add("answer", name, verdict, 0, a)
+		vec.Follow, vec.Ask = follow, encode(ask)
+	}
+	stale := func(edit func(*Answer)) func(*Answer) {
+		return func(a *Answer) { a.Statements = nil; edit(a) }
+	}
+	asItIs := func(*Answer) {}
+	add("statements, and one retired signer of the checkpoint", retired, 1, asItIs)
+	add("no statements, and one retired signer of the checkpoint", notFresh, 1, stale(asItIs))
+	add("no statements, and five signers that are still seated", notFresh, 4, stale(asItIs))
+	add("no statements, and four signers that are still seated", retired, 5, stale(asItIs))
+	add("no statements, a retired signer, and a bad signature", invalid, 1, stale(func(a *Answer) { a.Checkpoint.Certificate.Members[8].Header.Signature[0]++ }))
+	add("no statements, a retired signer, and another record", invalid, 1, stale(func(a *Answer) { a.Items[0].Record = w.chain[0] }))
+	add("no statements, and one retired signer of a newer record", retired, 1, stale(func(a *Answer) {
+		a.Items[0].Record, a.Items[0].Certificate = w.chain[2], w.certificate(w.chain[2], 1)
+	}))
+	add("no statements, and seated signers from before a rescue", rescued, firstRescue, stale(func(a *Answer) { a.Checkpoint = w.checkpoint(5, w.names, 7) }))
+	add("no statements, and the checkpoint of an earlier rescue", rescued, firstRescue+1, stale(func(a *Answer) {
+		a.Checkpoint = &CertifiedCheckpoint{Checkpoint: w.changes[firstRescue-1].Rescue.Restarts[0].Checkpoint}
+	}))
+	return vectors
+}
+
+// framingVectors are of two batches under one number by seat 12, whose key never changes.
+func (w *world) framingVectors() (vectors vectorList) {
+	against := func(version uint64) *Evidence {
+		return &Evidence{A: w.say(version, 12, EarlyEntry(w.chain[1])), B: w.say(version, 12, EarlyEntry(w.chain[2]))}
+	}
+	vectors.add("evidence", "under a roster that has lost four keys", ok, 12, against(1)).Follow = 4
+	vectors.add("evidence", "under a roster that has lost five keys", retired, 0, against(1)).Follow = 5
+	vectors.add("evidence", "under the roster after one that has lost five keys", retired, 0, against(2)).Follow = 5
+	vectors.add("evidence", "under the roster after one that has lost four keys", ok, 12, against(3)).Follow = 5
+
+	file := func(name, verdict string, value uint64, follow int, f File) {
+		vectors = append(vectors, vector{Type: "file", Name: name, Verdict: verdict, Value: value, Follow: follow, Text: string(must(f.MarshalText()))})
+	}
+	honest := &Evidence{A: against(1).A, B: against(1).A}
+	file("evidence that retired keys could have provoked", retired, 0, 5, File{Evidence: []*Evidence{against(1)}})
+	file("evidence that retired keys could have provoked, and some that is false", invalid, 0, 5, File{Evidence: []*Evidence{against(1), honest}})
+	file("true evidence, and some that is false", invalid, 0, 0, File{Evidence: []*Evidence{against(1), honest}})
+
+	first := w.genesis.Roster
+	newcomers := slices.Clone(first.Operators)
+	for seat := range 5 {
+		newcomers[seat] = operator(holder(7, seat))
+	}
+	rescue := w.rescue(first, must(first.Rescue(newcomers)).Record)
+	file("evidence under a rescue that replaced five keys", ok, 1, 0, File{Changes: []*Certified{rescue}, Evidence: []*Evidence{against(2)}})
+	return vectors
+}

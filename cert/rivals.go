@@ -1,0 +1,93 @@
+package cert
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ark-registry/ark/roster"
+)
+
+// Whoever has a quorum of an old roster's keys can make a branch that leaves the true chain of rosters there. Which branch a
+// Verifier is shown first is up to the attacker, so that must not decide what it believes. "Retired keys" in docs/protocol.md has
+// the rule, and docs/threat-model.md the proof that no rule does better.
+
+var (
+	// ErrRivalRoster means that a change is not the one already known for its version, and gives no reason to doubt that one.
+	ErrRivalRoster = fmt.Errorf("%w: a roster is not the one already known", ErrInvalid)
+	// ErrForked means that a quorum of offline keys has signed two chains of rosters. Nothing in them shows which is true.
+	ErrForked = fmt.Errorf("%w: the registry's offline keys have signed two chains of rosters, so retired ones have leaked; "+
+		"get the changes of roster from whoever gave you the genesis file", ErrInvalid)
+)
+
+// NewReader returns a Verifier for one who has to take servers' word for the changes of roster. Once it has been shown a fork it
+// verifies nothing more, since the branch that it holds may be the forged one.
+//
+// The changes that are handed to it are trusted as the genesis file is, so they must come from where that did. No branch that
+// leaves them is ever heeded.
+func NewReader(genesis *roster.Genesis, handed ...*Certified) (*Verifier, error) {
+	v := NewVerifier(genesis)
+	if err := v.Follow(handed...); err != nil {
+		return nil, err
+	}
+	v.handed, v.stopsAtFork = v.Roster().Version(), true
+	return v, nil
+}
+
+// Handed returns the version of the newest roster that is taken on trust. Without NewReader that is 1.
+func (v *Verifier) Handed() uint64 { return v.handed }
+
+// Forked returns ErrForked if the Verifier has stopped at a fork, and otherwise nil.
+func (v *Verifier) Forked() error {
+	if v.disputed.Load() != nil {
+		return ErrForked
+	}
+	return nil
+}
+
+// Heard returns what a reader must remember between runs, and give to Recall: all the changes, and then those that dispute them.
+func (v *Verifier) Heard() []*Certified {
+	heard := v.Changes(0)
+	if rival := v.disputed.Load(); rival != nil {
+		heard = append(heard, *rival...)
+	}
+	return heard
+}
+
+// Recall follows what a reader heard in an earlier run, as far as that agrees with the changes that it has been handed since.
+func (v *Verifier) Recall(heard ...*Certified) error {
+	if err := v.Follow(heard...); !errors.Is(err, ErrRivalRoster) {
+		return err
+	}
+	return nil
+}
+
+// firm reports whether a branch can have been forged only by a quorum of offline keys.
+//
+// One ordinary change needs less. A liar can put its own signature in the place of another, or use a draft that was signed and
+// then dropped, and retired operators' keys can certify that. But honest offline keys sign nothing that follows it.
+func firm(branch []knownRoster) bool {
+	return len(branch) > 1 || len(branch) == 1 && branch[0].change.Rescue != nil
+}
+
+// weigh deals with some changes of which the first is not the one known for its version. It returns nil if the Verifier has gone
+// over to them.
+func (v *Verifier) weigh(changes []*Certified) error {
+	chain, version := *v.chain.Load(), changes[0].Record.Version
+	if version <= v.handed {
+		return fmt.Errorf("roster %d: %w", version, ErrRivalRoster)
+	}
+	common := chain[:version-1]
+	other := v.knowing(common)
+	_ = other.Follow(changes[:min(2, len(changes))]...) // What does not verify is no part of the branch.
+	rival := *other.chain.Load()
+	switch {
+	case !firm(rival[len(common):]):
+		return fmt.Errorf("roster %d: %w", version, ErrRivalRoster)
+	case !firm(chain[len(common):]):
+		return v.adopt(slices.Clip(rival))
+	case v.stopsAtFork:
+		v.disputed.Store(new(other.Changes(version - 1)))
+	}
+	return fmt.Errorf("roster %d: %w", version, ErrForked)
+}

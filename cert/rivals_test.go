@@ -1,0 +1,63 @@
+package cert
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ark-registry/ark/record"
+)
+
+func TestAReaderThatHasSeenAForkStaysStoppedInItsNextRun(t *testing.T) {
+	w := newWorld()
+	v := must(NewReader(w.genesis))
+	must(0, v.Follow(w.forgedBranch()...))
+	if err := v.Follow(w.changes[:6]...); !errors.Is(err, ErrForked) {
+		t.Fatalf("the true changes give %v", err)
+	}
+	if err := v.Follow(w.forgedBranch()...); !errors.Is(err, ErrForked) {
+		t.Errorf("it goes on with the forged branch: %v", err)
+	}
+	ask, answer := w.lookup(claimed, 1)
+	if _, err := v.Lookup(&Lookup{claimed, ask.Nonce, answer}); !errors.Is(err, ErrForked) {
+		t.Errorf("a saved lookup gives %v", err)
+	}
+	if err := must(NewReader(w.genesis)).Recall(v.Heard()...); !errors.Is(err, ErrForked) {
+		t.Errorf("the next run gives %v", err)
+	}
+
+	told := must(NewReader(w.genesis, w.changes[:1]...))
+	if err := errors.Join(told.Recall(v.Heard()...), told.Follow(w.changes[:6]...), told.Certified(w.certified(w.chain[0], 7))); err != nil {
+		t.Errorf("a run that is handed the first change gives %v", err)
+	}
+}
+
+func TestHandedChangesMustVerify(t *testing.T) {
+	w := newWorld()
+	if _, err := NewReader(w.genesis, w.changes[1]); err == nil {
+		t.Error("a change that skips a version is taken")
+	}
+}
+
+// An operator has its rosters from outside, or has voted for them. If a fork stopped it, retired keys could stop the registry.
+func TestAServerIsNotStoppedByAFork(t *testing.T) {
+	w := newWorld()
+	v := w.verifier(6)
+	if err := v.Follow(w.forgedBranch()...); !errors.Is(err, ErrForked) {
+		t.Errorf("the forged branch gives %v", err)
+	}
+	if err := errors.Join(v.Certified(w.certified(w.chain[0], 7)), v.Follow(w.changes...)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASignatureIsNotRememberedForARosterThatHasBeenGivenUp(t *testing.T) {
+	w := newWorld()
+	v := w.verifier(0)
+	must(0, v.Follow(w.forgedBranch()[0]))
+	header := NewBatch(w.id(), key(holder(1, 0)), Header{Roster: 2}, []Entry{{Digest: record.Digest{1}}}).Header
+	must(0, v.Header(header))
+	must(0, v.Follow(w.changes[:2]...))
+	if err := v.Header(header); !errors.Is(err, ErrInvalid) {
+		t.Errorf("a retired key passes for the newcomer's: %v", err)
+	}
+}
