@@ -23,8 +23,9 @@ func (a *app) auditCommand() *cobra.Command {
 		Long: `Take nobody's word for anything: check every name's chain, every owner's signature, the roots,
 and the checkpoint's certificate.
 
-Without an argument, it downloads every shard of the running registry. With one, it reads the
-data directory of a stopped operator, or one shard's directory of a mirror or an import.`,
+Without an argument, it downloads every shard of the running registry, and 5 operators must answer.
+With one, it reads the data directory of a stopped operator, or one shard's directory of a
+mirror or an import.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			v, err := a.verifier()
@@ -35,13 +36,13 @@ data directory of a stopped operator, or one shard's directory of a mirror or an
 			if len(args) == 1 {
 				return a.auditDirectory(cmd.Context(), v, args[0])
 			}
-			var reports []audit.Report
-			for shard := range v.Shards() {
-				report, err := audit.Registry(cmd.Context(), v, shard, nil, a.progress())
-				if err != nil {
-					return auditError(err)
-				}
-				reports = append(reports, report)
+			reports := make([]audit.Report, v.Shards())
+			_, err = audit.EachShard(v, func(shard int) (_ *cert.CertifiedCheckpoint, err error) {
+				reports[shard], err = audit.Registry(cmd.Context(), v, shard, nil, a.progress())
+				return reports[shard].Checkpoint, err
+			})
+			if err != nil {
+				return auditError(err)
 			}
 			a.reportAudit(reports...)
 			return nil

@@ -26,7 +26,8 @@ func (a *app) zoneCommand() *cobra.Command {
 		Use:   "zone",
 		Short: "Export every name as a DNS zone file",
 		Long: `Download the newest checkpoint of every shard, audit it, and write it as one zone file for an
-ordinary name server. It is a snapshot: nothing proves it fresh.`,
+ordinary name server. It is a snapshot: nothing proves it fresh. 9 operators of each shard must
+answer, so that liars cannot pass off an old zone, or an empty one.`,
 		Example: "  ark zone --out ark.zone && named-checkzone -i local ark ark.zone",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

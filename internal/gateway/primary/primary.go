@@ -25,6 +25,7 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
 )
 
 const (
@@ -51,8 +52,16 @@ type Config struct {
 
 // An edition is the zone under one serial.
 type edition struct {
-	serial serial
-	pages  []uint64 // by shard
+	serial      serial
+	checkpoints []*cert.CertifiedCheckpoint // by shard
+}
+
+// pages returns how many pages of a shard the edition covers. The zero edition covers none.
+func (e edition) pages(shard int) uint64 {
+	if e.checkpoints == nil {
+		return 0
+	}
+	return e.checkpoints[shard].Pages
 }
 
 type serial uint64
@@ -65,7 +74,6 @@ type Primary struct {
 	dir       disk.FS
 	last      serial // the newest ever given out from this directory
 	followers []*audit.Follower
-	reached   []uint64                  // the number of each one's checkpoint
 	editions  atomic.Pointer[[]edition] // since the start, oldest first; nil before the first
 	trouble   atomic.Pointer[error]     // from the last look at the registry
 	changed   []chan struct{}           // by secondary
@@ -121,7 +129,7 @@ func (p *Primary) Run(ctx context.Context) error {
 			return err
 		}
 		defer follower.Close()
-		p.followers, p.reached = append(p.followers, follower), append(p.reached, 0)
+		p.followers = append(p.followers, follower)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	// Following makes the primary ready and sends NOTIFY, and neither may come before the port is open.
@@ -154,37 +162,27 @@ func (p *Primary) follow(ctx context.Context) error {
 
 // advance publishes a new edition if any shard has grown. A shard that cannot be reached holds up only the first edition.
 func (p *Primary) advance(ctx context.Context) error {
-	editions, pages := p.published(), make([]uint64, len(p.followers))
-	if len(editions) > 0 {
-		copy(pages, editions[len(editions)-1].pages)
-	}
 	var unreachable error
-	grown, rescued := false, false
-	for shard, follower := range p.followers {
-		advance := follower.Advance
-		if len(editions) == 0 { // The first edition replaces every secondary's zone, and the directory may be old or empty.
-			advance = follower.CatchUp
-		}
-		k, err := advance(ctx, nil)
-		if err != nil {
+	checkpoints, err := audit.EachShard(p.cfg.Verifier, func(shard int) (*cert.CertifiedCheckpoint, error) {
+		k, err := p.followers[shard].Advance(ctx, nil)
+		if editions := p.published(); errors.Is(err, audit.ErrUnreachable) && len(editions) > 0 {
 			unreachable = fmt.Errorf("shard %d: %w", shard, err)
-			if len(editions) == 0 || !errors.Is(err, audit.ErrUnreachable) {
-				return unreachable
-			}
-			continue
+			return editions[len(editions)-1].checkpoints[shard], nil
 		}
-		grown, pages[shard] = grown || k.Pages > pages[shard], k.Pages
-		rescued = rescued || p.cfg.Verifier.RestartBetween(shard, p.reached[shard], k.Number) != nil
-		p.reached[shard] = k.Number
+		return k, err
+	})
+	if err != nil {
+		return err
 	}
-	if rescued {
-		editions = nil // their pages may have been given up, so every secondary needs a full transfer
+	editions := p.published()
+	grown := func(k *cert.CertifiedCheckpoint) bool { return k.Pages > editions[len(editions)-1].pages(k.Shard) }
+	if len(editions) == 0 || slices.ContainsFunc(checkpoints, grown) {
+		return cmp.Or(p.publish(editions, checkpoints), unreachable)
 	}
-	if grown || len(editions) == 0 {
-		if err := p.publish(editions, pages); err != nil {
-			return err
-		}
-	}
+	// An idle shard's checkpoints are signed anew too, and the edition must rest on keys that are still seated.
+	editions = slices.Clone(editions)
+	editions[len(editions)-1].checkpoints = checkpoints
+	p.editions.Store(&editions)
 	return unreachable
 }
 
@@ -193,12 +191,12 @@ func (p *Primary) advance(ctx context.Context) error {
 // The serial is not worked out from the checkpoints. If it were, a restart with another apex, or with other rules for
 // owners' data, would give a different zone the same serial, and a secondary would apply changes to the wrong zone. The
 // serial is stored before it is used, in case of a crash, and follows the clock, in case the directory is lost.
-func (p *Primary) publish(editions []edition, pages []uint64) error {
+func (p *Primary) publish(editions []edition, checkpoints []*cert.CertifiedCheckpoint) error {
 	p.last = max(p.last+1, serial(time.Now().Unix()))
 	if err := serialFormat.Write(p.dir, &p.last); err != nil {
 		return err
 	}
-	editions = append(slices.Clone(editions[max(0, len(editions)+1-maxEditions):]), edition{p.last, pages})
+	editions = append(slices.Clone(editions[max(0, len(editions)+1-maxEditions):]), edition{p.last, checkpoints})
 	p.editions.Store(&editions)
 	for _, changed := range p.changed {
 		select {
@@ -209,9 +207,17 @@ func (p *Primary) publish(editions []edition, pages []uint64) error {
 	return nil
 }
 
+// published returns the editions, or none if the newest is no longer credible. A rescue may have given up its pages, or retired keys may have
+// made them up. No increment would undo that, so the next edition is a first one, and every secondary gets a full transfer.
 func (p *Primary) published() []edition {
-	if editions := p.editions.Load(); editions != nil {
-		return *editions
+	editions := p.editions.Load()
+	if editions == nil {
+		return nil
 	}
-	return nil
+	for shard, k := range (*editions)[len(*editions)-1].checkpoints {
+		if ledger.Credible(p.cfg.Verifier, k, shard) != nil {
+			return nil
+		}
+	}
+	return *editions
 }

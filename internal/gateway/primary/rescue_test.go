@@ -17,7 +17,7 @@ func TestARescueEndsTheEarlierEditions(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{})
 	v, owner := cert.NewVerifier(cluster.Genesis), record.GenerateKey()
 	p := New(Config{Verifier: v})
-	p.dir, p.followers, p.reached = faultfs.NewMemory(), []*audit.Follower{must(audit.Follow(faultfs.NewMemory(), v, 0))}, []uint64{0}
+	p.dir, p.followers = faultfs.NewMemory(), []*audit.Follower{must(audit.Follow(faultfs.NewMemory(), v, 0))}
 	defer p.followers[0].Close()
 	advanceUntil := func(done func() bool) {
 		for ; !done(); time.Sleep(10 * time.Millisecond) {
@@ -26,15 +26,21 @@ func TestARescueEndsTheEarlierEditions(t *testing.T) {
 			}
 		}
 	}
+	reached := func() uint64 {
+		if editions := p.published(); len(editions) > 0 {
+			return editions[len(editions)-1].checkpoints[0].Number
+		}
+		return 0
+	}
 	cluster.Stop(0)
 	must(cluster.Client().Claim(t.Context(), "lost", record.Sole(owner.Public()), nil, owner))
-	advanceUntil(func() bool { return p.reached[0] > 0 })
+	advanceUntil(func() bool { return reached() > 0 })
 	before := p.last
 
 	cluster.Wipe(1)
 	cluster.Wipe(2)
 	restart := cluster.Rescue(0, 1, 2).Restarts[0].Checkpoint
-	advanceUntil(func() bool { return p.reached[0] >= restart.Number })
+	advanceUntil(func() bool { return reached() >= restart.Number })
 	if editions := p.published(); len(editions) != 1 || editions[0].serial <= before {
 		t.Errorf("after serial %d: %+v", before, editions)
 	}

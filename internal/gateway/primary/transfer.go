@@ -94,7 +94,7 @@ func (p *Primary) fill(out *stream, editions []edition) (rcode int) {
 	case (qtype == dns.TypeAXFR || qtype == dns.TypeIXFR) && !overUDP:
 		p.full.Add(1)
 		out.add(p.cfg.Top.Records(uint32(now.serial), zone.DefaultTTL)...)
-		p.addNames(out, (*audit.Follower).Newest, edition{pages: make([]uint64, len(now.pages))}, now)
+		p.addNames(out, (*audit.Follower).Newest, edition{}, now)
 		out.add(p.soa(now))
 	default:
 		return dns.RcodeRefused
@@ -109,7 +109,7 @@ func (p *Primary) soa(e edition) dns.RR {
 // addNames adds the DNS records of those registry records that choose finds between two editions.
 func (p *Primary) addNames(out *stream, choose func(*audit.Follower, uint64, uint64) iter.Seq2[*record.Record, error], from, to edition) {
 	for shard, follower := range p.followers {
-		for r, err := range choose(follower, from.pages[shard], to.pages[shard]) {
+		for r, err := range choose(follower, from.pages(shard), to.pages(shard)) {
 			if err != nil {
 				out.err = err
 			}
@@ -170,6 +170,10 @@ func (p *Primary) keepNotified(ctx context.Context, secondary netip.AddrPort, ch
 		}
 		// NSD acknowledges a NOTIFY that comes during a transfer, and then forgets it, unless it names a newer serial.
 		m, editions := new(dns.Msg).SetNotify(zone.Apex), p.published()
+		if len(editions) == 0 { // They have been withdrawn, and the next brings a notice of its own.
+			retry = nil
+			continue
+		}
 		m.Answer = []dns.RR{p.soa(editions[len(editions)-1])}
 		p.cfg.Key.sign(m)
 		reply, _, err := client.ExchangeContext(ctx, m, secondary.String())

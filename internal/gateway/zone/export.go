@@ -28,7 +28,6 @@ func Export(ctx context.Context, w io.Writer, v *cert.Verifier, top Top, progres
 	}
 	defer os.RemoveAll(scratch)
 	var followers []*audit.Follower
-	var checkpoints []*cert.CertifiedCheckpoint
 	for shard := range v.Shards() {
 		dir, err := disk.OpenDir(filepath.Join(scratch, strconv.Itoa(shard)))
 		if err != nil {
@@ -40,11 +39,11 @@ func Export(ctx context.Context, w io.Writer, v *cert.Verifier, top Top, progres
 			return err
 		}
 		defer follower.Close()
-		k, err := follower.Advance(ctx, progress)
-		if err != nil {
-			return fmt.Errorf("shard %d: %w", shard, err)
-		}
-		followers, checkpoints = append(followers, follower), append(checkpoints, k)
+		followers = append(followers, follower)
+	}
+	checkpoints, err := audit.EachShard(v, func(shard int) (*cert.CertifiedCheckpoint, error) { return followers[shard].Advance(ctx, progress) })
+	if err != nil {
+		return err
 	}
 	out := bufio.NewWriter(w) // it keeps the first error, for Flush
 	writeTop(out, v.ID(), top, checkpoints)

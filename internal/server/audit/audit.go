@@ -50,13 +50,13 @@ func Directory(ctx context.Context, fs disk.FS, v *cert.Verifier, progress Progr
 	if err != nil {
 		return Report{}, err
 	}
-	return verify(ctx, fs, v, k, progress)
-}
-
-func verify(ctx context.Context, fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, progress Progress) (Report, error) {
 	if err := v.Checkpoint(k, k.Shard); err != nil {
 		return Report{}, fmt.Errorf("checkpoint %d: %w", k.Number, err)
 	}
+	return verifyStored(ctx, fs, v, k, progress)
+}
+
+func verifyStored(ctx context.Context, fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, progress Progress) (Report, error) {
 	return verifyPages(ctx, v, k, progress, func(k *cert.CertifiedCheckpoint, visit visitor) error { return ledger.Replay(fs, v, k, visit) })
 }
 

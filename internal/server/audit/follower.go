@@ -2,8 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -15,14 +13,14 @@ import (
 
 // A Follower keeps an audited copy of one shard, for a caller that wants the records too. Each page is audited once.
 //
-// Unless there is a rescue, the log of pages only grows, so a count of pages stands for the shard as it once was. Newest and
+// For as long as its checkpoints are credible, the log of pages only grows, so a count of pages stands for the shard as it once was. Newest and
 // Replaced can therefore run in any goroutine while Advance goes on, over pages that it has already audited.
 type Follower struct {
 	verifier *cert.Verifier
 	shard    int
 	ledger   *ledger.Ledger
 	replayer *ledger.Replayer
-	audited  uint64 // the number of the checkpoint that the replayer is at
+	audited  *cert.CertifiedCheckpoint // the one that the replayer is at; nil at first
 }
 
 // Follow opens the copy in dir, which may be empty.
@@ -31,55 +29,39 @@ func Follow(dir disk.FS, v *cert.Verifier, shard int) (*Follower, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Follower{v, shard, l, l.Replayer(v), 0}, nil
+	return &Follower{verifier: v, shard: shard, ledger: l}, nil
 }
 
 // Close closes the copy.
 func (f *Follower) Close() error { return f.ledger.Close() }
 
-// Advance downloads and audits the newest checkpoint that an operator shows. It never goes back to an older one. After any
-// error but ErrUnreachable, it must not be called again.
+// Advance downloads and audits the newest checkpoint that an operator shows. It goes back to an older one only if a rescue or a change of
+// roster has shown that its own is not credible, and then audits every page again. After any error but ErrUnreachable, it must not be
+// called again.
+//
+// A copy that has not been audited may be old or empty. So a quorum must answer at first, of whom one has signed the newest checkpoint.
 func (f *Follower) Advance(ctx context.Context, progress Progress) (*cert.CertifiedCheckpoint, error) {
-	return f.advance(ctx, progress, 1)
-}
-
-// CatchUp is Advance for a copy that may be old or empty, and is about to be served. A quorum of operators must answer, so that one of
-// them has signed the newest checkpoint. Fewer may all be lying, or behind, and checkpoint 0 verifies as well as any.
-func (f *Follower) CatchUp(ctx context.Context, progress Progress) (*cert.CertifiedCheckpoint, error) {
-	return f.advance(ctx, progress, f.verifier.Size().Quorum())
-}
-
-func (f *Follower) advance(ctx context.Context, progress Progress, least int) (*cert.CertifiedCheckpoint, error) {
-	dial := dialer(f.verifier, f.shard, nil)
-	k, err := newest(ctx, f.verifier, f.shard, dial, least)
+	v, dial := f.verifier, dialer(f.verifier, f.shard, nil)
+	least := func() int {
+		if f.trusted() {
+			return 1
+		}
+		return v.Size().Quorum()
+	}
+	k, err := fetch(ctx, f.ledger, v, f.shard, dial, least, progress)
 	if err != nil {
 		return nil, err
 	}
-	if held := f.ledger.Checkpoint(); f.forged(held, k) {
-		return nil, fmt.Errorf("%w: the copy's checkpoint %d is signed by retired keys, and checkpoint %d contradicts it; delete the copy",
-			cert.ErrInvalid, held.Number, k.Number)
+	if !f.trusted() {
+		f.replayer = f.ledger.Replayer(v)
 	}
-	if err := download(ctx, f.ledger, f.verifier, k, dial, progress); err != nil {
-		return nil, err
-	}
-	k = f.ledger.Checkpoint()
-	if f.verifier.RestartBetween(f.shard, f.audited, k.Number) != nil {
-		f.replayer = f.ledger.Replayer(f.verifier)
-	}
-	f.audited = k.Number
-	_, err = verifyPages(ctx, f.verifier, k, progress, f.replayer.To)
+	f.audited = k
+	_, err = verifyPages(ctx, v, k, progress, f.replayer.To)
 	return k, err
 }
 
-// forged reports whether a verified checkpoint shows that the copy was made by retired keys, before their retirement was known. The
-// roster never goes back along the true chain.
-func (f *Follower) forged(held, k *cert.CertifiedCheckpoint) bool {
-	if held == nil || held.Certificate == nil || k.Certificate == nil || !errors.Is(f.verifier.Checkpoint(held, f.shard), cert.ErrRetired) {
-		return false
-	}
-	earlier := held.Certificate.Members[0].Header.Roster < k.Certificate.Members[0].Header.Roster
-	return earlier && held.Number >= k.Number || clash(f.verifier, &held.Checkpoint, &k.Checkpoint)
-}
+// trusted reports whether what has been audited so far still stands.
+func (f *Follower) trusted() bool { return ledger.Credible(f.verifier, f.audited, f.shard) == nil }
 
 // Newest yields each name's last record in the pages from first up to end.
 func (f *Follower) Newest(first, end uint64) iter.Seq2[*record.Record, error] {

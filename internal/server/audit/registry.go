@@ -14,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/internal/server/catchup"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/roster"
 )
 
 const (
@@ -28,8 +29,26 @@ var ErrUnreachable = errors.New("the operators did not answer")
 
 type dialFunc = func(ctx context.Context, seat int) (transport.Conn, error)
 
-// Registry audits one shard of a running registry, at the newest checkpoint that an operator shows. It takes v through
-// any changes to the roster, and downloads the ledger into a temporary directory. tcp may be nil.
+// EachShard calls audit for every shard, which returns the checkpoint that it has audited. The operators of one shard may bring changes of
+// roster which show that another's checkpoint was made up by retired keys. That shard is then audited again.
+func EachShard(v *cert.Verifier, audit func(shard int) (*cert.CertifiedCheckpoint, error)) ([]*cert.CertifiedCheckpoint, error) {
+	checkpoints := make([]*cert.CertifiedCheckpoint, v.Shards())
+	for shard := 0; shard < len(checkpoints); {
+		if ledger.Credible(v, checkpoints[shard], shard) == nil {
+			shard++
+			continue
+		}
+		k, err := audit(shard)
+		if err != nil {
+			return nil, fmt.Errorf("shard %d: %w", shard, err)
+		}
+		checkpoints[shard], shard = k, 0
+	}
+	return checkpoints, nil
+}
+
+// Registry audits one shard of a running registry, at the newest checkpoint that an operator shows. More operators must answer than can
+// lie. It takes v through any changes to the roster, and downloads the ledger into a temporary directory. tcp may be nil.
 func Registry(ctx context.Context, v *cert.Verifier, shard int, tcp transport.DialFunc, progress Progress) (Report, error) {
 	if shard < 0 || shard >= v.Shards() {
 		return Report{}, fmt.Errorf("there is no shard %d", shard)
@@ -50,10 +69,6 @@ func dialer(v *cert.Verifier, shard int, tcp transport.DialFunc) dialFunc {
 }
 
 func running(ctx context.Context, v *cert.Verifier, shard int, progress Progress, dial dialFunc) (Report, error) {
-	k, err := newest(ctx, v, shard, dial, 1)
-	if err != nil {
-		return Report{}, err
-	}
 	path, err := os.MkdirTemp("", "ark-audit-")
 	if err != nil {
 		return Report{}, err
@@ -69,24 +84,46 @@ func running(ctx context.Context, v *cert.Verifier, shard int, progress Progress
 		return Report{}, err
 	}
 	defer l.Close()
-	if err := download(ctx, l, v, k, dial, progress); err != nil {
+	k, err := fetch(ctx, l, v, shard, dial, v.Size().OneHonest, progress)
+	if err != nil {
 		return Report{}, err
 	}
-	return verify(ctx, dir, v, k, progress)
+	return verifyStored(ctx, dir, v, k, progress)
 }
 
-// newest asks every operator for its checkpoint, and checks that no two certified ones clash. At least so many must show one.
+var errRosterChanged = errors.New("the roster has changed")
+
+// fetch brings a ledger to the newest checkpoint that at least so many operators' answers show, and returns the ledger's checkpoint. Whatever
+// was said or fetched before a change of roster may be the work of retired keys, so at each one it judges the ledger again, and starts over.
+func fetch(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, shard int, dial dialFunc, least func() int, progress Progress) (*cert.CertifiedCheckpoint, error) {
+	for {
+		known := v.Roster()
+		if _, err := l.Disown(); err != nil {
+			return nil, err
+		}
+		k, err := newest(ctx, v, shard, dial, least())
+		if err == nil {
+			err = download(ctx, l, v, known, k, dial, progress)
+		}
+		if v.Roster() != known {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		return l.Checkpoint(), nil
+	}
+}
+
+// newest asks every operator for its checkpoint, and checks that no two certified ones clash. At least so many must show one, and a quorum
+// if none is beyond checkpoint 0, which anyone can show and which says that no name has ever been claimed.
 func newest(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, least int) (*cert.CertifiedCheckpoint, error) {
 	shown, errs := make([]*cert.CertifiedCheckpoint, v.Size()), make([]error, v.Size())
-	known := v.Roster()
 	var asking sync.WaitGroup
 	for seat := range shown {
 		asking.Go(func() { shown[seat], errs[seat] = ask(ctx, v, shard, dial, seat) })
 	}
 	asking.Wait()
-	if v.Roster() != known { // The quickest replies were judged by keys that may have been retired since.
-		return newest(ctx, v, shard, dial, least)
-	}
 	var best *cert.CertifiedCheckpoint
 	answered := 0
 	for seat, k := range shown {
@@ -99,12 +136,15 @@ func newest(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, lea
 				return nil, fmt.Errorf("%w: checkpoints %d and %d are both certified, and contradict each other", cert.ErrInvalid, other.Number, k.Number)
 			}
 		}
-		if best == nil || k.Number > best.Number {
+		if best == nil || ledger.Precedes(best, k) {
 			best = k
 		}
 	}
 	if best == nil {
 		return nil, fmt.Errorf("%w: %v", ErrUnreachable, errs[0])
+	}
+	if best.Number == 0 {
+		least = v.Size().Quorum()
 	}
 	if answered < least {
 		return nil, fmt.Errorf("%w: %d of the %d needed show a checkpoint", ErrUnreachable, answered, least)
@@ -153,13 +193,17 @@ func ask(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, seat i
 			return nil, err
 		}
 	}
-	if err := v.Checkpoint(k, shard); err != nil {
+	if err := ledger.Credible(v, k, shard); err != nil {
 		return nil, err
 	}
 	return k, nil
 }
 
-func download(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, k *cert.CertifiedCheckpoint, dial dialFunc, progress Progress) error {
+// download fetches a checkpoint that was credible under a roster, for as long as that is the newest.
+func download(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, known *roster.Roster, k *cert.CertifiedCheckpoint, dial dialFunc, progress Progress) error {
+	if v.Roster() != known {
+		return errRosterChanged
+	}
 	fetcher := catchup.New(l, dial, int(v.Size()), -1, nil)
 	defer fetcher.Close()
 	done := make(chan error, 1)
@@ -169,6 +213,9 @@ func download(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, k *cert.C
 		case err := <-done:
 			return err
 		case <-time.After(100 * time.Millisecond):
+		}
+		if v.Roster() != known {
+			return errRosterChanged
 		}
 		if have := l.Held(); have != had || have == k.Pages {
 			had, moved = have, time.Now()

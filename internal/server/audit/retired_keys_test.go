@@ -2,7 +2,6 @@ package audit_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -15,8 +14,8 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
 func must[T any](value T, err error) T {
@@ -32,7 +31,6 @@ type forgery struct {
 	cluster *inproc.Cluster
 	alice   *record.Record
 	ledger  atomic.Pointer[ledger.Ledger] // once the liar serves it
-	cut     atomic.Bool                   // strangers cannot reach the honest
 }
 
 // A strangersConn is an operator's end of a connection. The liar in seat 0 answers strangers at once, and the honest are farther away.
@@ -49,8 +47,6 @@ func (c strangersConn) Recv() (wire.Message, error) {
 		switch {
 		case err != nil || forged == nil || c.Remote().Key != record.PublicKey{}:
 			return m, err
-		case !c.lies && c.cut.Load():
-			return nil, errors.New("cut off")
 		case !c.lies:
 			time.Sleep(200 * time.Millisecond)
 			return m, nil
@@ -82,16 +78,9 @@ func forge(t *testing.T) (context.Context, *forgery) {
 	must(c.Save(ctx, f.alice))
 	held := append([]record.PrivateKey(nil), cluster.Keys[:3]...)
 	for _, seat := range []int{1, 2} {
-		present, key := c.Verifier().Roster(), record.GenerateKey()
-		successor := present.Operators[seat]
-		successor.Key, successor.SealingKey = key.Public(), roster.SealingKeyOf(key)
-		must(c.HandOverSeat(ctx, must(must(present.Replace(seat, successor)).Sign(id, present.Record, cluster.OfflineKeys...))))
-		time.Sleep(3 * time.Second)
-		cluster.Keys[seat] = key
-		cluster.Restart(seat)
+		cluster.Rekey(ctx, c, seat)
 		must(0, cluster.AwaitLive(ctx))
 	}
-	time.Sleep(3 * time.Second)
 
 	forged := must(ledger.Open(faultfs.NewMemory(), cert.NewVerifier(cluster.Genesis), 0))
 	for i := range 10 {
@@ -131,22 +120,16 @@ func TestAFollowerTakesNoCheckpointOfKeysThatItKnowsToBeRetired(t *testing.T) {
 	f.judge(t, follower, v, must(follower.Advance(ctx, nil)))
 }
 
-// A follower that reaches only the liar cannot know better. It must not go on with that ledger once the honest have been heard.
+// A follower that has reached only liars cannot have known better. It must replace that ledger once the honest have been heard.
 func TestAFollowerDoesNotKeepALedgerThatRetiredKeysHaveForged(t *testing.T) {
 	t.Parallel()
 	ctx, f := forge(t)
 	dir, v := faultfs.NewMemory(), cert.NewVerifier(f.cluster.Genesis)
-	f.cut.Store(true)
-	follower := must(audit.Follow(dir, v, 0))
-	must(follower.Advance(ctx, nil))
-	must(0, follower.Close())
+	deceived, forged := must(ledger.Open(dir, v, 0)), f.ledger.Load()
+	must(0, ledgertest.Copy(deceived, forged, forged.Checkpoint()))
+	must(0, deceived.Close())
 
-	f.ledger.Store(nil)
-	follower = must(audit.Follow(dir, v, 0))
+	follower := must(audit.Follow(dir, v, 0))
 	defer follower.Close()
-	if k, err := follower.Advance(ctx, nil); err == nil {
-		f.judge(t, follower, v, k)
-	} else if !errors.Is(err, cert.ErrInvalid) {
-		t.Fatal(err)
-	}
+	f.judge(t, follower, v, must(follower.Advance(ctx, nil)))
 }
