@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -27,6 +28,9 @@ type Result struct {
 	Record   *record.Record // nil if the name has never been claimed; a released name has a record with no owner
 	Fresh    bool           // at least as new as any write saved before the lookup began
 	Vouchers roster.Set     // the operators who vouch for that
+	// AsOf is when the server last knew its checkpoint to be up to date, by its own unproven word. It is zero if the server does not know,
+	// and for a fresh Result.
+	AsOf time.Time
 
 	ask    *cert.Ask
 	answer *cert.Answer
@@ -125,7 +129,8 @@ func (c *Client) beginLookup(l *lookup) *reads {
 	return r
 }
 
-// LookupStale returns the newest authentic record that any reachable server has. It is not proven fresh.
+// LookupStale returns the newest authentic record that any reachable server has. It is not proven fresh. A server that has just
+// started, or is catching up, gives none, and is asked again for about five seconds if no other does.
 func (c *Client) LookupStale(ctx context.Context, name string) (*Result, error) {
 	name, err := record.Readable(name)
 	if err != nil {
@@ -133,11 +138,22 @@ func (c *Client) LookupStale(ctx context.Context, name string) (*Result, error) 
 	}
 	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
 	servers := slices.DeleteFunc(slices.Clone(c.shardOf(ask.Names[0]).servers), func(s *server) bool { return s.spare })
-	results, err := poll(ctx, servers, 1, stragglerGrace, func(ctx context.Context, s *server) (*Result, error) {
-		return s.peek(ctx, name, ask)
-	})
-	if len(results) == 0 {
-		return nil, unavailable(err)
+	var results []*Result
+	for began := time.Now(); ; {
+		var catchingUp atomic.Bool
+		results, err = poll(ctx, servers, 1, stragglerGrace, func(ctx context.Context, s *server) (*Result, error) {
+			result, err := s.peek(ctx, name, ask)
+			if err == wire.NotReady.Err() {
+				catchingUp.Store(true)
+			}
+			return result, err
+		})
+		if len(results) > 0 {
+			break
+		}
+		if !catchingUp.Load() || time.Since(began) > lookupTimeout || c.sleep(ctx, retrySoon) != nil {
+			return nil, unavailable(err)
+		}
 	}
 	return slices.MaxFunc(results, func(a, b *Result) int {
 		return cmp.Or(cmp.Compare(a.item.Version(), b.item.Version()), cmp.Compare(a.answer.Checkpoint.Number, b.answer.Checkpoint.Number))
@@ -153,7 +169,7 @@ func (s *server) peek(ctx context.Context, name string, ask *cert.Ask) (*Result,
 		return nil, fmt.Errorf("%w: %d items for one name", cert.ErrInvalid, len(m.Items))
 	}
 	item := &m.Items[0]
-	return &Result{Name: name, Record: item.Record, ask: ask, answer: &m.Answer, item: item}, s.verify(ctx, func() error {
+	return &Result{Name: name, Record: item.Record, AsOf: m.Age.Time(), ask: ask, answer: &m.Answer, item: item}, s.verify(ctx, func() error {
 		reading, err := s.shard.verifier.Answer(ask, &m.Answer)
 		if err != nil {
 			return err

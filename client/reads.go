@@ -642,7 +642,7 @@ func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived t
 		for l := q.first; l != nil; l = l.next {
 			if !l.ended {
 				l.ended, ended = true, append(ended, l)
-				results = append(results, Result{l.name, item.Record, true, vouchers[i], &a.Ask.Ask, &m.Answer, item})
+				results = append(results, Result{Name: l.name, Record: item.Record, Fresh: true, Vouchers: vouchers[i], ask: &a.Ask.Ask, answer: &m.Answer, item: item})
 			}
 		}
 	}

@@ -38,6 +38,8 @@ func (a *app) mirrorCommand() *cobra.Command {
 		Long: `Run a mirror: it fetches every name, follows the operators, and answers lookups with proofs.
 It needs no key and nobody's permission, since clients trust it for nothing.
 
+On --admin, /readyz is true while it can show certified records, and /freshz while it can prove them fresh.
+
 With a key and a warrant from "ark operator certify", it also takes writes for that operator's seat.`,
 		Example: "  ark mirror --genesis genesis.json --data /var/lib/ark-mirror --listen :7300 --http :8300",
 		Args:    cobra.NoArgs,
@@ -128,19 +130,26 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 	settings.Limits.Trusted = append(settings.Limits.Trusted, netip.PrefixFrom(self.Addr(), self.Addr().BitLen()))
 
 	headroom.Tune()
-	var unready atomic.Pointer[func() error]
-	unready.Store(new(func() error { return errors.New("starting") }))
+	var health atomic.Pointer[mirror.Health]
+	probe := func(check func(mirror.Health) error) func() error {
+		return func() error {
+			if h := health.Load(); h != nil {
+				return check(*h)
+			}
+			return errors.New("starting")
+		}
+	}
 	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			s.log.Info("starting", "registry", v.ID(), "addr", settings.Listener.Addr().String(), "data", f.data)
 			s.warnOfSystem()
 			settings.FS = func(shard int) disk.FS { return dirs[shard] }
-			settings.Log, settings.Metrics, settings.Watch = s.log, s.metrics, func(check func() error) { unready.Store(&check) }
+			settings.Log, settings.Metrics, settings.Watch = s.log, s.metrics, func(h mirror.Health) { health.Store(&h) }
 			s.tasks.Go(func() error { return mirror.Run(s.ctx, settings) })
 			if err := s.serveHTTP("web page, API and RDAP", f.http, httpapi.New(c, settings.Seat), callers, https); err != nil {
 				return err
 			}
-			return s.serveAdmin(f.admin, func() error { return (*unready.Load())() })
+			return s.serveProbes(f.admin, map[string]func() error{"/readyz": probe(mirror.Health.Serving), "/freshz": probe(mirror.Health.Proving)})
 		})
 	})
 }

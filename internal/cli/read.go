@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -120,11 +121,17 @@ func viewLookup(v *cert.Verifier, name string, r *record.Record, vouchers roster
 func (a *app) reportLookup(c *client.Client, result *client.Result) error {
 	view := struct {
 		lookupView
-		Fresh bool `json:"fresh"`
-	}{viewLookup(c.Verifier(), result.Name, result.Record, result.Vouchers), result.Fresh}
+		Fresh bool      `json:"fresh"`
+		AsOf  time.Time `json:"as_of,omitzero"`
+	}{viewLookup(c.Verifier(), result.Name, result.Record, result.Vouchers), result.Fresh, result.AsOf.Round(time.Second)}
 	a.report(view, func() {
 		if !view.Fresh {
 			a.printf("NOT PROVEN FRESH: this was true once, but may have changed since.")
+			if result.AsOf.IsZero() {
+				a.printf("The server does not know how old its checkpoint is.")
+			} else {
+				a.printf("The server says that its checkpoint was up to date %v ago.", time.Since(result.AsOf).Round(time.Second))
+			}
 		}
 		if view.Record == nil {
 			a.printf("%s has never been claimed.", view.Name)

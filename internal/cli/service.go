@@ -62,16 +62,23 @@ func (s *service) warnOfSystem() {
 
 // serveAdmin serves metrics and health at addr, if there is one. ready says why the service should get no traffic.
 func (s *service) serveAdmin(addr string, ready func() error) error {
+	return s.serveProbes(addr, map[string]func() error{"/readyz": ready})
+}
+
+// serveProbes is serveAdmin for a service that can be ready in several senses, each with a path of its own.
+func (s *service) serveProbes(addr string, probes map[string]func() error) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := ready(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ready")
-	})
+	for path, ready := range probes {
+		mux.HandleFunc("GET "+path, func(w http.ResponseWriter, _ *http.Request) {
+			if err := ready(); err != nil {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+			fmt.Fprintln(w, "ready")
+		})
+	}
 	return s.serveHTTP("admin", addr, mux, admit.Default(), nil)
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -53,6 +54,7 @@ type lookupView struct {
 	Warning          string      `json:"warning,omitempty"`
 	State            string      `json:"state"`
 	Fresh            bool        `json:"fresh"`
+	AsOf             time.Time   `json:"as_of,omitzero"`
 	Vouchers         []int       `json:"vouchers"`
 	Checkpoint       uint64      `json:"checkpoint"`
 	Record           *recordView `json:"record,omitempty"`
@@ -67,7 +69,7 @@ func (a *api) viewLookup(result *client.Result, has callerHas) lookupView {
 	ask, answer := result.Proof()
 	view := lookupView{
 		Name: result.Name, Unicode: lookalike.Unicode(result.Name), Warning: lookalike.Warning(result.Name),
-		State: "absent", Fresh: result.Fresh, Vouchers: seats(result.Vouchers), Checkpoint: answer.Checkpoint.Number,
+		State: "absent", Fresh: result.Fresh, AsOf: result.AsOf.UTC().Round(time.Second), Vouchers: seats(result.Vouchers), Checkpoint: answer.Checkpoint.Number,
 		Nonce: hex.EncodeToString(ask.Nonce[:]), RosterChanges: a.rosterChanges(has.roster),
 	}
 	// A checkpoint that was certified under a roster since replaced may be certified anew, so the caller's copy may not do.

@@ -27,7 +27,7 @@ paths:
           schema: { $ref: "#/components/schemas/Nonce" }
         - name: stale
           in: query
-          description: Answer at once from the mirror's checkpoint, with no statements. Authentic, but not proven fresh.
+          description: Answer from the newest checkpoint at hand, with no statements. Authentic, but not proven fresh. A server that has just started, or is catching up, gives no answer.
           schema: { type: boolean, default: false }
       responses:
         "200":
@@ -307,6 +307,7 @@ components:
         roster_changes: { $ref: "#/components/schemas/RosterChanges" }
         state: { type: string, enum: [owned, released, absent] }
         fresh: { type: boolean }
+        as_of: { type: string, format: date-time, description: "Only if not fresh: when the server last knew its checkpoint to be up to date, if it knows. Nothing proves it." }
         vouchers: { $ref: "#/components/schemas/Seats" }
         checkpoint: { type: integer, format: int64 }
         record: { $ref: "#/components/schemas/Record" }

@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/codec"
@@ -24,7 +25,8 @@ func (m *Ask) Code(c *codec.Codec) {
 	c.Uint64(&m.Has)
 }
 
-// Peek requests the newest certified record that the server has, at once, in an Answer without statements.
+// Peek requests the newest certified record that the server has, at once, in an Answer without statements. A server that
+// has yet to ask the operators how far they are, or that is catching up, refuses as NotReady.
 type Peek struct {
 	ID   uint64
 	Name record.NameHash
@@ -38,6 +40,28 @@ type Answer struct {
 	cert.Answer
 	// Brief leaves the checkpoint out of the encoding. The reader finds it nil, and puts back the one that its Ask named.
 	Brief bool
+	// Age is only in the reply to a Peek.
+	Age Age
+}
+
+// An Age is a server's own word on how long ago it last knew its checkpoint to be up to date. It is one more than the seconds, or 0 if
+// the server does not know.
+type Age uint64
+
+// AgeSince returns the Age of a time, which may be zero.
+func AgeSince(t time.Time) Age {
+	if elapsed := time.Since(t); !t.IsZero() && elapsed >= 0 {
+		return Age(1 + elapsed/time.Second)
+	}
+	return 0
+}
+
+// Time returns the time that an Age stands for now, or the zero time.
+func (a Age) Time() time.Time {
+	if a == 0 || a > math.MaxUint32 {
+		return time.Time{}
+	}
+	return time.Now().Add(-time.Duration(a-1) * time.Second)
 }
 
 func (m *Answer) Code(c *codec.Codec) {
@@ -48,6 +72,9 @@ func (m *Answer) Code(c *codec.Codec) {
 			codec.Pointer(&m.Checkpoint, c)
 		}
 	})
+	if c.Reading() && c.More() || m.Age != 0 {
+		c.Uint64((*uint64)(&m.Age))
+	}
 }
 
 // A Question requests a Statement from an operator.

@@ -98,6 +98,11 @@ func TestEveryFieldTravels(t *testing.T) {
 		if got, err := Decode(raw); err != nil || !reflect.DeepEqual(got, m) {
 			t.Errorf("%T came back changed: %v", m, err)
 		}
+		if answer, ok := m.(*Answer); ok { // Its last field is one that older releases leave out.
+			older := *answer
+			older.Age = 0
+			raw = encode(&older)
+		}
 		for n := range raw {
 			if _, err := Decode(raw[:n]); err == nil {
 				t.Fatalf("%T decodes from %d of its %d bytes", m, n, len(raw))

@@ -17,8 +17,8 @@ const keepAlive = 5 * time.Second
 
 // An operator may lie, so the mirror reads no more than linkMessages a second from it, which is more than an honest one
 // sends. A message that fails to verify has wasted the mirror's time, and counts as forgeryCost, which allows twenty a
-// second.
-const linkMessages, forgeryCost = 40_000, 2_000
+// second. A checkpoint has nine signatures to look at, even if they have all passed before.
+const linkMessages, forgeryCost, checkpointCost = 40_000, 2_000, 50
 
 // Link holds the limits of a mirror's connection to an operator, for its questions.
 var Link = transport.Limits{Message: wire.MaxMessage, Queue: transport.Generous.Queue, Rate: 32 << 20, Warm: 750_000}
@@ -50,12 +50,11 @@ func (l *link) run(ctx context.Context) {
 	transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) { return s.Dial(ctx, l.seat) }, func(conn transport.Conn) {
 		l.conn.Store(&conn)
 		defer l.conn.Store(nil)
+		defer s.lookout.hear(l.seat, time.Time{})
 		hungUp := make(chan struct{})
 		defer close(hungUp)
 		l.askRosters()
-		if s.announced != nil {
-			conn.Send(&wire.Follow{})
-		}
+		conn.Send(&wire.Follow{})
 		go l.keepUp(hungUp)
 		for l.budget.Wait(ctx) == nil {
 			m, err := conn.Recv()
@@ -113,13 +112,13 @@ func (l *link) receive(m wire.Message) (err error) {
 	case *wire.Outcome:
 		err = s.recent.offer(s.Verifier, m)
 	case *wire.Checkpoint:
-		if s.announced != nil {
-			err = s.announced(m.Certified)
-		}
+		l.budget.Charge(checkpointCost)
+		s.followRoster()
+		err = s.lookout.show(l.seat, m.Certified)
 	case *wire.Rosters:
-		err = s.Verifier.Follow(m.Changes...)
-		for _, other := range s.links {
-			other.checkSeat()
+		if err = s.Verifier.Follow(m.Changes...); err == nil {
+			s.followRoster()
+			s.lookout.hear(l.seat, time.Now())
 		}
 		return err // Changes come in order, so there is no excuse, and each takes a millisecond to read.
 	}

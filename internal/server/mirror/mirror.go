@@ -8,7 +8,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -49,9 +49,16 @@ type Config struct {
 	Wrap      func(transport.Conn) transport.Conn // is given every connection, accepted or dialled
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
-	Ready     func() // is called once, when every shard has caught up and can answer lookups
-	// Watch is called once before that. Its argument says, at any time, why some shard cannot answer.
-	Watch func(unready func() error)
+	Ready     func()       // is called once, when every shard has caught up and can answer lookups
+	Watch     func(Health) // is called once before that
+}
+
+// Health says at any time why a mirror is of no use to readers, or else nil.
+type Health interface {
+	// Serving is nil while every shard can show certified records, as it still can in an outage.
+	Serving() error
+	// Proving is nil while every shard has caught up and hears from a quorum, so that it can prove lookups fresh.
+	Proving() error
 }
 
 // A standalone is a mirror that is not part of an operator.
@@ -64,16 +71,12 @@ type standalone struct {
 // A follower keeps one shard's ledger at the newest checkpoint that any operator has announced.
 type follower struct {
 	*Service
-	fs       disk.FS
-	fetcher  *catchup.Fetcher // from the operators
-	upstream *catchup.Fetcher // from other mirrors; nil if there are none
-	relay    *relay.Relay     // nil unless the mirror is certified
-	wake     chan struct{}
-
-	targetMu sync.Mutex
-	target   *cert.CertifiedCheckpoint
-	abandon  context.CancelFunc // ends the catch-up that is under way
-	source   *catchup.Fetcher   // of that catch-up
+	relay *relay.Relay // nil unless the mirror is certified
+	// connect returns new Fetchers from the operators, and from other mirrors if there are any.
+	connect  func() (operators, upstream *catchup.Fetcher)
+	fetcher  atomic.Pointer[catchup.Fetcher] // from the operators
+	upstream *catchup.Fetcher
+	unserved uint64 // the last checkpoint that the upstreams have failed to serve
 }
 
 // Run is a standalone mirror. It returns nil when ctx ends, or an error if its disk fails.
@@ -87,14 +90,10 @@ func Run(ctx context.Context, cfg Config) error {
 			return fmt.Errorf("shard %d: %w", shard, err)
 		}
 		defer f.Ledger.Close()
-		defer f.fetcher.Close()
-		if f.upstream != nil {
-			defer f.upstream.Close()
-		}
 		m.followers[shard] = f
 	}
 	if m.Watch != nil {
-		m.Watch(m.unready)
+		m.Watch(m)
 	}
 	if m.Metrics != nil && m.Seat != nil {
 		expiry := prometheus.GaugeOpts{Name: "ark_mirror_warrant_expiry_timestamp_seconds", Help: "When the warrant of a certified mirror ends."}
@@ -166,14 +165,14 @@ func (m *standalone) open(shard int) (*follower, error) {
 	}
 	f := &follower{
 		Service: NewService(ServiceConfig{
-			Verifier: m.verifier, Shard: shard, Ledger: l, Dial: m.dialer(shard, Link), CatchUpBytes: m.Limits.CatchUpBytes, Lookups: lookups, Log: log,
+			Verifier: m.verifier, Shard: shard, Ledger: l, FS: fs, Dial: m.dialer(shard, Link), CatchUpBytes: m.Limits.CatchUpBytes, Lookups: lookups, Log: log,
 		}),
-		fetcher: catchup.New(l, m.dialer(shard, transport.Generous), int(m.verifier.Size()), -1, log),
-		fs:      fs, wake: make(chan struct{}, 1),
-	}
-	f.announced = f.aim
-	if len(m.Upstreams) > 0 {
-		f.upstream = catchup.NewUpstream(l, m.upstreamDialer(shard), len(m.Upstreams), log.With("upstream", true))
+		connect: func() (operators, upstream *catchup.Fetcher) {
+			if len(m.Upstreams) > 0 {
+				upstream = catchup.NewUpstream(l, m.upstreamDialer(shard), len(m.Upstreams), log.With("upstream", true))
+			}
+			return catchup.New(l, m.dialer(shard, transport.Generous), int(m.verifier.Size()), -1, log), upstream
+		},
 	}
 	if m.Seat != nil {
 		f.relay = m.Seat.Shards[shard]
@@ -238,7 +237,18 @@ func (m *standalone) keepUplink(ctx context.Context, f *follower) {
 	}, func(uplink transport.Conn) { f.relay.Serve(ctx, uplink) })
 }
 
-func (m *standalone) unready() error {
+// Serving implements Health.
+func (m *standalone) Serving() error {
+	for _, shard := range m.Shards {
+		if _, err := m.followers[shard].Standing(); err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	return nil
+}
+
+// Proving implements Health.
+func (m *standalone) Proving() error {
 	for _, shard := range m.Shards {
 		if state := m.followers[shard].state(); state != wire.Live {
 			return fmt.Errorf("shard %d is %v", shard, state)
@@ -263,71 +273,95 @@ func (m *standalone) awaitReady(ctx context.Context) {
 	}
 }
 
-func (f *follower) newest() *cert.CertifiedCheckpoint {
-	f.targetMu.Lock()
-	defer f.targetMu.Unlock()
-	return f.target
-}
-
-// aim makes an announced checkpoint the target, if it is newer and verifies.
-func (f *follower) aim(k *cert.CertifiedCheckpoint) error {
-	f.targetMu.Lock()
-	defer f.targetMu.Unlock()
-	// The roster comes before the number, since retired keys can sign any number for a mirror that has yet to hear of the changes.
-	later := f.target != nil && ledger.SignedBefore(f.target, k)
-	if f.target != nil && k.Number <= f.target.Number && !later {
-		return nil
-	}
-	if err := f.Verifier.Checkpoint(k, f.Shard); err != nil {
-		return err
-	}
-	if f.abandon != nil && f.Verifier.RestartBetween(f.Shard, f.target.Number, k.Number) != nil {
-		f.abandon() // nobody may have the pages of a checkpoint that a rescue gave up
-	}
-	if f.abandon != nil && later {
-		f.abandon() // nor those of a forged one
-	}
-	if f.abandon != nil && f.source == f.upstream && f.sourceOf(k) != f.upstream {
-		f.abandon()
-	}
-	f.target = k
-	select {
-	case f.wake <- struct{}{}:
-	default:
+// follow fetches the checkpoints that operators show, under one roster after another.
+func (f *follower) follow(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if err := f.followUnder(ctx, f.Verifier.Roster()); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("shard %d: %w", f.Shard, err)
+		}
 	}
 	return nil
 }
 
-func (f *follower) follow(ctx context.Context) (err error) {
-	for stored := uint64(1); err == nil; {
+// followUnder returns when the roster is no longer the newest. Retired keys may have forged what was fetched under the one before, so it
+// begins by judging the ledger again. Its Fetchers are new too, since honest operators would have seemed to lie about a forged checkpoint.
+func (f *follower) followUnder(ctx context.Context, r *roster.Roster) error {
+	if r.Version() > 1 {
+		if err := members.SaveRosters(f.FS, f.Verifier.Changes(1)); err != nil {
+			return err
+		}
+	}
+	f.followRoster()
+	if disowned, err := f.Ledger.Disown(); err != nil {
+		return err
+	} else if disowned {
+		f.Log.Warn("the ledger's checkpoint is signed by retired keys, so its pages will be checked against a newer one")
+	}
+	operators, upstream := f.connect()
+	defer operators.Close()
+	if upstream != nil {
+		defer upstream.Close()
+	}
+	f.fetcher.Store(operators)
+	f.upstream = upstream
+	for {
+		goal, _ := f.lookout.view()
+		for goal != nil && f.Verifier.Roster() == r {
+			var err error
+			if goal, err = f.reach(ctx, r, goal); err != nil {
+				return err
+			}
+		}
+		if ctx.Err() != nil || f.Verifier.Roster() != r {
+			return nil
+		}
 		select {
 		case <-ctx.Done():
-			return nil
-		case <-f.wake:
+		case <-f.lookout.news:
 		}
-		if version := f.Verifier.Roster().Version(); version > stored {
-			stored, err = version, members.SaveRosters(f.fs, f.Verifier.Changes(1))
-		}
-		err = errors.Join(err, f.reach(ctx))
 	}
-	if ctx.Err() != nil {
-		return nil
-	}
-	return fmt.Errorf("shard %d: %w", f.Shard, err)
 }
 
-// reach brings the ledger to the target, unless aim abandons that for another.
-func (f *follower) reach(ctx context.Context) error {
-	ctx, abandon := context.WithCancel(ctx)
-	defer abandon()
-	f.targetMu.Lock()
-	target, source := f.target, f.sourceOf(f.target)
-	f.abandon, f.source = abandon, source
-	f.targetMu.Unlock()
-	if err := source.Reach(ctx, target); !errors.Is(err, context.Canceled) {
-		return err
+// reconsiderEvery is how often a catch-up looks whether it would do better with an earlier checkpoint, or without the upstreams.
+const reconsiderEvery = 3 * time.Second
+
+// reach brings the ledger to a checkpoint that was credible under a roster, or gives that up. It returns the one to reach next, if any.
+func (f *follower) reach(parent context.Context, r *roster.Roster, goal *cert.CertifiedCheckpoint) (next *cert.CertifiedCheckpoint, _ error) {
+	if have := f.Ledger.Checkpoint(); have != nil && !ledger.Precedes(have, goal) {
+		return nil, nil
 	}
-	return nil
+	ctx, abandon := context.WithCancel(parent)
+	defer abandon()
+	source, held, done := f.sourceOf(goal), f.Ledger.Held(), make(chan error)
+	go func() { done <- source.Reach(ctx, goal) }()
+	ticker := time.NewTicker(reconsiderEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-done:
+			if err != nil && (parent.Err() != nil || !errors.Is(err, context.Canceled)) {
+				return nil, err
+			}
+			if newest, _ := f.lookout.view(); next == nil && (newest != goal || err != nil) {
+				next = newest
+			}
+			return next, nil
+		case <-f.lookout.news:
+			newest, _ := f.lookout.view()
+			if f.Verifier.Roster() != r || source == f.upstream && newest != nil && f.sourceOf(newest) != f.upstream {
+				abandon()
+			}
+		case <-ticker.C:
+			before := held
+			held = f.Ledger.Held()
+			if held == before && source == f.upstream {
+				f.unserved = goal.Number
+				abandon()
+			} else if next = f.lookout.fallback(goal, held == before); next != nil {
+				abandon()
+			}
+		}
+	}
 }
 
 // upstreamLag is how many checkpoints a mirror may be behind, and still leave the fetching to its upstreams. It must be well
@@ -337,21 +371,19 @@ const upstreamLag = 2
 // sourceOf returns whom to fetch a checkpoint from. Every mirror needs every record, and in a landrush the operators' links have
 // no room to send so many copies. So they serve only a mirror that has no upstreams, or that those have let fall behind.
 func (f *follower) sourceOf(k *cert.CertifiedCheckpoint) *catchup.Fetcher {
-	if have := f.Ledger.Checkpoint(); f.upstream != nil && have != nil && have.Number+upstreamLag >= k.Number {
+	if have := f.Ledger.Checkpoint(); f.upstream != nil && have != nil && have.Number+upstreamLag >= k.Number && k.Number > f.unserved {
 		return f.upstream
 	}
-	return f.fetcher
+	return f.fetcher.Load()
 }
 
-// maxLag is how many checkpoints a live mirror may be behind.
-const maxLag = 3
-
 func (f *follower) state() wire.State {
-	have, target := f.Ledger.Checkpoint(), f.newest()
+	have := f.Ledger.Checkpoint()
+	newest, operators := f.lookout.view()
 	switch {
-	case target != nil && (have == nil || have.Number+maxLag < target.Number):
+	case newest != nil && (have == nil || have.Number+maxLag < newest.Number):
 		return wire.Recovering
-	case target == nil || !f.ready():
+	case operators < f.Verifier.Size().Quorum() || have == nil:
 		return wire.Starting
 	}
 	return wire.Live
@@ -360,7 +392,9 @@ func (f *follower) state() wire.State {
 // status is the mirror's account of itself. A certified one adds its operator's, by which clients judge whether to write there.
 func (f *follower) status(id uint64) *wire.Status {
 	status := &wire.Status{ID: id, State: f.state(), Roster: f.Verifier.Roster().Version(), Checkpoint: f.Ledger.Checkpoint()}
-	status.PagesHave, status.PagesWant, status.BytesFetched = f.fetcher.Progress()
+	if fetcher := f.fetcher.Load(); fetcher != nil {
+		status.PagesHave, status.PagesWant, status.BytesFetched = fetcher.Progress()
+	}
 	if f.relay == nil {
 		return status
 	}
@@ -369,12 +403,6 @@ func (f *follower) status(id uint64) *wire.Status {
 		status.Waiting, status.Present, status.Convicted = o.Waiting, o.Present, o.Convicted
 	}
 	return status
-}
-
-// behind reports whether the mirror has an empty disk, which would show that no name has ever been claimed, and has yet to catch up.
-func (f *follower) behind() bool {
-	have, target := f.Ledger.Checkpoint(), f.newest()
-	return have != nil && have.Number == 0 && (target == nil || target.Pages > have.Pages && target.Number > maxLag)
 }
 
 var errNotServed = errors.New("this mirror does not serve that request")
@@ -389,10 +417,6 @@ func (f *follower) serve(ctx context.Context, gated *admit.Conn, conn transport.
 		write = caller.Handle
 	}
 	_ = front.Converse(ctx, gated, conn, func(m wire.Message) error {
-		if peek, ok := m.(*wire.Peek); ok && f.behind() {
-			conn.Send(refusal(peek.ID, wire.NotReady))
-			return nil
-		}
 		switch m := m.(type) {
 		case *wire.GetStatus:
 			conn.Send(f.status(m.ID))

@@ -131,11 +131,15 @@ func (r *recent) offer(v *cert.Verifier, m *wire.Outcome) error {
 	if !wanted || shown.Name != m.Slot.Name || shown.Version < m.Slot.Version || len(m.Certified.Later) > 0 {
 		return nil
 	}
+	judgedBy := v.Roster()
 	if err := v.Certified(m.Certified); err != nil {
 		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if v.Roster() != judgedBy { // It would escape forget.
+		return nil
+	}
 	r.drop(m.Slot)
 	if !r.has(shown) {
 		r.records[shown.Name] = m.Certified
@@ -145,16 +149,19 @@ func (r *recent) offer(v *cert.Verifier, m *wire.Outcome) error {
 	return nil
 }
 
-// trim forgets what the ledger has reached, and what is from before a rescue.
-func (r *recent) trim(l *ledger.Ledger, v *cert.Verifier) {
+// forget drops every record. Those that statements still demand are asked for again.
+func (r *recent) forget() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	clear(r.records)
+}
+
+// trim forgets what the ledger has reached.
+func (r *recent) trim(l *ledger.Ledger) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.records, func(name record.NameHash, held *cert.Certified) bool {
-		proof := held.Certificate
-		if proof == nil {
-			proof = held.Checkpoint.Certificate
-		}
-		return l.Newest(name).Slot.Version >= held.Record.Version || proof != nil && proof.Members[0].Header.Roster < v.LastRescue()
+		return l.Newest(name).Slot.Version >= held.Record.Version
 	})
 	for slot := range r.wants {
 		if l.Newest(slot.Name).Slot.Version >= slot.Version {

@@ -17,7 +17,6 @@ import (
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
 // A forgersConn is an operator's end of a connection. While there is a forged ledger, the liar serves that to strangers, and the honest
@@ -73,14 +72,7 @@ func forgeForAMirror(t *testing.T, leap uint64) {
 	alice := claim("alice.ark")
 	must(c.Save(ctx, alice))
 	for _, seat := range []int{1, 2} {
-		present, key := c.Verifier().Roster(), record.GenerateKey()
-		successor := present.Operators[seat]
-		successor.Key, successor.SealingKey = key.Public(), roster.SealingKeyOf(key)
-		must(c.HandOverSeat(ctx, must(must(present.Replace(seat, successor)).Sign(id, present.Record, cluster.OfflineKeys...))))
-		time.Sleep(3 * time.Second)
-		cluster.Keys[seat] = key
-		cluster.Restart(seat)
-		time.Sleep(3 * time.Second)
+		cluster.Rekey(ctx, c, seat)
 	}
 	forged := must(ledger.Open(faultfs.NewMemory(), cert.NewVerifier(cluster.Genesis), 0))
 	u := must(forged.Prepare([]*record.Record{claim(alice.Name)}))

@@ -21,8 +21,10 @@ import (
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/pace"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 const (
@@ -54,6 +56,7 @@ type ServiceConfig struct {
 	Verifier *cert.Verifier
 	Shard    int
 	Ledger   *ledger.Ledger
+	FS       disk.FS // the ledger's directory
 	// Dial connects to whoever holds a seat now. An operator's own Service dials its own seat too.
 	Dial func(ctx context.Context, seat int) (transport.Conn, error)
 	// CatchUpBytes limits the pages served each second, to all together. Zero means no limit.
@@ -76,8 +79,10 @@ type Service struct {
 	// Strangers have queues for pages apart from operators, certified mirrors and trusted networks. Anyone can be a stranger many
 	// times over, and in one queue a mob could keep an operator from ever catching up.
 	pages, strangersPages *pages
-	// announced, if set before Run, is given the checkpoints that operators announce, unverified.
-	announced func(*cert.CertifiedCheckpoint) error
+	lookout               *lookout
+
+	following sync.Mutex
+	roster    *roster.Roster // the newest that followRoster has acted on
 
 	answered, refused, asked atomic.Uint64 // names answered, names refused and questions asked
 	ration                   *ration
@@ -106,7 +111,7 @@ func NewService(cfg ServiceConfig) *Service {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Service{
-		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(),
+		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(), lookout: newLookout(cfg.Verifier, cfg.Ledger, cfg.Shard),
 		pages: newPages(cfg.Ledger, cfg.CatchUpBytes), strangersPages: newPages(cfg.Ledger, cfg.CatchUpBytes),
 		ration: newRation(cfg.Lookups), capacity: newCapacity(cfg.Capacity),
 		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{},
@@ -116,6 +121,7 @@ func NewService(cfg ServiceConfig) *Service {
 	for seat := range cfg.Verifier.Size().All().Seats() {
 		s.links = append(s.links, newLink(s, seat))
 	}
+	s.readStamp()
 	return s
 }
 
@@ -123,6 +129,8 @@ func NewService(cfg ServiceConfig) *Service {
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	s.followRoster()
+	running.Go(func() { s.keepStanding(ctx) })
 	for _, l := range s.links {
 		running.Go(func() { l.run(ctx) })
 		running.Go(func() { l.runDouble(ctx) })
@@ -347,6 +355,10 @@ func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
 	if !paid {
 		return refusal(m.ID, wire.Overloaded)
 	}
+	current, err := s.Standing()
+	if err != nil {
+		return refusal(m.ID, wire.NotReady)
+	}
 	checkpoint, items, err := s.Ledger.Prove([]record.NameHash{m.Name})
 	if err != nil {
 		return refusal(m.ID, wire.NotReady)
@@ -356,7 +368,7 @@ func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
 	if newer := s.recent.get(m.Name); newer != nil && (newer.Certificate == nil || !s.Verifier.HasRetiredSigner(newer.Certificate)) {
 		e.upgrade(newer)
 	}
-	return &wire.Answer{ID: m.ID, Answer: cert.Answer{Checkpoint: e.checkpoint, Items: []cert.Item{e.item}}}
+	return &wire.Answer{ID: m.ID, Answer: cert.Answer{Checkpoint: e.checkpoint, Items: []cert.Item{e.item}}, Age: wire.AgeSince(current)}
 }
 
 func (s *Service) history(m *wire.GetHistory, source *admit.Source) wire.Message {
@@ -406,7 +418,7 @@ func (s *Service) watchLedger(ctx context.Context) {
 		for _, conn := range followers {
 			s.announce(conn)
 		}
-		s.recent.trim(s.Ledger, s.Verifier)
+		s.recent.trim(s.Ledger)
 		select {
 		case <-ctx.Done():
 			return

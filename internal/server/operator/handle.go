@@ -59,11 +59,7 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 	case *wire.Watch:
 		o.watch(s, m)
 	case *wire.Peek:
-		if s.Lookups.Take(watchCost) {
-			o.request(s, s.asking(), watchCost, func() { o.node.Peek(s, m) })
-		} else {
-			s.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: 200})
-		}
+		o.peek(s, m)
 	case *wire.Question:
 		o.question(s, m)
 	case *wire.GetStatus:
@@ -151,6 +147,33 @@ func (o *Operator) status(m *wire.GetStatus) *wire.Status {
 
 func (o *Operator) evidence(m *wire.GetEvidence) *wire.Evidence {
 	return &wire.Evidence{ID: m.ID, Cases: o.snapshot.Load().evidence}
+}
+
+// peek has the loop show a client its newest certified record of a name, unless the operator is behind or has yet to ask its peers.
+func (o *Operator) peek(s *session, m *wire.Peek) {
+	if !s.Lookups.Take(watchCost) {
+		s.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: 200})
+		return
+	}
+	current, err := o.reads.Standing()
+	if err != nil {
+		front.Refuse(s, s.allowance, m, wire.NotReady)
+		return
+	}
+	o.request(s, s.asking(), watchCost, func() { o.node.Peek(peeker{s, current}, m) })
+}
+
+// A peeker is a client whose answer says when the ledger was last known to be up to date.
+type peeker struct {
+	*session
+	current time.Time
+}
+
+func (p peeker) Send(m wire.Message) {
+	if answer, ok := m.(*wire.Answer); ok {
+		answer.Age = wire.AgeSince(p.current)
+	}
+	p.session.Send(m)
 }
 
 // watch has the loop send a mirror the certificates that it lacks. It never waits for the loop, since the questions that follow

@@ -142,7 +142,7 @@ func New(cfg Config) (*Operator, error) {
 	}
 	o.snapshot.Store(&snapshot{status: wire.Status{Checkpoint: o.ledger.Checkpoint()}})
 	o.reads = mirror.NewService(mirror.ServiceConfig{
-		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
+		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, FS: cfg.FS, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
 		Capacity: o.readCapacity(),
 		Dial: func(ctx context.Context, seat int) (transport.Conn, error) {
 			return o.dialWith(ctx, o.verifier.Roster().Operators[seat], mirror.Link)

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/store/tree"
 )
 
 // Credible returns nil if a checkpoint of a shard is true by the rosters that v knows now. That is so if it verifies, or if so many of
@@ -38,21 +37,14 @@ func Precedes(a, b *cert.CertifiedCheckpoint) bool {
 func (l *Ledger) Disown() (bool, error) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	now := l.current.Load()
-	k := now.checkpoint
+	k := l.current.Load().stored
 	if l.failed != nil || k == nil || Credible(l.verifier, k, k.Shard) == nil {
 		return false, l.failed
 	}
 	kept := l.log.len()
 	if restart := l.verifier.RestartBetween(k.Shard, k.Number, math.MaxUint64); restart != nil {
-		kept = min(kept, restart.Kept)
+		kept = restart.Kept
 	}
-	l.paging.Lock()
-	defer l.paging.Unlock()
-	l.exclusively(func() {
-		l.tree, l.milestones, l.indexed, l.rebuilding = new(tree.Tree), nil, 0, true
-		l.current.Store(&state{replaced: now.replaced})
-	})
-	l.failed = l.log.setAside(kept)
+	l.failed = l.giveUp(kept)
 	return true, l.failed
 }

@@ -1,0 +1,74 @@
+package mirror
+
+import (
+	"context"
+	"time"
+
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+// reviewEvery is how often a Service looks at the roster and at its ledger's progress, and stampEvery how often it stores a stamp.
+const reviewEvery, stampEvery = time.Second, time.Minute
+
+var stampFormat = disk.Format{Kind: "ledger-stamp", Version: 1}
+
+// A stamp says that the ledger was up to date at some time. The registry has no clock, so without one a server that starts during an
+// outage could not tell its readers whether its disk is a minute old or a year.
+type stamp struct{ checkpoint, unix uint64 }
+
+func (s *stamp) Code(c *codec.Codec) { c.Uint64(&s.checkpoint); c.Uint64(&s.unix) }
+
+// readStamp takes a stamp that is damaged, or is ahead of the ledger, for none.
+func (s *Service) readStamp() {
+	var last stamp
+	found, err := stampFormat.Read(s.FS, &last)
+	if k := s.Ledger.Checkpoint(); found && err == nil && k != nil && k.Number >= last.checkpoint {
+		s.lookout.wasCurrent(time.Unix(int64(last.unix), 0))
+	}
+}
+
+// keepStanding reviews the Service's standing while no reader asks for it, and stores it now and then.
+func (s *Service) keepStanding(ctx context.Context) {
+	var stamped time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reviewEvery):
+		}
+		current, err := s.Standing()
+		if k := s.Ledger.Checkpoint(); err == nil && k != nil && current.Sub(stamped) >= stampEvery {
+			stamped = current
+			if err := stampFormat.Write(s.FS, &stamp{k.Number, uint64(current.Unix())}); err != nil {
+				s.Log.Warn("cannot note that the ledger is up to date", "err", err)
+			}
+		}
+	}
+}
+
+// Standing returns why the server must not answer a Peek, or else when its ledger was last known to be up to date. That time is zero
+// if it is not known.
+func (s *Service) Standing() (current time.Time, unfit error) {
+	s.followRoster()
+	return s.lookout.review()
+}
+
+// followRoster is where a Service acts on a change of roster. All that it has been told until then may have come from keys that were
+// retired already, so it drops that, and asks again. Its questions drop their own statements, and the lookout judges the ledger.
+func (s *Service) followRoster() {
+	s.following.Lock()
+	defer s.following.Unlock()
+	newest := s.Verifier.Roster()
+	if newest == s.roster {
+		return
+	}
+	s.roster = newest
+	s.recent.forget()
+	s.lookout.begin()
+	for _, l := range s.links {
+		l.checkSeat()
+		l.send(&wire.Follow{})
+	}
+}
