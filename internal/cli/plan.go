@@ -173,6 +173,9 @@ func (a *app) printAccount(r *roster.Roster, restart cert.Restart, account rescu
 		a.field("", oneLine(fmt.Sprintf("%s version %d: %s", loss.Name, loss.Version, loss.Why)))
 	}
 	a.field("and any", "later write that no survey shows. An owner's certificate saves one: see --certificate")
+	for _, checkpoint := range account.PassedOver {
+		a.field("PASSES OVER", oneLine(checkpoint))
+	}
 	a.field("with a log", list(account.Remembered))
 	a.field("without", list(account.Surveyed&^account.Remembered))
 	a.field("no survey", list(^account.Surveyed))

@@ -15,8 +15,6 @@ import (
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/disk"
-	"github.com/ark-registry/ark/internal/store/ledger"
-	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -91,7 +89,10 @@ func readSurvey(path string) (*rescue.Survey, error) {
 }
 
 // planFlags name what a plan is made from, besides the surveys.
-type planFlags struct{ ledgers, certificates, replacements []string }
+type planFlags struct {
+	ledgers, certificates, replacements []string
+	fewLogs, newerCheckpoint            bool
+}
 
 func (a *app) rescuePlanCommand() *cobra.Command {
 	var flags planFlags
@@ -110,6 +111,8 @@ A plan says who owns every name, and only making it shows that it is true.`,
 	cmd.Flags().StringArrayVar(&flags.ledgers, "ledger", nil, "a `directory` with a shard's ledger-* files, from any operator or mirror; the newest of each shard is used")
 	cmd.Flags().StringArrayVar(&flags.certificates, "certificate", nil, "a certificate `file` that an owner has handed in; its record is carried over")
 	cmd.Flags().StringArrayVar(&flags.replacements, "replace", nil, "give a seat new keys or addresses, as `OPERATOR=SEAT-FILE`")
+	cmd.Flags().BoolVar(&flags.fewLogs, "despite-few-logs", false, "go on although all the operators that still have a log could be liars")
+	cmd.Flags().BoolVar(&flags.newerCheckpoint, "despite-newer-checkpoint", false, "go on although a source shows a newer checkpoint than any sound ledger has")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the plan to")
 	return required(cmd, "ledger", "out")
 }
@@ -122,12 +125,7 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	if err != nil {
 		return err
 	}
-	sources, err := a.readSources(v, surveys, flags.certificates)
-	if err != nil {
-		return err
-	}
-	a.followLedgers(v, flags.ledgers)
-	sources.Operators, err = replaceSeats(v.Roster(), flags.replacements)
+	sources, err := readSources(surveys, flags.certificates)
 	if err != nil {
 		return err
 	}
@@ -139,8 +137,25 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 		defer dir.Close()
 		sources.Ledgers = append(sources.Ledgers, dir)
 	}
-	made, err := rescue.NewPlan(v, sources)
+	warnings, err := rescue.Learn(v, sources)
+	for _, warning := range warnings {
+		a.notef("warning: %s", oneLine(warning))
+	}
 	if err != nil {
+		return fail(exitRefused, "%w", err)
+	}
+	sources.Operators, err = replaceSeats(v.Roster(), flags.replacements)
+	if err != nil {
+		return err
+	}
+	sources.Despite.FewLogs, sources.Despite.NewerCheckpoint = flags.fewLogs, flags.newerCheckpoint
+	made, err := rescue.NewPlan(v, sources)
+	switch {
+	case errors.Is(err, rescue.ErrFewLogs):
+		return fail(exitRefused, "%w.\nWait for more surveys. If your own disk, mirror or metrics show that checkpoint to be the last, add --despite-few-logs.", err)
+	case errors.Is(err, rescue.ErrNewerCheckpoint):
+		return fail(exitRefused, "%w.\nIf that cannot be had, --despite-newer-checkpoint gives up the writes in between, and cannot list them.", err)
+	case err != nil:
 		return fail(exitRefused, "%w", err)
 	}
 	p := newPlan(v, made)
@@ -151,19 +166,13 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	return nil
 }
 
-// readSources reads surveys and certificate files, and moves v on through the changes to the roster in them.
-func (a *app) readSources(v *cert.Verifier, surveys, certificates []string) (sources rescue.Sources, _ error) {
-	follow := func(path string, changes []*cert.Certified) {
-		if err := v.Follow(changes...); err != nil {
-			a.notef("warning: %s has a change to the roster that is false: %v", path, err)
-		}
-	}
+// readSources reads surveys and certificate files.
+func readSources(surveys, certificates []string) (sources rescue.Sources, _ error) {
 	for _, path := range surveys {
 		survey, err := readSurvey(path)
 		if err != nil {
 			return sources, err
 		}
-		follow(path, survey.Changes)
 		sources.Surveys = append(sources.Surveys, survey)
 	}
 	for _, path := range certificates {
@@ -171,25 +180,10 @@ func (a *app) readSources(v *cert.Verifier, surveys, certificates []string) (sou
 		if err != nil {
 			return sources, err
 		}
-		follow(path, file.Changes)
+		sources.Chains = append(sources.Chains, rescue.Chain{Source: path, Changes: file.Changes})
 		sources.Certificates = append(sources.Certificates, file.Certificates...)
 	}
 	return sources, nil
-}
-
-// followLedgers moves v on through the changes to the roster that lie beside copies of ledgers. The operators may have lost theirs
-// with their disks, and a plan passes over a checkpoint that it cannot verify.
-func (a *app) followLedgers(v *cert.Verifier, paths []string) {
-	for _, path := range paths {
-		if err := members.LoadRosters(disk.ReadOnly(path), v); err != nil && !errors.Is(err, os.ErrNotExist) {
-			a.notef("warning: the changes to the roster in %s cannot be used: %v", path, err)
-		}
-	}
-	for _, path := range paths {
-		if k, err := ledger.Stored(disk.ReadOnly(path), v); err == nil && errors.Is(v.Checkpoint(k, k.Shard), cert.ErrUnknownRoster) {
-			a.notef("warning: %s is passed over, since its checkpoint %d is of a roster that is not known. Get the file \"rosters\" that goes with it.", path, k.Number)
-		}
-	}
 }
 
 func replaceSeats(current *roster.Roster, replacements []string) ([]roster.Operator, error) {
@@ -302,7 +296,7 @@ func (a *app) signPlanWith(p *plan, key record.Signer) error {
 }
 
 func (a *app) rescueApplyCommand() *cobra.Command {
-	var copied string
+	var copied []string
 	cmd := &cobra.Command{
 		Use:   "apply PLAN...",
 		Short: "Prepare a halted operator to start from a signed plan",
@@ -314,11 +308,11 @@ do not halt and apply again: just use "ark operator run". To an operator that ha
 	}
 	configured(cmd, func(_ context.Context, s *operatorSetup) error { return a.applyPlan(s, cmd.Flags().Args(), copied) })
 	cmd.Args = cobra.MinimumNArgs(1)
-	cmd.Flags().StringVar(&copied, "ledger", "", "the `directory` with the ledger that the plan starts from, if that is not this operator's own")
+	cmd.Flags().StringArrayVar(&copied, "ledger", nil, "the `directory` with the ledger that the plan starts from, if that is not this operator's own; name more if it is damaged")
 	return cmd
 }
 
-func (a *app) applyPlan(s *operatorSetup, paths []string, copied string) error {
+func (a *app) applyPlan(s *operatorSetup, paths []string, copied []string) error {
 	v := cert.NewVerifier(s.genesis)
 	p, err := readPlans(v, paths...)
 	if err != nil {
@@ -339,17 +333,23 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, copied string) error {
 		return err
 	}
 	defer data.Close()
-	var source disk.FS
-	if copied != "" && !sameFile(copied, s.Data) {
-		dir, err := openExisting(copied)
+	var sources []disk.FS
+	for _, path := range copied {
+		if sameFile(path, s.Data) {
+			continue
+		}
+		dir, err := openExisting(path)
 		if err != nil {
 			return err
 		}
 		defer dir.Close()
-		source = dir
+		sources = append(sources, dir)
 	}
-	reached, err := rescue.Apply(data, v, s.Shard, carried, source)
+	reached, err := rescue.Apply(data, v, s.Shard, carried, sources...)
 	switch {
+	case errors.Is(err, rescue.ErrHaltedAgain):
+		return fail(exitRefused, "%w.\nIf that was for another rescue, apply the plan of that one. If it was a mistake, and nobody has signed a plan that has the new survey, "+
+			"delete the file \"halted\" in %s, and start the operator.", err, s.Data)
 	case errors.Is(err, rescue.ErrApplied) && reached:
 		a.notef("%v, so only its ledger has been brought up", err)
 	case errors.Is(err, rescue.ErrApplied):

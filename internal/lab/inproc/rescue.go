@@ -14,11 +14,10 @@ func (c *Cluster) Rescue(seats ...int) *rescue.Plan {
 	for _, seat := range seats {
 		for shard, fs := range c.Disks[seat] {
 			survey := must(rescue.Halt(fs, c.Genesis, shard, c.Keys[seat]))
-			check(v.Follow(survey.Changes...))
 			sources.Surveys, sources.Ledgers = append(sources.Surveys, survey), append(sources.Ledgers, fs)
 		}
 	}
-	sources.Operators = v.Roster().Operators
+	sources.Operators, sources.Despite.FewLogs = v.Roster().Operators, true
 	plan := must(rescue.NewPlan(v, sources))
 	signed := &cert.Rescue{Restarts: plan.Restarts}
 	for _, seat := range seats {

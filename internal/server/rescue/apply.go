@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/signer"
@@ -18,6 +19,8 @@ import (
 var (
 	// ErrApplied means that the operator has already run under the rescue's roster. Starting it afresh would erase its votes.
 	ErrApplied = errors.New("this operator has already run since that rescue")
+	// ErrHaltedAgain is ErrApplied for an operator that cannot just be started. Only a person knows whether its new survey is part of another rescue.
+	ErrHaltedAgain = fmt.Errorf("%w, and has then halted again", ErrApplied)
 	// ErrNotHalted means that nothing shows the operator not to have run since: its log may have been lost after the rescue.
 	ErrNotHalted = errors.New("this operator has not halted for a rescue")
 )
@@ -26,11 +29,12 @@ var (
 // the key has signed nothing under that roster. It can be repeated. Once the operator has run, it only supplies the ledger from
 // copied, and returns ErrApplied.
 //
-// The ledger is brought to the restart if it has the checkpoint that is kept, or if copied has, which may be nil. Otherwise
+// The ledger is brought to the restart if it has the checkpoint that is kept, or if one of copied has. Otherwise
 // Apply reports false, and the operator will fetch the pages from its peers before it takes part.
-func Apply(fs disk.FS, v *cert.Verifier, shard int, carried []*record.Record, copied disk.FS) (reached bool, _ error) {
+func Apply(fs disk.FS, v *cert.Verifier, shard int, carried []*record.Record, copied ...disk.FS) (reached bool, _ error) {
+	copied = slices.DeleteFunc(slices.Clone(copied), func(dir disk.FS) bool { return dir == nil })
 	version := v.Roster().Version()
-	restart := v.Changes(version - 1)[0].Rescue.Restarts[shard].Checkpoint
+	restart := v.Changes(version - 1)[0].Rescue.Restarts[shard]
 	frames, err := signer.Frames(fs)
 	damaged := errors.Is(err, wal.ErrCorrupt)
 	if err != nil && !damaged {
@@ -43,13 +47,17 @@ func Apply(fs disk.FS, v *cert.Verifier, shard int, carried []*record.Record, co
 	if err := members.LoadRosters(fs, v); err != nil {
 		return false, err
 	}
+	halted, applied := errors.Is(members.CheckNotHalted(fs), members.ErrHalted), ErrApplied
+	if halted {
+		applied = ErrHaltedAgain
+	}
 	switch ran := last.Roster >= version && last.Serial > 0; {
-	case v.Roster().Version() > version || ran && copied == nil:
-		return false, ErrApplied
+	case v.Roster().Version() > version || ran && (halted || len(copied) == 0):
+		return false, applied
 	case ran:
 		reached, err = restartLedger(fs, v, restart, carried, copied)
 		return reached, cmp.Or(err, ErrApplied)
-	case last.Roster < version && !errors.Is(members.CheckNotHalted(fs), members.ErrHalted):
+	case last.Roster < version && !halted:
 		return false, ErrNotHalted
 	}
 	// The operator stays halted until the last step, so a crash leaves nothing half done that could run.
@@ -68,46 +76,52 @@ func Apply(fs disk.FS, v *cert.Verifier, shard int, carried []*record.Record, co
 			return false, err
 		}
 	}
-	if err := signer.Restart(fs, version, restart.Number); err != nil {
+	if err := signer.Restart(fs, version, restart.Checkpoint.Number); err != nil {
 		return false, err
 	}
 	return reached, members.Release(fs)
 }
 
-func restartLedger(fs disk.FS, v *cert.Verifier, restart cert.Checkpoint, carried []*record.Record, copied disk.FS) (reached bool, _ error) {
-	l, err := ledger.Open(fs, v, restart.Shard)
+func restartLedger(fs disk.FS, v *cert.Verifier, restart cert.Restart, carried []*record.Record, copied []disk.FS) (reached bool, _ error) {
+	l, err := ledger.Open(fs, v, restart.Checkpoint.Shard)
 	if err != nil {
 		return false, err
 	}
 	defer l.Close()
-	if copied != nil {
-		if err := copyLedger(l, v, restart, copied); err != nil {
+	if len(copied) > 0 {
+		if err := copyLedger(l, v, restart, append(copied, fs)); err != nil {
 			return false, err
 		}
 	}
-	if k := l.Checkpoint(); k == nil || k.Digest() != restart.Prev {
-		return k != nil && k.Checkpoint == restart, nil
+	if k := l.Checkpoint(); k == nil || k.Digest() != restart.Checkpoint.Prev {
+		return k != nil && k.Checkpoint == restart.Checkpoint, nil
 	}
 	update, err := prepare(l, carried)
 	if err != nil {
 		return false, err
 	}
-	if update.Checkpoint != restart {
+	if update.Checkpoint != restart.Checkpoint {
 		return false, fmt.Errorf("%w: the records in the plan are not those that were signed for", cert.ErrInvalid)
 	}
 	return true, l.Commit(update, nil)
 }
 
-// copyLedger brings l to a restart or to the checkpoint before it, with the pages in another directory.
-func copyLedger(l *ledger.Ledger, v *cert.Verifier, restart cert.Checkpoint, dir disk.FS) error {
-	source, err := ledger.Open(dir, v, restart.Shard)
+// copyLedger brings l to a restart or to the checkpoint before it, with the pages in other directories.
+func copyLedger(l *ledger.Ledger, v *cert.Verifier, restart cert.Restart, dirs []disk.FS) error {
+	wanted := func(k *cert.CertifiedCheckpoint) bool {
+		return k != nil && (k.Digest() == restart.Checkpoint.Prev || k.Checkpoint == restart.Checkpoint)
+	}
+	source, err := openWanted(v, restart.Checkpoint.Shard, dirs, wanted)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
 	kept := source.Checkpoint()
-	if kept == nil || kept.Digest() != restart.Prev && kept.Checkpoint != restart {
-		return errors.New("the copy does not have the checkpoint from which the rescue starts")
+	// The ledger may have gone past the checkpoint that is kept, or retired keys may have forged it. It goes back only when told to.
+	if own := l.Checkpoint(); own != nil && !wanted(own) && own.Number >= kept.Number && errors.Is(v.Checkpoint(own, own.Shard), cert.ErrRescued) {
+		if err := l.GiveUp(restart.Kept); err != nil {
+			return err
+		}
 	}
 	for {
 		if err := l.Advance(kept); !errors.Is(err, ledger.ErrIncomplete) {
@@ -122,4 +136,21 @@ func copyLedger(l *ledger.Ledger, v *cert.Verifier, restart cert.Checkpoint, dir
 			return err
 		}
 	}
+}
+
+// openWanted opens the first of some copies that has a wanted checkpoint, and all its pages.
+func openWanted(v *cert.Verifier, shard int, dirs []disk.FS, wanted func(*cert.CertifiedCheckpoint) bool) (*ledger.Ledger, error) {
+	failure := errors.New("no copy has the checkpoint from which the rescue starts, with all its pages")
+	for _, dir := range dirs {
+		l, err := openCopy(dir, v, shard, dirs...)
+		if err != nil {
+			failure = errors.Join(failure, err)
+			continue
+		}
+		if wanted(l.Checkpoint()) {
+			return l, nil
+		}
+		l.Close()
+	}
+	return nil, failure
 }

@@ -77,6 +77,48 @@ func TestASurveyHasTheRecordsInTheLog(t *testing.T) {
 	}
 }
 
+// A service manager may well have started the operator once more, which sets a damaged log aside.
+func TestADamagedFrameCostsASurveyOnlyThatFrame(t *testing.T) {
+	s, fs := newScene(), halted()
+	own := s.claim(3)
+	var ends []int
+	for _, r := range own {
+		run(fs, signer.Frame{Winners: [][]*record.Record{{r}}})
+		ends = append(ends, len(fs.Contents()[firstSegment]))
+	}
+	fs.Flip(firstSegment, int64(ends[0]+6)) // in the length of the second
+	for _, when := range []string{"before", "after"} {
+		survey := must(rescue.Halt(fs, s.v.Genesis(), 0, s.keys[0]))
+		if len(survey.Won) != 2 || survey.Won[0].Version != 1 || survey.Won[1].Version != 3 || survey.Remembers {
+			t.Errorf("%s the log is set aside, the survey has %d records, and claims a whole log: %v", when, len(survey.Won), survey.Remembers)
+		}
+		must(0, wal.SetAside(fs))
+	}
+}
+
+func TestASurveyLeavesOutWhatAnEarlierRescueSettled(t *testing.T) {
+	p, fs := newSignedPlan(), halted()
+	run(fs, signer.Frame{Winners: [][]*record.Record{p.claim(1)}})
+	damageLog(fs)
+	must(p.apply(fs, nil))
+	if survey := must(rescue.Halt(fs, p.v.Genesis(), 0, p.keys[0])); len(survey.Won) > 0 {
+		t.Error("it has a record from the log that was set aside")
+	}
+}
+
+// To tell this operator to start would send its administrator round in a circle, since it is halted. To release it could undo another rescue's fence.
+func TestApplySaysThatAnOperatorHasHaltedAgain(t *testing.T) {
+	p, fs := newSignedPlan(), halted()
+	must(p.apply(fs, p.copied))
+	run(fs, signer.Frame{})
+	must(rescue.Halt(fs, p.v.Genesis(), 0, p.keys[0]))
+	for _, copied := range []disk.FS{nil, p.copied} {
+		if _, err := p.apply(fs, copied); !errors.Is(err, rescue.ErrHaltedAgain) || members.CheckNotHalted(fs) == nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestApplySetsADamagedLogAside(t *testing.T) {
 	p, fs := newSignedPlan(), halted()
 	damaged := damageLog(fs)

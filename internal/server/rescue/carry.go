@@ -37,22 +37,22 @@ type endorsement struct {
 // A tally gathers what the surveys show of one shard's slots.
 type tally struct {
 	verifier  *cert.Verifier
-	shard     int
+	base      *cert.CertifiedCheckpoint
 	records   map[record.Digest]*record.Record
 	ranks     map[record.Digest]rank
 	endorsers map[endorsement]roster.Set
 	succeeded map[record.Slot]bool // the next version shows which record was certified, which may itself be missing
 }
 
-func newTally(v *cert.Verifier, shard int) *tally {
-	return &tally{v, shard, map[record.Digest]*record.Record{}, map[record.Digest]rank{}, map[endorsement]roster.Set{}, map[record.Slot]bool{}}
+func newTally(v *cert.Verifier, base *cert.CertifiedCheckpoint) *tally {
+	return &tally{v, base, map[record.Digest]*record.Record{}, map[record.Digest]rank{}, map[endorsement]roster.Set{}, map[record.Slot]bool{}}
 }
 
 func (t *tally) raise(digest record.Digest, to rank) { t.ranks[digest] = max(t.ranks[digest], to) }
 
 // add notes that a record has at least some rank.
 func (t *tally) add(r *record.Record, least rank) {
-	if r.Slot().Name.Shard(t.verifier.Shards()) == t.shard {
+	if r.Slot().Name.Shard(t.verifier.Shards()) == t.base.Shard {
 		t.records[r.Digest()] = r
 		t.raise(r.Digest(), least)
 	}
@@ -63,6 +63,12 @@ func (t *tally) addCertificates(certificates []*cert.Certified) {
 	for _, c := range certificates {
 		verdict, q, shown := t.verifier.Certified(c), c.Certificate, certified
 		if c.Checkpoint != nil {
+			if compareAge(t.verifier, c.Checkpoint, t.base) <= 0 {
+				continue // The ledger has the record, unless retired keys have forged that checkpoint.
+			}
+			if verdict != nil {
+				shown = won
+			}
 			q = c.Checkpoint.Certificate
 		} else if verdict != nil && q != nil { // Retired keys could have completed it.
 			if shown = won; q.Kind == cert.KindEarly {

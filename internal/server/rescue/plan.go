@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"reflect"
 	"slices"
-	"strconv"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -36,6 +34,8 @@ type Account struct {
 	Certified int    `json:"certified"`
 	Unproven  int    `json:"unproven"`
 	GivenUp   []Loss `json:"given_up"`
+	// PassedOver describes each checkpoint that a source shows, and that claims to be newer than the one which is kept.
+	PassedOver []string `json:"passed_over,omitempty"`
 }
 
 // A Loss is a write that may have been saved, and that a plan does not carry over.
@@ -63,17 +63,31 @@ type Sources struct {
 	Certificates []*cert.Certified
 	// Ledgers are data directories, or copies of their ledgers, from anyone. Each shard's newest checkpoint is kept.
 	Ledgers []disk.FS
+	// Chains are the changes of roster that have come with the certificates.
+	Chains []Chain
 	// Operators are those of the new roster, by seat.
 	Operators []roster.Operator
+	// Despite lists the doubts that are not to stop the plan, because the parties have weighed them.
+	Despite struct{ FewLogs, NewerCheckpoint bool }
 }
 
-// NewPlan works out a rescue. v must have followed the surveys' changes to the roster.
-func NewPlan(v *cert.Verifier, from Sources) (*Plan, error) {
-	before := v.Roster()
-	if followCertificates(v, from); v.Roster() != before {
-		from.Operators = rebase(from.Operators, before, v.Roster())
-		return NewPlan(v, from)
+// certificates returns the owners' and the surveys'.
+func (from Sources) certificates() []*cert.Certified {
+	certificates := slices.Clone(from.Certificates)
+	for _, s := range from.Surveys {
+		certificates = append(certificates, s.Certificates...)
 	}
+	return certificates
+}
+
+// NewPlan works out a rescue, having had v Learn from the sources. It changes none of their files.
+func NewPlan(v *cert.Verifier, from Sources) (*Plan, error) {
+	known := v.Roster()
+	if _, err := Learn(v, from); err != nil {
+		return nil, err
+	}
+	before := v.Roster()
+	from.Operators = rebase(from.Operators, known, before)
 	next, err := before.Rescue(from.Operators)
 	if err != nil {
 		return nil, err
@@ -90,18 +104,8 @@ func NewPlan(v *cert.Verifier, from Sources) (*Plan, error) {
 	return p, nil
 }
 
-// followCertificates has v follow the next change of roster, if a survivor or an owner holds its certificate.
-func followCertificates(v *cert.Verifier, from Sources) {
-	certificates := slices.Clone(from.Certificates)
-	for _, s := range from.Surveys {
-		certificates = append(certificates, s.Certificates...)
-	}
-	for _, c := range certificates {
-		if c.Record.Name == record.RosterName && c.Rescue == nil {
-			_ = v.Follow(c) // A liar must not be able to stop a plan.
-		}
-	}
-}
+// ErrFewLogs means that all the operators that still have a log could be liars.
+var ErrFewLogs = errors.New("too few surveys have a log")
 
 var errNewerRoster = errors.New("the ledger has a newer roster than any survey")
 
@@ -122,6 +126,9 @@ func followLedger(v *cert.Verifier, l *ledger.Ledger) error {
 // rebase returns the operators of a newer roster, but for the seats that wanted has replaced in the older.
 func rebase(wanted []roster.Operator, older, newer *roster.Roster) []roster.Operator {
 	operators := slices.Clone(newer.Operators)
+	if len(wanted) != len(operators) {
+		return wanted // The roster's own check refuses it.
+	}
 	for seat := range operators {
 		if !reflect.DeepEqual(wanted[seat], older.Operators[seat]) {
 			operators[seat] = wanted[seat]
@@ -139,32 +146,33 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	if err := followLedger(v, l); err != nil {
 		return err
 	}
-	base, t := l.Checkpoint(), newTally(v, shard)
+	base, t := l.Checkpoint(), newTally(v, l.Checkpoint())
 	var account Account
 	for _, s := range from.Surveys {
 		if s.Shard != shard {
 			continue
 		}
-		if p.isOutgoing(v, s) {
-			if err := checkNotAhead(v, s, base, "the outgoing operator"); err != nil {
-				return err
-			}
-			t.addSurvey(s)
-			continue
-		}
-		seat, err := p.checkSurvey(v, s, base)
+		seat, err := p.seatOf(v, s)
 		if err != nil {
 			return err
 		}
-		account.Surveyed = account.Surveyed.With(seat)
-		if s.Remembers {
+		if t.addSurvey(s); seat >= 0 {
+			account.Surveyed = account.Surveyed.With(seat)
+		}
+		// A key that the rescue itself seats has no log under the old roster, whatever it says.
+		if _, seated := v.Roster().Seat(s.Operator); seated && s.Remembers {
 			account.Remembered = account.Remembered.With(seat)
 		}
-		t.addSurvey(s)
+	}
+	if err := checkBase(v, base, from, &account); err != nil {
+		return err
 	}
 	// Five of these are honest and have halted, so the old roster can certify nothing more, and vouch for no lookup.
 	if have, need := account.Surveyed.Len(), v.Size().Quorum(); have < need {
 		return fmt.Errorf("%d operators have halted and given a survey, and %d must", have, need)
+	}
+	if have, need := account.Remembered.Len(), v.Size().OneHonest(); have < need && !from.Despite.FewLogs {
+		return fmt.Errorf("%w: %d do, and %d would include an honest one. Checkpoint %d may be any old one that liars have chosen", ErrFewLogs, have, need, base.Number)
 	}
 	t.addCertificates(from.Certificates)
 	carried, err := t.carry(l, &account)
@@ -182,38 +190,24 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	return nil
 }
 
-// isOutgoing reports whether a survey is signed by the key that the last change of roster retired. That key votes until its epoch has
-// ended, so its disk may show a saved write. It does not count among those who have halted, nor towards any rank.
-func (p *Plan) isOutgoing(v *cert.Verifier, s *Survey) bool {
-	before := v.RosterAt(v.Roster().Version() - 1)
-	if before == nil || v.LastRescue() == v.Roster().Version() {
-		return false
+// seatOf checks a survey's signature, and returns the seat of its key in the old roster or the new.
+//
+// The seat is -1 for a key that has left the roster since the last rescue. Such a key votes until its shard's epoch has ended, so its disk
+// may show a saved write. It does not count among those who have halted, nor towards any rank.
+func (p *Plan) seatOf(v *cert.Verifier, s *Survey) (int, error) {
+	if s.Operator.Verify(s.message(v.ID()), &s.Signature) {
+		for _, r := range []*roster.Roster{v.Roster(), p.Roster} {
+			if seat, seated := r.Seat(s.Operator); seated {
+				return seat, nil
+			}
+		}
+		for version := max(v.LastRescue(), 1); version < v.Roster().Version(); version++ {
+			if _, seated := v.RosterAt(version).Seat(s.Operator); seated {
+				return -1, nil
+			}
+		}
 	}
-	_, was := before.Seat(s.Operator)
-	_, is := v.Roster().Seat(s.Operator)
-	_, willBe := p.Roster.Seat(s.Operator)
-	return was && !is && !willBe && s.Operator.Verify(s.message(v.ID()), &s.Signature)
-}
-
-// checkSurvey returns the seat whose survey it is, under the old roster or the new.
-func (p *Plan) checkSurvey(v *cert.Verifier, s *Survey, base *cert.CertifiedCheckpoint) (int, error) {
-	seat, seated := v.Roster().Seat(s.Operator)
-	if !seated {
-		seat, seated = p.Roster.Seat(s.Operator)
-	}
-	if !seated || !s.Operator.Verify(s.message(v.ID()), &s.Signature) {
-		return 0, fmt.Errorf("the survey of %v is not signed by an operator of this registry", s.Operator.Checksummed())
-	}
-	return seat, checkNotAhead(v, s, base, strconv.Quote(p.Roster.Operators[seat].Name))
-}
-
-// checkNotAhead fails if a survey proves that there is a newer checkpoint than the one which the plan would keep.
-func checkNotAhead(v *cert.Verifier, s *Survey, base *cert.CertifiedCheckpoint, whose string) error {
-	if k := s.Checkpoint; k != nil && k.Number > base.Number && authentic(v.Checkpoint(k, base.Shard)) {
-		return fmt.Errorf("%s has checkpoint %d, and the newest sound ledger here has %d: get a copy of its ledger. If it gives none, leave its survey out",
-			whose, k.Number, base.Number)
-	}
-	return nil
+	return 0, fmt.Errorf("%s is not signed by an operator of this registry", s.name())
 }
 
 // missingRosters returns the rosters that a ledger lacks, the new one included, if it is of their shard.
@@ -235,40 +229,6 @@ func prepare(l *ledger.Ledger, carried []*record.Record) (*ledger.Update, error)
 		update.Checkpoint.Number = (update.Checkpoint.Number/leap + 2) * leap
 	}
 	return update, err
-}
-
-// newestLedger opens the sound ledger with a shard's newest checkpoint. Opening checks every page against that, and any
-// directory may be a liar's, so those that fail are passed over. checkSurvey notices if one of them mattered.
-func newestLedger(v *cert.Verifier, shard int, dirs []disk.FS) (*ledger.Ledger, error) {
-	// The roster comes before the number, since retired keys can lead an operator that has lost its disk to sign any checkpoint.
-	type age struct{ roster, number uint64 }
-	claimed := map[disk.FS]age{} // an empty shard has no checkpoint stored, and counts as 0
-	for _, fs := range dirs {
-		if k, err := ledger.Stored(fs, v); err == nil && k.Certificate != nil && len(k.Certificate.Members) > 0 {
-			claimed[fs] = age{k.Certificate.Members[0].Header.Roster, k.Number}
-		} else if err == nil {
-			claimed[fs] = age{number: k.Number}
-		}
-	}
-	newestFirst := func(a, b disk.FS) int {
-		return cmp.Or(cmp.Compare(claimed[b].roster, claimed[a].roster), cmp.Compare(claimed[b].number, claimed[a].number))
-	}
-	for _, fs := range slices.SortedFunc(slices.Values(dirs), newestFirst) {
-		l, err := ledger.Open(fs, v, shard)
-		if err != nil {
-			continue
-		}
-		if k := l.Checkpoint(); k != nil && usable(v, k, shard) {
-			return l, nil
-		}
-		l.Close()
-	}
-	return nil, errors.New("no ledger here is sound, and has a certified checkpoint from since the last rescue or the genesis")
-}
-
-// usable reports whether a rescue may start from a checkpoint. It never undoes an earlier rescue.
-func usable(v *cert.Verifier, k *cert.CertifiedCheckpoint, shard int) bool {
-	return hasHonestSigner(v, v.Checkpoint(k, shard), k.Certificate) && v.RestartBetween(shard, k.Number, math.MaxUint64) == nil
 }
 
 // authentic reports whether all that a verdict has against something is that keys have been retired. The disks may have been

@@ -60,14 +60,16 @@ func (s *Survey) message(registry record.Digest) []byte {
 	return append(record.Tagged("ark/survey", registry, len(sum)), sum[:]...)
 }
 
+func (s *Survey) name() string { return "the survey of " + s.Operator.Checksummed() }
+
 // Sign makes the survey that of the operator with this key.
 func (s *Survey) Sign(registry record.Digest, key record.PrivateKey) {
 	s.Operator = key.Public()
 	s.Signature = key.Sign(s.message(registry))
 }
 
-// Halt keeps the operator in fs from starting until a rescue is applied, and returns its survey. A damaged part of the
-// directory counts as lost.
+// Halt keeps the operator in fs from starting until a rescue is applied, and returns its survey. Of a damaged log it
+// has the frames that are sound.
 func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey) (*Survey, error) {
 	v := cert.NewVerifier(genesis)
 	if err := members.LoadRosters(fs, v); err != nil {
@@ -84,9 +86,17 @@ func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey)
 	if err != nil && !errors.Is(err, wal.ErrCorrupt) {
 		return nil, err
 	}
-	s := &Survey{Shard: shard, Changes: v.Changes(0), Checkpoint: k}
-	for _, f := range frames {
-		s.Remembers = !f.Lost
+	s := &Survey{Shard: shard, Changes: v.Changes(0), Checkpoint: k, Remembers: len(frames) > 0 && !frames[len(frames)-1].Lost}
+	payloads, err := wal.Salvage(fs)
+	if err != nil {
+		return nil, err
+	}
+	for _, payload := range payloads {
+		f := new(signer.Frame)
+		// A log that was set aside may be from before an earlier rescue, which has settled what became of its records.
+		if codec.Decode(payload, f) != nil || f.Roster < v.LastRescue() {
+			continue
+		}
 		for _, list := range f.Winners {
 			s.Won = append(s.Won, list...)
 		}

@@ -15,7 +15,7 @@ var (
 )
 
 // ErrHalted means that the operator has given a survey of its disk, and must sign nothing more under that roster.
-var ErrHalted = errors.New(`this operator has halted for a rescue. Run "ark rescue apply"; or, if the rescue is called off and nobody has signed it, delete the file "halted" in the data directory`)
+var ErrHalted = errors.New(`this operator has halted for a rescue. Run "ark rescue apply"; or, if the halt was a mistake or is called off, and nobody has signed a plan that has its survey, delete the file "halted" in the data directory`)
 
 // Halt durably marks a directory as one that must not run.
 func Halt(fs disk.FS) error { return disk.WriteFile(fs, haltedFormat.Kind, haltedFormat.Line()) }

@@ -1,0 +1,135 @@
+package rescue
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+)
+
+// This file chooses a plan's base: the checkpoint that is kept, from which a shard starts again.
+
+// compareAge orders checkpoints from the oldest. The roster comes before the number, since retired keys can lead an operator that has lost
+// its disk to sign any number.
+func compareAge(v *cert.Verifier, a, b *cert.CertifiedCheckpoint) int {
+	return cmp.Or(cmp.Compare(ledger.RosterOf(v, a), ledger.RosterOf(v, b)), cmp.Compare(a.Number, b.Number))
+}
+
+// A sighting is a checkpoint that one of the sources shows. It has not been verified.
+type sighting struct {
+	*cert.CertifiedCheckpoint
+	source string
+}
+
+// head returns the checkpoint that a directory has stored, and checkpoint 0 if there is none or it cannot be read.
+func head(v *cert.Verifier, dir disk.FS) (*cert.CertifiedCheckpoint, error) {
+	k, err := ledger.Stored(dir, v)
+	if err != nil {
+		k = new(cert.CertifiedCheckpoint)
+	}
+	if errors.Is(err, ledger.ErrNoCheckpoint) {
+		err = nil
+	}
+	return k, err
+}
+
+// newestLedger opens the sound ledger with a shard's newest checkpoint. Opening checks every page against that, and any
+// directory may be a liar's, so those that fail are passed over. checkBase notices if one of them mattered.
+func newestLedger(v *cert.Verifier, shard int, dirs []disk.FS) (*ledger.Ledger, error) {
+	heads := map[disk.FS]*cert.CertifiedCheckpoint{}
+	for _, dir := range dirs {
+		heads[dir], _ = head(v, dir)
+	}
+	for _, dir := range slices.SortedFunc(slices.Values(dirs), func(a, b disk.FS) int { return compareAge(v, heads[b], heads[a]) }) {
+		l, err := openCopy(dir, v, shard, dirs...)
+		if err != nil {
+			continue
+		}
+		if k := l.Checkpoint(); k != nil && usable(v, k, shard) {
+			return l, nil
+		}
+		l.Close()
+	}
+	return nil, errors.New("no ledger here is sound, and has a certified checkpoint from since the last rescue or the genesis")
+}
+
+// openCopy opens a ledger that may be anyone's, and changes none of its files. If it is damaged, the pages of others stand in.
+func openCopy(dir disk.FS, v *cert.Verifier, shard int, others ...disk.FS) (*ledger.Ledger, error) {
+	view, err := disk.Scratch(dir)
+	if err != nil {
+		return nil, err
+	}
+	l, err := ledger.Open(view, v, shard)
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range others {
+		if gaps, _ := l.Gaps(); len(gaps) == 0 {
+			break
+		}
+		if view, err := disk.Scratch(other); err == nil {
+			_ = l.MendFrom(view) // If this has not helped, the ledger has no checkpoint.
+		}
+	}
+	return l, nil
+}
+
+// usable reports whether a rescue may start from a checkpoint. It never undoes an earlier rescue.
+func usable(v *cert.Verifier, k *cert.CertifiedCheckpoint, shard int) bool {
+	return hasHonestSigner(v, v.Checkpoint(k, shard), k.Certificate) && v.RestartBetween(shard, k.Number, math.MaxUint64) == nil
+}
+
+// sightings returns all the checkpoints that the sources show, and notes in a the ledgers whose checkpoints cannot be read.
+func sightings(v *cert.Verifier, from Sources, a *Account) (seen []sighting) {
+	for _, s := range from.Surveys {
+		seen = append(seen, sighting{s.Checkpoint, s.name()})
+	}
+	for _, dir := range from.Ledgers {
+		k, err := head(v, dir)
+		if seen = append(seen, sighting{k, nameOf(dir)}); err != nil {
+			a.PassedOver = append(a.PassedOver, fmt.Sprintf("the checkpoint of %s, which cannot be read: %v", nameOf(dir), err))
+		}
+	}
+	for _, c := range append(from.certificates(), v.Changes(0)...) {
+		seen = append(seen, sighting{c.Checkpoint, fmt.Sprintf("the certificate of %s, version %d,", c.Record.Name, c.Record.Version)})
+	}
+	return slices.DeleteFunc(seen, func(s sighting) bool { return s.CertifiedCheckpoint == nil })
+}
+
+// ErrNewerCheckpoint means that a source shows a checkpoint which may be true, and is newer than that of any sound ledger.
+var ErrNewerCheckpoint = errors.New("the plan would give up a newer checkpoint")
+
+// checkBase lists in a every checkpoint that claims to be newer than the one which the plan keeps. Unless the plan has been told to go on, it
+// fails if that claim could be true.
+func checkBase(v *cert.Verifier, base *cert.CertifiedCheckpoint, from Sources, a *Account) error {
+	for _, k := range sightings(v, from, a) {
+		newer := compareAge(v, k.CertifiedCheckpoint, base) > 0
+		if k.Shard != base.Shard || !newer && k.Number <= base.Number {
+			continue
+		}
+		why, advice := "", ""
+		switch verdict := v.Checkpoint(k.CertifiedCheckpoint, base.Shard); {
+		case errors.Is(verdict, cert.ErrUnknownRoster):
+			why, advice = "it is of a roster that is not known", `get the file "rosters" that goes with it`
+		case !authentic(verdict):
+			why = "it does not verify"
+		case !newer:
+			why = "retired keys have forged it"
+		default:
+			why, advice = "no sound ledger here has it", "get a copy of its ledger"
+		}
+		if advice != "" && !from.Despite.NewerCheckpoint {
+			return fmt.Errorf("%w: %s has checkpoint %d, and the newest sound ledger here has %d. Since %s, %s",
+				ErrNewerCheckpoint, k.source, k.Number, base.Number, why, advice)
+		}
+		a.PassedOver = append(a.PassedOver, fmt.Sprintf("checkpoint %d, which %s has: %s", k.Number, k.source, why))
+	}
+	slices.Sort(a.PassedOver)
+	a.PassedOver = slices.Compact(a.PassedOver)
+	return nil
+}

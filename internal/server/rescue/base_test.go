@@ -1,0 +1,126 @@
+package rescue_test
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+)
+
+// proven returns r with its path in a ledger.
+func (s *scene) proven(r *record.Record, dir disk.FS) *cert.Certified {
+	l := must(ledger.Open(dir, s.v, 0))
+	defer l.Close()
+	k, items, err := l.Prove([]record.NameHash{r.Slot().Name})
+	return must(&cert.Certified{Record: r, Checkpoint: k, Path: items[0].Path}, err)
+}
+
+func TestAPlanGivesUpNoCheckpointThatItWasShownUnlessToldTo(t *testing.T) {
+	for name, show := range map[string]func(s *scene, r *record.Record){
+		"in a survey": func(s *scene, r *record.Record) { _, s.Surveys[0].Checkpoint = s.ledgerOf(r, quorum) },
+		"in a damaged copy of a ledger": func(s *scene, r *record.Record) {
+			dir, _ := s.ledgerOf(r, quorum)
+			dir.(*faultfs.Memory).Flip("ledger-pages", 100)
+			s.Ledgers = append(s.Ledgers, dir)
+		},
+		"in an owner's certificate": func(s *scene, r *record.Record) {
+			dir, _ := s.ledgerOf(r, quorum)
+			s.Certificates = append(s.Certificates, s.proven(r, dir))
+		},
+		"in a copy whose signers have mostly been replaced": func(s *scene, r *record.Record) {
+			dir, _ := s.ledgerOf(r, quorum)
+			s.rekey(4, 5, 6, 7, 8)
+			s.Ledgers = append(s.Ledgers, dir)
+		},
+		"in a survey that has lost the changes of roster": func(s *scene, r *record.Record) {
+			s.rekey(0)
+			_, s.Surveys[0].Checkpoint = s.ledgerOf(r, quorum)
+			s.v = cert.NewVerifier(s.v.Genesis())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene()
+			show(s, s.claim(1)[0])
+			if _, err := s.plan(); !errors.Is(err, rescue.ErrNewerCheckpoint) {
+				t.Fatal("the plan is not refused for that:", err)
+			}
+			s.Despite.NewerCheckpoint = true
+			if a := must(s.plan()).Accounts[0]; len(a.PassedOver) != 1 {
+				t.Errorf("the plan does not list it: %+v", a)
+			}
+		})
+	}
+}
+
+func TestAPlanListsTheCheckpointsThatItCannotBelieve(t *testing.T) {
+	s := newScene()
+	invented, _ := s.ledgerOf(s.claim(1)[0], liars)
+	spoiled, _ := s.ledgerOf(s.claim(1)[0], quorum)
+	spoiled.(*faultfs.Memory).Flip("ledger-checkpoint", 100)
+	s.Ledgers = append(s.Ledgers, invented, spoiled)
+	if a := must(s.plan()).Accounts[0]; len(a.PassedOver) != 2 {
+		t.Errorf("%+v", a)
+	}
+}
+
+func TestAPlanNeedsFiveLogsUnlessToldToGoOn(t *testing.T) {
+	s := newScene()
+	s.Despite.FewLogs = false
+	s.newKey(4) // A key that the rescue seats could be a fifth liar's.
+	for _, seat := range append(liars, 4) {
+		s.Surveys[seat].Remembers = true
+	}
+	if _, err := s.plan(); !errors.Is(err, rescue.ErrFewLogs) {
+		t.Error("with the liars' logs alone:", err)
+	}
+	s.Surveys[0].Remembers = true
+	must(s.plan())
+}
+
+// The operators have halted, so they cannot mend each other's ledgers. The copies may be a liar's links, and must not be written to.
+func TestARescueJoinsDamagedLedgersAndChangesNone(t *testing.T) {
+	s := newScene()
+	own := s.claim(2)
+	dir, _ := s.ledgerOf(own[0], quorum)
+	whole := dir.(*faultfs.Memory)
+	firstPage := int64(len(whole.Contents()["ledger-pages"]))
+	l := must(ledger.Open(whole, s.v, 0))
+	update := must(l.Prepare(own[1:]))
+	must(0, errors.Join(l.Commit(update, s.quorum(update.Checkpoint.Entry(), quorum)), l.Close()))
+	a, b := whole.Clone(), whole.Clone()
+	a.Flip("ledger-pages", firstPage-1)
+	b.Flip("ledger-pages", firstPage+1)
+	b.Put("rosters", "")
+	beforeA, beforeB := a.Contents(), b.Contents()
+
+	s.Ledgers = []disk.FS{a, b}
+	p := must(s.plan())
+	s.sign(p)
+	if reached := must(rescue.Apply(halted(), s.v, 0, p.Carried[0], a, b)); !reached || p.Restarts[0].From != 2 {
+		t.Errorf("the plan is from checkpoint %d, and applying it reaches the restart: %v", p.Restarts[0].From, reached)
+	}
+	if !maps.Equal(a.Contents(), beforeA) || !maps.Equal(b.Contents(), beforeB) {
+		t.Error("a copy has been changed")
+	}
+}
+
+// A shard can be several changes of roster behind, and its voters are then those of an older one.
+func TestTheSurveyOfAKeyThatLeftSeveralChangesAgoIsHeard(t *testing.T) {
+	s := newScene()
+	saved, outgoing := s.claim(1)[0], s.keys[0]
+	s.rekey(0, 1)
+	must(s.plan())
+	survey := &rescue.Survey{Won: []*record.Record{saved}}
+	survey.Sign(s.v.ID(), outgoing)
+	s.Surveys = append(s.Surveys, survey)
+	if p := must(rescue.NewPlan(s.v, s.Sources)); !slices.Contains(p.Carried[0], saved) {
+		t.Errorf("the write is not carried over: %+v", p.Accounts[0])
+	}
+}

@@ -1,0 +1,100 @@
+package rescue
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/record"
+)
+
+// A Chain is the changes of roster that one source shows, oldest first.
+type Chain struct {
+	Source  string
+	Changes []*cert.Certified
+}
+
+// Learn has v follow all the changes of roster that the sources show. Nothing may be judged before that, or keys that a later source
+// shows to be retired would count. It warns of the changes that are false, since a liar must not be able to stop a plan with those.
+//
+// Retired keys can also sign a chain of their own that verifies as well as the true one. Then Learn fails, whichever it read first.
+func Learn(v *cert.Verifier, from Sources) (warnings []string, _ error) {
+	chains := append(slices.Clone(from.Chains), Chain{"what was known here before", v.Changes(0)})
+	for _, s := range from.Surveys {
+		chains = append(chains, Chain{s.name(), s.Changes})
+	}
+	for _, dir := range from.Ledgers {
+		changes, err := storedChanges(dir, v)
+		if err != nil {
+			warnings = append(warnings, fmt.Sprintf("the changes to the roster beside %s cannot be used: %v", nameOf(dir), err))
+		}
+		chains = append(chains, Chain{nameOf(dir), changes})
+	}
+	for _, chain := range chains {
+		_ = v.Follow(chain.Changes...) // What it refuses is looked at below, when all else is known.
+	}
+	var agree, differ []string
+	for _, chain := range chains {
+		alone := cert.NewVerifier(v.Genesis())
+		if err := alone.Follow(chain.Changes...); err != nil {
+			warnings = append(warnings, fmt.Sprintf("%s has a change to the roster that is false: %v", chain.Source, err))
+		}
+		if rivals(v, alone) {
+			differ = append(differ, chain.Source)
+		} else if alone.Roster().Record.Digest() == v.Roster().Record.Digest() {
+			agree = append(agree, chain.Source)
+		}
+	}
+	if len(differ) > 0 {
+		return warnings, fmt.Errorf("%w: one is in %q, and another in %q. Retired keys have signed one of them. Ask the other parties for the "+
+			"newest roster, and leave out the sources that do not lead to it", ErrTwoChains, agree, differ)
+	}
+	followCertificates(v, from)
+	return warnings, nil
+}
+
+// ErrTwoChains means that the sources of a plan disagree about the changes of roster, and nothing in them shows which are true.
+var ErrTwoChains = errors.New("there are two chains of rosters")
+
+// rivals reports whether another verifier's chain leaves v's, and could be the true one. A single ordinary change cannot, if v's chain
+// goes further: one liar's offline key can make a rival of a change, but honest keys sign nothing that follows it.
+func rivals(v, other *cert.Verifier) bool {
+	for _, change := range other.Changes(0) {
+		if version := change.Record.Version; v.RosterAt(version) == nil || v.Follow(change) != nil {
+			return change.Rescue != nil || version < other.Roster().Version() || version >= v.Roster().Version()
+		}
+	}
+	return false
+}
+
+// storedChanges returns the changes of roster that lie beside a ledger. The operators may have lost theirs with their disks.
+func storedChanges(dir disk.FS, v *cert.Verifier) ([]*cert.Certified, error) {
+	alone := cert.NewVerifier(v.Genesis())
+	view, err := disk.Scratch(dir)
+	if err == nil {
+		err = members.LoadRosters(view, alone)
+	}
+	return alone.Changes(0), err
+}
+
+// followCertificates has v follow the next changes of roster, if a survivor or an owner holds their certificates.
+func followCertificates(v *cert.Verifier, from Sources) {
+	for known := uint64(0); known < v.Roster().Version(); {
+		known = v.Roster().Version()
+		for _, c := range from.certificates() {
+			if c.Record.Name == record.RosterName && c.Record.Version > v.Roster().Version() && c.Rescue == nil {
+				_ = v.Follow(c) // A liar must not be able to stop a plan.
+			}
+		}
+	}
+}
+
+func nameOf(dir disk.FS) string {
+	if named, ok := dir.(fmt.Stringer); ok {
+		return "the ledger in " + named.String()
+	}
+	return "a ledger"
+}
