@@ -71,7 +71,7 @@ A second reader tried to break it, with the source in hand. Each of these has a 
 | A saved write that four survivors had endorsed went to a rival, unlisted | The rival had 5 endorsements in an earlier round, and surveys left out the later round's proof | Surveys hold the log's proofs. A slot with rivals is listed unless its winner has a certificate |
 | An owner's handed-in update was dropped unlisted, and a liar got the name | No survey had the claim before it, so the liar's was the only one, and the update passed for a forgery | A slot whose winner is known and missing goes to nobody. A record that follows another past is listed |
 | A plan went back to the genesis | A checkpoint counted only if it was one change of roster old, and checkpoint 0 always counts | It counts while 5 of its signers are seated. Past that, the plan is refused |
-| Liars and five wiped operators could choose any old checkpoint | "Each honest signer's checkpoint is kept" says nothing if they have none | **Only a warning.** Demanding 5 logs would let 4 liars block every rescue |
+| Liars and five wiped operators could choose any old checkpoint | "Each honest signer's checkpoint is kept" says nothing if they have none | The plan refuses unless it is told to go on. Always demanding 5 logs would let 4 liars block every rescue |
 | One honest key signed two rescues | Its note was for one version of the roster, and liars can show a hidden change between the two plans | The note holds until there has been a rescue |
 | `apply` hid the loss of a log after the rescue, and deleted a damaged log | It took an unreadable log for that of an operator which had not run | It needs the file `halted`, and sets a damaged log aside |
 | A registry that was started without `--ledger` stayed down if the ledger's holder lied | `apply` refused all work once the operator had run | It still supplies the ledger |

@@ -98,30 +98,33 @@ func sightings(v *cert.Verifier, from Sources, a *Account) (seen []sighting) {
 	for _, c := range append(from.certificates(), v.Changes(0)...) {
 		seen = append(seen, sighting{c.Checkpoint, fmt.Sprintf("the certificate of %s, version %d,", c.Record.Name, c.Record.Version)})
 	}
-	return slices.DeleteFunc(seen, func(s sighting) bool { return s.CertifiedCheckpoint == nil })
+	return slices.DeleteFunc(seen, func(s sighting) bool { return s.CertifiedCheckpoint == nil || s.Number == 0 })
 }
 
 // ErrNewerCheckpoint means that a source shows a checkpoint which may be true, and is newer than that of any sound ledger.
 var ErrNewerCheckpoint = errors.New("the plan would give up a newer checkpoint")
 
-// checkBase lists in a every checkpoint that claims to be newer than the one which the plan keeps. Unless the plan has been told to go on, it
-// fails if that claim could be true.
+// checkBase lists in a every checkpoint that is not known to be older than the one which the plan keeps. Unless the plan has been told to go on,
+// it fails if one of them could be true.
 func checkBase(v *cert.Verifier, base *cert.CertifiedCheckpoint, from Sources, a *Account) error {
 	for _, k := range sightings(v, from, a) {
-		newer := compareAge(v, k.CertifiedCheckpoint, base) > 0
-		if k.Shard != base.Shard || !newer && k.Number <= base.Number {
+		if k.Shard != base.Shard {
 			continue
 		}
 		why, advice := "", ""
 		switch verdict := v.Checkpoint(k.CertifiedCheckpoint, base.Shard); {
 		case errors.Is(verdict, cert.ErrUnknownRoster):
 			why, advice = "it is of a roster that is not known", `get the file "rosters" that goes with it`
-		case !authentic(verdict):
-			why = "it does not verify"
-		case !newer:
+		case errors.Is(verdict, cert.ErrInvalid) && k.Certificate != nil && len(k.Certificate.Members) == v.Size().Quorum():
+			why, advice = "it may be of another chain of rosters", `get the file "rosters" that goes with it`
+		case errors.Is(verdict, cert.ErrInvalid):
+			why = "it has no quorum"
+		case compareAge(v, k.CertifiedCheckpoint, base) > 0:
+			why, advice = "no sound ledger here has it", "get a copy of its ledger"
+		case k.Number > base.Number:
 			why = "retired keys have forged it"
 		default:
-			why, advice = "no sound ledger here has it", "get a copy of its ledger"
+			continue
 		}
 		if advice != "" && !from.Despite.NewerCheckpoint {
 			return fmt.Errorf("%w: %s has checkpoint %d, and the newest sound ledger here has %d. Since %s, %s",

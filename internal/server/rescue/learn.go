@@ -50,24 +50,34 @@ func Learn(v *cert.Verifier, from Sources) (warnings []string, _ error) {
 	}
 	if len(differ) > 0 {
 		return warnings, fmt.Errorf("%w: one is in %q, and another in %q. Retired keys have signed one of them. Ask the other parties for the "+
-			"newest roster, and leave out the sources that do not lead to it", ErrTwoChains, agree, differ)
+			"true changes, and leave out the sources that contradict those", ErrTwoChains, agree, differ)
 	}
 	followCertificates(v, from)
-	return warnings, nil
+	return warnings, v.Forked()
 }
 
 // ErrTwoChains means that the sources of a plan disagree about the changes of roster, and nothing in them shows which are true.
 var ErrTwoChains = errors.New("there are two chains of rosters")
 
-// rivals reports whether another verifier's chain leaves v's, and could be the true one. A single ordinary change cannot, if v's chain
-// goes further: one liar's offline key can make a rival of a change, but honest keys sign nothing that follows it.
+// rivals reports whether another verifier's chain leaves v's, and could be the true one. It cannot if it contradicts the changes that
+// were handed out with the genesis file. Nor can a single ordinary change, if v's chain goes further: one liar's offline key can make a
+// rival of a change, but honest keys sign nothing that follows it.
 func rivals(v, other *cert.Verifier) bool {
-	for _, change := range other.Changes(0) {
-		if version := change.Record.Version; v.RosterAt(version) == nil || v.Follow(change) != nil {
-			return change.Rescue != nil || version < other.Roster().Version() || version >= v.Roster().Version()
+	ours, theirs := v.Changes(0), other.Changes(0)
+	for i, change := range theirs[:min(len(ours), len(theirs))] {
+		if !sameChange(ours[i], change) {
+			outgrown := change.Rescue == nil && i == len(theirs)-1 && (i < len(ours)-1 || ours[i].Rescue != nil)
+			return change.Record.Version > v.Handed() && !outgrown
 		}
 	}
 	return false
+}
+
+func sameChange(a, b *cert.Certified) bool {
+	if a.Rescue != nil && b.Rescue != nil && !slices.Equal(a.Rescue.Restarts, b.Rescue.Restarts) {
+		return false
+	}
+	return a.Record.Digest() == b.Record.Digest()
 }
 
 // storedChanges returns the changes of roster that lie beside a ledger. The operators may have lost theirs with their disks.

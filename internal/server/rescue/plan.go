@@ -34,7 +34,7 @@ type Account struct {
 	Certified int    `json:"certified"`
 	Unproven  int    `json:"unproven"`
 	GivenUp   []Loss `json:"given_up"`
-	// PassedOver describes each checkpoint that a source shows, and that claims to be newer than the one which is kept.
+	// PassedOver describes each checkpoint that a source shows, and that is not known to be older than the one which is kept.
 	PassedOver []string `json:"passed_over,omitempty"`
 }
 

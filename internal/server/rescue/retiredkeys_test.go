@@ -110,3 +110,41 @@ func TestAPlanLearnsAllChangesBeforeItJudgesAnything(t *testing.T) {
 		t.Errorf("the plan makes roster %d, from checkpoint %d", p.Roster.Version(), p.Restarts[0].From)
 	}
 }
+
+func TestTheChangesThatWereHandedOutSettleWhichChainIsTrue(t *testing.T) {
+	s := newScene()
+	genuine, forged := s.branch(11, 12), s.branch(9, 10, 11)
+	s.Surveys = s.Surveys[:9]
+	s.Surveys[0].Changes = forged
+	s.v = must(cert.NewReader(s.v.Genesis(), genuine...))
+	s.Operators = s.v.Roster().Operators
+	if p := must(s.plan()); p.Roster.Record.Prev != genuine[1].Record.Digest() {
+		t.Error("the plan does not follow the true chain")
+	}
+}
+
+// One change can have a rival that needs no retired offline key. It gives way to a longer chain, and ties with a single change.
+func TestASingleRivalChangeStopsAPlanOnlyIfItCouldBeTrue(t *testing.T) {
+	for length, want := range map[int]error{1: rescue.ErrTwoChains, 2: nil} {
+		s := newScene()
+		s.Surveys = s.Surveys[:9]
+		s.Surveys[0].Changes, s.Surveys[1].Changes = s.branch(12), s.branch(liars[:length]...)
+		if _, err := s.plan(); !errors.Is(err, want) {
+			t.Errorf("beside a chain of %d: %v", length, err)
+		}
+	}
+}
+
+// The one honest survey has lost its changes of roster. Its checkpoint does not verify under the forged ones, and has a lower number.
+func TestACheckpointOfAnotherChainStopsAPlan(t *testing.T) {
+	s := newScene()
+	forger := *s
+	forger.v, forger.keys = cert.NewVerifier(s.v.Genesis()), slices.Clone(s.keys)
+	forger.rekey(11, 12)
+	s.rekey(9, 10)
+	_, s.Surveys[0].Checkpoint = s.ledgerOf(s.claim(1)[0], quorum)
+	forger.Ledgers = []disk.FS{forger.forgedLedger(s.claim(1)[0])}
+	if _, err := forger.plan(); !errors.Is(err, rescue.ErrNewerCheckpoint) {
+		t.Error("the plan is not refused for that:", err)
+	}
+}

@@ -1,0 +1,10 @@
+# After a repeated halt, `apply` and `run` each pointed to the other
+
+**How it showed.** An operator that had run since a rescue was halted again by mistake. `ark rescue apply` said to use `ark operator run`, which said to use `ark rescue apply`.
+
+**The cause.** `Apply` did not look for the halt once it had found that the operator had run.
+
+**The fix.** Both commands now say that the file `halted` may be deleted if the halt was a mistake, and nobody has signed a plan that has its survey.
+`apply` does not delete it by itself: the second halt may be for a second rescue, which relies on that operator signing nothing more.
+
+**The test.** `TestApplySaysThatAnOperatorHasHaltedAgain`. The fix costs nothing.

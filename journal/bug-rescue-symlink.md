@@ -1,0 +1,15 @@
+# A liar's copy of a ledger overwrote the planner's files
+
+**How it showed.** `ark rescue plan` printed a normal plan, and the planner's operator key then held a line that a liar's archive had chosen.
+
+**The cause.** Opening a ledger repairs it, and copies a bad tail to a file whose name can be foreseen. The archive had a symbolic link of that name.
+
+**The fix.** A rescue writes to no copy. It opens each through `disk.Scratch`, which keeps all changes in memory. Besides, no data directory opens a link, a pipe or a device.
+
+**Tests.** `TestALiarsCopyOfALedgerCannotWriteOutsideItsDirectory`, `TestARescueJoinsDamagedLedgersAndChangesNone` and `TestScratchBehavesLikeADirectoryAndChangesNothing`.
+
+**The cost.** The files in a data directory may not be links. The directory itself may.
+
+**Tried against it.** The first cure only refused links and special files. A hard link is a regular file, and a copy that is itself a link leads to another directory, so writing had to stop altogether.
+
+**What is left.** A copy with a huge `ledger-checkpoint` or `rosters` can exhaust the planner's memory, since those are read whole. Nothing is lost by that, and the copy can be left out.
