@@ -17,8 +17,10 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/rdap"
 	"github.com/ark-registry/ark/internal/gateway/web"
+	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/server/front"
 	"github.com/ark-registry/ark/internal/server/relay"
+	"github.com/ark-registry/ark/roster"
 )
 
 //go:embed openapi.yaml
@@ -31,7 +33,8 @@ const patience, writePatience = 5 * time.Second, front.WriteLife
 type api struct {
 	client                    *client.Client
 	seat                      *relay.Seat // nil unless the mirror is certified
-	histories, forwards       queue
+	histories, forwards       *queue
+	handshakes                [roster.MaxSeats]admit.Budget // for forwarded claims
 	status, evidence, mirrors sharedAnswer
 }
 
@@ -39,7 +42,10 @@ type api struct {
 //
 // seat is nil unless the mirror is certified. A certified mirror gives writes to its own seat over the connection that it keeps to it.
 func New(c *client.Client, seat *relay.Seat) http.Handler {
-	a := &api{client: c, seat: seat, histories: make(queue, maxHistories), forwards: make(queue, maxForwards)}
+	a := &api{client: c, seat: seat, histories: newQueue(maxHistories), forwards: newQueue(maxForwards)}
+	for seat := range a.handshakes {
+		a.handshakes[seat] = admit.NewBudget(forwardsPerSecond)
+	}
 	endpoints := http.NewServeMux()
 	endpoints.Handle("/v1/names/{name}", only(http.MethodGet, endpoint(a.lookup)))
 	endpoints.Handle("/v1/names/{name}/history", only(http.MethodGet, endpoint(a.history)))
@@ -58,7 +64,7 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	endpoints.Handle("/v1/", endpoint(func(*http.Request) (any, error) {
 		return nil, problem{http.StatusNotFound, "see /v1/openapi.yaml"}
 	}))
-	endpoints.Handle("/rdap/", rdap.New(c))
+	endpoints.Handle("/rdap/", rdap.New(parsedLookups{c}))
 
 	mux, public := http.NewServeMux(), publicAPI(endpoints)
 	mux.Handle("/v1/", public)
@@ -129,22 +135,6 @@ func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusConflict)
 	}
 	json.NewEncoder(w).Encode(body)
-}
-
-// A queue bounds how many requests are at some costly step at once. It holds a token for each.
-type queue chan struct{}
-
-// inTurn runs step once the queue has a place. A source has only a few places in any queue, so none can fill it.
-func inTurn[T any](ctx context.Context, q queue, step func() (T, error)) (none T, _ error) {
-	for _, turns := range []queue{sourceOf(ctx).Turns, q} {
-		select {
-		case turns <- struct{}{}:
-			defer func() { <-turns }()
-		case <-ctx.Done():
-			return none, problem{http.StatusServiceUnavailable, "the mirror is busy"}
-		}
-	}
-	return step()
 }
 
 // A problem is an error with its HTTP status.

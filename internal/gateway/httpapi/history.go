@@ -14,9 +14,6 @@ const (
 	pageVersions, pageBytes = 100, 128 << 10
 	// maxHistories is how many pages are fetched at once.
 	maxHistories = 256
-	// pageCost is how many of a source's Bytes a page counts as: what three servers may send for it, whether or not the caller
-	// stays to read it. By default that allows ten pages a second.
-	pageCost = 3 * 256 << 10
 )
 
 type pageView struct {
@@ -69,10 +66,15 @@ func (a *api) olderHistory(r *http.Request) (any, error) {
 }
 
 func (a *api) versions(ctx context.Context, name string, version uint64, digest record.Digest) ([]*record.Record, error) {
-	if err := sourceOf(ctx).Bytes.WaitFor(ctx, pageCost); err != nil {
-		return nil, errTooMany
+	return readPages(ctx, a.histories, 1, func() ([]*record.Record, error) { return a.client.Versions(ctx, name, version, digest) })
+}
+
+// readPages runs read, which fetches so many pages of history at most, once the caller has paid for them and has a place.
+func readPages[T any](ctx context.Context, histories *queue, pages int, read func() (T, error)) (none T, _ error) {
+	if err := sourceOf(ctx).Bytes.WaitFor(ctx, pages*pageCost); err != nil {
+		return none, errTooMany
 	}
-	return inTurn(ctx, a.histories, func() ([]*record.Record, error) { return a.client.Versions(ctx, name, version, digest) })
+	return inTurn(ctx, histories, read)
 }
 
 func viewPage(records []*record.Record) pageView {

@@ -173,9 +173,14 @@ func (a *api) ask(ctx context.Context, typed string, query url.Values) (*client.
 	case err != nil:
 		return nil, badRequest("stale must be true or false")
 	case stale:
-		return a.client.LookupStale(ctx, name)
+		return a.lookupStale(ctx, name)
 	}
 	return a.client.LookupWithNonce(ctx, name, nonce)
+}
+
+func (a *api) lookupStale(ctx context.Context, name string) (*client.Result, error) {
+	sourceOf(ctx).Requests.Charge(peekCost * int(a.client.Verifier().Size()))
+	return a.client.LookupStale(ctx, name)
 }
 
 func (a *api) lookup(r *http.Request) (any, error) {
@@ -201,8 +206,7 @@ func advise(r *http.Request) (any, error) {
 	case len(body.Data) > record.MaxData:
 		return nil, problem{http.StatusRequestEntityTooLarge, record.ErrTooLarge.Error()}
 	}
-	// The data is parsed three times, which can take ten milliseconds. By default a source may ask twenty times a second about the most.
-	sourceOf(r.Context()).Requests.Charge(len(body.Data) / 16)
+	chargeForParsing(r.Context(), len(body.Data), 3)
 	view := adviceView{Warnings: append([]string{}, zone.Slips(name, []byte(body.Data))...)}
 	if err := zone.Check(name, []byte(body.Data)); err != nil {
 		view.Error = err.Error()

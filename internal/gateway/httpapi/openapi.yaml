@@ -116,6 +116,7 @@ paths:
       description: |
         The mirror does all that a native client does, and turns to further seats if the first is slow. Submitting again is
         harmless. A claim is refused, that of a released name too, since posting it here has shown it to the mirror: use `/v1/claims`.
+        If the name has moved on by more than 256 versions, the status is 504, and the name's history shows the outcome.
       parameters:
         - $ref: "#/components/parameters/Roster"
       requestBody:

@@ -13,9 +13,6 @@ import (
 	"github.com/ark-registry/ark/internal/net/admit"
 )
 
-// requestCost is how many of a source's Requests an HTTP request counts as: each is a lookup with an ask of its own.
-const requestCost = 10
-
 // Serve runs handler until ctx ends, and then lets the requests in hand finish. A slow or greedy caller is held to
 // timeouts and to its own share of limits.
 //
@@ -87,7 +84,7 @@ func metered(next http.Handler) http.Handler {
 			allowAnyOrigin(w)
 			fail(w, r, errTooMany)
 		default:
-			next.ServeHTTP(w, r)
+			next.ServeHTTP(&billedWriter{ResponseWriter: w, source: conn.Source}, r)
 		}
 	})
 }

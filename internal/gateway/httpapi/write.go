@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -14,9 +16,15 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// maxForwards is how many claims are out at once on connections of their own. It is half of what an operator allows one address
-// by default, so that the mirror keeps its other connections even if all its callers choose one seat.
-const maxForwards = 256
+const (
+	// maxForwards is how many claims are out at once on connections of their own, and forwardsPerSecond how many of those are made to
+	// one seat. Each is half of what an operator allows one address by default, so that the mirror keeps its other connections, and
+	// can use them, even if all its callers choose one seat.
+	maxForwards, forwardsPerSecond = 256, 125
+	// maxRecalled is by how many versions a name may have moved on, for the mirror still to show the outcome of an update. The proof
+	// has every version since, and an owner can make any number. A page of history has at least leastPage of them.
+	maxRecalled, leastPage = 256, 48
+)
 
 var errUnsealed = problem{http.StatusUnprocessableEntity, "a claim must be sealed: post its envelope to /v1/claims"}
 
@@ -101,7 +109,12 @@ func (a *api) forward(ctx context.Context, shard, seat int, envelope seal.Envelo
 	if !paid {
 		return client.Forwarded{}, errTooMany
 	}
-	return inTurn(ctx, a.forwards, func() (client.Forwarded, error) { return a.client.Forward(ctx, shard, seat, envelope) })
+	return inTurn(ctx, a.forwards, func() (client.Forwarded, error) {
+		if err := a.handshakes[seat].Wait(ctx); err != nil {
+			return client.Forwarded{}, errBusy
+		}
+		return a.client.Forward(ctx, shard, seat, envelope)
+	})
 }
 
 // update saves a record that is not a claim. A caller that asks several certified mirrors names each one's seat, so that they
@@ -140,27 +153,19 @@ func (a *api) update(r *http.Request) (any, error) {
 	if won.Slot() != rec.Slot() { // the name has moved on, and the client knows how to find the version that was asked about
 		return a.save(r.Context(), known, rec)
 	}
-	saved := won.Prev == rec.Prev && won.Owner.Equal(rec.Owner) && string(won.Data) == string(rec.Data)
-	return updateView{a.viewOutcome(known, reply.Certified, reply.Bundled), saved}, nil
+	return updateView{a.viewOutcome(known, reply.Certified, reply.Bundled), sameContent(won, rec)}, nil
 }
 
-// save sends an update through the mirror's own client, which turns to as many seats as it needs. See forward for the budget.
+// save has an update decided through the mirror's own client, which turns to as many seats as it needs. See forward for the budget.
 func (a *api) save(ctx context.Context, known uint64, rec *record.Record) (any, error) {
 	source := sourceOf(ctx)
 	paid := source.Updates.Take(1)
 	if !paid {
 		return nil, errTooMany
 	}
-	var outcome *client.Outcome
-	err := a.vet(ctx, rec)
+	won, err := a.decide(ctx, rec)
 	if err == nil {
-		outcome, err = a.client.Update(ctx, rec) // Submit would seal the claim of a released name, which this mirror has already read
-	}
-	if lost, ok := errors.AsType[*client.LostError](err); ok {
-		return updateView{a.viewOutcome(known, lost.Certified, true), false}, nil
-	}
-	if err == nil {
-		return updateView{a.viewOutcome(known, outcome.Certified, true), true}, nil
+		return updateView{a.viewOutcome(known, won, true), sameContent(won.Record, rec)}, nil
 	}
 	err = writeProblem(err)
 	if p, ok := err.(problem); ok && p.status == http.StatusUnprocessableEntity {
@@ -169,12 +174,19 @@ func (a *api) save(ctx context.Context, known uint64, rec *record.Record) (any, 
 	return nil, err
 }
 
-// vet refuses an update that a seat might take for a forgery. A seat fines the address that a forgery comes from, and that would be
-// this mirror's, which all of its callers share. A seat does not check a record whose version is taken, so that may pass.
-func (a *api) vet(ctx context.Context, rec *record.Record) error {
-	now, err := a.client.Lookup(ctx, rec.Name)
+// sameContent ignores the signatures, since those who share a name may have sent the same change with another choice of keys.
+func sameContent(a, b *record.Record) bool {
+	return a.Prev == b.Prev && a.Owner.Equal(b.Owner) && bytes.Equal(a.Data, b.Data)
+}
+
+// decide returns the certified record of rec's slot.
+//
+// A seat fines the address that an invalid record comes from, and that would be this mirror's, which all of its callers share. So
+// it sends only a record that it has verified against the version before.
+func (a *api) decide(ctx context.Context, rec *record.Record) (*cert.Certified, error) {
+	now, err := a.newest(ctx, rec.Name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	v, prev := a.client.Verifier(), now.Record
 	if prev == nil && rec.Name == record.RosterName { // The first is in no ledger.
@@ -182,14 +194,54 @@ func (a *api) vet(ctx context.Context, rec *record.Record) error {
 	}
 	switch {
 	case prev == nil || prev.Version+1 < rec.Version:
-		return &client.RefusedError{Reason: client.ErrFutureVersion, RetryAfter: time.Second}
-	case prev.Version >= rec.Version:
-		return nil
+		return nil, &client.RefusedError{Reason: client.ErrFutureVersion, RetryAfter: time.Second}
+	case prev.Version == rec.Version:
+		return now.Certified(), nil
+	case prev.Version > rec.Version:
+		return a.recall(ctx, rec, prev.Version)
+	case prev.Owner.IsNobody():
+		return nil, errUnsealed
 	}
 	if err := rec.Verify(v.ID(), prev); err != nil {
-		return &client.RefusedError{Reason: err}
+		return nil, &client.RefusedError{Reason: err}
 	}
-	return nil
+	outcome, err := a.client.Update(ctx, rec)
+	if err != nil {
+		return winnerOf(err)
+	}
+	return outcome.Certified, nil
+}
+
+// newest returns the newest record of a name that can be had. One that is not proven fresh will do to check a signature against,
+// so an owner can still write while lookups fail.
+func (a *api) newest(ctx context.Context, name string) (*client.Result, error) {
+	brief, cancel := context.WithTimeout(ctx, patience/2)
+	defer cancel()
+	if now, err := a.client.Lookup(brief, name); err == nil {
+		return now, nil
+	}
+	return a.lookupStale(ctx, name)
+}
+
+// recall returns the certified record of rec's slot, for a name that has moved on to a later version.
+func (a *api) recall(ctx context.Context, rec *record.Record, newest uint64) (*cert.Certified, error) {
+	since := newest - rec.Version
+	if since > maxRecalled {
+		return nil, problem{http.StatusGatewayTimeout, fmt.Sprintf("outcome unknown: the name is at version %d; its history shows which record has version %d", newest, rec.Version)}
+	}
+	won, err := readPages(ctx, a.histories, 1+int(since)/leastPage, func() (*cert.Certified, error) { return a.client.Renew(ctx, rec) })
+	if err != nil {
+		return winnerOf(err)
+	}
+	return won, nil
+}
+
+// winnerOf returns the record that has won, if that is all that err says.
+func winnerOf(err error) (*cert.Certified, error) {
+	if lost, ok := errors.AsType[*client.LostError](err); ok {
+		return lost.Certified, nil
+	}
+	return nil, err
 }
 
 // writeProblem gives the error of a write its status. A refusal that may pass is left as it is, with its time to retry.

@@ -1,0 +1,122 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"sync"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/net/admit"
+)
+
+// What a caller pays, in its source's Requests. One of those stands for some 50 µs of the processor, or 2 KiB on a link.
+// docs/threat-model.md holds each price against the most that it can buy.
+const (
+	// requestCost is for any request. Most are a lookup with an ask of its own.
+	requestCost = 10
+	// replyBytes is how much of a reply costs one more.
+	replyBytes = 2 << 10
+	// parsedBytes is how much of a name's data costs one more, each time that it is parsed. The worst 4 KiB take 6 ms.
+	parsedBytes = 32
+	// peekCost is for each operator that a stale lookup asks.
+	peekCost = 10
+)
+
+// pageCost is how many of a source's Bytes a page of history counts as: what three servers may send for it, whether or not the caller
+// stays to read it. By default that allows ten pages a second.
+const pageCost = 3 * 256 << 10
+
+func chargeForParsing(ctx context.Context, data, times int) {
+	sourceOf(ctx).Requests.Charge(times * data / parsedBytes)
+}
+
+// parsedLookups is the registry as RDAP uses it, which parses the data of each record that it finds.
+type parsedLookups struct{ client *client.Client }
+
+func (l parsedLookups) Lookup(ctx context.Context, name string) (*client.Result, error) {
+	result, err := l.client.Lookup(ctx, name)
+	if err == nil && result.Record != nil {
+		chargeForParsing(ctx, len(result.Record.Data), 1)
+	}
+	return result, err
+}
+
+// A billedWriter charges a source for the bytes of its reply.
+type billedWriter struct {
+	http.ResponseWriter
+	source *admit.Source
+	unpaid int
+}
+
+func (w *billedWriter) Write(p []byte) (int, error) {
+	w.unpaid += len(p)
+	w.source.Requests.Charge(w.unpaid / replyBytes)
+	w.unpaid %= replyBytes
+	return w.ResponseWriter.Write(p)
+}
+
+// A queue bounds how many requests are at some costly step at once.
+//
+// A step can be made to last for seconds, so a few sources could otherwise hold every place. None may ask for more while it has as
+// many as are free. A source's first request waits for its turn, however full the queue is.
+type queue struct {
+	places chan struct{} // holds a token for each request at the step
+
+	mu     sync.Mutex
+	shares map[*admit.Source]int // requests that have a place, or wait for one
+	all    int
+}
+
+func newQueue(places int) *queue {
+	return &queue{places: make(chan struct{}, places), shares: map[*admit.Source]int{}}
+}
+
+func (q *queue) join(source *admit.Source) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if own := q.shares[source]; own > 0 && own >= cap(q.places)-q.all {
+		return false
+	}
+	q.shares[source]++
+	q.all++
+	return true
+}
+
+func (q *queue) leave(source *admit.Source) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.all--
+	if q.shares[source]--; q.shares[source] == 0 {
+		delete(q.shares, source)
+	}
+}
+
+var errBusy = problem{http.StatusServiceUnavailable, "the mirror is busy"}
+
+// inTurn runs step once the queue has a place for the caller.
+func inTurn[T any](ctx context.Context, q *queue, step func() (T, error)) (none T, _ error) {
+	source := sourceOf(ctx)
+	if !put(ctx, source.Turns) {
+		return none, errBusy
+	}
+	defer func() { <-source.Turns }()
+	if !q.join(source) {
+		return none, errBusy
+	}
+	defer q.leave(source)
+	if !put(ctx, q.places) {
+		return none, errBusy
+	}
+	defer func() { <-q.places }()
+	return step()
+}
+
+// put reports whether there was room for a token before ctx ended.
+func put(ctx context.Context, tokens chan struct{}) bool {
+	select {
+	case tokens <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
