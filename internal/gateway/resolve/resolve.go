@@ -182,7 +182,10 @@ func (t *task) askOwner(q Question, referring *dns.Msg, parent, cut string) (*dn
 	return reply, nil
 }
 
-// servers returns the addresses in records, but for those that would let an owner aim queries at this machine or its link.
+// sharedSpace is the private addresses of carriers and of overlay networks (RFC 6598).
+var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+// servers returns the addresses in records, but for those that would let an owner aim queries at this machine or its own network.
 func servers(records []dns.RR) (addrs []netip.AddrPort) {
 	for _, rr := range records {
 		var addr netip.Addr
@@ -193,7 +196,7 @@ func servers(records []dns.RR) (addrs []netip.AddrPort) {
 			addr, _ = netip.AddrFromSlice(rr.AAAA)
 		}
 		addr = addr.Unmap()
-		if addr.IsGlobalUnicast() {
+		if addr.IsGlobalUnicast() && !addr.IsPrivate() && !sharedSpace.Contains(addr) {
 			addrs = append(addrs, netip.AddrPortFrom(addr, port))
 		}
 	}

@@ -1,0 +1,24 @@
+package resolve
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/miekg/dns"
+)
+
+func TestAnOwnerCannotAimQueriesAtTheResolversOwnNetwork(t *testing.T) {
+	for address, asked := range map[string]bool{
+		"A 192.0.2.1": true, "AAAA 2001:db8::1": true,
+		"A 127.0.0.1": false, "A 169.254.169.254": false, "A 10.0.0.1": false, "A 172.16.0.1": false, "A 192.168.1.1": false,
+		"A 100.100.100.100": false, "AAAA fd00::1": false, "AAAA ::ffff:10.0.0.1": false,
+	} {
+		glue, err := dns.NewRR(fmt.Sprint("ns.a.ark. ", address))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := servers([]dns.RR{glue}); (len(got) == 1) != asked {
+			t.Errorf("the glue %s gives the servers %v", address, got)
+		}
+	}
+}
