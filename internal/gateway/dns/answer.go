@@ -14,6 +14,8 @@ import (
 const (
 	maxCNAMEs = 8
 	maxName   = 255 // bytes in a message
+	// maxParsed bounds the names whose records are remembered. Each KiB of those counts as another, since 4 KiB of data can stand
+	// for 300 KiB.
 	maxParsed = 1 << 13
 )
 
@@ -24,15 +26,24 @@ type holding struct {
 	data  []byte
 }
 
-// parse returns records that other queries share. They are found by the data itself, so they are never out of date.
-func (s *server) parse(h holding) zone.Records {
+// parse returns the records that q holds, unless its source cannot afford them. Other queries share them. They are found by the data
+// itself, so they are never out of date.
+func (s *server) parse(q *query) (records zone.Records, afforded bool) {
+	h := q.holding
 	key := parseKey{h.name, sha256.Sum256(h.data)}
-	records, ok := s.parsed.get(key)
-	if !ok {
-		records, _ = zone.Parse(h.name, h.data)
-		s.parsed.put(key, records)
+	if records, known := s.parsed.get(key); known {
+		return records, true
 	}
-	return records
+	if !s.affordParsing(q) {
+		return nil, false
+	}
+	records, _ = zone.Parse(h.name, h.data)
+	size := 0
+	for _, rr := range records {
+		size += dns.Len(rr)
+	}
+	s.parsed.put(key, records, 1+size>>10)
+	return records, true
 }
 
 type parseKey struct {
@@ -59,7 +70,10 @@ func (s *server) answer(q *query) (done bool) {
 		s.noSuchName(q, s.apex(), top)
 		return true
 	}
-	records := s.parse(q.holding)
+	records, afforded := s.parse(q)
+	if !afforded {
+		return true
+	}
 	if cut := records.Cut(q.name); cut != "" && (cut != q.name || q.qtype != dns.TypeDS) {
 		q.unfinished = true
 		if len(q.passed) == 0 {

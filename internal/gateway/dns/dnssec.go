@@ -48,7 +48,7 @@ func (s *signer) sign(set []dns.RR, now time.Time) *dns.RRSIG {
 	sig.Signature, ok = s.made.get(digest)
 	if !ok {
 		sig.Signature = s.key.sign(digest[:])
-		s.made.put(digest, sig.Signature)
+		s.made.put(digest, sig.Signature, 1)
 	}
 	return sig
 }

@@ -58,7 +58,7 @@ func (c *Certificate) Current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 // serveTLS serves DNS over TLS (RFC 7858).
 func (s *server) serveTLS(ctx context.Context, listener net.Listener) {
 	config := &tls.Config{GetCertificate: s.Certificate.Current, NextProtos: []string{"dot"}}
-	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn *admit.Conn) {
+	admit.NewGate(encryptedLimits).Serve(ctx, listener, func(conn *admit.Conn) {
 		conn.SetDeadline(time.Now().Add(tcpPatience)) // for the handshake's writes
 		encrypted := tls.Server(conn, config)
 		defer encrypted.Close()
@@ -78,7 +78,7 @@ func (s *server) serveHTTPS(ctx context.Context, listener net.Listener) {
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	server.ServeTLS(admit.NewGate(connectionLimits).Listen(ctx, listener), "", "")
+	server.ServeTLS(admit.NewGate(encryptedLimits).Listen(ctx, listener), "", "")
 }
 
 func (s *server) serveRequest(w http.ResponseWriter, r *http.Request) {

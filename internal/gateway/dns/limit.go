@@ -13,6 +13,19 @@ import (
 // Anyone can send a query over UDP in a victim's name, and have the larger reply sent to the victim. So a source that has
 // not shown its address to be real gets only so many replies a second. Beyond that, half of its queries get nothing, and
 // half get a reply about as small as the query, which tells a real client to try again with a cookie or over TCP.
+//
+// A source that has shown its address is sent no more than it asks for, but it could still take all the workers, and all the lookups
+// that the mirrors allow the gateway. So it has a budget too, which is far larger, and pays more for a query that costs more.
+
+const (
+	// provenFactor is how many times Config.RateLimit that budget is.
+	provenFactor = 250
+	// Each lookup after the first counts as another query, and so do so many bytes of a reply, and of data that had to be parsed.
+	// The worst 4 KiB take 6 ms to parse.
+	replyBytes, parsedBytes = 1024, 32
+	// unprovenParsing is how much data may be parsed for a query whose source cannot be charged.
+	unprovenParsing = 1024
+)
 
 // limiterBuckets is how many budgets there are. Networks share them by a keyed hash, so forged addresses take no memory.
 const limiterBuckets = 1 << 16
@@ -43,13 +56,22 @@ func newLimiter(perSecond int) *limiter {
 	return &limiter{time.Second / time.Duration(perSecond), maphash.MakeSeed(), time.Now(), make([]bucket, limiterBuckets)}
 }
 
-func (l *limiter) judge(addr netip.Addr, now time.Time) verdict {
+func (l *limiter) bucketOf(addr netip.Addr) *bucket {
 	bits := 56
 	if addr.Is4() {
 		bits = 24
 	}
 	network, _ := addr.Prefix(bits)
-	b, elapsed := &l.buckets[maphash.Comparable(l.seed, network)%limiterBuckets], now.Sub(l.began)
+	return &l.buckets[maphash.Comparable(l.seed, network)%limiterBuckets]
+}
+
+// charge pays for so many more replies, with a debt if need be.
+func (l *limiter) charge(addr netip.Addr, replies int) {
+	l.bucketOf(addr).paidUntil.Add(int64(replies) * int64(l.interval))
+}
+
+func (l *limiter) judge(addr netip.Addr, now time.Time) verdict {
+	b, elapsed := l.bucketOf(addr), now.Sub(l.began)
 	for {
 		paid := b.paidUntil.Load()
 		next := max(time.Duration(paid), elapsed) + l.interval
@@ -68,20 +90,62 @@ func (l *limiter) judge(addr netip.Addr, now time.Time) verdict {
 	return dropped
 }
 
-// limit gives q's reply a cookie if it asked for one, and replaces the reply if its source is over the limit. It is called
-// before any lookup, so that a flood costs the registry nothing.
-func (s *server) limit(q *query) {
-	unproven, now := q.from.transport == overUDP && !s.isClient(q.from.addr), time.Now()
+// A standing is what is known of a query's source.
+type standing int
+
+const (
+	ownClient   standing = iota // it has no limits
+	realAddress                 // it has shown that its address is its own
+	unproven
+)
+
+// limit gives q's reply a cookie if it asked for one, and reports whether its source is within its budget. If not, it replaces the
+// reply. It is called before any lookup, so that a flood costs the registry nothing.
+func (s *server) limit(q *query) (within bool) {
+	now := time.Now()
+	switch {
+	case q.from.transport == overNothing || s.isClient(q.from.addr):
+		q.standing = ownClient
+	case q.from.transport != overUDP || s.cookies.valid(q.cookie, q.from.addr, now):
+		q.standing = realAddress
+	default:
+		q.standing, q.verdict = unproven, s.limiter.judge(q.from.addr, now)
+	}
 	if q.cookie != nil {
-		unproven = unproven && !s.cookies.valid(q.cookie, q.from.addr, now)
 		q.cookie = s.cookies.issue(q.cookie, q.from.addr, now)
 	}
-	if unproven {
-		q.verdict = s.limiter.judge(q.from.addr, now)
+	switch {
+	case q.verdict != answered:
+		q.askForProof()
+		return false
+	case q.standing == realAddress && s.provenLimiter.judge(q.from.addr, now) != answered:
+		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "too many queries from your network")
+		return false
 	}
-	if q.verdict == answered {
-		return
+	return true
+}
+
+// charge has q's source pay for work that is worth so many more queries.
+func (s *server) charge(q *query, queries int) {
+	if q.standing == realAddress && queries > 0 {
+		s.provenLimiter.charge(q.from.addr, queries)
 	}
+}
+
+// affordParsing pays for parsing the data that q holds. If it returns false, the reply is complete.
+func (s *server) affordParsing(q *query) bool {
+	if q.parsed += len(q.holding.data); q.standing == unproven && q.parsed > unprovenParsing {
+		q.verdict = slipped
+		q.askForProof()
+		return false
+	}
+	s.charge(q, len(q.holding.data)/parsedBytes)
+	return true
+}
+
+// askForProof replaces the reply with one that tells a real client to try again, with a cookie or over TCP.
+func (q *query) askForProof() {
+	q.clear()
 	if q.opt != nil {
 		q.opt.Option = nil
 	}

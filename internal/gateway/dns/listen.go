@@ -25,8 +25,12 @@ const (
 	udpSenders = 4
 )
 
-// connectionLimits apply to TCP, TLS and HTTPS, each by itself.
-var connectionLimits = admit.Limits{Connections: 1024, ConnectionsPerSource: 128, Requests: 100_000}
+var (
+	// connectionLimits apply to TCP.
+	connectionLimits = admit.Limits{Connections: 1024, ConnectionsPerSource: 128, Requests: 100_000}
+	// encryptedLimits apply to TLS and HTTPS, each by itself. Their connections cost a signature, so fewer may be made.
+	encryptedLimits = admit.Limits{Connections: 1024, ConnectionsPerSource: 128, Requests: admit.Default().Requests, Handshakes: admit.Default().Handshakes}
+)
 
 // Listen opens one port for both protocols. A port that was free for TCP may be taken for UDP, so port 0 takes some tries.
 func Listen(addr string) (udp *net.UDPConn, tcp net.Listener, err error) {

@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// A memo remembers a bounded number of values. It is split into parts with a lock each, because with one lock the workers
+// A memo remembers values up to a bounded weight. It is split into parts with a lock each, because with one lock the workers
 // mostly waited for each other.
 type memo[K comparable, V any] struct {
 	seed  maphash.Seed
@@ -17,6 +17,7 @@ type memo[K comparable, V any] struct {
 type part[K comparable, V any] struct {
 	sync.Mutex
 	newer, older map[K]V
+	weight       int // of the newer
 }
 
 func newMemo[K comparable, V any](limit int) memo[K, V] {
@@ -40,11 +41,11 @@ func (m *memo[K, V]) get(key K) (value V, ok bool) {
 	return value, ok
 }
 
-func (m *memo[K, V]) put(key K, value V) {
+func (m *memo[K, V]) put(key K, value V, weight int) {
 	p := m.lock(key)
 	defer p.Unlock()
-	if p.newer == nil || len(p.newer) >= m.half {
-		p.newer, p.older = map[K]V{}, p.newer
+	if p.newer == nil || p.weight >= m.half {
+		p.newer, p.older, p.weight = map[K]V{}, p.newer, 0
 	}
-	p.newer[key] = value
+	p.newer[key], p.weight = value, p.weight+weight
 }

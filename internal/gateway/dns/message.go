@@ -51,15 +51,17 @@ type query struct {
 	arrived time.Time
 	send    func(reply []byte) // called once, with nil if there is no reply, and does not block
 
-	reply   dns.Msg
-	opt     *dns.OPT // the reply's, if the request had one
-	room    int      // for the reply
-	cookie  []byte   // the request's, and then the reply's; nil if there is none
-	verdict verdict
-	padded  bool
-	name    string // in lower case; it moves along a chain of CNAMEs
-	qtype   uint16
-	passed  []string // the CNAMEs followed
+	reply    dns.Msg
+	opt      *dns.OPT // the reply's, if the request had one
+	room     int      // for the reply
+	cookie   []byte   // the request's, and then the reply's; nil if there is none
+	verdict  verdict
+	standing standing
+	parsed   int // bytes of data that had to be parsed for it
+	padded   bool
+	name     string // in lower case; it moves along a chain of CNAMEs
+	qtype    uint16
+	passed   []string // the CNAMEs followed
 	// unfinished is set when the rest of the answer lies with another server.
 	unfinished bool
 	// What the registry said last. If err is nil, that is proven.

@@ -71,7 +71,8 @@ type Config struct {
 	Upstream []string
 	// Clients are the networks that the gateway is run for, besides loopback. They have no rate limit.
 	Clients []netip.Prefix
-	// RateLimit is how many replies a second any other network gets over UDP without a cookie.
+	// RateLimit is how many replies a second any other network gets over UDP without a cookie. With a cookie, or over a
+	// connection, it gets provenFactor times as many.
 	RateLimit int
 
 	// TLSAddr and HTTPSAddr, if set, are where to serve DNS over TLS and over HTTPS. Both need Certificate.
@@ -93,8 +94,9 @@ type server struct {
 	work    chan *query   // has room for them all
 	warn    rate.Sometimes
 	cookies cookieSecret
-	limiter *limiter
 	metrics metrics
+
+	limiter, provenLimiter *limiter
 
 	addr        netip.Addr // that it listens on
 	namesItself bool       // the apex's name server is ownName
@@ -176,7 +178,7 @@ func newServer(cfg Config) (*server, error) {
 		signer: signer{cfg.Key, newMemo[[sha256.Size]byte, string](maxSignatures)},
 		parsed: newMemo[parseKey, zone.Records](maxParsed), cache: newMemo[string, cached](cfg.CacheNames),
 		pending: make(chan struct{}, maxPending), work: make(chan *query, maxPending), resolving: make(chan struct{}, maxResolving),
-		cookies: cfg.Key.cookieSecret(), limiter: newLimiter(cfg.RateLimit),
+		cookies: cfg.Key.cookieSecret(), limiter: newLimiter(cfg.RateLimit), provenLimiter: newLimiter(provenFactor * cfg.RateLimit),
 	}
 	s.Top, s.namesItself = cfg.Top.OrServedBy(ownName + ".")
 	s.metrics = newMetrics(cfg.Metrics, func() float64 { return float64(len(s.pending)) })
@@ -218,8 +220,8 @@ func (s *server) runWorker(ctx context.Context) {
 // open reads the request. If it returns false, the reply is already complete.
 func (s *server) open(q *query) bool {
 	answerable := q.open(s.resolver != nil && s.isClient(q.from.addr))
-	s.limit(q)
-	return answerable && q.verdict == answered
+	within := s.limit(q)
+	return answerable && within
 }
 
 // finish replies to a query that was in hand.
@@ -233,6 +235,7 @@ func (s *server) reply(q *query) {
 	if q.verdict != dropped {
 		packet = q.pack()
 	}
+	s.charge(q, len(packet)/replyBytes)
 	s.metrics.count(q)
 	q.send(packet)
 }
@@ -280,11 +283,14 @@ func (s *server) hold(q *query, name string) bool {
 			return true
 		}
 	}
+	if len(q.passed) > 0 {
+		s.charge(q, 1)
+	}
 	s.Client.LookupAsync(name, q.arrived.Add(s.Timeout), func(result *client.Result, err error) {
 		q.holding, q.err = proven(name, result, err)
 		if q.err == nil && s.CacheFor > 0 {
 			q.holding.data = bytes.Clone(q.holding.data) // lets go of the rest of the mirror's message
-			s.cache.put(name, cached{q.holding, began.Add(s.CacheFor)})
+			s.cache.put(name, cached{q.holding, began.Add(s.CacheFor)}, 1)
 		}
 		s.work <- q
 	})
