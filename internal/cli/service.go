@@ -41,6 +41,9 @@ func (a *app) serve(ctx context.Context, settings config.Log, start func(*servic
 	if a.json || settings.Format == "json" {
 		s.log = slog.New(slog.NewJSONHandler(a.stderr, options))
 	}
+	if err := forbidCoreDumps(); err != nil {
+		s.log.Warn("a crash may leave this server's keys in a core dump", "err", err)
+	}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	build := prometheus.GaugeOpts{Name: "ark_build_info", Help: "1, with the version of the software.", ConstLabels: prometheus.Labels{"version": buildinfo.Version()}}
 	s.metrics.MustRegister(prometheus.NewGaugeFunc(build, func() float64 { return 1 }))
