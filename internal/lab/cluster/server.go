@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
@@ -31,6 +32,7 @@ import (
 	"github.com/ark-registry/ark/internal/server/operator"
 	"github.com/ark-registry/ark/internal/server/relay"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -183,8 +185,14 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	limits := admit.Default()
 	limits.Trusted = s.Trusted
+	// A lab's keep holds only the rosters. It has no note of the log, so every rollback is one that the machine cannot see.
+	keep, err := disk.OpenDir(filepath.Join(filepath.Clean(s.Dir)+".keep", s.Genesis.ID().String()[:16]))
+	if err != nil {
+		return err
+	}
+	defer keep.Close()
 	if s.Mirror >= 0 {
-		return s.runMirror(ctx, listener, wrap, limits)
+		return s.runMirror(ctx, keep, listener, wrap, limits)
 	}
 	dir, err := disk.OpenDir(s.Dir)
 	if err != nil {
@@ -192,7 +200,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	defer dir.Close()
 	op, err := operator.New(operator.Config{
-		Genesis: s.Genesis, Key: s.Key, Shard: s.Shard, FS: faultfs.Volatile(dir),
+		Genesis: s.Genesis, Key: s.Key, Shard: s.Shard, FS: faultfs.Volatile(dir), Keep: keep,
 		Listener: listener, Dial: s.network.Dialer(s.host()), Wrap: wrap, Limits: limits, Log: s.Log,
 	})
 	if err != nil {
@@ -203,7 +211,7 @@ func (s *Server) Run(ctx context.Context) error {
 	return op.Run(ctx)
 }
 
-func (s *Server) runMirror(ctx context.Context, listener net.Listener, wrap func(transport.Conn) transport.Conn, limits admit.Limits) error {
+func (s *Server) runMirror(ctx context.Context, keep disk.FS, listener net.Listener, wrap func(transport.Conn) transport.Conn, limits admit.Limits) error {
 	var dirs []disk.FS
 	for shard := range s.Genesis.Roster.Shards() {
 		dir, err := disk.OpenDir(shardDir(s.Dir, shard))
@@ -212,6 +220,10 @@ func (s *Server) runMirror(ctx context.Context, listener net.Listener, wrap func
 		}
 		defer dir.Close()
 		dirs = append(dirs, faultfs.Volatile(dir))
+	}
+	known := cert.NewVerifier(s.Genesis)
+	if err := members.RecallRosters(keep, dirs[0], known); err != nil {
+		return err
 	}
 	var ready atomic.Bool
 	go s.report(ctx, func() wire.Status {
@@ -223,6 +235,7 @@ func (s *Server) runMirror(ctx context.Context, listener net.Listener, wrap func
 	return mirror.Run(ctx, mirror.Config{
 		Genesis: s.Genesis, FS: func(shard int) disk.FS { return dirs[shard] }, Listener: listener, Seat: s.relaySeat(), Upstreams: s.upstreams(),
 		Dial: s.network.Dialer(s.host()), Wrap: wrap, Limits: limits, Log: s.Log, Ready: func() { ready.Store(true) },
+		Changes: known.Changes(0), KeepChanges: func(changes []*cert.Certified) error { return members.KeepRosters(keep, changes) },
 	})
 }
 

@@ -44,6 +44,8 @@ type Options struct {
 	OneShardEach bool
 	// URLs are where the warrants say that browsers reach the first mirrors. It is for the test to serve them.
 	URLs []string
+	// Keeps gives each operator a keep for the changes of roster, which Wipe leaves alone. Without it, a wipe takes the whole machine.
+	Keeps bool
 	// Rules are the roster's. If nil, they are the default.
 	Rules *roster.Rules
 	// Limits is the servers' policy. If nil, it is the default with loopback trusted.
@@ -74,6 +76,7 @@ type Cluster struct {
 	network *wan.Memory // nil for loopback
 	ports   [][]*port   // by seat, then shard
 	mirrors []*port
+	keeps   map[Server]disk.FS
 	stops   []func() // by seat; nil while stopped
 	closers []func()
 }
@@ -119,7 +122,7 @@ func newOn(network *wan.Memory, options Options) (*Cluster, error) {
 	n := options.Operators
 	c := &Cluster{
 		options: options, network: network, Keys: make([]record.PrivateKey, n), OfflineKeys: make([]record.PrivateKey, n),
-		Disks: make([][]*faultfs.Memory, n), ports: make([][]*port, n), stops: make([]func(), n),
+		Disks: make([][]*faultfs.Memory, n), ports: make([][]*port, n), stops: make([]func(), n), keeps: map[Server]disk.FS{},
 	}
 	operators := make([]roster.Operator, n)
 	for seat := range n {
@@ -199,8 +202,11 @@ func (c *Cluster) Restart(seats ...int) {
 		var runs []func(context.Context) error
 		for shard, p := range c.ports[seat] {
 			s := Server{seat, shard, -1}
+			if c.options.Keeps && c.keeps[s] == nil {
+				c.keeps[s] = faultfs.NewMemory()
+			}
 			runs = append(runs, must(operator.New(operator.Config{
-				Genesis: c.Genesis, Key: c.Keys[seat], Shard: shard, FS: c.Disks[seat][shard], Listener: p.open(),
+				Genesis: c.Genesis, Key: c.Keys[seat], Shard: shard, FS: c.Disks[seat][shard], Keep: c.keeps[s], Listener: p.open(),
 				Dial: c.dial(s), Wrap: c.wrap(s), Limits: *c.options.Limits, Log: logger("seat", seat),
 				Core: *cmp.Or(c.options.Core, new(limits.Limits)),
 			})).Run)

@@ -51,6 +51,10 @@ type Config struct {
 	Metrics   prometheus.Registerer
 	Ready     func()       // is called once, when every shard has caught up and can answer lookups
 	Watch     func(Health) // is called once before that
+
+	// Changes are those of the roster that are known from outside FS, and KeepChanges stores each new list there before it is acted on.
+	Changes     []*cert.Certified
+	KeepChanges func([]*cert.Certified) error
 }
 
 // Health says at any time why a mirror is of no use to readers, or else nil.
@@ -84,6 +88,13 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cfg.Listener.Close()
 	m := &standalone{Config: cfg, verifier: cert.NewVerifier(cfg.Genesis), followers: map[int]*follower{}}
 	m.fillDefaults()
+	if err := m.verifier.Follow(m.Changes...); err != nil {
+		return err
+	}
+	return members.WhileKeeping(ctx, m.verifier, m.KeepChanges, m.run)
+}
+
+func (m *standalone) run(ctx context.Context) error {
 	for _, shard := range m.Shards {
 		f, err := m.open(shard)
 		if err != nil {
@@ -139,6 +150,9 @@ func (m *standalone) fillDefaults() {
 	m.Shards = slices.Compact(slices.Sorted(slices.Values(m.Shards)))
 	if m.Wrap == nil {
 		m.Wrap = func(conn transport.Conn) transport.Conn { return conn }
+	}
+	if m.KeepChanges == nil {
+		m.KeepChanges = func([]*cert.Certified) error { return nil }
 	}
 	if m.Log == nil {
 		m.Log = slog.New(slog.DiscardHandler)

@@ -46,6 +46,7 @@ type Config struct {
 	Limits   admit.Limits
 
 	// The rest are optional.
+	Keep    disk.FS       // where the changes of roster outlive FS
 	Core    limits.Limits // the timers and limits of the core, if they are not the usual ones
 	Dial    transport.DialFunc
 	Wrap    func(transport.Conn) transport.Conn // sees every connection, accepted or dialled
@@ -130,7 +131,7 @@ func New(cfg Config) (*Operator, error) {
 	if err := members.CheckNotHalted(cfg.FS); err != nil {
 		return nil, err
 	}
-	err := members.LoadRosters(cfg.FS, o.verifier)
+	err := o.loadRosters()
 	if err == nil {
 		o.ledger, err = ledger.Open(cfg.FS, o.verifier, cfg.Shard)
 	}
@@ -154,6 +155,13 @@ func New(cfg Config) (*Operator, error) {
 		}
 	}
 	return o, err
+}
+
+func (o *Operator) loadRosters() error {
+	if o.cfg.Keep == nil {
+		return members.LoadRosters(o.cfg.FS, o.verifier)
+	}
+	return members.OpenRosters(o.cfg.Keep, o.cfg.FS, o.verifier)
 }
 
 // Status returns the operator's account of itself.
@@ -195,6 +203,13 @@ func (o *Operator) Strain() Strain {
 
 // Run serves until ctx ends or storage fails. It closes the listener and the files.
 func (o *Operator) Run(ctx context.Context) error {
+	if o.cfg.Keep == nil {
+		return o.run(ctx)
+	}
+	return members.WhileKeeping(ctx, o.verifier, func(changes []*cert.Certified) error { return members.KeepRosters(o.cfg.Keep, changes) }, o.run)
+}
+
+func (o *Operator) run(ctx context.Context) error {
 	defer o.cfg.Listener.Close()
 	defer o.ledger.Close()
 	var stop context.CancelFunc

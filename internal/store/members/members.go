@@ -1,8 +1,8 @@
 // Package members stores what a server has learned about the registry's operators since the genesis: the changes of roster,
 // and the evidence against those who have lied. Each is one small file that is replaced whole.
 //
-// Both can be had again from the peers, so a damaged file is set aside and counts as empty. A file in an unknown format
-// gives disk.ErrUnknownFormat.
+// A damaged file is set aside and counts as empty. Evidence can be had again from the peers, and the rosters from a second copy:
+// see RecallRosters. A file in an unknown format gives disk.ErrUnknownFormat.
 package members
 
 import (

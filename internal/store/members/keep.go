@@ -1,0 +1,107 @@
+package members
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+// An operator that knows only an old roster believes whatever its retired keys sign. So the changes of roster are stored in a
+// second directory too, the keep, which outlives the data directory. Beside them is the number of the newest roster, by which
+// an operator can tell that it has lost them.
+var reachedFormat = disk.Format{Kind: "roster-version", Version: 1}
+
+// ErrRostersLost means that an operator once knew a later roster than any that it can read now.
+var ErrRostersLost = errors.New("the stored changes of roster are damaged or missing")
+
+// RecallRosters has v follow the changes of roster in the keep or the data directory, whichever has more. It changes neither. Let v
+// first follow any that were handed out, since those make up for damaged ones.
+func RecallRosters(keep, data disk.FS, v *cert.Verifier) error {
+	var reached uint64
+	if _, err := reachedFormat.Read(keep, version(&reached)); errors.Is(err, disk.ErrDamaged) {
+		reached = 2 // None of these files exists before the first change.
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	var longest certifiedList
+	for _, fs := range []disk.FS{keep, data} {
+		var changes certifiedList
+		if _, err := rostersFormat.Read(fs, &changes); errors.Is(err, disk.ErrDamaged) {
+			reached = max(reached, 2)
+		} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		if len(changes) > len(longest) {
+			longest = changes
+		}
+	}
+	// Changes that were handed out take the place of stored rivals, but not if the operator would then know fewer.
+	if err := v.Follow(longest...); err != nil && len(longest) > len(v.Changes(0)) {
+		return fmt.Errorf("the stored rosters are intact, but are not of this registry, or not those that were handed out: %w", err)
+	}
+	if known := v.Roster().Version(); known < reached {
+		return fmt.Errorf("%w: this operator had reached roster %d at least, and can now read only as far as roster %d", ErrRostersLost, reached, known)
+	}
+	return nil
+}
+
+// KeepRosters durably stores all the changes of roster since the genesis in the keep.
+func KeepRosters(keep disk.FS, changes []*cert.Certified) error {
+	if err := SaveRosters(keep, changes); err != nil {
+		return err
+	}
+	return reachedFormat.Write(keep, version(new(uint64(len(changes)+1))))
+}
+
+// WhileKeeping runs a server whose verifier follows a change of roster only once store has taken it. If store fails, the server is
+// stopped, since it would otherwise go on under a roster that it knows to be out of date.
+func WhileKeeping(ctx context.Context, v *cert.Verifier, store func([]*cert.Certified) error, serve func(context.Context) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var failure error
+	v.Keep(func(changes []*cert.Certified) error {
+		err := store(changes)
+		if err != nil {
+			failure = fmt.Errorf("storing roster %d: %w", len(changes)+1, err)
+			stop()
+		}
+		return err
+	})
+	err := serve(ctx)
+	v.Keep(nil) // This waits for a call that is under way.
+	return errors.Join(failure, err)
+}
+
+// OpenRosters is RecallRosters, after which it sets a damaged copy aside, and gives each directory the changes that it lacks.
+func OpenRosters(keep, data disk.FS, v *cert.Verifier) error {
+	if err := RecallRosters(keep, data, v); err != nil {
+		return err
+	}
+	var kept, stored certifiedList
+	var reached uint64
+	err := errors.Join(
+		rostersFormat.ReadOrSetAside(keep, &kept), reachedFormat.ReadOrSetAside(keep, version(&reached)), rostersFormat.ReadOrSetAside(data, &stored),
+	)
+	changes := v.Changes(0)
+	if err != nil || len(changes) == 0 {
+		return err
+	}
+	if !kept.endsLike(changes) || reached != v.Roster().Version() {
+		err = KeepRosters(keep, changes)
+	}
+	if err == nil && !stored.endsLike(changes) {
+		err = SaveRosters(data, changes)
+	}
+	return err
+}
+
+func (l certifiedList) endsLike(changes []*cert.Certified) bool {
+	return len(l) > 0 && l[len(l)-1].Record.Digest() == changes[len(changes)-1].Record.Digest()
+}
+
+func version(v *uint64) codec.Value { return codec.Func(func(c *codec.Codec) { c.Uint64(v) }) }
