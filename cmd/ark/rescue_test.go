@@ -131,6 +131,14 @@ func TestRescue(t *testing.T) {
 			t.Errorf("honest operator %d is convicted", e.Seat)
 		}
 	}
+
+	// An operator that has voted since, and then loses its disk, must not declare once more that it has signed nothing.
+	child.Kill(d.processes(0)...)
+	must(0, os.RemoveAll(d.data(0, 0)))
+	d.ark(0, "rescue", "halt", "-c", "0-0.toml", "--out", "again.survey")
+	if _, code, said := d.try(append([]string{"rescue", "apply", "-c", "0-0.toml"}, signed...)...); code != 5 || !strings.Contains(said, `delete the file "halted"`) {
+		t.Errorf("the rescue is applied again: %s", said)
+	}
 }
 
 func must[T any](v T, err error) T {

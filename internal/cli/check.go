@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/members"
@@ -91,9 +91,12 @@ func (a *app) checkSetups(paths []string) (setups []*operatorSetup, _ error) {
 
 func (a *app) reportSetup(s *operatorSetup, data string) {
 	seat, founder := s.genesis.Roster.Seat(s.key.Public())
-	a.report(map[string]any{"registry": s.genesis.ID(), "key": s.key.Public(), "shard": s.Shard, "in_genesis": founder, "data": data}, func() {
+	known := s.rosters.Roster().Version()
+	a.report(map[string]any{"registry": s.genesis.ID(), "key": s.key.Public(), "shard": s.Shard, "in_genesis": founder, "data": data, "keep": s.Keep, "roster": known}, func() {
 		a.printf("The configuration is good, for shard %d of registry %.16s.", s.Shard, s.genesis.ID())
 		a.field("data", s.Data+" "+data)
+		a.field("keep", s.Keep)
+		a.field("roster", fmt.Sprint(known, " is the newest that it knows"))
 		if founder {
 			a.field(fmt.Sprint("seat ", seat), describeOperator(s.genesis.Roster.Operators[seat]))
 		} else {
@@ -104,13 +107,26 @@ func (a *app) reportSetup(s *operatorSetup, data string) {
 
 // describeData says what the data directory holds, or why the operator would refuse to start from it.
 func (s *operatorSetup) describeData() (string, error) {
-	data, v := disk.ReadOnly(s.Data), cert.NewVerifier(s.genesis)
+	data, v := disk.ReadOnly(s.Data), s.rosters
 	names, err := data.List()
-	if errors.Is(err, os.ErrNotExist) || err == nil && len(names) == 0 {
-		return "is empty, so \"run\" will recover from the other operators", nil
+	if err == nil {
+		err = s.checkLabel(data)
 	}
-	if err := errors.Join(err, s.checkLabel(data)); err != nil {
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return "", err
+	}
+	if err := members.RecallRosters(disk.ReadOnly(s.paths().Keep), data, v); err != nil {
+		return "", s.explainCustody(err)
+	}
+	switch found, err := custody.Inspect(s.paths(), s.key.Public()); {
+	case err != nil:
+		return "", err
+	case found.Left:
+		return "", s.explainCustody(custody.ErrLeft)
+	case found.Restored != "":
+		return fmt.Sprintf("has been put back from a copy, since %s, so \"run\" will set its log aside and rejoin", found.Restored), nil
+	case len(names) == 0:
+		return "is empty, so \"run\" will recover from the other operators", nil
 	}
 	if err := members.CheckNotHalted(data); err != nil {
 		return "", err
@@ -188,18 +204,4 @@ func checkNoOperatorIn(dir string, shards int) error {
 		}
 	}
 	return nil
-}
-
-// openData locks the data directory, and makes sure that it is not another shard's.
-func (s *operatorSetup) openData() (*disk.Dir, error) {
-	data, err := disk.OpenDir(s.Data)
-	if errors.Is(err, disk.ErrInUse) {
-		return nil, fmt.Errorf("%w\nStop the operator that is using it first", err)
-	} else if err != nil {
-		return nil, err
-	}
-	if err := s.checkLabel(data); err != nil {
-		return nil, errors.Join(err, data.Close())
-	}
-	return data, nil
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/ark-registry/ark/internal/server/fitness"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
-	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -64,11 +63,11 @@ func (a *app) measure(ctx context.Context, v *cert.Verifier, setups []*operatorS
 	return m, ctx.Err()
 }
 
-// stored returns the size of the shard's ledger, and has v follow the rosters that lie beside it. Whatever is missing or damaged
+// stored returns the size of the shard's ledger, and has v follow the rosters that describeData has read. Whatever is missing or damaged
 // counts as empty: describeData has told of it.
 func (s *operatorSetup) stored(v *cert.Verifier) (size fitness.Ledger) {
 	data := disk.ReadOnly(s.Data)
-	_ = members.LoadRosters(data, v)
+	_ = v.Follow(s.rosters.Changes(0)...)
 	if checkpoint, _ := ledger.Stored(data, v); checkpoint != nil {
 		size.Names = checkpoint.Names
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/gateway/dns"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/headroom"
@@ -68,7 +69,7 @@ func registerAdmin(cmd *cobra.Command, addr *string) {
 
 // read checks the flags, and reads the files that they name. https is nil unless there is a certificate.
 func (f mirrorFlags) read(v *cert.Verifier) (settings mirror.Config, https *tls.Config, err error) {
-	settings = mirror.Config{Genesis: v.Genesis(), Shards: f.shards, Upstreams: f.upstreams, Limits: admit.Default()}
+	settings = mirror.Config{Genesis: v.Genesis(), Changes: v.Changes(0), Shards: f.shards, Upstreams: f.upstreams, Limits: admit.Default()}
 	if f.limits != "" {
 		settings.Limits, err = config.ReadLimits(f.limits)
 		if err != nil {
@@ -109,6 +110,10 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 	if err := checkNoOperatorIn(f.data, v.Shards()); err != nil {
 		return err
 	}
+	if err := files.MakeDir(a.registryPath(v)); err != nil {
+		return fail(exitUsage, "%w\nA mirror keeps the changes of roster in its --home, so give it one that it may write to.", err)
+	}
+	settings.KeepChanges = a.keepChanges
 	dirs := make([]*disk.Dir, v.Shards())
 	for shard := range dirs {
 		dirs[shard], err = disk.OpenDir(shardDir(f.data, shard))
@@ -152,6 +157,18 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 			return s.serveProbes(f.admin, map[string]func() error{"/readyz": probe(mirror.Health.Serving), "/freshz": probe(mirror.Health.Proving)})
 		})
 	})
+}
+
+// keepChanges stores changes of roster in the home directory, where they outlive a mirror's data.
+func (a *app) keepChanges(changes []*cert.Certified) error {
+	v, err := a.verifier()
+	if err != nil || len(v.Changes(0)) > len(changes) {
+		return err
+	}
+	if err := v.Follow(changes...); err != nil {
+		return err
+	}
+	return writeCertFile(v, a.registryPath(v, "rosters"), cert.File{})
 }
 
 // ownAddr is where this process can reach its own listener.

@@ -14,11 +14,11 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/buildinfo"
 	"github.com/ark-registry/ark/internal/cli/config"
-	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/headroom"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/operator"
+	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -34,7 +34,7 @@ func (a *app) operatorCommand() *cobra.Command {
 the founders of a registry, and for a new key that is about to be given a seat.
 
 Never use it after losing a disk: just use "run", which finds the directory empty and recovers
-safely from the other operators.`,
+safely from the other operators. It refuses a key that the keep shows to have run.`,
 	}, func(_ context.Context, s *operatorSetup) error { return a.initOperator(s, imported) })
 	initialise.Flags().StringVar(&imported, "import", "", "the --ledger `directory` of \"ark genesis import\"")
 
@@ -42,6 +42,7 @@ safely from the other operators.`,
 		a.operatorSeatCommand(),
 		a.operatorCheckCommand(),
 		initialise,
+		a.moveCommand(),
 		a.certifyCommand(),
 		configured(&cobra.Command{Use: "run", Short: "Serve until interrupted"}, a.runOperator))
 }
@@ -51,6 +52,7 @@ type operatorSetup struct {
 	config.Operator
 	genesis *roster.Genesis
 	key     record.PrivateKey
+	rosters *cert.Verifier // knows the changes that were handed out, and the stored ones too once those have been read
 }
 
 func configured(cmd *cobra.Command, run func(context.Context, *operatorSetup) error) *cobra.Command {
@@ -67,14 +69,16 @@ func configured(cmd *cobra.Command, run func(context.Context, *operatorSetup) er
 }
 
 func readOperatorSetup(path string) (s *operatorSetup, err error) {
-	s = &operatorSetup{genesis: new(roster.Genesis)}
+	s = new(operatorSetup)
 	s.Operator, err = config.ReadOperator(path)
 	if err != nil {
 		return nil, err
 	}
-	if err := files.ReadJSON(s.Genesis, s.genesis); err != nil {
+	s.rosters, err = readRegistry(s.Genesis)
+	if err != nil {
 		return nil, fmt.Errorf("%s: genesis: %w", path, err)
 	}
+	s.genesis = s.rosters.Genesis()
 	s.key, err = keyfile.Read(s.Key)
 	if err != nil {
 		return nil, fmt.Errorf("%s: key: %w", path, err)
@@ -86,15 +90,10 @@ func readOperatorSetup(path string) (s *operatorSetup, err error) {
 }
 
 func (a *app) initOperator(s *operatorSetup, imported string) error {
-	if _, founder := s.genesis.Roster.Seat(s.key.Public()); !founder {
-		a.notef("the key in %s is not in the genesis file, so \"run\" will wait for a roster that lists it", s.Key)
+	if _, seated := s.rosters.Roster().Seat(s.key.Public()); !seated {
+		a.notef("the key in %s is not in roster %d, so \"run\" will wait for a roster that lists it.\n%s", s.Key, s.rosters.Roster().Version(), s.adviseOnRosters())
 	}
-	data, err := disk.OpenDir(s.Data)
-	if err != nil {
-		return err
-	}
-	defer data.Close()
-	if names, err := data.List(); err != nil {
+	if names, err := disk.ReadOnly(s.Data).List(); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	} else if len(names) > 0 {
 		return fail(exitUsage, "%s is not empty. If it is this operator's data, use \"ark operator run\".", s.Data)
@@ -105,6 +104,20 @@ func (a *app) initOperator(s *operatorSetup, imported string) error {
 		}
 	} else if len(s.genesis.Imported) > 0 {
 		a.notef("no --import: the imported names will be fetched from the operators that have them")
+	}
+	data, err := s.lockData()
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	if err := data.CheckUnused(); err != nil {
+		return s.explainCustody(err)
+	}
+	if err := s.openRosters(data); err != nil {
+		return err
+	}
+	if err := data.Begin(); err != nil {
+		return err
 	}
 	if err := operator.Init(data); err != nil {
 		return err
@@ -117,7 +130,10 @@ func (a *app) initOperator(s *operatorSetup, imported string) error {
 			return err
 		}
 	}
-	a.report(map[string]any{"data": s.Data}, func() { a.printf("Prepared %s. Next: ark operator run", s.Data) })
+	known := s.rosters.Roster().Version()
+	a.report(map[string]any{"data": s.Data, "keep": s.Keep, "roster": known}, func() {
+		a.printf("Prepared %s and %s, at roster %d. Next: ark operator run", s.Data, s.Keep, known)
+	})
 	return nil
 }
 
@@ -166,11 +182,14 @@ func copyFile(from, to string) error {
 }
 
 func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
-	data, err := setup.openData()
+	data, err := a.openData(setup)
 	if err != nil {
 		return err
 	}
 	defer data.Close()
+	if data.Left {
+		return setup.explainCustody(custody.ErrLeft)
+	}
 	listener, err := net.Listen("tcp", setup.Listen)
 	if err != nil {
 		return err
@@ -180,15 +199,21 @@ func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
 	return a.serve(ctx, setup.Log, func(s *service) error {
 		s.log.Info("starting", "version", buildinfo.Version(), "registry", setup.genesis.ID(), "key", setup.key.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
 		s.warnOfSystem()
+		if data.RanUnder == 0 && !data.HasLog {
+			s.log.Warn("this key has never run here. "+setup.adviseOnRosters(), "roster", setup.rosters.Roster().Version())
+			if err := setup.awaitAlone(s.ctx, s.log); err != nil {
+				return err
+			}
+		}
 		o, err := operator.New(operator.Config{
-			Genesis: setup.genesis, Key: setup.key, Shard: setup.Shard, FS: data, Listener: listener,
+			Genesis: setup.genesis, Key: setup.key, Shard: setup.Shard, FS: data, Keep: data.Keep, Listener: listener,
 			Limits: setup.Limits, Log: s.log, Metrics: s.metrics,
 		})
 		if err != nil {
 			return err
 		}
-		// The label comes after the operator has accepted the ledger, so that a mistaken start cannot put a false one on it.
-		if err := setup.writeLabel(data); err != nil {
+		// These come after the operator has accepted the ledger, so that a mistaken start leaves no false label or stamp.
+		if err := errors.Join(setup.writeLabel(data), data.Begin(), data.NoteRun(setup.rosters.Roster().Version())); err != nil {
 			return err
 		}
 		headroom.Reserve(setup.ReserveMiB << 20)

@@ -15,6 +15,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -48,7 +49,7 @@ holds. Run it for each shard, on an empty directory too, and publish the surveys
 }
 
 func (a *app) halt(s *operatorSetup, out string) error {
-	data, err := s.openData()
+	data, err := a.openData(s)
 	if err != nil {
 		return err
 	}
@@ -328,11 +329,18 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, copied []string) error
 	if err != nil {
 		return fail(exitInvalid, "%s: %w", paths[0], err)
 	}
-	data, err := s.openData()
+	data, err := a.openData(s)
 	if err != nil {
 		return err
 	}
 	defer data.Close()
+	// Whatever the directory holds now, the keep remembers. Apply itself refuses a directory that has not halted.
+	if data.RanUnder >= p.after.Version() && errors.Is(members.CheckNotHalted(data), members.ErrHalted) {
+		return fail(exitRefused, "%w.\nUnless it has halted for a later one, delete the file \"halted\" in %s, and use \"ark operator run\".", rescue.ErrApplied, s.Data)
+	}
+	if err := data.Begin(); err != nil {
+		return s.explainCustody(err)
+	}
 	var sources []disk.FS
 	for _, path := range copied {
 		if sameFile(path, s.Data) {
@@ -357,6 +365,9 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, copied []string) error
 	case errors.Is(err, rescue.ErrNotHalted):
 		return fail(exitRefused, "%w.\nIf it has run since the rescue, even on another disk, just start it. If not, use \"ark rescue halt\" first.", err)
 	case err != nil:
+		return err
+	}
+	if err := s.openRosters(data); err != nil {
 		return err
 	}
 	a.report(map[string]any{"data": s.Data, "roster": p.after.Version(), "has_ledger": reached}, func() {

@@ -19,6 +19,7 @@ type Operator struct {
 	Genesis    string       `toml:"genesis"`
 	Key        string       `toml:"key"`
 	Data       string       `toml:"data"`
+	Keep       string       `toml:"keep,omitempty"`
 	Shard      int          `toml:"shard"`
 	Listen     string       `toml:"listen"`
 	Admin      string       `toml:"admin"`
@@ -45,11 +46,14 @@ func ReadOperator(path string) (Operator, error) {
 	p := problems{path: path}
 	for _, s := range []setting[*string]{{"genesis", &c.Genesis}, {"key", &c.Key}, {"data", &c.Data}} {
 		p.require(*s.value != "", "%s is missing: give its path", s.name)
-		*s.value = os.ExpandEnv(*s.value)
-		if !filepath.IsAbs(*s.value) {
-			*s.value = filepath.Join(filepath.Dir(path), *s.value)
-		}
+		*s.value = resolve(*s.value, path)
 	}
+	if c.Keep != "" {
+		c.Keep = resolve(c.Keep, path)
+	} else if data, err := filepath.Abs(c.Data); err == nil {
+		c.Keep = data + ".keep"
+	}
+	p.require(!within(c.Keep, c.Data), "keep is %s, inside the data directory, which it must outlive: give another directory", c.Keep)
 	p.require(c.Shard >= 0, "shard cannot be negative")
 	p.require(c.ReserveMiB >= 0 && c.ReserveMiB <= 1<<16, "reserve_mib is %d: give 0 to 65536", c.ReserveMiB)
 	p.require(isAddr(c.Listen), `listen is %q: give host:port, such as ":7400"`, c.Listen)
@@ -90,6 +94,21 @@ func decode(path string, into any) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// resolve expands a path that is named in a file.
+func resolve(path, file string) string {
+	if path = os.ExpandEnv(path); filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(file), path)
+}
+
+func within(path, dir string) bool {
+	path, _ = filepath.Abs(path)
+	dir, _ = filepath.Abs(dir)
+	relative, err := filepath.Rel(dir, path)
+	return err == nil && filepath.IsLocal(relative)
 }
 
 func isAddr(addr string) bool {

@@ -109,12 +109,21 @@ func spoiled(got, want []byte) (count int) {
 // Write replaces the small file that is named after the format's kind, durably and all or nothing. The file holds the
 // first line, the SHA-256 of the rest, and the encoding of v.
 func (f Format) Write(dir FS, v codec.Value) error {
+	contents, err := f.Encode(v)
+	if err != nil {
+		return err
+	}
+	return WriteFile(dir, f.Kind, contents)
+}
+
+// Encode returns the contents of the file that Write makes.
+func (f Format) Encode(v codec.Value) ([]byte, error) {
 	body, err := codec.AppendChecked(nil, v)
 	if err != nil {
-		return fmt.Errorf("writing %s: %w", f.Kind, err)
+		return nil, fmt.Errorf("writing %s: %w", f.Kind, err)
 	}
 	sum := sha256.Sum256(body)
-	return WriteFile(dir, f.Kind, slices.Concat(f.Line(), sum[:], body))
+	return slices.Concat(f.Line(), sum[:], body), nil
 }
 
 // Read fills v from the file that Write made, and reports whether it did. It changes nothing. A missing file is no error.

@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/store/custody"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/members"
+)
+
+// paths gives each shard of each registry its own directory in the keep. So a machine needs only one keep, and its lock then keeps
+// a shard from running twice there.
+func (s *operatorSetup) paths() custody.Paths {
+	return custody.Paths{Data: s.Data, Keep: shardDir(filepath.Join(s.Keep, s.genesis.ID().String()[:16]), s.Shard)}
+}
+
+// lockData locks the data directory and its keep, and makes sure that the directory is not another shard's.
+func (s *operatorSetup) lockData() (*custody.Dir, error) {
+	data, err := disk.OpenDir(s.Data)
+	if errors.Is(err, disk.ErrInUse) {
+		return nil, fmt.Errorf("%w\nStop the operator that is using it first", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := s.checkLabel(data); err != nil {
+		return nil, errors.Join(err, data.Close())
+	}
+	held, err := custody.Open(s.paths(), data, s.key.Public())
+	if err != nil {
+		return nil, errors.Join(s.explainCustody(err), data.Close())
+	}
+	return held, nil
+}
+
+// openData is lockData for an operator that may have run before. It tells of a restore, and reads the rosters.
+func (a *app) openData(s *operatorSetup) (*custody.Dir, error) {
+	data, err := s.lockData()
+	if err != nil {
+		return nil, err
+	}
+	if data.Restored != "" {
+		a.notef("warning: %s has been put back from a copy, since %s.\nIts log has been set aside, and the operator has lost its memory.", s.Data, data.Restored)
+	}
+	if err := s.openRosters(data); err != nil {
+		return nil, errors.Join(err, data.Close())
+	}
+	return data, nil
+}
+
+func (s *operatorSetup) openRosters(data *custody.Dir) error {
+	return s.explainCustody(members.OpenRosters(data.Keep, data, s.rosters))
+}
+
+func (s *operatorSetup) adviseOnRosters() string {
+	return fmt.Sprintf("If there is a later roster, get its changes from someone whom you trust, and put them in %s. Retired keys could otherwise deceive it.", handedOutWith(s.Genesis))
+}
+
+// explainCustody adds what to do to an error about the data directory's past or its keep.
+func (s *operatorSetup) explainCustody(err error) error {
+	switch {
+	case errors.Is(err, custody.ErrLeft):
+		return fail(exitUsage, "%w. If this is its new place, or the move is called off, use \"ark operator move in\".", err)
+	case errors.Is(err, custody.ErrHasRun):
+		return fail(exitUsage, "%w, as %s shows. After losing a disk, just use \"ark operator run\".", err, s.Keep)
+	case errors.Is(err, members.ErrRostersLost):
+		return fail(exitUsage, "%w.\n%s", err, s.adviseOnRosters())
+	case errors.Is(err, disk.ErrInUse):
+		return fmt.Errorf("%w\nShard %d is running already, from another data directory. Correct \"shard\", or stop the other first", err, s.Shard)
+	case isAny(err, os.ErrPermission, syscall.EROFS):
+		return fmt.Errorf("%w\nThe operator must own %s and its keep, %s. The setting \"keep\" names another", err, s.Data, s.Keep)
+	}
+	return err
+}
+
+func (a *app) moveCommand() *cobra.Command {
+	step := func(use, short string, do func(*custody.Dir) error, next string) *cobra.Command {
+		return configured(&cobra.Command{Use: use, Short: short}, func(_ context.Context, s *operatorSetup) error {
+			data, err := a.openData(s)
+			if err != nil {
+				return err
+			}
+			defer data.Close()
+			if err := do(data); err != nil {
+				return err
+			}
+			a.report(map[string]any{"data": s.Data, "restored": data.Restored != ""}, func() { a.printf("Moved %s: %s. Next: %s", use, s.Data, next) })
+			return nil
+		})
+	}
+	return group("move", "Move a stopped operator to another disk or machine", `An operator takes a copy of its data directory for an old backup, and counts its memory as lost. To
+move it on purpose, stop it, run "out", copy the directory, and run "in" at the new place. After "out"
+the old place no longer starts, so one key cannot run on two machines.`,
+		step("out", "Keep the operator from starting here, and allow its directory to be copied", (*custody.Dir).MoveOut,
+			`copy it, run "ark operator move in" on the copy, and delete this one`),
+		step("in", "Let the operator start here, from a directory that has been moved out", (*custody.Dir).MoveIn, "ark operator run"))
+}
+
+// awaitAlone waits for as long as another process answers for this key. It is for a key that has never run on this machine, and may
+// have been left running on another. Two processes with one key would contradict each other, and be convicted.
+func (s *operatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error {
+	const askFor, warnEvery = 2 * time.Second, time.Minute
+	c, err := client.Dial(ctx, client.Config{Genesis: s.genesis, RosterChanges: s.rosters.Changes(0)})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for warned := (time.Time{}); ctx.Err() == nil; {
+		turn, cancel := context.WithTimeout(ctx, askFor)
+		if !s.runsElsewhere(c, c.Status(turn)) {
+			cancel()
+			break
+		}
+		if time.Since(warned) >= warnEvery {
+			warned = time.Now()
+			log.Warn(`another process answers for this seat, so this one waits. If that is yours, stop it, and run "ark operator move out" there`)
+		}
+		<-turn.Done()
+		cancel()
+	}
+	return ctx.Err()
+}
+
+// runsElsewhere reports whether the key itself has answered, or more peers than may lie have a link to its seat. The peers know
+// even if the seat's host name has been pointed at this machine, since they keep their connections to the old one.
+func (s *operatorSetup) runsElsewhere(c *client.Client, accounts []client.Status) bool {
+	seat, seated := c.Verifier().Roster().Seat(s.key.Public())
+	linked := 0
+	for _, account := range accounts {
+		switch {
+		case !seated || account.Shard != s.Shard || account.Err != nil:
+		case account.Operator.Key == s.key.Public():
+			return true
+		case seat < len(account.Links) && account.Links[seat] > 0:
+			linked++
+		}
+	}
+	return linked >= c.Verifier().Size().OneHonest()
+}

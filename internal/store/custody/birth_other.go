@@ -1,0 +1,5 @@
+//go:build !linux
+
+package custody
+
+func birth(string) uint64 { return 0 }

@@ -1,0 +1,184 @@
+// Package custody recognises an operator's data directory that has been put back from a backup.
+//
+// An old directory looks sound from within, and an operator that believed it would contradict what it has said since. Its peers
+// cannot always tell it so. Two things on the machine itself can:
+//
+//   - The keep, a second directory, notes how far the write-ahead log has got, each time that the log has been synced. The note is
+//     never ahead of the log, so no crash or power cut makes it accuse a sound directory.
+//   - The file system notes when each file was created, and a copy cannot keep that time. This shows a restore even if the keep
+//     was restored too, or is new.
+//
+// Neither shows a snapshot of a whole machine, or of a file system that holds both directories.
+package custody
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/record"
+)
+
+// Paths name one shard's data directory, and its keep.
+type Paths struct{ Data, Keep string }
+
+var (
+	// ErrLeft means that the operator is being moved to another place, or has been.
+	ErrLeft = errors.New("this operator has been moved out")
+	// ErrHasRun means that a key cannot be declared never to have signed anything.
+	ErrHasRun = errors.New("this key has run before")
+)
+
+// A Finding is what the machine shows of a data directory.
+type Finding struct {
+	// Restored says what shows that the write-ahead log is not the one that was last written, or is empty if nothing does.
+	Restored string
+	HasLog   bool
+	// Left is set from MoveOut until MoveIn.
+	Left bool
+	// RanUnder is the newest roster that the key knew when it last started with this keep, or 0 if it never has.
+	RanUnder uint64
+}
+
+// Inspect changes nothing and takes no lock, so the operator may be running.
+func Inspect(p Paths, key record.PublicKey) (Finding, error) {
+	r, err := read(p)
+	if err != nil {
+		return Finding{}, err
+	}
+	return r.finding(key), nil
+}
+
+// A Dir is a data directory and its keep, both locked. As a disk.FS it is the data directory.
+type Dir struct {
+	*disk.Dir
+	Keep *disk.Dir
+	// Finding is what was found on opening.
+	Finding
+
+	key      record.PublicKey
+	records  *records
+	progress *os.File // from Begin on
+}
+
+// Open takes over a data directory that the caller has locked, and locks its keep. If the directory has been restored, it sets the
+// write-ahead log aside, so that the operator finds its memory lost. It changes nothing else.
+func Open(p Paths, data *disk.Dir, key record.PublicKey) (*Dir, error) {
+	keep, err := disk.OpenDir(p.Keep)
+	if err != nil {
+		return nil, err
+	}
+	d := &Dir{Dir: data, Keep: keep, key: key}
+	if d.records, err = read(p); err == nil {
+		d.Finding = d.records.finding(key)
+	}
+	if d.Restored != "" {
+		d.records.segments, err = nil, wal.SetAside(data)
+	}
+	if err != nil {
+		return nil, errors.Join(err, keep.Close())
+	}
+	return d, nil
+}
+
+// Close unlocks both directories.
+func (d *Dir) Close() (err error) {
+	if d.progress != nil {
+		err = errors.Join(d.progress.Sync(), d.progress.Close())
+	}
+	return errors.Join(err, d.Keep.Close(), d.Dir.Close())
+}
+
+// CheckUnused returns ErrHasRun unless the keep shows that the key has never run with it.
+func (d *Dir) CheckUnused() error {
+	if d.RanUnder > 0 || d.Left || d.records.keysDamaged {
+		return ErrHasRun
+	}
+	return nil
+}
+
+// Begin must come before anything is written to the log. Every copy that was made of the directory until now is then an old one.
+func (d *Dir) Begin() (err error) {
+	if d.Left {
+		return ErrLeft
+	}
+	if err := d.stamp(stamp{}); err != nil {
+		return err
+	}
+	d.progress, err = os.OpenFile(filepath.Join(d.records.Keep, progressFormat.Kind), os.O_WRONLY, 0)
+	return err
+}
+
+// NoteRun durably notes that the key is about to run, and the newest roster that it knows.
+func (d *Dir) NoteRun(roster uint64) error {
+	return d.noteKey(func(k *keyRecord) { k.ranUnder = roster })
+}
+
+// MoveOut keeps the operator from starting with this keep, and with this directory or any copy of it, until MoveIn.
+func (d *Dir) MoveOut() error {
+	if err := d.noteKey(func(k *keyRecord) { k.left = true }); err != nil || d.records.stamp.moving {
+		return err
+	}
+	return d.stamp(stamp{moving: true, end: d.records.end()})
+}
+
+// MoveIn lets the operator start here. It vouches for nothing: Open accepts a copy only if that was made after MoveOut.
+func (d *Dir) MoveIn() error {
+	if err := d.stamp(stamp{}); err != nil {
+		return err
+	}
+	return d.noteKey(func(k *keyRecord) { k.left = false })
+}
+
+// stamp begins the next run. The data directory comes first, so that a crash cannot leave it behind the keep.
+func (d *Dir) stamp(s stamp) error {
+	r := d.records
+	s.run = max(r.stamp.run, r.progress.run) + 1
+	if err := writeStamp(d.Dir, r.Data, s); err != nil {
+		return err
+	}
+	r.stamp, r.progress = s, progress{run: s.run}
+	return progressFormat.Write(d.Keep, &r.progress)
+}
+
+func (d *Dir) noteKey(change func(*keyRecord)) error {
+	keys := &d.records.keys
+	if !slices.ContainsFunc(*keys, func(k keyRecord) bool { return k.key == d.key }) {
+		*keys = append(*keys, keyRecord{key: d.key})
+	}
+	change(keys.find(d.key))
+	return keysFormat.Write(d.Keep, keys)
+}
+
+// Open opens a file of the data directory. Whenever a segment of the log is synced, the keep is told.
+func (d *Dir) Open(name string) (disk.File, error) {
+	f, err := d.Dir.Open(name)
+	first, ok := wal.Segment(name)
+	if err != nil || !ok || d.progress == nil {
+		return f, err
+	}
+	return &segment{f, d, position{segment: first, born: birth(filepath.Join(d.records.Data, name))}}, nil
+}
+
+type segment struct {
+	disk.File
+	dir *Dir
+	position
+}
+
+// Sync writes the note without syncing it, which would make every vote wait for a second disk. So the note outlives the process, but a
+// power cut may put it back by as long as the system takes to write it.
+func (s *segment) Sync() error {
+	if err := s.File.Sync(); err != nil {
+		return err
+	}
+	s.size = uint64(s.Size())
+	note, err := progressFormat.Encode(&progress{s.dir.records.stamp.run, s.position})
+	if err == nil {
+		_, err = s.dir.progress.WriteAt(note, 0)
+	}
+	return err
+}

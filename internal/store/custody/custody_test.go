@@ -1,0 +1,319 @@
+package custody
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/record"
+)
+
+// A machine has a data directory and a keep, and an operator that writes to its log.
+type machine struct {
+	Paths
+	t   *testing.T
+	key record.PublicKey
+	dir *Dir
+	log *wal.Log
+}
+
+func newMachine(t *testing.T) *machine {
+	root := t.TempDir()
+	return &machine{Paths: Paths{filepath.Join(root, "data"), filepath.Join(root, "keep")}, t: t}
+}
+
+func (m *machine) check(err error) {
+	m.t.Helper()
+	if err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+func (m *machine) open() *Dir {
+	m.t.Helper()
+	data, err := disk.OpenDir(m.Data)
+	m.check(err)
+	m.dir, err = Open(m.Paths, data, m.key)
+	m.check(err)
+	return m.dir
+}
+
+// do takes one step on the directory of a stopped operator.
+func (m *machine) do(step func(*Dir) error) error {
+	dir := m.open()
+	return errors.Join(step(dir), dir.Close())
+}
+
+// start returns how many frames the operator finds.
+func (m *machine) start() int {
+	m.t.Helper()
+	m.check(m.open().Begin())
+	m.check(m.dir.NoteRun(1))
+	log, frames, err := wal.Open(m.dir)
+	m.check(err)
+	m.log = log
+	return len(frames)
+}
+
+func (m *machine) write(frames int) {
+	for range frames {
+		m.check(m.log.Append([]byte("a vote"), 0))
+	}
+}
+
+func (m *machine) stop() { m.check(errors.Join(m.log.Close(), m.dir.Close())) }
+
+func (m *machine) run(frames int) { m.start(); m.write(frames); m.stop() }
+
+// wantFrames starts the operator, and stops it again.
+func (m *machine) wantFrames(want int) {
+	m.t.Helper()
+	if found := m.start(); found != want {
+		m.t.Errorf("the operator finds %d frames, want %d; restored: %q", found, want, m.dir.Restored)
+	}
+	m.stop()
+}
+
+// A backup is the files of a directory.
+type backup map[string][]byte
+
+func (m *machine) backUp(dir string) backup {
+	names, err := disk.ReadOnly(dir).List()
+	m.check(err)
+	files := backup{}
+	for _, name := range names {
+		files[name], err = os.ReadFile(filepath.Join(dir, name))
+		m.check(err)
+	}
+	return files
+}
+
+// rewind puts a backup into the very files from which it came, as a snapshot does. Their births give nothing away.
+func (m *machine) rewind(dir string, files backup) {
+	m.check(os.MkdirAll(dir, 0o700))
+	for name := range m.backUp(dir) {
+		if files[name] == nil {
+			m.check(os.Remove(filepath.Join(dir, name)))
+		}
+	}
+	for name, contents := range files {
+		m.check(os.WriteFile(filepath.Join(dir, name), contents, 0o600))
+	}
+}
+
+// recreate puts a copy in the place of a file. The clock by which files are born may tick only once in some milliseconds.
+func (m *machine) recreate(path string) {
+	original := birth(path)
+	if original == 0 {
+		m.t.Skip("this file system does not show when a file was created")
+	}
+	for birth(path) == original {
+		contents, err := os.ReadFile(path)
+		m.check(errors.Join(err, os.Remove(path), os.WriteFile(path, contents, 0o600)))
+	}
+}
+
+func (m *machine) firstSegment() string { return filepath.Join(m.Data, "wal-0000000000000000") }
+
+func TestARestoredLogIsSetAside(t *testing.T) {
+	restores := map[string]func(*machine){
+		"a snapshot that lacks one frame": func(m *machine) {
+			old := m.backUp(m.Data)
+			m.write(1)
+			m.stop()
+			m.rewind(m.Data, old)
+		},
+		"a snapshot that lacks a segment": func(m *machine) {
+			old := m.backUp(m.Data)
+			m.log.LimitSegments(1)
+			m.write(1)
+			m.stop()
+			m.rewind(m.Data, old)
+		},
+		"a snapshot of a longer log, from before a lost disk": func(m *machine) {
+			m.stop()
+			old := m.backUp(m.Data)
+			m.check(os.RemoveAll(m.Data))
+			m.run(1)
+			m.rewind(m.Data, old)
+		},
+		"a backup from a release that had no stamp": func(m *machine) {
+			m.stop()
+			m.check(os.Remove(filepath.Join(m.Data, "stamp")))
+		},
+		"a snapshot whose stamp is damaged": func(m *machine) {
+			old := m.backUp(m.Data)
+			old["stamp"][40]++
+			m.write(1)
+			m.stop()
+			m.rewind(m.Data, old)
+		},
+		"a copy on a machine with no keep": func(m *machine) {
+			m.stop()
+			m.check(os.RemoveAll(m.Keep))
+			m.recreate(filepath.Join(m.Data, "stamp"))
+		},
+		"the keep too, by a tool that copies only what has changed": func(m *machine) {
+			data, keep := m.backUp(m.Data), m.backUp(m.Keep)
+			m.write(1)
+			m.stop()
+			m.rewind(m.Data, data)
+			m.rewind(m.Keep, keep)
+			m.recreate(m.firstSegment())
+		},
+	}
+	for name, restore := range restores {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			m.start()
+			m.write(3)
+			restore(m)
+			log, err := os.ReadFile(m.firstSegment())
+			m.check(err)
+			m.wantFrames(0)
+			if !slices.Equal(m.backUp(m.Data)["damaged-1-wal-0000000000000000"], log) {
+				t.Error("the old log has not been kept")
+			}
+			m.run(2)
+			m.wantFrames(2)
+		})
+	}
+}
+
+func TestNothingElseIsTakenForARestore(t *testing.T) {
+	events := map[string]func(*machine){
+		"a restart": (*machine).stop,
+		"a power cut that loses the keep's last notes, of a segment that is gone": func(m *machine) {
+			keep := m.backUp(m.Keep)
+			m.log.LimitSegments(1)
+			for range 3 {
+				m.check(m.log.Append([]byte("a vote"), 1))
+			}
+			m.check(m.log.Trim(1))
+			m.stop()
+			m.rewind(m.Keep, keep)
+		},
+		"a power cut in the middle of a frame": func(m *machine) {
+			m.stop()
+			log, err := os.ReadFile(m.firstSegment())
+			m.check(errors.Join(err, os.WriteFile(m.firstSegment(), append(log, 0, 0, 0), 0o600)))
+			m.wantFrames(3)
+		},
+		"power cuts between the stamp and the note": func(m *machine) {
+			m.stop()
+			keep := m.backUp(m.Keep)
+			for range 2 {
+				m.run(0)
+				m.rewind(m.Keep, keep)
+			}
+		},
+		"a container that has lost its keep": func(m *machine) { m.stop(); m.check(os.RemoveAll(m.Keep)) },
+		"an upgrade from a release that had neither": func(m *machine) {
+			m.stop()
+			m.check(errors.Join(os.RemoveAll(m.Keep), os.Remove(filepath.Join(m.Data, "stamp"))))
+		},
+		"a new name and a new mode": func(m *machine) {
+			m.stop()
+			m.check(errors.Join(os.Chmod(m.firstSegment(), 0o640), os.Rename(m.Data, m.Data+"-moved")))
+			m.Data += "-moved"
+		},
+		"damage to the stamp and the keep": func(m *machine) {
+			m.stop()
+			for _, dir := range []string{m.Data, m.Keep} {
+				files := m.backUp(dir)
+				for name := range files {
+					if !strings.HasPrefix(name, "wal") {
+						files[name][40]++
+					}
+				}
+				m.rewind(dir, files)
+				m.wantFrames(3)
+			}
+		},
+	}
+	for name, event := range events {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			m.start()
+			m.write(3)
+			event(m)
+			m.wantFrames(3)
+		})
+	}
+}
+
+// moveOut returns a machine that has been left, and a copy of its directory.
+func moveOut(t *testing.T) (*machine, backup) {
+	m := newMachine(t)
+	m.run(3)
+	m.check(m.do((*Dir).MoveOut))
+	return m, m.backUp(m.Data)
+}
+
+func TestAMovedOperatorRemembersAndItsOldPlaceDoesNotStart(t *testing.T) {
+	old, carried := moveOut(t)
+	m := newMachine(t)
+	m.rewind(m.Data, carried)
+	if err := m.do((*Dir).Begin); !errors.Is(err, ErrLeft) {
+		t.Errorf("it starts before it has been moved in: %v", err)
+	}
+	m.check(m.do((*Dir).MoveIn))
+	m.wantFrames(3)
+
+	old.check(os.RemoveAll(old.Data))
+	if err := old.do((*Dir).Begin); !errors.Is(err, ErrLeft) {
+		t.Errorf("the old place starts: %v", err)
+	}
+}
+
+func TestAMoveCanBeCalledOff(t *testing.T) {
+	m, _ := moveOut(t)
+	m.check(m.do((*Dir).MoveIn))
+	m.wantFrames(3)
+}
+
+func TestAMoveVouchesForNoOtherCopy(t *testing.T) {
+	t.Run("one that is moved in twice", func(t *testing.T) {
+		_, carried := moveOut(t)
+		m := newMachine(t)
+		for _, want := range []int{3, 0} {
+			m.rewind(m.Data, carried)
+			m.check(m.do((*Dir).MoveIn))
+			m.wantFrames(want)
+		}
+	})
+	t.Run("one that was cut short", func(t *testing.T) {
+		_, carried := moveOut(t)
+		m := newMachine(t)
+		m.rewind(m.Data, carried)
+		m.check(os.Truncate(m.firstSegment(), int64(len(carried["wal-0000000000000000"])-1)))
+		m.check(m.do((*Dir).MoveIn))
+		m.wantFrames(0)
+	})
+	t.Run("a backup that is moved out", func(t *testing.T) {
+		m := newMachine(t)
+		m.run(3)
+		old := m.backUp(m.Data)
+		m.run(1)
+		m.rewind(m.Data, old)
+		m.check(errors.Join(m.do((*Dir).MoveOut), m.do((*Dir).MoveIn)))
+		m.wantFrames(0)
+	})
+}
+
+func TestTheKeepKnowsWhichKeysHaveRun(t *testing.T) {
+	m := newMachine(t)
+	m.check(m.do((*Dir).CheckUnused))
+	m.run(1)
+	m.check(os.RemoveAll(m.Data))
+	if err := m.do((*Dir).CheckUnused); !errors.Is(err, ErrHasRun) {
+		t.Errorf("a key that has run passes for unused: %v", err)
+	}
+	m.key = record.GenerateKey().Public()
+	m.check(m.do((*Dir).CheckUnused))
+}

@@ -1,0 +1,195 @@
+package custody
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/record"
+)
+
+var (
+	stampFormat    = disk.Format{Kind: "stamp", Version: 1}    // in the data directory
+	progressFormat = disk.Format{Kind: "progress", Version: 1} // in the keep
+	keysFormat     = disk.Format{Kind: "keys", Version: 1}     // in the keep
+)
+
+// A position is a place that the write-ahead log has reached. The zero position is before its start.
+type position struct {
+	segment, size uint64
+	born          uint64 // the segment's birth, or 0 if that is not known
+}
+
+func (p *position) code(c *codec.Codec) { codeFixed(c, &p.segment, &p.size, &p.born) }
+
+// codeFixed gives each number eight bytes, so that a file can be overwritten in place, within one sector.
+func codeFixed(c *codec.Codec, numbers ...*uint64) {
+	for _, n := range numbers {
+		bytes := binary.BigEndian.AppendUint64(nil, *n)
+		c.Fixed(bytes)
+		*n = binary.BigEndian.Uint64(bytes)
+	}
+}
+
+// A stamp is written to the data directory at each start.
+type stamp struct {
+	run    uint64   // counts the starts
+	born   uint64   // the birth of the stamp's own file, or 0 if that is not known
+	moving bool     // a copy is expected,
+	end    position // and its log must reach this far
+}
+
+func (s *stamp) Code(c *codec.Codec) {
+	codeFixed(c, &s.run, &s.born)
+	c.Bool(&s.moving)
+	s.end.code(c)
+}
+
+// writeStamp replaces the stamp by a new file, which holds its own birth.
+func writeStamp(data disk.FS, path string, s stamp) error {
+	const next = "stamp.new"
+	if err := data.Remove(next); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	f, err := data.Open(next)
+	if err != nil {
+		return err
+	}
+	if !s.moving {
+		s.born = birth(filepath.Join(path, next))
+	}
+	contents, err := stampFormat.Encode(&s)
+	if err := errors.Join(err, f.Append(contents), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return data.Rename(next, stampFormat.Kind)
+}
+
+// progress is the keep's note of the newest run, and of how far the log has got in it.
+type progress struct {
+	run uint64
+	position
+}
+
+func (p *progress) Code(c *codec.Codec) {
+	codeFixed(c, &p.run)
+	p.position.code(c)
+}
+
+// A keyRecord is what the keep knows of one key.
+type keyRecord struct {
+	key      record.PublicKey
+	ranUnder uint64
+	left     bool
+}
+
+type keyList []keyRecord
+
+func (l *keyList) Code(c *codec.Codec) {
+	codec.List(c, (*[]keyRecord)(l), math.MaxInt32, func(k *keyRecord, c *codec.Codec) {
+		k.key.Code(c)
+		c.Uint64(&k.ranUnder)
+		c.Bool(&k.left)
+	})
+}
+
+// find returns a key's record, or a blank one.
+func (l keyList) find(key record.PublicKey) *keyRecord {
+	for i := range l {
+		if l[i].key == key {
+			return &l[i]
+		}
+	}
+	return new(keyRecord)
+}
+
+// records are what both directories hold. A file that is missing or damaged counts as blank, and so accuses nobody.
+type records struct {
+	Paths
+	stamp    stamp
+	progress progress
+	keys     keyList
+
+	stampDamaged, keysDamaged bool
+	segments                  map[uint64]position // the end of each
+}
+
+func read(p Paths) (*records, error) {
+	r := &records{Paths: p}
+	var problems [4]error // The keep is read first, or the note of an operator that is running could seem ahead of its log.
+	_, problems[0] = readFile(p.Keep, progressFormat, &r.progress)
+	r.keysDamaged, problems[1] = readFile(p.Keep, keysFormat, &r.keys)
+	r.stampDamaged, problems[2] = readFile(p.Data, stampFormat, &r.stamp)
+	r.segments, problems[3] = readSegments(p.Data)
+	return r, errors.Join(problems[:]...)
+}
+
+func readFile(dir string, format disk.Format, v codec.Value) (damaged bool, _ error) {
+	_, err := format.Read(disk.ReadOnly(dir), v)
+	if damaged = errors.Is(err, disk.ErrDamaged); damaged || errors.Is(err, os.ErrNotExist) {
+		return damaged, nil
+	}
+	return false, err
+}
+
+func readSegments(dir string) (map[uint64]position, error) {
+	names, err := disk.ReadOnly(dir).List()
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	segments := map[uint64]position{}
+	for _, name := range names {
+		if first, ok := wal.Segment(name); ok {
+			path := filepath.Join(dir, name)
+			if info, err := os.Stat(path); err == nil {
+				segments[first] = position{first, uint64(info.Size()), birth(path)}
+			} else if !errors.Is(err, os.ErrNotExist) { // An operator that runs may just have trimmed it.
+				return nil, err
+			}
+		}
+	}
+	return segments, err
+}
+
+// end returns how far the log in the data directory goes.
+func (r *records) end() (end position) {
+	for _, s := range r.segments {
+		if s.segment >= end.segment {
+			end = s
+		}
+	}
+	return end
+}
+
+// reaches reports whether the log goes as far as a position.
+func (r *records) reaches(p position) bool {
+	s, held := r.segments[p.segment]
+	return held && s.size >= p.size || !held && r.end().segment > p.segment
+}
+
+func (r *records) finding(key record.PublicKey) Finding {
+	k := r.keys.find(key)
+	return Finding{Restored: r.restored(), HasLog: len(r.segments) > 0, Left: k.left || r.stamp.moving, RanUnder: k.ranUnder}
+}
+
+func (r *records) restored() (why string) {
+	differ := func(a, b uint64) bool { return a != b && a != 0 && b != 0 }
+	// The note of an earlier run says nothing of this one's log, which may have been begun afresh.
+	sameRun := r.stamp.run == r.progress.run || r.stampDamaged
+	switch {
+	case len(r.segments) == 0:
+		return ""
+	case r.stamp.run < r.progress.run && !r.stampDamaged:
+		return "the operator has been started since this directory was last used"
+	case sameRun && !r.reaches(r.progress.position), !r.reaches(r.stamp.end):
+		return "its write-ahead log once went further"
+	case differ(r.stamp.born, birth(filepath.Join(r.Data, stampFormat.Kind))), sameRun && differ(r.progress.born, r.segments[r.progress.segment].born):
+		return "its files are copies"
+	}
+	return ""
+}

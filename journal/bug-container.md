@@ -1,0 +1,11 @@
+# The image had no version, and no temporary directory
+
+**How it showed.** Every image said "(devel)", so `ark status` could not show who had upgraded. `ark audit` and `ark zone` failed in it with "stat /tmp: no such file or directory".
+
+**The cause.** The Containerfile set a variable that does not exist, which the linker passes over in silence. And an image from scratch has no `/tmp`.
+
+**The fix.** It sets `internal/buildinfo.version`, and `TMPDIR=/data`. It also has a directory `/keep`, for an operator's [second volume](../docs/operating.md#the-keep). It costs nothing.
+
+**The tests.** `TestTheImageKnowsItsVersion` builds with the file's own flags, and `TestTheImageHasATemporaryDirectory` reads the file. Both fail on the old one.
+
+**What is left.** No image has been built.
