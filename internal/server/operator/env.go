@@ -43,7 +43,10 @@ const catchUpPatience = 10 * time.Second
 const repairPatience = 20 * time.Second
 
 // repair mends the ledger until the operator stops. A ledger whose disk has failed says so again at its next write, and that stops the node.
-func (o *Operator) repair(fetcher *catchup.Fetcher) {
+// It has a fetcher of its own, since liars can drag out a catch-up for longer than the node waits for a record.
+func (o *Operator) repair() {
+	fetcher := catchup.New(o.ledger, o.dialPeer, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)
+	defer fetcher.Close()
 	if err := fetcher.Repair(o.ctx); err != nil {
 		o.cfg.Log.Error("the ledger cannot be mended", "err", err)
 	}

@@ -229,7 +229,7 @@ func (o *Operator) run(ctx context.Context) error {
 	defer stop()
 	o.seated, o.announced = o.node.Roster(), o.verifier.Roster().Version()
 	o.workers.Go(func() { o.reads.Run(o.ctx) })
-	o.workers.Go(func() { o.repair(fetcher) })
+	o.workers.Go(o.repair)
 	o.workers.Go(o.serve)
 	o.workers.Go(o.watchRoster)
 	o.workers.Go(o.watchLinks)

@@ -25,8 +25,8 @@ const (
 // strangers together. A mirror whose watch is dropped waits for the next checkpoint.
 const seatWatches, strangersWatches = 20_000, 50_000
 
-// An honest peer has its links, two connections for its mirror, and one for its catch-up. There is room for as many dead ones.
-var peerConnections = 2 * (len(linkIDs) + 3)
+// An honest peer has its links, two connections for its mirror, one for its catch-up and one for repairs. There is room for as many dead ones.
+var peerConnections = 2 * (len(linkIDs) + 4)
 
 const peerBufferBytes = 128 << 20
 

@@ -118,3 +118,13 @@ func TestATrueLedgerOutlivesItsSignersAndFalsePagesBeyondIt(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointThatALaterRosterSignsAgainIsNoForgery(t *testing.T) {
+	g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
+	l, again, records := g.Open(fs), g.Open(faultfs.NewMemory()), g.Unsigned(0, 3, 5)
+	g.Commit(l, records...)
+	retirements["a change of key"](g, g.Open(fs.Clone()))
+	if err := l.Advance(commitAt(g, again, 1, records...)); err != nil || len(aside(fs)) > 0 {
+		t.Error("the ledger is given up:", err)
+	}
+}

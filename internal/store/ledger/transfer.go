@@ -157,7 +157,7 @@ func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
 // keys have forged the ledger's checkpoint. A forgery that only the pages show is left to refetch.
 func (l *Ledger) rewind(target *cert.CertifiedCheckpoint) error {
 	now := l.current.Load().stored
-	if now == nil {
+	if now == nil || now.Checkpoint == target.Checkpoint {
 		return nil
 	}
 	if restart := l.verifier.RestartBetween(target.Shard, now.Number, target.Number); restart != nil {
