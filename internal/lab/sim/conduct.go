@@ -15,6 +15,9 @@ type conduct struct {
 	last    *cert.Header           // the newest of those
 	words   map[uint64]*word       // by epoch
 
+	endorsements []endorsement
+	questioned   bool // about all of those, since it last started, reached a checkpoint or tried to
+
 	lost     bool         // its disk has been tampered with, and it has not spoken since
 	onDisk   *cert.Header // where its disk stood at its last start, if that is short of what it has sent
 	reminded bool         // a peer has shown it a batch that is not on that disk
@@ -70,8 +73,8 @@ func (r *referee) examineDisk(m *machine) {
 	if m.onDisk, m.reminded = nil, false; m.lies || m.last == nil {
 		return
 	}
-	stands := new(cert.Header)
-	for _, f := range m.stored() {
+	stands, frames := new(cert.Header), m.stored()
+	for _, f := range frames {
 		if b := f.Batch; b != nil {
 			if sent := m.batches[place{epoch: f.Epoch, number: f.Batches}]; sent != nil && sent.Contradicts(b.Header) {
 				r.note("disks from a past that was undone", m)
@@ -85,6 +88,7 @@ func (r *referee) examineDisk(m *machine) {
 			r.violate("%v sent batch %d before it was durable", m, m.last.Number)
 		}
 	}
+	r.judgeMemory(m, frames)
 }
 
 // delivered takes a message that is about to be given to a node.

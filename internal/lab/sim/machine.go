@@ -40,6 +40,7 @@ type machine struct {
 	life                int // counts its starts and crashes; what was scheduled in another life does not happen
 	wakeAt, pausedUntil time.Duration
 	poked               bool
+	trimmed             bool // its latest work has removed a file
 
 	conduct
 }
@@ -88,7 +89,7 @@ func (m *machine) start() {
 		return
 	}
 	m.life++
-	m.wakeAt, m.poked = core.Never, false
+	m.wakeAt, m.poked, m.questioned = core.Never, false, false
 	switch err := m.open(); {
 	case errors.Is(err, faultfs.ErrInjected) || errors.Is(err, node.ErrNoSeat):
 		m.crash(200 * ms)
@@ -112,10 +113,21 @@ func (m *machine) open() (err error) {
 		return err
 	}
 	// Each frame has a file of its own, and so is deleted as soon as the operator gives it up.
-	cfg := node.Config{Verifier: m.verifier, Key: m.key, Shard: m.shard, FS: m.disk, Ledger: m.ledger, Log: m.logger(), Limits: m.limits, SegmentBytes: 1}
+	cfg := node.Config{Verifier: m.verifier, Key: m.key, Shard: m.shard, FS: watchedDisk{m.disk, m}, Ledger: m.ledger, Log: m.logger(), Limits: m.limits, SegmentBytes: 1}
 	m.Read(cfg.Seed[:])
 	m.node, err = node.Open(cfg, m)
 	return err
+}
+
+// A watchedDisk tells its machine when a file is removed.
+type watchedDisk struct {
+	*faultfs.Memory
+	of *machine
+}
+
+func (d watchedDisk) Remove(name string) error {
+	d.of.trimmed = true
+	return d.Memory.Remove(name)
 }
 
 // askForRosters is how a server learns of a change from outside its node: from another shard, or from a peer that refuses its key.
@@ -217,6 +229,7 @@ func (m *machine) tick() {
 		m.violate("%v asks to be woken at %v, which has come", m, wake)
 	}
 	m.referee.inspect(m)
+	m.referee.questionAgain(m)
 	if wake < m.wakeAt {
 		m.wakeAt = wake
 		m.later(wake-m.now, func() {
@@ -267,8 +280,11 @@ func (m *machine) Send(to roster.Set, message wire.Message) {
 // Go implements core.Env. A crash may come before the work, or between it and the node's hearing of it.
 func (m *machine) Go(work func() (then func())) {
 	m.later(m.workTime(), func() {
+		m.trimmed = false
 		then := work()
-		m.referee.inspectLedger(m)
+		if m.referee.inspectLedger(m); m.trimmed {
+			m.referee.judgeMemory(m, m.stored())
+		}
 		m.turn(m.workTime(), then)
 	})
 }
@@ -282,6 +298,7 @@ func (m *machine) workTime() time.Duration {
 
 // CatchUp implements core.Env, a page or two at a time from anyone.
 func (m *machine) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
+	m.questioned = false
 	m.catchUp(target, m.now, then)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -14,8 +15,8 @@ import (
 )
 
 // The referee keeps the promises. It takes the liars to have signed everything, so an entry counts as certified as soon as enough
-// honest operators have sent it. This file judges what they say together, rules.go what each says alone, conduct.go what each
-// remembers, and reads.go what they tell readers.
+// honest operators have sent it. This file judges what they say together, rules.go what each says alone, bonds.go what each
+// must keep, conduct.go what each does after losing that, and reads.go what they tell readers.
 type referee struct {
 	*world
 	rosters    []*roster.Roster // that are certified
@@ -34,6 +35,7 @@ type referee struct {
 	epochs   [2][]uint64 // by shard
 
 	checkpoints map[place]record.Digest
+	states      map[place]*fold.State // at those
 	blocks      map[record.Digest]*wire.Block
 	decided     map[place]record.Digest
 	decidedIn   map[place]uint64 // the view
@@ -94,7 +96,7 @@ func newReferee(w *world) referee {
 		winners: map[record.Slot]*record.Record{}, newest: map[record.NameHash]*record.Record{}, landed: map[record.Slot]uint64{},
 		checkpoints: map[place]record.Digest{}, blocks: map[record.Digest]*wire.Block{}, decided: map[place]record.Digest{},
 		proofs: map[record.Slot]proof{}, decidedIn: map[place]uint64{}, bundles: map[wire.BundleKey]*wire.Bundle{},
-		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{},
+		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{}, states: map[place]*fold.State{},
 	}
 }
 
@@ -162,14 +164,18 @@ func (r *referee) hear(from *machine, b *cert.Batch) {
 	if epochs := &r.epochs[from.shard]; !slices.Contains(*epochs, b.Header.Epoch) {
 		*epochs = append(*epochs, b.Header.Epoch)
 	}
+	before := len(from.endorsements)
 	for _, e := range b.Entries {
-		r.count(from, b.Header, e)
+		for _, endorsed := range r.count(from, b.Header, e).endorsed {
+			from.endorsements = append(from.endorsements, endorsement{endorsed, b.Header.Epoch})
+		}
 		r.judgeEntry(from, b.Header, e)
 	}
+	r.question(from, from.endorsements[before:])
 }
 
 // count takes an entry of an honest operator's.
-func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) {
+func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) *tally {
 	s := subject{place{h.Shard, h.Epoch, e.Number}, e.Kind, e.Round, e.Name}
 	var own *tally
 	for _, t := range r.tallies[s] {
@@ -188,6 +194,7 @@ func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) {
 	}
 	own.seats, own.endorsed = own.seats.With(m.seat), r.endorsed(m, e)
 	r.weigh(own)
+	return own
 }
 
 // weigh sees whether the liars could complete a tally.
@@ -329,8 +336,9 @@ func (r *referee) inspectLedger(m *machine) {
 	if k == nil || k.Number == m.checkpoint {
 		return
 	}
-	m.checkpoint = k.Number
+	m.checkpoint, m.questioned = k.Number, false
 	r.agree(place{shard: m.shard, number: k.Number}, k.Digest())
+	r.learnState(m, &k.Checkpoint)
 	r.unlanded = slices.DeleteFunc(r.unlanded, func(slot record.Slot) bool {
 		if m.holds(slot) {
 			r.landed[slot] = k.Number

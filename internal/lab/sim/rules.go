@@ -13,6 +13,9 @@ import (
 
 // A word is what one operator has said in one epoch, as far as the rules look back on it.
 type word struct {
+	entries []cert.Entry
+	sent    []*wire.Report
+
 	view      uint64
 	prepared  *wire.Block // its last
 	committed cert.Entry  // its highest
@@ -39,7 +42,7 @@ func (m *machine) wordIn(epoch uint64) *word {
 // and is judged only on what does not depend on the order.
 func (r *referee) judgeEntry(m *machine, h *cert.Header, e cert.Entry) {
 	said, inOrder := m.wordIn(h.Epoch), h == m.last
-	if e.Kind == cert.KindPrepare || e.Kind == cert.KindCommit || e.Kind == cert.KindLeave {
+	if said.entries = append(said.entries, e); e.Kind == cert.KindPrepare || e.Kind == cert.KindCommit || e.Kind == cert.KindLeave {
 		if inOrder && e.Round < said.view {
 			r.violate("%v says a %v in view %d, which it has left", m, e.Kind, e.Round)
 		}
@@ -123,7 +126,7 @@ func (r *referee) judgeReport(m *machine, report *wire.Report) {
 		return
 	}
 	fresh := report.Member.Header == m.last
-	said.reports, said.done = report.Number+1, said.done || report.Done && fresh
+	said.sent, said.reports, said.done = append(said.sent, report), report.Number+1, said.done || report.Done && fresh
 	for _, receipt := range report.Receipts {
 		b := r.bundles[receipt.Bundle]
 		for i := 0; b != nil && i < len(b.Updates); i++ {
