@@ -24,7 +24,7 @@ type adversary struct {
 	eavesdrop func(wire.Message)    // for a scenario
 	ambush    func(cert.Entry) bool // picks what an operator is to lose its power just after saying
 	heard     []overheard           // lately
-	smuggled  []wire.BundleKey
+	smuggled  []*wire.Bundle
 	forks     map[record.Digest]*wire.Block // what the victims are shown in place of each block
 	numbers   uint64                        // of the batches that it has signed
 }
@@ -247,7 +247,10 @@ func (a *adversary) boast(from *machine, m *wire.Reports) *wire.Reports {
 	for _, r := range m.Reports {
 		if r.Seat() == from.seat {
 			boast := &wire.Report{Number: r.Number, Tick: from.checkpoint + 1, Change: true, Done: true, Rejoins: r.Rejoins}
-			keys := slices.Clone(a.smuggled[max(len(a.smuggled)-3, 0):])
+			var keys []wire.BundleKey
+			for _, b := range a.smuggled[max(len(a.smuggled)-3, 0):] {
+				keys = append(keys, b.Key())
+			}
 			for _, receipt := range r.Receipts {
 				keys = append(keys, receipt.Bundle)
 			}

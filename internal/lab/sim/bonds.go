@@ -69,15 +69,23 @@ func recall(from *fold.State, frames []*signer.Frame) *memory {
 	return kept
 }
 
-// learnState notes the fold's state at a ledger's checkpoint. The operator must have stored it, or it could not go on from there.
-func (r *referee) learnState(m *machine, k *cert.Checkpoint) {
+// learnState notes the fold's state at a ledger's checkpoint.
+func (r *referee) learnState(m *machine, k *cert.CertifiedCheckpoint) {
 	if at := (place{shard: m.shard, number: k.Number}); r.states[at] == nil {
 		for _, f := range slices.Backward(m.stored()) {
-			if state, err := fold.Restore(k, f.Snapshot, m.verifier); err == nil {
-				r.states[at] = state
+			if state, err := fold.Restore(&k.Checkpoint, f.Snapshot, m.verifier); err == nil {
+				r.snapshots[at], r.states[at] = &wire.Snapshot{Checkpoint: k, Fold: f.Snapshot}, state
 				return
 			}
 		}
+	}
+}
+
+// judgeTrim examines a disk from which frames have just been deleted. Reading it all takes long, so one of n megabytes, which only
+// the scripted floods have, is examined once in n times.
+func (r *referee) judgeTrim(m *machine) {
+	if m.trims++; !m.lies && m.trims%(1+m.disk.Used()>>20) == 0 {
+		r.judgeMemory(m, m.stored())
 	}
 }
 
@@ -105,20 +113,20 @@ func (r *referee) hasLanded(slot record.Slot, checkpoint uint64) bool {
 	return r.landed[slot] != 0 && r.landed[slot] <= checkpoint
 }
 
-// mayCount reports whether the log after a state may count a receipt in one of a seat's reports.
-func mayCount(state *fold.State, report *wire.Report, receipt wire.Receipt) bool {
-	return report.Number >= state.Log.Next[report.Seat()] || state.Counts(report.Seat(), receipt.Bundle)
-}
-
 // missingReport looks for the reports that are not decided, a report of done among them, and for the bundles and marks behind
 // each receipt that the log may count. A mark of first binds until its slot is in the ledger.
 func (r *referee) missingReport(m *machine, said *word, kept *memory) string {
-	for _, report := range said.sent {
-		if report.Number >= kept.from.Log.Next[m.seat] && !kept.reports[report.Number] {
+	tallied := map[wire.BundleKey]bool{} // A bundle that comes again gets another receipt, and an open tally holds the later.
+	for _, report := range slices.Backward(said.sent) {
+		undecided := report.Number >= kept.from.Log.Next[m.seat]
+		if undecided && !kept.reports[report.Number] {
 			return fmt.Sprintf("its report %d", report.Number)
 		}
 		for _, receipt := range report.Receipts {
-			counts, b := mayCount(kept.from, report, receipt), r.bundles[receipt.Bundle]
+			counts, b := undecided, r.bundles[receipt.Bundle]
+			if !undecided && !tallied[receipt.Bundle] && kept.from.Counts(m.seat, receipt.Bundle) {
+				counts, tallied[receipt.Bundle] = true, true
+			}
 			if counts && !kept.bundles[receipt.Bundle] {
 				return fmt.Sprintf("bundle %.4s", receipt.Bundle.ID)
 			}

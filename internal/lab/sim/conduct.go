@@ -15,6 +15,7 @@ type conduct struct {
 	last    *cert.Header           // the newest of those
 	words   map[uint64]*word       // by epoch
 
+	trims        int64
 	endorsements []endorsement
 	questioned   bool // about all of those, since it last started, reached a checkpoint or tried to
 
@@ -28,7 +29,9 @@ type conduct struct {
 
 // says notes a batch that the machine sends, and reports whether that is for the first time.
 func (m *machine) says(h *cert.Header) bool {
-	m.referee.inspect(m)
+	if m.referee.inspect(m); m.lies {
+		return false
+	}
 	at := place{epoch: h.Epoch, number: h.Number}
 	if earlier := m.batches[at]; earlier != nil {
 		if earlier.Contradicts(h) {
@@ -105,8 +108,12 @@ func (r *referee) delivered(to *machine, message wire.Message) {
 	}
 }
 
-// inspect checks that a machine which has forgotten what it said in an epoch takes no more part in that one. If none of the
-// peers that it has heard could tell it so, it may vote. It has then become a liar through no fault of the core's, and the run ends.
+const outnumbered = "old disks that voted beside a full set of liars"
+
+// inspect checks that a machine which has forgotten what it said in an epoch takes no more part in that one.
+//
+// There is one excuse. If none of the peers that it has heard could tell it so, it may vote, since no protocol can tell that from a
+// restart. It is then one of the four liars until its key is replaced, and the run goes on. Only a fifth ends the run.
 func (r *referee) inspect(m *machine) {
 	if m.onDisk == nil || m.lies {
 		return
@@ -119,9 +126,11 @@ func (r *referee) inspect(m *machine) {
 		r.violate("%v takes part again in an epoch in which it has forgotten what it said", m)
 	case m.onDisk.Epoch+m.onDisk.Number > 0 && m.node.Statement(new(cert.Question)) != nil: // A disk that has said nothing may look new.
 		r.violate("%v answers readers in an epoch in which it has forgotten what it said", m)
+	case !r.canSpare(m.seat):
+		r.excuse(outnumbered, m)
 	default:
-		r.note("rollbacks that nobody could notice", m)
-		panic(violation{})
+		r.note("old disks that voted", m)
+		r.adversary.corrupt(m.public)
 	}
 }
 

@@ -52,11 +52,28 @@ func (a *adversary) smuggle() {
 	}
 	a.note("bundles smuggled")
 	b, to := a.contraband(seat, first.shard, first.node.Status().Epoch), a.size.All()&^a.fewSeats()
-	a.smuggled = append(a.smuggled, b.Key())
+	if len(a.smuggled) > 0 && a.chance(0.3) { // The same writes come again, when their first tally may have lapsed.
+		again := oneOf(a.world, a.smuggled...)
+		b.Envelopes, b.Updates = again.Envelopes, again.Updates
+	}
+	if a.chance(0.3) { // They are shown to too few to fall due.
+		to = a.fewSeats().With(first.seat)
+	}
+	a.smuggled = append(a.smuggled, b)
 	for _, m := range a.machines {
 		if to.Has(m.seat) && m.shard == first.shard {
 			a.after(a.upTo(oneOf(a.world, 0, 0, 8*time.Second)), func() { a.tell(m, seat, b) })
 		}
+	}
+}
+
+// bait offers an operator a true checkpoint to resume from. It may be an old one, or one whose pages only the liars have.
+func (a *adversary) bait() {
+	to := a.anyone()
+	seat, ok := a.aLiar(to)
+	if s := a.referee.snapshots[place{shard: to.shard, number: to.checkpoint + a.Uint64N(2*uint64(a.limits.Kept))}]; ok && s != nil {
+		a.note("snapshots offered as bait")
+		a.tell(to, seat, s)
 	}
 }
 

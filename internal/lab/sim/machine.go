@@ -112,8 +112,7 @@ func (m *machine) open() (err error) {
 	if m.ledger, err = ledger.Open(m.disk, m.verifier, m.shard); err != nil {
 		return err
 	}
-	// Each frame has a file of its own, and so is deleted as soon as the operator gives it up.
-	cfg := node.Config{Verifier: m.verifier, Key: m.key, Shard: m.shard, FS: watchedDisk{m.disk, m}, Ledger: m.ledger, Log: m.logger(), Limits: m.limits, SegmentBytes: 1}
+	cfg := node.Config{Verifier: m.verifier, Key: m.key, Shard: m.shard, FS: watchedDisk{m.disk, m}, Ledger: m.ledger, Log: m.logger(), Limits: m.limits, SegmentBytes: m.segment}
 	m.Read(cfg.Seed[:])
 	m.node, err = node.Open(cfg, m)
 	return err
@@ -283,7 +282,7 @@ func (m *machine) Go(work func() (then func())) {
 		m.trimmed = false
 		then := work()
 		if m.referee.inspectLedger(m); m.trimmed {
-			m.referee.judgeMemory(m, m.stored())
+			m.referee.judgeTrim(m)
 		}
 		m.turn(m.workTime(), then)
 	})

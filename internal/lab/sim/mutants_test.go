@@ -69,7 +69,8 @@ var safety = []mutation{
 
 	// Memory.
 	{"speaking before it is durable", walGo, theSeeds, []string{"if err := l.file.Sync(); err != nil {", "if err := error(nil); err != nil {"}},
-	{"taking an empty disk for a new one", signerGo, theAttack("ByWipingWhatOnlyLiarsHaveHeard"), []string{"Standing: Standing{Lost: true}, next", "next"}},
+	{"taking an empty disk for a new one", signerGo, theAttack("ByWipingWhatOnlyLiarsHaveHeard"), []string{
+		"\tif len(frames) > 0 {\n\t\tlast :=", "\tif len(frames) == 0 {\n\t\tframes = []*Frame{{}}\n\t}\n\tif len(frames) > 0 {\n\t\tlast :="}},
 	{"overlooking that the oldest files are gone", walGo, theAttack("ByDeletingTheOldestFilesOfALog"), []string{"i == 0 && first > uint64(from)", "false"}},
 	{"trimming before a batch has followed the note", signerGo, theAttack("ByDeletingTheNewestFilesOfALog"), []string{"\tfloor, s.givenUp = s.givenUp, floor\n", ""}},
 	{"overlooking a rollback", resumeGo, theSeeds, []string{"if forgotten {", "if forgotten && false {"}},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -54,6 +55,9 @@ func TestMutationsAreCaught(t *testing.T) {
 			failure, out, _ := m.by.run("-overlay", overlay)
 			if failure == nil {
 				t.Fatalf("not caught:\n%s", out)
+			}
+			if bytes.Contains(failure[0], []byte("panic")) {
+				t.Fatalf("it breaks the code, and so does not show that its rule is missed: %s", failure[0])
 			}
 			if seed, err := strconv.ParseUint(string(failure[1]), 10, 64); err == nil {
 				if Run(seed, nil).Err != nil {

@@ -188,4 +188,13 @@ func (n *network) split(side roster.Set, oneWay bool) {
 	n.cut(func(r *route) bool { return n.blocked[r.from.seat].Has(r.to.seat) })
 }
 
+// isolate keeps a seat from reaching any other, and from being reached.
+func (n *network) isolate(seat int) {
+	n.note("isolations", seat)
+	for other := range int(n.size) {
+		n.blocked[other] = n.blocked[other].With(seat)
+	}
+	n.blocked[seat] = n.size.All()
+}
+
 func (n *network) heal() { n.blocked = [roster.MaxSeats]roster.Set{} }

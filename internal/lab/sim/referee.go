@@ -35,7 +35,8 @@ type referee struct {
 	epochs   [2][]uint64 // by shard
 
 	checkpoints map[place]record.Digest
-	states      map[place]*fold.State // at those
+	snapshots   map[place]*wire.Snapshot // of those that some ledger has reached
+	states      map[place]*fold.State    // the same, decoded
 	blocks      map[record.Digest]*wire.Block
 	decided     map[place]record.Digest
 	decidedIn   map[place]uint64 // the view
@@ -96,7 +97,8 @@ func newReferee(w *world) referee {
 		winners: map[record.Slot]*record.Record{}, newest: map[record.NameHash]*record.Record{}, landed: map[record.Slot]uint64{},
 		checkpoints: map[place]record.Digest{}, blocks: map[record.Digest]*wire.Block{}, decided: map[place]record.Digest{},
 		proofs: map[record.Slot]proof{}, decidedIn: map[place]uint64{}, bundles: map[wire.BundleKey]*wire.Bundle{},
-		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{}, states: map[place]*fold.State{},
+		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{},
+		snapshots: map[place]*wire.Snapshot{}, states: map[place]*fold.State{},
 	}
 }
 
@@ -338,7 +340,7 @@ func (r *referee) inspectLedger(m *machine) {
 	}
 	m.checkpoint, m.questioned = k.Number, false
 	r.agree(place{shard: m.shard, number: k.Number}, k.Digest())
-	r.learnState(m, &k.Checkpoint)
+	r.learnState(m, k)
 	r.unlanded = slices.DeleteFunc(r.unlanded, func(slot record.Slot) bool {
 		if m.holds(slot) {
 			r.landed[slot] = k.Number

@@ -105,11 +105,7 @@ func (w *world) excuseStranding() {
 		}
 		q := newest.ledger.Checkpoint().Certificate
 		if (q.Signers() &^ w.referee.retiredSince(w.referee.rosters[q.Members[0].Header.Roster-1])).Len() < w.size.OneHonest() {
-			w.note(stranded, shard)
-			w.referee.audit()
-			w.referee.judgeEpochs()
-			w.referee.judgeReads()
-			panic(violation{})
+			w.excuse(stranded, shard)
 		}
 	}
 }

@@ -54,6 +54,9 @@ type setting struct {
 	liars  roster.Set // at the start
 	rules  roster.Rules
 	limits limits.Limits
+	// segment is the size of the files of a write-ahead log. If it is 1, each frame has a file of its own, and so is deleted as soon
+	// as the operator gives it up. If it is 0, they are as large as in production.
+	segment int64
 }
 
 type world struct {
@@ -89,7 +92,7 @@ func (w *world) found(s setting) {
 		w.adversary.corrupt(w.cast.keys[seat].Public())
 	}
 	w.network.maintain()
-	w.log("%d seats, %d shards, liars %013b, rules %+v, limits %+v", s.size, s.shards, s.liars, s.rules, s.limits)
+	w.log("%d seats, %d shards, liars %013b, segments of %d, rules %+v, limits %+v", s.size, s.shards, s.liars, s.segment, s.rules, s.limits)
 }
 
 // A violation unwinds a run. One without an error ends a run that has left the threat model.
@@ -97,6 +100,15 @@ type violation struct{ error }
 
 func (w *world) violate(format string, args ...any) {
 	panic(violation{fmt.Errorf("at %v: %s", w.now, fmt.Sprintf(format, args...))})
+}
+
+// excuse ends a run that has left the threat model. All that has happened so far is still judged.
+func (w *world) excuse(why string, details ...any) {
+	w.note(why, details...)
+	w.referee.audit()
+	w.referee.judgeEpochs()
+	w.referee.judgeReads()
+	panic(violation{})
 }
 
 func (w *world) run(script func()) (result Result) {

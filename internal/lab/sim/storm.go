@@ -20,7 +20,7 @@ type weather struct {
 
 // usual is a setting with the limits of production. Only rejoining is allowed sooner.
 func usual(size roster.Size, liars roster.Set) setting {
-	s := setting{size: size, shards: 1, liars: liars, rules: roster.DefaultRules(), limits: limits.Default()}
+	s := setting{size: size, shards: 1, liars: liars, rules: roster.DefaultRules(), limits: limits.Default(), segment: 1}
 	s.rules.RejoinCheckpoints = 3
 	return s
 }
@@ -35,8 +35,11 @@ func (w *world) drawSetting(seed uint64) setting {
 		size = 7
 	}
 	s := usual(size, setOf(w.Perm(int(size))[:oneOf(w, size.Liars(), size.Liars(), w.IntN(size.Liars()))]...))
-	if w.chance(0.1) {
+	if w.chance(0.3) {
 		s.shards = 2
+	}
+	if w.chance(0.3) {
+		s.segment = oneOf[int64](w, 0, 2000, 20_000)
 	}
 	l := &s.limits
 	for _, tighten := range []func(){
@@ -50,6 +53,8 @@ func (w *world) drawSetting(seed uint64) setting {
 		func() { l.UndecidedReports = 4 },
 		func() { l.Behind = 3 },
 		func() { l.HelpBytes = 100_000 },
+		func() { l.RestAfter = ms },
+		func() { l.TickAfter, l.RestAfter, l.TallyLife = l.TickAfter/4, l.RestAfter/4, l.TallyLife*4 },
 	} {
 		if w.chance(0.15) {
 			tighten()
@@ -93,6 +98,7 @@ func (w *world) storm() {
 	sometimes(0.4, time.Second, n.reset)
 	sometimes(0.5, 500*ms, n.stall)
 	sometimes(0.4, 2*time.Second, w.partition)
+	sometimes(0.2, 3*time.Second, w.seclude)
 	sometimes(0.5, time.Second, func() { w.anyone().crash(w.upTo(oneOf(w, 50*ms, time.Second, 5*time.Second))) })
 	sometimes(0.3, time.Second, func() { w.anyone().disk.FailStep(1+w.IntN(40), faultfs.Failure(w.chance(0.5))) })
 	sometimes(0.1, 3*time.Second, w.blackout)
@@ -104,6 +110,7 @@ func (w *world) storm() {
 	sometimes(0.5, 2*time.Second, w.adversary.plot)
 	sometimes(0.4, 300*ms, w.adversary.smuggle)
 	sometimes(0.3, 50*ms, w.adversary.babble)
+	sometimes(0.3, 100*ms, w.adversary.bait)
 	w.pass(length)
 }
 
@@ -184,6 +191,12 @@ func (w *world) partition() {
 	w.after(w.upTo(4*time.Second), w.network.heal)
 }
 
+// seclude cuts one operator off from all, the liars too, for so long that it may have to resume without having restarted.
+func (w *world) seclude() {
+	w.network.isolate(w.anyone().seat)
+	w.after(time.Duration(w.limits.Kept)*w.limits.TickAfter+w.upTo(2*time.Second), w.network.heal)
+}
+
 // blackout cuts everybody's power at once.
 func (w *world) blackout() {
 	w.note("blackouts")
@@ -257,11 +270,12 @@ func (w *world) calm() {
 	}
 	if w.reckless {
 		w.pass(3 * time.Second)
+		w.referee.audit()
 		return
 	}
 	began := w.now
 	w.settle()
-	if w.result.Calm = w.now - began; w.chance(0.2) {
+	if w.result.Calm = w.now - began; w.segment == 1 && w.chance(0.3) { // A larger file outlasts the frames that were given up.
 		w.demandTidiness()
 	}
 }
