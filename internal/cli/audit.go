@@ -32,7 +32,7 @@ mirror or an import.`,
 			if err != nil {
 				return err
 			}
-			defer a.rememberRoster(v)
+			defer a.keepRemembering(v)()
 			if len(args) == 1 {
 				return a.auditDirectory(cmd.Context(), v, args[0])
 			}

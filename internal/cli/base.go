@@ -64,7 +64,12 @@ func changesNothing(next record.Content, current *record.Record) bool {
 
 // lastSeen returns the newest version of a name whose data has been shown or written here, or 0 if there is none.
 func (a *app) lastSeen(v *cert.Verifier, name string) uint64 {
-	text, _ := readNote(a.namePath(v, name, seenFile(v)), seenFormat)
+	return a.seenSince(v, name, v.LastRescue())
+}
+
+// seenSince is lastSeen for the time from one rescue to the next. That is named by the version of its roster, or 0 for the genesis.
+func (a *app) seenSince(v *cert.Verifier, name string, rescue uint64) uint64 {
+	text, _ := readNote(a.namePath(v, name, seenFile(rescue)), seenFormat)
 	version, _ := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
 	return version
 }
@@ -73,14 +78,14 @@ func (a *app) lastSeen(v *cert.Verifier, name string) uint64 {
 // and a lookup has to work without a home that can be written to.
 func (a *app) noteSeen(v *cert.Verifier, r *record.Record) {
 	if r.Name != record.RosterName && r.Version > a.lastSeen(v, r.Name) {
-		_ = writeNote(a.namePath(v, r.Name, seenFile(v)), seenFormat, fmt.Appendln(nil, r.Version))
+		_ = writeNote(a.namePath(v, r.Name, seenFile(v.LastRescue())), seenFormat, fmt.Appendln(nil, r.Version))
 	}
 }
 
 // seenFile starts afresh at each rescue, after which a version may be another record than the one that was seen.
-func seenFile(v *cert.Verifier) string {
-	if v.LastRescue() == 0 {
+func seenFile(rescue uint64) string {
+	if rescue == 0 {
 		return "seen"
 	}
-	return fmt.Sprint("seen-", v.LastRescue())
+	return fmt.Sprint("seen-", rescue)
 }

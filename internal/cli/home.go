@@ -30,6 +30,7 @@ import (
 //	ID/NAME/seen          the newest version whose data has been shown or written here; seen-N after a rescue to roster N
 //	ID/NAME/wanted        a claim has been drafted or sent here, so the name is not looked up unasked until it is known to be claimed
 //	ID/NAME/keys          the public keys that have been used here for a name, which is then one of "ark list"
+//	ID/NAME/finished-X    the version as which another command has saved the pending write of the command X
 //	ID/NAME/pending       a signed record whose outcome is not known yet
 
 func defaultHome() string {

@@ -94,6 +94,9 @@ The same serves for an operator's new key or new address.`,
 				if err != nil {
 					return err
 				}
+				if other := slices.IndexFunc(newest.Operators, func(o roster.Operator) bool { return o.Name == newcomer.Name }); other >= 0 && other != seat {
+					return fail(exitUsage, "%s: there is already an operator called %q, in seat %d", args[0], newcomer.Name, other)
+				}
 				next, err := newest.Replace(seat, newcomer)
 				if err != nil {
 					return err

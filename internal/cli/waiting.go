@@ -71,28 +71,28 @@ func (w *writer) beforeSending(signed *record.Record) error {
 		return w.remember(signed)
 	}
 	w.notef("the claim is signed, and will be sent at %s by this machine's clock; keep this running", w.claimAt.Format(time.RFC3339))
-	if err := w.sleepUntil(w.claimAt.Add(-connectAhead)); err != nil {
+	if err := sleepUntil(w.ctx, w.claimAt.Add(-connectAhead), time.Now); err != nil {
 		return err
 	}
 	connecting, stop := context.WithDeadline(w.ctx, w.claimAt.Add(-storeAhead))
 	w.client.Connect(connecting) // If that fails, the claim makes its own connections.
 	stop()
-	if err := w.sleepUntil(w.claimAt.Add(-storeAhead)); err != nil {
+	if err := sleepUntil(w.ctx, w.claimAt.Add(-storeAhead), time.Now); err != nil {
 		return err
 	}
 	if err := w.remember(signed); err != nil {
 		return err
 	}
-	return w.sleepUntil(w.claimAt)
+	return sleepUntil(w.ctx, w.claimAt, time.Now)
 }
 
 // sleepUntil looks at the clock each second, since a timer stands still while the machine is suspended.
-func (w *writer) sleepUntil(t time.Time) error {
-	for t = t.Round(0); time.Now().Before(t); {
+func sleepUntil(ctx context.Context, t time.Time, clock func() time.Time) error {
+	for t = t.Round(0); clock().Before(t); { // Rounding has the times compared by the wall clock.
 		select {
-		case <-time.After(min(time.Until(t), time.Second)):
-		case <-w.ctx.Done():
-			return w.ctx.Err()
+		case <-time.After(min(t.Sub(clock()), time.Second)):
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 	return nil

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
 )
@@ -25,9 +27,12 @@ Each look is proven fresh, and a name that cannot be read is reported too: silen
 			}
 			var names []string
 			for _, arg := range args {
-				name, err := a.ownedName(arg)
+				name, err := a.nameToRead(arg)
 				if err != nil {
 					return err
+				}
+				if name == record.RosterName {
+					return fail(exitUsage, "the roster is shown by \"ark roster show\"")
 				}
 				names = append(names, name)
 			}
@@ -44,7 +49,22 @@ type watched struct {
 	started    bool           // version is known
 	version    uint64         // the last reported, or 0 if the name was never claimed
 	last       *record.Record // that version, if it has been read
+	rescue     uint64         // the last rescue before that version was seen, if it has not been read
 	unreadable bool
+}
+
+// beginWatch starts from the version of a name that was last seen here, be it before a rescue.
+func (a *app) beginWatch(v *cert.Verifier, name string) watched {
+	rescues := []uint64{0}
+	for _, change := range v.Rescues() {
+		rescues = append(rescues, change.Record.Version)
+	}
+	for _, rescue := range slices.Backward(rescues) {
+		if seen := a.seenSince(v, name, rescue); seen > 0 {
+			return watched{name: name, started: true, version: seen, rescue: rescue}
+		}
+	}
+	return watched{name: name}
 }
 
 // A watchEvent is one thing that "ark watch" reports.
@@ -66,8 +86,7 @@ func (a *app) watch(ctx context.Context, c *client.Client, names []string, every
 	}
 	list := make([]watched, len(names))
 	for i, name := range names {
-		seen := a.lastSeen(c.Verifier(), name)
-		list[i] = watched{name: name, started: seen > 0, version: seen}
+		list[i] = a.beginWatch(c.Verifier(), name)
 	}
 	for first := true; ; first = false {
 		records, errs := a.lookupAll(ctx, c, names)
@@ -94,10 +113,11 @@ func (a *app) watch(ctx context.Context, c *client.Client, names []string, every
 
 // reportVersions reports each version up to newest, so that a change which was undone between two looks shows too.
 func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, newest *record.Record) error {
-	if w.last != nil && (newest == nil || newest.Version <= w.version && newest.Digest() != w.last.Digest()) {
-		s := watchEvent{Time: time.Now(), Name: w.name, Event: "given up in a rescue", Record: viewRecord(w.last)}
-		a.report(s, func() { a.printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, w.version, s.Event) })
-		w.version, w.last = 0, nil
+	switch {
+	case w.last == nil && w.version > 0 && w.rescue < c.Verifier().LastRescue(): // Only its number is known, and that may be another's now.
+		a.reportGivenUp(w, "may have been given up in a rescue")
+	case w.last != nil && (newest == nil || newest.Version <= w.version && newest.Digest() != w.last.Digest()):
+		a.reportGivenUp(w, givenUp)
 	}
 	if newest == nil {
 		w.started = true
@@ -119,6 +139,10 @@ func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, 
 			versions = history
 		}
 	}
+	if w.last != nil && historyErr == nil && newest.Follows(w.last) != nil &&
+		!slices.ContainsFunc(versions, func(r *record.Record) bool { return r.Digest() == w.last.Digest() }) {
+		a.reportGivenUp(w, givenUp)
+	}
 	for _, r := range versions {
 		if r.Version > w.version {
 			a.reportVersion(w.last, r)
@@ -127,6 +151,18 @@ func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, 
 		w.last = r
 	}
 	return historyErr
+}
+
+const givenUp = "given up in a rescue"
+
+// reportGivenUp reports that the last version is no longer to be counted on. The name is then reported from its first version again.
+func (a *app) reportGivenUp(w *watched, event string) {
+	s := watchEvent{Time: time.Now(), Name: w.name, Event: event}
+	if w.last != nil {
+		s.Record = viewRecord(w.last)
+	}
+	a.report(s, func() { a.printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, w.version, s.Event) })
+	w.version, w.last = 0, nil
 }
 
 // reportVersion reports r, given the newest earlier version that is known, or nil.

@@ -61,9 +61,6 @@ var errOvertaken = errors.New("overtaken")
 
 // carryOut makes a change, or drafts it.
 func (w *writer) carryOut(f *writeFlags, ch change, keys []record.Signer) error {
-	if err := w.checkNotFinished(ch); err != nil {
-		return err
-	}
 	for redos := 0; ; redos++ {
 		mayRedo := ch.redoable && f.base.version == 0 && redos < maxRedos
 		if err := w.attempt(f, ch, keys, mayRedo); err != errOvertaken {
@@ -78,7 +75,7 @@ func (w *writer) carryOut(f *writeFlags, ch change, keys []record.Signer) error 
 
 // attempt makes a change to the newest version, once.
 func (w *writer) attempt(f *writeFlags, ch change, keys []record.Signer, mayRedo bool) error {
-	w.claiming = ch.Verb == claim
+	w.claiming, w.redoable = ch.Verb == claim, mayRedo
 	w.replacesData = ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData
 	from, err := w.base(f, ch)
 	if err != nil {
@@ -139,6 +136,9 @@ func (w *writer) prepare(f *writeFlags, ch change, from *record.Record, keys []r
 	next, err := ch.draft(from)
 	if err != nil || !canSign || changesNothing(next, from) {
 		return ch, nil // There is nothing to ask the owner. The client will meet the same case, and report it.
+	}
+	if err := w.checkNotFinished(ch); err != nil {
+		return ch, err
 	}
 	if err := w.checkBase(f.base, ch, from); err != nil {
 		return ch, err
@@ -208,6 +208,7 @@ type writer struct {
 	sending      uint64 // the version last sent
 	claiming     bool
 	replacesData bool // the write's data owes nothing to the version before
+	redoable     bool // the change is made again if another write comes first
 	resuming     bool // the record being sent is an earlier command's, so it may have left already
 	claimSaved   bool // this command has finished an earlier run of the same claim, which is saved
 }
@@ -222,6 +223,7 @@ type pending struct {
 
 	Claim        bool `json:"claim,omitempty"`
 	ReplacesData bool `json:"replaces_data,omitempty"`
+	Redoable     bool `json:"redoable,omitempty"`
 }
 
 func (w *writer) path(file string) string { return w.namePath(w.client.Verifier(), w.target, file) }
@@ -283,7 +285,8 @@ func (w *writer) resume() (done bool, err error) {
 	case err != nil:
 		return false, err
 	// A claim is made again in any case, since its certificate does not say whether the name is still the claimant's.
-	case earlier.Intent == w.intent && !earlier.Claim:
+	// So is a change that may be redone, if it has lost.
+	case earlier.Intent == w.intent && !earlier.Claim && !(earlier.Redoable && result == lost):
 		return true, w.finish(result, certified)
 	}
 	w.claimSaved = earlier.Intent == w.intent && result == saved
@@ -305,13 +308,14 @@ func (w *writer) finishedPath(intent record.Digest) string {
 
 // checkNotFinished stops a command that is run again after another has finished its write. It would otherwise make the change a
 // second time, and undo what the other wrote. It stops the command only once, since the owner may mean to do just that.
+// An editor shows the data as it is now, so nothing that comes out of one is a repetition.
 func (w *writer) checkNotFinished(ch change) error {
 	path := w.finishedPath(w.intent)
 	version, err := readNote(path, finishedFormat)
-	if err != nil || version == "" {
+	if err != nil || version == "" || ch.showsData {
 		return err
 	}
-	if err := os.Remove(path); err != nil || ch.Verb != set || ch.redoable {
+	if err := os.Remove(path); err != nil {
 		return err
 	}
 	return fail(exitLost, "nothing more was written: an earlier run of this command is saved, as version %s of %s, and other commands have written since.\n"+
@@ -345,7 +349,7 @@ func (w *writer) remember(signed *record.Record) error {
 	if w.resuming {
 		return nil
 	}
-	err := files.WriteJSON(files.Replace, w.path("pending"), pending{pendingFormat, w.intent, signed.Bytes(), w.claiming, w.replacesData})
+	err := files.WriteJSON(files.Replace, w.path("pending"), pending{pendingFormat, w.intent, signed.Bytes(), w.claiming, w.replacesData, w.redoable})
 	if err != nil {
 		return fail(exitError, "nothing was sent, since the signed record cannot be stored: %w", err)
 	}
@@ -434,7 +438,7 @@ func (w *writer) finish(result outcome, certified *cert.Certified) error {
 		}[result], w.target, view.Record.Version)
 		w.printCertificate(view)
 	})
-	if err := w.forget(); err != nil || result != lost {
+	if err := errors.Join(files.Remove(w.finishedPath(w.intent)), w.forget()); err != nil || result != lost {
 		return err
 	}
 	return fail(exitLost, "your record was not saved. To see %s as it is now: ark lookup %[1]s", w.target)

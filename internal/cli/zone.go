@@ -157,7 +157,7 @@ func (a *app) exportZone(ctx context.Context, to io.Writer, top zone.Top) error 
 	if err != nil {
 		return err
 	}
-	defer a.rememberRoster(v)
+	defer a.keepRemembering(v)()
 	buffered := bufio.NewWriter(to)
 	if err := zone.Export(ctx, buffered, v, top, a.progress()); err != nil {
 		return auditError(err)

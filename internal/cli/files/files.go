@@ -13,7 +13,27 @@ import (
 
 // Create durably writes a new file. If there is one already, the error is fs.ErrExist and the file is untouched.
 func Create(path string, data []byte, perm os.FileMode) error {
-	return write(path, data, perm, os.Link)
+	return write(path, data, perm, placeNew(os.Link))
+}
+
+// placeNew returns a way to give a file a name that is not taken. A hard link does that in one step, but the FAT of a USB stick has
+// none. There the name is first taken by an empty file, which a crash may leave behind.
+func placeNew(link func(from, to string) error) func(from, to string) error {
+	return func(from, to string) error {
+		if err := link(from, to); err == nil || errors.Is(err, os.ErrExist) {
+			return err
+		}
+		empty, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		_ = empty.Close() // Nothing was written to it.
+		if err := os.Rename(from, to); err != nil {
+			_ = os.Remove(to)
+			return err
+		}
+		return nil
+	}
 }
 
 // Replace durably writes a file, whether or not there is one. It is for a path that the program has chosen, or a file that it
@@ -60,7 +80,8 @@ func write(path string, data []byte, perm os.FileMode, place func(from, to strin
 	}
 	defer os.Remove(temp.Name())
 	_, err = temp.Write(data)
-	if err := errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close()); err != nil {
+	_ = temp.Chmod(perm) // FAT has no permissions either. Anywhere else, a failure leaves the file to its owner alone.
+	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
 	if err := place(temp.Name(), path); err != nil {

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// A user has a home directory with a key, and a registry of four to run commands against.
+type user struct {
+	*testing.T
+	cluster  *inproc.Cluster
+	home     string
+	dropping atomic.Pointer[context.CancelFunc] // while it is set, every write is lost on its way, and calls this
+	asked    sync.Map                           // the hashes of the names that any server has been asked for
+}
+
+func newUser(t *testing.T) *user {
+	t.Parallel()
+	u := &user{T: t, home: t.TempDir()}
+	u.cluster = inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+		return func(conn transport.Conn) transport.Conn { return usersConn{conn, u} }
+	}})
+	must(0, files.WriteJSON(files.Create, u.file("genesis.json"), u.cluster.Genesis))
+	u.want(exitOK, "keygen")
+	return u
+}
+
+func (u *user) file(name string) string { return filepath.Join(u.home, name) }
+
+func (u *user) run(ctx context.Context, output io.Writer, args ...string) error {
+	root := (&app{stdout: output, stderr: output, opened: map[string]record.Signer{}}).root()
+	root.SetArgs(append(args, "--home", u.home, "--genesis", u.file("genesis.json")))
+	return root.ExecuteContext(ctx)
+}
+
+// ark runs a command, and returns its exit code and all that it says.
+func (u *user) ark(args ...string) (exit, string) {
+	var output strings.Builder
+	if err := u.run(u.Context(), &output, args...); err != nil {
+		return exitCode(err), output.String() + err.Error()
+	}
+	return exitOK, output.String()
+}
+
+func (u *user) want(code exit, args ...string) string {
+	u.Helper()
+	got, output := u.ark(args...)
+	if got != code {
+		u.Fatalf("ark %s: exit code %d, want %d:\n%s", strings.Join(args, " "), got, code, output)
+	}
+	return output
+}
+
+// leavePending runs a write that is lost on its way. It ends the command once the signed record has been sent.
+func (u *user) leavePending(args ...string) {
+	u.Helper()
+	ctx, interrupt := context.WithCancel(u.Context())
+	defer interrupt()
+	u.dropping.Store(&interrupt)
+	defer u.dropping.Store(nil)
+	var output strings.Builder
+	if err := u.run(ctx, &output, args...); exitCode(err) != exitUnknown {
+		u.Fatalf("ark %s should have had no outcome: %v\n%s", strings.Join(args, " "), err, &output)
+	}
+}
+
+// A usersConn is a server's end of a connection.
+type usersConn struct {
+	transport.Conn
+	user *user
+}
+
+func (c usersConn) Recv() (wire.Message, error) {
+	for {
+		m, err := c.Conn.Recv()
+		switch m := m.(type) {
+		case *wire.Ask:
+			for _, name := range m.Names {
+				c.user.asked.Store(name, true)
+			}
+		case *wire.Submit:
+			if interrupt := c.user.dropping.Load(); interrupt != nil {
+				(*interrupt)()
+				continue
+			}
+		}
+		return m, err
+	}
+}
+
+// A triggeredOutput calls act when a command says some text.
+type triggeredOutput struct {
+	strings.Builder
+	text string
+	act  func()
+}
+
+func (o *triggeredOutput) Write(text []byte) (int, error) {
+	if strings.Contains(string(text), o.text) {
+		o.act()
+	}
+	return o.Builder.Write(text)
+}

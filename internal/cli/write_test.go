@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/record"
+)
+
+// The help says of an unknown outcome: "run it again: it sends the same signed record, and never applies a change twice". That must
+// hold if another command, such as an ACME client's, has finished the pending write in between.
+func TestACommandThatAnotherHasFinishedIsNotAppliedAgain(t *testing.T) {
+	for _, test := range []struct{ first, other string }{
+		{"revert shop", "add shop _acme-challenge TXT token"},
+		{"set shop --file /dev/null", "add shop _acme-challenge TXT token"},
+		{"add shop mail A 192.0.2.3", "remove shop mail"},
+		{"remove shop www", "add shop www A 192.0.2.4"},
+		{"release shop --yes", "claim shop"},
+	} {
+		t.Run(test.first, func(t *testing.T) {
+			u, first := newUser(t), strings.Fields(test.first)
+			u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+			u.want(exitOK, "add", "shop", "www A 192.0.2.2")
+			u.leavePending(first...)
+			u.want(exitOK, strings.Fields(test.other)...) // finishes version 3, and saves version 4
+
+			u.want(exitUnavailable, append(first, "--timeout", "1ns")...) // A run that gets nowhere must not use up the warning.
+			if output := u.want(exitLost, first...); !strings.Contains(output, "as version 3") {
+				t.Errorf("it does not say what became of the first run:\n%s", output)
+			}
+			if now := u.want(exitOK, "lookup", "shop"); !strings.Contains(now, "version 4") {
+				t.Errorf("the change is made twice:\n%s", now)
+			}
+			u.want(exitOK, first...) // The owner has been told, and means it.
+		})
+	}
+}
+
+func TestACommandThatAnotherHasFinishedSucceedsIfItsChangeStillStands(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	u.leavePending("add", "shop", "www A 192.0.2.1")
+	u.want(exitOK, "add", "shop", "mail A 192.0.2.2")
+	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+	u.want(exitOK, "remove", "shop", "www")
+	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+}
+
+func TestARepeatedAddWhoseRecordHasLostIsMadeAgain(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	u.leavePending("add", "shop", "www A 192.0.2.1")
+	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
+	must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, []byte("mail A 192.0.2.2\n"), key))
+
+	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+	if now := u.want(exitOK, "lookup", "shop"); !strings.Contains(now, "www") || !strings.Contains(now, "mail") {
+		t.Errorf("both writers' records should be there:\n%s", now)
+	}
+}
+
+// A claim that is run again first sends the pending record, and then makes the claim once more. If the first step saves it, and
+// the network is cut before the second, the command must not say that nothing was written.
+func TestARepeatedClaimThatIsSavedIsNotReportedAsUnwritten(t *testing.T) {
+	u := newUser(t)
+	u.leavePending("claim", "shop")
+	output := &triggeredOutput{text: "that write was saved", act: func() {
+		u.cluster.Stop(0, 1, 2, 3)
+		time.Sleep(200 * time.Millisecond)
+	}}
+	err := u.run(t.Context(), output, "claim", "shop", "--timeout", "8s")
+	if !strings.Contains(output.String(), output.text) {
+		t.Fatalf("the claim was not saved: %v\n%s", err, output)
+	}
+	if code := exitCode(err); err != nil && code != exitUnknown {
+		t.Errorf("the claim is saved, but the exit code is %d (%s):\n%s%v", code, exits[code].meaning, output, err)
+	}
+}
+
+// A record that follows a version which the registry does not have never gets an outcome. That is so of a draft or a pending write
+// whose base a rescue has given up, and of a draft that a stranger has made up. It must not keep the owner from writing.
+func TestAWriteThatFollowsNothingDoesNotBlockTheName(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+
+	stranger, path := record.GenerateKey(), u.file("draft.json")
+	invented := must(record.Content{Name: "shop.ark", Version: 7, Prev: record.Digest{1}, Owner: record.Sole(stranger.Public())}.With(nil))
+	theirs := &app{home: t.TempDir(), stdout: new(strings.Builder), stderr: new(strings.Builder)}
+	must(0, theirs.propose(cert.NewVerifier(u.cluster.Genesis), path, invented.Next(), invented, []record.Signer{stranger}))
+	if code, output := u.ark("submit", path, "--timeout", "3s"); code == exitOK {
+		t.Fatal(output)
+	}
+
+	// Every operator is live and honest, and the name is at version 1.
+	u.want(exitOK, "set", "shop", "@ A 192.0.2.2")
+	u.want(exitOK, "add", "shop", "www CNAME @")
+}
+
+// Timers stand still while a machine is suspended, and its clock does not.
+func TestAClaimAtASetTimeIsNotLateAfterASuspension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		clock := func() time.Time {
+			if time.Since(began) > time.Minute {
+				return time.Now().Add(time.Hour)
+			}
+			return time.Now()
+		}
+		at := began.Add(2 * time.Hour)
+		if err := sleepUntil(t.Context(), at, clock); err != nil || !clock().Equal(at) {
+			t.Errorf("it woke %v late: %v", clock().Sub(at), err)
+		}
+	})
+}
