@@ -47,6 +47,13 @@ var excuses = map[string][]string{
 		"cert.Verifier.Recall: …",
 		"cert.NewReader: …",
 	},
+	"it judges a roster that has yet to be certified, which no reader sees: see roster/slips_test.go": {
+		"roster.Roster.Admit: …",
+		"roster.Rules.CheckAfter: …",
+		"roster.Roster.checkSeatsAfter: …",
+		"roster.Operator.checkAfter: …",
+		"roster.isAddress: …",
+	},
 	"it is between owners, and neither operators nor readers see it: see record/owner_test.go": {
 		"record.ParsePublicKey: …",
 		"record.PublicKey.Check: …",

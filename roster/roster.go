@@ -152,7 +152,11 @@ func (r *Roster) Rescue(operators []Operator) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.SuccessorInRescue(rec)
+	next, err := r.SuccessorInRescue(rec)
+	if err != nil {
+		return nil, err
+	}
+	return next, next.checkSeatsAfter(r)
 }
 
 func (r *Roster) next(next *Roster) record.Content {
@@ -194,7 +198,7 @@ func (r *Roster) Successor(rec *record.Record) (*Roster, error) {
 	}
 	changed := 0
 	for seat, o := range r.Operators {
-		if p := next.Operators[seat]; p.Key != o.Key || p.SealingKey != o.SealingKey || p.OfflineKey != o.OfflineKey {
+		if !sameKeys(o, next.Operators[seat]) {
 			changed++
 		}
 	}
@@ -202,4 +206,8 @@ func (r *Roster) Successor(rec *record.Record) (*Roster, error) {
 		return nil, fmt.Errorf("%w: seats change hands one at a time", ErrBadRoster)
 	}
 	return next, nil
+}
+
+func sameKeys(o, p Operator) bool {
+	return o.Key == p.Key && o.SealingKey == p.SealingKey && o.OfflineKey == p.OfflineKey
 }

@@ -75,7 +75,7 @@ func (d *draft) rosters() (before, after *roster.Roster, err error) {
 	}
 	before, err = roster.Parse(d.previous)
 	if err == nil {
-		after, err = before.Successor(d.next)
+		after, err = before.Admit(d.next)
 	}
 	return before, after, err
 }

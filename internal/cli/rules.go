@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -29,6 +30,7 @@ func (f *ruleFlags) register(cmd *cobra.Command, defaults roster.Rules) {
 
 // apply returns the rules with the changes that were asked for.
 func (f *ruleFlags) apply(rules roster.Rules) (roster.Rules, error) {
+	before := rules
 	set := func(flag string, rule *int, value int) {
 		if f.flags.Changed(flag) {
 			*rule = value
@@ -43,7 +45,7 @@ func (f *ruleFlags) apply(rules roster.Rules) (roster.Rules, error) {
 			return rules, err
 		}
 	}
-	if err := rules.Check(); err != nil {
+	if err := cmp.Or(rules.Check(), rules.CheckAfter(before)); err != nil {
 		return rules, fail(exitUsage, "%w", err)
 	}
 	return rules, nil

@@ -44,9 +44,9 @@ func TestAVersionOfUnicodeThatThisReleaseLacksIsNotPutInTheRoster(t *testing.T) 
 		t.Errorf("the draft is made, with exit code %d:\n%s", code, output)
 	}
 
-	// The draft may also come from elsewhere.
+	// The draft may also come from elsewhere, with a version that is well formed.
 	first, rules, path := cluster.Genesis.Roster, cluster.Genesis.Roster.Rules, filepath.Join(home, "change.json")
-	rules.Unicode = slip
+	rules.Unicode = "99.0.0"
 	next, err := first.Amend(rules)
 	if err != nil {
 		t.Fatal(err)

@@ -285,7 +285,7 @@ func (ms *Marks) Check(updates []*record.Record, then func([]error)) {
 			case prevs[at].Owner.IsNobody():
 				err = wire.Unsealed.Err()
 			case records[at].Name == record.RosterName: // This takes a key exchange for each seat, so it comes after the signatures.
-				_, err = t.Roster.Successor(records[at])
+				_, err = t.Roster.Admit(records[at])
 			}
 			errs[unchecked[at]] = err
 		}

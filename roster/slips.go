@@ -1,0 +1,95 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/ark-registry/ark/record"
+)
+
+// Nine parties can all overlook a typing error, and the next change can only be certified by a registry that still works. So a new
+// roster is refused if it alone shows that it could stop the registry. Readers do not make these checks, and only what a change
+// alters is judged, so that whatever has once been certified stays valid.
+
+const (
+	// mostBytes is most of a gigabit link, and a seat sends its lane to every peer. Queues are sized by the rate, so a higher one
+	// would only let a liar fill the operators' memory.
+	mostBytes = 100_000_000
+	// mostRejoinCheckpoints is about ten minutes. An operator that restarts twice answers no reader until its wait is over, and a
+	// change of roster cannot be drafted without a fresh lookup.
+	mostRejoinCheckpoints = 600
+)
+
+var unicodeVersion = regexp.MustCompile(`^[1-9][0-9]*\.[0-9]+\.[0-9]+$`)
+
+// Admit is Successor for a change that has yet to be signed or certified. It also refuses what can only be a slip.
+func (r *Roster) Admit(rec *record.Record) (*Roster, error) {
+	next, err := r.Successor(rec)
+	if err != nil {
+		return nil, err
+	}
+	if err := next.Rules.CheckAfter(r.Rules); err != nil {
+		return nil, err
+	}
+	// Each seat that is touched may fall silent. One fault can be borne, and mended by the next change.
+	touched := 0
+	for seat, o := range r.Operators {
+		if p := next.Operators[seat]; !sameKeys(o, p) || !slices.Equal(o.Addrs, p.Addrs) {
+			touched++
+		}
+	}
+	if touched > 1 {
+		return nil, fmt.Errorf("%w: seats move or change hands one at a time", ErrBadRoster)
+	}
+	return next, next.checkSeatsAfter(r)
+}
+
+// CheckAfter reports whether rules that pass Check may newly take the place of others.
+func (r Rules) CheckAfter(before Rules) error {
+	switch {
+	case r.ClaimBytes > max(mostBytes, before.ClaimBytes), r.UpdateBytes > max(mostBytes, before.UpdateBytes):
+		return fmt.Errorf("%w: no rate may be raised above %d bytes a second", ErrBadRoster, mostBytes)
+	case r.RejoinCheckpoints > max(mostRejoinCheckpoints, before.RejoinCheckpoints):
+		return fmt.Errorf("%w: the wait before a seat rejoins may not be raised above %d checkpoints", ErrBadRoster, mostRejoinCheckpoints)
+	case r.Unicode != before.Unicode && !unicodeVersion.MatchString(r.Unicode):
+		return fmt.Errorf("%w: %q is not a version of Unicode, such as %s", ErrBadRoster, r.Unicode, record.UnicodeVersion)
+	}
+	return nil
+}
+
+func (r *Roster) checkSeatsAfter(before *Roster) error {
+	for seat, o := range r.Operators {
+		if err := o.checkAfter(before.Operators[seat]); err != nil {
+			return fmt.Errorf("%w: seat %d: %w", ErrBadRoster, seat, err)
+		}
+	}
+	return nil
+}
+
+func (o Operator) checkAfter(before Operator) error {
+	// Five offline keys for which nobody can sign would end all changes and rescues.
+	for _, keys := range [][2]record.PublicKey{{before.Key, o.Key}, {before.OfflineKey, o.OfflineKey}} {
+		if err := keys[1].Check(); err != nil && keys[0] != keys[1] {
+			return err
+		}
+	}
+	if (o.Key == before.Key) != (o.SealingKey == before.SealingKey) {
+		return errors.New("its key and its sealing key come from one secret, so neither can change alone")
+	}
+	for _, addr := range o.Addrs {
+		if !slices.Contains(before.Addrs, addr) && !isAddress(addr) {
+			return fmt.Errorf("%q is not a host and a port", addr)
+		}
+	}
+	return nil
+}
+
+func isAddress(addr string) bool {
+	host, digits, err := net.SplitHostPort(addr)
+	port, _ := strconv.ParseUint(digits, 10, 32)
+	return err == nil && host != "" && port >= 1 && port <= 65535
+}
