@@ -100,8 +100,9 @@ func (w *world) framingVectors() (vectors vectorList) {
 	vectors.add("evidence", "under the roster after one that has lost five keys", retired, 0, against(2)).Follow = 5
 	vectors.add("evidence", "under the roster after one that has lost four keys", ok, 12, against(3)).Follow = 5
 
-	file := func(name, verdict string, value uint64, follow int, f File) {
-		vectors = append(vectors, vector{Type: "file", Name: name, Verdict: verdict, Value: value, Follow: follow, Text: string(must(f.MarshalText()))})
+	file := func(name, verdict string, value uint64, changes int, f File) {
+		f.Changes = slices.Concat(w.changes[:changes], f.Changes)
+		vectors = append(vectors, vector{Type: "file", Name: name, Verdict: verdict, Value: value, Text: string(must(f.MarshalText()))})
 	}
 	honest := &Evidence{A: against(1).A, B: against(1).A}
 	file("evidence that retired keys could have provoked", retired, 0, 5, File{Evidence: []*Evidence{against(1)}})

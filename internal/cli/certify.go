@@ -43,10 +43,11 @@ func (a *app) certifyCommand() *cobra.Command {
 		Long: `Sign a warrant for a mirror's key. Clients will count that mirror as your seat, and your operator will trust it
 to limit them, so certify only machines that you run, near your operator. It gets no vote.
 Clients look for such mirrors at your seat's relay addresses in the roster: see "ark operator seat".
+Browsers use the URL only if its host is one that the roster gives for your seat, or a name under one.
 
 A warrant cannot be taken back. It ends when it expires, or when your seat's key is replaced.`,
 		Example: `  ark operator certify --config operator.toml --mirror-key mirror.pub \
-    --addr m1.example.no:7300 --url https://m1.example.no --out m1.warrant`,
+    --addr m1.example.no:7300 --url https://m1.relays.example.no --out m1.warrant`,
 	}, func(_ context.Context, s *operatorSetup) error { return a.certify(s, f) })
 	flags := cmd.Flags()
 	flags.StringVar(&f.mirrorKey, "mirror-key", "", "the mirror's public `key`, or its .pub file")

@@ -113,29 +113,57 @@ func (a *app) verifier() (*cert.Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	v, err := readRegistry(path)
+	handed, err := readRegistry(path)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := readCertFiles(v, a.registryPath(v, "rosters")); err != nil && !errors.Is(err, os.ErrNotExist) {
+	v, err := cert.NewReader(handed.Genesis(), handed.Changes(0)...)
+	if err != nil {
 		return nil, err
+	}
+	remembered := a.registryPath(v, "rosters")
+	file, err := parseCertFile(remembered)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	switch err := v.Recall(file.Changes...); {
+	case errors.Is(err, cert.ErrForked):
+		return nil, a.explainFork()
+	case err != nil:
+		return nil, fail(exitInvalid, "%s is not valid in registry %.16s: %w", remembered, v.ID(), err)
 	}
 	return v, nil
 }
+
+func (a *app) explainFork() error {
+	path, _ := a.genesisFile() // it has been read
+	return fail(exitInvalid, "what servers have shown %w.\nPut them in %s. Until then nothing can be proven.", cert.ErrForked, handedOutWith(path))
+}
+
+// handedChanges returns those of v's changes to the roster that came with the genesis file.
+func handedChanges(v *cert.Verifier) []*cert.Certified { return v.Changes(0)[:v.Handed()-1] }
 
 func (a *app) rememberRoster(v *cert.Verifier) {
 	if v.Roster().Version() == 1 {
 		return
 	}
-	// Another command may have seen a newer one meanwhile.
+	// Another command may have seen a newer one meanwhile, or another branch.
 	known, err := a.verifier()
-	if err == nil && known.Roster().Version() >= v.Roster().Version() {
+	if errors.Is(err, cert.ErrForked) {
 		return
 	}
-	if rescues := viewRescues(v); err == nil && known.LastRescue() < v.LastRescue() {
-		a.notef("the registry has been rescued, %v.\nThe last writes before that may have been given up. \"ark renew\" checks yours.", rescues[len(rescues)-1])
+	if err != nil {
+		known = v
+	} else {
+		newest, rescue := known.Roster(), known.LastRescue()
+		if known.Recall(v.Heard()...) == nil && known.Roster() == newest {
+			return
+		}
+		if rescues := viewRescues(known); rescue < known.LastRescue() {
+			a.notef("the registry has been rescued, %v.\nThe last writes before that may have been given up. \"ark renew\" checks yours.", rescues[len(rescues)-1])
+		}
 	}
-	if err := writeCertFile(v, a.registryPath(v, "rosters"), cert.File{}); err != nil {
+	if err := storeCertFile(a.registryPath(v, "rosters"), cert.File{Changes: known.Heard()}); err != nil {
 		a.notef("warning: cannot remember roster %d: %v", v.Roster().Version(), err)
 	}
 }
@@ -154,6 +182,11 @@ func (a *app) keepRemembering(v *cert.Verifier) (stop func()) {
 			case <-stopping:
 				return
 			case <-time.After(rememberEvery):
+			}
+			if v.Forked() != nil {
+				a.rememberRoster(v)
+				a.notef("warning: %v", a.explainFork())
+				return
 			}
 			if newest := v.Roster(); newest != known {
 				known = newest
@@ -175,14 +208,20 @@ func (a *app) connected(ctx context.Context, use func(context.Context, *client.C
 		return err
 	}
 	c, err := client.Dial(ctx, client.Config{
-		Genesis: v.Genesis(), Mirrors: a.mirrors, RosterChanges: v.Changes(0), BeforeSend: a.beforeSend, Progress: a.onProgress,
+		Genesis: v.Genesis(), Mirrors: a.mirrors, HandedChanges: handedChanges(v), RosterChanges: v.Changes(0),
+		BeforeSend: a.beforeSend, Progress: a.onProgress,
 	})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	defer a.keepRemembering(c.Verifier())()
-	return use(ctx, c)
+	err = use(ctx, c)
+	// What a write has sent may yet be saved, and its exit code must go on saying so.
+	if c.Verifier().Forked() != nil && exitCode(err) != exitUnknown {
+		return a.explainFork()
+	}
+	return err
 }
 
 // briefly is like connected, but lasts no longer than --timeout.

@@ -41,7 +41,10 @@ func (a *app) writePage(gateway, out string) error {
 		return err
 	}
 	settings := web.Settings{Gateway: gateway, Genesis: string(genesis)}
-	for _, change := range v.Changes(0) {
+	for _, change := range handedChanges(v) {
+		settings.HandedChanges = append(settings.HandedChanges, codec.Append(nil, change))
+	}
+	for _, change := range v.Changes(v.Handed()) {
 		settings.RosterChanges = append(settings.RosterChanges, codec.Append(nil, change))
 	}
 	if err := files.Create(out, web.File(settings), 0o644); err != nil {

@@ -21,6 +21,10 @@ import (
 // replace an earlier file of the same kind, but nothing else: a slip must cost neither a key nor the proof of a lie.
 func writeCertFile(v *cert.Verifier, path string, file cert.File) error {
 	file.Changes = v.Changes(0)
+	return storeCertFile(path, file)
+}
+
+func storeCertFile(path string, file cert.File) error {
 	text, err := file.MarshalText()
 	if err != nil {
 		return err
@@ -99,6 +103,9 @@ func readCertFiles(v *cert.Verifier, paths ...string) (all cert.File, err error)
 	case errors.Is(err, cert.ErrRescued):
 		return all, fail(exitRetired, "%s is in order, but was %w, so the write may have been given up.\n"+
 			"\"ark renew\" finds out, and replaces the certificate if it was not.", names, cert.ErrRescued)
+	case errors.Is(err, cert.ErrEvidenceRetired):
+		return all, fail(exitRetired, "%s is in order, but convicts nobody now: it was %w.\n"+
+			"Whoever has found retired keys could have made it, against an honest operator.", names, cert.ErrEvidenceRetired)
 	case errors.Is(err, cert.ErrRetired):
 		return all, fail(exitRetired, "%s is in order, but was %w. Nobody guards such a key.\n"+
 			"For a certificate from today's operators, use \"ark renew\".", names, cert.ErrRetired)
