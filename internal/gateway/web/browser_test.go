@@ -34,7 +34,7 @@ var liars = []int{2, 5, 8, 11}
 // TestPage drives the page in Chromium, against 13 operators of which 4 lie, through a mirror that can be made to lie too.
 func TestPage(t *testing.T) {
 	b := openBrowser(t)
-	told := &twoFaced{said: map[[2]uint64]record.Signature{}}
+	told := &twoFaced{said: map[[3]uint64]*wire.Batch{}}
 	cluster := startCluster(t, told)
 	owner := cluster.Client()
 	m := &mirror{honest: httpapi.New(cluster.Client(), nil)}
@@ -133,7 +133,7 @@ func TestPage(t *testing.T) {
 // twoFaced notes who has really delivered two batches under one number to honest operators.
 type twoFaced struct {
 	mu    sync.Mutex
-	said  map[[2]uint64]record.Signature // by seat and number
+	said  map[[3]uint64]*wire.Batch // the first, by seat, epoch and number
 	seats roster.Set
 }
 
@@ -157,22 +157,29 @@ func (f *twoFaced) allCaught(t *testing.T, c *client.Client) roster.Set {
 	}
 }
 
-// A tap is an honest operator's connection.
+// A tap is an honest operator's connection. Operators pass on only the newest header of each seat, so whether two of them ever
+// compare a two-faced batch is a matter of timing. The tap leaves nothing to that: it delivers the other face next.
 type tap struct {
 	transport.Conn
 	*twoFaced
+	otherFace *wire.Batch
 }
 
-func (c tap) Recv() (wire.Message, error) {
+func (c *tap) Recv() (wire.Message, error) {
+	if b := c.otherFace; b != nil {
+		c.otherFace = nil
+		return b, nil
+	}
 	m, err := c.Conn.Recv()
 	if b, ok := m.(*wire.Batch); ok {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		id := [2]uint64{uint64(b.Header.Seat), b.Header.Number}
-		if before, known := c.said[id]; known && before != b.Header.Signature {
-			c.seats = c.seats.With(b.Header.Seat)
+		id := [3]uint64{uint64(b.Header.Seat), b.Header.Epoch, b.Header.Number}
+		if first, known := c.said[id]; !known {
+			c.said[id] = b
+		} else if first.Header.Signature != b.Header.Signature {
+			c.seats, c.otherFace = c.seats.With(b.Header.Seat), first
 		}
-		c.said[id] = b.Header.Signature
 	}
 	return m, err
 }
@@ -186,7 +193,7 @@ func startCluster(t *testing.T, told *twoFaced) *inproc.Cluster {
 			keys[seat] = c.Keys[seat]
 		}
 		if _, lies := keys[s.Seat]; !lies {
-			return func(c transport.Conn) transport.Conn { return tap{c, told} }
+			return func(c transport.Conn) transport.Conn { return &tap{Conn: c, twoFaced: told} }
 		}
 		l := must(liar.New(liar.Config{Genesis: c.Genesis, Seat: s.Seat, Key: keys[s.Seat], Gang: keys, Behaviours: []string{"equivocate", "forge", "stale"}}))
 		gang = append(gang, l)

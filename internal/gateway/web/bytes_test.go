@@ -16,12 +16,20 @@ import (
 
 // docs/owning.md: "Lines that you do not touch stay exactly as they were", and "No edit is signed unseen".
 func TestAnEditInThePageKeepsBytesThatAreNotUTF8(t *testing.T) {
+	addALineAfter(t, []byte("@ TXT \"caf\xe9\"\n")) // as a zone file in Latin-1 has it
+}
+
+func TestAnEditInThePageKeepsCarriageReturns(t *testing.T) {
+	addALineAfter(t, []byte("@ A 192.0.2.2\r\n"))
+}
+
+func addALineAfter(t *testing.T, line []byte) {
 	b, cluster := openBrowser(t), inproc.Start(t, inproc.Options{})
 	c := cluster.Client()
 	server := httptest.NewServer(httpapi.New(c, nil))
 	defer server.Close()
 	path := filepath.Join(t.TempDir(), "owner")
-	key, line := must(keyfile.Generate(path)), []byte("@ TXT \"caf\xe9\"\n") // as a zone file in Latin-1 has it
+	key := must(keyfile.Generate(path))
 	saved(t)(c.Claim(t.Context(), "shop", record.Sole(key.Public()), line, key))
 
 	b.run(chromedp.Navigate(server.URL + "/#own"))

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -163,9 +164,12 @@ func (d *den) serveHonestly(w http.ResponseWriter, r *http.Request) {
 	w.Write(reply.Body.Bytes())
 }
 
+// randomName matches those that the page looks up to prove its roster. No name that a test claims is like that.
+var randomName = regexp.MustCompile(`^[0-9a-f]{24}\.ark$`)
+
 func (d *den) mindLookup(r *http.Request) {
 	name, isLookup := strings.CutPrefix(r.URL.Path, "/v1/names/")
-	if _, answered := d.answered.Load(name); isLookup && !answered {
+	if _, answered := d.answered.Load(name); isLookup && !answered && !randomName.MatchString(name) {
 		d.t.Errorf("%s was looked up before its claim had an outcome", name)
 	}
 }
