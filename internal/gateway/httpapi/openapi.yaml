@@ -234,7 +234,9 @@ components:
     Roster:
       name: roster
       in: query
-      description: The version of the roster that you have. `roster_changes` then holds only the later ones.
+      description: |
+        The version of the roster that you have. If there are later ones, `roster_changes` holds those and the one that they follow.
+        In your first request to a server, name only what came with your genesis file, since the rest may be a forged branch.
       schema: { type: integer, format: int64, minimum: 0 }
     Checkpoint:
       name: checkpoint

@@ -1,0 +1,17 @@
+# One message pinned a new reader to an old roster for good
+
+**How it showed.** A reader that heard first from a liar refused every true change afterwards, and believed retired keys.
+
+**The cause.** A verifier kept whichever change it was shown first. A record's digest covers its signatures, so one offline key can make a rival of any change, and retired operators' keys can certify it.
+
+**The fix.** A lone ordinary change yields to a rival that is longer or is a rescue, since honest offline keys sign nothing that follows a false one. It is one rule in Go, JavaScript, the page and Python: [Retired keys](../docs/protocol.md#retired-keys).
+Servers and the HTTP API send the change before their news too. No format changes, so every registry upgrades.
+
+**Tests.** The vectors of type `hearsay`, `TestARivalOfAChangeDoesNotHideTheLaterOnes`, `TestASignatureIsNotRememberedForARosterThatHasBeenGivenUp`, and `js/test/remember.test.js`.
+
+**The cost.** The roster of a version can come to be another, so nothing may be cached by version.
+
+**Tried against it.** The first cure demanded the same content. A draft that was signed and then dropped got round it, and so did a change that was certified just before a rescue.
+Naming a roster by its content would have missed those two as well. Once the content could differ, remembered signatures let a retired key pass for the newcomer's, so the key is now part of what is remembered.
+
+**What is left.** A reader is deceived until an honest server reaches it, which [cannot be helped](../docs/threat-model.md#retired-keys). Longer forgeries are [grafted-rescue](bug-grafted-rescue.md).
