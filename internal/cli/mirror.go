@@ -128,6 +128,9 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 	}
 	defer settings.Listener.Close()
 
+	if f.http != "" {
+		settings.Limits = settings.Limits.Among(2)
+	}
 	// The HTTP API is a client like any other, of this mirror first, and asks for all of its users from one address.
 	// Callers of the API from that address are not trusted: they may be a proxy, with the whole Internet behind it.
 	self, callers := ownAddr(settings.Listener), settings.Limits

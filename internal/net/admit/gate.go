@@ -66,7 +66,7 @@ type place struct {
 func NewGate(limits Limits) *Gate {
 	sockets := mostSockets(openFiles())
 	return &Gate{
-		sockets: sockets, allSockets: sockets, limits: limits, handshakes: newHandshakes(limits, 1), furtherHandshakes: newHandshakes(limits, manyShare),
+		sockets: sockets, allSockets: sockets, limits: limits.Among(1), handshakes: newHandshakes(limits, 1), furtherHandshakes: newHandshakes(limits, manyShare),
 		sources: map[netip.Prefix]*Source{}, placed: map[*Conn]struct{}{}, lobby: map[*Conn]struct{}{},
 		promises: map[*Source]*place{}, known: map[any]*Source{},
 	}
