@@ -36,5 +36,7 @@ func (b *Bill) Charge(source *admit.Source, reply wire.Message) {
 		}
 	case *wire.Outcome: // A small claim of a name that is taken can fetch a large record.
 		source.Writes(m.Slot.Version).Charge(len(m.Certified.Record.Bytes()) / WriteBytes)
+	case *wire.Rosters: // So can one that is sealed for an old roster.
+		source.Requests.Charge(len(m.Changes))
 	}
 }

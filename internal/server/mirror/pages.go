@@ -29,6 +29,7 @@ const (
 type pages struct {
 	ledger       *ledger.Ledger
 	newest, bulk pagesQueue
+	histories    pagesQueue    // pages of a name's history, which have a budget of their own
 	yielding     []*pagesQueue // give up half of what is served here, so that they have over a third of the budget left
 
 	mu     sync.Mutex
@@ -43,20 +44,22 @@ type pagesQueue struct {
 }
 
 type pagesRequest struct {
-	*wire.GetPages
+	id   uint64
 	conn transport.Conn
+	read func() (reply wire.Message, bytes int)
 	at   time.Time
 }
 
 func newPages(l *ledger.Ledger, bytesPerSecond float64) *pages {
+	return &pages{ledger: l, newest: newPagesQueue(bytesPerSecond), bulk: newPagesQueue(bytesPerSecond), queued: map[transport.Conn]int{}}
+}
+
+func newPagesQueue(bytesPerSecond float64) pagesQueue {
 	limit := rate.Inf
 	if bytesPerSecond > 0 {
 		limit = rate.Limit(bytesPerSecond)
 	}
-	newQueue := func() pagesQueue {
-		return pagesQueue{map[*admit.Source][]pagesRequest{}, make(chan *admit.Source, maxSources), rate.NewLimiter(limit, ledger.MaxRange)}
-	}
-	return &pages{ledger: l, newest: newQueue(), bulk: newQueue(), queued: map[transport.Conn]int{}}
+	return pagesQueue{map[*admit.Source][]pagesRequest{}, make(chan *admit.Source, maxSources), rate.NewLimiter(limit, ledger.MaxRange)}
 }
 
 func (p *pages) advanced() {
@@ -73,18 +76,32 @@ func (p *pages) enqueue(conn transport.Conn, source *admit.Source, m *wire.GetPa
 	if len(p.sizes) > 0 && m.First >= p.sizes[0] {
 		l = &p.newest
 	}
+	p.mu.Unlock()
+	p.add(l, source, pagesRequest{id: m.ID, conn: conn, read: func() (_ wire.Message, bytes int) {
+		reply := p.ledger.Pages(m)
+		for _, page := range reply.Pages {
+			bytes += len(page)
+		}
+		return reply, bytes
+	}})
+}
+
+// add puts a request in one of the queues, or refuses it.
+func (p *pages) add(l *pagesQueue, source *admit.Source, r pagesRequest) {
+	r.at = time.Now()
+	p.mu.Lock()
 	waiting := l.waiting[source]
-	room := p.queued[conn] < maxQueuedPerConn && len(waiting) < maxQueuedPerSource && (len(waiting) > 0 || len(l.waiting) < maxSources)
+	room := p.queued[r.conn] < maxQueuedPerConn && len(waiting) < maxQueuedPerSource && (len(waiting) > 0 || len(l.waiting) < maxSources)
 	if room {
-		p.queued[conn]++
-		l.waiting[source] = append(waiting, pagesRequest{m, conn, time.Now()})
+		p.queued[r.conn]++
+		l.waiting[source] = append(waiting, r)
 		if len(waiting) == 0 {
 			l.turns <- source
 		}
 	}
 	p.mu.Unlock()
 	if !room {
-		conn.Send(refusal(m.ID, wire.Overloaded))
+		r.conn.Send(refusal(r.id, wire.Overloaded))
 	}
 }
 
@@ -126,13 +143,10 @@ func (p *pages) serve(ctx context.Context, l *pagesQueue) {
 			continue
 		}
 		if time.Since(r.at) > longestDelay {
-			r.conn.Send(refusal(r.ID, wire.Overloaded))
+			r.conn.Send(refusal(r.id, wire.Overloaded))
 			continue
 		}
-		reply, size := p.ledger.Pages(r.GetPages), 0
-		for _, page := range reply.Pages {
-			size += len(page)
-		}
+		reply, size := r.read()
 		r.conn.Send(reply)
 		if l == &p.newest {
 			p.bulk.bytes.ReserveN(time.Now(), size*3/4)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -442,10 +443,25 @@ func (q *question) deliver(part []*lookup) {
 		Index: index, Path: q.tree.Path(index), Statements: q.needed(part), Checkpoint: part[0].checkpoint, Items: make([]cert.Item, len(part)),
 	}}
 	m.Brief = q.asks[index].Has == m.Checkpoint.Number+1
+	extra := 0
 	for i, e := range part {
-		m.Items[i] = e.item
+		if m.Items[i] = e.item; e.item.Record != nil {
+			extra += len(e.item.Record.Bytes()) / lookupBytes
+		}
 	}
+	q.surcharge(q.asks[index].source, extra)
 	q.asks[index].conn.Send(m)
+}
+
+// surcharge has a source pay so many more lookups, for records that are large.
+func (s *Service) surcharge(source *admit.Source, lookups int) {
+	if lookups == 0 {
+		return
+	}
+	source.Lookups.Charge(lookups)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.capacity.blame(source, lookups)
 }
 
 // needed returns enough statements for every lookup and no more, since the reader has to verify each. The statements with

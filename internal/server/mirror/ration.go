@@ -79,25 +79,30 @@ func newCapacity(perSecond float64) *capacity {
 func (c *capacity) yield() { c.yieldUntil.Store(new(time.Now().Add(yieldFor))) }
 
 // take reports whether an ask can be afforded, and pays for it if so.
-func (c *capacity) take(a *ask) bool { return c.spend(a.source, len(a.Names)) }
-
-// spend is take for any request that reads so many records.
-func (c *capacity) spend(source *admit.Source, reads int) bool {
-	if c.used == nil || source.Trusted() {
+func (c *capacity) take(a *ask) bool {
+	if c.used == nil || a.source.Trusted() {
 		return true
 	}
 	now := time.Now()
 	c.fade(now)
-	cost := askCost + reads
+	cost := askCost + len(a.Names)
 	if until := c.yieldUntil.Load(); until != nil && now.Before(*until) {
 		cost *= yieldFactor
 	}
-	if c.used[source]+cost > c.budget.Left() {
+	if c.used[a.source]+cost > c.budget.Left() {
 		return false
 	}
-	c.used[source] += cost
+	c.used[a.source] += cost
 	c.budget.Charge(cost)
 	return true
+}
+
+// blame counts so many more lookups as used by a source, for an ask that has turned out costly. They are not taken from the budget,
+// where a debt would have the light readers refused too.
+func (c *capacity) blame(source *admit.Source, lookups int) {
+	if c.used != nil && !source.Trusted() {
+		c.used[source] += lookups
+	}
 }
 
 func (c *capacity) fade(now time.Time) {

@@ -7,6 +7,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -38,11 +39,9 @@ const (
 	// A source with at most fewNames under way is served even beyond maxNames and maxQuestions, up to twice those, so that no
 	// flood shuts it out.
 	fewNames = 16
-	// historyCost is how many lookups a request for history counts as, besides one for each record that it reads.
-	historyCost = 32
-	// historyBytes is where a page of history ends, if its records are large.
-	historyBytes = 256 << 10
-	retryMS      = 250
+	// lookupBytes is how much of a record counts as one more lookup.
+	lookupBytes = 1024
+	retryMS     = 250
 	// gatherShare is the part of an answer's time for which asks are gathered, however few they are. A question costs every operator
 	// several packets, so otherwise a mirror with few readers would cost them ten times as much as a busy one.
 	gatherShare = 8
@@ -61,6 +60,8 @@ type ServiceConfig struct {
 	Dial func(ctx context.Context, seat int) (transport.Conn, error)
 	// CatchUpBytes limits the pages served each second, to all together. Zero means no limit.
 	CatchUpBytes float64
+	// StrangersCatchUpBytes, unless it is zero, takes the place of that for those whom nobody vouches for.
+	StrangersCatchUpBytes float64
 	// Lookups is how many a second the operators are taken to allow this mirror, if they limit it. Zero means that they do not.
 	Lookups float64
 	// Capacity is how many lookups a second it serves at most, to all untrusted sources together. Zero means no limit.
@@ -112,10 +113,13 @@ func NewService(cfg ServiceConfig) *Service {
 	}
 	s := &Service{
 		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(), lookout: newLookout(cfg.Verifier, cfg.Ledger, cfg.Shard),
-		pages: newPages(cfg.Ledger, cfg.CatchUpBytes), strangersPages: newPages(cfg.Ledger, cfg.CatchUpBytes),
+		pages: newPages(cfg.Ledger, cfg.CatchUpBytes), strangersPages: newPages(cfg.Ledger, cmp.Or(cfg.StrangersCatchUpBytes, cfg.CatchUpBytes)),
 		ration: newRation(cfg.Lookups), capacity: newCapacity(cfg.Capacity),
 		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{},
 		reading: make(chan struct{}, maxReading), proving: make(chan struct{}, min(maxReading, 2*runtime.GOMAXPROCS(0))),
+	}
+	for _, p := range []*pages{s.pages, s.strangersPages} {
+		p.histories = newPagesQueue(min(cfg.Capacity, maxHistoryLookups) * lookupBytes)
 	}
 	s.pages.yielding = []*pagesQueue{&s.strangersPages.newest, &s.strangersPages.bulk}
 	for seat := range cfg.Verifier.Size().All().Seats() {
@@ -138,6 +142,7 @@ func (s *Service) Run(ctx context.Context) {
 	for _, p := range []*pages{s.pages, s.strangersPages} {
 		running.Go(func() { p.serve(ctx, &p.newest) })
 		running.Go(func() { p.serve(ctx, &p.bulk) })
+		running.Go(func() { p.serve(ctx, &p.histories) })
 	}
 	running.Go(func() { s.watchLedger(ctx) })
 	s.loop.Run(ctx, func(time.Time) (pause time.Duration, again bool) {
@@ -161,7 +166,7 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 	case *wire.Peek:
 		s.inTurn(func() { conn.Send(s.peek(m, source)) })
 	case *wire.GetHistory:
-		s.inTurn(func() { conn.Send(s.history(m, source)) })
+		s.handleHistory(conn, source, m)
 	case *wire.GetRosters:
 		changes := s.Verifier.News(m.After)
 		source.Requests.Charge(len(changes))
@@ -172,15 +177,18 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 		s.mu.Unlock()
 		s.announce(conn)
 	case *wire.GetPages:
-		if source.Seated || source.Trusted() {
-			s.pages.enqueue(conn, source, m)
-		} else {
-			s.strangersPages.enqueue(conn, source, m)
-		}
+		s.pagesFor(source).enqueue(conn, source, m)
 	default:
 		return false
 	}
 	return true
+}
+
+func (s *Service) pagesFor(source *admit.Source) *pages {
+	if source.Seated || source.Trusted() {
+		return s.pages
+	}
+	return s.strangersPages
 }
 
 // inTurn runs a read when few others are running. Thousands at once would each hold a reply that no pool has counted yet,
@@ -369,35 +377,6 @@ func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
 		e.upgrade(newer)
 	}
 	return &wire.Answer{ID: m.ID, Answer: cert.Answer{Checkpoint: e.checkpoint, Items: []cert.Item{e.item}}, Age: wire.AgeSince(current)}
-}
-
-func (s *Service) history(m *wire.GetHistory, source *admit.Source) wire.Message {
-	reads := s.Ledger.HistoryReads(m.Slot, wire.MaxHistory)
-	paid := source.Lookups.Take(historyCost) && s.afford(source, reads)
-	if !paid {
-		return refusal(m.ID, wire.Overloaded)
-	}
-	source.Lookups.Charge(reads)
-	records, err := s.Ledger.History(m.Slot, wire.MaxHistory)
-	if err != nil {
-		return refusal(m.ID, wire.NotReady)
-	}
-	bytes := 0
-	for i, r := range records {
-		if bytes >= historyBytes {
-			records = records[:i]
-			break
-		}
-		bytes += len(r.Bytes())
-	}
-	return &wire.History{ID: m.ID, Records: records}
-}
-
-// afford reports whether there is capacity for so many reads of the ledger, and pays for them if so.
-func (s *Service) afford(source *admit.Source, reads int) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.capacity.spend(source, reads)
 }
 
 func (s *Service) announce(conn transport.Conn) {

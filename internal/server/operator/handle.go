@@ -67,7 +67,9 @@ func (o *Operator) handle(s *session, m wire.Message) error {
 	case *wire.Trial:
 		return o.trials.Serve(s.Conn, s.seat, m)
 	case *wire.GetEvidence:
-		s.Send(o.evidence(m))
+		evidence := o.evidence(m)
+		s.Requests.Charge(len(evidence.Cases))
+		s.Send(evidence)
 	case *wire.GetWarrants:
 		warrants := o.mirrors.warrants()
 		s.Requests.Charge(len(warrants))
@@ -116,6 +118,8 @@ func (o *Operator) handlePeer(s *session, m wire.Message, size int) error {
 func signaturesIn(m wire.Message) int {
 	const quorum = roster.MaxSeats
 	switch m := m.(type) {
+	case *wire.Batch:
+		return 1
 	case *wire.Reports:
 		return len(m.Reports)
 	case *wire.Proposal:
@@ -127,7 +131,7 @@ func signaturesIn(m wire.Message) int {
 	case *wire.NewView, *wire.Leave, *wire.Blocks, *wire.Checkpoint, *wire.Snapshot:
 		return quorum
 	}
-	return 0 // One at most, which the budget of messages covers.
+	return 0 // Those in a bundle are paid for by its lane.
 }
 
 // complaints keeps a liar from filling the log.

@@ -104,9 +104,24 @@ const lookupsPerCore, fewestCores = 25_000, 3
 // their mirrors could fill it, they would stop those too.
 const lookupsBehindRelays = 5_000
 
-func (o *Operator) readCapacity() float64 {
+// pagesBehindRelays is the part of Limits.CatchUpBytes that strangers have at such a seat.
+const pagesBehindRelays = 0.125
+
+func (o *Operator) hasRelays() bool {
 	r := o.verifier.Roster()
-	if seat, seated := r.Seat(o.cfg.Key.Public()); seated && len(r.Operators[seat].Relays) > 0 {
+	seat, seated := r.Seat(o.cfg.Key.Public())
+	return seated && len(r.Operators[seat].Relays) > 0
+}
+
+func (o *Operator) strangersCatchUpBytes() float64 {
+	if o.hasRelays() {
+		return pagesBehindRelays * o.cfg.Limits.CatchUpBytes
+	}
+	return o.cfg.Limits.CatchUpBytes
+}
+
+func (o *Operator) readCapacity() float64 {
+	if o.hasRelays() {
 		return lookupsBehindRelays
 	}
 	return lookupsPerCore * float64(max(runtime.GOMAXPROCS(0), fewestCores))
@@ -144,7 +159,7 @@ func New(cfg Config) (*Operator, error) {
 	o.snapshot.Store(&snapshot{status: wire.Status{Checkpoint: o.ledger.Checkpoint()}})
 	o.reads = mirror.NewService(mirror.ServiceConfig{
 		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, FS: cfg.FS, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
-		Capacity: o.readCapacity(),
+		Capacity: o.readCapacity(), StrangersCatchUpBytes: o.strangersCatchUpBytes(),
 		Dial: func(ctx context.Context, seat int) (transport.Conn, error) {
 			return o.dialWith(ctx, o.verifier.Roster().Operators[seat], mirror.Link)
 		},

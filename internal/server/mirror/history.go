@@ -1,0 +1,61 @@
+package mirror
+
+import (
+	"github.com/ark-registry/ark/internal/net/admit"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+const (
+	// historyCost is how many lookups a request for history counts as, besides one for each record that it reads.
+	historyCost = 32
+	// historyBytes is where a page of history ends, if its records are large.
+	historyBytes = 256 << 10
+	// maxHistoryLookups bounds the lookups' worth of history that an operator serves to strangers in a second, which may take a
+	// quarter of a core.
+	maxHistoryLookups = 20_000
+)
+
+// handleHistory serves a request for history, which its source pays for with every record that is read and every KiB that is sent.
+//
+// Where the capacity is limited, histories have a budget apart from lookups, and their sources take turns. One page can cost as much
+// as 800 lookups, so in a budget that a mob kept nearly empty there would never be room for it.
+func (s *Service) handleHistory(conn transport.Conn, source *admit.Source, m *wire.GetHistory) {
+	paid := source.Lookups.Take(historyCost)
+	if !paid {
+		conn.Send(refusal(m.ID, wire.Overloaded))
+		return
+	}
+	read := func() (wire.Message, int) {
+		reply, lookups := s.history(m)
+		source.Lookups.Charge(lookups)
+		return reply, (askCost + lookups) * lookupBytes
+	}
+	if s.Capacity == 0 || source.Trusted() {
+		s.inTurn(func() {
+			reply, _ := read()
+			conn.Send(reply)
+		})
+		return
+	}
+	p := s.pagesFor(source)
+	p.add(&p.histories, source, pagesRequest{id: m.ID, conn: conn, read: read})
+}
+
+// history returns a page of history, and how many lookups it is worth.
+func (s *Service) history(m *wire.GetHistory) (_ wire.Message, lookups int) {
+	reads := s.Ledger.HistoryReads(m.Slot, wire.MaxHistory)
+	records, err := s.Ledger.History(m.Slot, wire.MaxHistory)
+	if err != nil {
+		return refusal(m.ID, wire.NotReady), reads
+	}
+	bytes := 0
+	for i, r := range records {
+		if bytes >= historyBytes {
+			records = records[:i]
+			break
+		}
+		bytes += len(r.Bytes())
+	}
+	return &wire.History{ID: m.ID, Records: records}, reads + bytes/lookupBytes
+}
