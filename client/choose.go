@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -54,11 +53,13 @@ type standing struct {
 	ban         time.Duration
 	bannedUntil time.Time
 
-	// checkpoint is the newest that its answers have shown, and checkedUnder the version of the roster at that time. Its answers
-	// can leave that one out. Another server's would not do, since servers reach a checkpoint at different times.
-	checkpoint   *cert.CertifiedCheckpoint
-	checkedUnder uint64
+	// checkpoint is the newest that its answers have shown under the present roster. Its answers can leave that one out. Another
+	// server's would not do, since servers reach a checkpoint at different times.
+	checkpoint *cert.CertifiedCheckpoint
 }
+
+// isFull reports whether the server has said that it is overloaded, for a time that has yet to pass.
+func (st *standing) isFull(now time.Time) bool { return st.overloaded && now.Before(st.busyUntil) }
 
 func (st *standing) observe(took time.Duration, race bool) {
 	st.usual = (7*cmp.Or(st.usual, took) + took) / 8
@@ -84,7 +85,6 @@ type candidate struct {
 	*server
 	roundTrip time.Duration
 	handicap  time.Duration
-	itself    bool // it is a seat's operator, and no relay
 }
 
 // patience is how long an answer may take before another server is asked too.
@@ -108,8 +108,11 @@ func candidates(servers []*server, now time.Time) (list []candidate) {
 		if !connected || now.Before(s.standing.busyUntil) {
 			continue
 		}
-		c := candidate{server: s, roundTrip: roundTrip, itself: s.isOperator()}
+		c := candidate{server: s, roundTrip: roundTrip}
 		if s.seat != noSeat {
+			c.handicap += operatorHandicap
+		}
+		if s.direct { // Its seat has relays, which are there to spare it.
 			c.handicap += operatorHandicap
 		}
 		if s.standing.overdue {
@@ -172,9 +175,6 @@ type census struct {
 	mirrors       int  // that are connected
 	// enough is set if more operators are connected, or full, than can lie. If they all fail a lookup, others would too.
 	enough bool
-	// direct counts those of them that are not reached through a relay. A relay that is cut off from the other operators takes
-	// writes and answers probes, but says nothing of how its own operator would do.
-	direct int
 }
 
 func (c census) canGrow() bool { return c.untried && !c.enough }
@@ -186,9 +186,8 @@ func (r *reads) census(now time.Time) (c census) {
 		if conn == nil {
 			c.untried = c.untried || err == nil && !s.spare
 			c.untriedMirror = c.untriedMirror || err == nil && s.seat == noSeat
-			if s.seat != noSeat && s.standing.overloaded && now.Before(s.standing.busyUntil) {
+			if s.seat != noSeat && s.standing.isFull(now) {
 				operators++ // it is full
-				c.direct++
 			}
 			continue
 		}
@@ -202,9 +201,6 @@ func (r *reads) census(now time.Time) (c census) {
 		// One that has left a probe unanswered may be beyond a break in the network.
 		if s.seat != noSeat && (!s.unheard.Load() || now.Sub(s.standing.probed) < firstPatience) {
 			operators++
-			if s.isOperator() {
-				c.direct++
-			}
 		}
 	}
 	c.enough = operators >= roster.Size(len(r.operators)).OneHonest()
@@ -226,77 +222,4 @@ func (r *reads) recruit(c census, short int, now time.Time) {
 		r.connector.seek(mirroring, c.mirrors+1)
 	}
 	r.connector.revisit(now)
-}
-
-// bypass turns to the operators themselves if a lookup has used half of its time. Any number of mirrors may be useless, each in its
-// own way, and they would win every race that they are in. Half of lookupTimeout is longer than a newcomer needs to get past the
-// mirrors of a lying city, or all of those would come to the operators' links.
-//
-// To connect is not enough, since the operators would wait their turn behind every mirror that is connected. So one such lookup at a
-// time is put to more operators at once than can lie. That is a few names a second, however slow the registry is. If one of them
-// answers, the servers that had refused or sat on the name are banned, and the lookups after it do not go to them first.
-func (r *reads) bypass(now time.Time) {
-	halfGone := func(c *cohort) bool { return now.Sub(c.began) > max(c.deadline.Sub(c.began)/2, firstPatience) }
-	if r.appeal != nil && !r.appeal.waiting() {
-		r.appeal = nil
-	}
-	if now.Sub(r.bypassed) >= raceEvery {
-		late := slices.IndexFunc(r.cohorts, halfGone)
-		if late >= 0 && r.appeal == nil {
-			r.appeal = r.cohorts[late].queries[0] // expire has left one that is waiting at the front
-		}
-		if late >= 0 || r.neglected(now) {
-			r.seekOperators(now)
-		}
-	}
-	if r.appeal == nil {
-		return
-	}
-	for _, c := range candidates(r.operators, now) {
-		if r.appeal.isNewTo(c) {
-			r.send(c, []*query{r.appeal}, now, false)
-		}
-	}
-	for _, a := range r.appeal.asked {
-		a.appealed = true
-	}
-}
-
-// neglected reports whether a name that was asked for a second ago has been answered by nobody, though its callers have given up.
-// A reader whose deadlines are all shorter than firstPatience would otherwise never leave the mirrors.
-func (r *reads) neglected(now time.Time) bool {
-	givenUp := func(q *query) bool { return q != nil && q.answeredBy == nil && !q.waiting() }
-	for _, a := range r.asks {
-		if now.Sub(a.sent) > raceEvery && slices.ContainsFunc(a.queries, givenUp) {
-			return true
-		}
-	}
-	return false
-}
-
-// seekOperators seeks connections to more operators than can lie, and not to their relays.
-func (r *reads) seekOperators(now time.Time) {
-	r.bypassed = now
-	c, honest := r.census(now), roster.Size(len(r.operators)).OneHonest()
-	if c.direct >= honest {
-		return
-	}
-	seats := c.connected - c.mirrors
-	r.connector.seek(bypassing, max(seats+standby, honest))
-	// A seat has one connection. If all the seats that have none may be liars, a relay must make way for its operator.
-	relayed := slices.DeleteFunc(candidates(r.operators, now), func(c candidate) bool { return c.itself })
-	if len(r.operators)-seats < honest && len(relayed) > 0 {
-		relayed[rand.IntN(len(relayed))].hangUp()
-		r.bypassed = now.Add(2*firstRedial - raceEvery)
-	}
-}
-
-// blameRefusers bans the mirrors that turned away a query which an operator has answered on appeal. Supervise would not: a
-// server that refuses promptly is forgiven, and enough of those in a row use up any deadline.
-func (q *query) blameRefusers(now time.Time) {
-	for _, a := range q.asked {
-		if a.refused && a.to.seat == noSeat {
-			a.to.standing.strike(now, firstBan)
-		}
-	}
 }

@@ -2,7 +2,7 @@
 //
 // A write goes to the nearest seat, and to others if that one is slow or refuses. It ends with a certificate: of the record
 // submitted, or of the rival that won its slot. A claim travels sealed, so that nobody can read the name before the claim's place
-// is fixed.
+// is fixed. It leaves only once nine operators have shown that the roster which it is sealed for is current.
 //
 // A lookup goes to one mirror, which is trusted for nothing, and ends with the word of 9 operators that the
 // record is the newest. A server that lies, drags or stays silent is left for another. Shards, the seats' relays and changes to the
@@ -20,6 +20,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -36,7 +37,8 @@ import (
 type Config struct {
 	Genesis *roster.Genesis
 	// Mirrors are addresses to try for lookups, besides the operators themselves. Those in Genesis are tried if there are none,
-	// or if these do so badly that the Client would otherwise keep reading from an operator.
+	// or if these do so badly that the Client would otherwise keep reading from an operator. If every address in Genesis has
+	// changed, that of one current mirror or operator here is enough to find the rest.
 	Mirrors []string
 	// HandedChanges are the changes of roster that came with the genesis file, and are trusted as it is. Enough retired keys can
 	// fool a client that knows only the first roster, or stop it: once it has been shown two chains of rosters that part after
@@ -72,6 +74,8 @@ type Client struct {
 		sealer *seal.Sealer   // nil until a claim needs one
 		roster *roster.Roster // that it is for
 	}
+	era                         atomic.Pointer[era]
+	askingAround, askingMirrors ration
 
 	mu      sync.Mutex // orders spawn and Close
 	ctx     context.Context
@@ -90,7 +94,8 @@ type shard struct {
 	reads     *reads
 	writes    *writes
 	connector connector
-	writing   atomic.Int64 // how many writes were under way at their last step
+	writing   atomic.Int64          // how many writes were under way at their last step
+	proof     atomic.Pointer[proof] // from the latest fresh answer, if there has been one
 }
 
 // Dial returns a Client. It makes no connection: each is made when it is needed, and dropped when it has long been idle.
@@ -115,6 +120,8 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	if c.dialTCP == nil {
 		c.dialTCP = dialTCP
 	}
+	c.era.Store(newEra(c.verifier.Roster()))
+	c.askingAround.turns = rand.IntN(1 << 20) // so that a crowd does not begin with one seat
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	if len(cfg.Mirrors) == 0 {
 		cfg.Mirrors = cfg.Genesis.Mirrors
@@ -141,6 +148,8 @@ func (c *Client) newShard(number int, cfg Config) *shard {
 	return sh
 }
 
+func (sh *shard) mirrors() []*server { return sh.servers[len(sh.operators):] }
+
 // shardOf returns the shard that holds a name.
 func (c *Client) shardOf(name record.NameHash) *shard { return c.shards[name.Shard(len(c.shards))] }
 
@@ -157,6 +166,8 @@ func (c *Client) spawn(f func()) bool {
 
 // Connect opens the connections that writes need, in every shard, and waits for them. Lookups can use them too. It is for
 // a program whose first write should not wait, as at the opening of a registry. Connections that then go unused for two minutes are dropped again.
+//
+// It also tries to prove that the roster is current, which spares the claims of the next few seconds a lookup.
 func (c *Client) Connect(ctx context.Context) error {
 	for {
 		ready := true
@@ -164,7 +175,7 @@ func (c *Client) Connect(ctx context.Context) error {
 			ready = sh.writes.connect() && ready
 		}
 		if ready {
-			return nil
+			return c.proveRosters(ctx)
 		}
 		if err := c.sleep(ctx, 5*time.Millisecond); err != nil {
 			return unavailable(err)
@@ -183,32 +194,6 @@ func (c *Client) Close() error {
 
 // Verifier holds the registry's id and the newest roster seen.
 func (c *Client) Verifier() *cert.Verifier { return c.verifier }
-
-// sealer returns the Sealer for the newest roster. Making one takes a key exchange with each operator, so it is kept.
-func (c *Client) sealer() *seal.Sealer {
-	s := &c.sealing
-	s.Lock()
-	defer s.Unlock()
-	if newest := c.verifier.Roster(); s.roster != newest {
-		s.sealer, s.roster = seal.NewSealer(c.verifier.ID(), newest), newest
-	}
-	return s.sealer
-}
-
-// follow takes certified changes to the roster, and hangs up on whoever has lost a seat.
-func (c *Client) follow(changes ...*cert.Certified) error {
-	err := c.verifier.Follow(changes...)
-	if errors.Is(err, cert.ErrForked) {
-		c.cancel() // The seats that it would write to, and seal its claims for, may all be the forger's.
-	}
-	for _, sh := range c.shards {
-		for _, s := range sh.servers {
-			s.checkSeat()
-			s.compareRosters()
-		}
-	}
-	return err
-}
 
 func (c *Client) sleep(ctx context.Context, d time.Duration) error {
 	select {

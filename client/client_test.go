@@ -351,6 +351,7 @@ func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
 		stays := int(announcer.Load())
 		stopped := []int{(stays + 1) % 4, (stays + 2) % 4}
 		cluster.Stop(stopped...)
+		writer := c // It has just proven the roster, so its claim can still leave.
 		c = cluster.Client()
 		if r := must(c.LookupStale(ctx, "a.ark")); r.Fresh || r.Record == nil {
 			t.Fatalf("%+v", r)
@@ -359,7 +360,7 @@ func TestWithoutAQuorumOnlyStaleLookupsWork(t *testing.T) {
 			t.Fatalf("%+v", r)
 		}
 		written := make(chan error)
-		c.SubmitAsync(claim(cluster, "waiting.ark", alice), time.Now().Add(5*time.Second), func(_ *client.Outcome, err error) { go func() { written <- err }() })
+		writer.SubmitAsync(claim(cluster, "waiting.ark", alice), time.Now().Add(5*time.Second), func(_ *client.Outcome, err error) { go func() { written <- err }() })
 		_, err := c.Lookup(ctx, "a.ark")
 		wantRefused(t, err, client.ErrUnavailable)
 		if err := <-written; !errors.Is(err, client.ErrOutcomeUnknown) {

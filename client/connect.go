@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/record"
 )
@@ -43,7 +42,6 @@ const (
 	writing   use = iota // Writing needs operators.
 	reading              // Any server will do for reading.
 	mirroring            // A reader that keeps on asking wants a mirror, even a spare one.
-	bypassing            // A reader whom mirrors and relays have failed wants the operators themselves.
 	uses
 )
 
@@ -68,7 +66,6 @@ type attempt struct {
 	missed    bool // its last connection, or attempt at one, failed
 	shunned   time.Time
 	route     route // changes only while there is no connection
-	direct    bool  // this attempt goes to the operator, wherever the route leads
 }
 
 // A connector makes a shard's connections, as they are needed.
@@ -121,7 +118,7 @@ func (c *connector) shortfalls(now time.Time) (open [uses]int) {
 // race starts to dial every server that would do for a use. Mirrors get a head start, to keep readers off the operators.
 func (c *connector) race(u use, now time.Time) {
 	operators := c.shard.operators
-	mirrors, handicap := c.shard.servers[len(operators):], time.Duration(0)
+	mirrors, handicap := c.shard.mirrors(), time.Duration(0)
 	if (u == reading || u == mirroring) && len(mirrors) > 0 {
 		handicap = mirrorsHeadStart
 		entrants, most := 0, maxMirrorsRaced
@@ -151,11 +148,8 @@ func (c *connector) race(u use, now time.Time) {
 	// stalls, and a second race of theirs would be a fifth of an operator's packets.
 	oneMore := u == writing && c.shortfall(u, now) == 1 && c.targets[u] > readySeats
 	for _, i := range rand.Perm(len(operators)) {
-		if s := operators[i]; c.enter(s, handicap+s.handicap, now) {
-			s.attempt.direct = u == bypassing && len(s.relays()) > 0
-			if oneMore {
-				return
-			}
+		if s := operators[i]; c.enter(s, handicap+s.handicap, now) && oneMore {
+			return
 		}
 	}
 }
@@ -259,6 +253,17 @@ func (c *connector) postpone(s *server, until time.Time) {
 	s.attempt.notBefore = until
 }
 
+// startAfresh forgets how a seat has behaved, and stops dialling it, because it has another key or address now.
+func (c *connector) startAfresh(s *server) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := &s.attempt
+	a.redial, a.notBefore, a.shunned = 0, time.Time{}, time.Time{}
+	if a.phase == racing {
+		a.withdraw()
+	}
+}
+
 // shun hangs up on a server that has lied, and lets it lose the races of the next while.
 func (c *connector) shun(s *server, until time.Time) {
 	c.mu.Lock()
@@ -269,6 +274,7 @@ func (c *connector) shun(s *server, until time.Time) {
 
 // run makes one connection and uses it until it ends. The context is the race's.
 func (c *connector) run(race context.Context, s *server, delay time.Duration) {
+	dialledUnder := c.shard.verifier.Roster()
 	conn, err := c.connect(race, s, delay)
 	began := time.Now()
 	if err == nil {
@@ -276,8 +282,8 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 	}
 	c.mu.Lock()
 	a, now := &s.attempt, time.Now()
-	direct, won := a.direct, a.phase != racing
-	a.phase, a.named, a.direct = unconnected, false, false
+	won := a.phase != racing
+	a.phase, a.named = unconnected, false
 	failed := err != errOutrun && err != errIdle
 	if failed {
 		if now.Sub(began) > longestRedial {
@@ -288,10 +294,9 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 		if won && s.seat != noSeat {
 			c.letDowns++
 		}
-		if !direct {
-			a.route = a.route.next(s.relays())
-		}
-		if next := now.Add(a.redial); next.After(a.notBefore) {
+		a.route = a.route.next(s.relays())
+		// Under a newer roster the next attempt may have another key or address, and need not wait.
+		if next := now.Add(a.redial); next.After(a.notBefore) && dialledUnder == c.shard.verifier.Roster() {
 			a.notBefore = next
 		}
 		s.failed(err)
@@ -334,14 +339,13 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 		return nil, errOutrun
 	}
 	began = time.Now()
-	conn, err := s.shakeHands(raw, way)
+	conn, err := s.shakeHands(c.shard.ctx, raw, way)
 	if err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.attempt.phase, s.attempt.missed = connected, false
-	s.viaRelay.Store(s.isRelay(conn))
 	s.attach(conn, max(roundTrip, time.Since(began)/2)) // through a proxy, TCP alone seems to take no time
 	c.tidy(time.Now())
 	return conn, nil
@@ -350,22 +354,15 @@ func (c *connector) connect(race context.Context, s *server, delay time.Duration
 func (c *connector) routeTo(s *server) route {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.attempt.direct {
-		return route{bypass: true}
-	}
 	return s.attempt.route
 }
 
-// passOverRelay takes the next route to a seat if the present one leads to a relay, or bypasses one, and reports whether it did. So
+// passOverRelay takes the next route to a seat if the present one leads to a relay, and reports whether it did. So
 // a seat whose relay is down stays in the race.
 func (c *connector) passOverRelay(s *server) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a := &s.attempt
-	if a.direct {
-		a.direct = false
-		return true
-	}
 	_, isRelay := s.address(a.route)
 	if isRelay {
 		a.route = a.route.next(s.relays())
@@ -375,21 +372,22 @@ func (c *connector) passOverRelay(s *server) bool {
 
 // connectAgain makes one more connection to a server that is connected.
 func (c *connector) connectAgain(s *server) (transport.Conn, error) {
-	return c.connectBy(s, c.routeTo(s))
+	return s.connectBy(c.shard.ctx, c.routeTo(s))
 }
 
-func (c *connector) connectBy(s *server, way route) (transport.Conn, error) {
-	raw, err := s.dialTCP(c.shard.ctx, way)
+// connectBy makes a connection that the connector knows nothing of.
+func (s *server) connectBy(ctx context.Context, way route) (transport.Conn, error) {
+	raw, err := s.dialTCP(ctx, way)
 	if err != nil {
 		return nil, err
 	}
-	return s.shakeHands(raw, way)
+	return s.shakeHands(ctx, raw, way)
 }
 
 // approach returns where a route leads, and the context for one step of connecting there.
 func (s *server) approach(ctx context.Context, way route) (_ context.Context, done func(), addr string) {
 	addr, isRelay := s.address(way)
-	if !isRelay && !way.bypass {
+	if !isRelay {
 		return ctx, func() {}, addr
 	}
 	ctx, done = context.WithTimeout(ctx, relayPatience)
@@ -402,9 +400,9 @@ func (s *server) dialTCP(ctx context.Context, way route) (net.Conn, error) {
 	return s.shard.dialTCP(ctx, addr)
 }
 
-func (s *server) shakeHands(raw net.Conn, way route) (transport.Conn, error) {
+func (s *server) shakeHands(ctx context.Context, raw net.Conn, way route) (transport.Conn, error) {
 	sh := s.shard
-	ctx, done, addr := s.approach(sh.ctx, way)
+	ctx, done, addr := s.approach(ctx, way)
 	defer done()
 	dialer := transport.Dialer{
 		Registry: sh.verifier.ID(), Skip: func(head []byte) bool { return sh.writes.superfluous(s, head) },
@@ -414,14 +412,6 @@ func (s *server) shakeHands(raw net.Conn, way route) (transport.Conn, error) {
 		return dialer.Dial(ctx, addr, sh.number, record.PublicKey{})
 	}
 	return dialer.DialSeat(ctx, addr, sh.number, sh.verifier.Roster().Operators[s.seat].Key)
-}
-
-// A follower takes the changes of roster from a server that turns out to have another key than its seat had.
-type follower struct{ *server }
-
-func (f follower) Follow(changes ...*cert.Certified) error {
-	f.followCopies(changes)
-	return nil
 }
 
 // keepRacer reports whether a server whose TCP connection is made is still needed, and counts on it if so.

@@ -29,13 +29,16 @@ type desks struct {
 
 	mu           sync.Mutex
 	roster       *roster.Roster
+	announced    uint64        // the version of the roster that seats name in their statements
 	latency      time.Duration // from a bundle to its certificate
+	proofTakes   time.Duration // how long a seat takes to prove the roster
+	proofs       [13]int       // that each seat has been asked for
 	conduct      map[int]func(*offer)
 	offers       []*offer
 	certificates map[record.Digest]*certificate // by the digest of what was submitted
 	dials        int
 	handshakes   int
-	others       []wire.Message // all that clients have sent besides writes and pings
+	others       []wire.Message // all that clients have sent besides writes, pings, and what they ask to learn the roster
 }
 
 const hop = 10 * time.Millisecond
@@ -58,7 +61,7 @@ type certificate struct {
 }
 
 func newDesks(t *testing.T, latency time.Duration) *desks {
-	d := &desks{t: t, latency: latency, conduct: map[int]func(*offer){}, certificates: map[record.Digest]*certificate{}}
+	d := &desks{t: t, announced: 1, latency: latency, conduct: map[int]func(*offer){}, certificates: map[record.Digest]*certificate{}}
 	var operators []roster.Operator
 	for seat := range 13 {
 		key, offline := record.GenerateKey(), record.GenerateKey()
@@ -135,10 +138,17 @@ func (d *desks) serve(seat int, raw net.Conn) {
 	d.mu.Lock()
 	d.handshakes++
 	d.mu.Unlock()
-	for {
+	for first := true; ; first = false {
 		m, err := conn.Recv()
 		if err != nil {
 			return
+		}
+		if _, asksForNews := m.(*wire.GetRosters); asksForNews && first {
+			continue
+		}
+		if ask, ok := m.(*wire.Ask); ok && seeksProof(m) {
+			d.prove(seat, conn, ask)
+			continue
 		}
 		switch m := m.(type) {
 		case *wire.Submit:
@@ -155,6 +165,35 @@ func (d *desks) serve(seat int, raw net.Conn) {
 			d.mu.Unlock()
 		}
 	}
+}
+
+// seeksProof reports whether a message asks only for the hash of zeros, as a client does in shard 0 to learn that its roster is current.
+func seeksProof(m wire.Message) bool {
+	ask, ok := m.(*wire.Ask)
+	return ok && slices.Equal(ask.Names, make([]record.NameHash, 1))
+}
+
+func (d *desks) prove(seat int, conn transport.Conn, ask *wire.Ask) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.proofs[seat]++
+	answer := &wire.Answer{ID: ask.ID, Answer: noneClaimed(d.genesis.ID(), d.announced, d.keys[:9], &ask.Ask)}
+	time.AfterFunc(d.proofTakes, func() { conn.Send(answer) })
+}
+
+// noneClaimed returns an answer from the empty checkpoint 0, for which the keys of the first seats vouch.
+func noneClaimed(registry record.Digest, rosterVersion uint64, keys []record.PrivateKey, ask *cert.Ask) cert.Answer {
+	tree := (&cert.Question{Asks: []cert.ShortAsk{ask.Short()}}).Tree()
+	answer := cert.Answer{Path: tree.Path(0), Checkpoint: new(cert.CertifiedCheckpoint)}
+	for seat, key := range keys {
+		s := &cert.Statement{Roster: rosterVersion, Seat: seat, Asks: 1, Question: tree.Root()}
+		s.Signature = key.Sign(s.Message(registry))
+		answer.Statements = append(answer.Statements, s)
+	}
+	for position := range ask.Names {
+		answer.Items = append(answer.Items, cert.Item{Position: position})
+	}
+	return answer
 }
 
 func (d *desks) take(o *offer) {
@@ -225,6 +264,11 @@ func (o *offer) open(r *roster.Roster) *record.Record {
 }
 
 func (d *desks) certify(r *record.Record) *cert.Certified {
+	if r.Name == record.RosterName {
+		d.mu.Lock()
+		d.announced = r.Version
+		d.mu.Unlock()
+	}
 	q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
 	for seat := range 9 {
 		batch := cert.NewBatch(d.genesis.ID(), d.keys[seat], cert.Header{Roster: 1, Seat: seat, Number: 1}, []cert.Entry{q.Entry})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -24,14 +25,14 @@ func TestALateLookupDoesNotGoBackAndForthBetweenTwoLiars(t *testing.T) {
 }
 
 // Every seat is connected, but only a liar's without a relay.
-func TestARelayMakesWayThoughALiarIsReachedDirectly(t *testing.T) {
+func TestThePanelLeadsPastRelaysThoughALiarIsReachedDirectly(t *testing.T) {
 	r := newRig(t, 4)
-	for _, s := range r.servers[1:] {
-		s.viaRelay.Store(true)
+	for seat := range r.servers[1:] {
+		r.verifier.Roster().Operators[1+seat].Relays = []string{"relay:1"}
 	}
-	r.seekOperators(r.now)
-	if r.sinks[0].closed || !r.sinks[1].closed && !r.sinks[2].closed && !r.sinks[3].closed {
-		t.Fatalf("a relay, and only a relay, should have been hung up on: %+v", r.sinks)
+	panel := r.panel(0, r.now)
+	if !slices.ContainsFunc(panel, func(s *server) bool { return s.direct && s.seat != 0 }) {
+		t.Fatalf("none of its %d ways leads to an honest operator itself", len(panel))
 	}
 }
 
@@ -43,8 +44,9 @@ func TestAServerThatSitsOnAnAppealIsLeft(t *testing.T) {
 	r.step(0, 2, 2, 0)
 	r.now = r.now.Add(lookupTimeout/2 + time.Millisecond)
 	r.bypass(r.now)
-	r.appeal.answeredAt, r.appeal.answeredBy, r.appeal.first.ended = r.now, r.appeal.asked[1], true
-	delete(r.asks, r.appeal.answeredBy.ID)
+	q := r.trial.sample
+	q.answeredAt, q.answeredBy, q.first.ended = r.now, q.asked[1], true
+	delete(r.asks, q.answeredBy.ID)
 	r.speak(0, 1)
-	r.step(lookupTimeout/3, 0, 2, 2)
+	r.step(lookupTimeout/3, 0, 2+1, 2+1) // Each has been asked for the trial's name too.
 }

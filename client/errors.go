@@ -110,7 +110,9 @@ var (
 	errClosed = &RefusedError{Reason: ErrClosed}
 	// errStaleAnswer can come only if more operators lie than the registry can bear.
 	errStaleAnswer = errors.New("a fresh answer is older than a certificate")
-	errFull        = &RefusedError{ErrOverloaded, retrySoon}
+	// errRetired is for a write whose certificate had a key that turned out to have left the roster.
+	errRetired = &UnknownError{[]error{cert.ErrRetired}, retrySoon}
+	errFull    = &RefusedError{ErrOverloaded, retrySoon}
 )
 
 // unavailable is the refusal for a request that ran out of time, or whose caller gave up.

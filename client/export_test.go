@@ -1,5 +1,12 @@
 package client
 
+import "context"
+
+// Reach connects to a seat of the first shard, and asks it nothing.
+func (c *Client) Reach(ctx context.Context, seat int) error {
+	return c.shards[0].operators[seat].await(ctx)
+}
+
 // HoldHistoryBudget takes all that walks through histories may hold, as other walks could, until release is called.
 func (c *Client) HoldHistoryBudget() (release func()) {
 	c.historyBytes.Add(maxHistoryBytes)

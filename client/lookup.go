@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,6 +72,10 @@ func (c *Client) Prove(ctx context.Context, name string, nonce [16]byte) (*Resul
 // Renew returns a certificate from today's operators for a record that was certified earlier. It is for one whose own
 // certificate fails with cert.ErrRetired. If the registry has another record of that version, the error is a *LostError.
 func (c *Client) Renew(ctx context.Context, r *record.Record) (*cert.Certified, error) {
+	return underOneRoster(ctx, c, func(ctx context.Context) (*cert.Certified, error) { return c.renew(ctx, r) })
+}
+
+func (c *Client) renew(ctx context.Context, r *record.Record) (*cert.Certified, error) {
 	now, err := c.Lookup(ctx, r.Name)
 	if err != nil {
 		return nil, err
@@ -136,6 +139,10 @@ func (c *Client) LookupStale(ctx context.Context, name string) (*Result, error) 
 	if err != nil {
 		return nil, &RefusedError{Reason: err}
 	}
+	return underOneRoster(ctx, c, func(ctx context.Context) (*Result, error) { return c.lookupStale(ctx, name) })
+}
+
+func (c *Client) lookupStale(ctx context.Context, name string) (*Result, error) {
 	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
 	servers := slices.DeleteFunc(slices.Clone(c.shardOf(ask.Names[0]).servers), func(s *server) bool { return s.spare })
 	var results []*Result
@@ -181,7 +188,7 @@ func (s *server) peek(ctx context.Context, name string, ask *cert.Ask) (*Result,
 // History returns every version of a name, oldest first, up to a fresh one. It is empty if the name was never claimed.
 // It checks the owner's signature on each, and the error for one that is bad wraps cert.ErrInvalid.
 func (c *Client) History(ctx context.Context, name string) ([]*record.Record, error) {
-	records, err := c.history(ctx, name)
+	records, err := underOneRoster(ctx, c, func(ctx context.Context) ([]*record.Record, error) { return c.history(ctx, name) })
 	if err != nil {
 		return nil, err
 	}
@@ -275,15 +282,16 @@ func (c *Client) Versions(ctx context.Context, name string, version uint64, dige
 }
 
 // page is Versions, from the ledger alone. The servers that are connected may all be lying, and still answer lookups well. So once a
-// walk through a history has taken half of lookupTimeout, the rest of it goes to more operators than can lie.
+// walk through a history has used half of its time, the rest of it goes to the panel: see appeal.go.
 func (c *Client) page(ctx context.Context, from record.Slot, digest record.Digest, walkBegan time.Time) ([]*record.Record, error) {
 	sh, denials := c.shardOf(from.Name), new(denials)
-	nearby, cancel := context.WithDeadline(ctx, walkBegan.Add(lookupTimeout/2))
+	deadline, _ := ctx.Deadline()
+	nearby, cancel := context.WithDeadline(ctx, lateAt(walkBegan, earliest(walkBegan.Add(lookupTimeout), deadline)))
 	defer cancel()
 	for began := time.Now(); time.Since(began) < lookupTimeout; {
 		records, pause := sh.older(nearby, from, digest, denials), 200*time.Millisecond
 		if len(records) == 0 && nearby.Err() != nil {
-			records, pause = sh.olderFromOperators(ctx, from, digest, denials), time.Second
+			records, pause = sh.olderFromPanel(ctx, from, digest, denials), time.Second
 		}
 		if len(records) == 0 && nearby.Err() != nil { // a reader may be able to reach nothing but mirrors
 			records = sh.older(ctx, from, digest, denials)
@@ -295,6 +303,9 @@ func (c *Client) page(ctx context.Context, from record.Slot, digest record.Diges
 			return nil, unavailable(errOtherRecord)
 		}
 		// Servers have history only as far as their checkpoint, which is about a second behind.
+		if late, _ := nearby.Deadline(); nearby.Err() == nil {
+			pause = min(pause, time.Until(late)+time.Millisecond)
+		}
 		if err := c.sleep(ctx, pause); err != nil {
 			return nil, unavailable(err)
 		}
@@ -354,17 +365,13 @@ func (sh *shard) older(ctx context.Context, from record.Slot, digest record.Dige
 	return nil
 }
 
-// olderFromOperators is one attempt at a page, from some operators of which one is honest. It takes the longest, since a liar may be
-// quick to send a short one.
-func (sh *shard) olderFromOperators(ctx context.Context, from record.Slot, digest record.Digest, denials *denials) (longest []*record.Record) {
-	var some []*server
-	for _, seat := range rand.Perm(len(sh.operators)) {
-		// If the digest is right, those that have denied it are liars.
-		if !denials.seats.Has(seat) && len(some)+denials.seats.Len() < sh.verifier.Size().OneHonest() {
-			some = append(some, sh.operators[seat])
-		}
-	}
-	found, _ := poll(ctx, some, 1, stragglerGrace, denials.request(from, digest))
+// olderFromPanel is one attempt at a page. It takes the longest, since a liar may be quick to send a short one.
+func (sh *shard) olderFromPanel(ctx context.Context, from record.Slot, digest record.Digest, denials *denials) (longest []*record.Record) {
+	var panel []*server
+	sh.reads.locked(func(*callbacks) {
+		panel = sh.reads.panel(denials.seats, time.Now()) // If the digest is right, those that have denied it are liars.
+	})
+	found, _ := poll(ctx, panel, 1, stragglerGrace, denials.request(from, digest))
 	for _, records := range found {
 		if len(records) > len(longest) {
 			longest = records

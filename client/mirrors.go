@@ -21,6 +21,10 @@ type CertifiedMirror struct {
 
 // CertifiedMirrors asks each operator which of its mirrors are running, and returns those whose warrants verify, by seat.
 func (c *Client) CertifiedMirrors(ctx context.Context) ([]CertifiedMirror, error) {
+	return underOneRoster(ctx, c, c.certifiedMirrors)
+}
+
+func (c *Client) certifiedMirrors(ctx context.Context) ([]CertifiedMirror, error) {
 	servers := c.allOperators()
 	enough := len(servers) - c.verifier.Size().Liars()
 	lists, err := poll(ctx, servers, enough, stragglerGrace, func(ctx context.Context, s *server) ([]CertifiedMirror, error) {

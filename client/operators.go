@@ -50,22 +50,39 @@ func (c *Client) allOperators() (servers []*server) {
 }
 
 // Status asks every operator of every shard, and returns their accounts by shard, then seat.
+//
+// An operator has three seconds to reply. If too few do, the silent are asked once more, since it may be this machine that has stalled.
 func (c *Client) Status(ctx context.Context) []Status {
-	servers, before := c.allOperators(), c.verifier.Roster()
-	accounts := make([]Status, len(servers))
+	accounts, _ := underOneRoster(ctx, c, func(ctx context.Context) ([]Status, error) {
+		accounts := make([]Status, len(c.shards)*int(c.verifier.Size()))
+		if c.gather(ctx, accounts) || c.gather(ctx, accounts) {
+			return accounts, nil
+		}
+		return accounts, ErrUnavailable
+	})
+	return accounts
+}
+
+// gather asks for the accounts that are still empty, or for which time ran out. It reports whether every shard has a quorum of them.
+func (c *Client) gather(ctx context.Context, accounts []Status) (enough bool) {
+	operators := c.verifier.Roster().Operators
 	var calls sync.WaitGroup
-	for i, s := range servers {
-		calls.Go(func() {
-			accounts[i] = s.itself().status(ctx)
-			accounts[i].Shard, accounts[i].Seat, accounts[i].Operator = s.shard.number, s.seat, before.Operators[s.seat]
-		})
+	for i, s := range c.allOperators() {
+		if a := &accounts[i]; a.State == "" && (a.Err == nil || errors.Is(a.Err, context.DeadlineExceeded)) {
+			calls.Go(func() {
+				*a = s.itself().status(ctx)
+				a.Shard, a.Seat, a.Operator = s.shard.number, s.seat, operators[s.seat]
+			})
+		}
 	}
 	calls.Wait()
-	if c.verifier.Roster() != before {
-		_ = c.sleep(ctx, stragglerGrace) // for the newcomer to be dialled
-		return c.Status(ctx)
+	replies := make([]int, len(c.shards))
+	for _, a := range accounts {
+		if a.Err == nil {
+			replies[a.Shard]++
+		}
 	}
-	return accounts
+	return slices.Min(replies) >= c.verifier.Size().Quorum()
 }
 
 func (s *server) status(ctx context.Context) Status {
@@ -97,6 +114,10 @@ func (s *server) status(ctx context.Context) Status {
 
 // Evidence gathers what the operators hold against each other, and returns each case that verifies, once, by seat.
 func (c *Client) Evidence(ctx context.Context) ([]*cert.Evidence, error) {
+	return underOneRoster(ctx, c, c.evidence)
+}
+
+func (c *Client) evidence(ctx context.Context) ([]*cert.Evidence, error) {
 	servers := c.allOperators()
 	enough := len(servers) - c.verifier.Size().Liars()
 	lists, err := poll(ctx, servers, enough, stragglerGrace, func(ctx context.Context, s *server) ([]*cert.Evidence, error) {
@@ -177,7 +198,7 @@ func (c *Client) changeRoster(ctx context.Context, r *record.Record, handover, p
 const rollCall = 2 * time.Second
 
 // canSpare checks that the operators who stay after a change are a quorum by themselves. In a handover, the
-// outgoing operator stays, under its new key.
+// outgoing operator stays, under its new key. That is so for one seat only, however many the change moves.
 func (c *Client) canSpare(ctx context.Context, change *record.Record, handover bool) error {
 	ctx, cancel := context.WithTimeout(ctx, rollCall)
 	defer cancel()
@@ -186,12 +207,13 @@ func (c *Client) canSpare(ctx context.Context, change *record.Record, handover b
 	if err != nil {
 		return nil // it has been made already, or the operators will say what is wrong with it
 	}
-	staying := make([]int, len(c.shards))
+	staying, handedOver := make([]int, len(c.shards)), make([]bool, len(c.shards))
 	for _, a := range accounts {
 		was, will := a.Operator, next.Operators[a.Seat]
 		stays := was.Key == will.Key && was.SealingKey == will.SealingKey && was.Addrs[a.Shard] == will.Addrs[a.Shard]
-		if a.State == wire.Live.String() && (handover || stays) {
+		if a.State == wire.Live.String() && (stays || handover && !handedOver[a.Shard]) {
 			staying[a.Shard]++
+			handedOver[a.Shard] = handedOver[a.Shard] || !stays
 		}
 	}
 	if have, need := slices.Min(staying), c.verifier.Size().Quorum(); have < need {

@@ -6,7 +6,7 @@ import "github.com/ark-registry/ark/record"
 type Stage uint8
 
 const (
-	// Connecting means that no seat has been reached. The write has not left this process.
+	// Connecting means that no seat has been reached, or that a claim waits for proof that the roster is current. The write has not left this process.
 	Connecting Stage = iota
 	// Sent means that the write has left, and its certificate is awaited.
 	Sent

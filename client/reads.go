@@ -55,7 +55,7 @@ type query struct {
 	answeredAt time.Time
 	answeredBy *ask
 	asked      []*ask
-	refusers   []*server // the operators that have said that they are overloaded
+	refusers   roster.Set // the seats that have said that they are overloaded
 }
 
 func (q *query) waiting() bool {
@@ -69,11 +69,6 @@ func (q *query) waiting() bool {
 
 func (q *query) wentTo(s *server) bool {
 	return slices.ContainsFunc(q.asked, func(a *ask) bool { return a.to.server == s })
-}
-
-// isNewTo reports whether c has yet to be asked for q. To have asked a seat's relay is not to have asked its operator.
-func (q *query) isNewTo(c candidate) bool {
-	return !slices.ContainsFunc(q.asked, func(a *ask) bool { return a.to.server == c.server && (a.to.itself || !c.itself) })
 }
 
 // A cohort is the queries made in one step. They share one deadline check, which saves a timer for each.
@@ -98,7 +93,10 @@ type ask struct {
 	heard    bool // most of it has been answered
 	refused  bool
 	backedUp bool // others have been asked, or soon will be, for all that is open
-	appealed bool // the operators have been asked for one of its names
+	appealed bool // the panel has been asked for one of its names
+	ownNonce bool // this Client drew it, just before the ask was sent
+	// trialLimit is how soon it must be answered for its trial to succeed, or 0 if it is no trial.
+	trialLimit time.Duration
 }
 
 // reads carries the lookups of one shard.
@@ -124,17 +122,21 @@ type reads struct {
 
 	asked        int // counts the asks sent
 	mirrorSought time.Time
-	bypassed     time.Time
-	appeal       *query // the late one that is being put to the operators, if any
-	onOperator   bool   // the favourite server has proved itself, and is an operator
+	onOperator   bool // the favourite server has proved itself, and is an operator
+
+	sources     []*server // the shard's servers, and the operators behind relays that have been on the panel
+	trial       *trial    // nil unless one began in the last second
+	bypassed    time.Time // when the last trial began
+	upheldUntil time.Time // until when a trial's success counts
 }
 
 func newReads(sh *shard) *reads {
-	return &reads{shard: sh, loop: pace.New(), asks: map[uint64]*ask{}, byName: map[record.NameHash]*query{}}
+	return &reads{shard: sh, loop: pace.New(), sources: slices.Clip(sh.servers), asks: map[uint64]*ask{}, byName: map[record.NameHash]*query{}}
 }
 
 func (r *reads) begin(l *lookup) {
 	var err error
+	r.reconsider()
 	r.mu.Lock()
 	if !r.started {
 		r.started = r.spawn(r.run)
@@ -276,7 +278,7 @@ var errLookupTimeout = unavailable(context.DeadlineExceeded)
 // supervise turns to other servers for what is overdue, and bans a server that others have left far behind.
 func (r *reads) supervise(now time.Time) {
 	r.debt, r.repaid = max(0, r.debt-float64(now.Sub(r.repaid))/float64(repaidEvery)), now
-	for _, s := range r.servers {
+	for _, s := range r.sources {
 		s.standing.overdue = false
 	}
 	rivalled := len(r.asks) > 0 && r.census(now).unbanned > 1
@@ -314,8 +316,8 @@ func (r *reads) supervise(now time.Time) {
 func (r *reads) probe(now time.Time) {
 	if now.Sub(r.lastProbe) > probeEvery {
 		r.lastProbe = now
-		for _, s := range r.servers {
-			if _, connected := s.distance(); connected {
+		for _, s := range r.sources {
+			if s.isConnected() {
 				s.probe(now)
 			}
 		}
@@ -391,12 +393,12 @@ func (r *reads) dispatch(now time.Time, then *callbacks) {
 	if len(r.waiting) == 0 {
 		return
 	}
-	list, census := candidates(r.servers, now), r.census(now)
+	list, census := candidates(r.sources, now), r.census(now)
 	short := max(0, standby-census.unbanned)
 	defer func() { r.recruit(census, short, now) }()
 	if len(list) == 0 {
 		short = standby
-		if !census.canGrow() && slices.ContainsFunc(r.servers, func(s *server) bool { return s.standing.overloaded && now.Before(s.standing.busyUntil) }) {
+		if !census.canGrow() && slices.ContainsFunc(r.servers, func(s *server) bool { return s.standing.isFull(now) }) {
 			r.failAll(r.waiting, errFull, then)
 		}
 		return
@@ -422,7 +424,7 @@ func (r *reads) dispatch(now time.Time, then *callbacks) {
 	shares, queries := make([][]*query, len(list)), r.waiting
 	r.waiting = nil
 	for _, q := range queries {
-		i := r.next(list, q, now)
+		i := r.next(list, q)
 		if i < 0 || q.wentTo(list[i].server) {
 			short = standby
 		}
@@ -451,14 +453,8 @@ func (r *reads) spread(list []candidate, queries []*query, now time.Time) {
 	}
 }
 
-// next returns the first candidate that q has not been to, or else the first that does not owe it, or -1. While lookups are running
-// out of time, one that is asked again goes to the operators themselves first, and once to each.
-func (r *reads) next(list []candidate, q *query, now time.Time) int {
-	if len(q.asked) > 0 && now.Sub(r.bypassed) < lookupTimeout/2 {
-		if i := slices.IndexFunc(list, func(c candidate) bool { return c.itself && q.isNewTo(c) }); i >= 0 {
-			return i
-		}
-	}
+// next returns the first candidate that q has not been to, or else the first that does not owe it, or -1.
+func (r *reads) next(list []candidate, q *query) int {
 	for i, c := range list {
 		if !q.wentTo(c.server) {
 			return i
@@ -509,9 +505,9 @@ func (r *reads) send(to candidate, queries []*query, now time.Time, race bool) *
 		a.Nonce = *nonce
 	} else {
 		rand.Read(a.Nonce[:])
+		a.ownNonce = true
 	}
-	// A change of roster may have retired the keys of its certificate.
-	if st := &to.standing; st.checkpoint != nil && st.checkedUnder == r.verifier.Roster().Version() {
+	if st := &to.standing; st.checkpoint != nil {
 		a.held, a.Has = st.checkpoint, st.checkpoint.Number+1
 	}
 	r.asks[a.ID] = a
@@ -557,11 +553,11 @@ func (r *reads) shed(a *ask, err error, then *callbacks) {
 		return
 	}
 	for i, q := range a.queries {
-		if q == nil || slices.Contains(q.refusers, a.to.server) {
+		if q == nil || q.refusers.Has(a.to.seat) {
 			continue
 		}
-		q.refusers = append(q.refusers, a.to.server)
-		if len(q.refusers) >= r.verifier.Size().OneHonest() {
+		q.refusers = q.refusers.With(a.to.seat)
+		if q.refusers.Len() >= r.verifier.Size().OneHonest() {
 			r.failAll(a.queries[i:i+1], err, then)
 		}
 	}
@@ -579,10 +575,13 @@ func (r *reads) answered(s *server, m *wire.Answer) error {
 	if m.Brief {
 		m.Checkpoint = a.held
 	}
+	under := r.verifier.Roster()
 	vouchers, err := r.verifyAnswer(&a.Ask.Ask, &m.Answer)
 	switch {
 	case err == nil:
-		r.deliver(a, m, vouchers, arrived)
+		if delivered := r.deliver(a, m, vouchers, under, arrived); !delivered {
+			return r.answered(s, m)
+		}
 	case errors.Is(err, cert.ErrUnknownRoster): // server.take parks the answer until the roster has been fetched.
 	case errors.Is(err, cert.ErrRetired) || len(m.Statements) > 0 && m.Statements[0].Roster < r.verifier.Roster().Version():
 		// An honest answer can be overtaken by a change to the roster.
@@ -615,14 +614,26 @@ func (r *reads) verifyAnswer(ask *cert.Ask, answer *cert.Answer) ([]roster.Set, 
 	return vouchers, nil
 }
 
-// deliver ends the lookups that a verified answer settles, and notes how long the server took.
-func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived time.Time) {
+// deliver ends the lookups that a verified answer settles, and notes how long the server took. It does nothing, and reports false,
+// if the roster under which the answer was verified is no longer the newest.
+func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, under *roster.Roster, arrived time.Time) bool {
 	results, ended := make([]Result, 0, len(m.Items)*5/4), make([]*lookup, 0, len(m.Items)*5/4)
 	r.mu.Lock()
-	if st, under := &a.to.standing, m.Statements[0].Roster; under > st.checkedUnder || m.Checkpoint.Number > st.checkpoint.Number {
+	if under != r.verifier.Roster() {
+		r.mu.Unlock()
+		return false
+	}
+	if p := r.proof.Load(); a.ownNonce && (p == nil || p.roster != under || a.sent.After(p.since)) {
+		r.proof.Store(&proof{under, a.sent})
+	}
+	if arrived.Sub(a.sent) < a.trialLimit {
+		r.upheldUntil = arrived.Add(2 * raceEvery)
+		r.loop.Wake()
+	}
+	if st := &a.to.standing; st.checkpoint == nil || m.Checkpoint.Number > st.checkpoint.Number {
 		own := new(cert.CertifiedCheckpoint) // a copy does not keep the rest of the message in memory
 		if err := codec.Decode(codec.Append(nil, m.Checkpoint), own); err == nil {
-			st.checkpoint, st.checkedUnder = own, under
+			st.checkpoint = own
 		}
 	}
 	for i := range m.Items {
@@ -635,7 +646,7 @@ func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived t
 		a.open--
 		if q.answeredBy == nil {
 			q.answeredAt, q.answeredBy = arrived, a
-			if q == r.appeal && a.to.seat != noSeat {
+			if a.to.seat != noSeat {
 				q.blameRefusers(arrived)
 			}
 		}
@@ -662,4 +673,5 @@ func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, arrived t
 	for i, l := range ended {
 		l.done(&results[i], nil)
 	}
+	return true
 }

@@ -28,6 +28,8 @@ func TestServersCannotCensorANameByRefusingItInTurn(t *testing.T) {
 		{mirrors: 13, delay: 450 * ms, timeout: 2 * time.Second}, // a DNS gateway's deadline
 		{mirrors: 39, delay: 450 * ms, timeout: 5 * time.Second},
 		{mirrors: 39, delay: 90 * ms, timeout: 2 * time.Second}, // so soon that the reader forgets the ask
+		{mirrors: 13, delay: 90 * ms, timeout: 400 * ms},
+		{mirrors: 9, liars: 4, delay: 90 * ms, timeout: 400 * ms},
 		{mirrors: 9, liars: 4, delay: 450 * ms, timeout: 2 * time.Second},
 	} {
 		t.Run(fmt.Sprintf("%d mirrors and %d operators, %v each, of %v", row.mirrors, row.liars, row.delay, row.timeout), func(t *testing.T) {

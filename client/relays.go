@@ -25,8 +25,6 @@ const (
 type route struct {
 	first  int // chooses the relay to begin with
 	failed int // how many relays have failed since
-	// bypass leads to the operator although its relays may be well. Writes to the seat wait meanwhile, so it gets only relayPatience.
-	bypass bool
 }
 
 // randomRoute spreads a crowd over a seat's relays.
@@ -34,7 +32,7 @@ func randomRoute() route { return route{first: rand.IntN(1 << 30)} }
 
 // relay returns the relay that the route leads to, or false if it leads to the operator.
 func (r route) relay(relays []string) (addr string, ok bool) {
-	if r.bypass || r.failed >= min(len(relays), relaysTried) {
+	if r.failed >= min(len(relays), relaysTried) {
 		return "", false
 	}
 	return relays[(r.first+r.failed)%len(relays)], true
@@ -72,9 +70,6 @@ func (s *server) isRelay(conn transport.Conn) bool {
 	return s.seat != noSeat && conn.Remote().Warrant != nil
 }
 
-// isOperator reports whether the server was last connected to a seat's operator itself.
-func (s *server) isOperator() bool { return s.seat != noSeat && !s.viaRelay.Load() }
-
 // leaveRelayFor hangs up on a relay that has refused a request as not ready, so that the next connection takes another route.
 // The relay may be catching up, or cut off from an operator who is well.
 func (s *server) leaveRelayFor(reason wire.Reason) {
@@ -86,13 +81,13 @@ func (s *server) leaveRelayFor(reason wire.Reason) {
 // returnToRelay closes a connection to an operator if one of its relays answers. Otherwise every failure of a relay, and every
 // restart of the operator behind it, would leave more of the long-lived clients on the operator's link for good.
 func (s *server) returnToRelay(toOperator transport.Conn) {
-	if conn, err := s.shard.connector.connectBy(s, randomRoute()); err == nil {
+	if conn, err := s.connectBy(s.shard.ctx, randomRoute()); err == nil {
 		conn.Close()
 		toOperator.Close()
 	}
 }
 
-// itself returns the way to the seat's operator, for questions that a relay would answer about its own state.
+// itself returns the way to the seat's operator, for questions that a relay would answer about its own state, or has failed to answer.
 func (s *server) itself() *server {
 	if len(s.relays()) == 0 {
 		return s
@@ -104,4 +99,14 @@ func (s *server) itself() *server {
 		s.bypass.direct = true
 	}
 	return s.bypass
+}
+
+// ways returns the server, and its bypass if it has one.
+func (s *server) ways() []*server {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.bypass == nil {
+		return []*server{s}
+	}
+	return []*server{s, s.bypass}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// A visit is one message from a client to a seat.
+// A visit is one message from a client to a seat, other than a request for proof of the roster.
 type visit struct {
 	seat    int
 	at      time.Time
@@ -57,7 +57,9 @@ func (s *stage) wrap(_ *inproc.Cluster, server inproc.Server) func(transport.Con
 		return &tap{Conn: conn, in: func(conn transport.Conn, m wire.Message) wire.Message {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.visits = append(s.visits, visit{server.Seat, time.Now(), m})
+			if !seeksProof(m) {
+				s.visits = append(s.visits, visit{server.Seat, time.Now(), m})
+			}
 			if s.intercept != nil && s.intercept(server.Seat, conn, m) {
 				return nil
 			}

@@ -38,7 +38,7 @@ type server struct {
 	shard  *shard
 	seat   int    // noSeat for a mirror
 	addr   string // a mirror's; a seat's are in the roster
-	direct bool   // it is another server's bypass, and carries only calls
+	direct bool   // it is another server's bypass, and carries no writes
 	spare  bool   // a mirror of the genesis file, when the caller has named others
 	// handicap is a little time, drawn at random, by which the server is dialled late and counted as farther than it is.
 	handicap time.Duration
@@ -63,7 +63,6 @@ type server struct {
 
 	used     atomic.Bool  // it has been sent a request since the last tick
 	attempt  attempt      // guarded by the lock of shard.connector
-	viaRelay atomic.Bool  // its last connection was to a relay
 	unheard  atomic.Bool  // it has been probed, and has said nothing since
 	spoke    atomic.Int64 // when it last said anything, in Unix nanoseconds
 	owed     int          // how many more outcomes it may send; guarded by the lock of shard.writes
@@ -96,7 +95,9 @@ func (s *server) use(conn transport.Conn) error {
 	defer conn.Close()
 	defer context.AfterFunc(s.shard.ctx, func() { conn.Close() })()
 	s.checkSeat()
-	s.compareRosters()
+	if asked := s.compareRosters(); !asked {
+		s.askRosters() // If the server is honest, the news comes ahead of any reply.
+	}
 	s.mu.Lock()
 	s.ticker = time.AfterFunc(pingEvery, func() { s.tick(conn) })
 	s.mu.Unlock()
@@ -158,6 +159,11 @@ func (s *server) state() (transport.Conn, error) {
 	return s.conn, s.dialErr
 }
 
+func (s *server) isConnected() bool {
+	_, connected := s.distance()
+	return connected
+}
+
 func (s *server) hangUp() {
 	if conn, _ := s.state(); conn != nil {
 		conn.Close()
@@ -188,6 +194,7 @@ func (s *server) tick(conn transport.Conn) {
 	used := s.used.Swap(false)
 	if used {
 		s.idleTicks = 0
+		s.shard.askAround()
 	}
 	silent := s.pingID != 0 && s.spoke.Load() < s.pinged.UnixNano()
 	if s.idleTicks >= maxIdleTicks || silent && s.isRelay(conn) {
@@ -229,13 +236,15 @@ func (s *server) askRosters() {
 
 // compareRosters asks, once on each connection, for all the changes that the client has only on some server's word. A forged branch
 // may have the length and the operators of the true one, so that nothing else which an honest server says would show it up.
-func (s *server) compareRosters() {
+func (s *server) compareRosters() (asked bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if v := s.shard.verifier; s.conn != nil && s.conn != s.compared && v.Roster().Version() > v.Handed() {
 		s.compared = s.conn
 		s.conn.Send(&wire.GetRosters{ID: s.shard.lastID.Add(1), After: v.Handed()})
+		return true
 	}
+	return false
 }
 
 // receive runs in the connection's own goroutine, so the servers' messages are verified side by side.
@@ -389,6 +398,10 @@ func callOnce[Reply wire.Message](ctx context.Context, s *server, request func(i
 	}
 	id, replies := s.shard.lastID.Add(1), make(chan wire.Message, 1)
 	s.mu.Lock()
+	if s.conn == nil { // It has just been lost, and nobody would tell this call.
+		s.mu.Unlock()
+		return none, errHungUp
+	}
 	if s.calls == nil {
 		s.calls = map[uint64]chan wire.Message{}
 	}

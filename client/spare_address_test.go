@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ark-registry/ark/client"
@@ -32,4 +33,18 @@ func TestASeatThatMovesIsNotCountedAmongThoseWhoStay(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAHandoverVouchesForOneSeatOnly(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		cluster.Stop(3)
+		first := cluster.Genesis.Roster
+		operators := slices.Clone(first.Operators)
+		operators[0].Addrs, operators[1].Addrs = []string{"192.0.2.1:7400"}, []string{"192.0.2.2:7400"}
+		next := first.Record.Next()
+		next.Data = must(roster.NewWithRules(first.Label, first.Rules, operators)).Record.Data
+		_, err := c.HandOverSeat(ctx, must(next.Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...)))
+		wantRefused(t, err, client.ErrUnavailable)
+	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -130,7 +131,21 @@ func (c *Client) submit(ctx context.Context, prev, r *record.Record, patient boo
 		if !again {
 			return outcome, err
 		}
+		if err == errRetired {
+			if shown, err = c.decideAgain(ctx, prev, r); err != nil {
+				return nil, err
+			}
+		}
 	}
+}
+
+// decideAgain is decide for a record whose first certificate no longer stands. The record may have left, so it cannot be refused now.
+func (c *Client) decideAgain(ctx context.Context, prev, r *record.Record) (*cert.Certified, error) {
+	shown, err := c.decide(ctx, prev, r, true)
+	if _, refused := errors.AsType[*RefusedError](err); refused {
+		return nil, undetermined("its certificate has a retired key, and no other could be had", err)
+	}
+	return shown, err
 }
 
 // decide returns a verified certificate of r's version of the name, or of a later version. It sends r unless it finds that the
@@ -184,6 +199,9 @@ func (c *Client) judge(ctx context.Context, r *record.Record, shown *cert.Certif
 		return verdict(r, shown)
 	}
 	certified, err := c.linkBack(ctx, shown, r.Version)
+	if !c.stands(shown) { // The walk may have been the first thing to reach an honest server.
+		return nil, errRetired
+	}
 	if err != nil {
 		return nil, undetermined(fmt.Sprintf("the name is at version %d or later, and version %d could not be read", shown.Record.Version, r.Version), err)
 	}

@@ -32,6 +32,16 @@ func (c *Client) Claim(ctx context.Context, name string, owner record.Owner, dat
 
 	// The certificate may be old, even if it is of this very record. Only a lookup says who has the name now.
 	now, err := c.lookupPatiently(ctx, first.Name)
+	for err == nil && !c.stands(shown) { // The lookup has brought news of the roster, and the certificate may be a forgery.
+		if now.Record != nil && c.stands(now.Certified()) {
+			shown = now.Certified()
+			break
+		}
+		if shown, err = c.decideAgain(ctx, nil, signed); err != nil {
+			return nil, err
+		}
+		now, err = c.lookupPatiently(ctx, first.Name)
+	}
 	if err == nil && (now.Record == nil || now.Record.Version < shown.Record.Version) {
 		err = errStaleAnswer
 	}

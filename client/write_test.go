@@ -42,7 +42,7 @@ func TestAClaimHasItsOutcomeBeforeItsNameIsLookedUp(t *testing.T) {
 			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
 				switch m.(type) {
 				case *wire.Ask, *wire.Peek, *wire.GetHistory, *wire.Watch:
-					leaked.CompareAndSwap(false, !decided.Load())
+					leaked.CompareAndSwap(false, !decided.Load() && !seeksProof(m))
 				}
 				return m
 			}, out: func(_ transport.Conn, m wire.Message) wire.Message {
@@ -67,7 +67,7 @@ func TestAClaimThatCannotBeConfirmedIsUnknown(t *testing.T) {
 		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
 			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
 				ask, ok := m.(*wire.Ask)
-				if !ok || !refusing.Load() {
+				if !ok || !refusing.Load() || seeksProof(m) {
 					return m
 				}
 				conn.Send(&wire.Refusal{ID: ask.ID, Reason: wire.Overloaded})

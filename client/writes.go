@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -23,15 +24,17 @@ type write struct {
 
 	// The rest is guarded by the lock of writes.
 	delivery
-	envelope   seal.Envelope // what is sent in place of a claim
-	digest     record.Digest // of what is sent, which is how a refusal names it
-	wake       time.Time     // when to look at it next
-	index      int           // in the schedule
-	serial     uint64        // counts the writes in the order in which they began
-	stuckSince time.Time     // since when it has been due with no seat to go to, or zero
-	probe      bool          // it is hedged even while the registry seems to have stalled
-	reported   Progress
-	ended      bool // its caller has been answered; it may stay a little longer to hear witnesses
+	envelope     seal.Envelope // what is sent in place of a claim
+	sealedFor    *roster.Roster
+	envelopeLeft bool          // this envelope has been handed to a seat
+	digest       record.Digest // of what is sent, which is how a refusal names it
+	wake         time.Time     // when to look at it next
+	index        int           // in the schedule
+	serial       uint64        // counts the writes in the order in which they began
+	stuckSince   time.Time     // since when it has been due with no seat that it may go to, or zero
+	probe        bool          // it is hedged even while the registry seems to have stalled
+	reported     Progress
+	ended        bool // its caller has been answered; it may stay a little longer to hear witnesses
 }
 
 // writes carries the writes of one shard. A delivery says when each is to go to another seat, and seats says to which.
@@ -47,13 +50,16 @@ type writes struct {
 	byDigest        index[record.Digest]
 	// A seat has separate room for claims and for updates, and a liar may serve one kind and drop the other.
 	forClaims, forUpdates seats
-	stirred               bool      // a connection has come since the last step
+	stirred               bool      // a connection, a proof or a roster has come since the last step
 	begun, answered       uint64    // the serial of the last write, and the highest that has had an outcome
 	nextProbe             time.Time // when another write may be hedged although none after it has had an outcome
+	proving               bool      // a lookup for a proof of the roster is under way
+	nextProof             time.Time // when there may be another, after one was shed
 
 	// These are gathered during one step.
 	outbox []wire.Submit // by seat
 	short  int           // how many more connections are wanted
+	adrift bool          // a write has long found no seat, so the seats may have moved
 }
 
 // An index finds the writes that a reply concerns.
@@ -95,7 +101,7 @@ func (ws *writes) locked(f func(then *callbacks)) {
 
 // begin takes a write on. It calls done once, perhaps before it returns.
 func (ws *writes) begin(w *write) {
-	w.size = ws.verifier.Size()
+	w.size = ws.reconsider().roster.Size()
 	ws.encode(w) // outside the lock, so that callers seal side by side
 	if err := ws.admit(w); err != nil {
 		w.done(nil, err)
@@ -106,7 +112,9 @@ func (ws *writes) begin(w *write) {
 func (ws *writes) encode(w *write) {
 	w.digest = w.record.Digest()
 	if w.isClaim {
-		w.envelope = ws.sealer().Seal(w.record)
+		var sealer *seal.Sealer
+		sealer, w.sealedFor = ws.sealer()
+		w.envelope, w.envelopeLeft = sealer.Seal(w.record), false
 		w.digest = w.envelope.Digest()
 	}
 }
@@ -222,7 +230,7 @@ func (ws *writes) step(now time.Time, then *callbacks) {
 	if ws.stirred {
 		ws.stirred = false
 		for _, w := range ws.schedule {
-			if !w.ended && !w.stuckSince.IsZero() {
+			if !w.ended && (!w.stuckSince.IsZero() || ws.outdated(w)) {
 				w.wake = now
 			}
 		}
@@ -239,6 +247,10 @@ func (ws *writes) step(now time.Time, then *callbacks) {
 	if ws.short > 0 {
 		ws.connector.seek(writing, ws.forClaims.connected.Len()+ws.short)
 		ws.short = 0
+	}
+	if ws.adrift {
+		ws.adrift = false
+		ws.spawn(func() { ws.askMirrors(ws.ctx) })
 	}
 	ws.connector.revisit(now)
 	ws.writing.Store(int64(ws.pending))
@@ -315,7 +327,7 @@ func (ws *writes) putOff(w *write, now time.Time) bool {
 
 // outdated reports whether a claim is sealed for a roster that has been replaced.
 func (ws *writes) outdated(w *write) bool {
-	return w.isClaim && w.envelope.Roster() < ws.verifier.Roster().Version()
+	return w.isClaim && w.sealedFor != ws.verifier.Roster()
 }
 
 // askAnother puts a write in the outbox of the best seat that has not had its turn, if one is connected.
@@ -326,6 +338,11 @@ func (ws *writes) askAnother(w *write, now time.Time, then *callbacks) {
 	ss := ws.seatsFor(w)
 	if !w.hasLeft() {
 		ws.short = max(ws.short, readySeats-(ss.connected&^ss.suspects).Len())
+	}
+	// The proof is sought only when a seat is connected, so that a new Client needs no further connection for it.
+	if ss.connected != 0 && !ws.mayLeave(w, now, then) {
+		w.stuckSince = now
+		return
 	}
 	seat, alone, found := ss.choose(w.asked, now)
 	if !found && (w.asked == w.size.All() || !w.stuckSince.IsZero() && now.Sub(w.stuckSince) >= newSeatWait) {
@@ -340,7 +357,7 @@ func (ws *writes) askAnother(w *write, now time.Time, then *callbacks) {
 	ss.all[seat].freed = max(ss.all[seat].freed-1, 0)
 	w.stuckSince = time.Time{}
 	if out := &ws.outbox[seat]; w.isClaim {
-		out.Envelopes = append(out.Envelopes, w.envelope)
+		out.Envelopes, w.envelopeLeft = append(out.Envelopes, w.envelope), true
 	} else {
 		out.Updates = append(out.Updates, w.record.Bytes())
 	}
@@ -372,6 +389,7 @@ func (ws *writes) stuck(w *write, now time.Time, then *callbacks) {
 		ws.giveUp(w, context.DeadlineExceeded, then)
 	default:
 		ws.short = max(ws.short, 1)
+		ws.adrift = ws.adrift || !overloaded && now.Sub(w.stuckSince) >= lostAfter
 	}
 }
 
@@ -430,7 +448,7 @@ func (ws *writes) connect() (ready bool) {
 	return have >= want || have > 0 && !untried
 }
 
-// stir has the writes that wait for a connection looked at, because one has been made or has failed.
+// stir has the writes that wait for a connection or a proof looked at, because one has come or has failed.
 func (ws *writes) stir() {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()

@@ -16,8 +16,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// statusWait bounds the wait for an operator that is silent, rather than down.
-const statusWait = 5 * time.Second
+// statusWait bounds the wait for an operator that is silent, rather than down. It leaves time to ask twice.
+const statusWait = 10 * time.Second
 
 type operatorView struct {
 	Seat        int           `json:"seat"`

@@ -65,18 +65,24 @@ const storeAhead = 500 * time.Millisecond
 // connectAhead is how long before its time a claim's connections are opened. Much earlier, and they would be closed as idle.
 const connectAhead = 20 * time.Second
 
+// proveAhead is how long before its time the roster is proven to be current. The proof lasts for 6 s, and without one the claim would
+// have to wait for a lookup.
+const proveAhead = 4 * time.Second
+
 // beforeSending stores a signed record, and holds it back until the time of --at.
 func (w *writer) beforeSending(signed *record.Record) error {
 	if w.resuming || !time.Now().Before(w.claimAt) {
 		return w.remember(signed)
 	}
 	w.notef("the claim is signed, and will be sent at %s by this machine's clock; keep this running", w.claimAt.Format(time.RFC3339))
-	if err := sleepUntil(w.ctx, w.claimAt.Add(-connectAhead), time.Now); err != nil {
-		return err
+	for _, ahead := range []time.Duration{connectAhead, proveAhead} {
+		if err := sleepUntil(w.ctx, w.claimAt.Add(-ahead), time.Now); err != nil {
+			return err
+		}
+		connecting, stop := context.WithDeadline(w.ctx, w.claimAt.Add(-storeAhead))
+		w.client.Connect(connecting) // If that fails, the claim makes its own connections.
+		stop()
 	}
-	connecting, stop := context.WithDeadline(w.ctx, w.claimAt.Add(-storeAhead))
-	w.client.Connect(connecting) // If that fails, the claim makes its own connections.
-	stop()
 	if err := sleepUntil(w.ctx, w.claimAt.Add(-storeAhead), time.Now); err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ type Follower interface {
 	Follow(changes ...*cert.Certified) error
 }
 
-// newsTimeout is how long a server with the wrong key is given to show the changes of roster.
+// newsTimeout is how long a server is given to show the changes of roster.
 const newsTimeout = 2 * time.Second
 
 // wrongKey closes a connection to a server that does not hold the key which was expected. The seat may have had a new key since
@@ -23,16 +23,22 @@ const newsTimeout = 2 * time.Second
 func (d Dialer) wrongKey(ctx context.Context, c Conn, addr string) error {
 	defer c.Close()
 	if d.Rosters != nil {
-		ctx, cancel := context.WithTimeout(ctx, newsTimeout)
-		defer cancel()
-		defer context.AfterFunc(ctx, func() { c.Close() })()
-		c.Send(&wire.GetRosters{ID: 1}) // All of them, since the dialler may be on a forged branch.
-		for m, err := c.Recv(); err == nil; m, err = c.Recv() {
-			if rosters, ok := m.(*wire.Rosters); ok {
-				_ = d.Rosters.Follow(rosters.Changes...) // A forgery changes nothing.
-				break
-			}
-		}
+		AskForNews(ctx, c, d.Rosters)
 	}
 	return fmt.Errorf("%s: %w", addr, ErrWrongKey)
+}
+
+// AskForNews shows f the changes of roster that the server at the other end knows of, and closes the connection.
+func AskForNews(ctx context.Context, c Conn, f Follower) {
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, newsTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+	c.Send(&wire.GetRosters{ID: 1}) // All of them, since the caller may be on a forged branch.
+	for m, err := c.Recv(); err == nil; m, err = c.Recv() {
+		if rosters, ok := m.(*wire.Rosters); ok {
+			_ = f.Follow(rosters.Changes...) // A forgery changes nothing.
+			return
+		}
+	}
 }

@@ -1,0 +1,125 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// The attacker runs the mirrors and the nearest operator, which sit on one name. It also makes the reader look up names that nobody
+// answers, as a stranger can through a gateway, so that the lookup of the censored name is never the oldest that is late.
+func TestDecoysCannotKeepALateLookupFromTheHonestOperators(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		censored, decoy := record.HashName("censored.ark"), record.HashName("decoy.ark")
+		ctx, cluster, _ := start(t, inproc.Options{Mirrors: 13, Wrap: tapped(func(s inproc.Server) tap {
+			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
+				if ask, ok := m.(*wire.Ask); ok && (ask.Names[0] == decoy || ask.Names[0] == censored && s.Seat <= 0) {
+					return nil
+				}
+				return m
+			}}
+		})})
+		c := cluster.ClientWith(client.Config{Dial: nearestFirst(cluster, 1)})
+		look := func(name string) error {
+			ctx, cancel := context.WithTimeout(ctx, 400*ms)
+			defer cancel()
+			_, err := c.LookupWithNonce(ctx, name, [16]byte{1}) // in an ask of its own
+			return err
+		}
+		var lookups sync.WaitGroup
+		var failed atomic.Int64
+		for i := range 100 {
+			lookups.Go(func() { look("decoy.ark") })
+			lookups.Go(func() { look("free.ark") })
+			if time.Sleep(50 * ms); i%5 == 4 {
+				lookups.Go(func() {
+					if look("censored.ark") != nil {
+						failed.Add(1)
+					}
+				})
+			}
+		}
+		if lookups.Wait(); failed.Load() > 0 {
+			t.Errorf("%d of 20 lookups failed", failed.Load())
+		}
+	})
+}
+
+// When the operators are as slow as the mirrors, late lookups gain nothing by going to them.
+func TestASlowRegistryIsSparedTheLateLookups(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var slow atomic.Bool
+		var asked atomic.Int64
+		ctx, _, c := start(t, inproc.Options{Mirrors: 2, Wrap: tapped(func(inproc.Server) tap {
+			return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
+				answer, ok := m.(*wire.Answer)
+				if !ok || !slow.Load() {
+					return m
+				}
+				asked.Add(int64(len(answer.Items)))
+				time.AfterFunc(3*time.Second, func() { conn.Send(m) })
+				return nil
+			}}
+		})})
+		must(c.Lookup(ctx, "a.ark"))
+		slow.Store(true)
+		const rounds, each = 100, 20
+		var lookups sync.WaitGroup
+		for round := range rounds {
+			for i := range each {
+				lookups.Add(1)
+				c.LookupAsync(fmt.Sprintf("n%d-%d", round, i), time.Time{}, func(*client.Result, error) { lookups.Done() })
+			}
+			time.Sleep(100 * ms)
+		}
+		if lookups.Wait(); asked.Load() > rounds*each*3/2 {
+			t.Errorf("%d names were answered for %d lookups", asked.Load(), rounds*each)
+		}
+	})
+}
+
+// The mirrors that withhold the history are relays, one for every seat, so no way that the reader has leads to an operator.
+func TestAHistoryInAHurryGetsPastRelaysThatWithholdIt(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, owner := start(t, inproc.Options{Mirrors: 4, Certified: true, Relays: true, Wrap: tapped(func(s inproc.Server) tap {
+			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.GetHistory); ok && s.Mirror >= 0 {
+					return nil
+				}
+				return m
+			}}
+		})})
+		first := must(owner.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified.Record
+		must(owner.Transfer(ctx, first, sole(bob), alice))
+		time.Sleep(3 * time.Second)
+		for _, timeout := range []time.Duration{400 * ms, 15 * time.Second} {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			if history, err := cluster.Client().History(ctx, "a.ark"); err != nil || len(history) != 2 {
+				t.Errorf("within %v: %d versions, and %v", timeout, len(history), err)
+			}
+			cancel()
+		}
+	})
+}
+
+// Every reply is held up once for 3.5 s, as when the client's own machine stalls.
+func TestOneStallDoesNotMakeARegistryLookDead(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 4)
+		resumes := time.Now().Add(3500 * ms)
+		c := s.ClientWith(client.Config{Dial: distantly(s.Cluster, func(string) time.Duration { return time.Until(resumes) })})
+		if accounts := c.Status(s.ctx); slices.ContainsFunc(accounts, func(a client.Status) bool { return a.State != "live" }) {
+			t.Fatal(accounts[0].Err)
+		}
+	})
+}

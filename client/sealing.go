@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// Any five keys of a roster can open what is sealed for it. Of an old roster, four liars and one retired key are five, and a lying
+// seat need not mention that the roster has changed. So an envelope leaves only when its roster is proven to be current. Any fresh
+// answer from the claim's shard is that proof: nine operators have signed a new nonce under that roster, and an honest one stops doing
+// so when it hears of a change. See journal/bug-sealed-for-an-old-roster.md.
+
+// proofLife is how long after its nonce was drawn an answer proves a roster. It leaves a little over after the slowest lookup.
+const proofLife = lookupTimeout + time.Second
+
+// A proof says that a roster was current at some moment after a time.
+type proof struct {
+	roster *roster.Roster
+	since  time.Time
+}
+
+// lifeLeft returns for how much longer a proof, which may be nil, holds for a roster. It reads the wall clock as well as the
+// monotonic one, which stands still while a machine is suspended.
+func (p *proof) lifeLeft(r *roster.Roster, now time.Time) time.Duration {
+	if p == nil || p.roster != r {
+		return 0
+	}
+	return proofLife - max(now.Sub(p.since), now.Round(0).Sub(p.since))
+}
+
+// sealer returns the Sealer for the newest roster, and that roster. Making one takes a key exchange with each operator, so it is kept.
+func (c *Client) sealer() (*seal.Sealer, *roster.Roster) {
+	s := &c.sealing
+	s.Lock()
+	defer s.Unlock()
+	if newest := c.verifier.Roster(); s.roster != newest {
+		s.sealer, s.roster = seal.NewSealer(c.verifier.ID(), newest), newest
+	}
+	return s.sealer, s.roster
+}
+
+// nobodysName returns a hash of the shard that no name has. To look it up gives nothing away, and no write can hold it up.
+func (sh *shard) nobodysName() (hash record.NameHash) {
+	binary.BigEndian.PutUint32(hash[len(hash)-4:], uint32(sh.number))
+	return hash
+}
+
+// proveRoster looks nobody's name up, which leaves a proof behind if it succeeds.
+func (sh *shard) proveRoster(done func(error)) {
+	sh.reads.begin(&lookup{hash: sh.nobodysName(), done: func(_ *Result, err error) { done(err) }})
+}
+
+// proveRosters tries once to prove the roster in every shard.
+func (c *Client) proveRosters(ctx context.Context) error {
+	var proving sync.WaitGroup
+	for _, sh := range c.shards {
+		proving.Add(1)
+		sh.proveRoster(func(error) { proving.Done() })
+	}
+	tried := make(chan struct{})
+	go func() {
+		proving.Wait()
+		close(tried)
+	}()
+	select {
+	case <-tried:
+		return nil
+	case <-ctx.Done():
+		return unavailable(ctx.Err())
+	}
+}
+
+// mayLeave reports whether a write may be handed to a seat. A proof is renewed when half of it is used up, so a Client that keeps on
+// claiming waits only for the first.
+func (ws *writes) mayLeave(w *write, now time.Time, then *callbacks) bool {
+	if !w.isClaim || w.envelopeLeft {
+		return true
+	}
+	left := ws.proof.Load().lifeLeft(w.sealedFor, now)
+	if left < proofLife/2 && !ws.proving && !now.Before(ws.nextProof) {
+		ws.proving = true
+		then.add(func() { ws.proveRoster(ws.proved) })
+	}
+	return left > 0
+}
+
+// proved takes the end of a lookup that was made for a proof. If it was shed, so are the claims that need it and will not wait.
+func (ws *writes) proved(err error) {
+	now := time.Now()
+	ws.locked(func(then *callbacks) {
+		ws.proving = false
+		if !errors.Is(err, ErrOverloaded) {
+			return
+		}
+		ws.nextProof = now.Add(min(RetryAfter(err), longestRest))
+		for _, w := range slices.Clone(ws.schedule) {
+			if !w.patient && !w.hasLeft() && !ws.mayLeave(w, now, then) {
+				ws.end(w, nil, err, then)
+			}
+		}
+	})
+	ws.stir()
+}

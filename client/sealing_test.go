@@ -1,0 +1,160 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
+)
+
+// nearestFirst returns a way to dial in which so many of the first seats are 20 ms nearer than any other server.
+func nearestFirst(cluster *inproc.Cluster, seats int) func(context.Context, string) (net.Conn, error) {
+	return distantly(cluster, func(addr string) time.Duration {
+		if slices.ContainsFunc(cluster.Genesis.Roster.Operators[:seats], func(o roster.Operator) bool { return o.Addrs[0] == addr }) {
+			return 0
+		}
+		return 20 * ms
+	})
+}
+
+// A liar has been replaced and has kept its key, and four operators lie now: that is five keys of the first roster. Nothing is cut off.
+// The liars are nearest to the clients, and tell them nothing of the change.
+func TestNoClaimLeavesSealedForARosterThatHasBeenReplaced(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const liars, ousted = 4, 4
+		var mu sync.Mutex
+		var changed bool
+		var handed []seal.Envelope
+		ctx, cluster, c := start(t, inproc.Options{Operators: 13, Wrap: tapped(func(s inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+				mu.Lock()
+				defer mu.Unlock()
+				if s.Seat >= liars || !changed || conn.Remote().Key != (record.PublicKey{}) {
+					return m
+				}
+				if submit, ok := m.(*wire.Submit); ok {
+					for _, e := range submit.Envelopes {
+						handed = append(handed, slices.Clone(e))
+					}
+				}
+				return nil
+			}}
+		})})
+		stranger := func() *client.Client { return cluster.ClientWith(client.Config{Dial: nearestFirst(cluster, liars)}) }
+		regular := stranger()
+		must(regular.Save(ctx, claim(cluster, "before.ark", alice)))
+
+		first, keys, signers := cluster.Genesis.Roster, slices.Clone(cluster.Keys), slices.Clone(cluster.OfflineKeys)
+		must(c.ChangeRoster(ctx, must(must(first.Replace(ousted, cluster.Newcomer(ousted))).Sign(cluster.Genesis.ID(), first.Record, signers...))))
+		mu.Lock()
+		changed = true
+		mu.Unlock()
+		cluster.Restart(ousted)
+		time.Sleep(6 * time.Second)
+
+		var claims sync.WaitGroup
+		claims.Go(func() { must(stranger().Claim(ctx, "claimed.ark", sole(alice), nil, alice)) })
+		claims.Go(func() { must(stranger().Save(ctx, claim(cluster, "saved.ark", alice))) })
+		claims.Go(func() { must(stranger().Submit(ctx, claim(cluster, "submitted.ark", alice))) })
+		claims.Go(func() { must(regular.Save(ctx, claim(cluster, "with-an-old-proof.ark", alice))) })
+		claims.Wait()
+
+		mu.Lock()
+		defer mu.Unlock()
+		if len(handed) == 0 {
+			t.Fatal("the liars were handed nothing")
+		}
+		opener := func(seat int) *seal.Opener { return seal.NewOpener(cluster.Genesis.ID(), first, 0, seat, keys[seat]) }
+		for _, e := range handed {
+			opening, enough := opener(0).Begin(e), false
+			for seat := range liars + 1 {
+				share, _ := opener(seat).Share(e)
+				enough = opening.Offer(seat, share)
+			}
+			if enough {
+				t.Errorf("the liars read %s from an envelope that no operator would order", opener(0).Open([]seal.Opening{opening})[0].Name)
+			}
+		}
+	})
+}
+
+// Whoever chose a nonce may have had it answered long ago.
+func TestAnAnswerToSomebodyElsesNonceProvesNoRoster(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 4)
+		c := s.Client()
+		must(c.LookupWithNonce(s.ctx, "other.ark", [16]byte{1}))
+		s.direct(func(_ int, _ transport.Conn, m wire.Message) bool { return seeksProof(m) })
+		ctx, cancel := context.WithTimeout(s.ctx, 12*time.Second)
+		defer cancel()
+		_, err := c.Save(ctx, claim(s.Cluster, "a.ark", alice))
+		if wantRefused(t, err, client.ErrUnavailable); ctx.Err() == nil || len(seen[*wire.Submit](s)) > 0 {
+			t.Fatal("the claim should have waited until its deadline, and never left")
+		}
+	})
+}
+
+func TestAClientThatKeepsOnClaimingWaitsForOneProofAndAsksForFew(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 50*ms)
+		d.proofTakes = 300 * ms
+		c := d.connected()
+		const claims, every = 60, 500 * ms
+		for i := range claims {
+			began := time.Now()
+			must(c.Submit(t.Context(), d.claim(fmt.Sprintf("n%d.ark", i))))
+			if waited := d.seen()[0].at.Sub(began); waited > hop {
+				t.Errorf("claim %d waited %v", i, waited)
+			}
+			time.Sleep(every - time.Since(began))
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if slices.Max(d.proofs[:]) > claims/5 { // One in three seconds is enough.
+			t.Errorf("it asked the seats for %v proofs", d.proofs)
+		}
+	})
+}
+
+func TestOneSeatIsEnoughToProveTheRosterAndToClaim(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, _ := start(t, inproc.Options{Shards: 2})
+		c := cluster.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if !slices.Contains(cluster.Genesis.Roster.Operators[2].Addrs, addr) {
+				return neverAnswers(ctx, addr)
+			}
+			return cluster.Dial(ctx, addr)
+		}})
+		for _, name := range []string{"one.ark", "two.ark", "three.ark", "four.ark"} {
+			must(c.Claim(ctx, name, sole(alice), nil, alice))
+		}
+	})
+}
+
+func TestAClaimThatWillNotWaitIsShedWithItsProof(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStage(t, 4)
+		until := time.Now().Add(3 * time.Second)
+		s.direct(func(_ int, conn transport.Conn, m wire.Message) bool {
+			shed := seeksProof(m) && time.Now().Before(until)
+			if shed {
+				conn.Send(&wire.Refusal{ID: m.(*wire.Ask).ID, Reason: wire.Overloaded, RetryMS: 500})
+			}
+			return shed
+		})
+		_, err := s.Client().Submit(s.ctx, claim(s.Cluster, "a.ark", alice))
+		wantRefused(t, err, client.ErrOverloaded)
+		must(s.Client().Save(s.ctx, claim(s.Cluster, "a.ark", alice)))
+	})
+}
