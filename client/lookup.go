@@ -148,6 +148,7 @@ func (c *Client) lookupStale(ctx context.Context, name string) (*Result, error) 
 	var results []*Result
 	for began := time.Now(); ; {
 		var catchingUp atomic.Bool
+		var err error
 		results, err = poll(ctx, servers, 1, stragglerGrace, func(ctx context.Context, s *server) (*Result, error) {
 			result, err := s.peek(ctx, name, ask)
 			if err == wire.NotReady.Err() {
