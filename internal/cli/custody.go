@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"syscall"
 	"time"
 
@@ -16,12 +15,12 @@ import (
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
-// paths gives each shard of each registry its own directory in the keep. So a machine needs only one keep, and its lock then keeps
-// a shard from running twice there.
 func (s *operatorSetup) paths() custody.Paths {
-	return custody.Paths{Data: s.Data, Keep: shardDir(filepath.Join(s.Keep, s.genesis.ID().String()[:16]), s.Shard)}
+	return custody.Locate(s.Data, s.Keep, s.genesis.ID(), s.Shard)
 }
 
 // lockData locks the data directory and its keep, and makes sure that the directory is not another shard's.
@@ -116,7 +115,7 @@ func (s *operatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error 
 	defer c.Close()
 	for warned := (time.Time{}); ctx.Err() == nil; {
 		turn, cancel := context.WithTimeout(ctx, askFor)
-		if !s.runsElsewhere(c, c.Status(turn)) {
+		if accounts := c.Status(turn); !runsElsewhere(s.key.Public(), s.Shard, c.Verifier().Roster(), accounts) {
 			cancel()
 			break
 		}
@@ -132,17 +131,17 @@ func (s *operatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error 
 
 // runsElsewhere reports whether the key itself has answered, or more peers than may lie have a link to its seat. The peers know
 // even if the seat's host name has been pointed at this machine, since they keep their connections to the old one.
-func (s *operatorSetup) runsElsewhere(c *client.Client, accounts []client.Status) bool {
-	seat, seated := c.Verifier().Roster().Seat(s.key.Public())
+func runsElsewhere(key record.PublicKey, shard int, r *roster.Roster, accounts []client.Status) bool {
+	seat, seated := r.Seat(key)
 	linked := 0
 	for _, account := range accounts {
 		switch {
-		case !seated || account.Shard != s.Shard || account.Err != nil:
-		case account.Operator.Key == s.key.Public():
+		case !seated || account.Shard != shard || account.Err != nil:
+		case account.Operator.Key == key:
 			return true
 		case seat < len(account.Links) && account.Links[seat] > 0:
 			linked++
 		}
 	}
-	return linked >= c.Verifier().Size().OneHonest()
+	return linked >= r.Size().OneHonest()
 }

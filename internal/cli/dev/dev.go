@@ -20,6 +20,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/server/operator"
+	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -222,8 +223,38 @@ func initShard(path string, settings config.Operator) error {
 	return errors.Join(files.Create(path+".toml", text, 0o644), operator.Init(data), data.Close())
 }
 
+// excuseCopy lets a registry start that has been copied whole, as to a new laptop. Each operator would otherwise take its directory
+// for an old backup, and with all their memories lost none could ever rejoin.
+func (c *Cluster) excuseCopy() error {
+	var copies []custody.Paths
+	for _, s := range seats {
+		for shard := range c.Shards {
+			settings, err := config.ReadOperator(filepath.Join(c.Dir, s.name, shardName(shard)+".toml"))
+			if err != nil {
+				return err
+			}
+			paths := custody.Locate(settings.Data, settings.Keep, c.Genesis.ID(), shard)
+			switch found, err := custody.Inspect(paths, record.PublicKey{}); {
+			case err != nil || found.HasLog && found.Restored == "":
+				return err
+			case found.HasLog:
+				copies = append(copies, paths)
+			}
+		}
+	}
+	for _, paths := range copies {
+		if err := custody.Excuse(paths); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Start starts every process and returns when all are ready. It tells died of each one that ends before Stop.
 func (c *Cluster) Start(ctx context.Context, died func(error)) error {
+	if err := c.excuseCopy(); err != nil {
+		return err
+	}
 	var operators, mirrors []*process
 	for seat, s := range seats {
 		for shard := range c.Shards {

@@ -13,6 +13,7 @@ package custody
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,6 +25,12 @@ import (
 
 // Paths name one shard's data directory, and its keep.
 type Paths struct{ Data, Keep string }
+
+// Locate gives each shard of each registry its own directory in a keep. So a machine needs only one keep, whose locks then let no shard
+// run twice there.
+func Locate(data, keep string, registry record.Digest, shard int) Paths {
+	return Paths{data, filepath.Join(keep, registry.String()[:16], fmt.Sprint("shard-", shard))}
+}
 
 var (
 	// ErrLeft means that the operator is being moved to another place, or has been.
@@ -50,6 +57,12 @@ func Inspect(p Paths, key record.PublicKey) (Finding, error) {
 		return Finding{}, err
 	}
 	return r.finding(key), nil
+}
+
+// Excuse removes the signs by which a stopped operator's directory would be found restored. That is sound only if every operator of the
+// registry has gone back to the same moment, and nobody relies on what was saved since.
+func Excuse(p Paths) error {
+	return errors.Join(os.RemoveAll(filepath.Join(p.Data, stampFormat.Kind)), os.RemoveAll(filepath.Join(p.Keep, progressFormat.Kind)))
 }
 
 // A Dir is a data directory and its keep, both locked. As a disk.FS it is the data directory.
