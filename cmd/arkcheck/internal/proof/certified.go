@@ -21,7 +21,8 @@ const (
 )
 
 // Certified checks an encoded Certified, and returns the record that it is about. It judges as a client that knows the roster up to
-// some version must: a key that had left by then no longer counts. A certificate under a later roster shows that the client knew that too.
+// some version must: a key that had left by then no longer counts, and nor does what was signed before a rescue that it knew.
+// A certificate under a later roster shows that the client knew that too.
 func (g *Registry) Certified(raw []byte, known uint64) (*Record, error) {
 	if known > uint64(len(g.rosters)) {
 		return nil, errors.New("the client knew a roster that was never shown")
@@ -107,6 +108,8 @@ func (g *Registry) members(r *reader, shard, known uint64, entry []byte) error {
 		}
 		index, path := r.int(4095), r.path()
 		switch root, reached := climb(append([]byte{entryTag}, entry...), index, h.count, path); {
+		case g.rescuedSince(h.roster, known):
+			return errors.New("a header is from before a rescue")
 		case g.retired(h, known):
 			return errors.New("a member's key has left the roster")
 		case !reached || root != h.root:
@@ -133,9 +136,6 @@ func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 	h.roster = r.number()
 	if h.roster == 0 || h.roster > uint64(len(g.rosters)) {
 		return h, errors.New("a header names an unknown roster")
-	}
-	if h.roster < g.rescue.roster {
-		return h, errors.New("a header is from before a rescue")
 	}
 	keys := g.rosters[h.roster-1].signers
 	h.epoch, h.seat, h.number = r.number(), r.int(uint64(len(keys)-1)), r.number()
@@ -195,7 +195,7 @@ func (g *Registry) checkpointed(r *reader, shard, known uint64, name Digest, lea
 			return err
 		}
 	case number > 0:
-		if !slices.Contains(g.rescue.checkpoints, digest) {
+		if !slices.ContainsFunc(g.rescues, func(r rescue) bool { return slices.Contains(r.checkpoints, digest) && !g.rescuedSince(r.roster, known) }) {
 			return errors.New("the checkpoint has no certificate, and is not the newest rescue's")
 		}
 	case shard >= uint64(len(g.imported)) || !bytes.Equal(g.imported[shard], digest[:]):

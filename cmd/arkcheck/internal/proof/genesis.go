@@ -15,7 +15,7 @@ type Registry struct {
 	id        Digest
 	enrolment Digest    // the id that imported claims are signed for
 	rosters   []*roster // by version, from 1
-	rescue    rescue
+	rescues   []rescue  // oldest first
 	imported  []hex32
 	signed    map[Digest]bool // signatures that passed
 }
@@ -70,7 +70,7 @@ func NewRegistry(genesis []byte) (*Registry, error) {
 	if err != nil || file.Format != "ark/genesis/2" || !bytes.Equal(id[:], file.ID) {
 		return nil, errGenesis
 	}
-	return &Registry{said{}, id, file.id(rec.Digest, nil), []*roster{first}, rescue{}, file.Imported, map[Digest]bool{}}, nil
+	return &Registry{said{}, id, file.id(rec.Digest, nil), []*roster{first}, nil, file.Imported, map[Digest]bool{}}, nil
 }
 
 // firstRoster encodes version 1 of @roster.

@@ -12,10 +12,15 @@ const (
 	byRescue
 )
 
-// A rescue is the newest restart by the offline keys. Nothing that was signed under an earlier roster counts.
+// A rescue is a restart by the offline keys. To those who know of it, nothing that was signed under an earlier roster counts.
 type rescue struct {
 	roster      uint64
 	checkpoints []Digest // by shard
+}
+
+// rescuedSince reports whether a rescue made one of the rosters after the first given, up to the second.
+func (g *Registry) rescuedSince(roster, known uint64) bool {
+	return slices.ContainsFunc(g.rescues, func(r rescue) bool { return roster < r.roster && r.roster <= known })
 }
 
 // checkpoint reads one, and returns what a verifier needs of it.

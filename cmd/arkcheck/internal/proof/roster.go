@@ -69,7 +69,8 @@ func checkSealingKeys(keys []Digest) error {
 
 // Change checks an encoded Certified of the next roster, after which that roster's certificates verify too.
 func (g *Registry) Change(raw []byte) error {
-	r, present, rescued := &reader{rest: raw}, g.rosters[len(g.rosters)-1], g.rescue
+	r, present := &reader{rest: raw}, g.rosters[len(g.rosters)-1]
+	var rescued rescue
 	rec, err := ParseRecord(r.bytes(65536))
 	if err != nil {
 		return err
@@ -100,6 +101,9 @@ func (g *Registry) Change(raw []byte) error {
 	if changed > 1 && rescued.roster != rec.Version {
 		return fmt.Errorf("%d seats change hands at once", changed)
 	}
-	g.rosters, g.rescue = append(g.rosters, next), rescued
+	g.rosters = append(g.rosters, next)
+	if rescued.roster == rec.Version {
+		g.rescues = append(g.rescues, rescued)
+	}
 	return nil
 }

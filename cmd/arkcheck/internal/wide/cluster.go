@@ -2,6 +2,7 @@ package wide
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/json"
@@ -12,10 +13,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/child"
 	"github.com/ark-registry/ark/internal/lab/workload"
@@ -28,6 +34,9 @@ const (
 	tolerated = 4
 	cacheFor  = 2 * time.Second // of the second DNS gateway
 	maxTTL    = 60
+
+	// A server's admin port is this far above its own. The lab's servers choose theirs.
+	adminPorts, labPorts = 2000, 1000
 )
 
 type role int
@@ -35,7 +44,9 @@ type role int
 const (
 	operator role = iota
 	mirror
-	gateway
+	gateway // ark dns
+	updater // ark updates
+	primary // ark zone serve
 )
 
 // A node is one process, through all its lives.
@@ -44,19 +55,29 @@ type node struct {
 	name        string
 	host, port  int
 	seat, shard int // a mirror's seat is that of its city
-	index       int // of a mirror or gateway
+	index       int // of a mirror
 	lies, lab   bool
 	relay       bool
-	keyFile     string // an operator's, if not the seat's first
-	prepared    bool
-	mayExit     atomic.Bool
-	process     atomic.Pointer[child.Process]
+	cache       time.Duration // of a DNS gateway
+	program     string        // which ark it runs, unless it is the lab's
+	wrongBy     time.Duration // how far its clock jumps, if its program is arkWithWrongClock
+	keyFile     string        // an operator's
+	prepared    bool          // whether it has ever been started
+
+	deceived atomic.Bool // a mirror that follows a thief is as good as a liar
+	mayExit  atomic.Bool
+	process  atomic.Pointer[child.Process]
+	zoneKey  atomic.Pointer[dns.DNSKEY] // of a DNS gateway
 }
+
+// These are within the cluster's directory. An operator or mirror remembers the changes of roster outside its data.
+func (n *node) data() string { return "data-" + n.name }
+func (n *node) keep() string { return n.data() + ".keep" }
 
 func (n *node) addr() string { return fmt.Sprintf("%s:%d", hostAddr(n.host), n.port) }
 func (n *node) web() string  { return fmt.Sprintf("http://%s:8300", hostAddr(n.host)) }
 
-// A cluster is the processes of one run. One goroutine at a time may harm it. A step that fails panics with a failure.
+// A cluster is the processes of one run. One goroutine at a time may harm it.
 type cluster struct {
 	*network
 	plan
@@ -67,18 +88,25 @@ type cluster struct {
 
 	operators         [seats][]*node // by seat, and then shard
 	mirrors, gateways []*node
-	retired           []*node
+	updater, primary  *node
+	dynamicNames      []string // the updater's
+
+	started  []*node
+	watchers sync.WaitGroup // one for each process that runs
 }
 
-type failure struct{ error }
-
-func must(err error) {
-	if err != nil {
-		panic(failure{err})
-	}
+func (c *cluster) close() {
+	c.kill(c.started...)
+	c.watchers.Wait()
+	c.dismantle()
+	must(c.rec.close())
 }
 
-func get[T any](value T, err error) T { must(err); return value }
+func (c *cluster) program(name string) string { return filepath.Join(c.bin, name) }
+
+func (c *cluster) offlineKey(seat int) record.PrivateKey {
+	return c.secrets.Key("@offline", uint64(seat))
+}
 
 func (c *cluster) path(format string, args ...any) string {
 	return filepath.Join(c.dir, fmt.Sprintf(format, args...))
@@ -103,7 +131,7 @@ func (c *cluster) found() {
 	for seat := range seats {
 		key, lies := c.secrets.Key("@operator", uint64(seat)), slices.Contains(c.liars, seat)
 		list[seat] = roster.Operator{Name: fmt.Sprint("operator-", seat), Country: fmt.Sprintf("X%c", 'A'+seat), Key: key.Public(),
-			SealingKey: roster.SealingKeyOf(key), OfflineKey: c.secrets.Key("@offline", uint64(seat)).Public()}
+			SealingKey: roster.SealingKeyOf(key), OfflineKey: c.offlineKey(seat).Public()}
 		file := writeKey(c.path("operator-%d.key", seat), key)
 		for shard := range c.shards {
 			n := &node{role: operator, name: fmt.Sprintf("operator-%d.%d", seat, shard), host: seat, port: 7400 + shard, seat: seat, shard: shard,
@@ -112,23 +140,28 @@ func (c *cluster) found() {
 		}
 	}
 	c.genesis = new(roster.Genesis)
-	for i := range c.plan.mirrors {
-		n := &node{role: mirror, name: fmt.Sprint("mirror-", i), host: seats + i, port: 7300, seat: i * seats / c.plan.mirrors, index: i}
-		n.lies = slices.Contains(c.liars, n.seat) && (i+1 < c.plan.mirrors || len(honest(c.mirrors)) > 0) // HTTP needs one that is honest.
+	for i := range c.mirrorCount {
+		n := &node{role: mirror, name: fmt.Sprint("mirror-", i), host: seats + i, port: 7300, seat: i * seats / c.mirrorCount, index: i}
+		n.lies = slices.Contains(c.liars, n.seat) && (i+1 < c.mirrorCount || len(honest(c.mirrors)) > 0) // HTTP needs one that is honest.
 		n.lab, n.relay = n.lies, c.relays == "all" || c.relays == "half" && i%2 == 0
 		if n.relay {
 			list[n.seat].Relays = append(list[n.seat].Relays, n.addr())
 		}
 		c.mirrors, c.genesis.Mirrors = append(c.mirrors, n), append(c.genesis.Mirrors, n.addr())
 	}
-	for i := range 2 {
-		c.gateways = append(c.gateways, &node{role: gateway, name: fmt.Sprint("dns-", i), host: seats + len(c.mirrors) + i, port: 5300, index: i})
+	host := seats + len(c.mirrors)
+	c.gateways = []*node{{role: gateway, name: "dns", host: host, port: 5300}, {role: gateway, name: "dns-cached", host: host + 1, port: 5300, cache: cacheFor}}
+	c.updater, c.primary = &node{role: updater, name: "updates", host: host + 2, port: 5302}, &node{role: primary, name: "primary", host: host + 3, port: 5301}
+	c.dynamicNames = []string{secretName(), secretName()}
+	must(os.WriteFile(c.path("tsig.conf"), []byte(tsigFile(c.dynamicNames)), 0o600))
+	for _, n := range c.all() {
+		n.program = cmp.Or(c.older, c.program(ark))
 	}
 	rules := roster.DefaultRules()
 	rules.ClaimBytes, rules.UpdateBytes = int(c.lanes*float64(rules.ClaimBytes)), int(c.lanes*float64(rules.UpdateBytes))
 	c.genesis.Roster = get(roster.NewWithRules("wide", rules, list))
 	must(os.WriteFile(c.path("genesis.json"), get(json.Marshal(c.genesis)), 0o644))
-	for host := range seats + len(c.mirrors) + len(c.gateways) {
+	for _, host := range hostsOf(c.all()) {
 		must(c.plugIn(host))
 	}
 }
@@ -141,7 +174,12 @@ func (c *cluster) ofSeats(list ...int) (nodes []*node) {
 }
 
 func (c *cluster) allOperators() []*node { return slices.Concat(c.operators[:]...) }
-func (c *cluster) all() []*node          { return slices.Concat(c.allOperators(), c.mirrors, c.gateways) }
+func (c *cluster) all() []*node          { return slices.Concat(c.allOperators(), c.readers()) }
+
+// readers are all the servers but the operators.
+func (c *cluster) readers() []*node {
+	return slices.Concat(c.mirrors, c.gateways, []*node{c.updater, c.primary})
+}
 
 func hostsOf(nodes []*node) (hosts []int) {
 	for _, n := range nodes {
@@ -152,7 +190,7 @@ func hostsOf(nodes []*node) (hosts []int) {
 }
 
 func honest(nodes []*node) []*node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.lies })
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.lies || n.deceived.Load() })
 }
 
 func (c *cluster) command(words ...string) *exec.Cmd {
@@ -162,7 +200,7 @@ func (c *cluster) command(words ...string) *exec.Cmd {
 }
 
 func (c *cluster) ark(args ...string) *exec.Cmd {
-	return c.command(append([]string{filepath.Join(c.bin, "ark")}, args...)...)
+	return c.command(append([]string{c.program(ark)}, args...)...)
 }
 
 func (c *cluster) do(cmd *exec.Cmd) {
@@ -172,32 +210,35 @@ func (c *cluster) do(cmd *exec.Cmd) {
 }
 
 func (c *cluster) configure(n *node) string {
-	text := fmt.Sprintf("genesis = \"genesis.json\"\nkey = %q\ndata = %q\nshard = %d\nlisten = %q\nadmin = \":%d\"\n", n.keyFile, "data-"+n.name, n.shard, n.addr(), n.port+2000)
+	text := fmt.Sprintf("genesis = \"genesis.json\"\nkey = %q\ndata = %q\nshard = %d\nlisten = %q\nadmin = \":%d\"\n", n.keyFile, n.data(), n.shard, n.addr(), n.port+adminPorts)
 	must(os.WriteFile(c.path("%s.toml", n.name), []byte(text), 0o644))
 	return c.path("%s.toml", n.name)
 }
 
 // words returns a node's command, and does first what the documents say is to be done before it.
 func (c *cluster) words(n *node) []string {
-	ark, arklab, data := filepath.Join(c.bin, "ark"), filepath.Join(c.bin, "arklab"), "data-"+n.name
 	first := !n.prepared
 	n.prepared = true
+	common := []string{"--listen", n.addr(), "--admin", fmt.Sprint(":", n.port+adminPorts), "--home", n.keep()}
 	switch {
 	case n.role == operator && n.lab:
-		return []string{arklab, "node", "workload.json", "--seat", fmt.Sprint(n.seat), "--shard", fmt.Sprint(n.shard), "--dir", data,
+		return []string{c.program(arklab), "node", "workload.json", "--seat", fmt.Sprint(n.seat), "--shard", fmt.Sprint(n.shard), "--dir", n.data(),
 			"--listen", n.addr(), "--key", n.keyFile, "--wan=" + c.wan, fmt.Sprint("--init=", first)}
 	case n.role == operator:
 		if first {
-			c.do(c.ark("operator", "init", "--config", c.configure(n)))
+			c.do(c.command(n.program, "operator", "init", "--config", c.configure(n)))
 		}
-		return []string{ark, "operator", "run", "--config", c.configure(n)}
+		return []string{n.program, "operator", "run", "--config", c.configure(n)}
 	case n.role == mirror && n.lab:
-		return []string{arklab, "mirror", "workload.json", "--index", fmt.Sprint(n.index), "--dir", data}
+		return []string{c.program(arklab), "mirror", "workload.json", "--index", fmt.Sprint(n.index), "--dir", n.data()}
 	case n.role == gateway:
-		return []string{ark, "dns", "--listen", n.addr(), "--clients", "10.0.0.0/8", "--admin", fmt.Sprint(":", n.port+2000), "--home", c.path("%s", data),
-			"--cache", (time.Duration(n.index) * cacheFor).String()}
+		return append([]string{n.program, "dns", "--clients", "10.0.0.0/8", "--cache", n.cache.String(), "--anchor", n.name + ".anchor"}, common...)
+	case n.role == updater:
+		return slices.Concat([]string{n.program, "updates", "--tsig", "tsig.conf", "--key", "owner-0.key"}, c.dynamicNames, common)
+	case n.role == primary:
+		return append([]string{n.program, "zone", "serve", "--secondary", secondaryAddr, "--interval", "2s", "--dir", n.data()}, common...)
 	}
-	words := []string{ark, "mirror", "--data", data, "--listen", n.addr(), "--http", ":8300", "--admin", fmt.Sprint(":", n.port+2000), "--home", c.path("%s/home", data)}
+	words := append([]string{n.program, "mirror", "--data", n.data(), "--http", ":8300"}, common...)
 	if n.index%2 == 1 {
 		words = append(words, "--upstream", c.mirrors[n.index-1].addr())
 	}
@@ -227,13 +268,17 @@ func (c *cluster) start(nodes ...*node) {
 		if n.process.Load() != nil {
 			continue
 		}
-		p := get(child.Start(c.command(append(c.enter(n.host), c.words(n)...)...), c.log(n)))
-		n.process.Store(p)
-		go func() {
+		cmd := c.command(append(c.enter(n.host), c.words(n)...)...)
+		cmd.Env = append(cmd.Env, fmt.Sprint(wrongBy, "=", int(n.wrongBy.Seconds())))
+		p := get(child.Start(cmd, c.log(n)))
+		if n.process.Store(p); !slices.Contains(c.started, n) {
+			c.started = append(c.started, n)
+		}
+		c.watchers.Go(func() {
 			err := p.Crash()
-			c.rec.check(33, err == nil || n.mayExit.Load(), 0, "%s exited by itself: %v", n.name, err)
+			c.rec.check(noCrash, err == nil || n.mayExit.Load(), 0, "%s exited by itself: %v", n.name, err)
 			n.process.CompareAndSwap(p, nil)
-		}()
+		})
 	}
 }
 
@@ -264,8 +309,8 @@ func (c *cluster) powerCut(nodes ...*node) {
 func (c *cluster) wipe(nodes ...*node) {
 	c.kill(nodes...)
 	for _, n := range nodes {
-		must(os.RemoveAll(c.path("data-%s", n.name)))
-		must(os.Mkdir(c.path("data-%s", n.name), 0o700))
+		must(os.RemoveAll(c.path("%s", n.data())))
+		must(os.Mkdir(c.path("%s", n.data()), 0o700))
 	}
 }
 
@@ -274,16 +319,26 @@ func (c *cluster) snapshot(nodes ...*node) {
 	c.pause(nodes...)
 	for _, n := range nodes {
 		must(os.RemoveAll(c.path("old-%s", n.name)))
-		c.do(exec.Command("cp", "-a", c.path("data-%s", n.name), c.path("old-%s", n.name)))
+		c.do(exec.Command("cp", "-a", c.path("%s", n.data()), c.path("old-%s", n.name)))
 	}
 	child.Resume(processes(nodes)...)
 }
 
-func (c *cluster) rollBack(nodes ...*node) {
+// restore puts the snapshots back, as an administrator would put back a backup. The machine can tell that it has happened.
+func (c *cluster) restore(nodes ...*node) {
 	c.kill(nodes...)
 	for _, n := range nodes {
-		must(os.RemoveAll(c.path("data-%s", n.name)))
-		c.do(exec.Command("cp", "-a", c.path("old-%s", n.name), c.path("data-%s", n.name)))
+		must(os.RemoveAll(c.path("%s", n.data())))
+		c.do(exec.Command("cp", "-a", c.path("old-%s", n.name), c.path("%s", n.data())))
+	}
+}
+
+// rollBack is a restore that leaves no trace on the machine, so only the protocol can make up for it.
+func (c *cluster) rollBack(nodes ...*node) {
+	c.restore(nodes...)
+	for _, n := range nodes {
+		must(os.RemoveAll(c.path("%s", n.keep())))
+		must(os.RemoveAll(c.path("%s/stamp", n.data())))
 	}
 }
 
@@ -291,9 +346,9 @@ var admin = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{Di
 
 // ready asks a process itself, and not through the registry's protocol, whether it is live.
 func (n *node) ready() bool {
-	url := fmt.Sprintf("http://%s:%d/readyz", hostAddr(n.host), n.port+2000)
+	url := fmt.Sprintf("http://%s:%d/readyz", hostAddr(n.host), n.port+adminPorts)
 	if n.lab {
-		url = fmt.Sprintf("http://%s:%d/", hostAddr(n.host), n.port+1000)
+		url = fmt.Sprintf("http://%s:%d/", hostAddr(n.host), n.port+labPorts)
 	}
 	reply, err := admin.Get(url)
 	if err != nil {
@@ -318,4 +373,17 @@ func (c *cluster) awaitLog(n *node, text string) func(limit time.Duration) bool 
 		}
 		return false
 	}
+}
+
+var peakMemory = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)
+
+// peakMiB returns the most memory that a node's process has had, or 0 if it has none.
+func (n *node) peakMiB() int {
+	for _, p := range processes([]*node{n}) {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid()))
+		if found := peakMemory.FindSubmatch(status); found != nil {
+			return get(strconv.Atoi(string(found[1]))) >> 10
+		}
+	}
+	return 0
 }

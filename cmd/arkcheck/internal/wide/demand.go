@@ -3,23 +3,26 @@ package wide
 import (
 	"context"
 	"fmt"
-	"maps"
 	"os"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/cmd/arkcheck/internal/proof"
 	"github.com/ark-registry/ark/record"
 )
 
 // stall is where slow becomes stalled. It is the limit that docs/promises.md gives.
 const stall = time.Minute
+
+// prompt is the limit where the documents speak of seconds. Four bad leaders in a row are said to cost about 7.
+const prompt = 15 * time.Second
+
+// memoryLimitMiB is several times what a server needs for the few names of a run.
+const memoryLimitMiB = 1024
 
 // until repeats try until it succeeds or a limit has passed, and returns how long that took.
 func (l *load) until(limit time.Duration, try func() bool) (took time.Duration, ok bool) {
@@ -57,7 +60,7 @@ func (l *load) nameIn(shard int) string {
 }
 
 // demandProgress has an old client and a new one claim, update, read and release a name in each shard. Each step has a limit.
-func (l *load) demandProgress(promise int, limit time.Duration, when string) bool {
+func (l *load) demandProgress(p promise, limit time.Duration, when string) bool {
 	tasks := make([]int, 2*l.shards)
 	for i := range tasks {
 		tasks[i] = i
@@ -65,12 +68,12 @@ func (l *load) demandProgress(promise int, limit time.Duration, when string) boo
 	return all(tasks, func(i int) bool {
 		c, name := pick(l.clients), l.nameIn(i/2)
 		if i%2 == 1 {
-			c = l.dial("new")
+			c = l.dial(viaNew)
 			defer c.Close()
 		}
 		step := func(what string, try func() bool) bool {
 			took, ok := l.until(max(limit, stall), try)
-			l.rec.check(promise, ok && took <= limit, took, "the %s by a %q client in shard %d took %.1f s %s", what, c.via, i/2, took.Seconds(), when)
+			l.rec.check(p, ok && took <= limit, took, "the %s by a %q client in shard %d took %.1f s %s", what, c.via, i/2, took.Seconds(), when)
 			return ok
 		}
 		var prev *record.Record
@@ -92,36 +95,62 @@ func (l *load) demandProgress(promise int, limit time.Duration, when string) boo
 	})
 }
 
-// keepApart keeps the rest of the load from a name.
-func (l *load) keepApart(name string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.apart[name] = true
+// demandSaved writes a record, however often it has to be sent.
+func (l *load) demandSaved(p promise, prev, r *record.Record) {
+	took, ok := l.until(stall, func() bool { return l.save(pick(l.clients), "demanded", prev, r, writeLimit) == saved })
+	l.rec.check(p, ok, took, "saving version %d of a name took %.1f s", r.Version, took.Seconds())
+}
+
+// ownedName claims a name in some shard for the caller alone.
+func (l *load) ownedName(shard int) *record.Record {
+	return l.claimApart(l.nameIn(shard), l.newOwner(record.Owner{}))
+}
+
+func (l *load) claimApart(name string, owner record.Owner) *record.Record {
+	l.keepApart(l.use(name))
+	r := l.sign(get(client.DraftClaim(name, nil, owner, dataOf(l.token()))), nil)
+	l.demandSaved(progress, nil, r)
+	return r
 }
 
 // demandLive waits until each of some operators says, at its own admin address, that it is live.
-func (l *load) demandLive(promise int, when string, nodes ...*node) bool {
+func (l *load) demandLive(p promise, when string, nodes ...*node) bool {
 	return all(honest(nodes), func(n *node) bool {
 		took, ok := l.until(stall+stall/2, n.ready)
-		l.rec.check(promise, ok && took <= stall, took, "%s took %.1f s to be live (%t) %s", n.name, took.Seconds(), ok, when)
+		l.rec.check(p, ok && took <= stall, took, "%s took %.1f s to be live (%t) %s", n.name, took.Seconds(), ok, when)
 		return ok
 	})
 }
 
 // demandService waits until every honest mirror and gateway answers for every shard.
-func (l *load) demandService(promise int, when string) bool {
-	return all(honest(slices.Concat(l.mirrors, l.gateways)), func(n *node) bool {
-		took, ok := l.until(stall, func() bool {
-			for shard := range l.shards {
-				name := l.nameIn(shard)
-				if n.role == gateway && !l.dnsLookup(n, name) || n.role == mirror && !(n.ready() && l.httpLookup(n, kindRead, name)) {
-					return false
-				}
-			}
-			return true
-		})
-		return l.rec.check(promise, ok, took, "%s took %.1f s to serve %s", n.name, took.Seconds(), when)
+func (l *load) demandService(p promise, when string) bool {
+	return all(honest(l.readers()), func(n *node) bool {
+		took, ok := l.until(stall, func() bool { return l.serves(n) })
+		return l.rec.check(p, ok, took, "%s took %.1f s to serve %s", n.name, took.Seconds(), when)
 	})
+}
+
+func (l *load) serves(n *node) bool {
+	switch n.role {
+	case updater:
+		return l.dynamicUpdate()
+	case primary:
+		return n.ready()
+	}
+	for shard := range l.shards {
+		name := l.nameIn(shard)
+		if n.role == gateway && !l.dnsLookup(n, name) || n.role == mirror && !(n.ready() && l.httpLookup(n, kindRead, name)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *load) demandModestMemory(when string) {
+	for _, n := range honest(l.all()) {
+		peak := n.peakMiB()
+		l.rec.check(noCrash, peak < memoryLimitMiB, 0, "%s has taken %d MiB %s", n.name, peak, when)
+	}
 }
 
 func (l *load) status(c *caller) []client.Status {
@@ -132,7 +161,7 @@ func (l *load) status(c *caller) []client.Status {
 
 // demandStatus compares what an old client and a new one are told of the operators with what those say themselves.
 func (l *load) demandStatus(when string) {
-	fresh := l.dial("new")
+	fresh := l.dial(viaNew)
 	defer fresh.Close()
 	for _, c := range []*caller{l.observer, fresh} {
 		before := map[*node]bool{}
@@ -142,16 +171,16 @@ func (l *load) demandStatus(when string) {
 		for _, s := range l.status(c) {
 			n := l.operators[s.Seat][s.Shard]
 			if before[n] && (s.Err == nil || n.ready()) {
-				l.rec.check(47, s.Err == nil, 0, "%s is live, but a %q client's Status says %v %s", n.name, c.via, s.Err, when)
+				l.rec.check(statusShowsTheLive, s.Err == nil, 0, "%s is live, but a %q client's Status says %v %s", n.name, c.via, s.Err, when)
 			}
 			if !n.lies {
 				for accused := range s.Convicted.Seats() {
-					l.rec.check(30, slices.Contains(l.liars, accused), 0, "%s holds evidence against honest seat %d %s", n.name, accused, when)
+					l.rec.check(noFalseAccusation, slices.Contains(l.liars, accused), 0, "%s holds evidence against honest seat %d %s", n.name, accused, when)
 				}
 			}
 			if k := s.Checkpoint; k != nil {
 				first, _ := l.checkpoints.LoadOrStore([2]uint64{uint64(s.Shard), k.Number}, k.Digest())
-				l.rec.check(14, first == k.Digest(), 0, "%s has another checkpoint %d %s", n.name, k.Number, when)
+				l.rec.check(agreement, first == k.Digest(), 0, "%s has another checkpoint %d %s", n.name, k.Number, when)
 			}
 		}
 	}
@@ -172,8 +201,7 @@ func (l *load) foremost(shard int) (best client.Status) {
 
 var epochInLog = regexp.MustCompile(`msg=live .*epoch=(\d+)`)
 
-// epoch returns the latest that an honest operator has logged. Status will not do, since it shows nothing of an operator whose
-// checkpoint a retired key has signed.
+// epoch returns the latest that an honest operator has logged. It does not rely on Status, which is itself being checked.
 func (l *load) epoch(shard int) (latest uint64) {
 	for _, shards := range l.operators {
 		if n := shards[shard]; !n.lies {
@@ -183,97 +211,6 @@ func (l *load) epoch(shard int) (latest uint64) {
 		}
 	}
 	return latest
-}
-
-// audit ends a recording. A client that knows only the genesis file reads every version of every name, or else an older one does.
-func (l *load) audit() {
-	c := l.dial("new")
-	defer c.Close()
-	if _, ok := l.until(prompt, func() bool { return l.lookup(c, kindRead, l.nameIn(0)) }); !ok {
-		l.rec.check(14, false, 0, "a client with only the genesis file can read nothing at the end")
-		c = l.observer
-	}
-	names := slices.Sorted(maps.Keys(l.newest))
-	var gaveUp atomic.Bool
-	var tokens sync.Map
-	all(slices.Collect(slices.Chunk(names, len(names)/64+1)), func(share []string) bool {
-		for _, name := range share {
-			_, ok := l.until(stall, func() bool {
-				ctx, cancel := context.WithTimeout(l.ctx, stall)
-				defer cancel()
-				e := event{Kind: kindFinal, Name: name, Start: l.rec.now(), Outcome: answered}
-				records, err := c.History(ctx, name)
-				for _, r := range records {
-					e.Got = append(e.Got, r.Bytes())
-					tokens.Store(name, string(tokenIn.Find(r.Data)))
-				}
-				if err == nil {
-					l.rec.add(e)
-				}
-				return err == nil || gaveUp.Load()
-			})
-			if !ok || gaveUp.Load() {
-				gaveUp.Store(true)
-				break
-			}
-		}
-		return true
-	})
-	l.demandStatus("at the end")
-	for _, change := range l.observer.Verifier().Changes(1) {
-		l.rec.add(event{Kind: kindRoster, Proof: get(change.MarshalBinary())})
-	}
-	ctx, cancel := context.WithTimeout(l.ctx, stall)
-	defer cancel()
-	cases, err := c.Evidence(ctx)
-	l.rec.check(30, err == nil, 0, "the evidence could not be had: %v", err)
-	for _, e := range cases {
-		l.rec.check(30, slices.Contains(l.liars, e.Seat()), 0, "the evidence accuses an honest operator: %v", e)
-	}
-	if gaveUp.Load() {
-		return
-	}
-	l.renew(c, names)
-	time.Sleep(6 * time.Second) // The audit and the zone are of a checkpoint.
-	out, err := l.ark("audit", "--timeout", "60s").CombinedOutput()
-	l.rec.check(69, err == nil, 0, "ark audit: %v: %s", err, out)
-	l.compareZone(&tokens)
-}
-
-// renew asks for today's certificates of the first versions of some names.
-func (l *load) renew(c *caller, names []string) {
-	registry := get(proof.NewRegistry(get(os.ReadFile(l.path("genesis.json")))))
-	for _, change := range c.Verifier().Changes(1) {
-		must(registry.Change(get(change.MarshalBinary())))
-	}
-	ctx, cancel := context.WithTimeout(l.ctx, stall)
-	defer cancel()
-	for _, name := range names[:min(50, len(names))] {
-		if r := l.newest[name]; r != nil {
-			certified, err := c.Renew(ctx, r)
-			if err == nil {
-				_, err = registry.Certified(get(certified.MarshalBinary()), c.Verifier().Roster().Version())
-			}
-			l.rec.check(53, err == nil, 0, "renewing %v: %v", r.Slot(), err)
-		}
-	}
-}
-
-func (l *load) compareZone(tokens *sync.Map) {
-	out, err := l.ark("zone", "--timeout", "60s").Output()
-	if !l.rec.check(65, err == nil, 0, "ark zone: %v", err) {
-		return
-	}
-	exported := map[string]string{}
-	for line := range strings.Lines(string(out)) {
-		if token := tokenIn.FindString(line); token != "" {
-			exported[strings.TrimSuffix(strings.Fields(line)[0], ".")] = token
-		}
-	}
-	for name, token := range tokens.Range {
-		// The liars may claim a released name at any time, but their data has no token.
-		l.rec.check(65, exported[name.(string)] == token, 0, "the zone has %q for %s, and the history %q", exported[name.(string)], name, token)
-	}
 }
 
 func seatsOf(nodes []*node) string { return fmt.Sprint(hostsOf(nodes)) }

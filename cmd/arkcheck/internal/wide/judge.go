@@ -1,13 +1,9 @@
 package wide
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/hex"
 	"fmt"
-	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -16,366 +12,285 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// titles are the promises that the judge can find broken, by their numbers in the list of promises.
-var titles = map[int]string{
-	1: "saved and lost come with a certificate", 3: "nothing certified is lost", 4: "one record for a slot", 5: "only the owner changes a name",
-	6: "a lookup is fresh", 7: "no answer is forged", 9: "no write without a quorum", 10: "progress with 9 honest operators",
-	11: "stale reads without a quorum", 12: "a race of 300 ends in seconds", 14: "operators agree", 19: "a mirror catches up before it answers",
-	21: "refused is refused", 22: "lost is lost", 23: "every failure is a documented one", 24: "a change is applied once", 26: "Claim is current",
-	27: "a released name is claimed anew", 28: "too few or former keys change nothing", 29: "a secret name is not stolen", 30: "no honest operator is accused",
-	31: "nothing is fresh without a quorum", 33: "nothing crashes", 38: "calls end in time", 39: "lookups pass by bad mirrors", 40: "writes pass by bad relays",
-	41: "bad leaders cost seconds", 43: "restarted operators return", 44: "wiped and rolled-back operators return", 45: "the registry recovers under load",
-	46: "one slow operator stops nothing", 47: "status shows the live", 48: "mirrors and gateways return", 49: "a full disk stops a server", 50: "changes of roster verify",
-	51: "changes of roster complete", 52: "sleepers follow the roster", 53: "Renew gives a current certificate", 56: "DNS is fresh", 57: "cached DNS is within its bound",
-	60: "HTTP is fresh", 61: "HTTP's outcomes of updates are true", 62: "HTTP's outcomes of claims are true", 63: "RDAP is fresh",
-	65: "the zone file is right", 67: "exit codes are true", 69: "the audit passes",
-}
-
 const (
 	// grace is how late a call may end. It leaves room for a machine that is busy.
 	grace = 3 * time.Second
 	// staleLag is how far behind a mirror may have been when it lost its disk. Checkpoints are a second apart.
 	staleLag = 5 * time.Second
+	// dnsTimeout is how long a DNS gateway waits for a proof, by default.
+	dnsTimeout = 2 * time.Second
 )
 
-type verdict struct {
-	checked map[int]int
-	broken  map[int][]string
-	longest map[int]event
-	counts  map[string]int
-}
-
+// A judge holds a recording against the promises. It checks certificates and owners' signatures with arkcheck's own verifier.
 type judge struct {
 	verdict
 	registry *proof.Registry
 	windows  []event
 }
 
-func (e *event) String() string {
-	return fmt.Sprintf("%s %s %s of %s (%.3f to %.3f s) %s %s", e.Via, e.Kind, e.Call, e.Name, e.Start.Seconds(), e.End.Seconds(), e.Outcome, e.Note)
-}
-
-func (j *judge) require(promise int, kept bool, format string, args ...any) {
-	if j.checked[promise]++; !kept {
-		j.broken[promise] = append(j.broken[promise], fmt.Sprintf(format, args...))
-	}
-}
-
 func judgeAll(events []event) verdict {
-	j := &judge{verdict: verdict{map[int]int{}, map[int][]string{}, map[int]event{}, map[string]int{}}, registry: get(proof.NewRegistry(events[0].Genesis))}
+	j := &judge{verdict: newVerdict(), registry: get(proof.NewRegistry(events[0].Genesis))}
 	byName := map[string][]*event{}
-	for i := range events {
-		switch e := &events[i]; e.Kind {
+	for _, e := range events {
+		switch e.Kind {
 		case kindRoster:
 			err := j.registry.Change(e.Proof)
-			j.require(50, err == nil, "a change of roster: %v", err)
+			j.require(changesVerify, err == nil, "a change of roster: %v", err)
 		case kindCheck:
 			j.require(e.Promise, e.Outcome == held, "at %.1f s, %s", e.End.Seconds(), e.Note)
-			if most := j.longest[e.Promise]; e.End-e.Start > most.End-most.Start {
-				j.longest[e.Promise] = *e
+			if most := j.longest[e.Promise]; e.took() > most.took() {
+				j.longest[e.Promise] = e
 			}
-		case kindOutage, kindParted, kindServed, kindOldDisks:
-			j.windows = append(j.windows, *e)
+		case kindOutage, kindParted, kindServed, kindOldDisks, kindRescue:
+			j.windows = append(j.windows, e)
 		case kindWrite, kindRead, kindStale:
-			j.counts[e.Kind+" "+e.Via+" "+e.Outcome]++
+			j.outcomes[e.Kind][fmt.Sprint(e.Via, " ", e.Outcome)]++
 			fallthrough
 		case kindOffer, kindFinal:
-			byName[e.Name] = append(byName[e.Name], e)
+			byName[e.Name] = append(byName[e.Name], &e)
 		}
 	}
 	delete(byName, record.RosterName) // Its changes have been checked above.
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		j.name(byName[name])
+		j.judgeName(j.forgiveRescues(byName[name]))
 	}
 	for seat, what := range j.registry.Contradictions() {
-		j.require(30, slices.Contains(events[0].Liars, seat), "the certificates show that honest seat %d signed %s", seat, what)
+		j.require(noFalseAccusation, slices.Contains(events[0].Liars, seat), "the certificates show that honest seat %d signed %s", seat, what)
 	}
 	return j.verdict
 }
 
-// A version is one step of a name's final history. The first stands for the name before it was claimed.
-type version struct {
-	*record.Record
-	token   string
-	offered time.Duration // when we first sent it
-	ours    bool
-}
-
-func (v version) unowned() bool { return v.Record == nil || v.Owner.IsNobody() }
-
-var tokenIn = regexp.MustCompile(`token-\d+`)
-
-func sameContent(a, b *record.Record) bool {
-	return a.Version == b.Version && a.Prev == b.Prev && a.Owner.Equal(b.Owner) && bytes.Equal(a.Data, b.Data)
-}
-
-// A sighting is a moment by which a version was certified.
-type sighting struct {
-	*event
-	version int
-}
-
-func (j *judge) name(events []*event) {
-	chain, complete := j.history(events)
-	if !complete {
-		return
-	}
-	sent := map[*event]*record.Record{}
-	tokens := map[string]time.Duration{}
-	for _, e := range events {
-		if e.Sent != nil {
-			sent[e] = get(record.Parse(e.Sent))
-		}
-		if first, ok := tokens[e.Token]; e.Kind == kindWrite && e.Token != "" && (!ok || e.Start < first) {
-			tokens[e.Token] = e.Start
-		}
-	}
-	// landed returns the version that a write became, or 0.
-	landed := func(e *event) int {
-		if r := sent[e]; r == nil {
-			return max(0, slices.IndexFunc(chain, func(v version) bool { return v.token == e.Token }))
-		} else if int(r.Version) < len(chain) && sameContent(r, chain[r.Version].Record) {
-			return int(r.Version)
-		}
-		return 0
-	}
-	mayLand := map[int]bool{}
-	for _, e := range events {
-		if e.Kind != kindWrite && e.Kind != kindOffer {
+// forgiveRescues takes out of one name's events what a rescue has listed as given up, and nothing else. A write of such a version
+// is left with no outcome, since its owner may send it again. An answer without a record does not say which version it shows.
+func (j *judge) forgiveRescues(events []*event) []*event {
+	for _, rescue := range j.windows {
+		first, listed := rescue.GivenUp[events[0].Name]
+		if !listed {
 			continue
 		}
-		if n := landed(e); n > 0 {
-			if v := &chain[n]; !v.ours || e.Start < v.offered {
-				v.ours, v.offered = true, e.Start
+		events = slices.DeleteFunc(events, func(e *event) bool {
+			if e.Start > rescue.End || e.Kind == kindOffer || e.Got != nil && get(record.Parse(e.Got[0])).Version < first {
+				return false
 			}
-			mayLand[n] = mayLand[n] || e.Kind == kindWrite && e.Outcome != refused
-		}
+			if e.Kind == kindWrite && (e.Outcome == saved || e.Outcome == lost) {
+				e.Outcome, e.Got, e.Proof = unknown, nil, nil
+			}
+			return e.Kind != kindWrite
+		})
 	}
-	for n := 1; n < len(chain); n++ {
-		v, before := chain[n], chain[n-1]
-		j.require(5, v.ours || before.unowned() || !before.ours, "%s version %d is certified, but its owner never sent it", v.Name, n)
-		if n == 1 && strings.HasPrefix(v.Name, secretPrefix) {
-			j.require(29, v.ours, "%s went to a stranger", v.Name)
-		}
-		if n > 1 && before.unowned() {
-			j.checked[27]++ // The verifier has checked that it is a claim.
-		}
-		if v.token != "" && v.token != before.token {
-			again := slices.ContainsFunc(chain[:n], func(earlier version) bool { return earlier.token == v.token })
-			// Claim signs anew when it finds the name released, and cannot know that it was its own claim that was released.
-			reclaimed := before.unowned() && slices.ContainsFunc(events, func(e *event) bool { return e.Token == v.token && strings.HasPrefix(strings.ToLower(e.Call), "claim") })
-			j.require(24, !again || reclaimed, "%s version %d repeats the change %s", v.Name, n, v.token)
-		}
-	}
+	return events
+}
 
-	var sightings []sighting
-	shown := map[*event][]int{}
-	for _, e := range events {
-		if e.Outcome == answered && e.Kind != kindFinal || e.Got != nil && e.Kind == kindWrite {
-			shown[e] = candidates(e, chain)
-			if e.Got != nil {
-				j.require(3, len(shown[e]) > 0, "%v shows a record that is not in the final history", e)
-			}
-			if e.Kind != kindWrite {
-				j.require(7, len(shown[e]) > 0, "%v shows what the name never was, or was not yet", e)
-			}
-			if len(shown[e]) > 0 {
-				sightings = append(sightings, sighting{e, shown[e][0]})
-			}
-		} else if e.Kind == kindWrite && e.Outcome == saved {
-			sightings = append(sightings, sighting{e, landed(e)})
-		}
+func (j *judge) judgeName(events []*event) {
+	if len(events) == 0 {
+		return
 	}
-	slices.SortFunc(sightings, func(a, b sighting) int { return cmp.Compare(a.End, b.End) })
-	for i := 1; i < len(sightings); i++ { // Each now stands for the newest so far.
-		if sightings[i].version <= sightings[i-1].version {
-			sightings[i] = sightings[i-1]
-		}
+	j.oneRecordPerSlot(events)
+	h := j.finalHistory(events)
+	if h == nil {
+		return
 	}
-	floor := func(at time.Duration) sighting {
-		if i, _ := slices.BinarySearchFunc(sightings, at, func(s sighting, at time.Duration) int { return cmp.Compare(s.End, at) }); i > 0 {
-			return sightings[i-1]
-		}
-		return sighting{}
-	}
-	current := func(promise int, e *event, slack time.Duration) {
-		if versions, least := shown[e], floor(e.Start-slack); len(versions) > 0 {
-			newest := versions[len(versions)-1]
-			j.require(promise, newest >= least.version, "%v shows version %d, but version %d was shown by %v", e, newest, least.version, least.event)
-		}
-	}
-
+	j.onlyWhatWasSent(h)
 	for _, e := range events {
 		if e.Kind == kindOffer || e.Kind == kindFinal {
 			continue
 		}
-		j.require(23, e.Outcome != undocumented, "%v", e)
+		j.require(documentedFailures, e.Outcome != undocumented, "%v", e)
 		if e.Limit > 0 {
-			j.require(38, e.End-e.Start < e.Limit+grace, "%v took longer than %v", e, e.Limit)
+			j.require(callsEndInTime, e.took() < e.Limit+grace, "%v took longer than %v", e, e.Limit)
 		}
-		switch {
-		case e.Kind == kindWrite:
-			n := landed(e)
-			j.write(e, n, mayLand[n], sent[e])
-			if e.Call == "Claim" && e.Got != nil {
-				current(26, e, 0)
-			}
-		case e.Kind == kindRead && e.Via == "cached":
-			current(57, e, cacheFor)
-		case e.Kind == kindRead:
-			current(cmp.Or(map[string]int{"dns": 56, "http": 60, "rdap": 63, "cli": 67}[e.Via], 6), e, 0)
-		case e.Kind == kindStale:
-			for _, w := range j.windows {
-				if w.Kind == kindOldDisks && e.Start > w.Start && e.Start < w.End {
-					current(19, e, e.Start-w.Start+staleLag)
-				}
-			}
+		if e.Got != nil {
+			j.require(nothingIsLost, len(h.shown[e]) > 0, "%v shows a record that is not in the final history", e)
 		}
-		j.inWindows(e, chain, shown[e])
+		if e.Kind == kindWrite {
+			j.write(h, e)
+		} else if e.Outcome == answered {
+			j.answer(h, e)
+		}
+		for i := range j.windows {
+			j.duringWindow(h, e, &j.windows[i])
+		}
 	}
 }
 
-// history checks that every record that was shown fits one chain, each step of which its owner signed, and returns that chain.
-func (j *judge) history(events []*event) (chain []version, complete bool) {
-	var final *event
+func (j *judge) oneRecordPerSlot(events []*event) {
 	digests := map[uint64]proof.Digest{}
 	for _, e := range events {
-		if e.Kind == kindFinal && e.Outcome == answered {
-			final = e
-		}
 		for _, raw := range e.Got {
 			r := get(proof.ParseRecord(raw))
-			first, seen := digests[r.Version]
-			j.require(4, r.Name == e.Name && (!seen || first == r.Digest), "%v shows %v for version %d of %s, which is also %v", e, r.Digest, r.Version, r.Name, first)
-			if !seen {
+			if _, seen := digests[r.Version]; !seen {
 				digests[r.Version] = r.Digest
 			}
+			first := digests[r.Version]
+			j.require(oneRecordPerSlot, r.Name == e.Name && first == r.Digest, "%v shows %v for version %d of %s, which is also %v", e, r.Digest, r.Version, r.Name, first)
 		}
 	}
-	if final == nil {
-		j.require(3, false, "the history of %s could not be read at the end", events[0].Name)
-		return nil, false
+}
+
+// finalHistory checks that the rightful owner signed each step of what the name was at the end. It returns nil if that is not known.
+func (j *judge) finalHistory(events []*event) *history {
+	final := slices.IndexFunc(events, func(e *event) bool { return e.Kind == kindFinal })
+	if final < 0 {
+		j.require(nothingIsLost, false, "the history of %s could not be read at the end", events[0].Name)
+		return nil
 	}
-	chain = []version{{}}
 	var prev *proof.Record
-	for _, raw := range final.Got {
-		r := get(proof.ParseRecord(raw))
+	for _, raw := range events[final].Got {
+		r, p := get(proof.ParseRecord(raw)), onlyOwnersChange
+		if prev != nil && prev.Unowned() {
+			p = releasedNamesAreFree
+		}
 		err := j.registry.Valid(r, prev)
-		j.require(5, err == nil, "%s version %d is certified, but %v", r.Name, r.Version, err)
-		parsed := get(record.Parse(raw))
-		prev, chain = r, append(chain, version{Record: parsed, token: string(tokenIn.Find(parsed.Data))})
+		j.require(p, err == nil, "%s version %d is certified, but %v", r.Name, r.Version, err)
+		prev = r
 	}
-	return chain, true
+	return newHistory(events[final].Got, events)
 }
 
-// candidates returns the versions that an answer may stand for, oldest first. None can be shown before it was sent.
-func candidates(e *event, chain []version) (versions []int) {
-	for n, v := range chain {
-		var fits bool
-		switch {
-		case e.Got != nil:
-			fits = n > 0 && bytes.Equal(v.Bytes(), e.Got[0])
-		case e.Digest != "":
-			if n > 0 {
-				digest := v.Digest()
-				fits = strings.HasPrefix(hex.EncodeToString(digest[:]), e.Digest)
-			}
-		case e.Unowned:
-			fits = v.unowned()
-		case e.Via == "dns" || e.Via == "cached":
-			fits = v.token == e.Token
-		default:
-			fits = n == 0
+// onlyWhatWasSent checks that each version of a name that was ours is one that we sent, and that no change is there twice.
+func (j *judge) onlyWhatWasSent(h *history) {
+	for n := 1; n < len(h.versions); n++ {
+		v, before := h.versions[n], h.versions[n-1]
+		j.require(onlyOwnersChange, v.ours || before.unowned() || !before.ours, "%s version %d is certified, but its owner never sent it", v.Name, n)
+		if n == 1 && strings.HasPrefix(v.Name, secretPrefix) {
+			j.require(secretsAreNotStolen, v.ours, "%s went to a stranger", v.Name)
 		}
-		if fits && v.offered <= e.End {
-			versions = append(versions, n)
+		if v.token == "" || v.token == before.token { // A transfer keeps the data.
+			continue
 		}
+		again := slices.ContainsFunc(h.versions[:n], func(earlier version) bool { return earlier.token == v.token })
+		// Claim signs anew when it finds the name released, and cannot know that it was its own claim that was released.
+		reclaimed := before.unowned() && slices.ContainsFunc(h.events, func(e *event) bool { return e.Token == v.token && e.signsItsOwnClaim() })
+		j.require(appliedOnce, !again || reclaimed, "%s version %d repeats the change %s", v.Name, n, v.token)
 	}
-	return versions
 }
 
-// write judges an outcome, given the version that the write became, if any.
-func (j *judge) write(e *event, landed int, mayLand bool, sent *record.Record) {
-	promise := func(usual int) int {
-		if e.Via == "http" && e.Call == "claims" {
-			return 62
-		}
-		return cmp.Or(map[string]int{"http": 61, "cli": 67}[e.Via], usual)
+// signsItsOwnClaim reports whether a write is one of the calls that are given a name, and find out for themselves which version to claim.
+func (e *event) signsItsOwnClaim() bool { return e.Sent == nil && strings.EqualFold(e.Call, "claim") }
+
+// answer checks that a lookup shows something that the name was, and nothing older than it has to.
+func (j *judge) answer(h *history, e *event) {
+	authentic := noForgedAnswers
+	if e.Via == viaTransfer {
+		authentic = trueZone
 	}
-	isClaim := strings.HasPrefix(strings.ToLower(e.Call), "claim") && sent == nil
+	j.require(authentic, len(h.shown[e]) > 0, "%v shows what the name never was, or was not yet", e)
+	switch {
+	case e.Kind == kindStale:
+	case e.Via == viaCached:
+		j.noOlderThan(boundedCache, h, e, e.Start-cacheFor)
+	default:
+		j.noOlderThan(cmp.Or(freshnessBy[e.Via], freshLookups), h, e, e.Start)
+	}
+}
+
+var freshnessBy = map[via]promise{viaDNS: freshDNS, viaHTTP: freshHTTP, viaRDAP: freshRDAP, viaCLI: trueExitCodes}
+
+// noOlderThan holds an event against the newest version that anybody had been shown by some moment.
+func (j *judge) noOlderThan(p promise, h *history, e *event, moment time.Duration) {
+	if shown, least := h.shown[e], h.newestBefore(moment); len(shown) > 0 {
+		newest := shown[len(shown)-1]
+		j.require(p, newest >= least.version, "%v shows version %d, but version %d was shown by %v", e, newest, least.version, least.event)
+	}
+}
+
+var outcomesBy = map[via]promise{viaHTTP: trueHTTPUpdates, viaCLI: trueExitCodes, viaUpdate: trueDynamicUpdates}
+
+// write holds the outcome of a write against what became of it.
+func (j *judge) write(h *history, e *event) {
+	landed, gateway := h.landed(e), outcomesBy[e.Via]
+	if e.Via == viaHTTP && e.Call == "claims" {
+		gateway = trueHTTPClaims
+	}
 	if e.Wrong != "" {
-		j.require(28, landed == 0, "%v was certified, though %s", e, e.Wrong)
+		j.require(cmp.Or(gateway, wrongKeysChangeNothing), landed == 0, "%v was certified, though %s", e, e.Wrong)
 	}
 	switch e.Outcome {
 	case saved:
-		j.require(promise(3), landed > 0, "%v is not in the final history", e)
+		j.require(cmp.Or(gateway, nothingIsLost), landed > 0, "%v is not in the final history", e)
 	case lost: // A claim that wins, and loses the name before it has looked, is rightly told so.
-		j.require(promise(22), landed == 0 || isClaim, "%v is version %d all the same", e, landed)
+		j.require(cmp.Or(gateway, lostIsLost), landed == 0 || e.signsItsOwnClaim(), "%v is version %d all the same", e, landed)
 	case refused:
-		j.require(promise(21), landed == 0 || mayLand, "%v is version %d all the same", e, landed)
+		j.require(cmp.Or(gateway, refusedIsRefused), landed == 0 || h.versions[landed].mayLand, "%v is version %d all the same", e, landed)
 	}
-	if e.Outcome != saved && e.Outcome != lost || e.Via == "cli" {
-		return
+	if (e.Outcome == saved || e.Outcome == lost) && e.Via != viaCLI && e.Via != viaUpdate {
+		err := j.certificate(e)
+		j.require(certifiedOutcomes, err == nil, "%v: %v", e, err)
 	}
+	if e.Call == "Claim" {
+		j.noOlderThan(claimIsCurrent, h, e, e.Start)
+	}
+}
+
+// certificate checks the proof that came with "saved" or "lost": it verifies, and it is of the write itself or of a rival.
+func (j *judge) certificate(e *event) error {
 	certified, err := j.registry.Certified(e.Proof, e.Known)
-	if j.require(1, err == nil, "%v: %v", e, err); err != nil {
-		return
+	if err != nil {
+		return err
 	}
 	got := get(record.Parse(e.Got[0]))
-	mine := sent != nil && sameContent(sent, got) || sent == nil && string(tokenIn.Find(got.Data)) == e.Token
-	right := certified.Digest == proof.Digest(got.Digest()) && (sent == nil || sent.Slot() == got.Slot())
-	if !right || e.Outcome == saved && !mine || e.Outcome == lost && mine && !isClaim {
-		j.require(1, false, "%v came with the certificate of %v", e, got.Slot())
+	mine, inPlace := tokenOf(got) == e.Token, true
+	if e.Sent != nil {
+		sent := get(record.Parse(e.Sent))
+		mine, inPlace = sameContent(sent, got), sent.Slot() == got.Slot()
+	}
+	if certified.Digest != proof.Digest(got.Digest()) || !inPlace || e.Outcome == saved && !mine || e.Outcome == lost && mine && !e.signsItsOwnClaim() {
+		return fmt.Errorf("it came with the certificate of %v", got.Slot())
+	}
+	return nil
+}
+
+// duringWindow checks what a request is owed, or must not be given, because of the state that the registry was in.
+func (j *judge) duringWindow(h *history, e, w *event) {
+	if w.Kind == kindRescue {
+		if e.Outcome == saved && e.Start < w.End {
+			j.require(rescuesKeepOrList, h.landed(e) > 0, "%v is gone, and the rescue did not list it", e)
+		}
+		return
+	}
+	if e.Start < w.Start || e.Start > w.End {
+		return
+	}
+	switch w.Kind {
+	case kindOldDisks:
+		if e.Kind == kindStale && e.Via != viaTransfer {
+			j.noOlderThan(mirrorsCatchUpFirst, h, e, w.Start-staleLag)
+		}
+	case kindServed:
+		j.owedAnAnswer(e, w)
+	case kindOutage:
+		j.duringOutage(e, w)
+		fallthrough
+	case kindParted:
+		if e.Kind == kindWrite { // An old certificate may be shown again, but none may be made.
+			made := len(h.shown[e]) > 0 && h.versions[h.shown[e][0]].offered >= w.Start
+			j.require(writesNeedAQuorum, e.End > w.End || !made, "%v, while %s", e, w.Note)
+		}
 	}
 }
 
-func (j *judge) inWindows(e *event, chain []version, shown []int) {
-	for _, w := range j.windows {
-		began := w.Start
-		if e.Via == "cached" {
-			began += cacheFor + lookupLimit
-		}
-		switch within := e.End <= w.End; {
-		case e.Start < began || e.Start > w.End || w.Kind == kindOldDisks:
-		case w.Kind == kindServed:
-			// HTTP and RDAP are the mirrors themselves, and a caller who gave up early or was paused is owed nothing.
-			if e.Via == "http" || e.Via == "rdap" || e.Outcome == unreachable || strings.Contains(e.Call, "paused") || e.Via == "cli" && e.Kind == kindWrite {
-				continue
-			}
-			if e.Kind == kindRead {
-				j.require(39, e.Outcome == answered, "%v, while %s", e, w.Note)
-			} else if e.Kind == kindWrite && e.Limit == writeLimit && e.Wrong == "" {
-				j.require(40, e.Outcome == saved || e.Outcome == lost, "%v, while %s", e, w.Note)
-			}
-		case e.Kind == kindWrite: // An old certificate may be shown again, but none may be made.
-			made := len(shown) > 0 && chain[shown[0]].offered >= w.Start
-			j.require(9, !within || !made, "%v, while %s", e, w.Note)
-		case e.Kind == kindRead && w.Kind == kindOutage:
-			j.require(31, !within || e.Outcome != answered, "%v, while %s", e, w.Note)
-		case e.Kind == kindStale && w.Kind == kindOutage && e.Via != "http":
-			j.require(11, e.Outcome == answered, "%v, while %s", e, w.Note)
-		}
+// owedAnAnswer is for the time when the operators are well, whatever happens to the mirrors.
+func (j *judge) owedAnAnswer(e, w *event) {
+	switch {
+	case e.Via == viaHTTP || e.Via == viaRDAP || e.Outcome == unreachable: // These are the mirrors and gateways themselves.
+	case strings.Contains(e.Call, "paused"):
+	case e.Kind == kindRead:
+		j.require(cmp.Or(w.Promise, lookupsPassBadMirrors), e.Outcome == answered, "%v, while %s", e, w.Note)
+	case e.Kind == kindWrite && e.Limit == writeLimit && e.Wrong == "": // A caller who gave up early is owed nothing.
+		j.require(cmp.Or(w.Promise, writesPassBadRelays), e.Outcome == saved || e.Outcome == lost, "%v, while %s", e, w.Note)
 	}
 }
 
-func (v verdict) print(out io.Writer) {
-	for _, kind := range []string{kindWrite, kindRead, kindStale} {
-		fmt.Fprintf(out, "%s:", kind)
-		for _, key := range slices.Sorted(maps.Keys(v.counts)) {
-			if rest, ok := strings.CutPrefix(key, kind+" "); ok {
-				fmt.Fprintf(out, " %s %d,", rest, v.counts[key])
-			}
+func (j *judge) duringOutage(e, w *event) {
+	if e.Via == viaCached { // This gateway is not harmed in an outage, so every query has its reply.
+		j.require(promptServfail, e.Outcome != unreachable && e.took() < dnsTimeout+grace, "%v, while %s", e, w.Note)
+		if e.Start < w.Start+cacheFor+lookupLimit {
+			return
 		}
-		fmt.Fprintln(out)
 	}
-	for _, promise := range slices.Sorted(maps.Keys(v.checked)) {
-		fmt.Fprintf(out, "  P%-2d %-42s %7d checked %5d broken", promise, titles[promise], v.checked[promise], len(v.broken[promise]))
-		if most, ok := v.longest[promise]; ok {
-			fmt.Fprintf(out, "   longest %.1f s: %s", (most.End - most.Start).Seconds(), most.Note)
-		}
-		fmt.Fprintln(out)
-		for _, example := range v.broken[promise][:min(4, len(v.broken[promise]))] {
-			fmt.Fprintln(out, "        ", strings.Join(strings.Fields(example), " "))
-		}
+	if e.Kind == kindRead {
+		j.require(freshnessNeedsAQuorum, e.End > w.End || e.Outcome != answered, "%v, while %s", e, w.Note)
+	} else if e.Kind == kindStale && e.Via != viaHTTP {
+		j.require(staleReadsInOutages, e.Outcome == answered, "%v, while %s", e, w.Note)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	mathrand "math/rand/v2"
 	"slices"
 	"strings"
@@ -39,6 +40,8 @@ type load struct {
 	crowd   []*caller    // who make those
 	pending sync.WaitGroup
 
+	changes     atomic.Pointer[[]*cert.Certified] // of roster, if new clients are to be given any
+	secondary   secondary
 	observer    *caller
 	checkpoints sync.Map // the digest of each that a status has shown, by shard and number
 
@@ -52,7 +55,7 @@ type load struct {
 // A caller is a Go client.
 type caller struct {
 	*client.Client
-	via string
+	via via
 }
 
 func intN(n int) int       { return mathrand.IntN(n) }
@@ -60,31 +63,41 @@ func pick[T any](of []T) T { return of[intN(len(of))] }
 
 func newLoad(ctx context.Context, c *cluster) *load {
 	l := &load{cluster: c, ctx: ctx, id: c.genesis.ID(), newest: map[string]*record.Record{}, apart: map[string]bool{}}
-	l.observer = l.dial("go")
+	l.observer = l.dial(viaGo)
 	for i := range 8 {
 		key := record.GenerateKey()
 		l.keys, l.signers = append(l.keys, key), append(l.signers, key)
 		writeKey(c.path("owner-%d.key", i), key)
 	}
 	for range longLived {
-		l.clients = append(l.clients, l.dial("go"))
+		l.clients = append(l.clients, l.dial(viaGo))
 	}
 	for range 16 {
-		l.crowd = append(l.crowd, l.dial("go"))
+		l.crowd = append(l.crowd, l.dial(viaGo))
 	}
 	return l
 }
 
-// dial returns a client that has only the genesis file.
-func (l *load) dial(via string) *caller {
-	c, err := client.Dial(l.ctx, client.Config{Genesis: l.genesis, Dial: dialFrom(int(l.serial.Add(1) % 60000)), BeforeSend: func(r *record.Record) error {
+// dial returns a client that has only the genesis file, until rememberChanges is called.
+func (l *load) dial(way via) *caller { return l.dialThrough(way, nil) }
+
+func (l *load) dialThrough(way via, mirrors []string) *caller {
+	config := client.Config{Genesis: l.genesis, Mirrors: mirrors, Dial: dialFrom(int(l.serial.Add(1) % 60000)), BeforeSend: func(r *record.Record) error {
 		l.rec.add(event{Kind: kindOffer, Start: l.rec.now(), Name: r.Name, Sent: r.Bytes()})
 		return nil
-	}})
-	if err != nil {
-		panic(err)
+	}}
+	if changes := l.changes.Load(); changes != nil {
+		config.RosterChanges = *changes
 	}
-	return &caller{c, via}
+	return &caller{get(client.Dial(l.ctx, config)), way}
+}
+
+// rememberChanges has every new client and command begin with the changes of roster so far, as those of an old user do.
+// It learns them by looking a name up.
+func (l *load) rememberChanges(name string) {
+	l.do(l.ark("lookup", name, "--home", l.path(knowingHome)))
+	changes := l.observer.Verifier().Changes(1)
+	l.changes.Store(&changes)
 }
 
 // someone is mostly a client that lives long, and sometimes a new one.
@@ -93,7 +106,7 @@ func (l *load) someone(do func(*caller)) {
 		do(pick(l.clients))
 		return
 	}
-	c := l.dial("new")
+	c := l.dial(viaNew)
 	defer c.Close()
 	do(c)
 }
@@ -101,6 +114,16 @@ func (l *load) someone(do func(*caller)) {
 // run begins actions at a fixed rate, however the earlier ones fare, until stop is closed.
 func (l *load) run(stop <-chan struct{}) {
 	room, act, rush := make(chan struct{}, maxPending), time.Tick(time.Second/time.Duration(l.rate)), time.Tick(10*time.Millisecond)
+	l.pending.Go(func() {
+		for {
+			select {
+			case <-stop:
+				return
+			case <-time.After(time.Second):
+				l.transfer()
+			}
+		}
+	})
 	for {
 		select {
 		case <-stop:
@@ -139,6 +162,9 @@ func (l *load) act() {
 	name, prev := l.hotName()
 	if warm, itsPrev := l.warmName(); warm != "" && intN(2) == 0 {
 		name, prev = warm, itsPrev
+	}
+	if intN(30) == 0 {
+		l.pending.Go(func() { l.dynamicUpdate() })
 	}
 	switch dice := intN(100); {
 	case dice < 42:
@@ -285,12 +311,12 @@ func (l *load) insist(c *caller, why string, prev, r *record.Record) {
 	}
 }
 
-func (l *load) save(c *caller, why string, prev, r *record.Record, limit time.Duration) string {
+func (l *load) save(c *caller, why string, prev, r *record.Record, limit time.Duration) outcome {
 	return l.write(c, event{Call: "SaveAfter", Note: why, Name: r.Name, Sent: r.Bytes()}, limit, func(ctx context.Context) (*client.Outcome, error) { return c.SaveAfter(ctx, prev, r) })
 }
 
 // write records one call. Its clock starts before the call and stops after it, which can only excuse the registry.
-func (l *load) write(c *caller, e event, limit time.Duration, call func(context.Context) (*client.Outcome, error)) string {
+func (l *load) write(c *caller, e event, limit time.Duration, call func(context.Context) (*client.Outcome, error)) outcome {
 	ctx, cancel := context.WithTimeout(l.ctx, limit)
 	defer cancel()
 	e.Kind, e.Via, e.Limit, e.Known, e.Start = kindWrite, c.via, limit, c.Verifier().Roster().Version(), l.rec.now()
@@ -349,7 +375,7 @@ func (l *load) anyRead(name string) {
 	}
 }
 
-func (l *load) lookup(c *caller, kind, name string) bool {
+func (l *load) lookup(c *caller, kind kind, name string) bool {
 	ctx, cancel := context.WithTimeout(l.ctx, 3*lookupLimit)
 	defer cancel()
 	e, ask := event{Kind: kind, Via: c.via, Name: name, Limit: lookupLimit, Start: l.rec.now(), Outcome: answered}, c.Lookup
@@ -373,7 +399,8 @@ func (l *load) lookup(c *caller, kind, name string) bool {
 	return e.Outcome == answered
 }
 
-const secretPrefix = "secret-"
+// A secret name is random, and is shown to nobody before it has an owner. A hot name is one that everybody is busy with.
+const secretPrefix, hotPrefix = "secret-", "hot-"
 
 func secretName() string { return secretPrefix + strings.ToLower(rand.Text()) + record.Suffix }
 
@@ -390,6 +417,30 @@ func (l *load) use(name string) string {
 	return name
 }
 
+func (l *load) names() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Sorted(maps.Keys(l.newest))
+}
+
+// keepApart keeps the rest of the load from a name.
+func (l *load) keepApart(name string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.apart[name] = true
+}
+
+// abandon leaves alone the names of which a rescue has given up a version, since what we know of them may be what was given up.
+func (l *load) abandon(names map[string]uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for name := range names {
+		if _, listed := l.newest[name]; listed {
+			l.newest[name], l.apart[name] = nil, true
+		}
+	}
+}
+
 // ours reports whether we can write the version after r.
 func (l *load) ours(r *record.Record) bool {
 	return r == nil || r.Owner.IsNobody() || slices.ContainsFunc(l.keys, func(k record.PrivateKey) bool { return k.Public() == r.Owner.Keys[0] })
@@ -400,8 +451,8 @@ func (l *load) hotName() (string, *record.Record) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	i := intN(hotNames)
-	if r := l.newest[l.hot[i]]; l.hot[i] == "" || !l.ours(r) || r != nil && r.Version > 300 {
-		l.hot[i] = fmt.Sprintf("hot-%d.ark", l.serial.Add(1))
+	if r := l.newest[l.hot[i]]; l.hot[i] == "" || l.apart[l.hot[i]] || !l.ours(r) || r != nil && r.Version > 300 {
+		l.hot[i] = fmt.Sprint(hotPrefix, l.serial.Add(1), record.Suffix)
 		l.newest[l.hot[i]] = nil
 	}
 	return l.hot[i], l.newest[l.hot[i]]
@@ -414,7 +465,7 @@ func (l *load) warmName() (string, *record.Record) {
 	if len(l.warm) == 0 {
 		return "", nil
 	}
-	if r := l.newest[pick(l.warm)]; l.ours(r) {
+	if r := l.newest[pick(l.warm)]; r != nil && l.ours(r) {
 		return r.Name, r
 	}
 	return "", nil
@@ -448,9 +499,10 @@ func (l *load) newOwner(unlike record.Owner) record.Owner {
 }
 
 func (l *load) sign(next record.Content, prev *record.Record) *record.Record {
-	r, err := next.Sign(l.id, prev, l.keys...)
-	if err != nil {
-		panic(err)
-	}
-	return r
+	return get(next.Sign(l.id, prev, l.keys...))
+}
+
+// nextVersion returns an update that differs from every other.
+func (l *load) nextVersion(prev *record.Record) *record.Record {
+	return l.sign(get(client.DraftSet(prev, dataOf(l.token()))), prev)
 }

@@ -7,11 +7,15 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/ark-registry/ark/internal/child"
 )
+
+// NoNamespaces is in the error of a run that the system does not allow.
+const NoNamespaces = "this system does not let the check have networks of its own"
 
 // A network gives each host a namespace of its own. This process stands in the router's, and so do its clients.
 type network struct {
@@ -32,22 +36,18 @@ func ip(prefix []string, script string) error {
 }
 
 func newNetwork() (*network, error) {
-	if links, err := net.Interfaces(); err != nil || len(ethernets(links)) > 0 {
+	if links, err := net.Interfaces(); err != nil || slices.ContainsFunc(links, func(link net.Interface) bool { return link.Flags&net.FlagUp != 0 }) {
 		return nil, fmt.Errorf("this is not a new network namespace (%v)", err)
 	}
 	if err := os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s: %w", NoNamespaces, err)
+	}
+	// The hosts need veth, and the cuts need rules for ports. A kernel that lacks either is found out here.
+	const rule = "ipproto tcp dport 1 blackhole"
+	if err := ip(nil, "link add name trial type veth\nlink del trial\nrule add "+rule+"\nrule del "+rule); err != nil {
+		return nil, fmt.Errorf("%s: %w", NoNamespaces, err)
 	}
 	return &network{holders: map[int]*child.Process{}}, ip(nil, "link set lo up\nroute add local 10.200.0.0/16 dev lo")
-}
-
-func ethernets(links []net.Interface) (up []net.Interface) {
-	for _, link := range links {
-		if link.Flags&net.FlagUp != 0 {
-			up = append(up, link)
-		}
-	}
-	return up
 }
 
 // enter returns the words that run a program on a host.
@@ -108,7 +108,9 @@ func (n *network) drop(from, to []int, which string) error {
 		for _, b := range to {
 			if a != b {
 				rule := fmt.Sprintf("from %s to %s %s blackhole pref 100", hostAddr(a), hostAddr(b), which)
-				n.cuts, script = append(n.cuts, rule), append(script, "rule add "+rule)
+				if !slices.Contains(n.cuts, rule) {
+					n.cuts, script = append(n.cuts, rule), append(script, "rule add "+rule)
+				}
 			}
 		}
 	}
@@ -124,7 +126,7 @@ func (n *network) heal() error {
 	return ip(nil, strings.Join(script, "\n"))
 }
 
-func (n *network) close() {
+func (n *network) dismantle() {
 	for _, holder := range n.holders {
 		child.Kill(holder)
 	}

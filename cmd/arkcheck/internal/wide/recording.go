@@ -3,6 +3,7 @@ package wide
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,11 +13,11 @@ import (
 
 // An event is one line of a recording. Times come from one monotonic clock.
 type event struct {
-	Kind       string        // see below
+	Kind       kind
 	Start, End time.Duration `json:",omitempty"`
-	Via        string        `json:",omitempty"` // the kind of client: go, new, cli, http, rdap, dns or cached
+	Via        via           `json:",omitempty"`
 	Call, Name string        `json:",omitempty"`
-	Outcome    string        `json:",omitempty"`
+	Outcome    outcome       `json:",omitempty"`
 	Note       string        `json:",omitempty"`
 	Limit      time.Duration `json:",omitempty"` // by when the call must have ended; 0 if it was paused, or has no limit
 
@@ -30,34 +31,67 @@ type event struct {
 	Digest  string   `json:",omitempty"` // in an answer without the record
 	Unowned bool     `json:",omitempty"` // all that the answer says is that the name has no owner
 
-	Promise int             `json:",omitempty"` // of a check, or of a window
-	Genesis json.RawMessage `json:",omitempty"`
-	Liars   []int           `json:",omitempty"`
+	Promise promise           `json:",omitempty"` // of a check, or of a window that is about one promise
+	GivenUp map[string]uint64 `json:",omitempty"` // the first version of each name that a rescue lists as given up
+	Genesis json.RawMessage   `json:",omitempty"`
+	Liars   []int             `json:",omitempty"`
 }
 
-// The kinds of event.
+func (e *event) String() string {
+	return fmt.Sprintf("%s %s %s of %s (%.3f to %.3f s) %s %s", e.Via, e.Kind, e.Call, e.Name, e.Start.Seconds(), e.End.Seconds(), e.Outcome, e.Note)
+}
+
+func (e *event) took() time.Duration { return e.End - e.Start }
+
+type kind string
+
 const (
-	kindRun      = "run"
-	kindFault    = "fault"
-	kindWrite    = "write"
-	kindOffer    = "offer" // a record that the client has signed by itself, and is about to send
-	kindRead     = "read"
-	kindStale    = "stale"
-	kindFinal    = "final" // a name's whole history, once writing is over
-	kindRoster   = "roster"
-	kindCheck    = "check"     // what only the driver can see, with its verdict
-	kindOutage   = "outage"    // fewer than 9 keys are at work
-	kindParted   = "parted"    // no 9 operators reach each other, though a mirror may reach all
-	kindServed   = "served"    // the operators are all well
-	kindOldDisks = "old disks" // the mirrors have just been started on those, or on empty ones
+	kindRun    kind = "run" // the first event, with the genesis file and the liars
+	kindFault  kind = "fault"
+	kindWrite  kind = "write"
+	kindOffer  kind = "offer" // a record that the client has signed by itself, and is about to send
+	kindRead   kind = "read"
+	kindStale  kind = "stale"
+	kindFinal  kind = "final" // a name's whole history, once writing is over
+	kindRoster kind = "roster"
+	kindCheck  kind = "check" // what only the driver can see, with its verdict
+	kindEnd    kind = "end"   // the last event of a recording that is whole
+
+	// These are windows: something was so from the event's start to its end.
+	kindOutage   kind = "outage"    // fewer than 9 keys are at work
+	kindParted   kind = "parted"    // no 9 operators reach each other, though a mirror may reach all
+	kindServed   kind = "served"    // the operators are all well
+	kindOldDisks kind = "old disks" // the mirrors have just been started on those, or on empty ones
+	kindRescue   kind = "rescue"    // from the loss of the disks until the plan has been applied
 )
 
-// The outcomes.
+// A via is a way to the registry.
+type via string
+
 const (
-	saved, lost, refused, unknown = "saved", "lost", "refused", "unknown"
-	answered, unreachable         = "answered", "unreachable" // the latter when a gateway itself gave no reply
-	undocumented                  = "undocumented"
-	held, broken                  = "held", "broken"
+	viaGo       via = "go"  // a Go client that lives through the whole run
+	viaNew      via = "new" // a Go client that is made for one action
+	viaCLI      via = "cli"
+	viaHTTP     via = "http"
+	viaRDAP     via = "rdap"
+	viaDNS      via = "dns"
+	viaCached   via = "cached" // the DNS gateway that has a cache
+	viaUpdate   via = "update" // a dynamic update
+	viaTransfer via = "transfer"
+)
+
+type outcome string
+
+const (
+	saved        outcome = "saved"
+	lost         outcome = "lost"
+	refused      outcome = "refused"
+	unknown      outcome = "unknown"
+	answered     outcome = "answered"
+	unreachable  outcome = "unreachable" // a gateway itself gave no reply
+	undocumented outcome = "undocumented"
+	held         outcome = "held"
+	broken       outcome = "broken"
 )
 
 type recorder struct {
@@ -82,13 +116,13 @@ func (r *recorder) add(e event) {
 	line, _ := json.Marshal(e)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.out.Write(append(line, '\n'))
+	r.out.Write(append(line, '\n')) // The writer keeps its error for close.
 }
 
-// check records a verdict on something that took some time.
-func (r *recorder) check(promise int, kept bool, took time.Duration, format string, args ...any) bool {
+// check records a verdict on something that took some time, and returns it.
+func (r *recorder) check(p promise, kept bool, took time.Duration, format string, args ...any) bool {
 	now := r.now()
-	e := event{Kind: kindCheck, Promise: promise, Start: now - took, End: now, Outcome: held}
+	e := event{Kind: kindCheck, Promise: p, Start: now - took, End: now, Outcome: held}
 	if !kept {
 		e.Outcome = broken
 	}
@@ -99,22 +133,31 @@ func (r *recorder) check(promise int, kept bool, took time.Duration, format stri
 	return kept
 }
 
-func (r *recorder) close() {
+func (r *recorder) close() error {
+	r.add(event{Kind: kindEnd})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	must(r.out.Flush())
-	must(r.file.Close())
+	return errors.Join(r.out.Flush(), r.file.Close())
 }
 
-func readRecording(path string) (events []event) {
-	file := get(os.Open(path))
+// readRecording refuses a recording that was cut short, since what is missing might have broken a promise.
+func readRecording(path string) (events []event, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
 	defer file.Close()
 	for decoder := json.NewDecoder(bufio.NewReader(file)); ; {
 		var e event
-		if err := decoder.Decode(&e); err == io.EOF || err == io.ErrUnexpectedEOF {
-			return events
-		} else {
-			must(err)
+		switch err := decoder.Decode(&e); {
+		case err == io.EOF:
+			return nil, fmt.Errorf("%s has no end", path)
+		case err != nil:
+			return nil, fmt.Errorf("%s: %w", path, err)
+		case len(events) == 0 && e.Kind != kindRun:
+			return nil, fmt.Errorf("%s is not a recording of arkcheck wide", path)
+		case e.Kind == kindEnd:
+			return events, nil
 		}
 		events = append(events, e)
 	}

@@ -1,0 +1,119 @@
+package wide
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/internal/child"
+)
+
+// wrongClocks leaves the clocks jumping for the rest of the run: the operators' by years, which outlasts the relays' warrants,
+// the mirrors' by weeks, and the gateways' by nearly as much as DNSSEC allows.
+func (s *script) wrongClocks() {
+	const day = 24 * time.Hour
+	most := map[role]time.Duration{operator: 10 * 365 * day, mirror: 60 * day, gateway: 19 * time.Minute}
+	s.note("the clocks of all operators, mirrors and DNS gateways jump back and forth")
+	for _, n := range honest(slices.Concat(s.allOperators(), s.mirrors, s.gateways)) {
+		s.kill(n)
+		n.program, n.wrongBy = s.program(arkWithWrongClock), time.Duration(s.rng.Int64N(int64(2*most[n.role])))-most[n.role]
+		s.start(n)
+		s.demandLive(noClockIsTrusted, "with a wrong clock", n)
+	}
+	s.sleep(20 * time.Second)
+	s.demandProgress(noClockIsTrusted, stall, "while "+s.latest)
+}
+
+// upgrade follows docs/operating.md: one process at a time is stopped, and started as this release. Two operators are then taken
+// back, which they may refuse if they cannot read what this release has written, and upgraded again.
+func (s *script) upgrade() {
+	restart := func(n *node, program string) {
+		s.stop(n)
+		n.program = program
+		s.start(n)
+	}
+	for _, n := range honest(s.all()) {
+		s.note("upgrade %s", n.name)
+		restart(n, s.program(ark))
+		if n.role == operator && !(s.demandLive(upgradesLoseNothing, "after: "+s.latest, n) && s.demandProgress(upgradesLoseNothing, stall, "after: "+s.latest)) {
+			return
+		}
+	}
+	for _, n := range s.ofSeats(s.honestSeats(2)...) {
+		s.note("take %s back", n.name)
+		n.mayExit.Store(true)
+		restart(n, s.older)
+		p := n.process.Load()
+		took, ok := s.until(stall, func() bool { return n.ready() || n.process.Load() == nil })
+		refusedFiles := n.process.Load() == nil && (p == nil || exitCode(p.Wait()) == exitUsage)
+		s.rec.check(upgradesLoseNothing, ok && (refusedFiles || n.ready()), took, "%s went back in %.1f s, or refused to (%t)", n.name, took.Seconds(), refusedFiles)
+		s.sleep(2 * time.Second)
+		restart(n, s.program(ark))
+		n.mayExit.Store(false)
+		s.demandLive(upgradesLoseNothing, "after: "+s.latest, n)
+	}
+}
+
+// files aims the output of commands at files that cannot be replaced, and gives operators files of a format from the future.
+func (s *script) files() {
+	name := s.ownedName(0).Name
+	victims := s.ofSeats(s.honestSeats(min(3, s.spare()))...)
+	if len(victims) == 0 {
+		return
+	}
+	stopped := victims[0]
+	s.stop(victims...)
+	s.note("commands are told to write over keys and a ledger")
+	config, mirrorKey := s.configure(stopped), s.secrets.Key("@mirror", 0).Public().Checksummed()
+	for _, file := range []string{s.path("owner-7.key"), stopped.keyFile, s.path("%s/ledger-pages", stopped.data()), s.path("genesis.json")} {
+		for _, args := range [][]string{
+			{"keygen", file},
+			{"lookup", name, "--out", file},
+			{"lookup", name, "--proof", file},
+			{"claim", secretName(), "--key", "owner-0.key", "--out", file},
+			{"claim", secretName(), "--key", "owner-0.key", "--propose", file},
+			{"request", name, "--key", "owner-0.key", "--out", file},
+			{"zone", "--out", file},
+			{"page", "--gateway", "https://example.org", "--out", file},
+			{"roster", "amend", "--claim-bytes", "100000", "--out", file},
+			{"operator", "certify", "--config", config, "--mirror-key", mirrorKey, "--addr", "example.org:7300", "--out", file},
+			{"operator", "init", "--config", config},
+			{"dns", "--listen", "127.0.0.1:5300", "--anchor", file},
+		} {
+			before := get(os.ReadFile(file))
+			s.runBriefly(args...)
+			after, _ := os.ReadFile(file)
+			s.rec.check(filesAreKept, bytes.Equal(before, after), 0, "ark %v changed %s", args, file)
+		}
+	}
+	for i, n := range victims {
+		file := get(filepath.Glob(s.path("%s/%s", n.data(), []string{"ledger-pages", "ledger-checkpoint", "wal-0*"}[i%3])))[0]
+		future := formatInFirstLine.ReplaceAll(get(os.ReadFile(file)), []byte("${1}9"))
+		must(os.WriteFile(file, future, 0o600))
+		code := s.runBrieflyOn(n.host, "operator", "run", "--config", s.configure(n))
+		after, _ := os.ReadFile(file)
+		s.rec.check(filesAreKept, code == exitUsage && bytes.Equal(future, after), 0, "with %s in a future format, %s exited with %d, and kept it: %t", file, n.name, code, bytes.Equal(future, after))
+	}
+	s.wipe(victims...)
+	s.owed = forgetfulOperatorsReturn
+	s.note("%s are given files of a future format, and then wiped", seatsOf(victims))
+}
+
+var formatInFirstLine = regexp.MustCompile(`\A(ark [a-z-]+ )\d`)
+
+// runBriefly runs ark, and kills it if it goes on for long, as a server would. It returns the exit code.
+func (s *script) runBriefly(args ...string) int { return s.runOrKill(s.ark(args...)) }
+
+func (s *script) runBrieflyOn(host int, args ...string) int {
+	return s.runOrKill(s.command(slices.Concat(s.enter(host), []string{s.program(ark)}, args)...))
+}
+
+func (s *script) runOrKill(cmd *exec.Cmd) int {
+	p := get(child.Start(cmd, s.path("commands.log")))
+	defer time.AfterFunc(writeLimit, func() { child.Kill(p) }).Stop()
+	return exitCode(p.Wait())
+}

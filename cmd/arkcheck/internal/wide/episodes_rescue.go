@@ -1,0 +1,68 @@
+package wide
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// rescue has five honest operators lose their disks at once.
+func (s *script) rescue() {
+	victims, lostAt := s.ofSeats(s.honestSeats(tolerated+1)...), s.rec.now()
+	s.wipe(victims...)
+	s.note("%s lose their disks", seatsOf(victims))
+	s.wait(2 * time.Second)
+	s.followRescueRunbook(lostAt)
+}
+
+// followRescueRunbook does what docs/operating.md says, and leaves the operators ready to start. The liars take part as the honest
+// do. The mirrors, the gateways and the clients are told nothing.
+func (s *script) followRescueRunbook(lostAt time.Duration) {
+	e := event{Kind: kindRescue, Start: lostAt}
+	s.stop(s.allOperators()...)
+	prefix := fmt.Sprint("rescue-", e.Start.Milliseconds())
+	planning := []string{"rescue", "plan"}
+	for _, n := range s.allOperators() {
+		survey := fmt.Sprintf("%s-%s.survey", prefix, n.name)
+		s.do(s.ark("rescue", "halt", "--config", s.configure(n), "--out", survey))
+		planning = append(planning, survey, "--ledger", n.data())
+	}
+	var signed []string
+	for _, seat := range s.honestSeats(seats - tolerated) {
+		file, home := fmt.Sprintf("%s-%d.plan", prefix, seat), s.path("home-offline-%d", seat)
+		s.do(s.ark(append(planning, "--out", file)...))
+		s.do(s.ark("rescue", "sign", file, "--key", writeKey(s.path("offline-%d.key", seat), s.offlineKey(seat)), "--home", home))
+		signed = append(signed, file)
+	}
+	e.GivenUp = s.givenUp(signed[0])
+	for _, n := range s.allOperators() {
+		s.do(s.ark(slices.Concat([]string{"rescue", "apply", "--config", s.configure(n)}, signed)...))
+	}
+	s.rec.add(e)
+	s.abandon(e.GivenUp)
+	s.owed = rescuesKeepOrList
+	s.note("a rescue is applied, which gives up writes of %d names", len(e.GivenUp))
+}
+
+// givenUp returns the first version of each name that a plan lists as given up.
+func (s *script) givenUp(planFile string) map[string]uint64 {
+	var plan struct {
+		Shards []struct {
+			GivenUp []struct {
+				Name    string
+				Version uint64
+			} `json:"given_up"`
+		}
+	}
+	must(json.Unmarshal(get(s.ark("rescue", "sign", planFile, "--review", "--json").Output()), &plan))
+	first := map[string]uint64{}
+	for _, shard := range plan.Shards {
+		for _, loss := range shard.GivenUp {
+			if first[loss.Name] == 0 || loss.Version < first[loss.Name] {
+				first[loss.Name] = loss.Version
+			}
+		}
+	}
+	return first
+}

@@ -1,0 +1,202 @@
+package wide
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// changeRoster follows docs/operating.md: it submits a change, and waits until every shard is in a new epoch.
+func (s *script) changeRoster(draft func(*roster.Roster) (record.Content, error), meanwhile func()) bool {
+	present := s.observer.Verifier().Roster()
+	change := s.signOffline(get(draft(present)), present)
+	epochs := make([]uint64, s.shards)
+	for shard := range epochs {
+		epochs[shard] = s.epoch(shard)
+	}
+	var err error
+	took, ok := s.until(stall, func() bool {
+		ctx, cancel := context.WithTimeout(s.ctx, writeLimit)
+		defer cancel()
+		_, err = s.observer.HandOverSeat(ctx, change)
+		return err == nil
+	})
+	if !s.rec.check(changesComplete, ok, took, "the change was submitted in %.1f s (%v): %s", took.Seconds(), err, s.latest) {
+		return false
+	}
+	meanwhile()
+	for shard, epoch := range epochs {
+		took, ended := s.until(stall, func() bool { return s.epoch(shard) > epoch })
+		ok = s.rec.check(changesComplete, ended, took, "shard %d ended its epoch in %.1f s: %s", shard, took.Seconds(), s.latest) && ok
+	}
+	return ok
+}
+
+func (s *script) signOffline(change record.Content, present *roster.Roster) *record.Record {
+	var keys []record.PrivateKey
+	for seat := range seats {
+		keys = append(keys, s.offlineKey(seat))
+	}
+	return get(change.Sign(s.id, present.Record, keys...))
+}
+
+// trouble is what happens just after a change is certified.
+func (s *script) trouble() {
+	switch s.rng.IntN(4) {
+	case 0:
+		s.kill(s.allOperators()...)
+		s.start(s.allOperators()...)
+		s.note("%s, and all are killed once that is certified", s.latest)
+	case 1:
+		leader := s.ofSeats(s.leaders(1)...)
+		s.pause(leader...)
+		s.note("%s, and the leader is paused for 3 s once that is certified", s.latest)
+		s.sleep(3 * time.Second)
+		s.start(leader...)
+	}
+}
+
+func (s *script) newKey(seat int) (successor roster.Operator, file string) {
+	present, key := s.observer.Verifier().Roster(), record.GenerateKey()
+	successor = present.Operators[seat]
+	successor.Key, successor.SealingKey = key.Public(), roster.SealingKeyOf(key)
+	return successor, writeKey(s.path("roster-%d.key", present.Version()+1), key)
+}
+
+func (s *script) replace() { s.replaceSeat(s.honestSeats(1)[0], s.trouble) }
+
+// replaceSeat gives a seat to a newcomer at another address. The seat's relay keeps the old key's warrant until it is restarted.
+func (s *script) replaceSeat(seat int, meanwhile func()) {
+	successor, file := s.newKey(seat)
+	successor.Addrs = nil
+	var newcomers []*node
+	for _, old := range s.operators[seat] {
+		n := &node{role: operator, name: old.name + "n", host: seat, port: old.port + 10, seat: seat, shard: old.shard, lab: s.lab, program: old.program, wrongBy: old.wrongBy, keyFile: file}
+		newcomers, successor.Addrs = append(newcomers, n), append(successor.Addrs, n.addr())
+	}
+	s.start(newcomers...)
+	s.note("seat %d goes to a newcomer", seat)
+	if s.changeRoster(func(r *roster.Roster) (record.Content, error) { return r.Replace(seat, successor) }, meanwhile) {
+		s.demandLive(changesComplete, "after: "+s.latest, newcomers...)
+		s.stop(s.operators[seat]...)
+		s.operators[seat] = newcomers
+	}
+}
+
+// outageInChange gives a seat a new key while four others are down, and is slow to start that key. That leaves eight.
+func (s *script) outageInChange() {
+	list := s.honestSeats(1 + s.spare())
+	s.kill(s.ofSeats(list[1:]...)...)
+	s.note("kill %v", list[1:])
+	s.sleep(6 * time.Second)
+	s.rekeySeat(list[0], func() {})
+	s.note("%v are down, and seat %d is between its old key and its new one", list[1:], list[0])
+	s.window(event{Kind: kindOutage}, func() { s.sleep(15 * time.Second) })
+	s.demandStatus("while " + s.latest)
+}
+
+func (s *script) rekey() { s.rekeySeat(s.leaders(1)[0], s.trouble) }
+
+// rekeySeat leaves the seat stopped, and ready to start with the new key on the same directory.
+func (s *script) rekeySeat(seat int, meanwhile func()) {
+	successor, file := s.newKey(seat)
+	s.note("seat %d gets a new key", seat)
+	if s.changeRoster(func(r *roster.Roster) (record.Content, error) { return r.Replace(seat, successor) }, meanwhile) {
+		s.stop(s.operators[seat]...)
+		for _, n := range s.operators[seat] {
+			n.keyFile = file
+		}
+	}
+}
+
+// rekeyAll gives every honest seat a new key at its old address, as the years will. Then one operator and all mirrors lose their disks.
+func (s *script) rekeyAll() {
+	list := s.honestSeats(seats)
+	for _, seat := range list {
+		s.rekeySeat(seat, func() {})
+		s.start(s.operators[seat]...)
+		if !s.demandLive(changesComplete, "after: "+s.latest, s.operators[seat]...) {
+			return
+		}
+	}
+	victims := slices.Concat(s.ofSeats(list[:min(1, s.spare())]...), s.mirrors)
+	s.wipe(victims...)
+	s.start(victims...)
+	s.note("wipe %v and the mirrors, now that no honest seat has its first key", list[:min(1, s.spare())])
+	s.sleep(5 * time.Second)
+	reader := s.dial(viaNew)
+	defer reader.Close()
+	all([]func() bool{
+		func() bool { return s.demandLive(forgetfulOperatorsReturn, "after: "+s.latest, s.ofSeats(list[0])...) },
+		func() bool { return s.demandService(sleepersFollowChanges, "after: "+s.latest) },
+		func() bool {
+			took, ok := s.until(stall, func() bool { return s.lookup(reader, kindRead, s.nameIn(0)) })
+			return s.rec.check(sleepersFollowChanges, ok, took, "a client with only the genesis file had a lookup answered (%t) in %.1f s after: %s", ok, took.Seconds(), s.latest)
+		},
+	}, func(demand func() bool) bool { return demand() })
+}
+
+// amend changes the rules, once eight offline keys have failed to.
+func (s *script) amend() {
+	present := s.observer.Verifier().Roster()
+	rules := present.Rules
+	rules.UpdateBytes++
+	draft := get(present.Amend(rules))
+	ctx, cancel := context.WithTimeout(s.ctx, lookupLimit)
+	defer cancel()
+	_, err := s.observer.Update(ctx, get(draft.With(s.signOffline(draft, present).Shares[1:])))
+	s.rec.check(changesVerify, err != nil, 0, "eight offline keys have changed the rules")
+
+	s.note("the rules are amended")
+	s.changeRules(s.trouble)
+}
+
+func (s *script) changeRules(meanwhile func()) bool {
+	return s.changeRoster(func(r *roster.Roster) (record.Content, error) {
+		rules := r.Rules
+		rules.ClaimBytes++
+		return r.Amend(rules)
+	}, meanwhile)
+}
+
+// manyChanges is what the years bring. The list of changes outgrows what a client may send in one message.
+func (s *script) manyChanges() {
+	for i := 0; i < 260 && s.changeRules(func() {}); i++ {
+		if s.latest = fmt.Sprint("change ", i+2, " of the rules"); i%20 == 0 {
+			s.note("%s", s.latest)
+		}
+	}
+}
+
+// sleepers keeps mirrors, gateways, a client and, if there is room, an operator away while five seats change hands.
+func (s *script) sleepers() {
+	list := s.honestSeats(6)
+	asleep := s.readers()
+	if s.spare() > 1 {
+		asleep = append(asleep, s.operators[list[5]]...)
+	}
+	for i, n := range asleep {
+		if i%2 == 0 {
+			s.pause(n)
+		} else {
+			s.kill(n)
+		}
+	}
+	idle := s.dial(viaGo)
+	defer idle.Close()
+	s.lookup(idle, kindRead, s.nameIn(0))
+	for _, seat := range list[:5] {
+		s.replaceSeat(seat, func() {})
+	}
+	s.start(s.all()...)
+	s.note("wake those who slept through five changes of roster")
+	s.demandService(sleepersFollowChanges, "after: "+s.latest)
+	r := s.sign(get(client.DraftClaim(s.nameIn(0), nil, s.newOwner(record.Owner{}), dataOf(s.token()))), nil)
+	took, ok := s.until(stall, func() bool { return s.save(idle, "claim", nil, r, writeLimit) == saved })
+	s.rec.check(sleepersFollowChanges, ok, took, "an idle client's claim took %.1f s after five changes of roster", took.Seconds())
+}

@@ -1,0 +1,153 @@
+package wide
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const usage = `Check the promises on real processes, with shards, mirrors, relays and gateways. Exit with 1 if any is broken.
+
+  arkcheck wide [--seed N]                     run every plan of the suite
+  arkcheck wide --only PLAN,...                run some of them
+  arkcheck wide --episodes A,B,... [flags]     run a plan of your own
+  arkcheck wide RECORD...                      judge recordings again
+
+Run it in the repository. It needs Linux, ip, unshare, nsenter and prlimit, and either root or user namespaces. All its traffic
+stays in namespaces of its own, so several can run at once.
+`
+
+// A plan is one cluster, and what is done to it.
+type plan struct {
+	seed                                uint64
+	shards, mirrorCount, rate, rushRate int
+	relays, wan                         string
+	older                               string // the program that the honest begin with, if it is not this release's
+	lanes                               float64
+	lab                                 bool
+	liars                               []int
+	lies, episodes                      []string
+}
+
+type options struct {
+	plan
+	dir, bin                 string
+	only                     []string
+	falsify, keep, unhurried bool
+}
+
+type namedPlan struct{ name, flags string }
+
+// suite is what one command runs. The seed picks the victims and the moments.
+var suite = []namedPlan{
+	{"short", "--rate 20 --mirrors 2 --liars 3,8 --episodes kill-all,power-cut-and-wipe,rekey"},
+	{"readers", "--shards 2 --falsify --episodes calm,mirrors-killed,gateways-paused,mirrors-paused,mirrors-silent,mirrors-power-cut,outage,race"},
+	{"disks", "--lab --episodes kill-all,roll-back-in-turn,roll-back-and-restart-all,roll-back-a-moment,power-cut-and-wipe,wipe-in-turn,kill-at-rejoin,damage,ancient-disks"},
+	{"rosters", "--shards 2 --liars 3,8 --episodes replace,rekey,amend,power-cut-some,partition,sleepers,chaos"},
+	{"liars", "--liars 0,3,6,10 --episodes calm,race,convictions,kill-all,replace,slow-operator,outage,chaos"},
+	{"leaders", "--episodes leaders-killed,leaders-deaf,leaders-mute,leader-paused,blip,overload"},
+	{"relays", "--rate 60 --mirrors 13 --relays all --episodes relays-lonely,mirrors-old,power-cut,disks-full"},
+	{"keys", "--rate 20 --mirrors 2 --relays none --episodes outage-in-change,rekey-all"},
+	{"starved", "--lab --wan wan.json --rate 30 --mirrors 2 --relays none --rush 2000 --episodes starved-operator"},
+	{"rescues", "--rate 60 --shards 2 --liars 3,8 --episodes rescue,kill-all,replace,mirrors-old,rescue"},
+	{"leaks", "--rate 60 --episodes retired-keys,kill-all"},
+	{"machines", "--rate 60 --episodes flood,files,wrong-clocks,outage,rekey,chaos"},
+	{"backups", "--rate 60 --mirrors 2 --episodes restore-in-turn,five-old-disks"},
+	{"upgrade", "--rate 60 --liars 3,8 --episodes calm,rekey,upgrade,kill-all,wipe-in-turn"},
+}
+
+// chosenPlans leaves out the plan "upgrade" unless there is a release to upgrade from.
+func (o options) chosenPlans() []namedPlan {
+	if o.episodes != nil {
+		return []namedPlan{{name: "own"}}
+	}
+	return slices.DeleteFunc(slices.Clone(suite), func(p namedPlan) bool {
+		if o.only != nil {
+			return !slices.Contains(o.only, p.name)
+		}
+		return (p.name == "upgrade") != (o.older != "")
+	})
+}
+
+func planNames() (names []string) {
+	for _, p := range suite {
+		names = append(names, p.name)
+	}
+	return names
+}
+
+// listOf reads a flag's words, each of which must be among those known, if any are given.
+func listOf(into *[]string, known ...string) func(string) error {
+	return func(list string) error {
+		*into = strings.Split(list, ",")
+		for _, word := range *into {
+			if known != nil && !slices.Contains(known, word) {
+				return fmt.Errorf("there is no %q", word)
+			}
+		}
+		return nil
+	}
+}
+
+func (o *options) setLiars(list string) error {
+	o.liars = nil
+	for word := range strings.SplitSeq(list, ",") {
+		seat, err := strconv.Atoi(word)
+		if err != nil || seat < 0 || seat >= seats || slices.Contains(o.liars, seat) {
+			return errors.New("want different seats, from 0 to 12")
+		}
+		o.liars = append(o.liars, seat)
+	}
+	return nil
+}
+
+func parse(args []string) (o options, recordings []string, err error) {
+	o.lies = []string{"equivocate+forge+stale", "withhold+replay", "erase+censor+stale", "slow+equivocate+steal"}
+	episodeNames := slices.Sorted(maps.Keys(episodes))
+	flags := flag.NewFlagSet("arkcheck wide", flag.ContinueOnError)
+	flags.Uint64Var(&o.seed, "seed", 0, "decides the keys, the victims and the moments (default: a new one)")
+	flags.Func("only", "the `plans` of the suite to run: "+strings.Join(planNames(), ", "), listOf(&o.only, planNames()...))
+	flags.Func("episodes", "the `episodes` of a plan of your own: "+strings.Join(episodeNames, ", "), listOf(&o.episodes, episodeNames...))
+	flags.IntVar(&o.shards, "shards", 1, "groups of 13 processes")
+	flags.IntVar(&o.mirrorCount, "mirrors", 4, "standalone mirrors; every second has the one before as its upstream, and those in a liar's city lie")
+	flags.StringVar(&o.relays, "relays", "half", "which mirrors are relays: all, half or none")
+	flags.IntVar(&o.rate, "rate", 100, "actions a second, of about two requests each")
+	flags.IntVar(&o.rushRate, "rush", 600, "claims a second in the episodes that have a rush")
+	flags.Float64Var(&o.lanes, "lanes", 1, "multiplies the rates of the lanes")
+	flags.BoolVar(&o.lab, "lab", false, "run the honest operators with arklab, so that a kill drops what they had not synced")
+	flags.StringVar(&o.wan, "wan", "", "with --lab, delay the operators' links by the round trips in this `file`")
+	flags.Func("liars", "the `seats` that lie, such as 2,8,11", o.setLiars)
+	flags.Func("lies", "the `behaviours` of each liar in turn (default "+strings.Join(o.lies, ",")+")", listOf(&o.lies))
+	flags.StringVar(&o.older, "upgrade-from", "", "found the registry with this older ark `program`, and run the plan \"upgrade\"")
+	flags.StringVar(&o.dir, "dir", "", "a new `directory` for data, logs and recordings (default: a temporary one, kept on failure)")
+	flags.StringVar(&o.bin, "bin", "", "the `directory` of the programs; those that are missing are built there (default: a temporary one)")
+	flags.BoolVar(&o.keep, "keep", false, "keep the logs and the recording of a run that passes")
+	flags.BoolVar(&o.falsify, "falsify", false, "also falsify the recording in many ways, and demand that the judge catches each")
+	flags.BoolVar(&o.unhurried, "unhurried", false, "do not fail for the promises that allow only seconds, as on a machine that is busy")
+	flags.Usage = func() { fmt.Fprint(os.Stderr, usage, "\n"); flags.PrintDefaults() }
+	if err := flags.Parse(args); err != nil {
+		return o, nil, err
+	}
+	if o.seed == 0 {
+		o.seed = 1 + rand.Uint64N(1e6)
+	}
+	return o, flags.Args(), o.validate()
+}
+
+func (o options) validate() error {
+	switch {
+	case o.shards < 1 || o.shards > 9 || o.mirrorCount < 1 || o.mirrorCount > 52 || o.rate < 1 || o.rate > 1e6:
+		return errors.New("want 1 to 9 shards, 1 to 52 mirrors, and a rate from 1 to a million")
+	case !slices.Contains([]string{"all", "half", "none"}, o.relays):
+		return errors.New("--relays must be all, half or none")
+	case o.older == "" && (slices.Contains(o.only, "upgrade") || slices.Contains(o.episodes, "upgrade")):
+		return errors.New("an upgrade needs --upgrade-from")
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package wide
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+const (
+	ark    = "ark"
+	arklab = "arklab"
+	// arkWithWrongClock is ark, but the time of day that it reads jumps every 3 s: from too early to right, to too late, and back.
+	// The variable wrongBy says by how many seconds. Go reads the clock without the C library, and a namespace cannot change the
+	// time of day, so this is built with an edited copy of the package time.
+	arkWithWrongClock = "ark-with-wrong-clock"
+	wrongBy           = "ARKCHECK_CLOCK_WRONG_BY"
+
+	readsTheClock = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
+	jumps         = "\tsec += wrongBy * (mono/3e9%3 - 1)\n"
+	readsWrongBy  = `package time
+
+import "syscall"
+
+var wrongBy = func() int64 {
+	text, _ := syscall.Getenv("` + wrongBy + `")
+	seconds, _ := atoi(text)
+	return int64(seconds)
+}()
+`
+)
+
+func (p plan) programs() []string {
+	if slices.Contains(p.episodes, "wrong-clocks") {
+		return []string{ark, arklab, arkWithWrongClock}
+	}
+	return []string{ark, arklab}
+}
+
+func buildMissing(ctx context.Context, bin string, programs []string) error {
+	for _, program := range programs {
+		path := filepath.Join(bin, program)
+		if _, err := os.Stat(path); err == nil {
+			continue
+		}
+		args, source := []string{"build", "-o", path}, program
+		if program == arkWithWrongClock {
+			dir := get(os.MkdirTemp("", "arkcheck-clock-"))
+			defer os.RemoveAll(dir)
+			args, source = append(args, "-overlay", writeWrongClock(dir)), ark
+		}
+		if out, err := exec.CommandContext(ctx, "go", append(args, "github.com/ark-registry/ark/cmd/"+source)...).CombinedOutput(); err != nil {
+			return fmt.Errorf("building %s (run this in the repository): %w: %s", program, err, out)
+		}
+	}
+	return nil
+}
+
+// writeWrongClock writes the edited files of the package time, and returns the overlay that puts them in its place.
+func writeWrongClock(dir string) (overlay string) {
+	original := filepath.Join(strings.TrimSpace(string(get(exec.Command("go", "env", "GOROOT").Output()))), "src", "time")
+	source := string(get(os.ReadFile(filepath.Join(original, "time.go"))))
+	if !strings.Contains(source, readsTheClock) {
+		must(fmt.Errorf("this release of Go does not read the clock with %q", readsTheClock))
+	}
+	replace := map[string]string{}
+	for file, text := range map[string]string{"time.go": strings.Replace(source, readsTheClock, readsTheClock+jumps, 1), "wrong.go": readsWrongBy} {
+		replace[filepath.Join(original, file)] = filepath.Join(dir, file)
+		must(os.WriteFile(filepath.Join(dir, file), []byte(text), 0o644))
+	}
+	overlay = filepath.Join(dir, "overlay.json")
+	must(os.WriteFile(overlay, get(json.Marshal(map[string]any{"Replace": replace})), 0o644))
+	return overlay
+}
