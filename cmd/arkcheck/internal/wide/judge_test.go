@@ -1,0 +1,144 @@
+package wide
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/record"
+)
+
+func TestTheJudgeAcceptsWhatIsAllowed(t *testing.T) {
+	for what, change := range map[string]func(*story){
+		"the story as it is":                     func(*story) {},
+		"a lookup that overlaps a write is old":  func(s *story) { s.events["early"] = s.read(30, viaGo, 1) },
+		"a write with no outcome lands":          func(s *story) { e := s.events["release"]; e.Outcome, e.Got, e.Proof = unknown, nil, nil },
+		"a refused write is sent again":          func(s *story) { s.events["refused"].Sent = s.v[2].Bytes() },
+		"a rescue lists the write that it loses": func(s *story) { s.loseTheEnd(map[string]uint64{storyName: 4}) },
+	} {
+		s := newStory()
+		change(s)
+		if v := judgeAll(s.recording()); len(v.broken) > 0 {
+			t.Errorf("%s: the judge finds %q", what, v.broken)
+		}
+	}
+}
+
+// A lie falsifies the story. The judge must find just these promises broken, and no others.
+type lie struct {
+	what   string
+	breaks []promise
+	tell   func(*story)
+}
+
+func promises(list ...promise) []promise { return list }
+
+// outdated has one way of reading give version 1, long after version 2 was saved.
+func outdated(way via) func(*story) {
+	return func(s *story) { s.events["outdated"] = s.read(45, way, 1) }
+}
+
+// withoutEffect has a write be called saved, of which the history knows nothing.
+func withoutEffect(way via) func(*story) {
+	return func(s *story) {
+		s.events["in vain"] = at(85, event{Kind: kindWrite, Via: way, Token: "token-99", Outcome: saved})
+	}
+}
+
+// calledRefused has the release be refused, though it is in the history.
+func calledRefused(way via, call string) func(*story) {
+	return func(s *story) {
+		s.events["release"] = at(100, event{Kind: kindWrite, Via: way, Call: call, Sent: s.v[4].Bytes(), Outcome: refused})
+	}
+}
+
+var lies = []lie{
+	{"a certificate has a bit flipped", promises(certifiedOutcomes), func(s *story) { s.events["set"].Proof = flipped(s.events["set"].Proof) }},
+	{"a certificate has eight signers", promises(certifiedOutcomes), func(s *story) { s.events["set"].Proof = s.certifyBy(s.v[2], 0, 1, 2, 3, 4, 5, 6, 7) }},
+	{"a certificate is of another record", promises(certifiedOutcomes), func(s *story) { s.events["set"].Proof = s.certify(s.v[1]) }},
+	{"the history loses its end", promises(nothingIsLost), func(s *story) { s.drop("bob's claim"); s.events["final"].Got = raw(s.v[1:4]...) }},
+	{"the history cannot be read", promises(nothingIsLost), func(s *story) { s.drop("final") }},
+	{"both rivals are saved", promises(nothingIsLost, oneRecordPerSlot, noFalseAccusation), func(s *story) { s.events["rival"] = s.write(30, s.rival, s.rival) }},
+	{"a version is not signed by its owner", promises(onlyOwnersChange), func(s *story) {
+		stolen := s.next(5, &alice, "token-6")
+		stolen = get(stolen.Content.With([]record.Share{{Signature: alice.Sign(stolen.Message(s.genesis.ID()))}}))
+		s.events["final"].Got, s.events["offer"] = raw(append(s.v[1:], stolen)...), at(150, event{Kind: kindOffer, Sent: stolen.Bytes()})
+	}},
+	{"a version was never sent", promises(onlyOwnersChange), func(s *story) { s.drop("release") }},
+	{"a released name is claimed with a wrong signature", promises(releasedNamesAreFree), func(s *story) {
+		claim := get(s.v[5].Content.With([]record.Share{{Signature: alice.Sign(s.v[5].Message(s.genesis.ID()))}}))
+		s.events["final"].Got = raw(append(s.v[1:5], claim)...)
+	}},
+	{"a secret name goes to a stranger", promises(secretsAreNotStolen), func(s *story) { s.drop("claim") }},
+	{"a wrongly signed record lands", promises(wrongKeysChangeNothing), func(s *story) { s.events["thief"].Sent = s.v[2].Bytes() }},
+	{"a change is applied again", promises(appliedOnce), func(s *story) {
+		again := s.next(5, &bob, "token-3")
+		s.events["final"].Got, s.events["offer"] = raw(append(s.v[1:], again)...), at(150, event{Kind: kindOffer, Sent: again.Bytes()})
+	}},
+
+	{"a lookup is old", promises(freshLookups), outdated(viaGo)},
+	{"the command's lookup is old", promises(trueExitCodes), outdated(viaCLI)},
+	{"HTTP is old", promises(freshHTTP), outdated(viaHTTP)},
+	{"RDAP is old", promises(freshRDAP), outdated(viaRDAP)},
+	{"DNS is old", promises(freshDNS), outdated(viaDNS)},
+	{"the cache is too old", promises(boundedCache), outdated(viaCached)},
+	{"a claimed name is absent", promises(freshLookups), func(s *story) { s.events["absent"] = s.read(12, viaGo, 0) }},
+	{"a lookup is older than a gateway's answer", promises(freshLookups), func(s *story) {
+		s.events["update"].Outcome, s.events["news"], s.events["old"] = unknown, s.read(82, viaDNS, 3), s.read(84, viaGo, 2)
+	}},
+	{"Claim loses to a record that has been replaced", promises(claimIsCurrent), func(s *story) {
+		s.events["claim again"].Got, s.events["claim again"].Proof = raw(s.v[1]), s.certify(s.v[1])
+	}},
+	{"a mirror answers from an old disk", promises(mirrorsCatchUpFirst), func(s *story) { s.events["caught up"].Got = raw(s.v[2]) }},
+	{"DNS has data that nobody wrote", promises(noForgedAnswers), func(s *story) { s.events["read by dns"].Token = "token-99" }},
+	{"a version is shown before it was sent", promises(nothingIsLost, noForgedAnswers), func(s *story) { s.events["absent"] = s.read(0, viaGo, 1) }},
+	{"a transfer has data that nobody wrote", promises(trueZone), func(s *story) { s.events["transfer"].Token = "token-99" }},
+
+	{"a refused write lands", promises(refusedIsRefused), calledRefused(viaGo, "")},
+	{"an update that HTTP refused lands", promises(trueHTTPUpdates), calledRefused(viaHTTP, "records")},
+	{"a claim that HTTP refused lands", promises(trueHTTPClaims), calledRefused(viaHTTP, "claims")},
+	{"the winner is told that it lost", promises(certifiedOutcomes, lostIsLost), func(s *story) { s.events["set"].Outcome = lost }},
+	{"a command exits with 0 to no effect", promises(trueExitCodes), withoutEffect(viaCLI)},
+	{"a dynamic update is saved to no effect", promises(trueDynamicUpdates), withoutEffect(viaUpdate)},
+	{"a dynamic update goes beyond its grant", promises(trueDynamicUpdates), func(s *story) { s.events["update"].Wrong = "beyond its grant" }},
+	{"a failure is of no documented kind", promises(documentedFailures), func(s *story) { s.events["refused"].Outcome = undocumented }},
+	{"a call outlasts its deadline", promises(callsEndInTime), func(s *story) { s.events["release"].End += time.Minute }},
+
+	{"a record is certified in an outage", promises(writesNeedAQuorum), func(s *story) { s.events["in the outage"] = s.write(60, s.v[3], s.v[3]); s.drop("cached") }},
+	{"a lookup is fresh in an outage", promises(freshnessNeedsAQuorum), func(s *story) { s.events["in the outage"] = s.read(60, viaGo, 2) }},
+	{"the cache answers late in an outage", promises(freshnessNeedsAQuorum), func(s *story) { s.events["servfail"] = s.read(60, viaCached, 2) }},
+	{"nothing can be read in an outage", promises(staleReadsInOutages), func(s *story) { e := s.events["stale"]; e.Outcome, e.Got = refused, nil }},
+	{"DNS is silent in an outage", promises(promptServfail), func(s *story) { s.events["servfail"].Outcome = unreachable }},
+	{"a lookup is refused while all is well", promises(lookupsPassBadMirrors), func(s *story) { s.events["read by dns"].Outcome = refused }},
+	{"a write is refused while all is well", promises(writesPassBadRelays), func(s *story) { s.events["refused"].Limit = writeLimit }},
+	{"a lookup is refused in a flood", promises(floodsStarveNobody), func(s *story) {
+		s.events["served"].Promise, s.events["read by dns"].Outcome = floodsStarveNobody, refused
+	}},
+
+	{"a rescue loses a write, and lists none", promises(nothingIsLost, rescuesKeepOrList), func(s *story) { s.loseTheEnd(nil) }},
+	{"a rescue lists only a later version", promises(nothingIsLost, rescuesKeepOrList), func(s *story) { s.loseTheEnd(map[string]uint64{storyName: 5}) }},
+	{"a listed version is saved after the rescue, and lost", promises(nothingIsLost), func(s *story) {
+		s.loseTheEnd(map[string]uint64{storyName: 4})
+		s.events["again"] = s.write(150, s.v[4], s.v[4])
+	}},
+	{"a change of roster is no such thing", promises(changesVerify), func(s *story) { s.events["change"] = &event{Kind: kindRoster, Proof: s.certify(s.v[1])} }},
+	{"the driver has seen something wrong", promises(auditPasses), func(s *story) { s.events["check"].Outcome = broken }},
+}
+
+func TestTheJudgeFindsEachLie(t *testing.T) {
+	for _, lie := range lies {
+		s := newStory()
+		lie.tell(s)
+		if v := judgeAll(s.recording()); !slices.Equal(v.brokenPromises(), lie.breaks) {
+			t.Errorf("%s: want %v broken, but the judge finds %q", lie.what, lie.breaks, v.broken)
+		}
+	}
+}
+
+func TestEveryPromiseThatTheJudgeChecksHasALie(t *testing.T) {
+	for p := range judgeAll(newStory().recording()).checked {
+		if !slices.ContainsFunc(lies, func(l lie) bool { return slices.Contains(l.breaks, p) }) {
+			t.Errorf("no lie breaks %v, %s", p, titles[p])
+		}
+	}
+}
