@@ -46,7 +46,7 @@ type namedPlan struct{ name, flags string }
 
 // suite is what one command runs. The seed picks the victims and the moments.
 var suite = []namedPlan{
-	{"short", "--rate 20 --mirrors 2 --liars 3,8 --episodes kill-all,power-cut-and-wipe,rekey"},
+	{"short", "--rate 20 --mirrors 2 --liars 3,8 --episodes power-cut-and-wipe,rekey"},
 	{"readers", "--shards 2 --falsify --episodes calm,mirrors-killed,gateways-paused,mirrors-paused,mirrors-silent,mirrors-power-cut,outage,race"},
 	{"disks", "--lab --episodes kill-all,roll-back-in-turn,roll-back-and-restart-all,roll-back-a-moment,power-cut-and-wipe,wipe-in-turn,kill-at-rejoin,damage,ancient-disks"},
 	{"rosters", "--shards 2 --liars 3,8 --episodes replace,rekey,amend,power-cut-some,partition,sleepers,chaos"},
