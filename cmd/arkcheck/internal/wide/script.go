@@ -105,6 +105,7 @@ func (s *script) play() {
 		loading.Wait()
 	}
 	s.note("audit")
+	s.demandProgress(progress, stall, "at the end") // It also gives the writes whose callers gave up the time to land.
 	s.audit()
 }
 
