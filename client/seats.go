@@ -27,6 +27,8 @@ type seats struct {
 
 	unchecked int // how many more writes may go without a spot check
 	checkedAt time.Time
+
+	shed bool // a write has been given up as overloaded, and no further seat has been sought since
 }
 
 type seat struct {
@@ -174,6 +176,14 @@ func (ss *seats) overloaded(asked roster.Set, now time.Time) (relief time.Durati
 		return 0, false
 	}
 	return slices.Min(waits), true
+}
+
+// wantsAnother reports, once for each write that was shed, whether a further seat should be dialled. Five full seats may be four
+// liars and one honest, while all the others have room. Only a Client that tries again asks this, so one that gives up costs no more.
+func (ss *seats) wantsAnother() bool {
+	shed := ss.shed
+	ss.shed = false
+	return shed && ss.connected.Len() < roster.Size(len(ss.all)).Quorum()
 }
 
 // A penalty doubles if it is earned again soon after it has ended.

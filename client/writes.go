@@ -3,6 +3,7 @@ package client
 import (
 	"container/heap"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -150,6 +151,9 @@ func (ws *writes) end(w *write, shown *cert.Certified, err error, then *callback
 	}
 	w.ended = true
 	ws.pending--
+	if errors.Is(err, ErrOverloaded) {
+		ws.seatsFor(w).shed = true
+	}
 	ws.byDigest.remove(w.digest, w)
 	if shown != nil && w.holders.Len() > 1 {
 		w.wake = time.Now().Add(witnessWait)
@@ -332,10 +336,13 @@ func (ws *writes) outdated(w *write) bool {
 
 // askAnother puts a write in the outbox of the best seat that has not had its turn, if one is connected.
 func (ws *writes) askAnother(w *write, now time.Time, then *callbacks) {
+	ss := ws.seatsFor(w)
+	if !w.hasLeft() && ss.wantsAnother() {
+		ws.short = max(ws.short, 1)
+	}
 	if ws.shed(w, now, then) {
 		return
 	}
-	ss := ws.seatsFor(w)
 	if !w.hasLeft() {
 		ws.short = max(ws.short, readySeats-(ss.connected&^ss.suspects).Len())
 	}
