@@ -90,6 +90,16 @@ func (v *Verifier) Checkpoint(k *CertifiedCheckpoint, shard int) error {
 	return nil
 }
 
+// Credible is Checkpoint, but lets retired signers pass while five are still seated. One of those is honest, and signs only a true
+// checkpoint. Retired keys and liars could have made up any other.
+func (v *Verifier) Credible(k *CertifiedCheckpoint, shard int) error {
+	err := v.Checkpoint(k, shard)
+	if errors.Is(err, ErrRetired) && k.Certificate != nil && v.seatedSigners(k.Certificate) >= v.Size().OneHonest() {
+		return nil
+	}
+	return err
+}
+
 // Start returns the digest of a shard's checkpoint 0.
 func Start(genesis *roster.Genesis, shard int) record.Digest {
 	if len(genesis.Imported) > 0 {

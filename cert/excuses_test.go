@@ -42,6 +42,7 @@ var excuses = map[string][]string{
 		"cert.Verifier.followFirst: ignore v.adopt(…",
 		"cert.Verifier.weigh: ignore …",
 		"cert.Verifier.weigh: always v.stopsAtFork",
+		"cert.Verifier.weigh: never v.store != nil",
 		"cert.Verifier.Follow: ignore v.Forked()",
 		"cert.Verifier.Heard: …",
 		"cert.Verifier.Recall: …",

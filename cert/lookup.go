@@ -270,7 +270,11 @@ func (v *Verifier) Answer(ask *Ask, a *Answer) (Reading, error) {
 	}
 	// The checkpoint comes second. Another goroutine may follow a rescue meanwhile, and statements from after that say nothing of
 	// a checkpoint from before it.
-	if err := v.Checkpoint(a.Checkpoint, a.Checkpoint.Shard); err != nil && !v.authenticThough(err, a) {
+	check := v.Checkpoint
+	if len(a.Statements) == 0 {
+		check = v.Credible // In an outage that follows a change of key, the old key has signed every checkpoint that there is.
+	}
+	if err := check(a.Checkpoint, a.Checkpoint.Shard); err != nil {
 		return Reading{}, err
 	}
 	// Keys retired one by one could add up to a quorum of an old roster.
@@ -278,16 +282,6 @@ func (v *Verifier) Answer(ask *Ask, a *Answer) (Reading, error) {
 		return Reading{}, fmt.Errorf("%w: roster %d has been replaced", ErrNotFresh, a.Statements[0].Roster)
 	}
 	return Reading{v, ask, a}, nil
-}
-
-// authenticThough reports whether the verdict on an answer's checkpoint may be overlooked. In an outage that follows a change of key,
-// the old key has signed every checkpoint that there is. One of five seated signers is honest, and signs only a true checkpoint,
-// so that will do for an answer which makes no claim to be fresh.
-func (v *Verifier) authenticThough(verdict error, a *Answer) bool {
-	if len(a.Statements) > 0 || !errors.Is(verdict, ErrRetired) || errors.Is(verdict, ErrRescued) {
-		return false
-	}
-	return v.seatedSigners(a.Checkpoint.Certificate) >= v.Size().OneHonest()
 }
 
 // Authentic checks that the item's record is certified, or that the name was absent at the checkpoint.

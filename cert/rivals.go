@@ -88,6 +88,9 @@ func (v *Verifier) weigh(changes []*Certified) error {
 		return v.adopt(slices.Clip(rival))
 	case v.stopsAtFork:
 		v.disputed.Store(new(other.Changes(version - 1)))
+		if v.store != nil {
+			_ = v.store(v.Heard()) // It stays stopped even if that cannot be stored.
+		}
 	}
 	return fmt.Errorf("roster %d: %w", version, ErrForked)
 }

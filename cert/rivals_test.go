@@ -39,7 +39,7 @@ func TestHandedChangesMustVerify(t *testing.T) {
 }
 
 // An operator has its rosters from outside, or has voted for them. If a fork stopped it, retired keys could stop the registry.
-func TestAServerIsNotStoppedByAFork(t *testing.T) {
+func TestAnOperatorIsNotStoppedByAFork(t *testing.T) {
 	w := newWorld()
 	v := w.verifier(6)
 	if err := v.Follow(w.forgedBranch()...); !errors.Is(err, ErrForked) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -143,27 +144,28 @@ func (a *app) explainFork() error {
 // handedChanges returns those of v's changes to the roster that came with the genesis file.
 func handedChanges(v *cert.Verifier) []*cert.Certified { return v.Changes(0)[:v.Handed()-1] }
 
+// keepChanges stores what has been heard of the roster in the home directory. Another command may have stored a newer roster
+// meanwhile, or another branch, so the two are weighed as two servers' lists would be.
+func (a *app) keepChanges(heard []*cert.Certified) error {
+	known, err := a.verifier()
+	if err != nil {
+		return err
+	}
+	newest, rescue := known.Roster(), known.LastRescue()
+	if err := known.Recall(heard...); known.Forked() == nil && (err != nil || known.Roster() == newest) {
+		return err
+	}
+	if rescues := viewRescues(known); rescue < known.LastRescue() {
+		a.notef("the registry has been rescued, %v.\nThe last writes before that may have been given up. \"ark renew\" checks yours.", rescues[len(rescues)-1])
+	}
+	return cmp.Or(storeCertFile(a.registryPath(known, "rosters"), cert.File{Changes: known.Heard()}), known.Forked())
+}
+
 func (a *app) rememberRoster(v *cert.Verifier) {
 	if v.Roster().Version() == 1 {
 		return
 	}
-	// Another command may have seen a newer one meanwhile, or another branch.
-	known, err := a.verifier()
-	if errors.Is(err, cert.ErrForked) {
-		return
-	}
-	if err != nil {
-		known = v
-	} else {
-		newest, rescue := known.Roster(), known.LastRescue()
-		if known.Recall(v.Heard()...) == nil && known.Roster() == newest {
-			return
-		}
-		if rescues := viewRescues(known); rescue < known.LastRescue() {
-			a.notef("the registry has been rescued, %v.\nThe last writes before that may have been given up. \"ark renew\" checks yours.", rescues[len(rescues)-1])
-		}
-	}
-	if err := storeCertFile(a.registryPath(v, "rosters"), cert.File{Changes: known.Heard()}); err != nil {
+	if err := a.keepChanges(v.Heard()); err != nil && !errors.Is(err, cert.ErrForked) {
 		a.notef("warning: cannot remember roster %d: %v", v.Roster().Version(), err)
 	}
 }

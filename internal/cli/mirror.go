@@ -69,7 +69,7 @@ func registerAdmin(cmd *cobra.Command, addr *string) {
 
 // read checks the flags, and reads the files that they name. https is nil unless there is a certificate.
 func (f mirrorFlags) read(v *cert.Verifier) (settings mirror.Config, https *tls.Config, err error) {
-	settings = mirror.Config{Genesis: v.Genesis(), Changes: v.Changes(0), Shards: f.shards, Upstreams: f.upstreams, Limits: admit.Default()}
+	settings = mirror.Config{Genesis: v.Genesis(), Handed: handedChanges(v), Changes: v.Changes(0), Shards: f.shards, Upstreams: f.upstreams, Limits: admit.Default()}
 	if f.limits != "" {
 		settings.Limits, err = config.ReadLimits(f.limits)
 		if err != nil {
@@ -160,18 +160,6 @@ func (a *app) mirror(ctx context.Context, f mirrorFlags) error {
 			return s.serveProbes(f.admin, map[string]func() error{"/readyz": probe(mirror.Health.Serving), "/freshz": probe(mirror.Health.Proving)})
 		})
 	})
-}
-
-// keepChanges stores changes of roster in the home directory, where they outlive a mirror's data.
-func (a *app) keepChanges(changes []*cert.Certified) error {
-	v, err := a.verifier()
-	if err != nil || len(v.Changes(0)) > len(changes) {
-		return err
-	}
-	if err := v.Follow(changes...); err != nil {
-		return err
-	}
-	return writeCertFile(v, a.registryPath(v, "rosters"), cert.File{})
 }
 
 // ownAddr is where this process can reach its own listener.

@@ -178,3 +178,18 @@ func TestHistoryComesInPages(t *testing.T) {
 		}
 	})
 }
+
+// The caller may hold a rival of the change that it names, and can give that up only for the true one and the next together.
+func TestNewsOfTheRosterStartWithTheChangeThatTheyFollow(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		cluster := inproc.StartSimulated(t, inproc.Options{})
+		c := cluster.Client()
+		for _, seat := range []int{1, 2} {
+			cluster.Rekey(t.Context(), c, seat)
+		}
+		var view lookupView
+		if call(t, serve(t, New(c, nil), admit.Default()), "GET /v1/names/a?roster=2", "", 200, &view); len(view.RosterChanges) != 2 {
+			t.Errorf("a caller with roster 2 of 3 is sent %d changes", len(view.RosterChanges))
+		}
+	})
+}

@@ -25,7 +25,6 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/store/disk"
-	"github.com/ark-registry/ark/internal/store/ledger"
 )
 
 const (
@@ -215,7 +214,7 @@ func (p *Primary) published() []edition {
 		return nil
 	}
 	for shard, k := range (*editions)[len(*editions)-1].checkpoints {
-		if ledger.Credible(p.cfg.Verifier, k, shard) != nil {
+		if p.cfg.Verifier.Credible(k, shard) != nil {
 			return nil
 		}
 	}

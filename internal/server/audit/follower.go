@@ -61,7 +61,7 @@ func (f *Follower) Advance(ctx context.Context, progress Progress) (*cert.Certif
 }
 
 // trusted reports whether what has been audited so far still stands.
-func (f *Follower) trusted() bool { return ledger.Credible(f.verifier, f.audited, f.shard) == nil }
+func (f *Follower) trusted() bool { return f.verifier.Credible(f.audited, f.shard) == nil }
 
 // Newest yields each name's last record in the pages from first up to end.
 func (f *Follower) Newest(first, end uint64) iter.Seq2[*record.Record, error] {

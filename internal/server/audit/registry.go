@@ -34,7 +34,7 @@ type dialFunc = func(ctx context.Context, seat int) (transport.Conn, error)
 func EachShard(v *cert.Verifier, audit func(shard int) (*cert.CertifiedCheckpoint, error)) ([]*cert.CertifiedCheckpoint, error) {
 	checkpoints := make([]*cert.CertifiedCheckpoint, v.Shards())
 	for shard := 0; shard < len(checkpoints); {
-		if ledger.Credible(v, checkpoints[shard], shard) == nil {
+		if v.Credible(checkpoints[shard], shard) == nil {
 			shard++
 			continue
 		}
@@ -193,7 +193,7 @@ func ask(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, seat i
 			return nil, err
 		}
 	}
-	if err := ledger.Credible(v, k, shard); err != nil {
+	if err := v.Credible(k, shard); err != nil {
 		return nil, err
 	}
 	return k, nil

@@ -10,8 +10,19 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Reading a roster takes a key exchange for each seat, which is a millisecond. A link is fined only for what receive calls an error.
-func TestAForgedRosterIsAForgeryWhateverRosterItsCertificateNames(t *testing.T) {
+func TestAPeekShowsNoRecordWhoseOwnCertificateARetiredKeyHasSigned(t *testing.T) {
+	s := &Service{ServiceConfig: ServiceConfig{Verifier: cert.NewVerifier(&roster.Genesis{Roster: anyRoster(t)})}, recent: newRecent()}
+	name, signer := record.HashName("a.ark"), &cert.Header{Roster: 1}
+	s.recent.records[name] = &cert.Certified{Certificate: &cert.Quorum{Members: []cert.Member{{Header: signer}}}}
+	if s.recentToPeekAt(name) == nil {
+		t.Error("a record that seated keys have signed is not shown")
+	}
+	if signer.Seat = 13; s.recentToPeekAt(name) != nil { // A key with no seat stands for one that has left.
+		t.Error("readers would refuse the whole answer")
+	}
+}
+
+func anyRoster(t *testing.T) *roster.Roster {
 	var operators []roster.Operator
 	for seat := range 13 {
 		key := record.GenerateKey()
@@ -23,6 +34,12 @@ func TestAForgedRosterIsAForgeryWhateverRosterItsCertificateNames(t *testing.T) 
 	if err != nil {
 		t.Fatal(err)
 	}
+	return first
+}
+
+// Reading a roster takes a key exchange for each seat, which is a millisecond. A link is fined only for what receive calls an error.
+func TestAForgedRosterIsAForgeryWhateverRosterItsCertificateNames(t *testing.T) {
+	first := anyRoster(t)
 	content, _ := first.Amend(first.Rules)
 	unsigned, _ := content.With(nil)
 	certificate := &cert.Quorum{Entry: cert.EarlyEntry(unsigned)}

@@ -53,7 +53,7 @@ func (l *link) run(ctx context.Context) {
 		defer s.lookout.hear(l.seat, time.Time{})
 		hungUp := make(chan struct{})
 		defer close(hungUp)
-		l.askRosters()
+		conn.Send(&wire.GetRosters{After: s.Verifier.Handed()}) // All that is hearsay, since it may be a forged branch.
 		conn.Send(&wire.Follow{})
 		go l.keepUp(hungUp)
 		for l.budget.Wait(ctx) == nil {

@@ -80,7 +80,7 @@ func (o *lookout) announce() {
 func (o *lookout) show(seat int, k *cert.CertifiedCheckpoint) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if err := ledger.Credible(o.verifier, k, o.shard); err != nil {
+	if err := o.verifier.Credible(k, o.shard); err != nil {
 		return err
 	}
 	s := &o.seats[seat]
@@ -156,7 +156,7 @@ func (o *lookout) review() (current time.Time, unfit error) {
 		o.current = time.Time{}
 		return time.Time{}, errBehind
 	}
-	if err := ledger.Credible(o.verifier, have, o.shard); err != nil {
+	if err := o.verifier.Credible(have, o.shard); err != nil {
 		return time.Time{}, fmt.Errorf("its checkpoint cannot be believed: %w", err)
 	}
 	answered, owed := 0, false

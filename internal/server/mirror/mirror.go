@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,7 @@ type Config struct {
 	Ready     func()       // is called once, when every shard has caught up and can answer lookups
 	Watch     func(Health) // is called once before that
 
+	Handed []*cert.Certified // the changes of roster that came with the genesis file
 	// Changes are those of the roster that are known from outside FS, and KeepChanges stores each new list there before it is acted on.
 	Changes     []*cert.Certified
 	KeepChanges func([]*cert.Certified) error
@@ -83,15 +85,20 @@ type follower struct {
 	unserved uint64 // the last checkpoint that the upstreams have failed to serve
 }
 
-// Run is a standalone mirror. It returns nil when ctx ends, or an error if its disk fails.
+// Run is a standalone mirror. It returns nil when ctx ends, or an error if its disk fails or it is shown two chains of rosters.
 func Run(ctx context.Context, cfg Config) error {
 	defer cfg.Listener.Close()
-	m := &standalone{Config: cfg, verifier: cert.NewVerifier(cfg.Genesis), followers: map[int]*follower{}}
-	m.fillDefaults()
-	if err := m.verifier.Follow(m.Changes...); err != nil {
+	v, err := cert.NewReader(cfg.Genesis, cfg.Handed...)
+	if err == nil {
+		err = v.Recall(cfg.Changes...)
+	}
+	if err != nil {
 		return err
 	}
-	return members.WhileKeeping(ctx, m.verifier, m.KeepChanges, m.run)
+	m := &standalone{Config: cfg, verifier: v, followers: map[int]*follower{}}
+	m.fillDefaults()
+	keep := func(changes []*cert.Certified) error { return cmp.Or(m.KeepChanges(changes), v.Forked()) }
+	return members.WhileKeeping(ctx, v, keep, m.run)
 }
 
 func (m *standalone) run(ctx context.Context) error {
@@ -164,8 +171,8 @@ func (m *standalone) open(shard int) (*follower, error) {
 		return nil, fmt.Errorf("the registry has %d shards, numbered from 0", m.verifier.Shards())
 	}
 	fs, log := m.FS(shard), m.Log.With("shard", shard)
-	// The stored rosters tell a restarted mirror whom to dial, and whom no longer to believe.
-	if err := members.LoadRosters(fs, m.verifier); err != nil {
+	// The stored rosters tell a restarted mirror whom to dial, and whom no longer to believe. They yield to those that were handed out.
+	if err := members.LoadRosters(fs, m.verifier); err != nil && !errors.Is(err, cert.ErrRivalRoster) {
 		return nil, err
 	}
 	l, err := ledger.Open(fs, m.verifier, shard)

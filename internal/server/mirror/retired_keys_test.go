@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/ark-registry/ark/internal/server/mirror"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -105,4 +107,38 @@ func forgeForAMirror(t *testing.T, leap uint64) {
 	if answer.Items[0].Record.Digest() != alice.Digest() {
 		t.Errorf("5 s after the liar has stopped, the mirror gives %s to a thief, by checkpoint %d", alice.Name, answer.Checkpoint.Number)
 	}
+}
+
+// The mirror's disk has rescues that retired offline keys forged, which lead to a higher version than the true roster's.
+func TestAMirrorOnAForgedBranchStopsOnceItHearsAnHonestOperator(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		cluster := inproc.StartSimulated(t, inproc.Options{})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		c, id := cluster.Client(), cluster.Genesis.ID()
+		for _, seat := range []int{1, 2} {
+			cluster.Rekey(ctx, c, seat)
+		}
+		var branch []*cert.Certified
+		for present := cluster.Genesis.Roster; len(branch) < 3; {
+			present = must(present.Rescue(c.Verifier().Roster().Operators))
+			rescue := &cert.Rescue{Restarts: make([]cert.Restart, 1)}
+			for key := range present.Size().Quorum() {
+				rescue.Shares = append(rescue.Shares, record.Share{Key: key, Signature: cluster.OfflineKeys[key].Sign(rescue.Message(id, present.Record))})
+			}
+			branch = append(branch, &cert.Certified{Record: present.Record, Rescue: rescue})
+		}
+		data := faultfs.NewMemory()
+		must(0, members.SaveRosters(data, branch))
+		cfg := mirror.Config{Genesis: cluster.Genesis, FS: func(int) disk.FS { return data }, Listener: cluster.Listen(), Limits: admit.Default(), Dial: cluster.Dial}
+		if err := mirror.Run(ctx, cfg); !errors.Is(err, cert.ErrForked) {
+			t.Fatalf("among honest operators it ends with %v", err)
+		}
+
+		ready := false
+		cfg.Handed, cfg.Listener, cfg.Ready = c.Verifier().Changes(0), cluster.Listen(), func() { ready = true; cancel() }
+		if err := mirror.Run(ctx, cfg); err != nil || !ready {
+			t.Errorf("with the true changes in hand it never gets ready, and ends with %v", err)
+		}
+	})
 }

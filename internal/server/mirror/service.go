@@ -372,11 +372,18 @@ func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
 		return refusal(m.ID, wire.NotReady)
 	}
 	e := lookup{checkpoint: checkpoint, item: items[0]}
-	// Readers allow a checkpoint a retired signer, but not a record's own certificate.
-	if newer := s.recent.get(m.Name); newer != nil && (newer.Certificate == nil || !s.Verifier.HasRetiredSigner(newer.Certificate)) {
-		e.upgrade(newer)
-	}
+	e.upgrade(s.recentToPeekAt(m.Name))
 	return &wire.Answer{ID: m.ID, Answer: cert.Answer{Checkpoint: e.checkpoint, Items: []cert.Item{e.item}}, Age: wire.AgeSince(current)}
+}
+
+// recentToPeekAt returns a name's recent record, unless a retired key has signed its certificate. A reader allows that of a
+// checkpoint alone, so it would be left with nothing.
+func (s *Service) recentToPeekAt(name record.NameHash) *cert.Certified {
+	newer := s.recent.get(name)
+	if newer != nil && newer.Certificate != nil && s.Verifier.HasRetiredSigner(newer.Certificate) {
+		return nil
+	}
+	return newer
 }
 
 func (s *Service) announce(conn transport.Conn) {
