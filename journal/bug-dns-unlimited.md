@@ -1,0 +1,15 @@
+# A DNS gateway had no limit for a source that showed its address
+
+**How it showed.** By reading, and then in tests: over TCP or with a cookie, one address could take every worker, and all the lookups that the gateway is allowed. One query can need 8 lookups and 8 parses. And 4 KiB of data can stand for 300 KiB of records, of which the gateway remembered 8,192 sets.
+
+**The cause.** The only limit was the one against forged addresses, and the memo counted names and not bytes.
+
+**The fix.** Such a network has 250 times `--rate-limit`, and pays for further lookups, parsing and large replies. A source that has not shown its address gets at most 1 KiB parsed, and is then told to come back. The memo counts each KiB. TLS handshakes are limited as at a mirror.
+
+**Tests.** Those of `internal/gateway/dns/costs_test.go`.
+
+**The cost.** A /24 outside `--clients` gets 5,000 replies a second. A resolver without cookies needs TCP for the first query of a name with over 1 KiB of data.
+
+**Tried against it.** Only a proven source is charged to that budget, so forged packets cannot spend a victim's.
+
+**What is left.** Whoever can forge addresses can still keep a public gateway busy. The cache of proofs, which is off by default, is bounded by names, so it can take 400 MB.

@@ -1,0 +1,15 @@
+# Behind a proxy on its own machine, a mirror limited no HTTP caller
+
+**How it showed.** With a budget of 50 requests, 200 from 127.0.0.2 got 197 refusals, and 200 from 127.0.0.1 got none.
+
+**The cause.** A mirror trusts its own address, for the sake of its API's client, and gave the HTTP server the same limits.
+
+**The fix.** The HTTP server trusts only the networks that are configured.
+
+**Tests.** The script `proxy` of `cmd/ark`.
+
+**The cost.** Callers behind such a proxy share one budget, unless it is listed as trusted and does the limiting.
+
+**Tried against it.** The other listeners were read for the same fault.
+
+**What is left.** The mirror's own port still trusts its machine, and a DNS gateway trusts loopback, since programs on that machine are their usual clients. The documents say that a proxy there must do the limiting.

@@ -1,0 +1,15 @@
+# An owner could aim the resolver at its own network
+
+**How it showed.** The DNS gateway's resolver took glue such as `192.168.1.1` for a server to ask.
+
+**The cause.** Only loopback and link-local addresses were passed over.
+
+**The fix.** Private addresses, and those of RFC 6598, are passed over too.
+
+**Tests.** `TestAnOwnerCannotAimQueriesAtTheResolversOwnNetwork`.
+
+**The cost.** A name that is delegated to a private address gets SERVFAIL from the gateway's resolver. Put a full resolver in front for that.
+
+**Tried against it.** IPv4 addresses in IPv6 form, and servers without glue, take the same path.
+
+**What is left.** A network that uses public addresses inside can still be sent queries, to port 53.
