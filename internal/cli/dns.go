@@ -105,7 +105,7 @@ func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 		listening.Store(true)
 	}
 	return a.serve(ctx, config.Log{}, func(s *service) error {
-		f.Client, f.Log, f.Metrics = c, s.log, s.metrics
+		f.Client, f.Roster, f.Log, f.Metrics = c, c.Verifier().Roster, s.log, s.metrics
 		s.tasks.Go(func() error { return dns.Serve(s.ctx, f.Config) })
 		return s.serveAdmin(f.admin, func() error {
 			if !listening.Load() {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 const patience = 20 * time.Second
@@ -249,6 +250,21 @@ func TestCachingIsOptInAndBounded(t *testing.T) {
 		if got := registry.lookups.Load(); got != c.lookups {
 			t.Errorf("caching for %v, %q took %d lookups, want %d", c.cacheFor, c.names, got, c.lookups)
 		}
+	}
+}
+
+// What was proven under a roster may have been proven by keys that were retired already.
+func TestAChangeOfRosterEmptiesTheCache(t *testing.T) {
+	var newest atomic.Pointer[roster.Roster]
+	registry := new(fake)
+	addr := start(t, Config{Client: registry, Roster: newest.Load, CacheFor: time.Hour})
+	for range 2 {
+		newest.Store(new(roster.Roster))
+		exchange(t, "udp", addr, request("other.ark.", dns.TypeA))
+		exchange(t, "udp", addr, request("other.ark.", dns.TypeA))
+	}
+	if got := registry.lookups.Load(); got != 2 {
+		t.Errorf("two queries under each of two rosters took %d lookups", got)
 	}
 }
 

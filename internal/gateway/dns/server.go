@@ -29,6 +29,7 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/resolve"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // Defaults for Config. A zero there stands for these, except in MaxTTL, where it forbids resolvers to cache.
@@ -65,6 +66,8 @@ type Config struct {
 	// much out of date.
 	CacheFor   time.Duration
 	CacheNames int
+	// Roster, if set, returns the newest that Client knows. No proof outlasts a change of it, since retired keys may have made the proof.
+	Roster func() *roster.Roster
 
 	// Upstream, if set, makes the gateway a resolver for its clients, which passes names outside .ark to these. See
 	// resolve.ParseUpstream.
@@ -108,6 +111,7 @@ type server struct {
 type cached struct {
 	holding
 	expires time.Time
+	roster  *roster.Roster // the newest when the lookup began
 }
 
 // Serve runs a gateway until ctx ends.
@@ -277,8 +281,12 @@ func (s *server) hold(q *query, name string) bool {
 		return true
 	}
 	began := time.Now()
+	var newest *roster.Roster
 	if s.CacheFor > 0 {
-		if known, ok := s.cache.get(name); ok && began.Before(known.expires) {
+		if s.Roster != nil {
+			newest = s.Roster()
+		}
+		if known, ok := s.cache.get(name); ok && began.Before(known.expires) && known.roster == newest {
 			q.holding = known.holding
 			return true
 		}
@@ -290,7 +298,7 @@ func (s *server) hold(q *query, name string) bool {
 		q.holding, q.err = proven(name, result, err)
 		if q.err == nil && s.CacheFor > 0 {
 			q.holding.data = bytes.Clone(q.holding.data) // lets go of the rest of the mirror's message
-			s.cache.put(name, cached{q.holding, began.Add(s.CacheFor)}, 1)
+			s.cache.put(name, cached{q.holding, began.Add(s.CacheFor), newest}, 1)
 		}
 		s.work <- q
 	})

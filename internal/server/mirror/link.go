@@ -63,7 +63,7 @@ func (l *link) run(ctx context.Context) {
 			}
 			if full, ok := m.(*wire.Full); ok {
 				l.conn.Store(nil)
-				stayAway(ctx, full.RetryAfter())
+				pause(ctx, full.RetryAfter()) // until it has a place
 				return
 			}
 			if err := l.receive(m); err != nil {
@@ -74,8 +74,7 @@ func (l *link) run(ctx context.Context) {
 	})
 }
 
-// stayAway waits until a full operator has a place.
-func stayAway(ctx context.Context, d time.Duration) {
+func pause(ctx context.Context, d time.Duration) {
 	select {
 	case <-ctx.Done():
 	case <-time.After(d):

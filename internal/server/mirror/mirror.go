@@ -126,6 +126,9 @@ func (m *standalone) run(ctx context.Context) error {
 			group.Go(func() error { m.keepUplink(ctx, f); return nil })
 		}
 	}
+	for upstream := range m.Upstreams {
+		group.Go(func() error { m.askUpstream(ctx, upstream); return nil })
+	}
 	group.Go(func() error { m.awaitReady(ctx); return nil })
 	// A message has room for the largest ask.
 	readerLimits := transport.Limits{Message: 256 << 10, Queue: ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(m.Limits.BufferBytes)}
@@ -239,6 +242,24 @@ func (m *standalone) upstreamDialer(shard int) func(ctx context.Context, upstrea
 	}
 }
 
+// askUpstream follows the changes of roster that an upstream knows. Retired keys may answer at every address that this mirror has for an operator.
+func (m *standalone) askUpstream(ctx context.Context, upstream int) {
+	dial := m.upstreamDialer(m.Shards[0])
+	transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) { return dial(ctx, upstream) }, func(conn transport.Conn) {
+		for ; ctx.Err() == nil; pause(ctx, keepAlive) {
+			conn.Send(&wire.GetRosters{After: m.verifier.Roster().Version()})
+			silence := time.AfterFunc(silentAfter, func() { conn.Close() })
+			reply, err := conn.Recv()
+			if silence.Stop(); err != nil {
+				return
+			}
+			if rosters, ok := reply.(*wire.Rosters); ok {
+				_ = m.verifier.Follow(rosters.Changes...) // A forgery changes nothing.
+			}
+		}
+	})
+}
+
 var errUnseated = errors.New("the key that signed the mirror's warrant has no seat")
 
 // keepUplink keeps a shard's relay connected to the operator that has certified this mirror, for as long as the warrant holds.
@@ -316,7 +337,7 @@ func (f *follower) followUnder(ctx context.Context, r *roster.Roster) error {
 	if disowned, err := f.Ledger.Disown(); err != nil {
 		return err
 	} else if disowned {
-		f.Log.Warn("the ledger's checkpoint is signed by retired keys, so its pages will be checked against a newer one")
+		f.Log.Warn("retired keys may have forged the ledger, so its pages will be checked against a newer checkpoint")
 	}
 	operators, upstream := f.connect()
 	defer operators.Close()
@@ -325,11 +346,17 @@ func (f *follower) followUnder(ctx context.Context, r *roster.Roster) error {
 	}
 	f.fetcher.Store(operators)
 	f.upstream = upstream
+	complaints := rate.Sometimes{Interval: time.Minute}
 	for {
 		goal, _ := f.lookout.view()
 		for goal != nil && f.Verifier.Roster() == r {
 			var err error
-			if goal, err = f.reach(ctx, r, goal); err != nil {
+			if goal, err = f.reach(ctx, r, goal); ledger.Contradicts(err) {
+				// To stop would keep the mirror from ever hearing that those keys are retired, if their holder is always the first to answer.
+				complaints.Do(func() {
+					f.Log.Error("a certified checkpoint contradicts the ledger; retired keys may have signed it", "err", err)
+				})
+			} else if err != nil {
 				return err
 			}
 		}

@@ -33,6 +33,7 @@ type stage struct {
 	stop      func()
 	health    atomic.Value // mirror.Health
 	network   atomic.Pointer[network]
+	eclipsed  atomic.Bool // no operator but seat 0 can be dialled, so not even a new key tells the mirror of a change
 }
 
 // A network changes the messages that reach the mirror from a seat, or drops them by returning nil.
@@ -101,14 +102,22 @@ func (s *stage) start(n network) {
 	ctx, cancel := context.WithCancel(s.Context())
 	s.addr, s.stop = listener.Addr().String(), func() { cancel(); <-stopped }
 	s.Cleanup(s.stop)
-	seats := s.cluster.Genesis.Roster.Operators
+	seatAt := func(addr string) int {
+		return slices.IndexFunc(s.cluster.Genesis.Roster.Operators, func(o roster.Operator) bool { return o.Addrs[0] == addr })
+	}
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		if s.eclipsed.Load() && seatAt(addr) > 0 {
+			return nil, errors.New("unreachable")
+		}
+		return s.cluster.Dial(ctx, addr)
+	}
 	go func() {
 		defer close(stopped)
 		err := mirror.Run(ctx, mirror.Config{
-			Genesis: s.cluster.Genesis, FS: func(int) disk.FS { return s.disk }, Listener: listener, Limits: admit.Default(), Dial: s.cluster.Dial,
+			Genesis: s.cluster.Genesis, FS: func(int) disk.FS { return s.disk }, Listener: listener, Limits: admit.Default(), Dial: dial,
 			Upstreams: s.upstreams, Watch: func(h mirror.Health) { s.health.Store(h) },
 			Wrap: func(conn transport.Conn) transport.Conn {
-				if seat := slices.IndexFunc(seats, func(o roster.Operator) bool { return o.Addrs[0] == conn.Remote().Addr.String() }); seat >= 0 {
+				if seat := seatAt(conn.Remote().Addr.String()); seat >= 0 {
 					return stagedConn{conn, seat, &s.network}
 				}
 				return conn
@@ -281,16 +290,18 @@ func TestAMirrorWhoseUpstreamIsDownCatchesUpInAnOutage(t *testing.T) {
 	})
 }
 
-// forgedPages is a network that shows a forged ledger of one page, and no change of roster.
-func forgedPages(forged *ledger.Ledger) network {
+// forging is a network that shows a forged checkpoint, with the first page of a ledger if there is one, and no change of roster.
+func forging(k *cert.CertifiedCheckpoint, forged *ledger.Ledger) network {
 	return func(seat int, m wire.Message) wire.Message {
 		switch m := m.(type) {
 		case *wire.Checkpoint:
-			return &wire.Checkpoint{Certified: forged.Checkpoint()}
+			return &wire.Checkpoint{Certified: k}
 		case *wire.Rosters:
 			return &wire.Rosters{ID: m.ID}
 		case *wire.Pages:
-			return forged.Pages(&wire.GetPages{ID: m.ID, Count: 1, Size: 1})
+			if forged != nil {
+				return forged.Pages(&wire.GetPages{ID: m.ID, Count: 1, Size: 1})
+			}
 		}
 		return m
 	}
@@ -304,7 +315,7 @@ func deceived(t *testing.T) (*stage, *record.Record) {
 	stolen := must(record.Content{Name: name, Version: 1, Owner: record.Sole(thief.Public())}.Sign(s.cluster.Genesis.ID(), nil, thief))
 	u := must(forged.Prepare([]*record.Record{stolen}))
 	must(0, forged.Commit(u, s.certify(u.Checkpoint, keys).Certificate))
-	s.start(forgedPages(forged).only(0))
+	s.start(forging(forged.Checkpoint(), forged).only(0))
 	time.Sleep(5 * time.Second)
 	s.keepPeeking(time.Second, "the test has failed to deceive the mirror", showsName)
 	s.stop()
@@ -334,6 +345,55 @@ func TestAMirrorShowsNothingForgedOnceItHasHeardOneHonestOperator(t *testing.T) 
 			})
 		})
 	}
+}
+
+// The first to answer may show a checkpoint that cannot follow the mirror's own, or that its pages do not bear out. If the mirror stopped
+// for that, it would never run for long enough to hear that the signers are retired.
+func TestAMirrorOutlivesAForgeryThatItsLedgerRejects(t *testing.T) {
+	for name, forge := range map[string]func(*cert.Checkpoint){
+		"fewer pages":  func(k *cert.Checkpoint) { k.Pages = 0 },
+		"other pages":  func(k *cert.Checkpoint) { k.LogRoot[0]++ },
+		"a false root": func(k *cert.Checkpoint) { k.Root[0]++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				s := newStage(t)
+				keys, owner := slices.Clone(s.cluster.Keys), s.cluster.Client()
+				s.claim()
+				s.start(faithful)
+				time.Sleep(10 * time.Second)
+				forged := s.peek().Checkpoint.Checkpoint
+				s.stop()
+				s.cluster.Rekey(t.Context(), owner, 1)
+				s.cluster.Rekey(t.Context(), owner, 2)
+
+				forged.Number += 1000
+				forge(&forged)
+				s.eclipsed.Store(true)
+				s.start(forging(s.certify(forged, keys), nil))
+				time.Sleep(time.Second)
+				s.eclipsed.Store(false)
+				s.use(faithful)
+				time.Sleep(30 * time.Second)
+				if err := s.health.Load().(mirror.Health).Proving(); err != nil || !showsName(s.peek()) {
+					t.Errorf("the mirror has not recovered: %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestAMirrorHearsOfChangesOfRosterFromItsUpstream(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s, _ := deceived(t)
+		honest := &stage{T: t, cluster: s.cluster, disk: faultfs.NewMemory()}
+		honest.start(faithful)
+		s.upstreams = []string{honest.addr}
+		s.eclipsed.Store(true)
+		s.start(cutOff)
+		time.Sleep(10 * time.Second)
+		s.keepPeeking(time.Second, "the mirror still shows what retired keys have signed", refused)
+	})
 }
 
 // A load balancer asks whether a mirror is serving. If an outage changed that, nobody could read what is certified.
