@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -50,6 +52,25 @@ func TestNoCertificateIsAskedForWhileTheLedgerIsFarBehind(t *testing.T) {
 	clear(r.records)
 	if len(r.request(0, []record.Slot{slot})) != 1 {
 		t.Fatal("did not ask once the ledger had caught up")
+	}
+}
+
+// A forged record of a high version would otherwise keep the name's true certificates from ever being asked for.
+func TestRecentCertificatesAreDroppedAtAChangeOfRoster(t *testing.T) {
+	g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
+	l, first, forged := g.Open(fs), g.Roster().Record, g.Claims(0, 1, 1)[0]
+	s := NewService(ServiceConfig{Verifier: g.Verifier, Ledger: l, FS: fs})
+	s.followRoster()
+	s.recent.records[forged.Slot().Name] = &cert.Certified{Record: forged}
+
+	change, err := first.Next().Sign(g.ID(), first, g.OfflineKeys...)
+	g.Must(err)
+	g.Commit(l, change)
+	k, items, err := l.Prove([]record.NameHash{change.Slot().Name})
+	g.Must(err)
+	g.Must(g.Verifier.Follow(&cert.Certified{Record: change, Checkpoint: k, Path: items[0].Path}))
+	if s.followRoster(); len(s.recent.request(0, []record.Slot{forged.Slot()})) == 0 {
+		t.Error("the mirror still holds what it was told under the roster before")
 	}
 }
 
