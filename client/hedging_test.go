@@ -231,14 +231,16 @@ func TestASeatThatOnlySaysThatTheRosterIsOldIsLeft(t *testing.T) {
 	})
 }
 
+// It leaves when the second seat is connected, and the two have proven the roster.
 func TestAOneShotClaimTakesOneRaceAndTwoHandshakes(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		d := newDesks(t, 600*ms)
-		began := time.Now()
+		d.proofTakes = 200 * ms
+		began := time.Now().Add(d.proofTakes)
 		must(d.client().Submit(t.Context(), d.claim("a.ark")))
 		offers := d.seen()
 		wantSeats(t, offers, 0, 1)
-		if waited := offers[0].at.Sub(began); waited < hop || waited > hop+6*ms || d.dials != 13 || d.handshakes != 2 {
+		if waited := offers[0].at.Sub(began); waited < 2*hop || waited > 2*hop+6*ms || d.dials != 13 || d.handshakes != 2 {
 			t.Errorf("it left after %v, with %d dials and %d handshakes", waited, d.dials, d.handshakes)
 		}
 	})

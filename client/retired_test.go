@@ -11,9 +11,13 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/server/mirror"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -25,9 +29,12 @@ type ghosts struct {
 	ctx   context.Context
 	keys  []record.PrivateKey
 	theft []*record.Record // the versions of a.ark that they show, oldest first
-	// reply may answer a message in their place.
-	reply func(conn transport.Conn, m wire.Message) (dealtWith bool)
 }
+
+// A trick may answer a message in the ghosts' place.
+type trick func(conn transport.Conn, m wire.Message) (dealtWith bool)
+
+func noTrick(transport.Conn, wire.Message) bool { return false }
 
 // replaceSeats gives so many of the first seats to newcomers at new addresses, and returns a client that has seen it all.
 func replaceSeats(ctx context.Context, t *testing.T, cluster *inproc.Cluster, seats int) *client.Client {
@@ -58,12 +65,12 @@ func newGhosts(t *testing.T) *ghosts {
 }
 
 // victim returns a client that has only the genesis file.
-func (g *ghosts) victim() *client.Client {
+func (g *ghosts) victim(play trick) *client.Client {
 	return g.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		seat := slices.IndexFunc(g.Genesis.Roster.Operators[:3], func(o roster.Operator) bool { return o.Addrs[0] == addr })
 		if seat >= 0 {
 			near, far := net.Pipe()
-			go g.haunt(seat, far)
+			go g.haunt(seat, far, play)
 			return near, nil
 		}
 		select {
@@ -75,7 +82,7 @@ func (g *ghosts) victim() *client.Client {
 	}})
 }
 
-func (g *ghosts) haunt(seat int, raw net.Conn) {
+func (g *ghosts) haunt(seat int, raw net.Conn, play trick) {
 	generous := func(transport.Remote) transport.Limits { return transport.Generous }
 	conn, err := transport.NewAcceptor(g.Genesis.ID(), g.keys[seat], []int{0}, generous).Accept(context.Background(), raw)
 	if err != nil {
@@ -83,7 +90,7 @@ func (g *ghosts) haunt(seat int, raw net.Conn) {
 	}
 	defer conn.Close()
 	for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
-		if g.reply != nil && g.reply(conn, m) {
+		if play(conn, m) {
 			continue
 		}
 		switch m := m.(type) {
@@ -113,15 +120,14 @@ func (g *ghosts) certify(r *record.Record) *cert.Certified {
 	return &cert.Certified{Record: r, Certificate: q}
 }
 
-// decide has the ghosts answer every write for a slot with a certificate of their own.
-func (g *ghosts) decide(slot record.Slot, winner *record.Record, then func()) {
-	g.reply = func(conn transport.Conn, m wire.Message) bool {
-		_, isWrite := m.(*wire.Submit)
-		if isWrite {
-			then()
+// deciding has the ghosts answer a write with a certificate of their own, and then fall silent.
+func (g *ghosts) deciding(slot record.Slot, winner *record.Record) trick {
+	var silent atomic.Bool
+	return func(conn transport.Conn, m wire.Message) bool {
+		if _, isWrite := m.(*wire.Submit); isWrite && !silent.Swap(true) {
 			conn.Send(&wire.Outcome{Slot: slot, Certified: g.certify(winner)})
 		}
-		return isWrite
+		return silent.Load()
 	}
 }
 
@@ -129,32 +135,30 @@ func (g *ghosts) decide(slot record.Slot, winner *record.Record, then func()) {
 func TestWhatRetiredKeysSaidFirstIsJudgedAgain(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		g := newGhosts(t)
-		if r := must(g.victim().Lookup(g.ctx, "a.ark")); !r.Record.Owner.Equal(sole(bob)) {
+		if r := must(g.victim(noTrick).Lookup(g.ctx, "a.ark")); !r.Record.Owner.Equal(sole(bob)) {
 			t.Fatal("the ghosts deceive nobody, so this test shows nothing")
 		}
 
-		if r, err := g.victim().LookupStale(g.ctx, "a.ark"); err != nil || !r.Record.Owner.Equal(sole(alice)) {
+		if r, err := g.victim(noTrick).LookupStale(g.ctx, "a.ark"); err != nil || !r.Record.Owner.Equal(sole(alice)) {
 			t.Errorf("a stale lookup gives %+v, %v", r, err)
 		}
 
-		g.reply = func(conn transport.Conn, m wire.Message) bool {
+		reader := g.victim(func(conn transport.Conn, m wire.Message) bool {
 			request, ok := m.(*wire.GetHistory)
 			if ok { // They are too slow for the first half of the walk's time.
 				time.AfterFunc(1200*ms, func() { conn.Send(&wire.History{ID: request.ID, Records: g.theft[:1]}) })
 			}
 			return ok
-		}
-		c := g.victim()
-		time.AfterFunc(2*time.Second, func() { c.Status(g.ctx) })
-		if history, err := c.History(g.ctx, "a.ark"); err != nil || len(history) != 1 || !history[0].Owner.Equal(sole(alice)) {
+		})
+		time.AfterFunc(2*time.Second, func() { reader.Reach(g.ctx, 3) })
+		if history, err := reader.History(g.ctx, "a.ark"); err != nil || len(history) != 1 || !history[0].Owner.Equal(sole(alice)) {
 			t.Errorf("a history has %d versions, and the error %v", len(history), err)
 		}
 
 		// They say that a claim has lost to version 2 of a rival, whose version 1 they do not show.
 		mine, rival := claim(g.Cluster, "b.ark", alice), claim(g.Cluster, "b.ark", bob)
-		g.decide(mine.Slot(), must(rival.Next().Sign(g.Genesis.ID(), rival, bob)), func() {})
-		c = g.victim()
-		time.AfterFunc(2*time.Second, func() { c.Status(g.ctx) })
+		c := g.victim(g.deciding(mine.Slot(), must(rival.Next().Sign(g.Genesis.ID(), rival, bob))))
+		time.AfterFunc(2*time.Second, func() { c.Reach(g.ctx, 3) })
 		saving, cancel := context.WithTimeout(g.ctx, 30*time.Second)
 		defer cancel()
 		if _, err := c.Save(saving, mine); err != nil {
@@ -168,12 +172,8 @@ func TestAClaimIsNotSettledByACertificateThatTurnsOutToBeForged(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		g := newGhosts(t)
 		for name, saved := range map[string]bool{"free.ark": true, "a.ark": false} {
-			var silent atomic.Bool
 			forged := claim(g.Cluster, name, bob)
-			g.decide(forged.Slot(), forged, func() { silent.Store(true) })
-			decide := g.reply
-			g.reply = func(conn transport.Conn, m wire.Message) bool { return decide(conn, m) || silent.Load() }
-			c := g.victim()
+			c := g.victim(g.deciding(forged.Slot(), forged))
 			outcome, err := c.Claim(g.ctx, name, sole(bob), nil, bob)
 			lost, _ := errors.AsType[*client.LostError](err)
 			switch {
@@ -184,7 +184,6 @@ func TestAClaimIsNotSettledByACertificateThatTurnsOutToBeForged(t *testing.T) {
 			default:
 				t.Errorf("%s: %v", name, err)
 			}
-			c.Close()
 		}
 	})
 }
@@ -215,7 +214,7 @@ func TestARetiredKeysRefusalIsNotCounted(t *testing.T) {
 func TestAReaderThatRetiredKeysServeWellFindsOutByItself(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		g := newGhosts(t)
-		c := g.victim()
+		c := g.victim(noTrick)
 		for range 4 * 30 { // It asks one of the four seats every 30 s.
 			if r, err := c.Lookup(g.ctx, "a.ark"); err == nil && r.Record.Owner.Equal(sole(alice)) {
 				return
@@ -226,11 +225,11 @@ func TestAReaderThatRetiredKeysServeWellFindsOutByItself(t *testing.T) {
 	})
 }
 
-// The honest operator is connected for the sake of writes, and is asked nothing.
+// The honest operator is connected, as it might be for the sake of writes, and is asked nothing.
 func TestToConnectToAnHonestServerIsToHearTheNews(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		g := newGhosts(t)
-		c := g.victim()
+		c := g.victim(noTrick)
 		check(t, c.Reach(g.ctx, 3))
 		if time.Sleep(time.Second); c.Verifier().Roster().Version() != 4 {
 			t.Fatalf("it knows roster %d", c.Verifier().Roster().Version())
@@ -280,5 +279,31 @@ func TestOneCurrentAddressOrTheChangesAreEnoughWhenEveryAddressHasChanged(t *tes
 				try("an update", err)
 			}
 		}
+	})
+}
+
+func TestServersFindPeersWhoHaveAllMovedByTheChanges(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		cluster := inproc.StartSimulated(t, inproc.Options{Keeps: true})
+		witness := replaceSeats(ctx, t, cluster, 3)
+		cluster.Wipe(3)
+
+		ready := false
+		mirroring, stop := context.WithTimeout(ctx, time.Minute)
+		defer stop()
+		err := mirror.Run(mirroring, mirror.Config{
+			Genesis: cluster.Genesis, Changes: witness.Verifier().Changes(0), FS: func(int) disk.FS { return faultfs.NewMemory() },
+			Listener: cluster.Listen(), Limits: admit.Default(), Dial: cluster.Dial, Ready: func() { ready = true; stop() },
+		})
+		if err != nil || !ready {
+			t.Errorf("after a minute a new mirror is not ready: %v", err)
+		}
+
+		cluster.Restart(3)
+		rejoining, stop := context.WithTimeout(ctx, time.Minute)
+		defer stop()
+		check(t, cluster.AwaitLive(rejoining))
 	})
 }

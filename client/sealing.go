@@ -80,12 +80,15 @@ func (c *Client) proveRosters(ctx context.Context) error {
 
 // mayLeave reports whether a write may be handed to a seat. A proof is renewed when half of it is used up, so a Client that keeps on
 // claiming waits only for the first.
+//
+// A lookup that has fewer than two servers to go to dials more. So a new Client waits a little for the seats that it needs anyway.
 func (ws *writes) mayLeave(w *write, now time.Time, then *callbacks) bool {
 	if !w.isClaim || w.envelopeLeft {
 		return true
 	}
 	left := ws.proof.Load().lifeLeft(w.sealedFor, now)
-	if left < proofLife/2 && !ws.proving && !now.Before(ws.nextProof) {
+	hasSeats := ws.forClaims.connected.Len() >= standby || now.Sub(w.began) >= hedgeAfter
+	if left < proofLife/2 && hasSeats && !ws.proving && !now.Before(ws.nextProof) {
 		ws.proving = true
 		then.add(func() { ws.proveRoster(ws.proved) })
 	}

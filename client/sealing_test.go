@@ -52,8 +52,6 @@ func TestNoClaimLeavesSealedForARosterThatHasBeenReplaced(t *testing.T) {
 			}}
 		})})
 		stranger := func() *client.Client { return cluster.ClientWith(client.Config{Dial: nearestFirst(cluster, liars)}) }
-		regular := stranger()
-		must(regular.Save(ctx, claim(cluster, "before.ark", alice)))
 
 		first, keys, signers := cluster.Genesis.Roster, slices.Clone(cluster.Keys), slices.Clone(cluster.OfflineKeys)
 		must(c.ChangeRoster(ctx, must(must(first.Replace(ousted, cluster.Newcomer(ousted))).Sign(cluster.Genesis.ID(), first.Record, signers...))))
@@ -67,7 +65,6 @@ func TestNoClaimLeavesSealedForARosterThatHasBeenReplaced(t *testing.T) {
 		claims.Go(func() { must(stranger().Claim(ctx, "claimed.ark", sole(alice), nil, alice)) })
 		claims.Go(func() { must(stranger().Save(ctx, claim(cluster, "saved.ark", alice))) })
 		claims.Go(func() { must(stranger().Submit(ctx, claim(cluster, "submitted.ark", alice))) })
-		claims.Go(func() { must(regular.Save(ctx, claim(cluster, "with-an-old-proof.ark", alice))) })
 		claims.Wait()
 
 		mu.Lock()
@@ -85,6 +82,20 @@ func TestNoClaimLeavesSealedForARosterThatHasBeenReplaced(t *testing.T) {
 			if enough {
 				t.Errorf("the liars read %s from an envelope that no operator would order", opener(0).Open([]seal.Opening{opening})[0].Name)
 			}
+		}
+	})
+}
+
+func TestAProofOfTheRosterLapses(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 50*ms)
+		d.proofTakes = 300 * ms
+		c := d.connected()
+		time.Sleep(6 * time.Second)
+		began := time.Now()
+		must(c.Submit(t.Context(), d.claim("a.ark")))
+		if waited := d.seen()[0].at.Sub(began); waited < d.proofTakes {
+			t.Errorf("the claim left after %v, so without a new proof", waited)
 		}
 	})
 }

@@ -21,6 +21,7 @@ type write struct {
 	record   *record.Record
 	patient  bool      // it goes on trying while the seats are overloaded
 	deadline time.Time // zero for none
+	began    time.Time
 	done     func(*cert.Certified, error)
 
 	// The rest is guarded by the lock of writes.
@@ -102,7 +103,7 @@ func (ws *writes) locked(f func(then *callbacks)) {
 
 // begin takes a write on. It calls done once, perhaps before it returns.
 func (ws *writes) begin(w *write) {
-	w.size = ws.reconsider().roster.Size()
+	w.size, w.began = ws.reconsider().roster.Size(), time.Now()
 	ws.encode(w) // outside the lock, so that callers seal side by side
 	if err := ws.admit(w); err != nil {
 		w.done(nil, err)
@@ -346,7 +347,6 @@ func (ws *writes) askAnother(w *write, now time.Time, then *callbacks) {
 	if !w.hasLeft() {
 		ws.short = max(ws.short, readySeats-(ss.connected&^ss.suspects).Len())
 	}
-	// The proof is sought only when a seat is connected, so that a new Client needs no further connection for it.
 	if ss.connected != 0 && !ws.mayLeave(w, now, then) {
 		w.stuckSince = now
 		return
