@@ -1,0 +1,15 @@
+# A change was accepted that left too few operators
+
+**How it showed.** With four operators down, `ark roster submit` saved a change of a fifth's address or sealing key. A slip in it would have stopped the registry.
+
+**The cause.** A seat was counted among those that stay if its signing key stayed.
+
+**The fix.** Its address and its sealing key must stay too.
+
+**The tests.** `TestASeatThatMovesIsNotCountedAmongThoseWhoStay` and `TestAHandoverVouchesForOneSeatOnly`.
+
+**The cost.** None, but that such a change waits for nine others, or for `--handover`.
+
+**Tried against it.** One change can move many addresses, and `--handover` excused them all. It now counts one seat.
+
+**What is left.** "Live" is each operator's own word, so liars can make a change seem safer than it is.
