@@ -18,7 +18,7 @@ The keep also knows which keys have run, so `init` refuses those, and `ark rescu
 **The tests.** `TestARestoredLogIsSetAside` has seven kinds of restore, and `TestNothingElseIsTakenForARestore` eight events that are none. The script `keep` does it with real processes.
 The labs' rollbacks stay ones that the machine cannot see: `arklab` has no stamp, and `arkcheck wide` removes the stamp and the keep, except in this episode.
 
-**The cost.** One more directory, and three new files. One write of 88 bytes, with no sync, for each frame of the log. A start makes three more small files durable. A plain copy of a current directory now costs a rejoin.
+**The cost.** One more directory, and three new files. One write of 88 bytes, with no sync, for each frame of the log: on one busy ext4 disk that took 3 µs at the median and 76 µs at the 99th percentile, where the frame took 459 and 4,254. A start makes three more small files durable. A plain copy of a current directory now costs a rejoin.
 
 **What was tried against it.** A power cut at each step, with the keep's unsynced notes lost; damage to each new file; a lost keep; a directory from an earlier release; a backup of a longer log from before a lost disk;
 a move that is repeated, cut short, or made of a backup.

@@ -110,13 +110,10 @@ func (a *app) initOperator(s *operatorSetup, imported string) error {
 		return err
 	}
 	defer data.Close()
-	if err := data.CheckUnused(); err != nil {
+	if err := data.Prepare(); err != nil {
 		return s.explainCustody(err)
 	}
 	if err := s.openRosters(data); err != nil {
-		return err
-	}
-	if err := data.Begin(); err != nil {
 		return err
 	}
 	if err := operator.Init(data); err != nil {

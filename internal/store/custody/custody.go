@@ -105,15 +105,16 @@ func (d *Dir) Close() (err error) {
 	return errors.Join(err, d.Keep.Close(), d.Dir.Close())
 }
 
-// CheckUnused returns ErrHasRun unless the keep shows that the key has never run with it.
-func (d *Dir) CheckUnused() error {
+// Prepare readies an empty directory for a key's first start, or returns ErrHasRun. Until that start it may be copied, since it holds
+// nothing that could be forgotten.
+func (d *Dir) Prepare() error {
 	if d.RanUnder > 0 || d.Left || d.records.keysDamaged {
 		return ErrHasRun
 	}
-	return nil
+	return stampFormat.Write(d.Dir, &stamp{run: d.records.progress.run + 1})
 }
 
-// Begin must come before anything is written to the log. Every copy that was made of the directory until now is then an old one.
+// Begin must come before the operator writes to its log. Every copy that was made of the directory until now is then an old one.
 func (d *Dir) Begin() (err error) {
 	if d.Left {
 		return ErrLeft

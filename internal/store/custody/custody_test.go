@@ -308,12 +308,24 @@ func TestAMoveVouchesForNoOtherCopy(t *testing.T) {
 
 func TestTheKeepKnowsWhichKeysHaveRun(t *testing.T) {
 	m := newMachine(t)
-	m.check(m.do((*Dir).CheckUnused))
+	m.check(m.do((*Dir).Prepare))
 	m.run(1)
 	m.check(os.RemoveAll(m.Data))
-	if err := m.do((*Dir).CheckUnused); !errors.Is(err, ErrHasRun) {
+	if err := m.do((*Dir).Prepare); !errors.Is(err, ErrHasRun) {
 		t.Errorf("a key that has run passes for unused: %v", err)
 	}
 	m.key = record.GenerateKey().Public()
-	m.check(m.do((*Dir).CheckUnused))
+	m.check(m.do((*Dir).Prepare))
+}
+
+func TestAPreparedDirectoryMayBeCopiedUntilTheKeyHasRun(t *testing.T) {
+	staging, m := newMachine(t), newMachine(t)
+	staging.check(staging.do(func(d *Dir) error {
+		log, _, err := wal.Open(d)
+		return errors.Join(err, d.Prepare(), log.Append([]byte("nothing has been signed"), 0), log.Close())
+	}))
+	for _, want := range []int{1, 0} {
+		m.rewind(m.Data, staging.backUp(staging.Data))
+		m.wantFrames(want)
+	}
 }
