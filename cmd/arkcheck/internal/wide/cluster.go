@@ -62,6 +62,7 @@ type node struct {
 	program     string        // which ark it runs, unless it is the lab's
 	wrongBy     time.Duration // how far its clock jumps, if its program is arkWithWrongClock
 	keyFile     string        // an operator's
+	tampered    bool          // whether anything but its own process has ever changed its files
 	prepared    bool          // whether it has ever been started
 
 	deceived atomic.Bool // a mirror that follows a thief is as good as a liar
@@ -250,6 +251,10 @@ func (c *cluster) words(n *node) []string {
 	return words
 }
 
+func (c *cluster) setAside(n *node) []string {
+	return get(filepath.Glob(c.path("%s/damaged-*", n.data())))
+}
+
 func (c *cluster) log(n *node) string { return c.path("%s.log", n.name) }
 
 func processes(nodes []*node) (list []*child.Process) {
@@ -328,6 +333,7 @@ func (c *cluster) snapshot(nodes ...*node) {
 func (c *cluster) restore(nodes ...*node) {
 	c.kill(nodes...)
 	for _, n := range nodes {
+		n.tampered = true
 		must(os.RemoveAll(c.path("%s", n.data())))
 		c.do(exec.Command("cp", "-a", c.path("old-%s", n.name), c.path("%s", n.data())))
 	}

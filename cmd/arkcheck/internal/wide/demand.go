@@ -146,6 +146,13 @@ func (l *load) serves(n *node) bool {
 	return true
 }
 
+// demandNoFalseAlarm is because an operator that takes a crash for a damaged or restored disk gives up its memory, and five stop the registry.
+func (l *load) demandNoFalseAlarm(when string) {
+	for _, n := range honest(l.allOperators()) {
+		l.rec.check(restartedOperatorsReturn, n.tampered || l.setAside(n) == nil, 0, "%s has set aside %v, though its disk is sound, %s", n.name, l.setAside(n), when)
+	}
+}
+
 func (l *load) demandModestMemory(when string) {
 	for _, n := range honest(l.all()) {
 		peak := n.peakMiB()

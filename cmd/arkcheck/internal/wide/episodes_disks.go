@@ -137,13 +137,14 @@ func (s *script) damage() {
 	for i, seat := range s.honestSeats(s.spare()) {
 		n := s.operators[seat][s.rng.IntN(s.shards)]
 		s.kill(n)
+		n.tampered = true
 		file := s.path("data-%s/%s", n.name, []string{"ledger-pages", "ledger-checkpoint"}[i%2])
 		data := get(os.ReadFile(file))
 		data[len(data)/2] ^= 0xff
 		must(os.WriteFile(file, data, 0o600))
 		s.note("damage %s", file[len(s.dir):])
 		s.start(n)
-		_, setAside := s.until(stall, func() bool { return len(get(filepath.Glob(s.path("%s/damaged-*", n.data())))) > 0 })
+		_, setAside := s.until(stall, func() bool { return len(s.setAside(n)) > 0 })
 		s.rec.check(badDisksAreNoticed, setAside, 0, "%s is not set aside", file)
 	}
 	s.owed = forgetfulOperatorsReturn

@@ -2,10 +2,11 @@ package wide
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"time"
 
@@ -92,7 +93,7 @@ func (s *script) files() {
 	}
 	for i, n := range victims {
 		file := get(filepath.Glob(s.path("%s/%s", n.data(), []string{"ledger-pages", "ledger-checkpoint", "wal-0*"}[i%3])))[0]
-		future := formatInFirstLine.ReplaceAll(get(os.ReadFile(file)), []byte("${1}9"))
+		future := inFutureFormat(get(os.ReadFile(file)))
 		must(os.WriteFile(file, future, 0o600))
 		code := s.runBrieflyOn(n.host, "operator", "run", "--config", s.configure(n))
 		after, _ := os.ReadFile(file)
@@ -103,7 +104,13 @@ func (s *script) files() {
 	s.note("%s are given files of a future format, and then wiped", seatsOf(victims))
 }
 
-var formatInFirstLine = regexp.MustCompile(`\A(ark [a-z-]+ )\d`)
+// inFutureFormat gives a file the first line that a later release might: "ark", the kind of file, a version, and a checksum of those.
+func inFutureFormat(file []byte) []byte {
+	line, rest, _ := bytes.Cut(file, []byte("\n"))
+	words := fmt.Appendf(nil, "ark %s 9", bytes.Fields(line)[1])
+	sum := sha256.Sum256(words)
+	return append(fmt.Appendf(words, " %x\n", sum[:4]), rest...)
+}
 
 // runBriefly runs ark, and kills it if it goes on for long, as a server would. It returns the exit code.
 func (s *script) runBriefly(args ...string) int { return s.runOrKill(s.ark(args...)) }

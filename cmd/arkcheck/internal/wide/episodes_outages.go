@@ -17,6 +17,17 @@ func (s *script) killAll() {
 	}
 }
 
+// crashLoop kills operators at every stage of their starts.
+func (s *script) crashLoop() {
+	s.note("operators are killed again and again, most of them as they start")
+	for began := time.Now(); time.Since(began) < 20*time.Second; {
+		victims := s.ofSeats(s.honestSeats(1 + s.rng.IntN(seats))...)
+		s.kill(victims...)
+		s.start(victims...)
+		s.wait(10 * time.Millisecond << s.rng.IntN(8))
+	}
+}
+
 func (s *script) powerCutAll() {
 	s.powerCut(slices.Concat(s.allOperators(), s.mirrors)...)
 	s.note("cut the power of all operators and mirrors")

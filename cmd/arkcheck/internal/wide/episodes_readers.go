@@ -44,12 +44,12 @@ func (s *script) mirrorsOld() {
 	}
 }
 
-// mirrorsOldAlone has them catch up with nobody, while their own clients can reach no operator either.
+// mirrorsOldAlone leaves them nobody to catch up with.
 func (s *script) mirrorsOldAlone() {
 	s.rollBack(s.mirrors...)
 	must(s.cut(hostsOf(s.mirrors), allBut()))
 	s.start(s.mirrors...)
-	s.window(event{Kind: kindOldDisks}, func() {
+	s.window(event{Kind: kindAlone}, func() {
 		s.served("all mirrors and relays are started on old disks, and cut off from the operators", 12*time.Second)
 	})
 }

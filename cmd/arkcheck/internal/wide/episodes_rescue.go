@@ -7,36 +7,43 @@ import (
 	"time"
 )
 
-// rescue has five honest operators lose their disks at once.
+// rescue has five honest operators lose their disks at once. If it can be spared, a sixth is sometimes down, and takes no part.
 func (s *script) rescue() {
-	victims, lostAt := s.ofSeats(s.honestSeats(tolerated+1)...), s.rec.now()
-	s.wipe(victims...)
-	s.note("%s lose their disks", seatsOf(victims))
+	list, lostAt := s.honestSeats(tolerated+1+min(s.spare(), s.rng.IntN(2))), s.rec.now()
+	victims, absent := list[:tolerated+1], list[tolerated+1:]
+	s.kill(s.ofSeats(list...)...)
+	s.wipe(s.ofSeats(victims...)...)
+	s.note("%v lose their disks, and %v are down", victims, absent)
 	s.wait(2 * time.Second)
-	s.followRescueRunbook(lostAt)
+	s.followRescueRunbook(lostAt, absent...)
 }
 
 // followRescueRunbook does what docs/operating.md says, and leaves the operators ready to start. The liars take part as the honest
 // do. The mirrors, the gateways and the clients are told nothing.
-func (s *script) followRescueRunbook(lostAt time.Duration) {
+func (s *script) followRescueRunbook(lostAt time.Duration, absent ...int) {
 	e := event{Kind: kindRescue, Start: lostAt}
-	s.stop(s.allOperators()...)
+	parties := s.ofSeats(allBut(absent...)...)
+	s.stop(parties...)
+	for _, n := range s.allOperators() {
+		n.tampered = true
+	}
 	prefix := fmt.Sprint("rescue-", e.Start.Milliseconds())
 	planning := []string{"rescue", "plan"}
-	for _, n := range s.allOperators() {
+	for _, n := range parties {
 		survey := fmt.Sprintf("%s-%s.survey", prefix, n.name)
 		s.do(s.ark("rescue", "halt", "--config", s.configure(n), "--out", survey))
 		planning = append(planning, survey, "--ledger", n.data())
 	}
 	var signed []string
-	for _, seat := range s.honestSeats(seats - tolerated) {
+	signers := slices.DeleteFunc(allBut(absent...), func(seat int) bool { return slices.Contains(s.liars, seat) })
+	for _, seat := range signers[:seats-tolerated] {
 		file, home := fmt.Sprintf("%s-%d.plan", prefix, seat), s.path("home-offline-%d", seat)
 		s.do(s.ark(append(planning, "--out", file)...))
 		s.do(s.ark("rescue", "sign", file, "--key", writeKey(s.path("offline-%d.key", seat), s.offlineKey(seat)), "--home", home))
 		signed = append(signed, file)
 	}
 	e.GivenUp = s.givenUp(signed[0])
-	for _, n := range s.allOperators() {
+	for _, n := range parties {
 		s.do(s.ark(slices.Concat([]string{"rescue", "apply", "--config", s.configure(n)}, signed)...))
 	}
 	s.rec.add(e)

@@ -66,6 +66,7 @@ func (e *event) fail(n *node, status int, body []byte) {
 
 type reply struct {
 	Fresh, Saved  bool
+	AsOf          time.Time `json:"as_of"`
 	Answer        []byte
 	Certified     []byte
 	RosterChanges [][]byte `json:"roster_changes"`
@@ -99,6 +100,9 @@ func (l *load) httpLookup(n *node, kind kind, name string) bool {
 		e.fail(n, status, body)
 	} else if r.Record != nil {
 		e.Got = [][]byte{r.Record.Encoded}
+	}
+	if !r.AsOf.IsZero() {
+		e.AsOf = r.AsOf.Sub(l.rec.began)
 	}
 	l.rec.add(e)
 	if e.Outcome == answered && kind == kindRead && intN(4) == 0 {

@@ -41,7 +41,7 @@ func judgeAll(events []event) verdict {
 			if most := j.longest[e.Promise]; e.took() > most.took() {
 				j.longest[e.Promise] = e
 			}
-		case kindOutage, kindParted, kindServed, kindOldDisks, kindRescue:
+		case kindOutage, kindParted, kindServed, kindOldDisks, kindAlone, kindRescue:
 			j.windows = append(j.windows, e)
 		case kindWrite, kindRead, kindStale:
 			j.outcomes[e.Kind][fmt.Sprint(e.Via, " ", e.Outcome)]++
@@ -252,9 +252,13 @@ func (j *judge) duringWindow(h *history, e, w *event) {
 		return
 	}
 	switch w.Kind {
-	case kindOldDisks:
-		if e.Kind == kindStale && e.Via != viaTransfer {
+	case kindOldDisks, kindAlone:
+		switch {
+		case e.Kind != kindStale || e.Via == viaTransfer:
+		case w.Kind == kindOldDisks || e.Via != viaHTTP:
 			j.noOlderThan(mirrorsCatchUpFirst, h, e, w.Start-staleLag)
+		case e.AsOf != 0: // A mirror that reaches nobody owes an answer all the same, but must not call it newer than it is.
+			j.noOlderThan(mirrorsCatchUpFirst, h, e, e.AsOf-staleLag)
 		}
 	case kindServed:
 		j.owedAnAnswer(e, w)

@@ -10,11 +10,12 @@ import (
 
 func TestTheJudgeAcceptsWhatIsAllowed(t *testing.T) {
 	for what, change := range map[string]func(*story){
-		"the story as it is":                     func(*story) {},
-		"a lookup that overlaps a write is old":  func(s *story) { s.events["early"] = s.read(30, viaGo, 1) },
-		"a write with no outcome lands":          func(s *story) { e := s.events["release"]; e.Outcome, e.Got, e.Proof = unknown, nil, nil },
-		"a refused write is sent again":          func(s *story) { s.events["refused"].Sent = s.v[2].Bytes() },
-		"a rescue lists the write that it loses": func(s *story) { s.loseTheEnd(map[string]uint64{storyName: 4}) },
+		"the story as it is":                        func(*story) {},
+		"a lookup that overlaps a write is old":     func(s *story) { s.events["early"] = s.read(30, viaGo, 1) },
+		"a write with no outcome lands":             func(s *story) { e := s.events["release"]; e.Outcome, e.Got, e.Proof = unknown, nil, nil },
+		"a refused write is sent again":             func(s *story) { s.events["refused"].Sent = s.v[2].Bytes() },
+		"a mirror that is alone says how old it is": aloneOnAnOldDisk(seconds(70)),
+		"a rescue lists the write that it loses":    func(s *story) { s.loseTheEnd(map[string]uint64{storyName: 4}) },
 	} {
 		s := newStory()
 		change(s)
@@ -49,6 +50,13 @@ func withoutEffect(way via) func(*story) {
 func calledRefused(way via, call string) func(*story) {
 	return func(s *story) {
 		s.events["release"] = at(100, event{Kind: kindWrite, Via: way, Call: call, Sent: s.v[4].Bytes(), Outcome: refused})
+	}
+}
+
+// aloneOnAnOldDisk has a mirror that reaches nobody give version 2, which was replaced at 81 s.
+func aloneOnAnOldDisk(asOf time.Duration) func(*story) {
+	return func(s *story) {
+		s.events["old disks"].Kind, s.events["caught up"].Got, s.events["caught up"].AsOf = kindAlone, raw(s.v[2]), asOf
 	}
 }
 
@@ -90,6 +98,7 @@ var lies = []lie{
 		s.events["claim again"].Got, s.events["claim again"].Proof = raw(s.v[1]), s.certify(s.v[1])
 	}},
 	{"a mirror answers from an old disk", promises(mirrorsCatchUpFirst), func(s *story) { s.events["caught up"].Got = raw(s.v[2]) }},
+	{"a mirror that is alone calls an old disk new", promises(mirrorsCatchUpFirst), aloneOnAnOldDisk(seconds(90))},
 	{"DNS has data that nobody wrote", promises(noForgedAnswers), func(s *story) { s.events["read by dns"].Token = "token-99" }},
 	{"a version is shown before it was sent", promises(nothingIsLost, noForgedAnswers), func(s *story) { s.events["absent"] = s.read(0, viaGo, 1) }},
 	{"a transfer has data that nobody wrote", promises(trueZone), func(s *story) { s.events["transfer"].Token = "token-99" }},

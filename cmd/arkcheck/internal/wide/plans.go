@@ -52,13 +52,13 @@ var suite = []namedPlan{
 	{"rosters", "--shards 2 --liars 3,8 --episodes replace,rekey,amend,power-cut-some,partition,sleepers,chaos"},
 	{"liars", "--liars 0,3,6,10 --episodes calm,race,convictions,kill-all,replace,slow-operator,outage,chaos"},
 	{"leaders", "--episodes leaders-killed,leaders-deaf,leaders-mute,leader-paused,blip,overload"},
-	{"relays", "--rate 60 --mirrors 13 --relays all --episodes relays-lonely,mirrors-old,power-cut,disks-full"},
+	{"relays", "--rate 60 --mirrors 13 --relays all --episodes relays-lonely,mirrors-old,mirrors-old-alone,power-cut,disks-full"},
 	{"keys", "--rate 20 --mirrors 2 --relays none --episodes outage-in-change,rekey-all"},
 	{"starved", "--lab --wan wan.json --rate 30 --mirrors 2 --relays none --rush 2000 --episodes starved-operator"},
 	{"rescues", "--rate 60 --shards 2 --liars 3,8 --episodes rescue,kill-all,replace,mirrors-old,rescue"},
 	{"leaks", "--rate 60 --episodes retired-keys,kill-all"},
 	{"machines", "--rate 60 --episodes flood,files,wrong-clocks,outage,rekey,chaos"},
-	{"backups", "--rate 60 --mirrors 2 --episodes restore-in-turn,five-old-disks"},
+	{"backups", "--rate 60 --mirrors 2 --episodes crash-loop,restore-in-turn,five-old-disks"},
 	{"upgrade", "--rate 60 --liars 3,8 --episodes calm,rekey,upgrade,kill-all,wipe-in-turn"},
 }
 

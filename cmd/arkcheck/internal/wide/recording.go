@@ -31,6 +31,9 @@ type event struct {
 	Digest  string   `json:",omitempty"` // in an answer without the record
 	Unowned bool     `json:",omitempty"` // all that the answer says is that the name has no owner
 
+	// AsOf is when the server of a stale answer says that it was last up to date, if it says.
+	AsOf time.Duration `json:",omitempty"`
+
 	Promise promise           `json:",omitempty"` // of a check, or of a window that is about one promise
 	GivenUp map[string]uint64 `json:",omitempty"` // the first version of each name that a rescue lists as given up
 	Genesis json.RawMessage   `json:",omitempty"`
@@ -62,6 +65,7 @@ const (
 	kindParted   kind = "parted"    // no 9 operators reach each other, though a mirror may reach all
 	kindServed   kind = "served"    // the operators are all well
 	kindOldDisks kind = "old disks" // the mirrors have just been started on those, or on empty ones
+	kindAlone    kind = "alone"     // the same, but they can reach no operator
 	kindRescue   kind = "rescue"    // from the loss of the disks until the plan has been applied
 )
 

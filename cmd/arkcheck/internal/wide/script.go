@@ -35,6 +35,7 @@ var episodes = map[string]func(*script){
 	"gateways-cut-off":  (*script).gatewaysCutOff,
 
 	"kill-all":       (*script).killAll,
+	"crash-loop":     (*script).crashLoop,
 	"pause-all":      (*script).pauseAll,
 	"power-cut":      (*script).powerCutAll,
 	"power-cut-some": (*script).powerCutSome,
@@ -168,6 +169,7 @@ func (s *script) recover() bool {
 	s.owed = 0
 	ok := s.demandLive(owed, when, s.allOperators()...) && s.demandProgress(progress, stall, when) && s.demandService(readersReturn, when)
 	s.demandStatus(when)
+	s.demandNoFalseAlarm(when)
 	s.demandModestMemory(when)
 	return ok
 }
