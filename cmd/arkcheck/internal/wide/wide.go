@@ -98,6 +98,7 @@ func (o options) runPlan(ctx context.Context, out io.Writer) error {
 	for _, path := range []*string{&o.wan, &o.older} {
 		if *path != "" {
 			*path = get(filepath.Abs(*path))
+			get(os.Stat(*path))
 		}
 	}
 	path := filepath.Join(o.dir, "record.jsonl")
