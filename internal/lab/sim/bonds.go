@@ -220,8 +220,9 @@ func (r *referee) question(m *machine, about []endorsement) (answers bool) {
 			r.result.Counts["statements examined"]++
 			epoch := m.node.Status().Epoch
 			for position, e := range some {
-				binds := !r.hasLanded(e.Slot(), s.Checkpoint) && (e.epoch >= epoch || r.hasWon(e.Digest()))
-				if binds && s.Exception(0, position) < e.Version {
+				proof, certified := r.proofs[e.Slot()]
+				counts := e.epoch >= epoch || certified && proof.epoch <= e.epoch
+				if counts && !r.hasLanded(e.Slot(), s.Checkpoint) && s.Exception(0, position) < e.Version {
 					r.violate("%v has endorsed %v, and its statement for checkpoint %d does not show that", m, e.Slot(), s.Checkpoint)
 				}
 			}
