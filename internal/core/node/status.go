@@ -13,7 +13,7 @@ func (n *Node) Status() wire.Status {
 	w := n.world
 	s := wire.Status{
 		State: wire.Starting, Roster: w.Verifier.Roster().Version(), Checkpoint: w.Ledger.Checkpoint(), Epoch: n.signer.Epoch,
-		Waiting: n.desk.Waiting(), Present: n.present(), Convicted: n.peers.Convicted(),
+		Waiting: n.desk.Waiting(), Present: n.present(), Convicted: n.peers.Convicted(), Unproven: n.unproven,
 	}
 	switch t := n.term; {
 	case t != nil:

@@ -163,6 +163,9 @@ type Status struct {
 	Links []int
 	// Lanes holds, for each seat, the cost of that seat's bundles that wait for this operator's receipt.
 	Lanes []int
+	// Unproven is set from an operator's start until an epoch grants its request to rejoin. It may vote meanwhile, but it
+	// gives readers no statement.
+	Unproven bool
 }
 
 // MaxRelease bounds Status.Release.
@@ -186,6 +189,7 @@ func (m *Status) Code(c *codec.Codec) {
 	c.String(&m.Release, MaxRelease)
 	codec.List(c, &m.Links, roster.MaxSeats, func(roundTrip *int, c *codec.Codec) { c.Int(roundTrip) })
 	codec.List(c, &m.Lanes, roster.MaxSeats, func(cost *int, c *codec.Codec) { c.Int(cost) })
+	c.Bool(&m.Unproven)
 }
 
 // GetRosters requests the changes to the roster after a version.
