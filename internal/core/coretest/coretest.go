@@ -84,6 +84,9 @@ type env struct{ *Rig }
 func (e env) Now() time.Duration                 { return e.clock }
 func (e env) Send(to roster.Set, m wire.Message) { e.Sent = append(e.Sent, Sent{to, m}) }
 func (e env) Go(work func() func())              { e.work = append(e.work, work) }
+func (e env) FetchPages(*cert.Checkpoint, func(error)) {
+	e.t.Fatal("a part on its own has no peers to fetch pages from")
+}
 func (e env) CatchUp(*cert.CertifiedCheckpoint, func(error)) {
 	e.t.Fatal("a part on its own has no peers to catch up from")
 }

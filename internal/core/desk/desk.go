@@ -88,7 +88,7 @@ func (d *Desk) Submit(c Client, envelopes []seal.Envelope, updates []*record.Rec
 	ready = ready && d.parts != nil
 	for _, e := range envelopes {
 		switch digest := e.Digest(); {
-		case !ready || e.Roster() > d.parts.Term.Roster.Version():
+		case !ready || e.Roster() > d.parts.Term.Roster.Version() || !d.parts.Term.JudgesClaims():
 			d.refuse(c, digest, wire.NotReady)
 		case e.Roster() < d.parts.Term.Roster.Version():
 			d.refuseOldRoster(c, digest, e)

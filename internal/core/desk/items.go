@@ -80,6 +80,10 @@ func (it *item) cost() int {
 	return it.envelope.Cost()
 }
 
+// changesRoster reports whether the item is a change of roster. Operators put one off until every shard has taken up the last, so
+// it is bundled again and again, like a repair, for as long as its client waits.
+func (it *item) changesRoster() bool { return it.update != nil && it.update.Name == record.RosterName }
+
 // wanted reports whether there is still a reason to get the item into the log.
 func (it *item) wanted() bool { return !it.settled && (it.repair || len(it.tickets) > 0) }
 
@@ -166,7 +170,7 @@ func (d *Desk) pursue(it *item) {
 	case it.via.Bundle != nil:
 		it.room.release()
 		d.watched = append(d.watched, it)
-	case it.repair || it.update != nil && it.update.Name == record.RosterName:
+	case it.repair || it.changesRoster():
 		d.repairs = append(d.repairs, it)
 	case d.findRoom(it):
 		d.enqueue(it)
@@ -249,7 +253,7 @@ func (d *Desk) reliable(it *item) bool {
 	w, b := d.world, it.via.Bundle
 	wait := w.BackupAfter
 	switch own := b.Seat == w.Self; {
-	case b.Due.Has(it.via.Index) || own && !it.repair:
+	case b.Due.Has(it.via.Index) || own && !it.repair && !it.changesRoster():
 		return true
 	case !own && d.holdsUpEpoch(it):
 		return false
@@ -289,7 +293,7 @@ func (d *Desk) bundle(class lanes.Class) {
 			w.Counters.Repairs++
 		}
 		// A client's write needs no more looking after, and a mob can leave tens of thousands that never become due.
-		if s.room, it.listed = append(s.room, it.room), it.repair; it.listed {
+		if s.room, it.listed = append(s.room, it.room), it.repair || it.changesRoster(); it.listed {
 			d.watched = append(d.watched, it)
 		}
 		// That this seat has bundled an update after a peer did shows nothing against that peer, so the client is not told.
@@ -378,7 +382,7 @@ func (d *Desk) Dropped(b *lanes.Bundle) {
 	for _, digest := range b.Digests() {
 		it := d.items[digest]
 		if it.bundles--; it.via.Bundle == b {
-			if it.via = (lanes.Item{}); b.Seat == d.world.Self && !it.settled && !it.repair {
+			if it.via = (lanes.Item{}); b.Seat == d.world.Self && !it.settled && !it.listed {
 				d.turnAwayAll(it, wire.Overloaded)
 			}
 		}

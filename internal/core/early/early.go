@@ -45,6 +45,9 @@ type Marks struct {
 	// Certified gathers the slots whose records have been. The node takes both away.
 	Repairs   []Repair
 	Certified []record.Slot
+	// TakenUp is the newest roster that every shard is known to have taken up. The node keeps it up to date. A change of any later
+	// roster is put off, since a shard that two changes had outrun would have no checkpoint that its operators could believe.
+	TakenUp uint64
 
 	term   *world.Term
 	signer *signer.Signer
@@ -145,6 +148,9 @@ func (ms *Marks) Mark(b *lanes.Bundle, then func(good, first wire.Selection)) {
 }
 
 func (ms *Marks) mayMarkGood(r *record.Record) bool {
+	if r.Name == record.RosterName && r.Version > ms.TakenUp+1 {
+		return false
+	}
 	others := ms.rivals[r.Prev]
 	return !ms.names.Settled(r.Slot()) && (others == nil || others.early == nil || others.early.Record.Digest() == r.Digest())
 }

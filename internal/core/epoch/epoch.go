@@ -34,8 +34,10 @@ type Epoch struct {
 
 // A Rejoin is a request that has been accepted.
 type Rejoin struct {
-	Nonce   [16]byte
-	Granted uint64 // the number of the epoch that let the operator back in, or 0 while that has not begun
+	Nonce [16]byte
+	// Granted is the number of the epoch that let the operator back in, or 0 while that has not begun. If the seat has rejoined
+	// sooner than the rules' pace allows, it is the later checkpoint at which the pace would have let it, from the request on.
+	Granted uint64
 }
 
 // Code is the layout in the fold's state.
@@ -62,12 +64,24 @@ func (e *Epoch) changes(size roster.Size) bool { return e.Changing.Len() >= size
 // Over reports whether the epoch has had its last block.
 func (e *Epoch) Over(size roster.Size) bool { return e.Done.Len() >= size.Quorum() }
 
+// rejoinsAtOnce is how many times a seat may rejoin in quick succession. Every restart takes one, and an operator may be killed again
+// as it comes back.
+const rejoinsAtOnce = 3
+
 // Admits reports whether a request to rejoin would be accepted after so many checkpoints, if its signature is good. A seat that
-// has rejoined lately must wait, or liars could end one epoch after another.
+// has rejoined often of late must wait, or liars could end one epoch after another.
 func (e *Epoch) Admits(r *wire.Rejoin, checkpoints uint64, current *roster.Roster) bool {
-	last := e.Rejoins[r.Seat].Granted
 	return r.Epoch == e.Number && r.Seat < int(current.Size()) && !e.Rejoining.Has(r.Seat) &&
-		(last == 0 || checkpoints >= last+uint64(current.Rules.RejoinCheckpoints))
+		e.turn(r.Seat, checkpoints, current) <= checkpoints+(rejoinsAtOnce-1)*uint64(current.Rules.RejoinCheckpoints)
+}
+
+// turn returns the checkpoint at which the rules' pace lets a seat rejoin again, or 0 if that has come.
+func (e *Epoch) turn(seat int, checkpoints uint64, current *roster.Roster) uint64 {
+	last := e.Rejoins[seat].Granted
+	if next := last + uint64(current.Rules.RejoinCheckpoints); last != 0 && next > checkpoints {
+		return next
+	}
+	return 0
 }
 
 // Signed reports whether a request that Admits has passed is signed by the holder of its seat.
@@ -85,7 +99,8 @@ func (e *Epoch) Apply(r *wire.Report, checkpoints uint64, v *cert.Verifier, shar
 		switch {
 		case e.Forgers.Has(r.Seat()) || !e.Admits(request, checkpoints, current):
 		case Signed(request, v, shard, current):
-			e.Rejoining, e.Rejoins[request.Seat] = e.Rejoining.With(request.Seat), Rejoin{Nonce: request.Nonce}
+			e.Rejoining = e.Rejoining.With(request.Seat)
+			e.Rejoins[request.Seat] = Rejoin{Nonce: request.Nonce, Granted: e.turn(request.Seat, checkpoints, current)}
 		default:
 			e.Forgers = e.Forgers.With(r.Seat())
 		}
@@ -103,12 +118,12 @@ func (e *Epoch) Next(checkpoint uint64, leader int, size roster.Size) Epoch {
 		next.Roster++
 	}
 	for seat := range e.Rejoining.Seats() {
-		next.Rejoins[seat].Granted = checkpoint
+		next.Rejoins[seat].Granted = max(checkpoint, e.Rejoins[seat].Granted)
 	}
 	return next
 }
 
 // Grants reports whether a seat's request with this nonce has been granted.
 func (e *Epoch) Grants(seat int, nonce [16]byte) bool {
-	return e.Rejoins[seat].Granted != 0 && e.Rejoins[seat].Nonce == nonce
+	return !e.Rejoining.Has(seat) && e.Rejoins[seat].Granted != 0 && e.Rejoins[seat].Nonce == nonce
 }

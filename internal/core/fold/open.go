@@ -3,6 +3,8 @@ package fold
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -92,11 +94,17 @@ func (f *Fold) open(j *job) {
 	}
 }
 
+var errUnicode = errors.New("this release would judge international names otherwise than its peers")
+
 // release sends this operator's shares of a block's envelopes. It is the first moment at which anyone can read those claims.
 func (f *Fold) release(j *job) {
 	t := f.term
 	if j.stage = working; !slices.ContainsFunc(j.due, func(d due) bool { return len(d.Envelopes) > 0 }) {
 		j.stage = opened
+		return
+	}
+	if !t.JudgesClaims() { // Five honest operators have the tables, so this one is among the few that have yet to be upgraded.
+		t.Fail(fmt.Errorf("%w: it has Unicode %s, and the roster demands %s", errUnicode, record.UnicodeVersion, t.Roster.Rules.Unicode))
 		return
 	}
 	m := &wire.Shares{Epoch: t.Epoch, Height: j.height, Column: make([]byte, 0, j.items*seal.ShareSize)}

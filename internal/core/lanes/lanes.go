@@ -334,6 +334,10 @@ func (l *Lanes) check(b *Bundle, then func(good, first wire.Selection)) {
 		l.marker.Mark(b, then)
 		return
 	}
+	if !l.term.JudgesClaims() {
+		then(wire.Selection{}, wire.Selection{})
+		return
+	}
 	l.term.Background(func() error { b.Shares(l.opener); return nil }, func() { then(b.good, wire.Selection{}) })
 }
 

@@ -6,8 +6,8 @@
 //	desk ─▶ lanes ─▶ order ─▶ fold ─▶ desk
 //	          └────▶ early ──────────▶ desk
 //
-// All but the desk are made afresh for each term: see term.go. resume.go has how an operator gets to the start of one, and
-// receive.go what it does with a peer's message.
+// All but the desk are made afresh for each term: see term.go. resume.go has how an operator gets to the start of one, memory.go
+// how it comes to trust its disk, rosters.go what it believes of old rosters, and receive.go what it does with a peer's message.
 package node
 
 import (
@@ -47,6 +47,9 @@ type Config struct {
 	Seed [32]byte
 	// SegmentBytes is the size of the write-ahead log's files, or 0 for the usual one. The simulator's logs would never fill that.
 	SegmentBytes int64
+	// Heedless is for the lab's liars, whose keys sign more than their nodes know of. While it returns true, a node does not take
+	// that for a sign that it has lost its memory. It may be nil.
+	Heedless func() bool
 }
 
 // ErrNoSeat means that no roster which the operator knows has its key.
@@ -62,18 +65,13 @@ type Node struct {
 
 	term   *term                         // nil while the operator takes no part
 	roster atomic.Pointer[roster.Roster] // that term's, or that of the one which it is about to begin
-	// searching is set while the operator takes the newest roster's keys for its peers' all the same. See search.
-	searching  atomic.Bool
-	aloneSince time.Duration
 	resumption
-	// readmitted is set while the operator takes part by a grant of the nonce that it has drawn in this run. See grant.go.
-	readmitted atomic.Bool
+	memory
+	rosters
 
-	nextBatch time.Duration
-	// What is on disk: the newest roster, and how many cases of evidence.
-	savedRoster uint64
-	savedCases  int
-	saving      bool
+	nextBatch  time.Duration
+	savedCases []*cert.Evidence
+	saving     bool
 }
 
 // Open reads the operator's memory from cfg.FS. Call members.LoadRosters first.
@@ -94,7 +92,7 @@ func Open(cfg Config, env world.Env) (*Node, error) {
 		Verifier: cfg.Verifier, Ledger: cfg.Ledger, Log: cfg.Log, Dice: rand.New(rand.NewChaCha8(cfg.Seed)),
 	}
 	w.Attach(env)
-	n := &Node{cfg: cfg, world: w, desk: desk.New(w), savedCases: len(evidence)}
+	n := &Node{cfg: cfg, world: w, desk: desk.New(w), savedCases: evidence}
 	if n.signer, n.frames, err = signer.Open(w, cfg.Key, cfg.FS, cfg.SegmentBytes); err != nil {
 		return nil, err
 	}
@@ -108,7 +106,12 @@ func Open(cfg Config, env world.Env) (*Node, error) {
 		headers = n.frames[len(n.frames)-1].Headers
 	}
 	n.peers = peers.New(w, headers, evidence)
-	n.start(seatedBy.Version())
+	n.rosters = rosters{saved: cfg.Verifier.RosterAt(1), takenUp: make([]uint64, cfg.Verifier.Shards()), seatedBy: seatedBy.Version()}
+	n.distrustMemory()
+	if n.unused = !n.signer.Lost && n.frames[len(n.frames)-1].Serial == 0; n.signer.Lost {
+		w.Log.Warn("this operator has lost its memory, and will rejoin once it has caught up")
+	}
+	n.findState()
 	return n, nil
 }
 
@@ -139,44 +142,10 @@ func (n *Node) Seat() int { return n.world.Self }
 // again, and otherwise the newest. After a change of roster, the old holder of a seat is needed until the epoch has ended.
 // It is safe for concurrent use.
 func (n *Node) Roster() *roster.Roster {
-	newest := n.world.Verifier.Roster()
-	if r := n.roster.Load(); r != nil && !outlived(r, newest) && !n.searching.Load() {
+	if r := n.roster.Load(); r != nil && !n.outdated(r.Version()) {
 		return r
 	}
-	return newest
-}
-
-// outlived reports whether fewer than five keys of a roster are still seated. Nobody would believe a checkpoint of theirs, and an
-// operator that has been away for so long would wait for ever for them to answer.
-func outlived(r, newest *roster.Roster) bool {
-	return stillSeated(r, newest).Len() < r.Size().OneHonest()
-}
-
-func stillSeated(r, newest *roster.Roster) (seats roster.Set) {
-	for seat := range r.Operators {
-		if r.Operators[seat].Key == newest.Operators[seat].Key {
-			seats = seats.With(seat)
-		}
-	}
-	return seats
-}
-
-// search is for an operator that is itself one of just five who are still seated. If its epoch has ended, the other four may all be
-// liars, and only the newcomers would tell it. If it has not, the outgoing keys are needed to end it. So for as long as it has no
-// quorum, it turns to the newest roster for a third of the time, and stays with that once it has been shown a later epoch.
-func (n *Node) search() {
-	w, r, newest := n.world, n.roster.Load(), n.world.Verifier.Roster()
-	var seated roster.Set
-	if r != nil && r != newest {
-		seated = stillSeated(r, newest)
-	}
-	if seated.Len() != w.Size.OneHonest() || !seated.Has(w.Self) || n.quorate() && !n.searching.Load() {
-		n.aloneSince = w.Now
-		n.searching.Store(false)
-		return
-	}
-	ended := n.newest != nil && signedUnder(n.newest) > r.Version()
-	n.searching.Store(ended || (w.Now-n.aloneSince)/(2*w.ResumeAfter)%3 == 2)
+	return n.world.Verifier.Roster()
 }
 
 // Err returns what stopped the Node, if anything has. That is nearly always a failure of storage.
@@ -184,11 +153,12 @@ func (n *Node) Err() error { return n.world.Err() }
 
 // Statement signs the operator's word on a question, or returns nil if it may not. It is safe for concurrent use.
 func (n *Node) Statement(q *cert.Question) *cert.Statement {
-	k := n.world.Ledger.Checkpoint()
-	if s := n.signer.Statement(q); s != nil && (!n.readmitted.Load() || n.attested(k)) {
-		return s
+	s := n.signer.Statement(q)
+	// The roster may have advanced just now, and the node have had no turn in which to end its term.
+	if k := n.world.Ledger.Checkpoint(); k == nil || n.outdatedCheckpoint(k) {
+		return nil
 	}
-	return nil
+	return s
 }
 
 // Submit takes a client's writes. The envelopes must have passed their Check.
@@ -244,13 +214,13 @@ func (n *Node) Tick() (wake time.Duration) {
 	if !n.world.Begin() {
 		return world.Never
 	}
+	n.reconsider()
 	n.resume()
 	if n.term != nil {
 		n.advance(n.term)
 	} else {
 		n.desk.Tick()
 	}
-	n.search()
 	n.save()
 	n.write()
 	n.peers.SendPulses(n.pulse, n.resting())
@@ -293,21 +263,23 @@ func (n *Node) write() {
 	})
 }
 
-// save stores the rosters and the evidence, whenever there is more of either. Both could be had again from the peers, so
-// nothing waits for this.
+// save stores the rosters and the evidence, whenever either has changed.
 func (n *Node) save() {
 	for _, e := range world.Take(&n.world.Accusations) {
-		n.peers.Convict(e)
+		if n.world.Verifier.Evidence(e) == nil {
+			n.hearOwnCase(e)
+			n.peers.Convict(e)
+		}
 	}
 	v, cases := n.world.Verifier, n.peers.Evidence()
-	version := v.Roster().Version()
-	if n.saving || version == max(n.savedRoster, 1) && len(cases) == n.savedCases {
+	newest := v.Roster()
+	if n.saving || newest == n.saved && slices.Equal(cases, n.savedCases) {
 		return
 	}
 	n.saving = true
 	n.world.Background(func() error {
 		return errors.Join(members.SaveRosters(n.cfg.FS, v.Changes(0)), members.SaveEvidence(n.cfg.FS, cases))
-	}, func() { n.saving, n.savedRoster, n.savedCases = false, version, len(cases) })
+	}, func() { n.saving, n.saved, n.savedCases = false, newest, cases })
 }
 
 func (n *Node) pulse() wire.Pulse {

@@ -111,23 +111,13 @@ func (n *Node) verifyBundle(b *wire.Bundle) error {
 	return nil
 }
 
-// verifyCheckpoint accepts one whose signers have left the roster, as those of an epoch's last may have, provided that five of
-// them are still seated. Nobody guards a retired key, but one of any five that are seated is honest. That one may have been
-// deceived by retired keys after losing its disk, so Receive also asks whether the checkpoint is superseded.
+// verifyCheckpoint accepts one that the outgoing key of the last change has signed, as it may have the last of an epoch.
 func (n *Node) verifyCheckpoint(k *cert.CertifiedCheckpoint) error {
-	v := n.world.Verifier
-	err := v.Checkpoint(k, n.world.Shard)
-	if err == nil || inEpoch(err) != nil {
+	if err := inEpoch(n.world.Verifier.Checkpoint(k, n.world.Shard)); err != nil {
 		return err
 	}
-	seated := 0
-	for _, m := range k.Certificate.Members {
-		if !v.Unseated(m.Header) {
-			seated++
-		}
-	}
-	if seated < v.Size().OneHonest() {
-		return err
+	if n.outdatedCheckpoint(k) {
+		return cert.ErrRetired
 	}
 	return nil
 }
@@ -138,23 +128,26 @@ func (n *Node) Receive(from int, m wire.Message) {
 	if !w.Begin() || from == w.Self {
 		return
 	}
+	for _, h := range headersIn(m) {
+		n.sight(h)
+	}
 	switch m := m.(type) {
 	case *wire.Pulse:
 		n.hearPulse(from, m)
 	case *wire.Batch:
-		if n.sight(m.Header); n.term != nil && m.Header.Seat == from && n.term.Owns(m.Header) {
+		if n.term != nil && m.Header.Seat == from && n.term.Owns(m.Header) {
 			n.term.hear(m.Batch)
 		}
 	case *wire.Checkpoint:
-		if !n.superseded(m.Certified) {
+		if n.believes(m.Certified) {
 			n.showCheckpoint(m.Certified)
 		}
 	case *wire.WantSnapshot:
-		if n.snapshot != nil && w.MayHelp(from) {
+		if n.hasState() && w.MayHelp(from) {
 			w.Help(from, n.snapshot, certifiedBytes+len(n.snapshot.Fold))
 		}
 	case *wire.Snapshot:
-		if !n.superseded(m.Checkpoint) {
+		if n.believes(m.Checkpoint) {
 			n.showCheckpoint(m.Checkpoint)
 			n.fetch(m)
 		}
@@ -192,6 +185,50 @@ func (t *term) receive(from int, m wire.Message) {
 	}
 }
 
+// headersIn returns every header that Verify has checked in a message. Any of them may be all that is left of a batch which its
+// signer has forgotten.
+func headersIn(m wire.Message) []*cert.Header {
+	var headers []*cert.Header
+	addQuorum := func(q *cert.Quorum) {
+		for i := 0; q != nil && i < len(q.Members); i++ {
+			headers = append(headers, q.Members[i].Header)
+		}
+	}
+	addReports := func(reports []*wire.Report) {
+		for _, r := range reports {
+			headers = append(headers, r.Member.Header)
+		}
+	}
+	addLeaves := func(leaves ...*wire.Leave) {
+		for _, leave := range leaves {
+			headers = append(headers, leave.Member.Header)
+			addQuorum(leave.Lock)
+		}
+	}
+	switch m := m.(type) {
+	case *wire.Pulse:
+		return m.Headers
+	case *wire.Batch:
+		return []*cert.Header{m.Header}
+	case *wire.Reports:
+		addReports(m.Reports)
+	case *wire.Proposal:
+		addReports(m.Block.Reports)
+		addLeaves(m.Opening...)
+	case *wire.Leave:
+		addLeaves(m)
+	case *wire.NewView:
+		addQuorum(m.Complaints)
+	case *wire.Blocks:
+		addQuorum(m.Decision)
+	case *wire.Checkpoint:
+		addQuorum(m.Certified.Certificate)
+	case *wire.Snapshot:
+		addQuorum(m.Checkpoint.Certificate)
+	}
+	return headers
+}
+
 func (n *Node) sight(h *cert.Header) {
 	switch {
 	case h.Shard != n.world.Shard:
@@ -206,9 +243,6 @@ func (n *Node) hearPulse(from int, p *wire.Pulse) {
 	news, interrupted := n.peers.Hear(from, p)
 	if !news {
 		return
-	}
-	for _, h := range p.Headers {
-		n.sight(h)
 	}
 	n.helpResume(from, p)
 	t := n.term

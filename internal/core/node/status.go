@@ -23,7 +23,7 @@ func (n *Node) Status() wire.Status {
 		}
 	case n.retired:
 		s.State = wire.Retired
-	case n.signer.Lost || n.step != resting:
+	case n.signer.Lost || n.step != resting || n.offer != nil:
 		s.State = wire.Recovering
 	}
 	return s
@@ -36,11 +36,12 @@ type Stats struct {
 	Behind   int           // items that are due, and not yet under a certified checkpoint
 	Closing  bool          // the epoch is about to end
 	Lost     bool          // the operator has lost its memory, and has yet to rejoin
+	TakenUp  uint64        // the newest roster that every shard is known to have taken up
 }
 
 // Stats returns what the operator has done, and how it stands.
 func (n *Node) Stats() Stats {
-	s := Stats{Counters: n.world.Counters, Patience: n.world.Patience, Lost: n.signer.Lost}
+	s := Stats{Counters: n.world.Counters, Patience: n.world.Patience, Lost: n.signer.Lost, TakenUp: n.rosterTakenUp()}
 	if t := n.term; t != nil {
 		standing, _ := t.fold.Epoch()
 		s.Patience, s.Behind, s.Closing = t.log.Patience(), t.fold.Behind(), t.clerk.Closing(standing)

@@ -66,8 +66,9 @@ func (s *said) weigh(log *order.Log) {
 // begin starts a term from the ledger's checkpoint.
 func (n *Node) begin(state *fold.State, current *roster.Roster) {
 	w, s := n.world, n.signer
-	frames := slices.DeleteFunc(world.Take(&n.frames), func(f *signer.Frame) bool { return f.Lost || f.Epoch != state.Epoch.Number })
-	n.readmitted.Store(state.Epoch.Grants(w.Self, n.nonce))
+	frames := slices.DeleteFunc(world.Take(&n.frames), func(f *signer.Frame) bool {
+		return f.Lost || f.Epoch != state.Epoch.Number || f.Roster != current.Version()
+	})
 	s.Enter(current.Version(), state.Epoch.Number)
 	s.Witness.Reset(state.Ended)
 
@@ -98,6 +99,10 @@ func (n *Node) begin(state *fold.State, current *roster.Roster) {
 	t.Live, w.Missed = n.peers.Where(t.joined), w.Size.All()
 	n.peers.Interrupt(w.Size.All())
 	w.Log.Info("live", "checkpoint", state.Ended, "epoch", t.Epoch, "roster", current.Version(), "view", t.log.View())
+	if !t.JudgesClaims() {
+		w.Log.Error("this operator takes no claims, since its release has other Unicode tables than the roster names",
+			"release", record.UnicodeVersion, "roster", current.Rules.Unicode)
+	}
 }
 
 // joined reports whether a pulse is from a peer that takes part in the same epoch.
@@ -118,12 +123,19 @@ func (n *Node) end() {
 // advance lets each part do what is due, and carries its results to the next.
 func (n *Node) advance(t *term) {
 	_, checkpoints := t.fold.Epoch()
+	n.SeeShard(n.snapshot.Checkpoint)
+	t.marks.TakenUp = n.rosterTakenUp()
 	t.log.Hold(t.fold.Overdue())
 	t.log.Tick(checkpoints / t.TallyLife)
 	for _, r := range world.Take(&t.log.Heard) {
 		t.lanes.Hear(r)
 	}
 	for _, b := range world.Take(&t.log.Decided) {
+		for _, r := range b.Reports { // Verify has not seen those of a block that was fetched, but five honest operators have.
+			if n.sight(r.Member.Header); t.Over {
+				return
+			}
+		}
 		t.lanes.Decide(b)
 		t.fold.Apply(b, t.lanes)
 	}

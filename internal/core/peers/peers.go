@@ -143,7 +143,7 @@ func (ps *Peers) Sight(h *cert.Header) {
 		p.newest = h
 	}
 	spot := &p.recent[h.Number%uint64(len(p.recent))]
-	if *spot != nil && (*spot).Contradicts(h) {
+	if *spot != nil && (*spot).Roster == h.Roster && (*spot).Contradicts(h) {
 		ps.world.Accuse(&cert.Evidence{A: cert.Signed{Member: cert.Member{Header: *spot}}, B: cert.Signed{Member: cert.Member{Header: h}}})
 	}
 	*spot = h
@@ -160,29 +160,20 @@ func (ps *Peers) Headers() []*cert.Header {
 	return headers
 }
 
-// Convict keeps a case and passes it on, if it proves a lie and there is none against that key yet. It reports whether it did.
-func (ps *Peers) Convict(e *cert.Evidence) bool {
+// Convict keeps a verified case and passes it on, if there is none against that key yet.
+func (ps *Peers) Convict(e *cert.Evidence) {
 	v := ps.world.Verifier
-	sameKey := func(held *cert.Evidence) bool { return v.Key(held.A.Header) == v.Key(e.A.Header) }
-	if slices.ContainsFunc(ps.evidence, sameKey) || v.Evidence(e) != nil || ps.outworn(e.A.Header.Roster) {
-		return false
+	if slices.ContainsFunc(ps.evidence, func(held *cert.Evidence) bool { return v.Key(held.A.Header) == v.Key(e.A.Header) }) {
+		return
 	}
 	ps.world.Log.Warn("evidence of lying", "evidence", e.String())
 	ps.evidence = append(slices.Clip(ps.evidence), e)
 	ps.world.Send(ps.world.Size.All(), &wire.Evidence{Cases: []*cert.Evidence{e}})
-	return true
 }
 
-// outworn reports whether a roster no longer has a quorum of keys that are still seated. Its retired keys can then lead an honest
-// operator that has lost its disk back into one of its epochs, and so have it contradict itself.
-func (ps *Peers) outworn(version uint64) bool {
-	v, seated := ps.world.Verifier, 0
-	for seat := range int(v.Size()) {
-		if !v.Unseated(&cert.Header{Roster: version, Seat: seat}) {
-			seated++
-		}
-	}
-	return seated < v.Size().Quorum()
+// Reconsider drops the cases that no longer verify, now that the roster has advanced. Retired keys may have provoked them.
+func (ps *Peers) Reconsider() {
+	ps.evidence = slices.DeleteFunc(slices.Clone(ps.evidence), func(e *cert.Evidence) bool { return ps.world.Verifier.Evidence(e) != nil })
 }
 
 // Evidence returns the evidence held, one case for each key. It must not be modified.

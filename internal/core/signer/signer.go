@@ -6,7 +6,9 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/codec"
@@ -35,7 +37,8 @@ type Signer struct {
 	since   uint64   // the frame that was being filled when the first of those was queued
 	waiting []func() // for the next frame to be durable
 
-	givenUp uint64 // the floor of the last Trim
+	signed  []*cert.Header // the last that it has signed in this epoch, oldest first
+	givenUp uint64         // the floor of the last Trim
 
 	writing, trimming bool
 }
@@ -54,6 +57,9 @@ func Open(w *world.World, key record.PrivateKey, fs disk.FS, segmentBytes int64)
 	if len(frames) > 0 {
 		last := frames[len(frames)-1]
 		s.Standing, s.next.Serial = last.Standing, last.Serial+1
+	}
+	for _, f := range frames {
+		s.remember(f)
 	}
 	return s, frames, err
 }
@@ -88,7 +94,7 @@ func (s *Signer) Sync(then func()) { s.waiting = append(s.waiting, then) }
 
 // Enter moves to an epoch. What was queued for another is dropped, or it would be signed as if it were about this one.
 func (s *Signer) Enter(roster, epoch uint64) {
-	if s.Lost || epoch != s.Epoch {
+	if s.Lost || epoch != s.Epoch || roster != s.Roster && s.Roster != 0 {
 		s.restand(Standing{Roster: roster, Epoch: epoch, Checkpoint: epoch})
 	}
 	s.Roster = roster
@@ -99,7 +105,32 @@ func (s *Signer) Forget() { s.restand(Standing{Lost: true}) }
 
 func (s *Signer) restand(standing Standing) {
 	s.Standing, s.entries, s.next = standing, nil, &Frame{Serial: s.next.Serial, Snapshot: s.next.Snapshot}
+	s.signed = nil
 	s.Sync(func() {})
+}
+
+// remembered is how many of its headers a signer keeps at least. That is over a minute's worth at full load, and an operator votes
+// from a disk that may be old only until the epoch has ended.
+const remembered = 1 << 13
+
+func (s *Signer) remember(f *Frame) {
+	if f.Batch == nil || f.Epoch != s.Epoch || f.Roster != s.Roster {
+		return
+	}
+	if len(s.signed) == 2*remembered {
+		s.signed = slices.Delete(s.signed, 0, remembered)
+	}
+	s.signed = append(s.signed, f.Batch.Header)
+}
+
+// Forgot reports whether a verified header of this key's shows that the operator has signed something which it does not remember.
+// The roster comes first, since an epoch that retired keys have forged can have any number.
+func (s *Signer) Forgot(h *cert.Header) bool {
+	if order := cmp.Or(cmp.Compare(h.Roster, s.Roster), h.Compare(&cert.Header{Epoch: s.Epoch, Number: s.Batches})); order > 0 || h.Roster < s.Roster {
+		return order > 0
+	}
+	at, found := slices.BinarySearchFunc(s.signed, h, (*cert.Header).Compare)
+	return found && s.signed[at].Contradicts(h)
 }
 
 // Busy reports whether a frame is being written.
@@ -129,6 +160,7 @@ func (s *Signer) Write(report *wire.Report, headers []*cert.Header, issue func(*
 	s.world.Background(func() error { return s.store(f, entries) }, func() {
 		s.writing = false
 		s.world.Counters.Storing += s.world.Now - began
+		s.remember(f)
 		issue(f)
 		for _, then := range waiting {
 			then()

@@ -12,6 +12,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/limits"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -27,7 +28,10 @@ type Env interface {
 	Send(to roster.Set, m wire.Message)
 	// Go runs slow work beside the core, and then, in a turn of its own, the function that the work returned.
 	Go(work func() (then func()))
-	// CatchUp brings the ledger to target with pages from the peers. It gives up, with no error, if no page has come for a while.
+	// FetchPages adds to the ledger the pages of target that it lacks, and leaves its checkpoint as it is. It gives up, with no
+	// error, if no page has come for a while.
+	FetchPages(target *cert.Checkpoint, then func(error))
+	// CatchUp brings the ledger to target, and fetches again any of its pages that turn out to be wrong. It gives up likewise.
 	CatchUp(target *cert.CertifiedCheckpoint, then func(error))
 }
 
@@ -169,6 +173,11 @@ func (w *World) Background(work func() error, then func()) {
 	})
 }
 
+// FetchPages is Env.FetchPages, with its error taken as Background takes one.
+func (w *World) FetchPages(target *cert.Checkpoint, then func()) {
+	w.env.FetchPages(target, func(err error) { w.resume(err, then) })
+}
+
 // CatchUp is Env.CatchUp, with its error taken as Background takes one.
 func (w *World) CatchUp(target *cert.CertifiedCheckpoint, then func()) {
 	w.env.CatchUp(target, func(err error) { w.resume(err, then) })
@@ -209,6 +218,10 @@ func (t *Term) File(work func() error, then func()) {
 		}
 	})
 }
+
+// JudgesClaims reports whether this release has the Unicode tables that the roster names. With others it could give an international
+// name to another claim than its peers do, so it takes no part in claims. All else goes on, and so the roster can still be changed.
+func (t *Term) JudgesClaims() bool { return t.Roster.Rules.Unicode == record.UnicodeVersion }
 
 // Owns reports whether a verified header was signed for this epoch.
 func (t *Term) Owns(h *cert.Header) bool {

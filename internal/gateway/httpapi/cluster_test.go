@@ -146,7 +146,7 @@ func TestStatus(t *testing.T) {
 func TestEvidence(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		var l *liar.Liar
-		cluster := inproc.StartSimulated(t, inproc.Options{Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+		cluster := inproc.StartSimulated(t, inproc.Options{Liars: []int{3}, Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 			if s.Seat != 3 {
 				return nil
 			}

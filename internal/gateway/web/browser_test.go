@@ -187,7 +187,7 @@ func (c *tap) Recv() (wire.Message, error) {
 // startCluster returns a registry whose liars are at work.
 func startCluster(t *testing.T, told *twoFaced) *inproc.Cluster {
 	var gang []*liar.Liar
-	cluster := inproc.Start(t, inproc.Options{Operators: 13, Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+	cluster := inproc.Start(t, inproc.Options{Operators: 13, Liars: liars, Wrap: func(c *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
 		keys := map[int]record.PrivateKey{}
 		for _, seat := range liars {
 			keys[seat] = c.Keys[seat]

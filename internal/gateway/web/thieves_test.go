@@ -57,7 +57,7 @@ func openDen(t *testing.T) *den {
 	rules := roster.DefaultRules()
 	rules.ClaimBytes, rules.UpdateBytes = 10_000, 10_000 // the thieves spend whole budgets
 	d.Cluster = inproc.Start(t, inproc.Options{
-		Operators: 13, Mirrors: 1, Certified: true, URLs: []string{"https://" + seat.Listener.Addr().String()}, Rules: &rules, Wrap: d.recruit,
+		Operators: 13, Mirrors: 1, Certified: true, URLs: []string{"https://" + seat.Listener.Addr().String()}, Rules: &rules, Wrap: d.recruit, Liars: liars,
 	})
 	d.client = d.Client()
 	d.api = httpapi.New(d.client, d.Seats[0])

@@ -201,7 +201,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer dir.Close()
 	op, err := operator.New(operator.Config{
 		Genesis: s.Genesis, Key: s.Key, Shard: s.Shard, FS: faultfs.Volatile(dir), Keep: keep,
-		Listener: listener, Dial: s.network.Dialer(s.host()), Wrap: wrap, Limits: limits, Log: s.Log,
+		Listener: listener, Dial: s.network.Dialer(s.host()), Wrap: wrap, Heedless: s.liar != nil, Limits: limits, Log: s.Log,
 	})
 	if err != nil {
 		return err

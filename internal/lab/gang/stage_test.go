@@ -77,7 +77,7 @@ func newStage(t *testing.T, p play) *stage {
 		}
 		return func(conn transport.Conn) transport.Conn { return witness{conn, s} }
 	}
-	s.Cluster = inproc.StartSimulated(t, inproc.Options{Operators: p.operators, Limits: &limits, Rules: &rules, Wrap: wrap})
+	s.Cluster = inproc.StartSimulated(t, inproc.Options{Operators: p.operators, Limits: &limits, Rules: &rules, Wrap: wrap, Liars: p.liars})
 	s.checker = check.New(check.Config{Registry: s.Genesis.ID()})
 	t.Cleanup(s.callOff)
 	return s

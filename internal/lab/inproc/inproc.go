@@ -54,6 +54,8 @@ type Options struct {
 	Core *limits.Limits
 	// Wrap is called as each server starts, and may return a wrapper for its connections.
 	Wrap func(c *Cluster, s Server) func(transport.Conn) transport.Conn
+	// Liars are the seats whose wrappers sign with their keys.
+	Liars []int
 	// Dial is called as each server starts, and may return its way to make connections.
 	Dial func(c *Cluster, s Server) transport.DialFunc
 }
@@ -208,7 +210,7 @@ func (c *Cluster) Restart(seats ...int) {
 			runs = append(runs, must(operator.New(operator.Config{
 				Genesis: c.Genesis, Key: c.Keys[seat], Shard: shard, FS: c.Disks[seat][shard], Keep: c.keeps[s], Listener: p.open(),
 				Dial: c.dial(s), Wrap: c.wrap(s), Limits: *c.options.Limits, Log: logger("seat", seat),
-				Core: *cmp.Or(c.options.Core, new(limits.Limits)),
+				Core: *cmp.Or(c.options.Core, new(limits.Limits)), Heedless: slices.Contains(c.options.Liars, seat),
 			})).Run)
 		}
 		c.stops[seat] = launch(runs...)

@@ -113,6 +113,7 @@ func (m *machine) open() (err error) {
 		return err
 	}
 	cfg := node.Config{Verifier: m.verifier, Key: m.key, Shard: m.shard, FS: watchedDisk{m.disk, m}, Ledger: m.ledger, Log: m.logger(), Limits: m.limits, SegmentBytes: m.segment}
+	cfg.Heedless = func() bool { return m.lies }
 	m.Read(cfg.Seed[:])
 	m.node, err = node.Open(cfg, m)
 	return err
@@ -295,29 +296,51 @@ func (m *machine) workTime() time.Duration {
 	return m.upTo(2 * ms)
 }
 
-// CatchUp implements core.Env, a page or two at a time from anyone.
+// FetchPages implements core.Env.
+func (m *machine) FetchPages(target *cert.Checkpoint, then func(error)) {
+	m.download(target, m.now, then, func() error {
+		if m.ledger.Held() < target.Pages {
+			return ledger.ErrIncomplete
+		}
+		return nil
+	})
+}
+
+// CatchUp implements core.Env.
 func (m *machine) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
 	m.questioned = false
-	m.catchUp(target, m.now, then)
+	m.download(&target.Checkpoint, m.now, then, func() error { return m.ledger.Advance(target) })
 }
 
 const catchUpPatience = 2 * time.Second
 
-func (m *machine) catchUp(target *cert.CertifiedCheckpoint, lastPage time.Duration, then func(error)) {
+// download fetches a page or two at a time from anyone, for as long as finish finds the ledger incomplete.
+func (m *machine) download(target *cert.Checkpoint, lastPage time.Duration, then func(error), finish func() error) {
 	m.later(m.network.delay()+5*ms, func() {
-		err := m.ledger.Advance(target)
+		err := finish()
 		if errors.Is(err, ledger.ErrIncomplete) {
 			held := m.ledger.Held()
-			if err = m.fetchPages(&target.Checkpoint); m.ledger.Held() > held {
+			if err = m.fetchPages(target); m.ledger.Held() > held {
 				lastPage = m.now
 			}
 			if err == nil && m.now < lastPage+catchUpPatience {
-				m.catchUp(target, lastPage, then)
+				m.download(target, lastPage, then, finish)
 				return
 			}
 		}
 		m.turn(m.workTime(), func() { then(err) })
 	})
+}
+
+// seeShard is how an operator of the roster's shard learns how far the others are.
+func (m *machine) seeShard() {
+	peer := oneOf(m.world, m.machines...)
+	if peer.node == nil || peer.lies || m.network.blocked[peer.seat].Has(m.seat) {
+		return
+	}
+	if k := peer.ledger.Checkpoint(); k != nil && m.verifier.Checkpoint(k, peer.shard) == nil {
+		m.turn(m.network.delay(), func() { m.node.SeeShard(k) })
+	}
 }
 
 // fetchPages asks one peer. Liars serve no pages, which is the worst that they can do, since pages are proven by their hashes.

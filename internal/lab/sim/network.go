@@ -52,6 +52,9 @@ func (n *network) maintain() {
 	for _, m := range n.machines {
 		if m.node != nil && len(n.changes) > 0 && n.chance(0.2) {
 			m.askForRosters()
+			if m.shards > 1 && m.node.Stats().TakenUp < m.verifier.Roster().Version() {
+				m.seeShard()
+			}
 		}
 		for _, r := range m.routes {
 			r.maintain()

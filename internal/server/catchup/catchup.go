@@ -81,6 +81,14 @@ func (f *Fetcher) Reach(ctx context.Context, target *cert.CertifiedCheckpoint) e
 	})
 }
 
+// Fetch is Reach, but only adds the pages that the ledger lacks. It leaves the ledger at its checkpoint.
+func (f *Fetcher) Fetch(ctx context.Context, target *cert.Checkpoint) error {
+	return f.inTurn(ctx, func() error {
+		f.want.Store(target.Pages)
+		return f.download(ctx, target, f.ledger.Held)
+	})
+}
+
 func (f *Fetcher) inTurn(ctx context.Context, fetch func() error) error {
 	select {
 	case f.turn <- struct{}{}:

@@ -28,9 +28,17 @@ func (e env) Send(to roster.Set, m wire.Message) {
 
 func (e env) Go(work func() (then func())) { e.workers.Go(func() { e.post(work()) }) }
 
+func (e env) FetchPages(target *cert.Checkpoint, then func(error)) {
+	e.download(then, func(ctx context.Context) error { return e.fetcher.Load().Fetch(ctx, target) })
+}
+
 func (e env) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
+	e.download(then, func(ctx context.Context) error { return e.fetcher.Load().Reach(ctx, target) })
+}
+
+func (e env) download(then func(error), fetch func(context.Context) error) {
 	e.workers.Go(func() {
-		if err := e.reach(target); e.ctx.Err() == nil {
+		if err := e.whilePagesCome(fetch); e.ctx.Err() == nil {
 			e.post(func() { then(err) })
 		}
 	})
@@ -52,8 +60,8 @@ func (o *Operator) repair() {
 	}
 }
 
-// reach fetches pages for as long as they keep coming.
-func (o *Operator) reach(target *cert.CertifiedCheckpoint) error {
+// whilePagesCome lets fetch run for as long as pages keep coming.
+func (o *Operator) whilePagesCome(fetch func(context.Context) error) error {
 	ctx, giveUp := context.WithCancel(o.ctx)
 	defer giveUp()
 	o.workers.Go(func() {
@@ -68,7 +76,7 @@ func (o *Operator) reach(target *cert.CertifiedCheckpoint) error {
 			}
 		}
 	})
-	if err := o.fetcher.Load().Reach(ctx, target); !errors.Is(err, context.Canceled) {
+	if err := fetch(ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil

@@ -62,7 +62,7 @@ func TestServerRefusesNewerFilesAndLeavesThemAlone(t *testing.T) {
 func TestServersAnswerANewerClient(t *testing.T) {
 	c := inproc.Start(t, inproc.Options{Mirrors: 1})
 	id := c.Genesis.ID()
-	config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{fmt.Sprintf("ark/3/%x/0", id[:8]), fmt.Sprintf("ark/2/%x/0", id[:8])}}
+	config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{fmt.Sprintf("ark/%d/%x/0", wire.Version+1, id[:8]), fmt.Sprintf("ark/%d/%x/0", wire.Version, id[:8])}}
 	request, _ := wire.Append(nil, &wire.GetRosters{ID: 7})
 	reply, _ := wire.Append(nil, &wire.Rosters{ID: 7})
 	framed := func(m ...byte) []byte { return append([]byte{0, 0, 0, byte(len(m))}, m...) }

@@ -52,6 +52,8 @@ type Config struct {
 	Wrap    func(transport.Conn) transport.Conn // sees every connection, accepted or dialled
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
+	// Heedless is for the lab, where Wrap signs more with the key than the operator knows of. It would take that for lost memory.
+	Heedless bool
 }
 
 // Init prepares a directory for an operator's first start. Without it, an empty directory means lost memory.
@@ -281,6 +283,7 @@ func (o *Operator) openNode() (err error) {
 	for o.ctx.Err() == nil {
 		o.started, o.now = time.Now(), time.Second
 		cfg := node.Config{Verifier: o.verifier, Key: o.cfg.Key, Shard: o.cfg.Shard, FS: o.cfg.FS, Ledger: o.ledger, Log: o.cfg.Log, Limits: o.cfg.Core}
+		cfg.Heedless = func() bool { return o.cfg.Heedless }
 		rand.Read(cfg.Seed[:])
 		o.node, err = node.Open(cfg, env{o})
 		if !errors.Is(err, node.ErrNoSeat) {

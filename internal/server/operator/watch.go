@@ -14,18 +14,38 @@ const watchFor = 5 * time.Second
 
 // watchRoster follows the roster from the shard that decides it, so that a change reaches this shard even if whoever
 // submitted it never says so. Each operator starts at its own seat and goes round, so liars cannot keep the news from
-// any of them for long, and the first to hear tells its peers.
+// any of them for long, and the first to hear tells its peers. The shard that decides watches the others instead.
 func (o *Operator) watchRoster() {
-	shard := record.HashName(record.RosterName).Shard(o.verifier.Shards())
-	if shard == o.cfg.Shard {
+	decides := record.HashName(record.RosterName).Shard(o.verifier.Shards())
+	if decides != o.cfg.Shard {
+		o.goRound(decides, func(conn transport.Conn) { o.askRosters(conn, func() {}) })
 		return
 	}
+	for shard := range o.verifier.Shards() {
+		if shard != decides {
+			o.workers.Go(func() { o.goRound(shard, func(conn transport.Conn) { o.followShard(conn, shard) }) })
+		}
+	}
+}
+
+// goRound listens to one seat of another shard after another, until the operator stops.
+func (o *Operator) goRound(shard int, listen func(transport.Conn)) {
 	for seat := o.node.Seat(); o.ctx.Err() == nil; seat = (seat + 1) % int(o.verifier.Size()) {
 		turn, cancel := context.WithTimeout(o.ctx, watchFor)
-		transport.Redial(turn, func(ctx context.Context) (transport.Conn, error) { return o.dialAsStranger(ctx, seat, shard) }, func(conn transport.Conn) {
-			o.askRosters(conn, func() {})
-		})
+		transport.Redial(turn, func(ctx context.Context) (transport.Conn, error) { return o.dialAsStranger(ctx, seat, shard) }, listen)
 		cancel()
+	}
+}
+
+// followShard shows the node another shard's checkpoints, until the connection ends. The node puts off a change of roster until
+// those prove that the shard has taken up the last.
+func (o *Operator) followShard(conn transport.Conn, shard int) {
+	conn.Send(&wire.Follow{})
+	for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
+		k, ok := m.(*wire.Checkpoint)
+		if ok && o.Stats().TakenUp < o.verifier.Roster().Version() && o.verifier.Checkpoint(k.Certified, shard) == nil {
+			o.post(func() { o.node.SeeShard(k.Certified) })
+		}
 	}
 }
 

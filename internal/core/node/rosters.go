@@ -1,0 +1,123 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/roster"
+)
+
+// Nobody guards a key that has left the roster, so in time an attacker has a quorum of every old one. But the outgoing key has to
+// go on voting until its epoch has ended. One rule allows for both:
+//
+//	A change of roster is certified only once every shard has taken up the change before it.
+//
+// So an operator never needs anything that was signed under a roster older than the last but one, and it believes nothing that was.
+// It may have done so before it heard of the changes, and reconsider is where it thinks again.
+type rosters struct {
+	judgedBy *roster.Roster // the newest roster, when the operator last reconsidered
+	saved    *roster.Roster // the newest that is on disk
+	takenUp  []uint64       // by shard: the newest roster that it is known to have taken up
+
+	seatedBy uint64 // a roster in which the operator's key has a seat. It has not lost and regained it since.
+	retired  bool
+}
+
+// outdated reports whether every epoch of a roster is known to have ended. It is safe for concurrent use.
+func (n *Node) outdated(version uint64) bool { return version+1 < n.world.Verifier.Roster().Version() }
+
+// outdatedCheckpoint reports whether a verified checkpoint is of an outdated roster. One that has no signers is where the registry
+// began, or where a rescue restarted it. It is safe for concurrent use.
+func (n *Node) outdatedCheckpoint(k *cert.CertifiedCheckpoint) bool {
+	return n.outdated(cmp.Or(signedUnder(k), n.world.Verifier.LastRescue(), 1))
+}
+
+// signedUnder returns the roster that a verified checkpoint's signers name, or 0 if it has none.
+func signedUnder(k *cert.CertifiedCheckpoint) uint64 {
+	if k.Certificate == nil {
+		return 0
+	}
+	return k.Certificate.Members[0].Header.Roster
+}
+
+func (n *Node) seatedIn(version uint64) bool {
+	r := n.world.Verifier.RosterAt(version)
+	return r != nil && r.Operators[n.world.Self].Key == n.cfg.Key.Public()
+}
+
+// believes reports whether a verified checkpoint may be on the true chain, for all that the operator knows.
+//
+// Operators that have heard of none of the last changes can be led to sign anything, and so can complete a checkpoint with the
+// liars and the outgoing key. An operator that knows where the newest roster took over can tell such a checkpoint by its number. One
+// that has lost its memory cannot, and is not needed to end an epoch either, so it waits for one that has no retired signer.
+func (n *Node) believes(k *cert.CertifiedCheckpoint) bool {
+	if k.Certificate == nil {
+		return !n.outdatedCheckpoint(k)
+	}
+	retired := func(m cert.Member) bool { return n.world.Verifier.Retired(m.Header) }
+	return !n.outdatedCheckpoint(k) && !n.superseded(k) && !(n.signer.Lost && slices.ContainsFunc(k.Certificate.Members, retired))
+}
+
+// superseded reports whether a checkpoint is signed under a roster whose last epoch, as the operator knows, had ended before it.
+func (n *Node) superseded(k *cert.CertifiedCheckpoint) bool {
+	after := func(number, roster uint64) bool { return k.Number > number && signedUnder(k) < roster }
+	afterCheckpoint := func(known *cert.CertifiedCheckpoint) bool {
+		return known != nil && after(known.Number, signedUnder(known))
+	}
+	return after(n.signer.Epoch, n.signer.Roster) || n.state != nil && after(n.state.Ended, n.state.Epoch.Roster) ||
+		afterCheckpoint(n.world.Ledger.Checkpoint()) || afterCheckpoint(n.newest)
+}
+
+// couldSign reports whether honest operators of the roster that a checkpoint's signers name could have reached its state. Retired keys
+// could otherwise let an operator into an epoch of any later roster, where what it signs counts for every reader.
+func couldSign(k *cert.CertifiedCheckpoint, state *fold.State) bool {
+	under, e := signedUnder(k), &state.Epoch
+	return k.Certificate == nil || state.Ended == k.Number && (e.Roster == under || e.Roster == under+1 && e.Number == k.Number)
+}
+
+// reconsider judges again all that the operator holds, if the roster has advanced. Its ledger is set right by the next checkpoint
+// that it fetches, and its grant is held against that checkpoint's state.
+func (n *Node) reconsider() {
+	w, newest := n.world, n.world.Verifier.Roster()
+	if newest == n.judgedBy {
+		return
+	}
+	n.judgedBy = newest
+	if !n.signer.Lost && n.signer.Roster != 0 && n.signer.Roster < w.Verifier.LastRescue() {
+		n.loseMemory("the registry has been rescued without this operator")
+	}
+	if n.term != nil && n.outdatedCheckpoint(n.snapshot.Checkpoint) {
+		w.Log.Info("the roster has changed twice since this operator's checkpoint")
+		n.end()
+		n.snapshot, n.step = nil, stale
+	}
+	if n.newest != nil && !n.believes(n.newest) {
+		n.newest = nil
+	}
+	n.peers.Reconsider()
+	for version := n.seatedBy + 1; version <= newest.Version(); version++ {
+		if n.seatedIn(version) && !n.seatedIn(version-1) {
+			w.Log.Info("this operator's key has its seat again")
+			n.seatedBy, n.retired = version, false
+			n.distrustMemory()
+		}
+	}
+}
+
+// SeeShard takes a verified checkpoint of any shard. The operators of the roster's own shard must be shown those of the others,
+// while Stats.TakenUp is less than the newest roster, or no further change is certified.
+//
+// The first checkpoint under a roster is not enough, since liars may be the only ones to have its certificate. Five honest operators
+// have signed the next, and so they have that first one in their ledgers, for any operator that is behind.
+func (n *Node) SeeShard(k *cert.CertifiedCheckpoint) {
+	if k.Certificate != nil && k.Number > k.Certificate.Members[0].Header.Epoch+1 {
+		n.takenUp[k.Shard] = max(n.takenUp[k.Shard], signedUnder(k))
+	}
+}
+
+// rosterTakenUp returns the newest roster that every shard is known to have taken up. They all begin with the first, or with a rescue's.
+func (n *Node) rosterTakenUp() uint64 {
+	return max(slices.Min(n.takenUp), n.world.Verifier.LastRescue(), 1)
+}
