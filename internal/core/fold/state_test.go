@@ -123,9 +123,30 @@ func TestTheNinthDoneEndsAnEpochThatIsClosing(t *testing.T) {
 	if next.Number != 1 || next.Roster != 1 || !next.Grants(0, request.Nonce) || next.Grants(0, forged.Nonce) || len(l.tallies) > 0 {
 		t.Fatalf("the next epoch is %+v, with %d tallies", next, len(l.tallies))
 	}
-	again, gap := l.Signer.Rejoin(1, [16]byte{8}), uint64(l.Roster.Rules.RejoinCheckpoints)
-	if next.Admits(request, 1+gap, l.Roster) || next.Admits(again, gap, l.Roster) || !next.Admits(again, 1+gap, l.Roster) {
-		t.Fatal("a seat should rejoin again only with a new request, and only after the roster's number of checkpoints")
+	if next.Admits(request, 1000, l.Roster) {
+		t.Fatal("a seat should rejoin again only with a new request")
+	}
+}
+
+func TestASeatRejoinsThriceAtOnceAndThenAtThePaceOfTheRules(t *testing.T) {
+	l := newLog(t)
+	gap := uint64(l.Roster.Rules.RejoinCheckpoints)
+	for nonce, earliest := range []uint64{0, 0, 0, 1 + gap, 1 + 2*gap, 1 + 3*gap} {
+		e := &l.State.Epoch
+		request := l.Signer.Rejoin(e.Number, [16]byte{byte(nonce)})
+		if earliest > 0 && e.Admits(request, earliest-1, l.Roster) {
+			t.Fatalf("request %d is admitted before checkpoint %d", nonce+1, earliest)
+		}
+		l.State.Ended = max(l.State.Ended, earliest)
+		if l.decide(5, wire.Report{Rejoins: []*wire.Rejoin{request}}); e.Grants(0, request.Nonce) {
+			t.Fatalf("request %d is granted before the epoch has ended", nonce+1)
+		}
+		for seat := range 9 {
+			l.decide(seat, wire.Report{Done: true})
+		}
+		if !e.Grants(0, request.Nonce) {
+			t.Fatalf("request %d is not granted at checkpoint %d", nonce+1, l.State.Ended)
+		}
 	}
 }
 

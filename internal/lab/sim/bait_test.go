@@ -104,3 +104,59 @@ func TestAttackByBaitingOperatorsThatFetchCopies(t *testing.T) {
 		w.inTime(20*time.Second, "a claim", func() { w.mustWin(w.insist(w.sign("a.ark", nil))) })
 	})
 }
+
+// The operator is cut off from its honest peers, so it stands still, and wants a later checkpoint.
+func TestAnOperatorKeepsItsTermUntilItHasThePages(t *testing.T) {
+	play(t, usual(13, followers), func(w *world) {
+		w.await(w.absent)
+		victim := w.at(1)
+		w.network.blocked[victim.seat] = w.size.All()
+		for seat := range w.size.All().Seats() {
+			w.network.blocked[seat] |= setOf(victim.seat)
+		}
+		bait := hoard(w)
+		dangle(w, setOf(victim.seat), bait)
+		for range 1500 {
+			if w.pass(10 * ms); victim.status().State != wire.Live {
+				w.violate("%v has left its term for a checkpoint whose pages nobody serves", victim)
+			}
+		}
+		w.assume(victim.node.Stats().Resumptions > 0)
+	})
+}
+
+// All restart, and so lose what they had folded. To fold it again they need the operator that has long been away, and the certificate
+// is of no use to them until then. That operator must get the checkpoint before the bait, which they do have.
+func TestAttackByBaitingAnOperatorWhosePeersCannotLand(t *testing.T) {
+	play(t, usual(13, followers), func(w *world) {
+		w.await(w.absent)
+		victim, stop := w.at(1), keepWriting(w)
+		victim.crash(time.Hour)
+		w.pass(5 * time.Second)
+		stop()
+		w.await(w.unanswered)
+		bait := hoard(w)
+		w.drop(func(_, _ *machine, m wire.Message) bool {
+			return is[*wire.Batch](m) && victim.status().State != wire.Live
+		})
+		for _, m := range w.serving() {
+			m.crash(0)
+		}
+		var pester func()
+		pester = func() {
+			w.tell(setOf(victim.seat), 3, bait)
+			w.after(ms, pester)
+		}
+		pester()
+		w.inTime(20*time.Second, "the return", func() {
+			w.await(func() string {
+				if victim.status().State != wire.Live {
+					return victim.String() + " takes no part"
+				}
+				return ""
+			})
+		})
+		w.drop(nil)()
+		w.settle()
+	})
+}

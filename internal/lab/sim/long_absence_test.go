@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -53,23 +52,4 @@ func TestAnOperatorReturnsAfterEightReplacements(t *testing.T) {
 			})
 		})
 	}
-}
-
-// One shard's log stands still while so many seats change hands that an operator is itself one of the last few who are seated. It must
-// not give up the outgoing keys, without which that shard cannot end its epoch.
-func TestAShardThatChangesHaveOutrunKeepsItsOutgoingKeys(t *testing.T) {
-	s := usual(4, 0)
-	s.shards = 2
-	play(t, s, func(w *world) {
-		w.await(w.absent)
-		behind := 1 - record.HashName(record.RosterName).Shard(s.shards)
-		mend := w.drop(func(from, _ *machine, m wire.Message) bool { return from.shard == behind && is[*wire.Proposal](m) })
-		for _, seat := range []int{2, 3} {
-			w.changeRoster(seat, true)
-			w.await(w.unanswered)
-			w.pass(2 * time.Second)
-		}
-		mend()
-		w.settle()
-	})
 }

@@ -10,8 +10,12 @@ const (
 	termGo, resumeGo         = "node/term.go", "node/resume.go"
 	signerGo, witnessGo      = "signer/signer.go", "signer/witness.go"
 	worldGo, itemsGo         = "world/world.go", "desk/items.go"
+	memoryGo, rostersGo      = "node/memory.go", "node/rosters.go"
+	receiveGo                = "node/receive.go"
 	nodeGo, walGo            = "node/node.go", "../store/wal/wal.go"
 )
+
+const onAnyHeader judge = "^TestAnOperatorStopsOnAnyHeaderThatItHasForgotten$"
 
 // safety breaks one rule at a time on which a promise rests.
 var safety = []mutation{
@@ -73,19 +77,29 @@ var safety = []mutation{
 		"\tif len(frames) > 0 {\n\t\tlast :=", "\tif len(frames) == 0 {\n\t\tframes = []*Frame{{}}\n\t}\n\tif len(frames) > 0 {\n\t\tlast :="}},
 	{"overlooking that the oldest files are gone", walGo, theAttack("ByDeletingTheOldestFilesOfALog"), []string{"i == 0 && first > uint64(from)", "false"}},
 	{"trimming before a batch has followed the note", signerGo, theAttack("ByDeletingTheNewestFilesOfALog"), []string{"\tfloor, s.givenUp = s.givenUp, floor\n", ""}},
-	{"overlooking a rollback", resumeGo, theSeeds, []string{"if forgotten {", "if forgotten && false {"}},
-	{"overlooking a second rollback", resumeGo, theAttack("ByRollingADiskBackTwice"), []string{"f.Batch != nil && f.Batch.Header.Contradicts(h)", "f == nil"}},
-	{"starting once eight peers have answered", resumeGo, theAttack("ByRollingBackWhatOnePeerHasHeard"), []string{"return answered == int(w.Size)-1 ||", "return true ||"}},
-	{"resuming from before the frames that are kept", resumeGo, theAttack("ByLosingTheLedgerOfANeededOperator"), []string{" || n.snapshot.Checkpoint.Number < n.signer.Checkpoint", ""}},
-	{"believing a checkpoint of retired keys", "node/receive.go", theAttack("WithRetiredKeys"), []string{"if seated < v.Size().OneHonest() {", "if seated < 0 {"}},
+	{"overlooking a rollback", memoryGo, theSeeds, []string{"n.signer.Forgot(h)", "false"}},
+	{"overlooking a second rollback", signerGo, theAttack("ByRollingADiskBackTwice"), []string{"found && s.signed[at].Contradicts(h)", "found && at < 0"}},
+	{"overlooking a batch that it has outrun", signerGo, onAnyHeader + "/in_a_pulse", []string{"\t\ts.remember(f)\n\t\tissue", "\t\tissue"}},
+	{"overlooking the header of a report", receiveGo, onAnyHeader + "/in_a_report", []string{"addReports(m.Reports)", ""}},
+	{"overlooking the headers in a block", receiveGo, onAnyHeader + "/in_a_block", []string{"addReports(m.Block.Reports)", ""}},
+	{"overlooking the headers in a certificate", receiveGo, onAnyHeader + "/in_a_certificate", []string{"addQuorum(m.Certified.Certificate)", ""}},
+	{"overlooking evidence against itself", nodeGo, onAnyHeader + "/in_evidence", []string{"n.hearOwnCase(e)", ""}},
+	{"starting once eight peers have answered", memoryGo, theAttack("ByRollingBackWhatOnePeerHasHeard"), []string{"return answered == int(w.Size)-1 ||", "return true ||"}},
+	{"resuming from before the frames that are kept", resumeGo, theAttack("ByLosingTheLedgerOfANeededOperator"), []string{" || n.snapshot.Checkpoint.Number < n.earliest()", ""}},
+	{"believing a checkpoint of retired keys", receiveGo, theAttack("WithRetiredKeys"), []string{"if n.outdatedCheckpoint(k) {", "if false {"}},
 	{"trimming a mark that a resumption has brought back", signerGo, theAttack("OnAMarkThatAResumptionBringsBack"), []string{"s.writing, s.givenUp = true, 0", "s.writing = true"}},
 	{"trimming the last frame of a term too soon", termGo, theAttack("OnTheLastFrameOfATerm"), []string{"n.signer.Decided = n.term.log.Height()", ""}},
 	{"trimming the last block that was prepared", orderGo, theAttack("ByASecondForkAfterARestart"), []string{"if l.tip != nil && l.blocks[l.tip.digest] != nil {", "if false {"}},
-	{"trusting a disk that no peer can fault", resumeGo, "^TestAnOldDiskThatNoPeerCanTellWaitsForTheNextEpoch$", []string{" || n.frames[len(n.frames)-1].Serial > 0", ""}},
+	{"trusting a disk that no peer can fault", memoryGo, "^TestAnOldDiskThatNoPeerCanTellWaitsForTheNextEpoch$", []string{
+		"if n.unused {", "if n.unused || n.unproven && !n.signer.Lost {", "n.atOutset.Len() >= w.Size.Quorum()-1", "true"}},
+	{"trusting a directory that has been prepared again", memoryGo, "^TestADirectoryThatIsPreparedAgainIsNotBelieved$", []string{"n.atOutset.Len() >= w.Size.Quorum()-1", "true"}},
+	{"going on beside another process with its key", memoryGo, "^TestAnOperatorMakesWayForAnotherProcessWithItsKey$", []string{"!n.unproven && e.Rejoins", "false && e.Rejoins"}},
 	{"taking a peer's disk for its own", nodeGo, "^TestAnOperatorOnAPeersDiskRejoins$", []string{"slices.ContainsFunc(n.frames, n.borrowed)", "slices.ContainsFunc(n.frames[:0], n.borrowed)"}},
 	{"signing after a read has failed", nodeGo, "^TestAnOperatorThatCannotReadItsLedgerSignsNothingMore$", []string{"w.Err() != nil || ", ""}},
-	{"believing a checkpoint of a roster that has been left", resumeGo, theAttack("WithRetiredKeysOnOperatorsThatAreUpToDate"), []string{" && signedUnder(k) < roster", " && false"}},
-	{"joining on a grant that retired keys have forged", resumeGo, theAttack("ByAGrantThatRetiredKeysHaveForged"), []string{"case n.doubtsGrant(e):", "case false:"}},
+	{"believing a checkpoint of a roster that has been left", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_an_operator_that_is_up_to_date", []string{" && signedUnder(k) < roster", " && false"}},
+	{"believing a retired signer after losing its memory", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_one_that_has_lost_its_disk", []string{"n.signer.Lost && slices", "false && slices"}},
+	{"speaking under a roster that it has not stored", resumeGo, "^TestARosterIsStoredBeforeAnythingIsSaidUnderIt$", []string{"e.Roster > n.saved.Version()", "false"}},
+	{"joining on a grant that retired keys have forged", memoryGo, theAttack("ByAGrantThatRetiredKeysHaveForged"), []string{"!n.unproven && e.Rejoins", "false && e.Rejoins"}},
 
 	// Readers.
 	{"keeping an early endorsement from readers", earlyGo, theSeeds, []string{"\tms.signer.Witness.Note(r)\n", ""}},
@@ -97,7 +111,7 @@ var safety = []mutation{
 	{"answering from a disk that may be old", termGo, "^TestRollingBackFiveDisksInTurnGivesNoStaleAnswer$", []string{"if !n.unproven {", "if true {"}},
 	{"answering for a roster that has handed over", witnessGo, theAttack("ByAnEpochThatEndsUnseen"), []string{" && s.Roster >= w.handover", ""}},
 	{"answering for a stand-in", signerGo, theAttack("WithAKeyThatIsSeatedAgain"), []string{"s.seatedThroughout(since, ", "s.seatedThroughout(current.Version(), "}},
-	{"answering on a grant that retired keys have forged", nodeGo, theAttack("ByAGrantThatRetiredKeysHaveForged"), []string{"!n.readmitted.Load() || ", "true || "}},
+	{"answering on a grant that retired keys have forged", nodeGo, "^TestADeceivedOperatorRecoversByItself$", []string{"k == nil || n.outdatedCheckpoint(k)", "k == nil"}},
 }
 
 // progress takes out one mechanism at a time that an attack has shown to be needed.
@@ -117,15 +131,19 @@ var progress = []mutation{
 	{"not showing why a view has begun", orderGo, theSeeds, []string{"if l.enteredBy != nil {", "if false {"}},
 	{"keeping the complaint of the later era", viewGo, theAttack("ByRestartingIntoAnEarlierEra"), []string{
 		"l.complaints[at].Header.Number < v.Batch.Header.Number", "l.complaints[at].Number < v.Entry().Number"}},
-	{"giving up the state for pages that do not come", resumeGo, theAttack("ByASnapshotWithoutPages"), []string{"case n.ledgerIsAt(before):", "case false:"}},
-	{"waiting for peers that have all been replaced", nodeGo, "^TestAnOperatorOutlastsAllItsPeers$", []string{" && !outlived(r, newest)", ""}},
+	{"giving up a term for pages that do not come", resumeGo, "^TestAnOperatorKeepsItsTermUntilItHasThePages$", []string{"w.Ledger.Held() >= k.Pages", "true"}},
+	{"taking the same bait again and again", resumeGo, theAttack("ByBaitingAnOperatorWhosePeersCannotLand"), []string{" || k.Number == n.unserved && w.Now < n.unservedUntil", ""}},
+	{"waiting for peers that have all been replaced", nodeGo, "^TestAnOperatorOutlastsAllItsPeers$", []string{" && !n.outdated(r.Version())", ""}},
 	{"dropping its own reports", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" && from != t.Self:", ":"}},
 	{"not offering its own reports until they are heard", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" || seat == l.term.Self && in.reports[number] != nil", ""}},
 	{"no room for the next block's shares", openGo, theAttack("ByLosingTheOldestShares"), []string{"len(f.jobs) > 0 && f.jobs[0].height == m.Height || ", ""}},
 	{"resting while a tally is open", foldGo, "^TestARestDelaysNothing$", []string{"len(f.state.tallies) == 0 && ", ""}},
-	{"resting while a seat may not rejoin", foldGo, "^TestASeatRejoinsTwiceAtRest$", []string{" && f.state.Ended >= f.term.Epoch+uint64(f.term.Roster.Rules.RejoinCheckpoints)", ""}},
+	{"resting while a seat may not rejoin", foldGo, "^TestASeatRejoinsAgainAndAgainAtRest$", []string{" && f.state.Ended >= f.term.Epoch+uint64(f.term.Roster.Rules.RejoinCheckpoints)", ""}},
 	{"recaps that take all the help", worldGo, theAttack("ByRecapsThatTakeAllTheHelp"), []string{"w.help[seat].Next(0)", "w.help[seat].Next(w.FetchAfter)"}},
 	{"complaining only once", orderGo, "^TestComplaintsThatWereLostAreMadeAgain$", []string{"\tl.complained = cert.Entry{}\n", ""}},
 	{"keeping a certificate from those who signed it", resumeGo, theAttack("ByBaiting.*"), []string{"k.Number == p.Checkpoint && ", "false && "}},
-	{"waiting for four peers who may all lie", nodeGo, "^TestAnOperatorReturnsAfterEightReplacements$", []string{" && !n.searching.Load() {\n\t\treturn r", " {\n\t\treturn r"}},
+	{"letting changes of roster outrun a shard", earlyGo, "^TestAChangeWaitsUntilEveryShardHasTakenUpTheLast$", []string{"r.Version > ms.TakenUp+1", "false"}},
+	{"staying retired with its seat given back", rostersGo, "^TestAnOperatorReturnsWhenItsSeatIsGivenBack$", []string{"n.seatedBy, n.retired = version, false", "n.seatedBy = version"}},
+	{"holding to the numbers of a forged epoch", resumeGo, "^TestADeceivedOperatorRecoversByItself$", []string{"if n.outdated(n.signer.Roster) {", "if false {"}},
+	{"one rejoining at a time", epochGo, "^TestAnOperatorThatIsKilledWhileItRejoinsIsSoonBack$", []string{"rejoinsAtOnce = 3", "rejoinsAtOnce = 1"}},
 }

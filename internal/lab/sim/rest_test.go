@@ -52,13 +52,13 @@ func TestARestDelaysNothing(t *testing.T) {
 }
 
 // The pause between a seat's rejoinings is counted in checkpoints, and must be no longer at rest.
-func TestASeatRejoinsTwiceAtRest(t *testing.T) {
+func TestASeatRejoinsAgainAndAgainAtRest(t *testing.T) {
 	s := usual(4, 0)
 	s.rules.RejoinCheckpoints = 10
 	play(t, s, func(w *world) {
 		w.await(w.absent)
 		w.rest()
-		for range 2 {
+		for range 6 {
 			w.at(1).replaceDisk(faultfs.NewMemory())
 			w.inTime(10*time.Second, "the return", func() { w.await(w.absent) })
 		}

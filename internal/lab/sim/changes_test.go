@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
+	"github.com/ark-registry/ark/internal/core/ballot"
+	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
+)
+
+// One shard's log stands still while two seats of four are to change hands. If both did, that shard's newcomers could believe none
+// of its checkpoints, and it would stop for good.
+func TestAChangeWaitsUntilEveryShardHasTakenUpTheLast(t *testing.T) {
+	s := usual(4, 0)
+	s.shards = 2
+	play(t, s, func(w *world) {
+		w.await(w.absent)
+		behind := 1 - fold.RosterName.Shard(s.shards)
+		mend := w.drop(func(from, _ *machine, m wire.Message) bool { return from.shard == behind && is[*wire.Proposal](m) })
+		w.changeRoster(2, true)
+		w.await(w.unanswered)
+		w.changeRoster(3, true)
+		if w.pass(30 * time.Second); w.referee.roster().Version() > 2 {
+			w.violate("roster 3 is certified, while a shard is still in an epoch of the first")
+		}
+		mend()
+		w.settle()
+	})
+}
+
+// Nine offline keys sign a change to a version of Unicode that no release has. Claims must wait, but the next change puts it right.
+func TestASlipInTheVersionOfUnicodeCanBeTakenBack(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		claim, slip := w.claimed("a.ark"), w.rules
+		slip.Unicode = "15.0.1"
+		w.submitChange(must(w.referee.roster().Amend(slip)))
+		w.await(w.unanswered)
+		w.await(w.absent)
+		w.save(w.sign(claim.Name, claim))
+		w.await(func() string { return w.unreadable(claim.Name) })
+
+		// Nor can liars stop the operators, by getting a claim in for them to judge.
+		b := &wire.Bundle{Epoch: w.present().Epoch, Seat: 3, Envelopes: []seal.Envelope{w.seal(w.sign("b.ark", nil))}}
+		w.tell(w.honest(), 3, b)
+		w.liarsReport(w.honest(), vouch(0, b))
+		w.pass(2 * time.Second)
+
+		w.submitChange(must(w.referee.roster().Amend(w.rules)))
+		w.settle()
+	})
+}
+
+func TestAnOperatorReturnsWhenItsSeatIsGivenBack(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		first := w.at(1)
+		w.changeRoster(1, true)
+		w.await(w.unanswered)
+		w.await(w.absent)
+		w.until(func() bool { return first.status().State == wire.Retired })
+		w.submitChange(must(w.referee.roster().Replace(1, w.cast.operator(1))))
+		w.settle()
+	})
+}
+
+func TestARosterIsStoredBeforeAnythingIsSaidUnderIt(t *testing.T) {
+	attack(t, 0, func(w *world) {
+		w.network.spikes = 0.1 // Some writes to disk take long.
+		w.network.drops = func(from, _ *machine, m wire.Message) bool {
+			if b, ok := m.(*wire.Batch); ok && b.Header.Number == 1 {
+				disk, stored := from.disk.Clone(), cert.NewVerifier(w.cast.genesis)
+				disk.Crash(nil)
+				if must(0, members.LoadRosters(disk, stored)); stored.Roster().Version() < b.Header.Roster {
+					w.violate("%v speaks under roster %d, which it would not know of after a power cut", from, b.Header.Roster)
+				}
+			}
+			return false
+		}
+		for range maxChanges {
+			w.amendRules()
+			w.await(w.unanswered)
+			w.await(w.absent)
+		}
+	})
+}
+
+// An operator has lost even its changes of roster, and retired keys have let it into a forged epoch, with a stolen name and a number
+// that the registry will not reach for days. From the moment that it hears of the changes it must vouch for nothing, and it must find
+// its way back with no help.
+func TestADeceivedOperatorRecoversByItself(t *testing.T) {
+	play(t, usual(13, followers), func(w *world) {
+		w.await(w.absent)
+		claim := w.claimed("a.ark")
+		f, victim := w.retire(setOf(4, 5, 7, 8, 10), w.forge(claim.Name, claim)), w.at(1)
+		f.admit(victim)
+		w.assume(victim.answers() && victim.ledger.Newest(claim.Slot().Name).Digest != claim.Digest())
+
+		must(0, victim.verifier.Follow(w.at(0).verifier.Changes(1)...))
+		if victim.answers() {
+			w.violate("%v vouches under the newest roster for what retired keys have told it", victim)
+		}
+		w.referee.forgive(victim)
+		w.referee.epochs[0] = slices.DeleteFunc(w.referee.epochs[0], func(e uint64) bool { return e == forgedEpoch })
+		w.network.heal()
+		w.await(w.absent)
+		w.settle()
+	})
+}
+
+// Operators that have heard of none of the last changes can be led to sign anything. With four of them, the liars and the outgoing key
+// complete a checkpoint at which the newest roster takes over, with eight signers who are still seated.
+func TestAttackByAForgedEndOfTheLastRoster(t *testing.T) {
+	for name, wiped := range map[string]bool{"on an operator that is up to date": false, "on one that has lost its disk": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, usual(13, followers), func(w *world) {
+				w.await(w.absent)
+				claim := w.claimed("a.ark")
+				f, victim := w.retire(setOf(4), w.forge(claim.Name, claim)), w.at(1)
+				w.pass(2 * time.Second)
+				f.isolate(victim)
+				if wiped {
+					disk := faultfs.NewMemory()
+					must(0, members.SaveRosters(disk, victim.verifier.Changes(1)))
+					victim.replaceDisk(disk)
+					w.until(func() bool { return victim.node != nil })
+				}
+				m := &wire.Snapshot{Checkpoint: &cert.CertifiedCheckpoint{Checkpoint: f.ledger.Checkpoint().Checkpoint}}
+				m.Fold = codec.Append(nil, &fold.State{Epoch: epoch.Epoch{Number: forgedEpoch, Roster: 2}, Ended: forgedEpoch})
+				k := m.Checkpoint
+				k.Number, k.Fold = forgedEpoch, fold.Hash(m.Fold)
+				var votes []cert.Signed
+				for seat := range (followers | setOf(4, 7, 8, 10, 11)).Seats() {
+					votes = append(votes, w.adversary.say(cert.Header{Roster: 1, Epoch: forgedEpoch - 1}, seat, k.Entry()).Signed(0))
+				}
+				k.Certificate = ballot.Assemble(votes, k.Entry(), w.size)
+				if f.show(m, 3, victim); victim.ledger.Newest(record.HashName(claim.Name)).Slot.Version > claim.Version {
+					w.violate("the ledger of %v holds a transfer that the owner never signed", victim)
+				}
+			})
+		})
+	}
+}
