@@ -77,7 +77,7 @@ func (n *Node) heedless() bool { return n.cfg.Heedless != nil && n.cfg.Heedless(
 // admitted reports whether the operator may take part in an epoch. Unless it is proven, it asks for the end of that epoch.
 func (n *Node) admitted(e *epoch.Epoch) bool {
 	w := n.world
-	if !n.unproven && e.Rejoins[w.Self].Nonce != n.provenBy {
+	if !n.unproven && e.Rejoins[w.Self].Nonce != n.provenBy && !n.heedless() {
 		// Either another process with its key has rejoined since, or retired keys had forged its grant.
 		n.loseMemory("the last request to rejoin that the log has of this seat is not this operator's")
 	}

@@ -3,10 +3,8 @@ package operator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,18 +53,19 @@ func TestAnOperatorCatchesUpAcrossAChangeOfUnicode(t *testing.T) {
 	}
 }
 
-func TestOperatorsStopIfTheRosterInForceDemandsOtherUnicode(t *testing.T) {
+func TestOperatorsOutliveARosterThatDemandsOtherUnicode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newUnicodeRegistry(t, record.UnicodeVersion)
+		var operators []*Operator
 		var endings []chan error
 		for seat := range 4 {
-			_, ended := r.run(seat, r.amended("99.0.0"))
-			endings = append(endings, ended)
+			o, ended := r.run(seat, r.amended("99.0.0"))
+			operators, endings = append(operators, o), append(endings, ended)
 		}
 		time.Sleep(10 * time.Second)
 		for seat, ended := range endings {
-			if len(ended) == 0 || !strings.Contains(fmt.Sprint(<-ended), "99.0.0") {
-				t.Errorf("operator %d has not stopped for that reason", seat)
+			if len(ended) > 0 || operators[seat].Status().State != wire.Live {
+				t.Errorf("operator %d takes no part, so no change of roster could put the version right", seat)
 			}
 		}
 	})
