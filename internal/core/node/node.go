@@ -175,19 +175,12 @@ func (n *Node) Watch(c desk.Client, slots []record.Slot) {
 	}
 }
 
-// Peek sends a client the newest certified record of a name, with no proof that it is fresh. An operator that knows itself to be
-// far behind refuses, and so does one whose disk is empty: its ledger would show that no name has ever been claimed.
+// Peek sends a client the newest certified record of a name, with no proof that it is fresh. The caller judges whether the ledger is fit
+// for that: see mirror.Service.Standing.
 func (n *Node) Peek(c desk.Client, m *wire.Peek) {
-	if !n.world.Begin() {
-		return
+	if n.world.Begin() {
+		n.desk.Peek(c, m)
 	}
-	k := n.world.Ledger.Checkpoint()
-	empty := n.signer.Lost && k != nil && k.Number == 0
-	if far := k != nil && n.newest != nil && n.newest.Number > k.Number+uint64(n.world.Kept); n.term == nil && (empty || far) {
-		c.Send(&wire.Refusal{ID: m.ID, Reason: wire.NotReady, RetryMS: int(n.world.Room.Milliseconds())})
-		return
-	}
-	n.desk.Peek(c, m)
 }
 
 // Connected tells the Node that one of its connections to a peer has just been made, so that earlier messages may be lost.
