@@ -22,8 +22,6 @@ type Client interface {
 	Send(wire.Message)
 	// Source is whom the client counts as, when the desk is shared out. It must be comparable.
 	Source() Source
-	// Forged notes that the client has sent an update with a bad signature, which has spoilt a batch of checks for others.
-	Forged()
 }
 
 // A Source is one sender, however many connections it has.
@@ -65,13 +63,14 @@ func New(w *world.World) *Desk {
 // Begin starts a term. Whatever the desk has not answered is bundled again, since nothing that was said of it may count.
 func (d *Desk) Begin(parts *Parts) {
 	d.parts, d.writes = parts, newWrites()
+	told := map[Client]bool{}
 	for _, t := range d.tickets {
 		old := t.item
 		if t.closed || old == nil || old.settled {
 			continue
 		}
 		if t.item = nil; old.update == nil && old.envelope.Roster() < parts.Term.Roster.Version() {
-			d.refuseOldRoster(t.client, old.digest, old.envelope)
+			d.refuseOldRoster(t.client, old.digest, old.envelope, told)
 			d.close(t)
 			continue
 		}
@@ -86,12 +85,13 @@ func (d *Desk) End() { d.parts = nil }
 // Submit takes a client's writes, which have been found well formed. Unless ready, it refuses them all.
 func (d *Desk) Submit(c Client, envelopes []seal.Envelope, updates []*record.Record, ready bool) {
 	ready = ready && d.parts != nil
+	told := map[Client]bool{}
 	for _, e := range envelopes {
 		switch digest := e.Digest(); {
 		case !ready || e.Roster() > d.parts.Term.Roster.Version() || !d.parts.Term.JudgesClaims():
 			d.refuse(c, digest, wire.NotReady)
 		case e.Roster() < d.parts.Term.Roster.Version():
-			d.refuseOldRoster(c, digest, e)
+			d.refuseOldRoster(c, digest, e, told)
 		case !d.room[lanes.Claims].allows(c.Source(), d.roomFor(lanes.Claims)) && d.items[digest] == nil:
 			d.refuse(c, digest, wire.Overloaded) // It would be refused below too, but after much more work.
 		default:
@@ -151,8 +151,13 @@ func (d *Desk) refuse(c Client, digest record.Digest, reason wire.Reason) {
 	c.Send(m)
 }
 
-func (d *Desk) refuseOldRoster(c Client, digest record.Digest, e seal.Envelope) {
-	c.Send(&wire.Rosters{Changes: d.world.Verifier.Changes(e.Roster())})
+// refuseOldRoster sends the changes of roster first, unless the client has just been told. They can be a hundred times the size of
+// an envelope, and one message may hold a thousand of those.
+func (d *Desk) refuseOldRoster(c Client, digest record.Digest, e seal.Envelope, told map[Client]bool) {
+	if !told[c] {
+		told[c] = true
+		c.Send(&wire.Rosters{Changes: d.world.Verifier.Changes(e.Roster())})
+	}
 	d.refuse(c, digest, wire.OldRoster)
 }
 

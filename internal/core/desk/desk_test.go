@@ -19,7 +19,6 @@ import (
 type client struct{ refusals []wire.Reason }
 
 func (c *client) Source() Source { return c }
-func (c *client) Forged()        {}
 func (c *client) Send(m wire.Message) {
 	if refusal, refused := m.(*wire.Refusal); refused {
 		c.refusals = append(c.refusals, refusal.Reason)

@@ -2,7 +2,6 @@ package desk
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -149,9 +148,6 @@ func (d *Desk) check() {
 		d.checking = false
 		for i, it := range items {
 			if errs[i] != nil && !d.decided(it.update.Slot()) {
-				if errors.Is(errs[i], record.ErrBadSignature) && len(it.tickets) > 0 {
-					it.tickets[0].client.Forged()
-				}
 				d.turnAwayAll(it, wire.ReasonFor(errs[i]))
 			}
 			d.pursue(it)

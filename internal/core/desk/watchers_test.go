@@ -14,7 +14,6 @@ import (
 type watcher struct{ outcomes int }
 
 func (w *watcher) Source() Source    { return w }
-func (w *watcher) Forged()           {}
 func (w *watcher) Send(wire.Message) { w.outcomes++ }
 
 // A stranger can watch the next version of its own name 32,768 times at every operator, and then write that version. An outcome is up

@@ -231,7 +231,11 @@ func (n *Node) join() {
 // helpResume sends a peer what its pulse shows that it lacks: the newer rosters, and a checkpoint to aim for.
 func (n *Node) helpResume(peer int, p *wire.Pulse) {
 	w := n.world
-	if changes := w.Verifier.News(p.Roster); len(changes) > 0 && w.MayHelp(peer) {
+	known := p.Roster
+	if known == w.Verifier.LastRescue() && !p.Live { // It may hold the change of that number which the rescue gave up.
+		known--
+	}
+	if changes := w.Verifier.News(known); len(changes) > 0 && w.MayHelp(peer) {
 		w.Help(peer, &wire.Rosters{Changes: changes}, len(changes)*certifiedBytes)
 	}
 	if k := w.Ledger.Checkpoint(); k != nil && k.Number >= p.Checkpoint && !n.outdatedCheckpoint(k) && w.MayHelp(peer) {

@@ -201,12 +201,6 @@ type caller struct {
 
 func (c caller) Source() desk.Source { return c.client }
 
-func (c caller) Forged() {
-	if c.referee.records[c.record.Digest()].valid {
-		c.violate("%v takes a valid record of %s for a forgery", c.at, c.record.Name)
-	}
-}
-
 func (c caller) Send(message wire.Message) {
 	if c.at.lies {
 		return
@@ -226,6 +220,9 @@ func (c caller) Send(message wire.Message) {
 		}
 	case *wire.Refusal:
 		c.note("refusals: "+m.Reason.Err().Error(), c.at)
+		if errors.Is(m.Reason.Err(), record.ErrBadSignature) && c.referee.records[c.record.Digest()].valid && !c.spoilt {
+			c.violate("%v takes a valid record of %s for a forgery", c.at, c.record.Name)
+		}
 		if !m.Reason.Temporary() {
 			c.refusedForGood(m.Reason)
 		}

@@ -596,7 +596,6 @@ func (h *hostile) smuggle() {
 type stranger struct{ *hostile }
 
 func (s stranger) Source() desk.Source { return s }
-func (s stranger) Forged()             {}
 func (s stranger) Send(m wire.Message) {
 	if _, err := wire.Append(nil, m); err != nil {
 		s.violate("a reply cannot be sent: %v", err)

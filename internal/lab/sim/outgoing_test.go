@@ -86,8 +86,6 @@ type courier struct {
 
 func (c *courier) Source() desk.Source { return c }
 
-func (c *courier) Forged() {}
-
 func (c *courier) Send(message wire.Message) {
 	outcome, ok := message.(*wire.Outcome)
 	c.assume(ok)

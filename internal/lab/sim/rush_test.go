@@ -172,7 +172,6 @@ type visit struct {
 }
 
 func (v *visit) Source() desk.Source { return v.rests }
-func (v *visit) Forged()             {}
 
 func (v *visit) Send(message wire.Message) {
 	switch m := message.(type) {

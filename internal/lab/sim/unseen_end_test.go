@@ -138,7 +138,6 @@ func (w *world) offerStale(reader *cert.Verifier, old *record.Record, honest []*
 type outcomes struct{ certified *cert.Certified }
 
 func (o *outcomes) Source() desk.Source { return o }
-func (o *outcomes) Forged()             {}
 
 func (o *outcomes) Send(message wire.Message) {
 	if m, ok := message.(*wire.Outcome); ok {

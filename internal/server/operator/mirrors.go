@@ -90,9 +90,6 @@ func (r relayed) Send(m wire.Message) {
 
 func (r relayed) Source() desk.Source { return r.source }
 
-// Forged does nothing, since the mirror fines the source when it sees the refusal.
-func (r relayed) Forged() {}
-
 // relay acts on a request that one of this seat's own mirrors has passed on, and then tells the mirror so.
 func (o *Operator) relay(s *session, m *wire.Relay) {
 	client := relayed{s, m.Client, relayedSource(m.Source)}

@@ -80,9 +80,6 @@ func (w writer) Send(m wire.Message) {
 	w.session.Send(m)
 }
 
-// Forged does nothing, since the bill has the refusal.
-func (w writer) Forged() {}
-
 // allowance gives the embedded budgets a name that leaves Source for the method.
 type allowance = admit.Source
 
