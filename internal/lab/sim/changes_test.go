@@ -109,6 +109,7 @@ func TestADeceivedOperatorRecoversByItself(t *testing.T) {
 		}
 		w.referee.forgive(victim)
 		w.referee.epochs[0] = slices.DeleteFunc(w.referee.epochs[0], func(e uint64) bool { return e == forgedEpoch })
+		delete(w.referee.landed, record.Slot{Name: claim.Slot().Name, Version: 2}) // Only the forged ledger holds it.
 		w.network.heal()
 		w.await(w.absent)
 		w.settle()
