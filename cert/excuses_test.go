@@ -50,7 +50,7 @@ var excuses = map[string][]string{
 	},
 	"it judges a roster that has yet to be certified, which no reader sees: see roster/slips_test.go": {
 		"roster.Roster.Admit: …",
-		"roster.Rules.CheckAfter: …",
+		"roster.Rules.checkAfter: …",
 		"roster.Roster.checkSeatsAfter: …",
 		"roster.Operator.checkAfter: …",
 		"roster.isAddress: …",

@@ -32,7 +32,7 @@ func (r *Roster) Admit(rec *record.Record) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := next.Rules.CheckAfter(r.Rules); err != nil {
+	if err := next.Rules.checkAfter(r.Rules); err != nil {
 		return nil, err
 	}
 	// Each seat that is touched may fall silent. One fault can be borne, and mended by the next change.
@@ -48,8 +48,8 @@ func (r *Roster) Admit(rec *record.Record) (*Roster, error) {
 	return next, next.checkSeatsAfter(r)
 }
 
-// CheckAfter reports whether rules that pass Check may newly take the place of others.
-func (r Rules) CheckAfter(before Rules) error {
+// checkAfter reports whether rules that pass Check may newly take the place of others.
+func (r Rules) checkAfter(before Rules) error {
 	switch {
 	case r.ClaimBytes > max(mostBytes, before.ClaimBytes), r.UpdateBytes > max(mostBytes, before.UpdateBytes):
 		return fmt.Errorf("%w: no rate may be raised above %d bytes a second", ErrBadRoster, mostBytes)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -30,7 +29,6 @@ func (f *ruleFlags) register(cmd *cobra.Command, defaults roster.Rules) {
 
 // apply returns the rules with the changes that were asked for.
 func (f *ruleFlags) apply(rules roster.Rules) (roster.Rules, error) {
-	before := rules
 	set := func(flag string, rule *int, value int) {
 		if f.flags.Changed(flag) {
 			*rule = value
@@ -45,7 +43,7 @@ func (f *ruleFlags) apply(rules roster.Rules) (roster.Rules, error) {
 			return rules, err
 		}
 	}
-	if err := cmp.Or(rules.Check(), rules.CheckAfter(before)); err != nil {
+	if err := rules.Check(); err != nil {
 		return rules, fail(exitUsage, "%w", err)
 	}
 	return rules, nil
