@@ -91,6 +91,9 @@ func (r *reads) bypass(now time.Time) {
 
 // beginTrial dials the panel and begins a trial, if a lookup is late.
 func (r *reads) beginTrial(now time.Time) {
+	if r.trial != nil && len(r.trial.asked) < r.verifier.Size().OneHonest() { // The seats may have moved.
+		r.spawn(func() { r.askMirrors(r.ctx) })
+	}
 	r.trial = nil
 	for q, given := range r.late(now) {
 		r.trial = &trial{limit: given / 4, sample: q}

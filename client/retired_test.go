@@ -237,21 +237,24 @@ func TestToConnectToAnHonestServerIsToHearTheNews(t *testing.T) {
 	})
 }
 
-// Three seats of four have moved, and the client cannot reach the fourth.
+// Three seats of four have moved, and the client cannot reach the fourth. The address that it is given serves one shard of two.
 func TestOneCurrentAddressOrTheChangesAreEnoughWhenEveryAddressHasChanged(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
-		cluster := inproc.StartSimulated(t, inproc.Options{})
+		cluster := inproc.StartSimulated(t, inproc.Options{Shards: 2})
 		witness := replaceSeats(ctx, t, cluster, 3)
 		last := must(witness.Save(ctx, claim(cluster, "a.ark", alice))).Certified.Record
-		newest := witness.Verifier()
+		newest, inOtherShard := witness.Verifier(), "a.ark"
+		for record.HashName(inOtherShard).Shard(2) == last.Slot().Name.Shard(2) {
+			inOtherShard = "a" + inOtherShard
+		}
 		for given, cfg := range map[string]client.Config{
-			"an address": {Mirrors: newest.Roster().Operators[1].Addrs}, "the changes": {HandedChanges: newest.Changes(0)},
+			"an address": {Mirrors: newest.Roster().Operators[1].Addrs[1:]}, "the changes": {HandedChanges: newest.Changes(0)},
 		} {
 			for manner, gone := range map[string]transport.DialFunc{"refuse": refuses, "are silent": neverAnswers} {
 				cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-					if slices.ContainsFunc(cluster.Genesis.Roster.Operators, func(o roster.Operator) bool { return o.Addrs[0] == addr }) {
+					if slices.ContainsFunc(cluster.Genesis.Roster.Operators, func(o roster.Operator) bool { return slices.Contains(o.Addrs, addr) }) {
 						return gone(ctx, addr)
 					}
 					return cluster.Dial(ctx, addr)
@@ -263,6 +266,8 @@ func TestOneCurrentAddressOrTheChangesAreEnoughWhenEveryAddressHasChanged(t *tes
 				}
 				_, err := cluster.ClientWith(cfg).Lookup(ctx, "a.ark")
 				try("a lookup", err)
+				_, err = cluster.ClientWith(cfg).Lookup(ctx, inOtherShard)
+				try("a lookup in the other shard", err)
 				_, err = cluster.ClientWith(cfg).LookupStale(ctx, "a.ark")
 				try("a stale lookup", err)
 				_, err = cluster.ClientWith(cfg).Evidence(ctx)

@@ -121,7 +121,7 @@ func (c *Client) stands(shown *cert.Certified) bool {
 // underOneRoster makes a request that takes several replies, and makes it again if the roster advances or is disputed meanwhile. The replies that
 // came first were judged by keys that may since have turned out to be retired.
 //
-// If the request is slow or fails, every seat may have moved since the roster that is known. So the mirrors are asked for news.
+// If the request is slow or finds nobody, every seat may have moved since the roster that is known. So the mirrors are asked for news.
 func underOneRoster[T any](ctx context.Context, c *Client, request func(context.Context) (T, error)) (T, error) {
 	for {
 		began, fork := c.reconsider(), c.verifier.Forked()
@@ -129,7 +129,7 @@ func underOneRoster[T any](ctx context.Context, c *Client, request func(context.
 		stop := context.AfterFunc(began.ctx, cancel)
 		slow := time.AfterFunc(lostAfter, func() { c.spawn(func() { c.askMirrors(attempt) }) })
 		result, err := request(attempt)
-		if wasQuick := slow.Stop(); wasQuick && err != nil {
+		if wasQuick := slow.Stop(); wasQuick && errors.Is(err, ErrUnavailable) {
 			c.askMirrors(attempt)
 		}
 		stop()
@@ -179,20 +179,27 @@ func (c *Client) askMirrors(ctx context.Context) {
 	if _, due := c.askingMirrors.take(revisitEvery); !due {
 		return
 	}
-	mirrors := slices.Clone(c.shards[0].mirrors())
-	rand.Shuffle(len(mirrors), func(i, j int) { mirrors[i], mirrors[j] = mirrors[j], mirrors[i] })
-	slices.SortStableFunc(mirrors, func(a, b *server) int { return falseFirst(a.spare, b.spare) })
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	mirrors := c.shards[0].mirrors()
+	order := rand.Perm(len(mirrors))
+	slices.SortStableFunc(order, func(a, b int) int { return falseFirst(mirrors[a].spare, mirrors[b].spare) })
 	var asking sync.WaitGroup
-	for _, s := range mirrors[:min(len(mirrors), racers)] {
-		asking.Go(func() { s.askForNews(ctx) })
+	for _, i := range order[:min(len(order), racers)] {
+		asking.Go(func() {
+			for _, sh := range c.shards { // It may serve only one, and any will do.
+				if err := sh.mirrors()[i].askForNews(ctx); !errors.Is(err, transport.ErrOtherRegistry) {
+					return
+				}
+			}
+		})
 	}
 	asking.Wait()
 }
 
 // askForNews asks a server for changes of roster, on a connection that is then closed. It asks a seat's operator only if a relay fails.
-func (s *server) askForNews(ctx context.Context) {
+func (s *server) askForNews(ctx context.Context) error {
 	way := randomRoute()
 	conn, err := s.connectBy(ctx, way)
 	if _, isRelay := s.address(way); err != nil && isRelay {
@@ -201,6 +208,7 @@ func (s *server) askForNews(ctx context.Context) {
 	if err == nil {
 		transport.AskForNews(ctx, conn, follower{s})
 	}
+	return err
 }
 
 // A follower takes the changes of roster that a server shows on a connection which is not kept.

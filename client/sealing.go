@@ -87,8 +87,8 @@ func (ws *writes) mayLeave(w *write, now time.Time, then *callbacks) bool {
 		return true
 	}
 	left := ws.proof.Load().lifeLeft(w.sealedFor, now)
-	hasSeats := ws.forClaims.connected.Len() >= standby || now.Sub(w.began) >= hedgeAfter
-	if left < proofLife/2 && hasSeats && !ws.proving && !now.Before(ws.nextProof) {
+	ready := left > 0 || ws.forClaims.connected.Len() >= standby || now.Sub(w.began) >= hedgeAfter
+	if left < proofLife/2 && ready && !ws.proving && !now.Before(ws.nextProof) {
 		ws.proving = true
 		then.add(func() { ws.proveRoster(ws.proved) })
 	}
