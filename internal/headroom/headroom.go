@@ -28,14 +28,10 @@ var (
 	floor atomic.Int64
 )
 
-// Tune keeps the headroom at 256 MiB or a quarter of the live heap, whichever is more, and asks for huge pages. It does
-// nothing if GOGC is set.
+// Tune keeps the headroom at 256 MiB or a quarter of the live heap, whichever is more. It does nothing if GOGC is set.
 func Tune() {
 	if os.Getenv("GOGC") == "" {
-		once.Do(func() {
-			adviseHugePages()
-			adjust()
-		})
+		once.Do(adjust)
 	}
 }
 
@@ -49,6 +45,7 @@ func Reserve(bytes int) {
 	live, _ := heap()
 	floor.Store(live + int64(bytes))
 	room := make([]byte, bytes)
+	adviseHugePages(room)
 	for i := 0; i < len(room); i += os.Getpagesize() {
 		room[i] = 1
 	}

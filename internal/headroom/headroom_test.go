@@ -3,6 +3,7 @@ package headroom
 import (
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"testing"
 	"time"
 )
@@ -23,5 +24,19 @@ func TestFollowsTheLiveHeap(t *testing.T) {
 			}
 		}
 		runtime.KeepAlive(live)
+	}
+}
+
+// The runtime clears the whole of an allocation if any page of it has been used before, so even one that is never touched can take
+// all its size in memory, and seconds of a start.
+func TestTuningAllocatesLittle(t *testing.T) {
+	t.Setenv("GOGC", "")
+	var before, after runtime.MemStats
+	once = sync.Once{}
+	runtime.ReadMemStats(&before)
+	Tune()
+	runtime.ReadMemStats(&after)
+	if allocated := (after.TotalAlloc - before.TotalAlloc) >> 20; allocated > 16 {
+		t.Errorf("it has allocated %d MiB", allocated)
 	}
 }

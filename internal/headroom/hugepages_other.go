@@ -2,4 +2,4 @@
 
 package headroom
 
-func adviseHugePages() {}
+func adviseHugePages([]byte) {}
