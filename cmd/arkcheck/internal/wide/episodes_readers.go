@@ -51,6 +51,13 @@ func (s *script) mirrorsOldAlone() {
 	s.start(s.mirrors...)
 	s.window(event{Kind: kindAlone}, func() {
 		s.served("all mirrors and relays are started on old disks, and cut off from the operators", 12*time.Second)
+		// An old client has left these mirrors by now. A new one has yet to find out.
+		for range hotNames {
+			name, _ := s.hotName()
+			c := s.dial(viaNew)
+			s.lookup(c, kindStale, name)
+			c.Close()
+		}
 	})
 }
 
