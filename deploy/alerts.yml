@@ -19,6 +19,14 @@ groups:
           summary: "{{ $labels.instance }} is {{ $labels.state }}, and fetching nothing."
           action: It is waiting for the other operators. Run "ark status", and check the network both ways.
 
+      - alert: ArkOperatorNotGranted
+        expr: ark_operator_unproven == 1 and ignoring (state) ark_operator_state{state="live"} == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} votes from its disk, but no epoch has granted its request to rejoin, so it vouches for no lookup."
+          action: Restart no operator, this one included. It takes 9 to end the epoch, so run "ark status".
+
       - alert: ArkWritesStalled
         expr: ark_operator_waiting_writes > 0 and increase(ark_operator_due_total[2m]) == 0
         for: 1m
@@ -96,8 +104,9 @@ groups:
           summary: "{{ $labels.instance }} refuses many writes."
           action: It is overloaded or being flooded. Check its CPU and disk, the roster's rates, and [limits] in its configuration.
 
+      # An operator that waits to rejoin fetches every checkpoint, however quick it is.
       - alert: ArkOperatorFallingBehind
-        expr: increase(ark_operator_resumptions_total[15m]) > 3
+        expr: increase(ark_operator_resumptions_total[15m]) > 3 unless max_over_time(ark_operator_unproven[15m]) == 1
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps falling behind the log, and has to fetch checkpoints to go on from."

@@ -33,6 +33,13 @@ tests:
       - {series: 'ark_operator_epoch_closing{instance="closing"}', values: 1x20}
       - {series: 'ark_operator_epoch_closing{instance="idle"}', values: 0x18 1 1}
       - {series: 'ark_operator_memory_lost{instance="wiped"}', values: 0x18 1 1}
+      - {series: 'ark_operator_state{instance="needed", state="live"}', values: 1x20}
+      - {series: 'ark_operator_unproven{instance="needed"}', values: 1x20}
+      - {series: 'ark_operator_unproven{instance="fetching"}', values: 1x20}
+      - {series: 'ark_operator_unproven{instance="idle"}', values: 0x18 1 1}
+      - {series: 'ark_operator_unproven{instance="rejoined"}', values: 1x12 0x7}
+      - {series: 'ark_operator_resumptions_total{instance="rejoined"}', values: 0+5x12 60x7}
+      - {series: 'ark_operator_unproven{instance="small"}', values: 0x20}
 
       - {series: 'ark_operator_views_total{instance="slow-network"}', values: 0+1x20}
       - {series: 'ark_operator_views_total{instance="four-liars"}', values: 0x12 4x8}
@@ -51,6 +58,7 @@ tests:
           - {labels: '{alertname="ArkOperatorLostMemory", instance="wiped"}', value: 1}
           - {labels: '{alertname="ArkLeadersChanging", instance="slow-network"}', value: 1}
           - {labels: '{alertname="ArkOperatorNotLive", instance="waiting"}', value: 1}
+          - {labels: '{alertname="ArkOperatorNotGranted", instance="needed"}', value: 1}
           - {labels: '{alertname="ArkWritesStalled", instance="cut-off"}', value: 1}
           - {labels: '{alertname="ArkCheckpointsStalled", instance="stuck"}', value: 1}
           - {labels: '{alertname="ArkLittleMargin", instance="lonely"}', value: 1}

@@ -17,6 +17,7 @@ The keep also knows which keys have run, so `init` refuses those, and `ark rescu
 
 **The tests.** `TestARestoredLogIsSetAside` has seven kinds of restore, and `TestNothingElseIsTakenForARestore` eight events that are none. The script `keep` does it with real processes.
 The labs' rollbacks stay ones that the machine cannot see: `arklab` has no stamp, and `arkcheck wide` removes the stamp and the keep, except in this episode.
+The same command now finds that the registry waits, and then rescues it: in two runs no promise of safety was broken. In the first, which shared its three cores with another test, two calls overran their deadlines by 3 s.
 
 **The cost.** One more directory, and three new files. One write of 88 bytes, with no sync, for each frame of the log: on one busy ext4 disk that took 3 µs at the median and 76 µs at the 99th percentile, where the frame took 459 and 4,254. A start makes three more small files durable. A plain copy of a current directory now costs a rejoin.
 

@@ -12,7 +12,9 @@ When some peers dialled again, they reached the new process, which rejoined. Bot
 - A key that starts with an empty directory and a new keep asks the peers first. It waits while five have a link to its seat, or while the key itself answers. Four liars cannot hold it up.
 - On one machine, the keep's lock lets a shard run only once.
 
-**The tests.** The script `keep` has all three on real processes, and `TestAMovedOperatorRemembersAndItsOldPlaceDoesNotStart` the move.
+If two run all the same, an operator that finds its seat granted a request which it never made counts its memory as lost. So only the one that was granted votes in that epoch.
+
+**The tests.** `TestTwoProcessesWithOneKeyDoNotVoteInOneEpoch` is the case that first showed it. The script `keep` has the other three on real processes, and `TestAMovedOperatorRemembersAndItsOldPlaceDoesNotStart` the move.
 
 **The cost.** A first start on an empty directory without `init` takes up to 2 s longer, and waits until the peers have noticed that the old machine is gone, which takes them up to 9 s.
 

@@ -24,6 +24,7 @@ type operatorView struct {
 	Name        string        `json:"name"`
 	Country     string        `json:"country"`
 	State       string        `json:"state"`
+	Unproven    bool          `json:"unproven"` // no epoch has granted its request to rejoin since it started
 	Error       string        `json:"error,omitempty"`
 	RoundTripMS float64       `json:"round_trip_ms"`
 	Roster      uint64        `json:"roster"`
@@ -48,6 +49,7 @@ type operatorView struct {
 type shardView struct {
 	Shard      int    `json:"shard"`
 	Live       int    `json:"live"`
+	Unproven   int    `json:"unproven"`   // how many of those vote, and have yet to be granted
 	Checkpoint uint64 `json:"checkpoint"` // the newest
 	Current    int    `json:"current"`    // how many operators have it, or are a moment behind
 	// RootsAgree is false if two operators hold different certified checkpoints under one number.
@@ -70,7 +72,7 @@ const momentBehind = 3
 
 func viewOperator(r *roster.Roster, s client.Status) operatorView {
 	view := operatorView{
-		Seat: s.Seat, Name: s.Operator.Name, Country: s.Operator.Country, State: s.State, RoundTripMS: s.RoundTrip.Seconds() * 1000,
+		Seat: s.Seat, Name: s.Operator.Name, Country: s.Operator.Country, State: s.State, Unproven: s.Unproven, RoundTripMS: s.RoundTrip.Seconds() * 1000,
 		Roster: s.Roster, Epoch: s.Epoch, View: s.View, Leader: s.Leader, Height: s.Height, Waiting: s.Waiting, LaneBytes: s.Lanes,
 		Accuses:   operatorNames(r, s.Convicted),
 		PagesHave: s.PagesHave, PagesWant: s.PagesWant, Fetched: s.BytesFetched, Version: s.Version,
@@ -100,6 +102,9 @@ func viewShard(r *roster.Roster, shard int, all []client.Status) shardView {
 		view.Operators = append(view.Operators, viewOperator(r, s))
 		if s.State == "live" {
 			view.Live++
+			if s.Unproven {
+				view.Unproven++
+			}
 		}
 		if k := s.Checkpoint; k != nil {
 			if other, ok := digests[k.Number]; ok && other != k.Digest() {
@@ -132,8 +137,9 @@ func (a *app) statusCommand() *cobra.Command {
 it cannot reach. WAITING counts the writes that it has taken from clients and not answered.
 
 The leader puts writes in order. A new view begins whenever a leader is replaced, and a new epoch
-whenever the roster changes or an operator rejoins after losing its disk. Checkpoints are verified;
-the rest is each operator's own word.
+whenever the roster changes or an operator rejoins, as it does after every start. Until that is
+granted it may vote, but vouches for no lookup. Checkpoints are verified; the rest is each
+operator's own word.
 
 It exits with 6 if a shard has fewer than 9 operators live, and with 8 if two certified
 checkpoints conflict, which takes more than 4 liars.`,
@@ -206,6 +212,9 @@ func (a *app) printShard(s shardView) {
 		return
 	}
 	a.printf("Shard %d: %d of %d live; %d up to date, at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
+	if s.Unproven > 0 {
+		a.printf("%d of the live have yet to be granted, and vouch for no lookup. Restart no other operator until then.", s.Unproven)
+	}
 	if s.Log == nil {
 		a.printf("Too few operators agree on a leader.")
 	} else {
@@ -259,6 +268,9 @@ func (o operatorView) notes(log *logView) string {
 		notes = append(notes, fmt.Sprintf("in view %d of epoch %d", o.View, o.Epoch))
 	case o.Seat == log.Leader:
 		notes = append(notes, "leads")
+	}
+	if o.State == "live" && o.Unproven {
+		notes = append(notes, "votes from its disk, not yet granted")
 	}
 	if o.PagesHave < o.PagesWant {
 		notes = append(notes, fmt.Sprintf("catching up: %d of %d pages (%.0f%%), %.1f MB fetched",
