@@ -1,0 +1,13 @@
+# One pending record blocked every later write to a name
+
+**How it showed.** After `ark submit` of a draft whose previous version does not exist, every write to that name from that home exited with 7, for ever. A stranger can invent such a draft, and a rescue can make one.
+
+**The cause.** Nothing is signed while a record is pending, and such a record never gets an outcome.
+
+**The fix.** If a fresh lookup shows that the version before it does not exist, a different command drops the record and goes on. A first claim is never looked up for this. It costs one lookup, in that case alone.
+
+**The test.** `TestAWriteThatFollowsNothingDoesNotBlockTheName`.
+
+**Tried against it.** By reading, other invented drafts do get an outcome: one for a version that is taken loses, and one with a false parent or signer is refused for good.
+
+**What is left.** The same `ark submit`, run again, goes on exiting with 7, since the missing version may yet be saved.

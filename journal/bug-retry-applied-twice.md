@@ -1,0 +1,16 @@
+# A retry applied a change twice, and erased another write
+
+**How it showed.** `ark revert` ended with an unknown outcome. An ACME client's `ark add` finished that write and saved its own. Run again, as advised, the first command undid the wrong change.
+
+**The cause.** A command that finished another's pending write kept no trace of it.
+
+**The fix.** It leaves a note of the other's intent. If the repeated command would change anything, it writes nothing, says which version it was saved as, and exits with 3. It does so once, since the owner may mean to make the change again.
+
+**Tried against it.** The first cure covered only `set`, `edit` and `revert`. A repeated `remove` still erased a later record, a repeated `add` brought back a removed one, and a repeated `release` gave up a name that had been claimed again.
+The rule now holds for every change but a claim, and an `edit`, which shows the data as it is.
+
+**The tests.** `TestACommandThatAnotherHasFinishedIsNotAppliedAgain` and `TestACommandThatAnotherHasFinishedSucceedsIfItsChangeStillStands`.
+
+**The cost.** A script that never repeats a command whose outcome was unknown fails once, with 3, when it next runs that very command.
+
+**What is left.** The note is in `--home`, so a retry from another home is a new command. `--from` guards against that.
