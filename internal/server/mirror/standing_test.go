@@ -131,6 +131,9 @@ func (s *stage) start(n network) {
 
 const name = "example.ark"
 
+// justBehind is how long after a claim one or two checkpoints have been made.
+const justBehind = 800 * time.Millisecond
+
 func (s *stage) claim() *record.Record {
 	key := record.GenerateKey()
 	return must(s.cluster.Client().Claim(s.Context(), name, record.Sole(key.Public()), nil, key)).Certified.Record
@@ -187,10 +190,10 @@ func TestAMirrorOnAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 		away, wait time.Duration
 		network    network
 	}{
-		"before any operator has answered":   {time.Minute, 2 * time.Second, cutOff},
-		"while the download takes a minute":  {time.Minute, time.Minute, pageless},
-		"if it is just one checkpoint short": {2 * time.Second, time.Minute, pageless},
-		"on the word of one operator":        {time.Minute, 9 * time.Second, network(pageless).only(1)},
+		"before any operator has answered":  {time.Minute, 2 * time.Second, cutOff},
+		"while the download takes a minute": {time.Minute, time.Minute, pageless},
+		"if it is only just behind":         {justBehind, time.Minute, pageless},
+		"on the word of one operator":       {time.Minute, 9 * time.Second, network(pageless).only(1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
@@ -279,7 +282,7 @@ func TestALiarThatIsAheadAndServesNoPagesCannotSilenceAMirror(t *testing.T) {
 func TestAMirrorWhoseUpstreamIsDownCatchesUpInAnOutage(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		s := newStage(t)
-		s.age(2 * time.Second)
+		s.age(justBehind)
 		s.cluster.Stop(0, 1)
 		dead := s.cluster.Listen()
 		s.upstreams = []string{dead.Addr().String()}
