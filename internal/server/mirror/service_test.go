@@ -74,6 +74,19 @@ func TestRecentCertificatesAreDroppedAtAChangeOfRoster(t *testing.T) {
 	}
 }
 
+// A mirror gives such a ledger up, but an operator's Service has no say in its ledger.
+func TestNothingIsShownFromACheckpointThatIsNotCredible(t *testing.T) {
+	g := ledgertest.New(t, 1)
+	l := g.Open(faultfs.NewMemory())
+	g.Commit(l, g.Claims(0, 1, 1)...)
+	if _, err := newLookout(g.Verifier, l, 0).review(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := newLookout(ledgertest.New(t, 2).Verifier, l, 0).review(); err == nil {
+		t.Error("it answers from a checkpoint that does not verify")
+	}
+}
+
 func TestAtItsCapacityAMirrorRefusesThoseWhoAskForMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const perSecond, seconds, step = 50_000, 5, 20 * time.Millisecond

@@ -293,6 +293,17 @@ func TestAMirrorWhoseUpstreamIsDownCatchesUpInAnOutage(t *testing.T) {
 	})
 }
 
+// In an outage no further checkpoints come, so a small gap never grows into a large one.
+func TestAMirrorThatIsOnlyJustBehindInAnOutageWaitsForItsPages(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStage(t)
+		s.age(justBehind)
+		s.cluster.Stop(0, 1)
+		s.start(pageless)
+		s.keepPeeking(time.Minute, "the mirror answers from its old disk", refused)
+	})
+}
+
 // forging is a network that shows a forged checkpoint, with the first page of a ledger if there is one, and no change of roster.
 func forging(k *cert.CertifiedCheckpoint, forged *ledger.Ledger) network {
 	return func(seat int, m wire.Message) wire.Message {
