@@ -68,12 +68,3 @@ func (r *referee) judgeReads() {
 		}
 	}
 }
-
-func (r *referee) retiredSince(known *roster.Roster) (seats roster.Set) {
-	for seat, o := range known.Operators {
-		if o.Key != r.roster().Operators[seat].Key {
-			seats = seats.With(seat)
-		}
-	}
-	return seats
-}

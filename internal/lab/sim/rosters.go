@@ -86,26 +86,3 @@ func (w *world) reseat() {
 		}
 	}
 }
-
-const stranded = "shards stranded by changes of roster"
-
-// excuseStranding ends a run in which changes of roster have come so fast that a shard's newest checkpoint has fewer than five
-// signers who are still seated. A retired key is one of the four until its epoch has ended, so nobody may believe that checkpoint.
-// Only progress is excused: the run is still judged for safety.
-func (w *world) excuseStranding() {
-	for shard := range w.shards {
-		var newest *machine
-		for _, m := range w.machines {
-			if m.shard == shard && !m.lies && m.node != nil && (newest == nil || m.checkpoint > newest.checkpoint) {
-				newest = m
-			}
-		}
-		if newest == nil || newest.checkpoint == 0 {
-			continue
-		}
-		q := newest.ledger.Checkpoint().Certificate
-		if (q.Signers() &^ w.referee.retiredSince(w.referee.rosters[q.Members[0].Header.Roster-1])).Len() < w.size.OneHonest() {
-			w.excuse(stranded, shard)
-		}
-	}
-}

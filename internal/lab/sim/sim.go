@@ -238,7 +238,6 @@ func (w *world) await(missing func() string) {
 		if what := missing(); what == "" {
 			return
 		} else if w.now > deadline {
-			w.excuseStranding()
 			w.violate("no progress: %s%s", what, w.standings())
 		}
 	}

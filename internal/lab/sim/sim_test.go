@@ -84,9 +84,9 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("no run had %s", what)
 		}
 	}
-	// About one run in 1,500 is excused from progress. A fault that stalled shards would leave many more stranded.
-	if counts[stranded] > 2+len(calms)/1000 {
-		t.Errorf("%d runs were excused, since they had %s", counts[stranded], stranded)
+	// About one run in 1,000 ends early. A fault that had operators trust their disks too readily would end many more.
+	if counts[outnumbered] > 4+len(calms)/250 {
+		t.Errorf("%d runs were excused, since they had %s", counts[outnumbered], outnumbered)
 	}
 }
 

@@ -302,18 +302,25 @@ func (w *world) settle() {
 }
 
 // demandTidiness lets all tallies lapse, and demands that no operator still keeps a frame from before. One mark or promise that
-// is never given up would keep every later frame, until the disk was full.
+// is never given up would keep every later frame, until the disk was full. It counts checkpoints, whose pace is up to the leader.
 func (w *world) demandTidiness() {
 	from := map[*machine]uint64{}
 	for _, m := range w.serving() {
 		from[m] = m.checkpoint
 	}
-	w.await(func() string {
-		for _, m := range w.serving() {
-			if m.checkpoint <= from[m]+w.limits.TallyLife+uint64(w.limits.Kept) || m.stored()[0].Checkpoint < from[m] {
-				return m.String() + " does not trim its write-ahead log"
+	lapsed := w.limits.TallyLife + uint64(w.limits.Kept)
+	for _, m := range w.serving() {
+		for m.checkpoint <= from[m]+lapsed || m.stored()[0].Checkpoint < from[m] {
+			reached := m.checkpoint
+			if reached > from[m]+lapsed+uint64(w.limits.Kept) {
+				w.violate("%v does not trim its write-ahead log", m)
 			}
+			w.await(func() string {
+				if m.checkpoint == reached {
+					return m.String() + " reaches no further checkpoint"
+				}
+				return ""
+			})
 		}
-		return ""
-	})
+	}
 }
