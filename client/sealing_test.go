@@ -62,9 +62,10 @@ func TestNoClaimLeavesSealedForARosterThatHasBeenReplaced(t *testing.T) {
 		time.Sleep(6 * time.Second)
 
 		var claims sync.WaitGroup
-		claims.Go(func() { must(stranger().Claim(ctx, "claimed.ark", sole(alice), nil, alice)) })
-		claims.Go(func() { must(stranger().Save(ctx, claim(cluster, "saved.ark", alice))) })
-		claims.Go(func() { must(stranger().Submit(ctx, claim(cluster, "submitted.ark", alice))) })
+		claimer, saver, submitter := stranger(), stranger(), stranger()
+		claims.Go(func() { must(claimer.Claim(ctx, "claimed.ark", sole(alice), nil, alice)) })
+		claims.Go(func() { must(saver.Save(ctx, claim(cluster, "saved.ark", alice))) })
+		claims.Go(func() { must(submitter.Submit(ctx, claim(cluster, "submitted.ark", alice))) })
 		claims.Wait()
 
 		mu.Lock()
