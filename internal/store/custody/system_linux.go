@@ -5,6 +5,12 @@ import "golang.org/x/sys/unix"
 // zfsMagic is missing from package unix, since ZFS is not in the kernel's tree.
 const zfsMagic = 0x2fc12fc1
 
+// Together reports whether both directories are known to be on one file system, which one snapshot or one lost disk takes whole.
+func (p Paths) Together() bool {
+	var data, keep unix.Stat_t
+	return unix.Stat(p.Data, &data) == nil && unix.Stat(p.Keep, &keep) == nil && data.Dev == keep.Dev
+}
+
 // birth returns when a file was created, in nanoseconds, or 0 if that is not known. No copy can keep that time, and no change of
 // owner, mode or name alters it. A time that changed by itself would cost a sound operator its memory, and network file systems and
 // overlays may make one up, so only those are believed that store it with the file.

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package custody
-
-func birth(string) uint64 { return 0 }
