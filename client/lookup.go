@@ -147,25 +147,40 @@ func (c *Client) lookupStale(ctx context.Context, name string) (*Result, error) 
 	servers := slices.DeleteFunc(slices.Clone(c.shardOf(ask.Names[0]).servers), func(s *server) bool { return s.spare })
 	var results []*Result
 	for began := time.Now(); ; {
-		var catchingUp atomic.Bool
+		var catchingUp bool
 		var err error
-		results, err = poll(ctx, servers, 1, stragglerGrace, func(ctx context.Context, s *server) (*Result, error) {
-			result, err := s.peek(ctx, name, ask)
-			if err == wire.NotReady.Err() {
-				catchingUp.Store(true)
-			}
-			return result, err
-		})
+		results, catchingUp, err = peekAll(ctx, servers, name, ask)
 		if len(results) > 0 {
 			break
 		}
-		if !catchingUp.Load() || time.Since(began) > lookupTimeout || c.sleep(ctx, retrySoon) != nil {
+		if !catchingUp || time.Since(began) > lookupTimeout || c.sleep(ctx, retrySoon) != nil {
 			return nil, unavailable(err)
 		}
 	}
 	return slices.MaxFunc(results, func(a, b *Result) int {
 		return cmp.Or(cmp.Compare(a.item.Version(), b.item.Version()), cmp.Compare(a.answer.Checkpoint.Number, b.answer.Checkpoint.Number))
 	}), nil
+}
+
+// An answer is old if its server has not known itself to be up to date for oldAfter. The others then have oldGrace to give a better one.
+const oldAfter, oldGrace = 10 * time.Second, 3 * time.Second
+
+// peekAll asks every server once, and reports whether any is catching up. A mirror that is cut off may well be the first to answer.
+func peekAll(ctx context.Context, servers []*server, name string, ask *cert.Ask) (_ []*Result, catchingUp bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var notReady atomic.Bool
+	results, err := poll(ctx, servers, 1, oldGrace, func(ctx context.Context, s *server) (*Result, error) {
+		result, err := s.peek(ctx, name, ask)
+		switch {
+		case err == wire.NotReady.Err():
+			notReady.Store(true)
+		case err == nil && time.Since(result.AsOf) < oldAfter:
+			time.AfterFunc(stragglerGrace, cancel)
+		}
+		return result, err
+	})
+	return results, notReady.Load(), err
 }
 
 func (s *server) peek(ctx context.Context, name string, ask *cert.Ask) (*Result, error) {

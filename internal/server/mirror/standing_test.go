@@ -249,6 +249,24 @@ func TestAMirrorThatCanReachNobodyAnswersAndSaysHowOldItsCheckpointIs(t *testing
 	})
 }
 
+func TestAReaderWaitsForFartherServersIfTheFirstAnswerIsOld(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStage(t)
+		s.age(time.Minute)
+		s.start(cutOff)
+		time.Sleep(5 * time.Second)
+		reader := s.cluster.ClientWith(client.Config{Mirrors: []string{s.addr}, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr != s.addr {
+				time.Sleep(1500 * time.Millisecond)
+			}
+			return s.cluster.Dial(ctx, addr)
+		}})
+		if found := must(reader.LookupStale(t.Context(), name)); found.Record == nil {
+			t.Errorf("the operators have the name, and the reader is content with an answer that is %v old", time.Since(found.AsOf))
+		}
+	})
+}
+
 func TestAMirrorWithAnEmptyDiskDoesNotTakeALiarsWordThatNothingHasHappened(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		s := newStage(t)
