@@ -11,7 +11,7 @@ import (
 )
 
 // The adversary holds the liars' keys. Each liar runs the real core, so that it knows what a useful lie would be, and the
-// adversary tampers with what those machines hear and say. It also makes things up: see garbage.go.
+// adversary tampers with what those machines hear and say. It also makes things up: see garbage.go and retired.go.
 type adversary struct {
 	*world
 	keys map[record.PublicKey]bool
@@ -25,8 +25,11 @@ type adversary struct {
 	ambush    func(cert.Entry) bool // picks what an operator is to lose its power just after saying
 	heard     []overheard           // lately
 	smuggled  []*wire.Bundle
+	nagged    map[*machine][]*record.Record
 	forks     map[record.Digest]*wire.Block // what the victims are shown in place of each block
 	numbers   uint64                        // of the batches that it has signed
+
+	mint
 }
 
 type overheard struct {
@@ -54,7 +57,10 @@ const (
 )
 
 func newAdversary(w *world) adversary {
-	return adversary{world: w, keys: map[record.PublicKey]bool{}, forks: map[record.Digest]*wire.Block{}}
+	return adversary{
+		world: w, keys: map[record.PublicKey]bool{}, forks: map[record.Digest]*wire.Block{}, nagged: map[*machine][]*record.Record{},
+		mint: newMint(),
+	}
 }
 
 func (a *adversary) has(v vice) bool { return a.vices&v != 0 }
@@ -277,7 +283,13 @@ func (a *adversary) overhear(from *machine, message wire.Message) {
 			a.heard[a.IntN(len(a.heard))] = overheard{from.shard, message}
 		}
 	}
+	if p, ok := message.(*wire.Pulse); ok && p.Rejoin != nil {
+		a.requests[from] = p.Rejoin
+	}
 	m, ok := message.(*wire.Batch)
+	if ok && from.isMisled() {
+		a.overhearDeceived(from, m.Batch)
+	}
 	if !ok || from.lies || m.Header != from.last {
 		return
 	}

@@ -72,11 +72,9 @@ func recall(from *fold.State, frames []*signer.Frame) *memory {
 // learnState notes the fold's state at a ledger's checkpoint.
 func (r *referee) learnState(m *machine, k *cert.CertifiedCheckpoint) {
 	if at := (place{shard: m.shard, number: k.Number}); r.states[at] == nil {
-		for _, f := range slices.Backward(m.stored()) {
-			if state, err := fold.Restore(&k.Checkpoint, f.Snapshot, m.verifier); err == nil {
-				r.snapshots[at], r.states[at] = &wire.Snapshot{Checkpoint: k, Fold: f.Snapshot}, state
-				return
-			}
+		s := m.snapshot()
+		if state, err := fold.Restore(&k.Checkpoint, s.Fold, m.verifier); err == nil {
+			r.snapshots[at], r.states[at] = s, state
 		}
 	}
 }
@@ -91,7 +89,7 @@ func (r *referee) judgeTrim(m *machine) {
 
 // judgeMemory demands that frames hold all that still binds the operator that has written them.
 func (r *referee) judgeMemory(m *machine, frames []*signer.Frame) {
-	if m.lies || m.onDisk != nil || len(frames) == 0 {
+	if m.lies || m.deceived || m.onDisk != nil || len(frames) == 0 {
 		return
 	}
 	last := frames[len(frames)-1]
@@ -233,7 +231,7 @@ func (r *referee) question(m *machine, about []endorsement) (answers bool) {
 
 // questionAgain asks about all of an operator's endorsements, as soon as it answers after a start, a checkpoint or a resumption.
 func (r *referee) questionAgain(m *machine) {
-	if !m.lies && !m.questioned {
+	if !m.lies && !m.isMisled() && !m.questioned {
 		m.questioned = r.question(m, m.endorsements)
 	}
 }

@@ -22,20 +22,21 @@ type keyring struct {
 	sealing       []roster.SealingKey
 	owners        []record.PrivateKey
 	private       map[record.PublicKey]record.PrivateKey // of the operators
+	member        map[record.PublicKey]int               // where each of those is in the lists
 }
 
-// maxChanges is how many changes of roster a run may have.
+// maxChanges is how many changes of roster a storm may have. Each seat may have changed once before it.
 const maxChanges = 4
 
 var theKeyring = sync.OnceValue(func() *keyring {
-	k := &keyring{private: map[record.PublicKey]record.PrivateKey{}}
+	k := &keyring{private: map[record.PublicKey]record.PrivateKey{}, member: map[record.PublicKey]int{}}
 	for i := range byte(3) {
 		k.owners = append(k.owners, record.KeyFromSeed([32]byte{0, i}))
 	}
-	for i := range byte(roster.MaxSeats + maxChanges) {
+	for i := range byte(2*roster.MaxSeats + maxChanges) {
 		key := record.KeyFromSeed([32]byte{1, i})
 		k.keys, k.sealing, k.private[key.Public()] = append(k.keys, key), append(k.sealing, roster.SealingKeyOf(key)), key
-		k.offline = append(k.offline, record.KeyFromSeed([32]byte{2, i}))
+		k.offline, k.member[key.Public()] = append(k.offline, record.KeyFromSeed([32]byte{2, i})), int(i)
 	}
 	return k
 })

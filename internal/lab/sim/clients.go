@@ -19,6 +19,7 @@ type owners struct {
 	coined  int // names that nobody could guess
 	sealers map[uint64]*sealer
 	changes []*record.Record // of the roster, as they were submitted
+	aged    int              // how many of those came before the storm
 }
 
 // A sealer seals for one roster, and can open what it has sealed.
@@ -202,7 +203,7 @@ type caller struct {
 func (c caller) Source() desk.Source { return c.client }
 
 func (c caller) Send(message wire.Message) {
-	if c.at.lies {
+	if c.at.lies || c.referee.judgeHearsay(c.at, message) {
 		return
 	}
 	switch m := message.(type) {
@@ -231,7 +232,7 @@ func (c caller) Send(message wire.Message) {
 
 func (c caller) believe(certified *cert.Certified) {
 	switch err := c.at.verifier.Certified(certified); {
-	case errors.Is(err, cert.ErrRetired) && c.record == nil:
+	case errors.Is(err, cert.ErrRetired) && c.record == nil: // The ledger has no other proof until its next checkpoint, and a reader refuses this.
 	case err != nil:
 		c.violate("%v gives a certificate of %s that does not verify: %v", c.at, certified.Record.Name, err)
 	default:

@@ -41,6 +41,10 @@ func (m *machine) says(h *cert.Header) bool {
 	}
 	if m.batches[at] = h; m.last == nil || h.Compare(m.last) > 0 {
 		m.last, m.lost, m.inForce = h, false, h.Roster
+		if m.deceived {
+			m.note("deceived operators that came back", m)
+		}
+		m.exposed, m.deceived = false, false
 	}
 	return true
 }
@@ -73,6 +77,9 @@ func (m *machine) storedEarly(digest record.Digest) bool {
 
 // examineDisk finds out, before a start, whether the machine has forgotten anything that it has sent.
 func (r *referee) examineDisk(m *machine) {
+	if m.deceived { // Its log is of an epoch that never was. It is judged by where that stood before.
+		return
+	}
 	if m.onDisk, m.reminded = nil, false; m.lies || m.last == nil {
 		return
 	}
@@ -115,7 +122,7 @@ const outnumbered = "old disks that voted beside a full set of liars"
 // There is one excuse. If none of the peers that it has heard could tell it so, it may vote, since no protocol can tell that from a
 // restart. It is then one of the four liars until its key is replaced, and the run goes on. Only a fifth ends the run.
 func (r *referee) inspect(m *machine) {
-	if m.onDisk == nil || m.lies {
+	if m.onDisk == nil || m.lies || m.isMisled() {
 		return
 	}
 	switch s := m.node.Status(); {
@@ -124,7 +131,7 @@ func (r *referee) inspect(m *machine) {
 		m.onDisk = nil
 	case m.reminded || m.onDisk.Number == 0 && len(m.backups) == 0:
 		r.violate("%v takes part again in an epoch in which it has forgotten what it said", m)
-	case m.onDisk.Epoch+m.onDisk.Number > 0 && m.node.Statement(new(cert.Question)) != nil: // A disk that has said nothing may look new.
+	case !looksNew(m.onDisk, s) && m.node.Statement(new(cert.Question)) != nil:
 		r.violate("%v answers readers in an epoch in which it has forgotten what it said", m)
 	case !r.canSpare(m.seat):
 		r.excuse(outnumbered, m)
@@ -132,6 +139,12 @@ func (r *referee) inspect(m *machine) {
 		r.note("old disks that voted", m)
 		r.adversary.corrupt(m.public)
 	}
+}
+
+// looksNew reports whether a disk that has said nothing is at the very start of an epoch. That is how every operator begins, and
+// nine who begin together must be able to answer readers, so such a disk may be believed.
+func looksNew(onDisk *cert.Header, s wire.Status) bool {
+	return onDisk.Epoch+onDisk.Number == 0 && s.Checkpoint.Number == s.Epoch
 }
 
 // countWork notes which of the core's paths a machine has taken in this life.

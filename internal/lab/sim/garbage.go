@@ -67,6 +67,38 @@ func (a *adversary) smuggle() {
 	}
 }
 
+// nag claims a name, and shows the release of one that it has claimed before to a single operator. Nobody repairs a release, so that
+// operator's mark binds it only until the tally lapses.
+func (a *adversary) nag() {
+	to := a.anyone()
+	seat, ok := a.aLiar(to)
+	if !ok {
+		return
+	}
+	claim := a.sign(a.coin(to.shard), nil)
+	a.submit(claim, a.size.All())
+	to.later(time.Second, func() {
+		if to.node != nil && a.referee.hasWon(claim.Digest()) {
+			a.note("releases shown to one operator")
+			release := a.release(claim)
+			a.nagged[to] = append(a.nagged[to], release)
+			a.tell(to, seat, &wire.Bundle{Epoch: to.node.Status().Epoch, Seat: seat, Updates: []*record.Record{release}})
+		}
+	})
+}
+
+// nagAgain shows an operator all those releases again, just after it has resumed and has read its marks back.
+func (a *adversary) nagAgain(to *machine) {
+	if len(a.nagged[to]) == 0 {
+		return
+	}
+	to.later(50*ms, func() {
+		if seat, ok := a.aLiar(to); ok {
+			a.tell(to, seat, &wire.Bundle{Epoch: to.node.Status().Epoch, Seat: seat, Number: a.Uint64N(1 << 32), Updates: slices.Clone(a.nagged[to])})
+		}
+	})
+}
+
 // bait offers an operator a true checkpoint to resume from. It may be an old one, or one whose pages only the liars have.
 func (a *adversary) bait() {
 	to := a.anyone()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/core/signer"
 	core "github.com/ark-registry/ark/internal/core/world"
@@ -26,6 +27,7 @@ type machine struct {
 	key         record.PrivateKey
 	public      record.PublicKey
 	disk        *faultfs.Memory
+	kept        []*cert.Certified // the changes of roster, as a server keeps them outside its data directory
 	backups     []*faultfs.Memory
 	routes      []*route // from this machine
 
@@ -43,6 +45,7 @@ type machine struct {
 	trimmed             bool // its latest work has removed a file
 
 	conduct
+	belief
 }
 
 // install starts a machine for each shard. Unless they are prepared, their empty disks look like lost ones.
@@ -89,7 +92,7 @@ func (m *machine) start() {
 		return
 	}
 	m.life++
-	m.wakeAt, m.poked, m.questioned = core.Never, false, false
+	m.wakeAt, m.poked, m.questioned, m.heard = core.Never, false, false, false
 	switch err := m.open(); {
 	case errors.Is(err, faultfs.ErrInjected) || errors.Is(err, node.ErrNoSeat):
 		m.crash(200 * ms)
@@ -103,15 +106,18 @@ func (m *machine) start() {
 func (m *machine) open() (err error) {
 	m.referee.examineDisk(m)
 	m.verifier = cert.NewVerifier(m.cast.genesis)
-	if err := members.LoadRosters(m.disk, m.verifier); err != nil {
+	if err := errors.Join(m.verifier.Follow(m.kept...), members.LoadRosters(m.disk, m.verifier)); err != nil {
 		return err
 	}
+	m.kept = m.verifier.Changes(0)
+	m.verifier.Keep(func(changes []*cert.Certified) error { m.kept = changes; return nil })
 	if _, seated := m.cast.genesis.Roster.Seat(m.public); !seated {
 		m.askForRosters()
 	}
 	if m.ledger, err = ledger.Open(m.disk, m.verifier, m.shard); err != nil {
 		return err
 	}
+	m.referee.followForgery(m)
 	cfg := node.Config{Verifier: m.verifier, Key: m.key, Shard: m.shard, FS: watchedDisk{m.disk, m}, Ledger: m.ledger, Log: m.logger(), Limits: m.limits, SegmentBytes: m.segment}
 	cfg.Heedless = func() bool { return m.lies }
 	m.Read(cfg.Seed[:])
@@ -178,10 +184,27 @@ func (m *machine) backUp() *faultfs.Memory {
 	return backup
 }
 
-// replaceDisk restarts the machine on a copy of another disk.
-func (m *machine) replaceDisk(disk *faultfs.Memory) {
+// replaceData restarts the machine on a copy of another data directory.
+func (m *machine) replaceData(disk *faultfs.Memory) {
 	m.disk, m.lost = disk.Clone(), true
 	m.crash(m.upTo(300 * ms))
+}
+
+// replaceDisk is replaceData for a machine that loses its other copy of the changes of roster too.
+func (m *machine) replaceDisk(disk *faultfs.Memory) {
+	m.kept = nil
+	m.replaceData(disk)
+}
+
+// snapshot returns the ledger's checkpoint, with the state that the machine has stored for it.
+func (m *machine) snapshot() *wire.Snapshot {
+	s := &wire.Snapshot{Checkpoint: m.ledger.Checkpoint()}
+	for _, f := range m.stored() {
+		if f.Snapshot != nil && fold.Hash(f.Snapshot) == s.Checkpoint.Fold {
+			s.Fold = f.Snapshot
+		}
+	}
+	return s
 }
 
 // later schedules something within this life of the process, and after any pause.
@@ -228,6 +251,7 @@ func (m *machine) tick() {
 	case wake <= m.now:
 		m.violate("%v asks to be woken at %v, which has come", m, wake)
 	}
+	m.referee.judgeBelief(m)
 	m.referee.inspect(m)
 	m.referee.questionAgain(m)
 	if wake < m.wakeAt {
@@ -316,9 +340,10 @@ const catchUpPatience = 2 * time.Second
 
 // download fetches a page or two at a time from anyone, for as long as finish finds the ledger incomplete.
 func (m *machine) download(target *cert.Checkpoint, lastPage time.Duration, then func(error), finish func() error) {
+	m.referee.judgeFetch(m, target)
 	m.later(m.network.delay()+5*ms, func() {
 		err := finish()
-		if errors.Is(err, ledger.ErrIncomplete) {
+		if m.referee.followForgery(m); errors.Is(err, ledger.ErrIncomplete) {
 			held := m.ledger.Held()
 			if err = m.fetchPages(target); m.ledger.Held() > held {
 				lastPage = m.now
@@ -329,6 +354,7 @@ func (m *machine) download(target *cert.Checkpoint, lastPage time.Duration, then
 			}
 		}
 		m.turn(m.workTime(), func() { then(err) })
+		m.adversary.nagAgain(m)
 	})
 }
 
@@ -343,14 +369,17 @@ func (m *machine) seeShard() {
 	}
 }
 
-// fetchPages asks one peer. Liars serve no pages, which is the worst that they can do, since pages are proven by their hashes.
+// fetchPages asks one peer. Liars serve no pages of a true checkpoint, which is the worst that they can do, since pages are proven by
+// their hashes.
 func (m *machine) fetchPages(target *cert.Checkpoint) error {
 	peer, first := oneOf(m.world, m.routes...).to, m.ledger.Held()
-	seated := m.takes(peer.seat, peer.public)
-	if peer.node == nil || !seated || peer.lies && !m.lies || m.network.blocked[peer.seat].Has(m.seat) {
+	source, seated := peer.ledger, m.takes(peer.seat, peer.public)
+	if m.stormy && m.referee.forgedStates[target.Digest()] != nil {
+		source = m.adversary.ledgers[m.shard]
+	} else if peer.node == nil || !seated || peer.lies && !m.lies || m.network.blocked[peer.seat].Has(m.seat) {
 		return nil
 	}
-	reply := peer.ledger.Pages(&wire.GetPages{First: first, Count: uint64(1 + m.IntN(2)), Size: target.Pages})
+	reply := source.Pages(&wire.GetPages{First: first, Count: uint64(1 + m.IntN(2)), Size: target.Pages})
 	if pages, err := ledger.Verify(target, first, reply); err == nil {
 		return m.ledger.Extend(pages)
 	}

@@ -30,11 +30,13 @@ func (r *referee) read(name record.NameHash, spread time.Duration) {
 	}
 	for _, m := range r.machines {
 		r.after(r.upTo(spread), func() {
-			if m.lies || m.node == nil || m.shard != name.Shard(r.shards) {
+			if m.lies || m.node == nil || m.isUnwary() || m.shard != name.Shard(r.shards) {
 				return
 			}
 			if s := m.node.Statement(question); s != nil {
-				r.inspect(m)
+				if r.inspect(m); m.onForgery {
+					r.violate("%v answers readers from a forged ledger, though it has heard of the changes of roster", m)
+				}
 				lookup.statements, lookup.liars[s.Roster] = append(lookup.statements, s), r.adversary.seatsIn(m.verifier.RosterAt(s.Roster))
 			}
 		})
@@ -54,7 +56,7 @@ func (r *referee) judgeReads() {
 				}
 			}
 			liars := lookup.liars[known.Version()]
-			if len(stale.Statements) == 0 || liars.Len() > r.size.Liars() {
+			if len(stale.Statements) == 0 {
 				continue
 			}
 			r.note("stale answers offered")

@@ -16,7 +16,7 @@ import (
 
 // The referee keeps the promises. It takes the liars to have signed everything, so an entry counts as certified as soon as enough
 // honest operators have sent it. This file judges what they say together, rules.go what each says alone, bonds.go what each
-// must keep, conduct.go what each does after losing that, and reads.go what they tell readers.
+// must keep, conduct.go what each does after losing that, deceit.go what each takes from retired keys, and reads.go what they tell readers.
 type referee struct {
 	*world
 	rosters    []*roster.Roster // that are certified
@@ -45,6 +45,9 @@ type referee struct {
 	shares map[seal.Share]*record.Record // of the claims that have been sealed
 	shown  map[record.Slot]showing
 	reads  []*read
+
+	forgeries    []*wire.Snapshot
+	forgedStates map[record.Digest]*fold.State // by checkpoint
 }
 
 // known is what the referee knows of a record that the simulator has made.
@@ -98,7 +101,7 @@ func newReferee(w *world) referee {
 		checkpoints: map[place]record.Digest{}, blocks: map[record.Digest]*wire.Block{}, decided: map[place]record.Digest{},
 		proofs: map[record.Slot]proof{}, decidedIn: map[place]uint64{}, bundles: map[wire.BundleKey]*wire.Bundle{},
 		shares: map[seal.Share]*record.Record{}, shown: map[record.Slot]showing{},
-		snapshots: map[place]*wire.Snapshot{}, states: map[place]*fold.State{},
+		snapshots: map[place]*wire.Snapshot{}, states: map[place]*fold.State{}, forgedStates: map[record.Digest]*fold.State{},
 	}
 }
 
@@ -140,7 +143,7 @@ func (r *referee) overhear(from *machine, message wire.Message) {
 	case *wire.Bundle:
 		r.bundles[m.Key()] = m
 	}
-	if from.lies {
+	if from.lies || r.judgeHearsay(from, message) {
 		return
 	}
 	switch m := message.(type) {
@@ -201,7 +204,7 @@ func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) *tally {
 
 // weigh sees whether the liars could complete a tally.
 func (r *referee) weigh(t *tally) {
-	if t.certified || (t.seats|r.adversary.seatsIn(t.roster)).Len() < r.size.Quorum() {
+	if t.certified || !r.canComplete(t) {
 		return
 	}
 	t.certified = true
@@ -218,12 +221,19 @@ func (r *referee) weigh(t *tally) {
 	}
 }
 
-// weighAgain is for when the liars have gained a key. In a roster where they then have more than four, nothing is promised.
+// canComplete reports whether the adversary's keys would make a tally a quorum for anyone who has heard of their retirement. Such a
+// party knows some roster in which the adversary has four keys at most, and counts only the signers that are still seated in that.
+func (r *referee) canComplete(t *tally) bool {
+	signers := t.seats | r.adversary.seatsIn(t.roster)
+	return signers.Len() >= r.size.Quorum() && slices.ContainsFunc(r.rosters[t.roster.Version()-1:], func(known *roster.Roster) bool {
+		return r.adversary.seatsIn(known).Len() <= r.size.Liars() && (signers&sameKeys(t.roster, known)).Len() >= r.size.Quorum()
+	})
+}
+
+// weighAgain is for when the adversary has gained a key.
 func (r *referee) weighAgain() {
 	for _, t := range r.allTallies {
-		if r.adversary.seatsIn(t.roster).Len() <= r.size.Liars() {
-			r.weigh(t)
-		}
+		r.weigh(t)
 	}
 }
 
@@ -335,7 +345,7 @@ func (r *referee) countUnsent(m *machine) {
 // inspectLedger notes what a checkpoint holds, the first time that any machine has it.
 func (r *referee) inspectLedger(m *machine) {
 	k := m.ledger.Checkpoint()
-	if k == nil || k.Number == m.checkpoint {
+	if r.followForgery(m); k == nil || m.onForgery || k.Number == m.checkpoint {
 		return
 	}
 	m.checkpoint, m.questioned = k.Number, false
@@ -382,7 +392,7 @@ func (r *referee) unsaved() string {
 // audit checks that every ledger has the very records that were certified, and that no honest operator stands accused.
 func (r *referee) audit() {
 	for _, m := range r.serving() {
-		if m.node == nil { // Only a run that is excused from progress ends with one down.
+		if m.node == nil || m.onForgery { // Only a run that is excused from progress ends with one so.
 			continue
 		}
 		for _, slot := range r.owed {

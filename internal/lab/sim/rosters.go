@@ -5,6 +5,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // changeRoster submits the change that gives a seat to a newcomer, and starts the newcomer's machines.
@@ -12,7 +13,34 @@ func (w *world) changeRoster(seat int, prepared bool) {
 	current, member := w.referee.roster(), int(w.size)+len(w.changes)
 	w.note("changes of roster", seat, prepared)
 	w.install(seat, w.cast.keys[member], prepared)
+	for _, m := range w.machines[len(w.machines)-w.shards:] { // Whoever sets it up hands it the changes so far.
+		m.kept = w.referee.changes()
+	}
 	w.submitChange(must(current.Replace(seat, w.cast.operator(member))))
+}
+
+// anyFormer returns an honest machine that has lost its seat and kept its key and its memory, or nil.
+func (w *world) anyFormer() *machine {
+	former := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.seated() || w.adversary.keys[m.public] })
+	if len(former) == 0 {
+		return nil
+	}
+	if m := oneOf(w, former...); w.canSpare(m.seat) || !slices.ContainsFunc(former, func(m *machine) bool { return m.lost }) {
+		return m
+	}
+	return nil
+}
+
+// seatAgain submits the change that gives a seat back to a key which has had it. Its machines may never have been switched off.
+func (w *world) seatAgain(former *machine) {
+	w.note("keys seated again", former)
+	for _, m := range w.machines {
+		if m.public == former.public && m.off {
+			m.off = false
+			m.crash(0)
+		}
+	}
+	w.submitChange(must(w.referee.roster().Replace(former.seat, w.cast.operator(w.cast.member[former.public]))))
 }
 
 // amendRules submits a change that leaves every seat as it is, and sets other rates for the lanes.
@@ -31,6 +59,16 @@ func (w *world) submitChange(content record.Content) {
 
 // seated reports whether a machine's key is in the newest roster.
 func (m *machine) seated() bool { return m.referee.roster().Operators[m.seat].Key == m.public }
+
+// sameKeys returns the seats that have the same key in two rosters.
+func sameKeys(a, b *roster.Roster) (seats roster.Set) {
+	for seat := range a.Operators {
+		if a.Operators[seat].Key == b.Operators[seat].Key {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
 
 // serving returns the honest machines that are seated.
 func (w *world) serving() (machines []*machine) {
@@ -62,26 +100,29 @@ func (m *machine) ousted() bool {
 	})
 }
 
-// reseat switches off the operators that have retired, and has the adversary make up for any liar that has been ousted. Then it
-// changes a seat or the rules, unless the last change has yet to be certified.
-func (w *world) reseat() {
-	for _, m := range w.machines {
-		if !m.lies && !m.off && m.ousted() {
-			m.switchOff()
-		}
-	}
+// coerce has the adversary make up for a liar that has been ousted.
+func (w *world) coerce() {
 	if m := w.anyone(); m.seated() && w.faulty().Len() < w.liars.Len() && w.canSpare(m.seat) && w.absent() == "" {
 		w.note("operators coerced", m)
 		w.adversary.corrupt(m.public)
 	}
-	if len(w.changes) < len(w.referee.rosters) && len(w.changes) < maxChanges {
+}
+
+// reseat clears up after the last change of roster. Then it changes a seat or the rules, unless that has yet to be certified.
+func (w *world) reseat() {
+	w.adversary.inherit()
+	w.coerce()
+	if len(w.changes) < len(w.referee.rosters) && len(w.changes) < w.aged+maxChanges {
 		seat := w.IntN(int(w.size))
 		if liars := slices.Collect(w.adversary.seatsIn(w.referee.roster()).Seats()); len(liars) > 0 && w.chance(0.4) {
 			seat = oneOf(w, liars...)
 		}
-		if w.chance(0.15) {
+		switch former := w.anyFormer(); {
+		case w.chance(0.15):
 			w.amendRules()
-		} else {
+		case former != nil && w.chance(0.4):
+			w.seatAgain(former)
+		default:
 			w.changeRoster(seat, !w.canSpare(seat) || w.chance(0.7))
 		}
 	}

@@ -7,24 +7,12 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
 )
 
 // In these scenarios the trouble goes on for as long as progress is demanded. The seeds demand it only once the storm has ended.
-
-// snapshot returns what a machine would give a peer to resume from.
-func (m *machine) snapshot() *wire.Snapshot {
-	s := &wire.Snapshot{Checkpoint: m.ledger.Checkpoint()}
-	for _, f := range m.stored() {
-		if f.Snapshot != nil && fold.Hash(f.Snapshot) == s.Checkpoint.Fold {
-			s.Fold = f.Snapshot
-		}
-	}
-	return s
-}
 
 // The operators restart in turn, each soon after all are live again, so that none lives long enough to complain of a leader.
 func TestRacesAreSettledWhileOperatorsRestartInTurn(t *testing.T) {

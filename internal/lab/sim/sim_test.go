@@ -28,8 +28,9 @@ var hardCases = []string{
 	"certified by early endorsement", "certified by list of winners", "released names claimed", "stale answers offered", "thefts tried",
 	"changes of view", "ends of epochs", "resumptions", "rejoinings", "backups", "repairs", "fetches of bundles",
 	"wipes", "rollbacks", "files deleted", "disk failures", "changes of roster", "cases of evidence", "garbage from peers",
-	"ambushes", "blackouts", "ledgers deleted", "operators coerced", "snapshots offered as bait",
-	"disks examined", "statements examined",
+	"ambushes", "blackouts", "ledgers deleted", "operators coerced", "keys seated again", "snapshots offered as bait",
+	"disks examined", "statements examined", "checkpoints forged", "changes forged", "rescues forged", "deceived operators that came back",
+	"forged checkpoints that the deceived have signed",
 }
 
 func TestSeeds(t *testing.T) {

@@ -69,6 +69,11 @@ var names = []string{"a.ark", "b.ark", "c.ark"}
 // storm lets each kind of trouble come at a rate of its own, and leaves some kinds out. A run with all of them at once would
 // seldom get far enough for any to matter.
 func (w *world) storm() {
+	if w.chance(0.15) {
+		w.age()
+	} else {
+		w.adversary.guarded = w.chance(0.5)
+	}
 	n, length := &w.network, 2*time.Second+w.upTo(oneOf(w, 4*time.Second, 4*time.Second, 14*time.Second))
 	w.stormy, w.reckless = true, w.chance(0.1)
 	n.latency, n.spikes = oneOf(w, 2*ms, 10*ms, 40*ms, 120*ms), oneOf(w, 0, 0, 0.002, 0.02)
@@ -111,6 +116,11 @@ func (w *world) storm() {
 	sometimes(0.4, 300*ms, w.adversary.smuggle)
 	sometimes(0.3, 50*ms, w.adversary.babble)
 	sometimes(0.3, 100*ms, w.adversary.bait)
+	sometimes(0.15, 150*ms, w.adversary.nag)
+	if w.aged > 0 {
+		sometimes(1, 40*ms, w.adversary.forgePast)
+		sometimes(0.8, 200*ms, w.loseRosters)
+	}
 	w.pass(length)
 }
 
@@ -205,10 +215,10 @@ func (w *world) blackout() {
 	}
 }
 
-// faulty returns the seats in which some machine lies or has lost its memory, and has not been switched off.
+// faulty returns the seats in which some machine lies or is open to retired keys, and has not been ousted, or has lost its memory.
 func (w *world) faulty() (seats roster.Set) {
 	for _, m := range w.machines {
-		if m.lies && w.adversary.keys[m.public] && !m.ousted() || m.lost && !m.off {
+		if (m.lies || m.tainted || m.exposed) && !w.adversary.retired[m.public] && !m.ousted() || m.lost && !m.off {
 			seats = seats.With(m.seat)
 		}
 	}
@@ -226,28 +236,28 @@ func (w *world) damageDisk() {
 	switch disk := m.disk.Clone(); w.IntN(8) {
 	case 0:
 		w.note("wipes", m)
-		m.replaceDisk(faultfs.NewMemory())
+		m.replaceData(faultfs.NewMemory())
 	case 1, 2:
 		w.note("rollbacks", m)
-		m.replaceDisk(oneOf(w, m.backups...))
+		m.replaceData(oneOf(w, m.backups...))
 	case 3:
 		if segments := segmentsOf(disk); len(segments) > 1 {
 			w.note("files deleted", m)
 			disk.Remove(oneOf(w, segments...))
-			m.replaceDisk(disk)
+			m.replaceData(disk)
 		}
 	case 4:
 		file := oneOf(w, "ledger-pages", "ledger-checkpoint")
 		if size := len(disk.Contents()[file]); size > 512 { // The first bytes name the format, and an unknown one is left alone.
 			w.note("ledgers damaged", m)
 			disk.Flip(file, 512+w.Int64N(int64(size-512)))
-			m.replaceDisk(disk)
+			m.replaceData(disk)
 		}
 	case 5:
 		w.note("ledgers deleted", m)
 		disk.Remove("ledger-pages")
 		disk.Remove("ledger-checkpoint")
-		m.replaceDisk(disk)
+		m.replaceData(disk)
 	}
 }
 
@@ -268,7 +278,7 @@ func (w *world) calm() {
 	if w.chance(0.6) {
 		w.adversary.silence()
 	}
-	if w.reckless {
+	if w.reckless { // With more than four faults a quorum may be gone for good, so only safety is judged.
 		w.pass(3 * time.Second)
 		w.referee.audit()
 		return

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/members"
+)
+
+// An operator that knows which keys have been retired must take nothing on their word, whatever happens to its data. The changes of
+// roster are kept apart from that.
+//
+// One that has lost the changes too, or was away while they were made, has no way to tell until it hears of them. It may be deceived
+// meanwhile, and what it has then signed makes it one of the four until its key is replaced. But once it has heard, it must give up
+// all that it was told, and come back by itself.
+
+// A belief is how far one machine can be, or has been, misled by retired keys.
+type belief struct {
+	exposed   bool // it has lost or missed changes of roster, and has not spoken in a true epoch since
+	heard     bool // it has had a turn since it learned of them
+	onForgery bool // its ledger is at a forged checkpoint
+	deceived  bool // it has been, or it has spoken on the word of retired keys, since it was exposed
+	tainted   bool // it has ever so spoken
+}
+
+// noteForgery takes a checkpoint that retired keys have made up, or one that follows from that.
+func (r *referee) noteForgery(s *wire.Snapshot) {
+	k := &s.Checkpoint.Checkpoint
+	r.forgeries, r.forgedStates[k.Digest()] = append(r.forgeries, s), must(fold.Restore(k, s.Fold, nil))
+}
+
+func (r *referee) isForged(k *cert.CertifiedCheckpoint) bool {
+	return len(r.forgedStates) > 0 && k != nil && r.forgedStates[k.Digest()] != nil
+}
+
+// isUnwary reports whether an honest machine that was exposed still takes more than four of the adversary's keys to be seated.
+func (m *machine) isUnwary() bool {
+	return m.exposed && m.node != nil && !m.lies && m.adversary.seatsIn(m.verifier.Roster()).Len() > m.size.Liars()
+}
+
+// isMisled reports whether what a machine says may rest on the word of retired keys. It has one turn in which to think again.
+func (m *machine) isMisled() bool { return m.onForgery || m.exposed && !m.heard }
+
+// changes returns the true changes of roster, as far as any honest machine has their certificates.
+func (r *referee) changes() (longest []*cert.Certified) {
+	for _, m := range r.machines {
+		if !m.lies && m.verifier != nil && m.verifier.Roster().Version() > uint64(len(longest))+1 {
+			longest = m.verifier.Changes(0)
+		}
+	}
+	return longest
+}
+
+// loseRosters leaves an operator with an old copy of the changes of roster, or none, and perhaps without its data too.
+func (w *world) loseRosters() {
+	m, changes := w.anyone(), w.referee.changes()
+	known := 0 // It does not start without a roster that seats it.
+	for known < len(changes) && w.referee.rosters[known].Operators[m.seat].Key != m.public {
+		known++
+	}
+	if w.adversary.signers(uint64(known+1)) == nil || !w.canSpare(m.seat) {
+		return
+	}
+	known = oneOf(w, known, known, known, known+w.IntN(len(changes)-known))
+	disk := oneOf(w, faultfs.NewMemory(), faultfs.NewMemory(), m.disk.Clone())
+	must(0, members.SaveRosters(disk, changes[:known]))
+	w.note("changes of roster lost", m)
+	m.replaceDisk(disk)
+	w.expose(m)
+}
+
+// expose lets only the adversary reach an operator for a while.
+func (w *world) expose(m *machine) {
+	m.exposed = true
+	w.network.isolate(m.seat)
+	w.after(time.Second+w.upTo(2*time.Second), w.network.heal)
+}
+
+// judgeFetch takes a checkpoint whose pages an operator asks for.
+func (r *referee) judgeFetch(m *machine, k *cert.Checkpoint) {
+	if r.forgedStates[k.Digest()] != nil && !m.lies && !m.exposed {
+		r.violate("%v fetches a checkpoint that retired keys have forged, though it has known of their retirement", m)
+	}
+}
+
+// followForgery notes whether a machine's ledger is at a forged checkpoint, and keeps one that the machine has folded its way to.
+func (r *referee) followForgery(m *machine) {
+	k := m.ledger.Checkpoint()
+	if m.deceived && k != nil && !r.isForged(k) && r.adversary.completed[k.Digest()] && r.checkpoints[place{shard: m.shard, number: k.Number}] != k.Digest() {
+		r.note("forged checkpoints that the deceived have signed", m)
+		r.noteForgery(m.snapshot())
+	}
+	if m.onForgery = r.isForged(k); m.onForgery {
+		m.deceived = true
+	}
+}
+
+// judgeBelief takes a machine after a turn. It must be on the true chain of rosters, and once it has caught up with that, it
+// must have left any forged epoch.
+func (r *referee) judgeBelief(m *machine) {
+	if m.lies || len(r.adversary.retired) == 0 {
+		return
+	}
+	if v := min(m.verifier.Roster().Version(), r.roster().Version()); m.verifier.RosterAt(v).Record.Digest() != r.rosters[v-1].Record.Digest() {
+		r.violate("%v follows a change of roster that retired keys have forged", m)
+	}
+	if m.heard = !m.isUnwary(); m.heard && m.onForgery && m.node.Status().State == wire.Live {
+		r.violate("%v takes part in a forged epoch, though it has heard of the changes of roster", m)
+	}
+}
+
+// judgeHearsay takes what an honest operator sends to anyone, and reports whether the other rules excuse it for being deceived. The
+// answer to a peek is not judged: the server, which the simulator does not run, decides whether the ledger is fit for that.
+func (r *referee) judgeHearsay(m *machine, message wire.Message) (excused bool) {
+	var k *cert.CertifiedCheckpoint
+	switch message := message.(type) {
+	case *wire.Batch:
+		if m.isMisled() {
+			m.deceived, m.tainted = true, true
+		}
+	case *wire.Checkpoint:
+		k = message.Certified
+	case *wire.Snapshot:
+		k = message.Checkpoint
+	case *wire.Outcome:
+		k = message.Certified.Checkpoint
+	}
+	if r.isForged(k) && (m.heard || !m.exposed) {
+		r.violate("%v passes on a checkpoint that retired keys have forged, in a %T, though it has heard of their retirement", m, message)
+	}
+	return m.isMisled()
+}
