@@ -233,6 +233,7 @@ func (c caller) Send(message wire.Message) {
 func (c caller) believe(certified *cert.Certified) {
 	switch err := c.at.verifier.Certified(certified); {
 	case errors.Is(err, cert.ErrRetired) && c.record == nil: // The ledger has no other proof until its next checkpoint, and a reader refuses this.
+	case errors.Is(err, cert.ErrUnknownRoster) && c.at.exposed: // It has kept its ledger, and lost the roster that signed that.
 	case err != nil:
 		c.violate("%v gives a certificate of %s that does not verify: %v", c.at, certified.Record.Name, err)
 	default:

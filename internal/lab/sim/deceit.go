@@ -44,10 +44,15 @@ func (m *machine) isUnwary() bool {
 // isMisled reports whether what a machine says may rest on the word of retired keys. It has one turn in which to think again.
 func (m *machine) isMisled() bool { return m.onForgery || m.exposed && !m.heard }
 
+func (r *referee) isOnTrueChain(m *machine) bool {
+	version := min(m.verifier.Roster().Version(), r.roster().Version())
+	return m.verifier.RosterAt(version).Record.Digest() == r.rosters[version-1].Record.Digest()
+}
+
 // changes returns the true changes of roster, as far as any honest machine has their certificates.
 func (r *referee) changes() (longest []*cert.Certified) {
 	for _, m := range r.machines {
-		if !m.lies && m.verifier != nil && m.verifier.Roster().Version() > uint64(len(longest))+1 {
+		if !m.lies && m.verifier != nil && m.verifier.Roster().Version() > uint64(len(longest))+1 && r.isOnTrueChain(m) {
 			longest = m.verifier.Changes(0)
 		}
 	}
@@ -98,13 +103,13 @@ func (r *referee) followForgery(m *machine) {
 	}
 }
 
-// judgeBelief takes a machine after a turn. It must be on the true chain of rosters, and once it has caught up with that, it
-// must have left any forged epoch.
+// judgeBelief takes a machine after a turn. It must be on the true chain of rosters unless it is exposed, and once it has
+// caught up with that chain, it must have left any forged epoch.
 func (r *referee) judgeBelief(m *machine) {
 	if m.lies || len(r.adversary.retired) == 0 {
 		return
 	}
-	if v := min(m.verifier.Roster().Version(), r.roster().Version()); m.verifier.RosterAt(v).Record.Digest() != r.rosters[v-1].Record.Digest() {
+	if !m.exposed && !r.isOnTrueChain(m) {
 		r.violate("%v follows a change of roster that retired keys have forged", m)
 	}
 	if m.heard = !m.isUnwary(); m.heard && m.onForgery && m.node.Status().State == wire.Live {

@@ -139,7 +139,7 @@ func (d watchedDisk) Remove(name string) error {
 // askForRosters is how a server learns of a change from outside its node: from another shard, or from a peer that refuses its key.
 func (m *machine) askForRosters() {
 	if peer := oneOf(m.world, m.machines...); peer.node != nil && !peer.lies && !m.network.blocked[peer.seat].Has(m.seat) {
-		if err := m.verifier.Follow(peer.verifier.Changes(m.verifier.Roster().Version())...); err != nil {
+		if err := m.verifier.Follow(peer.verifier.News(m.verifier.Roster().Version())...); err != nil {
 			m.violate("%v cannot follow the rosters of %v: %v", m, peer, err)
 		}
 	}

@@ -130,7 +130,8 @@ func (r *route) carry(channel wire.Channel, m wire.Message, late time.Duration, 
 		case !to.takes(from.seat, from.public):
 			r.cut()
 		default:
-			if err := to.receive(from.seat, m, verify); err != nil && !from.lies {
+			_, isRosters := m.(*wire.Rosters) // One that has been shown a rival of a change passes it on in good faith.
+			if err := to.receive(from.seat, m, verify); err != nil && !from.lies && !(from.exposed && isRosters) {
 				to.violate("%v takes %v for a liar: %T: %v", to, from, m, err)
 			}
 		}

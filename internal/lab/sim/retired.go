@@ -109,8 +109,12 @@ func (a *adversary) forgePast() {
 	case to.isUnwary() && !to.lost && !to.deceived && a.chance(0.8): // It has been away, and may yet vote where it left off.
 	case to.isUnwary() && a.offers[to] != nil && !to.onForgery && a.chance(0.7): // It takes a while to fetch the pages.
 		a.tell(to, seat, a.offers[to])
-	case a.chance(0.1) && !to.isUnwary(): // One that is cannot tell a branch from the true chain, even when it is shown both.
-		a.tell(to, seat, a.forgeChanges(old))
+	case a.chance(0.1) && !to.isUnwary(): // One that is could never tell such a branch from the true chain.
+		a.tell(to, seat, a.forgeBranch(old))
+	case a.chance(0.1):
+		a.note("rivals of true changes forged")
+		rival := a.forgeChange(old, old, a.referee.rosters[old.Version()].Record.Content)
+		a.tell(to, seat, &wire.Rosters{Changes: append(slices.Clone(a.referee.changes()[:old.Version()-1]), rival)})
 	case a.chance(0.3) && !to.isUnwary() && len(a.referee.forgeries) > 0: // It may have an honest operator's signature.
 		a.tell(to, seat, a.referee.forgeries[max(len(a.referee.forgeries)-1-a.IntN(10), 0)])
 	default:
@@ -232,59 +236,63 @@ func (a *adversary) overhearDeceived(from *machine, b *cert.Batch) {
 	}
 }
 
-// forgeChanges makes a branch of the chain of rosters, from an old one on. It may be longer than the true one. It begins with the true
-// change under other signatures, with another change, or with a rescue, and its later changes are amendments.
-func (a *adversary) forgeChanges(old *roster.Roster) *wire.Rosters {
-	var keys, offline []record.PrivateKey
-	held := a.signers(old.Version())
-	for _, seat := range held {
-		member := a.cast.member[old.Operators[seat].Key]
-		keys, offline = append(keys, a.cast.keys[member]), append(offline, a.cast.offline[member])
-	}
-	m := &wire.Rosters{Changes: slices.Clone(a.referee.changes()[:old.Version()-1])}
-	for current, end := old, old.Version()+1+a.Uint64N(uint64(len(a.referee.rosters))+1); current.Version() < end; {
-		change, rules := new(cert.Certified), current.Rules
-		rules.ClaimBytes++
-		content := must(current.Amend(rules))
-		if current == old && a.chance(0.3) {
-			content, end = a.referee.rosters[old.Version()].Record.Content, 0
-		}
-		if a.chance(0.3) {
-			a.note("rescues forged")
-			next := must(current.Rescue(current.Operators))
-			change.Record, change.Rescue = next.Record, &cert.Rescue{Restarts: make([]cert.Restart, a.shards)}
-			for shard := range a.shards {
-				change.Rescue.Restarts[shard].Checkpoint = cert.Checkpoint{Shard: shard, Number: 1 << 32}
-			}
-			change.Rescue.Shares = sharesOf(current.Record.Owner, offline, change.Rescue.Message(a.cast.id, next.Record))
+// forgeBranch makes amendments and rescues that branch off the chain of rosters at an old one. They may outnumber the true changes.
+func (a *adversary) forgeBranch(old *roster.Roster) *wire.Rosters {
+	changes, current := slices.Clone(a.referee.changes()[:old.Version()-1]), old
+	for range 1 + a.IntN(len(a.referee.rosters)+1) {
+		var change *cert.Certified
+		if rules := current.Rules; a.chance(0.3) {
+			change = a.forgeRescue(old, current)
 		} else {
-			a.note("changes forged")
-			change.Record = must(content.Sign(a.cast.id, current.Record, offline...))
-			winners := cert.NewWinners([]*record.Record{change.Record})
-			e := cert.Entry{Kind: cert.KindWinners, Number: 1, Digest: winners.Digest()}
-			var votes []cert.Signed
-			for i, seat := range held {
-				h := cert.Header{Shard: fold.RosterName.Shard(a.shards), Roster: current.Version(), Seat: seat, Number: 1}
-				votes = append(votes, cert.NewBatch(a.cast.id, keys[i], h, []cert.Entry{e}).Signed(0))
-			}
-			change.Certificate = ballot.Assemble(votes, e, a.size)
-			change.Certificate.Place = winners.Place(0)
+			rules.ClaimBytes++
+			change = a.forgeChange(old, current, must(current.Amend(rules)))
 		}
-		m.Changes, current = append(m.Changes, change), must(roster.Parse(change.Record))
+		changes, current = append(changes, change), must(roster.Parse(change.Record))
 	}
-	if err := cert.NewVerifier(a.cast.genesis).Follow(m.Changes...); err != nil {
+	if err := cert.NewVerifier(a.cast.genesis).Follow(changes...); err != nil {
 		a.violate("the adversary's forgery is too poor to deceive a newcomer: %v", err)
 	}
-	return m
+	return &wire.Rosters{Changes: changes}
 }
 
-func sharesOf(owner record.Owner, keys []record.PrivateKey, message []byte) (shares []record.Share) {
-	for i, public := range owner.Keys {
+// offlineKeys returns a quorum of those of an old roster.
+func (a *adversary) offlineKeys(old *roster.Roster) (keys []record.PrivateKey) {
+	for _, seat := range a.signers(old.Version()) {
+		keys = append(keys, a.cast.offline[a.cast.member[old.Operators[seat].Key]])
+	}
+	return keys
+}
+
+// forgeChange signs and certifies a change to a roster that has the keys of an old one.
+func (a *adversary) forgeChange(old, current *roster.Roster, content record.Content) *cert.Certified {
+	a.note("changes forged")
+	change := &cert.Certified{Record: must(content.Sign(a.cast.id, current.Record, a.offlineKeys(old)...))}
+	winners := cert.NewWinners([]*record.Record{change.Record})
+	e := cert.Entry{Kind: cert.KindWinners, Number: 1, Digest: winners.Digest()}
+	var votes []cert.Signed
+	for _, seat := range a.signers(old.Version()) {
+		h := cert.Header{Shard: fold.RosterName.Shard(a.shards), Roster: current.Version(), Seat: seat, Number: 1}
+		votes = append(votes, cert.NewBatch(a.cast.id, a.cast.private[old.Operators[seat].Key], h, []cert.Entry{e}).Signed(0))
+	}
+	change.Certificate = ballot.Assemble(votes, e, a.size)
+	change.Certificate.Place = winners.Place(0)
+	return change
+}
+
+// forgeRescue signs a rescue of a roster that has the keys of an old one. It restarts every shard with no names.
+func (a *adversary) forgeRescue(old, current *roster.Roster) *cert.Certified {
+	a.note("rescues forged")
+	next, rescue := must(current.Rescue(current.Operators)), new(cert.Rescue)
+	for shard := range a.shards {
+		rescue.Restarts = append(rescue.Restarts, cert.Restart{Checkpoint: cert.Checkpoint{Shard: shard, Number: 1 << 32}})
+	}
+	keys := a.offlineKeys(old)
+	for i, public := range current.Record.Owner.Keys {
 		if at := slices.IndexFunc(keys, func(k record.PrivateKey) bool { return k.Public() == public }); at >= 0 {
-			shares = append(shares, record.Share{Key: i, Signature: keys[at].Sign(message)})
+			rescue.Shares = append(rescue.Shares, record.Share{Key: i, Signature: keys[at].Sign(rescue.Message(a.cast.id, next.Record))})
 		}
 	}
-	return shares
+	return &cert.Certified{Record: next.Record, Rescue: rescue}
 }
 
 // age replaces operators, one at a time and with no other trouble, until the adversary holds a quorum of the first roster. If the
