@@ -144,12 +144,17 @@ func (c *Client) LookupStale(ctx context.Context, name string) (*Result, error) 
 
 func (c *Client) lookupStale(ctx context.Context, name string) (*Result, error) {
 	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
-	servers := slices.DeleteFunc(slices.Clone(c.shardOf(ask.Names[0]).servers), func(s *server) bool { return s.spare })
+	sh := c.shardOf(ask.Names[0])
+	servers := slices.DeleteFunc(slices.Clone(sh.servers), func(s *server) bool { return s.spare })
 	var results []*Result
 	for began := time.Now(); ; {
 		var catchingUp bool
 		var err error
 		results, catchingUp, err = peekAll(ctx, servers, name, ask)
+		if !slices.ContainsFunc(results, (*Result).recent) { // Relays may be behind, or cut off from operators who are well.
+			more, starting, _ := peekAll(ctx, sh.behindRelays(), name, ask)
+			results, catchingUp = append(results, more...), catchingUp || starting
+		}
 		if len(results) > 0 {
 			break
 		}
@@ -165,6 +170,18 @@ func (c *Client) lookupStale(ctx context.Context, name string) (*Result, error) 
 // An answer is old if its server has not known itself to be up to date for oldAfter. The others then have oldGrace to give a better one.
 const oldAfter, oldGrace = 10 * time.Second, 3 * time.Second
 
+func (r *Result) recent() bool { return time.Since(r.AsOf) < oldAfter }
+
+// behindRelays returns the ways to those operators themselves whose seats have relays.
+func (sh *shard) behindRelays() (operators []*server) {
+	for _, s := range sh.operators {
+		if itself := s.itself(); itself != s {
+			operators = append(operators, itself)
+		}
+	}
+	return operators
+}
+
 // peekAll asks every server once, and reports whether any is catching up. A mirror that is cut off may well be the first to answer.
 func peekAll(ctx context.Context, servers []*server, name string, ask *cert.Ask) (_ []*Result, catchingUp bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -175,7 +192,7 @@ func peekAll(ctx context.Context, servers []*server, name string, ask *cert.Ask)
 		switch {
 		case err == wire.NotReady.Err():
 			notReady.Store(true)
-		case err == nil && time.Since(result.AsOf) < oldAfter:
+		case err == nil && result.recent():
 			time.AfterFunc(stragglerGrace, cancel)
 		}
 		return result, err

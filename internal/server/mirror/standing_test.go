@@ -267,6 +267,30 @@ func TestAReaderWaitsForFartherServersIfTheFirstAnswerIsOld(t *testing.T) {
 	})
 }
 
+func TestAReaderGoesPastRelaysThatAreCutOffToTheirOperators(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var heard atomic.Pointer[network]
+		heard.Store(new(network(faithful)))
+		deaf := func(_ *inproc.Cluster, server inproc.Server) func(transport.Conn) transport.Conn {
+			return func(conn transport.Conn) transport.Conn {
+				if fromOperator := conn.Remote().Key != (record.PublicKey{}); server.Mirror >= 0 && fromOperator {
+					return stagedConn{conn, 0, &heard}
+				}
+				return conn
+			}
+		}
+		s := &stage{T: t, cluster: inproc.StartSimulated(t, inproc.Options{Mirrors: 4, Certified: true, Relays: true, Wrap: deaf})}
+		time.Sleep(10 * time.Second)
+		heard.Store(new(network(cutOff)))
+		time.Sleep(time.Minute)
+		s.claim()
+		time.Sleep(5 * time.Second)
+		if found := must(s.cluster.Client().LookupStale(t.Context(), name)); found.Record == nil {
+			t.Errorf("the operators have the name, and the reader is content with an answer that is %v old", time.Since(found.AsOf))
+		}
+	})
+}
+
 func TestAMirrorWithAnEmptyDiskDoesNotTakeALiarsWordThatNothingHasHappened(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		s := newStage(t)
