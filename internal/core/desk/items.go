@@ -29,7 +29,6 @@ type writes struct {
 	room       *[lanes.Classes]pool // in this seat's lanes, which a write holds until nine have stored its bundle
 	pace       [lanes.Classes]world.Pace
 	nextReview time.Duration
-	window
 }
 
 func newWrites() writes {
@@ -39,8 +38,6 @@ func newWrites() writes {
 // sent is a bundle of this seat's, and the room that it holds.
 type sent struct {
 	bundle *lanes.Bundle
-	at     time.Duration
-	claims int // their cost
 	room   []*holding
 }
 
@@ -217,7 +214,6 @@ func (d *Desk) review() {
 		for _, h := range s.room {
 			h.release()
 		}
-		d.carried(s)
 		return true
 	})
 	if len(d.watched) == 0 || !w.Reached(d.nextReview) {
@@ -267,7 +263,7 @@ func (d *Desk) bundle(class lanes.Class) {
 	if len(d.queues[class]) == 0 && (class == lanes.Claims || len(d.repairs) == 0) || !w.Reached(d.pace[class].Next(0)) {
 		return
 	}
-	if !d.parts.Lanes.Free(class) || class == lanes.Claims && d.congested() {
+	if !d.parts.Lanes.Free(class) {
 		return
 	}
 	p := packing{room: d.parts.Lanes.Full(class)}
@@ -275,7 +271,7 @@ func (d *Desk) bundle(class lanes.Class) {
 		d.orderRepairs()
 		d.pack(&p, &d.repairs, p.room/2)
 	} else {
-		p.room = min(p.room, d.opening())
+		p.room = min(p.room, d.parts.Lanes.Sent.Free())
 	}
 	if d.pack(&p, &d.queues[class], p.room); class == lanes.Updates {
 		d.pack(&p, &d.repairs, p.room)
@@ -283,7 +279,7 @@ func (d *Desk) bundle(class lanes.Class) {
 	if len(p.items) == 0 {
 		return
 	}
-	s := sent{bundle: d.parts.Lanes.Publish(p.envelopes, p.updates), at: w.Now}
+	s := sent{bundle: d.parts.Lanes.Publish(p.envelopes, p.updates)}
 	for i, it := range p.items {
 		if len(it.tickets) == 0 {
 			w.Counters.Repairs++
@@ -295,9 +291,6 @@ func (d *Desk) bundle(class lanes.Class) {
 		// That this seat has bundled an update after a peer did shows nothing against that peer, so the client is not told.
 		it.bundled = it.bundled || it.update == nil || it.bundles == 0
 		it.via, it.room = lanes.Item{Bundle: s.bundle, Index: i}, nil
-	}
-	if class == lanes.Claims {
-		s.claims, d.flying = p.cost, d.flying+p.cost
 	}
 	d.sent = append(d.sent, s)
 	d.pace[class].Spend(w.Now, d.parts.Lanes.Time(class, p.cost))
@@ -328,12 +321,13 @@ func (d *Desk) closing() bool {
 // holdsUpEpoch reports whether this operator must see an item settled before it can let the epoch end.
 func (d *Desk) holdsUpEpoch(it *item) bool { return d.closing() && d.parts.Marks.Endorsed(it.digest) }
 
-// congested reports whether nine have yet to store a bundle that this seat sent long ago.
-//
-// Votes share the operators' links with bundles. A seat whose link is too slow for its lane would go on adding to a queue until the
-// votes behind that were late enough to depose the leader. It sends no more claims instead.
-func (d *Desk) congested() bool {
-	return len(d.sent) > 0 && d.world.Now > d.sent[0].at+d.world.BackupAfter
+// roomFor returns the cost of the writes that may be waiting for nine receipts. For claims it shrinks with the seat's
+// window, so that those which could not be finished soon are refused at once.
+func (d *Desk) roomFor(class lanes.Class) int {
+	if class == lanes.Claims {
+		return d.parts.Lanes.Sent.Size()
+	}
+	return d.capacity(class, d.world.Room)
 }
 
 // A packing is a bundle in the making.

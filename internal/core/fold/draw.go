@@ -14,8 +14,9 @@ import (
 
 // names holds the winners that are not in the ledger yet, and the endorsements of them.
 type names struct {
-	newest map[record.NameHash]*winner
-	lists  map[listKey]*list
+	newest      map[record.NameHash]*winner
+	lists       map[listKey]*list
+	uncertified []listKey // that this operator has endorsed, from the oldest that has no certificate
 }
 
 type winner struct {
@@ -177,6 +178,7 @@ func (f *Fold) endorse(height uint64, winners []*winner) {
 		f.signer.Witness.Note(l.records...)
 		f.signer.Say(cert.Entry{Kind: cert.KindWinners, Number: height, Round: key.round, Digest: l.hashed.Digest()})
 		f.announce(l)
+		f.uncertified = append(f.uncertified, key)
 		key.round++
 	}
 }

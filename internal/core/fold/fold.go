@@ -98,6 +98,24 @@ func (f *Fold) Over() bool { return f.state.Epoch.Number != f.term.Epoch }
 // Behind counts the items that are due, and not yet under a certified checkpoint, by the cost of their bundles.
 func (f *Fold) Behind() int { return f.behind }
 
+// Finished returns the height up to which the registry has finished with the log: those blocks are drawn, and their winners certified.
+func (f *Fold) Finished() uint64 {
+	for len(f.uncertified) > 0 && (f.lists[f.uncertified[0]] == nil || f.lists[f.uncertified[0]].Quorum != nil) {
+		f.uncertified = f.uncertified[1:]
+	}
+	finished := f.state.Log.Height
+	if len(f.uncertified) > 0 {
+		finished = f.uncertified[0].height - 1
+	} else if len(f.jobs) > 0 {
+		finished = f.jobs[0].height - 1
+	}
+	// Claims that lose have nothing to endorse, so only checkpoints show that an operator is behind with those.
+	if spare := f.term.Kept / 2; len(f.filings) > spare {
+		finished = min(finished, f.filings[spare].height)
+	}
+	return finished
+}
+
 // Apply takes the next decided block. One that lies beyond the epoch's end is ignored, and above all no share is sent for it:
 // its claims would be shown to all, and then have to be made again.
 func (f *Fold) Apply(b *wire.Block, bundles *lanes.Lanes) {

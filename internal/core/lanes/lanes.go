@@ -55,6 +55,11 @@ type Bundle struct {
 	until           uint64 // the height of the last block that may need it
 	queued, dropped bool
 
+	counted roster.Set // whose receipts the log has taken
+	// A bundle of claims holds a part of its seat's window until the block with its ninth receipt is finished, and a part of this
+	// operator's until the block with its own is. Neither needs its items to be due, or spoilt envelopes could make a bundle late.
+	sent, accepted *burden
+
 	heard         roster.Set // whose receipts
 	goods, firsts []wire.Selection
 	announced     wire.Selection // the items that have been handed on as having nine firsts
@@ -126,6 +131,11 @@ type Lanes struct {
 	Arrived, Dropped []*Bundle
 	Firsts           []Item
 
+	// Sent is the window for the claims that this seat bundles. Liars keep to no window, so there is another for all that this
+	// operator gives receipts for. It allows twice the time, and so comes into play only where the first is not enough.
+	Sent     Window
+	accepted Window
+
 	term   *world.Term
 	signer *signer.Signer
 	opener *seal.Opener
@@ -164,6 +174,9 @@ type lane struct {
 func New(t *world.Term, s *signer.Signer, opener *seal.Opener, marker Marker, height, reported uint64, frames []*signer.Frame) *Lanes {
 	l := &Lanes{term: t, signer: s, opener: opener, marker: marker, bundles: map[wire.BundleKey]*Bundle{}, height: height}
 	l.reports = reports{made: reported, decided: reported}
+	lane, road := Claims.Rate(t.Roster.Rules), Claims.Total(t.Roster)
+	l.Sent = newWindow(t.Patience, world.AmountIn(2*t.BundleEvery, lane), world.AmountIn(t.Room, lane))
+	l.accepted = newWindow(2*t.Patience, world.AmountIn(2*t.BundleEvery, road), world.AmountIn(2*t.Patience, road))
 	stored := map[*Bundle]uint64{}
 	for _, f := range frames {
 		for _, m := range f.Bundles {
@@ -205,6 +218,9 @@ func (l *Lanes) Publish(envelopes []seal.Envelope, updates []*record.Record) *Bu
 	t.Send(t.Live, m)
 	t.Counters.Bundled += uint64(m.Len())
 	b := l.bundle(m.Key())
+	if classOf(m) == Claims {
+		b.sent = l.Sent.take(t.Now, m.Cost())
+	}
 	l.arrive(b, m)
 	l.enqueue(b)
 	return b
@@ -257,6 +273,12 @@ func (l *Lanes) enqueue(b *Bundle) {
 	lane.queue, lane.waiting = append(lane.queue, b), lane.waiting+l.Time(b.Class(), b.Cost())
 }
 
+// Finished takes the height up to which the registry has finished the log.
+func (l *Lanes) Finished(height uint64) {
+	l.Sent.advance(l.term.Now, height)
+	l.accepted.advance(l.term.Now, height)
+}
+
 // Tick does what is due. Behind is how many items are due and not yet under a certified checkpoint.
 func (l *Lanes) Tick(behind int) {
 	t := l.term
@@ -278,6 +300,7 @@ func (l *Lanes) serve(class Class, open bool) {
 	t, road := l.term, &l.roads[class]
 	for {
 		var next *lane
+		open = open && (class == Updates || l.accepted.Free() > 0)
 		for seat := range int(t.Size) {
 			if lane := &road.lanes[seat]; l.ready(lane, class, open) && (next == nil || lane.mark < next.mark) {
 				next = lane
@@ -292,6 +315,9 @@ func (l *Lanes) serve(class Class, open bool) {
 			continue
 		}
 		b := l.pop(next, class)
+		if class == Claims {
+			b.accepted = l.accepted.take(t.Now, b.Cost())
+		}
 		road.travel(next, t.Now, l.roadTime(b))
 		next.pace.Spend(t.Now, l.Time(class, b.Cost()))
 		next.busy = true
@@ -388,6 +414,7 @@ func (l *Lanes) Land(reported uint64, counted func(wire.BundleKey) bool, horizon
 			return false
 		}
 		delete(l.bundles, b.key)
+		b.sent.endAt(l.height)
 		if b.search, b.dropped = nil, true; b.Bundle != nil {
 			l.Dropped = append(l.Dropped, b)
 		}

@@ -83,12 +83,17 @@ func (l *Lanes) announceFirsts(b *Bundle) {
 func (l *Lanes) Decide(block *wire.Block) {
 	l.height, l.reports.decided = block.Height, block.Next[l.term.Self]
 	for _, r := range block.Reports {
-		if r.Seat() != l.term.Self {
-			continue
-		}
 		for _, receipt := range r.Receipts {
-			if b := l.bundles[receipt.Bundle]; b != nil {
+			b := l.bundles[receipt.Bundle]
+			if b == nil {
+				continue
+			}
+			if r.Seat() == l.term.Self {
 				b.ReceiptDecided = l.term.Now
+				b.accepted.endAt(block.Height)
+			}
+			if b.counted = b.counted.With(r.Seat()); b.counted.Len() >= l.term.Size.Quorum() {
+				b.sent.endAt(block.Height)
 			}
 		}
 	}

@@ -154,6 +154,7 @@ func (n *Node) advance(t *term) {
 			return
 		}
 	}
+	t.lanes.Finished(t.fold.Finished())
 	n.desk.Tick()
 	t.lanes.Tick(t.fold.Behind())
 	for peer := range t.Live.Seats() {

@@ -81,6 +81,7 @@ func (l *Log) reach(decision *cert.Quorum) bool {
 	if len(blocks) == 0 || blocks[len(blocks)-1].Parent != l.decided.Digest {
 		return false
 	}
+	l.noteLateness()
 	for _, b := range slices.Backward(blocks) {
 		l.retire(b)
 		l.Decided = append(l.Decided, b)

@@ -77,10 +77,11 @@ type Log struct {
 type view struct {
 	number    uint64
 	entered   time.Duration
-	enteredBy *cert.Quorum // nine complaints of the view before
-	seenBegin bool         // the operator has not restarted since
-	joined    roster.Set   // who has been heard to enter it
-	prompt    bool         // nine did so at once
+	enteredBy *cert.Quorum  // nine complaints of the view before
+	seenBegin bool          // the operator has not restarted since
+	joined    roster.Set    // who has been heard to enter it
+	prompt    bool          // nine did so at once
+	lateUntil time.Duration // a report was late less than the plain patience before this
 
 	tip      *tip                   // the last block that the operator has prepared in it
 	opening  *wire.Proposal         // of its first block

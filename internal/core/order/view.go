@@ -106,11 +106,17 @@ func (l *Log) countLeave(seat int) {
 	l.prompt = l.prompt || l.seenBegin && l.joined.Len() >= t.Size.Quorum() && t.Now <= l.entered+t.Patience/3
 }
 
-// acquit forgets the earlier changes of view, if this one has decided all that was waiting for it within the plain patience. Their
-// leaders were at fault then, and not the network. A liar can do that only by making real progress.
+// noteLateness notes if a report has now waited for longer than the plain patience in this view.
+func (l *Log) noteLateness() {
+	if t := l.term; l.oldestOwed() < t.Now-t.Patience {
+		l.lateUntil = t.Now + t.Patience
+	}
+}
+
+// acquit forgets the earlier changes of view, once this one has decided all that was waiting for it and nothing has lately been late.
+// The network is quick then, whatever it was before. A liar can show that only by making real progress.
 func (l *Log) acquit() {
-	t := l.term
-	if l.seenBegin && l.decided.View == l.number && t.Now <= l.entered+t.Patience && l.oldestHeard() > l.entered {
+	if l.decided.View == l.number && l.term.Now >= l.lateUntil && l.oldestHeard() > l.entered {
 		l.changes = 0
 	}
 }

@@ -61,3 +61,20 @@ func TestBadLeadersDoNotAllInheritThePatienceOfASlowNetwork(t *testing.T) {
 		})
 	}
 }
+
+// The network is slow until a leader has been given a long patience, and that leader then does well for a few seconds on a quick one.
+// If it turns bad now, with the next three, it must have no more time than they.
+func TestBadLeadersInheritNoPatienceOnceTheNetworkIsSeenToBeQuick(t *testing.T) {
+	play(t, usual(13, 0), func(w *world) {
+		w.await(w.absent)
+		mend := w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Proposal](m) })
+		w.pass(time.Minute)
+		view := w.at(0).status().View
+		w.until(func() bool { return w.at(0).status().View > view && w.at(0).status().View%5 == 0 })
+		w.pass(3 * time.Second)
+		mend()
+		w.mustWin(w.insist(w.sign(w.coin(0), nil)))
+		w.pass(5 * time.Second)
+		fourBadLeaders(t, w, 10*time.Second)
+	})
+}

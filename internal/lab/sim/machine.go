@@ -42,7 +42,9 @@ type machine struct {
 	life                int // counts its starts and crashes; what was scheduled in another life does not happen
 	wakeAt, pausedUntil time.Duration
 	poked               bool
-	trimmed             bool // its latest work has removed a file
+	// A scenario can starve the machine of processor. Each piece of background work then takes toil, and waits for the one before.
+	toil, busyTill time.Duration
+	trimmed        bool // its latest work has removed a file
 
 	conduct
 	belief
@@ -303,7 +305,8 @@ func (m *machine) Send(to roster.Set, message wire.Message) {
 
 // Go implements core.Env. A crash may come before the work, or between it and the node's hearing of it.
 func (m *machine) Go(work func() (then func())) {
-	m.later(m.workTime(), func() {
+	m.busyTill = max(m.busyTill, m.now) + m.toil
+	m.later(m.busyTill-m.now+m.workTime(), func() {
 		m.trimmed = false
 		then := work()
 		if m.referee.inspectLedger(m); m.trimmed {

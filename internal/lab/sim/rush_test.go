@@ -253,6 +253,95 @@ func (r *rush) slowDown() {
 
 func TestRushBesideASlowOperator(t *testing.T) { playRush(t, followers, (*rush).slowDown) }
 
+// The liars give their receipts at once, and nothing else. So nine receipts come without the slow operator's.
+func TestRushBesideASlowOperatorAndFlatterers(t *testing.T) {
+	playRush(t, followers, func(r *rush) {
+		r.flatter()
+		r.slowDown()
+	})
+}
+
+// flatter has the liars give a receipt for every bundle at once.
+func (r *rush) flatter() {
+	var bundles []*wire.Bundle
+	r.adversary.eavesdrop = func(m wire.Message) {
+		if b, ok := m.(*wire.Bundle); ok {
+			bundles = append(bundles, b)
+		}
+	}
+	var flatter func(number uint64)
+	flatter = func(number uint64) {
+		r.liarsReport(r.honest(), vouch(number, bundles...))
+		bundles = nil
+		r.after(50*ms, func() { flatter(number + 1) })
+	}
+	flatter(0)
+}
+
+// starve leaves one honest operator the processor for about a tenth of the rush, for half a minute. Leaders may fall, but claims must be
+// saved all along, and those that are taken must not wait for longer and longer.
+func (r *rush) starve() {
+	r.pass(4 * time.Second)
+	r.at(8).toil = 45 * ms
+	r.pass(10 * time.Second)
+	for range 4 {
+		before := r.saved()
+		if r.pass(5 * time.Second); r.saved() == before {
+			r.violate("no claim has been saved for 5 s")
+		}
+	}
+	r.at(8).toil = 0
+	r.pass(10 * time.Second)
+}
+
+func TestRushBesideAStarvedOperatorAndFlatterers(t *testing.T) {
+	playRush(t, followers, func(r *rush) {
+		r.flatter()
+		r.starve()
+		r.mustBeWell()
+	})
+}
+
+// Liars keep to no window. They fill their lanes with good claims, which the quick operators' receipts and their own make due.
+func TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes(t *testing.T) {
+	playRush(t, followers, func(r *rush) {
+		r.rate = landrush / 10
+		r.flatter()
+		var fill func()
+		fill = func() {
+			for liar := range followers.Seats() {
+				b := &wire.Bundle{Seat: liar, Number: uint64(r.now), Envelopes: []seal.Envelope{r.seal(r.sign(r.coin(0), nil))}}
+				r.tell(r.honest(), liar, b)
+				r.adversary.eavesdrop(b)
+			}
+			r.after(r.limits.BundleEvery, fill)
+		}
+		fill()
+		r.starve()
+	})
+}
+
+func (r *rush) saved() (count int) {
+	for _, c := range r.claims {
+		if c.done {
+			count++
+		}
+	}
+	return count
+}
+
+// This is workloads/blip.json, with two seconds more in which to recover.
+func TestRushAfterAPause(t *testing.T) {
+	playRush(t, 0, func(r *rush) {
+		r.pass(4 * time.Second)
+		for _, seat := range []int{0, 3, 6, 9, 12} {
+			r.at(seat).pausedUntil = r.now + 5*time.Second
+		}
+		r.pass(10 * time.Second)
+		r.mustBeWell()
+	})
+}
+
 // This is the first half of workloads/overload.json.
 func TestRushAfterAnOverload(t *testing.T) {
 	playRush(t, 0, func(r *rush) {
