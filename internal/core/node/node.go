@@ -153,9 +153,11 @@ func (n *Node) Err() error { return n.world.Err() }
 
 // Statement signs the operator's word on a question, or returns nil if it may not. It is safe for concurrent use.
 func (n *Node) Statement(q *cert.Question) *cert.Statement {
+	k := n.world.Ledger.Checkpoint()
 	s := n.signer.Statement(q)
-	// The roster may have advanced just now, and the node have had no turn in which to end its term.
-	if k := n.world.Ledger.Checkpoint(); k == nil || n.outdatedCheckpoint(k) {
+	// The roster may have advanced just now, and the node have had no turn in which to end its term. The seat may even have gone
+	// to a stand-in and come back, and the operator knows nothing of what that one has endorsed.
+	if k == nil || n.outdatedCheckpoint(k) {
 		return nil
 	}
 	return s
@@ -256,7 +258,8 @@ func (n *Node) write() {
 	})
 }
 
-// save stores the rosters and the evidence, whenever either has changed.
+// save stores the rosters and the evidence, whenever either has changed. Nothing waits for this: the server has stored each change of
+// roster elsewhere before it took effect, and the evidence can be had again from the peers.
 func (n *Node) save() {
 	for _, e := range world.Take(&n.world.Accusations) {
 		if n.world.Verifier.Evidence(e) == nil {

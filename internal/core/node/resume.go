@@ -217,7 +217,6 @@ func (n *Node) join() {
 			w.Log.Info("this operator's seat has gone to another key, and its last epoch has ended")
 			n.retired = true
 		}
-	case e.Roster > n.saved.Version(): // If it lost its disk now, retired keys could lead it to speak against what it says here.
 	case n.admitted(e):
 		n.confirmed, n.behindSince = true, 0
 		state := n.state
@@ -239,11 +238,6 @@ func (n *Node) helpResume(peer int, p *wire.Pulse) {
 		w.Help(peer, &wire.Rosters{Changes: changes}, len(changes)*certifiedBytes)
 	}
 	if k := w.Ledger.Checkpoint(); k != nil && k.Number >= p.Checkpoint && !n.outdatedCheckpoint(k) && w.MayHelp(peer) {
-		w.Help(peer, &wire.Checkpoint{Certified: k}, certifiedBytes)
-	}
-	// Liars can complete a certificate for this operator alone. Five honest operators have signed that checkpoint, and lack only
-	// the certificate to store it and serve its pages.
-	if k := n.newest; k != nil && k.Number == p.Checkpoint && n.lag() > 0 && w.MayHelp(peer) {
 		w.Help(peer, &wire.Checkpoint{Certified: k}, certifiedBytes)
 	}
 }

@@ -234,20 +234,9 @@ func (s *Signer) Rejoin(epoch uint64, nonce [16]byte) *wire.Rejoin {
 func (s *Signer) Statement(q *cert.Question) *cert.Statement {
 	w, current := s.world, s.world.Verifier.Roster()
 	statement := &cert.Statement{Shard: w.Shard, Roster: current.Version(), Seat: w.Self, Asks: len(q.Asks), Question: q.Tree().Root()}
-	if since, open := s.Witness.fill(statement, q); !open || since < w.Verifier.LastRescue() || !s.seatedThroughout(since, current.Version()) {
+	if since, open := s.Witness.fill(statement, q); !open || since < w.Verifier.LastRescue() || current.Operators[w.Self].Key != s.key.Public() {
 		return nil
 	}
 	statement.Signature = s.key.Sign(statement.Message(w.Verifier.ID()))
 	return statement
-}
-
-// seatedThroughout reports whether the key has the seat in each of these rosters. If a seat is given back to a key, that operator knows
-// nothing of what its stand-in has endorsed, until it begins an epoch of its own again.
-func (s *Signer) seatedThroughout(first, last uint64) bool {
-	for version := max(min(first, last), 1); version <= last; version++ {
-		if s.world.Verifier.RosterAt(version).Operators[s.world.Self].Key != s.key.Public() {
-			return false
-		}
-	}
-	return true
 }

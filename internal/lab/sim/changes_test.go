@@ -71,27 +71,6 @@ func TestAnOperatorReturnsWhenItsSeatIsGivenBack(t *testing.T) {
 	})
 }
 
-func TestARosterIsStoredBeforeAnythingIsSaidUnderIt(t *testing.T) {
-	attack(t, 0, func(w *world) {
-		w.network.spikes = 0.1 // Some writes to disk take long.
-		w.network.drops = func(from, _ *machine, m wire.Message) bool {
-			if b, ok := m.(*wire.Batch); ok && b.Header.Number == 1 {
-				disk, stored := from.disk.Clone(), cert.NewVerifier(w.cast.genesis)
-				disk.Crash(nil)
-				if must(0, members.LoadRosters(disk, stored)); stored.Roster().Version() < b.Header.Roster {
-					w.violate("%v speaks under roster %d, which it would not know of after a power cut", from, b.Header.Roster)
-				}
-			}
-			return false
-		}
-		for range maxChanges {
-			w.amendRules()
-			w.await(w.unanswered)
-			w.await(w.absent)
-		}
-	})
-}
-
 // An operator has lost even its changes of roster, and retired keys have let it into a forged epoch, with a stolen name and a number
 // that the registry will not reach for days. From the moment that it hears of the changes it must vouch for nothing, and it must find
 // its way back with no help.
@@ -107,13 +86,37 @@ func TestADeceivedOperatorRecoversByItself(t *testing.T) {
 		if victim.answers() {
 			w.violate("%v vouches under the newest roster for what retired keys have told it", victim)
 		}
-		w.referee.forgive(victim)
-		w.referee.epochs[0] = slices.DeleteFunc(w.referee.epochs[0], func(e uint64) bool { return e == forgedEpoch })
-		delete(w.referee.landed, record.Slot{Name: claim.Slot().Name, Version: 2}) // Only the forged ledger holds it.
+		w.disregardForgery(victim, claim)
 		w.network.heal()
 		w.await(w.absent)
 		w.settle()
 	})
+}
+
+// The operator keeps its disk, but hears of none of the changes. Nothing that its peers hold shows that it has gone astray.
+func TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself(t *testing.T) {
+	play(t, usual(13, setOf(3, 6, 9)), func(w *world) {
+		w.await(w.absent)
+		claim, victim := w.claimed("a.ark"), w.at(1)
+		(&forger{world: w}).isolate(victim)
+		victim.off = true // so that nobody waits for it
+		f := w.retire(setOf(4, 5, 7, 8, 10, 12), w.forge(claim.Name, claim))
+		victim.off = false
+		f.show(f.snapshot(forgedEpoch, epoch.Epoch{Number: forgedEpoch, Roster: 1}), 3, victim)
+		w.assume(victim.status().Epoch == forgedEpoch)
+
+		w.disregardForgery(victim, claim)
+		w.network.heal()
+		w.await(w.absent)
+		w.settle()
+	})
+}
+
+// disregardForgery has the referee forget what an operator has said and held in a forged epoch, in which a claim had a next version.
+func (w *world) disregardForgery(victim *machine, claim *record.Record) {
+	w.referee.forgive(victim)
+	w.referee.epochs[0] = slices.DeleteFunc(w.referee.epochs[0], func(e uint64) bool { return e == forgedEpoch })
+	delete(w.referee.landed, record.Slot{Name: claim.Slot().Name, Version: claim.Version + 1})
 }
 
 // Operators that have heard of none of the last changes can be led to sign anything. With four of them, the liars and the outgoing key

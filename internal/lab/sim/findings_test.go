@@ -198,7 +198,7 @@ func rollBackWhatOnePeerHasHeard(t *testing.T, paused roster.Set) {
 		victim, witness := w.at(1), w.at(2)
 		backup := victim.backUp()
 		w.drop(func(from, to *machine, m wire.Message) bool {
-			return from == victim && to != witness && !is[*wire.Pulse](m) || from == witness && is[*wire.Pulse](m)
+			return from == victim && to != witness && !is[*wire.Pulse](m) || from == witness
 		})
 		w.claimed("a.ark")
 		w.pause(paused)

@@ -69,6 +69,9 @@ func TestAnOperatorStopsOnAnyHeaderThatItHasForgotten(t *testing.T) {
 					}
 				}
 				w.assume(f.twin != nil && victim.status().State == wire.Live)
+				if victim.answers() {
+					w.violate("%v answers readers from a disk that may be old", victim)
+				}
 
 				if is[*wire.Evidence](message) {
 					message = witness(w, f)
@@ -113,8 +116,8 @@ func TestAnOperatorMakesWayForAnotherProcessWithItsKey(t *testing.T) {
 		})
 		w.until(func() bool { return leader.status().Epoch > 0 })
 		granted := leader.status().Epoch
-		for range 3000 {
-			if w.pass(ms); first.status().State == wire.Live && first.status().Epoch == granted {
+		for range 800 {
+			if w.pass(10 * ms); first.status().State == wire.Live && first.status().Epoch == granted {
 				w.violate("%v takes part in an epoch that was granted to another process with its key", first)
 			}
 		}

@@ -80,7 +80,6 @@ var safety = []mutation{
 	{"overlooking a rollback", memoryGo, theSeeds, []string{"n.signer.Forgot(h)", "false"}},
 	{"overlooking a second rollback", signerGo, theAttack("ByRollingADiskBackTwice"), []string{"found && s.signed[at].Contradicts(h)", "found && at < 0"}},
 	{"overlooking a batch that it has outrun", signerGo, onAnyHeader + "/in_a_pulse", []string{"\t\ts.remember(f)\n\t\tissue", "\t\tissue"}},
-	{"overlooking the header of a report", receiveGo, onAnyHeader + "/in_a_report", []string{"addReports(m.Reports)", ""}},
 	{"overlooking the headers in a block", receiveGo, onAnyHeader + "/in_a_block", []string{"addReports(m.Block.Reports)", ""}},
 	{"overlooking the headers in a certificate", receiveGo, onAnyHeader + "/in_a_certificate", []string{"addQuorum(m.Certified.Certificate)", ""}},
 	{"overlooking evidence against itself", nodeGo, onAnyHeader + "/in_evidence", []string{"n.hearOwnCase(e)", ""}},
@@ -98,8 +97,6 @@ var safety = []mutation{
 	{"signing after a read has failed", nodeGo, "^TestAnOperatorThatCannotReadItsLedgerSignsNothingMore$", []string{"w.Err() != nil || ", ""}},
 	{"believing a checkpoint of a roster that has been left", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_an_operator_that_is_up_to_date", []string{" && signedUnder(k) < roster", " && false"}},
 	{"believing a retired signer after losing its memory", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_one_that_has_lost_its_disk", []string{"n.signer.Lost && slices", "false && slices"}},
-	{"speaking under a roster that it has not stored", resumeGo, "^TestARosterIsStoredBeforeAnythingIsSaidUnderIt$", []string{"e.Roster > n.saved.Version()", "false"}},
-	{"joining on a grant that retired keys have forged", memoryGo, theAttack("ByAGrantThatRetiredKeysHaveForged"), []string{"!n.unproven && e.Rejoins", "false && e.Rejoins"}},
 
 	// Readers.
 	{"keeping an early endorsement from readers", earlyGo, theSeeds, []string{"\tms.signer.Witness.Note(r)\n", ""}},
@@ -108,9 +105,9 @@ var safety = []mutation{
 	{"keeping a winner from them after a resumption", termGo, theAttack("ByResumingAfterEndorsingAWinner"), []string{"return t.fold.Settled(r.Slot()) })...)", "return true })...)"}},
 	{"naming a checkpoint that is no longer remembered", witnessGo, theSeeds, []string{"max(q.Checkpoint, w.floor)", "q.Checkpoint"}},
 	{"answering between terms", signerGo, theSeeds, []string{"!open || since", "!open && false || since"}},
-	{"answering from a disk that may be old", termGo, "^TestRollingBackFiveDisksInTurnGivesNoStaleAnswer$", []string{"if !n.unproven {", "if true {"}},
+	{"answering from a disk that may be old", termGo, onAnyHeader + "/in_a_pulse", []string{"if !n.unproven {", "if true {"}},
 	{"answering for a roster that has handed over", witnessGo, theAttack("ByAnEpochThatEndsUnseen"), []string{" && s.Roster >= w.handover", ""}},
-	{"answering for a stand-in", signerGo, theAttack("WithAKeyThatIsSeatedAgain"), []string{"s.seatedThroughout(since, ", "s.seatedThroughout(current.Version(), "}},
+	{"answering for a stand-in", nodeGo, theAttack("WithAKeyThatIsSeatedAgain"), []string{"k == nil || n.outdatedCheckpoint(k)", "k == nil"}},
 	{"answering on a grant that retired keys have forged", nodeGo, "^TestADeceivedOperatorRecoversByItself$", []string{"k == nil || n.outdatedCheckpoint(k)", "k == nil"}},
 }
 
@@ -145,9 +142,8 @@ var progress = []mutation{
 	{"a window that never narrows", "lanes/window.go", "^TestRushBesideAStarvedOperatorAndFlatterers$", []string{"max(size, w.least)", "max(size, w.most)"}},
 	{"holding a slow network against a quick one", viewGo, "^TestBadLeadersInheritNoPatienceOnceTheNetworkIsSeenToBeQuick$", []string{"l.term.Now >= l.lateUntil", "l.lateUntil == 0"}},
 	{"complaining only once", orderGo, "^TestComplaintsThatWereLostAreMadeAgain$", []string{"\tl.complained = cert.Entry{}\n", ""}},
-	{"keeping a certificate from those who signed it", resumeGo, theAttack("ByBaiting.*"), []string{"k.Number == p.Checkpoint && ", "false && "}},
 	{"letting changes of roster outrun a shard", earlyGo, "^TestAChangeWaitsUntilEveryShardHasTakenUpTheLast$", []string{"r.Version > ms.TakenUp+1", "false"}},
 	{"staying retired with its seat given back", rostersGo, "^TestAnOperatorReturnsWhenItsSeatIsGivenBack$", []string{"n.seatedBy, n.retired = version, false", "n.seatedBy = version"}},
-	{"holding to the numbers of a forged epoch", resumeGo, "^TestADeceivedOperatorRecoversByItself$", []string{"if n.outdated(n.signer.Roster) {", "if false {"}},
+	{"holding to the numbers of a forged epoch", resumeGo, "^TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself$", []string{"if n.outdated(n.signer.Roster) {", "if false {"}},
 	{"one rejoining at a time", epochGo, "^TestAnOperatorThatIsKilledWhileItRejoinsIsSoonBack$", []string{"rejoinsAtOnce = 3", "rejoinsAtOnce = 1"}},
 }

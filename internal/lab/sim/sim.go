@@ -228,9 +228,8 @@ func (w *world) pass(d time.Duration) {
 	w.now = end
 }
 
-// patience is how long any one step of progress may take. It allows for four lying leaders in a row, after a storm has doubled
-// the operators' own patience.
-const patience = 90 * time.Second
+// patience is how long any one step of progress may take. It is the limit of docs/promises.md.
+const patience = 60 * time.Second
 
 // await lets time pass until nothing is missing.
 func (w *world) await(missing func() string) {
