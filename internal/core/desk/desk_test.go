@@ -213,19 +213,28 @@ func TestAGreedySourcesWritesAreNotOvertakenForEver(t *testing.T) {
 	}
 }
 
-func TestNoClaimsFollowABundleThatNineAreSlowToStore(t *testing.T) {
-	r, c := newRig(t), new(client)
-	r.submit(c, r.sealer.Seal(r.Claim("first")))
+func TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish(t *testing.T) {
+	const many = 200 // more than the narrowest window holds
+	r := newRig(t)
+	for junk := range many {
+		r.submit(new(client), r.sealer.Seal(r.Claim(fmt.Sprint("junk", junk))))
+	}
 	r.bundled()
-	r.Pass(r.BackupAfter)
-	if r.submit(c, r.sealer.Seal(r.Claim("second"))); r.bundled() != 1 {
+	r.Pass(r.Patience + r.BundleEvery)
+	r.lanes.Finished(0)
+	if r.submit(new(client), r.sealer.Seal(r.Claim("example"))); r.bundled() != many {
 		t.Fatal("the seat added to the queue on its link")
 	}
-	receipt := wire.Receipt{Bundle: r.Sent[0].Message.(*wire.Bundle).Key()}
+	block, receipt := &wire.Block{Height: 1}, wire.Receipt{Bundle: r.Sent[0].Message.(*wire.Bundle).Key()}
 	for seat := range r.Size.Quorum() {
-		r.lanes.Hear(r.Report(seat, wire.Report{Receipts: []wire.Receipt{receipt}}))
+		block.Reports = append(block.Reports, r.Report(seat, wire.Report{Receipts: []wire.Receipt{receipt}}))
+		r.lanes.Hear(block.Reports[seat])
 	}
-	if r.bundled() != 2 {
+	r.lanes.Decide(block)
+	if r.lanes.Finished(0); r.bundled() != many {
+		t.Fatal("it went on for receipts, which liars can give")
+	}
+	if r.lanes.Finished(block.Height); r.bundled() != many+1 {
 		t.Fatal("it did not go on")
 	}
 }

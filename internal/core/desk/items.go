@@ -271,7 +271,7 @@ func (d *Desk) bundle(class lanes.Class) {
 		d.orderRepairs()
 		d.pack(&p, &d.repairs, p.room/2)
 	} else {
-		p.room = min(p.room, d.parts.Lanes.Sent.Free())
+		p.room = min(p.room, d.parts.Lanes.Window.Free())
 	}
 	if d.pack(&p, &d.queues[class], p.room); class == lanes.Updates {
 		d.pack(&p, &d.repairs, p.room)
@@ -325,7 +325,7 @@ func (d *Desk) holdsUpEpoch(it *item) bool { return d.closing() && d.parts.Marks
 // window, so that those which could not be finished soon are refused at once.
 func (d *Desk) roomFor(class lanes.Class) int {
 	if class == lanes.Claims {
-		return d.parts.Lanes.Sent.Size()
+		return d.parts.Lanes.Window.Size()
 	}
 	return d.capacity(class, d.world.Room)
 }

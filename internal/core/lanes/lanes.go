@@ -131,9 +131,9 @@ type Lanes struct {
 	Arrived, Dropped []*Bundle
 	Firsts           []Item
 
-	// Sent is the window for the claims that this seat bundles. Liars keep to no window, so there is another for all that this
+	// Window is for the claims that this seat bundles. Liars keep to no window, so there is another for all that this
 	// operator gives receipts for. It allows twice the time, and so comes into play only where the first is not enough.
-	Sent     Window
+	Window   Window
 	accepted Window
 
 	term   *world.Term
@@ -175,7 +175,7 @@ func New(t *world.Term, s *signer.Signer, opener *seal.Opener, marker Marker, he
 	l := &Lanes{term: t, signer: s, opener: opener, marker: marker, bundles: map[wire.BundleKey]*Bundle{}, height: height}
 	l.reports = reports{made: reported, decided: reported}
 	lane, road := Claims.Rate(t.Roster.Rules), Claims.Total(t.Roster)
-	l.Sent = newWindow(t.Patience, world.AmountIn(2*t.BundleEvery, lane), world.AmountIn(t.Room, lane))
+	l.Window = newWindow(t.Patience, world.AmountIn(2*t.BundleEvery, lane), world.AmountIn(t.Room, lane))
 	l.accepted = newWindow(2*t.Patience, world.AmountIn(2*t.BundleEvery, road), world.AmountIn(2*t.Patience, road))
 	stored := map[*Bundle]uint64{}
 	for _, f := range frames {
@@ -219,7 +219,7 @@ func (l *Lanes) Publish(envelopes []seal.Envelope, updates []*record.Record) *Bu
 	t.Counters.Bundled += uint64(m.Len())
 	b := l.bundle(m.Key())
 	if classOf(m) == Claims {
-		b.sent = l.Sent.take(t.Now, m.Cost())
+		b.sent = l.Window.take(t.Now, m.Cost())
 	}
 	l.arrive(b, m)
 	l.enqueue(b)
@@ -275,7 +275,7 @@ func (l *Lanes) enqueue(b *Bundle) {
 
 // Finished takes the height up to which the registry has finished the log.
 func (l *Lanes) Finished(height uint64) {
-	l.Sent.advance(l.term.Now, height)
+	l.Window.advance(l.term.Now, height)
 	l.accepted.advance(l.term.Now, height)
 }
 

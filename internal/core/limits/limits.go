@@ -1,5 +1,5 @@
 // Package limits holds every timer and limit of the core. None of them bears on safety, and none adapts to load, except that
-// package order doubles Patience while the network is too slow for it.
+// package order doubles Patience while the network is too slow for it, and the windows of package lanes follow what is being finished.
 package limits
 
 import (
@@ -13,6 +13,7 @@ import (
 type Limits struct {
 	// Patience, or T, is how long a report may wait to be decided, and a leader may be silent, before an operator complains.
 	// With four operators silent a report took up to 950 ms over world-wide links, so a shorter time deposes good leaders.
+	// It is also the time within which a seat's window aims to have its claims certified.
 	Patience time.Duration
 	// Settle is how much longer a leader is given at the start of its view, when it must first gather the operators' locks, and
 	// then send them all that has piled up. Without it, one change of view at full load led to another.
@@ -23,7 +24,7 @@ type Limits struct {
 	// ForgiveAfter is how long one view must last to take back one earlier change of view, and so one doubling of Patience.
 	ForgiveAfter time.Duration
 	// BackupAfter, or S, is how long a bundle may take to get nine receipts. It covers the receipt of the farthest operator, with
-	// one lost packet on its way. After that a seat stops relying on a peer's bundle, and sends no claims behind one of its own.
+	// one lost packet on its way. After that a seat stops relying on a peer's bundle.
 	BackupAfter time.Duration
 	// FetchAfter, or F, is how long an operator waits for what it has asked a peer for, before it asks others. It is the longest
 	// round trip on earth.
@@ -55,7 +56,7 @@ type Limits struct {
 	PulseEvery time.Duration
 
 	// Room is how much of its lane's time a seat may have promised to writes that nine operators have yet to store. The seat
-	// refuses whatever has no room.
+	// refuses whatever has no room. It is also the widest that the seat's window for claims can be.
 	Room time.Duration
 	// Places is how much of its lane's time a seat may have taken in writes and not answered.
 	Places time.Duration
@@ -72,7 +73,7 @@ type Limits struct {
 	// leader. For as many times Patience, it goes on marking a lane's updates first while none of them settles.
 	UpdateGrace int
 	// Behind is how many items may be due and not yet under a certified checkpoint, before an operator gives no more receipts
-	// for claims. It is five seconds of a landrush, or what piles up in one change of leader.
+	// for claims. It is five seconds of a landrush. It bounds memory, whatever the windows allow and whatever liars have saved up.
 	Behind int
 	// ReportBytes is the rate at which a seat's reports are heard, by their Size. The lanes of 16 seats need 205,000 at most. A liar
 	// can fill it with receipts for nothing, which the leader must then send to all.

@@ -137,7 +137,7 @@ var progress = []mutation{
 	{"resting while a tally is open", foldGo, "^TestARestDelaysNothing$", []string{"len(f.state.tallies) == 0 && ", ""}},
 	{"resting while a seat may not rejoin", foldGo, "^TestASeatRejoinsAgainAndAgainAtRest$", []string{" && f.state.Ended >= f.term.Epoch+uint64(f.term.Roster.Rules.RejoinCheckpoints)", ""}},
 	{"recaps that take all the help", worldGo, theAttack("ByRecapsThatTakeAllTheHelp"), []string{"w.help[seat].Next(0)", "w.help[seat].Next(w.FetchAfter)"}},
-	{"sending claims whatever has been finished", itemsGo, "^TestRushBesideASlowOperatorAndFlatterers$", []string{"min(p.room, d.parts.Lanes.Sent.Free())", "min(p.room, 1<<30)"}},
+	{"sending claims whatever has been finished", itemsGo, "^TestRushBesideASlowOperatorAndFlatterers$", []string{"min(p.room, d.parts.Lanes.Window.Free())", "min(p.room, 1<<30)"}},
 	{"giving receipts whatever has been finished", lanesGo, "^TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes$", []string{"l.accepted.Free() > 0", "true"}},
 	{"a window that never narrows", "lanes/window.go", "^TestRushBesideAStarvedOperatorAndFlatterers$", []string{"max(size, w.least)", "max(size, w.most)"}},
 	{"holding a slow network against a quick one", viewGo, "^TestBadLeadersInheritNoPatienceOnceTheNetworkIsSeenToBeQuick$", []string{"l.term.Now >= l.lateUntil", "l.lateUntil == 0"}},
