@@ -83,6 +83,7 @@ type cluster struct {
 	*network
 	plan
 	dir, bin string
+	commands string // the ark that owners and administrators run
 	rec      *recorder
 	genesis  *roster.Genesis
 	secrets  *workload.Workload
@@ -107,6 +108,10 @@ func (c *cluster) program(name string) string { return filepath.Join(c.bin, name
 
 func (c *cluster) offlineKey(seat int) record.PrivateKey {
 	return c.secrets.Key("@offline", uint64(seat))
+}
+
+func (c *cluster) offlineKeyFile(seat int) string {
+	return writeKey(c.path("offline-%d.key", seat), c.offlineKey(seat))
 }
 
 func (c *cluster) path(format string, args ...any) string {
@@ -201,7 +206,7 @@ func (c *cluster) command(words ...string) *exec.Cmd {
 }
 
 func (c *cluster) ark(args ...string) *exec.Cmd {
-	return c.command(append([]string{c.program(ark)}, args...)...)
+	return c.command(append([]string{c.commands}, args...)...)
 }
 
 func (c *cluster) do(cmd *exec.Cmd) {

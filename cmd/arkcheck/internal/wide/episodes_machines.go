@@ -29,36 +29,6 @@ func (s *script) wrongClocks() {
 	s.demandProgress(noClockIsTrusted, stall, "while "+s.latest)
 }
 
-// upgrade follows docs/operating.md: one process at a time is stopped, and started as this release. Two operators are then taken
-// back, which they may refuse if they cannot read what this release has written, and upgraded again.
-func (s *script) upgrade() {
-	restart := func(n *node, program string) {
-		s.stop(n)
-		n.program = program
-		s.start(n)
-	}
-	for _, n := range honest(s.all()) {
-		s.note("upgrade %s", n.name)
-		restart(n, s.program(ark))
-		if n.role == operator && !(s.demandLive(upgradesLoseNothing, "after: "+s.latest, n) && s.demandProgress(upgradesLoseNothing, stall, "after: "+s.latest)) {
-			return
-		}
-	}
-	for _, n := range s.ofSeats(s.honestSeats(2)...) {
-		s.note("take %s back", n.name)
-		n.mayExit.Store(true)
-		restart(n, s.older)
-		p := n.process.Load()
-		took, ok := s.until(stall, func() bool { return n.ready() || n.process.Load() == nil })
-		refusedFiles := n.process.Load() == nil && (p == nil || exitCode(p.Wait()) == exitUsage)
-		s.rec.check(upgradesLoseNothing, ok && (refusedFiles || n.ready()), took, "%s went back in %.1f s, or refused to (%t)", n.name, took.Seconds(), refusedFiles)
-		s.sleep(2 * time.Second)
-		restart(n, s.program(ark))
-		n.mayExit.Store(false)
-		s.demandLive(upgradesLoseNothing, "after: "+s.latest, n)
-	}
-}
-
 // files aims the output of commands at files that cannot be replaced, and gives operators files of a format from the future.
 func (s *script) files() {
 	name := s.ownedName(0).Name

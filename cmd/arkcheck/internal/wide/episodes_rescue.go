@@ -39,7 +39,7 @@ func (s *script) followRescueRunbook(lostAt time.Duration, absent ...int) {
 	for _, seat := range signers[:seats-tolerated] {
 		file, home := fmt.Sprintf("%s-%d.plan", prefix, seat), s.path("home-offline-%d", seat)
 		s.do(s.ark(append(planning, "--out", file)...))
-		s.do(s.ark("rescue", "sign", file, "--key", writeKey(s.path("offline-%d.key", seat), s.offlineKey(seat)), "--home", home))
+		s.do(s.ark("rescue", "sign", file, "--key", s.offlineKeyFile(seat), "--home", home))
 		signed = append(signed, file)
 	}
 	e.GivenUp = s.givenUp(signed[0])

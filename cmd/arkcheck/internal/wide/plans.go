@@ -59,7 +59,7 @@ var suite = []namedPlan{
 	{"leaks", "--rate 60 --episodes retired-keys,kill-all"},
 	{"machines", "--rate 60 --episodes flood,files,wrong-clocks,outage,rekey,chaos"},
 	{"backups", "--rate 60 --mirrors 2 --episodes crash-loop,restore-in-turn,five-old-disks"},
-	{"upgrade", "--rate 60 --liars 3,8 --episodes calm,rekey,upgrade,kill-all,wipe-in-turn"},
+	{"upgrade", "--rate 60 --shards 2 --episodes calm,rekey,kill-all,wipe-in-turn"},
 }
 
 // chosenPlans leaves out the plan "upgrade" unless there is a release to upgrade from.
@@ -124,7 +124,7 @@ func parse(args []string) (o options, recordings []string, err error) {
 	flags.StringVar(&o.wan, "wan", "", "with --lab, delay the operators' links by the round trips in this `file`")
 	flags.Func("liars", "the `seats` that lie, such as 2,8,11", o.setLiars)
 	flags.Func("lies", "the `behaviours` of each liar in turn (default "+strings.Join(o.lies, ",")+")", listOf(&o.lies))
-	flags.StringVar(&o.older, "upgrade-from", "", "found the registry with this older ark `program`, and run the plan \"upgrade\"")
+	flags.StringVar(&o.older, "upgrade-from", "", "found the registry with this older ark `program`. All are upgraded at once, unless an episode does it in turn")
 	flags.StringVar(&o.dir, "dir", "", "a new `directory` for data, logs and recordings (default: a temporary one, kept on failure)")
 	flags.StringVar(&o.bin, "bin", "", "the `directory` of the programs; those that are missing are built there (default: a temporary one)")
 	flags.BoolVar(&o.keep, "keep", false, "keep the logs and the recording of a run that passes")
@@ -146,7 +146,7 @@ func (o options) validate() error {
 		return errors.New("want 1 to 9 shards, 1 to 52 mirrors, and a rate from 1 to a million")
 	case !slices.Contains([]string{"all", "half", "none"}, o.relays):
 		return errors.New("--relays must be all, half or none")
-	case o.older == "" && (slices.Contains(o.only, "upgrade") || slices.Contains(o.episodes, "upgrade")):
+	case o.older == "" && (slices.Contains(o.only, "upgrade") || slices.Contains(o.episodes, "upgrade-in-turn")):
 		return errors.New("an upgrade needs --upgrade-from")
 	}
 	return nil

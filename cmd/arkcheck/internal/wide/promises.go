@@ -110,7 +110,7 @@ var titles = map[promise]string{
 	sleepersFollowChanges:      "sleepers follow the roster",
 	retiredKeysCountForNothing: "retired keys are refused, and Renew works",
 	rescuesKeepOrList:          "a rescue keeps each write or lists it",
-	upgradesLoseNothing:        "operators are upgraded in turn",
+	upgradesLoseNothing:        "an upgrade loses nothing",
 	freshDNS:                   "DNS is fresh",
 	boundedCache:               "cached DNS is within its bound",
 	promptServfail:             "DNS says SERVFAIL in time",

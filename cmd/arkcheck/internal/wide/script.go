@@ -81,9 +81,9 @@ var episodes = map[string]func(*script){
 	"outage-in-change": (*script).outageInChange,
 	"retired-keys":     (*script).retiredKeys,
 
-	"files":        (*script).files,
-	"upgrade":      (*script).upgrade,
-	"wrong-clocks": (*script).wrongClocks,
+	"files":           (*script).files,
+	"upgrade-in-turn": (*script).upgradeInTurn,
+	"wrong-clocks":    (*script).wrongClocks,
 }
 
 // play runs the plan's episodes under load, and then audits every name. It stops at an episode from which the registry does not
@@ -112,9 +112,13 @@ func (s *script) play() {
 
 // open starts the registry. The server for dynamic updates comes last, since its names have to be claimed first.
 func (s *script) open() bool {
-	s.start(slices.Concat(s.allOperators(), s.mirrors)...)
-	for _, name := range s.dynamicNames {
-		s.claimApart(name, record.Sole(s.keys[0].Public()))
+	if s.older != "" && !slices.Contains(s.episodes, "upgrade-in-turn") {
+		s.upgradeAtOnce()
+	} else {
+		s.start(slices.Concat(s.allOperators(), s.mirrors)...)
+		for _, name := range s.dynamicNames {
+			s.claimApart(name, record.Sole(s.keys[0].Public()))
+		}
 	}
 	if !s.recover() {
 		return false

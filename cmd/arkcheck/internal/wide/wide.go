@@ -118,6 +118,7 @@ func (o options) runPlan(ctx context.Context, out io.Writer) error {
 func (o options) record(ctx context.Context, out io.Writer, path string) {
 	c := &cluster{network: get(newNetwork()), plan: o.plan, dir: o.dir, bin: o.bin, rec: newRecorder(path)}
 	defer c.close()
+	c.commands = c.program(ark)
 	c.found()
 	c.rec.add(event{Kind: kindRun, Genesis: get(os.ReadFile(c.path("genesis.json"))), Liars: c.liars, Note: c.rec.began.Format(time.RFC3339Nano)})
 	fmt.Fprintln(out, "The recording begins at", c.rec.began.Format("15:04:05.000"))

@@ -1,0 +1,101 @@
+package wide
+
+import (
+	"errors"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/ark-registry/ark/roster"
+)
+
+// upgradeAtOnce gives a registry a life under the older release, and then has all stop and start as this one, as docs/operating.md
+// says for a new protocol. The Go client cannot talk to the older release, so until then all is done with that release's commands.
+func (s *script) upgradeAtOnce() {
+	s.commands = s.older
+	s.note("the registry is founded, amended and used with the older release")
+	s.start(slices.Concat(s.allOperators(), s.mirrors)...)
+	s.demandLive(upgradesLoseNothing, "under the older release", s.allOperators()...)
+	for _, name := range s.dynamicNames {
+		s.keepApart(s.use(name))
+		s.cliWrite("claim", name, s.token(), "--key", "owner-0.key")
+	}
+	s.start(s.readers()...)
+	s.do(s.ark("roster", "amend", "--claim-bytes", "3000000", "--out", "change.json"))
+	for seat := range seats - tolerated {
+		s.do(s.ark("roster", "sign", "change.json", "--key", s.offlineKeyFile(seat)))
+	}
+	s.do(s.ark("roster", "submit", "change.json"))
+	all(make([]struct{}, 32), func(struct{}) bool {
+		for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(time.Second) {
+			name := s.use(secretName())
+			s.cliWrite("claim", name, s.token(), "--key", "owner-1.key")
+			s.cliWrite("set", name, s.token(), "--key", "owner-1.key", "--from", "1")
+		}
+		return true
+	})
+	if _, ok := s.until(3*stall, s.isLongAfterAnEpochsEnd); !ok {
+		must(errors.New("the older release does not get far enough beyond the start of its epoch"))
+	}
+	s.do(s.ark("lookup", s.dynamicNames[0], "--out", "older.cert"))
+
+	s.stop(s.all()...)
+	s.commands = s.program(ark)
+	for _, n := range s.all() {
+		n.program = s.program(ark)
+	}
+	s.start(s.all()...)
+	s.note("all are stopped, and started as this release")
+	s.owed = upgradesLoseNothing
+	out, err := s.ark("verify", "older.cert").CombinedOutput()
+	s.rec.check(upgradesLoseNothing, err == nil, 0, "a certificate from the older release: %v: %s", err, out)
+	all(s.names(), func(name string) bool { // The load goes on with the names that it has read.
+		took, ok := s.until(stall, func() bool { return s.lookup(pick(s.clients), kindRead, name) })
+		return s.rec.check(upgradesLoseNothing, ok, took, "a name from the older release was read in %.1f s", took.Seconds())
+	})
+}
+
+var checkpointInStatus = regexp.MustCompile(`at checkpoint (\d+)`)
+
+// isLongAfterAnEpochsEnd reports whether every shard is rejoin_checkpoints beyond its epoch's number, as it must be for the upgrade.
+func (s *script) isLongAfterAnEpochsEnd() bool {
+	out, _ := s.ark("status").Output()
+	found := checkpointInStatus.FindAllSubmatch(out, -1)
+	for shard, match := range found {
+		if get(strconv.ParseUint(string(match[1]), 10, 64)) < s.epoch(shard)+uint64(roster.DefaultRules().RejoinCheckpoints) {
+			return false
+		}
+	}
+	return len(found) == s.shards
+}
+
+// upgradeInTurn is for releases that share a protocol. One process at a time is stopped, and started as this release. Two operators are then taken
+// back, which they may refuse if they cannot read what this release has written, and upgraded again.
+func (s *script) upgradeInTurn() {
+	restart := func(n *node, program string) {
+		s.stop(n)
+		n.program = program
+		s.start(n)
+	}
+	for _, n := range honest(s.all()) {
+		s.note("upgrade %s", n.name)
+		restart(n, s.program(ark))
+		if n.role == operator && !(s.demandLive(upgradesLoseNothing, "after: "+s.latest, n) && s.demandProgress(upgradesLoseNothing, stall, "after: "+s.latest)) {
+			return
+		}
+	}
+	for _, n := range s.ofSeats(s.honestSeats(2)...) {
+		s.note("take %s back", n.name)
+		n.mayExit.Store(true)
+		restart(n, s.older)
+		p := n.process.Load()
+		took, ok := s.until(stall, func() bool { return n.ready() || n.process.Load() == nil })
+		refusedFiles := n.process.Load() == nil && (p == nil || exitCode(p.Wait()) == exitUsage)
+		s.rec.check(upgradesLoseNothing, ok && (refusedFiles || n.ready()), took, "%s went back in %.1f s, or refused to (%t)", n.name, took.Seconds(), refusedFiles)
+		s.sleep(2 * time.Second)
+		restart(n, s.program(ark))
+		n.mayExit.Store(false)
+		s.demandLive(upgradesLoseNothing, "after: "+s.latest, n)
+	}
+}
