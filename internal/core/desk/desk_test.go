@@ -215,15 +215,16 @@ func TestAGreedySourcesWritesAreNotOvertakenForEver(t *testing.T) {
 
 func TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish(t *testing.T) {
 	const many = 200 // more than the narrowest window holds
-	r := newRig(t)
+	r, c := newRig(t), new(client)
 	for junk := range many {
 		r.submit(new(client), r.sealer.Seal(r.Claim(fmt.Sprint("junk", junk))))
 	}
 	r.bundled()
 	r.Pass(r.Patience + r.BundleEvery)
 	r.lanes.Finished(0)
-	if r.submit(new(client), r.sealer.Seal(r.Claim("example"))); r.bundled() != many {
-		t.Fatal("the seat added to the queue on its link")
+	e := r.sealer.Seal(r.Claim("example"))
+	if r.submit(c, e); r.bundled() != many || !slices.Equal(c.refusals, []wire.Reason{wire.Overloaded}) {
+		t.Fatalf("the seat should have refused a claim that would add to the queue on its link, and refused for %v", c.refusals)
 	}
 	block, receipt := &wire.Block{Height: 1}, wire.Receipt{Bundle: r.Sent[0].Message.(*wire.Bundle).Key()}
 	for seat := range r.Size.Quorum() {
@@ -231,7 +232,9 @@ func TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish(t *testing.T) {
 		r.lanes.Hear(block.Reports[seat])
 	}
 	r.lanes.Decide(block)
-	if r.lanes.Finished(0); r.bundled() != many {
+	r.lanes.Finished(0)
+	r.bundled()
+	if r.submit(c, e); r.bundled() != many {
 		t.Fatal("it went on for receipts, which liars can give")
 	}
 	if r.lanes.Finished(block.Height); r.bundled() != many+1 {
