@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -116,6 +117,21 @@ func TestLostHeadersCostOnlyTheirOwnPages(t *testing.T) {
 			t.Fatalf("%d pages were fetched for damage to %d", fetched, len(touched))
 		}
 		d.wantWhole(t, fs)
+	}
+}
+
+// Each page has a sound copy. But a ledger that has lost a page's hash along with its rows can prove none of its other pages.
+func TestTwoLedgersThatHaveEachLostASectorMendEachOther(t *testing.T) {
+	knownbug.Expect(t, "sector-in-every-ledger", "neither ledger is mended")
+	d := newDamageable(t, 20)
+	a, b := d.disk.Clone(), d.disk.Clone()
+	spoil(a, 1024, 1536, 0)
+	spoil(b, 4096, 4608, 0)
+	first, second := d.Open(a), d.Open(b)
+	d.mend(first, second)
+	d.mend(second, first)
+	if first.Checkpoint() == nil && second.Checkpoint() == nil {
+		t.Error("neither ledger is mended")
 	}
 }
 
