@@ -11,7 +11,7 @@ from .hashes import name_hash
 from .verdicts import Rejected, require
 from .wire import Reader, ask_for, expect, put_int
 
-VERSION = 2
+VERSION = 3
 REFUSAL, ASK, PEEK, ANSWER, GET_ROSTERS, ROSTERS, FULL = 5, 6, 7, 8, 15, 16, 32
 
 
