@@ -86,7 +86,7 @@ func (r *referee) examineDisk(m *machine) {
 	stands, frames := new(cert.Header), m.stored()
 	for _, f := range frames {
 		if b := f.Batch; b != nil {
-			if sent := m.batches[place{epoch: f.Epoch, number: f.Batches}]; sent != nil && sent.Contradicts(b.Header) {
+			if sent := m.batches[place{epoch: f.Epoch, number: f.Batches}]; sent != nil && sent.Roster == f.Roster && sent.Contradicts(b.Header) {
 				r.note("disks from a past that was undone", m)
 				break
 			}

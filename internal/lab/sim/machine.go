@@ -108,7 +108,9 @@ func (m *machine) start() {
 func (m *machine) open() (err error) {
 	m.referee.examineDisk(m)
 	m.verifier = cert.NewVerifier(m.cast.genesis)
-	if err := errors.Join(m.verifier.Follow(m.kept...), members.LoadRosters(m.disk, m.verifier)); err != nil {
+	must(0, m.verifier.Follow(m.kept...))
+	// As with a server, a rival of a kept change in the data directory is passed over.
+	if err := members.LoadRosters(m.disk, m.verifier); err != nil && (len(m.kept) == 0 || !errors.Is(err, cert.ErrInvalid)) {
 		return err
 	}
 	m.kept = m.verifier.Changes(0)
