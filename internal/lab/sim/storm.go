@@ -54,7 +54,8 @@ func (w *world) drawSetting(seed uint64) setting {
 		func() { l.Behind = 3 },
 		func() { l.HelpBytes = 100_000 },
 		func() { l.RestAfter = ms },
-		func() { l.TickAfter, l.RestAfter, l.TallyLife = l.TickAfter/4, l.RestAfter/4, l.TallyLife*4 },
+		// Peers must still keep a second of the log, or an operator that a leader leaves out can never fetch its way back.
+		func() { l.TickAfter, l.RestAfter, l.TallyLife, l.Kept = l.TickAfter/4, l.RestAfter/4, l.TallyLife*4, 8 },
 	} {
 		if w.chance(0.15) {
 			tighten()
