@@ -288,10 +288,16 @@ func TestAttackWithRetiredKeys(t *testing.T) {
 
 // Only the liars have heard what an operator said before its disk was wiped, so no peer can remind it.
 func TestAttackByWipingWhatOnlyLiarsHaveHeard(t *testing.T) {
+	t.Run("while the others can end the epoch", func(t *testing.T) { wipeWhatOnlyLiarsHaveHeard(t, 0) })
+	t.Run("while it seems to be needed for that", func(t *testing.T) { wipeWhatOnlyLiarsHaveHeard(t, setOf(4, 5)) })
+}
+
+func wipeWhatOnlyLiarsHaveHeard(t *testing.T, paused roster.Set) {
 	play(t, usual(7, setOf(6)), func(w *world) {
 		victim := w.machines[1]
 		mend := w.drop(func(from, to *machine, m wire.Message) bool { return from == victim && !is[*wire.Pulse](m) })
 		w.await(w.absent)
+		w.pause(paused)
 		victim.replaceDisk(faultfs.NewMemory())
 		mend()
 		w.settle()

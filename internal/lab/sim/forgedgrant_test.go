@@ -29,6 +29,8 @@ func forgeAGrant(t *testing.T, roster uint64, leadBack bool) {
 	play(t, usual(13, followers), func(w *world) {
 		w.await(w.absent)
 		claim, retired := w.claimed("a.ark"), setOf(4, 5, 7, 8, 10)
+		// The victim's own signature in a true checkpoint would show it that it has forgotten something.
+		w.drop(func(from, _ *machine, m wire.Message) bool { return from.seat == 1 && says(m, cert.KindCheckpoint) })
 		for seat := range retired.Seats() {
 			outgoing := w.at(seat)
 			w.changeRoster(seat, true)
@@ -82,7 +84,9 @@ func forgeAGrant(t *testing.T, roster uint64, leadBack bool) {
 				}
 			}
 			w.pass(time.Second)
-			w.assume(victim.ledger.Checkpoint().Number == k.Number)
+			if w.assume(victim.ledger.Checkpoint().Number == k.Number); victim.status().State == wire.Live {
+				w.violate("%v takes part again in an epoch in which it has forgotten what it said", victim)
+			}
 		}
 
 		// A reader who knows of every change begins only now.

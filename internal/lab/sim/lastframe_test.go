@@ -95,7 +95,7 @@ func TestAttackOnTheLastFrameOfATerm(t *testing.T) {
 		show(due)
 		victim.tick()
 		w.assume(victim.receive(3, bait, true) == nil && victim.node.Stats().Resumptions == 1)
-		victim.tick()
+		victim.missTurns(100 * ms) // It finds meanwhile that it has the pages.
 		w.until(func() bool { return victim.status().State == wire.Live })
 
 		// A liar asks it for all that it has said, and has the ninth endorsement.

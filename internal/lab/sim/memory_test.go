@@ -76,8 +76,11 @@ func TestAnOperatorStopsOnAnyHeaderThatItHasForgotten(t *testing.T) {
 				if is[*wire.Evidence](message) {
 					message = witness(w, f)
 				}
-				w.adversary.tell(victim, 3, message)
-				if w.pass(10 * ms); !victim.node.Stats().Lost {
+				w.assume(victim.receive(3, message, true) == nil)
+				if is[*wire.Evidence](message) { // The others get no turn, in which the operator might make evidence of them.
+					victim.tick()
+				}
+				if !victim.node.Stats().Lost {
 					w.violate("%v goes on voting, though it has been shown that it has forgotten batch %d", victim, lost.Number)
 				}
 			})

@@ -80,6 +80,7 @@ var safety = []mutation{
 	{"overlooking a rollback", memoryGo, theSeeds, []string{"n.signer.Forgot(h)", "false"}},
 	{"overlooking a second rollback", signerGo, theAttack("ByRollingADiskBackTwice"), []string{"found && s.signed[at].Contradicts(h)", "found && at < 0"}},
 	{"overlooking a batch that it has outrun", signerGo, onAnyHeader + "/in_a_pulse", []string{"\t\ts.remember(f)\n\t\tissue", "\t\tissue"}},
+	{"overlooking the header of a report", receiveGo, onAnyHeader + "/in_a_report", []string{"addReports(m.Reports)", ""}},
 	{"overlooking the headers in a block", receiveGo, onAnyHeader + "/in_a_block", []string{"addReports(m.Block.Reports)", ""}},
 	{"overlooking the headers in a certificate", receiveGo, onAnyHeader + "/in_a_certificate", []string{"addQuorum(m.Certified.Certificate)", ""}},
 	{"overlooking evidence against itself", nodeGo, onAnyHeader + "/in_evidence", []string{"n.hearOwnCase(e)", ""}},
@@ -97,6 +98,7 @@ var safety = []mutation{
 	{"signing after a read has failed", nodeGo, "^TestAnOperatorThatCannotReadItsLedgerSignsNothingMore$", []string{"w.Err() != nil || ", ""}},
 	{"believing a checkpoint of a roster that has been left", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_an_operator_that_is_up_to_date", []string{" && signedUnder(k) < roster", " && false"}},
 	{"believing a retired signer after losing its memory", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_one_that_has_lost_its_disk", []string{"n.signer.Lost && slices", "false && slices"}},
+	{"joining on a grant that retired keys have forged", memoryGo, theAttack("ByAGrantThatRetiredKeysHaveForged"), []string{"!n.unproven && e.Rejoins", "false && e.Rejoins"}},
 
 	// Readers.
 	{"keeping an early endorsement from readers", earlyGo, theSeeds, []string{"\tms.signer.Witness.Note(r)\n", ""}},

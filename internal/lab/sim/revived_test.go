@@ -42,13 +42,16 @@ func reviveAMark(t *testing.T, restart bool) {
 
 		// It is cut off for a few checkpoints, and resumes from the newest without a restart.
 		resume := func() {
-			resumed := victim.node.Stats().Resumptions
+			resumed, at := victim.node.Stats().Resumptions, victim.checkpoint
 			mend := w.drop(func(from, to *machine, _ wire.Message) bool { return from == victim || to == victim })
 			for range w.limits.Kept + 1 {
 				lands(w.at(0))
 			}
 			mend()
-			w.until(func() bool { return victim.node.Stats().Resumptions > resumed && victim.status().State == wire.Live })
+			w.until(func() bool {
+				s := victim.status() // It stays in its old term while it fetches the pages.
+				return victim.node.Stats().Resumptions > resumed && s.State == wire.Live && s.Checkpoint.Number > at+uint64(w.limits.Kept)
+			})
 		}
 		resume()
 

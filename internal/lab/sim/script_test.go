@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	core "github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -287,4 +288,12 @@ func (r *referee) forgive(m *machine) {
 	for _, t := range r.allTallies {
 		t.seats = t.seats.Without(m.seat)
 	}
+}
+
+// missTurns lets time pass in which a machine's background work goes on, and its node has no tick until the end.
+func (m *machine) missTurns(d time.Duration) {
+	m.poked, m.wakeAt = true, 0
+	m.pass(d)
+	m.poked, m.wakeAt = false, core.Never
+	m.tick()
 }
