@@ -792,3 +792,17 @@ The reader wrote none of the code, and judged cd5c091 by breaking the rule that 
 
 The client's tests of readers, bad mirrors and failed relays all pass if `bypassAfter` is 0.5 s, if an answer does not restart its clock, and if a first lookup does not. So **none of them keeps readers from turning to the operators too soon**. The client's other tests were not run with those changes.
 They also cover neither a busy reader from whom mirrors withhold one name, nor a reader whose deadline is under 2.5 s, and [the client fails with both](fault-check-of-the-road.md#the-last-check).
+
+## The trial cures of the last review, checked by a ninth reader
+
+The reader wrote none of them, and judged every line that d98578b..81f657b removed or changed in an existing test of `internal/core` or the simulator. No test of `internal/core` lost a line.
+Nearly all the changes come from one rule: an operator that restarts now waits for the next epoch, so a test that restarts it no longer reaches the code that reads its log back. All 91 mutations were run at 81f657b.
+
+| Change | What was broken | Verdict |
+|---|---|---|
+| `TestAttackByRollingADiskBackTwice`, `…ByRollingBackWhatOnePeerHasHeard` and `…ByRestartingWithManyReports` each keep the old script, and gain a case in which the operator is needed | Their four mutations were run against each case alone. **The old scripts catch none of them**, and the new cases catch all four | As strict as before, but only through the new cases. The old ones now show only that the operator comes back |
+| Four mutations moved from the seeds to scripts: resuming from before the frames that are kept, keeping an endorsement or a winner from readers, and recaps that take all the help | The edits are the same, and each script fails with its edit and passes without | As strict for those edits. **The seeds reach less than they did**, since few restarts now go on in the same epoch. So the referee now [examines each disk and statement](simulator.md#decisions) |
+| "Taking an empty disk for a new one" was not changed | It still counted as caught, but **only because its edit made `start` panic** | Weaker. It has an edit that compiles and runs, and a panic no longer counts as a catch |
+| The referee judges reads under a roster from which a key has been retired | By reading: it skips fewer reads, and judges the rest as before | Stricter |
+| An old disk that nobody can notice must give no statement | By reading: one more violation, ahead of the old excuse | Stricter |
+| Fifteen new mutations, and a constant in place of a file's name | Each is caught | Stricter |

@@ -10,7 +10,7 @@ as they ship, with real signatures, on disks in memory, in one goroutine. It was
     make test-mutations                                                   # part of make test
 
 A seed replays exactly on one commit. Any change to the core or the simulator gives it another history, so a bug that a seed finds gets a
-scripted attack where that is practical. Of 50 seeds, 45 have 4 operators, 4 have 7 and one has 13. One in ten has two shards.
+scripted attack where that is practical. Of 50 seeds, 45 have 4 operators, 4 have 7 and one has 13. Three in ten have two shards.
 
 ## Decisions
 
@@ -25,13 +25,33 @@ A claim counts as shown with the first honest share. Its block must be decided b
 **It also holds each operator to the rules.** Forgetting a lock in a restart does harm only under a precise attack at that very moment, which chance does not supply. The referee
 therefore fails a run as soon as an operator prepares two chains, leaves a view without its lock, or marks a rival of what it has endorsed early.
 
+**It looks at disks and statements, and does not wait for the harm.** Over 50,000 seeds had missed a mark and an endorsement that were trimmed too soon. So at each trim and each start, the referee works out
+from what an operator has sent what still binds it, and demands that of its disk: reports, bundles, marks, endorsements, its view, its lock and its prepared blocks. After each endorsement, checkpoint and resumption, it
+demands that the operator's statements show all that it has endorsed. With the cure of `revived-mark` or of `last-frame-of-a-term` taken out, these checks fail that bug's script at the trim, before any restart.
+The default seeds did not reach either bug when that was tried, so the scripts are still needed.
+
+**The adversary keeps every retired key.** In 15 runs of 100, seats change hands before the storm until it holds a quorum of the first roster. It then forges checkpoints, states, grants, blocks, changes and rescues.
+An operator whose data is lost keeps the changes of roster, as a server does, and must take nothing on the word of those keys. One that has lost the changes too, or was away while they were made, may be deceived.
+It must drop all that in the turn after it hears of them, and come back by itself. The core before the rule for old rosters failed that in 11 of 600 seeds.
+
 **Each run leaves most kinds of trouble out, and lowers some limits.** With everything at once, nothing gets far enough to matter. With the limits of production, a few dozen writes meet none.
 Four of the ten bugs below showed first under a limit that was lowered.
 
-**Progress is demanded only within the threat model.** Liars and lost disks together are at most four, except in one run in ten, which is judged on safety alone. A run ends early if a rollback
-reached no peer that answered (19 of 1,358 rollbacks), or if changes of roster outran a shard so far that its newest checkpoint has fewer than five seated signers (2 of 6,000 seeds).
+**Each excuse has a reason.** These are all that are left.
 
-It does not run `internal/server` or the client, which have goroutines and clocks, nor a rescue. Work takes no time that depends on its size, and links have no bandwidth. In the seeds, progress may take 90 s.
+| What is excused | Why |
+|---|---|
+| Progress, in the one run in ten in which liars and lost disks may be more than four | A quorum may be gone for good. Safety is still judged |
+| A vote from an old disk that no peer which answered could fault | No protocol can tell that from a restart. The operator becomes one of the four liars, and the run goes on. It ends only if that makes five, in about one run in 1,000 |
+| A statement from a disk that has said nothing, at the very start of an epoch | That is how every operator begins |
+| What an operator says while it takes more than four of the adversary's keys to be seated | It cannot tell. It counts among the four. It is shown rivals of true changes, but no forged branch, which it could never tell from the true chain |
+| A certificate that only a reader with such a roster would take | The same. Every other reader is considered, with the signers that are seated in its roster |
+| A key's part in the last epoch in which it had a seat | The adversary gets the key only when every honest operator has left that epoch. Until then its votes are needed |
+| The answer to a peek from a forged ledger | The server decides whether the ledger is fit for that, and the simulator does not run it |
+
+A disk of n megabytes, which only the scripted floods have, is examined at one trim in n.
+
+It does not run `internal/server` or the client, which have goroutines and clocks, nor a true rescue. Work takes no time that depends on its size, and links have no bandwidth. In the seeds, progress may take 60 s.
 So it finds stalls and not slowness: it missed a leader that kept four operators seconds behind, which the lab found.
 
 ## Bugs
