@@ -39,6 +39,7 @@ var (
 	oustChain       = world{name: "oust and coerce in a chain", records: A | C, liars: size.Liars, request: true, oust: true}
 	everything      = world{name: "every record, restarts, oust and coerce", records: ^set(0), liars: size.Liars, request: true, restarts: true, oust: true}
 	everythingWiped = world{name: "every record, restarts and a wipe", records: ^set(0), liars: size.Liars - 1, request: true, restarts: true, wipes: 1}
+	oldDisk         = world{name: "old disk beside a liar", records: A, liars: size.Liars, rollback: true, safetyOnly: true}
 	rollback        = world{name: "unnoticed rollback, and a liar later", records: A, liars: size.Liars - 1, request: true, rollback: true}
 )
 
@@ -53,6 +54,7 @@ func Cases() []search.Case {
 		holds(twoWipes),
 		holds(wipe),
 		holds(wipeAndLiar),
+		holds(oldDisk),
 		holds(chain),
 		holds(rivals),
 		holds(rivalsAlone),
@@ -109,6 +111,7 @@ func Cases() []search.Case {
 		without(rivals, "epoch: early endorsements are dropped", search.Stall),
 		without(wipeAndLiar, "rejoin: without its memory it marks and endorses nothing", TwoOwners),
 		without(wipeAndLiar, "rejoin: without its memory it signs no statement", Stale),
+		without(oldDisk, "rejoin: after a start it signs no statement until the next epoch", Stale),
 		without(wipeAndLiar, "rejoin: the nonce is fresh", Stale),
 
 		without(restarts, "restart: it remembers its marks", TwoOwners),

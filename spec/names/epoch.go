@@ -61,7 +61,7 @@ func (m *model) enter(s *state, i int, to next) {
 	}
 	t := *s
 	n := &t.operators[i]
-	if n.role, n.epoch, n.done = honest, 1, false; m.keeps("epoch: marks are dropped") {
+	if n.role, n.epoch, n.done, n.unproven = honest, 1, false, false; m.keeps("epoch: marks are dropped") {
 		n.good, n.first = 0, 0
 	}
 	if m.keeps("epoch: early endorsements are dropped") {

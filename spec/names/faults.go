@@ -42,8 +42,8 @@ func (m *model) fail(s *state, i int, to next) {
 		to(t, by(i, "loses", "its disk", false))
 
 	case m.rollback && s.faults == 0 && s.epoch == 0:
-		n.memory = memory{}
-		to(t, by(i, "is rolled back", "and carries on", false))
+		n.memory, n.unproven = memory{}, true
+		to(t, by(i, "is rolled back", "and votes from that disk", false))
 
 	// Another operator turns liar, once the one before has stopped counting.
 	case (m.oust && s.faults == 0 && s.closed || m.rollback && s.faults == 1 && allEntered) && o.role == honest && !o.ousted:

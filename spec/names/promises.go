@@ -52,6 +52,7 @@ func (m *model) Judge(s *state) search.Verdict {
 // A mirror can gather such statements one at a time, for as long as it likes.
 func (m *model) vouchesBelow(o *operator, version uint8) bool {
 	speaks := o.role == honest || o.role != liar && !m.keeps("rejoin: without its memory it signs no statement")
+	speaks = speaks && (!o.unproven || !m.keeps("rejoin: after a start it signs no statement until the next epoch"))
 	excepts := o.early&^upTo[version-1] != 0 && m.keeps("statement: it counts early endorsements")
 	if o.filed >= version { // The statement may name a checkpoint that has the version, and then needs no exception.
 		return speaks && (o.noted < version || !m.keeps("read: no statement names a checkpoint later than the answer's"))

@@ -85,6 +85,7 @@ type operator struct {
 	firsts, earlies [2]set // by epoch
 	endorsed        uint8  // the newest version that it has endorsed from the fold
 	saidDone        bool
+	unproven        bool  // It has started on an old disk, and no epoch has begun since.
 	ousted          bool  // A liar holds the key that this seat had in the first epoch.
 	stale           uint8 // Bit v says that it could vouch for less than version v after that had been certified.
 }
