@@ -131,8 +131,10 @@ func (n *Node) advance(t *term) {
 		t.lanes.Hear(r)
 	}
 	for _, b := range world.Take(&t.log.Decided) {
-		for _, r := range b.Reports { // Verify has not seen those of a block that was fetched, but five honest operators have.
-			if n.sight(r.Member.Header); t.Over {
+		// Verify has not seen the reports of a block that was fetched. Five honest operators have, unless the epoch is forged, so
+		// their headers may fault this operator's memory, but are not passed on.
+		for _, r := range b.Reports {
+			if n.hearOwnHeader(r.Member.Header); t.Over {
 				return
 			}
 		}
