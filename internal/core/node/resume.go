@@ -70,6 +70,9 @@ func (n *Node) showCheckpoint(k *cert.CertifiedCheckpoint) {
 	if n.newest == nil || k.Number > n.newest.Number || signedUnder(k) > signedUnder(n.newest) && n.newest.Certificate != nil {
 		n.newest = k
 	}
+	if own := n.world.Ledger.Checkpoint(); own != nil && disproves(k, own) && !n.signer.Lost {
+		n.loseMemory("this operator's checkpoint was forged with a retired key")
+	}
 	if n.term != nil && k.Certificate != nil {
 		n.term.fold.Shown(k)
 	}
@@ -77,7 +80,7 @@ func (n *Node) showCheckpoint(k *cert.CertifiedCheckpoint) {
 
 // hasState reports whether the operator has a checkpoint and a state that are worth going on from, or handing on.
 func (n *Node) hasState() bool {
-	return n.snapshot != nil && !n.outdatedCheckpoint(n.snapshot.Checkpoint)
+	return n.snapshot != nil && !n.worthless(n.snapshot.Checkpoint)
 }
 
 // earliest returns the first checkpoint from which the operator has all the frames that it needs. It needs none of an epoch that
@@ -151,7 +154,7 @@ func (n *Node) leastAhead() uint64 {
 	if n.hasState() {
 		return max(n.earliest(), n.snapshot.Checkpoint.Number+1)
 	}
-	if k := n.world.Ledger.Checkpoint(); k != nil && !n.outdatedCheckpoint(k) {
+	if k := n.world.Ledger.Checkpoint(); k != nil && !n.worthless(k) {
 		return max(n.earliest(), k.Number)
 	}
 	return n.earliest()
@@ -237,7 +240,11 @@ func (n *Node) helpResume(peer int, p *wire.Pulse) {
 	if changes := w.Verifier.News(known); len(changes) > 0 && w.MayHelp(peer) {
 		w.Help(peer, &wire.Rosters{Changes: changes}, len(changes)*certifiedBytes)
 	}
-	if k := w.Ledger.Checkpoint(); k != nil && k.Number >= p.Checkpoint && !n.outdatedCheckpoint(k) && w.MayHelp(peer) {
+	// A peer that seems to be far ahead may have been led there with a retired key.
+	apart := func(k *cert.CertifiedCheckpoint) bool {
+		return k.Number >= p.Checkpoint || k.Number+1+n.lag() < p.Checkpoint
+	}
+	if k := w.Ledger.Checkpoint(); k != nil && apart(k) && !n.worthless(k) && w.MayHelp(peer) {
 		w.Help(peer, &wire.Checkpoint{Certified: k}, certifiedBytes)
 	}
 }

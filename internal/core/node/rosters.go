@@ -63,11 +63,18 @@ func (n *Node) believes(k *cert.CertifiedCheckpoint) bool {
 // superseded reports whether a checkpoint is signed under a roster whose last epoch, as the operator knows, had ended before it.
 func (n *Node) superseded(k *cert.CertifiedCheckpoint) bool {
 	after := func(number, roster uint64) bool { return k.Number > number && signedUnder(k) < roster }
-	afterCheckpoint := func(known *cert.CertifiedCheckpoint) bool {
-		return known != nil && after(known.Number, signedUnder(known))
-	}
 	return after(n.signer.Epoch, n.signer.Roster) || n.state != nil && after(n.state.Ended, n.state.Epoch.Roster) ||
-		afterCheckpoint(n.world.Ledger.Checkpoint()) || afterCheckpoint(n.newest)
+		disproves(n.world.Ledger.Checkpoint(), k) || disproves(n.newest, k)
+}
+
+// disproves reports whether a known checkpoint, if there is one, is of an epoch that began before k, and under a later roster than k's.
+func disproves(known, k *cert.CertifiedCheckpoint) bool {
+	return known != nil && k.Certificate != nil && signedUnder(k) < signedUnder(known) && k.Number > known.Certificate.Members[0].Header.Epoch
+}
+
+// worthless reports whether the operator's own checkpoint is one that it may not go on from.
+func (n *Node) worthless(k *cert.CertifiedCheckpoint) bool {
+	return n.outdatedCheckpoint(k) || disproves(n.newest, k)
 }
 
 // couldSign reports whether honest operators of the roster that a checkpoint's signers name could have reached its state. Retired keys
