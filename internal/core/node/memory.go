@@ -30,6 +30,7 @@ type memory struct {
 	answered  time.Duration // when the eighth peer did
 	confirmed bool
 	needed    bool // it has given up waiting for the grant
+	contested bool // another process may be speaking for its key, so it waits in full for the peers to show that
 }
 
 // distrustMemory makes the operator unproven, as at a start.
@@ -78,8 +79,11 @@ func (n *Node) heedless() bool { return n.cfg.Heedless != nil && n.cfg.Heedless(
 func (n *Node) admitted(e *epoch.Epoch) bool {
 	w := n.world
 	if !n.unproven && e.Rejoins[w.Self].Nonce != n.provenBy && !n.heedless() {
-		// Either another process with its key has rejoined since, or retired keys had forged its grant.
-		n.loseMemory("the last request to rejoin that the log has of this seat is not this operator's")
+		// Another process with its key may have rejoined, or retired keys may have forged its grant. But liars may also have kept a
+		// request of an earlier run's, and if that took its memory away they could do so to five operators at once.
+		w.Log.Warn("the last request to rejoin that the log has of this seat is not this operator's; it will ask again")
+		n.distrustMemory()
+		n.contested = true
 	}
 	if n.unused {
 		if n.atOutset |= n.peersAtOutset(e); !n.confirm() {
@@ -131,7 +135,7 @@ func (n *Node) mustVote(e *epoch.Epoch) bool {
 	if n.signer.Lost || !n.confirm() || n.peers.Where(level).Len() < w.Size.Quorum()-1 {
 		return false
 	}
-	if !n.needed && (n.peers.Present().Len() < w.Size.Quorum() || w.Reached(n.answered+w.RejoinWithin)) {
+	if !n.needed && (n.peers.Present().Len() < w.Size.Quorum() && !n.contested || w.Reached(n.answered+w.RejoinWithin)) {
 		w.Log.Info("the epoch may not end without this operator, which votes from its disk until then")
 		n.needed = true
 	}

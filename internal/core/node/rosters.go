@@ -60,11 +60,15 @@ func (n *Node) believes(k *cert.CertifiedCheckpoint) bool {
 	return !n.outdatedCheckpoint(k) && !n.superseded(k) && !(n.signer.Lost && slices.ContainsFunc(k.Certificate.Members, retired))
 }
 
-// superseded reports whether a checkpoint is signed under a roster whose last epoch, as the operator knows, had ended before it.
+// superseded reports whether the operator knows of a later roster that has taken over from a checkpoint's. It then needs only one
+// checkpoint of the old one: the last, since liars may have the only copies of the next.
 func (n *Node) superseded(k *cert.CertifiedCheckpoint) bool {
 	after := func(number, roster uint64) bool { return k.Number > number && signedUnder(k) < roster }
+	strays := func(known *cert.CertifiedCheckpoint) bool {
+		return known != nil && signedUnder(k) < signedUnder(known) && k.Digest() != known.Prev
+	}
 	return after(n.signer.Epoch, n.signer.Roster) || n.state != nil && after(n.state.Ended, n.state.Epoch.Roster) ||
-		disproves(n.world.Ledger.Checkpoint(), k) || disproves(n.newest, k)
+		strays(n.world.Ledger.Checkpoint()) || strays(n.newest)
 }
 
 // disproves reports whether a known checkpoint, if there is one, is of an epoch that began before k, and under a later roster than k's.

@@ -96,7 +96,8 @@ var safety = []mutation{
 	{"going on beside another process with its key", memoryGo, "^TestAnOperatorMakesWayForAnotherProcessWithItsKey$", []string{"!n.unproven && e.Rejoins", "false && e.Rejoins"}},
 	{"taking a peer's disk for its own", nodeGo, "^TestAnOperatorOnAPeersDiskRejoins$", []string{"slices.ContainsFunc(n.frames, n.borrowed)", "slices.ContainsFunc(n.frames[:0], n.borrowed)"}},
 	{"signing after a read has failed", nodeGo, "^TestAnOperatorThatCannotReadItsLedgerSignsNothingMore$", []string{"w.Err() != nil || ", ""}},
-	{"believing a checkpoint of a roster that has been left", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_an_operator_that_is_up_to_date", []string{" && signedUnder(k) < roster", " && false"}},
+	{"believing a checkpoint of a roster that has been left", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_an_operator_that_is_up_to_date", []string{" && !n.superseded(k)", ""}},
+	{"believing an earlier roster beside a checkpoint of a later", rostersGo, theAttack("ByAForgedCheckpointJustBehindTheNewest"), []string{" && k.Digest() != known.Prev", " && k.Number > known.Number"}},
 	{"believing a retired signer after losing its memory", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_one_that_has_lost_its_disk", []string{"n.signer.Lost && slices", "false && slices"}},
 	{"joining on a grant that retired keys have forged", memoryGo, theAttack("ByAGrantThatRetiredKeysHaveForged"), []string{"!n.unproven && e.Rejoins", "false && e.Rejoins"}},
 
@@ -145,6 +146,8 @@ var progress = []mutation{
 	{"holding a slow network against a quick one", viewGo, "^TestBadLeadersInheritNoPatienceOnceTheNetworkIsSeenToBeQuick$", []string{"l.term.Now >= l.lateUntil", "l.lateUntil == 0"}},
 	{"complaining only once", orderGo, "^TestComplaintsThatWereLostAreMadeAgain$", []string{"\tl.complained = cert.Entry{}\n", ""}},
 	{"letting changes of roster outrun a shard", earlyGo, "^TestAChangeWaitsUntilEveryShardHasTakenUpTheLast$", []string{"r.Version > ms.TakenUp+1", "false"}},
+	{"losing its memory to an old request", memoryGo, theAttack("WithRequestsToRejoinFromAnEarlierStart"), []string{"n.contested = true", `n.loseMemory("")`}},
+	{"keeping a checkpoint that a later roster disproves", rostersGo, "^TestAnOperatorThatIsDeceivedUnderTheLastRosterButOneRecovers$", []string{" || disproves(n.newest, k)", ""}},
 	{"staying retired with its seat given back", rostersGo, "^TestAnOperatorReturnsWhenItsSeatIsGivenBack$", []string{"n.seatedBy, n.retired = version, false", "n.seatedBy = version"}},
 	{"holding to the numbers of a forged epoch", resumeGo, "^TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself$", []string{"if n.outdated(n.signer.Roster) {", "if false {"}},
 	{"one rejoining at a time", epochGo, "^TestAnOperatorThatIsKilledWhileItRejoinsIsSoonBack$", []string{"rejoinsAtOnce = 3", "rejoinsAtOnce = 1"}},
