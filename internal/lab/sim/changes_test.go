@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -86,7 +85,7 @@ func TestADeceivedOperatorRecoversByItself(t *testing.T) {
 		if victim.answers() {
 			w.violate("%v vouches under the newest roster for what retired keys have told it", victim)
 		}
-		w.disregardForgery(victim, claim)
+		f.disregard(victim)
 		w.network.heal()
 		w.await(w.absent)
 		w.settle()
@@ -105,18 +104,11 @@ func TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself(t *testing.T) {
 		f.show(f.snapshot(forgedEpoch, epoch.Epoch{Number: forgedEpoch, Roster: 1}), 3, victim)
 		w.assume(victim.status().Epoch == forgedEpoch)
 
-		w.disregardForgery(victim, claim)
+		f.disregard(victim)
 		w.network.heal()
 		w.await(w.absent)
 		w.settle()
 	})
-}
-
-// disregardForgery has the referee forget what an operator has said and held in a forged epoch, in which a claim had a next version.
-func (w *world) disregardForgery(victim *machine, claim *record.Record) {
-	w.referee.forgive(victim)
-	w.referee.epochs[0] = slices.DeleteFunc(w.referee.epochs[0], func(e uint64) bool { return e == forgedEpoch })
-	delete(w.referee.landed, record.Slot{Name: claim.Slot().Name, Version: claim.Version + 1})
 }
 
 // Operators that have heard of none of the last changes can be led to sign anything. With four of them, the liars and the outgoing key

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -191,12 +192,18 @@ func (f *forger) admit(victim *machine) {
 	f.assume(victim.status().State == wire.Live)
 }
 
+// disregard has the referee forget what an operator has said in the forged epoch, and what its ledger has held there.
+func (f *forger) disregard(victim *machine) {
+	f.referee.forgive(victim)
+	f.referee.epochs[0] = slices.DeleteFunc(f.referee.epochs[0], func(e uint64) bool { return e == forgedEpoch })
+	maps.DeleteFunc(f.referee.landed, func(_ record.Slot, checkpoint uint64) bool { return checkpoint >= forgedEpoch })
+}
+
 // restore gives an operator an empty disk again, and this time lets it catch up.
 func (f *forger) restore(victim *machine) {
 	victim.replaceDisk(faultfs.NewMemory())
-	f.referee.forgive(victim)
+	f.disregard(victim)
 	victim.lost = true
-	f.referee.epochs[0] = slices.DeleteFunc(f.referee.epochs[0], func(e uint64) bool { return e == forgedEpoch })
 	f.network.heal()
 	f.await(f.absent)
 }

@@ -67,11 +67,12 @@ func TestAttackByAForgedCheckpointJustBehindTheNewest(t *testing.T) {
 	play(t, usual(13, followers), func(w *world) {
 		w.await(w.absent)
 		claim, victim := w.claimed("a.ark"), w.at(1)
-		before := victim.backUp()
+		victim.switchOff()
 		f := w.retire(setOf(4), w.forge(claim.Name, claim))
 		w.pass(20 * time.Second)
 		f.isolate(victim)
-		victim.replaceDisk(before)
+		victim.off = false
+		victim.crash(0)
 		w.until(func() bool { return victim.node != nil })
 		truth := w.at(0).ledger.Checkpoint()
 		must(0, victim.verifier.Follow(w.at(0).verifier.Changes(1)...))
