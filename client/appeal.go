@@ -14,7 +14,8 @@ import (
 //
 //	A read that has used half of its time goes to the panel: more operators than can lie, dialled by name and asked at once.
 //
-// One of them is honest. Lookups keep the rule in reads.bypass, and histories in Client.page. Status asks every operator from the start.
+// One of them is honest. Lookups keep the rule in reads.bypass, and histories in Client.page. Status and LookupStale ask every operator
+// from the start.
 
 // lateAt returns when a read has used half of its time.
 func lateAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 2) }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -120,6 +121,26 @@ func TestOneStallDoesNotMakeARegistryLookDead(t *testing.T) {
 		c := s.ClientWith(client.Config{Dial: distantly(s.Cluster, func(string) time.Duration { return time.Until(resumes) })})
 		if accounts := c.Status(s.ctx); slices.ContainsFunc(accounts, func(a client.Status) bool { return a.State != "live" }) {
 			t.Fatal(accounts[0].Err)
+		}
+	})
+}
+
+// Every seat's relay answers from checkpoint 0, as one does that is on an old disk and is cut off.
+func TestAStaleLookupAsksTheOperatorsBehindTheRelays(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, owner := start(t, inproc.Options{Mirrors: 4, Certified: true, Relays: true, Wrap: tapped(func(s inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+				if peek, ok := m.(*wire.Peek); ok && s.Mirror >= 0 {
+					conn.Send(&wire.Answer{ID: peek.ID, Answer: cert.Answer{Checkpoint: new(cert.CertifiedCheckpoint), Items: make([]cert.Item, 1)}})
+					return nil
+				}
+				return m
+			}}
+		})})
+		must(owner.Save(ctx, claim(cluster, "a.ark", alice)))
+		time.Sleep(3 * time.Second)
+		if r, err := cluster.Client().LookupStale(ctx, "a.ark"); err != nil || r.Record == nil {
+			t.Fatalf("every operator has the name, but a stale lookup gives %+v, %v", r, err)
 		}
 	})
 }

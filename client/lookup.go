@@ -146,15 +146,12 @@ func (c *Client) lookupStale(ctx context.Context, name string) (*Result, error) 
 	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
 	sh := c.shardOf(ask.Names[0])
 	servers := slices.DeleteFunc(slices.Clone(sh.servers), func(s *server) bool { return s.spare })
+	servers = append(servers, sh.behindRelays()...) // Relays may be cut off from operators who are well, and need not say so.
 	var results []*Result
 	for began := time.Now(); ; {
 		var catchingUp bool
 		var err error
 		results, catchingUp, err = peekAll(ctx, servers, name, ask)
-		if !slices.ContainsFunc(results, (*Result).recent) { // Relays may be behind, or cut off from operators who are well.
-			more, starting, _ := peekAll(ctx, sh.behindRelays(), name, ask)
-			results, catchingUp = append(results, more...), catchingUp || starting
-		}
 		if len(results) > 0 {
 			break
 		}

@@ -58,8 +58,10 @@ func (c *Client) allOperators() (servers []*server) {
 func (c *Client) Status(ctx context.Context) []Status {
 	accounts, _ := underOneRoster(ctx, c, func(ctx context.Context) ([]Status, error) {
 		accounts := make([]Status, len(c.shards)*int(c.verifier.Size()))
-		if c.gather(ctx, accounts) || c.gather(ctx, accounts) {
-			return accounts, nil
+		for range 2 {
+			if enough := c.gather(ctx, accounts); enough {
+				return accounts, nil
+			}
 		}
 		return accounts, ErrUnavailable
 	})

@@ -13,12 +13,12 @@ Two ways to hold up a catch-up would then have been ways to silence a mirror, an
 
 **The tests.** `standing_test.go` in `internal/server/mirror`, and `old_disk_test.go` in `internal/server/operator`. Taking out any one clause of the rule, or either fallback, fails one of them.
 
-**The cost.** A server gives no such answer for one round trip after a start or a change of roster, or for 3 s if that falls in an outage. `LookupStale` asks again meanwhile. In a long outage with silent servers, it takes 3 s where it took half of one, or 6 s if seats have relays. Each operator now follows its peers' checkpoints as a mirror does.
+**The cost.** A server gives no such answer for one round trip after a start or a change of roster, or for 3 s if that falls in an outage. `LookupStale` asks again meanwhile. In a long outage with silent servers, it takes 3 s where it took half of one. Each operator now follows its peers' checkpoints as a mirror does.
 An Answer has a new last field, which older releases skip. There is a new file, `ledger-stamp`, which is written once a minute.
 
 **Tried against it.** A liar that stays ahead for ever, alone and beside honest operators; a liar that shows checkpoint 0; a download that never ends; a disk that is only just behind.
 On real processes, new clients still showed old records in 9 of 41 checks, while the mirrors were cut off and the operators well. A client gave the other servers only half a second after the first answer, and now gives them 3 s if that says it is old.
-That left 8 of 53, for the main cause was another: a client asked each seat's relay, and never its operator. It now asks the operators themselves if it has no recent answer. The same run then had none in 62. The tests of both are named `TestAReader…`.
+That left 8 of 53, for the main cause was another: a client asked each seat's relay, and never its operator. It now [asks the operators themselves](bug-stale-from-relays-only.md) too. The same run then had none in 62. The tests of both are named `TestAReader…`.
 
 **What is left.** A server that is cut off cannot know that its disk is old, and answers. One that falls behind while it runs, and then reaches no more than four operators, answers while it catches up, since it cannot tell them from liars.
 Both say how old their checkpoint is, and that is their own word.
