@@ -125,13 +125,13 @@ func TestOneStallDoesNotMakeARegistryLookDead(t *testing.T) {
 	})
 }
 
-// Every seat's relay answers from checkpoint 0, as one does that is on an old disk and is cut off.
+// Every seat's relay answers from checkpoint 0, and says that this is up to date.
 func TestAStaleLookupAsksTheOperatorsBehindTheRelays(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		ctx, cluster, owner := start(t, inproc.Options{Mirrors: 4, Certified: true, Relays: true, Wrap: tapped(func(s inproc.Server) tap {
 			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
 				if peek, ok := m.(*wire.Peek); ok && s.Mirror >= 0 {
-					conn.Send(&wire.Answer{ID: peek.ID, Answer: cert.Answer{Checkpoint: new(cert.CertifiedCheckpoint), Items: make([]cert.Item, 1)}})
+					conn.Send(&wire.Answer{ID: peek.ID, Age: 1, Answer: cert.Answer{Checkpoint: new(cert.CertifiedCheckpoint), Items: make([]cert.Item, 1)}})
 					return nil
 				}
 				return m
