@@ -15,6 +15,8 @@ They certified the same slots again for other records: `arkcheck wide --seed 114
 Such a log is set aside, never deleted, and the operator has lost its memory. Five of those wait for a rescue. `ark operator move` is the way to copy a directory on purpose.
 The keep also knows which keys have run, so `init` refuses those, and `ark rescue apply` refuses an operator that has started since that rescue.
 
+The review also saw an operator go on voting while it held evidence against itself. [It now stops](bug-old-disks.md) on that, and on any header that it has forgotten.
+
 **The tests.** `TestARestoredLogIsSetAside` has seven kinds of restore, and `TestNothingElseIsTakenForARestore` eight events that are none. The script `keep` does it with real processes.
 The labs' rollbacks stay ones that the machine cannot see: `arklab` has no stamp, and `arkcheck wide` removes the stamp and the keep, except in this episode.
 The same command now finds that the registry waits, and then rescues it: in two runs no promise of safety was broken. In the first, which shared its three cores with another test, two calls overran their deadlines by 3 s.

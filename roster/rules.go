@@ -17,11 +17,11 @@ type Rules struct {
 	// full, which is 7 of 13. The slowest operator must be able to take that in, and to send its own lane to every peer.
 	ClaimBytes  int `json:"claim_bytes_per_s"`
 	UpdateBytes int `json:"update_bytes_per_s"`
-	// RejoinCheckpoints is how many checkpoints must pass before a seat that has rejoined, after losing its memory, may do so
-	// again. Each rejoining ends an epoch, which holds up everybody's writes for a moment.
+	// RejoinCheckpoints is how many checkpoints must pass between a seat's rejoinings, once it has had three in quick
+	// succession. Each rejoining ends an epoch, which holds up everybody's writes for a moment.
 	RejoinCheckpoints int `json:"rejoin_checkpoints"`
 	// Unicode is the version of the tables by which international names are judged. Operators whose tables differed would
-	// disagree on who has won a name, so one whose software has another version takes no part.
+	// disagree on who has won a name, so one whose software has another version takes no part in claims.
 	Unicode string `json:"unicode"`
 }
 

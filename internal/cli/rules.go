@@ -23,8 +23,8 @@ func (f *ruleFlags) register(cmd *cobra.Command, defaults roster.Rules) {
 	f.flags = cmd.Flags()
 	f.flags.IntVar(&f.given.ClaimBytes, "claim-bytes", defaults.ClaimBytes, "the `bytes` of sealed claims that each seat may add to a shard in a second; a small one has about 1,100")
 	f.flags.IntVar(&f.given.UpdateBytes, "update-bytes", defaults.UpdateBytes, "the `bytes` of updates that each seat may add to a shard in a second; each counts as 1,000 at least")
-	f.flags.IntVar(&f.given.RejoinCheckpoints, "rejoin-checkpoints", defaults.RejoinCheckpoints, "the `number` of checkpoints before a seat that has rejoined, after losing its disk, may do so again")
-	f.flags.StringVar(&f.given.Unicode, "unicode", defaults.Unicode, "the `version` of Unicode by which names are judged; an operator whose release has another stops")
+	f.flags.IntVar(&f.given.RejoinCheckpoints, "rejoin-checkpoints", defaults.RejoinCheckpoints, "the `number` of checkpoints between a seat's rejoinings, once it has had three in quick succession")
+	f.flags.StringVar(&f.given.Unicode, "unicode", defaults.Unicode, "the `version` of Unicode by which names are judged; an operator whose release has another takes no claims")
 }
 
 // apply returns the rules with the changes that were asked for.
@@ -50,17 +50,17 @@ func (f *ruleFlags) apply(rules roster.Rules) (roster.Rules, error) {
 }
 
 // checkUnicode refuses to put a version of Unicode in the roster unless this release has it. If no release had it, every operator
-// would stop, and neither another change nor a rescue could put the rule back.
+// would refuse claims until another change had put the rule back.
 func checkUnicode(version string) error {
 	if version == record.UnicodeVersion {
 		return nil
 	}
-	return fail(exitUsage, "this release has Unicode %s, and every operator that runs it would stop under a roster that demands %q.\n"+
+	return fail(exitUsage, "this release has Unicode %s, and every operator that runs it would refuse all claims under a roster that demands %q.\n"+
 		"Use the release that the operators will run, and write its version exactly.", record.UnicodeVersion, version)
 }
 
 func describeRules(r roster.Rules) string {
-	return fmt.Sprintf("each seat may add %d bytes of claims and %d of updates a second\na seat may rejoin once in %s; names are judged by Unicode %s",
+	return fmt.Sprintf("each seat may add %d bytes of claims and %d of updates a second\nafter three times in a row, a seat may rejoin once in %s; names are judged by Unicode %s",
 		r.ClaimBytes, r.UpdateBytes, counted(r.RejoinCheckpoints, "checkpoint"), oneLine(r.Unicode))
 }
 

@@ -1,0 +1,11 @@
+# Votes for an abandoned chain kept the write-ahead log from being trimmed
+
+**How it showed.** About one seed in 2,800 failed with "does not trim its write-ahead log", so any change to the core could fail the tests.
+
+**The cause.** A batch was kept until the log was as high as its votes, even if they were for a chain that could never be decided. At rest that took minutes.
+
+**The fix.** Such votes no longer count, and the last block that was prepared is noted again at each checkpoint.
+
+**The tests.** `TestAttackByALongForkThatIsNeverDecided` and `TestAttackByASecondForkAfterARestart` in the simulator.
+
+**The cost.** One block's write for each checkpoint.

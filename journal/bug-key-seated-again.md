@@ -1,0 +1,11 @@
+# A key that got its seat back spoke for what its stand-in had endorsed
+
+**How it showed.** A seat went to a stand-in and back. The first operator, still in its old epoch, vouched under the newest roster for a record that had been replaced. Besides, one that had seen itself retired stayed so until it was restarted.
+
+**The cause.** A statement needed only that the key be in the newest roster. And nothing ever cleared the state `retired`.
+
+**The fix.** Two changes make an operator's checkpoint [outdated](../docs/protocol.md#old-rosters), and it signs no statement on such a one. A key that is seated again is unproven, as after a start, and returns by itself.
+
+**The tests.** `TestAttackWithAKeyThatIsSeatedAgain` and `TestAnOperatorReturnsWhenItsSeatIsGivenBack` in the simulator, with mutations. The random runs now give seats back too.
+
+**The cost.** The returning operator ends one more epoch.

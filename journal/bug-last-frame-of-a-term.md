@@ -1,0 +1,11 @@
+# An endorsement was trimmed too soon, and a stale record passed for fresh
+
+**How it showed.** A lookup that began after version 2 was certified took version 1 for fresh. It took four liars, exact timing and one restart.
+
+**The cause.** A frame that was written just after a term had ended carried the log's old height. It was deleted two checkpoints later, although its endorsement was not in the ledger.
+
+**The fix.** The signer is told the log's height when a term ends. The simulator's referee now demands that statements show all that an operator has endorsed.
+
+**The tests.** `TestAttackOnTheLastFrameOfATerm` in the simulator. A mutation takes the fix out, and must be caught.
+
+**The cost.** Nothing.

@@ -1,0 +1,11 @@
+# A lying leader could make each operator hold 400 MiB
+
+**How it showed.** A leader filled its blocks with its own receipts for nothing, and kept checkpoints slow. Nobody complained.
+
+**The cause.** Blocks were prepared at any rate, and whatever is decided is heard at once.
+
+**The fix.** Each seat's reports are prepared at no more than twice the rate at which they are heard. The same leader is then deposed, and each operator holds 15 MiB.
+
+**The tests.** `TestALeaderIsHeldToTheRateOfReports` in the simulator.
+
+**The cost.** A liar's backlog of reports is decided more slowly. It has not been measured on separate machines.

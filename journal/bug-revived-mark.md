@@ -1,0 +1,11 @@
+# Four liars could get two certificates for one slot
+
+**How it showed.** An owner signed a transfer and a release of one version. The recipient held a valid early certificate, and the ledger had the release. It took four liars and the network, and no crash or disk fault.
+
+**The cause.** The signer gives frames up at one trim, and deletes them at the next. A resumption between the two read them again, and took back a mark that had been forgotten. The operator gave a receipt on the strength of that mark, and stored nothing, and then the next trim deleted its only copy.
+
+**The fix.** Reading the frames again cancels the pending trim. The simulator's referee now checks at every trim and start that all which binds an operator is on its disk.
+
+**The tests.** `TestAttackOnAMarkThatAResumptionBringsBack` in the simulator. A mutation takes the fix out, and must be caught.
+
+**The cost.** Some frames are kept for one checkpoint longer after a resumption.

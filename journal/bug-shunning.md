@@ -1,0 +1,13 @@
+# Four liars within their lanes made claims slower without bound
+
+**How it showed.** Liars showed their bundles to only five operators. A claim took 26 s after 14 s of that, and 84 s after 43 s.
+
+**The cause.** The other four asked one more holder after each pause, even while the first was delivering, so each bundle came up to five times. They could await too few copies at once. And a large bundle with one item due counted as one item.
+
+**The fix.** A holder is given as much longer as its earlier copies took to send. `Owed` is 32 in place of 16. A due bundle counts by its cost.
+
+**The tests.** `TestAttackByShunningWithSmallBundles`, `…WithFullBundles`, `…WithWideLanes` and `TestAttackBySavingUpLanesAgainAndAgain` in the simulator.
+
+**The cost.** Receipts stop sooner when large bundles are due.
+
+**What is left.** Liars can still make a claim take some seconds in this way. The tests allow 8.

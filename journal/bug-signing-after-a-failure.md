@@ -1,0 +1,11 @@
+# After a failed read, an honest operator signed a false list of winners
+
+**How it showed.** One read of the ledger failed while a block was drawn. The operator stored a signed list of winners that differed from its peers'.
+
+**The cause.** The fold noted the failure and went on as if the name had an owner, and the node wrote that turn's frame.
+
+**The fix.** Nothing is written once any part has failed.
+
+**The tests.** `TestAnOperatorThatCannotReadItsLedgerSignsNothingMore` in the simulator. A mutation takes the fix out, and must be caught.
+
+**The cost.** Nothing.

@@ -1,0 +1,11 @@
+# After a change of Unicode, an operator with an older disk exited at every start
+
+**How it showed.** With the very release that the roster demanded, an operator whose disk was empty, or had missed the change, exited at once.
+
+**The cause.** It compared its tables with the roster of the epoch at which its disk stood, before it had heard any peer.
+
+**The fix.** [An operator with other tables no longer exits](bug-unicode-slip.md), so it catches up like any other.
+
+**The tests.** `TestAnOperatorCatchesUpAcrossAChangeOfUnicode`.
+
+**The cost.** Nothing.
