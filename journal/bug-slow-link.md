@@ -14,10 +14,10 @@ Liars keep to no window, so each operator holds its own receipts to a second one
 | Twice the load for 8 s | 0 | 0.68 s, none |
 | Five operators paused for 5 s | 1 | 1.46 s, none |
 
-An aim of 1.5 s, or room for two windows' worth of waiting claims, left the last two rows at 2.3 to 2.7 s.
+An aim of 1.5 s, or room for two windows' worth of waiting claims, left one or both of the last two rows at 2.3 to 2.7 s.
 
 **The tests.** The tests `TestRush…` in the simulator, with mutations, and `TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish`.
 
 **The cost.** A seat cannot tell a slow leader from a full link. Under a leader that held each block for 750 ms, 3,000 claims a second were saved of the 20,000 offered, and the rest were refused. A change of leader in a landrush now refuses claims too. A seat has at most 0.6 s of its lane uncertified, which is some 2,800 claims a second when a claim takes 0.85 s.
 
-**What is left.** None of this has run on separate machines. When a link fell to a tenth at full load, in the simulator, what was already on its way and what clients went on sending to it took over 20 s to drain, and no claim was saved meanwhile. The link was then narrower than its own clients' load.
+**What is left.** None of this has run on separate machines. When a link fell to a tenth at full load, in the simulator, no claim was saved for over 10 s and its queue did not drain. That link was too narrow for the votes and for what its own clients went on sending, and no seat can hold those back.
