@@ -331,10 +331,19 @@ func putInDebt(t *testing.T, claimBytes, envelopes int) {
 
 // A seat's bundles reach nobody for so long that the log gives one up. The seat must not go on waiting for nine to store that one.
 func TestAttackByLosingASeatsBundleForGood(t *testing.T) {
-	play(t, usual(4, 0), func(w *world) {
+	narrow := usual(4, 0)
+	narrow.rules.ClaimBytes = 10_000
+	t.Run("with one claim", func(t *testing.T) { loseBundles(t, usual(4, 0), 1) })
+	t.Run("with all that it has room for", func(t *testing.T) { loseBundles(t, narrow, 20) })
+}
+
+func loseBundles(t *testing.T, s setting, claims int) {
+	play(t, s, func(w *world) {
 		w.await(w.absent)
 		mend := w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Bundle](m) })
-		w.submit(w.sign("a.ark", nil), setOf(1))
+		for range claims {
+			w.submit(w.sign(w.coin(0), nil), setOf(1))
+		}
 		w.pass(time.Second)
 		w.demandTidiness()
 		mend()
