@@ -89,3 +89,42 @@ func TestAForgedBranchIsFoundOutByAnyHonestServer(t *testing.T) {
 		}
 	})
 }
+
+// The changes that follow a rescue must be weighed like any others, although a client checks a known rescue again and passes over the rest.
+func TestARivalThatFollowsARescueIsWeighedToo(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		id := cluster.Genesis.ID()
+		time.Sleep(2 * time.Second)
+		rescued := cluster.Rescue(0, 1, 2).Roster
+		time.Sleep(10 * time.Second) // until all are back
+		must(c.Lookup(ctx, "a.ark"))
+		for range 2 {
+			present := c.Verifier().Roster()
+			must(c.ChangeRoster(ctx, must(must(present.Amend(present.Rules)).Sign(id, present.Record, cluster.OfflineKeys...))))
+			time.Sleep(3 * time.Second)
+		}
+		forge := func(present *roster.Roster) *cert.Certified {
+			rules := present.Rules
+			rules.ClaimBytes++
+			r := must(must(present.Amend(rules)).Sign(id, present.Record, cluster.OfflineKeys...))
+			q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
+			for seat := range present.Size().Quorum() {
+				header := cert.Header{Roster: present.Version(), Seat: seat, Number: 1}
+				q.Members = append(q.Members, cert.NewBatch(id, cluster.Keys[seat], header, []cert.Entry{q.Entry}).Signed(0).Member)
+			}
+			return &cert.Certified{Record: r, Certificate: q}
+		}
+		lone := []*cert.Certified{c.Verifier().Changes(0)[0], forge(rescued)}
+		firm := append(slices.Clone(lone), forge(must(roster.Parse(lone[1].Record))))
+
+		pinned := cluster.ClientWith(client.Config{RosterChanges: lone})
+		if _, err := pinned.Lookup(ctx, "a.ark"); err != nil {
+			t.Errorf("among honest servers it keeps to a lone rival: %v", err)
+		}
+		deceived := cluster.ClientWith(client.Config{RosterChanges: firm})
+		if _, err := deceived.Lookup(ctx, "a.ark"); err == nil || deceived.Verifier().Forked() == nil {
+			t.Errorf("among honest servers it keeps to a forged branch, and its lookup gives the error %v", err)
+		}
+	})
+}

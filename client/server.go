@@ -314,24 +314,17 @@ func (s *server) rosters(m *wire.Rosters) {
 	}
 }
 
-// followCopies follows changes to the roster, up to the first that is forged. The Verifier keeps a change for good, so it
-// is given a copy, which does not keep the rest of the message in memory.
+// followCopies follows a server's list of changes to the roster, as a whole, since a rival is judged by what follows it. The Verifier
+// keeps a change for good, so it is given copies, which do not keep the rest of the message in memory.
 func (s *server) followCopies(changes []*cert.Certified) {
+	copies := make([]*cert.Certified, len(changes))
 	for i, change := range changes {
-		if change.Rescue == nil && s.shard.verifier.IsRoster(change.Record) {
-			continue
-		}
-		var copies []*cert.Certified
-		for _, c := range changes[i:min(i+2, len(changes))] { // A rival of a known change is judged by what follows it.
-			copies = append(copies, new(cert.Certified))
-			if err := codec.Decode(codec.Append(nil, c), copies[len(copies)-1]); err != nil {
-				return
-			}
-		}
-		if err := s.shard.follow(copies...); err != nil {
+		copies[i] = new(cert.Certified)
+		if err := codec.Decode(codec.Append(nil, change), copies[i]); err != nil {
 			return
 		}
 	}
+	_ = s.shard.follow(copies...) // The changes before a forged one stand.
 }
 
 // A parking holds messages that cannot be verified yet. They are kept encoded, because only then is their size known.
