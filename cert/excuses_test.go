@@ -39,7 +39,7 @@ var excuses = map[string][]string{
 	},
 	"it is about what a Verifier keeps and returns as it follows changes, and not about a verdict: see rivals_test.go and keep_test.go": {
 		"cert.Verifier.adopt: …",
-		"cert.Verifier.followFirst: ignore v.adopt(…",
+		"cert.Verifier.extend: ignore v.adopt(…",
 		"cert.Verifier.weigh: ignore …",
 		"cert.Verifier.weigh: always v.stopsAtFork",
 		"cert.Verifier.weigh: never v.store != nil",

@@ -48,6 +48,8 @@ func (w *world) hearsayVectors() (vectors vectorList) {
 	add("a change that was certified as the disks were lost, and then the rescue", rescued, 0, under(1), dropped, rescue)
 	add("a change, and then a lone rival", ok, 2, under(2), truth[:1], dropped)
 	add("a change, and then a rival that no change follows", ok, 2, under(2), truth[:1], []*Certified{branch[0], truth[1]})
+	add("the true changes, and then an unsigned rival with a rival of its own", ok, 3, under(3), truth, []*Certified{w.certified(rescue[0].Record, 1), rescue[0]})
+	add("the true changes, and then a lone rival with a rival of its own", ok, 3, under(3), truth, slices.Concat(dropped, rescue))
 	add("the true changes, and then a lone rival", ok, 3, under(3), truth, resigned)
 	add("a rescue, and then a lone rival", rescued, 0, under(1), rescue, dropped)
 	add("a rival of the first roster", ok, 1, under(1), []*Certified{w.certified(must(roster.NewWithRules("other", vectorRules, first.Operators)).Record, 1), truth[0]})

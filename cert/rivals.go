@@ -79,7 +79,11 @@ func (v *Verifier) weigh(changes []*Certified) error {
 	}
 	common := chain[:version-1]
 	other := v.knowing(common)
-	_ = other.Follow(changes[:min(2, len(changes))]...) // What does not verify is no part of the branch.
+	for _, change := range changes[:min(2, len(changes))] {
+		if other.extend(change) != nil {
+			break // What does not verify is no part of the branch.
+		}
+	}
 	rival := *other.chain.Load()
 	switch {
 	case !firm(rival[len(common):]):

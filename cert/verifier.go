@@ -126,6 +126,11 @@ func (v *Verifier) Follow(changes ...*Certified) error {
 	if err := v.Forked(); err != nil {
 		return err
 	}
+	for _, change := range changes {
+		if err := change.complete(); err != nil {
+			return err
+		}
+	}
 	for i := range changes {
 		if err := v.followFirst(changes[i:]); err != nil {
 			return err
@@ -136,20 +141,22 @@ func (v *Verifier) Follow(changes ...*Certified) error {
 
 func (v *Verifier) followFirst(changes []*Certified) error {
 	chain, change := *v.chain.Load(), changes[0]
-	if err := change.complete(); err != nil {
-		return err
-	}
 	if version := change.Record.Version; version <= uint64(len(chain)) {
 		if chain[version-1].matches(change) {
 			return nil
 		}
 		return v.weigh(changes)
 	}
+	return v.extend(change)
+}
+
+// extend follows a change to the newest roster.
+func (v *Verifier) extend(change *Certified) error {
 	next, err := v.nextRoster(change)
 	if err != nil {
 		return fmt.Errorf("roster %d: %w", change.Record.Version, err)
 	}
-	return v.adopt(append(slices.Clip(chain), next))
+	return v.adopt(append(slices.Clip(*v.chain.Load()), next))
 }
 
 // News returns what to send to one who knows the rosters up to a version: the later changes, if there are any, after the one that
