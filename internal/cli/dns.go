@@ -12,11 +12,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/config"
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/gateway/dns"
 	"github.com/ark-registry/ark/internal/headroom"
+	"github.com/ark-registry/ark/roster"
 )
 
 type dnsFlags struct {
@@ -105,7 +107,7 @@ func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 		listening.Store(true)
 	}
 	return a.serve(ctx, config.Log{}, func(s *service) error {
-		f.Client, f.Roster, f.Log, f.Metrics = c, c.Verifier().Roster, s.log, s.metrics
+		f.Client, f.Roster, f.Log, f.Metrics = c, standingRoster(c.Verifier()), s.log, s.metrics
 		s.tasks.Go(func() error { return dns.Serve(s.ctx, f.Config) })
 		return s.serveAdmin(f.admin, func() error {
 			if !listening.Load() {
@@ -114,6 +116,16 @@ func (a *app) dns(ctx context.Context, c *client.Client, f dnsFlags) (err error)
 			return dns.Probe(s.ctx, c, c.Verifier().Shards(), cmp.Or(f.Timeout, dns.DefaultTimeout))
 		})
 	})
+}
+
+// standingRoster returns a function that gives the newest roster, or nil once a fork has put that in doubt.
+func standingRoster(v *cert.Verifier) func() *roster.Roster {
+	return func() *roster.Roster {
+		if v.Forked() != nil {
+			return nil
+		}
+		return v.Roster()
+	}
 }
 
 // These match the whole of each file that writeAnchors writes, for any key.

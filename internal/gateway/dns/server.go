@@ -66,7 +66,8 @@ type Config struct {
 	// much out of date.
 	CacheFor   time.Duration
 	CacheNames int
-	// Roster, if set, returns the newest that Client knows. No proof outlasts a change of it, since retired keys may have made the proof.
+	// Roster, if set, returns the newest that Client knows, or nil after a fork. No proof outlasts a change of it, since retired keys may
+	// have made the proof.
 	Roster func() *roster.Roster
 
 	// Upstream, if set, makes the gateway a resolver for its clients, which passes names outside .ark to these. See
