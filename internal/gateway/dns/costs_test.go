@@ -113,3 +113,24 @@ func TestBulkyRecordsCountForTheirSizeInTheMemo(t *testing.T) {
 		t.Errorf("the records of %d bulky names are held, where %d may be", held, most)
 	}
 }
+
+func TestForgedAddressesShareOneBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newBulkyRig(t)
+		budget, packet := provenFactor*r.RateLimit, must(request("chain7.ark.", dns.TypeA).Pack())
+		for i := range 4 * budget {
+			must(r.exchange(t.Context(), packet, origin{overUDP, netip.AddrFrom4([4]byte{10, byte(i >> 8), byte(i), 1})}))
+		}
+		if lookups := int(r.registry.lookups.Load()); lookups > budget+maxCNAMEs {
+			t.Errorf("forged queries drew %d lookups, where one network may draw %d", lookups, budget)
+		}
+		resolver := netip.MustParseAddr("192.0.2.1")
+		r.limiter.bucketOf(resolver).paidUntil.Store(0) // It may share that with a forged network.
+		if reply := r.ask(origin{overUDP, resolver}, "other.ark.", dns.TypeA); !reply.Truncated {
+			t.Errorf("a real resolver is not told to come back: %v", reply)
+		}
+		if reply := r.ask(origin{overTCP, resolver}, "other.ark.", dns.TypeA); len(reply.Answer) != 1 {
+			t.Errorf("over TCP: %v", reply)
+		}
+	})
+}

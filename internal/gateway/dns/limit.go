@@ -16,6 +16,9 @@ import (
 //
 // A source that has shown its address is sent no more than it asks for, but it could still take all the workers, and all the lookups
 // that the mirrors allow the gateway. So it has a budget too, which is far larger, and pays more for a query that costs more.
+//
+// Whoever forges addresses can pose as any number of networks. So all sources that have not shown their addresses also share one such
+// budget. When it is spent they are told to try again, and a real client then has its own.
 
 const (
 	// provenFactor is how many times Config.RateLimit that budget is.
@@ -23,7 +26,7 @@ const (
 	// Each lookup after the first counts as another query, and so do so many bytes of a reply, and of data that had to be parsed.
 	// The worst 4 KiB take 6 ms to parse.
 	replyBytes, parsedBytes = 1024, 32
-	// unprovenParsing is how much data may be parsed for a query whose source cannot be charged.
+	// unprovenParsing is how much data may be parsed for a query whose source has no budget of its own to pay from.
 	unprovenParsing = 1024
 )
 
@@ -36,6 +39,7 @@ type limiter struct {
 	seed     maphash.Seed
 	began    time.Time
 	buckets  []bucket
+	unknown  bucket // for the zero address
 }
 
 type bucket struct {
@@ -53,10 +57,13 @@ const (
 )
 
 func newLimiter(perSecond int) *limiter {
-	return &limiter{time.Second / time.Duration(perSecond), maphash.MakeSeed(), time.Now(), make([]bucket, limiterBuckets)}
+	return &limiter{interval: time.Second / time.Duration(perSecond), seed: maphash.MakeSeed(), began: time.Now(), buckets: make([]bucket, limiterBuckets)}
 }
 
 func (l *limiter) bucketOf(addr netip.Addr) *bucket {
+	if !addr.IsValid() {
+		return &l.unknown
+	}
 	bits := 56
 	if addr.Is4() {
 		bits = 24
@@ -110,6 +117,9 @@ func (s *server) limit(q *query) (within bool) {
 		q.standing = realAddress
 	default:
 		q.standing, q.verdict = unproven, s.limiter.judge(q.from.addr, now)
+		if q.verdict == answered && s.provenLimiter.judge(q.payer(), now) != answered {
+			q.verdict = slipped
+		}
 	}
 	if q.cookie != nil {
 		q.cookie = s.cookies.issue(q.cookie, q.from.addr, now)
@@ -118,17 +128,25 @@ func (s *server) limit(q *query) (within bool) {
 	case q.verdict != answered:
 		q.askForProof()
 		return false
-	case q.standing == realAddress && s.provenLimiter.judge(q.from.addr, now) != answered:
+	case q.standing == realAddress && s.provenLimiter.judge(q.payer(), now) != answered:
 		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "too many queries from your network")
 		return false
 	}
 	return true
 }
 
+// payer returns the address whose larger budget pays for q. That is the zero address for all that may be forged.
+func (q *query) payer() netip.Addr {
+	if q.standing == unproven {
+		return netip.Addr{}
+	}
+	return q.from.addr
+}
+
 // charge has q's source pay for work that is worth so many more queries.
 func (s *server) charge(q *query, queries int) {
-	if q.standing == realAddress && queries > 0 {
-		s.provenLimiter.charge(q.from.addr, queries)
+	if q.standing != ownClient && queries > 0 {
+		s.provenLimiter.charge(q.payer(), queries)
 	}
 }
 
