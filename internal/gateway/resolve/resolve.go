@@ -182,8 +182,21 @@ func (t *task) askOwner(q Question, referring *dns.Msg, parent, cut string) (*dn
 	return reply, nil
 }
 
-// sharedSpace is the private addresses of carriers and of overlay networks (RFC 6598).
-var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
+// unrouted are the addresses that the Internet does not carry and that networks use inside, besides those that are called private.
+var unrouted = []netip.Prefix{
+	netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("198.18.0.0/15"),
+	netip.MustParsePrefix("240.0.0.0/4"), netip.MustParsePrefix("fec0::/10"),
+}
+
+// translated addresses end in the IPv4 address that they lead to (RFC 6052).
+var translated = netip.MustParsePrefix("64:ff9b::/96")
+
+func isPublic(addr netip.Addr) bool {
+	if translated.Contains(addr) {
+		addr, _ = netip.AddrFromSlice(addr.AsSlice()[12:])
+	}
+	return addr.IsGlobalUnicast() && !addr.IsPrivate() && !slices.ContainsFunc(unrouted, func(p netip.Prefix) bool { return p.Contains(addr) })
+}
 
 // servers returns the addresses in records, but for those that would let an owner aim queries at this machine or its own network.
 func servers(records []dns.RR) (addrs []netip.AddrPort) {
@@ -196,7 +209,7 @@ func servers(records []dns.RR) (addrs []netip.AddrPort) {
 			addr, _ = netip.AddrFromSlice(rr.AAAA)
 		}
 		addr = addr.Unmap()
-		if addr.IsGlobalUnicast() && !addr.IsPrivate() && !sharedSpace.Contains(addr) {
+		if isPublic(addr) {
 			addrs = append(addrs, netip.AddrPortFrom(addr, port))
 		}
 	}

@@ -12,6 +12,8 @@ func TestAnOwnerCannotAimQueriesAtTheResolversOwnNetwork(t *testing.T) {
 		"A 192.0.2.1": true, "AAAA 2001:db8::1": true,
 		"A 127.0.0.1": false, "A 169.254.169.254": false, "A 10.0.0.1": false, "A 172.16.0.1": false, "A 192.168.1.1": false,
 		"A 100.100.100.100": false, "AAAA fd00::1": false, "AAAA ::ffff:10.0.0.1": false,
+		"A 0.1.2.3": false, "A 198.18.0.1": false, "A 240.0.0.1": false, "AAAA fec0::1": false,
+		"AAAA 64:ff9b::10.0.0.1": false, "AAAA 64:ff9b::192.0.2.1": true,
 	} {
 		glue, err := dns.NewRR(fmt.Sprint("ns.a.ark. ", address))
 		if err != nil {
