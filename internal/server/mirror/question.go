@@ -337,14 +337,12 @@ func (q *question) hear(r reply) {
 		switch held := q.Ledger.Newest(e.name).Slot.Version; {
 		case x.Version <= max(e.item.Version(), held):
 		case held == 0:
-			unknown = append(unknown, record.Slot{Name: e.name, Version: x.Version})
+			unknown = append(unknown, q.recent.requestNew(s.Seat, q.asks[x.Ask].source, record.Slot{Name: e.name, Version: x.Version})...)
 		default:
 			lacking = append(lacking, record.Slot{Name: e.name, Version: x.Version})
 		}
 	}
-	if len(unknown) > 0 {
-		q.watch(s.Seat, q.recent.requestNew(s.Seat, unknown))
-	}
+	q.watch(s.Seat, unknown)
 	if len(lacking) > 0 {
 		q.watch(s.Seat, q.recent.request(s.Seat, lacking))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -50,6 +51,37 @@ func TestInventedHashesDoNotKeepAnUpdatedNameFromBeingRead(t *testing.T) {
 
 		if answers, refusal := r.ask("victim.ark"); refusal != nil || answers[0].Items[0].Version() != 2 {
 			t.Fatalf("after one ask of the attacker's: %+v, %+v", answers, refusal)
+		}
+	})
+}
+
+// Names that the ledger lacks are all alike to a mirror, so it can tell a name that was just claimed from made-up hashes only by who asks.
+func TestInventedHashesDoNotKeepAClaimedNameFromBeingRead(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := start(t, inproc.Options{Limits: new(admit.Default()), Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.GetPages); ok && s.Mirror == 0 {
+				return nil // its ledger stays at checkpoint 0
+			}
+			return m
+		})})
+		r.claim("attacker.ark")
+		r.claim("victim.ark")
+		for host := range byte(4) {
+			dialer := transport.Dialer{Registry: r.cluster.Genesis.ID(), TCP: r.cluster.DialFrom(host)}
+			attacker := must(dialer.Dial(t.Context(), r.cluster.Genesis.Mirrors[0], 0, record.PublicKey{}))
+			defer attacker.Close()
+			twins := make([]record.NameHash, 1000)
+			for i := range twins {
+				twins[i] = record.HashName("attacker.ark")
+				twins[i][29], twins[i][30], twins[i][31] = twins[i][29]+1+host, byte(i>>8), byte(i)
+			}
+			attacker.Send(&wire.Ask{ID: 1, Ask: cert.Ask{Names: twins}})
+		}
+		time.Sleep(100 * time.Millisecond)
+
+		began := time.Now()
+		if answers, refusal := r.ask("victim.ark"); refusal != nil || answers[0].Items[0].Version() != 1 || time.Since(began) > 100*time.Millisecond {
+			t.Fatalf("after %v: %+v, %+v", time.Since(began), answers, refusal)
 		}
 	})
 }
