@@ -72,3 +72,16 @@ func TestOneStrangersForgeriesDoNotShutAGatewayOut(t *testing.T) {
 		}
 	})
 }
+
+// A request to a seat's own mirror costs no handshake, and its sender is no gateway, so it has no excuse for a forged claim.
+func TestAForgerOfClaimsIsFinedByASeatsOwnMirror(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		cluster, limits := inproc.StartSimulated(t, inproc.Options{Mirrors: 1, Certified: true}), admit.Default()
+		limits.Claims = 10
+		c := cluster.Client()
+		g, v := serve(t, New(c, cluster.Seats[0]), limits), c.Verifier()
+		forged := must(newClaim(v, "a.ark", record.GenerateKey()).With([]record.Share{{}}))
+		call(t, g, "POST /v1/claims", sealed(v, forged, ""), 422, new(any))
+		call(t, g, "POST /v1/claims", sealed(v, forged, ""), 503, new(any))
+	})
+}

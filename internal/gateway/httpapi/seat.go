@@ -52,7 +52,7 @@ func (e *exchange) Close() error {
 // It returns what client.Forward would.
 func (a *api) relay(ctx context.Context, shard int, write *wire.Submit) (none client.Forwarded, _ error) {
 	e := &exchange{reply: make(chan wire.Message, 1), broken: make(chan struct{})}
-	caller := a.seat.Shards[shard].Join(e, sourceOf(ctx))
+	caller := a.seat.Shards[shard].JoinForRequest(e, sourceOf(ctx))
 	defer caller.Leave()
 	caller.Handle(write)
 

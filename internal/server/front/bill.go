@@ -17,6 +17,9 @@ const WriteBytes = 1024
 // it were fined for them, any one of its callers could have it shut out. It makes a connection for each. So a claim that is its
 // connection's only write is not fined: its sender has paid for a handshake, which is dearer than the claim.
 type Bill struct {
+	// NoHandshake is set, before the Bill is used, if the writes come by a request that has cost none. No gateway sends those.
+	NoHandshake bool
+
 	envelopes, updates atomic.Int64
 }
 
@@ -30,7 +33,7 @@ func (b *Bill) Add(m *wire.Submit) {
 func (b *Bill) Charge(source *admit.Source, reply wire.Message) {
 	switch m := reply.(type) {
 	case *wire.Refusal:
-		loneClaim := b.envelopes.Load() == 1 && b.updates.Load() == 0
+		loneClaim := !b.NoHandshake && b.envelopes.Load() == 1 && b.updates.Load() == 0
 		if !m.Reason.Temporary() && !loneClaim {
 			source.Forged()
 		}

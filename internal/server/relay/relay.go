@@ -92,6 +92,11 @@ func (r *Relay) Join(client Client, source *admit.Source) *Caller {
 	return &Caller{relay: r, client: client, source: source}
 }
 
+// JoinForRequest is Join for a client that is one HTTP request, and not a connection.
+func (r *Relay) JoinForRequest(client Client, source *admit.Source) *Caller {
+	return &Caller{relay: r, client: client, source: source, bill: front.Bill{NoHandshake: true}}
+}
+
 // Leave stops the replies. The source still pays for them, or a forger could hang up before it is fined.
 func (c *Caller) Leave() {
 	c.relay.mu.Lock()
