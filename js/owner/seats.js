@@ -21,7 +21,7 @@ const isLoopback = (host) => /^(localhost|127\.[0-9.]+|\[::1\])$/.test(host);
 function mayAsk(url, { addrs, relays }) {
   const { protocol, hostname } = new URL(url);
   const hosts = [...addrs, ...relays].map((addr) => addr.replace(/:[0-9]+$/, '').toLowerCase());
-  if (/[?#]/.test(url)) return false;
+  if (/[?#]/.test(url) || !url.startsWith(`${protocol}//`)) return false; // without the slashes it is relative to the page
   if (isLoopback(hostname)) return hosts.some(isLoopback);
   return protocol === 'https:' && hosts.some((host) => `.${hostname}`.endsWith(`.${host}`));
 }

@@ -38,4 +38,5 @@ test('a seat can name only the hosts that the roster gives for it, and those und
   for (const url of ['https://seat.example', 'https://m1.relays.example:8443/ark/', 'https://[2001:db8::1]']) assert.ok(asked(url), url);
   const others = ['victim.example', 'xseat.example', 'seat.example.victim.example', 'seat.example@victim.example', '192.168.1.1', 'localhost', 'localhost.', '0.0.0.0', '[::ffff:127.0.0.1]'];
   for (const url of [...others.map((host) => `https://${host}`), 'http://127.0.0.1:9200', 'http://seat.example']) assert.ok(!asked(url), url);
+  assert.ok(!asked('https:seat.example/../admin'), 'a browser takes that for a path on the page’s own server');
 });
