@@ -12,4 +12,6 @@
 
 **Tried against it.** Fourteen shapes of data were timed. The worst is 65 HIP records of long names, at 5.8 ms, where 100 ordinary records take 0.3. The prices are set by that. The first cure charged only advice, and not RDAP.
 
+**A second reader** found that the parsing which a forged DNS query causes was charged to nobody. It now comes from [one budget](bug-dns-unlimited.md) for all such queries.
+
 **What is left.** `ark zone` parses every name, so many such names make an export slower, by up to 6 ms each.

@@ -12,4 +12,6 @@
 
 **Tried against it.** With the shared count alone, the files ran out before the places did. A gate then cannot make room, so six addresses could have it hang up on everybody, peers included.
 
+**A second reader** read the counts for the lobby and for dismissed connections, and found none that a stranger can hold beyond its gate's share.
+
 **What is left.** Trusted addresses have no places, and can still take every file that is not reserved.

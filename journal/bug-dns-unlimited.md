@@ -12,4 +12,6 @@
 
 **Tried against it.** Only a proven source is charged to that budget, so forged packets cannot spend a victim's.
 
-**What is left.** Whoever can forge addresses can still keep a public gateway busy. The cache of proofs, which is off by default, is bounded by names, so it can take 400 MB.
+**A second reader** drew 16,000 lookups with 2,000 queries from forged networks, where one real network could draw 500. All sources that have not shown their addresses now share one such budget, and beyond it are told to come back with a cookie or over TCP: `TestForgedAddressesShareOneBudget`. So by default a gateway answers at most 5,000 strangers' queries a second over UDP without a cookie.
+
+**What is left.** A forged flood sends real resolvers that have no cookies to TCP, and the gateway must still read each packet. The cache of proofs, which is off by default, is bounded by names, so it can take 400 MB.

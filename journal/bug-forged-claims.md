@@ -12,4 +12,6 @@
 
 **Tried against it.** One forgery on each connection is not fined, but the handshakes hold that to 250 a second, an eighth of the valid claims that the source may make.
 
+**A second reader** followed every lasting refusal back to its cause, and found none that a stranger or a liar can bring on another's valid write. But a claim that came by HTTP to a seat's own mirror counted as its connection's only write, although it had cost no handshake. It is now fined: `TestAForgerOfClaimsIsFinedByASeatsOwnMirror`.
+
 **What is left.** Valid claims are not fined, and a machine that is too slow for the lanes still takes in more of them than it can fold. With an endless flood of those on that one core, honest claims took 3.3 to 4.4 s.

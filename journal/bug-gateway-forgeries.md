@@ -12,4 +12,6 @@
 
 **Tried against it.** The first cure left three ways to have the gateway fined by a seat's relay: a forged claim, an open claim of a released name, and a forgery of a version that was taken, at a seat that was behind. It also failed every update while lookups failed.
 
+**A second reader** looked for an update that the gateway verifies and a seat refuses for good, by reading. The only one is a change of roster that nine offline keys have signed although it is a slip, and `ark` does not sign those.
+
 **What is left.** A gateway is one source at each seat, so a mob of callers with valid writes can still use up its budgets.

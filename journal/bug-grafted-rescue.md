@@ -15,4 +15,6 @@ If it is shown a second branch that nine offline keys have signed, it verifies n
 **Tried against it.** The first cure stopped only the record of an ordinary change. The record of a true rescue still worked. So did a whole forged branch that copies the true operators and version, under which every honest answer verifies: that is why a reader compares even when nothing fails.
 Letting a restart lapse with its signers was no help against that, since the forger keeps its own offline keys seated.
 
+**A second reader** found two ways round the fix, [after a rescue](bug-fork-after-a-rescue.md) and [in a DNS gateway's cache](bug-cached-across-a-fork.md). The proof that a reader must stop was checked, and holds for one that followed the true chain early too. The threat model now says why.
+
 **What is left.** An operator keeps the branch that it had first, so it must be set up with the newest changes. Python remembers nothing between runs.

@@ -12,4 +12,6 @@
 
 **Tried against it.** The first cure paid for histories from the capacity for lookups. Forty addresses that asked for lookups then kept that too low for any page of 200 versions.
 
+**A second reader** read the charges for requests that are sent ahead of their debts, or whose sender hangs up, and found no way round them.
+
 **What is left.** A request is refused if its turn takes 2 s. Behind relays, by arithmetic, some 13 addresses that ask for the dearest pages can make it so. The reader then needs a mirror, or another operator.

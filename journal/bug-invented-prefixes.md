@@ -12,4 +12,6 @@
 
 **Tried against it.** By reading: to use up the other allowance takes hundreds of real names whose certificates do not come. One allowance for each prefix was weighed and dropped, since one address can make enough claims to get round it.
 
-**What is left.** Made-up hashes can still make a lookup of a name that was just claimed wait for the next checkpoint. The vain watches also count against the mirror's share at the operators, so a mob that fills the operators' watches too might get the old effect; that was not run. No answer is wrong. The whole cure is to have the rest of the hash in each exception, which changes every verifier.
+**A second reader** had a name that was just claimed refused after 3 s, at a mirror whose ledger stood still. Once a seat's allowance is used up, each source now still gets 4 places, from a reserve of 256: `TestInventedHashesDoNotKeepAClaimedNameFromBeingRead`. A liar can therefore cause three times the vain requests that it first could.
+
+**What is left.** A mob of over 64 addresses can use up the reserve too, and such a lookup then waits for the next checkpoint. The vain watches also count against the mirror's share at the operators, so a mob that fills the operators' watches too might delay updated names as well; that was not run. No answer is wrong. The whole cure is to have the rest of the hash in each exception, which changes every verifier.

@@ -10,4 +10,6 @@
 
 **Tried against it.** The first cure kept the longer of two tabs' lists, so a longer forged branch replaced the true one unnoticed. The lists are now weighed like any two servers'.
 
+**A second reader** read the storing of changes for lists in which one is forged, for two tabs on different branches, and for a fork that is settled later, and found no way to take a change back. A result that is on the screen stays there when the roster changes.
+
 **What is left.** A tab learns what another has stored only when it is opened, or hears news itself.

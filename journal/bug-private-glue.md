@@ -12,4 +12,6 @@
 
 **Tried against it.** IPv4 addresses in IPv6 form, and servers without glue, take the same path.
 
+**A second reader** got queries sent to `240.0.0.1`, `198.18.0.1`, `0.1.2.3`, `fec0::1` and a private address behind NAT64's prefix. Those are now passed over too.
+
 **What is left.** A network that uses public addresses inside can still be sent queries, to port 53.

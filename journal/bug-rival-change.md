@@ -14,4 +14,6 @@ Servers and the HTTP API send the change before their news too. No format change
 **Tried against it.** The first cure demanded the same content. A draft that was signed and then dropped got round it, and so did a change that was certified just before a rescue.
 Naming a roster by its content would have missed those two as well. Once the content could differ, remembered signatures let a retired key pass for the newcomer's, so the key is now part of what is remembered.
 
+**A second reader** held the three verifiers against each other. Go took a rival that was followed by another rival of the same version for a firm branch, where JavaScript and Python did not. Go now agrees with them, and two vectors show it.
+
 **What is left.** A reader is deceived until an honest server reaches it, which [cannot be helped](../docs/threat-model.md#retired-keys). Longer forgeries are [grafted-rescue](bug-grafted-rescue.md).

@@ -23,4 +23,6 @@ Claims now depend on lookups: while those are shed, `Submit` is refused and `Sav
 
 **Tried against it.** A proof that has lapsed, an answer to a nonce that the caller chose, a client that reaches one seat, and a registry that sheds lookups.
 
+**A second reader** read the JavaScript client and the page for an envelope that leaves on a retry, after a change or a fork, or after a suspension, and for a request that shows the name first. There was none.
+
 **What is left.** A claim is as secret as a lookup is fresh. Nine keys of the only roster that a client knows can forge the proof, if they answer before any honest server: see [the threat model](../docs/threat-model.md#retired-keys).

@@ -12,4 +12,6 @@
 
 **Tried against it.** The count was compared with all that `Node.Verify` checks. A batch was not counted, so batches and reports together got twice the budget. Now it is.
 
+**A second reader** compared the count again with all that an operator verifies, changes of roster included, and found nothing that is left out.
+
 **What is left.** By arithmetic a liar can still take a little over one core.

@@ -18,4 +18,6 @@
 
 **The cost.** Seats move one at a time.
 
+**A second reader** went through the fields again, and looked for a change that one honest operator would admit and another refuse. There was none.
+
 **What is left.** A roster cannot show that a key's secret exists, or that an address is the right one. Five offline keys that nobody holds would end all changes, so each newcomer should sign something with its own.

@@ -13,4 +13,6 @@ A server shows its checkpoint's record in place of a newer one whose own certifi
 
 **Tried against it.** The vectors try four seated signers, a bad signature, statements beside such a checkpoint, and a rescue since. The rule is not for a record's own certificate: one honest early endorser, four liars and four retired keys could then show a rival that never won.
 
+**A second reader** traced such an answer into saved lookups, certificates, renewals and the page, and compared the three verifiers, by reading. It passes for fresh in none. A gateway that has only such an answer can reply to a repeated update with its retired certificate: the record is the true one, but the caller's verifier refuses the proof.
+
 **What is left.** If the outage comes before the old key's epoch has ended, the writes since the last checkpoint cannot be read until it is over.

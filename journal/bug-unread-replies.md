@@ -12,4 +12,6 @@
 
 **Tried against it.** The first cure refused whoever found no room, so twelve addresses could deny the page's script to everyone. The same fault was looked for in DNS over TCP, where replies are now [charged by size](bug-dns-unlimited.md).
 
+**A second reader** took the bound away, and `TestRepliesThatNobodyReadsStayWithinTheBuffers` failed with 60 MiB held where 16 are allowed.
+
 **What is left.** A reply is encoded before it is counted. A mob of a few hundred addresses can make a slow reader of a megabyte the largest holder.

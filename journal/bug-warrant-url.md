@@ -12,4 +12,6 @@
 
 **Tried against it.** The first cure refused a list of loopback names. It let through every other server, private addresses, `localhost.`, `0.0.0.0`, and any local port if the gateway was local.
 
+**A second reader** found that `https:seat.example/../path` passed, which a browser reads as a path on the page's own server. A URL must now have its two slashes.
+
 **What is left.** A seat can point a name of its own at another's address. That server gets a TLS hello, as it does from the Go client.
