@@ -85,7 +85,7 @@ func (r *referee) examineDisk(m *machine) {
 	}
 	stands, frames := new(cert.Header), m.stored()
 	for _, f := range frames {
-		if b := f.Batch; b != nil {
+		if b := f.Batch; b != nil && f.Roster == m.last.Roster { // An earlier roster's may be of a forged epoch.
 			if sent := m.batches[place{epoch: f.Epoch, number: f.Batches}]; sent != nil && sent.Roster == f.Roster && sent.Contradicts(b.Header) {
 				r.note("disks from a past that was undone", m)
 				break
