@@ -1,0 +1,53 @@
+# The wide check, beside the fixes
+
+[The promises](../docs/promises.md) were checked on real processes while the bugs of the review of d98578b were being fixed. Its author wrote none of the registry's code.
+Every run is here, and all ran on 8 cores of a machine that was busy. Two or three clusters often shared those cores, which is more than the limits of seconds allow for.
+
+## What it found
+
+- **[A start could clear 6 GiB of memory](bug-start-clears-6-gib.md)**, and take 14 s over it. It showed in the first run after the check began to look at memory.
+- **[A stale lookup asked only the relays](bug-stale-from-relays-only.md)**, so a new client got an old disk's answer though every operator could be reached.
+
+Both are fixed. With at most four liars, no run lost a saved write that a rescue had not listed, certified two records for a slot, or gave an old answer as fresh.
+
+## The runs
+
+| Commit | Seed | What | Result |
+|---|--:|---|---|
+| 0b1fadc | 2701 | `disks`, `rosters`, `liars`, `readers`, `relays`, `leaders` | Passed |
+| | | `keys` | **P11**: `stale-between-keys`, which was not yet fixed |
+| | | `starved` | Did not start, since it was run where there was no `wan.json`. That now has a plain error |
+| 1d0cbd3 | 2702 | `rescues`, `leaks`, and an upgrade from d98578b in turn | Passed |
+| | | `machines` | **P20**, by a fault of the check: its file of a future format had a wrong checksum, and was rightly set aside as damaged. With the right one it passed, at 562e474 |
+| 562e474 | 2703 | `backups`, `keys`, `rescues`, `relays`, and an upgrade in turn | Passed |
+| | | `leaks` | **P33**: the 6 GiB |
+| | 2704 | `backups` | Passed |
+| | | `relays` | **P19**: the stale lookup. Seed 2706 showed it again at 908c170 and 87455bd, once the episode aimed at it |
+| 822dff3 | 2705 | `arkcheck` plain and `--aimed`, `starved`, and all the workloads but `long-partition` | Passed. In `starved` one step took 44.8 s |
+| 908c170 | 2707 to 2709 | Three mixtures of rescues, changes of key, crash loops, floods and random faults, with up to four liars | Passed |
+| | 2710 | Five liars | Failed, as it must: the operators had forked before the load began |
+| 87455bd | 2711 | `upgrade` | Passed |
+| | | `rosters` | **P38**: 12 of 30,836 calls ended over 3 s late, beside up to three other clusters |
+| 88f612c | 2712 | All plans but `readers` and `starved` | Passed |
+| | | `readers` | **P38**: one of 22,114 calls ended 3.07 s late, beside one other cluster |
+
+`short` passed with seed 1 three times, once on two cores and without root.
+
+Both breaches of P38 came as an outage on two shards ended. Many clients were late together, and they all live in the driver's one process, so it was probably short of processors. That is not proven.
+
+**The workloads passed both checkers, but refused much**: 21% of all operations in `thieves`, 34% in `spread` and 75% in `swamped`. Another cluster shared their cores, so those figures say little of the registry.
+
+## What a restart costs
+
+When all operators are killed twice within seconds, and only nine come back, a demanded step took up to 35 s before the rule for rejoining was changed, and up to 13 s at 88f612c.
+
+## What was wrong with the first draft of the check
+
+A misspelt plan ran nothing, and passed. So did a recording that had been cut short. The count for P27 could not fail by itself. A run that stopped early did not say which episodes it had left out.
+The judge refused every certificate from before a rescue, and had no tests.
+
+## What it does not do
+
+- The liars of a rescue hand in true surveys. `TestRescue` and the tests of `internal/server/rescue` have some that do not.
+- The thief of `leaks` runs the honest program with the retired keys. Forgeries that need more are in the simulator.
+- P37 has no limit of time, and P66 is left to the browser's tests. P15 needs many machines.
