@@ -19,6 +19,7 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/buildinfo"
+	"github.com/ark-registry/ark/internal/cli/spool"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -38,7 +39,8 @@ type app struct {
 	handover     bool                       // the write is a change of roster whose new key takes over the old key's directory
 
 	stdout, stderr io.Writer
-	began          bool // the command line was understood
+	spools         []*spool.Writer // the same two, once the command has turned out to be a server
+	began          bool            // the command line was understood
 	reported       bool
 }
 
@@ -49,6 +51,7 @@ func Main(args []string) int {
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
 	a := &app{stdout: os.Stdout, stderr: os.Stderr, interrupted: ctx.Done(), opened: map[string]record.Signer{}}
+	defer a.flushOutput()
 	root := a.root()
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/buildinfo"
 	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/cli/spool"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -32,10 +34,36 @@ type service struct {
 	tasks   *errgroup.Group
 }
 
-// serve calls start, and then waits until a signal comes or a task fails, and for every task to end.
-func (a *app) serve(ctx context.Context, settings config.Log, start func(*service) error) error {
+// spoolOutput keeps whoever reads the command's output from ending it by going away, and from holding it up by reading no more.
+func (a *app) spoolOutput() {
+	if a.spools != nil {
+		return
+	}
 	// Go would end the process at the first line that nobody reads, and by a signal that systemd takes for a clean exit.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	stdout, stderr := spool.New(a.stdout), spool.New(a.stderr)
+	a.stdout, a.stderr, a.spools = stdout, stderr, []*spool.Writer{stdout, stderr}
+}
+
+// flushOutput does not wait long, since a server that has failed is started again only once it has exited.
+func (a *app) flushOutput() {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	for _, s := range a.spools {
+		s.Flush(ctx)
+	}
+}
+
+func (a *app) droppedLines() (count float64) {
+	for _, s := range a.spools {
+		count += float64(s.Dropped())
+	}
+	return count
+}
+
+// serve calls start, and then waits until a signal comes or a task fails, and for every task to end.
+func (a *app) serve(ctx context.Context, settings config.Log, start func(*service) error) error {
+	a.spoolOutput()
 	options := &slog.HandlerOptions{Level: settings.Level}
 	s := &service{log: slog.New(slog.NewTextHandler(a.stderr, options)), metrics: prometheus.NewRegistry()}
 	if a.json || settings.Format == "json" {
@@ -47,6 +75,8 @@ func (a *app) serve(ctx context.Context, settings config.Log, start func(*servic
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	build := prometheus.GaugeOpts{Name: "ark_build_info", Help: "1, with the version of the software.", ConstLabels: prometheus.Labels{"version": buildinfo.Version()}}
 	s.metrics.MustRegister(prometheus.NewGaugeFunc(build, func() float64 { return 1 }))
+	dropped := prometheus.CounterOpts{Name: "ark_log_dropped_lines_total", Help: "Lines of the log that were dropped because its reader had stalled."}
+	s.metrics.MustRegister(prometheus.NewCounterFunc(dropped, a.droppedLines))
 	s.tasks, s.ctx = errgroup.WithContext(ctx)
 	s.tasks.Go(func() error { return start(s) })
 	if err := s.tasks.Wait(); err != nil && !errors.Is(err, context.Canceled) {
