@@ -104,8 +104,8 @@ the old place no longer starts, so one key cannot run on two machines.`,
 		step("in", "Let the operator start here, from a directory that has been moved out", (*custody.Dir).MoveIn, "ark operator run"))
 }
 
-// awaitAlone waits for as long as another process answers for this key. It is for a key that has never run on this machine, and may
-// have been left running on another. Two processes with one key would contradict each other, and be convicted.
+// awaitAlone waits for as long as another process answers for this key. It is for an operator whose directory is empty or a copy,
+// and which may have been left running on another machine. Two processes with one key would contradict each other, and be convicted.
 func (s *operatorSetup) awaitAlone(ctx context.Context, log *slog.Logger) error {
 	const askFor, warnEvery = 2 * time.Second, time.Minute
 	c, err := client.Dial(ctx, client.Config{Genesis: s.genesis, RosterChanges: s.rosters.Changes(0)})

@@ -179,6 +179,7 @@ func copyFile(from, to string) error {
 }
 
 func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
+	a.spoolOutput()
 	data, err := a.openData(setup)
 	if err != nil {
 		return err
@@ -196,8 +197,10 @@ func (a *app) runOperator(ctx context.Context, setup *operatorSetup) error {
 	return a.serve(ctx, setup.Log, func(s *service) error {
 		s.log.Info("starting", "version", buildinfo.Version(), "registry", setup.genesis.ID(), "key", setup.key.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
 		s.warnOfSystem()
-		if data.RanUnder == 0 && !data.HasLog {
-			s.log.Warn("this key has never run here. "+setup.adviseOnRosters(), "roster", setup.rosters.Roster().Version())
+		if !data.HasLog || data.Restored != "" {
+			if data.RanUnder == 0 {
+				s.log.Warn("this key has never run here. "+setup.adviseOnRosters(), "roster", setup.rosters.Roster().Version())
+			}
 			if err := setup.awaitAlone(s.ctx, s.log); err != nil {
 				return err
 			}
