@@ -66,7 +66,7 @@ func (a *app) halt(s *operatorSetup, out string) error {
 		checkpoint = survey.Checkpoint.Number
 	}
 	a.report(map[string]any{"file": out, "shard": s.Shard, "remembers": survey.Remembers, "checkpoint": checkpoint}, func() {
-		a.printf("Halted shard %d, whose ledger is at checkpoint %d. Publish %s, and the files ledger-* in %s.", s.Shard, checkpoint, out, s.Data)
+		a.printf("Halted shard %d, whose ledger is at checkpoint %d. Publish %s, and the files ledger-* and rosters in %s.", s.Shard, checkpoint, out, s.Data)
 		if !survey.Remembers {
 			a.printf("It has no complete log. If this is not one of the disks that were lost, check the directory, and halt again.")
 		}

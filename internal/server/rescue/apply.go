@@ -57,13 +57,12 @@ func Apply(fs disk.FS, v *cert.Verifier, shard int, carried []*record.Record, co
 	case ran:
 		reached, err = restartLedger(fs, v, restart, carried, copied)
 		return reached, cmp.Or(err, ErrApplied)
-	case last.Roster < version && !halted:
+	case !halted && last.Roster >= version: // All is done, unless it lacks the ledger.
+		return restartLedger(fs, v, restart, carried, copied)
+	case !halted:
 		return false, ErrNotHalted
 	}
 	// The operator stays halted until the last step, so a crash leaves nothing half done that could run.
-	if err := members.Halt(fs); err != nil {
-		return false, err
-	}
 	if err := members.SaveRosters(fs, v.Changes(0)); err != nil {
 		return false, err
 	}

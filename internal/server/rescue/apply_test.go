@@ -152,6 +152,25 @@ func TestTheLedgerCanBeSuppliedAfterTheStart(t *testing.T) {
 	}
 }
 
+// An operator that waits for pages has written nothing to its log, but its keep knows that it has started, and lets it apply the
+// plan no more once it is halted.
+func TestSupplyingTheLedgerNeverHaltsTheOperatorAgain(t *testing.T) {
+	p, fs := newSignedPlan(), halted()
+	must(p.apply(fs, nil))
+	if _, err := p.apply(fs, faultfs.NewMemory()); err == nil || members.CheckNotHalted(fs) != nil {
+		t.Fatalf("a directory without the ledger was named: %v; and then: %v", err, members.CheckNotHalted(fs))
+	}
+	for step, err := 1, faultfs.ErrInjected; err != nil; step++ {
+		fs := fs.Clone()
+		fs.FailStep(step, faultfs.Lost)
+		_, err = p.apply(fs, p.copied)
+		fs.Crash(nil)
+		if fs = fs.Clone(); members.CheckNotHalted(fs) != nil || !must(p.apply(fs, p.copied)) {
+			t.Fatalf("after a crash at step %d it is halted, or cannot be given the ledger", step)
+		}
+	}
+}
+
 func TestApplySurvivesACrashAtEveryStep(t *testing.T) {
 	p, before := newSignedPlan(), halted()
 	for _, how := range []faultfs.Failure{faultfs.Lost, faultfs.Kept} {
