@@ -29,8 +29,9 @@ const (
 type pages struct {
 	ledger       *ledger.Ledger
 	newest, bulk pagesQueue
-	histories    pagesQueue    // pages of a name's history, which have a budget of their own
-	yielding     []*pagesQueue // give up half of what is served here, so that they have over a third of the budget left
+	histories    pagesQueue // pages of a name's history, which have a budget of their own
+	// These give up half as large a part of their budgets as the pages that are served here take of theirs, and so keep over a third.
+	yielding []*pagesQueue
 
 	mu     sync.Mutex
 	queued map[transport.Conn]int
@@ -151,8 +152,11 @@ func (p *pages) serve(ctx context.Context, l *pagesQueue) {
 		if l == &p.newest {
 			p.bulk.bytes.ReserveN(time.Now(), size*3/4)
 		}
-		for _, other := range p.yielding {
-			other.bytes.ReserveN(time.Now(), size/2)
+		if l != &p.histories {
+			for _, other := range p.yielding {
+				proportion := min(1, float64(other.bytes.Limit()/l.bytes.Limit()))
+				other.bytes.ReserveN(time.Now(), int(proportion*float64(size/2)))
+			}
 		}
 		_ = l.bytes.WaitN(ctx, size) // it fails only as ctx ends
 	}

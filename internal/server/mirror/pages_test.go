@@ -87,3 +87,35 @@ func TestAFollowerDoesNotWaitBehindABulkDownload(t *testing.T) {
 		}
 	})
 }
+
+// At a seat with relays, strangers have an eighth of the budget. If they paid for half of each byte that a peer draws, one liar, or one
+// long catch-up, would run up a debt that kept every uncertified mirror waiting for four times as long.
+func TestAPeerThatDrawsPagesLeavesStrangersAPartOfASmallBudget(t *testing.T) {
+	l := imported(t)
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond, seconds = 8 << 20, 20
+		peers, strangers, size := newPages(l, perSecond), newPages(l, perSecond/8), l.Checkpoint().Pages
+		peers.yielding = []*pagesQueue{&strangers.bulk}
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(seconds*time.Second, cancel) // A limiter does not wait beyond a deadline.
+		draw := func(p *pages) (bytes int) {
+			go p.serve(ctx, &p.bulk)
+			conn, source := &sink{sent: make(chan wire.Message, 1)}, new(admit.Source)
+			for ctx.Err() == nil {
+				p.enqueue(conn, source, &wire.GetPages{Count: 1, Size: size})
+				select {
+				case <-ctx.Done():
+				case m := <-conn.sent:
+					if reply, served := m.(*wire.Pages); served {
+						bytes += len(reply.Pages[0])
+					}
+				}
+			}
+			return bytes
+		}
+		go draw(peers)
+		if bytes, budget := draw(strangers), seconds*perSecond/8; bytes < budget/3 || bytes > budget*2/3 {
+			t.Errorf("a stranger was served %d bytes, of a budget of %d", bytes, budget)
+		}
+	})
+}
