@@ -5,6 +5,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/server/rescue"
@@ -25,5 +26,23 @@ func TestALiarsCopyOfALedgerCannotWriteOutsideItsDirectory(t *testing.T) {
 	_, _ = rescue.NewPlan(c.v, rescue.Sources{Ledgers: []disk.FS{dir}, Operators: c.v.Roster().Operators})
 	if now := must(os.ReadFile(victim)); string(now) != mine {
 		t.Errorf("a file outside the copy now holds %q", now)
+	}
+}
+
+// An archive can hold a file of any length at no cost, if that is all zeros.
+func TestALiarsCopyOfALedgerCannotFillThePlannersMemory(t *testing.T) {
+	const huge = 1 << 30
+	c, copied := newCeremony(), t.TempDir()
+	for _, name := range []string{"ledger-checkpoint", "rosters", "ledger-pages"} {
+		must(0, os.WriteFile(filepath.Join(copied, name), nil, 0o600))
+		must(0, os.Truncate(filepath.Join(copied, name), huge))
+	}
+	dir := must(openExisting(copied))
+	defer dir.Close()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, _ = rescue.NewPlan(c.v, rescue.Sources{Ledgers: []disk.FS{dir}, Operators: c.v.Roster().Operators})
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc >= huge {
+		t.Errorf("the plan took %d MiB", (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
 }

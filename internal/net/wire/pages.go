@@ -19,6 +19,9 @@ func (m *Checkpoint) Code(c *codec.Codec) { codec.Pointer(&m.Certified, c) }
 // GetPages requests up to Count pages from First on, proven against the log as it was when it had Size pages.
 type GetPages struct{ ID, First, Count, Size uint64 }
 
+// Unproven is the Size that asks for an excerpt of the server's file of pages, from the byte First on, in pieces and with no proof.
+const Unproven = 0
+
 func (m *GetPages) Code(c *codec.Codec) {
 	c.Uint64(&m.ID)
 	c.Uint64(&m.First)

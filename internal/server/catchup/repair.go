@@ -1,11 +1,13 @@
 package catchup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 )
 
@@ -14,6 +16,8 @@ const (
 	repairTurn = 5 * time.Second
 	// repairPause is how long Repair waits before it tries such a gap again.
 	repairPause = 5 * time.Second
+	// borrowPatience is how long one peer may take in all over the excerpts of its file.
+	borrowPatience = 8 * time.Second
 )
 
 // Repair mends the ledger's damaged pages as they are found, and returns it to its checkpoint if it was opened with damage. It
@@ -29,6 +33,12 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 			case errors.Is(err, context.DeadlineExceeded):
 				again = time.After(repairPause)
 			case err != nil:
+				return err
+			}
+		}
+		// A turn that has brought no page may mean that every peer has lost some hashes too.
+		if again != nil && f.ledger.Lacks(0) == gaps[0].First {
+			if err := f.borrow(ctx); err != nil {
 				return err
 			}
 		}
@@ -60,4 +70,46 @@ func (f *Fetcher) fill(ctx context.Context, gap ledger.Gap) error {
 			return gap.Proof.Pages // The ledger has given those pages up.
 		})
 	})
+}
+
+// borrow tries the file of one peer after another, for as long as the ledger is adrift.
+func (f *Fetcher) borrow(ctx context.Context) error {
+	for _, p := range f.peers {
+		if ctx.Err() != nil || !f.ledger.Adrift() {
+			break
+		}
+		patience := borrowPatience
+		err := f.ledger.Borrow(ctx, func(position int64) []byte {
+			began := time.Now()
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			data := f.excerpt(ctx, p.seat, position)
+			patience -= time.Since(began)
+			return data
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// excerpt returns what a peer says that its file of pages holds from a position on, or nothing.
+func (f *Fetcher) excerpt(ctx context.Context, seat int, position int64) []byte {
+	conn, err := f.dial(ctx, seat)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	conn.Send(&wire.GetPages{ID: 1, First: uint64(position), Size: wire.Unproven})
+	for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
+		switch m := m.(type) {
+		case *wire.Pages:
+			return bytes.Join(m.Pages, nil)
+		case *wire.Refusal:
+			return nil
+		}
+	}
+	return nil
 }

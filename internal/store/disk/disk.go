@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -43,7 +44,9 @@ type File interface {
 }
 
 // ReadFile returns a file's contents, or nil if there is no such file.
-func ReadFile(dir FS, name string) ([]byte, error) {
+func ReadFile(dir FS, name string) ([]byte, error) { return readFile(dir, name, math.MaxInt64) }
+
+func readFile(dir FS, name string, maxSize int64) ([]byte, error) {
 	if names, err := dir.List(); err != nil || !slices.Contains(names, name) {
 		return nil, err
 	}
@@ -52,6 +55,9 @@ func ReadFile(dir FS, name string) ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
+	if f.Size() > maxSize {
+		return nil, fmt.Errorf("%s is %w: it has %d bytes", name, ErrDamaged, f.Size())
+	}
 	data := make([]byte, f.Size())
 	_, err = io.ReadFull(io.NewSectionReader(f, 0, f.Size()), data)
 	return data, err

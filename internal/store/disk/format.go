@@ -2,11 +2,13 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -38,6 +40,8 @@ type Format struct {
 	// Protocol1 is the last version that was written under version 1 of the protocol, if the layout has changed since. Such a
 	// file is of another registry than any that this program can serve, and the error for it says so.
 	Protocol1 int
+	// MaxSize, unless it is zero, is far more than a true file holds. Read takes a larger one for damaged, and spends no memory on it.
+	MaxSize int64
 }
 
 const (
@@ -128,7 +132,7 @@ func (f Format) Encode(v codec.Value) ([]byte, error) {
 
 // Read fills v from the file that Write made, and reports whether it did. It changes nothing. A missing file is no error.
 func (f Format) Read(dir FS, v codec.Value) (found bool, _ error) {
-	data, err := ReadFile(dir, f.Kind)
+	data, err := readFile(dir, f.Kind, cmp.Or(f.MaxSize, math.MaxInt64))
 	if data != nil && Unreadable(err) {
 		return false, fmt.Errorf("%s is %w: %w", f.Kind, ErrDamaged, err)
 	} else if data == nil || err != nil {

@@ -12,7 +12,7 @@ import (
 
 const headFile = "ledger-checkpoint"
 
-var headFormat = disk.Format{Kind: headFile, Version: FormatVersion, Protocol1: 1}
+var headFormat = disk.Format{Kind: headFile, Version: FormatVersion, Protocol1: 1, MaxSize: 1 << 20}
 
 // A head is the newest checkpoint whose pages are durable. Only its checksum is checked, since its certificate may be of
 // a roster that a process does not know yet when it starts.

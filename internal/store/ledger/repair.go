@@ -58,7 +58,7 @@ func (l *Ledger) Recover() error {
 func (l *Ledger) MendFrom(dir disk.FS) error {
 	if source, err := openLog(dir); err == nil {
 		defer source.file.Close()
-		if err := errors.Join(source.check(0), l.takeFrom(source)); err != nil {
+		if err := errors.Join(source.check(0), l.takeFrom(source), l.Borrow(context.Background(), source.excerpt)); err != nil {
 			return err
 		}
 	}

@@ -1,15 +1,18 @@
 package ledger_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
@@ -120,18 +123,65 @@ func TestLostHeadersCostOnlyTheirOwnPages(t *testing.T) {
 	}
 }
 
+func excerptsOf(peer *ledger.Ledger) ledger.Excerpts {
+	return func(position int64) []byte {
+		return bytes.Join(peer.Pages(&wire.GetPages{First: uint64(position), Size: wire.Unproven}).Pages, nil)
+	}
+}
+
 // Each page has a sound copy. But a ledger that has lost a page's hash along with its rows can prove none of its other pages.
 func TestTwoLedgersThatHaveEachLostASectorMendEachOther(t *testing.T) {
-	knownbug.Expect(t, "sector-in-every-ledger", "neither ledger is mended")
 	d := newDamageable(t, 20)
 	a, b := d.disk.Clone(), d.disk.Clone()
 	spoil(a, 1024, 1536, 0)
 	spoil(b, 4096, 4608, 0)
+	joined := a.Clone()
 	first, second := d.Open(a), d.Open(b)
-	d.mend(first, second)
+	d.Must(d.Open(joined).MendFrom(b)) // as a rescue does
+	d.Must(first.Borrow(t.Context(), excerptsOf(second)))
+	d.mend(first)
 	d.mend(second, first)
-	if first.Checkpoint() == nil && second.Checkpoint() == nil {
-		t.Error("neither ledger is mended")
+	for _, fs := range []*faultfs.Memory{a, b, joined} {
+		d.wantWhole(t, fs)
+	}
+}
+
+func TestBorrowingMendsAnyDamageThatThePeerDoesNotShare(t *testing.T) {
+	d, random := newDamageable(t, 30), rand.New(rand.NewPCG(2, 2))
+	for range 300 {
+		fs := d.disk.Clone()
+		for range 1 + random.IntN(3) {
+			from := 64 + random.Int64N(d.ends[29]-64)
+			spoil(fs, from, from+1+random.Int64N(600), []byte{0, 1, 0xff}[random.IntN(3)])
+		}
+		l := d.Open(fs)
+		fs.FailStep(1+random.IntN(12), faultfs.Lost)
+		if l.Borrow(t.Context(), excerptsOf(d.peer)) != nil {
+			fs.Crash(random)
+		}
+		fs = fs.Clone()
+		l = d.Open(fs)
+		if d.Must(l.Borrow(t.Context(), excerptsOf(d.peer))); l.Adrift() {
+			t.Fatal("it is still adrift")
+		}
+		d.mend(l, d.peer) // Pages whose hashes it still had are fetched with proofs.
+		d.wantWhole(t, fs)
+	}
+}
+
+// The liar's pages match their headers, and are as long as the true ones.
+func TestNothingIsBorrowedFromALiar(t *testing.T) {
+	d := newDamageable(t, 20)
+	fs, forged := d.disk.Clone(), []byte(d.disk.Contents()[pagesFile])
+	spoil(fs, d.ends[2], d.ends[3], 0)
+	header, rows := forged[d.ends[2]:][:36], forged[d.ends[2]+36:d.ends[3]]
+	rows[len(rows)-1]++
+	hash := sha256.Sum256(append([]byte{merkle.LeafPrefix}, rows...))
+	copy(header[4:], hash[:])
+	l, before := d.Open(fs), fs.Contents()
+	d.Must(l.Borrow(t.Context(), func(position int64) []byte { return forged[position:] }))
+	if !maps.Equal(fs.Contents(), before) {
+		t.Error("the ledger has been changed")
 	}
 }
 

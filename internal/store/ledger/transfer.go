@@ -24,6 +24,10 @@ func (l *Ledger) Pages(request *wire.GetPages) *wire.Pages {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
 	reply, first, size := &wire.Pages{ID: request.ID}, request.First, request.Size
+	if size == wire.Unproven {
+		reply.Pages = slices.Collect(slices.Chunk(l.log.excerpt(int64(first)), MaxPage))
+		return reply
+	}
 	if k := l.current.Load().stored; k == nil || size > k.Pages || first >= size || !l.log.holds(&k.Checkpoint) {
 		return reply
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	rostersFormat  = disk.Format{Kind: "rosters", Version: 2, Protocol1: 1}
+	rostersFormat  = disk.Format{Kind: "rosters", Version: 2, Protocol1: 1, MaxSize: 256 << 20}
 	evidenceFormat = disk.Format{Kind: "evidence", Version: 2, Protocol1: 1}
 )
 
