@@ -26,5 +26,10 @@ The same command now finds that the registry waits, and then rescues it: in two 
 **What was tried against it.** A power cut at each step, with the keep's unsynced notes lost; damage to each new file; a lost keep; a directory from an earlier release; a backup of a longer log from before a lost disk;
 a move that is repeated, cut short, or made of a backup.
 
+**An independent attempt to break it** found no false alarm. Four real operators had the power cut 40 times on each of ext4, XFS and btrfs, mostly within a second of their start, by keeping only what the block devices held, with the keep on a device of its own.
+None was taken for restored, and no saved claim was lost. Nor was one after an upgrade from d98578b, a return to it, and a second upgrade. A copy was recognised on ext4 and XFS, and on btrfs is not without its keep.
+It did find that the keep could [block a rescue](bug-apply-halts-again.md), and, by reading, that the guide's `chown` missed a keep that lies beside the data.
+
 **What is left.** A snapshot that takes back the keep and the files' times together, as that of a whole machine does. Nothing on that machine can show it, and [the threat model](../docs/threat-model.md#a-rollback-that-nobody-can-see) says why the peers cannot always.
-The same goes for a snapshot of the data alone that is younger than the keep's last note to reach the disk before a power cut, which is about half a minute. The times of creation have been tried only on ext4.
+The same goes for a snapshot of the data alone that is younger than the keep's last note to reach the disk before a power cut, which is about half a minute. The times of creation have been tried only on ext4 and XFS.
+An old disk that is attached again beside a keep that was made since is not recognised either, if it has seen more starts than that keep.

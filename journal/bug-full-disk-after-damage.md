@@ -10,4 +10,6 @@
 
 **The cost.** The file of pages no longer only grows. A crash in the middle of a repair leaves the page damaged, to be mended again.
 
+**An independent attempt to break it** found nothing in [random runs with crashes and concurrent writers](bug-rot-in-every-ledger.md). Those had room on the disk; by reading, a repair copies at most one reply of 1 MiB at a time, and a start at most 32 MiB of a torn tail.
+
 **What is left.** Pages that a rescue gives up, or that retired keys have forged, are not damage, and are still copied aside whole. A forged ledger so needs room for its own copy.

@@ -10,4 +10,7 @@
 
 **What was tried against it.** All five servers were checked to start through `app.serve`.
 
-**What is left.** A reader that stays but stops reading blocks whatever logs next, once the pipe is full. The operator then counts as one that is down.
+**An independent attempt to break it** reproduced what the fix had left: beside a reader that stays but has stalled, an operator neither served nor stopped on SIGTERM. One log service could so have stopped every operator that used it.
+Output now goes through [a spool](../internal/cli/spool/spool.go) of 1 MiB, beyond which lines are dropped and counted, and an exit waits 5 s for it at most. The test is the script `log-stalled`. The cost is that a process which is killed loses the lines that still wait.
+
+**What is left.** The trace of a panic is written by Go itself, and does wait for a stalled reader. So does `ark dev`.

@@ -14,4 +14,6 @@ It refuses if one could be newer, and lists the rest. It also refuses if fewer t
 **Tried against it.** The first cure only warned, and only of an unknown roster. A damaged copy, a copy whose signers had mostly been replaced, and an owner's proof of a newer checkpoint were all still passed over in silence.
 A key that the rescue itself seats could also claim to have the fifth log.
 
+**An independent attempt to break it** followed the guide on real processes, with three of four disks lost and a ledger from another party. The plan kept every name. It found that [a wrong `--ledger` blocked `apply`](bug-apply-halts-again.md), and that `halt` did not say to publish `rosters`.
+
 **What is left.** A checkpoint that no source shows cannot be missed.

@@ -9,4 +9,6 @@ The second process does not start, and once the first has run, `init` refuses to
 
 **The tests** are the scripts `twice`, for `check`, and `keep`, for the lock.
 
+**An independent attempt to break it** found, by reading, no way round the lock for files that name one keep. A second process on a copied directory [did not ask the peers](bug-second-process.md), and now does.
+
 **What is left.** Files that name no `keep`, unlike the sample, get one beside each data directory. The second process is then caught only if it starts without `init`, when it [asks the peers](bug-second-process.md).

@@ -12,4 +12,7 @@
 
 **Tried against it.** The first cure only refused links and special files. A hard link is a regular file, and a copy that is itself a link leads to another directory, so writing had to stop altogether.
 
-**What is left.** A copy with a huge `ledger-checkpoint` or `rosters` can exhaust the planner's memory, since those are read whole. Nothing is lost by that, and the copy can be left out.
+**An independent attempt to break it** found no way to write, by reading. It closed what the fix had left: a sparse `ledger-checkpoint` or `rosters` of any length was read whole. One of more than 1 MiB, or 256 MiB, now counts as damaged:
+`TestALiarsCopyOfALedgerCannotFillThePlannersMemory`.
+
+**What is left.** A liar's copy of very many small, damaged pages can make a plan slow. It can be left out.

@@ -12,4 +12,6 @@
 
 **Tried against it**, by reading. Certificates of several changes may come in any order, and a false one is passed over. A certificate is followed only beyond the chains that the sources show, so it cannot displace one of those.
 
+**An independent attempt to break it** looked, by reading, at an operator that holds a change of which the plan is a rival. `apply` refuses it and changes no roster, so it has to join as one that took no part. Nothing else was found.
+
 **What is left.** A certified change that no source knows of: see [the threat model](../docs/threat-model.md#a-rescue).

@@ -21,5 +21,7 @@ A page that went bad while an operator served stopped that operator when it need
 
 **Tried against it.** Random runs of spoiled bytes across headers, a crash at every step of a repair, a bad link from one version to the one before, and a sector that fails every read and every partial write.
 
-**What is left** is the known issue `sector-in-every-ledger`. A second copy of the pages' lengths and hashes would close most of it. A ledger that has lost a whole header, as a bad sector among small pages makes it, can prove none of its pages until it is mended. So that repair needs one peer, at a checkpoint as new, whose headers are whole or have one bad byte each.
-A ledger whose file `ledger-checkpoint` is damaged serves no pages either, until it has a peer's checkpoint. Nothing looks for damage between starts.
+**An independent attempt to break it** made 3,000 random runs, half of them under the race detector, of eight lives each. They mixed bad bytes, blank sectors, truncation, a damaged checkpoint, failed writes and power cuts with `Repair`, `Reach`, `Fetch`, commits and readers, all at once.
+Every ledger ended as the true one, byte for byte, and none served a false page. It also fixed [bad sectors in every ledger](bug-sector-in-every-ledger.md).
+
+**What is left.** Nothing looks for damage between starts.

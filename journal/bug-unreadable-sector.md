@@ -13,4 +13,6 @@ A page is mended by writing whole blocks of 4 KiB, since the system would have t
 
 **Tried against it.** The test's sector also refuses any write that does not cover its whole block. A rescue's survey reads past such a sector.
 
+**An independent attempt to break it** looked, by reading, at the neighbours of a mended page, whose part of a bad block is written as zeros. They then fail their own check, and are mended in turn. It used no real bad disk either.
+
 **What is left.** A directory that cannot be listed, or a file that cannot be opened, still stops the server. On a file system with blocks larger than 4 KiB, such as ZFS, the write may fail too: then empty the directory.

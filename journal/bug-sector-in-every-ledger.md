@@ -1,0 +1,16 @@
+# A bad sector in each ledger ended the registry
+
+**How it showed.** Each operator had lost a sector, each at another place, and all restarted. Every page had sound copies, but none was mended, and a rescue could not join the copies either.
+
+**The cause.** A sector holds small pages along with their lengths and hashes. Without those a ledger cannot number its later pages, nor prove any page, and a page was taken only with a proof.
+
+**The fix.** All files of pages are the same, byte for byte. When a turn of repair has brought nothing, the ledger [borrows](../internal/store/ledger/borrow.go): it walks through its own file, and wherever it finds no page that matches its header,
+takes the one at that position in a peer's file. It writes those only if all together give the root in its own certified checkpoint. So it needs one peer that is sound where it is not, and a liar can waste only time: 8 s, and one reading of the file.
+A rescue does the same with its copies.
+
+**Tests.** `TestBadSectorsInEachLedgerDoNotEndTheRegistry` runs real servers. `TestTwoLedgersThatHaveEachLostASectorMendEachOther`, `TestNothingIsBorrowedFromALiar` and `TestBorrowingMendsAnyDamageThatThePeerDoesNotShare`, which also crashes, run the ledger alone.
+
+**The cost.** `GetPages` with a size of 0 is new, and makes the layout of the file a part of the protocol. No file changed.
+
+**What is left.** The gaps are filled from one peer at a time, and may come to 16 MiB. That is enough if any one ledger can be mended so, since that one can then prove its pages to the rest.
+If `ledger-checkpoint` is damaged at every operator at once, they have no copy of it left, and wait for a rescue from a mirror's ledger.
