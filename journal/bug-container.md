@@ -8,4 +8,6 @@
 
 **The tests.** `TestTheImageKnowsItsVersion` builds with the file's own flags, and `TestTheImageHasATemporaryDirectory` reads the file. Both fail on the old one.
 
+**An independent attempt to break it** ran operators as the image's user, and found nothing. It had no way to build the image either. By reading, an operator that is upgraded in a container cannot make its keep beside `/data`, so the guide now says to name one first.
+
 **What is left.** No image has been built.

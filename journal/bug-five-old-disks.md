@@ -27,7 +27,8 @@ The same command now finds that the registry waits, and then rescues it: in two 
 a move that is repeated, cut short, or made of a backup.
 
 **An independent attempt to break it** found no false alarm. Four real operators had the power cut 40 times on each of ext4, XFS and btrfs, mostly within a second of their start, by keeping only what the block devices held, with the keep on a device of its own.
-None was taken for restored, and no saved claim was lost. Nor was one after an upgrade from d98578b, a return to it, and a second upgrade. A copy was recognised on ext4 and XFS, and on btrfs is not without its keep.
+None was taken for restored, and no saved claim was lost. Nor was one after an upgrade from d98578b, a return to it, and a second upgrade, nor after starts on a full data disk or a full keep, a `chown` or a move.
+A copy without its keep was recognised on ext4 and XFS, but not on btrfs.
 It did find that the keep could [block a rescue](bug-apply-halts-again.md), and, by reading, that the guide's `chown` missed a keep that lies beside the data.
 
 **What is left.** A snapshot that takes back the keep and the files' times together, as that of a whole machine does. Nothing on that machine can show it, and [the threat model](../docs/threat-model.md#a-rollback-that-nobody-can-see) says why the peers cannot always.

@@ -11,4 +11,6 @@ The traceback shows no key either, since a key is passed as a pointer to a funct
 
 **The cost.** Only root can attach a debugger to a server.
 
+**An independent attempt to break it** sent SIGSEGV to an operator that ran as another user under the units' environment. It ended by SIGABRT, and started again with its memory. The mark does not keep it from reading its own metrics of the process.
+
 **What is left.** systemd has not run the units here. That it restarts after a signal is taken from its manual.
