@@ -39,12 +39,12 @@ Both breaches of P38 came as an outage on two shards ended. Many clients were la
 
 ## What a restart costs
 
-When all operators are killed twice within seconds, and only nine come back, a demanded step took up to 35 s before the rule for rejoining was changed, and up to 13 s at 88f612c.
+When all operators are killed twice within seconds, and only nine come back, a demanded step took up to 32 s at 1d0cbd3, and up to 6 s at 88f612c. After 20 s of kills at random it took 13 s.
 
 ## What was wrong with the first draft of the check
 
 A misspelt plan ran nothing, and passed. So did a recording that had been cut short. The count for P27 could not fail by itself. A run that stopped early did not say which episodes it had left out.
-The judge refused every certificate from before a rescue, and had no tests.
+The judge refused every certificate from before a rescue, and had no tests. The 30 s that a DNS gateway seemed to need after a sleep (P52) was the check's own wait for a query that it had sent too soon.
 
 ## What it does not do
 

@@ -130,16 +130,19 @@ func (l *load) demandService(p promise, when string) bool {
 	})
 }
 
+// serves first asks whether a server is ready, since a query over UDP that is sent before it listens would be waited for in vain.
 func (l *load) serves(n *node) bool {
-	switch n.role {
-	case updater:
+	switch {
+	case !n.ready():
+		return false
+	case n.role == updater:
 		return l.dynamicUpdate()
-	case primary:
-		return n.ready()
+	case n.role == primary:
+		return true
 	}
 	for shard := range l.shards {
 		name := l.nameIn(shard)
-		if n.role == gateway && !l.dnsLookup(n, name) || n.role == mirror && !(n.ready() && l.httpLookup(n, kindRead, name)) {
+		if n.role == gateway && !l.dnsLookup(n, name) || n.role == mirror && !l.httpLookup(n, kindRead, name) {
 			return false
 		}
 	}
