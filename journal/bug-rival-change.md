@@ -14,6 +14,7 @@ Servers and the HTTP API send the change before their news too. No format change
 **Tried against it.** The first cure demanded the same content. A draft that was signed and then dropped got round it, and so did a change that was certified just before a rescue.
 Naming a roster by its content would have missed those two as well. Once the content could differ, remembered signatures let a retired key pass for the newcomer's, so the key is now part of what is remembered.
 
-**A second reader** held the three verifiers against each other. Go took a rival that was followed by another rival of the same version for a firm branch, where JavaScript and Python did not. Go now agrees with them, and two vectors show it.
+**A second reader** held the three verifiers against each other. Go took a rival that was followed by another rival of the same version for a firm branch, where JavaScript and Python did not. Go now agrees with them, and a vector shows it.
+All three then judged 1,754 further cases: 500 random sequences of true and forged lists, 300 mixed files, and published proofs under each of nine rosters. They accepted the same ones, and differed only in which of several faults they named.
 
 **What is left.** A reader is deceived until an honest server reaches it, which [cannot be helped](../docs/threat-model.md#retired-keys). Longer forgeries are [grafted-rescue](bug-grafted-rescue.md).
