@@ -77,9 +77,6 @@ func (m *machine) storedEarly(digest record.Digest) bool {
 
 // examineDisk finds out, before a start, whether the machine has forgotten anything that it has sent.
 func (r *referee) examineDisk(m *machine) {
-	if m.deceived { // Its log is of an epoch that never was. It is judged by where that stood before.
-		return
-	}
 	if m.onDisk, m.reminded = nil, false; m.lies || m.last == nil {
 		return
 	}
@@ -91,10 +88,12 @@ func (r *referee) examineDisk(m *machine) {
 				break
 			}
 		}
-		stands = &cert.Header{Epoch: f.Epoch, Number: f.Batches}
+		if !m.deceived || f.Roster == m.last.Roster { // A forged epoch may have any number.
+			stands = &cert.Header{Epoch: f.Epoch, Number: f.Batches}
+		}
 	}
 	if stands.Compare(m.last) < 0 {
-		if m.onDisk = stands; !m.lost {
+		if m.onDisk = stands; !m.lost && !m.deceived {
 			r.violate("%v sent batch %d before it was durable", m, m.last.Number)
 		}
 	}
