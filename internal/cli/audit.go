@@ -111,15 +111,19 @@ func (a *app) reportAudit(reports ...audit.Report) {
 		Names      uint64        `json:"names"`
 		Records    uint64        `json:"records"`
 		Signatures uint64        `json:"signatures"`
+		Withheld   uint64        `json:"withheld,omitempty"`
 	}
 	var shards []view
 	for _, r := range reports {
-		shards = append(shards, view{r.Checkpoint.Shard, r.Checkpoint.Number, r.Checkpoint.Root, r.Checkpoint.Names, r.Records, r.Signatures})
+		shards = append(shards, view{r.Checkpoint.Shard, r.Checkpoint.Number, r.Checkpoint.Root, r.Checkpoint.Names, r.Records, r.Signatures, r.Withheld})
 	}
 	a.report(map[string]any{"valid": true, "shards": shards}, func() {
 		for _, s := range shards {
 			a.printf("Shard %d is sound at checkpoint %d: %d names, %d records, %d signatures, root %.12s.",
 				s.Shard, s.Checkpoint, s.Names, s.Records, s.Signatures, s.Root)
+			if s.Withheld > 0 {
+				a.printf("Its checkpoint %d has not been audited: a few operators show it, and none serves its pages.", s.Withheld)
+			}
 		}
 	})
 }

@@ -23,6 +23,7 @@ type Report struct {
 	Checkpoint *cert.CertifiedCheckpoint
 	Records    uint64 // all versions of all names
 	Signatures uint64
+	Withheld   uint64 // the number of a later checkpoint that was shown, and whose pages nobody served; 0 if there was none
 }
 
 // A Stage is a part of an audit.

@@ -35,7 +35,7 @@ func Follow(dir disk.FS, v *cert.Verifier, shard int) (*Follower, error) {
 // Close closes the copy.
 func (f *Follower) Close() error { return f.ledger.Close() }
 
-// Advance downloads and audits the newest checkpoint that an operator shows. It goes back to an older one only if a rescue or a change of
+// Advance downloads and audits the newest checkpoint that an operator serves. It goes back to an older one only if a rescue or a change of
 // roster has shown that its own is not credible, and then audits every page again. After any error but ErrUnreachable, it must not be
 // called again.
 //
@@ -48,16 +48,15 @@ func (f *Follower) Advance(ctx context.Context, progress Progress) (*cert.Certif
 		}
 		return v.Size().Quorum()
 	}
-	k, err := fetch(ctx, f.ledger, v, f.shard, dial, least, progress)
-	if err != nil {
+	if _, err := fetch(ctx, f.ledger, v, f.shard, dial, least, progress); err != nil {
 		return nil, err
 	}
 	if !f.trusted() {
 		f.replayer = f.ledger.Replayer(v)
 	}
-	f.audited = k
-	_, err = verifyPages(ctx, v, k, progress, f.replayer.To)
-	return k, err
+	f.audited = f.ledger.Checkpoint()
+	_, err := verifyPages(ctx, v, f.audited, progress, f.replayer.To)
+	return f.audited, err
 }
 
 // trusted reports whether what has been audited so far still stands.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,7 +48,7 @@ func EachShard(v *cert.Verifier, audit func(shard int) (*cert.CertifiedCheckpoin
 	return checkpoints, nil
 }
 
-// Registry audits one shard of a running registry, at the newest checkpoint that an operator shows. More operators must answer than can
+// Registry audits one shard of a running registry, at the newest checkpoint that an operator serves. More operators must answer than can
 // lie. It takes v through any changes to the roster, and downloads the ledger into a temporary directory. tcp may be nil.
 func Registry(ctx context.Context, v *cert.Verifier, shard int, tcp transport.DialFunc, progress Progress) (Report, error) {
 	if shard < 0 || shard >= v.Shards() {
@@ -84,26 +85,31 @@ func running(ctx context.Context, v *cert.Verifier, shard int, progress Progress
 		return Report{}, err
 	}
 	defer l.Close()
-	k, err := fetch(ctx, l, v, shard, dial, v.Size().OneHonest, progress)
+	newest, err := fetch(ctx, l, v, shard, dial, v.Size().OneHonest, progress)
 	if err != nil {
 		return Report{}, err
 	}
-	return verifyStored(ctx, dir, v, k, progress)
+	report, err := verifyStored(ctx, dir, v, l.Checkpoint(), progress)
+	if err == nil && newest.Number > report.Checkpoint.Number {
+		report.Withheld = newest.Number
+	}
+	return report, err
 }
 
 var errRosterChanged = errors.New("the roster has changed")
 
-// fetch brings a ledger to the newest checkpoint that at least so many operators' answers show, and returns the ledger's checkpoint. Whatever
-// was said or fetched before a change of roster may be the work of retired keys, so at each one it judges the ledger again, and starts over.
-func fetch(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, shard int, dial dialFunc, least func() int, progress Progress) (*cert.CertifiedCheckpoint, error) {
+// fetch brings a ledger as far as the operators will take it, of whom at least so many must answer, and returns the newest checkpoint that
+// any has shown. Whatever was said or fetched before a change of roster may be the work of retired keys, so at each one it judges the ledger
+// again, and starts over.
+func fetch(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, shard int, dial dialFunc, least func() int, progress Progress) (newest *cert.CertifiedCheckpoint, _ error) {
 	for {
 		known := v.Roster()
 		if _, err := l.Disown(); err != nil {
 			return nil, err
 		}
-		k, err := newest(ctx, v, shard, dial, least())
+		goals, err := survey(ctx, v, shard, dial, least())
 		if err == nil {
-			err = download(ctx, l, v, known, k, dial, progress)
+			err = climb(ctx, l, v, known, goals, dial, progress)
 		}
 		if v.Roster() != known {
 			continue
@@ -111,45 +117,61 @@ func fetch(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, shard int, d
 		if err != nil {
 			return nil, err
 		}
-		return l.Checkpoint(), nil
+		return goals[len(goals)-1], nil
 	}
 }
 
-// newest asks every operator for its checkpoint, and checks that no two certified ones clash. At least so many must show one, and a quorum
-// if none is beyond checkpoint 0, which anyone can show and which says that no name has ever been claimed.
-func newest(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, least int) (*cert.CertifiedCheckpoint, error) {
+// survey asks every operator for its checkpoint, and checks that no two certified ones clash. At least so many must show one. It returns
+// the newest few, oldest first: so many that an honest operator has one of them, and will serve it.
+//
+// Checkpoint 0 says that no name has ever been claimed, and anyone can show it. It is left out, unless a quorum has shown nothing else.
+func survey(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, least int) ([]*cert.CertifiedCheckpoint, error) {
 	shown, errs := make([]*cert.CertifiedCheckpoint, v.Size()), make([]error, v.Size())
 	var asking sync.WaitGroup
 	for seat := range shown {
 		asking.Go(func() { shown[seat], errs[seat] = ask(ctx, v, shard, dial, seat) })
 	}
 	asking.Wait()
-	var best *cert.CertifiedCheckpoint
-	answered := 0
-	for seat, k := range shown {
-		if k == nil {
-			continue
-		}
-		answered++
-		for _, other := range shown[:seat] {
-			if other != nil && clash(v, &other.Checkpoint, &k.Checkpoint) {
+	shown = slices.DeleteFunc(shown, func(k *cert.CertifiedCheckpoint) bool { return k == nil })
+	if len(shown) == 0 {
+		return nil, fmt.Errorf("%w: %v", ErrUnreachable, errs[0])
+	}
+	for i, k := range shown {
+		for _, other := range shown[:i] {
+			if clash(v, &other.Checkpoint, &k.Checkpoint) {
 				return nil, fmt.Errorf("%w: checkpoints %d and %d are both certified, and contradict each other", cert.ErrInvalid, other.Number, k.Number)
 			}
 		}
-		if best == nil || ledger.Precedes(best, k) {
-			best = k
-		}
 	}
-	if best == nil {
-		return nil, fmt.Errorf("%w: %v", ErrUnreachable, errs[0])
+	slices.SortFunc(shown, ledger.Compare)
+	goals := shown[max(0, len(shown)-v.Size().OneHonest()):]
+	for len(goals) > 1 && goals[0].Number == 0 {
+		goals = goals[1:]
 	}
-	if best.Number == 0 {
+	if goals[0].Number == 0 {
 		least = v.Size().Quorum()
 	}
-	if answered < least {
-		return nil, fmt.Errorf("%w: %d of the %d needed show a checkpoint", ErrUnreachable, answered, least)
+	if len(shown) < least {
+		return nil, fmt.Errorf("%w: %d of the %d needed show a checkpoint", ErrUnreachable, len(shown), least)
 	}
-	return best, nil
+	return goals, nil
+}
+
+// climb fetches checkpoints that were credible under a roster, one after another. Only the first must be served. Liars can show a true
+// checkpoint and keep its pages, and in an outage no honest operator ever gets that far.
+func climb(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, known *roster.Roster, goals []*cert.CertifiedCheckpoint, dial dialFunc, progress Progress) error {
+	fetcher := catchup.New(l, dial, int(v.Size()), -1, nil)
+	defer fetcher.Close()
+	for i, k := range goals {
+		err := download(ctx, l, v, known, k, fetcher, progress)
+		if i > 0 && errors.Is(err, ErrUnreachable) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // clash reports whether two checkpoints cannot be of one history. A shard makes new checkpoints even when it is
@@ -200,12 +222,10 @@ func ask(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, seat i
 }
 
 // download fetches a checkpoint that was credible under a roster, for as long as that is the newest.
-func download(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, known *roster.Roster, k *cert.CertifiedCheckpoint, dial dialFunc, progress Progress) error {
+func download(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, known *roster.Roster, k *cert.CertifiedCheckpoint, fetcher *catchup.Fetcher, progress Progress) error {
 	if v.Roster() != known {
 		return errRosterChanged
 	}
-	fetcher := catchup.New(l, dial, int(v.Size()), -1, nil)
-	defer fetcher.Close()
 	done := make(chan error, 1)
 	go func() { done <- fetcher.Reach(ctx, k) }()
 	for had, moved := uint64(0), time.Now(); time.Since(moved) < stallTimeout; {
@@ -217,7 +237,7 @@ func download(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, known *ro
 		if v.Roster() != known {
 			return errRosterChanged
 		}
-		if have := l.Held(); have != had || have == k.Pages {
+		if have := l.Held(); have != had || have >= k.Pages {
 			had, moved = have, time.Now()
 		}
 		progress.tell(Downloading, had, k.Pages)

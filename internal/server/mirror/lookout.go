@@ -102,15 +102,7 @@ func (o *lookout) hear(seat int, at time.Time) {
 // reachable returns the operators that have shown a checkpoint and still answer, the farthest ahead first. The caller holds the lock.
 func (o *lookout) reachable() []sighting {
 	seats := slices.DeleteFunc(slices.Clone(o.seats), func(s sighting) bool { return s.latest == nil || time.Since(s.heard) > silentAfter })
-	slices.SortFunc(seats, func(a, b sighting) int {
-		switch {
-		case ledger.Precedes(b.latest, a.latest):
-			return -1
-		case ledger.Precedes(a.latest, b.latest):
-			return 1
-		}
-		return 0
-	})
+	slices.SortFunc(seats, func(a, b sighting) int { return ledger.Compare(b.latest, a.latest) })
 	return seats
 }
 
