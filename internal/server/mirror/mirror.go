@@ -246,8 +246,9 @@ func (m *standalone) upstreamDialer(shard int) func(ctx context.Context, upstrea
 func (m *standalone) askUpstream(ctx context.Context, upstream int) {
 	dial := m.upstreamDialer(m.Shards[0])
 	transport.Redial(ctx, func(ctx context.Context) (transport.Conn, error) { return dial(ctx, upstream) }, func(conn transport.Conn) {
-		for ; ctx.Err() == nil; pause(ctx, keepAlive) {
-			conn.Send(&wire.GetRosters{After: m.verifier.Roster().Version()})
+		// It asks for all that it has not had from this upstream, since what others have told it may be a forged branch.
+		for after := m.verifier.Handed(); ctx.Err() == nil; pause(ctx, keepAlive) {
+			conn.Send(&wire.GetRosters{After: after})
 			silence := time.AfterFunc(silentAfter, func() { conn.Close() })
 			reply, err := conn.Recv()
 			if silence.Stop(); err != nil {
@@ -255,6 +256,9 @@ func (m *standalone) askUpstream(ctx context.Context, upstream int) {
 			}
 			if rosters, ok := reply.(*wire.Rosters); ok {
 				_ = m.verifier.Follow(rosters.Changes...) // A forgery changes nothing.
+				if len(rosters.Changes) > 0 {
+					after = min(m.verifier.Roster().Version(), rosters.Changes[len(rosters.Changes)-1].Record.Version)
+				}
 			}
 		}
 	})

@@ -477,3 +477,43 @@ func TestInAnOutageAMirrorIsServingButNotProving(t *testing.T) {
 		})
 	}
 }
+
+// A forged change of roster may have the version of the true one, and then nothing that comes after it shows it up.
+func TestAMirrorComparesItsChangesOfRosterWithItsUpstreams(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStage(t)
+		id, first, owner := s.cluster.Genesis.ID(), s.cluster.Genesis.Roster, s.cluster.Client()
+		for range 2 {
+			present := owner.Verifier().Roster()
+			must(owner.ChangeRoster(t.Context(), must(must(present.Amend(present.Rules)).Sign(id, present.Record, s.cluster.OfflineKeys...))))
+			time.Sleep(3 * time.Second)
+		}
+		var branch []*cert.Certified
+		for present := first; len(branch) < 2; {
+			present = must(present.Rescue(present.Operators))
+			rescue := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: 1 << 50}}}}
+			for key := range first.Size().Quorum() {
+				rescue.Shares = append(rescue.Shares, record.Share{Key: key, Signature: s.cluster.OfflineKeys[key].Sign(rescue.Message(id, present.Record))})
+			}
+			branch = append(branch, &cert.Certified{Record: present.Record, Rescue: rescue})
+		}
+		honest := &stage{T: t, cluster: s.cluster, disk: faultfs.NewMemory()}
+		honest.start(faithful)
+		time.Sleep(5 * time.Second)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err := mirror.Run(ctx, mirror.Config{
+			Genesis: s.cluster.Genesis, FS: func(int) disk.FS { return s.disk }, Listener: s.cluster.Listen(), Limits: admit.Default(),
+			Changes: branch, Upstreams: []string{honest.addr}, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+				if addr != honest.addr {
+					return nil, errors.New("unreachable")
+				}
+				return s.cluster.Dial(ctx, addr)
+			},
+		})
+		if !errors.Is(err, cert.ErrForked) {
+			t.Errorf("beside an honest upstream it keeps to the forged branch: %v", err)
+		}
+	})
+}
