@@ -63,7 +63,10 @@ var errOvertaken = errors.New("overtaken")
 func (w *writer) carryOut(f *writeFlags, ch change, keys []record.Signer) error {
 	for redos := 0; ; redos++ {
 		mayRedo := ch.redoable && f.base.version == 0 && redos < maxRedos
-		if err := w.attempt(f, ch, keys, mayRedo); err != errOvertaken {
+		switch err := w.attempt(f, ch, keys, mayRedo); {
+		case exitCode(err) == exitRefused, exitCode(err) == exitNoOwner: // An earlier run may be what has given the name away.
+			return cmp.Or(w.checkNotFinished(ch), err)
+		case err != errOvertaken:
 			return err
 		}
 		w.notef("another write to %s came first; making the change again, to that version", ch.Name)
@@ -273,14 +276,12 @@ func (w *writer) resume() (done bool, err error) {
 		return false, fmt.Errorf("%s: %w", w.path("pending"), err)
 	}
 	w.notef("finishing an earlier write of %s version %d", signed.Name, signed.Version)
-	w.resuming, w.replacesData = true, earlier.ReplacesData
-	ended, err := w.save(nil, signed)
-	if errors.Is(err, client.ErrFutureVersion) && earlier.Intent != w.intent && w.followsNothing(signed) {
+	if earlier.Intent != w.intent && w.followsNothing(signed) {
 		w.notef("that write follows a version which the registry does not have, so it is dropped")
-		w.resuming, w.replacesData = false, false
 		return false, w.forget()
 	}
-	result, certified, err := w.interpret(ended, err)
+	w.resuming, w.replacesData = true, earlier.ReplacesData
+	result, certified, err := w.interpret(w.save(nil, signed))
 	switch {
 	case err != nil:
 		return false, err
@@ -333,7 +334,7 @@ func (w *writer) save(prev, signed *record.Record) (*client.Outcome, error) {
 // followsNothing reports whether a fresh lookup shows that the version before a record does not exist. A rescue may have given it
 // up, or the author of a draft may have invented it. No outcome will come then, and the next version is free to be signed.
 func (w *writer) followsNothing(signed *record.Record) bool {
-	if signed.Version == 1 { // One seat's word must not cause the lookup of a name that is being claimed.
+	if signed.Version == 1 { // A lookup would give away the name that is being claimed.
 		return false
 	}
 	now, err := w.client.Lookup(w.ctx, signed.Name)

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/record"
 )
@@ -48,6 +50,22 @@ func TestACommandThatAnotherHasFinishedSucceedsIfItsChangeStillStands(t *testing
 	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
 	u.want(exitOK, "remove", "shop", "www")
 	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+}
+
+// The owner was told to run the transfer again. "Refused" would have them believe that it never took place.
+func TestACommandThatAnotherHasFinishedIsNotReportedAsRefused(t *testing.T) {
+	u, buyer := newUser(t), record.GenerateKey()
+	transfer := []string{"transfer", "shop", "--to", buyer.Public().Checksummed(), "--yes"}
+	u.want(exitOK, "claim", "shop")
+	u.leavePending(transfer...)
+	u.want(exitRefused, "add", "shop", "www A 192.0.2.1") // finishes the transfer
+	c := u.cluster.Client()
+	must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, []byte("@ A 192.0.2.2\n"), buyer))
+
+	if output := u.want(exitLost, transfer...); !strings.Contains(output, "as version 2") {
+		t.Errorf("it does not say what became of the first run:\n%s", output)
+	}
+	u.want(exitRefused, transfer...)
 }
 
 func TestARepeatedAddWhoseRecordHasLostIsMadeAgain(t *testing.T) {
@@ -98,6 +116,23 @@ func TestAWriteThatFollowsNothingDoesNotBlockTheName(t *testing.T) {
 	// Every operator is live and honest, and the name is at version 1.
 	u.want(exitOK, "set", "shop", "@ A 192.0.2.2")
 	u.want(exitOK, "add", "shop", "www CNAME @")
+}
+
+// A release is sent without a lookup, and beside silent liars the refusals of a quorum may take longer than the command has.
+func TestAReleaseThatFollowsNothingIsDroppedWithoutBeingSentAgain(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+	stranger, path := record.GenerateKey(), u.file("draft.json")
+	invented := must(record.Content{Name: "shop.ark", Version: 7, Prev: record.Digest{1}, Owner: record.Sole(stranger.Public())}.With(nil))
+	theirs := &app{home: t.TempDir(), stdout: new(strings.Builder), stderr: new(strings.Builder)}
+	must(0, theirs.propose(cert.NewVerifier(u.cluster.Genesis), path, must(client.DraftRelease(invented)), invented, []record.Signer{stranger}))
+	u.leavePending("submit", path)
+
+	u.dropping.Store(new(context.CancelFunc(func() {})))
+	output := &triggeredOutput{text: "it is dropped", act: func() { u.dropping.Store(nil) }}
+	if err := u.run(t.Context(), output, "set", "shop", "@ A 192.0.2.2"); err != nil {
+		t.Errorf("%s%v", output, err)
+	}
 }
 
 // Timers stand still while a machine is suspended, and its clock does not.
