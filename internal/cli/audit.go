@@ -28,7 +28,7 @@ With one, it reads the data directory of a stopped operator, or one shard's dire
 mirror or an import.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			v, err := a.verifier()
+			v, err := a.locate(cmd.Context())
 			if err != nil {
 				return err
 			}

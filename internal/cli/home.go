@@ -16,6 +16,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/dev"
 	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -134,6 +135,19 @@ func (a *app) verifier() (*cert.Verifier, error) {
 		return nil, fail(exitInvalid, "%s is not valid in registry %.16s: %w", remembered, v.ID(), err)
 	}
 	return v, nil
+}
+
+// locate is verifier for a command that talks to the operators alone. Every address that it has for them may be gone, so it first asks any
+// mirror that the user has named for the changes of roster.
+func (a *app) locate(ctx context.Context) (*cert.Verifier, error) {
+	v, err := a.verifier()
+	if err != nil || len(a.mirrors) == 0 {
+		return v, err
+	}
+	return v, a.briefly(ctx, func(ctx context.Context, c *client.Client) error {
+		c.LookupStale(ctx, record.RosterName) // Only the changes that it brings are wanted, and they prove themselves.
+		return v.Recall(c.Verifier().Heard()...)
+	})
 }
 
 func (a *app) explainFork() error {

@@ -122,7 +122,7 @@ func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 			return fmt.Errorf("%s: %w", f.key, err)
 		}
 	}
-	f.Verifier, err = a.verifier()
+	f.Verifier, err = a.locate(ctx)
 	if err != nil {
 		return err
 	}
@@ -153,7 +153,7 @@ func (a *app) zoneFile(ctx context.Context, path string, top zone.Top) error {
 }
 
 func (a *app) exportZone(ctx context.Context, to io.Writer, top zone.Top) error {
-	v, err := a.verifier()
+	v, err := a.locate(ctx)
 	if err != nil {
 		return err
 	}
