@@ -79,11 +79,11 @@ func (c *Client) proveRosters(ctx context.Context) error {
 }
 
 // mayLeave reports whether a write may be handed to a seat. A proof is renewed when half of it is used up, so a Client that keeps on
-// claiming waits only for the first.
+// claiming waits only for the first. A hedge needs one too: the seats before may have lost the envelope, and that may be long ago.
 //
 // A lookup that has fewer than two servers to go to dials more. So a new Client waits a little for the seats that it needs anyway.
 func (ws *writes) mayLeave(w *write, now time.Time, then *callbacks) bool {
-	if !w.isClaim || w.envelopeLeft {
+	if !w.isClaim {
 		return true
 	}
 	left := ws.proof.Load().lifeLeft(w.sealedFor, now)
@@ -105,7 +105,11 @@ func (ws *writes) proved(err error) {
 		}
 		ws.nextProof = now.Add(min(RetryAfter(err), longestRest))
 		for _, w := range slices.Clone(ws.schedule) {
-			if !w.patient && !w.hasLeft() && !ws.mayLeave(w, now, then) {
+			switch {
+			case w.ended || w.patient || w.holders != 0 || ws.mayLeave(w, now, then):
+			case w.hasLeft():
+				ws.giveUp(w, ErrOverloaded, then)
+			default:
 				ws.end(w, nil, err, then)
 			}
 		}

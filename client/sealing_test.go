@@ -101,6 +101,34 @@ func TestAProofOfTheRosterLapses(t *testing.T) {
 	})
 }
 
+// The first seats may have lost the envelope, and the roster may have changed while the claimant's machine was asleep or cut off.
+func TestAClaimGoesToNoFurtherSeatOnceItsProofHasLapsed(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 50*ms)
+		d.direct(refusing(wire.NotReady), everySeat...)
+		c := d.connected()
+		setProofTakes := func(takes time.Duration) {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.proofTakes = takes
+		}
+		setProofTakes(10 * time.Second) // No lookup waits for so long.
+		var saving sync.WaitGroup
+		saving.Go(func() { must(c.Save(t.Context(), d.claim("a.ark"))) })
+		time.Sleep(7 * time.Second)
+		if len(d.seen()) == 0 {
+			t.Error("the claim has not left under its proof")
+		}
+		time.Sleep(time.Minute)
+		if late := d.seen(); len(late) > 0 {
+			t.Errorf("the envelope was handed out %d times with no proof of its roster", len(late))
+		}
+		setProofTakes(0)
+		d.direct(honest, everySeat...)
+		saving.Wait()
+	})
+}
+
 // Whoever chose a nonce may have had it answered long ago.
 func TestAnAnswerToSomebodyElsesNonceProvesNoRoster(t *testing.T) {
 	simulate(t, func(t *testing.T) {

@@ -26,17 +26,16 @@ type write struct {
 
 	// The rest is guarded by the lock of writes.
 	delivery
-	envelope     seal.Envelope // what is sent in place of a claim
-	sealedFor    *roster.Roster
-	envelopeLeft bool          // this envelope has been handed to a seat
-	digest       record.Digest // of what is sent, which is how a refusal names it
-	wake         time.Time     // when to look at it next
-	index        int           // in the schedule
-	serial       uint64        // counts the writes in the order in which they began
-	stuckSince   time.Time     // since when it has been due with no seat that it may go to, or zero
-	probe        bool          // it is hedged even while the registry seems to have stalled
-	reported     Progress
-	ended        bool // its caller has been answered; it may stay a little longer to hear witnesses
+	envelope   seal.Envelope // what is sent in place of a claim
+	sealedFor  *roster.Roster
+	digest     record.Digest // of what is sent, which is how a refusal names it
+	wake       time.Time     // when to look at it next
+	index      int           // in the schedule
+	serial     uint64        // counts the writes in the order in which they began
+	stuckSince time.Time     // since when it has been due with no seat that it may go to, or zero
+	probe      bool          // it is hedged even while the registry seems to have stalled
+	reported   Progress
+	ended      bool // its caller has been answered; it may stay a little longer to hear witnesses
 }
 
 // writes carries the writes of one shard. A delivery says when each is to go to another seat, and seats says to which.
@@ -116,7 +115,7 @@ func (ws *writes) encode(w *write) {
 	if w.isClaim {
 		var sealer *seal.Sealer
 		sealer, w.sealedFor = ws.sealer()
-		w.envelope, w.envelopeLeft = sealer.Seal(w.record), false
+		w.envelope = sealer.Seal(w.record)
 		w.digest = w.envelope.Digest()
 	}
 }
@@ -364,7 +363,7 @@ func (ws *writes) askAnother(w *write, now time.Time, then *callbacks) {
 	ss.all[seat].freed = max(ss.all[seat].freed-1, 0)
 	w.stuckSince = time.Time{}
 	if out := &ws.outbox[seat]; w.isClaim {
-		out.Envelopes, w.envelopeLeft = append(out.Envelopes, w.envelope), true
+		out.Envelopes = append(out.Envelopes, w.envelope)
 	} else {
 		out.Updates = append(out.Updates, w.record.Bytes())
 	}
