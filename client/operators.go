@@ -208,7 +208,11 @@ func (c *Client) canSpare(ctx context.Context, change *record.Record, handover b
 	ctx, cancel := context.WithTimeout(ctx, rollCall)
 	defer cancel()
 	accounts := c.Status(ctx)
-	next, err := c.verifier.Roster().Successor(change)
+	present := c.verifier.Roster()
+	if change.Version > present.Version()+1 { // The operators may have the roster before it all the same, and would take it unchecked.
+		return &RefusedError{ErrFutureVersion, time.Second}
+	}
+	next, err := present.Successor(change)
 	if err != nil {
 		return nil // it has been made already, or the operators will say what is wrong with it
 	}

@@ -3,6 +3,7 @@ package client_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
@@ -33,6 +34,26 @@ func TestASeatThatMovesIsNotCountedAmongThoseWhoStay(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The submitter has only the genesis file, and its first connections are too slow for it to learn of the last change in time.
+func TestAChangeIsNotSentUncheckedByAClientThatLacksTheRosterBefore(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, c := start(t, inproc.Options{})
+		id, first := cluster.Genesis.ID(), cluster.Genesis.Roster
+		must(c.ChangeRoster(ctx, must(must(first.Amend(first.Rules)).Sign(id, first.Record, cluster.OfflineKeys...))))
+		time.Sleep(10 * time.Second)
+		cluster.Stop(3)
+		second := c.Verifier().Roster()
+		moved := second.Operators[0]
+		moved.Addrs = []string{"127.0.0.1:1"}
+		slow := cluster.ClientWith(client.Config{Dial: distantly(cluster, func(string) time.Duration { return 2500 * ms })})
+		_, err := slow.Save(ctx, must(must(second.Replace(0, moved)).Sign(id, second.Record, cluster.OfflineKeys...)))
+		if err == nil {
+			t.Fatal("the change is saved, although only 2 other operators are live")
+		}
+		wantRefused(t, err, client.ErrFutureVersion)
+	})
 }
 
 func TestAHandoverVouchesForOneSeatOnly(t *testing.T) {
