@@ -395,19 +395,37 @@ func (sh *shard) older(ctx context.Context, from record.Slot, digest record.Dige
 	return nil
 }
 
-// olderFromPanel is one attempt at a page. It takes the longest, since a liar may be quick to send a short one.
+// olderFromPanel is one attempt at a page. A liar may be quick to send a short one, so only a whole page ends the wait.
 func (sh *shard) olderFromPanel(ctx context.Context, from record.Slot, digest record.Digest, denials *denials) (longest []*record.Record) {
 	var panel []*server
 	sh.reads.locked(func(*callbacks) {
 		panel = sh.reads.panel(denials.seats, time.Now()) // If the digest is right, those that have denied it are liars.
 	})
-	found, _ := poll(ctx, panel, 1, stragglerGrace, denials.request(from, digest))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request := denials.request(from, digest)
+	found, _ := poll(ctx, panel, len(panel), 0, func(ctx context.Context, s *server) ([]*record.Record, error) {
+		records, err := request(ctx, s)
+		if err == nil && isWholePage(records) {
+			cancel()
+		}
+		return records, err
+	})
 	for _, records := range found {
 		if len(records) > len(longest) {
 			longest = records
 		}
 	}
 	return longest
+}
+
+// isWholePage reports whether an honest server would have sent no more versions. The first roster is in no ledger.
+func isWholePage(records []*record.Record) bool {
+	bytes, last := 0, records[len(records)-1]
+	for _, r := range records {
+		bytes += len(r.Bytes())
+	}
+	return last.Version == 1 || last.Version == 2 && last.Name == record.RosterName || len(records) == wire.MaxHistory || bytes >= wire.HistoryBytes
 }
 
 func (s *server) older(ctx context.Context, from record.Slot, digest record.Digest) ([]*record.Record, error) {

@@ -80,3 +80,33 @@ func TestTheNearestServersCannotDragOutAHistory(t *testing.T) {
 		}
 	})
 }
+
+// The liar has a place on the panel, and sends each version long before an honest operator's page can cross a slow link.
+func TestALiarOnThePanelCannotDragOutAHistory(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, owner := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
+			return tap{out: func(conn transport.Conn, m wire.Message) wire.Message {
+				page, ok := m.(*wire.History)
+				if !ok || len(page.Records) == 0 {
+					return m
+				}
+				takes := 1200 * ms
+				if s.Seat == 0 {
+					page, takes = &wire.History{ID: page.ID, Records: page.Records[:1]}, 200*ms
+				}
+				time.AfterFunc(takes, func() { conn.Send(page) })
+				return nil
+			}}
+		})})
+		last := must(owner.Claim(ctx, "a.ark", sole(alice), nil, alice)).Certified.Record
+		for last.Version < 50 {
+			last = must(owner.Set(ctx, last, fmt.Append(nil, last.Version), alice)).Certified.Record
+		}
+		time.Sleep(3 * time.Second)
+		ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+		defer cancel()
+		if history, err := cluster.ClientWith(client.Config{Dial: nearestFirst(cluster, 1)}).History(ctx, "a.ark"); err != nil || len(history) != 50 {
+			t.Errorf("%d versions, and %v", len(history), err)
+		}
+	})
+}

@@ -93,8 +93,8 @@ type Statement struct {
 
 func (m *Statement) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Statement.Code(c) }
 
-// MaxHistory bounds the records in a History.
-const MaxHistory = 256
+// MaxHistory bounds the records in a History. One whose records are large ends once it has HistoryBytes.
+const MaxHistory, HistoryBytes = 256, 256 << 10
 
 // GetHistory requests versions of a name, from Slot's downwards.
 type GetHistory struct {

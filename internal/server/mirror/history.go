@@ -9,8 +9,6 @@ import (
 const (
 	// historyCost is how many lookups a request for history counts as, besides one for each record that it reads.
 	historyCost = 32
-	// historyBytes is where a page of history ends, if its records are large.
-	historyBytes = 256 << 10
 	// maxHistoryLookups bounds the lookups' worth of history that an operator serves to strangers in a second, which may take a
 	// quarter of a core.
 	maxHistoryLookups = 20_000
@@ -51,7 +49,7 @@ func (s *Service) history(m *wire.GetHistory) (_ wire.Message, lookups int) {
 	}
 	bytes := 0
 	for i, r := range records {
-		if bytes >= historyBytes {
+		if bytes >= wire.HistoryBytes {
 			records = records[:i]
 			break
 		}
