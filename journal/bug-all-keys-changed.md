@@ -13,4 +13,6 @@ Or give one current address with `--mirror`: a client whose seats fail it, or ke
 
 **Tried against it.** The first cure left status, evidence and writes stuck when given one address, since only lookups went to mirrors. Old addresses that refuse, and that are silent, are both tested.
 
+**An independent attack.** `ark audit`, `ark zone` and `ark zone serve` ignored `--mirror`, so one current address was of no use to them. They now ask it for the changes first. The test is `TestOneCurrentAddressIsEnoughForAnAudit`.
+
 **What is left.** Whoever has neither the file nor any address that still answers cannot find the registry.

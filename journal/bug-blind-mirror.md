@@ -13,4 +13,6 @@ The alerts `ArkMirrorStalled` and `ArkWarrantExpiring` are new.
 
 **The cost.** None.
 
+**An independent attack.** By reading, it tried liars who show a checkpoint far ahead, to make `/freshz` false. Five honest operators have signed any that is credible, so it cannot be far ahead of them.
+
 **What is left.** A balancer that probes only `/readyz` keeps a mirror that is cut off, whose readers must turn to another. [The guide](../docs/operating.md#running-a-mirror-or-a-gateway) says how to use both probes.

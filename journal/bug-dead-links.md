@@ -12,4 +12,6 @@
 
 **Tried against it,** by reading. The option is set on both ends, and on every kind of connection, since all pass through one handshake. An end that has nothing to send relies on keep-alives, which the same limit governs.
 
+**An independent attack.** It read how the client takes the end of a connection: its writes and lookups turn to other servers at once. Nothing was run.
+
 **What is left.** It is set on Linux only, where the servers run. A client elsewhere leaves a silent server for others, and its old connection lingers.

@@ -12,4 +12,6 @@
 
 **The cost.** A server at checkpoint 0 that starts in an outage gives no answer, even if the registry really is that new.
 
+**An independent attack.** By reading, it tried a liar who is the first to answer, with an early checkpoint that has no names and is not number 0. The first checkpoint of any honest operator then keeps the server silent while its pages come.
+
 **What is left.** A new mirror that reaches only liars takes the oldest true checkpoint that they care to serve, and answers from it. It then says that it does not know how old that is.

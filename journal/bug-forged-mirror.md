@@ -20,4 +20,7 @@ no longer credible, and starts its download afresh. The pages stay, and are repl
 **The cost.** At a change of roster a mirror opens its connections for pages anew. After a rescue, or an absence in which five of its checkpoint's signers were replaced, it builds its tree of names again, and answers nothing meanwhile.
 A true fork no longer stops a mirror: it logs the error, and stays behind.
 
+**An independent attack.** A mirror asked its upstream only for changes beyond its own, so a forged branch as long as the true one stayed hidden beside an honest upstream. It now asks for all that it has not had from that upstream.
+The test is `TestAMirrorComparesItsChangesOfRosterWithItsUpstreams`.
+
 **What is left.** A mirror that reaches no honest server is deceived until it does.

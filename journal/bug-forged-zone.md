@@ -17,4 +17,6 @@
 
 **The cost.** One more round of asking at each change of roster. A primary that has been away while five of its checkpoint's signers were replaced audits everything again.
 
+**An independent attack.** By reading, it tried a change of roster at each step of a download and an audit, and a forgery that follows pages which were audited before. None is published once an honest operator has answered.
+
 **What is left.** Whoever reaches no honest server is deceived until it does. Secondaries keep a forged zone until the primary has heard from 9 operators, and resolvers keep an answer for its TTL.

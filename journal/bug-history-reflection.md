@@ -12,4 +12,6 @@
 
 **Tried against it,** by reading. Four liars cannot end the search for a true digest, and [the panel](bug-short-deadline.md) leaves out those that have denied it, so it always has an honest seat.
 
+**An independent attack.** By reading, it tried to have honest servers that are behind counted as denying a true digest. They send an empty page, which is no denial.
+
 **What is left.** A false digest still draws one page from each server that is connected, and from enough seats to make five.

@@ -12,4 +12,7 @@
 
 **Tried against it.** The first cure waited 2.5 s whatever the deadline, and went through relays, which may be the ones that withhold. Both are mended.
 
+**An independent attack.** A liar on the panel sent one version at once, and honest pages then had only half a second more. Where they took 1.2 s, 50 versions could not be read in 15 s. Only a whole page now ends the wait.
+The test is `TestALiarOnThePanelCannotDragOutAHistory`.
+
 **What is left.** Each call of `Versions` is a walk of its own, so liars can cost it 2.5 s a page.

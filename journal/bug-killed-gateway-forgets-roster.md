@@ -10,4 +10,6 @@
 
 **The cost.** One timer.
 
+**An independent attack.** It read every command that follows the roster, and found none that waits for its end. A kill within those 100 ms leaves what a kill just before the news would.
+
 **What is left.** A kill within 100 ms of the news still loses it. So does a home that cannot be written to, of which the command warns.

@@ -11,3 +11,5 @@
 **Tried against it.** A second reader followed every way by which a name gets on the list. A claim that is killed or refused never does, and `ark request` is for a name that has an owner.
 
 **The cost.** A machine that only signed the draft needs one `ark lookup` before it lists the name.
+
+**An independent attack.** By reading, it tried a kill between the two notes, and other commands while a claim is pending. The note `wanted` is written first, and those commands send the sealed claim before they look anything up.

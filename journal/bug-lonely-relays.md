@@ -11,3 +11,5 @@
 **The cost.** Up to five more connections to operators, for a client whose lookups are late.
 
 **Tried against it.** Operators whose ports are closed to clients: the panel goes to their relays too. A liar as the only seat that is reached directly.
+
+**An independent attack.** By reading, it tried relays that refuse or deny for their seats. Five seats' relays can end a read, and the threat model counts them as five liars.

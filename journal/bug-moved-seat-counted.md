@@ -12,4 +12,7 @@
 
 **Tried against it.** One change can move many addresses, and `--handover` excused them all. It now counts one seat.
 
+**An independent attack.** A submitter that had not learnt the roster before its change within 2 s skipped the check, and the change was saved with too few operators live. It is now refused, and can be tried again.
+The test is `TestAChangeIsNotSentUncheckedByAClientThatLacksTheRosterBefore`.
+
 **What is left.** "Live" is each operator's own word, so liars can make a change seem safer than it is.

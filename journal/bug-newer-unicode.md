@@ -12,4 +12,6 @@
 
 **The cost.** A query for an `xn--` name that can never be valid now takes a lookup.
 
+**An independent attack.** It read the audit's exception, and found that the owner's signature, the chain and the shard are still checked.
+
 **What is left.** To write to such a name takes the newer release. The older one says that the name is bad, and writes nothing.

@@ -20,5 +20,7 @@ An Answer has a new last field, which older releases skip. There is a new file, 
 On real processes, new clients still showed old records in 9 of 41 checks, while the mirrors were cut off and the operators well. A client gave the other servers only half a second after the first answer, and now gives them 3 s if that says it is old.
 That left 8 of 53, for the main cause was another: a client asked each seat's relay, and never its operator. It now [asks the operators themselves](bug-stale-from-relays-only.md) too. The same run then had none in 62. The tests of both are named `TestAReader…`.
 
+**An independent attack.** By reading, it tried liars who drip pages, who each show another checkpoint that nobody serves, and who show old ones to make a server seem level. Each wait that they can cause ends with the true pages that exist, and nothing was found.
+
 **What is left.** A server that is cut off cannot know that its disk is old, and answers. One that falls behind while it runs, and then reaches no more than four operators, answers while it catches up, since it cannot tell them from liars.
 Both say how old their checkpoint is, and that is their own word.

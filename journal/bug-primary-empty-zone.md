@@ -11,4 +11,7 @@ The first cure covered only the primary. The rule is now in `audit.Follower` its
 
 **The cost.** With fewer than 9 operators `ark zone` fails, and a primary that restarts serves nothing, so its secondaries keep the zone that they have. With fewer than 5 an audit of the running registry fails.
 
-**What is left.** In an outage a liar may hold the only pages of the newest checkpoint. An audit then gives up after a minute, and does not fall back on the one before. That is read from the code.
+**An independent attack.** In an outage a liar showed the newest checkpoint and kept its pages, and the audit gave up after a minute. Audits and zones now fetch the five newest checkpoints that are shown, oldest first, and only the first must be served.
+They never fall back on checkpoint 0, and `ark audit` says which checkpoint it has left out. The test is `TestALiarWhoWithholdsTheNewestPagesCannotStopAnAudit`.
+
+**What is left.** Such liars still cost each audit, and each look of a primary, that minute. If only 5 operators answer an audit, and the honest one among them then serves nothing, the liars choose the checkpoint. The report names it, and the later one.

@@ -10,4 +10,6 @@
 
 **Tried against it.** A second reader followed every path that says "nothing was written" once the record is stored, an interrupted `--at` included. All remove it in this way.
 
+**An independent attack.** It looked, by reading, for a way in which one server's word could make a command forget a record that has left. A lookup fails only with a temporary refusal, and a permanent one takes five seats.
+
 **What is left.** If the removal itself fails, the command reports that error beside the refusal, and the record stays pending.

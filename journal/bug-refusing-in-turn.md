@@ -9,3 +9,5 @@
 **The test.** `TestServersCannotCensorANameByRefusingItInTurn`.
 
 **Tried against it.** Up to 39 mirrors, four lying operators beside them, refusals after 90 and 450 ms, and deadlines from 400 ms to 5 s.
+
+**An independent attack.** By reading, it tried refusals as overloaded. Those of mirrors are not counted, and those of four seats are too few to end a lookup.

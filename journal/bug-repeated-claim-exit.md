@@ -9,3 +9,5 @@
 **The test.** `TestARepeatedClaimThatIsSavedIsNotReportedAsUnwritten`.
 
 **Tried against it.** A second reader looked for other ways to exit with 6 after that point. The lookup for `--released` is one, but that flag is only for drafts.
+
+**An independent attack.** By reading, it tried a third run after the second had failed, and a claim that another command had finished. The record stays pending in the first case, and no exit code lies in either.

@@ -13,4 +13,7 @@ The rule now holds for every change but a claim, and an `edit`, which shows the 
 
 **The cost.** A script that never repeats a command whose outcome was unknown fails once, with 3, when it next runs that very command.
 
+**An independent attack.** On real processes, with every sync slowed down, a `revert` and a `set` were killed at random and repeated in any order until each said what had become of it. In 227 rounds with 117 kills, no change was made twice or lost.
+But a repeated `transfer` whose first run another command had finished exited with 5, "refused", once the buyer had written. It now says which version it was saved as: `TestACommandThatAnotherHasFinishedIsNotReportedAsRefused`.
+
 **What is left.** The note is in `--home`, so a retry from another home is a new command. `--from` guards against that.

@@ -12,4 +12,6 @@
 
 **Tried against it,** by reading. An outcome goes unverified only if its slot has just had a certificate, and the name is then public. One under an unknown roster draws a request whatever its name.
 
+**An independent attack.** By reading, it tried guesses under a retired roster, with a later version, and with the word `bundled`. The client does the same for a right one and a wrong one.
+
 **What is left.** A seat can still tell a client's claims by their timing and their shard.

@@ -11,3 +11,5 @@
 **Tried against it.** A second reader went through the other places where a command calls a name yours. They compare the whole owner.
 
 **The cost.** An owner with a recovery key is warned too, until they name that key with `--key`.
+
+**An independent attack.** By reading, it tried thresholds above one, and keys that were used for other names. Nothing was found.

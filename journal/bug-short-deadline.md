@@ -17,5 +17,7 @@ This has not been measured in a crowd.
 **Tried against it.** Decoy names that nobody answers took the one place a second, which is why trials exist: without them 4 lookups of 20 failed. Without the ration, a slow registry answered 6,028 names for 2,000 lookups; with it the test allows 3,000.
 In 64 random runs, 14 mirrors and two operators of seven were silent, refused, hung up or said that they were full, for one name or for all. No lookup of 3,072 failed, with deadlines of 400 ms and of 2 s.
 
+**An independent attack.** It read how the panel is chosen, with liars who are connected, full, or never complete a dial. It always has a seat beyond four that are bad. Its use for histories had [a flaw](bug-history-withheld.md).
+
 **What is left.** Liars can still cost a lookup half of its time. The other half must hold a lookup, a trial if many are late at once, and a handshake if the panel is not connected yet.
 When five seats say "overloaded", themselves or through their relays, a lookup is refused at once and goes to no panel. One of them is honest, and that is what keeps a crowd off the operators. The same random runs with every relay lying were refused in that way.

@@ -11,3 +11,5 @@
 **The cost.** One more handshake for every four broken connections. It has not been measured in a crowd.
 
 **Tried against it,** by reading. A liar cannot be the one that is dialled by name, since it has failed. If the honest have all failed too, as after an outage, they are dialled by name every 5 s in any case.
+
+**An independent attack.** By reading, it tried liars who complete the handshake and stay silent. Those count as connected, so the write is hedged and more seats are dialled.

@@ -12,4 +12,6 @@
 
 **Tried against it,** by reading. A connection that ended just as a call began left the call to wait out its 3 s. It is now noticed at once.
 
+**An independent attack.** By reading, it tried a server that hangs up on every call. The call is repeated once, within its 3 s.
+
 **What is left.** If the reset is swallowed on its way, calls time out until [the connection is given up](bug-dead-links.md).

@@ -10,4 +10,6 @@
 
 **The cost.** When five operators are silent, and not merely down, the status takes 6 s where it took 3.
 
+**An independent attack.** By reading, it tried liars who reply at once, to make up the nine. Each of the others has its full 3 s all the same, and is not asked again.
+
 **What is left.** The script has one line that must succeed within `--timeout 2s`, and a stall of 2 s would fail it.

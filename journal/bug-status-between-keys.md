@@ -11,3 +11,5 @@
 **The cost.** None.
 
 **Tried against it,** by reading. The rest of an account was always the operator's own word, so a liar gains nothing. A checkpoint that is forged outright is still an error.
+
+**An independent attack.** By reading, it tried a liar who shows a checkpoint of retired keys. It is left out, and is no proof that a shard has taken up a roster.
