@@ -36,8 +36,15 @@ type memory struct {
 // distrustMemory makes the operator unproven, as at a start.
 func (n *Node) distrustMemory() {
 	n.memory = memory{unproven: true}
+	n.askAgain()
 	binary.LittleEndian.PutUint64(n.nonce[:8], n.world.Dice.Uint64())
 	binary.LittleEndian.PutUint64(n.nonce[8:], n.world.Dice.Uint64())
+}
+
+// askAgain discards the peers' answers so far. They may be older than what the operator has to find out, or be those of retired keys.
+func (n *Node) askAgain() {
+	n.atOutset, n.answered, n.confirmed, n.needed = 0, 0, false, false
+	n.peers.ForgetPulses()
 }
 
 func (n *Node) loseMemory(why string) {

@@ -107,7 +107,9 @@ func (n *Node) reconsider() {
 	if n.newest != nil && !n.believes(n.newest) {
 		n.newest = nil
 	}
-	n.peers.Reconsider()
+	if n.peers.Reconsider(); n.term == nil {
+		n.askAgain()
+	}
 	for version := n.seatedBy + 1; version <= newest.Version(); version++ {
 		if n.seatedIn(version) && !n.seatedIn(version-1) {
 			w.Log.Info("this operator's key has its seat again")

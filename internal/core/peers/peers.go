@@ -59,6 +59,13 @@ func (ps *Peers) Hear(seat int, m *wire.Pulse) (news, interrupted bool) {
 	return true, restarted || m.Recaps != last.Recaps
 }
 
+// ForgetPulses makes every peer count as not heard from, until its next pulse.
+func (ps *Peers) ForgetPulses() {
+	for seat := range ps.peers {
+		ps.peers[seat].heardAt = 0
+	}
+}
+
 // Pulse returns a peer's last, or the zero Pulse.
 func (ps *Peers) Pulse(seat int) *wire.Pulse { return &ps.peers[seat].pulse }
 
