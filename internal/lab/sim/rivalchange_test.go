@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// An impostor is a member of the cast that no true change seats.
+const impostor = 19
+
+// showRivalChange wipes an operator, and has it follow a forged second roster, in which an impostor has one seat.
+func (f *forger) showRivalChange(victim *machine, seat int) {
+	f.isolate(victim)
+	victim.replaceDisk(faultfs.NewMemory())
+	f.until(func() bool { return victim.node != nil })
+	first := f.cast.genesis.Roster
+	change := must(must(first.Replace(seat, f.cast.operator(impostor))).Sign(f.cast.id, first.Record, f.cast.offline...))
+	winners := cert.NewWinners([]*record.Record{change})
+	q := f.quorum(cert.Entry{Kind: cert.KindWinners, Number: 1, Digest: winners.Digest()})
+	q.Place = winners.Place(0)
+	must(0, victim.verifier.Follow(&cert.Certified{Record: change, Certificate: q}))
+}
+
+// Retired keys persuade an operator that it has lost its seat. It must come back once it has been shown the true changes.
+func TestAttackByAForgedLossOfASeat(t *testing.T) {
+	play(t, usual(13, followers), func(w *world) {
+		w.await(w.absent)
+		claim := w.claimed("a.ark")
+		f, victim := w.retire(setOf(4, 5, 7, 8, 10), w.forge(claim.Name, claim)), w.at(1)
+		f.showRivalChange(victim, victim.seat)
+		f.show(f.snapshot(forgedEpoch, epoch.Epoch{Number: forgedEpoch, Roster: 2}), 3, victim)
+		w.assume(victim.status().State == wire.Retired)
+
+		must(0, victim.verifier.Follow(w.at(0).verifier.Changes(1)...))
+		f.disregard(victim)
+		victim.lost = true
+		w.network.heal()
+		w.await(w.absent)
+	})
+}
+
+// A header that verified under a forged roster must not be passed on under the true one, or the operator's peers take it for a liar.
+func TestAttackWithAHeaderUnderAForgedRoster(t *testing.T) {
+	play(t, usual(13, followers), func(w *world) {
+		w.await(w.absent)
+		claim := w.claimed("a.ark")
+		f, victim := w.retire(setOf(4, 5, 7, 8, 10), w.forge(claim.Name, claim)), w.at(1)
+		w.adversary.silence()
+		f.showRivalChange(victim, 6)
+		forged := cert.NewBatch(w.cast.id, w.cast.keys[impostor], cert.Header{Roster: 2, Seat: 6, Number: 1}, []cert.Entry{{}}).Header
+		w.adversary.tell(victim, 3, &wire.Pulse{Run: 1, Serial: 1, Headers: []*cert.Header{forged}})
+		w.pass(100 * ms)
+
+		must(0, victim.verifier.Follow(w.at(0).verifier.Changes(1)...))
+		w.pass(100 * ms)
+		w.adversary.eavesdrop = func(m wire.Message) {
+			if err := w.at(0).node.Verify(m); err != nil && is[*wire.Pulse](m) {
+				w.violate("an honest operator's pulse looks like a lie: %v", err)
+			}
+		}
+		w.pass(5 * time.Second)
+	})
+}
+
+// An operator is on its way out, and is restored from a snapshot. All its peers hold batches that it has forgotten. Its successor
+// lies, and signs a header under the next roster, so that they show it that one instead.
+func TestAttackByASuccessorThatHidesWhatAnOldDiskHasForgotten(t *testing.T) {
+	attack(t, setOf(3, 6, 9), func(w *world) {
+		w.claimed("a.ark")
+		victim := w.at(1)
+		backup := victim.backUp()
+		w.claimed("b.ark")
+		w.drop(func(_, _ *machine, m wire.Message) bool {
+			r, ok := m.(*wire.Reports)
+			return ok && len(r.Reports) > 0 && r.Reports[0].Change
+		})
+		w.submitChange(must(w.referee.roster().Replace(1, w.cast.operator(13))))
+		w.until(func() bool { return w.at(0).verifier.Roster().Version() == 2 })
+		w.pass(200 * ms)
+		w.assume(w.at(0).status().Epoch == 0)
+		mask := cert.NewBatch(w.cast.id, w.cast.keys[13], cert.Header{Roster: 2, Seat: 1, Number: 1}, []cert.Entry{{}}).Header
+		w.tell(w.honest(), 3, &wire.Pulse{Run: 1, Serial: 1, Headers: []*cert.Header{mask}})
+		w.pass(10 * ms)
+		w.drop(func(_, _ *machine, m wire.Message) bool { return !is[*wire.Pulse](m) })
+		victim.replaceData(backup)
+		w.referee.forgive(victim)
+		if w.pass(10 * time.Second); victim.status().State == wire.Live {
+			w.violate("%v votes from an old disk, though nine peers that know better have answered it", victim)
+		}
+	})
+}
