@@ -234,9 +234,17 @@ func (n *Node) sight(h *cert.Header) {
 	case h.Shard != n.world.Shard:
 	case h.Seat == n.world.Self:
 		n.hearOwnHeader(h)
-	default:
+	case !n.isSuccessors(h):
 		n.peers.Sight(h)
 	}
+}
+
+// isSuccessors reports whether a header is of a key that will take a seat over when the operator's epoch has ended. Until then, the
+// newest header of the outgoing key is the one to keep, since that operator may still need to be shown it.
+func (n *Node) isSuccessors(h *cert.Header) bool {
+	v := n.world.Verifier
+	current := v.RosterAt(n.signer.Roster)
+	return current != nil && h.Roster == current.Version()+1 && v.Key(h) != current.Operators[h.Seat].Key
 }
 
 func (n *Node) hearPulse(from int, p *wire.Pulse) {

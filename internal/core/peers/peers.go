@@ -4,6 +4,7 @@ package peers
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -178,8 +179,16 @@ func (ps *Peers) Convict(e *cert.Evidence) {
 	ps.world.Send(ps.world.Size.All(), &wire.Evidence{Cases: []*cert.Evidence{e}})
 }
 
-// Reconsider drops the cases that no longer verify, now that the roster has advanced. Retired keys may have provoked them.
+// Reconsider drops the cases and the headers that no longer verify, now that the roster has advanced. Retired keys may have provoked
+// the cases, and the headers may be of a roster that has given way to a rival.
 func (ps *Peers) Reconsider() {
+	for seat := range ps.peers {
+		if p := &ps.peers[seat]; p.newest != nil {
+			if err := ps.world.Verifier.Header(p.newest); err != nil && !errors.Is(err, cert.ErrRetired) {
+				p.newest = nil
+			}
+		}
+	}
 	ps.evidence = slices.DeleteFunc(slices.Clone(ps.evidence), func(e *cert.Evidence) bool { return ps.world.Verifier.Evidence(e) != nil })
 }
 
