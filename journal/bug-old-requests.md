@@ -5,6 +5,7 @@
 **The cause.** An operator whose seat had had another nonce granted concluded that a second process had its key, and forgot everything. An old request of its own looks the same, and so does one that retired keys have drawn from it for a future epoch.
 
 **The fix.** It now only becomes unproven again, as after a restart. It waits all of `RejoinWithin` before it votes, by when a real second process has signed something that gives it away.
+A second attack then found that it counted pulses from before its doubt, even those of retired keys, as answers. It now discards them, and does so too when it hears of a change of roster.
 
 **The tests.** `TestAttackWithRequestsToRejoinFromAnEarlierStart` and `TestAttackWithRequestsToRejoinThatRetiredKeysHaveDrawn` in the simulator. A mutation takes the fix out, and must be caught.
 

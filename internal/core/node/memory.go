@@ -129,7 +129,12 @@ func (n *Node) peersAtOutset(e *epoch.Epoch) roster.Set {
 	if k.Certificate != nil && n.seatedIn(signedUnder(k)) {
 		return 0
 	}
-	return n.peers.Where(func(p *wire.Pulse) bool { return p.Remembers && p.Checkpoint <= e.Number+1 })
+	return n.peers.Where(func(p *wire.Pulse) bool { return noFurther(p, e.Number) })
+}
+
+// noFurther reports whether a peer remembers, and has not passed a checkpoint. One whose ledger is damaged shows none, and may be anywhere.
+func noFurther(p *wire.Pulse, checkpoint uint64) bool {
+	return p.Remembers && p.Checkpoint != 0 && p.Checkpoint <= checkpoint+1
 }
 
 // mustVote reports whether an unproven operator should vote from its disk, because the epoch may not end without it.
@@ -137,7 +142,7 @@ func (n *Node) mustVote(e *epoch.Epoch) bool {
 	w := n.world
 	// An old disk must not speak in an epoch that has ended, or what several of them said there, one after another, could add up.
 	level := func(p *wire.Pulse) bool {
-		return p.Remembers && (p.Checkpoint <= n.state.Ended+1 || p.Live && p.Epoch <= e.Number)
+		return noFurther(p, n.state.Ended) || p.Remembers && p.Live && p.Epoch <= e.Number
 	}
 	if n.signer.Lost || !n.confirm() || n.peers.Where(level).Len() < w.Size.Quorum()-1 {
 		return false

@@ -234,7 +234,7 @@ func (n *Node) join() {
 func (n *Node) helpResume(peer int, p *wire.Pulse) {
 	w := n.world
 	known := p.Roster
-	if known == w.Verifier.LastRescue() && !p.Live { // It may hold the change of that number which the rescue gave up.
+	if known == w.Verifier.LastRescue() && (n.term == nil || !n.term.joined(p)) { // It may hold the change of that number which the rescue gave up.
 		known--
 	}
 	if changes := w.Verifier.News(known); len(changes) > 0 && w.MayHelp(peer) {
