@@ -27,7 +27,9 @@ func TestAttackByAForgedGrantWithALowNumber(t *testing.T) {
 		requests := w.keepRequests()
 		w.until(func() bool { return len(*requests) > 0 })
 		for _, seat := range f.seats {
-			victim.turn(0, func() { must(0, victim.receive(seat, &wire.Pulse{Run: 1, Serial: 1, Remembers: true, Roster: 1}, true)) })
+			victim.turn(0, func() {
+				must(0, victim.receive(seat, &wire.Pulse{Run: 1, Serial: 1, Remembers: true, Roster: 1, Checkpoint: 1}, true))
+			})
 		}
 		granted := epoch.Epoch{Number: 1, Roster: 1}
 		granted.Rejoins[victim.seat] = epoch.Rejoin{Nonce: (*requests)[0].Nonce, Granted: 1}

@@ -41,7 +41,7 @@ func askTheOutgoing(t *testing.T, restart bool) {
 			outgoing.crash(0)
 			for serial := range uint64(30) {
 				for liar := range followers.Seats() {
-					w.adversary.tell(outgoing, liar, &wire.Pulse{Run: 1, Serial: serial + 1, Remembers: true, Roster: 1})
+					w.adversary.tell(outgoing, liar, &wire.Pulse{Run: 1, Serial: serial + 1, Remembers: true, Roster: 1, Checkpoint: 1})
 				}
 				w.pass(100 * ms)
 			}

@@ -219,7 +219,7 @@ func (f *forger) deceive(victim *machine) (vote cert.Signed, _ *wire.Snapshot) {
 	f.until(func() bool { return victim.node != nil })
 	for _, seat := range f.seats {
 		victim.turn(0, func() {
-			f.assume(victim.receive(seat, &wire.Pulse{Run: 1, Serial: 1, Remembers: true, Roster: 1}, true) == nil)
+			f.assume(victim.receive(seat, &wire.Pulse{Run: 1, Serial: 1, Remembers: true, Roster: 1, Checkpoint: 1}, true) == nil)
 		})
 	}
 	f.show(f.snapshot(number, closing), 3, victim)

@@ -30,7 +30,7 @@ func TestAttackByAnEpochThatEndsUnseen(t *testing.T) {
 					for _, m := range behind {
 						w.assume(m.verifier.Roster().Version() == 1)
 						for liar := range leaders.Seats() {
-							w.adversary.tell(m, liar, &wire.Pulse{Serial: 1<<40 + serial, Remembers: true, Roster: 1})
+							w.adversary.tell(m, liar, &wire.Pulse{Serial: 1<<40 + serial, Remembers: true, Roster: 1, Checkpoint: 1})
 						}
 					}
 					if w.pass(ms); !slices.ContainsFunc(behind, func(m *machine) bool { return m.node == nil }) {
