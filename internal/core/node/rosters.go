@@ -110,11 +110,11 @@ func (n *Node) reconsider() {
 	if n.peers.Reconsider(); n.term == nil {
 		n.askAgain()
 	}
-	n.retired = n.retired && !n.seatedIn(newest.Version()) // The roster that took its seat may have been forged.
+	n.retired = n.retired && !n.seatedIn(newest.Version()) // It has been given back, or the roster that took it was forged.
 	for version := n.seatedBy + 1; version <= newest.Version(); version++ {
 		if n.seatedIn(version) && !n.seatedIn(version-1) {
 			w.Log.Info("this operator's key has its seat again")
-			n.seatedBy, n.retired = version, false
+			n.seatedBy = version
 			n.distrustMemory()
 		}
 	}

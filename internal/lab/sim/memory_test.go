@@ -55,7 +55,9 @@ func TestAnOperatorStopsOnAnyHeaderThatItHasForgotten(t *testing.T) {
 				w.referee.forgive(victim)
 				w.until(func() bool { return victim.node != nil })
 				for seat := range w.honest(victim.seat).Seats() {
-					victim.turn(0, func() { victim.receive(seat, &wire.Pulse{Run: 1, Serial: 1, Remembers: true, Roster: 1, Checkpoint: 1}, true) })
+					victim.turn(0, func() {
+						victim.receive(seat, &wire.Pulse{Run: 1, Serial: 1, Remembers: true, Roster: 1, Checkpoint: 1}, true)
+					})
 				}
 				w.until(func() bool { return victim.status().State == wire.Live })
 				junk := []seal.Envelope{w.seal(w.forge("junk.ark", nil))}

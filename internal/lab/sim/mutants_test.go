@@ -149,7 +149,7 @@ var progress = []mutation{
 	{"losing its memory to an old request", memoryGo, theAttack("WithRequestsToRejoinFromAnEarlierStart"), []string{"n.contested = true", `n.loseMemory("")`}},
 	{"keeping a checkpoint that a later roster disproves", rostersGo, "^TestAnOperatorThatIsDeceivedUnderTheLastRosterButOneRecovers$", []string{" || disproves(n.newest, k)", ""}},
 	{"counting pulses from before its doubt", memoryGo, theAttack("ByAForgedGrantWithALowNumber"), []string{"n.peers.ForgetPulses()", ""}},
-	{"staying retired with its seat given back", rostersGo, "^TestAnOperatorReturnsWhenItsSeatIsGivenBack$", []string{"n.seatedBy, n.retired = version, false", "n.seatedBy = version"}},
+	{"staying retired with its seat given back", rostersGo, "^TestAnOperatorReturnsWhenItsSeatIsGivenBack$", []string{" && !n.seatedIn(newest.Version())", ""}},
 	{"holding to the numbers of a forged epoch", resumeGo, "^TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself$", []string{"if n.outdated(n.signer.Roster) {", "if false {"}},
 	{"one rejoining at a time", epochGo, "^TestAnOperatorThatIsKilledWhileItRejoinsIsSoonBack$", []string{"rejoinsAtOnce = 3", "rejoinsAtOnce = 1"}},
 }
