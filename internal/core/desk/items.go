@@ -193,6 +193,25 @@ func (d *Desk) findRoom(it *item) bool {
 	return false
 }
 
+// makeRoom reports whether a source may have room for a claim. A narrow window holds so few of the largest envelopes that a small mob
+// could keep it full. So a source that holds nothing displaces the last claims of the queue, if their sources hold much more than it asks.
+func (d *Desk) makeRoom(source Source, cost int) bool {
+	room, queue := &d.room[lanes.Claims], &d.queues[lanes.Claims]
+	for !room.allows(source, d.roomFor(lanes.Claims)) {
+		if room.held[source] > 0 || len(*queue) == 0 {
+			return false
+		}
+		last := (*queue)[len(*queue)-1]
+		if len(last.tickets) > 1 || last.room.share() < 2*cost { // A mob could otherwise have any write displaced, by bringing it first.
+			return false
+		}
+		*queue = slices.Delete(*queue, len(*queue)-1, len(*queue))
+		d.turnAwayAll(last, wire.Overloaded)
+		d.unlist(last)
+	}
+	return true
+}
+
 // Repair has the desk see an update into the log, for as long as that takes.
 func (d *Desk) Repair(r early.Repair) {
 	it := d.item(r.Record.Digest())

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/core/desk"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/seal"
+)
+
+// A mobster is one of a mob's addresses. It is a desk.Client.
+type mobster int
+
+func (m mobster) Source() desk.Source { return m }
+func (m mobster) Send(wire.Message)   {}
+
+// One honest operator is far away, and the liars are silent, so the windows are narrow. Twenty of the largest envelopes then fill a
+// desk. A mob of 64 brings such envelopes to every desk, and must not keep out those who ask for less.
+func TestAttackByAMobOnNarrowWindows(t *testing.T) {
+	s := usual(13, followers)
+	s.segment = 0
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		w.network.drops = func(from, to *machine, m wire.Message) bool {
+			far := from.seat == 8 || to.seat == 8
+			if far {
+				to.turn(450*ms, func() { to.receive(from.seat, m, false) })
+			}
+			return far
+		}
+		junk := w.spoil(w.seal(w.forge("junk.ark", nil)), w.size.All())
+		junk = append(junk, make([]byte, seal.MaxEnvelope-len(junk))...)
+		var pester func(m *machine, source mobster)
+		pester = func(m *machine, source mobster) {
+			e := slices.Clone(junk)
+			binary.LittleEndian.PutUint64(e[len(e)-8:], w.Uint64())
+			m.turn(0, func() { m.node.Submit(source, []seal.Envelope{e}, nil) })
+			w.after(100*ms+w.upTo(200*ms), func() { pester(m, source) })
+		}
+		for _, m := range w.serving() {
+			for source := range mobster(64) {
+				pester(m, source)
+			}
+		}
+		w.pass(20 * time.Second)
+		for range 20 {
+			w.insistAt(w.sign(w.coin(0), nil), w.honest())
+		}
+
+		w.inTime(15*time.Second, "twenty claims", func() { w.await(w.unanswered) })
+	})
+}
