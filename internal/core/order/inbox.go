@@ -142,15 +142,13 @@ func (l *Log) retire(b *wire.Block) {
 	}
 }
 
-// undecided returns the reports of some seats that have been heard and not decided, in messages of a modest size. The
-// operator's own count even if it has yet to hear them, as after a restart, since nothing would send them later.
-func (l *Log) undecided(seats roster.Set) (messages []*wire.Reports) {
+// undecided returns the operator's own reports that are not decided, in messages of a modest size. They count even if it has yet
+// to hear them, as after a restart, since nothing would send them later.
+func (l *Log) undecided() (messages []*wire.Reports) {
 	var all []*wire.Report
-	for seat := range seats.Seats() {
-		in := &l.inboxes[seat]
-		for number := l.decided.Next[seat]; number < in.next || seat == l.term.Self && in.reports[number] != nil; number++ {
-			all = append(all, in.reports[number].Report)
-		}
+	own := &l.inboxes[l.term.Self]
+	for number := l.decided.Next[l.term.Self]; own.reports[number] != nil; number++ {
+		all = append(all, own.reports[number].Report)
 	}
 	for some := range slices.Chunk(all, 64) {
 		messages = append(messages, &wire.Reports{Reports: some})

@@ -367,14 +367,17 @@ func (l *Log) Recap(peer int) {
 	if l.enteredBy != nil {
 		t.Help(peer, &wire.NewView{Complaints: l.enteredBy}, quorumBytes)
 	}
-	reporters := world.One(t.Self)
 	if peer == l.Leader() {
-		reporters = t.Size.All()
+		// The others' reports are relayed afresh, but for those that the leader has heard. With liars' among them they can be
+		// megabytes, and every operator would send them all.
+		for seat := range l.inboxes {
+			l.inboxes[seat].relayed = 0
+		}
 		if l.leave != nil && l.leave.Member.Header != nil {
 			t.Help(peer, l.leave, quorumBytes)
 		}
 	}
-	for _, m := range l.undecided(reporters) {
+	for _, m := range l.undecided() {
 		t.Help(peer, m, (&wire.Block{Reports: m.Reports}).Size())
 	}
 	if t.Self == l.Leader() {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
@@ -39,5 +40,36 @@ func TestAttackByRecapsThatTakeAllTheHelp(t *testing.T) {
 			}
 			return ""
 		})
+	})
+}
+
+// The log stands still for seven seconds, in which the liars report as much as may be heard. The leader has heard it all. When its
+// connections come back, it must not be sent all of that again by everyone, or its link would be full just when it is needed.
+func TestALeaderThatReconnectsIsNotSentWhatItHasHeard(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		sent := 0
+		w.drop(func(_, to *machine, m wire.Message) bool {
+			if is[*wire.Reports](m) && to.seat == w.at(0).status().Leader {
+				sent += len(must(wire.Append(nil, m)))
+			}
+			return is[*wire.Proposal](m) || says(m, cert.KindComplaint)
+		})
+		for number, end := uint64(0), w.now+7*time.Second; w.now < end; w.pass(120 * ms) {
+			r := wire.Report{Number: number, Receipts: make([]wire.Receipt, wire.MaxReceipts)}
+			for i := range r.Receipts {
+				r.Receipts[i].Bundle.Count = wire.MaxBundle
+			}
+			w.liarsReport(w.honest(), r)
+			number++
+		}
+		w.pass(time.Second)
+		sent = 0
+		for seat := range w.honest(0).Seats() {
+			m := w.at(seat)
+			m.turn(0, func() { m.node.Connected(0) })
+		}
+		if w.pass(time.Second); sent > 1e6 {
+			w.violate("the leader is sent %d MB of reports", sent/1e6)
+		}
 	})
 }
