@@ -30,12 +30,15 @@ Both are fixed. With at most four liars, no run lost a saved write that a rescue
 | | | `rosters` | **P38**: 12 of 30,836 calls ended over 3 s late, beside up to three other clusters |
 | 88f612c | 2712 | All plans but `readers` and `starved` | Passed |
 | | | `readers` | **P38**: one of 22,114 calls ended 3.07 s late, beside one other cluster |
+| 05f2209 | 2712 | `readers`, `starved`, `short`, and the workloads `long-partition` and `thieves`, with little else on their cores | Passed. In `starved` the longest step took 8.2 s |
+| | 2713 | The episodes `sleepers` and `kill-all` | Passed |
 
-`short` passed with seed 1 three times, once on two cores and without root.
+`short` also passed with seed 1 three times, once on two cores and without root.
 
-Both breaches of P38 came as an outage on two shards ended. Many clients were late together, and they all live in the driver's one process, so it was probably short of processors. That is not proven.
+Both breaches of P38 came as an outage on two shards ended. Many clients were late together, and they all live in the driver's one process, so it was probably short of processors. `readers` passed with the same seed when it had the cores nearly to itself, though on a later commit. `rosters` was not run again with its seed.
 
 **The workloads passed both checkers, but refused much**: 21% of all operations in `thieves`, 34% in `spread` and 75% in `swamped`. Another cluster shared their cores, so those figures say little of the registry.
+With the cores to itself, `thieves` refused 9.4% of all operations and 5.1% of the plain lookups at 05f2209, and 5.4% and 1.0% at d98578b. That is one run of each.
 
 ## What a restart costs
 
