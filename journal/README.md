@@ -12,6 +12,7 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, for the words. Then these tell
 3. [fresh-reads](fresh-reads.md) and [storage](storage.md): how reads work.
 4. [model](model.md) and [simulator](simulator.md): how the rules and the code are checked.
 5. [missed](missed.md): how an earlier design passed every check, and then fell to a review.
+6. [The bugs of d98578b](#the-bugs-of-d98578b): how this one did the same, and what was done about each bug.
 
 **There have been three cores.** The first ended at 9d29f01. In it a client sent each record to all 13 operators, and a *panel* settled races. A page marked † is about that one, or measures only that one.
 The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. Read both kinds as history. Other pages from those times describe parts that were kept, though their figures are as old as the commits that they name.
@@ -40,6 +41,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [hedged-writes](hedged-writes.md) | which seat a client writes to, and how it finds out that one is lying |
 | [dns](dns.md) | ordinary resolvers, answered from fresh proofs |
 | [dynamic-updates](dynamic-updates.md) | editing a name with DNS tools, and applying each update once |
+| [acme-clients](acme-clients.md) | the two steps of an ACME client that failed here, and their cures |
 | [cli](cli.md) | writes that can be run again, one set of rules for them, and slips that cost a name |
 | [packaging](packaging.md) | releases, what running them found, and the test of a rolling upgrade |
 
@@ -61,6 +63,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [hostile-clients](hostile-clients.md) | floods, and what bounds them |
 | [separate-machines](separate-machines.md) † | scale, power cuts and replacement, with a machine for each operator |
 | [overload-and-the-road](overload-and-the-road.md) | why the third core collapsed under overload, a dead leader and the crowd, what cured most of that, and what is still wrong |
+| [forty-million-names](forty-million-names.md) | what the target's names take at rest |
 | [at-rest](at-rest.md) | why an idle registry took a whole core, and how it came to take a sixth |
 | [deaf-operator](deaf-operator.md) | why operators that seemed live gave no status on separate machines |
 
@@ -79,11 +82,166 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [determined-liars](determined-liars.md) | liars that mean to win, and a mob: the baseline under attack |
 | [independent-check](independent-check.md) † | the promises, checked from the outside |
 | [final-check](final-check.md) † | that check again, on the first protocol, with power cuts |
-| [bugs](bugs.md) | what was wrong, and what found it |
+| [wide-check](wide-check.md) | every promise, checked on real processes while the bugs of d98578b were being fixed |
+| [bugs](bugs.md) | what was wrong in the earlier builds, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |
 | [read-through](read-through.md) | reading the code as a newcomer would: what that found, and what it left |
 | [changed-tests](changed-tests.md) | each test that was changed after it failed, and a second opinion on it |
 | [steady](steady.md) | flaky tests, the faults behind them, a registry on a simulated clock, and convicting two-faced batches for certain |
+
+## The bugs of d98578b
+
+An independent review of d98578b reproduced 86 bugs, and more were found while those were being fixed. Each page says how its bug showed, what caused it, how it is fixed, what that cost, and what is left.
+The worst come first in each part. Those that are still open are among the README's [known issues](../README.md#known-issues).
+
+### Lost writes and wrong answers
+
+| | |
+|---|---|
+| [revived-mark](bug-revived-mark.md) | Four liars could get two certificates for one slot |
+| [old-disks](bug-old-disks.md) | An old disk voted and answered before it had caught up |
+| [five-old-disks](bug-five-old-disks.md) | Five restored disks forked the registry |
+| [last-frame-of-a-term](bug-last-frame-of-a-term.md) | An endorsement was trimmed too soon, and a stale record passed for fresh |
+| [outgoing-operator](bug-outgoing-operator.md) | An honest outgoing operator helped liars to pass off a stale record |
+| [key-seated-again](bug-key-seated-again.md) | A key that got its seat back spoke for what its stand-in had endorsed |
+| [signing-after-a-failure](bug-signing-after-a-failure.md) | After a failed read, an honest operator signed a false list of winners |
+| [peers-disk](bug-peers-disk.md) | An operator on a copy of a peer's directory voted at once |
+| [second-process](bug-second-process.md) | Following the guide made one key run twice |
+| [rescue-symlink](bug-rescue-symlink.md) | A liar's copy of a ledger overwrote the planner's files |
+| [mirror-rescue](bug-mirror-rescue.md) | A rescue was planned from checkpoint 0, and said that it gave up nothing |
+| [rescue-unsurveyed-change](bug-rescue-unsurveyed-change.md) | A rescue gave up a saved change of roster that a survivor could prove |
+| [rescue-outgoing-survey](bug-rescue-outgoing-survey.md) | A rescue refused the survey of an outgoing operator |
+| [primary-empty-zone](bug-primary-empty-zone.md) | One operator's checkpoint 0 made an empty zone, and a clean audit |
+| [empty-disk-answers](bug-empty-disk-answers.md) | A server with an empty disk said that no name had ever been claimed |
+| [old-mirror-answers](bug-old-mirror-answers.md) | A server on an old disk answered before it had caught up |
+| [newer-unicode](bug-newer-unicode.md) | Older tables of Unicode denied names that exist |
+| [retry-applied-twice](bug-retry-applied-twice.md) | A retry applied a change twice, and erased another write |
+| [page-false-refusal](bug-page-false-refusal.md) | The page said "Nothing was written" of a transfer that was then certified |
+| [shared-called-yours](bug-shared-called-yours.md) | A name that a stranger could take alone was called yours |
+| [repeated-claim-exit](bug-repeated-claim-exit.md) | A repeated claim that was saved exited with "nothing was changed" |
+| [refusal-not-durable](bug-refusal-not-durable.md) | A power cut could bring back a write that was reported as unwritten |
+| [page-rewrites-bytes](bug-page-rewrites-bytes.md) | An edit in the page changed lines that were not touched |
+| [page](bug-page.md) | The page called imported histories forged, and could be made to forget changes of roster |
+| [status-after-power-cut](bug-status-after-power-cut.md) | The first call after a power cut failed at every operator |
+| [status-between-keys](bug-status-between-keys.md) | `ark status` called live operators unreachable during a change of key |
+
+### Retired keys
+
+These need keys that have left the roster and are in the attacker's hands.
+
+| | |
+|---|---|
+| [five-seated-signers](bug-five-seated-signers.md) | Retired keys and one lost disk made every operator take a forged ledger |
+| [deceived-in-turn](bug-deceived-in-turn.md) | What wiped operators signed, one after another, added up to a certificate for a theft |
+| [forged-grant](bug-forged-grant.md) | Retired keys could forge the grant by which an operator rejoins |
+| [grafted-rescue](bug-grafted-rescue.md) | A forged rescue fitted into the true chain of rosters |
+| [forged-zone](bug-forged-zone.md) | A zone was made from a ledger that retired keys had forged |
+| [rival-change](bug-rival-change.md) | One message pinned a new reader to an old roster for good |
+| [forged-mirror](bug-forged-mirror.md) | A mirror kept a ledger that retired keys had forged |
+| [sealed-for-an-old-roster](bug-sealed-for-an-old-roster.md) | A new client sealed its claim for a roster that had been replaced |
+| [killed-gateway-forgets-roster](bug-killed-gateway-forgets-roster.md) | A gateway that was killed forgot the changes of roster |
+| [framed](bug-framed.md) | An honest operator was convicted after losing its disk |
+
+### Halts, freezes and lock-outs
+
+| | |
+|---|---|
+| [lost-complaint](bug-lost-complaint.md) | With no liar, a dead leader was never replaced |
+| [snapshot-bait](bug-snapshot-bait.md) | Four liars could halt all claims with one repeated message |
+| [runaway-log](bug-runaway-log.md) | While one operator was down, liars could fill every other's disk and memory |
+| [long-log](bug-long-log.md) | After a long time without checkpoints, the registry stayed halted |
+| [shunning](bug-shunning.md) | Four liars within their lanes made claims slower without bound |
+| [all-keys-changed](bug-all-keys-changed.md) | Once every operator had a new key, the genesis file led nowhere |
+| [mob-starves-catch-up](bug-mob-starves-catch-up.md) | A mob that asked for pages kept an operator from coming back |
+| [unicode-slip](bug-unicode-slip.md) | A typo in a change of rules stopped every operator for good |
+| [unicode-crash-loop](bug-unicode-crash-loop.md) | After a change of Unicode, an operator with an older disk exited at every start |
+| [stranded-shard](bug-stranded-shard.md) | Changes of roster could stop a shard for good |
+| [eight-replacements](bug-eight-replacements.md) | An operator that was away through eight replacements waited for ever |
+| [stalled-races](bug-stalled-races.md) | Four near liars kept a client from every honest seat |
+| [refusing-in-turn](bug-refusing-in-turn.md) | Mirrors kept one name unreadable by refusing it in turn |
+| [history-withheld](bug-history-withheld.md) | Three mirrors kept a history unreadable |
+| [lonely-relays](bug-lonely-relays.md) | Relays that could prove nothing kept a client from the operators |
+| [short-deadline](bug-short-deadline.md) | Bad servers kept a reader from the honest operators |
+| [stale-between-keys](bug-stale-between-keys.md) | Nothing could be read in an outage that followed a change of key |
+| [dead-links](bug-dead-links.md) | A partition went on for half a minute after it had healed |
+| [unreadable-sector](bug-unreadable-sector.md) | One unreadable sector stopped every start |
+| [rot-in-every-ledger](bug-rot-in-every-ledger.md) | One bad byte in each ledger ended the registry |
+| [full-disk-after-damage](bug-full-disk-after-damage.md) | Repair needed room for a second ledger |
+| [interrupted-rejoin](bug-interrupted-rejoin.md) | An operator that was killed as it rejoined waited for up to a minute |
+| [pending-blocks-name](bug-pending-blocks-name.md) | One pending record blocked every later write to a name |
+| [moved-seat-counted](bug-moved-seat-counted.md) | A change was accepted that left too few operators |
+| [no-restart-after-panic](bug-no-restart-after-panic.md) | systemd would not restart a service that had panicked |
+| [log-gone](bug-log-gone.md) | A server died when the reader of its log went away |
+| [one-shard-twice](bug-one-shard-twice.md) | A copied file ran one shard twice, and another not at all |
+| [blind-mirror](bug-blind-mirror.md) | A mirror that could prove nothing said that it was ready |
+| [container](bug-container.md) | The image had no version, and no temporary directory |
+| [dead-fork-pins-the-log](bug-dead-fork-pins-the-log.md) | Votes for an abandoned chain kept the write-ahead log from being trimmed |
+
+### Leaks and exhaustion
+
+| | |
+|---|---|
+| [saved-guesses](bug-saved-guesses.md) | One lying seat could try a whole dictionary on a sealed claim |
+| [list-leaks-claim](bug-list-leaks-claim.md) | `ark list` gave away the name of a claim that had no place yet |
+| [history-walk](bug-history-walk.md) | One address could take ten cores of every operator with requests for history |
+| [unencodable-version](bug-unencodable-version.md) | One URL closed all of a gateway's connections |
+| [unread-replies](bug-unread-replies.md) | Replies that nobody read took a gigabyte of a mirror |
+| [history-reflection](bug-history-reflection.md) | One request to a gateway drew 85 MB from the operators |
+| [gateway-forgeries](bug-gateway-forgeries.md) | One stranger's forgeries shut a gateway out of every seat |
+| [leader-report-rate](bug-leader-report-rate.md) | A lying leader could make each operator hold 400 MiB |
+| [signature-flood](bug-signature-flood.md) | One liar could spend six cores of every operator on signatures |
+| [invented-prefixes](bug-invented-prefixes.md) | Made-up hashes kept a mirror from showing updated names |
+| [costly-zone-data](bug-costly-zone-data.md) | Four kilobytes of zone data took 70 ms to parse |
+| [watch-burst](bug-watch-burst.md) | A stranger could stop an operator's loop for 300 ms at will |
+| [descriptors](bug-descriptors.md) | A mirror's two listeners took all of its files |
+| [local-proxy](bug-local-proxy.md) | Behind a proxy on its own machine, a mirror limited no HTTP caller |
+| [warrant-url](bug-warrant-url.md) | A lying seat could aim owners' browsers at any address |
+| [page-forged-warrants](bug-page-forged-warrants.md) | One liar froze the page for half a minute |
+
+### Collapse
+
+| | |
+|---|---|
+| [starved-operator](bug-starved-operator.md) | One operator that was short of processor stopped all claims |
+| [slow-link](bug-slow-link.md) | One slow link deposed honest leaders, and an overload was slow to clear |
+| [inherited-patience](bug-inherited-patience.md) | Four bad leaders could stop claims for 45 s |
+| [updates-in-a-standstill](bug-updates-in-a-standstill.md) | Updates stopped 9 s after the log did |
+
+### Found while fixing
+
+Some of these were faults of a first fix, and were never in d98578b.
+
+| | |
+|---|---|
+| [rescue-forged-chain](bug-rescue-forged-chain.md) | Retired keys could deceive a rescue's plan |
+| [survey-emptied](bug-survey-emptied.md) | One damaged frame emptied a survey |
+| [judged-too-soon](bug-judged-too-soon.md) | The Go client kept what retired keys had told it |
+| [fork-after-a-rescue](bug-fork-after-a-rescue.md) | The Go client kept to a forged branch that began just after a rescue |
+| [cached-across-a-fork](bug-cached-across-a-fork.md) | A DNS gateway answered from its cache after it had seen a fork |
+| [stale-from-relays-only](bug-stale-from-relays-only.md) | A stale lookup never asked an operator that had relays |
+| [watch-across-rescue](bug-watch-across-rescue.md) | `ark watch` was silent across a rescue |
+| [old-requests](bug-old-requests.md) | Liars could use old requests to rejoin to take five operators' memory |
+| [sector-in-every-ledger](bug-sector-in-every-ledger.md) | A bad sector in each ledger ended the registry |
+| [slips-in-a-roster](bug-slips-in-a-roster.md) | Other slips in a change of roster could stop the registry |
+| [apply-halts-again](bug-apply-halts-again.md) | A wrong `--ledger` left an operator halted, and `apply` then refused it |
+| [forged-claims](bug-forged-claims.md) | Eight forgers kept an honest claim from any outcome |
+| [shed-for-good](bug-shed-for-good.md) | Four liars and one full seat had every write shed |
+| [mob-on-a-narrow-window](bug-mob-on-a-narrow-window.md) | A small mob could shut the desks while their windows were narrow |
+| [start-clears-6-gib](bug-start-clears-6-gib.md) | A start could touch 6 GiB of memory |
+| [recap-floods-the-leader](bug-recap-floods-the-leader.md) | A leader that reconnected was sent the whole backlog by everyone |
+| [dns-unlimited](bug-dns-unlimited.md) | A DNS gateway had no limit for a source that showed its address |
+| [gateway-places](bug-gateway-places.md) | A few callers could hold all of a gateway's places, or draw a whole history |
+| [large-replies](bug-large-replies.md) | Large records and pages cost no more than small ones |
+| [private-glue](bug-private-glue.md) | An owner could aim the resolver at its own network |
+| [python-old-version](bug-python-old-version.md) | The Python verifier could talk to no server |
+| [status-asks-once](bug-status-asks-once.md) | One stall made a healthy registry look dead |
+| [repeated-add-lost](bug-repeated-add-lost.md) | A repeated `ark add` whose record had lost was not made again |
+| [halted-again](bug-halted-again.md) | After a repeated halt, `apply` and `run` each pointed to the other |
+| [at-after-sleep](bug-at-after-sleep.md) | `ark claim --at` was late by as long as the machine was suspended |
+| [operator-name-taken](bug-operator-name-taken.md) | `ark roster propose` accepted a newcomer with another seat's name |
+| [fat-stick](bug-fat-stick.md) | No new file could be written to a FAT stick |
+| [untrue-lines](bug-untrue-lines.md) | Lines of the operator's guide were untrue |
+| [test-page-by-chance](bug-test-page-by-chance.md) | `TestPage` could fail by chance |
 
 ## The second core
 

@@ -10,6 +10,6 @@
 
 **The cost.** A retired key can do with a survey what a liar can: add claims of free names, or contest a claim that few endorsed. The plan counts or lists those, and the parties choose which surveys to use.
 
-**Tried against it.** The first cure heard only the key of the last change, but a shard can be several changes behind.
+**Tried against it.** The first cure heard only the key of the last change, but a shard that was stalled under d98578b can be several changes behind.
 
 **An independent attempt to break it** looked, by reading, for a way in which a retired key's survey counts among the nine or the five, or raises a rank, and found none.

@@ -12,7 +12,7 @@ When some peers dialled again, they reached the new process, which rejoined. Bot
 - A key that starts with an empty directory and a new keep asks the peers first. It waits while five have a link to its seat, or while the key itself answers. Four liars cannot hold it up.
 - On one machine, the keep's lock lets a shard run only once.
 
-If two run all the same, an operator that finds its seat granted a request which it never made counts its memory as lost. So only the one that was granted votes in that epoch.
+If two run all the same, an operator that finds its seat granted a request which it never made [becomes unproven again](bug-old-requests.md), and waits before it votes. It stops for good in that epoch on any header of the other's.
 
 **The tests.** `TestTwoProcessesWithOneKeyDoNotVoteInOneEpoch` is the case that first showed it. The script `keep` has the other three on real processes, and `TestAMovedOperatorRemembersAndItsOldPlaceDoesNotStart` the move.
 

@@ -6,4 +6,4 @@
 
 **The fix** is in the test. When an honest operator is sent the second face of a batch, the test's network sends it the first too. It still demands the conviction of all who have lied, by the operators' own comparison, and all four on the page.
 
-**What is left.** This test no longer shows that headers are passed on in pulses. The README's walk-through, which is run as a test, needs that for its conviction.
+**The cost.** This test no longer shows that headers are passed on in pulses. `TestAttackByTwoBatchesUnderOneNumber` in the simulator does, and fails if they are not.

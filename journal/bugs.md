@@ -1,7 +1,8 @@
 # Bugs in the protocol code
 
-What was wrong, how it was found, and why nothing had caught it. None of those found in the operator's code gave two
+What was wrong in the earlier builds, how it was found, and why nothing had caught it. None of those found in the operator's code gave two
 certificates, a lost write or a stale read. They were stalls and ways to exhaust it, which is also where the model is blind.
+[A later review](README.md#the-bugs-of-d98578b) found bugs that gave all three.
 
 ## Found on paper, before the code
 
