@@ -319,7 +319,9 @@ func (w *world) demandTidiness() {
 	for _, m := range w.serving() {
 		from[m] = m.checkpoint
 	}
-	lapsed := w.limits.TallyLife + uint64(w.limits.Kept)
+	lapsed, usually := w.limits.TallyLife+uint64(w.limits.Kept), limits.Default()
+	// All of it has 90 s, or as much longer as the setting has more checkpoints to wait for than production.
+	began, allowed := w.now, max(90*time.Second, 90*time.Second*time.Duration(lapsed)/time.Duration(usually.TallyLife+uint64(usually.Kept)))
 	for _, m := range w.serving() {
 		for m.checkpoint <= from[m]+lapsed || m.stored()[0].Checkpoint < from[m] {
 			reached := m.checkpoint
@@ -333,5 +335,8 @@ func (w *world) demandTidiness() {
 				return ""
 			})
 		}
+	}
+	if took := w.now - began; took > allowed {
+		w.violate("the write-ahead logs took %v to be trimmed", took)
 	}
 }
