@@ -806,3 +806,46 @@ Nearly all the changes come from one rule: an operator that restarts now waits f
 | The referee judges reads under a roster from which a key has been retired | By reading: it skips fewer reads, and judges the rest as before | Stricter |
 | An old disk that nobody can notice must give no statement | By reading: one more violation, ahead of the old excuse | Stricter |
 | Fifteen new mutations, and a constant in place of a file's name | Each is caught | Stricter |
+
+## The fixes of the last review, checked by a tenth reader
+
+The reader wrote none of them, and read every line that was removed or changed in a test, a workload or a judge since d98578b, and in the trial cures' own tests since 81f657b. No workload, and no seed that a test names, was changed.
+A verdict is by reading unless it says what was run.
+
+### Weaker, and made strict again
+
+| Change | What was lost | What now holds |
+|---|---|---|
+| `demandTidiness` allowed 60 s for each checkpoint, after seed 1454 failed in a new setting with four times the `TallyLife` | **The limit of 90 s for all of it**, in every setting | The 90 s are back, beside the count of checkpoints. Only that setting has longer, in proportion to its checkpoints. Seeds 1 to 2,000 pass |
+| `TestPage` delivers both faces of a batch to one operator | That operators pass headers on. The old demand [was wrong](bug-test-page-by-chance.md), but it did show that | `TestAttackByTwoBatchesUnderOneNumber`, which was seen to fail if pulses carry no third seat's header |
+| The wide check gave a new client 60 s for its first lookup at the end | The limit of 15 s | A run fails at 15 s again, unless it is `--unhurried` |
+
+### Changed with a rule
+
+| Change | Verdict |
+|---|---|
+| Vectors: evidence by a retired key is `retired`, and a rival rescue is `forked` | Both are refused, where the first was accepted. [`framed`](bug-framed.md) has the cost |
+| A new client's claim leaves after two connections and a lookup. In an outage the claim that must end "unknown" is an older client's | The window of 6 ms and the counts are the same. **The claim really is later**, which is [the fix's cost](bug-sealed-for-an-old-roster.md). The new client's case has a test of its own |
+| The client's and the page's tests overlook the lookup that proves a roster | They overlook only the hash of zeros, or 24 hexadecimal digits. A lookup of the claimed name fails them as before |
+| The desk stops behind claims that are late to be finished, and not behind a bundle that is late to be stored | Stricter where it matters: nine receipts, which liars can give, no longer satisfy it. It allows the narrowest window where it allowed one bundle |
+| A seat may rejoin three times at once | The new test pins each of six requests to its checkpoint. The test at rest has six wipes for two, each with the same 10 s |
+| A relay fines two forged claims, and not a lone one | Needed for [gateways](bug-gateway-forgeries.md). Both sides of the line are tested |
+| A repair sets aside the damaged page, and not the whole tail | It must hold the flipped byte, and the file must still be restored exactly. A copy that does not fit is tested through `GiveUp`, which still makes large ones |
+| An operator with other Unicode tables stays live; the slip in a draft is `99.0.0`; `founding.txtar` asks for the highest lawful rates | The old values are now refused earlier, which `roster/slips_test.go` demands. The other assertions are the same |
+| The script `unready` demands 503 of `/freshz`, and no longer of `/readyz` | The same demand of [another probe](bug-blind-mirror.md), and a new one of `/readyz` |
+| A shard that changes have outrun; a relay that makes way; `mirror-rescue.txtar` | The first state can no longer be reached, which its successor demands. The second mechanism is gone, and its case is put to the panel. The third now demands a refusal where it took a warning |
+| `arkcheck` refuses a certificate from before a rescue only if the client knew of the rescue. It forgives what a rescue has listed | That is the protocol's rule. The old judge could pass no run with a rescue, and judges all others as before |
+| The wide check's `five-old-disks` demands that the registry waits. `mirrors-old-alone` allows an old answer over HTTP that gives its true age | The first is stricter for a plain restore. **It no longer tries five rollbacks that no machine can see**, which [no protocol survives](../docs/threat-model.md#a-rollback-that-nobody-can-see). The second was in no plan before |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| The simulator: 60 s for progress in place of 90, no excuse for a stranded shard, and reads judged whatever keys have retired | Stricter |
+| A run with an old disk that nobody can notice goes on, with that operator as a liar | Stricter. All such runs used to end, uncounted. Now only a fifth fault ends one, and their number is bounded |
+| The referee passes over an operator that has lost every copy of the rosters and is being deceived | Only in the new runs in which retired keys forge, and that operator counts among the four |
+| The storm has new faults and settings, so each seed has another history. Tidiness is demanded in 21% of runs, for 20% | Harsher. Its new setting with quick checkpoints was given `Kept` 8 **after a seed made no progress with 2**. That kept a quarter of a second of the log, an eighth of what production does, and nobody can configure it |
+| Scripts that had stopped failing without their rules were sharpened, and mutations followed the code | Each keeps its limits and its verdict. Mutations were dropped only with their mechanisms |
+| The wide check was split into files, and its plans gained episodes | Every old episode, rate and limit is there, but for those above. The `short` plan is new, and only it is unhurried |
+| Five tests of the commands share one harness. The audit's follower starts on a forged ledger | The same demands, and more: three more commands, and an error is no longer accepted in place of recovery |
+| Liars are named in `inproc.Options`; `Forged` is gone; versions, fields and stand-in rosters follow the code; `hearsay` vectors and lines that only store state are excused from mutation | No demand changed. The referee still objects to a valid record that is called forged |

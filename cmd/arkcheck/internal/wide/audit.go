@@ -18,7 +18,9 @@ import (
 func (l *load) audit() {
 	c := l.dial(viaNew)
 	defer c.Close()
-	if _, ok := l.until(stall, func() bool { return l.lookup(c, kindRead, l.nameIn(0)) }); !ok {
+	took, ok := l.until(stall, func() bool { return l.lookup(c, kindRead, l.nameIn(0)) })
+	l.rec.check(lookupsPassBadMirrors, took <= prompt, took, "a new client's first lookup took %.1f s at the end", took.Seconds())
+	if !ok {
 		l.rec.check(agreement, false, 0, "a client with only the genesis file can read nothing at the end")
 		c = l.observer
 	}
