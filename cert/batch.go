@@ -222,14 +222,17 @@ func (v *Verifier) headers(headers ...*Header) error {
 	if err := v.signatures(messages...); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(headers, v.Retired) {
-		return cmp.Or(v.rescuedSince(headers[0].Roster), ErrRetired)
+	switch {
+	case slices.ContainsFunc(headers, v.Rescued):
+		return ErrRescued
+	case slices.ContainsFunc(headers, v.Unseated):
+		return ErrRetired
 	}
 	return nil
 }
 
 // Retired reports whether a verified header no longer counts: its key has left the roster, or there has been a rescue since.
-func (v *Verifier) Retired(h *Header) bool { return h.Roster < v.LastRescue() || v.Unseated(h) }
+func (v *Verifier) Retired(h *Header) bool { return v.Rescued(h) || v.Unseated(h) }
 
 // Unseated reports whether the key that signed a verified header has since left the roster. It is also true of a
 // header whose roster or seat is not known, so that such a header is never counted.

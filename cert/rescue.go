@@ -109,6 +109,24 @@ func (v *Verifier) LastRescue() uint64 {
 	return chain[len(chain)-1].rescued
 }
 
+// Rescued reports whether a verified header is from before the newest rescue. The roster's version alone does not show that, since
+// the rescue may have given up changes, and taken the version of one. But all their epochs are below the restart.
+func (v *Verifier) Rescued(h *Header) bool {
+	chain := *v.chain.Load()
+	last := chain[len(chain)-1].rescued
+	return last != 0 && (h.Roster < last || h.Epoch < chain[last-1].restartOf(h.Shard))
+}
+
+// restartOf returns the number at which the rescue that made this roster restarts a shard, or 0 if there is no such shard.
+func (l *knownRoster) restartOf(shard int) uint64 {
+	for i, r := range l.change.Rescue.Restarts {
+		if i == shard {
+			return r.Checkpoint.Number
+		}
+	}
+	return 0
+}
+
 // RestartBetween returns the first restart that lies on a shard's way from one checkpoint to another, or nil.
 func (v *Verifier) RestartBetween(shard int, from, to uint64) *Restart {
 	for _, change := range v.Rescues() {
@@ -123,17 +141,12 @@ func (v *Verifier) RestartBetween(shard int, from, to uint64) *Restart {
 func (v *Verifier) restart(k *Checkpoint) error {
 	err := fmt.Errorf("%w: checkpoint %d has no certificate, and is in no rescue known", ErrUnknownRoster, k.Number)
 	for _, change := range v.Rescues() {
-		if change.Rescue.Restarts[k.Shard].Checkpoint == *k {
-			err = v.rescuedSince(change.Record.Version)
+		if change.Rescue.Restarts[k.Shard].Checkpoint != *k {
+			continue
+		}
+		if err = nil; change.Record.Version < v.LastRescue() {
+			err = ErrRescued
 		}
 	}
 	return cmp.Or(v.Forked(), err)
-}
-
-// rescuedSince returns ErrRescued if there has been a rescue since a version of the roster, and otherwise nil.
-func (v *Verifier) rescuedSince(version uint64) error {
-	if version < v.LastRescue() {
-		return ErrRescued
-	}
-	return nil
 }

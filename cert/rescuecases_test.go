@@ -10,11 +10,19 @@ import (
 // A verifier knows the first rescue, which makes roster 8, after this many changes. The next is a rescue too.
 const firstRescue = 7
 
+// epochOf returns the epoch in which a roster's operators sign. After a rescue, that is where it restarts the second shard.
+func epochOf(version uint64) uint64 {
+	if version <= firstRescue {
+		return 3
+	}
+	return 1000 * version
+}
+
 // rescue has the offline keys of seats 0 to 8 make next the roster. Edits apply before the signatures.
 func (w *world) rescue(current *roster.Roster, next *record.Record, edits ...func(*Rescue)) *Certified {
 	number := 1000 * next.Version
 	r := &Rescue{Restarts: []Restart{
-		{From: 5, Kept: 6, Checkpoint: Checkpoint{Number: number, Names: uint64(len(w.names)), Root: w.names.hash(0), Pages: 7}},
+		{From: 5, Kept: 6, Checkpoint: Checkpoint{Number: number - 500, Names: uint64(len(w.names)), Root: w.names.hash(0), Pages: 7}},
 		{Checkpoint: Checkpoint{Shard: 1, Number: number}},
 	}}
 	for seat := range 9 {
@@ -91,7 +99,11 @@ func (w *world) afterRescueVectors() (vectors vectorList) {
 	byPath := func(k *CertifiedCheckpoint) *Certified {
 		return &Certified{Record: w.chain[1], Checkpoint: k, Path: w.names.path(claim.Slot().Name)}
 	}
+	// A change that the rescue gave up had the same version and the same keys. Only the epoch tells the two apart.
+	givenUp := func(h *Header) { h.Epoch = restart.Number - 1 }
 	certified("from after a rescue", ok, w.certified(claim, 8))
+	certified("from before a rescue, in an epoch as late as the restart", rescued, w.certified(claim, 7, func(h *Header) { h.Epoch = restart.Number }))
+	certified("under a change that a rescue gave up", rescued, w.certified(claim, 8, givenUp))
 	certified("from before a rescue, by keys that are all still seated", rescued, w.certified(claim, 7))
 	certified("by the checkpoint of a rescue", ok, byPath(restart))
 	certified("by a checkpoint from before a rescue", rescued, byPath(w.checkpoint(5, w.names, 7)))
@@ -99,6 +111,16 @@ func (w *world) afterRescueVectors() (vectors vectorList) {
 
 	other := *restart
 	other.Names++
+	inSecond := func(name, verdict string, epoch, number uint64) {
+		k := Checkpoint{Shard: 1, Number: 9001}
+		q := w.quorum(8, k.Entry(), func(h *Header) { h.Shard, h.Epoch = 1, epoch })
+		vectors.add("checkpoint", name, verdict, number, &CertifiedCheckpoint{k, q}).Follow = firstRescue
+	}
+	inSecond("of the epoch at which a rescue restarts its shard", ok, 8000, 9001)
+	inSecond("of an epoch before that, though after another shard's restart", rescued, 7999, 0)
+	abandoned := w.checkpoint(6, w.names, 8)
+	abandoned.Certificate = w.quorum(8, abandoned.Entry(), givenUp)
+	vectors.add("checkpoint", "under a change that a rescue gave up", rescued, 0, abandoned).Follow = firstRescue
 	vectors.add("checkpoint", "of a rescue", ok, restart.Number, restart).Follow = firstRescue
 	vectors.add("checkpoint", "of a rescue that is not known yet", unknownRoster, 0, restart).Follow = firstRescue - 1
 	vectors.add("checkpoint", "of a rescue, altered", unknownRoster, 0, &other).Follow = firstRescue
@@ -115,9 +137,13 @@ func (w *world) afterRescueVectors() (vectors vectorList) {
 	answer("a newer record that a rescue gave up", rescued, func(a *Answer) {
 		a.Items[0].Record, a.Items[0].Certificate = w.chain[2], w.certificate(w.chain[2], 7)
 	})
+	answer("a newer record under a change that a rescue gave up", rescued, func(a *Answer) {
+		a.Items[0].Record, a.Items[0].Certificate = w.chain[2], w.certificate(w.chain[2], 8, givenUp)
+	})
 
 	evidence := func(name, verdict string, a, b uint64) {
-		e := &Evidence{w.say(a, 4, EarlyEntry(w.chain[1])), w.say(b, 4, EarlyEntry(w.stolen(claim))), true}
+		oneEpoch := func(h *Header) { h.Epoch = epochOf(a) }
+		e := &Evidence{w.say(a, 4, EarlyEntry(w.chain[1])), w.say(b, 4, EarlyEntry(w.stolen(claim)), oneEpoch), true}
 		vectors.add("evidence", name, verdict, 4, e).Follow = firstRescue + 1
 	}
 	evidence("both from before a rescue", ok, 7, 7)
@@ -137,7 +163,10 @@ func (w *world) afterRescueVectors() (vectors vectorList) {
 
 func (w *world) rescueFileVectors() (vectors []vector) {
 	add := func(name, verdict string, f File) {
-		f.Changes = []*Certified{w.rescue(w.genesis.Roster, must(w.changes[0].Record.With(nil)))}
+		early := func(r *Rescue) {
+			r.Restarts[0].Checkpoint.Number, r.Restarts[1].Checkpoint.Number = epochOf(2), epochOf(2)
+		}
+		f.Changes = []*Certified{w.rescue(w.genesis.Roster, must(w.changes[0].Record.With(nil)), early)}
 		vectors = append(vectors, vector{Type: "file", Name: name, Verdict: verdict, Text: string(must(f.MarshalText()))})
 	}
 	claim, rival := w.chain[0], w.claim(claimed, "mallory")

@@ -129,7 +129,7 @@ func leafOf(r *record.Record) Leaf { return Leaf{r.Slot(), r.Digest()} }
 
 // say has an operator sign entry in shard 0, in a batch whose size depends on the seat. Edits apply before the signature.
 func (w *world) say(version uint64, seat int, entry Entry, edits ...func(*Header)) Signed {
-	header := Header{Roster: version, Epoch: 3, Seat: seat, Number: 7}
+	header := Header{Roster: version, Epoch: epochOf(version), Seat: seat, Number: 7}
 	for _, edit := range edits {
 		edit(&header)
 	}

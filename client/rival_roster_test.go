@@ -110,7 +110,7 @@ func TestARivalThatFollowsARescueIsWeighedToo(t *testing.T) {
 			r := must(must(present.Amend(rules)).Sign(id, present.Record, cluster.OfflineKeys...))
 			q := &cert.Quorum{Entry: cert.EarlyEntry(r)}
 			for seat := range present.Size().Quorum() {
-				header := cert.Header{Roster: present.Version(), Seat: seat, Number: 1}
+				header := cert.Header{Roster: present.Version(), Epoch: 1 << 50, Seat: seat, Number: 1}
 				q.Members = append(q.Members, cert.NewBatch(id, cluster.Keys[seat], header, []cert.Entry{q.Entry}).Signed(0).Member)
 			}
 			return &cert.Certified{Record: r, Certificate: q}

@@ -219,6 +219,7 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [fork-after-a-rescue](bug-fork-after-a-rescue.md) | The Go client kept to a forged branch that began just after a rescue |
 | [cached-across-a-fork](bug-cached-across-a-fork.md) | A DNS gateway answered from its cache after it had seen a fork |
 | [stale-from-relays-only](bug-stale-from-relays-only.md) | A stale lookup never asked an operator that had relays |
+| [same-version-as-a-rescue](bug-same-version-as-a-rescue.md) | What a rescue gave up still verified, if a lost change had had its version |
 | [watch-across-rescue](bug-watch-across-rescue.md) | `ark watch` was silent across a rescue |
 | [old-requests](bug-old-requests.md) | Liars could use old requests to rejoin to take five operators' memory |
 | [sector-in-every-ledger](bug-sector-in-every-ledger.md) | A bad sector in each ledger ended the registry |

@@ -399,6 +399,8 @@ export class Verifier {
       need(a.roster === headers[0].roster && a.epoch === headers[0].epoch, 'a certificate mixes rosters or epochs');
     });
     this.#standing(headers[0].roster);
+    // A rescue may have given up changes, and taken the version of one. But all their epochs are below the restart.
+    need(headers[0].epoch >= (this.rescues.at(-1)?.restarts[shard].checkpoint.number ?? 0), 'signed before the registry was rescued', 'rescued');
     need(headers.filter((h) => this.#isSeated(h)).length >= seated, 'signed by a key that has left the roster', 'retired');
   }
 

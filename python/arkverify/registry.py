@@ -187,6 +187,9 @@ class Registry:
         for member in quorum.members:
             check_holds(member, quorum.entry)
         require(not self.rescues_after(headers[0].roster), "a certificate is from before a rescue", "rescued")
+        # A rescue may have given up changes, and taken the version of one. But all their epochs are below the restart.
+        for rescue in self.rescues_after(0)[-1:]:
+            require(headers[0].epoch >= rescue.restarts[shard].checkpoint.number, "a certificate is under a change that a rescue gave up", "rescued")
         left = sum(key != self.newest.keys[header.seat] for key, header in zip(keys, headers))
         require(left <= may_have_left, "a member's key has left the roster", "retired")
 

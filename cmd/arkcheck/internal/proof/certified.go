@@ -108,7 +108,7 @@ func (g *Registry) members(r *reader, shard, known uint64, entry []byte) error {
 		}
 		index, path := r.int(4095), r.path()
 		switch root, reached := climb(append([]byte{entryTag}, entry...), index, h.count, path); {
-		case g.rescuedSince(h.roster, known):
+		case g.rescuedSince(h.roster, known) || g.givenUp(h, shard, known):
 			return errors.New("a header is from before a rescue")
 		case g.retired(h, known):
 			return errors.New("a member's key has left the roster")

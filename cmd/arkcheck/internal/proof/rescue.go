@@ -16,11 +16,19 @@ const (
 type rescue struct {
 	roster      uint64
 	checkpoints []Digest // by shard
+	numbers     []uint64 // of those
 }
 
 // rescuedSince reports whether a rescue made one of the rosters after the first given, up to the second.
 func (g *Registry) rescuedSince(roster, known uint64) bool {
 	return slices.ContainsFunc(g.rescues, func(r rescue) bool { return roster < r.roster && r.roster <= known })
+}
+
+// givenUp reports whether a header is of an epoch before a known rescue restarted the shard, whatever roster it names.
+func (g *Registry) givenUp(h header, shard, known uint64) bool {
+	return slices.ContainsFunc(g.rescues, func(r rescue) bool {
+		return r.roster <= known && shard < uint64(len(r.numbers)) && h.epoch < r.numbers[shard]
+	})
 }
 
 // checkpoint reads one, and returns what a verifier needs of it.
@@ -38,8 +46,8 @@ func (g *Registry) readRescue(r *reader, present *roster, next *Record) (rescue,
 	found, mark := rescue{roster: next.Version}, r.rest
 	for range r.int(64) {
 		_, _ = r.number(), r.number()
-		_, _, _, digest := r.checkpoint()
-		found.checkpoints = append(found.checkpoints, digest)
+		_, number, _, digest := r.checkpoint()
+		found.checkpoints, found.numbers = append(found.checkpoints, digest), append(found.numbers, number)
 	}
 	signed := slices.Concat(next.Digest[:], r.since(mark))
 	count, last := int(r.int(16)), -1
