@@ -79,8 +79,8 @@ func (f *benchFlags) complete(args []string) (err error) {
 	if f.Cluster.Relays {
 		return errors.New("--relays cannot change the roster of a cluster that is already running: give it to \"arklab genesis\"")
 	}
-	if f.Cluster.Loss != 0 {
-		return errors.New("--loss cannot change the network of a cluster that is already running")
+	if f.Cluster.Loss != 0 || f.Cluster.Link != 0 {
+		return errors.New("--link and --loss cannot change the network of a cluster that is already running")
 	}
 	if slices.ContainsFunc(f.Cities, func(city int) bool { return city < 0 || city >= int(workload.Operators) }) {
 		return fmt.Errorf("--city: the cities are 0 to %d", workload.Operators-1)

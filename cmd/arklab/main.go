@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,12 +58,13 @@ func checkOutputs(cmd *cobra.Command, _ []string) (err error) {
 
 // workloadFlags change a workload file.
 type workloadFlags struct {
-	scale float64
-	liars []string
+	scale, floods float64
+	liars         []string
 }
 
 func (f *workloadFlags) register(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply the rates and the preload")
+	cmd.Flags().Float64Var(&f.floods, "floods", 0, "multiply those of the liars' floods that --lanes does not (default: as in the workload)")
 	cmd.Flags().StringArrayVar(&f.liars, "liar", nil, "`SEAT=BEHAVIOUR,...` in place of the workload's liars, or none; repeat for each; the seat mob is the anonymous addresses alone (behaviours: "+strings.Join(gang.Behaviours(), ", ")+")")
 }
 
@@ -79,6 +81,7 @@ func (f *workloadFlags) read(args []string) (w *workload.Workload, err error) {
 		return nil, errors.New("--scale must not be negative")
 	}
 	w.Scale(f.scale)
+	w.Floods = cmp.Or(f.floods, w.Floods)
 	if len(f.liars) > 0 {
 		w.Liars, w.Mob = nil, nil
 	}
@@ -101,6 +104,7 @@ func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	flags.StringVar(&cfg.WANPath, "wan", "", "delay every link by the round trips in `FILE`")
 	flags.Var(networkFlag{&cfg.Packets}, "network", "loopback, or packets to carry every link through the kernel's TCP in 1,500-byte packets (needs root)")
 	flags.Float64Var(&cfg.Loss, "loss", 0, "with --network packets, lose this `PERCENT` of the packets between cities")
+	flags.Float64Var(&cfg.Link, "link", 0, "with --network packets, narrow the link of every operator and mirror to so many `MB` a second, each way")
 	flags.IntVar(&cfg.Shards, "shards", 1, "split the names over this many groups of 13 processes")
 	flags.IntVar(&cfg.Mirrors, "mirrors", 0, "standalone mirrors, besides the one in each operator")
 	relaysFlag(cmd, &cfg.Relays, func() int { return cfg.Mirrors })

@@ -57,6 +57,9 @@ func runIsolated(cmd *cobra.Command, cfg cluster.Config) (done bool, err error) 
 	if !(cfg.Loss >= 0 && cfg.Loss < 100) || cfg.Loss > 0 && !cfg.Packets {
 		return true, errors.New("--loss needs --network packets, and a percentage below 100")
 	}
+	if !(cfg.Link >= 0) || cfg.Link > 0 && !cfg.Packets {
+		return true, errors.New("--link needs --network packets, and a rate above 0")
+	}
 	if !cfg.Packets || os.Getenv(isolatedVariable) != "" {
 		return false, nil
 	}
@@ -81,7 +84,7 @@ func runIsolated(cmd *cobra.Command, cfg cluster.Config) (done bool, err error) 
 // forwardCommand is the process that a cluster starts to carry its packets.
 func forwardCommand() *cobra.Command {
 	var path string
-	var loss float64
+	var loss, link float64
 	cmd := &cobra.Command{
 		Use:    "forward",
 		Hidden: true,
@@ -91,10 +94,11 @@ func forwardCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cluster.Forward(packets.Config{Matrix: matrix, Cities: int(workload.Operators), Loss: loss}, cmd.InOrStdin(), cmd.OutOrStdout())
+			return cluster.Forward(packets.Config{Matrix: matrix, Cities: int(workload.Operators), Loss: loss, Link: link}, cmd.InOrStdin(), cmd.OutOrStdout())
 		},
 	}
 	cmd.Flags().StringVar(&path, "wan", "", "the round trips")
 	cmd.Flags().Float64Var(&loss, "loss", 0, "the percentage of the packets between cities to lose")
+	cmd.Flags().Float64Var(&link, "link", 0, "the megabytes a second of a server's link")
 	return cmd
 }

@@ -27,6 +27,7 @@ type Config struct {
 	WANPath         string
 	Packets         bool    // the links go through a forwarder of packets, in the namespace that packets.Isolate has made
 	Loss            float64 // the percentage of the packets between cities that the forwarder loses
+	Link            float64 // as in packets.Config
 	Shards, Mirrors int
 	Relays          bool     // as in ListRelays
 	Lanes           float64  // as in Rules

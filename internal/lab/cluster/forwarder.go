@@ -56,7 +56,7 @@ type forwarder struct {
 // startForwarder returns once the network carries packets.
 func (c *Cluster) startForwarder() error {
 	log := c.logPath("forwarder")
-	p, orders, answers, err := converse(child.Self("forward", "--wan", c.WANPath, "--loss", fmt.Sprint(c.Loss)), log)
+	p, orders, answers, err := converse(child.Self("forward", "--wan", c.WANPath, "--loss", fmt.Sprint(c.Loss), "--link", fmt.Sprint(c.Link)), log)
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,9 @@ type Config struct {
 	Place, Members int
 	// Mob has a dialer for each anonymous address that this member commands.
 	Mob []transport.DialFunc
+	// Floods, unless it is 0, multiplies all that does not follow the rates of the lanes: the connections that the mob holds, its
+	// forgeries, watches and lookups, and the litter in the seat's reports.
+	Floods float64
 	// RoundTrip gives the distance between two seats. It may be nil.
 	RoundTrip func(from, to int) time.Duration
 	// Victims are the names to freeze, besides the roster.

@@ -74,7 +74,7 @@ func litter(p *player) {
 			rand.Read(r.Bundle.ID[:])
 			r.Good.Add(0) // A selection of some items has the longest encoding.
 			receipts = append(receipts, r)
-			spend(each)
+			spend(each * core.ReportBytes / p.scaled(core.ReportBytes))
 		}
 		return receipts
 	}})

@@ -1,9 +1,11 @@
 package gang
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,6 +33,11 @@ func (m *Member) strangers() []transport.DialFunc { return m.cfg.Mob[len(m.cfg.M
 // perTick returns one address's part of a rate that it shares with its like in every member.
 func (m *Member) perTick(perSecond float64, addresses []transport.DialFunc) int {
 	return 1 + int(perSecond/float64(max(len(addresses), 1)*m.cfg.Members)*tick.Seconds())
+}
+
+// scaled returns what becomes of an amount under Config.Floods. It rounds up, so that no move is left out.
+func (m *Member) scaled(amount int) int {
+	return int(math.Ceil(float64(amount) * cmp.Or(m.cfg.Floods, 1)))
 }
 
 // swarm has each of some addresses connect to each of some operators, again and again, and use every connection as visit says.
@@ -63,7 +70,7 @@ func (p *player) volleys(next func() wire.Message) func(context.Context, transpo
 // squat holds nearly all the connections to the targets that an address may have.
 func squat(p *player) {
 	const forOtherMoves = 6
-	p.swarm(slices.Repeat(p.cfg.Mob, admit.Default().ConnectionsPerSource-forOtherMoves), p.targets(), func(_ context.Context, c transport.Conn) {
+	p.swarm(slices.Repeat(p.cfg.Mob, p.scaled(admit.Default().ConnectionsPerSource-forOtherMoves)), p.targets(), func(_ context.Context, c transport.Conn) {
 		p.lies.Add(1)
 		for _, err := c.Recv(); err == nil; _, err = c.Recv() {
 		}
@@ -87,8 +94,8 @@ func land(p *player) {
 // jam keeps every honest desk checking forged updates of the victims' names, behind which their owners' wait. A forger hands over
 // many at once, before the first is found out, and then stays away until its fines are forgotten.
 func jam(p *player) {
-	const forgeries, forgottenAfter = 400, 3200 * time.Millisecond
-	victims := p.victims()
+	const forgottenAfter = 3200 * time.Millisecond
+	forgeries, victims := p.scaled(400), p.victims()
 	if len(victims) == 0 {
 		return
 	}
@@ -103,7 +110,7 @@ func jam(p *player) {
 				m.Updates = append(m.Updates, forgery(next).Bytes())
 			}
 			c.Send(m)
-			p.lies.Add(forgeries)
+			p.lies.Add(uint64(forgeries))
 			sleep(ctx, time.Second)
 		}
 		c.Close()
@@ -122,14 +129,14 @@ func sleep(ctx context.Context, d time.Duration) {
 // fills the desk's places. The strangers watch one that is in the ledger, and each time have it read and proved.
 func watch(p *player) {
 	p.swarm(p.forgers(), p.targets(), p.volleys(func() wire.Message {
-		m := &wire.Watch{Slots: slices.Repeat([]record.Slot{{Version: 1}}, wire.MaxSubmit)}
+		m := &wire.Watch{Slots: slices.Repeat([]record.Slot{{Version: 1}}, p.scaled(wire.MaxSubmit))}
 		for i := 0; i < len(m.Slots); i += 4 { // The rest are all one slot, for which the desk then keeps a long list.
 			rand.Read(m.Slots[i].Name[:])
 		}
 		return m
 	}))
 	if victims := p.victims(); len(victims) > 0 {
-		settled := &wire.Watch{Slots: slices.Repeat([]record.Slot{{Name: record.HashName(victims[0]), Version: 1}}, wire.MaxSubmit)}
+		settled := &wire.Watch{Slots: slices.Repeat([]record.Slot{{Name: record.HashName(victims[0]), Version: 1}}, p.scaled(wire.MaxSubmit))}
 		p.swarm(p.strangers(), p.targets(), p.volleys(func() wire.Message { return settled }))
 	}
 }
@@ -138,7 +145,7 @@ func watch(p *player) {
 func ask(p *player) {
 	const perSecond = 300_000 // somewhat more than a mirror can have under way across the world
 	m := new(wire.Ask)
-	for range min(p.perTick(perSecond, p.cfg.Mob), cert.MaxQuestion) {
+	for range p.scaled(min(p.perTick(perSecond, p.cfg.Mob), cert.MaxQuestion)) {
 		name, _ := p.newName()
 		m.Names = append(m.Names, record.HashName(name))
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	// tick is the grain of time. A packet is never early, and should be about one tick late.
 	tick = 500 * time.Microsecond
-	// byteTime is what a byte takes on a host's link, each way: 1 Gbit/s.
+	// byteTime is what a byte takes on a host's link, each way, unless that is narrowed: 1 Gbit/s.
 	byteTime = 8 * time.Nanosecond
 	// linkQueue is how much a host's link holds before it drops.
 	linkQueue = 50 * time.Millisecond
@@ -43,6 +43,15 @@ func (l *links) delay(from, to wan.Host) time.Duration {
 	return l.Matrix.RoundTrip(from.City, to.City, from.Kind != wan.Server || to.Kind != wan.Server) / 2
 }
 
+// timeFor returns what some bytes take on the link of a host that exchanges them with another. What a host says to itself does not
+// cross its link, so that is never narrowed.
+func (l *links) timeFor(bytes int, host, other wan.Host) time.Duration {
+	if l.Link == 0 || host.Kind != wan.Server || host == other {
+		return time.Duration(bytes) * byteTime
+	}
+	return time.Duration(float64(bytes) / l.Link * float64(time.Microsecond))
+}
+
 // isCut reports whether a partition parts two hosts, which it does only to operators.
 func (l *links) isCut(from, to wan.Host) bool {
 	return from == wan.OperatorHost(from.City) && to == wan.OperatorHost(to.City) && l.cuts.Load()[from.City].Has(to.City)
@@ -52,8 +61,8 @@ func (l *links) isCut(from, to wan.Host) bool {
 // pages that are touched, and the order of the index puts hosts with low numbers on the same pages.
 type pipes []atomic.Int64
 
-// enter queues some bytes, and returns when their turn comes. It reports false if the queue is full.
-func (p pipes) enter(addr [4]byte, bytes int, now time.Duration) (turn time.Duration, ok bool) {
+// enter queues a frame that takes so long to send, and returns when its turn comes. It reports false if the queue is full.
+func (p pipes) enter(addr [4]byte, takes, now time.Duration) (turn time.Duration, ok bool) {
 	free := &p[int(addr[3])<<16|int(addr[1])<<8|int(addr[2])]
 	for {
 		was := free.Load()
@@ -61,18 +70,25 @@ func (p pipes) enter(addr [4]byte, bytes int, now time.Duration) (turn time.Dura
 		if turn-now > linkQueue {
 			return 0, false
 		}
-		swapped := free.CompareAndSwap(was, int64(turn+time.Duration(bytes)*byteTime))
+		swapped := free.CompareAndSwap(was, int64(turn+takes))
 		if swapped {
 			return turn, true
 		}
 	}
 }
 
+// The directions of a link.
+const (
+	outward = iota
+	inward
+)
+
 // A tally counts packets as they would be on a wire.
 type tally struct {
 	sent, bytes, lost, cut, overflowed uint64
 	late                               *report.Histogram
 	operators                          [len(report.Packets{}.Operators)]report.Traffic
+	offered                            [wan.MaxCities][2]uint64 // the bytes from each operator, and those for it
 }
 
 func (t *tally) add(u tally) {
@@ -86,10 +102,14 @@ func (t *tally) add(u tally) {
 		t.operators[party].Packets += traffic.Packets
 		t.operators[party].Bytes += traffic.Bytes
 	}
+	for seat, bytes := range u.offered {
+		t.offered[seat][outward] += bytes[outward]
+		t.offered[seat][inward] += bytes[inward]
+	}
 }
 
-// countAt counts packets that have crossed a host's link, either way, if that host is an operator.
-func (t *tally) countAt(host, other wan.Host, packets, bytes int) {
+// countAt counts packets that have crossed a host's link, if that host is an operator.
+func (t *tally) countAt(host, other wan.Host, direction, packets, bytes int) {
 	if host != wan.OperatorHost(host.City) {
 		return
 	}
@@ -101,6 +121,7 @@ func (t *tally) countAt(host, other wan.Host, packets, bytes int) {
 	}
 	t.operators[party].Packets += uint64(packets)
 	t.operators[party].Bytes += uint64(bytes)
+	t.offered[host.City][direction] += uint64(bytes)
 }
 
 // A carrier carries one worker's share of the packets. A packet queues for its sender's link, crosses the world, and queues for
@@ -133,14 +154,14 @@ func (l *carrier) send(f frame, now, unseen time.Duration) {
 	l.tally.sent += uint64(count)
 	l.tally.bytes += uint64(bytes)
 	if from != to {
-		l.tally.countAt(from, to, count, bytes)
-		l.tally.countAt(to, from, count, bytes)
+		l.tally.countAt(from, to, outward, count, bytes)
+		l.tally.countAt(to, from, inward, count, bytes)
 	}
 	if l.isCut(from, to) {
 		l.tally.cut += uint64(count)
 		return
 	}
-	leaves, ok := l.up.enter(f.source(), bytes, now)
+	leaves, ok := l.up.enter(f.source(), l.timeFor(bytes, from, to), now)
 	if !ok {
 		l.tally.overflowed += uint64(count)
 		return
@@ -173,7 +194,9 @@ func (l *carrier) advance(clock func() time.Duration) {
 	}
 	arrive := func(p parcel) {
 		count, bytes := p.frame.onWire()
-		turn, ok := l.down.enter(p.frame.destination(), bytes, p.due)
+		from, _ := l.host(p.frame.source())
+		to, _ := l.host(p.frame.destination())
+		turn, ok := l.down.enter(p.frame.destination(), l.timeFor(bytes, to, from), p.due)
 		p.due = turn
 		switch {
 		case !ok:

@@ -49,7 +49,7 @@ type world struct {
 
 func newWorld(loss float64) *world {
 	w, matrix := new(world), &wan.Matrix{ClientRTT: 10, RTT: [][]float64{{0, 40}, {40, 0}}}
-	w.carrier = newCarrier(newLinks(Config{matrix, 2, loss}), func(f frame) { w.arrivals = append(w.arrivals, arrival{slices.Clone(f), w.now}) })
+	w.carrier = newCarrier(newLinks(Config{Matrix: matrix, Cities: 2, Loss: loss}), func(f frame) { w.arrivals = append(w.arrivals, arrival{slices.Clone(f), w.now}) })
 	return w
 }
 
@@ -125,6 +125,26 @@ func TestALinkCarriesAGigabitEachWay(t *testing.T) {
 		}
 		if !slices.IsSortedFunc(w.arrivals, func(a, b arrival) int { return a.firstNumber() - b.firstNumber() }) {
 			t.Errorf("%s: packets overtook each other", title)
+		}
+	}
+}
+
+func TestOnlyTheLinksOfServersAreNarrowed(t *testing.T) {
+	const sent, narrow = 200, 1 + int(linkQueue/time.Millisecond) // At 1.5 MB/s a packet takes a millisecond.
+	mirror, mob := wan.MirrorHost(0, 1, 2), wan.Host{Kind: wan.Mob}
+	for _, c := range []struct {
+		from, to wan.Host
+		want     int
+	}{{here, client, narrow}, {client, here, narrow}, {here, there, narrow}, {client, mirror, narrow}, {here, here, sent}, {mob, client, sent}} {
+		w := newWorld(0)
+		w.Link = 1.5
+		for i := range sent {
+			w.send(run(c.from, c.to, i, 1), 0, 0)
+		}
+		w.wait(time.Second)
+		// A few more fit at the far end, since the sender's own link has spread them out.
+		if came := len(w.arrivals); came < c.want || came > c.want+3 || came+int(w.tally.overflowed) != sent {
+			t.Errorf("from %v to %v, %d packets came in place of %d, and %d overflowed", c.from, c.to, came, c.want, w.tally.overflowed)
 		}
 	}
 }

@@ -22,6 +22,8 @@ type Config struct {
 	Matrix *wan.Matrix
 	Cities int
 	Loss   float64 // the percentage of the packets between cities that are lost, each way
+	// Link is how many megabytes the link of an operator or a mirror carries in a second, each way, or 0 for as many as any host's.
+	Link float64
 }
 
 // Cuts holds, for each operator, the operators that its packets do not reach.
@@ -70,10 +72,14 @@ func (f *Forwarder) Account() *report.Packets {
 	}
 	now, cpu, missed := time.Now(), report.CPUSeconds(), droppedByDevice()
 	account := &report.Packets{
-		CongestionControl: congestionControl(), LossPercent: f.links.Loss,
+		CongestionControl: congestionControl(), LossPercent: f.links.Loss, Link: f.links.Link,
 		Sent: total.sent, Bytes: total.bytes, Lost: total.lost, Cut: total.cut, Overflowed: total.overflowed, Missed: missed - f.missed,
 		Operators: total.operators, CPU: cpu - f.cpu, Cores: (cpu - f.cpu) / now.Sub(f.at).Seconds(),
 		LateP50: total.late.Quantile(0.5), LateP99: total.late.Quantile(0.99), LateMax: total.late.Quantile(1),
+	}
+	for _, bytes := range total.offered[:f.links.Cities] {
+		rate := func(direction int) float64 { return float64(bytes[direction]) / 1e6 / now.Sub(f.at).Seconds() }
+		account.Out, account.In = append(account.Out, rate(outward)), append(account.In, rate(inward))
 	}
 	f.at, f.cpu, f.missed = now, cpu, missed
 	return account

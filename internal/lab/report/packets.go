@@ -6,6 +6,7 @@ import "fmt"
 type Packets struct {
 	CongestionControl string  `json:"congestion_control"`
 	LossPercent       float64 `json:"loss_percent"`
+	Link              float64 `json:"link_mb_per_s,omitzero"` // of each server, if that was narrowed
 
 	// These count packets of at most 1,500 bytes. All but the last are the model at work.
 	Sent       uint64 `json:"sent"`
@@ -16,6 +17,9 @@ type Packets struct {
 	Missed     uint64 `json:"missed"`     // because the forwarder did not keep up
 	// Operators is what all the operators' links have carried, both ways, by who was at the other end.
 	Operators [3]Traffic `json:"operators_with_peers_mirrors_clients"`
+	// Out and In are the megabytes a second that each operator's link was offered, by seat.
+	Out []float64 `json:"out_mb_per_s,omitempty"`
+	In  []float64 `json:"in_mb_per_s,omitempty"`
 
 	// The forwarder's processor time includes the kernel's work to receive each packet.
 	CPU   float64 `json:"forwarder_cpu_s"`
@@ -44,9 +48,10 @@ func (t Traffic) String() string { return fmt.Sprintf("%d (%.1f MB)", t.Packets,
 func (p *Packets) String() string {
 	return fmt.Sprintf("%d sent under %s: %d lost (%g%% between cities), %d cut, %d overflowed a link\n"+
 		"at operators    %v with peers, %v with mirrors, %v with clients\n"+
+		"MB/s out        %.1f\nMB/s in         %.1f\n"+
 		"forwarder       %.2f cores, %d packets missed, late by at most %.2f ms (p50), %.2f ms (p99), %.1f ms (max)",
 		p.Sent, p.CongestionControl, p.Lost, p.LossPercent, p.Cut, p.Overflowed,
-		p.Operators[WithPeers], p.Operators[WithMirrors], p.Operators[WithClients], p.Cores, p.Missed, p.LateP50, p.LateP99, p.LateMax)
+		p.Operators[WithPeers], p.Operators[WithMirrors], p.Operators[WithClients], p.Out, p.In, p.Cores, p.Missed, p.LateP50, p.LateP99, p.LateMax)
 }
 
 // lateLimit is the lateness, in milliseconds, beyond which the forwarder has a real part in the latencies.

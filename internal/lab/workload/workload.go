@@ -54,9 +54,11 @@ type Workload struct {
 	// Clients is the number of long-lived clients. A file that gives none has one for each city.
 	Clients int `json:"clients"`
 	// MobAddresses is the number of anonymous addresses that the liars also command.
-	MobAddresses int     `json:"mob_addresses"`
-	Phases       []Phase `json:"phases"`
-	Liars        []Liar  `json:"liars"`
+	MobAddresses int `json:"mob_addresses"`
+	// Floods multiplies what determined liars send regardless of the lanes, as in gang.Config.
+	Floods float64 `json:"floods,omitzero"`
+	Phases []Phase `json:"phases"`
+	Liars  []Liar  `json:"liars"`
 	// Mob, if not nil, is an attack by the anonymous addresses alone, which the liars then do not command.
 	Mob    *Attack `json:"mob,omitempty"`
 	Faults []Fault `json:"faults"`
@@ -157,6 +159,7 @@ func (w *Workload) Check() error {
 		}
 	}
 	require(min(w.PreloadNames, w.Clients, w.MobAddresses) >= 0, "preload_names, clients or mob_addresses is negative")
+	require(0 <= w.Floods && w.Floods <= 1, "floods must be between 0 and 1")
 	require(0 <= w.RecordBytes.Min && w.RecordBytes.Min <= w.RecordBytes.Max && w.RecordBytes.Max <= record.MaxData,
 		"record_bytes must have 0 <= min <= max <= %d", record.MaxData)
 	for i, p := range w.Phases {
