@@ -22,6 +22,7 @@ type benchFlags struct {
 	workload              workloadFlags
 	report, genesis, part string
 	startAt               float64
+	outlast               bool
 }
 
 func benchCommand() *cobra.Command {
@@ -39,6 +40,7 @@ answer, check the promises, and stop the cluster. The exit status is not 0 if th
 	clusterFlags(cmd, &f.Cluster)
 	flags := cmd.Flags()
 	flags.StringVar(&f.report, "report", "", "write the report to `FILE`")
+	flags.BoolVar(&f.outlast, "outlast", false, "fail unless the registry outlasts the workload's attack, as docs/benchmark.md defines that")
 	flags.StringVar(&f.HistoryPath, "history", "", "write the history to `FILE`")
 	flags.Float64Var(&f.HistoryShare, "history-share", 1, "the share of the names that the history covers")
 	flags.BoolVar(&f.HistoryProofs, "history-proofs", false, "put the records and certificates in the history too, so that arkcheck can judge it")
@@ -118,7 +120,11 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	return conclude(cmd, result, f.report)
+	err = conclude(cmd, result, f.report)
+	if f.outlast {
+		err = errors.Join(err, result.Outlasted())
+	}
+	return err
 }
 
 func conclude(cmd *cobra.Command, r *report.Report, path string) (err error) {

@@ -352,7 +352,7 @@ func (r *run) describeTimes() {
 	}
 	mark := func(a workload.Attack) {
 		if a.From > 0 || a.Until > 0 {
-			out.AddMarks(report.Mark{What: "attack", At: float64(a.From), Until: cmp.Or(float64(a.Until), end)})
+			out.AddMarks(report.Mark{What: report.Attack, At: float64(a.From), Until: cmp.Or(float64(a.Until), end)})
 		}
 	}
 	for _, l := range r.workload.Liars {

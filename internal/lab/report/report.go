@@ -48,6 +48,9 @@ type Mark struct {
 	Until float64 `json:"until_s,omitzero"` // 0 for what takes only a moment
 }
 
+// Attack is what the mark of an attack says.
+const Attack = "attack"
+
 // AddMarks adds those of the marks that the report does not have.
 func (r *Report) AddMarks(marks ...Mark) {
 	for _, m := range marks {
