@@ -20,6 +20,15 @@ import (
 // lateAt returns when a read has used half of its time.
 func lateAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 2) }
 
+// passedOverAt returns when a lookup is late if a server has passed it over. The registry is not slow then, so there is less reason
+// to spare it. The name may be censored, and liars who stand between the reader and the honest can hold up the panel's answers too.
+func passedOverAt(began, deadline time.Time) time.Time { return began.Add(deadline.Sub(began) / 4) }
+
+// passedOver reports whether a server that was asked for q has answered most of that ask, or of a later one.
+func (q *query) passedOver() bool {
+	return slices.ContainsFunc(q.asked, func(a *ask) bool { return !a.sent.After(a.to.standing.heard) })
+}
+
 // panel returns the ways to so many seats that one is honest, given some that are known to lie. It leads to each seat's operator, since a
 // relay may be cut off. Until the operator is connected it leads to a relay too, since the operator's port may be closed to clients.
 //
@@ -115,16 +124,19 @@ func (r *reads) beginTrial(now time.Time) {
 	}
 }
 
-// late yields each query that has a lookup which has used half of its time, oldest first, with the whole of that time.
+// late yields each query that has a late lookup, oldest first, with the whole of that lookup's time.
 func (r *reads) late(now time.Time) iter.Seq2[*query, time.Duration] {
 	return func(yield func(*query, time.Duration) bool) {
 		for _, c := range r.cohorts {
-			if now.Before(lateAt(c.began, c.deadline)) {
+			if now.Before(passedOverAt(c.began, c.deadline)) {
 				continue
 			}
 			for _, q := range c.queries {
-				l := q.first
-				for l != nil && (l.ended || now.Before(lateAt(c.began, l.deadline))) {
+				l, isLateAt := q.first, lateAt
+				if q.passedOver() {
+					isLateAt = passedOverAt
+				}
+				for l != nil && (l.ended || now.Before(isLateAt(c.began, l.deadline))) {
 					l = l.next
 				}
 				if l != nil && !yield(q, l.deadline.Sub(c.began)) {

@@ -144,3 +144,46 @@ func TestAStaleLookupAsksTheOperatorsBehindTheRelays(t *testing.T) {
 		}
 	})
 }
+
+// The four nearest operators answer every name but one, as slowly as goes unpunished, and thieves hold up the reader's way to all the others.
+// So the liars remain the reader's best servers, and each lookup of that name waits until it is late.
+func TestACensoredNameIsReadThoughTheHonestAreSlowToReach(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const liars, dawdling, heldUp = 4, 750 * ms, 2700 * ms
+		censored := record.HashName("censored.ark")
+		ctx, cluster, _ := start(t, inproc.Options{Operators: 13, Wrap: tapped(func(s inproc.Server) tap {
+			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
+				if ask, ok := m.(*wire.Ask); ok && s.Seat < liars && ask.Names[0] == censored {
+					return nil
+				}
+				return m
+			}, out: func(conn transport.Conn, m wire.Message) wire.Message {
+				if _, ok := m.(*wire.Answer); !ok {
+					return m
+				}
+				delay := heldUp
+				if s.Seat < liars {
+					delay = dawdling
+				}
+				time.AfterFunc(delay, func() { conn.Send(m) })
+				return nil
+			}}
+		})})
+		c := cluster.ClientWith(client.Config{Dial: nearestFirst(cluster, liars)})
+		var lookups sync.WaitGroup
+		var failed atomic.Int64
+		for i := range 30 {
+			lookups.Go(func() { c.Lookup(ctx, "free.ark") })
+			lookups.Go(func() {
+				// The first few must also wait for the panel to be dialled, and for its first trial.
+				if _, err := c.LookupWithNonce(ctx, "censored.ark", [16]byte{1}); err != nil && i >= 5 {
+					failed.Add(1)
+				}
+			})
+			time.Sleep(400 * ms)
+		}
+		if lookups.Wait(); failed.Load() > 0 {
+			t.Errorf("%d of 25 lookups failed", failed.Load())
+		}
+	})
+}

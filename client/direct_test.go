@@ -50,3 +50,20 @@ func TestAServerThatSitsOnAnAppealIsLeft(t *testing.T) {
 	r.speak(0, 1)
 	r.step(lookupTimeout/3, 0, 2+1, 2+1) // Each has been asked for the trial's name too.
 }
+
+// A liar is quick with one name of an ask, and censors the other. The honest server that is banned for that must still be heard.
+func TestAnAskThatIsOutrunStandsForItsOtherNames(t *testing.T) {
+	r := newRig(t, 2)
+	r.step(0, 2, 2, 0)
+	slow := r.asks[1]
+	r.backUp(slow)
+	r.step(0, 0, 2, 2)
+	q, censored := slow.queries[0], slow.queries[1]
+	quick := q.asked[1]
+	q.answeredAt, q.answeredBy, q.first.ended, quick.queries[0] = r.now, quick, true, nil
+	r.speak(0, 1)
+	r.step(time.Second, 0)
+	if r.servers[0].standing.ban == 0 || !r.owes(r.servers[0], censored) {
+		t.Fatal("the slower server should be banned, and its answer for the second name awaited")
+	}
+}

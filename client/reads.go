@@ -93,6 +93,7 @@ type ask struct {
 	heard    bool // most of it has been answered
 	refused  bool
 	backedUp bool // others have been asked, or soon will be, for all that is open
+	beaten   bool // its server has been banned for it
 	appealed bool // the panel has been asked for one of its names
 	ownNonce bool // this Client drew it, just before the ask was sent
 	// trialLimit is how soon it must be answered for its trial to succeed, or 0 if it is no trial.
@@ -285,11 +286,14 @@ func (r *reads) supervise(now time.Time) {
 	for _, a := range r.asks {
 		age := now.Sub(a.sent)
 		switch {
-		case (a.race || a.backedUp || a.appealed) && a.outrun(now):
+		case !a.beaten && (a.race || a.backedUp || a.appealed) && a.outrun(now):
 			a.to.standing.strike(now, firstBan)
 			a.to.closeStripes() // one may be dead without knowing it
 			r.turnFrom(a.to.server)
-			r.forget(a)
+			a.beaten = true
+			if !a.isNeeded() {
+				r.forget(a)
+			}
 		case age > lookupTimeout:
 			r.forget(a)
 		case age > a.patience:
@@ -335,6 +339,12 @@ func (a *ask) outrun(now time.Time) bool {
 		took := max(q.answeredAt.Sub(a.sent), q.answeredAt.Sub(q.answeredBy.sent))
 		return now.Sub(a.sent) > took*3/2+a.to.roundTrip+slack
 	})
+}
+
+// isNeeded reports whether a name that is open here is still waited for. The server may be the only honest one that was asked for it,
+// so its answer must count however many liars are quicker with other names.
+func (a *ask) isNeeded() bool {
+	return slices.ContainsFunc(a.queries, func(q *query) bool { return q != nil && q.waiting() })
 }
 
 // backUp queues what is open in a to be asked of another server, and returns how much that is.

@@ -19,5 +19,5 @@ In 64 random runs, 14 mirrors and two operators of seven were silent, refused, h
 
 **An independent attack.** It read how the panel is chosen, with liars who are connected, full, or never complete a dial. It always has a seat beyond four that are bad. Its use for histories had [a flaw](bug-history-withheld.md).
 
-**What is left.** Liars can still cost a lookup half of its time. The other half must hold a lookup, a trial if many are late at once, and a handshake if the panel is not connected yet.
+**What is left.** Liars can still cost a lookup half of its time, or [a quarter](bug-siege.md) if they answer its neighbours. The other half must hold a lookup, a trial if many are late at once, and a handshake if the panel is not connected yet.
 When five seats say "overloaded", themselves or through their relays, a lookup is refused at once and goes to no panel. One of them is honest, and that is what keeps a crowd off the operators. The same random runs with every relay lying were refused in that way.
