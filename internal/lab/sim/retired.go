@@ -236,6 +236,9 @@ func (a *adversary) overhearDeceived(from *machine, b *cert.Batch) {
 	}
 }
 
+// forgedRestart is where forged rescues restart the shards. Nothing verifies after one unless its epoch is as late.
+const forgedRestart = 1 << 32
+
 // forgeBranch makes amendments and rescues that branch off the chain of rosters at an old one. They may outnumber the true changes.
 func (a *adversary) forgeBranch(old *roster.Roster) *wire.Rosters {
 	changes, current := slices.Clone(a.referee.changes()[:old.Version()-1]), old
@@ -271,7 +274,7 @@ func (a *adversary) forgeChange(old, current *roster.Roster, content record.Cont
 	e := cert.Entry{Kind: cert.KindWinners, Number: 1, Digest: winners.Digest()}
 	var votes []cert.Signed
 	for _, seat := range a.signers(old.Version()) {
-		h := cert.Header{Shard: fold.RosterName.Shard(a.shards), Roster: current.Version(), Seat: seat, Number: 1}
+		h := cert.Header{Shard: fold.RosterName.Shard(a.shards), Roster: current.Version(), Epoch: forgedRestart, Seat: seat, Number: 1}
 		votes = append(votes, cert.NewBatch(a.cast.id, a.cast.private[old.Operators[seat].Key], h, []cert.Entry{e}).Signed(0))
 	}
 	change.Certificate = ballot.Assemble(votes, e, a.size)
@@ -284,7 +287,7 @@ func (a *adversary) forgeRescue(old, current *roster.Roster) *cert.Certified {
 	a.note("rescues forged")
 	next, rescue := must(current.Rescue(current.Operators)), new(cert.Rescue)
 	for shard := range a.shards {
-		rescue.Restarts = append(rescue.Restarts, cert.Restart{Checkpoint: cert.Checkpoint{Shard: shard, Number: 1 << 32}})
+		rescue.Restarts = append(rescue.Restarts, cert.Restart{Checkpoint: cert.Checkpoint{Shard: shard, Number: forgedRestart}})
 	}
 	keys := a.offlineKeys(old)
 	for i, public := range current.Record.Owner.Keys {
