@@ -40,12 +40,12 @@ func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch, checkpoints uint64) {
 }
 
 // Fill puts into a report what the operator has to say about the epoch, and reports whether there was anything. The function
-// says whether all that the operator has endorsed early is settled.
-func (c *Clerk) Fill(r *wire.Report, e *Epoch, settled func() bool) bool {
+// says whether the operator can let the epoch end, which above all needs all that it has endorsed early to be settled.
+func (c *Clerk) Fill(r *wire.Report, e *Epoch, mayEnd func() bool) bool {
 	t := c.term
 	r.Rejoins = world.Take(&c.rejoins)
 	r.Change = !c.change && t.Verifier.Roster().Version() > t.Roster.Version()
-	r.Done = !c.done && e.Closing(t.Size) && settled()
+	r.Done = !c.done && e.Closing(t.Size) && mayEnd()
 	c.change, c.done = c.change || r.Change, c.done || r.Done
 	return len(r.Rejoins) > 0 || r.Change || r.Done
 }

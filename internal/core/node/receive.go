@@ -264,6 +264,9 @@ func (n *Node) hearPulse(from int, p *wire.Pulse) {
 		t.Live |= world.One(from)
 		t.log.Pulse(from, p)
 	}
+	if p.Live && p.Epoch < t.Epoch { // Liars may have left it behind, and its receipts are needed. They can also feign that, so there is a limit.
+		t.gathered = min(t.Now, t.began+t.ResumeAfter)
+	}
 	if p.Rejoin != nil {
 		standing, checkpoints := t.fold.Epoch()
 		t.clerk.Rejoin(from, p.Rejoin, standing, checkpoints)

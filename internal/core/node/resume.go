@@ -115,7 +115,13 @@ func (n *Node) wantsSnapshot() bool {
 		n.behindSince = w.Now
 	}
 	return n.step == resting && n.offer == nil && !n.retired &&
-		(n.term == nil || lag > uint64(w.Kept) || w.Reached(n.behindSince+w.ResumeAfter))
+		(n.term == nil || lag > uint64(w.Kept) || n.leftBehind() || w.Reached(n.behindSince+w.ResumeAfter))
+}
+
+// leftBehind reports whether nine have gone on to a later epoch than the operator's term. They no longer help with this one.
+func (n *Node) leftBehind() bool {
+	k := n.newest
+	return k != nil && k.Certificate != nil && k.Certificate.Members[0].Header.Epoch > n.term.Epoch
 }
 
 // resume takes the operator a step towards a term, or out of one in which it has fallen too far behind.

@@ -34,6 +34,8 @@ type term struct {
 
 	said       []said           // oldest first
 	landed     []order.Position // at the checkpoints that are kept, oldest first
+	began      time.Duration
+	gathered   time.Duration // the same, or when a peer was last heard to be in an earlier epoch
 	nextReport time.Duration
 }
 
@@ -72,7 +74,7 @@ func (n *Node) begin(state *fold.State, current *roster.Roster) {
 	s.Enter(current.Version(), state.Epoch.Number)
 	s.Witness.Reset(state.Ended)
 
-	t := &term{Term: &world.Term{World: w, Epoch: state.Epoch.Number, Roster: current}, landed: []order.Position{state.Log}}
+	t := &term{Term: &world.Term{World: w, Epoch: state.Epoch.Number, Roster: current}, landed: []order.Position{state.Log}, began: w.Now, gathered: w.Now}
 	opener := seal.NewOpener(w.Verifier.ID(), current, w.Shard, w.Self, n.cfg.Key)
 	t.log = order.New(t.Term, s, state.Epoch.FirstLeader, state.Log, frames)
 	t.clerk = epoch.NewClerk(t.Term, frames)
@@ -97,7 +99,7 @@ func (n *Node) begin(state *fold.State, current *roster.Roster) {
 
 	// Until now the operator has ignored its peers, and they have had nothing from it.
 	t.Live, w.Missed = n.peers.Where(t.joined), w.Size.All()
-	n.peers.Interrupt(w.Size.All())
+	n.peers.Begin()
 	w.Log.Info("live", "checkpoint", state.Ended, "epoch", t.Epoch, "roster", current.Version(), "view", t.log.View())
 	if !t.JudgesClaims() {
 		w.Log.Error("this operator takes no claims, since its release has other Unicode tables than the roster names",
@@ -240,12 +242,19 @@ func (t *term) report() *wire.Report {
 	}
 	standing, _ := t.fold.Epoch()
 	r := wire.Report{Tick: t.fold.NextTick()}
-	if !t.clerk.Fill(&r, standing, t.marks.AllSettled) && r.Tick == 0 && !t.lanes.HasReceipts() {
+	if !t.clerk.Fill(&r, standing, t.mayEnd) && r.Tick == 0 && !t.lanes.HasReceipts() {
 		return nil
 	}
 	t.lanes.Complete(&r)
 	t.nextReport = t.Now + t.lanes.ReportPause()
 	return &r
+}
+
+// mayEnd reports whether this operator can let the epoch end. The next has the same leader, and no report is waiting in it. So a liar
+// could end each just before it was deposed, if the log did not first have to take the receipts for what the last one has left.
+func (t *term) mayEnd() bool {
+	cutoff := t.gathered + t.Patience
+	return t.Reached(cutoff) && t.log.OldestHeard() > cutoff && t.marks.AllSettled()
 }
 
 // hearOwn counts what the operator has said itself, now that it is durable.

@@ -167,8 +167,8 @@ func (l *Log) oldestOwed() time.Duration {
 	return oldest
 }
 
-// oldestHeard returns when the report that has waited longest was heard, or world.Never if none is waiting.
-func (l *Log) oldestHeard() time.Duration {
+// OldestHeard returns when the report that has waited longest was heard, or world.Never if none is waiting.
+func (l *Log) OldestHeard() time.Duration {
 	oldest := world.Never
 	for seat := range int(l.term.Size) {
 		if r := l.inboxes[seat].reports[l.decided.Next[seat]]; r != nil && r.heard != 0 {

@@ -116,7 +116,7 @@ func (l *Log) noteLateness() {
 // acquit forgets the earlier changes of view, once this one has decided all that was waiting for it and nothing has lately been late.
 // The network is quick then, whatever it was before. A liar can show that only by making real progress.
 func (l *Log) acquit() {
-	if l.decided.View == l.number && l.term.Now >= l.lateUntil && l.oldestHeard() > l.entered {
+	if l.decided.View == l.number && l.term.Now >= l.lateUntil && l.OldestHeard() > l.entered {
 		l.changes = 0
 	}
 }

@@ -98,6 +98,14 @@ func (ps *Peers) Interrupt(seats roster.Set) {
 	ps.nextPulse, ps.restUntil = 0, 0
 }
 
+// Begin notes that a term has begun. Each peer needs a recap before it can take part, and that must not wait on account of earlier terms.
+func (ps *Peers) Begin() {
+	for seat := range ps.peers {
+		ps.peers[seat].recapPace = world.Pace{}
+	}
+	ps.Interrupt(ps.world.Size.All())
+}
+
 // TakeRecap reports whether a peer should now be sent again all that matters. The caller must then do so.
 func (ps *Peers) TakeRecap(seat int) bool {
 	w, p := ps.world, &ps.peers[seat]

@@ -61,7 +61,11 @@ var safety = []mutation{
 	{"giving up a bundle that the log still counts", lanesGo, theAttack("ByVouchingLate"), []string{" && !counted(b.key)", ""}},
 
 	// Epochs.
-	{"reporting done too soon", clerkGo, theAttack("ToEndAnEpochWithoutAnEarlyUpdate"), []string{" && settled()", ""}},
+	{"reporting done too soon", clerkGo, theAttack("ToEndAnEpochWithoutAnEarlyUpdate"), []string{" && mayEnd()", ""}},
+	{"ending an epoch that has carried nothing", termGo, theAttack("ByEndingEpochsToKeepTheLead"), []string{"t.Reached(cutoff) && t.log.OldestHeard() > cutoff", "cutoff > 0"}},
+	{"ending an epoch before all have entered it", receiveGo, theAttack("ByEndingEpochsWithoutADistantOperator"), []string{"p.Live && p.Epoch < t.Epoch", "false"}},
+	{"staying in an epoch that nine have left", resumeGo, theAttack("ByEndingEpochsWithoutOneOperator"), []string{" || n.leftBehind()", ""}},
+	{"pacing recaps across terms", termGo, theAttack("ByEndingEpochsInQuickSuccession"), []string{"n.peers.Begin()", "n.peers.Interrupt(w.Size.All())"}},
 	{"endorsing early while the epoch closes", termGo, theSeeds, []string{"if !t.clerk.Closing(standing) {", "if standing != nil {"}},
 	{"forgetting a report of done in a restart", clerkGo, theAttack("ByRestartingAfterDone"), []string{"return c.done || e.Closing(c.term.Size)", "return e.Closing(c.term.Size)"}},
 	{"ending an epoch on eight reports of done", epochGo, theAttack("ToEndAnEpochWithoutAnEarlyUpdate"), []string{"e.Done.Len() >= size.Quorum()", "e.Done.Len() >= size.Quorum()-1"}},

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// endEpochs has the liars lead, give no receipts, and leave one honest operator's reports out, so that nothing becomes due. As each epoch
+// begins one of them asks to rejoin, which stops early endorsements. The leader lets the epoch end just before it would be deposed. It
+// leads the next one too, in which no report has been waiting. The network is timely, no honest operator fails, and the rules are the default.
+//
+// If they strand that operator too, they keep the epoch's last block from it. Until it has resumed, only eight can complain.
+func endEpochs(t *testing.T, latency time.Duration, strand bool) {
+	s := usual(13, leaders)
+	s.rules = roster.DefaultRules()
+	play(t, s, func(w *world) {
+		w.limits.Settle = time.Hour // for the liars' machines, so that they never complain
+		for liar := range leaders.Seats() {
+			w.machines[liar].start()
+		}
+		w.limits = s.limits
+		w.await(w.absent)
+		owned, victim, leader, prompt := w.claimed("owned.ark"), w.at(12), w.machines[0], setOf(4, 5, 7, 8, 10, 11)
+		seats := slices.Collect(leaders.Seats())
+		w.pass(2 * time.Second)
+		w.network.latency = latency
+		requests := map[uint64]*wire.Rejoin{}
+		var withheld []*wire.Report
+		var epoch uint64
+		joined := w.now - 1500*ms
+		ending := func() bool { return leader.status().Epoch == epoch && w.now > joined+1750*ms-7*latency }
+		var watch func()
+		watch = func() {
+			if s := victim.status(); s.State == wire.Live && s.Epoch != epoch {
+				epoch, joined = s.Epoch, w.now
+			}
+			if s := w.at(4).status(); s.State == wire.Live {
+				leader = w.machines[s.Leader]
+			}
+			if ending() && len(withheld) > 0 {
+				m := &wire.Reports{Reports: withheld}
+				withheld = nil
+				leader.turn(0, func() { leader.receive(victim.seat, m, false) })
+			}
+			w.after(10*ms, watch)
+		}
+		watch()
+		w.network.drops = func(from, to *machine, message wire.Message) bool {
+			switch m := message.(type) {
+			case *wire.Pulse:
+				if from.lies && m.Live && requests[m.Epoch] == nil {
+					r := &wire.Rejoin{Epoch: m.Epoch, Seat: seats[len(requests)%len(seats)]}
+					r.Signature, requests[m.Epoch] = w.cast.keys[r.Seat].Sign(r.Message(w.cast.id, 0)), r
+				}
+				if r := requests[m.Epoch]; r != nil && r.Seat == from.seat {
+					m.Rejoin = r
+				}
+				return false
+			case *wire.Bundle:
+				return to.lies
+			case *wire.Reports:
+				if to != leader || !to.lies {
+					break
+				}
+				passed := new(wire.Reports)
+				for _, r := range m.Reports {
+					switch {
+					case r.Seat() == victim.seat:
+					case r.Done && !prompt.Has(r.Seat()):
+						withheld = append(withheld, r)
+					default:
+						passed.Reports = append(passed.Reports, r)
+					}
+				}
+				to.turn(20*ms, func() { to.receive(from.seat, passed, false) })
+				return true
+			}
+			return strand && from.lies && to == victim && ending()
+		}
+		w.until(func() bool { return victim.node.Stats().Closing })
+		began := w.now
+		claim, update := w.insistAt(w.sign("a.ark", nil), w.honest()), &client{outcome: owned}
+		if strand { // Otherwise it may be endorsed early before this script has the epoch closing, which then cannot end.
+			update = w.insistAt(w.sign(owned.Name, owned), w.honest())
+		}
+		var updated time.Duration
+		for claim.outcome == nil && w.now < began+patience {
+			if w.pass(50 * ms); update.outcome == nil {
+				updated = w.now - began
+			}
+		}
+		if w.now > began+4*time.Second { // That is one bad leader, and one end of an epoch.
+			w.violate("by ending %d epochs the liars have held up a claim for %v, and an update for %v", len(requests), w.now-began, updated)
+		}
+	})
+}
+
+func TestAttackByEndingEpochsToKeepTheLead(t *testing.T) { endEpochs(t, 20*ms, false) }
+
+func TestAttackByEndingEpochsWithoutOneOperator(t *testing.T) { endEpochs(t, 20*ms, true) }
+
+func TestAttackByEndingEpochsWithoutADistantOperator(t *testing.T) {
+	endEpochs(t, 120*ms, true)
+}
+
+// The liars do not lead. They give no receipts, and spend all their rejoins as quickly as they can.
+func TestAttackByEndingEpochsInQuickSuccession(t *testing.T) {
+	s := usual(13, setOf(9, 10, 11, 12))
+	s.rules = roster.DefaultRules()
+	play(t, s, func(w *world) {
+		w.await(w.absent)
+		w.pass(10 * time.Second)
+		requests := map[uint64]*wire.Rejoin{}
+		w.network.drops = func(from, to *machine, message wire.Message) bool {
+			if m, ok := message.(*wire.Pulse); ok && from.lies && m.Live {
+				if requests[m.Epoch] == nil && len(requests) < 12 {
+					r := &wire.Rejoin{Epoch: m.Epoch, Seat: 9 + len(requests)%4}
+					r.Signature, requests[m.Epoch] = w.cast.keys[r.Seat].Sign(r.Message(w.cast.id, 0)), r
+				}
+				if r := requests[m.Epoch]; r != nil && r.Seat == from.seat {
+					m.Rejoin = r
+				}
+			}
+			if m, ok := message.(*wire.Bundle); ok && !to.lies { // Bundles are large, and so slower than votes.
+				to.turn(100*ms, func() { to.receive(from.seat, m, false) })
+			}
+			return is[*wire.Bundle](message)
+		}
+		for began := w.now; w.now < began+20*time.Second; {
+			w.inTime(1500*ms, "a claim", func() { w.mustWin(w.insistAt(w.sign(w.coin(0), nil), w.honest())) })
+		}
+	})
+}

@@ -1,0 +1,15 @@
+# Four liars could stop all writes by ending one epoch after another
+
+**How it showed.** In the simulator, on a timely network with the default rules and no honest fault, a claim and an update had no outcome for 7 minutes.
+
+**The cause.** An epoch's first leader is the last one's, and no report is waiting in a new epoch. So a lying leader left one honest seat's reports out, while the liars gave no receipts, and let the epoch end just before it would have been deposed. A liar had asked to rejoin at the start, which stopped early endorsements. The checkpoints of those epochs earned the next rejoins. The liars also kept each last block from one operator, so that only eight could complain until it had resumed.
+
+**The fix.** An operator says `done` only once the log has taken every report that it heard in the first 1.2 s of its term. Those hold the receipts for all that the last epoch left. The time starts again while a peer is still in an earlier epoch, for 3 s at most, and such a peer fetches a later epoch's checkpoint at once. A new term's recaps do not wait on account of earlier terms, which had made each short epoch stand still for 2 s.
+
+**The tests.** `TestAttackByEndingEpochs…` in the simulator, with four mutations. The claim takes under 3 s.
+
+**The cost.** An epoch lasts for at least 1.2 s, and liars can make that 4.2 s. An operator that restarts so soon after an epoch has begun waits that much longer for its grant.
+
+**What was tried against the fix.** Without the wait for a peer in an earlier epoch, the attack still held a claim up for 58 s on links of 120 ms.
+
+**What is left.** An update waits for the log while an epoch is closing, so a liar that asks to rejoin makes it wait for bad leaders as a claim does. Liars who could keep an honest operator out of each epoch for more than 4.2 s could still end it empty. No way to do that has been shown.
