@@ -23,15 +23,15 @@ type viewChange struct {
 }
 
 // maxDoublings keeps the patience from growing beyond what a person would wait for.
-const maxDoublings = 5
+const maxDoublings = 3
 
 // Patience returns how long the leader may now keep a report waiting. Four bad leaders in a row may be liars, but a fifth shows
 // that the network is slow. From there, each change of view doubles the time.
 //
 // A view that nine have entered promptly shows that the network is quick again, and its leader, who may be a liar, has no need of
-// more time. But liars can enter promptly and then leave the voting to a slow operator, so one view in five has it all the same.
+// more time. But liars can enter promptly and then leave the voting to a slow operator, so every other view has it all the same.
 func (l *Log) Patience() time.Duration {
-	if l.prompt && l.number%uint64(l.term.Size.OneHonest()) != 0 {
+	if l.prompt && l.number%2 != 0 {
 		return l.term.Patience
 	}
 	return l.term.Patience << min(max(l.unforgiven()-l.term.Size.Liars(), 0), maxDoublings)

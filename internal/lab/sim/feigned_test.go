@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
+)
+
+// feign has one honest operator's messages take a second each way, so that a leader needs four times the plain patience. The liars
+// enter each view at once, so that only some views have a longer one. They also complain of that operator, who could lead without it.
+func feign(t *testing.T, liars roster.Set) {
+	attack(t, liars, func(w *world) {
+		const slow = 4
+		w.network.drops = func(from, to *machine, m wire.Message) bool {
+			late := from.seat == slow || to.seat == slow
+			if late {
+				to.turn(time.Second, func() { to.receive(from.seat, m, false) })
+			}
+			return late
+		}
+		said := map[cert.Entry]bool{}
+		w.adversary.eavesdrop = func(m wire.Message) {
+			b, ok := m.(*wire.Batch)
+			if !ok {
+				return
+			}
+			for _, e := range b.Entries {
+				if !said[e] && (e.Kind == cert.KindLeave || e.Kind == cert.KindComplaint && e.Round%uint64(w.size) == slow) {
+					said[e] = true
+					w.after(50*ms, func() { w.liarsSay(w.honest(), e) })
+				}
+			}
+		}
+		(&podium{world: w}).pulse(1)
+		w.pass(time.Second)
+		w.mustWin(w.insistAt(w.sign("a.ark", nil), w.honest(slow)))
+	})
+}
+
+// The liars lead views 5, 10, 15 and 20.
+func TestAttackByFeigningAQuickNetwork(t *testing.T) { feign(t, setOf(5, 10, 2, 7)) }
+
+func TestAttackByFeigningAQuickNetworkFromTheWorstSeats(t *testing.T) {
+	knownbug.Expect(t, "feigned-promptness", "no progress: a.ark has no outcome")
+	feign(t, setOf(6, 8, 10, 12))
+}
