@@ -173,7 +173,7 @@ type lane struct {
 // back the bundles and receipts in these frames.
 func New(t *world.Term, s *signer.Signer, opener *seal.Opener, marker Marker, height, reported uint64, frames []*signer.Frame) *Lanes {
 	l := &Lanes{term: t, signer: s, opener: opener, marker: marker, bundles: map[wire.BundleKey]*Bundle{}, height: height}
-	l.reports = reports{made: reported, decided: reported}
+	l.reports = reports{made: reported, decided: reported, awaited: map[uint64][]*burden{}}
 	lane, road := Claims.Rate(t.Roster.Rules), Claims.Total(t.Roster)
 	l.Window = newWindow(t.Patience, world.AmountIn(2*t.BundleEvery, lane), world.AmountIn(t.Room, lane))
 	l.accepted = newWindow(2*t.Patience, world.AmountIn(2*t.BundleEvery, road), world.AmountIn(2*t.Patience, road))

@@ -11,6 +11,8 @@ type reports struct {
 	receipts []wire.Receipt
 	made     uint64 // how many reports it has made in this epoch
 	decided  uint64 // and how many of them are decided
+	// awaited holds, for each report that it has made in this term and that is not decided, the burdens that end with it.
+	awaited map[uint64][]*burden
 }
 
 // HasReceipts reports whether any are waiting for a report.
@@ -31,7 +33,8 @@ func (l *Lanes) Complete(r *wire.Report) {
 	r.Number, r.Receipts, l.receipts = l.made, l.receipts[:count:count], l.receipts[count:]
 	l.made++
 	for _, receipt := range r.Receipts {
-		l.bundles[receipt.Bundle].own.report = r.Number
+		b := l.bundles[receipt.Bundle]
+		b.own.report, l.awaited[r.Number] = r.Number, append(l.awaited[r.Number], b.accepted)
 	}
 }
 
@@ -83,6 +86,12 @@ func (l *Lanes) announceFirsts(b *Bundle) {
 func (l *Lanes) Decide(block *wire.Block) {
 	l.height, l.reports.decided = block.Height, block.Next[l.term.Self]
 	for _, r := range block.Reports {
+		if r.Seat() == l.term.Self {
+			for _, accepted := range l.awaited[r.Number] {
+				accepted.endAt(block.Height)
+			}
+			delete(l.awaited, r.Number)
+		}
 		for _, receipt := range r.Receipts {
 			b := l.bundles[receipt.Bundle]
 			if b == nil {
@@ -90,7 +99,6 @@ func (l *Lanes) Decide(block *wire.Block) {
 			}
 			if r.Seat() == l.term.Self {
 				b.ReceiptDecided = l.term.Now
-				b.accepted.endAt(block.Height)
 			}
 			if b.counted = b.counted.With(r.Seat()); b.counted.Len() >= l.term.Size.Quorum() {
 				b.sent.endAt(block.Height)
