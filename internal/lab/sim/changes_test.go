@@ -94,6 +94,11 @@ func TestADeceivedOperatorRecoversByItself(t *testing.T) {
 
 // The operator keeps its disk, but hears of none of the changes. Nothing that its peers hold shows that it has gone astray.
 func TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself(t *testing.T) {
+	t.Run("with the forged ledger", func(t *testing.T) { deceiveWhileCutOff(t, false) })
+	t.Run("with nothing but the forged numbers in its log", func(t *testing.T) { deceiveWhileCutOff(t, true) })
+}
+
+func deceiveWhileCutOff(t *testing.T, losesLedger bool) {
 	play(t, usual(13, setOf(3, 6, 9)), func(w *world) {
 		w.await(w.absent)
 		claim, victim := w.claimed("a.ark"), w.at(1)
@@ -103,6 +108,12 @@ func TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself(t *testing.T) {
 		victim.off = false
 		f.show(f.snapshot(forgedEpoch, epoch.Epoch{Number: forgedEpoch, Roster: 1}), 3, victim)
 		w.assume(victim.status().Epoch == forgedEpoch)
+		if losesLedger {
+			disk := victim.disk.Clone()
+			disk.Remove("ledger-pages")
+			disk.Remove("ledger-checkpoint")
+			victim.replaceDisk(disk)
+		}
 
 		f.disregard(victim)
 		w.network.heal()
