@@ -16,18 +16,18 @@ type Clerk struct {
 	done     bool
 }
 
-// NewClerk returns a Clerk that stands by what these frames show the operator to have reported.
-func NewClerk(t *world.Term, frames []*signer.Frame) *Clerk {
-	c := &Clerk{term: t}
+// NewClerk returns a Clerk that stands by what the operator has reported, as a checkpoint's epoch and the frames since then show it.
+func NewClerk(t *world.Term, e *Epoch, frames []*signer.Frame) *Clerk {
+	c := &Clerk{term: t, done: e.Done.Has(t.Self)}
 	for _, f := range frames {
 		c.done = c.done || f.Report != nil && f.Report.Done
 	}
 	return c
 }
 
-// Closing reports whether the operator must endorse nothing more early. After a restart it may have reported that it is done
-// in blocks that it has yet to fold again.
-func (c *Clerk) Closing(e *Epoch) bool { return c.done || e.Closing(c.term.Size) }
+// Done reports whether the operator has said that it is done, and so must endorse nothing more early. After a restart it may have
+// said so in blocks that it has yet to fold again.
+func (c *Clerk) Done() bool { return c.done }
 
 // Rejoin takes a peer's request, after so many checkpoints.
 func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch, checkpoints uint64) {

@@ -44,7 +44,7 @@ func (n *Node) Stats() Stats {
 	s := Stats{Counters: n.world.Counters, Patience: n.world.Patience, Lost: n.signer.Lost, TakenUp: n.rosterTakenUp()}
 	if t := n.term; t != nil {
 		standing, _ := t.fold.Epoch()
-		s.Patience, s.Behind, s.Closing = t.log.Patience(), t.fold.Behind(), t.clerk.Closing(standing)
+		s.Patience, s.Behind, s.Closing = t.log.Patience(), t.fold.Behind(), t.clerk.Done() || standing.Closing(t.Size)
 	}
 	return s
 }

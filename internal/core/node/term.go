@@ -77,7 +77,7 @@ func (n *Node) begin(state *fold.State, current *roster.Roster) {
 	t := &term{Term: &world.Term{World: w, Epoch: state.Epoch.Number, Roster: current}, landed: []order.Position{state.Log}, began: w.Now, gathered: w.Now}
 	opener := seal.NewOpener(w.Verifier.ID(), current, w.Shard, w.Self, n.cfg.Key)
 	t.log = order.New(t.Term, s, state.Epoch.FirstLeader, state.Log, frames)
-	t.clerk = epoch.NewClerk(t.Term, frames)
+	t.clerk = epoch.NewClerk(t.Term, &state.Epoch, frames)
 	t.fold = fold.New(t.Term, s, opener, state)
 	t.marks = early.New(t.Term, s, t.fold, frames)
 	t.lanes = lanes.New(t.Term, s, opener, t.marks, state.Log.Height, state.Log.Next[w.Self], frames)
@@ -145,7 +145,7 @@ func (n *Node) advance(t *term) {
 	}
 	standing, _ := t.fold.Epoch()
 	for _, it := range world.Take(&t.lanes.Firsts) {
-		if !t.clerk.Closing(standing) {
+		if !t.clerk.Done() && !(standing.Closing(t.Size) && t.hasRunItsCourse()) {
 			t.marks.Endorse(it)
 		}
 	}
@@ -250,12 +250,15 @@ func (t *term) report() *wire.Report {
 	return &r
 }
 
-// mayEnd reports whether this operator can let the epoch end. The next has the same leader, and no report is waiting in it. So a liar
-// could end each just before it was deposed, if the log did not first have to take the receipts for what the last one has left.
-func (t *term) mayEnd() bool {
+// hasRunItsCourse reports whether the epoch has lasted long enough to be ended. The next has the same leader, and no report is waiting in
+// it. So a liar could end each just before it was deposed, if the log did not first have to take the receipts for what the last one has
+// left. Updates are endorsed early until then, since liars can have an epoch closing for most of the time.
+func (t *term) hasRunItsCourse() bool {
 	cutoff := t.gathered + t.Patience
-	return t.Reached(cutoff) && t.log.OldestHeard() > cutoff && t.marks.AllSettled()
+	return t.Reached(cutoff) && t.log.OldestHeard() > cutoff
 }
+
+func (t *term) mayEnd() bool { return t.hasRunItsCourse() && t.marks.AllSettled() }
 
 // hearOwn counts what the operator has said itself, now that it is durable.
 func (t *term) hearOwn(f *signer.Frame) {

@@ -31,7 +31,7 @@ func endEpochs(t *testing.T, latency time.Duration, strand bool) {
 		requests := map[uint64]*wire.Rejoin{}
 		var withheld []*wire.Report
 		var epoch uint64
-		joined := w.now - 1500*ms
+		joined := w.now - 800*ms
 		ending := func() bool { return leader.status().Epoch == epoch && w.now > joined+1750*ms-7*latency }
 		var watch func()
 		watch = func() {
@@ -131,7 +131,7 @@ func TestAttackByEndingEpochsInQuickSuccession(t *testing.T) {
 			return is[*wire.Bundle](message)
 		}
 		for began := w.now; w.now < began+20*time.Second; {
-			w.inTime(1500*ms, "a claim", func() { w.mustWin(w.insistAt(w.sign(w.coin(0), nil), w.honest())) })
+			w.inTime(800*ms, "a claim", func() { w.mustWin(w.insistAt(w.sign(w.coin(0), nil), w.honest())) })
 		}
 	})
 }
