@@ -220,6 +220,7 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [cached-across-a-fork](bug-cached-across-a-fork.md) | A DNS gateway answered from its cache after it had seen a fork |
 | [stale-from-relays-only](bug-stale-from-relays-only.md) | A stale lookup never asked an operator that had relays |
 | [same-version-as-a-rescue](bug-same-version-as-a-rescue.md) | What a rescue gave up still verified, if a lost change had had its version |
+| [handover-to-a-rescue](bug-handover-to-a-rescue.md) | An operator took part under a rescue's roster from a checkpoint of before it |
 | [watch-across-rescue](bug-watch-across-rescue.md) | `ark watch` was silent across a rescue |
 | [old-requests](bug-old-requests.md) | Liars could use old requests to rejoin to take five operators' memory |
 | [sector-in-every-ledger](bug-sector-in-every-ledger.md) | A bad sector in each ledger ended the registry |

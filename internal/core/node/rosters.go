@@ -28,10 +28,12 @@ type rosters struct {
 // outdated reports whether every epoch of a roster is known to have ended. It is safe for concurrent use.
 func (n *Node) outdated(version uint64) bool { return version+1 < n.world.Verifier.Roster().Version() }
 
-// outdatedCheckpoint reports whether a verified checkpoint is of an outdated roster. One that has no signers is where the registry
-// began, or where a rescue restarted it. It is safe for concurrent use.
+// outdatedCheckpoint reports whether a verified checkpoint is of an outdated roster, or from before a rescue, which may have retired
+// any number of keys at once. One that has no signers is where the registry began, or where a rescue restarted it. It is safe for
+// concurrent use.
 func (n *Node) outdatedCheckpoint(k *cert.CertifiedCheckpoint) bool {
-	return n.outdated(cmp.Or(signedUnder(k), n.world.Verifier.LastRescue(), 1))
+	v := n.world.Verifier
+	return n.outdated(cmp.Or(signedUnder(k), v.LastRescue(), 1)) || k.Certificate != nil && v.Rescued(k.Certificate.Members[0].Header)
 }
 
 // signedUnder returns the roster that a verified checkpoint's signers name, or 0 if it has none.
@@ -96,7 +98,7 @@ func (n *Node) reconsider() {
 		return
 	}
 	n.judgedBy = newest
-	if !n.signer.Lost && n.signer.Roster != 0 && n.signer.Roster < w.Verifier.LastRescue() {
+	if s := n.signer; !s.Lost && s.Roster != 0 && w.Verifier.Rescued(&cert.Header{Shard: w.Shard, Roster: s.Roster, Epoch: s.Epoch}) {
 		n.loseMemory("the registry has been rescued without this operator")
 	}
 	if n.term != nil && n.outdatedCheckpoint(n.snapshot.Checkpoint) {

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
+)
+
+// rescuedAt is where the rescues of these scripts restart the shard.
+const rescuedAt = 20_000_000
+
+// rescue returns one that makes the second roster, and gives some seats to newcomers.
+func (w *world) rescue(replaced roster.Set) *cert.Certified {
+	first := w.cast.genesis.Roster
+	operators := slices.Clone(first.Operators)
+	for seat := range replaced.Seats() {
+		operators[seat] = w.cast.operator(int(w.size) + seat)
+	}
+	next := must(first.Rescue(operators)).Record
+	r := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: rescuedAt}}}}
+	for key := range w.size.Quorum() {
+		r.Shares = append(r.Shares, record.Share{Key: key, Signature: w.cast.offline[key].Sign(r.Message(w.cast.id, next))})
+	}
+	return &cert.Certified{Record: next, Rescue: r}
+}
+
+// A rescue has retired five keys at once. An operator that has lost both its directories is shown a checkpoint of theirs, at which
+// the second roster takes over and grants its request. It cannot begin, since it knows no such roster. Then it hears of the rescue.
+func TestAttackByAForgedHandoverToTheRosterOfARescue(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		claim, victim, retired := w.claimed("a.ark"), w.at(1), setOf(4, 5, 7, 8, 10)
+		f := &forger{world: w, seats: slices.Collect((followers | retired).Seats())}
+		f.ledger = must(ledger.Open(w.at(0).disk.Clone(), w.at(0).verifier, 0))
+		must(0, f.ledger.Commit(must(f.ledger.Prepare([]*record.Record{w.forge(claim.Name, claim)})), nil))
+
+		f.isolate(victim)
+		victim.replaceDisk(faultfs.NewMemory())
+		w.referee.forgive(victim)
+		requests := w.keepRequests()
+		w.until(func() bool { return len(*requests) > 0 })
+		granted := epoch.Epoch{Number: rescuedAt + 1, Roster: 2}
+		granted.Rejoins[victim.seat] = epoch.Rejoin{Nonce: (*requests)[0].Nonce, Granted: granted.Number}
+		f.show(f.snapshot(granted.Number, granted), 3, victim)
+		w.assume(victim.ledger.Checkpoint().Number == granted.Number)
+
+		must(0, victim.verifier.Follow(w.rescue(retired)))
+		if victim.tick(); victim.answers() || victim.status().State == wire.Live {
+			w.violate("%v has heard of the rescue, and takes part under its roster from a forged ledger", victim)
+		}
+	})
+}
+
+// A rescue has given up a change of roster, and has taken its version. An operator that is still in that change's epoch must leave it.
+func TestAnOperatorLeavesTheEpochOfAChangeThatARescueGaveUp(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		w.amendRules()
+		w.await(w.unanswered)
+		w.await(w.absent)
+		w.claimed("a.ark")
+		victim := w.at(1)
+		must(0, victim.verifier.Follow(w.rescue(0)))
+		if victim.answers() {
+			w.violate("%v vouches under the roster of the rescue, from a ledger that was given up", victim)
+		}
+		if victim.tick(); !victim.node.Stats().Lost {
+			w.violate("%v does not notice that the registry has been rescued without it", victim)
+		}
+	})
+}
