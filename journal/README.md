@@ -98,6 +98,7 @@ The worst come first in each part. Those that are still open are among the READM
 
 | | |
 |---|---|
+| [log-lost-while-running](bug-log-lost-while-running.md) | An operator resumed from a log that had lost its end |
 | [revived-mark](bug-revived-mark.md) | Four liars could get two certificates for one slot |
 | [old-disks](bug-old-disks.md) | An old disk voted and answered before it had caught up |
 | [five-old-disks](bug-five-old-disks.md) | Five restored disks forked the registry |

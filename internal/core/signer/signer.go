@@ -8,6 +8,7 @@ package signer
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
@@ -208,9 +209,14 @@ func (s *Signer) Reread(then func([]*Frame)) bool {
 	}
 	s.writing, s.givenUp = true, 0
 	var frames []*Frame
+	written := s.next.Serial
 	s.world.Background(func() (err error) {
 		if err = s.log.Close(); err == nil {
 			frames, err = s.open()
+		}
+		// The operator has not restarted, so it would neither rejoin nor sign a batch's number twice, and nobody could tell.
+		if err == nil && (len(frames) == 0 || frames[len(frames)-1].Serial+1 != written) {
+			err = fmt.Errorf("%w: its newest frames have gone while the operator was running", wal.ErrCorrupt)
 		}
 		return err
 	}, func() {

@@ -1,13 +1,18 @@
 package signer_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/coretest"
 	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/wal"
 )
 
 func TestABatchSaysNoMoreThanAPeerWillRead(t *testing.T) {
@@ -28,5 +33,37 @@ func TestABatchSaysNoMoreThanAPeerWillRead(t *testing.T) {
 	}
 	if !slices.Equal(said, queued) {
 		t.Errorf("%d entries were queued, and %d others said", len(queued), len(said))
+	}
+}
+
+// atOnce is an Env whose background work is done on the spot, and may fail.
+type atOnce struct{ world.Env }
+
+func (atOnce) Now() time.Duration    { return time.Second }
+func (atOnce) Go(work func() func()) { work()() }
+
+// A log that lacks its newest files looks whole. An operator that resumed from it would contradict what it has said in them.
+func TestALogThatHasLostItsEndIsNotReadAgainAsIfItWereWhole(t *testing.T) {
+	for _, kept := range []int{0, 2} {
+		r, fs := coretest.New(t, 0), faultfs.NewMemory()
+		s, _, err := signer.Open(r.World, r.Keys[0], fs, 1) // Each frame has a file of its own.
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Signer = s
+		for range 3 {
+			r.Flush()
+		}
+		names, _ := fs.List()
+		for _, name := range names[kept:] {
+			if err := fs.Remove(name); err != nil {
+				t.Fatal(err)
+			}
+		}
+		r.Attach(atOnce{})
+		s.Reread(func(frames []*signer.Frame) { t.Errorf("it goes on with %d frames of 3", len(frames)) })
+		if !errors.Is(r.Err(), wal.ErrCorrupt) {
+			t.Errorf("with %d frames of 3 it fails with %v", kept, r.Err())
+		}
 	}
 }
