@@ -31,7 +31,7 @@ func endEpochs(t *testing.T, latency time.Duration, strand bool) {
 		requests := map[uint64]*wire.Rejoin{}
 		var withheld []*wire.Report
 		var epoch uint64
-		joined := w.now - 800*ms
+		joined := w.now - 1500*ms
 		ending := func() bool { return leader.status().Epoch == epoch && w.now > joined+1750*ms-7*latency }
 		var watch func()
 		watch = func() {
