@@ -7,7 +7,9 @@ version, it began to vote and to vouch for lookups from the forged ledger. So di
 
 **The fix.** A checkpoint from before a rescue is outdated. An operator has missed a rescue if its epoch is below the restart, whatever version its roster has. The fix costs nothing.
 
-**Tests.** `TestAttackByAForgedHandoverToTheRosterOfARescue` and `TestAnOperatorLeavesTheEpochOfAChangeThatARescueGaveUp`.
+**Tried against it.** Retired keys certified a change that had been signed and dropped, with the rescue's version, and forged an epoch under it above the restart. That got past the fix. So a checkpoint with the
+rescue's version must now also verify under the rescue's keys.
 
-**What is left.** By reading: retired keys can certify a change that was signed and then dropped, with the rescue's version, and forge an epoch under it with a number above the restart. An operator that follows them
-before it hears of the rescue does not find its way back, and its key must be replaced.
+**Tests.** The three in `rescued_test.go` of the simulator.
+
+**What is left.** In that last case the operator stays out, and does not return by itself. Like any that has been let into a forged epoch, it needs a new key.

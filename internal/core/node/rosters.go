@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
@@ -59,7 +60,8 @@ func (n *Node) believes(k *cert.CertifiedCheckpoint) bool {
 		return !n.outdatedCheckpoint(k)
 	}
 	retired := func(m cert.Member) bool { return n.world.Verifier.Retired(m.Header) }
-	return !n.outdatedCheckpoint(k) && !n.superseded(k) && !(n.signer.Lost && slices.ContainsFunc(k.Certificate.Members, retired))
+	return !n.outdatedCheckpoint(k) && !n.displaced(k) && !n.superseded(k) &&
+		!(n.signer.Lost && slices.ContainsFunc(k.Certificate.Members, retired))
 }
 
 // superseded reports whether the operator knows of a later roster that has taken over from a checkpoint's. It then needs only one
@@ -78,9 +80,15 @@ func disproves(known, k *cert.CertifiedCheckpoint) bool {
 	return known != nil && k.Certificate != nil && signedUnder(k) < signedUnder(known) && k.Number > known.Certificate.Members[0].Header.Epoch
 }
 
+// displaced reports whether a checkpoint that once verified was signed under a change whose version a rescue has taken since.
+func (n *Node) displaced(k *cert.CertifiedCheckpoint) bool {
+	v := n.world.Verifier
+	return signedUnder(k) == v.LastRescue() && errors.Is(v.Checkpoint(k, k.Shard), cert.ErrInvalid)
+}
+
 // worthless reports whether the operator's own checkpoint is one that it may not go on from.
 func (n *Node) worthless(k *cert.CertifiedCheckpoint) bool {
-	return n.outdatedCheckpoint(k) || disproves(n.newest, k)
+	return n.outdatedCheckpoint(k) || disproves(n.newest, k) || n.term == nil && n.displaced(k) // In a term, reconsider sees to that.
 }
 
 // couldSign reports whether honest operators of the roster that a checkpoint's signers name could have reached its state. Retired keys
@@ -100,6 +108,9 @@ func (n *Node) reconsider() {
 	n.judgedBy = newest
 	if s := n.signer; !s.Lost && s.Roster != 0 && w.Verifier.Rescued(&cert.Header{Shard: w.Shard, Roster: s.Roster, Epoch: s.Epoch}) {
 		n.loseMemory("the registry has been rescued without this operator")
+	}
+	if n.term != nil && n.displaced(n.snapshot.Checkpoint) {
+		n.loseMemory("this operator's epoch is under a change of roster that a rescue has given up")
 	}
 	if n.term != nil && n.outdatedCheckpoint(n.snapshot.Checkpoint) {
 		w.Log.Info("the roster has changed twice since this operator's checkpoint")

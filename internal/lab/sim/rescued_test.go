@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/ballot"
 	"github.com/ark-registry/ark/internal/core/epoch"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -31,15 +32,51 @@ func (w *world) rescue(replaced roster.Set) *cert.Certified {
 	return &cert.Certified{Record: next, Rescue: r}
 }
 
+// rescuedSeats are those whose keys a rescue retires. With the liars', they are a quorum of the first roster.
+var rescuedSeats = setOf(4, 5, 7, 8, 10)
+
+// retireAtOnce returns a forger that has those keys, and a ledger in which a name is stolen.
+func (w *world) retireAtOnce() *forger {
+	claim := w.claimed("a.ark")
+	f := &forger{world: w, seats: slices.Collect((followers | rescuedSeats).Seats())}
+	f.ledger = must(ledger.Open(w.at(0).disk.Clone(), w.at(0).verifier, 0))
+	must(0, f.ledger.Commit(must(f.ledger.Prepare([]*record.Record{w.forge(claim.Name, claim)})), nil))
+	return f
+}
+
+// Retired keys certify a change that was signed and then dropped, and forge an epoch under it that is later than the restart. The
+// rescue has the same version, so only the signatures show that this checkpoint is not the new roster's.
+func TestAttackByAForgedEpochUnderAChangeThatARescueGaveUp(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		f, victim := w.retireAtOnce(), w.at(1)
+		f.showRivalChange(victim, 2)
+		w.referee.forgive(victim)
+		requests := w.keepRequests()
+		w.until(func() bool { return len(*requests) > 0 })
+		granted := epoch.Epoch{Number: rescuedAt + 1, Roster: 2}
+		granted.Rejoins[victim.seat] = epoch.Rejoin{Nonce: (*requests)[0].Nonce, Granted: granted.Number}
+		forged := f.snapshot(granted.Number+1, granted)
+		var votes []cert.Signed
+		for _, seat := range f.seats {
+			header := cert.Header{Roster: 2, Epoch: granted.Number, Seat: seat, Number: 1}
+			votes = append(votes, cert.NewBatch(w.cast.id, w.cast.keys[seat], header, []cert.Entry{forged.Checkpoint.Entry()}).Signed(0))
+		}
+		forged.Checkpoint.Certificate = ballot.Assemble(votes, forged.Checkpoint.Entry(), w.size)
+		f.show(forged, 3, victim)
+		w.assume(victim.status().State == wire.Live)
+
+		must(0, victim.verifier.Follow(w.rescue(rescuedSeats)))
+		if victim.tick(); victim.answers() || victim.status().State == wire.Live {
+			w.violate("%v has heard of the rescue, and takes part under its roster from a forged ledger", victim)
+		}
+	})
+}
+
 // A rescue has retired five keys at once. An operator that has lost both its directories is shown a checkpoint of theirs, at which
 // the second roster takes over and grants its request. It cannot begin, since it knows no such roster. Then it hears of the rescue.
 func TestAttackByAForgedHandoverToTheRosterOfARescue(t *testing.T) {
 	attack(t, followers, func(w *world) {
-		claim, victim, retired := w.claimed("a.ark"), w.at(1), setOf(4, 5, 7, 8, 10)
-		f := &forger{world: w, seats: slices.Collect((followers | retired).Seats())}
-		f.ledger = must(ledger.Open(w.at(0).disk.Clone(), w.at(0).verifier, 0))
-		must(0, f.ledger.Commit(must(f.ledger.Prepare([]*record.Record{w.forge(claim.Name, claim)})), nil))
-
+		f, victim := w.retireAtOnce(), w.at(1)
 		f.isolate(victim)
 		victim.replaceDisk(faultfs.NewMemory())
 		w.referee.forgive(victim)
@@ -50,7 +87,7 @@ func TestAttackByAForgedHandoverToTheRosterOfARescue(t *testing.T) {
 		f.show(f.snapshot(granted.Number, granted), 3, victim)
 		w.assume(victim.ledger.Checkpoint().Number == granted.Number)
 
-		must(0, victim.verifier.Follow(w.rescue(retired)))
+		must(0, victim.verifier.Follow(w.rescue(rescuedSeats)))
 		if victim.tick(); victim.answers() || victim.status().State == wire.Live {
 			w.violate("%v has heard of the rescue, and takes part under its roster from a forged ledger", victim)
 		}
