@@ -222,10 +222,7 @@ func (n *Node) join() {
 	switch {
 	case current == nil || e.Roster < w.Verifier.LastRescue() || !n.hasState(): // Peers send the rosters and the checkpoint that it lacks.
 	case !n.seatedIn(e.Roster):
-		if !n.retired && e.Roster > n.seatedBy {
-			w.Log.Info("this operator's seat has gone to another key, and its last epoch has ended")
-			n.retired = true
-		}
+		n.retireIfUnseated(e.Roster)
 	case n.admitted(e):
 		n.confirmed, n.behindSince = true, 0
 		state := n.state

@@ -114,8 +114,7 @@ func (n *Node) reconsider() {
 	}
 	if n.term != nil && n.outdatedCheckpoint(n.snapshot.Checkpoint) {
 		w.Log.Info("the roster has changed twice since this operator's checkpoint")
-		n.end()
-		n.snapshot, n.step = nil, stale
+		n.abandon()
 	}
 	if n.newest != nil && !n.believes(n.newest) {
 		n.newest = nil
@@ -134,13 +133,28 @@ func (n *Node) reconsider() {
 }
 
 // SeeShard takes a verified checkpoint of any shard. The operators of the roster's own shard must be shown those of the others,
-// while Stats.TakenUp is less than the newest roster, or no further change is certified.
+// while Stats.TakenUp is less than the newest roster, or no further change is certified. An operator whose key has left the roster
+// must be shown those of its own shard until it is retired, since its peers may hang up before it has seen its last epoch end.
 //
 // The first checkpoint under a roster is not enough, since liars may be the only ones to have its certificate. Five honest operators
 // have signed the next, and so they have that first one in their ledgers, for any operator that is behind.
 func (n *Node) SeeShard(k *cert.CertifiedCheckpoint) {
 	if k.Certificate != nil && k.Number > k.Certificate.Members[0].Header.Epoch+1 {
 		n.takenUp[k.Shard] = max(n.takenUp[k.Shard], signedUnder(k))
+	}
+	if k.Shard == n.world.Shard {
+		n.retireIfUnseated(signedUnder(k))
+	}
+}
+
+// retireIfUnseated takes the version of a roster that the shard has taken up.
+func (n *Node) retireIfUnseated(version uint64) {
+	if n.retired || version <= n.seatedBy || n.seatedIn(version) {
+		return
+	}
+	n.world.Log.Info("this operator's seat has gone to another key, and its last epoch has ended")
+	if n.retired = true; n.term != nil {
+		n.abandon()
 	}
 }
 

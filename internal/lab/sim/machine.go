@@ -363,7 +363,13 @@ func (m *machine) download(target *cert.Checkpoint, lastPage time.Duration, then
 	})
 }
 
-// seeShard is how an operator of the roster's shard learns how far the others are.
+// isLeaving reports whether a running machine knows that its key has left the roster, and has yet to see its last epoch end.
+func (m *machine) isLeaving() bool {
+	_, seated := m.verifier.Roster().Seat(m.public)
+	return !seated && m.node.Status().State != wire.Retired
+}
+
+// seeShard is how an operator learns how far a shard is, without being a peer there.
 func (m *machine) seeShard() {
 	peer := oneOf(m.world, m.machines...)
 	if peer.node == nil || peer.lies || m.network.blocked[peer.seat].Has(m.seat) {

@@ -104,6 +104,7 @@ var safety = []mutation{
 	{"believing a checkpoint of a roster that has been left", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_an_operator_that_is_up_to_date", []string{" && !n.superseded(k)", ""}},
 	{"believing an earlier roster beside a checkpoint of a later", rostersGo, theAttack("ByAForgedCheckpointJustBehindTheNewest"), []string{" && k.Digest() != known.Prev", " && k.Number > known.Number"}},
 	{"believing a retired signer after losing its memory", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_one_that_has_lost_its_disk", []string{"n.signer.Lost && slices", "false && slices"}},
+	{"retiring only on the word of its peers", rostersGo, "^TestHonestOperatorsChangeKeysAmongFourSilentLiars$", []string{"if k.Shard == n.world.Shard {", "if false {"}},
 	{"joining on a grant that retired keys have forged", memoryGo, theAttack("ByAGrantThatRetiredKeysHaveForged"), []string{"!n.unproven && e.Rejoins", "false && e.Rejoins"}},
 
 	// Readers.

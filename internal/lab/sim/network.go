@@ -52,7 +52,7 @@ func (n *network) maintain() {
 	for _, m := range n.machines {
 		if m.node != nil && len(n.changes) > 0 && n.chance(0.2) {
 			m.askForRosters()
-			if m.shards > 1 && m.node.Stats().TakenUp < m.verifier.Roster().Version() {
+			if m.shards > 1 && m.node.Stats().TakenUp < m.verifier.Roster().Version() || m.isLeaving() {
 				m.seeShard()
 			}
 		}

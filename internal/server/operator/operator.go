@@ -249,6 +249,7 @@ func (o *Operator) run(ctx context.Context) error {
 	o.workers.Go(o.repair)
 	o.workers.Go(o.serve)
 	o.workers.Go(o.watchRoster)
+	o.workers.Go(o.watchHandover)
 	o.workers.Go(o.watchLinks)
 	for seat := range o.verifier.Size().All().Without(o.node.Seat()).Seats() {
 		for _, id := range linkIDs {
