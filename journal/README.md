@@ -83,6 +83,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [independent-check](independent-check.md) † | the promises, checked from the outside |
 | [final-check](final-check.md) † | that check again, on the first protocol, with power cuts |
 | [wide-check](wide-check.md) | every promise, checked on real processes while the bugs of d98578b were being fixed |
+| [attacks-on-the-fixes](attacks-on-the-fixes.md) | what independent attackers found in those fixes, round by round |
 | [bugs](bugs.md) | what was wrong in the earlier builds, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |
 | [read-through](read-through.md) | reading the code as a newcomer would: what that found, and what it left |
@@ -157,6 +158,7 @@ These need keys that have left the roster and are in the attacker's hands.
 | [unicode-slip](bug-unicode-slip.md) | A typo in a change of rules stopped every operator for good |
 | [unicode-crash-loop](bug-unicode-crash-loop.md) | After a change of Unicode, an operator with an older disk exited at every start |
 | [stranded-shard](bug-stranded-shard.md) | Changes of roster could stop a shard for good |
+| [outgoing-never-retires](bug-outgoing-never-retires.md) | An outgoing operator could wait for ever to be told that it was done |
 | [eight-replacements](bug-eight-replacements.md) | An operator that was away through eight replacements waited for ever |
 | [stalled-races](bug-stalled-races.md) | Four near liars kept a client from every honest seat |
 | [refusing-in-turn](bug-refusing-in-turn.md) | Mirrors kept one name unreadable by refusing it in turn |

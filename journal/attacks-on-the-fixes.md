@@ -1,0 +1,33 @@
+# Attacks on the fixes
+
+Once the bugs of d98578b were fixed, attackers who had written none of the fixes went at them with the source in hand. **Every round on the core found something**, so there is no reason to think that the last one found everything.
+The fixes outside the core were attacked too, and their pages say how.
+
+## The first, on safety
+
+It scripted the simulator against an operator's memory, its requests to rejoin and old rosters. Ten scripts won, and all are tests now.
+
+| What gave | Test, after `TestAttack` |
+|---|---|
+| Liars replayed requests to rejoin from an earlier start, and five honest operators lost their memory | `WithRequestsToRejoinFromAnEarlierStart` |
+| Retired keys drew such requests for epochs to come | `WithRequestsToRejoinThatRetiredKeysHaveDrawn` |
+| A forged last checkpoint of an old roster was believed beside one of the new | `ByAForgedCheckpointJustBehindTheNewest` |
+| Unsigned headers in a forged block were passed on for ever | `WithUnsignedHeadersInAForgedBlock` |
+| An operator that was deceived under the last roster but one never recovered | `TestAnOperatorThatIsDeceivedUnderTheLastRosterButOneRecovers` |
+| Pulses from retired keys counted as answers, and an honest operator was convicted | `ByAForgedGrantWithALowNumber` |
+| An operator voted on pulses from before a second process was granted | `TestAnOperatorThatIsCutOffMakesWayForAnotherProcessWithItsKey` |
+| A lying successor's headers hid those of the outgoing key | `ByASuccessorThatHidesWhatAnOldDiskHasForgotten` |
+| A forged change left an operator retired until a restart | `ByAForgedLossOfASeat` |
+| A header under a forged roster made an honest operator look like a liar | `WithAHeaderUnderAForgedRoster` |
+
+Then 3,000 seeds, in which liars replayed every request to rejoin and there were more blackouts and changes of roster, broke no promise.
+In one of them, an operator that had been away and knew of no change was led by retired keys to sign a second checkpoint under the old roster. Only a reader that had heard of no change either would convict it.
+
+## The second, on progress
+
+It scripted the simulator against the windows, quick rejoins and the leader's patience. It found [endless-epochs](bug-endless-epochs.md), [mob-on-a-narrow-window](bug-mob-on-a-narrow-window.md) and [recap-floods-the-leader](bug-recap-floods-the-leader.md), which are fixed, and [feigned-promptness](bug-feigned-promptness.md), which is open.
+It also showed that liars who end epochs take away the doubled patience that a slow network needs. With one honest operator a second away, claims then took 11 to 23 s, and 4 to 11 s otherwise.
+
+## The third, on safety
+
+It went at rescues and at the reading of the write-ahead log, and found [handover-to-a-rescue](bug-handover-to-a-rescue.md), [same-version-as-a-rescue](bug-same-version-as-a-rescue.md) and [log-lost-while-running](bug-log-lost-while-running.md). It then broke its own first cure of the second.
