@@ -63,7 +63,7 @@ func TestAnAskThatIsOutrunStandsForItsOtherNames(t *testing.T) {
 	q.answeredAt, q.answeredBy, q.first.ended, quick.queries[0] = r.now, quick, true, nil
 	r.speak(0, 1)
 	r.step(time.Second, 0)
-	if r.servers[0].standing.ban == 0 || !r.owes(r.servers[0], censored) {
+	if r.servers[0].standing.ban == 0 || r.asks[slow.ID] == nil || slow.queries[1] != censored {
 		t.Fatal("the slower server should be banned, and its answer for the second name awaited")
 	}
 }

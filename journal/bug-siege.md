@@ -1,4 +1,56 @@
 # The siege, on one machine
 
-**How it showed.** On separate machines, under [siege.json](../workloads/siege.json), claims took 18 to 27 s and some got no answer at all. On one machine it now runs by [one command](../docs/benchmark.md#a-siege-on-one-machine).
-**It still fails there**, since strangers can fill a narrow link with the replies that they ask for.
+**It is still open.** With narrow links a few of the victims' updates and lookups are refused, and ten seconds after the attack the waits are not always back to what they were.
+Every claim gets an outcome or a refusal, and the waits do not grow, even in three minutes. But nine claims in ten are refused, which is more than under d98578b.
+
+**How it showed.** On separate machines, under [siege.json](../workloads/siege.json), claims took 18 to 27 s and some got no answer at all. On one machine it now runs by [one command](../docs/benchmark.md#a-siege-on-one-machine), which exits non-zero if a demand fails:
+
+    sudo arklab bench workloads/siege.json --wan wan.json --network packets --loss 0.1 \
+        --scale 0.03 --lanes 0.03 --floods 0.03 --link 7.3 --start-at $(($(date +%s) + 15)) --outlast
+
+## The runs
+
+Each ran once, on 19 cores of a shared AMD EPYC machine, with no relays. None had a wrong answer or a theft, and none left a claim unresolved. The shares and times are of the attack, in all cities, the four that thieves delay included.
+
+| Code | Attack | Link, MB/s | Victims' updates refused | Victims' lookups refused | Claims refused | Updates refused | p99 of claims, updates | Views, epochs | Other demands that failed |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| d98578b, with this lab | 60 s | 7.3 | **1** of 98 | **2,145** of 43,012 | 74% | 4.1% | 19.9 s, 12.3 s | 19, 3 | |
+| 7b42ec7 | 60 s | 7.3 | **2** of 88 | **8** of 43,150 | 89% | 4.1% | 17.3 s, 10.1 s | 18, 7 | Afterwards claims took 1.8 s, against 1.1 before |
+| 7b42ec7 | 180 s | 7.3 | **3** of 204 | **4** of 100,010 | 89% | 2.8% | 16.5 s, 10.3 s | 47, 16 | Afterwards lookups took 0.51 s, against 0.29 |
+
+These led up to them. *Slowed* means a scratch build whose clocks ran two or three times too slowly, so that fewer cores would do. It is not kept. *Late* means that the load was, so the run proves nothing.
+
+| Scale, link, attack | | Victims' updates, lookups that failed | Claims refused | Updates that failed | Views |
+|---|---|--:|--:|--:|--:|
+| 0.02, wide, 60 s | late; all the litter | 19 of 83, 620 | 85%, and 4 unresolved | 43% | 18 |
+| 0.02, wide, 24 s | slowed; all the litter | 3 of 35, 0 | 69% | 11% | 1 |
+| 0.1, 7.7, 24 s | slowed and late. It collapsed before the attack, and the log stood still for about a minute | 32 of 58, 27,493 | 84%, and the rest unresolved | 77% | 15 |
+| 0.05, wide, 24 s | slowed and late | 0 of 63, 27 | 74% | 0.1% | 0 |
+| 0.03, 5.6, 24 s | slowed | 8 of 39, 312 | 90% | 60% | 8 |
+| 0.03, 7.3, 24 s | slowed; a first cure for lookups, since taken back | 0 of 46, 14 | 79% | 1.8% | 10 |
+| 0.03, 7.3, 60 s | late; the same. The waits grew, and were not back afterwards | 1 of 97, 527 | 87%, and 1 unresolved | 7.1% | 16 |
+| 0.03, 7.3, 24 s | slowed; with the fix below, as in the rest | 1 of 47, 0 | 74% | 2.4% | 7 |
+| 0.03, 7.3, 24 s | slowed; without the moves `watch` and `ask` | 0 of 44, 1 | 56% | 0.3% | 2 |
+| 0.03, wide, 60 s | late. Updates' p99 grew from 5.2 to 8.0 s | 0 of 97, 0 | 76% | 0.1% | 1 |
+
+Three more were stopped early, one of them because a mob at full strength took all the cores.
+
+**The link.** A link of 0.03 × 50 MB/s would not carry the votes: with no attack, the leader sent 4.6 MB/s and every other operator 1.7. Our first link, 5.6, was the leader's figure and a scaled share of what real links had to spare.
+That forgot the repeats which `nag` draws, about 2.3 MB/s from each operator at any scale. With those we put what does not shrink at 6 MB/s, and scaled the other 44. We chose 7.3 after seeing 5.6 fail, and did not change it again.
+
+**What the small siege is not.** The mob keeps its 64 addresses and their handshakes, and the servers' budgets and places stay at their full size. So `squat` fills nothing, while `watch` and `ask` draw far more than their share.
+A seat has room for only nine updates, so chance alone can fill it. And the lanes are too small a part of the link to fill it, as they could a real one. So these runs do not say what separate machines would do.
+
+## The causes
+
+1. **Strangers fill one operator's uplink. This is open.** With four liars silent, every write waits for operator 12, at which the mob aims. It was offered twice as much to send as the others, and no more than they once `watch` and `ask` were left out.
+   The budgets for strangers are fixed numbers, which let them draw 14 MB/s of proofs alone, whatever the rules say that a link must carry. `TestStrangersCannotFillALinkThatSuitsTheRules` shows it with lookups.
+   We worked out one limit on all replies, shared by source, and did not build it: it would leave an honest reader a sixty-fifth of that limit. Budgets that follow the rules, or a lower priority on the link for strangers, are still to be tried.
+2. **`churn` keeps the epoch closing. This is open.** With wide links it ended an epoch every four or five seconds, and few updates are certified early while one closes. We have not measured its part in the refusals of claims.
+3. **A censored name went to the honest too late. This is fixed,** as far as five seconds allow. In the thieves' cities the liars answer everything but the victims' names in under a second, and the way to any honest seat takes over two.
+   A lookup went to [the panel](../client/appeal.go) after 2.5 s, so the answer came at about the time that it was given up. It now goes after a quarter of its time, if its server has gone on to answer other names. A slow registry answers none, and is spared as before.
+   Also, an honest server's whole ask was forgotten when a liar was quicker with one name of it. That ask now stands while any of its names is waited for.
+
+**The tests** of the third are `TestACensoredNameIsReadThoughTheHonestAreSlowToReach` and `TestAnAskThatIsOutrunStandsForItsOtherNames`. Each fails without its half of the fix.
+
+**The cost.** A lookup that waits over 1.25 s for a write may now go to five operators, where it had to wait 2.5 s. That has not been measured in a crowd.
