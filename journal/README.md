@@ -99,7 +99,6 @@ The worst come first in each part. Those that are still open are among the READM
 
 | | |
 |---|---|
-| [log-lost-while-running](bug-log-lost-while-running.md) | An operator resumed from a log that had lost its end |
 | [revived-mark](bug-revived-mark.md) | Four liars could get two certificates for one slot |
 | [old-disks](bug-old-disks.md) | An old disk voted and answered before it had caught up |
 | [five-old-disks](bug-five-old-disks.md) | Five restored disks forked the registry |
@@ -158,7 +157,6 @@ These need keys that have left the roster and are in the attacker's hands.
 | [unicode-slip](bug-unicode-slip.md) | A typo in a change of rules stopped every operator for good |
 | [unicode-crash-loop](bug-unicode-crash-loop.md) | After a change of Unicode, an operator with an older disk exited at every start |
 | [stranded-shard](bug-stranded-shard.md) | Changes of roster could stop a shard for good |
-| [outgoing-never-retires](bug-outgoing-never-retires.md) | An outgoing operator could wait for ever to be told that it was done |
 | [eight-replacements](bug-eight-replacements.md) | An operator that was away through eight replacements waited for ever |
 | [stalled-races](bug-stalled-races.md) | Four near liars kept a client from every honest seat |
 | [refusing-in-turn](bug-refusing-in-turn.md) | Mirrors kept one name unreadable by refusing it in turn |
@@ -216,19 +214,24 @@ Some of these were faults of a first fix, and were never in d98578b.
 
 | | |
 |---|---|
+| [same-version-as-a-rescue](bug-same-version-as-a-rescue.md) | What a rescue gave up still verified, if a lost change had had its version |
+| [handover-to-a-rescue](bug-handover-to-a-rescue.md) | An operator took part under a rescue's roster from a checkpoint of before it |
+| [log-lost-while-running](bug-log-lost-while-running.md) | An operator resumed from a log that had lost its end |
 | [rescue-forged-chain](bug-rescue-forged-chain.md) | Retired keys could deceive a rescue's plan |
 | [survey-emptied](bug-survey-emptied.md) | One damaged frame emptied a survey |
 | [judged-too-soon](bug-judged-too-soon.md) | The Go client kept what retired keys had told it |
 | [fork-after-a-rescue](bug-fork-after-a-rescue.md) | The Go client kept to a forged branch that began just after a rescue |
 | [cached-across-a-fork](bug-cached-across-a-fork.md) | A DNS gateway answered from its cache after it had seen a fork |
 | [stale-from-relays-only](bug-stale-from-relays-only.md) | A stale lookup never asked an operator that had relays |
-| [same-version-as-a-rescue](bug-same-version-as-a-rescue.md) | What a rescue gave up still verified, if a lost change had had its version |
-| [handover-to-a-rescue](bug-handover-to-a-rescue.md) | An operator took part under a rescue's roster from a checkpoint of before it |
 | [watch-across-rescue](bug-watch-across-rescue.md) | `ark watch` was silent across a rescue |
 | [old-requests](bug-old-requests.md) | Liars could use old requests to rejoin to take five operators' memory |
+| [endless-epochs](bug-endless-epochs.md) | Four liars could stop all writes by ending one epoch after another |
 | [sector-in-every-ledger](bug-sector-in-every-ledger.md) | A bad sector in each ledger ended the registry |
 | [slips-in-a-roster](bug-slips-in-a-roster.md) | Other slips in a change of roster could stop the registry |
 | [apply-halts-again](bug-apply-halts-again.md) | A wrong `--ledger` left an operator halted, and `apply` then refused it |
+| [siege](bug-siege.md) | The siege, on one machine |
+| [feigned-promptness](bug-feigned-promptness.md) | Liars can feign a quick network, and so stall a slow one |
+| [outgoing-never-retires](bug-outgoing-never-retires.md) | An outgoing operator could wait for ever to be told that it was done |
 | [forged-claims](bug-forged-claims.md) | Eight forgers kept an honest claim from any outcome |
 | [shed-for-good](bug-shed-for-good.md) | Four liars and one full seat had every write shed |
 | [mob-on-a-narrow-window](bug-mob-on-a-narrow-window.md) | A small mob could shut the desks while their windows were narrow |

@@ -46,7 +46,7 @@ A seat has room for only nine updates, so chance alone can fill it. And the lane
 1. **Strangers fill one operator's uplink. This is open.** With four liars silent, every write waits for operator 12, at which the mob aims. It was offered twice as much to send as the others, and no more than they once `watch` and `ask` were left out.
    The budgets for strangers are fixed numbers, which let them draw 14 MB/s of proofs alone, whatever the rules say that a link must carry. `TestStrangersCannotFillALinkThatSuitsTheRules` shows it with lookups.
    We worked out one limit on all replies, shared by source, and did not build it: it would leave an honest reader a sixty-fifth of that limit. Budgets that follow the rules, or a lower priority on the link for strangers, are still to be tried.
-2. **`churn` keeps the epoch closing. This is open.** With wide links it ended an epoch every four or five seconds, and few updates are certified early while one closes. We have not measured its part in the refusals of claims.
+2. **`churn` keeps the epoch closing. This is open.** With wide links it ended an epoch every four or five seconds, and few updates are certified early while one closes. We have not measured its part in the refusals of claims. The runs are older than [the fix](bug-endless-epochs.md) by which updates go on until the very end of an epoch.
 3. **A censored name went to the honest too late. This is fixed,** as far as five seconds allow. In the thieves' cities the liars answer everything but the victims' names in under a second, and the way to any honest seat takes over two.
    A lookup went to [the panel](../client/appeal.go) after 2.5 s, so the answer came at about the time that it was given up. It now goes after a quarter of its time, if its server has gone on to answer other names. A slow registry answers none, and is spared as before.
    Also, an honest server's whole ask was forgotten when a liar was quicker with one name of it. That ask now stands while any of its names is waited for.

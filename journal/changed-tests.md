@@ -846,6 +846,8 @@ A verdict is by reading unless it says what was run.
 | The referee passes over an operator that has lost every copy of the rosters and is being deceived | Only in the new runs in which retired keys forge, and that operator counts among the four |
 | The storm has new faults and settings, so each seed has another history. Tidiness is demanded in 21% of runs, for 20% | Harsher. Its new setting with quick checkpoints was given `Kept` 8 **after a seed made no progress with 2**. That kept a quarter of a second of the log, an eighth of what production does, and nobody can configure it |
 | Scripts that had stopped failing without their rules were sharpened, and mutations followed the code | Each keeps its limits and its verdict. Mutations were dropped only with their mechanisms |
+| Scripted pulses show a checkpoint. Vectors and forgers sign in a rescue's epoch after one | Needed by two new rules, under which the old messages would have been ignored. No verdict of a vector changed, and `arkcheck` accepts less |
+| The lab has `--link` and `--floods` | Neither changes a run that does not give it, and no old workload does. The [small siege](bug-siege.md) is a new test, whose link was widened after a narrower one had failed. It still fails |
 | The wide check was split into files, and its plans gained episodes | Every old episode, rate and limit is there, but for those above. The `short` plan is new, and only it is unhurried |
 | Five tests of the commands share one harness. The audit's follower starts on a forged ledger | The same demands, and more: three more commands, and an error is no longer accepted in place of recovery |
 | Liars are named in `inproc.Options`; `Forged` is gone; versions, fields and stand-in rosters follow the code; `hearsay` vectors and lines that only store state are excused from mutation | No demand changed. The referee still objects to a valid record that is called forged |
