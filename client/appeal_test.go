@@ -187,3 +187,29 @@ func TestACensoredNameIsReadThoughTheHonestAreSlowToReach(t *testing.T) {
 		}
 	})
 }
+
+// The nearest operator answers at once from checkpoint 0, and says that this is up to date. It takes a while to dial any other.
+func TestOneLiarCannotCutAStaleLookupShort(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, cluster, owner := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
+			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
+				if peek, ok := m.(*wire.Peek); ok && s.Seat == 0 {
+					conn.Send(&wire.Answer{ID: peek.ID, Age: 1, Answer: cert.Answer{Checkpoint: new(cert.CertifiedCheckpoint), Items: make([]cert.Item, 1)}})
+					return nil
+				}
+				return m
+			}}
+		})})
+		must(owner.Save(ctx, claim(cluster, "a.ark", alice)))
+		time.Sleep(3 * time.Second)
+		c := cluster.ClientWith(client.Config{Dial: distantly(cluster, func(addr string) time.Duration {
+			if addr == cluster.Genesis.Roster.Operators[0].Addrs[0] {
+				return 0
+			}
+			return 900 * ms
+		})})
+		if r, err := c.LookupStale(ctx, "a.ark"); err != nil || r.Record == nil {
+			t.Fatalf("every honest operator has the name, but a stale lookup gives %+v, %v", r, err)
+		}
+	})
+}

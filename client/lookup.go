@@ -180,17 +180,24 @@ func (sh *shard) behindRelays() (operators []*server) {
 }
 
 // peekAll asks every server once, and reports whether any is catching up. A mirror that is cut off may well be the first to answer.
+// Any liar can say that its answer is recent, so the wait for the rest is cut short only when more seats have said so than can lie.
 func peekAll(ctx context.Context, servers []*server, name string, ask *cert.Ask) (_ []*Result, catchingUp bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var notReady atomic.Bool
+	var mu sync.Mutex
+	var recent roster.Set
 	results, err := poll(ctx, servers, 1, oldGrace, func(ctx context.Context, s *server) (*Result, error) {
 		result, err := s.peek(ctx, name, ask)
 		switch {
 		case err == wire.NotReady.Err():
 			notReady.Store(true)
-		case err == nil && result.recent():
-			time.AfterFunc(stragglerGrace, cancel)
+		case err == nil && result.recent() && s.seat != noSeat:
+			mu.Lock()
+			defer mu.Unlock()
+			if recent = recent.With(s.seat); recent.Len() >= s.shard.verifier.Size().OneHonest() {
+				time.AfterFunc(stragglerGrace, cancel)
+			}
 		}
 		return result, err
 	})

@@ -10,4 +10,6 @@
 
 **The cost.** A client that makes stale lookups connects to all 13 operators, as it always did where there are no relays.
 
-**What is left.** Once an answer says that it is recent, the other servers have only half a second more.
+**Tried against it.** A second reader had every relay and one operator of four lie, and made the rest slow to dial. At 50, 200 and 400 ms the answer was right. At 700 ms [it was not](bug-stale-cut-short.md).
+
+**What is left.** Once five seats have said that their answers are recent, the other servers have only half a second more. None has more than 3 s after the first answer.

@@ -1,0 +1,13 @@
+# One liar could cut a stale lookup short
+
+**How it showed.** A near liar answered from checkpoint 0, and the honest operators took 700 ms to dial. A new client's `LookupStale` said that a saved name had never been claimed. That was marked as not fresh, but the call promises the newest that any reachable server has.
+
+**The cause.** The other servers had only half a second more once one answer said that it was recent, which is its server's own word. A handshake and a request across the world take longer than that.
+
+**The fix.** That half second begins only when five seats have said so, themselves or through their relays. One of those is honest.
+
+**The test.** `TestOneLiarCannotCutAStaleLookupShort`.
+
+**The cost.** If fewer than five seats give a recent answer, and some server is silent, the call takes 3 s. It did so already when no answer was recent, as in any long outage.
+
+**What is left.** A server that answers more than 3 s after the first is not heard.
