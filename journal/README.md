@@ -223,6 +223,7 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [fork-after-a-rescue](bug-fork-after-a-rescue.md) | The Go client kept to a forged branch that began just after a rescue |
 | [cached-across-a-fork](bug-cached-across-a-fork.md) | A DNS gateway answered from its cache after it had seen a fork |
 | [stale-from-relays-only](bug-stale-from-relays-only.md) | A stale lookup never asked an operator that had relays |
+| [stale-cut-short](bug-stale-cut-short.md) | One liar could cut a stale lookup short |
 | [watch-across-rescue](bug-watch-across-rescue.md) | `ark watch` was silent across a rescue |
 | [old-requests](bug-old-requests.md) | Liars could use old requests to rejoin to take five operators' memory |
 | [endless-epochs](bug-endless-epochs.md) | Four liars could stop all writes by ending one epoch after another |
@@ -247,6 +248,8 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [halted-again](bug-halted-again.md) | After a repeated halt, `apply` and `run` each pointed to the other |
 | [at-after-sleep](bug-at-after-sleep.md) | `ark claim --at` was late by as long as the machine was suspended |
 | [operator-name-taken](bug-operator-name-taken.md) | `ark roster propose` accepted a newcomer with another seat's name |
+| [at-clock-set-back](bug-at-clock-set-back.md) | `ark claim --at` gave up before the stroke if the clock was set back |
+| [wrong-operator-replaced](bug-wrong-operator-replaced.md) | `--replace` could pick another operator than the one that was named |
 | [fat-stick](bug-fat-stick.md) | No new file could be written to a FAT stick |
 | [untrue-lines](bug-untrue-lines.md) | Lines of the operator's guide were untrue |
 | [test-page-by-chance](bug-test-page-by-chance.md) | `TestPage` could fail by chance |

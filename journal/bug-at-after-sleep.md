@@ -8,4 +8,6 @@
 
 **The test.** `TestAClaimAtASetTimeIsNotLateAfterASuspension` moves the clock on by an hour while the timers stand still. No real machine has been suspended.
 
+**Tried against it.** A second reader found by reading that `--timeout` still ran on one timer, and a test on a simulated clock confirmed it: [a clock that was set back lost the claim](bug-at-clock-set-back.md).
+
 **What is left.** A machine that sleeps through the stroke sends the claim when it wakes.

@@ -6,4 +6,6 @@
 
 **The test.** `TestANewcomerCannotHaveTheNameOfAnotherSeat`.
 
-**What is left.** A draft that was made by other means can still have two equal names. `ark roster sign` shows each seat that changes, with its number.
+**Tried against it.** A second reader found [two ways round it](bug-wrong-operator-replaced.md), and showed each by a test.
+
+**What is left.** A draft that was made by other means can still have two equal names. `--replace` then asks for a number, and `ark roster sign` shows each seat that changes, with its number.

@@ -203,6 +203,11 @@ func replaceSeats(current *roster.Roster, replacements []string) ([]roster.Opera
 			return nil, err
 		}
 	}
+	for seat, o := range operators {
+		if err := checkNameIsFree(operators, seat, o.Name); err != nil && o.Name != current.Operators[seat].Name {
+			return nil, err
+		}
+	}
 	return operators, nil
 }
 

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -94,8 +93,8 @@ The same serves for an operator's new key or new address.`,
 				if err != nil {
 					return err
 				}
-				if other := slices.IndexFunc(newest.Operators, func(o roster.Operator) bool { return o.Name == newcomer.Name }); other >= 0 && other != seat {
-					return fail(exitUsage, "%s: there is already an operator called %q, in seat %d", args[0], newcomer.Name, other)
+				if err := checkNameIsFree(newest.Operators, seat, newcomer.Name); err != nil {
+					return err
 				}
 				next, err := newest.Replace(seat, newcomer)
 				if err != nil {
@@ -110,15 +109,38 @@ The same serves for an operator's new key or new address.`,
 	return required(cmd, "replace", "out")
 }
 
+// findSeat takes an operator's name, or else a seat's number. Names come first, since a liar may have chosen another's number for one.
 func findSeat(r *roster.Roster, operator string) (int, error) {
-	if seat, err := strconv.Atoi(operator); err == nil {
-		return seat, nil
+	switch seats := seatsCalled(r.Operators, operator); {
+	case len(seats) == 1:
+		return seats[0], nil
+	case len(seats) > 1:
+		return 0, fail(exitUsage, "the seats %v are all called %q, so give a seat's number", seats, operator)
 	}
-	seat := slices.IndexFunc(r.Operators, func(o roster.Operator) bool { return o.Name == operator })
-	if seat < 0 {
+	seat, err := strconv.Atoi(operator)
+	if err != nil {
 		return 0, fail(exitUsage, "no operator is called %q. See \"ark roster show\".", operator)
 	}
 	return seat, nil
+}
+
+// checkNameIsFree refuses a name for a seat if another seat has it.
+func checkNameIsFree(operators []roster.Operator, seat int, name string) error {
+	for _, other := range seatsCalled(operators, name) {
+		if other != seat {
+			return fail(exitUsage, "there is already an operator called %q, in seat %d", name, other)
+		}
+	}
+	return nil
+}
+
+func seatsCalled(operators []roster.Operator, name string) (seats []int) {
+	for seat, o := range operators {
+		if o.Name == name {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
 }
 
 // printRosterChange shows all that differs: the rules, and names and addresses in several seats, may change along with a key.

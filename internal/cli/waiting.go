@@ -48,7 +48,7 @@ func (w *writer) awaitTurn(ctx context.Context) (*disk.Dir, error) {
 func parseMoment(text string, now time.Time) (time.Time, error) {
 	if rest, relative := strings.CutPrefix(text, "+"); relative {
 		if d, err := time.ParseDuration(rest); err == nil && d >= 0 {
-			return now.Add(d), nil
+			return now.Add(d).Round(0), nil // Rounding has it compared by the wall clock, as any other time is.
 		}
 	}
 	at, err := time.Parse(time.RFC3339, text)
@@ -102,4 +102,22 @@ func sleepUntil(ctx context.Context, t time.Time, clock func() time.Time) error 
 		}
 	}
 	return nil
+}
+
+// withTimeoutFrom returns a context that ends a timeout after the clock has reached start. One timer for both would end it before
+// start if the clock were set back meanwhile, and much too late after a suspension.
+func withTimeoutFrom(ctx context.Context, start time.Time, timeout time.Duration, clock func() time.Time) (context.Context, context.CancelFunc) {
+	if !clock().Before(start) {
+		return context.WithTimeout(ctx, timeout)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		sleepUntil(ctx, start, clock)
+		select {
+		case <-time.After(timeout):
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
 }

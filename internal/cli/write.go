@@ -244,7 +244,7 @@ func (a *app) writing(ctx context.Context, name string, intent record.Digest, ou
 		w.client = c
 		w.restartClock = func() {
 			stopClock()
-			w.ctx, stopClock = context.WithTimeout(ctx, max(time.Until(a.claimAt), 0)+a.timeout)
+			w.ctx, stopClock = withTimeoutFrom(ctx, a.claimAt, a.timeout, time.Now)
 		}
 		lock, err := w.awaitTurn(ctx)
 		if err != nil {

@@ -151,3 +151,24 @@ func TestAClaimAtASetTimeIsNotLateAfterASuspension(t *testing.T) {
 		}
 	})
 }
+
+// The clock is set back while a claim waits, as by a first contact with a time server, or moves on during a suspension.
+func TestTheTimeoutOfAClaimAtASetTimeRunsFromTheStroke(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			clock := func() time.Time {
+				if time.Since(began) > time.Minute {
+					return time.Now().Add(step)
+				}
+				return time.Now()
+			}
+			at := began.Add(2 * time.Hour)
+			ctx, cancel := withTimeoutFrom(t.Context(), at, 30*time.Second, clock)
+			defer cancel()
+			if <-ctx.Done(); clock().Sub(at) != 30*time.Second {
+				t.Errorf("after a step of %v, its time is up %v after the stroke", step, clock().Sub(at))
+			}
+		})
+	}
+}

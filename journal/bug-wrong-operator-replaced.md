@@ -1,0 +1,12 @@
+# `--replace` could pick another operator than the one that was named
+
+**How it showed.** It was read from the code, and shown by tests. An operator chooses its own name. If it was called `3`, then `--replace 3` drafted the replacement of seat 3, and left it seated.
+And `ark rescue plan` still [accepted a newcomer with another seat's name](bug-operator-name-taken.md), after which that name meant the first of the two.
+
+**The cause.** A number was always taken for a seat, and only `ark roster propose` checked names.
+
+**The fix.** A name comes before a number, a name that two seats have is refused, and a rescue's newcomers are checked too. It costs nothing.
+
+**The tests.** `TestTheOperatorThatIsNamedIsTheOneThatLeaves` and `TestARescueCannotGiveTwoSeatsOneName`.
+
+**What is left.** A seat whose number is another operator's name must be given by its own name.
