@@ -9,3 +9,6 @@ But [the keep](bug-five-old-disks.md) knew of the start, and refuses a halted op
 **The fix.** Once the plan has been applied, `Apply` only supplies the ledger, and touches neither the log nor the file `halted`. It costs nothing.
 
 **The test.** `TestSupplyingTheLedgerNeverHaltsTheOperatorAgain` also crashes at every step. The case that first showed it was run again on real processes, and the registry came back.
+
+**Tried against it.** A second reader ran 400 random sequences of eight steps on a disk in memory: applying with no ledger, the right one, an empty one or a damaged one, with crashes, starts and further halts between.
+No later `Apply` changed the halt or cut the log of an operator that had run, and the right ledger was always taken at the end unless the operator had halted again. The command and its check of the keep were only read.

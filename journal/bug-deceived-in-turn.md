@@ -9,3 +9,5 @@
 **The tests.** `TestAttackByWhatDeceivedOperatorsSignInTurn` in the simulator.
 
 **The cost.** Nothing beyond that of `five-seated-signers`.
+
+**Tried against it.** A second reader read the test and ran it unchanged, and ran [the neighbouring attack](bug-five-seated-signers.md) with four victims in turn. Both failed to steal the name. No variation of this attack itself was run.

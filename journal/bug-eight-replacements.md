@@ -9,3 +9,6 @@
 **The tests.** `TestAnOperatorReturnsAfterEightReplacements` in the simulator.
 
 **The cost.** Nothing.
+
+**Tried against it.** A second reader ran 20 variations in the simulator. The operator was away through 1, 2, 3, 5 or 8 replacements, each with an update. It came back plainly, as the first leader, with five crashes on the way, or with an empty disk.
+The liars were silent, except beside the empty disk. It always took part within 30 s, and the next update was saved. The core's code was not read.

@@ -8,3 +8,5 @@
 `apply` does not delete it by itself: the second halt may be for a second rescue, which relies on that operator signing nothing more.
 
 **The test.** `TestApplySaysThatAnOperatorHasHaltedAgain`. The fix costs nothing.
+
+**Tried against it.** In [400 random sequences](bug-apply-halts-again.md) by a second reader, `Apply` never released an operator that had halted again. The message of `ark rescue apply` was only read, and that of `ark operator run` was not examined.

@@ -12,4 +12,7 @@ certificate is checked again after any later step. Every connection begins by as
 
 **The cost.** One short request on each connection, and two handshakes in 30 s. A new client's first status or history is fetched again if it brings news.
 
+**Tried against it.** A second reader read `rosters.go`, and had 40 new clients each make 12 overlapping lookups, plain, stale and asynchronous, of retired keys that answered slowly. The honest operator was dialled at moments 25 ms apart.
+No call returned the theft once its client knew the newest roster. Writes were not varied.
+
 **What is left.** An answer that was returned before the news came is not called back. A deceived client that is in use may need 13 turns, or six and a half minutes, to come to a particular seat.

@@ -5,3 +5,5 @@
 **The fix.** It offers version 3, which changes nothing that a reader sees. That costs nothing.
 
 **The test.** `python/tests/test_live.py`.
+
+**Tried against it.** A second reader compared the two constants, and ran `test_live.py` against 13 processes, which passed. No variation was run.

@@ -7,3 +7,6 @@
 **The fix.** The file `pending` has a new optional field that says so, and the command goes on if such a write has lost. It costs nothing.
 
 **The test.** `TestARepeatedAddWhoseRecordHasLostIsMadeAgain`.
+
+**Tried against it.** A second reader ran nine variations on a cluster, and repeated each command twice. The winner had made the same change, removed the same record, added a clashing CNAME, transferred the name or released it, or a third command had finished the write.
+`remove` was made again too, and `set` and `add --from` rightly were not. No change was made twice, and none of the winner's records was lost.

@@ -19,5 +19,8 @@ In 64 random runs, 14 mirrors and two operators of seven were silent, refused, h
 
 **An independent attack.** It read how the panel is chosen, with liars who are connected, full, or never complete a dial. It always has a seat beyond four that are bad. Its use for histories had [a flaw](bug-history-withheld.md).
 
+**Tried against it.** After the rule of a quarter was added, a second reader made 24 random runs of 160 lookups on the simulated clock. Two operators of seven and up to six mirrors left one name out of their answers, or refused it, and delayed the rest by up to 0.9 s.
+The honest were delayed by up to 1.5 s. No lookup failed. That an ask on a closed stripe is put again, though its server has been outrun, was only read.
+
 **What is left.** Liars can still cost a lookup half of its time, or [a quarter](bug-siege.md) if they answer its neighbours. The other half must hold a lookup, a trial if many are late at once, and a handshake if the panel is not connected yet.
 When five seats say "overloaded", themselves or through their relays, a lookup is refused at once and goes to no panel. One of them is honest, and that is what keeps a crowd off the operators. The same random runs with every relay lying were refused in that way.

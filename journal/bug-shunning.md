@@ -10,4 +10,6 @@
 
 **The cost.** Receipts stop sooner when large bundles are due.
 
+**Tried against it.** A second reader ran three variations in the simulator, each for 45 s: bundles of eight items, and small or full bundles that were each shown to another five operators. The slowest claim took 2.3 s, and the times did not grow. The core's code was not read.
+
 **What is left.** Liars can still make a claim take some seconds in this way. The tests allow 8.

@@ -9,3 +9,5 @@
 **The test** is `TestTuningAllocatesLittle`.
 
 **The cost.** Where the system gives huge pages only on request, the rest of the heap now has small ones, a large tree of names included. What that costs has not been measured. Setting `/sys/kernel/mm/transparent_hugepage/enabled` to `always` brings them back.
+
+**Tried against it.** A second reader read the package, and started 13 of the lab's operators on an empty registry. None touched more than 50 MiB. One was killed and started alone three times, and touched 17 MiB at most in its first 1.5 s. No large ledger was tried, nor `reserve_mib`.

@@ -57,6 +57,10 @@ Writes all had their outcomes, but took up to 13 s, and a new client's usually t
 With 26 operator processes short of CPU, the load sent 80% of its requests late. From 15 to 20 s after the overload, 5 of 141 claims and 993 of 1,401 updates still had no outcome. Most of those updates were left over from the overload, and were more than the narrow road carries.
 A second run, on quieter cores, answered everything in that phase. That does not show that CPU was the only cause.
 
+It has since been tried with real clients and operators on the simulated clock, where the processor is never short, and the links have no delay. On two shards with narrow lanes, 2,400 updates were sent at once to 4 operators: by one client, by eight during a blackout, and as chains of eight versions.
+1,500 were sent to 13 operators. No call failed, and but for the blackout and the last 4 s, every 2 s saved at least 95% of what the road carries. So the roster's rates set how long a backlog lasts, and new updates share them.
+`TestABacklogOfUpdatesDrainsAsFastAsTheRoadAllows` keeps that so. The first run's workload was not kept, so it has not been repeated.
+
 ### 4. A fault of the lab: a cut link ignores its deadline
 
 On loopback, a connection that `wan.Network.Cut` has stalled does not honour a read deadline, unless it is also delayed. So in such a partition no server ever times a connection out, as it would on a real network.

@@ -48,7 +48,7 @@ The check fails when the server ignores the types in a grant.
 2. **Ordinary trouble buys lying leaders time.** The patience doubles with the changes of view that have not been forgiven, whether or not they came in a row. In one heavy run, with exactly nine honest operators that were short of CPU,
    short partitions had run up seven changes. Two liars then led for 11 s each, though one had been convicted, and an honest leader was deposed after 13 s. **No claim was saved for 38 s, and no update for 27 s.**
    In the second such run the longest gap was 9 s, but nothing had been done to cure it. At light load it was 11 s.
-3. **A backlog of updates drains slowly.** At 3,500 writes a second, 11 and 15% of updates were still refused 20 s after a blackout, while every claim had its outcome. Without faults none was refused. The load was itself short of CPU, and its owners had writes queued, so the cause is not known.
+3. **A backlog of updates drains slowly.** At 3,500 writes a second, 11 and 15% of updates were still refused 20 s after a blackout, while every claim had its outcome. Without faults none was refused. The load was itself short of CPU, and its owners had writes queued, so the cause is not known. Where the processor is not short, [a backlog drains at the road's full rate](fault-check-of-the-road.md#3-an-overload-on-two-shards-did-not-drain-in-time).
 
 A dead leader did not hold up updates: with four leaders killed at once, their 99th percentile stayed under 0.5 s while that of claims was 2.1 s. With the leader paused it was 2.2 s, about the time for which a client waits for a seat that is connected and silent.
 
