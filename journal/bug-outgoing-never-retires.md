@@ -6,6 +6,6 @@
 
 **The fix.** An operator whose key has left the roster follows its own shard as a stranger. It retires at the first checkpoint that is signed under a roster in which it has no seat.
 
-**The tests.** `TestHonestOperatorsChangeKeysAmongFourSilentLiars` in the simulator, and a mutation that takes the fix out.
+**The tests.** `TestHonestOperatorsChangeKeysAmongFourSilentLiars` and `TestAnOperatorThatWasDownForItsHandoverRetires` in the simulator, and a mutation that takes the fix out.
 
 **The cost.** One more connection from the outgoing operator, until it has retired.

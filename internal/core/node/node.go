@@ -115,11 +115,14 @@ func Open(cfg Config, env world.Env) (*Node, error) {
 	return n, nil
 }
 
-// borrowed reports whether a frame of the epoch in which the log ends was written for another seat, under another key. Its count
-// of batches would hide from the peers that this operator has forgotten its own.
+// borrowed reports whether a frame of the epoch in which the log ends was written for another shard, or for another seat under another
+// key. Its count of batches would hide from the peers that this operator has forgotten its own.
 func (n *Node) borrowed(f *signer.Frame) bool {
-	return f.Batch != nil && f.Epoch == n.signer.Epoch && f.Batch.Header.Seat != n.world.Self &&
-		n.world.Verifier.Key(f.Batch.Header) != n.cfg.Key.Public()
+	if f.Batch == nil || f.Epoch != n.signer.Epoch {
+		return false
+	}
+	w, h := n.world, f.Batch.Header
+	return h.Shard != w.Shard || h.Seat != w.Self && w.Verifier.Key(h) != n.cfg.Key.Public()
 }
 
 // seatOf returns a key's seat, and the newest roster that gives it one.

@@ -137,7 +137,7 @@ func (n *Node) resume() {
 		n.offer = nil
 		n.leap(o)
 	}
-	if n.term == nil && n.step == resting && n.lag() <= uint64(w.Kept) {
+	if n.term == nil && !n.retired && n.step == resting && n.lag() <= uint64(w.Kept) {
 		n.join()
 	}
 	if n.wantsSnapshot() && w.Reached(n.nextAsk) {
@@ -170,7 +170,7 @@ func (n *Node) leastAhead() uint64 {
 // passed over for a while. Five honest operators have the one before, and liars could otherwise keep it from getting a turn.
 func (n *Node) fetch(m *wire.Snapshot) {
 	w, k := n.world, m.Checkpoint
-	if !n.wantsSnapshot() || k.Number < n.leastUseful() || k.Number == n.unserved && w.Now < n.unservedUntil {
+	if !n.wantsSnapshot() || k.Number < n.leastUseful() || k.Number == n.unserved && w.Now < n.unservedUntil || n.mayBeHoarded(k) {
 		return
 	}
 	state, err := fold.Restore(&k.Checkpoint, m.Fold, w.Verifier)
@@ -185,6 +185,19 @@ func (n *Node) fetch(m *wire.Snapshot) {
 			n.offer, n.unserved, n.unservedUntil = nil, k.Number, w.Now+w.ResumeAfter
 		}
 	})
+}
+
+// mayBeHoarded reports whether the operator's peers have gone on to a later epoch, and liars may be the only ones with the pages of
+// a checkpoint of it. Waiting for those could keep the operator out until that epoch had ended too, and so out of every one.
+func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
+	w := n.world
+	if k.Certificate == nil || k.Pages <= w.Ledger.Held() {
+		return false
+	}
+	epoch := k.Certificate.Members[0].Header.Epoch
+	ahead := n.peers.Present() & n.peers.Where(func(p *wire.Pulse) bool { return p.Epoch >= epoch })
+	holders := n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > k.Number })
+	return epoch > n.signer.Epoch && ahead.Len() >= w.Size.OneHonest() && holders.Len() < w.Size.OneHonest()
 }
 
 // leap brings the ledger to an offer whose pages it has, unless the operator has got that far or has learned better meanwhile. The

@@ -126,7 +126,7 @@ func (n *Node) reconsider() {
 	for version := n.seatedBy + 1; version <= newest.Version(); version++ {
 		if n.seatedIn(version) && !n.seatedIn(version-1) {
 			w.Log.Info("this operator's key has its seat again")
-			n.seatedBy = version
+			n.seatedBy, n.retired = version, false // It may be needed to end that epoch, even if the seat has been taken again.
 			n.distrustMemory()
 		}
 	}

@@ -39,3 +39,27 @@ func borrowADisk(t *testing.T, paused roster.Set) {
 		w.settle()
 	})
 }
+
+// An operator is started on the write-ahead log of another of its own shards, which has signed more batches in an epoch of the same number.
+func TestAnOperatorOnAnotherShardsLogRejoins(t *testing.T) {
+	s := usual(4, 0)
+	s.shards = 2
+	play(t, s, func(w *world) {
+		w.await(w.absent)
+		victim, other := w.machines[2], w.machines[3]
+		victim.crash(time.Hour)
+		for range 10 {
+			w.mustWin(w.insistAt(w.sign(w.coin(other.shard), nil), setOf(0)))
+			w.pass(time.Second)
+		}
+		disk := other.backUp()
+		disk.Remove("ledger-pages") // The ledger would be refused.
+		disk.Remove("ledger-checkpoint")
+		w.pause(setOf(3))
+		victim.replaceDisk(disk)
+		if w.pass(w.limits.RejoinWithin); !victim.node.Stats().Lost {
+			w.violate("%v takes another shard's memory for its own", victim)
+		}
+		w.settle()
+	})
+}

@@ -100,11 +100,12 @@ var safety = []mutation{
 	{"trusting a directory that has been prepared again", memoryGo, "^TestADirectoryThatIsPreparedAgainIsNotBelieved$", []string{"n.atOutset.Len() >= w.Size.Quorum()-1", "true"}},
 	{"going on beside another process with its key", memoryGo, "^TestAnOperatorMakesWayForAnotherProcessWithItsKey$", []string{"!n.unproven && e.Rejoins", "false && e.Rejoins"}},
 	{"taking a peer's disk for its own", nodeGo, "^TestAnOperatorOnAPeersDiskRejoins$", []string{"slices.ContainsFunc(n.frames, n.borrowed)", "slices.ContainsFunc(n.frames[:0], n.borrowed)"}},
+	{"taking another shard's log for its own", nodeGo, "^TestAnOperatorOnAnotherShardsLogRejoins$", []string{"h.Shard != w.Shard || ", ""}},
 	{"signing after a read has failed", nodeGo, "^TestAnOperatorThatCannotReadItsLedgerSignsNothingMore$", []string{"w.Err() != nil || ", ""}},
 	{"believing a checkpoint of a roster that has been left", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_an_operator_that_is_up_to_date", []string{" && !n.superseded(k)", ""}},
 	{"believing an earlier roster beside a checkpoint of a later", rostersGo, theAttack("ByAForgedCheckpointJustBehindTheNewest"), []string{" && k.Digest() != known.Prev", " && k.Number > known.Number"}},
 	{"believing a retired signer after losing its memory", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_one_that_has_lost_its_disk", []string{"n.signer.Lost && slices", "false && slices"}},
-	{"retiring only on the word of its peers", rostersGo, "^TestHonestOperatorsChangeKeysAmongFourSilentLiars$", []string{"if k.Shard == n.world.Shard {", "if false {"}},
+	{"retiring only on the word of its peers", rostersGo, "^TestAnOperatorThatWasDownForItsHandoverRetires$", []string{"if k.Shard == n.world.Shard {", "if false {"}},
 	{"joining on a grant that retired keys have forged", memoryGo, theAttack("ByAGrantThatRetiredKeysHaveForged"), []string{"!n.unproven && e.Rejoins", "false && e.Rejoins"}},
 
 	// Readers.
@@ -139,6 +140,7 @@ var progress = []mutation{
 		"l.complaints[at].Header.Number < v.Batch.Header.Number", "l.complaints[at].Number < v.Entry().Number"}},
 	{"giving up a term for pages that do not come", resumeGo, "^TestAnOperatorKeepsItsTermUntilItHasThePages$", []string{"w.Ledger.Held() >= k.Pages", "true"}},
 	{"taking the same bait again and again", resumeGo, theAttack("ByBaitingAnOperatorWhosePeersCannotLand"), []string{" || k.Number == n.unserved && w.Now < n.unservedUntil", ""}},
+	{"waiting for hoarded pages while an epoch passes", resumeGo, theAttack("ByBaitingAnOperatorOutOfEveryEpoch"), []string{" || n.mayBeHoarded(k)", ""}},
 	{"waiting for peers that have all been replaced", nodeGo, "^TestAnOperatorOutlastsAllItsPeers$", []string{" && !n.outdated(r.Version())", ""}},
 	{"dropping its own reports", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" && from != t.Self:", ":"}},
 	{"not offering its own reports until they are heard", inboxGo, theAttack("ByRestartingWithManyReports"), []string{"own.reports[number] != nil; number++", "number < own.next; number++"}},
@@ -157,7 +159,9 @@ var progress = []mutation{
 	{"losing its memory to an old request", memoryGo, theAttack("WithRequestsToRejoinFromAnEarlierStart"), []string{"n.contested = true", `n.loseMemory("")`}},
 	{"keeping a checkpoint that a later roster disproves", rostersGo, "^TestAnOperatorThatIsDeceivedUnderTheLastRosterButOneRecovers$", []string{" || disproves(n.newest, k)", ""}},
 	{"counting pulses from before its doubt", memoryGo, theAttack("ByAForgedGrantWithALowNumber"), []string{"n.peers.ForgetPulses()", ""}},
-	{"staying retired with its seat given back", rostersGo, "^TestAnOperatorReturnsWhenItsSeatIsGivenBack$", []string{" && !n.seatedIn(newest.Version())", ""}},
+	{"staying retired with its seat given back", rostersGo, "^TestAnOperatorReturnsWhenItsSeatIsGivenBack$", []string{" && !n.seatedIn(newest.Version())", "", "= version, false", "= version, n.retired"}},
+	{"staying retired while a later epoch needs it", rostersGo, "^TestARetiredOperatorHelpsToEndAnEpochInWhichItWasSeatedAgain$", []string{"= version, false", "= version, n.retired"}},
+	{"beginning a term after it has retired", resumeGo, "^TestAnOperatorThatRetiresWhileItResumesStaysRetired$", []string{"n.term == nil && !n.retired", "n.term == nil"}},
 	{"holding to the numbers of a forged epoch", resumeGo, "^TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself$", []string{"if n.outdated(n.signer.Roster) {", "if false {"}},
 	{"one rejoining at a time", epochGo, "^TestAnOperatorThatIsKilledWhileItRejoinsIsSoonBack$", []string{"rejoinsAtOnce = 3", "rejoinsAtOnce = 1"}},
 }

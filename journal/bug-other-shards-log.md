@@ -1,0 +1,11 @@
+# An operator took another shard's write-ahead log for its own memory
+
+**How it showed.** In the simulator, an operator was started on the log of another of its own shards, without that shard's ledger, which would have been refused. It did not count its memory as lost.
+
+**The cause.** The check for [a peer's disk](bug-peers-disk.md) looked at the seat and the key, and both were its own. The other shard had signed more batches, in an epoch of the same number.
+
+**The fix.** A log with another shard's batches counts as lost memory too.
+
+**The tests.** `TestAnOperatorOnAnotherShardsLogRejoins` in the simulator, and a mutation that takes the fix out.
+
+**The cost.** Nothing.

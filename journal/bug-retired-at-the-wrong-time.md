@@ -1,0 +1,11 @@
+# An operator could come out of retirement, or stay in it while it was needed
+
+**How it showed.** In the simulator, in two ways. An outgoing operator retired while it was fetching a checkpoint of its last epoch, began a term from that, and was `live` for good. And a retired one heard at once that its seat had been given back and taken away again. It stayed retired, although the epoch in between could not end without it, since four liars had fallen silent.
+
+**The cause.** Beginning a term did not ask whether the operator had retired. And only a seat in the newest roster ended a retirement.
+
+**The fix.** A retired operator begins no term, and any roster that seats its key again ends the retirement.
+
+**The tests.** `TestAnOperatorThatRetiresWhileItResumesStaysRetired` and `TestARetiredOperatorHelpsToEndAnEpochInWhichItWasSeatedAgain` in the simulator, each with a mutation.
+
+**The cost.** Nothing.
