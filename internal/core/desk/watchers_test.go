@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -52,5 +53,33 @@ func TestOneTurnAnswersOnlySoManyWatches(t *testing.T) {
 				break
 			}
 		}
+	}
+}
+
+// Further copies of a write need no room, so twenty addresses can have one outcome sent as often as there are places.
+func TestOneTurnAnswersOnlySoManyCopiesOfAWrite(t *testing.T) {
+	r := newRig(t)
+	update := r.Update(r.Claim("example"), 1)
+	for range 20 {
+		r.desk.Submit(new(watcher), nil, slices.Repeat([]*record.Record{update}, 250), true)
+	}
+	copies := r.desk.Waiting()
+	marks := early.New(r.Term, r.Signer, r.desk.parts.Fold, []*signer.Frame{{Marks: []signer.Mark{{Record: update}}}})
+	for seat := range r.Size.Quorum() {
+		marks.Vote(r.Vote(seat, cert.EarlyEntry(update)))
+	}
+	r.desk.parts.Marks = marks
+	if r.desk.Certified(update.Slot()); copies-r.desk.Waiting() > 2048 {
+		t.Errorf("one turn sent %d outcomes", copies-r.desk.Waiting())
+	}
+	for range 20 {
+		before := r.desk.Waiting()
+		r.Pass(time.Millisecond)
+		if r.desk.Tick(); before-r.desk.Waiting() > 2048 {
+			t.Errorf("a later turn sent %d outcomes", before-r.desk.Waiting())
+		}
+	}
+	if r.desk.Waiting() > 0 {
+		t.Errorf("%d of %d copies have no outcome", r.desk.Waiting(), copies)
 	}
 }
