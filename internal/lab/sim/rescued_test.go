@@ -3,10 +3,12 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/ballot"
 	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -44,30 +46,60 @@ func (w *world) retireAtOnce() *forger {
 	return f
 }
 
-// Retired keys certify a change that was signed and then dropped, and forge an epoch under it that is later than the restart. The
-// rescue has the same version, so only the signatures show that this checkpoint is not the new roster's.
+// underTheSecondRoster returns the first checkpoint of an epoch, of the forger's ledger, as nine keys sign it.
+func (f *forger) underTheSecondRoster(e epoch.Epoch, key func(seat int) record.PrivateKey) *wire.Snapshot {
+	m := f.snapshot(e.Number+1, e)
+	var votes []cert.Signed
+	for _, seat := range f.seats {
+		header := cert.Header{Roster: 2, Epoch: e.Number, Seat: seat, Number: 1}
+		votes = append(votes, cert.NewBatch(f.cast.id, key(seat), header, []cert.Entry{m.Checkpoint.Entry()}).Signed(0))
+	}
+	m.Checkpoint.Certificate = ballot.Assemble(votes, m.Checkpoint.Entry(), f.size)
+	return m
+}
+
+// deceiveAboveARescue has retired keys certify a change that was signed and then dropped, and forge an epoch under it that is later
+// than the restart. Then the operator hears of the rescue, which has the same version.
+func (f *forger) deceiveAboveARescue(victim *machine) {
+	f.showRivalChange(victim, 2)
+	f.referee.forgive(victim)
+	requests := f.keepRequests()
+	f.until(func() bool { return len(*requests) > 0 })
+	granted := epoch.Epoch{Number: rescuedAt + 1000, Roster: 2}
+	granted.Rejoins[victim.seat] = epoch.Rejoin{Nonce: (*requests)[0].Nonce, Granted: granted.Number}
+	f.show(f.underTheSecondRoster(granted, func(seat int) record.PrivateKey { return f.cast.keys[seat] }), 3, victim)
+	f.assume(victim.status().State == wire.Live)
+	must(0, victim.verifier.Follow(f.rescue(rescuedSeats)))
+	victim.tick()
+}
+
+// Only the signatures show that the operator's checkpoint is not the new roster's.
 func TestAttackByAForgedEpochUnderAChangeThatARescueGaveUp(t *testing.T) {
 	attack(t, followers, func(w *world) {
-		f, victim := w.retireAtOnce(), w.at(1)
-		f.showRivalChange(victim, 2)
-		w.referee.forgive(victim)
-		requests := w.keepRequests()
-		w.until(func() bool { return len(*requests) > 0 })
-		granted := epoch.Epoch{Number: rescuedAt + 1, Roster: 2}
-		granted.Rejoins[victim.seat] = epoch.Rejoin{Nonce: (*requests)[0].Nonce, Granted: granted.Number}
-		forged := f.snapshot(granted.Number+1, granted)
-		var votes []cert.Signed
-		for _, seat := range f.seats {
-			header := cert.Header{Roster: 2, Epoch: granted.Number, Seat: seat, Number: 1}
-			votes = append(votes, cert.NewBatch(w.cast.id, w.cast.keys[seat], header, []cert.Entry{forged.Checkpoint.Entry()}).Signed(0))
-		}
-		forged.Checkpoint.Certificate = ballot.Assemble(votes, forged.Checkpoint.Entry(), w.size)
-		f.show(forged, 3, victim)
-		w.assume(victim.status().State == wire.Live)
-
-		must(0, victim.verifier.Follow(w.rescue(rescuedSeats)))
-		if victim.tick(); victim.answers() || victim.status().State == wire.Live {
+		victim := w.at(1)
+		if w.retireAtOnce().deceiveAboveARescue(victim); victim.answers() || victim.status().State == wire.Live {
 			w.violate("%v has heard of the rescue, and takes part under its roster from a forged ledger", victim)
+		}
+	})
+}
+
+func TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger(t *testing.T) {
+	knownbug.Expect(t, "deceived-above-a-rescue", "keeps its forged ledger")
+	attack(t, followers, func(w *world) {
+		f, victim := w.retireAtOnce(), w.at(1)
+		f.deceiveAboveARescue(victim)
+		f.disregard(victim)
+		f.ledger = must(ledger.Open(w.at(0).disk.Clone(), w.at(0).verifier, 0))
+		genuine := f.underTheSecondRoster(epoch.Epoch{Number: rescuedAt, Roster: 2}, func(seat int) record.PrivateKey {
+			if rescuedSeats.Has(seat) {
+				seat += int(w.size)
+			}
+			return w.cast.keys[seat]
+		})
+		w.assume(victim.verifier.Checkpoint(genuine.Checkpoint, 0) == nil)
+		f.show(genuine, 3, victim)
+		if w.pass(5 * time.Second); victim.ledger.Checkpoint().Number != genuine.Checkpoint.Number {
+			w.violate("%v has been shown a checkpoint of the rescue's roster, and keeps its forged ledger", victim)
 		}
 	})
 }
