@@ -216,6 +216,7 @@ Some of these were faults of a first fix, and were never in d98578b.
 |---|---|
 | [same-version-as-a-rescue](bug-same-version-as-a-rescue.md) | What a rescue gave up still verified, if a lost change had had its version |
 | [handover-to-a-rescue](bug-handover-to-a-rescue.md) | An operator took part under a rescue's roster from a checkpoint of before it |
+| [deceived-above-a-rescue](bug-deceived-above-a-rescue.md) | An operator that was deceived above a rescue does not return |
 | [log-lost-while-running](bug-log-lost-while-running.md) | An operator resumed from a log that had lost its end |
 | [rescue-forged-chain](bug-rescue-forged-chain.md) | Retired keys could deceive a rescue's plan |
 | [survey-emptied](bug-survey-emptied.md) | One damaged frame emptied a survey |
