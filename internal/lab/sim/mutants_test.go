@@ -150,7 +150,7 @@ var progress = []mutation{
 	{"recaps that take all the help", worldGo, theAttack("ByRecapsThatTakeAllTheHelp"), []string{"w.help[seat].Next(0)", "w.help[seat].Next(w.FetchAfter)"}},
 	{"sending claims whatever has been finished", itemsGo, "^TestRushBesideASlowOperatorAndFlatterers$", []string{"min(p.room, d.parts.Lanes.Window.Free())", "min(p.room, 1<<30)"}},
 	{"giving receipts whatever has been finished", lanesGo, "^TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes$", []string{"l.accepted.Free() > 0", "true"}},
-	{"a window that never narrows", "lanes/window.go", "^TestRushBesideAStarvedOperatorAndFlatterers$", []string{"max(size, w.least)", "max(size, w.most)"}},
+	{"a window that never narrows", "lanes/window.go", "^TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes$", []string{"max(size, w.least)", "max(size, w.most)"}},
 	{"holding a slow network against a quick one", viewGo, "^TestBadLeadersInheritNoPatienceOnceTheNetworkIsSeenToBeQuick$", []string{"l.term.Now >= l.lateUntil", "l.lateUntil == 0"}},
 	{"keeping a narrow desk for the mob", itemsGo, theAttack("ByAMobOnNarrowWindows"), []string{"room.held[source] > 0 ||", "true ||"}},
 	{"no early endorsement while an epoch runs its course", termGo, "^TestUpdatesGoOnWhileAnEpochThatIsClosingRunsItsCourse$", []string{" && t.hasRunItsCourse()) {", ") {"}},
