@@ -9,3 +9,5 @@
 **The tests.** `TestAttackOnTheLastFrameOfATerm` in the simulator. A mutation takes the fix out, and must be caught.
 
 **The cost.** Nothing.
+
+**Tried against it.** It was among the aims of the 186 runs [against the revived mark](bug-revived-mark.md), in which the referee also examined 53,088 statements. Nothing gave. The ways in which a term ends were read, and all pass through the fix. The exact timing of the original attack was not varied.

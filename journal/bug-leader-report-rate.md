@@ -9,3 +9,5 @@
 **The tests.** `TestALeaderIsHeldToTheRateOfReports` in the simulator.
 
 **The cost.** A liar's backlog of reports is decided more slowly. It has not been measured on separate machines.
+
+**Tried against it.** A second reader ran the test's flood for 20 s with a block every 2, 20 and 40 ms. The leader was deposed each time, and each operator held 15 to 16 MiB. Four liars' reports at once, and blocks that are offered and never prepared, were only reasoned about.

@@ -9,3 +9,5 @@
 **The tests.** `TestAnOperatorReturnsToALongLogWithoutCheckpoints` in the simulator.
 
 **The cost.** Endorsements that find no room are not asked for again, so those clients wait for the checkpoint.
+
+**Tried against it.** Among 13 seats, with liars who lead, a second reader withheld checkpoints for 25 s while one operator was down, and silenced the liars as it returned. The eight scripts combined that with another restart meanwhile, a blackout, and links of 120 ms. A claim then took 3.4 to 8.0 s. Minutes without checkpoints were not tried again.

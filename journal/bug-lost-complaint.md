@@ -9,3 +9,5 @@
 **The tests.** `TestComplaintsThatWereLostAreMadeAgain` in the simulator. A mutation takes the fix out, and must be caught.
 
 **The cost.** One entry for each checkpoint at most.
+
+**Tried against it.** A second reader ran 20 scripts among 13 seats, each with two to five random partitions of 1 to 5 s and sometimes a restart, after which the leader and three others died. The next claim took 3.8 s at most.

@@ -9,3 +9,5 @@
 **The tests.** `TestAttackWithAnOutgoingOperatorThatHasNotHeard` and `TestAttackByAnEpochThatEndsUnseen` in the simulator. A mutation takes the fix out, and must be caught.
 
 **The cost.** That operator gives no statement until a peer's next pulse brings the roster.
+
+**Tried against it.** A second reader made 216 random runs of the simulator, mostly of four seats, with frequent changes of roster (398), isolations and lookups. No stale record passed for fresh. A resumption after the handover, and a restart without the frame of that checkpoint, were only reasoned about.

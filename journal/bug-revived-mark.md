@@ -9,3 +9,5 @@
 **The tests.** `TestAttackOnAMarkThatAResumptionBringsBack` in the simulator. A mutation takes the fix out, and must be caught.
 
 **The cost.** Some frames are kept for one checkpoint longer after a resumption.
+
+**Tried against it.** A second reader made 186 random runs of the simulator, mostly of four seats, with more isolations, restarts, rival updates, releases shown to one operator and snapshots as bait than usual, and each frame in a file of its own. The referee examined 14,780 disks over 879 resumptions, and found nothing missing. No new script aimed at this very point.

@@ -9,3 +9,5 @@
 **The tests.** `TestAttackByJunkWhileNoCheckpointIsCertified` in the simulator.
 
 **The cost.** Writes stop some seconds after checkpoints do, which takes five faults.
+
+**Tried against it.** A second reader had the liar release one checkpoint every 9 s, just often enough to keep the log from being held, while it sent junk at about a tenth of its lane's rate. In 200 s an honest disk rose to 6 MB, and then stayed between 4 and 5. In 91 random runs, no checkpoint was certified for 15 to 25 s before the storm, about half of them with a blackout after that. All recovered.

@@ -9,3 +9,5 @@
 **The tests.** `TestAnOperatorThatCannotReadItsLedgerSignsNothingMore` in the simulator. A mutation takes the fix out, and must be caught.
 
 **The cost.** Nothing.
+
+**Tried against it.** A second reader made 200 random runs of the simulator, mostly of four seats, in which 69 bytes of ledger pages were flipped under running operators. Nobody was convicted, and the referee found nothing. How many of those bytes were read while a block was drawn was not counted. The fold's other reads of the ledger were only read.

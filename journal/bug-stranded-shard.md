@@ -9,3 +9,5 @@
 **The tests.** `TestAChangeWaitsUntilEveryShardHasTakenUpTheLast` in the simulator. A mutation takes the fix out, and must be caught. `TestChangesOfRosterCannotOutrunAShard` is the client's.
 
 **The cost.** Each operator of the roster's shard keeps one connection to each other shard. It tries one seat for 5 s at a time, so four silent seats can put off a second change by 20 s.
+
+**Tried against it.** A second reader ran four scripts with seven seats, two liars and two shards. The other shard stood still either before the handover or just after its first checkpoint under the new roster, with and without a blackout. For 30 s the liars put the next change into bundles of their own, and marked everything good. It was not certified, and all settled once the shard moved. The servers' watching of other shards was only read.

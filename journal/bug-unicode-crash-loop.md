@@ -9,3 +9,5 @@
 **The tests.** `TestAnOperatorCatchesUpAcrossAChangeOfUnicode`.
 
 **The cost.** Nothing.
+
+**Tried against it.** In the simulator, a second reader started an operator on a disk from before a change of Unicode, on an empty one, and on one from while the roster named other tables, after that had been taken back. It caught up each time. Two releases that really have different tables were not tried.

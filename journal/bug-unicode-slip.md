@@ -10,4 +10,6 @@
 
 **The cost.** In a real change of Unicode the operators no longer exit by themselves when the epoch ends, and must be restarted.
 
+**Tried against it.** A second reader made the slip while claims were under way, beside three liars who mark everything good. Six scripts then had a blackout, an old disk, an empty disk, a change of seat, a disk from during the slip, or nothing. No operator stopped, updates went on, and the next change put it right.
+
 **What is left.** Five changes in a row that each give a seat to a well-formed key or address which nobody has still stop the registry, if they are sent past `ark`'s check. A rescue repairs that.

@@ -10,4 +10,6 @@
 
 **The cost.** Updates take up to 48 ms longer meanwhile.
 
+**Tried against it.** A second reader repeated the test with links of 120 ms, with four liars sending junk updates, and with connections that break. Updates went on for the 20 s. They stop at once if the log stands still while an epoch that has run its course is closing, as after an operator's restart. A load that fills the lanes' room for marks of first was not tried.
+
 **What is left.** There must be some bound, since whatever is undecided takes memory, and the documents now give it. A liar with the long patience that follows a minute of trouble can outlast it.
