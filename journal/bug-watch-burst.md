@@ -10,4 +10,4 @@
 
 **The cost.** A mirror's watch can wait some turns behind a stranger's.
 
-**Tried against it.** A second reader went round it in the desk's test rig. Further copies of a write need no room, so 20 addresses held 36,524 places for one envelope. From the ledger, a turn answered 1,024 of them. With a certificate in memory, one turn answered all. That is not bounded yet.
+**Tried against it.** A second reader went round it in the desk's test rig. Further copies of a write need no room, so 20 addresses held 36,524 places for one envelope. From the ledger, a turn answered 1,024 of them. With a certificate in memory, one turn answered all. Such copies now count as watches (`TestOneTurnAnswersOnlySoManyCopiesOfAWrite`).
