@@ -216,8 +216,8 @@ Some of these were faults of a first fix, and were never in d98578b.
 |---|---|
 | [same-version-as-a-rescue](bug-same-version-as-a-rescue.md) | What a rescue gave up still verified, if a lost change had had its version |
 | [handover-to-a-rescue](bug-handover-to-a-rescue.md) | An operator took part under a rescue's roster from a checkpoint of before it |
-| [deceived-above-a-rescue](bug-deceived-above-a-rescue.md) | An operator that was deceived above a rescue does not return |
 | [log-lost-while-running](bug-log-lost-while-running.md) | An operator resumed from a log that had lost its end |
+| [other-shards-log](bug-other-shards-log.md) | An operator took another shard's write-ahead log for its own memory |
 | [rescue-forged-chain](bug-rescue-forged-chain.md) | Retired keys could deceive a rescue's plan |
 | [survey-emptied](bug-survey-emptied.md) | One damaged frame emptied a survey |
 | [judged-too-soon](bug-judged-too-soon.md) | The Go client kept what retired keys had told it |
@@ -228,12 +228,16 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [watch-across-rescue](bug-watch-across-rescue.md) | `ark watch` was silent across a rescue |
 | [old-requests](bug-old-requests.md) | Liars could use old requests to rejoin to take five operators' memory |
 | [endless-epochs](bug-endless-epochs.md) | Four liars could stop all writes by ending one epoch after another |
+| [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md) | Four liars could stop all claims by keeping one operator out of every epoch |
 | [sector-in-every-ledger](bug-sector-in-every-ledger.md) | A bad sector in each ledger ended the registry |
 | [slips-in-a-roster](bug-slips-in-a-roster.md) | Other slips in a change of roster could stop the registry |
 | [apply-halts-again](bug-apply-halts-again.md) | A wrong `--ledger` left an operator halted, and `apply` then refused it |
 | [siege](bug-siege.md) | The siege, on one machine |
 | [feigned-promptness](bug-feigned-promptness.md) | Liars can feign a quick network, and so stall a slow one |
+| [deceived-above-a-rescue](bug-deceived-above-a-rescue.md) | An operator that was deceived above a rescue does not return |
 | [outgoing-never-retires](bug-outgoing-never-retires.md) | An outgoing operator could wait for ever to be told that it was done |
+| [retired-at-the-wrong-time](bug-retired-at-the-wrong-time.md) | An operator could come out of retirement, or stay in it while it was needed |
+| [wrong-operator-replaced](bug-wrong-operator-replaced.md) | `--replace` could pick another operator than the one that was named |
 | [forged-claims](bug-forged-claims.md) | Eight forgers kept an honest claim from any outcome |
 | [shed-for-good](bug-shed-for-good.md) | Four liars and one full seat had every write shed |
 | [mob-on-a-narrow-window](bug-mob-on-a-narrow-window.md) | A small mob could shut the desks while their windows were narrow |
@@ -248,9 +252,8 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [repeated-add-lost](bug-repeated-add-lost.md) | A repeated `ark add` whose record had lost was not made again |
 | [halted-again](bug-halted-again.md) | After a repeated halt, `apply` and `run` each pointed to the other |
 | [at-after-sleep](bug-at-after-sleep.md) | `ark claim --at` was late by as long as the machine was suspended |
-| [operator-name-taken](bug-operator-name-taken.md) | `ark roster propose` accepted a newcomer with another seat's name |
 | [at-clock-set-back](bug-at-clock-set-back.md) | `ark claim --at` gave up before the stroke if the clock was set back |
-| [wrong-operator-replaced](bug-wrong-operator-replaced.md) | `--replace` could pick another operator than the one that was named |
+| [operator-name-taken](bug-operator-name-taken.md) | `ark roster propose` accepted a newcomer with another seat's name |
 | [fat-stick](bug-fat-stick.md) | No new file could be written to a FAT stick |
 | [untrue-lines](bug-untrue-lines.md) | Lines of the operator's guide were untrue |
 | [test-page-by-chance](bug-test-page-by-chance.md) | `TestPage` could fail by chance |

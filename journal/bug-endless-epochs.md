@@ -12,4 +12,4 @@
 
 **What was tried against the fix.** Without the wait for a peer in an earlier epoch, the attack still held a claim up for 58 s on links of 120 ms.
 
-**What is left.** An update waits for the log at the very end of an epoch, so a liar that asks to rejoin makes it wait for bad leaders as a claim does. Liars who could keep an honest operator out of each epoch for more than 4.2 s could still end it empty. No way to do that has been shown.
+**What is left.** An update waits for the log at the very end of an epoch, so a liar that asks to rejoin makes it wait for bad leaders as a claim does. Liars who could keep an honest operator out of each epoch for more than 4.2 s could still end it empty. [One way to do that](bug-baited-out-of-every-epoch.md) has been found, and closed.
