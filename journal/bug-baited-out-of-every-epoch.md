@@ -1,13 +1,13 @@
 # Four liars could stop all claims by keeping one operator out of every epoch
 
-**How it showed.** In the simulator, with the default rules and no honest fault, a claim had no outcome after 15 epochs and 64 s, when the script gave up.
+**How it showed.** In the simulator, with the default rules, a claim had no outcome after 15 epochs and 64 s, when the script gave up.
 
-**The cause.** Two bounded delays added up. The liars led, and left one operator behind at the end of an epoch. They completed the next epoch's first checkpoint for themselves alone, and [offered it](bug-snapshot-bait.md) to that operator. It waited for the pages for longer than [an epoch waits for it](bug-endless-epochs.md). Then the liars ended that epoch too, and showed the checkpoint.
+**The cause.** The liars led, left one operator behind at the end of an epoch, and kept it out of the next for longer than [an epoch waits for it](bug-endless-epochs.md). Then they ended that epoch too. They had two ways. They could complete the new epoch's first checkpoint for themselves alone, and [offer it](bug-snapshot-bait.md), so that the operator waited for its pages. Or they could offer the old epoch's last checkpoint but one, after which it stood still for another 3 s.
 
-**The fix.** While five peers take part in a later epoch, an operator fetches the pages of a checkpoint of that epoch only if five peers say that they have it. So it takes the one before the bait, which five honest operators do have.
+**The fix.** Once five peers take part in a later epoch, an operator that is behind asks for a snapshot after 300 ms. It fetches the pages of a checkpoint of that epoch only if five peers say that they have it. So it takes the one before the bait, which five honest operators do have.
 
-**The tests.** `TestAttackByBaitingAnOperatorOutOfEveryEpoch` in the simulator, and a mutation that takes the fix out.
+**The tests.** `TestAttackByBaitingAnOperatorOutOfEveryEpoch` in the simulator, with a mutation for each half. The second way was found by attacking the fix for the first.
 
-**The cost.** A snapshot can be newer than the peers' last pulses. An operator that has missed the end of an epoch then asks again, 300 ms later.
+**The cost.** An operator that is over 300 ms late in ending an epoch fetches the checkpoint that it would have folded its way to. A snapshot can be newer than the peers' last pulses, and the operator then asks again, 300 ms later.
 
-**What is left.** An operator that is left behind stands still for 3 s before it fetches anything, if the liars let no later checkpoint be certified. That leaves it 1.2 s to get the pages. Liars might use those up as slow servers of pages, which the simulator does not model. It has not been tried on real processes.
+**What is left.** An operator that is left behind has between 3 and 4 s to get the pages. Liars might use those up as slow servers of pages, which the simulator does not model. It has not been tried on real processes.

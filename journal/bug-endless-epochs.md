@@ -12,4 +12,6 @@
 
 **What was tried against the fix.** Without the wait for a peer in an earlier epoch, the attack still held a claim up for 58 s on links of 120 ms.
 
-**What is left.** An update waits for the log at the very end of an epoch, so a liar that asks to rejoin makes it wait for bad leaders as a claim does. Liars who could keep an honest operator out of each epoch for more than 4.2 s could still end it empty. [One way to do that](bug-baited-out-of-every-epoch.md) has been found, and closed.
+**Tried against it.** A second reader found two ways to [keep an operator out of every epoch](bug-baited-out-of-every-epoch.md), and both are fixed. Against the early endorsements in a closing epoch, there were 161 random runs of the simulator, mostly of four seats, in which liars asked to rejoin about ten times a second amid rival updates. No early certificate was lost.
+
+**What is left.** An update waits for the log at the very end of an epoch, so a liar that asks to rejoin makes it wait for bad leaders as a claim does. Liars who could keep an honest operator out of each epoch for more than 4.2 s could still end it empty. The two ways that are known have been closed.

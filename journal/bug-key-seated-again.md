@@ -9,3 +9,5 @@
 **The tests.** `TestAttackWithAKeyThatIsSeatedAgain` and `TestAnOperatorReturnsWhenItsSeatIsGivenBack` in the simulator, with mutations. The random runs now give seats back too.
 
 **The cost.** The returning operator ends one more epoch.
+
+**Tried against it.** In 216 random runs of the simulator, mostly of four seats, with frequent changes of roster, 30 keys were seated again, and no stale record passed for fresh. A script in which the seat is given back and taken again [stalled the registry](bug-retired-at-the-wrong-time.md), and that is fixed.

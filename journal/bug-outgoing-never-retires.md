@@ -9,3 +9,5 @@
 **The tests.** `TestHonestOperatorsChangeKeysAmongFourSilentLiars` and `TestAnOperatorThatWasDownForItsHandoverRetires` in the simulator, and a mutation that takes the fix out.
 
 **The cost.** One more connection from the outgoing operator, until it has retired.
+
+**Tried against it.** A second reader's scripts had the outgoing operator down during the handover, and back on its own disk or an older one. It retired. One that was fetching a checkpoint as it retired [became live again](bug-retired-at-the-wrong-time.md), and that is fixed. The server's connection as a stranger was only read.

@@ -9,3 +9,5 @@
 **The tests.** `TestAnOperatorOnAPeersDiskRejoins` in the simulator. A mutation takes the fix out, and must be caught.
 
 **The cost.** Nothing.
+
+**Tried against it.** A second reader made 269 random runs of the simulator, mostly of four seats, in which operators were started 428 times on a peer's present or older directory. Two runs ended because the referee judged the borrowed disk as the operator's own before it had started, and the rest passed. A script with the operator's own log of [another shard](bug-other-shards-log.md) got through, and that is fixed.

@@ -9,3 +9,5 @@
 **The tests.** `TestAnOperatorKeepsItsTermUntilItHasThePages`, and the three tests `TestAttackByBaiting…`, in the simulator, with mutations.
 
 **The cost.** An operator that is far behind can still be kept waiting for 10 to 20 s by each checkpoint that liars hold back.
+
+**Tried against it.** Together with the ending of epochs, the bait [kept an operator out of every epoch](bug-baited-out-of-every-epoch.md), and that is fixed. In 186 random runs with frequent isolations and true snapshots as bait, nothing gave.

@@ -118,10 +118,18 @@ func (n *Node) wantsSnapshot() bool {
 		(n.term == nil || lag > uint64(w.Kept) || n.leftBehind() || w.Reached(n.behindSince+w.ResumeAfter))
 }
 
-// leftBehind reports whether nine have gone on to a later epoch than the operator's term. They no longer help with this one.
+// leftBehind reports whether the operator's peers have gone on to a later epoch than its term, and so no longer help with this one.
+// Liars can keep that epoch from certifying anything, so the word of five is enough, once all that they sent before has had time to come.
 func (n *Node) leftBehind() bool {
-	k := n.newest
-	return k != nil && k.Certificate != nil && k.Certificate.Members[0].Header.Epoch > n.term.Epoch
+	w, k := n.world, n.newest
+	return k != nil && k.Certificate != nil && k.Certificate.Members[0].Header.Epoch > n.term.Epoch ||
+		n.peersHaveReached(n.term.Epoch+1) && w.Reached(n.behindSince+w.FetchAfter)
+}
+
+// peersHaveReached reports whether five peers, one of whom is honest, take part in an epoch or a later one.
+func (n *Node) peersHaveReached(epoch uint64) bool {
+	ahead := n.peers.Present() & n.peers.Where(func(p *wire.Pulse) bool { return p.Epoch >= epoch })
+	return ahead.Len() >= n.world.Size.OneHonest()
 }
 
 // resume takes the operator a step towards a term, or out of one in which it has fallen too far behind.
@@ -195,9 +203,8 @@ func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 		return false
 	}
 	epoch := k.Certificate.Members[0].Header.Epoch
-	ahead := n.peers.Present() & n.peers.Where(func(p *wire.Pulse) bool { return p.Epoch >= epoch })
 	holders := n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > k.Number })
-	return epoch > n.signer.Epoch && ahead.Len() >= w.Size.OneHonest() && holders.Len() < w.Size.OneHonest()
+	return epoch > n.signer.Epoch && n.peersHaveReached(epoch) && holders.Len() < w.Size.OneHonest()
 }
 
 // leap brings the ledger to an offer whose pages it has, unless the operator has got that far or has learned better meanwhile. The

@@ -141,6 +141,7 @@ var progress = []mutation{
 	{"giving up a term for pages that do not come", resumeGo, "^TestAnOperatorKeepsItsTermUntilItHasThePages$", []string{"w.Ledger.Held() >= k.Pages", "true"}},
 	{"taking the same bait again and again", resumeGo, theAttack("ByBaitingAnOperatorWhosePeersCannotLand"), []string{" || k.Number == n.unserved && w.Now < n.unservedUntil", ""}},
 	{"waiting for hoarded pages while an epoch passes", resumeGo, theAttack("ByBaitingAnOperatorOutOfEveryEpoch"), []string{" || n.mayBeHoarded(k)", ""}},
+	{"staying in an epoch until a later one has a checkpoint", resumeGo, theAttack("ByBaitingAnOperatorOutOfEveryEpoch"), []string{"n.peersHaveReached(n.term.Epoch+1)", "false"}},
 	{"waiting for peers that have all been replaced", nodeGo, "^TestAnOperatorOutlastsAllItsPeers$", []string{" && !n.outdated(r.Version())", ""}},
 	{"dropping its own reports", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" && from != t.Self:", ":"}},
 	{"not offering its own reports until they are heard", inboxGo, theAttack("ByRestartingWithManyReports"), []string{"own.reports[number] != nil; number++", "number < own.next; number++"}},
