@@ -31,3 +31,9 @@ It also showed that liars who end epochs take away the doubled patience that a s
 ## The third, on safety
 
 It went at rescues and at the reading of the write-ahead log, and found [handover-to-a-rescue](bug-handover-to-a-rescue.md), [same-version-as-a-rescue](bug-same-version-as-a-rescue.md) and [log-lost-while-running](bug-log-lost-while-running.md). It then broke its own first cure of the second.
+
+## The fourth, on both
+
+It ran 1,523 random runs that were biased towards the seams, and about 60 scripted variations, against the fixes that the others had only read, and against theirs. No run broke safety.
+It found [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md), [retired-at-the-wrong-time](bug-retired-at-the-wrong-time.md) and [other-shards-log](bug-other-shards-log.md). Nobody else has attacked their cures.
+The fixes of revived-mark, last-frame-of-a-term, outgoing-operator and signing-after-a-failure have had only reading and random runs, and no new script.
