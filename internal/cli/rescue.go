@@ -189,6 +189,7 @@ func readSources(surveys, certificates []string) (sources rescue.Sources, _ erro
 
 func replaceSeats(current *roster.Roster, replacements []string) ([]roster.Operator, error) {
 	operators := slices.Clone(current.Operators)
+	replaced := map[int]string{}
 	for _, replacement := range replacements {
 		name, path, _ := strings.Cut(replacement, "=")
 		seat, err := findSeat(current, name)
@@ -198,6 +199,10 @@ func replaceSeats(current *roster.Roster, replacements []string) ([]roster.Opera
 		if path == "" || seat < 0 || seat >= len(operators) {
 			return nil, fail(exitUsage, "--replace takes OPERATOR=SEAT-FILE, and %q is not that", replacement)
 		}
+		if earlier, twice := replaced[seat]; twice {
+			return nil, fail(exitUsage, "%q and %q both mean seat %d, which is called %q", earlier, name, seat, current.Operators[seat].Name)
+		}
+		replaced[seat] = name
 		operators[seat], err = readSeat(path)
 		if err != nil {
 			return nil, err

@@ -34,6 +34,19 @@ func TestARescueCannotGiveTwoSeatsOneName(t *testing.T) {
 	}
 }
 
+// With a liar called "3" in seat 2, both of these mean that seat. The rescue would leave seat 3 as it is, and drop a newcomer.
+func TestARescueCannotReplaceOneSeatTwice(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "keygen", u.file("operator.key"))
+	u.want(exitOK, "keygen", u.file("offline.key"))
+	u.want(exitOK, "operator", "seat", "--name", "norway", "--country", "NO", "--addr", "192.0.2.1:7000",
+		"--key", u.file("operator.key"), "--offline-key", u.file("offline.pub"), "--out", u.file("seat.json"))
+	r := &roster.Roster{Operators: []roster.Operator{{Name: "chile"}, {Name: "japan"}, {Name: "3"}, {Name: "kenya"}}}
+	if _, err := replaceSeats(r, []string{"2=" + u.file("seat.json"), "3=" + u.file("seat.json")}); exitCode(err) != exitUsage {
+		t.Errorf("it ends with %v", err)
+	}
+}
+
 // A liar chooses its own name, and must not be able to have another operator replaced in its stead.
 func TestTheOperatorThatIsNamedIsTheOneThatLeaves(t *testing.T) {
 	r := &roster.Roster{Operators: []roster.Operator{{Name: "twin"}, {Name: "twin"}, {Name: "3"}, {Name: "kenya"}}}
