@@ -230,6 +230,7 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [endless-epochs](bug-endless-epochs.md) | Four liars could stop all writes by ending one epoch after another |
 | [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md) | Four liars could stop all claims by keeping one operator out of every epoch |
 | [sector-in-every-ledger](bug-sector-in-every-ledger.md) | A bad sector in each ledger ended the registry |
+| [page-in-another-place](bug-page-in-another-place.md) | A page in another's place, in every ledger, is not mended |
 | [slips-in-a-roster](bug-slips-in-a-roster.md) | Other slips in a change of roster could stop the registry |
 | [apply-halts-again](bug-apply-halts-again.md) | A wrong `--ledger` left an operator halted, and `apply` then refused it |
 | [siege](bug-siege.md) | The siege, on one machine |

@@ -9,3 +9,5 @@
 **The test.** `TestTheTimeoutOfAClaimAtASetTimeRunsFromTheStroke`. No real clock has been moved.
 
 **The cost.** When such a claim runs out of time, the detail in its error says "context canceled". The exit code is the same.
+
+**Tried against it.** A second reader ran the wait and the timeout together on a simulated clock, in 30 cases with up to two steps, of up to three hours either way, early in the wait or 2 s before the stroke. Each time the claim had its whole timeout, to within a second. The rest of the command was only read.

@@ -10,4 +10,6 @@
 
 **The cost.** If fewer than five seats give a recent answer, and some server is silent, the call takes 3 s. It did so already when no answer was recent, as in any long outage.
 
+**Tried against it.** A second reader ran four near liars among 13 operators, who answered from checkpoint 0, once or six times over, while the honest took 0.3 to 2.5 s to dial. All 8 lookups found the name. Relays and mirrors were only read. So were the Python verifier, which asks every server in turn, and the web page, which asks one gateway.
+
 **What is left.** A server that answers more than 3 s after the first is not heard.

@@ -9,4 +9,6 @@ And `ark rescue plan` still [accepted a newcomer with another seat's name](bug-o
 
 **The tests.** `TestTheOperatorThatIsNamedIsTheOneThatLeaves` and `TestARescueCannotGiveTwoSeatsOneName`.
 
-**What is left.** A seat whose number is another operator's name must be given by its own name.
+**Tried against it.** A second reader gave a rescue the seats `2` and `3`, with a liar called `3` in seat 2. Both meant seat 2, so one newcomer was dropped without a word, and seat 3 stayed. That is now refused (`TestARescueCannotReplaceOneSeatTwice`). `ark roster propose` was only read.
+
+**What is left.** A seat whose number is another operator's name must be given by its own name, or with a leading zero. The bare number means the operator of that name.

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -144,6 +145,33 @@ func TestTwoLedgersThatHaveEachLostASectorMendEachOther(t *testing.T) {
 	for _, fs := range []*faultfs.Memory{a, b, joined} {
 		d.wantWhole(t, fs)
 	}
+}
+
+// A page that is written to another's place, header and all, matches that header. So nothing shows which page is the wrong one.
+func TestTwoLedgersThatEachHaveAPageInAnotherPlaceMendEachOther(t *testing.T) {
+	knownbug.Expect(t, "page-in-another-place", "neither ledger is mended")
+	d := newDamageable(t, 8)
+	misplace := func(from, to int) *faultfs.Memory {
+		fs, data := d.disk.Clone(), []byte(d.disk.Contents()[pagesFile])
+		page, place := data[d.ends[from-1]:d.ends[from]], data[d.ends[to-1]:d.ends[to]]
+		if len(page) != len(place) {
+			t.Fatal("the pages differ in length")
+		}
+		copy(place, page)
+		fs.Put(pagesFile, string(data))
+		return fs
+	}
+	a, b := misplace(1, 2), misplace(5, 6)
+	first, second := d.Open(a), d.Open(b)
+	d.Must(first.Borrow(t.Context(), excerptsOf(second)))
+	d.Must(second.Borrow(t.Context(), excerptsOf(first)))
+	d.mend(first, second)
+	d.mend(second, first)
+	if first.Adrift() && second.Adrift() {
+		t.Fatal("each page has a sound copy, but neither ledger is mended")
+	}
+	d.wantWhole(t, a)
+	d.wantWhole(t, b)
 }
 
 func TestBorrowingMendsAnyDamageThatThePeerDoesNotShare(t *testing.T) {
