@@ -849,6 +849,7 @@ A verdict is by reading unless it says what was run.
 | Scripted pulses show a checkpoint. Vectors and forgers sign in a rescue's epoch after one | Needed by two new rules, under which the old messages would have been ignored. No verdict of a vector changed, and `arkcheck` accepts less |
 | The lab has `--link` and `--floods` | Neither changes a run that does not give it, and no old workload does. The [small siege](bug-siege.md) is a new test, whose link was widened after a narrower one had failed. It still fails |
 | Two mutations have other judges: a window that never narrows, and retiring only on the peers' word | Their edits are the same, and so are the old judges, which later fixes had let pass with them. The script of a forged epoch above a rescue was split for a second test, and keeps its demand |
+| The attack that baits an operator out of every epoch has a second case, and other timing | Harsher, since it now also holds back honest snapshots. Its demand is the same |
 | The wide check was split into files, and its plans gained episodes | Every old episode, rate and limit is there, but for those above. The `short` plan is new, and only it is unhurried |
 | Five tests of the commands share one harness. The audit's follower starts on a forged ledger | The same demands, and more: three more commands, and an error is no longer accepted in place of recovery |
 | Liars are named in `inproc.Options`; `Forged` is gone; versions, fields and stand-in rosters follow the code; `hearsay` vectors and lines that only store state are excused from mutation | No demand changed. The referee still objects to a valid record that is called forged |
