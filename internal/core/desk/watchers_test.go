@@ -83,3 +83,27 @@ func TestOneTurnAnswersOnlySoManyCopiesOfAWrite(t *testing.T) {
 		t.Errorf("%d of %d copies have no outcome", r.desk.Waiting(), copies)
 	}
 }
+
+// Copies that come after the certificate are never attached to a write, and one turn can take many messages of them.
+func TestOneTurnAnswersOnlySoManyLateCopiesOfAWrite(t *testing.T) {
+	r := newRig(t)
+	update := r.Update(r.Claim("example"), 1)
+	marks := early.New(r.Term, r.Signer, r.desk.parts.Fold, []*signer.Frame{{Marks: []signer.Mark{{Record: update}}}})
+	for seat := range r.Size.Quorum() {
+		marks.Vote(r.Vote(seat, cert.EarlyEntry(update)))
+	}
+	r.desk.parts.Marks = marks
+	for range 20 {
+		r.desk.Submit(new(watcher), nil, slices.Repeat([]*record.Record{update}, 250), true)
+	}
+	if sent := 5000 - r.desk.Waiting() - int(r.Counters.Refused); sent > 2048 {
+		t.Errorf("one turn sent %d outcomes", sent)
+	}
+	for range 20 {
+		r.Pass(time.Millisecond)
+		r.desk.Tick()
+	}
+	if r.desk.Waiting() > 0 {
+		t.Errorf("%d copies have no outcome", r.desk.Waiting())
+	}
+}
