@@ -12,4 +12,4 @@
 
 **Tried against it.** A second reader went round it in the desk's test rig. Further copies of a write need no room, so 20 addresses held 36,524 places for one envelope. From the ledger, a turn answered 1,024 of them. With a certificate in memory, one turn answered all. Such copies now count as watches (`TestOneTurnAnswersOnlySoManyCopiesOfAWrite`).
 
-Another reader then sent 5,000 copies of an update *after* its certificate, in the same rig. Those are answered as they are taken, and are not counted, so all were answered between two ticks. Copies that come after the slot is settled and before its certificate seem not to be counted either, but that was only read. No running operator was timed.
+Another reader then sent 5,000 copies of an update *after* its certificate, in the same rig. All were answered between two ticks. Copies whose slot is decided now count too (`TestOneTurnAnswersOnlySoManyLateCopiesOfAWrite`). They hold places while they wait, so 106 of those were refused. No running operator was timed.
