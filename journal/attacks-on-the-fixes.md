@@ -37,3 +37,7 @@ It went at rescues and at the reading of the write-ahead log, and found [handove
 It ran 1,523 random runs that were biased towards the seams, and about 60 scripted variations, against the fixes that the others had only read, and against theirs. No run broke safety.
 It found [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md), [retired-at-the-wrong-time](bug-retired-at-the-wrong-time.md) and [other-shards-log](bug-other-shards-log.md). Nobody else has attacked their cures.
 The fixes of revived-mark, last-frame-of-a-term, outgoing-operator and signing-after-a-failure have had only reading and random runs, and no new script.
+
+## New seeds
+
+At a7a92e8, seeds 7,000,001 to 7,012,000 of the simulator broke no promise. The slowest to settle after its storm took 42 s, where 60 are allowed. The core has had two small changes since.
