@@ -1,7 +1,7 @@
 # The wide check, beside the fixes
 
 [The promises](../docs/promises.md) were checked on real processes while the bugs of the review of d98578b were being fixed. Its author wrote none of the registry's code.
-Every run is here, and all ran on 8 cores of a machine that was busy. Two or three clusters often shared those cores, which is more than the limits of seconds allow for.
+Every run is here, and all ran on 8 cores of a machine that was busy. Before b0b28f9, two or three clusters often shared those cores, which is more than the limits of seconds allow for.
 
 ## What it found
 
@@ -32,6 +32,9 @@ Both are fixed. With at most four liars, no run lost a saved write that a rescue
 | | | `readers` | **P38**: one of 22,114 calls ended 3.07 s late, beside one other cluster |
 | 05f2209 | 2712 | `readers`, `starved`, `short`, and the workloads `long-partition` and `thieves`, with little else on their cores | Passed. In `starved` the longest step took 8.2 s |
 | | 2713 | The episodes `sleepers` and `kill-all` | Passed |
+| b0b28f9 | 3811 | `rescues`, `rosters`, `keys`, `backups`, `leaders`, `starved`, `disks`, `short`, `upgrade`, `arkcheck --aimed`, and the workload `spread-wipe` | Passed |
+| 5071c5a | 3812 | All 26 parts of `everything`: the 14 plans, `arkcheck` plain and `--aimed`, and the 10 workloads | Passed |
+| 5071c5a, 05f2209 | 3812 | The workload `thieves` twice more at each, side by side, to compare what they refuse | Passed |
 
 `short` also passed with seed 1 three times, once on two cores and without root.
 
@@ -39,6 +42,26 @@ Both breaches of P38 came as an outage on two shards ended. Many clients were la
 
 **The workloads passed both checkers, but refused much**: 21% of all operations in `thieves`, 34% in `spread` and 75% in `swamped`. Another cluster shared their cores, so those figures say little of the registry.
 With the cores to itself, `thieves` refused 9.4% of all operations and 5.1% of the plain lookups at 05f2209, and 5.4% and 1.0% at d98578b. That is one run of each.
+
+## After the last fix
+
+The runs with seeds 3811 and 3812 were made by a second reader, who wrote neither the registry nor the check. No part failed, so none was run again to make it pass.
+At 5071c5a four parts ran at a time, each on 8 cores of its own. The longest demanded step took 4.9 s in the plans, and the slowest return of a wiped operator 16 s.
+
+The workloads are judged for wrong answers, and have no limit on refusals. These are the shares of all operations that they refused at 5071c5a, with the outages that they stage counted in:
+
+| Workload | Refused | Workload | Refused |
+|---|--:|---|--:|
+| `honest-nine` | 1 of 81,600 | `long-partition` | 4.5% |
+| `three-thieves` | 0.2% | `ousting` | 9.4% |
+| `spread` | 1.8% | `thieves` | 28% |
+| `spread-rollback` | 2.3% | `swamped-roster` | 39% |
+| `spread-wipe` | 2.8% | `swamped` | 46% |
+
+In `ousting`, the three `spread` and the two `swamped` workloads, the load itself was short of processors, and sent up to 9% of its requests late.
+
+**`thieves` may have become worse.** With one seed it refused 28%, 24% and 20% at 5071c5a, and 19% and 10% at 05f2209. The worst p99 of a class of claims was 23 to 29 s, against 17 and 18 s.
+That leaves out the claims that had no outcome, of which there were 23 to 27%, against 20% and 39%. The runs are few and differ widely, and no cause was looked for.
 
 ## What a restart costs
 
