@@ -853,3 +853,9 @@ A verdict is by reading unless it says what was run.
 | The wide check was split into files, and its plans gained episodes | Every old episode, rate and limit is there, but for those above. The `short` plan is new, and only it is unhurried |
 | Five tests of the commands share one harness. The audit's follower starts on a forged ledger | The same demands, and more: three more commands, and an error is no longer accepted in place of recovery |
 | Liars are named in `inproc.Options`; `Forged` is gone; versions, fields and stand-in rosters follow the code; `hearsay` vectors and lines that only store state are excused from mutation | No demand changed. The referee still objects to a valid record that is called forged |
+
+### After that reading
+
+Two mutations were no longer caught by their scripts after the last changes to the core. No test lost a demand. "Counting pulses from before its doubt" is now judged by
+`TestAnOperatorThatIsCutOffMakesWayForAnotherProcessWithItsKey`, and "ending an epoch before all have entered it" by the new `TestAnEpochWaitsAWhileForAPeerThatHasYetToEnterIt`.
+That one shows that the rule is kept. No script now shows that an attack wins without it, so the rule may have become needless.

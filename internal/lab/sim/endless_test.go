@@ -135,3 +135,32 @@ func TestAttackByEndingEpochsInQuickSuccession(t *testing.T) {
 		}
 	})
 }
+
+// One liar asks for the end of each epoch as it begins. Another says that it is still in the first, as one that was left behind would.
+func TestAnEpochWaitsAWhileForAPeerThatHasYetToEnterIt(t *testing.T) {
+	s := usual(13, setOf(9, 10, 11, 12))
+	s.rules = roster.DefaultRules()
+	play(t, s, func(w *world) {
+		w.await(w.absent)
+		w.network.drops = func(from, _ *machine, message wire.Message) bool {
+			switch m, ok := message.(*wire.Pulse); {
+			case !ok || !m.Live:
+			case from.seat == 9:
+				m.Rejoin = &wire.Rejoin{Epoch: m.Epoch, Seat: from.seat}
+				m.Rejoin.Signature = w.cast.keys[from.seat].Sign(m.Rejoin.Message(w.cast.id, 0))
+			case from.seat == 10:
+				m.Epoch = 0
+			}
+			return false
+		}
+		awaitNextEpoch := func() time.Duration {
+			present := w.at(0).status().Epoch
+			w.until(func() bool { return w.at(0).status().Epoch > present })
+			return w.now
+		}
+		began := awaitNextEpoch()
+		if lasted := awaitNextEpoch() - began; lasted < w.limits.ResumeAfter || lasted > 2*w.limits.ResumeAfter {
+			w.violate("an epoch that one peer had yet to enter lasted for %v", lasted)
+		}
+	})
+}

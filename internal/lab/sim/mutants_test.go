@@ -63,7 +63,7 @@ var safety = []mutation{
 	// Epochs.
 	{"reporting done too soon", clerkGo, theAttack("ToEndAnEpochWithoutAnEarlyUpdate"), []string{" && mayEnd()", ""}},
 	{"ending an epoch that has carried nothing", termGo, theAttack("ByEndingEpochsToKeepTheLead"), []string{"t.Reached(cutoff) && t.log.OldestHeard() > cutoff", "cutoff > 0"}},
-	{"ending an epoch before all have entered it", receiveGo, theAttack("ByEndingEpochsWithoutADistantOperator"), []string{"p.Live && p.Epoch < t.Epoch", "false"}},
+	{"ending an epoch before all have entered it", receiveGo, "^TestAnEpochWaitsAWhileForAPeerThatHasYetToEnterIt$", []string{"p.Live && p.Epoch < t.Epoch", "false"}},
 	{"staying in an epoch that nine have left", resumeGo, theAttack("ByEndingEpochsWithoutOneOperator"), []string{" || n.leftBehind()", ""}},
 	{"pacing recaps across terms", termGo, theAttack("ByEndingEpochsInQuickSuccession"), []string{"n.peers.Begin()", "n.peers.Interrupt(w.Size.All())"}},
 	{"endorsing early while the epoch closes", termGo, theSeeds, []string{"if !t.clerk.Done() && !(standing.Closing(t.Size) && t.hasRunItsCourse()) {", "if standing != nil {"}},
@@ -159,7 +159,7 @@ var progress = []mutation{
 	{"letting changes of roster outrun a shard", earlyGo, "^TestAChangeWaitsUntilEveryShardHasTakenUpTheLast$", []string{"r.Version > ms.TakenUp+1", "false"}},
 	{"losing its memory to an old request", memoryGo, theAttack("WithRequestsToRejoinFromAnEarlierStart"), []string{"n.contested = true", `n.loseMemory("")`}},
 	{"keeping a checkpoint that a later roster disproves", rostersGo, "^TestAnOperatorThatIsDeceivedUnderTheLastRosterButOneRecovers$", []string{" || disproves(n.newest, k)", ""}},
-	{"counting pulses from before its doubt", memoryGo, theAttack("ByAForgedGrantWithALowNumber"), []string{"n.peers.ForgetPulses()", ""}},
+	{"counting pulses from before its doubt", memoryGo, "^TestAnOperatorThatIsCutOffMakesWayForAnotherProcessWithItsKey$", []string{"n.peers.ForgetPulses()", ""}},
 	{"staying retired with its seat given back", rostersGo, "^TestAnOperatorReturnsWhenItsSeatIsGivenBack$", []string{" && !n.seatedIn(newest.Version())", "", "= version, false", "= version, n.retired"}},
 	{"staying retired while a later epoch needs it", rostersGo, "^TestARetiredOperatorHelpsToEndAnEpochInWhichItWasSeatedAgain$", []string{"= version, false", "= version, n.retired"}},
 	{"beginning a term after it has retired", resumeGo, "^TestAnOperatorThatRetiresWhileItResumesStaysRetired$", []string{"n.term == nil && !n.retired", "n.term == nil"}},
