@@ -1,5 +1,6 @@
 CORES  := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 GOTEST := go test -timeout 20m
+RACE   := .ci/race -timeout 20m
 export PATH := $(PATH):/usr/sbin
 
 # These packages' tests read no real clock, and take every core that they can get.
@@ -49,10 +50,11 @@ test-mutations:
 
 # The race detector slows signatures tenfold, so it is kept for the packages that share memory between goroutines.
 test-race:
-	$(GOTEST) -race ./internal/store/ledger -run Warming
-	$(GOTEST) -race ./seal -run AtOnce
-	$(GOTEST) -race -short ./internal/server/catchup/... ./internal/store/wal/...
-	$(GOTEST) -race -short $(FEW) ./client/... ./internal/gateway/dns/... ./internal/gateway/updates/... ./internal/net/admit/... ./internal/net/transport/... ./internal/server/mirror/...
+	$(RACE) ./internal/lab/inproc
+	$(RACE) ./internal/store/ledger -run Warming
+	$(RACE) ./seal -run AtOnce
+	$(RACE) -short ./internal/server/catchup/... ./internal/store/wal/...
+	$(RACE) -short $(FEW) ./client/... ./internal/gateway/dns/... ./internal/gateway/updates/... ./internal/net/admit/... ./internal/net/transport/... ./internal/server/mirror/...
 
 test-js:
 	cd js && npm test

@@ -14,9 +14,6 @@ import (
 
 // Far more updates wait than the seats have places for. Neither refusals nor retries may leave the road idle, or fill it with repetitions.
 func TestABacklogOfUpdatesDrainsAsFastAsTheRoadAllows(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the short tests run under the race detector, whose own runtime has crashed beside this one")
-	}
 	simulate(t, func(t *testing.T) {
 		const perLane, lanesInRoad, shards, seconds = 10, 3, 2, 10
 		rules := roster.DefaultRules()

@@ -860,5 +860,4 @@ Two mutations were no longer caught by their scripts after the last changes to t
 `TestAnOperatorThatIsCutOffMakesWayForAnotherProcessWithItsKey`, and "ending an epoch before all have entered it" by the new `TestAnEpochWaitsAWhileForAPeerThatHasYetToEnterIt`.
 That one shows that the rule is kept. No script now shows that an attack wins without it, so the rule may have become needless.
 
-The race detector's own runtime crashed once in the client's tests (`ThreadSanitizer: CHECK failed: tsan_rtl.cpp:346`), in the first full run under it since `TestABacklogOfUpdatesDrainsAsFastAsTheRoadAllows` was added. That test now runs only without the detector.
-It has not been shown to be the cause, and this change has had no second opinion.
+`TestABacklogOfUpdatesDrainsAsFastAsTheRoadAllows` was for a while left out under the race detector, whose runtime had crashed. It was not [the cause](bug-race-detector-crash.md), and it runs there again, unchanged.
