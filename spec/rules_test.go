@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ark-registry/ark/spec/epochs"
+	"github.com/ark-registry/ark/spec/frames"
 	"github.com/ark-registry/ark/spec/names"
 	"github.com/ark-registry/ark/spec/order"
 	"github.com/ark-registry/ark/spec/search"
@@ -16,7 +18,7 @@ import (
 // case whose rule is misspelt and which therefore removes nothing.
 func TestEachRuleHasACaseAndEachCaseARule(t *testing.T) {
 	keeps := regexp.MustCompile(`keeps\("([^"]+)"\)`)
-	for dir, cases := range map[string][]search.Case{"order": order.Cases(), "names": names.Cases()} {
+	for dir, cases := range map[string][]search.Case{"order": order.Cases(), "names": names.Cases(), "epochs": epochs.Cases(), "frames": frames.Cases()} {
 		files, err := filepath.Glob(filepath.Join(dir, "*.go"))
 		if err != nil {
 			t.Fatal(err)

@@ -1,0 +1,77 @@
+package epochs
+
+import (
+	"github.com/ark-registry/ark/spec/search"
+	"github.com/ark-registry/ark/spec/size"
+)
+
+// A world bounds a search.
+type world struct {
+	name    string
+	liars   int
+	epochs  uint8
+	changes uint8 // of roster
+
+	// Any operator may stop, any number of times. It starts again on its own disk, or on one of the others.
+	restarts, emptyDisks, oldDisks, prepared bool
+
+	inTurn        bool // It stops only while all are proven, and in the present epoch.
+	headersArrive bool // Each honest peer holds the newest header of every operator, unless it knows that it has lost its memory.
+	progress      bool // It has no more faults than progress is promised for.
+}
+
+var (
+	blackout = world{name: "epochs: restarts", liars: size.Liars, epochs: 2, restarts: true, progress: true}
+	wipes    = world{name: "epochs: empty disks", liars: size.Liars, epochs: 2, restarts: true, emptyDisks: true}
+	inTurn   = world{name: "epochs: old disks in turn", liars: size.Liars - 1, epochs: 2, restarts: true, oldDisks: true, prepared: true, inTurn: true}
+	seen     = world{name: "epochs: any disks, and headers arrive", liars: size.Liars, epochs: 2, restarts: true, emptyDisks: true, oldDisks: true, prepared: true, headersArrive: true}
+	unseen   = world{name: "epochs: an old disk beside a liar", liars: size.Liars, epochs: 2, restarts: true, oldDisks: true, inTurn: true}
+	handover = world{name: "epochs: a handover", liars: size.Liars, epochs: 2, changes: 1}
+	standIn  = world{name: "epochs: a seat is given back", liars: size.Liars, epochs: 3, changes: 2}
+)
+
+// Cases returns every search of this model.
+func Cases() []search.Case {
+	return []search.Case{
+		holds(blackout),
+		holds(wipes),
+		holds(inTurn),
+		holds(seen),
+		holds(handover),
+		holds(standIn),
+		large(world{name: "epochs: empty disks in three epochs", liars: size.Liars, epochs: 3, restarts: true, emptyDisks: true}),
+		large(world{name: "epochs: old disks in turn, in three epochs", liars: size.Liars - 1, epochs: 3, restarts: true, oldDisks: true, prepared: true, inTurn: true}),
+		large(world{name: "epochs: a handover with restarts", liars: size.Liars, epochs: 2, changes: 1, restarts: true}),
+
+		// This breaks with every rule in force. The threat model shows that it must, under "A rollback that nobody can see".
+		without(unseen, "", Lost),
+
+		without(inTurn, "start: it is unproven, whatever its disk holds", Stale),
+		without(unseen, "statement: it is proven", Stale),
+		without(wipes, "rejoin: each run has a nonce of its own", Stale),
+		without(wipes, "rejoin: a request that is only accepted is not granted", Stale),
+		without(wipes, "rejoin: it goes on from a checkpoint that shows the grant", Stale),
+		without(blackout, "needed: it votes from its disk", search.Stall),
+		without(inTurn, "needed: eight peers are in no later epoch", Lost),
+		without(seen, "header: one that it has forgotten stops it", Stale),
+		without(seen, "header: it waits for eight peers to answer", Stale),
+		without(seen, "header: the eight peers that answer have their memory", Stale),
+		without(inTurn, "prepared: eight peers are at the start of the key's first epoch", Lost),
+		without(handover, "statement: none is under a roster that it has helped to end", Stale),
+		without(standIn, "roster: it leaves an epoch that is two changes old", Stale),
+	}
+}
+
+func holds(w world) search.Case { return without(w, "", search.Holds) }
+
+func large(w world) search.Case {
+	c := holds(w)
+	c.Large = true
+	return c
+}
+
+func without(w world, rule string, want search.Verdict) search.Case {
+	return search.Case{World: w.name, Without: rule, Want: want, Run: func(budget search.Budget) search.Result {
+		return search.Run(&model{world: w, without: rule}, budget)
+	}}
+}
