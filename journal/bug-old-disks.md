@@ -8,7 +8,7 @@
 It keeps its last headers, and stops on any that contradicts them, whether in a pulse, a report, a block or a certificate, and on evidence against itself in its epoch. A directory that `init` has prepared is believed only while eight peers are at the very start of that key's first epoch.
 [A restored directory](bug-five-old-disks.md) is recognised on the machine itself.
 
-**The tests.** `TestAttackByRollingBackOneDiskAfterAnother`, `TestRollingBackFiveDisksInTurnGivesNoStaleAnswer`, `TestAnOperatorStopsOnAnyHeaderThatItHasForgotten` and `TestADirectoryThatIsPreparedAgainIsNotBelieved` in the simulator, with mutations. The model has a world for the rule on statements.
+**The tests.** `TestAttackByRollingBackOneDiskAfterAnother`, `TestRollingBackFiveDisksInTurnGivesNoStaleAnswer`, `TestAnOperatorStopsOnAnyHeaderThatItHasForgotten` and `TestADirectoryThatIsPreparedAgainIsNotBelieved` in the simulator, with mutations. [The model of epochs](../spec/README.md) has the rules too.
 
 **The cost.** Every restart ends an epoch, and so does a newcomer that the others did not need at once. Liars who pulse and do not vote can stop the log for 4 s when a needed operator restarts. In the simulator fresh lookups are back within 5 s of each of three blackouts in a row. [After a fourth](bug-interrupted-rejoin.md) they wait for about 20 s.
 The workload `thieves`, which kills all nine honest operators beside four liars, had 5.1% of its lookups refused where it had 1.0%, in one run of each. The wait for the grant is the likely cause.

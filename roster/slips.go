@@ -19,7 +19,7 @@ const (
 	// mostBytes is most of a gigabit link, and a seat sends its lane to every peer. Queues are sized by the rate, so a higher one
 	// would only let a liar fill the operators' memory.
 	mostBytes = 100_000_000
-	// mostRejoinCheckpoints is about ten minutes. An operator that restarts twice answers no reader until its wait is over, and a
+	// mostRejoinCheckpoints is about ten minutes. An operator that keeps restarting answers no reader until its wait is over, and a
 	// change of roster cannot be drafted without a fresh lookup.
 	mostRejoinCheckpoints = 600
 )

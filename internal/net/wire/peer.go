@@ -68,7 +68,7 @@ type Pulse struct {
 	// Headers holds the newest that the sender has seen of the receiver, which exposes a disk that has been rolled back, and
 	// of one other seat, which exposes an operator that shows different batches to different peers.
 	Headers []*cert.Header
-	Rejoin  *Rejoin // if the sender has lost its memory
+	Rejoin  *Rejoin // while the sender is unproven
 }
 
 func (m *Pulse) Code(c *codec.Codec) {

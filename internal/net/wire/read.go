@@ -115,7 +115,7 @@ func (m *History) Code(c *codec.Codec) { c.Uint64(&m.ID); codec.Pointers(c, &m.R
 // GetStatus requests a Status. It also serves to measure the round trip.
 type GetStatus struct {
 	ID uint64
-	// Ping is for a client that writes. An operator leaves out its checkpoint, release and links.
+	// Ping is for a client that writes. An operator leaves out its checkpoint, release, links and lanes.
 	Ping bool
 }
 
@@ -129,8 +129,8 @@ type State uint8
 
 // The states of an operator. A mirror is Recovering while it catches up.
 const (
-	Starting   State = iota // asking its peers whether its disk is current
-	Recovering              // it was not, or there was none
+	Starting   State = iota // waiting for its peers to let it take part
+	Recovering              // it has lost its memory, or is fetching a checkpoint
 	Live
 	Retired // its seat has gone to another key
 )
