@@ -14,7 +14,7 @@ It scripted the simulator against an operator's memory, its requests to rejoin a
 | A forged last checkpoint of an old roster was believed beside one of the new | `ByAForgedCheckpointJustBehindTheNewest` |
 | Unsigned headers in a forged block were passed on for ever | `WithUnsignedHeadersInAForgedBlock` |
 | An operator that was deceived under the last roster but one never recovered | `TestAnOperatorThatIsDeceivedUnderTheLastRosterButOneRecovers` |
-| Pulses from retired keys counted as answers, and an honest operator was convicted | `ByAForgedGrantWithALowNumber` |
+| Pulses from retired keys counted as answers, and an honest operator was convicted | `ByAForgedGrantWithALowNumber`, which later fixes would now stop too. The rule itself is held by `TestAnOperatorThatHearsOfAChangeOfRosterAsksItsPeersAgain` and the next test |
 | An operator voted on pulses from before a second process was granted | `TestAnOperatorThatIsCutOffMakesWayForAnotherProcessWithItsKey` |
 | A lying successor's headers hid those of the outgoing key | `ByASuccessorThatHidesWhatAnOldDiskHasForgotten` |
 | A forged change left an operator retired until a restart | `ByAForgedLossOfASeat` |

@@ -10,7 +10,7 @@
 
 **The cost.** An epoch lasts for at least 1.2 s, and liars can make that 4.2 s. An operator that restarts so soon after an epoch has begun waits that much longer for its grant.
 
-**What was tried against the fix.** Without the wait for a peer in an earlier epoch, the attack still held a claim up for 58 s on links of 120 ms.
+**What was tried against the fix.** Without the wait for a peer in an earlier epoch, the attack still held a claim up for 58 s on links of 120 ms. Since later fixes it [no longer does](changed-tests.md#after-that-reading), and `TestAnEpochWaitsAWhileForAPeerThatHasYetToEnterIt` shows only that the wait is kept.
 
 **Tried against it.** A second reader found two ways to [keep an operator out of every epoch](bug-baited-out-of-every-epoch.md), and both are fixed. Against the early endorsements in a closing epoch, there were 161 random runs of the simulator, mostly of four seats, in which liars asked to rejoin about ten times a second amid rival updates. No early certificate was lost.
 

@@ -8,5 +8,6 @@
 A second attack then found that it counted pulses from before its doubt, even those of retired keys, as answers. It now discards them, and does so too when it hears of a change of roster.
 
 **The tests.** `TestAttackWithRequestsToRejoinFromAnEarlierStart` and `TestAttackWithRequestsToRejoinThatRetiredKeysHaveDrawn` in the simulator. A mutation takes the fix out, and must be caught.
+The pulses have `TestAnOperatorThatIsCutOffMakesWayForAnotherProcessWithItsKey` and `TestAnOperatorThatHearsOfAChangeOfRosterAsksItsPeersAgain`, each with a mutation.
 
 **The cost.** Each such request costs one more end of an epoch, and up to 4 s.

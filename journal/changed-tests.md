@@ -860,4 +860,13 @@ Two mutations were no longer caught by their scripts after the last changes to t
 `TestAnOperatorThatIsCutOffMakesWayForAnotherProcessWithItsKey`, and "ending an epoch before all have entered it" by the new `TestAnEpochWaitsAWhileForAPeerThatHasYetToEnterIt`.
 That one shows that the rule is kept. No script now shows that an attack wins without it, so the rule may have become needless.
 
+An eleventh reader, who wrote neither change, ran each mutation against its old judge and its new one. Both new judges pass on the code and fail with their mutation, for the reason that they state. Both old judges pass either way, and have lost no line.
+
+| Mutation | Verdict |
+|---|---|
+| Counting pulses from before its doubt | **It was weaker by half.** The rule has two occasions: becoming unproven, and hearing of a change of roster. The old script was about retired keys, and the new judge has only the first. With the second taken out, that judge and every test with `Retired`, `Deceived` or `Forged` in its name passed. `TestAnOperatorThatHearsOfAChangeOfRosterAsksItsPeersAgain` and a mutation of its own now cover it, so the two together are stricter |
+| Ending an epoch before all have entered it | As strict for the code: the new judge bounds the wait both ways, and the old attack still has its 4 s. But it is no evidence that the rule is needed. Without the rule that attack also failed at each of ten latencies from 40 to 220 ms. The rule bears only on progress |
+
+Two tests that the tenth reader describes have new names: `TestASeatRejoinsTwiceAtRest` is now `TestASeatRejoinsAgainAndAgainAtRest`, and `TestNoClaimsFollowABundleThatNineAreSlowToStore` is `TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish`. No other test of d98578b has lost its name.
+
 `TestABacklogOfUpdatesDrainsAsFastAsTheRoadAllows` was for a while left out under the race detector, whose runtime had crashed. It was not [the cause](bug-race-detector-crash.md), and it runs there again, unchanged.

@@ -160,6 +160,7 @@ var progress = []mutation{
 	{"losing its memory to an old request", memoryGo, theAttack("WithRequestsToRejoinFromAnEarlierStart"), []string{"n.contested = true", `n.loseMemory("")`}},
 	{"keeping a checkpoint that a later roster disproves", rostersGo, "^TestAnOperatorThatIsDeceivedUnderTheLastRosterButOneRecovers$", []string{" || disproves(n.newest, k)", ""}},
 	{"counting pulses from before its doubt", memoryGo, "^TestAnOperatorThatIsCutOffMakesWayForAnotherProcessWithItsKey$", []string{"n.peers.ForgetPulses()", ""}},
+	{"counting pulses from before a change of roster", rostersGo, "^TestAnOperatorThatHearsOfAChangeOfRosterAsksItsPeersAgain$", []string{"n.askAgain()", ""}},
 	{"staying retired with its seat given back", rostersGo, "^TestAnOperatorReturnsWhenItsSeatIsGivenBack$", []string{" && !n.seatedIn(newest.Version())", "", "= version, false", "= version, n.retired"}},
 	{"staying retired while a later epoch needs it", rostersGo, "^TestARetiredOperatorHelpsToEndAnEpochInWhichItWasSeatedAgain$", []string{"= version, false", "= version, n.retired"}},
 	{"beginning a term after it has retired", resumeGo, "^TestAnOperatorThatRetiresWhileItResumesStaysRetired$", []string{"n.term == nil && !n.retired", "n.term == nil"}},

@@ -80,3 +80,30 @@ func TestAnOperatorThatIsCutOffMakesWayForAnotherProcessWithItsKey(t *testing.T)
 		}
 	})
 }
+
+// An operator restarts with no word of a change of roster, and eight peers answer it. It then hears of the change, and nothing more.
+// Any of those answers may have come from a retired key, so it must not vote on the strength of them.
+func TestAnOperatorThatHearsOfAChangeOfRosterAsksItsPeersAgain(t *testing.T) {
+	attack(t, 0, func(w *world) {
+		away := w.at(1)
+		w.claimed("a.ark")
+		away.switchOff()
+		w.changeRoster(2, true)
+		w.await(w.unanswered)
+		w.network.isolate(away.seat)
+		away.off = false
+		away.crash(0)
+		w.pass(time.Second)
+		w.assume(away.verifier.Roster().Version() == 1)
+		away.turn(0, func() {
+			for seat := range w.size.All().Without(away.seat).Without(0).Seats() {
+				must(0, away.receive(seat, &wire.Pulse{Run: 1, Serial: 1, Remembers: true, Roster: 1, Checkpoint: 1}, true))
+			}
+		})
+		w.pass(w.limits.Patience / 2)
+		must(0, away.verifier.Follow(w.at(0).verifier.Changes(1)...))
+		if w.pass(10 * time.Second); away.status().State == wire.Live {
+			w.violate("%v has heard nobody since the change of roster, and votes from its disk", away)
+		}
+	})
+}
