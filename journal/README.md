@@ -15,7 +15,7 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, for the words. Then these tell
 6. [The bugs of d98578b](#the-bugs-of-d98578b): how this one did the same, and what was done about each bug.
 
 **There have been three cores.** The first ended at 9d29f01. In it a client sent each record to all 13 operators, and a *panel* settled races. A page marked † is about that one, or measures only that one.
-The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. Read both kinds as history. Other pages from those times describe parts that were kept, though their figures are as old as the commits that they name.
+The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. Read both kinds as history: most of the tests that they name went with those cores. Other pages from those times describe parts that were kept, though their figures are as old as the commits that they name.
 
 ## The design
 
