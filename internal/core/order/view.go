@@ -22,20 +22,24 @@ type viewChange struct {
 	changes    int                            // of view, that had not been forgiven when the current one began
 }
 
-// maxDoublings keeps the patience from growing beyond what a person would wait for.
-const maxDoublings = 3
-
 // Patience returns how long the leader may now keep a report waiting. Four bad leaders in a row may be liars, but a fifth shows
-// that the network is slow. From there, each change of view doubles the time.
+// that the network is slow. The time then doubles twice, and a last time once five leaders, one of them honest, have had that long.
 //
 // A view that nine have entered promptly shows that the network is quick again, and its leader, who may be a liar, has no need of
-// more time. But liars can enter promptly and then leave the voting to a slow operator, so every other view has it all the same.
+// the longest time. But liars can enter promptly and then leave the voting to a slow operator, so every other view has it all the same.
 func (l *Log) Patience() time.Duration {
-	if l.prompt && l.number%2 != 0 {
-		return l.term.Patience
+	t := l.term
+	switch changes := l.unforgiven(); {
+	case changes < l.mostChanges():
+		return t.Patience << min(max(changes-t.Size.Liars(), 0), 2)
+	case l.prompt && l.number%2 != 0:
+		return t.Patience
 	}
-	return l.term.Patience << min(max(l.unforgiven()-l.term.Size.Liars(), 0), maxDoublings)
+	return t.Patience << 3
 }
+
+// mostChanges returns how many changes of view lead to the longest patience. No more are counted.
+func (l *Log) mostChanges() int { return 2*l.term.Size.OneHonest() + 1 }
 
 func (l *Log) unforgiven() int {
 	return max(l.changes-int((l.term.Now-l.entered)/l.term.ForgiveAfter), 0)
@@ -80,7 +84,7 @@ func (l *Log) NewView(complaints *cert.Quorum) {
 	if !t.OwnsQuorum(complaints, cert.KindComplaint) || complaints.Round < l.number {
 		return
 	}
-	l.changes, l.complaints = min(l.unforgiven()+1, t.Size.Liars()+maxDoublings), nil
+	l.changes, l.complaints = min(l.unforgiven()+1, l.mostChanges()), nil
 	l.view, l.signer.Note().View = newView(complaints.Round+1, t.Now, complaints), complaints
 	l.seenBegin = true
 	t.Counters.Views++

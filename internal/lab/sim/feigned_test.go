@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
 
 // feign has one honest operator's messages take a second each way, so that a leader needs four times the plain patience. The liars
-// enter each view at once, so that only some views have a longer one. They also complain of that operator, who could lead without it.
-func feign(t *testing.T, liars roster.Set) {
+// enter each view at once, so that only some views have a longer one. They also complain of that operator, who could lead without it,
+// and of any leaders that are named.
+func feign(t *testing.T, liars roster.Set, deposed ...int) {
 	attack(t, liars, func(w *world) {
 		const slow = 4
 		w.network.drops = func(from, to *machine, m wire.Message) bool {
@@ -29,7 +29,7 @@ func feign(t *testing.T, liars roster.Set) {
 				return
 			}
 			for _, e := range b.Entries {
-				if !said[e] && (e.Kind == cert.KindLeave || e.Kind == cert.KindComplaint && e.Round%uint64(w.size) == slow) {
+				if !said[e] && (e.Kind == cert.KindLeave || e.Kind == cert.KindComplaint && setOf(deposed...).With(slow).Has(int(e.Round)%int(w.size))) {
 					said[e] = true
 					w.after(50*ms, func() { w.liarsSay(w.honest(), e) })
 				}
@@ -44,7 +44,8 @@ func feign(t *testing.T, liars roster.Set) {
 // The liars lead views 5, 10, 15 and 20.
 func TestAttackByFeigningAQuickNetwork(t *testing.T) { feign(t, setOf(5, 10, 2, 7)) }
 
-func TestAttackByFeigningAQuickNetworkFromTheWorstSeats(t *testing.T) {
-	knownbug.Expect(t, "feigned-promptness", "no progress: a.ark has no outcome")
-	feign(t, setOf(6, 8, 10, 12))
-}
+// They lead every other view from the sixth on.
+func TestAttackByFeigningAQuickNetworkFromTheWorstSeats(t *testing.T) { feign(t, setOf(6, 8, 10, 12)) }
+
+// They help to depose the one leader that has twice the plain patience, and then lead the first four views that have enough.
+func TestAttackByFeigningAQuickNetworkUntilTheLiarsLead(t *testing.T) { feign(t, setOf(6, 7, 8, 9), 5) }
