@@ -132,7 +132,7 @@ func (l *Limits) Check() error {
 		return errors.New("a seat would take more writes than its peers' queues, or its own desk, can hold")
 	case time.Duration(l.TallyLife)*l.TickAfter < l.LaneQueue+l.Patience:
 		return errors.New("a tally could lapse before an honest operator's receipt is decided")
-	case l.Kept < 2:
+	case l.Kept < 2 || time.Duration(l.Kept)*l.TickAfter < l.FetchAfter:
 		return errors.New("peers would forget what follows a checkpoint before an operator could resume from it")
 	}
 	return nil

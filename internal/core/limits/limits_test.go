@@ -27,3 +27,10 @@ func TestALanesQueueMustHoldADesksRoomTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestPeersMustKeepTheLogForAsLongAsItTakesToAskForIt(t *testing.T) {
+	l := Default()
+	if l.Kept, l.TickAfter, l.TallyLife = 2, l.TickAfter/4, 4*l.TallyLife; l.Check() == nil {
+		t.Errorf("peers may keep %d checkpoints of %v each, and a request may take %v", l.Kept, l.TickAfter, l.FetchAfter)
+	}
+}
