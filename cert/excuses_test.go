@@ -28,6 +28,7 @@ var excuses = map[string][]string{
 		"roster.Roster.followedBy: …",
 		"roster.Roster.Rescue: …",
 		"cert.Verifier.RestartBetween: …",
+		"cert.Verifier.LastRestart: …",
 		"cert.Kind.String: …",
 		"cert.Evidence.String: …",
 		"cert.Answer.Certified: … it.Certificate != nil",

@@ -117,6 +117,18 @@ func (v *Verifier) Rescued(h *Header) bool {
 	return last != 0 && (h.Roster < last || h.Epoch < chain[last-1].restartOf(h.Shard))
 }
 
+// Lifetime is more checkpoints than a shard can make without a rescue: at two a second, it is a thousand years' worth. A restart is
+// at least twice as far above the checkpoint that it follows.
+const Lifetime = 1 << 36
+
+// LastRestart returns the number at which the newest rescue has restarted a shard, or 0 if there has been none.
+func (v *Verifier) LastRestart(shard int) uint64 {
+	if rescues := v.Rescues(); len(rescues) > 0 {
+		return rescues[len(rescues)-1].Rescue.Restarts[shard].Checkpoint.Number
+	}
+	return 0
+}
+
 // restartOf returns the number at which the rescue that made this roster restarts a shard, or 0 if there is no such shard.
 func (l *knownRoster) restartOf(shard int) uint64 {
 	for i, r := range l.change.Rescue.Restarts {

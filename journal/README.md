@@ -234,8 +234,8 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [slips-in-a-roster](bug-slips-in-a-roster.md) | Other slips in a change of roster could stop the registry |
 | [apply-halts-again](bug-apply-halts-again.md) | A wrong `--ledger` left an operator halted, and `apply` then refused it |
 | [siege](bug-siege.md) | The siege, on one machine |
-| [feigned-promptness](bug-feigned-promptness.md) | Liars can feign a quick network, and so stall a slow one |
-| [deceived-above-a-rescue](bug-deceived-above-a-rescue.md) | An operator that was deceived above a rescue does not return |
+| [feigned-promptness](bug-feigned-promptness.md) | Liars could feign a quick network, and so stall a slow one |
+| [deceived-above-a-rescue](bug-deceived-above-a-rescue.md) | An operator that was deceived above a rescue did not return |
 | [outgoing-never-retires](bug-outgoing-never-retires.md) | An outgoing operator could wait for ever to be told that it was done |
 | [retired-at-the-wrong-time](bug-retired-at-the-wrong-time.md) | An operator could come out of retirement, or stay in it while it was needed |
 | [wrong-operator-replaced](bug-wrong-operator-replaced.md) | `--replace` could pick another operator than the one that was named |

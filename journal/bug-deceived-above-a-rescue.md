@@ -1,13 +1,15 @@
-# An operator that was deceived above a rescue does not return
-
-**It is open.** It costs one operator, which the threat model counts among the four anyway, and gives no wrong answer.
+# An operator that was deceived above a rescue did not return
 
 **How it showed.** In the simulator, retired keys certified a change of roster that had been signed and dropped, and let an operator that had lost both its directories into an epoch under it. A rescue had the same version, and restarted the shard at a lower number than that epoch's.
-When the operator hears of the rescue it [falls silent](bug-handover-to-a-rescue.md), as it must. But it keeps the forged ledger when it is shown a true checkpoint.
+When the operator heard of the rescue it [fell silent](bug-handover-to-a-rescue.md), as it must. But it kept the forged ledger, and what it had signed verified under the rescue's roster.
 
-**The cause.** A ledger gives way to a lower number only under a later roster, and here the versions are equal.
+**The cause.** A header is told from before a rescue by its epoch, and retired keys could choose any epoch for an operator that believed them.
 
-**What a fix would need.** The ledger could give up a checkpoint that no longer verifies. That is not enough: the operator's own headers from the forged epoch verify under the rescue's roster, since a header names only a version. Anyone who shows it one makes it take its memory for lost again.
-So headers would have to name their roster by its content, which is a change of every signature. Neither has been tried. Until then, [replace that operator's key](../docs/operating.md#replacing-an-operator).
+**The fix.** An operator believes no checkpoint that is 2³⁶ or more above the last restart that it knows of, which no shard reaches in a thousand years, and no state whose epoch begins after its checkpoint. A rescue restarts twice as far on.
+So the forged epoch is below the restart. All that was signed in it is void, and the operator returns as any does that has missed a rescue.
 
-**The test.** `TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger` in the simulator, which is expected to fail.
+**The test.** `TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger` in the simulator, with two mutations. It now takes its restart's number from the code that plans rescues, and also demands that the operator's signatures are void and that it is live again.
+
+**The cost.** Checkpoints after a rescue have numbers of twelve digits, and the numbers last for 65,000 rescues. No format changes. `ark rescue apply` takes the number from the signed plan, but a plan can be checked only by the release that made it.
+
+**What is left.** A rescue that protocol version 2 has made restarted only ten or twenty million on. An operator that has not heard of that one can still be led above it, falls silent when it hears, and needs a new key.

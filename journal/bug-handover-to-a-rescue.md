@@ -12,4 +12,4 @@ rescue's version must now also verify under the rescue's keys.
 
 **Tests.** The three in `rescued_test.go` of the simulator.
 
-**What is left.** In that last case the operator stays out, and [does not return by itself](bug-deceived-above-a-rescue.md). Like any that has been let into a forged epoch, it needs a new key.
+**What is left.** In that last case the operator stayed out. [That is another bug](bug-deceived-above-a-rescue.md), and is fixed.

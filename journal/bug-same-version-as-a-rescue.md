@@ -13,4 +13,4 @@ A certificate from under the lost change verified for a reader that knew of the 
 
 **Tried against it.** The vectors stand on either side of the restart's number, and the test that takes out each rule notices this one.
 
-**What is left.** An operator that has not heard of the rescue can be led by retired keys to sign under the lost change in an epoch of any number. That is one signature, and a certificate takes nine.
+**What is left.** An operator that had not heard of the rescue could be led by retired keys to sign under the lost change in an epoch of any number. [That is fixed too](bug-deceived-above-a-rescue.md).

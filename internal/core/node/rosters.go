@@ -60,8 +60,14 @@ func (n *Node) believes(k *cert.CertifiedCheckpoint) bool {
 		return !n.outdatedCheckpoint(k)
 	}
 	retired := func(m cert.Member) bool { return n.world.Verifier.Retired(m.Header) }
-	return !n.outdatedCheckpoint(k) && !n.displaced(k) && !n.superseded(k) &&
+	return n.inReach(k) && !n.outdatedCheckpoint(k) && !n.displaced(k) && !n.superseded(k) &&
 		!(n.signer.Lost && slices.ContainsFunc(k.Certificate.Members, retired))
+}
+
+// inReach reports whether the shard can have got as far as a checkpoint, but for a rescue of which the operator has yet to hear. Wherever
+// retired keys lead it, what it signs there is then below the next restart, and void once there has been one.
+func (n *Node) inReach(k *cert.CertifiedCheckpoint) bool {
+	return k.Number < n.world.Verifier.LastRestart(k.Shard)+cert.Lifetime
 }
 
 // superseded reports whether the operator knows of a later roster that has taken over from a checkpoint's. It then needs only one
@@ -95,7 +101,7 @@ func (n *Node) worthless(k *cert.CertifiedCheckpoint) bool {
 // could otherwise let an operator into an epoch of any later roster, where what it signs counts for every reader.
 func couldSign(k *cert.CertifiedCheckpoint, state *fold.State) bool {
 	under, e := signedUnder(k), &state.Epoch
-	return k.Certificate == nil || state.Ended == k.Number && (e.Roster == under || e.Roster == under+1 && e.Number == k.Number)
+	return k.Certificate == nil || state.Ended == k.Number && e.Number <= k.Number && (e.Roster == under || e.Roster == under+1 && e.Number == k.Number)
 }
 
 // reconsider judges again all that the operator holds, if the roster has advanced. Its ledger is set right by the next checkpoint

@@ -105,6 +105,8 @@ var safety = []mutation{
 	{"believing a checkpoint of a roster that has been left", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_an_operator_that_is_up_to_date", []string{" && !n.superseded(k)", ""}},
 	{"believing an earlier roster beside a checkpoint of a later", rostersGo, theAttack("ByAForgedCheckpointJustBehindTheNewest"), []string{" && k.Digest() != known.Prev", " && k.Number > known.Number"}},
 	{"believing a retired signer after losing its memory", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_one_that_has_lost_its_disk", []string{"n.signer.Lost && slices", "false && slices"}},
+	{"believing a checkpoint that is above the next restart", rostersGo, "^TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger$/above", []string{"n.inReach(k) && ", ""}},
+	{"believing an epoch that begins after its checkpoint", rostersGo, "^TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger$/beyond", []string{" && e.Number <= k.Number", ""}},
 	{"retiring only on the word of its peers", rostersGo, "^TestAnOperatorThatWasDownForItsHandoverRetires$", []string{"if k.Shard == n.world.Shard {", "if false {"}},
 	{"joining on a grant that retired keys have forged", memoryGo, theAttack("ByAGrantThatRetiredKeysHaveForged"), []string{"!n.unproven && e.Rejoins", "false && e.Rejoins"}},
 
@@ -152,6 +154,8 @@ var progress = []mutation{
 	{"sending claims whatever has been finished", itemsGo, "^TestRushBesideASlowOperatorAndFlatterers$", []string{"min(p.room, d.parts.Lanes.Window.Free())", "min(p.room, 1<<30)"}},
 	{"giving receipts whatever has been finished", lanesGo, "^TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes$", []string{"l.accepted.Free() > 0", "true"}},
 	{"a window that never narrows", "lanes/window.go", "^TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes$", []string{"max(size, w.least)", "max(size, w.most)"}},
+	{"giving liars the longest patience before an honest leader has had a long one", viewGo, theAttack("ByFeigningAQuickNetworkFromTheWorstSeats"), []string{
+		"return 2*l.term.Size.OneHonest() + 1", "return l.term.Size.OneHonest() + 2"}},
 	{"holding a slow network against a quick one", viewGo, "^TestBadLeadersInheritNoPatienceOnceTheNetworkIsSeenToBeQuick$", []string{"l.term.Now >= l.lateUntil", "l.lateUntil == 0"}},
 	{"keeping a narrow desk for the mob", itemsGo, theAttack("ByAMobOnNarrowWindows"), []string{"room.held[source] > 0 ||", "true ||"}},
 	{"no early endorsement while an epoch runs its course", termGo, "^TestUpdatesGoOnWhileAnEpochThatIsClosingRunsItsCourse$", []string{" && t.hasRunItsCourse()) {", ") {"}},

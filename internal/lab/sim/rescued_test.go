@@ -8,26 +8,28 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/ballot"
 	"github.com/ark-registry/ark/internal/core/epoch"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
-// rescuedAt is where the rescues of these scripts restart the shard.
+// rescuedAt is where most rescues of these scripts restart the shard. It is as low as those of protocol version 2 did.
 const rescuedAt = 20_000_000
 
 // rescue returns one that makes the second roster, and gives some seats to newcomers.
-func (w *world) rescue(replaced roster.Set) *cert.Certified {
+func (w *world) rescue(replaced roster.Set) *cert.Certified { return w.rescueAt(rescuedAt, replaced) }
+
+func (w *world) rescueAt(restart uint64, replaced roster.Set) *cert.Certified {
 	first := w.cast.genesis.Roster
 	operators := slices.Clone(first.Operators)
 	for seat := range replaced.Seats() {
 		operators[seat] = w.cast.operator(int(w.size) + seat)
 	}
 	next := must(first.Rescue(operators)).Record
-	r := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: rescuedAt}}}}
+	r := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: restart}}}}
 	for key := range w.size.Quorum() {
 		r.Shares = append(r.Shares, record.Share{Key: key, Signature: w.cast.offline[key].Sign(r.Message(w.cast.id, next))})
 	}
@@ -46,9 +48,9 @@ func (w *world) retireAtOnce() *forger {
 	return f
 }
 
-// underTheSecondRoster returns the first checkpoint of an epoch, of the forger's ledger, as nine keys sign it.
-func (f *forger) underTheSecondRoster(e epoch.Epoch, key func(seat int) record.PrivateKey) *wire.Snapshot {
-	m := f.snapshot(e.Number+1, e)
+// underTheSecondRoster returns a checkpoint of an epoch, of the forger's ledger, as nine keys sign it.
+func (f *forger) underTheSecondRoster(e epoch.Epoch, number uint64, key func(seat int) record.PrivateKey) *wire.Snapshot {
+	m := f.snapshot(number, e)
 	var votes []cert.Signed
 	for _, seat := range f.seats {
 		header := cert.Header{Roster: 2, Epoch: e.Number, Seat: seat, Number: 1}
@@ -58,50 +60,78 @@ func (f *forger) underTheSecondRoster(e epoch.Epoch, key func(seat int) record.P
 	return m
 }
 
-// deceiveAboveARescue has retired keys certify a change that was signed and then dropped, and forge an epoch under it that is later
-// than the restart. Then the operator hears of the rescue, which has the same version.
-func (f *forger) deceiveAboveARescue(victim *machine) {
+// forgeUnderADroppedChange has retired keys certify a change that was signed and then dropped, and show an operator a checkpoint of
+// an epoch under it, in which its request to rejoin is granted.
+func (f *forger) forgeUnderADroppedChange(victim *machine, number, checkpoint uint64) {
 	f.showRivalChange(victim, 2)
 	f.referee.forgive(victim)
 	requests := f.keepRequests()
 	f.until(func() bool { return len(*requests) > 0 })
-	granted := epoch.Epoch{Number: rescuedAt + 1000, Roster: 2}
+	granted := epoch.Epoch{Number: number, Roster: 2}
 	granted.Rejoins[victim.seat] = epoch.Rejoin{Nonce: (*requests)[0].Nonce, Granted: granted.Number}
-	f.show(f.underTheSecondRoster(granted, func(seat int) record.PrivateKey { return f.cast.keys[seat] }), 3, victim)
-	f.assume(victim.status().State == wire.Live)
-	must(0, victim.verifier.Follow(f.rescue(rescuedSeats)))
-	victim.tick()
+	f.show(f.underTheSecondRoster(granted, checkpoint, func(seat int) record.PrivateKey { return f.cast.keys[seat] }), 3, victim)
 }
 
-// Only the signatures show that the operator's checkpoint is not the new roster's.
+// The forged epoch is later than the restart, so only the signatures show that the operator's checkpoint is not the new roster's.
 func TestAttackByAForgedEpochUnderAChangeThatARescueGaveUp(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		victim := w.at(1)
-		if w.retireAtOnce().deceiveAboveARescue(victim); victim.answers() || victim.status().State == wire.Live {
+		w.retireAtOnce().forgeUnderADroppedChange(victim, rescuedAt+1000, rescuedAt+1001)
+		w.assume(victim.status().State == wire.Live)
+		must(0, victim.verifier.Follow(w.rescue(rescuedSeats)))
+		if victim.tick(); victim.answers() || victim.status().State == wire.Live {
 			w.violate("%v has heard of the rescue, and takes part under its roster from a forged ledger", victim)
 		}
 	})
 }
 
+// Retired keys lead an operator as far as it will go under a change whose version a rescue then takes. Nothing that it has signed may
+// count after the rescue, and it must return when the new roster grants its request.
 func TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger(t *testing.T) {
-	knownbug.Expect(t, "deceived-above-a-rescue", "keeps its forged ledger")
-	attack(t, followers, func(w *world) {
-		f, victim := w.retireAtOnce(), w.at(1)
-		f.deceiveAboveARescue(victim)
-		f.disregard(victim)
-		f.ledger = must(ledger.Open(w.at(0).disk.Clone(), w.at(0).verifier, 0))
-		genuine := f.underTheSecondRoster(epoch.Epoch{Number: rescuedAt, Roster: 2}, func(seat int) record.PrivateKey {
-			if rescuedSeats.Has(seat) {
-				seat += int(w.size)
-			}
-			return w.cast.keys[seat]
+	restart := rescue.RestartAfter(0)
+	for name, forged := range map[string]struct {
+		epoch, checkpoint uint64
+		believed          bool
+	}{
+		"above the restart":                   {restart + 1000, restart + 1001, false},
+		"in an epoch beyond its checkpoint":   {restart + 1000, 1001, false},
+		"as far as a shard can get by itself": {cert.Lifetime - 2, cert.Lifetime - 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			attack(t, followers, func(w *world) {
+				f, victim := w.retireAtOnce(), w.at(1)
+				f.forgeUnderADroppedChange(victim, forged.epoch, forged.checkpoint)
+				w.assume(!forged.believed || victim.status().State == wire.Live)
+				signedIn := &cert.Header{Roster: 2, Epoch: victim.status().Epoch}
+				f.disregard(victim)
+				requests := w.keepRequests()
+				if must(0, victim.verifier.Follow(w.rescueAt(restart, rescuedSeats))); !victim.verifier.Rescued(signedIn) {
+					w.violate("what %v has signed in a forged epoch counts under the rescue's roster", victim)
+				}
+
+				f.ledger = must(ledger.Open(w.at(0).disk.Clone(), w.at(0).verifier, 0))
+				showGenuine := func(e epoch.Epoch) {
+					f.show(f.underTheSecondRoster(e, e.Number+1, w.keyAfterTheRescue), 3, victim)
+					if w.pass(time.Second); victim.ledger.Checkpoint().Number != e.Number+1 {
+						w.violate("%v has been shown a checkpoint of the rescue's roster, and keeps its forged ledger", victim)
+					}
+				}
+				showGenuine(epoch.Epoch{Number: restart, Roster: 2})
+				granted := epoch.Epoch{Number: restart + 2, Roster: 2}
+				granted.Rejoins[victim.seat] = epoch.Rejoin{Nonce: (*requests)[len(*requests)-1].Nonce, Granted: granted.Number}
+				if showGenuine(granted); victim.status().State != wire.Live {
+					w.violate("%v has been granted under the rescue's roster, and has not returned", victim)
+				}
+			})
 		})
-		w.assume(victim.verifier.Checkpoint(genuine.Checkpoint, 0) == nil)
-		f.show(genuine, 3, victim)
-		if w.pass(5 * time.Second); victim.ledger.Checkpoint().Number != genuine.Checkpoint.Number {
-			w.violate("%v has been shown a checkpoint of the rescue's roster, and keeps its forged ledger", victim)
-		}
-	})
+	}
+}
+
+func (w *world) keyAfterTheRescue(seat int) record.PrivateKey {
+	if rescuedSeats.Has(seat) {
+		seat += int(w.size)
+	}
+	return w.cast.keys[seat]
 }
 
 // A rescue has retired five keys at once. An operator that has lost both its directories is shown a checkpoint of theirs, at which

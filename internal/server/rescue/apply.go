@@ -95,11 +95,11 @@ func restartLedger(fs disk.FS, v *cert.Verifier, restart cert.Restart, carried [
 	if k := l.Checkpoint(); k == nil || k.Digest() != restart.Checkpoint.Prev {
 		return k != nil && k.Checkpoint == restart.Checkpoint, nil
 	}
-	update, err := prepare(l, carried)
+	update, err := l.Prepare(carried)
 	if err != nil {
 		return false, err
 	}
-	if update.Checkpoint != restart.Checkpoint {
+	if update.Checkpoint.Number = restart.Checkpoint.Number; update.Checkpoint != restart.Checkpoint {
 		return false, fmt.Errorf("%w: the records in the plan are not those that were signed for", cert.ErrInvalid)
 	}
 	return true, l.Commit(update, nil)

@@ -14,10 +14,6 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// leap keeps a restart's number above that of any checkpoint which it gives up: the shard would have had to run on for two
-// months. Servers can then go on telling the newer of two checkpoints by its number.
-const leap = 10_000_000
-
 // A Plan is a rescue that has yet to be signed.
 type Plan struct {
 	Roster   *roster.Roster
@@ -181,10 +177,11 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	}
 	carried = append(carried, p.missingRosters(v, l)...)
 	slices.SortFunc(carried, func(a, b *record.Record) int { return a.Slot().Compare(b.Slot()) })
-	update, err := prepare(l, carried)
+	update, err := l.Prepare(carried)
 	if err != nil {
 		return err
 	}
+	update.Checkpoint.Number = RestartAfter(max(base.Number, v.LastRestart(base.Shard)))
 	p.Restarts = append(p.Restarts, cert.Restart{From: base.Number, Kept: base.Pages, Checkpoint: update.Checkpoint})
 	p.Carried, p.Accounts = append(p.Carried, carried), append(p.Accounts, account)
 	return nil
@@ -222,13 +219,12 @@ func (p *Plan) missingRosters(v *cert.Verifier, l *ledger.Ledger) (records []*re
 	return append(records, p.Roster.Record)
 }
 
-// prepare works out the checkpoint at which a ledger restarts.
-func prepare(l *ledger.Ledger, carried []*record.Record) (*ledger.Update, error) {
-	update, err := l.Prepare(carried)
-	if err == nil {
-		update.Checkpoint.Number = (update.Checkpoint.Number/leap + 2) * leap
-	}
-	return update, err
+// RestartAfter returns the number at which a shard restarts, if it was last known to be at another. It is above any that an operator can
+// have been at, so servers can go on telling the newer of two checkpoints by its number. A zone's serial has only the low 32 bits, and
+// those leap too, by two months' worth.
+func RestartAfter(known uint64) uint64 {
+	const leap = 10_000_000
+	return known + leap + 2*cert.Lifetime
 }
 
 // authentic reports whether all that a verdict has against something is that keys have been retired. The disks may have been
