@@ -13,3 +13,7 @@
 **Tried against it.** A second reader went round it in the desk's test rig. Further copies of a write need no room, so 20 addresses held 36,524 places for one envelope. From the ledger, a turn answered 1,024 of them. With a certificate in memory, one turn answered all. Such copies now count as watches (`TestOneTurnAnswersOnlySoManyCopiesOfAWrite`).
 
 Another reader then sent 5,000 copies of an update *after* its certificate, in the same rig. All were answered between two ticks. Copies whose slot is decided now count too (`TestOneTurnAnswersOnlySoManyLateCopiesOfAWrite`). They hold places while they wait, so 106 of those were refused. No running operator was timed.
+
+A third reader went round that in three ways, in the same rig, and had 2,488 to 3,000 outcomes of 3,000 sent in one turn: with unsigned rivals of the update just before its certificate, with such rivals after it, and with copies of an envelope that was settled.
+Each cure had listed what is free. The rule now says what is paid for, which is the first ticket for a write that a bundle has carried, and all else counts
+(`TestOneTurnAnswersOnlySoManyWritesThatNoBundleHasPaidFor`, `TestAWriteThatWasBundledDoesNotWaitBehindWatches`).

@@ -104,8 +104,6 @@ func (d *Desk) Submit(c Client, envelopes []seal.Envelope, updates []*record.Rec
 		if !ready && !d.decided(r.Slot()) {
 			d.refuse(c, r.Digest(), wire.NotReady)
 		} else if t := d.admit(c, r.Digest(), lanes.Updates, wire.UpdateCost(r)); t != nil {
-			// What comes too late to be bundled takes no room either, however often it is sent.
-			t.isCopy = d.decided(r.Slot()) || d.certificate(r.Slot()) != nil
 			// An update has its outcome as soon as any record of its slot is certified.
 			if d.await(t, r.Slot()); !t.closed && !d.decided(r.Slot()) {
 				d.attach(t, r.Digest(), nil, r)

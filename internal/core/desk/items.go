@@ -115,7 +115,7 @@ func (d *Desk) turnAwayAll(it *item, reason wire.Reason) {
 // attach gives a ticket its write, and sees to it that the write gets into the log.
 func (d *Desk) attach(t *ticket, digest record.Digest, e seal.Envelope, update *record.Record) {
 	it := d.item(digest)
-	t.item, t.inItem, t.isCopy = it, len(it.tickets), len(it.tickets) > 0
+	t.item, t.inItem, t.isCopy = it, len(it.tickets), len(it.tickets) > 0 || it.settled
 	it.envelope, it.update, it.tickets = e, update, append(it.tickets, t)
 	switch {
 	case it.settled:
