@@ -80,13 +80,14 @@ func (v *Verifier) Evidence(e *Evidence) error {
 
 // couldMislead reports whether retired keys could lead an honest operator, that has lost its disk and knows no later roster, back
 // into an epoch of this one, and so have it contradict itself. An epoch is opened by a checkpoint under its own roster or, unless
-// a rescue came between, under the one before. The liars and five retired keys of either are a quorum.
+// a rescue came between, under the one before. Four retired keys of either are enough: with the liars they lack one vote, and the
+// operator gives them that itself, once the keys of an earlier roster have deceived it.
 func (v *Verifier) couldMislead(version uint64) bool {
 	known := (*v.chain.Load())[version-1]
 	return v.outworn(version) || version > 1 && known.rescued != version && v.outworn(version-1)
 }
 
-// outworn reports whether so many keys of a roster have left that they make a quorum with the liars.
+// outworn reports whether so many keys of a roster have left that they make a quorum with the liars and the accused.
 func (v *Verifier) outworn(version uint64) bool {
 	left := 0
 	for seat := range int(v.Size()) {
@@ -94,5 +95,5 @@ func (v *Verifier) outworn(version uint64) bool {
 			left++
 		}
 	}
-	return left+v.Size().Liars() >= v.Size().Quorum()
+	return left+v.Size().Liars()+1 >= v.Size().Quorum()
 }

@@ -97,10 +97,10 @@ func (w *world) framingVectors() (vectors vectorList) {
 	against := func(version uint64) *Evidence {
 		return &Evidence{A: w.say(version, 12, EarlyEntry(w.chain[1])), B: w.say(version, 12, EarlyEntry(w.chain[2]))}
 	}
-	vectors.add("evidence", "under a roster that has lost four keys", ok, 12, against(1)).Follow = 4
-	vectors.add("evidence", "under a roster that has lost five keys", retired, 0, against(1)).Follow = 5
-	vectors.add("evidence", "under the roster after one that has lost five keys", retired, 0, against(2)).Follow = 5
-	vectors.add("evidence", "under the roster after one that has lost four keys", ok, 12, against(3)).Follow = 5
+	vectors.add("evidence", "under a roster that has lost three keys", ok, 12, against(1)).Follow = 3
+	vectors.add("evidence", "under a roster that has lost four keys", retired, 0, against(1)).Follow = 4
+	vectors.add("evidence", "under the roster after one that has lost four keys", retired, 0, against(3)).Follow = 5
+	vectors.add("evidence", "under the roster after one that has lost three keys", ok, 12, against(4)).Follow = 5
 
 	file := func(name, verdict string, value uint64, changes int, f File) {
 		f.Changes = slices.Concat(w.changes[:changes], f.Changes)

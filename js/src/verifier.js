@@ -361,9 +361,9 @@ export class Verifier {
     return this.#signer(signed).key === this.roster.operators[signed.seat].key;
   }
 
-  // Reports whether so many keys of a roster have left that they make a quorum with the liars.
+  // Reports whether so many keys of a roster have left that they make a quorum with the liars and the accused, who may have been deceived.
   #isOutworn(roster) {
-    return this.roster.operators.filter((_, seat) => !this.#isSeated({ roster, seat })).length + this.liars >= this.quorum;
+    return this.roster.operators.filter((_, seat) => !this.#isSeated({ roster, seat })).length + this.liars + 1 >= this.quorum;
   }
 
   #signer({ roster, seat }) {

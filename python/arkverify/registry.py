@@ -284,5 +284,6 @@ class Registry:
         # Retired keys can lead an operator that has lost its disk into an epoch of their own roster, or of the next unless that is a rescue.
         for roster in [its_roster] if its_roster.rescue else self.rosters[max(a.roster - 2, 0):a.roster]:
             left = sum(then != now for then, now in zip(roster.keys, self.newest.keys))
-            require(left + roster.liars < roster.quorum, "the roster has lost too many keys", "retired")
+            # The accused counts too, since the keys of an earlier roster may have deceived it.
+            require(left + roster.liars + 1 < roster.quorum, "the roster has lost too many keys", "retired")
         return a.seat
