@@ -12,4 +12,4 @@
 
 **Tried against it.** A second reader repeated the test with links of 120 ms, with four liars sending junk updates, and with connections that break. Updates went on for the 20 s. They stop at once if the log stands still while an epoch that has run its course is closing, as after an operator's restart. A load that fills the lanes' room for marks of first was not tried.
 
-**What is left.** There must be some bound, since whatever is undecided takes memory, and the documents now give it. A liar with the long patience that follows a minute of trouble can outlast it.
+**What is left.** There must be some bound, since whatever is undecided takes memory, and the documents now give it. A liar with the long patience that follows a spell of trouble can outlast it.
