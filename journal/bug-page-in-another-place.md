@@ -1,13 +1,18 @@
-# A page in another's place, in every ledger, is not mended
+# A page in another's place, in every ledger, was not mended
 
-**This bug is open.**
+**How it showed.** A second reader attacked [borrowing](bug-sector-in-every-ledger.md). In each of two ledgers a whole page and its header were overwritten by another sound page. Every page still had a sound copy, but neither ledger was mended. Nothing false was served.
 
-**How it showed.** A second reader attacked [borrowing](bug-sector-in-every-ledger.md). In each of two ledgers a whole page and its header were overwritten, exactly, by another sound page. Every page still had a sound copy, but neither ledger was mended.
+**The cause.** Such a page matches its header. The ledger saw that its pages did not give the certified root, but not which of them was wrong. It had no gap, so neither a server nor a rescue even tried to borrow.
 
-**The cause.** Such a page matches its header. The ledger sees that its pages do not give the certified root, but not which of them is wrong. So it borrows nothing, and can prove nothing to a peer.
+**The fix.** A ledger borrows whenever its pages do not give its root. Where its own file and the peer's have different pages that both match their headers, it goes on with both, and keeps the choice that gives the root.
+It gives a peer up at more than 64 such choices, so a liar cannot make it try for long. A true ledger has no page twice, so at first it asks only about the pages that it repeats, and about its gaps. If that fails, it compares all the pages.
 
-**What happens.** A ledger that is opened so has no checkpoint and gives no proofs, so nothing false is served. One sound peer is enough: catching up from it restores the file. It takes such damage in every ledger, and a stray write that begins and ends exactly with a page.
+A header that names its page's number would have been simpler, but would have changed the format and done nothing for the ledgers that exist. No format has changed.
 
-**The test.** `TestTwoLedgersThatEachHaveAPageInAnotherPlaceMendEachOther` is expected to fail. It runs the ledger alone.
+**The tests.** `TestTwoLedgersThatEachHaveAPageInAnotherPlaceMendEachOther` is the case that showed it, and `TestAPageInAnotherPlaceInEachLedgerDoesNotEndTheRegistry` the same with real servers.
+`TestStrayPagesOfAnyLengthAreMended` copies, moves and swaps pages, and cuts the power. `TestAPageThatIsThereTwiceIsMendedFromTwoExcerpts` and `TestALiarWhoseEveryPageDiffersIsGivenUp` bound the work.
 
-**What is left.** No fix has been tried. Where two files differ and both pages match their headers, only the root can tell which is true, so a ledger would have to try the combinations, and a liar could offer any number of them.
+**The cost.** A try that fails reads the ledger's own file twice, and may draw on the peer's for all of its 8 s. It takes 8 bytes of memory for each page meanwhile.
+
+**What is left.** A stray page that is not in the file twice, or that is not as long as the true one, is found only by comparing the files up to its place and on to their end. A peer has 8 s for that.
+So if every ledger has such a page, and they are larger than a link carries in that time, it takes [a rescue](rescue.md), which compares its copies with no limit of time.

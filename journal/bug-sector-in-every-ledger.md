@@ -14,7 +14,7 @@ A rescue does the same with its copies.
 
 **Tried against it.** A second reader had two ledgers mend each other, 300 times for each kind of damage: zeros, random bytes, a sector from elsewhere in the file, the first sector, and a file cut short. All came back byte for byte.
 In 2,000 runs a peer that gave short, flipped or misplaced excerpts never had a false byte written. One kind was not mended, in 299 of 300 runs: when in *both* ledgers a whole page and its header had been overwritten, exactly, by another sound page.
-Such a page matches its header, so it is not borrowed, and [that is still open](bug-page-in-another-place.md). The fetcher's part was only read.
+Such a page matches its header, so it was not borrowed. [That is fixed](bug-page-in-another-place.md). The fetcher's part was only read.
 
 **What is left.** The gaps are filled from one peer at a time, and may come to 16 MiB. That is enough if any one ledger can be mended so, since that one can then prove its pages to the rest.
 If `ledger-checkpoint` is damaged at every operator at once, they have no copy of it left, and wait for a rescue from a mirror's ledger.

@@ -36,11 +36,12 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 				return err
 			}
 		}
-		// A turn that has brought no page may mean that every peer has lost some hashes too.
-		if again != nil && f.ledger.Lacks(0) == gaps[0].First {
+		// A turn that has brought no page may mean that every peer has lost some hashes too. A page in another's place leaves no gap at all.
+		if f.ledger.Adrift() && (len(gaps) == 0 || f.ledger.Lacks(0) == gaps[0].First) {
 			if err := f.borrow(ctx); err != nil {
 				return err
 			}
+			again = time.After(repairPause)
 		}
 		if err := f.ledger.Recover(); err != nil {
 			return err
@@ -80,6 +81,9 @@ func (f *Fetcher) borrow(ctx context.Context) error {
 		}
 		patience := borrowPatience
 		err := f.ledger.Borrow(ctx, func(position int64) []byte {
+			if patience <= 0 {
+				return nil
+			}
 			began := time.Now()
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()

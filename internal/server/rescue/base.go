@@ -69,7 +69,7 @@ func openCopy(dir disk.FS, v *cert.Verifier, shard int, others ...disk.FS) (*led
 		return nil, err
 	}
 	for _, other := range others {
-		if gaps, _ := l.Gaps(); len(gaps) == 0 {
+		if gaps, _ := l.Gaps(); len(gaps) == 0 && !l.Adrift() {
 			break
 		}
 		if view, err := disk.Scratch(other); err == nil {

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -149,7 +148,6 @@ func TestTwoLedgersThatHaveEachLostASectorMendEachOther(t *testing.T) {
 
 // A page that is written to another's place, header and all, matches that header. So nothing shows which page is the wrong one.
 func TestTwoLedgersThatEachHaveAPageInAnotherPlaceMendEachOther(t *testing.T) {
-	knownbug.Expect(t, "page-in-another-place", "neither ledger is mended")
 	d := newDamageable(t, 8)
 	misplace := func(from, to int) *faultfs.Memory {
 		fs, data := d.disk.Clone(), []byte(d.disk.Contents()[pagesFile])
@@ -172,6 +170,77 @@ func TestTwoLedgersThatEachHaveAPageInAnotherPlaceMendEachOther(t *testing.T) {
 	}
 	d.wantWhole(t, a)
 	d.wantWhole(t, b)
+}
+
+// stray writes one page of the sound file, with its header, where another begins.
+func (d *damageable) stray(fs *faultfs.Memory, from, to int) {
+	data := []byte(fs.Contents()[pagesFile])
+	copy(data[d.ends[to-1]:], d.disk.Contents()[pagesFile][d.ends[from-1]:d.ends[from]])
+	fs.Put(pagesFile, string(data))
+}
+
+// Pages of two lengths are copied, moved or swapped, among the odd fours in one ledger and the even fours in the other. The power may fail.
+func TestStrayPagesOfAnyLengthAreMended(t *testing.T) {
+	d, random := newDamageable(t, 1), rand.New(rand.NewPCG(3, 3))
+	for i := range 24 {
+		d.records = append(d.records, d.Unsigned(100+i, 101+i, 5+20*random.IntN(2))...)
+		d.Commit(d.peer, d.records[len(d.records)-1])
+		d.ends = append(d.ends, int64(len(d.disk.Contents()[pagesFile])))
+	}
+	for range 200 {
+		var disks [2]*faultfs.Memory
+		for side := range disks {
+			pick := func() int { return 1 + 8*random.IntN(3) + 4*side + random.IntN(3) }
+			fs, from, to := d.disk.Clone(), pick(), pick()
+			switch d.stray(fs, from, to); random.IntN(3) {
+			case 0:
+				spoil(fs, d.ends[from-1], d.ends[from], 0)
+			case 1:
+				d.stray(fs, to, from)
+			}
+			disks[side] = fs
+		}
+		fs, peer := disks[0], d.Open(disks[1])
+		l := d.Open(fs)
+		fs.FailStep(1+random.IntN(12), faultfs.Lost)
+		if l.Borrow(t.Context(), excerptsOf(peer)) != nil {
+			fs.Crash(random)
+		}
+		fs = fs.Clone()
+		l = d.Open(fs)
+		d.Must(l.Borrow(t.Context(), excerptsOf(peer)))
+		d.mend(l, d.peer) // Pages whose hashes it still had are fetched with proofs.
+		d.wantWhole(t, fs)
+	}
+}
+
+// A peer is given only a few seconds, which would not do for the whole of a large file.
+func TestAPageThatIsThereTwiceIsMendedFromTwoExcerpts(t *testing.T) {
+	d := newDamageable(t, 20)
+	fs, asked := d.disk.Clone(), map[int64]bool{}
+	d.stray(fs, 6, 15)
+	d.Must(d.Open(fs).Borrow(t.Context(), func(position int64) []byte {
+		asked[position] = true
+		return excerptsOf(d.peer)(position)[:d.ends[6]-d.ends[5]]
+	}))
+	if d.wantWhole(t, fs); len(asked) != 2 {
+		t.Errorf("it asked for %d excerpts", len(asked))
+	}
+}
+
+// Without a bound, each page in which the liar differs would double the work.
+func TestALiarWhoseEveryPageDiffersIsGivenUp(t *testing.T) {
+	d := newDamageable(t, 50)
+	fs, shifted := d.disk.Clone(), d.disk.Clone()
+	d.stray(fs, 6, 7)
+	for page := 6; page < 49; page++ {
+		d.stray(shifted, page+1, page)
+	}
+	before := fs.Contents()
+	d.Must(d.Open(fs).Borrow(t.Context(), excerptsOf(d.Open(shifted))))
+	if !maps.Equal(fs.Contents(), before) {
+		t.Error("the ledger has been changed")
+	}
 }
 
 func TestBorrowingMendsAnyDamageThatThePeerDoesNotShare(t *testing.T) {
