@@ -17,4 +17,4 @@ In 2,000 runs a peer that gave short, flipped or misplaced excerpts never had a 
 Such a page matches its header, so it was not borrowed. [That is fixed](bug-page-in-another-place.md). The fetcher's part was only read.
 
 **What is left.** The gaps are filled from one peer at a time, and may come to 16 MiB. That is enough if any one ledger can be mended so, since that one can then prove its pages to the rest.
-If `ledger-checkpoint` is damaged at every operator at once, they have no copy of it left, and wait for a rescue from a mirror's ledger.
+A damaged `ledger-checkpoint` at every operator [was another bug](bug-checkpoint-in-every-ledger.md).

@@ -237,6 +237,9 @@ func (o *Operator) run(ctx context.Context) error {
 		return err
 	}
 	defer o.node.Close()
+	if err := o.ledger.KeepSpare(); err != nil {
+		return err
+	}
 	disk.WarnOfAside(o.cfg.FS, o.cfg.Log)
 
 	fetcher := catchup.New(o.ledger, o.dialPeer, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)

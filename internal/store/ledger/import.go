@@ -89,5 +89,5 @@ func (im *Import) finish() (cert.Checkpoint, error) {
 	k := cert.Checkpoint{Shard: im.shard, Pages: im.log.len(), LogRoot: im.log.rootWith(im.log.len(), nil)}
 	im.tree.Rehash()
 	k.Root, k.Names = im.tree.Root()
-	return k, writeHead(im.fs, head{checkpoint: &cert.CertifiedCheckpoint{Checkpoint: k}})
+	return k, headFormat.Write(im.fs, &head{checkpoint: &cert.CertifiedCheckpoint{Checkpoint: k}})
 }

@@ -5,8 +5,8 @@
 // the root of the tree of names, which is rebuilt from them and kept in memory only.
 //
 // There are two files. ledger-pages only grows, and holds only pages that some certified checkpoint covers.
-// ledger-checkpoint is replaced once its pages are durable. The log may be ahead of the checkpoint: that is how a
-// catch-up resumes. A damaged page is fetched again and mended where it is, while the others go on being served.
+// ledger-checkpoint is replaced once its pages are durable, and an operator has a copy of it, ledger-spare. The log may be ahead of the
+// checkpoint: that is how a catch-up resumes. A damaged page is fetched again and mended where it is, while the others go on being served.
 package ledger
 
 import (
@@ -68,7 +68,8 @@ type Ledger struct {
 	refetched  bool   // since the last checkpoint, the pages beyond it have been set aside for not being those of a target
 	failed     error  // after a write has failed, what is on disk is unknown
 	// A damaged head stays where it is until a new one replaces it. Without it, the next start would pass for a first one.
-	headDamaged bool
+	damagedHeads []string
+	hasSpare     bool
 }
 
 // A state is what changes with each checkpoint.
@@ -80,22 +81,24 @@ type state struct {
 }
 
 // Open reads the ledger in fs, checking every page. If one is damaged, it has no checkpoint until that is fetched again.
-// If either file is in an unknown format, Open changes nothing and returns disk.ErrUnknownFormat.
+// If any file is in an unknown format, Open changes nothing and returns disk.ErrUnknownFormat.
 func Open(fs disk.FS, v *cert.Verifier, shard int) (*Ledger, error) {
-	k, damage := readHead(fs, v)
+	found, err := readHeads(fs, v)
+	k := found.checkpoint
 	switch {
-	case damage != nil && !errors.Is(damage, ErrCorrupt):
-		return nil, damage
+	case err != nil:
+		return nil, err
 	case k != nil && k.Shard != shard:
 		return nil, ErrForeign
-	case k == nil && damage == nil:
+	case k == nil && found.damage == nil:
 		k = firstCheckpoint(v, shard)
 	}
 	log, err := openLog(fs)
 	if err != nil {
 		return nil, err
 	}
-	l := &Ledger{fs: fs, verifier: v, registry: v.ID(), log: log, damage: damage, headDamaged: damage != nil, tree: new(tree.Tree), rebuilding: true}
+	l := &Ledger{fs: fs, verifier: v, registry: v.ID(), log: log, tree: new(tree.Tree), rebuilding: true}
+	l.damage, l.damagedHeads, l.hasSpare = found.damage, found.damaged, found.hasSpare
 	l.firstRoster = v.Genesis().Roster.Record.Digest()
 	l.current.Store(&state{stored: k, replaced: make(chan struct{})})
 	if err := l.restore(k); err != nil {

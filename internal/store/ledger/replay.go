@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,11 +17,11 @@ var ErrNoCheckpoint = errors.New("no checkpoint is stored here")
 
 // Stored returns the checkpoint in fs, of whichever shard, without verifying its certificate.
 func Stored(fs disk.FS, v *cert.Verifier) (*cert.CertifiedCheckpoint, error) {
-	k, err := readHead(fs, v)
-	if k == nil && err == nil {
-		err = ErrNoCheckpoint
+	found, err := readHeads(fs, v)
+	if found.checkpoint == nil {
+		return nil, cmp.Or(err, found.damage, ErrNoCheckpoint)
 	}
-	return k, err
+	return found.checkpoint, nil
 }
 
 // Replay reads the records of checkpoint k in fs without trusting those who certified it, and changes nothing. It checks

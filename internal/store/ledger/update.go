@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/tree"
 	"github.com/ark-registry/ark/record"
 )
@@ -120,17 +119,4 @@ func (l *Ledger) step(k *cert.CertifiedCheckpoint, change *tree.Change, mileston
 		l.publish(k)
 	})
 	return nil
-}
-
-func (l *Ledger) store(k *cert.CertifiedCheckpoint) error {
-	if err := l.log.sync(); err != nil {
-		return err
-	}
-	if l.headDamaged {
-		if err := disk.CopyAside(l.fs, headFile, 0); err != nil {
-			return err
-		}
-		l.headDamaged = false
-	}
-	return writeHead(l.fs, head{l.registry, k})
 }
