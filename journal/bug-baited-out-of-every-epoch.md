@@ -10,4 +10,4 @@
 
 **The cost.** An operator that is over 300 ms late in ending an epoch fetches the checkpoint that it would have folded its way to. A snapshot can be newer than the peers' last pulses, and the operator then asks again, 300 ms later.
 
-**What is left.** An operator that is left behind has between 3 and 4 s to get the pages. Liars might use those up as slow servers of pages, which the simulator does not model. It has not been tried on real processes.
+**What is left.** An operator that is left behind has between 3 and 4 s to get the pages. Liars could use those up [as slow servers of pages](bug-slow-servers-in-turn.md), which the simulator does not model. That is fixed in the fetcher, but the whole attack has not been tried on real processes.

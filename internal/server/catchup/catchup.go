@@ -108,6 +108,16 @@ func (f *Fetcher) Progress() (have, want, bytes uint64) {
 	return min(f.ledger.Held(), want), want, f.bytes.Load()
 }
 
+// Servers returns how many peers have served pages since it was last called.
+func (f *Fetcher) Servers() (count int) {
+	for _, p := range f.peers {
+		if p.served.Swap(false) {
+			count++
+		}
+	}
+	return count
+}
+
 // Close ends any Reach, and the connections.
 func (f *Fetcher) Close() {
 	f.cancel()

@@ -26,6 +26,9 @@ type download struct {
 	lacks  func() uint64 // the first of its pages that is still wanted
 	parts  []*part       // in order, from the first page that the ledger lacks
 	next   uint64        // the page after the last part
+
+	stirred time.Time     // when pages last came, or an appeal was made
+	lull    time.Duration // how long after that the next appeal is
 }
 
 // A part is some consecutive pages, to be fetched in one reply.
@@ -36,7 +39,7 @@ type part struct {
 }
 
 func (f *Fetcher) download(ctx context.Context, target *cert.Checkpoint, lacks func() uint64) error {
-	d := download{Fetcher: f, target: target, lacks: lacks, next: lacks()}
+	d := download{Fetcher: f, target: target, lacks: lacks, next: lacks(), stirred: time.Now(), lull: firstPatience}
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {
@@ -44,6 +47,7 @@ func (f *Fetcher) download(ctx context.Context, target *cert.Checkpoint, lacks f
 		for range len(f.replies) {
 			d.receive(<-f.replies)
 		}
+		d.appeal(time.Now())
 		d.assign(time.Now())
 		if err := d.store(); err != nil || lacks() >= target.Pages {
 			return err
@@ -78,9 +82,25 @@ func (d *download) assign(now time.Time) {
 		if part == nil {
 			return
 		}
-		d.ask(slices.MinFunc(free, func(p, q *peer) int { return cmp.Compare(p.wait(), q.wait()) }), part, now)
+		d.ask(slices.MinFunc(free, quicker), part, now)
 	}
 }
+
+// appeal asks so many idle peers for the first part that one of them is honest, if no page has come for a while. Liars could otherwise take
+// turns to keep it, each for as long as the patience lasts. The lull doubles, since the cause may be a narrow link.
+func (d *download) appeal(now time.Time) {
+	if now.Sub(d.stirred) < d.lull || len(d.parts) == 0 || d.parts[0].pages != nil {
+		return
+	}
+	d.stirred, d.lull = now, min(2*d.lull, mostPatience)
+	idle := slices.DeleteFunc(slices.Clone(d.peers), func(p *peer) bool { return len(p.pending) > 0 || now.Before(p.resting) })
+	slices.SortStableFunc(idle, quicker)
+	for _, p := range idle[:min(len(idle), oneHonest(d.peers))] {
+		d.ask(p, d.parts[0], now)
+	}
+}
+
+func quicker(p, q *peer) int { return cmp.Compare(p.wait(), q.wait()) }
 
 // needy returns the first part that nobody is about to deliver, or a new one, or nil.
 func (d *download) needy(now time.Time, patience time.Duration) *part {
@@ -145,7 +165,7 @@ func (d *download) accept(first uint64, pages ledger.Range) {
 		return
 	}
 	done, got := d.parts[i], pages.End()-first
-	done.pages = &pages
+	done.pages, d.stirred = &pages, time.Now()
 	if done.end <= pages.End() {
 		return
 	}

@@ -3,6 +3,7 @@ package catchup
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -38,6 +39,7 @@ type peer struct {
 	rest     time.Duration
 	resting  time.Time // when its rest ends
 	mostRest time.Duration
+	served   atomic.Bool // since Servers was last called
 }
 
 // free reports whether p may be sent a request.
@@ -77,6 +79,7 @@ func (p *peer) note(r reply, patience time.Duration) {
 		p.took = max(p.took, r.at.Sub(r.request.sent))
 		p.fail(r.at, r.retry)
 	default:
+		p.served.Store(true)
 		p.took, p.replied, p.rest, p.window = r.at.Sub(r.request.sent), r.at, 0, min(p.window+1, maxWindow)
 		if p.took > min(patience, congested) {
 			p.window = 1
@@ -100,7 +103,10 @@ func (p *peer) hangUp(now time.Time) {
 	p.link, p.pending = nil, nil
 }
 
-// patience returns how long a request may take. The median is beyond the reach of a few slow liars.
+// oneHonest returns how many of the peers are sure to include an honest one. An operator is not among its own peers.
+func oneHonest(peers []*peer) int { return len(peers)/3 + 1 }
+
+// patience returns how long a request may take. Once most peers have served, the median is beyond the reach of a few slow liars.
 func patience(peers []*peer) time.Duration {
 	var times []time.Duration
 	for _, p := range peers {

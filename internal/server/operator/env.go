@@ -60,7 +60,8 @@ func (o *Operator) repair() {
 	}
 }
 
-// whilePagesCome lets fetch run for as long as pages keep coming.
+// whilePagesCome lets fetch run for as long as pages keep coming, from more peers than can lie. A peer that has not reached a checkpoint
+// serves none of its pages, so liars who have one to themselves could otherwise dole out the whole ledger. What has come is kept.
 func (o *Operator) whilePagesCome(fetch func(context.Context) error) error {
 	ctx, giveUp := context.WithCancel(o.ctx)
 	defer giveUp()
@@ -70,7 +71,7 @@ func (o *Operator) whilePagesCome(fetch func(context.Context) error) error {
 			case <-ctx.Done():
 			case <-time.After(catchUpPatience):
 				before := held
-				if held = o.ledger.Held(); held == before {
+				if held = o.ledger.Held(); held == before || o.fetcher.Load().Servers() < o.verifier.Size().OneHonest() {
 					giveUp()
 				}
 			}
