@@ -38,47 +38,62 @@ func (f *baseFlags) registerForce(cmd *cobra.Command) {
 
 // checkBase fails unless current is the version that a change was made from.
 func (w *writer) checkBase(f baseFlags, ch change, current *record.Record) error {
-	base := f.version
-	if base == 0 {
+	base := sighting{version: f.version}
+	if base.version == 0 {
 		if ch.Verb != set || ch.revise != nil || f.force {
 			return nil
 		}
 		base = w.lastSeen(w.client.Verifier(), ch.Name)
 	}
 	switch {
-	case base == current.Version:
+	case base.is(current.Version, current.Digest()):
 		return nil
-	case base == 0 && len(current.Data) == 0:
+	case base.version == 0 && len(current.Data) == 0:
 		return nil // there is nothing to lose
-	case base == 0:
+	case base.version == 0, base.version == current.Version:
 		return fail(exitLost, "nothing was written: %s has data that has not been seen here, at version %d.\n"+
 			"Read it with \"ark lookup %[1]s\" and run this again, or replace it unseen with --force.", ch.Name, current.Version)
 	}
 	return fail(exitLost, "nothing was written: your change was made from version %d of %s, which is now at version %d.\n"+
-		"Read it with \"ark lookup %[2]s\", and make your change to that.", base, ch.Name, current.Version)
+		"Read it with \"ark lookup %[2]s\", and make your change to that.", base.version, ch.Name, current.Version)
 }
 
 func changesNothing(next record.Content, current *record.Record) bool {
 	return next.Owner.Equal(current.Owner) && bytes.Equal(next.Data, current.Data)
 }
 
-// lastSeen returns the newest version of a name whose data has been shown or written here, or 0 if there is none.
-func (a *app) lastSeen(v *cert.Verifier, name string) uint64 {
+// A sighting is a version of a name whose data has been shown or written here. Retired keys may have made that version up, so its
+// number alone does not say which record it was.
+type sighting struct {
+	version uint64        // 0 if there is none
+	digest  record.Digest // zero if only the number is known
+}
+
+func (s sighting) is(version uint64, digest record.Digest) bool {
+	return s.version == version && (s.digest.IsZero() || s.digest == digest)
+}
+
+func (a *app) lastSeen(v *cert.Verifier, name string) sighting {
 	return a.seenSince(v, name, v.LastRescue())
 }
 
 // seenSince is lastSeen for the time from one rescue to the next. That is named by the version of its roster, or 0 for the genesis.
-func (a *app) seenSince(v *cert.Verifier, name string, rescue uint64) uint64 {
+func (a *app) seenSince(v *cert.Verifier, name string, rescue uint64) (seen sighting) {
 	text, _ := readNote(a.namePath(v, name, seenFile(rescue)), seenFormat)
-	version, _ := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
-	return version
+	version, digest, hasDigest := strings.Cut(strings.TrimSpace(text), " ")
+	seen.version, _ = strconv.ParseUint(version, 10, 64)
+	if hasDigest && seen.digest.UnmarshalText([]byte(digest)) != nil {
+		return sighting{}
+	}
+	return seen
 }
 
-// noteSeen remembers that the owner knows r's data. A failure is not reported, since it only makes "ark set" more careful,
-// and a lookup has to work without a home that can be written to.
+// noteSeen remembers that the owner knows r's data. That replaces a higher version too, which may have been a forgery, so the caller
+// must not pass a record that could be out of date. A failure is not reported, since it only makes "ark set" more careful, and a
+// lookup has to work without a home that can be written to.
 func (a *app) noteSeen(v *cert.Verifier, r *record.Record) {
-	if r.Name != record.RosterName && r.Version > a.lastSeen(v, r.Name) {
-		_ = writeNote(a.namePath(v, r.Name, seenFile(v.LastRescue())), seenFormat, fmt.Appendln(nil, r.Version))
+	if r.Name != record.RosterName && a.lastSeen(v, r.Name) != (sighting{r.Version, r.Digest()}) {
+		_ = writeNote(a.namePath(v, r.Name, seenFile(v.LastRescue())), seenFormat, fmt.Appendln(nil, r.Version, r.Digest()))
 	}
 }
 

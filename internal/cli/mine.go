@@ -44,7 +44,7 @@ func (a *app) noteWanted(v *cert.Verifier, name string) {
 
 // stillSecret reports whether a name is wanted, and nothing here shows that it has been claimed. A lookup would give it away.
 func (a *app) stillSecret(v *cert.Verifier, name string) bool {
-	return len(a.filesOf(v, name, "wanted")) > 0 && len(a.filesOf(v, name, "*.cert")) == 0 && a.lastSeen(v, name) == 0
+	return len(a.filesOf(v, name, "wanted")) > 0 && len(a.filesOf(v, name, "*.cert")) == 0 && a.lastSeen(v, name).version == 0
 }
 
 // noteIfMine notes a name whose owner includes the default key, as it may after a transfer made elsewhere.
@@ -164,7 +164,7 @@ func (a *app) list(ctx context.Context, c *client.Client, keys []record.PublicKe
 		} else {
 			h = holdingOf(name, records[i], keys)
 		}
-		if h.Comment == "" && h.Record != nil && h.Record.Version > a.lastSeen(v, name) {
+		if h.Comment == "" && h.Record != nil && !a.lastSeen(v, name).is(h.Record.Version, h.Record.Digest) {
 			h.Comment = "has a version that was not seen here"
 		}
 		holdings = append(holdings, h)

@@ -66,7 +66,9 @@ func (a *app) show(ctx context.Context, c *client.Client, name string, f lookupF
 		}
 	}
 	if result.Record != nil {
-		a.noteSeen(c.Verifier(), result.Record)
+		if result.Fresh || result.Record.Version > a.lastSeen(c.Verifier(), name).version {
+			a.noteSeen(c.Verifier(), result.Record)
+		}
 		a.noteIfMine(c.Verifier(), result.Record)
 	}
 	return a.reportLookup(c, result)

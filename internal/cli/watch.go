@@ -49,8 +49,18 @@ type watched struct {
 	started    bool           // version is known
 	version    uint64         // the last reported, or 0 if the name was never claimed
 	last       *record.Record // that version, if it has been read
+	digest     record.Digest  // of that version, if it has not been read and the home has noted one
 	rescue     uint64         // the last rescue before that version was seen, if it has not been read
 	unreadable bool
+}
+
+// isLast reports whether nothing tells r from the version that was last reported.
+func (w *watched) isLast(r *record.Record) bool {
+	last := sighting{w.version, w.digest}
+	if w.last != nil {
+		last.digest = w.last.Digest()
+	}
+	return r != nil && last.is(r.Version, r.Digest())
 }
 
 // beginWatch starts from the version of a name that was last seen here, be it before a rescue.
@@ -60,8 +70,8 @@ func (a *app) beginWatch(v *cert.Verifier, name string) watched {
 		rescues = append(rescues, change.Record.Version)
 	}
 	for _, rescue := range slices.Backward(rescues) {
-		if seen := a.seenSince(v, name, rescue); seen > 0 {
-			return watched{name: name, started: true, version: seen, rescue: rescue}
+		if seen := a.seenSince(v, name, rescue); seen.version > 0 {
+			return watched{name: name, started: true, version: seen.version, digest: seen.digest, rescue: rescue}
 		}
 	}
 	return watched{name: name}
@@ -114,9 +124,9 @@ func (a *app) watch(ctx context.Context, c *client.Client, names []string, every
 // reportVersions reports each version up to newest, so that a change which was undone between two looks shows too.
 func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, newest *record.Record) error {
 	switch {
-	case w.last == nil && w.version > 0 && w.rescue < c.Verifier().LastRescue(): // Only its number is known, and that may be another's now.
+	case w.last == nil && w.version > 0 && w.rescue < c.Verifier().LastRescue(): // Its number may be another's now.
 		a.reportGivenUp(w, "may have been given up in a rescue")
-	case w.last != nil && (newest == nil || newest.Version <= w.version && newest.Digest() != w.last.Digest()):
+	case w.version > 0 && (newest == nil || newest.Version <= w.version) && !w.isLast(newest):
 		a.reportGivenUp(w, givenUp)
 	}
 	if newest == nil {
@@ -139,8 +149,7 @@ func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, 
 			versions = history
 		}
 	}
-	if w.last != nil && historyErr == nil && newest.Follows(w.last) != nil &&
-		!slices.ContainsFunc(versions, func(r *record.Record) bool { return r.Digest() == w.last.Digest() }) {
+	if w.version > 0 && historyErr == nil && newest.Follows(w.last) != nil && !slices.ContainsFunc(versions, w.isLast) {
 		a.reportGivenUp(w, givenUp)
 	}
 	for _, r := range versions {
@@ -153,7 +162,7 @@ func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, 
 	return historyErr
 }
 
-const givenUp = "given up in a rescue"
+const givenUp = "given up in a rescue, or forged by retired keys"
 
 // reportGivenUp reports that the last version is no longer to be counted on. The name is then reported from its first version again.
 func (a *app) reportGivenUp(w *watched, event string) {

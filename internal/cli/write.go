@@ -405,13 +405,15 @@ const (
 
 // keep stores the certificate of a version of the name, and notes the version as seen if its data is known here.
 func (w *writer) keep(result outcome, certified *cert.Certified) (path string, err error) {
-	v, version := w.client.Verifier(), certified.Record.Version
-	if result != lost && w.replacesData || result == saved && w.lastSeen(v, w.target)+1 == version {
-		w.noteSeen(v, certified.Record)
+	v, r := w.client.Verifier(), certified.Record
+	seen := w.lastSeen(v, w.target)
+	known := result != lost && w.replacesData || result == saved && seen.is(r.Version-1, r.Prev)
+	if outdated := w.resuming && r.Version < seen.version; known && !outdated {
+		w.noteSeen(v, r)
 	}
-	w.noteIfMine(v, certified.Record)
-	path = w.path(fmt.Sprintf("%d.cert", certified.Record.Version))
-	return path, writeCertificate(w.client.Verifier(), path, certified)
+	w.noteIfMine(v, r)
+	path = w.path(fmt.Sprintf("%d.cert", r.Version))
+	return path, writeCertificate(v, path, certified)
 }
 
 // forget must outlast a power cut, or the next command would send a record of which the owner was told that nothing was written.
