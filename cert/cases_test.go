@@ -672,6 +672,7 @@ func (w *world) rosterVectors() (vectors vectorList) {
 	add("a rival of the change that is already known", invalid, moved).Follow = 1
 	add("certified by the roster that it makes", unknownRoster, w.certified(change, 2))
 	add("a version skipped", invalid, w.certified(w.changes[1].Record, 1))
+	add("certified through a later version", invalid, &Certified{Record: change, Later: []*record.Record{w.changes[1].Record}, Certificate: w.certificate(w.changes[1].Record, 1)})
 	add("signed by 8 offline keys", invalid, w.certified(must(change.With(change.Shares[:8])), 1))
 	add("signed, but not certified", invalid, &Certified{Record: change, Certificate: w.quorum(1, Entry{Kind: KindCommit, Number: 2, Digest: change.Digest()})})
 	add("two seats at once", invalid, edited(func(d *draftRoster) { d.operators[0].Key, d.operators[1].Key = a, b }))

@@ -62,8 +62,8 @@ func (r *Rescue) Message(registry record.Digest, next *record.Record) []byte {
 // rescued checks a change that is a rescue, and returns the roster that it makes.
 func (v *Verifier) rescued(current *roster.Roster, change *Certified) (*roster.Roster, error) {
 	r, offline := change.Rescue, current.Record.Owner
-	if len(change.Later) > 0 || len(r.Restarts) != v.Shards() || len(r.Shares) != offline.Threshold {
-		return nil, fmt.Errorf("%w: a rescue needs one record, a restart for each shard, and %d offline keys", ErrInvalid, offline.Threshold)
+	if len(r.Restarts) != v.Shards() || len(r.Shares) != offline.Threshold {
+		return nil, fmt.Errorf("%w: a rescue needs a restart for each shard, and %d offline keys", ErrInvalid, offline.Threshold)
 	}
 	// Otherwise retired offline keys could pass an ordinary change off as a rescue, and all the true changes would follow that.
 	if len(change.Record.Shares) > 0 {

@@ -170,6 +170,9 @@ func (v *Verifier) News(known uint64) []*Certified {
 
 // nextRoster checks a change to the newest roster.
 func (v *Verifier) nextRoster(change *Certified) (knownRoster, error) {
+	if len(change.Later) > 0 { // A change is kept for good, and passed on, so retired keys must not be able to pad a true one.
+		return knownRoster{}, fmt.Errorf("%w: a change comes with no later versions", ErrInvalid)
+	}
 	current := v.Roster()
 	if change.Rescue != nil {
 		next, err := v.rescued(current, change)

@@ -138,8 +138,9 @@ export class Verifier {
 
   #extend(change) {
     const { record, later, rescue } = decode(change, layout.certified);
+    need(later.length === 0, 'a change comes with no later versions'); // or retired keys could pad a true one, which is kept for good
     if (rescue) {
-      need(later.length === 0 && follows(record, this.roster.record), 'a rescue does not follow the roster');
+      need(follows(record, this.roster.record), 'a rescue does not follow the roster');
       need(record.shares.length === 0, 'the record of a rescue has no signatures of its own');
       this.#rescue(rescue, record);
       this.#rosters.push({ ...successor(this.roster, record, true), rescue, change });

@@ -156,8 +156,9 @@ class Registry:
         record, rescue, current = change.record, change.rescue, self.newest
         roster = read_roster(record)
         require((roster.label, roster.seats, roster.shards) == (current.label, current.seats, current.shards), "a change reshapes the registry")
+        require(not change.later, "a change comes with later versions")
         if rescue:
-            require(follows(record, current.record) and not change.later, "a rescue does not follow the roster")
+            require(follows(record, current.record), "a rescue does not follow the roster")
             require(not record.shares, "the record of a rescue has signatures of its own")
             require(len(rescue.restarts) == roster.shards, "a rescue does not restart each shard")
             require(owner_signed(self.id, current.record, "ark/rescue", record.digest + rescue.bytes, rescue.shares), "a rescue is not signed")
