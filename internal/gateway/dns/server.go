@@ -115,6 +115,12 @@ type cached struct {
 	roster  *roster.Roster // the newest when the lookup began
 }
 
+// holds reports whether a proof may still be used. It reads the wall clock as well as the monotonic one, which stands still while a
+// machine is suspended.
+func (c cached) holds(now time.Time, newest *roster.Roster) bool {
+	return now.Before(c.expires) && now.Round(0).Before(c.expires) && c.roster == newest
+}
+
 // Serve runs a gateway until ctx ends.
 func Serve(ctx context.Context, cfg Config) error {
 	s, err := newServer(cfg)
@@ -287,7 +293,7 @@ func (s *server) hold(q *query, name string) bool {
 		if s.Roster != nil {
 			newest = s.Roster()
 		}
-		if known, ok := s.cache.get(name); ok && began.Before(known.expires) && known.roster == newest {
+		if known, ok := s.cache.get(name); ok && known.holds(began, newest) {
 			q.holding = known.holding
 			return true
 		}
