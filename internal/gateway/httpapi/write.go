@@ -225,11 +225,15 @@ func (a *api) newest(ctx context.Context, name string) (*client.Result, error) {
 
 // recall returns the certified record of rec's slot, for a name that has moved on to a later version.
 func (a *api) recall(ctx context.Context, rec *record.Record, newest uint64) (*cert.Certified, error) {
+	unknown := problem{http.StatusGatewayTimeout, fmt.Sprintf("outcome unknown: the name is at version %d; its history shows which record has version %d", newest, rec.Version)}
 	since := newest - rec.Version
 	if since > maxRecalled {
-		return nil, problem{http.StatusGatewayTimeout, fmt.Sprintf("outcome unknown: the name is at version %d; its history shows which record has version %d", newest, rec.Version)}
+		return nil, unknown
 	}
 	won, err := readPages(ctx, a.histories, 1+int(since)/leastPage, func() (*cert.Certified, error) { return a.client.Renew(ctx, rec) })
+	if refusal, ok := errors.AsType[*client.RefusedError](err); ok && !refusal.Temporary() { // It is the read that is refused, and rec may be saved.
+		return nil, unknown
+	}
 	if err != nil {
 		return winnerOf(err)
 	}
