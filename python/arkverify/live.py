@@ -25,7 +25,10 @@ class Connection:
         tls.minimum_version, tls.check_hostname, tls.verify_mode = ssl.TLSVersion.TLSv1_3, False, ssl.CERT_NONE
         tls.set_alpn_protocols(protocols)
         host, _, port = address.rpartition(":")
-        self.socket = tls.wrap_socket(socket.create_connection((host.strip("[]"), port), patience))
+        try:
+            self.socket = tls.wrap_socket(socket.create_connection((host.strip("[]"), port), patience))
+        except UnicodeError as error:  # A roster may give any bytes for an address.
+            raise ConnectionError("that is not a host and a port") from error
         if self.socket.selected_alpn_protocol() != protocols[0]:
             self.socket.close()
             raise ConnectionError(f"the server does not speak version {VERSION}")
@@ -79,8 +82,13 @@ def ask_server(registry, address, name, patience):
 
 
 def addresses(registry, name):
-    operators = [operator.addrs[registry.shard_of(name_hash(name))].decode() for operator in registry.newest.operators]
-    return registry.mirrors + random.sample(operators, len(operators))
+    """Yields each mirror and then each operator once. Any of them may show that the operators have moved."""
+    yield from registry.mirrors
+    shard, tried = registry.shard_of(name_hash(name)), set()
+    while untried := [each.addrs[shard] for each in registry.newest.operators if each.addrs[shard] not in tried]:
+        address = random.choice(untried)
+        tried.add(address)
+        yield address.decode(errors="replace")
 
 
 def look_up_stale(registry, name, patience=5):

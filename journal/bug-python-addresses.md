@@ -1,0 +1,12 @@
+# One bad address crashed the Python verifier, and it did not follow operators that had moved
+
+**How it showed.** By reading, and then in tests. An address in the roster such as `a..example:7000`, which the checks for slips let pass, ended `lookup --stale` with a traceback, and any other lookup that came to that seat.
+One that was not UTF-8 ended every lookup. And if a server showed the changes of roster and then gave no answer, the lookup went on with the addresses that it had begun with.
+
+**The cause.** Python reports a bad host name as a `UnicodeError`, which was not caught. The list of addresses was made once.
+
+**The fix.** Such an address is one server that fails. Each operator's address is taken from the newest roster when its turn comes. That costs nothing.
+
+**The tests.** `python/tests/test_addresses.py`.
+
+**Tried against it.** Only by its author. By reading, the Go and JavaScript clients have neither fault.
