@@ -75,7 +75,10 @@ func (g *Registry) Change(raw []byte) error {
 	if err != nil {
 		return err
 	}
-	if r.number() == 0 && r.number() == byRescue { // it has no later versions
+	if r.number() != 0 {
+		return errors.New("a change has later versions")
+	}
+	if r.number() == byRescue {
 		rescued, err = g.readRescue(r, present, rec)
 	} else {
 		_, err = g.Certified(raw, present.Version)
