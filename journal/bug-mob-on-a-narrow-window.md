@@ -4,10 +4,10 @@
 
 **The cause.** A desk's room shrinks with its window, and the narrowest holds only twenty of the largest envelopes.
 
-**The fix.** A source that holds nothing displaces the last claims of the queue, if their sources hold twice what it asks for. The twenty claims then took 8.7 s.
+**The fix.** While claims wait, there is half a window of spare room, for one small claim of each source that holds nothing. A first cure let such a source displace others, and [was taken back](bug-displaced-claims.md).
 
 **The tests.** `TestAttackByAMobOnNarrowWindows` in the simulator, with a mutation.
 
-**The cost.** A large claim that has been taken can be refused after all, before it is bundled.
+**The cost.** A desk under a mob may hold half as many claims again.
 
-**What is left.** By arithmetic, 160 addresses with the smallest envelopes fill the narrowest window, and cannot be told from a crowd. Honest claims then get in by chance.
+**What is left.** By arithmetic, 240 addresses with the smallest envelopes fill the narrowest window and its spare room, and cannot be told from a crowd. Honest claims then get in by chance.

@@ -92,7 +92,7 @@ func (d *Desk) Submit(c Client, envelopes []seal.Envelope, updates []*record.Rec
 			d.refuse(c, digest, wire.NotReady)
 		case e.Roster() < d.parts.Term.Roster.Version():
 			d.refuseOldRoster(c, digest, e, told)
-		case d.items[digest] == nil && !d.makeRoom(c.Source(), e.Cost()):
+		case d.items[digest] == nil && !d.hasRoom(c.Source(), lanes.Claims, e.Cost()):
 			d.refuse(c, digest, wire.Overloaded) // It would be refused below too, but after much more work.
 		default:
 			if t := d.admit(c, digest, lanes.Claims, e.Cost()); t != nil {

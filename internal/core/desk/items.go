@@ -27,12 +27,13 @@ type writes struct {
 	sent      []sent
 
 	room       *[lanes.Classes]pool // in this seat's lanes, which a write holds until nine have stored its bundle
+	spare      *pool                // for small claims, once that room is full
 	pace       [lanes.Classes]world.Pace
 	nextReview time.Duration
 }
 
 func newWrites() writes {
-	return writes{items: map[record.Digest]*item{}, room: new([lanes.Classes]pool)}
+	return writes{items: map[record.Digest]*item{}, room: new([lanes.Classes]pool), spare: new(pool)}
 }
 
 // sent is a bundle of this seat's, and the room that it holds.
@@ -185,32 +186,30 @@ func (d *Desk) enqueue(it *item) {
 // findRoom charges an item to one of the clients that have brought it, and refuses those before that one. If all were refused for
 // the first, a source with no room left could keep any write that it has seen from ever being bundled.
 func (d *Desk) findRoom(it *item) bool {
-	for class := it.class(); len(it.tickets) > 0; d.turnAway(it.tickets[0], wire.Overloaded) {
-		if it.room = d.room[class].take(it.tickets[0].client.Source(), it.cost(), d.roomFor(class)); it.room != nil {
+	for class, cost := it.class(), it.cost(); len(it.tickets) > 0; d.turnAway(it.tickets[0], wire.Overloaded) {
+		source := it.tickets[0].client.Source()
+		if it.room = d.room[class].take(source, cost, d.roomFor(class)); it.room == nil && d.maySpare(source, class, cost) {
+			it.room = d.spare.take(source, cost, d.spareRoom())
+		}
+		if it.room != nil {
 			return true
 		}
 	}
 	return false
 }
 
-// makeRoom reports whether a source may have room for a claim. A narrow window holds so few of the largest envelopes that a small mob
-// could keep it full. So a source that holds nothing displaces the last claims of the queue, if their sources hold much more than it asks.
-func (d *Desk) makeRoom(source Source, cost int) bool {
-	room, queue := &d.room[lanes.Claims], &d.queues[lanes.Claims]
-	for !room.allows(source, d.roomFor(lanes.Claims)) {
-		if room.held[source] > 0 || len(*queue) == 0 {
-			return false
-		}
-		last := (*queue)[len(*queue)-1]
-		if len(last.tickets) > 1 || last.room.share() < 2*cost { // A mob could otherwise have any write displaced, by bringing it first.
-			return false
-		}
-		*queue = slices.Delete(*queue, len(*queue)-1, len(*queue))
-		d.turnAwayAll(last, wire.Overloaded)
-		d.unlist(last)
-	}
-	return true
+func (d *Desk) hasRoom(source Source, class lanes.Class, cost int) bool {
+	return d.room[class].allows(source, d.roomFor(class)) || d.maySpare(source, class, cost)
 }
+
+// maySpare reports whether a write may have spare room. A narrow window holds so few of the largest envelopes that a small mob could
+// keep it full. So there is half as much again, for one small claim of each source that holds nothing, if there is a queue to overtake.
+func (d *Desk) maySpare(source Source, class lanes.Class, cost int) bool {
+	return class == lanes.Claims && cost < 2*seal.SignatureCost && len(d.queues[class]) > 0 &&
+		d.room[class].held[source] == 0 && d.spare.held[source] == 0 && d.spare.allows(source, d.spareRoom())
+}
+
+func (d *Desk) spareRoom() int { return d.roomFor(lanes.Claims) / 2 }
 
 // Repair has the desk see an update into the log, for as long as that takes.
 func (d *Desk) Repair(r early.Repair) {

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/seal"
+)
+
+// besiegeNarrowWindows plays a script while one honest operator is far away, the liar is silent, and a mob keeps every desk full of
+// envelopes of some size. The lanes are a quarter of the usual, and so the mob stands for one that is four times as large.
+func besiegeNarrowWindows(t *testing.T, mob mobster, size int, script func(w *world)) {
+	s := usual(4, setOf(3))
+	s.segment = 0
+	s.rules.ClaimBytes /= 4
+	play(t, s, func(w *world) {
+		w.adversary.silence()
+		w.await(w.absent)
+		w.network.drops = func(from, to *machine, m wire.Message) bool {
+			far := from.seat == 2 || to.seat == 2
+			if far {
+				to.turn(450*ms, func() { to.receive(from.seat, m, false) })
+			}
+			return far
+		}
+		junk := w.spoil(w.seal(w.forge("junk.ark", nil)), w.size.All())
+		junk = append(junk, make([]byte, size-len(junk))...)
+		var pester func(m *machine, source mobster)
+		pester = func(m *machine, source mobster) {
+			e := slices.Clone(junk)
+			binary.LittleEndian.PutUint64(e[len(e)-8:], w.Uint64())
+			m.turn(0, func() { m.node.Submit(source, []seal.Envelope{e}, nil) })
+			w.after(100*ms+w.upTo(200*ms), func() { pester(m, source) })
+		}
+		for _, m := range w.serving() {
+			for source := range mob {
+				pester(m, source)
+			}
+		}
+		w.pass(20 * time.Second)
+		script(w)
+	})
+}
+
+// A mob with the smallest envelopes cannot be told from a crowd, so honest claims get in by chance. A larger one that has got in must
+// then be bundled, and not make way for the mob's next.
+func TestAttackByDisplacingEveryLargerClaim(t *testing.T) {
+	besiegeNarrowWindows(t, 200, seal.SignatureCost, func(w *world) {
+		for range 10 {
+			content := w.content(w.coin(0), nil)
+			content.Data = make([]byte, 2000)
+			w.insistAt(w.referee.meet(must(content.Sign(w.cast.id, nil, w.cast.owners...)), true), w.honest())
+		}
+		w.await(w.unanswered)
+	})
+}
+
+// The liar has been sent the claims too, and shows them to each operator in a bundle that no other has. They must still be given room
+// before the mob's large envelopes, once the seats take them up themselves.
+func TestAttackByAMobOnClaimsThatALiarHasBundled(t *testing.T) {
+	besiegeNarrowWindows(t, 32, seal.MaxEnvelope, func(w *world) {
+		var envelopes []seal.Envelope
+		for range 20 {
+			envelopes = append(envelopes, w.insistAt(w.sign(w.coin(0), nil), w.honest()).envelope)
+		}
+		var show func()
+		show = func() {
+			for seat := range w.honest().Seats() {
+				w.tell(setOf(seat), 3, &wire.Bundle{Seat: 3, Number: w.Uint64N(1 << 32), Envelopes: envelopes})
+			}
+			w.after(2*time.Second, show)
+		}
+		show()
+		w.inTime(15*time.Second, "twenty claims", func() { w.await(w.unanswered) })
+	})
+}
