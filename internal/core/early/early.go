@@ -139,7 +139,8 @@ func (ms *Marks) Mark(b *lanes.Bundle, then func(good, first wire.Selection)) {
 			if m.First {
 				first.Add(i)
 			}
-			if fresh {
+			// Nobody repairs an update that is merely good, so liars can keep its mark alive. That must not keep an old frame too.
+			if fresh || !m.First {
 				ms.store(m)
 			}
 		}

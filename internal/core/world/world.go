@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -157,9 +158,14 @@ func (w *World) Draw(count int, among roster.Set) (drawn roster.Set) {
 	return drawn
 }
 
-// Accuse notes evidence, unless it is nil.
+// Accuse notes evidence, unless it is nil or a case against that seat in that epoch is waiting. Each must be verified, and one batch
+// can hold thousands of contradictions.
 func (w *World) Accuse(e *cert.Evidence) {
-	if e != nil {
+	alike := func(waiting *cert.Evidence) bool {
+		a, b := waiting.A.Header, e.A.Header
+		return a.Seat == b.Seat && a.Roster == b.Roster && a.Epoch == b.Epoch
+	}
+	if e != nil && !slices.ContainsFunc(w.Accusations, alike) {
 		w.Accusations = append(w.Accusations, e)
 	}
 }
