@@ -53,7 +53,7 @@ var safety = []mutation{
 	{"marking a change of roster first", earlyGo, theSeeds, []string{" && r.Name != record.RosterName && ms", " && ms"}},
 	{"marking good what is not valid", earlyGo, theSeeds, []string{"errs[i] != nil || !ms.mayMarkGood(r)", "!ms.mayMarkGood(r)"}},
 	{"marking good a claim that is not sealed", earlyGo, theSeeds, []string{"prevs[at].Owner.IsNobody()", "false"}},
-	{"forgetting good marks in a restart", earlyGo, theSeeds, []string{"if fresh {", "if fresh && m.First {"}},
+	{"forgetting good marks in a restart", earlyGo, theSeeds, []string{"if fresh || !m.First {", "if fresh && m.First {"}},
 	{"forgetting early endorsements in a restart", earlyGo, theSeeds, []string{"\t\t\tms.rivals[m.Record.Prev].early = m\n", ""}},
 	{"forgetting a good mark that the log still counts", earlyGo, theSeeds, []string{" && !counted[r.Digest()]", ""}},
 	{"trimming the frames that hold marks", termGo, theAttack("OnAnOldEarlyEndorsement"), []string{"floor = min(floor, t.marks.Land(t.lanes.Promised))", "t.marks.Land(t.lanes.Promised)"}},
@@ -154,10 +154,12 @@ var progress = []mutation{
 	{"sending claims whatever has been finished", itemsGo, "^TestRushBesideASlowOperatorAndFlatterers$", []string{"min(p.room, d.parts.Lanes.Window.Free())", "min(p.room, 1<<30)"}},
 	{"giving receipts whatever has been finished", lanesGo, "^TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes$", []string{"l.accepted.Free() > 0", "true"}},
 	{"a window that never narrows", "lanes/window.go", "^TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes$", []string{"max(size, w.least)", "max(size, w.most)"}},
-	{"giving liars the longest patience before an honest leader has had a long one", viewGo, theAttack("ByFeigningAQuickNetworkFromTheWorstSeats"), []string{
+	{"giving liars the longest patience before an honest leader has had a long one", viewGo, theAttack("ByFeigningAQuickNetworkUntilTheLiarsLead"), []string{
 		"return 2*l.term.Size.OneHonest() + 1", "return l.term.Size.OneHonest() + 2"}},
 	{"holding a slow network against a quick one", viewGo, "^TestBadLeadersInheritNoPatienceOnceTheNetworkIsSeenToBeQuick$", []string{"l.term.Now >= l.lateUntil", "l.lateUntil == 0"}},
-	{"keeping a narrow desk for the mob", itemsGo, theAttack("ByAMobOnNarrowWindows"), []string{"room.held[source] > 0 ||", "true ||"}},
+	{"keeping a narrow desk for the mob", itemsGo, theAttack("ByAMobOnNarrowWindows"), []string{"d.spare.held[source] == 0 &&", "false &&"}},
+	{"keeping the first frame of a mark that is merely good", earlyGo, theAttack("ByKeepingOneMarkAlive"), []string{"fresh || !m.First", "fresh"}},
+	{"checking every contradiction of a batch", worldGo, theAttack("ByConfessingThousandsOfTimes"), []string{"return a.Seat == b.Seat &&", "return false &&"}},
 	{"no early endorsement while an epoch runs its course", termGo, "^TestUpdatesGoOnWhileAnEpochThatIsClosingRunsItsCourse$", []string{" && t.hasRunItsCourse()) {", ") {"}},
 	{"complaining only once", orderGo, "^TestComplaintsThatWereLostAreMadeAgain$", []string{"\tl.complained = cert.Entry{}\n", ""}},
 	{"letting changes of roster outrun a shard", earlyGo, "^TestAChangeWaitsUntilEveryShardHasTakenUpTheLast$", []string{"r.Version > ms.TakenUp+1", "false"}},
