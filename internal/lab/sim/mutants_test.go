@@ -154,8 +154,9 @@ var progress = []mutation{
 	{"sending claims whatever has been finished", itemsGo, "^TestRushBesideASlowOperatorAndFlatterers$", []string{"min(p.room, d.parts.Lanes.Window.Free())", "min(p.room, 1<<30)"}},
 	{"giving receipts whatever has been finished", lanesGo, "^TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes$", []string{"l.accepted.Free() > 0", "true"}},
 	{"a window that never narrows", "lanes/window.go", "^TestRushBesideAStarvedOperatorAndLiarsWhoFillTheirLanes$", []string{"max(size, w.least)", "max(size, w.most)"}},
-	{"giving liars the longest patience before an honest leader has had a long one", viewGo, theAttack("ByFeigningAQuickNetworkUntilTheLiarsLead"), []string{
-		"return 2*l.term.Size.OneHonest() + 1", "return l.term.Size.OneHonest() + 2"}},
+	{"giving liars the longest patience before an honest leader has had a long one", viewGo, theAttack("ByFeigningAQuickNetworkFromTheWorstSeats"), []string{
+		"return 2*l.term.Size.OneHonest() + 1", "return l.term.Size.OneHonest() + 2",
+		"case changes < l.mostChanges():", "case changes < l.mostChanges() && !(l.prompt && l.number%2 != 0):"}},
 	{"holding a slow network against a quick one", viewGo, "^TestBadLeadersInheritNoPatienceOnceTheNetworkIsSeenToBeQuick$", []string{"l.term.Now >= l.lateUntil", "l.lateUntil == 0"}},
 	{"keeping a narrow desk for the mob", itemsGo, theAttack("ByAMobOnNarrowWindows"), []string{"d.spare.held[source] == 0 &&", "false &&"}},
 	{"keeping the first frame of a mark that is merely good", earlyGo, theAttack("ByKeepingOneMarkAlive"), []string{"fresh || !m.First", "fresh"}},
