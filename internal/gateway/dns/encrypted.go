@@ -75,10 +75,16 @@ func (s *server) serveHTTPS(ctx context.Context, listener net.Listener) {
 		Handler: mux, TLSConfig: &tls.Config{GetCertificate: s.Certificate.Current},
 		ReadTimeout: tcpPatience, WriteTimeout: tcpPatience + s.Timeout + resolveTimeout, IdleTimeout: 3 * tcpPatience,
 		MaxHeaderBytes: 4 * maxQuery, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxPipelined},
-		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), ConnContext: withBacklog,
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	server.ServeTLS(admit.NewGate(encryptedLimits).Listen(ctx, listener), "", "")
+}
+
+type backlogKey struct{}
+
+func withBacklog(ctx context.Context, _ net.Conn) context.Context {
+	return context.WithValue(ctx, backlogKey{}, new(backlog))
 }
 
 func (s *server) serveRequest(w http.ResponseWriter, r *http.Request) {
@@ -94,9 +100,15 @@ func (s *server) serveRequest(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not a DNS query", http.StatusBadRequest)
 		return
 	}
-	reply, err := s.exchange(r.Context(), packet, origin{overHTTPS, addrOf(r.RemoteAddr)})
+	from, unread := origin{overHTTPS, addrOf(r.RemoteAddr)}, r.Context().Value(backlogKey{}).(*backlog)
+	reply, err := s.exchange(r.Context(), packet, from)
 	if err != nil {
 		return // the client has gone
+	}
+	defer unread.release(reply)
+	if !s.keep(unread, from, reply) {
+		http.Error(w, "too many replies are unread", http.StatusTooManyRequests)
+		return
 	}
 	w.Header().Set("Content-Type", dohType)
 	w.Header().Set("Cache-Control", fmt.Sprintf("max-age=%d", shortestTTL(reply)))

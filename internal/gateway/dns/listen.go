@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -21,6 +22,9 @@ const (
 	tcpPatience = 10 * time.Second
 	// maxPipelined bounds one connection's queries in hand.
 	maxPipelined = 32
+	// maxUnread bounds the bytes of the replies that wait on one stranger's connection. Those in hand could otherwise take 2 MiB, and
+	// all the connections of a port 2 GiB.
+	maxUnread = 256 << 10
 	// udpSenders is how many descriptors send on the one UDP socket, since Go lets only one goroutine write to each.
 	udpSenders = 4
 )
@@ -94,13 +98,32 @@ func (s *server) serveTCP(ctx context.Context, listener net.Listener) {
 	admit.NewGate(connectionLimits).Serve(ctx, listener, func(conn *admit.Conn) { s.serveConn(ctx, conn, overTCP) })
 }
 
+// A backlog counts the bytes of the replies that one connection has yet to take.
+type backlog struct{ bytes atomic.Int64 }
+
+// keep counts a reply until it is given to release, and reports whether there is room for it.
+func (s *server) keep(b *backlog, to origin, reply []byte) bool {
+	return b.bytes.Add(int64(len(reply))) <= maxUnread || s.isClient(to.addr)
+}
+
+func (b *backlog) release(reply []byte) { b.bytes.Add(-int64(len(reply))) }
+
 // serveConn replies to pipelined queries in whatever order they finish (RFC 7766). A peer that stops reading holds up
-// only this goroutine.
+// only this goroutine, and is cut off if it leaves too much unread.
 func (s *server) serveConn(ctx context.Context, conn net.Conn, over transport) {
 	from := origin{over, addrOf(conn.RemoteAddr().String())}
 	owed, replies := make(chan struct{}, maxPipelined-1), make(chan []byte, maxPipelined)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	unread := new(backlog)
+	send := func(reply []byte) {
+		if s.keep(unread, from, reply) {
+			replies <- reply
+		} else {
+			stop()
+		}
+	}
 	go func() {
 		defer close(owed)
 		for reader := bufio.NewReader(conn); ; {
@@ -110,7 +133,7 @@ func (s *server) serveConn(ctx context.Context, conn net.Conn, over transport) {
 			}
 			select {
 			case owed <- struct{}{}:
-				s.accept(packet, from, func(reply []byte) { replies <- reply })
+				s.accept(packet, from, send)
 			case <-ctx.Done():
 				return
 			}
@@ -123,6 +146,7 @@ func (s *server) serveConn(ctx context.Context, conn net.Conn, over transport) {
 			if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply...)); err != nil {
 				return
 			}
+			unread.release(reply)
 		case <-ctx.Done():
 			return
 		}
