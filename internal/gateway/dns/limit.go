@@ -23,7 +23,7 @@ import (
 const (
 	// provenFactor is how many times Config.RateLimit that budget is.
 	provenFactor = 250
-	// Each lookup after the first counts as another query, and so do so many bytes of a reply, and of data that had to be parsed.
+	// Each lookup after the first counts as another query, and so do so many bytes of an answer, and of data that had to be parsed.
 	// The worst 4 KiB take 6 ms to parse.
 	replyBytes, parsedBytes = 1024, 32
 	// unprovenParsing is how much data may be parsed for a query whose source has no budget of its own to pay from.
@@ -75,6 +75,11 @@ func (l *limiter) bucketOf(addr netip.Addr) *bucket {
 // charge pays for so many more replies, with a debt if need be.
 func (l *limiter) charge(addr netip.Addr, replies int) {
 	l.bucketOf(addr).paidUntil.Add(int64(replies) * int64(l.interval))
+}
+
+// overdrawn reports whether a network owes as much again as its burst.
+func (l *limiter) overdrawn(addr netip.Addr, now time.Time) bool {
+	return time.Duration(l.bucketOf(addr).paidUntil.Load()) > now.Sub(l.began)+2*time.Second
 }
 
 func (l *limiter) judge(addr netip.Addr, now time.Time) verdict {
@@ -129,7 +134,27 @@ func (s *server) limit(q *query) (within bool) {
 		q.askForProof()
 		return false
 	case q.standing == realAddress && s.provenLimiter.judge(q.payer(), now) != answered:
+		q.turnAway()
+		return false
+	}
+	return true
+}
+
+// turnAway replaces the reply with one for a source that cannot pay.
+func (q *query) turnAway() {
+	if q.standing == unproven {
+		q.verdict = slipped
+		q.askForProof()
+	} else {
 		q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "too many queries from your network")
+	}
+}
+
+// affordAnswer turns q away if its source has run up a debt while the lookup was out. An answer is paid for once it is made, and
+// thousands of queries can be let in before the first of them is. If it returns false, the reply is complete.
+func (s *server) affordAnswer(q *query) bool {
+	if q.standing != ownClient && s.provenLimiter.overdrawn(q.payer(), time.Now()) {
+		q.turnAway()
 		return false
 	}
 	return true
@@ -153,8 +178,7 @@ func (s *server) charge(q *query, queries int) {
 // affordParsing pays for parsing the data that q holds. If it returns false, the reply is complete.
 func (s *server) affordParsing(q *query) bool {
 	if q.parsed += len(q.holding.data); q.standing == unproven && q.parsed > unprovenParsing {
-		q.verdict = slipped
-		q.askForProof()
+		q.turnAway()
 		return false
 	}
 	s.charge(q, len(q.holding.data)/parsedBytes)

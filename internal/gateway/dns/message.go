@@ -58,6 +58,7 @@ type query struct {
 	verdict  verdict
 	standing standing
 	parsed   int // bytes of data that had to be parsed for it
+	made     int // bytes of its answer, even if that did not fit in the reply
 	padded   bool
 	name     string // in lower case; it moves along a chain of CNAMEs
 	qtype    uint16
@@ -184,6 +185,7 @@ func (q *query) wantsDNSSEC() bool { return q.opt != nil && q.opt.Do() }
 // pack encodes the reply. Nothing in it is optional, glue included, so one that does not fit is sent empty and truncated.
 func (q *query) pack() []byte {
 	packet, err := q.packOnce()
+	q.made = len(packet)
 	switch {
 	case err != nil || q.from.transport != overUDP && len(packet) > q.room:
 		q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "the answer does not fit in a message")

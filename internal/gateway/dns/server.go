@@ -246,7 +246,7 @@ func (s *server) reply(q *query) {
 	if q.verdict != dropped {
 		packet = q.pack()
 	}
-	s.charge(q, len(packet)/replyBytes)
+	s.charge(q, q.made/replyBytes)
 	s.metrics.count(q)
 	q.send(packet)
 }
@@ -269,7 +269,7 @@ func (s *server) advance(q *query) (done bool) {
 		if !held {
 			return false
 		}
-		done = s.answer(q)
+		done = !s.affordAnswer(q) || s.answer(q)
 	}
 	return true
 }

@@ -1,0 +1,66 @@
+package dns
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/client"
+)
+
+// A distant registry takes a while over each lookup, so a whole burst is let in before any of it has been answered.
+type distant struct{ Registry }
+
+func (d distant) LookupAsync(name string, deadline time.Time, done func(*client.Result, error)) {
+	time.AfterFunc(time.Millisecond, func() { d.Registry.LookupAsync(name, deadline, done) })
+}
+
+// An answer of 280 KiB takes 6 ms to make and to sign. It fits in no message, so the reply that is sent for it is small.
+func TestAnAnswerThatDoesNotFitIsPaidFor(t *testing.T) {
+	data := "$ORIGIN " + strings.Repeat("a.", 119) + "a\nhuge.ark. TXT x\n"
+	for i := range 70 {
+		data += fmt.Sprintf(" HIP 2 %02x AwEA %s\n", i, strings.Repeat("a ", 16))
+	}
+	packet := must(request("huge.ark.", dns.TypeHIP).Pack())
+	for _, over := range []transport{overTCP, overUDP} {
+		for _, burst := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				s := must(newServer(Config{Client: distant{&fake{more: map[string]string{"huge.ark": data}}}, Key: newKey(t), RateLimit: 2}))
+				go s.runWorker(t.Context())
+				must(s.exchange(t.Context(), packet, local)) // The data need not be parsed again.
+
+				var made atomic.Int64
+				var queries sync.WaitGroup
+				for i := range byte(100) {
+					from := origin{over, netip.AddrFrom4([4]byte{192, 0, 2, 1})}
+					if over == overUDP { // It can be forged.
+						from.addr = netip.AddrFrom4([4]byte{10, 0, i, 1})
+					}
+					queries.Add(1)
+					q := &query{packet: packet, from: from, arrived: time.Now()}
+					q.send = func([]byte) {
+						if q.verdict == answered && q.reply.Rcode != dns.RcodeRefused {
+							made.Add(1)
+						}
+						queries.Done()
+					}
+					s.pending <- struct{}{}
+					if s.work <- q; !burst {
+						queries.Wait()
+					}
+				}
+				// Each is worth 280 queries, of a budget of 500.
+				if queries.Wait(); made.Load() == 0 || made.Load() > 5 {
+					t.Errorf("over %s, in a burst: %v, the answer was made %d times", over, burst, made.Load())
+				}
+			})
+		}
+	}
+}
