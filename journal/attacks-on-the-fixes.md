@@ -38,6 +38,23 @@ It ran 1,523 random runs that were biased towards the seams, and about 60 script
 It found [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md), [retired-at-the-wrong-time](bug-retired-at-the-wrong-time.md) and [other-shards-log](bug-other-shards-log.md). Nobody else has attacked their cures.
 The fixes of revived-mark, last-frame-of-a-term, outgoing-operator and signing-after-a-failure have had only reading and random runs, and no new script.
 
+## Outside the core
+
+One more attacker read the clients, the three verifiers, the page, mirrors, relays, audits, the gateways and the owner's commands. It found no way to pass an old record off as fresh to a reader that knows the roster, or to read a claim early. It did find these, which are fixed.
+
+| What gave | |
+|---|---|
+| A version that retired keys had made up went on counting as seen, so `ark set` overwrote unseen data and `ark watch` was silent | [forgery-counts-as-seen](bug-forgery-counts-as-seen.md) |
+| One network could take 28 cores of a DNS gateway, by the time that one query took | [uncharged-answers](bug-uncharged-answers.md) |
+| One address could have a DNS gateway hold 261 MiB | [unread-dns-replies](bug-unread-dns-replies.md) |
+| Retired keys could pad a true change of roster, for good | [padded-change](bug-padded-change.md) |
+| The last cure of the burst of outcomes, in three ways | [watch-burst](bug-watch-burst.md) |
+| The HTTP API could call a saved update refused | [recall-refused](bug-recall-refused.md) |
+| A DNS gateway's cache outlasted a suspension | [cached-across-a-suspension](bug-cached-across-a-suspension.md) |
+| A bad address crashed the Python verifier, which also did not follow operators that had moved | [python-addresses](bug-python-addresses.md) |
+
+All were found by reading, and shown in one process. Nobody else has attacked their cures. Its only random runs were 700 lists of true and forged changes of roster, on which Go, JavaScript and Python agreed.
+
 ## New seeds
 
 At a7a92e8, seeds 7,000,001 to 7,012,000 of the simulator broke no promise. The slowest to settle after its storm took 42 s, where 60 are allowed. The core has had two small changes since.

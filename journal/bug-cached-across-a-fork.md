@@ -10,4 +10,6 @@
 
 **Tried against it.** The other places that keep what was proven were read. A mirror exits, and `ark zone serve` verifies its checkpoints again whenever it uses them.
 
+**A later attack** found that the cache also [outlasted a suspension](bug-cached-across-a-suspension.md).
+
 **What is left.** Resolvers and secondaries keep what they were given until it expires.

@@ -14,4 +14,6 @@
 
 **A second reader** drew 16,000 lookups with 2,000 queries from forged networks, where one real network could draw 500. All sources that have not shown their addresses now share one such budget, and beyond it are told to come back with a cookie or over TCP: `TestForgedAddressesShareOneBudget`. So by default a gateway answers at most 5,000 strangers' queries a second over UDP without a cookie.
 
+**A later attack** went round the budget with answers that are [too large to send](bug-uncharged-answers.md), and with [replies that it did not read](bug-unread-dns-replies.md).
+
 **What is left.** A forged flood sends real resolvers that have no cookies to TCP, and the gateway must still read each packet. The cache of proofs, which is off by default, is bounded by names, so it can take 400 MB.

@@ -23,4 +23,6 @@ A true fork no longer stops a mirror: it logs the error, and stays behind.
 **An independent attack.** A mirror asked its upstream only for changes beyond its own, so a forged branch as long as the true one stayed hidden beside an honest upstream. It now asks for all that it has not had from that upstream.
 The test is `TestAMirrorComparesItsChangesOfRosterWithItsUpstreams`.
 
+**A later attack** read for recent records, statements and stored rosters that outlive a change. It found only that a mirror would keep a [padded change](bug-padded-change.md).
+
 **What is left.** A mirror that reaches no honest server is deceived until it does.

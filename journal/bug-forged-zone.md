@@ -19,4 +19,6 @@
 
 **An independent attack.** By reading, it tried a change of roster at each step of a download and an audit, and a forgery that follows pages which were audited before. None is published once an honest operator has answered.
 
+**A later attack** read for an edition that outlives its checkpoint, a change of roster in the middle of an audit, and a fork in the middle of a survey. It found nothing.
+
 **What is left.** Whoever reaches no honest server is deceived until it does. Secondaries keep a forged zone until the primary has heard from 9 operators, and resolvers keep an answer for its TTL.

@@ -17,4 +17,6 @@ Letting a restart lapse with its signers was no help against that, since the for
 
 **A second reader** found two ways round the fix, [after a rescue](bug-fork-after-a-rescue.md) and [in a DNS gateway's cache](bug-cached-across-a-fork.md). The proof that a reader must stop was checked, and holds for one that followed the true chain early too. The threat model now says why.
 
+**A later attack** had grafts among the 700 random lists of [rival-change](bug-rival-change.md), and none was believed after the true list.
+
 **What is left.** An operator keeps the branch that it had first, so it must be set up with the newest changes. Python remembers nothing between runs.

@@ -13,3 +13,5 @@
 **The cost.** A machine that only signed the draft needs one `ark lookup` before it lists the name.
 
 **An independent attack.** By reading, it tried a kill between the two notes, and other commands while a claim is pending. The note `wanted` is written first, and those commands send the sealed claim before they look anything up.
+
+**A later attack** read `list`, `watch`, `renew` and `submit` beside a claim that is drafted, timed or pending, and found no lookup of its name.

@@ -10,4 +10,6 @@
 
 **Tried against it.** A retired key's mirror, which refused before the news of the change came, was a fifth liar. That is the second half of the fix.
 
+**A later attack** read every way in which an honest mirror can give the fifth 422, and found [recall-refused](bug-recall-refused.md).
+
 **What is left.** A client that has not heard of a change still counts the retired key, as [every reader does](../docs/threat-model.md#retired-keys).

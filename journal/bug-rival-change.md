@@ -17,4 +17,6 @@ Naming a roster by its content would have missed those two as well. Once the con
 **A second reader** held the three verifiers against each other. Go took a rival that was followed by another rival of the same version for a firm branch, where JavaScript and Python did not. Go now agrees with them, and a vector shows it.
 All three then judged 1,754 further cases: 500 random sequences of true and forged lists, 300 mixed files, and published proofs under each of nine rosters. They accepted the same ones, and differed only in which of several faults they named.
 
+**A later attack** ran 700 random mixes of true changes, forged branches and rescues through the Go, JavaScript and Python verifiers. All three agreed. In Go, each ended on the true chain or at a fork once it had the true list, and recalled the same state. It found [padded-change](bug-padded-change.md) by reading.
+
 **What is left.** A reader is deceived until an honest server reaches it, which [cannot be helped](../docs/threat-model.md#retired-keys). Longer forgeries are [grafted-rescue](bug-grafted-rescue.md).

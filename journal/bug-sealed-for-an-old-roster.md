@@ -28,4 +28,6 @@ Claims now depend on lookups: while those are shed, `Submit` is refused and `Sav
 **An independent attack.** The Go client needed a proof only for an envelope's first seat. If that seat lost it, the envelope went to others without one, however much later. Every hedge and retry now needs a proof, as in the browser.
 So a claim that takes over 3 s costs a lookup every 3 s, and is not hedged while lookups fail. The test is `TestAClaimGoesToNoFurtherSeatOnceItsProofHasLapsed`.
 
+**A later attack** read, in Go and JavaScript, for a hedge or a new sealing that leaves without a proof, a proof from a caller's own nonce, and a proof across a change of roster. It found nothing.
+
 **What is left.** A claim is as secret as a lookup is fresh. Nine keys of the only roster that a client knows can forge the proof, if they answer before any honest server: see [the threat model](../docs/threat-model.md#retired-keys).

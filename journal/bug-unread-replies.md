@@ -14,4 +14,6 @@
 
 **A second reader** took the bound away, and `TestRepliesThatNobodyReadsStayWithinTheBuffers` failed with 60 MiB held where 16 are allowed.
 
+**A later attack** found that charging by size did not bound [DNS replies](bug-unread-dns-replies.md).
+
 **What is left.** A reply is encoded before it is counted. A mob of a few hundred addresses can make a slow reader of a megabyte the largest holder.

@@ -11,3 +11,5 @@
 **The cost.** After a rescue, a watch reports each name's whole history when it starts, also one that was kept, until the name has been looked up or written to from that home.
 
 **An independent attack.** By reading, it tried a watch that learns of the rescue from its first lookup, and a history that cannot be read. The first is reported. In the second the watch says that the name is unreadable, and shows the new owner.
+
+**A later attack** found that retired keys could silence the watch in the same way, with no rescue: [forgery-counts-as-seen](bug-forgery-counts-as-seen.md).
