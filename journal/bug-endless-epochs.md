@@ -14,4 +14,14 @@
 
 **Tried against it.** A second reader found two ways to [keep an operator out of every epoch](bug-baited-out-of-every-epoch.md), and both are fixed. Against the early endorsements in a closing epoch, there were 161 random runs of the simulator, mostly of four seats, in which liars asked to rejoin about ten times a second amid rival updates. No early certificate was lost.
 
+**In a rush.** In the simulator's landrush, four liars ended an epoch whenever the default rules let them, for 80 s. Each figure is the least and the most of eight stretches of 10 s, in one run.
+
+| Claims saved a second | No epoch ends | Liars end epochs |
+|---|--:|--:|
+| All honest operators are well | 19,700 to 20,300 | 12,100 to 20,000 |
+| One has half of its link | 9,800 to 10,900 | 5,000 to 8,800 |
+| One has a tenth of its processor | 1,100 to 1,700 | 1,500 to 3,000 |
+
+So it slows the registry and does not stop it. The p99 of the claims that were saved rose from 0.8, 3.5 and 8.0 s to 3.2, 9.6 and 16 s.
+
 **What is left.** An update waits for the log at the very end of an epoch, so a liar that asks to rejoin makes it wait for bad leaders as a claim does. Liars who could keep an honest operator out of each epoch for more than 4.2 s could still end it empty. The two ways that are known have been closed.
