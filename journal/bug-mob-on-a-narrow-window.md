@@ -10,4 +10,6 @@
 
 **The cost.** A desk under a mob may hold half as many claims again.
 
+**Tried against it.** The first cure gave way twice. The spare room was proposed by the reader who broke that, and so is not covered by that attack.
+
 **What is left.** By arithmetic, 240 addresses with the smallest envelopes fill the narrowest window and its spare room, and cannot be told from a crowd. Honest claims then get in by chance.

@@ -10,4 +10,6 @@
 
 **The cost.** Nothing.
 
-**What is left.** A leader that has restarted has heard nothing, and is still relayed the backlog by each peer.
+**Tried against it.** The leader was down for a minute while liars reported at their full rate. Each peer then relayed it 64 MB in one message, which is more than a server takes, so the script broke that connection each time. Recaps are paced, so the links work in between, and the leader was replaced. A claim took 7.5 s. `TestAttackByABacklogThatBreaksTheLeadersConnections` is a shorter run of that.
+
+**What is left.** A leader that has restarted has heard nothing, and is still relayed the backlog by each peer. That costs a change of leader.

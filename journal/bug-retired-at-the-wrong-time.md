@@ -9,3 +9,6 @@
 **The tests.** `TestAnOperatorThatRetiresWhileItResumesStaysRetired` and `TestARetiredOperatorHelpsToEndAnEpochInWhichItWasSeatedAgain` in the simulator, each with a mutation.
 
 **The cost.** Nothing.
+
+**Tried against it.** An outgoing operator was the only honest one with its roster's last checkpoint when it retired, and then all restarted. It handed that checkpoint on: `TestARetiredOperatorHandsOnTheCheckpointThatOnlyItHas`.
+One that a forgery had retired, and whose seat was then truly taken, did not help to end its last epoch. But it had lost its memory to the forgery, and so was a fifth fault.
