@@ -24,6 +24,6 @@
 
 So it slows the registry and does not stop it. The p99 of the claims that were saved rose from 0.8, 3.5 and 8.0 s to 3.2, 9.6 and 16 s.
 
-A third reader had liars ask for the end of every epoch, so that a distant operator's request to rejoin would always name one that was over. They run out of rejoins first. With that operator 150 ms to 1 s away, names could be read again after 2 to 10 s: `TestAttackByOutrunningARequestToRejoin`.
+A third reader had liars ask for the end of every epoch, so that a distant operator's request to rejoin would always name one that was over. It was granted all the same. With that operator 150 ms to 1 s away, names could be read again after 2 to 10 s: `TestAttackByOutrunningARequestToRejoin`.
 
 **What is left.** An update waits for the log at the very end of an epoch, so a liar that asks to rejoin makes it wait for bad leaders as a claim does. Liars who could keep an honest operator out of each epoch for more than 4.2 s could still end it empty. The two ways that are known have been closed.
