@@ -14,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/server/rescue"
+	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
@@ -54,7 +55,13 @@ func (a *app) halt(s *operatorSetup, out string) error {
 		return err
 	}
 	defer data.Close()
+	if data.Left { // The key may be running at its new place.
+		return s.explainCustody(custody.ErrLeft)
+	}
 	survey, err := rescue.Halt(data, s.genesis, s.Shard, s.key)
+	if err == nil && data.HasLog {
+		err = data.Begin() // No copy from before the halt may pass for this directory.
+	}
 	if err != nil {
 		return err
 	}

@@ -247,6 +247,51 @@ func TestNothingElseIsTakenForARestore(t *testing.T) {
 	}
 }
 
+// The log alone takes a blank sector in its last frame for a write that a crash cut short, of which nobody was told.
+func TestALastFrameThatWasSyncedAndHasGoneBlankIsLostMemory(t *testing.T) {
+	m := newMachine(t)
+	m.run(3)
+	files := m.backUp(m.Data)
+	log := files["wal-0000000000000000"]
+	clear(log[len(log)-512:])
+	m.rewind(m.Data, files)
+	m.wantFrames(0)
+}
+
+// A directory in the place of a new file stops a step just where a full disk or a power cut would.
+func TestAStepThatFailsAtAnyWriteCostsNothingAndExcusesNothing(t *testing.T) {
+	steps := map[string]func(*Dir) error{
+		"start":    func(d *Dir) error { return errors.Join(d.Begin(), d.NoteRun(1)) },
+		"move out": (*Dir).MoveOut,
+		"move in":  (*Dir).MoveIn,
+	}
+	for name, step := range steps {
+		for _, file := range []string{"data/stamp.new", "keep/progress.new", "keep/keys.new"} {
+			for _, restored := range []bool{false, true} {
+				m := newMachine(t)
+				m.start()
+				m.write(2)
+				old := m.backUp(m.Data)
+				m.write(1)
+				m.stop()
+				obstacle := filepath.Join(filepath.Dir(m.Data), file)
+				m.check(os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
+				if m.do(step) == nil {
+					t.Fatalf("%s does not write %s", name, file)
+				}
+				m.check(os.RemoveAll(obstacle))
+				want := 3
+				if restored {
+					m.rewind(m.Data, old)
+					want = 0
+				}
+				m.check(errors.Join(m.do((*Dir).MoveOut), m.do((*Dir).MoveIn)))
+				m.wantFrames(want)
+			}
+		}
+	}
+}
+
 // moveOut returns a machine that has been left, and a copy of its directory.
 func moveOut(t *testing.T) (*machine, backup) {
 	m := newMachine(t)

@@ -142,15 +142,22 @@ func readSegments(dir string) (map[uint64]position, error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	}
-	segments := map[uint64]position{}
+	segments, lastName := map[uint64]position{}, ""
 	for _, name := range names {
 		if first, ok := wal.Segment(name); ok {
 			path := filepath.Join(dir, name)
 			if info, err := os.Stat(path); err == nil {
 				segments[first] = position{first, uint64(info.Size()), birth(path)}
+				lastName = name
 			} else if !errors.Is(err, os.ErrNotExist) { // An operator that runs may just have trimmed it.
 				return nil, err
 			}
+		}
+	}
+	// A frame that was synced and has since gone blank looks like a torn one to the log. Only the keep can tell.
+	if first, ok := wal.Segment(lastName); ok {
+		if contents, err := os.ReadFile(filepath.Join(dir, lastName)); err == nil { // The log itself deals with one that cannot be read.
+			segments[first] = position{first, uint64(wal.Untorn(contents)), segments[first].born}
 		}
 	}
 	return segments, err

@@ -158,20 +158,9 @@ func (l *Log) replay(first uint64, last bool) (frames [][]byte, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	at := 0
-	if bytes.HasPrefix(data, preamble) {
-		for at = sector; at < len(data); {
-			h, payload, ok := parseFrame(data, at)
-			if !ok {
-				break
-			}
-			frames = append(frames, payload)
-			l.mark = h.mark
-			at += h.frameSize()
-		}
-	}
+	at, crashed := walk(data, func(h header, payload []byte) { frames, l.mark = append(frames, payload), h.mark })
 	if at < len(data) {
-		if crashed := at == 0 && tornPreamble(data) || at > 0 && torn(data, at); !last || !crashed {
+		if !last || !crashed {
 			return nil, fmt.Errorf("%w at byte %d", ErrCorrupt, at)
 		}
 		if err := file.Truncate(int64(at)); err != nil {
@@ -186,6 +175,30 @@ func (l *Log) replay(first uint64, last bool) (frames [][]byte, err error) {
 		l.file = file
 	}
 	return frames, nil
+}
+
+// walk visits the sound frames with which a segment begins. It returns where they end, and whether a crash explains whatever follows.
+func walk(segment []byte, visit func(h header, payload []byte)) (at int, crashed bool) {
+	if !bytes.HasPrefix(segment, preamble) {
+		return 0, tornPreamble(segment)
+	}
+	for at = sector; at < len(segment); {
+		h, payload, ok := parseFrame(segment, at)
+		if !ok {
+			return at, torn(segment, at)
+		}
+		visit(h, payload)
+		at += h.frameSize()
+	}
+	return at, false
+}
+
+// Untorn returns the size of a log's last segment, less what Open would cut off as a write that a crash has interrupted.
+func Untorn(segment []byte) int {
+	if at, crashed := walk(segment, func(header, []byte) {}); crashed {
+		return at
+	}
+	return len(segment)
 }
 
 // tornPreamble reports whether a crash explains a segment without a sound preamble, which is synced before the first frame.

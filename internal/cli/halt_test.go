@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/store/custody"
+)
+
+// preparedOperator returns the setup of an operator whose directory has a log, and a way to run a command on it.
+func preparedOperator(t *testing.T) (*operatorSetup, func(args ...string) error) {
+	dir := t.TempDir()
+	config := filepath.Join(dir, "operator.toml")
+	must(keyfile.Generate(filepath.Join(dir, "operator.key")))
+	must(0, files.WriteJSON(files.Create, filepath.Join(dir, "genesis.json"), newCeremony().v.Genesis()))
+	must(0, os.WriteFile(config, fmt.Appendln(nil, "genesis = 'genesis.json'\nkey = 'operator.key'\ndata = 'data'\nlisten = '127.0.0.1:1'"), 0o600))
+	ark := func(args ...string) error {
+		root := (&app{stdout: io.Discard, stderr: io.Discard}).root()
+		root.SetArgs(append(args, "--config", config, "--home", dir))
+		return root.ExecuteContext(t.Context())
+	}
+	must(0, ark("operator", "init"))
+	return must(readOperatorSetup(config)), ark
+}
+
+// Its survey would say that the key has halted, and show all that it has said, while the key went on at its new place.
+func TestAPlaceThatAnOperatorHasLeftGivesNoSurvey(t *testing.T) {
+	_, ark := preparedOperator(t)
+	survey := filepath.Join(t.TempDir(), "survey")
+	must(0, ark("operator", "move", "out"))
+	if err := ark("rescue", "halt", "--out", survey); exitCode(err) != exitUsage {
+		t.Fatalf("it ends with %v", err)
+	}
+	must(0, ark("operator", "move", "in"))
+	must(0, ark("rescue", "halt", "--out", survey))
+}
+
+// The snapshot has the whole log, but not the halt. An operator that ran from it would vote on after it had given its survey.
+func TestASnapshotFromBeforeAHaltIsAnOldOne(t *testing.T) {
+	s, ark := preparedOperator(t)
+	stamp := filepath.Join(s.Data, "stamp")
+	before := must(os.ReadFile(stamp))
+	must(0, ark("rescue", "halt", "--out", filepath.Join(t.TempDir(), "survey")))
+	if found := must(custody.Inspect(s.paths(), s.key.Public())); found.Restored != "" {
+		t.Fatal("the halt itself is taken for a restore, since", found.Restored)
+	}
+	must(0, os.Remove(filepath.Join(s.Data, "halted")))
+	must(0, os.WriteFile(stamp, before, 0o600))
+	if must(custody.Inspect(s.paths(), s.key.Public())).Restored == "" {
+		t.Error("the snapshot is not recognised")
+	}
+}
+
+// The command tells whoever has named the wrong directory to halt again.
+func TestHaltingAnEmptyDirectoryByMistakeCostsTheRightOneNothing(t *testing.T) {
+	s, ark := preparedOperator(t)
+	must(0, ark("operator", "move", "in"))
+	must(0, os.Rename(s.Data, s.Data+"-unmounted"))
+	must(0, ark("rescue", "halt", "--out", filepath.Join(t.TempDir(), "survey")))
+	s.Data += "-unmounted"
+	if found := must(custody.Inspect(s.paths(), s.key.Public())); found.Restored != "" {
+		t.Error("it is taken for a restore, since", found.Restored)
+	}
+}
