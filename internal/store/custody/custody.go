@@ -111,7 +111,7 @@ func (d *Dir) Prepare() error {
 	if d.RanUnder > 0 || d.Left || d.records.keysDamaged {
 		return ErrHasRun
 	}
-	return stampFormat.Write(d.Dir, &stamp{run: d.records.progress.run + 1})
+	return stampFormat.Write(d.Dir, &stamp{run: d.records.nextRun()})
 }
 
 // Begin must come before the operator writes to its log. Every copy that was made of the directory until now is then an old one.
@@ -150,7 +150,7 @@ func (d *Dir) MoveIn() error {
 // stamp begins the next run. The data directory comes first, so that a crash cannot leave it behind the keep.
 func (d *Dir) stamp(s stamp) error {
 	r := d.records
-	s.run = max(r.stamp.run, r.progress.run) + 1
+	s.run = r.nextRun()
 	if err := writeStamp(d.Dir, r.Data, s); err != nil {
 		return err
 	}

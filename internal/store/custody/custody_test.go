@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/wal"
@@ -245,6 +247,20 @@ func TestNothingElseIsTakenForARestore(t *testing.T) {
 			m.wantFrames(3)
 		})
 	}
+}
+
+// The machine is lost, and the operator rejoins on another. Then the old disk is found, whose files are no copies, and has seen more starts.
+func TestAnOldDiskIsRecognisedBesideAKeepThatWasMadeSince(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, m := newMachine(t), newMachine(t)
+		for range 3 {
+			old.run(1)
+		}
+		time.Sleep(time.Minute)
+		m.run(1)
+		m.Data = old.Data
+		m.wantFrames(0)
+	})
 }
 
 // The log alone takes a blank sector in its last frame for a write that a crash cut short, of which nobody was told.

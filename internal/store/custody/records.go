@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -38,7 +39,7 @@ func codeFixed(c *codec.Codec, numbers ...*uint64) {
 
 // A stamp is written to the data directory at each start.
 type stamp struct {
-	run    uint64   // counts the starts
+	run    uint64   // grows with each start
 	born   uint64   // the birth of the stamp's own file, or 0 if that is not known
 	moving bool     // a copy is expected,
 	end    position // and its log must reach this far
@@ -161,6 +162,12 @@ func readSegments(dir string) (map[uint64]position, error) {
 		}
 	}
 	return segments, err
+}
+
+// nextRun is above every run that either directory knows of. It also keeps up with the clock, or a keep that was made after a machine
+// had been lost would count from 1, and that machine's disk would seem the newer. A wrong clock accuses nobody.
+func (r *records) nextRun() uint64 {
+	return max(r.stamp.run+1, r.progress.run+1, uint64(max(0, time.Now().UnixNano())))
 }
 
 // end returns how far the log in the data directory goes.
