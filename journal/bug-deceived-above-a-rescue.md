@@ -12,4 +12,6 @@ So the forged epoch is below the restart. All that was signed in it is void, and
 
 **The cost.** Checkpoints after a rescue have numbers of twelve digits, and the numbers last for 65,000 rescues. No format changes. `ark rescue apply` takes the number from the signed plan, but a plan can be checked only by the release that made it.
 
+**Tried against it**, by reading: mirrors and plans, which have no such bound but need five seated signers; a second rescue; and an overflow of the restart's number. Nothing gave.
+
 **What is left.** A rescue that protocol version 2 has made restarted only ten or twenty million on. An operator that has not heard of that one can still be led above it, falls silent when it hears, and needs a new key.

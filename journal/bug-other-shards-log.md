@@ -9,3 +9,6 @@
 **The tests.** `TestAnOperatorOnAnotherShardsLogRejoins` in the simulator, and a mutation that takes the fix out.
 
 **The cost.** Nothing.
+
+**Tried against it.** In 200 random runs an operator was started on a log from any moment of another shard, amid restarts and changes of epoch, with its own ledger or none. It always counted its memory as lost, and not again at its next restart.
+A log whose last epoch has no batch would pass, but in the one script that aimed at that, the epoch's first frame had one. The log of the same shard in another registry did pass.

@@ -11,4 +11,6 @@ And `ark rescue plan` still [accepted a newcomer with another seat's name](bug-o
 
 **Tried against it.** A second reader gave a rescue the seats `2` and `3`, with a liar called `3` in seat 2. Both meant seat 2, so one newcomer was dropped without a word, and seat 3 stayed. That is now refused (`TestARescueCannotReplaceOneSeatTwice`). `ark roster propose` was only read.
 
+A third reader tried 14 more ways to name a seat twice or wrongly: `2` with `02` or `+2`, a name with its number, one file or one key for two seats, a newcomer's own name, and seats that do not exist. All were refused but one, which gives a newcomer the name of a seat that is replaced too, and is sound.
+
 **What is left.** A seat whose number is another operator's name must be given by its own name, or with a leading zero. The bare number means the operator of that name.
