@@ -6,7 +6,7 @@ An attack on [the keep](bug-five-old-disks.md) found these. In each an operator 
 |---|---|---|---|
 | A lost machine's disk was attached again after the operator had rejoined on a new one | The new keep counted starts from 1, and the old disk had seen more | A start's number is at least the time | `TestAnOldDiskIsRecognisedBesideAKeepThatWasMadeSince` |
 | A sector of the log's last frame went blank after it had been synced, and the frame was dropped as torn | The keep's note was compared with the size of the file | It is compared with what the log would keep | `TestALastFrameThatWasSyncedAndHasGoneBlankIsLostMemory` |
-| A snapshot from just before `ark rescue halt` would run on after its survey had been given | It had the whole log, and the keep knew nothing of the halt | A halt counts as a start, if there is a log | `TestASnapshotFromBeforeAHaltIsAnOldOne` |
+| A snapshot from just before `ark rescue halt` would run on after its survey had been given | It had the whole log, and the keep knew nothing of the halt | A halt counts as a start, if the directory has a current log | `TestASnapshotFromBeforeAHaltIsAnOldOne` |
 | A place that an operator had been moved out of gave a survey, which said that the key had halted and remembered | Only `run` and `apply` looked for a move | `halt` refuses too | `TestAPlaceThatAnOperatorHasLeftGivesNoSurvey` |
 
 **The cost.** A start reads the log's last segment once more. No format changes.

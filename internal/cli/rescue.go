@@ -59,7 +59,7 @@ func (a *app) halt(s *operatorSetup, out string) error {
 		return s.explainCustody(custody.ErrLeft)
 	}
 	survey, err := rescue.Halt(data, s.genesis, s.Shard, s.key)
-	if err == nil && data.HasLog {
+	if err == nil && data.HasLog && data.Restored == "" {
 		err = data.Begin() // No copy from before the halt may pass for this directory.
 	}
 	if err != nil {
