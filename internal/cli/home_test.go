@@ -21,15 +21,15 @@ type user struct {
 	*testing.T
 	cluster  *inproc.Cluster
 	home     string
-	dropping atomic.Pointer[context.CancelFunc] // while it is set, every write is lost on its way, and calls this
-	asked    sync.Map                           // the hashes of the names that any server has been asked for
+	dropping atomic.Pointer[func() bool] // a connection that is made while this is set asks it, of each write, whether that is lost
+	asked    sync.Map                    // the hashes of the names that any server has been asked for
 }
 
 func newUser(t *testing.T) *user {
 	t.Parallel()
 	u := &user{T: t, home: t.TempDir()}
 	u.cluster = inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
-		return func(conn transport.Conn) transport.Conn { return usersConn{conn, u} }
+		return func(conn transport.Conn) transport.Conn { return usersConn{conn, u, u.dropping.Load()} }
 	}})
 	must(0, files.WriteJSON(files.Create, u.file("genesis.json"), u.cluster.Genesis))
 	u.want(exitOK, "keygen")
@@ -67,7 +67,7 @@ func (u *user) leavePending(args ...string) {
 	u.Helper()
 	ctx, interrupt := context.WithCancel(u.Context())
 	defer interrupt()
-	u.dropping.Store(&interrupt)
+	u.dropping.Store(new(func() bool { interrupt(); return true }))
 	defer u.dropping.Store(nil)
 	var output strings.Builder
 	if err := u.run(ctx, &output, args...); exitCode(err) != exitUnknown {
@@ -75,10 +75,12 @@ func (u *user) leavePending(args ...string) {
 	}
 }
 
-// A usersConn is a server's end of a connection.
+// A usersConn is a server's end of a connection. A server may read a write after its command has ended, so what becomes of the
+// write is settled by the connection that brought it, and not by the command that is running then.
 type usersConn struct {
 	transport.Conn
-	user *user
+	user  *user
+	drops *func() bool
 }
 
 func (c usersConn) Recv() (wire.Message, error) {
@@ -90,8 +92,7 @@ func (c usersConn) Recv() (wire.Message, error) {
 				c.user.asked.Store(name, true)
 			}
 		case *wire.Submit:
-			if interrupt := c.user.dropping.Load(); interrupt != nil {
-				(*interrupt)()
+			if c.drops != nil && (*c.drops)() {
 				continue
 			}
 		}

@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -128,8 +128,9 @@ func TestAReleaseThatFollowsNothingIsDroppedWithoutBeingSentAgain(t *testing.T) 
 	must(0, theirs.propose(cert.NewVerifier(u.cluster.Genesis), path, must(client.DraftRelease(invented)), invented, []record.Signer{stranger}))
 	u.leavePending("submit", path)
 
-	u.dropping.Store(new(context.CancelFunc(func() {})))
-	output := &triggeredOutput{text: "it is dropped", act: func() { u.dropping.Store(nil) }}
+	var dropped atomic.Bool
+	u.dropping.Store(new(func() bool { return !dropped.Load() }))
+	output := &triggeredOutput{text: "it is dropped", act: func() { dropped.Store(true) }}
 	if err := u.run(t.Context(), output, "set", "shop", "@ A 192.0.2.2"); err != nil {
 		t.Errorf("%s%v", output, err)
 	}
