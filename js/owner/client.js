@@ -141,7 +141,10 @@ export class Client {
 
       // The certificate may be old, even if it is of this very record. Only a lookup says who has the name now.
       progress({ stage: 'confirm' });
+      const { roster } = this.verifier;
       const now = await this.lookup(wanted.name).catch(() => null);
+      // The keys that signed the certificate may have turned out to be retired, so the claim is put to today's operators.
+      if (this.verifier.roster !== roster) continue;
       if (!now) throw new UnknownError(`version ${claim.version} is decided, but the name’s newest version could not be read`);
       if (holds(now, wanted)) return now.digest === shown.record.digest ? shown : { record: now, certificate: null };
       if (now.owner.keys.length > 0) throw new LostError(now);

@@ -185,6 +185,17 @@ test('an old certificate of one’s own claim does not hide that the name has go
   assert.ok((await claim()) instanceof LostError);
 });
 
+test('a claim is not called saved on a certificate from before the change of roster that its lookup has brought', async (t) => {
+  const { client, claim } = simulate(t, ({ path }, { length }) => proof(mine, path === 'names' && length === 2 && { roster_changes: ['AA=='] }));
+  const verifiedUnder = [];
+  client.verifier.certified = (bytes) => {
+    verifiedUnder.push(client.verifier.roster.version);
+    return parseRecord(bytes);
+  };
+  assert.equal((await claim()).record.digest, mine.digest);
+  assert.deepEqual(verifiedUnder, [1, 2]);
+});
+
 test('the lookup after a claim outlasts a registry that is busy for a while', async (t) => {
   const { claim } = simulate(t, ({ path, at }) => (path === 'names' && at < 10_000 ? refusal(503) : proof(mine)));
   assert.equal((await claim()).record.digest, mine.digest);
