@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -125,6 +127,27 @@ func TestARivalThatFollowsARescueIsWeighedToo(t *testing.T) {
 		deceived := cluster.ClientWith(client.Config{RosterChanges: firm})
 		if _, err := deceived.Lookup(ctx, "a.ark"); err == nil || deceived.Verifier().Forked() == nil {
 			t.Errorf("among honest servers it keeps to a forged branch, and its lookup gives the error %v", err)
+		}
+	})
+}
+
+// A false list of changes takes a millisecond to judge, and a server may send lists unasked. This seat sends a status after each,
+// which draws a request, so the requests count the lists that the client has judged.
+func TestAServerCannotKeepAClientJudgingFalseChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesks(t, 0)
+		must(d.connected().Save(t.Context(), d.claim("a.ark")))
+		liar := d.seen()[0].conn
+		unsigned := d.certify(must(must(d.roster.Amend(d.roster.Rules)).With(nil)))
+		for range 100 {
+			liar.Send(&wire.Rosters{Changes: []*cert.Certified{unsigned}})
+			liar.Send(&wire.Status{Roster: 2})
+		}
+		time.Sleep(time.Second)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if judged := len(d.others); judged == 0 || judged > 25 {
+			t.Errorf("the client has judged %d false lists in a second", judged)
 		}
 	})
 }

@@ -26,6 +26,9 @@ const (
 	// maxParkedBytes bounds one server's messages that wait for the roster that they were signed under. What does not fit
 	// is dropped, and asked for again like any reply that is lost.
 	maxParkedBytes = 1 << 20
+	// forgeryPause is how long a connection is left unread after a list of changes that does not verify. Each takes a millisecond to
+	// judge, so a stream of them would take a core. The server is not shunned for it, since it may be the Client that is deceived.
+	forgeryPause = 50 * time.Millisecond
 )
 
 var (
@@ -324,7 +327,9 @@ func (s *server) followCopies(changes []*cert.Certified) {
 			return
 		}
 	}
-	_ = s.shard.follow(copies...) // The changes before a forged one stand.
+	if err := s.shard.follow(copies...); err != nil { // The changes before a forged one stand.
+		_ = s.shard.sleep(s.shard.ctx, forgeryPause)
+	}
 }
 
 // A parking holds messages that cannot be verified yet. They are kept encoded, because only then is their size known.
