@@ -85,10 +85,7 @@ func (s *server) answer(q *query) (done bool) {
 		return s.redirect(q, dname)
 	}
 	// An owned name exists even with no records.
-	encloser, missing := q.name, ""
-	for encloser != top && !records.Exists(encloser) {
-		encloser, missing = zone.Parent(encloser), encloser
-	}
+	encloser, missing := records.Encloser(q.name, top)
 	switch {
 	case missing == "":
 		return s.answerFrom(q, records, q.name)

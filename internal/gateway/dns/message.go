@@ -58,7 +58,7 @@ type query struct {
 	verdict  verdict
 	standing standing
 	parsed   int // bytes of data that had to be parsed for it
-	made     int // bytes of its answer, even if that did not fit in the reply
+	made     int // bytes of its answer before compression, even if that did not fit in the reply
 	padded   bool
 	name     string // in lower case; it moves along a chain of CNAMEs
 	qtype    uint16
@@ -184,8 +184,12 @@ func (q *query) wantsDNSSEC() bool { return q.opt != nil && q.opt.Do() }
 
 // pack encodes the reply. Nothing in it is optional, glue included, so one that does not fit is sent empty and truncated.
 func (q *query) pack() []byte {
+	for _, section := range [][]dns.RR{q.reply.Answer, q.reply.Ns, q.reply.Extra} {
+		for _, rr := range section {
+			q.made += dns.Len(rr)
+		}
+	}
 	packet, err := q.packOnce()
-	q.made = len(packet)
 	switch {
 	case err != nil || q.from.transport != overUDP && len(packet) > q.room:
 		q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "the answer does not fit in a message")

@@ -64,3 +64,27 @@ func TestAnAnswerThatDoesNotFitIsPaidFor(t *testing.T) {
 		}
 	}
 }
+
+// Long names are costly to sign and to encode, and compression then leaves almost nothing of them.
+func TestAnAnswerIsPaidForAsIfItWereNotCompressed(t *testing.T) {
+	data := "$ORIGIN " + strings.Repeat("a.", 115) + "long.ark.\nlong.ark. MX 99 @\n"
+	for i := range 40 {
+		data += fmt.Sprintf(" MX %d @\n", i)
+	}
+	packet := must(request("long.ark.", dns.TypeMX).Pack())
+	synctest.Test(t, func(t *testing.T) {
+		s := must(newServer(Config{Client: &fake{more: map[string]string{"long.ark": data}}, Key: newKey(t), RateLimit: 2}))
+		go s.runWorker(t.Context())
+		answered := 0
+		for range 100 {
+			var reply dns.Msg
+			if err := reply.Unpack(must(s.exchange(t.Context(), packet, origin{overTCP, netip.AddrFrom4([4]byte{192, 0, 2, 1})}))); err != nil {
+				t.Fatal(err)
+			}
+			answered += min(len(reply.Answer), 1)
+		}
+		if answered == 0 || answered > 50 {
+			t.Errorf("a budget of 500 queries has paid for %d answers of 10 KiB", answered)
+		}
+	})
+}

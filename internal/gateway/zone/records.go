@@ -58,6 +58,22 @@ func (rs Records) Exists(name string) bool {
 	return slices.ContainsFunc(rs, func(rr dns.RR) bool { return Within(rr.Header().Name, name) })
 }
 
+// Encloser returns the longest ancestor of name that exists, be it name itself or top, and the next longer one, or "" if there is none.
+// It looks at each record and each label once, since an owner can have a hundred of both.
+func (rs Records) Encloser(name, top string) (encloser, missing string) {
+	starts := dns.Split(name)
+	below := len(starts) - dns.CountLabel(top) // how many labels are not known to exist
+	for _, rr := range rs {
+		for below > 0 && Within(rr.Header().Name, name[starts[below-1]:]) {
+			below--
+		}
+	}
+	if below == 0 {
+		return name, ""
+	}
+	return name[starts[below]:], name[starts[below-1]:]
+}
+
 // Cut returns the highest delegation at or above name, or "".
 func (rs Records) Cut(name string) (cut string) {
 	for _, rr := range rs {
