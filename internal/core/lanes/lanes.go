@@ -55,7 +55,9 @@ type Bundle struct {
 	until           uint64 // the height of the last block that may need it
 	queued, dropped bool
 
-	counted roster.Set // whose receipts the log has taken
+	// For a bundle of this seat's claims: whose receipts the log has taken, and the items that each does not mark good.
+	counted roster.Set
+	bads    []wire.Selection
 	// A bundle of claims holds a part of its seat's window until the block with its ninth receipt is finished, and a part of this
 	// operator's until the block with its own is. Neither needs its items to be due, or spoilt envelopes could make a bundle late.
 	sent, accepted *burden
@@ -112,6 +114,15 @@ func (b *Bundle) Carried(size roster.Size) bool {
 }
 
 func (b *Bundle) allDue() bool { return b.Due == wire.All(b.key.Count) }
+
+// inDoubt returns the cost of the envelopes that the log's receipts, of which there are nine at least, have neither made due nor ruled out.
+func (b *Bundle) inDoubt(size roster.Size) (cost int) {
+	notDue, ruledOut := wire.Common(b.bads, len(b.bads)-size.Quorum()+1), wire.Common(b.bads, int(size)-size.Quorum()+1)
+	for i := range notDue.Without(ruledOut).Indexes() {
+		cost += b.Envelopes[i].Cost()
+	}
+	return cost
+}
 
 // An Item is one envelope or update of a bundle.
 type Item struct {

@@ -100,8 +100,13 @@ func (l *Lanes) Decide(block *wire.Block) {
 			if r.Seat() == l.term.Self {
 				b.ReceiptDecided = l.term.Now
 			}
-			if b.counted = b.counted.With(r.Seat()); b.counted.Len() >= l.term.Size.Quorum() {
+			if b.sent == nil || b.counted.Has(r.Seat()) {
+				continue
+			}
+			b.counted, b.bads = b.counted.With(r.Seat()), append(b.bads, wire.All(b.key.Count).Without(receipt.Good))
+			if len(b.bads) >= l.term.Size.Quorum() {
 				b.sent.endAt(block.Height)
+				b.sent.doubt = b.inDoubt(l.term.Size)
 			}
 		}
 	}

@@ -11,11 +11,16 @@ import (
 // operator that the others need would gather a queue without end, and its votes would be late enough to depose any leader. So each
 // claim that is finished makes room for more than itself if it was quick, and for less if it was late, much as in FAST TCP (Wei, Jin,
 // Low and Hegde, 2006). Liars cannot widen a window with receipts. A lying leader can narrow it, by being slow.
+//
+// Liars can also mark nothing good, so that nine receipts leave a claim in doubt until those of a slow operator come. Anyone can spoil an
+// envelope to the same effect, and for good, so such a claim holds no part of the window. It counts as quick if the doubt ends in time,
+// and otherwise as late.
 type Window struct {
 	within      time.Duration // the time that claims should take
 	least, most int
 	size, held  int       // by cost
 	burdens     []*burden // oldest first
+	doubtful    []*burden // that are finished, but for their doubt
 }
 
 // A burden is a bundle that holds a part of a window, until the registry has finished some block.
@@ -23,6 +28,9 @@ type burden struct {
 	cost   int
 	since  time.Duration
 	height uint64 // of that block, or 0 until the log has got there
+
+	// The parts of its cost that are in doubt now, and that were when it was finished.
+	doubt, doubted int
 }
 
 func newWindow(within time.Duration, least, most int) Window {
@@ -56,8 +64,18 @@ func (w *Window) advance(now time.Duration, finished uint64) {
 		}
 		// The second term adds the least size in each round. It keeps the window open while claims are late for some other reason than their number.
 		haste := float64(w.within) / float64(max(now-b.since, w.within/3))
-		w.resize(w.size + int(float64(b.cost)*(haste-1+float64(w.least)/float64(w.size))))
-		w.held -= b.cost
+		w.resize(w.size + int(float64(b.cost-b.doubt)*(haste-1+float64(w.least)/float64(w.size))))
+		if w.held, b.doubted = w.held-b.cost, b.doubt; b.doubt > 0 {
+			w.doubtful = append(w.doubtful, b)
+		}
+		return true
+	})
+	w.doubtful = slices.DeleteFunc(w.doubtful, func(b *burden) bool {
+		if now <= b.since+w.within {
+			return false
+		}
+		quick, late := b.doubted-b.doubt, b.doubt
+		w.resize(w.size + quick - late)
 		return true
 	})
 	// While a claim is late, nothing is added to what is unfinished. A few claims cannot be the cause, so they leave the window as it is.

@@ -32,15 +32,20 @@ type rush struct {
 	began    time.Duration
 	claims   []*claimant
 	rests    [roster.MaxSeats][roster.MaxSeats]rest // by city and seat
+	spoilt   roster.Set                             // the seats that find no share of a claim good
 }
 
 func playRush(t *testing.T, liars roster.Set, script func(r *rush)) {
+	playRushAmong(t, liars, (*adversary).silence, script)
+}
+
+func playRushAmong(t *testing.T, liars roster.Set, prepare func(*adversary), script func(r *rush)) {
 	s := usual(13, liars)
 	s.rules.ClaimBytes /= weight
 	s.limits.Behind /= weight
 	s.limits.HelpBytes /= 10 // Much of it goes on votes and reports.
 	play(t, s, func(w *world) {
-		w.adversary.silence()
+		prepare(&w.adversary)
 		w.await(w.absent)
 		r := &rush{world: w, t: t, cities: must(wan.Read("../../../wan.json", 13)), rate: landrush, began: w.now}
 		for seat := range r.link {
@@ -115,7 +120,7 @@ type rest struct {
 }
 
 func (r *rush) offer() {
-	c := &claimant{rush: r, envelope: r.seal(r.sign(r.coin(0), nil)), number: len(r.claims), seats: r.serving(), sent: r.now, givesUp: r.now + 30*time.Second}
+	c := &claimant{rush: r, envelope: r.spoil(r.seal(r.sign(r.coin(0), nil)), r.spoilt), number: len(r.claims), seats: r.serving(), sent: r.now, givesUp: r.now + 30*time.Second}
 	city := oneOf(r.world, c.seats...).seat
 	slices.SortStableFunc(c.seats, func(a, b *machine) int {
 		return cmp.Compare(r.cities.RoundTrip(city, a.seat, true), r.cities.RoundTrip(city, b.seat, true))
