@@ -96,7 +96,7 @@ func Open(cfg Config, env world.Env) (*Node, error) {
 	if n.signer, n.frames, err = signer.Open(w, cfg.Key, cfg.FS, cfg.SegmentBytes); err != nil {
 		return nil, err
 	}
-	if !n.signer.Lost && slices.ContainsFunc(n.frames, n.borrowed) {
+	if !n.signer.Lost && (slices.ContainsFunc(n.frames, n.borrowed) || n.endsInAnotherRegistry()) {
 		w.Log.Warn("the write-ahead log is another operator's")
 		n.signer.Forget()
 		n.frames = nil
@@ -123,6 +123,16 @@ func (n *Node) borrowed(f *signer.Frame) bool {
 	}
 	w, h := n.world, f.Batch.Header
 	return h.Shard != w.Shard || h.Seat != w.Self && w.Verifier.Key(h) != n.cfg.Key.Public()
+}
+
+// endsInAnotherRegistry reports whether the log's last batch has a signature that does not verify here, as one from a trial registry has.
+func (n *Node) endsInAnotherRegistry() bool {
+	for _, f := range slices.Backward(n.frames) {
+		if f.Batch != nil && f.Epoch == n.signer.Epoch {
+			return errors.Is(n.world.Verifier.Header(f.Batch.Header), cert.ErrInvalid)
+		}
+	}
+	return false
 }
 
 // seatOf returns a key's seat, and the newest roster that gives it one.

@@ -195,8 +195,9 @@ func (n *Node) fetch(m *wire.Snapshot) {
 	})
 }
 
-// mayBeHoarded reports whether the operator's peers have gone on to a later epoch, and liars may be the only ones with the pages of
-// a checkpoint of it. Waiting for those could keep the operator out until that epoch had ended too, and so out of every one.
+// mayBeHoarded reports whether liars may be the only ones with the pages of a checkpoint, at a time when the operator cannot afford to
+// find that out. If it has just given up on one such bait, they can have the next ready. And if its peers have gone on to a later epoch,
+// waiting could keep it out until that had ended too, and so out of every one.
 func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 	w := n.world
 	if k.Certificate == nil || k.Pages <= w.Ledger.Held() {
@@ -204,7 +205,7 @@ func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 	}
 	epoch := k.Certificate.Members[0].Header.Epoch
 	holders := n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > k.Number })
-	return epoch > n.signer.Epoch && n.peersHaveReached(epoch) && holders.Len() < w.Size.OneHonest()
+	return (w.Now < n.unservedUntil || epoch > n.signer.Epoch && n.peersHaveReached(epoch)) && holders.Len() < w.Size.OneHonest()
 }
 
 // leap brings the ledger to an offer whose pages it has, unless the operator has got that far or has learned better meanwhile. The

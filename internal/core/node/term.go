@@ -155,7 +155,9 @@ func (n *Node) advance(t *term) {
 			t.marks.Endorse(it)
 		}
 	}
-	t.fold.Tick()
+	if t.fold.Tick(); t.Err() != nil { // It may have judged a claim without the record that it could not read.
+		return
+	}
 
 	n.tellDesk(t)
 	for _, landing := range world.Take(&t.fold.Landed) {

@@ -63,3 +63,27 @@ func TestAnOperatorOnAnotherShardsLogRejoins(t *testing.T) {
 		w.settle()
 	})
 }
+
+// The same seat of a trial registry has signed more batches, in an epoch of the same number.
+func TestAnOperatorOnAnotherRegistrysLogRejoins(t *testing.T) {
+	trial, s := newWorld(2, nil), usual(4, 0)
+	s.rules.RejoinCheckpoints++
+	trial.found(s)
+	for range 10 {
+		trial.claimed(trial.coin(0))
+	}
+	disk := trial.at(1).backUp()
+	disk.Remove("ledger-pages") // The ledger would be refused.
+	disk.Remove("ledger-checkpoint")
+	play(t, usual(4, 0), func(w *world) {
+		w.await(w.absent)
+		w.claimed("a.ark")
+		victim := w.at(1)
+		w.pause(setOf(3))
+		victim.replaceDisk(disk)
+		if w.pass(w.limits.RejoinWithin); !victim.node.Stats().Lost {
+			w.violate("%v takes another registry's memory for its own", victim)
+		}
+		w.settle()
+	})
+}

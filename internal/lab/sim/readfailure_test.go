@@ -12,7 +12,7 @@ import (
 
 // An operator cannot read from its ledger the release that a claim follows, just as it draws that claim's block. It must stop
 // without signing a list of winners that leaves the claim out. It would stand by that list after a restart, sign the true one too,
-// and be convicted.
+// and be convicted. Nor may it refuse the claimant, who would believe that if four liars said the same.
 func TestAnOperatorThatCannotReadItsLedgerSignsNothingMore(t *testing.T) {
 	attack(t, setOf(3), func(w *world) {
 		held, other, victim := w.claimed("a.ark"), w.claimed("b.ark"), w.at(1)
@@ -32,7 +32,9 @@ func TestAnOperatorThatCannotReadItsLedgerSignsNothingMore(t *testing.T) {
 		w.until(func() bool { return w.at(0).holds(release.Slot()) })
 		w.mustWin(w.submit(update, setOf(0)))
 		claim, beside := w.sign(held.Name, release), w.sign("c.ark", nil)
-		w.tell(w.honest(), 3, &wire.Bundle{Seat: 3, Envelopes: []seal.Envelope{w.seal(claim), w.seal(beside)}})
+		claimant := w.newClient(claim)
+		w.tell(w.honest(), 3, &wire.Bundle{Seat: 3, Envelopes: []seal.Envelope{claimant.envelope, w.seal(beside)}})
+		claimant.sendTo(victim)
 		w.until(func() bool { return w.referee.hasWon(claim.Digest()) })
 		w.pass(100 * ms)
 		slow = false
@@ -43,7 +45,9 @@ func TestAnOperatorThatCannotReadItsLedgerSignsNothingMore(t *testing.T) {
 		w.assume(at > 0 && victim.disk.Flip("ledger-pages", int64(at)+20) && victim.receive(kept.Seat, kept, true) == nil)
 		scheduled := w.events.scheduled
 		victim.node.Tick()
-		w.assume(victim.node.Err() != nil)
+		if w.assume(victim.node.Err() != nil); claimant.refused {
+			w.violate("%v refuses for good a claim that has won", victim)
+		}
 		for queue := slices.Clone(w.events.queue); len(queue) > 0; queue = queue[1:] { // A server waits for the work that it has begun.
 			if queue[0].number > scheduled {
 				queue[0].do()
