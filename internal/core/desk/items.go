@@ -258,7 +258,8 @@ func (d *Desk) review() {
 // repair is in no hurry, and waits until the log has taken that receipt too.
 //
 // That wait is twice as long as a whole update takes, and updates have lanes of their own, in which a second copy does little
-// harm. So for a client's update, a peer's bundle is relied on only if nine have already been heard to mark it good.
+// harm. So for a client's update, a peer's bundle is relied on only if nine have already been heard to mark it good. Nor is
+// the log waited for, which may stand still: nine good bits need not be nine firsts. Only an epoch that is closing needs the log anyway.
 func (d *Desk) reliable(it *item) bool {
 	w, b := d.world, it.via.Bundle
 	wait := w.BackupAfter
@@ -267,6 +268,8 @@ func (d *Desk) reliable(it *item) bool {
 		return true
 	case !own && d.holdsUpEpoch(it):
 		return false
+	case len(it.tickets) > 0 && !own && it.update != nil && !d.closing():
+		return b.Assured.Has(it.via.Index) && (b.Receipted == 0 || w.Now < b.Receipted+wait)
 	case b.Assured.Has(it.via.Index): // A leader that keeps those receipts back for longer is deposed, unless liars faked them.
 		wait += w.Patience
 	case len(it.tickets) > 0 && !own:

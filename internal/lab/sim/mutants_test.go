@@ -92,7 +92,8 @@ var safety = []mutation{
 	{"starting once eight peers have answered", memoryGo, theAttack("ByRollingBackWhatOnePeerHasHeard"), []string{"return answered == int(w.Size)-1 ||", "return true ||"}},
 	{"resuming from before the frames that are kept", resumeGo, theAttack("ByLosingTheLedgerOfANeededOperator"), []string{" || n.snapshot.Checkpoint.Number < n.earliest()", ""}},
 	{"believing a checkpoint of retired keys", receiveGo, theAttack("WithRetiredKeys"), []string{"if n.outdatedCheckpoint(k) {", "if false {"}},
-	{"trimming a mark that a resumption has brought back", signerGo, theAttack("OnAMarkThatAResumptionBringsBack"), []string{"s.writing, s.givenUp = true, 0", "s.writing = true"}},
+	{"trimming a mark that a resumption has brought back", signerGo + " " + earlyGo, theAttack("OnAMarkThatAResumptionBringsBack"), []string{
+		"s.writing, s.givenUp = true, 0", "s.writing = true", "fresh || !m.First", "fresh"}},
 	{"trimming the last frame of a term too soon", termGo, theAttack("OnTheLastFrameOfATerm"), []string{"n.signer.Decided = n.term.log.Height()", ""}},
 	{"trimming the last block that was prepared", orderGo, theAttack("ByASecondForkAfterARestart"), []string{"if l.tip != nil && l.blocks[l.tip.digest] != nil {", "if false {"}},
 	{"trusting a disk that no peer can fault", memoryGo, "^TestAnOldDiskThatNoPeerCanTellWaitsForTheNextEpoch$", []string{
@@ -101,6 +102,7 @@ var safety = []mutation{
 	{"going on beside another process with its key", memoryGo, "^TestAnOperatorMakesWayForAnotherProcessWithItsKey$", []string{"!n.unproven && e.Rejoins", "false && e.Rejoins"}},
 	{"taking a peer's disk for its own", nodeGo, "^TestAnOperatorOnAPeersDiskRejoins$", []string{"slices.ContainsFunc(n.frames, n.borrowed)", "slices.ContainsFunc(n.frames[:0], n.borrowed)"}},
 	{"taking another shard's log for its own", nodeGo, "^TestAnOperatorOnAnotherShardsLogRejoins$", []string{"h.Shard != w.Shard || ", ""}},
+	{"refusing after a read has failed", termGo, "^TestAnOperatorThatCannotReadItsLedgerSignsNothingMore$", []string{"t.fold.Tick(); t.Err() != nil", "t.fold.Tick(); false"}},
 	{"signing after a read has failed", nodeGo, "^TestAnOperatorThatCannotReadItsLedgerSignsNothingMore$", []string{"w.Err() != nil || ", ""}},
 	{"believing a checkpoint of a roster that has been left", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_an_operator_that_is_up_to_date", []string{" && !n.superseded(k)", ""}},
 	{"believing an earlier roster beside a checkpoint of a later", rostersGo, theAttack("ByAForgedCheckpointJustBehindTheNewest"), []string{" && k.Digest() != known.Prev", " && k.Number > known.Number"}},
@@ -143,6 +145,9 @@ var progress = []mutation{
 	{"giving up a term for pages that do not come", resumeGo, "^TestAnOperatorKeepsItsTermUntilItHasThePages$", []string{"w.Ledger.Held() >= k.Pages", "true"}},
 	{"taking the same bait again and again", resumeGo, theAttack("ByBaitingAnOperatorWhosePeersCannotLand"), []string{" || k.Number == n.unserved && w.Now < n.unservedUntil", ""}},
 	{"waiting for hoarded pages while an epoch passes", resumeGo, theAttack("ByBaitingAnOperatorOutOfEveryEpoch"), []string{" || n.mayBeHoarded(k)", ""}},
+	{"leaving a client's update to a peer's bundle until the log has moved", itemsGo, theAttack("ByLullingEverySeatOfAnUpdateWhileTheLogStandsStill"), []string{"it.update != nil && !d.closing()", "false"}},
+	{"taking one bait after another", resumeGo, theAttack("ByOneBaitAfterAnother"), []string{"(w.Now < n.unservedUntil ||", "(false ||"}},
+	{"taking nine receipts that mark nothing good for progress", "lanes/reports.go", "^TestRushAfterAPauseBesideLiarsWhoMarkNothingGood$", []string{"b.sent.doubt = b.inDoubt(l.term.Size)", ""}},
 	{"staying in an epoch until a later one has a checkpoint", resumeGo, theAttack("ByBaitingAnOperatorOutOfEveryEpoch"), []string{"n.peersHaveReached(n.term.Epoch+1)", "false"}},
 	{"waiting for peers that have all been replaced", nodeGo, "^TestAnOperatorOutlastsAllItsPeers$", []string{" && !n.outdated(r.Version())", ""}},
 	{"dropping its own reports", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" && from != t.Self:", ":"}},

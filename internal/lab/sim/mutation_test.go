@@ -19,11 +19,12 @@ var (
 	mutantSeeds = flag.Int("mutant-seeds", 3000, "how many seeds may be needed to catch a mutation")
 )
 
-// A mutation breaks the production code on purpose. Its edits are pairs: some text in the file, and what replaces it.
+// A mutation breaks the production code on purpose. Its edits are pairs: some text in one of the files, and what replaces it.
 type mutation struct {
-	name, file string
-	by         judge
-	edits      []string
+	name  string
+	files string // with spaces between them. There are several where two rules each stop the same attack.
+	by    judge
+	edits []string
 }
 
 // A judge is the pattern of the simulator's tests that must notice a mutation.
@@ -71,23 +72,25 @@ func TestMutationsAreCaught(t *testing.T) {
 	}
 }
 
-// overlay writes the mutated file, and returns a file that has the go command use it in place of the real one.
+// overlay writes the mutated files, and returns a file that has the go command use them in place of the real ones.
 func (m mutation) overlay(t *testing.T) string {
-	path := must(filepath.Abs(filepath.Join("..", "..", "core", m.file)))
-	source := string(must(os.ReadFile(path)))
-	for i := 0; i < len(m.edits); i += 2 {
-		if count := strings.Count(source, m.edits[i]); count != 1 {
-			t.Fatalf("%s has %q %d times: bring the mutation up to date", m.file, m.edits[i], count)
+	dir, replace, matches := t.TempDir(), map[string]string{}, map[string]int{}
+	for _, file := range strings.Fields(m.files) {
+		path := must(filepath.Abs(filepath.Join("..", "..", "core", file)))
+		source := string(must(os.ReadFile(path)))
+		for i := 0; i < len(m.edits); i += 2 {
+			matches[m.edits[i]] += strings.Count(source, m.edits[i])
+			source = strings.Replace(source, m.edits[i], m.edits[i+1], 1)
 		}
-		source = strings.Replace(source, m.edits[i], m.edits[i+1], 1)
+		replace[path] = filepath.Join(dir, filepath.Base(file))
+		must(0, os.WriteFile(replace[path], []byte(source), 0o600))
 	}
-	dir := t.TempDir()
-	mutated, overlay := filepath.Join(dir, "mutated.go"), filepath.Join(dir, "overlay.json")
-	replace := fmt.Appendf(nil, `{"Replace": %s}`, must(json.Marshal(map[string]string{path: mutated})))
-	for name, data := range map[string][]byte{mutated: []byte(source), overlay: replace} {
-		if err := os.WriteFile(name, data, 0o600); err != nil {
-			t.Fatal(err)
+	for text, count := range matches {
+		if count != 1 {
+			t.Fatalf("%s has %q %d times: bring the mutation up to date", m.files, text, count)
 		}
 	}
+	overlay := filepath.Join(dir, "overlay.json")
+	must(0, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": %s}`, must(json.Marshal(replace))), 0o600))
 	return overlay
 }
