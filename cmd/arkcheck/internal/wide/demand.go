@@ -18,7 +18,7 @@ import (
 // stall is where slow becomes stalled. It is the limit that docs/promises.md gives.
 const stall = time.Minute
 
-// prompt is the limit where the documents speak of seconds. Four bad leaders in a row are said to cost about 7.
+// prompt is the limit where the documents speak of seconds.
 const prompt = 15 * time.Second
 
 // memoryLimitMiB is several times what a server needs for the few names of a run.

@@ -3,7 +3,6 @@ package wide
 import (
 	"fmt"
 	"io/fs"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -138,14 +137,12 @@ func (s *script) damage() {
 		n := s.operators[seat][s.rng.IntN(s.shards)]
 		s.kill(n)
 		n.tampered = true
+		before := len(s.setAside(n))
 		file := s.path("data-%s/%s", n.name, []string{"ledger-pages", "ledger-checkpoint"}[i%2])
-		data := get(os.ReadFile(file))
-		data[len(data)/2] ^= 0xff
-		must(os.WriteFile(file, data, 0o600))
+		flipByte(file, func(size int) int { return size / 2 })
 		s.note("damage %s", file[len(s.dir):])
 		s.start(n)
-		_, setAside := s.until(stall, func() bool { return len(s.setAside(n)) > 0 })
-		s.rec.check(badDisksAreNoticed, setAside, 0, "%s is not set aside", file)
+		s.demandSetAside(n, before)
 	}
 	s.owed = forgetfulOperatorsReturn
 }

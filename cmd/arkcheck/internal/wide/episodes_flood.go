@@ -3,7 +3,6 @@ package wide
 import (
 	"context"
 	"crypto/rand"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -63,7 +62,7 @@ func (s *script) flood() {
 }
 
 // loiter holds a connection for a few seconds, and on every second one sends random bytes.
-func loiter(ctx context.Context, dial func(context.Context, string) (net.Conn, error), addr string) {
+func loiter(ctx context.Context, dial dialer, addr string) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	conn, err := dial(ctx, addr)

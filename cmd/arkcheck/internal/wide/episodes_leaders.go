@@ -30,8 +30,11 @@ func (s *script) endure(count int, harm func(seats []int), what string) {
 		})
 		s.rec.check(updatesNeedNoLeader, ok && took < fourBadLeaders, took, "an update and a lookup took %.1f s while "+what, took.Seconds(), victims)
 	})
-	s.demandProgress(badLeadersCostSeconds, prompt, "while "+s.latest)
+	s.demandProgress(badLeadersCostSeconds, time.Duration(count)*oneBadLeader+grace, "while "+s.latest)
 }
+
+// oneBadLeader is the most that it costs with the plain patience, which is so if it pulses and proposes nothing.
+const oneBadLeader = 1800 * time.Millisecond
 
 // fourBadLeaders is the least that they cost a write which needs the log.
 const fourBadLeaders = 4 * 1200 * time.Millisecond

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -43,7 +42,7 @@ func (s *script) retiredKeys() {
 	forged := s.forge(ghosts, oldChanges, rival)
 	s.rec.check(retiredKeysCountForNothing, errors.Is(s.observer.Verifier().Certified(forged), cert.ErrRetired), 0, "a client that knows of the changes does not call the thief's certificate retired")
 
-	reader := s.dialThrough(viaGo, addrsOf(append(ghosts, dupe)))
+	reader := s.dialThrough(viaGo, addrsOf(append(ghosts, dupe)), dialFrom(s.newSource()))
 	defer reader.Close()
 	s.window(event{Kind: kindServed, Promise: retiredKeysCountForNothing}, func() {
 		for range 100 {
@@ -83,13 +82,7 @@ func (s *script) ghostsOf(operators []*node) (ghosts []*node) {
 
 // forge has the thief's registry certify a record. It is not recorded, since the thief is no client of the true one.
 func (s *script) forge(ghosts []*node, changes []*cert.Certified, r *record.Record) *cert.Certified {
-	dial := func(ctx context.Context, addr string) (net.Conn, error) {
-		if !slices.Contains(addrsOf(ghosts), addr) {
-			return nil, errors.New("not one of the thief's servers")
-		}
-		return dialFrom(0)(ctx, addr)
-	}
-	thief := get(client.Dial(s.ctx, client.Config{Genesis: s.genesis, RosterChanges: changes, Dial: dial}))
+	thief := get(client.Dial(s.ctx, client.Config{Genesis: s.genesis, RosterChanges: changes, Dial: dialAmong(addrsOf(ghosts), 0)}))
 	defer thief.Close()
 	ctx, cancel := context.WithTimeout(s.ctx, stall)
 	defer cancel()

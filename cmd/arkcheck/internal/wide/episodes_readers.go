@@ -40,7 +40,10 @@ func (s *script) mirrorsOld() {
 			}
 		}
 		s.start(s.mirrors...)
-		s.window(event{Kind: kindOldDisks}, func() { s.served("all mirrors and relays are started on old or empty disks", 6*time.Second) })
+		s.window(event{Kind: kindOldDisks}, func() {
+			s.pending.Go(func() { s.askEach(s.mirrors...) })
+			s.served("all mirrors and relays are started on old or empty disks", 6*time.Second)
+		})
 	}
 }
 

@@ -18,6 +18,15 @@ func (s *script) rescue() {
 	s.followRescueRunbook(lostAt, absent...)
 }
 
+// rescueInChange has the disks lost as soon as a change of roster is certified, while the shards are taking it up.
+func (s *script) rescueInChange() {
+	s.note("the rules are amended")
+	s.changeRules(func() {
+		s.rescue()
+		s.start(s.all()...)
+	})
+}
+
 // followRescueRunbook does what docs/operating.md says, and leaves the operators ready to start. The liars take part as the honest
 // do. The mirrors, the gateways and the clients are told nothing.
 func (s *script) followRescueRunbook(lostAt time.Duration, absent ...int) {

@@ -147,13 +147,24 @@ func (s *script) amend() {
 	rules := present.Rules
 	rules.UpdateBytes++
 	draft := get(present.Amend(rules))
-	ctx, cancel := context.WithTimeout(s.ctx, lookupLimit)
-	defer cancel()
-	_, err := s.observer.Update(ctx, get(draft.With(s.signOffline(draft, present).Shares[1:])))
-	s.rec.check(changesVerify, err != nil, 0, "eight offline keys have changed the rules")
+	s.demandNoChange("eight offline keys have changed the rules", get(draft.With(s.signOffline(draft, present).Shares[1:])))
 
 	s.note("the rules are amended")
 	s.changeRules(s.trouble)
+}
+
+// demandNoChange sends a bad change of roster. An error proves little, since the client would not believe its certificate, or may
+// have given up too soon. So a lookup must then show that its version has no record.
+func (s *script) demandNoChange(otherwise string, change *record.Record) {
+	ctx, cancel := context.WithTimeout(s.ctx, lookupLimit)
+	defer cancel()
+	_, refusal := s.observer.Update(ctx, change)
+	var newest *client.Result
+	s.until(stall, func() bool {
+		newest, _ = s.observer.Lookup(s.ctx, record.RosterName)
+		return newest != nil
+	})
+	s.rec.check(changesVerify, refusal != nil && newest != nil && (newest.Record == nil || newest.Record.Version < change.Version), 0, "%s", otherwise)
 }
 
 func (s *script) changeRules(meanwhile func()) bool {
@@ -173,12 +184,17 @@ func (s *script) manyChanges() {
 	}
 }
 
-// sleepers keeps mirrors, gateways, a client and, if there is room, an operator away while five seats change hands.
-func (s *script) sleepers() {
-	list := s.honestSeats(6)
+func (s *script) sleepers() { s.sleepThrough(tolerated + 1) }
+
+// longSleepers wake to find that fewer than five of the operators that they knew are left.
+func (s *script) longSleepers() { s.sleepThrough(seats - tolerated) }
+
+// sleepThrough keeps mirrors, gateways, a client and, if there is room, an operator away while some seats change hands.
+func (s *script) sleepThrough(changes int) {
+	list := s.honestSeats(changes + 1)
 	asleep := s.readers()
 	if s.spare() > 1 {
-		asleep = append(asleep, s.operators[list[5]]...)
+		asleep = append(asleep, s.operators[list[changes]]...)
 	}
 	for i, n := range asleep {
 		if i%2 == 0 {
@@ -190,13 +206,13 @@ func (s *script) sleepers() {
 	idle := s.dial(viaGo)
 	defer idle.Close()
 	s.lookup(idle, kindRead, s.nameIn(0))
-	for _, seat := range list[:5] {
+	for _, seat := range list[:changes] {
 		s.replaceSeat(seat, func() {})
 	}
 	s.start(s.all()...)
-	s.note("wake those who slept through five changes of roster")
+	s.note("wake those who slept through %d changes of roster", changes)
 	s.demandService(sleepersFollowChanges, "after: "+s.latest)
 	r := s.sign(get(client.DraftClaim(s.nameIn(0), nil, s.newOwner(record.Owner{}), dataOf(s.token()))), nil)
 	took, ok := s.until(stall, func() bool { return s.save(idle, "claim", nil, r, writeLimit) == saved })
-	s.rec.check(sleepersFollowChanges, ok, took, "an idle client's claim took %.1f s after five changes of roster", took.Seconds())
+	s.rec.check(sleepersFollowChanges, ok, took, "an idle client's claim took %.1f s after %d changes of roster", took.Seconds(), changes)
 }

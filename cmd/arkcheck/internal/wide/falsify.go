@@ -41,7 +41,7 @@ func falsifications(events []event) []falsification {
 	// late picks an answer about a busy name, long after its first versions.
 	late := func(way via) func(*event) bool {
 		return func(e *event) bool {
-			return e.Kind == kindRead && e.Via == way && e.Outcome == answered && busySince[e.Name] > 0 && e.Start > busySince[e.Name]+2*cacheFor
+			return e.Kind == kindRead && e.Via == way && e.Call != callHistory && e.Outcome == answered && busySince[e.Name] > 0 && e.Start > busySince[e.Name]+2*cacheFor
 		}
 	}
 	first := func(e *event) *record.Record { return get(record.Parse(histories[e.Name][0])) }
@@ -64,6 +64,7 @@ func falsifications(events []event) []falsification {
 		{refusedIsRefused, "a saved write is called refused", savedSet, func(e *event) { e.Outcome, e.Got = refused, nil }},
 		{lostIsLost, "a saved write is called lost", savedSet, func(e *event) { e.Outcome = lost }},
 		{freshnessNeedsAQuorum, "an outage is laid over fresh answers", func(e *event) bool { return e.Kind == kindServed }, func(e *event) { e.Kind = kindOutage }},
+		{wholeHistories, "a history lacks its first version", func(e *event) bool { return len(e.Earlier) > 0 }, func(e *event) { e.Earlier = e.Earlier[1:] }},
 		{freshDNS, "DNS gives the first version", late(viaDNS), func(e *event) { e.Token = tokenOf(first(e)) }},
 		{boundedCache, "the cache gives the first version", late(viaCached), func(e *event) { e.Token = tokenOf(first(e)) }},
 		{freshHTTP, "HTTP says that a name is absent", late(viaHTTP), func(e *event) { e.Got = nil }},

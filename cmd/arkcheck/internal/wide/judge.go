@@ -1,6 +1,7 @@
 package wide
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -176,11 +177,30 @@ func (j *judge) answer(h *history, e *event) {
 	}
 	j.require(authentic, len(h.shown[e]) > 0, "%v shows what the name never was, or was not yet", e)
 	switch {
+	case e.Via == viaTransfer:
+		j.zoneNeverGoesBack(h, e)
 	case e.Kind == kindStale:
+	case e.Call == callHistory:
+		j.noOlderThan(wholeHistories, h, e, e.Start)
+		if shown := h.shown[e]; len(shown) > 0 {
+			same := func(raw []byte, v version) bool { return bytes.Equal(raw, v.Bytes()) }
+			j.require(wholeHistories, slices.EqualFunc(e.Earlier, h.versions[1:max(1, shown[0])], same), "%v has other versions than the final history", e)
+		}
 	case e.Via == viaCached:
 		j.noOlderThan(boundedCache, h, e, e.Start-cacheFor)
 	default:
 		j.noOlderThan(cmp.Or(freshnessBy[e.Via], freshLookups), h, e, e.Start)
+	}
+}
+
+// zoneNeverGoesBack holds a transfer against those before it. A zone need not be fresh, but an older one, or an empty one, takes
+// from the secondaries what they had.
+func (j *judge) zoneNeverGoesBack(h *history, e *event) {
+	for _, earlier := range h.events {
+		if now, then := h.shown[e], h.shown[earlier]; earlier.Via == viaTransfer && earlier.End <= e.Start && len(now) > 0 && len(then) > 0 && slices.Max(now) < then[0] {
+			j.require(trueZone, false, "%v shows version %d, but version %d was shown by %v", e, slices.Max(now), then[0], earlier)
+			return
+		}
 	}
 }
 
@@ -256,7 +276,7 @@ func (j *judge) duringWindow(h *history, e, w *event) {
 		switch {
 		case e.Kind != kindStale || e.Via == viaTransfer:
 		case w.Kind == kindOldDisks || e.Via != viaHTTP:
-			j.noOlderThan(mirrorsCatchUpFirst, h, e, w.Start-staleLag)
+			j.noOlderThan(cmp.Or(w.Promise, mirrorsCatchUpFirst), h, e, w.Start-staleLag)
 		case e.AsOf != 0: // A mirror that reaches nobody owes an answer all the same, but must not call it newer than it is.
 			j.noOlderThan(mirrorsCatchUpFirst, h, e, e.AsOf-staleLag)
 		}

@@ -99,6 +99,21 @@ var lies = []lie{
 	}},
 	{"a mirror answers from an old disk", promises(mirrorsCatchUpFirst), func(s *story) { s.events["caught up"].Got = raw(s.v[2]) }},
 	{"a mirror that is alone calls an old disk new", promises(mirrorsCatchUpFirst), aloneOnAnOldDisk(seconds(90))},
+	{"an operator answers from an old disk", promises(oldOperatorsCatchUpFirst), func(s *story) {
+		s.events["old disks"].Promise, s.events["caught up"].Got = oldOperatorsCatchUpFirst, raw(s.v[2])
+	}},
+	{"an operator answers from an empty disk", promises(wipedOperatorsCatchUpFirst), func(s *story) {
+		s.events["old disks"].Promise, s.events["caught up"].Got = wipedOperatorsCatchUpFirst, nil
+	}},
+	{"a history is old", promises(wholeHistories), func(s *story) { s.events["history"].Earlier, s.events["history"].Got = nil, raw(s.v[1]) }},
+	{"a history lacks a version", promises(wholeHistories), func(s *story) { s.events["history"].Earlier = nil }},
+	{"a history has a rival for a version", promises(wholeHistories), func(s *story) { s.events["history"].Earlier = raw(s.rival) }},
+	{"a transfer empties the zone", promises(trueZone), func(s *story) {
+		s.events["empty"] = at(87, event{Kind: kindStale, Via: viaTransfer, Outcome: answered})
+	}},
+	{"a transfer goes back", promises(trueZone), func(s *story) {
+		s.events["newer"] = at(83, event{Kind: kindStale, Via: viaTransfer, Token: "token-2", Outcome: answered})
+	}},
 	{"DNS has data that nobody wrote", promises(noForgedAnswers), func(s *story) { s.events["read by dns"].Token = "token-99" }},
 	{"a version is shown before it was sent", promises(nothingIsLost, noForgedAnswers), func(s *story) { s.events["absent"] = s.read(0, viaGo, 1) }},
 	{"a transfer has data that nobody wrote", promises(trueZone), func(s *story) { s.events["transfer"].Token = "token-99" }},

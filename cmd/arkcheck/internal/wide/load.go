@@ -79,10 +79,16 @@ func newLoad(ctx context.Context, c *cluster) *load {
 }
 
 // dial returns a client that has only the genesis file, until rememberChanges is called.
-func (l *load) dial(way via) *caller { return l.dialThrough(way, nil) }
+func (l *load) dial(way via) *caller { return l.dialThrough(way, nil, dialFrom(l.newSource())) }
 
-func (l *load) dialThrough(way via, mirrors []string) *caller {
-	config := client.Config{Genesis: l.genesis, Mirrors: mirrors, Dial: dialFrom(int(l.serial.Add(1) % 60000)), BeforeSend: func(r *record.Record) error {
+func (l *load) dialOnly(n *node) *caller {
+	return l.dialThrough(viaOne, []string{n.addr()}, dialAmong([]string{n.addr()}, l.newSource()))
+}
+
+func (l *load) newSource() int { return int(l.serial.Add(1) % 60000) }
+
+func (l *load) dialThrough(way via, mirrors []string, dial dialer) *caller {
+	config := client.Config{Genesis: l.genesis, Mirrors: mirrors, Dial: dial, BeforeSend: func(r *record.Record) error {
 		l.rec.add(event{Kind: kindOffer, Start: l.rec.now(), Name: r.Name, Sent: r.Bytes()})
 		return nil
 	}}
@@ -120,6 +126,9 @@ func (l *load) run(stop <-chan struct{}) {
 			case <-stop:
 				return
 			case <-time.After(time.Second):
+				for range l.histories {
+					l.pending.Go(l.readHistory)
+				}
 				l.transfer()
 			}
 		}
@@ -397,6 +406,28 @@ func (l *load) lookup(c *caller, kind kind, name string) bool {
 	}
 	l.rec.add(e)
 	return e.Outcome == answered
+}
+
+const callHistory = "History"
+
+// readHistory reads every version of a name that everybody is busy with.
+func (l *load) readHistory() {
+	ctx, cancel := context.WithTimeout(l.ctx, 3*lookupLimit)
+	defer cancel()
+	name, _ := l.hotName()
+	l.someone(func(c *caller) {
+		e := event{Kind: kindRead, Via: c.via, Call: callHistory, Name: name, Limit: 3 * lookupLimit, Start: l.rec.now(), Outcome: answered}
+		records, err := c.History(ctx, name)
+		if _, isRefusal := errors.AsType[*client.RefusedError](err); isRefusal {
+			e.Outcome, e.Note = refused, err.Error()
+		} else if err != nil {
+			e.Outcome, e.Note = undocumented, err.Error()
+		}
+		for _, r := range records {
+			e.Earlier, e.Got = append(e.Earlier, e.Got...), [][]byte{r.Bytes()}
+		}
+		l.rec.add(e)
+	})
 }
 
 // A secret name is random, and is shown to nobody before it has an owner. A hot name is one that everybody is busy with.

@@ -132,8 +132,20 @@ func (n *network) dismantle() {
 	}
 }
 
+type dialer = func(ctx context.Context, addr string) (net.Conn, error)
+
+// dialAmong is dialFrom for a client that can reach only some servers.
+func dialAmong(addrs []string, source int) dialer {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		if !slices.Contains(addrs, addr) {
+			return nil, errors.New("that server is out of this client's reach")
+		}
+		return dialFrom(source)(ctx, addr)
+	}
+}
+
 // dialFrom gives each client an address of its own, so that it meets the limits for one source.
-func dialFrom(source int) func(ctx context.Context, addr string) (net.Conn, error) {
+func dialFrom(source int) dialer {
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(10, 200, byte(source/250), byte(1+source%250))}}
 	return func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) }
 }

@@ -27,6 +27,7 @@ stays in namespaces of its own, so several can run at once.
 type plan struct {
 	seed                                uint64
 	shards, mirrorCount, rate, rushRate int
+	histories                           int // that are read in each second
 	relays, wan                         string
 	older                               string // the program that the honest begin with, if it is not this release's
 	lanes                               float64
@@ -46,7 +47,7 @@ type namedPlan struct{ name, flags string }
 
 // suite is what one command runs. The seed picks the victims and the moments.
 var suite = []namedPlan{
-	{"short", "--rate 20 --mirrors 2 --liars 3,8 --episodes power-cut-and-wipe,rekey"},
+	{"short", "--rate 20 --histories 0 --mirrors 2 --liars 3,8 --episodes power-cut-and-wipe,rekey"},
 	{"readers", "--shards 2 --falsify --episodes calm,mirrors-killed,gateways-paused,mirrors-paused,mirrors-silent,mirrors-power-cut,outage,race"},
 	{"disks", "--lab --episodes kill-all,roll-back-in-turn,roll-back-and-restart-all,roll-back-a-moment,power-cut-and-wipe,wipe-in-turn,kill-at-rejoin,damage,ancient-disks"},
 	{"rosters", "--shards 2 --liars 3,8 --episodes replace,rekey,amend,power-cut-some,partition,sleepers,chaos"},
@@ -59,6 +60,10 @@ var suite = []namedPlan{
 	{"leaks", "--rate 60 --episodes retired-keys,kill-all"},
 	{"machines", "--rate 60 --episodes flood,files,wrong-clocks,outage,rekey,chaos"},
 	{"backups", "--rate 60 --mirrors 2 --episodes crash-loop,restore-in-turn,five-old-disks"},
+	{"returns", "--rate 60 --episodes operators-old,wiped-alone,primary-old,wipes-and-kills"},
+	{"mishaps", "--rate 60 --shards 2 --mirrors 2 --episodes second-processes,disks-fail,wrong-logs,rot-everywhere,wrong-requests"},
+	{"years", "--rate 20 --mirrors 2 --episodes long-sleepers,rescue-in-change,many-changes"},
+	{"silences", "--rate 20 --mirrors 2 --episodes pause-all,long-partition,long-power-cut,gateways-cut-off"},
 	{"upgrade", "--rate 60 --shards 2 --episodes calm,rekey,kill-all,wipe-in-turn"},
 }
 
@@ -118,6 +123,7 @@ func parse(args []string) (o options, recordings []string, err error) {
 	flags.IntVar(&o.mirrorCount, "mirrors", 4, "standalone mirrors; every second has the one before as its upstream, and those in a liar's city lie")
 	flags.StringVar(&o.relays, "relays", "half", "which mirrors are relays: all, half or none")
 	flags.IntVar(&o.rate, "rate", 100, "actions a second, of about two requests each")
+	flags.IntVar(&o.histories, "histories", 1, "whole histories that are read in each second")
 	flags.IntVar(&o.rushRate, "rush", 600, "claims a second in the episodes that have a rush")
 	flags.Float64Var(&o.lanes, "lanes", 1, "multiplies the rates of the lanes")
 	flags.BoolVar(&o.lab, "lab", false, "run the honest operators with arklab, so that a kill drops what they had not synced")

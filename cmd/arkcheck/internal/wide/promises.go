@@ -18,6 +18,8 @@ const (
 	staleReadsInOutages        promise = 11
 	racesEnd                   promise = 12
 	agreement                  promise = 14
+	wipedOperatorsCatchUpFirst promise = 17
+	oldOperatorsCatchUpFirst   promise = 18
 	mirrorsCatchUpFirst        promise = 19
 	filesAreKept               promise = 20
 	refusedIsRefused           promise = 21
@@ -32,6 +34,7 @@ const (
 	freshnessNeedsAQuorum      promise = 31
 	noClockIsTrusted           promise = 32
 	noCrash                    promise = 33
+	wholeHistories             promise = 36
 	callsEndInTime             promise = 38
 	lookupsPassBadMirrors      promise = 39
 	writesPassBadRelays        promise = 40
@@ -79,6 +82,8 @@ var titles = map[promise]string{
 	staleReadsInOutages:        "stale reads without a quorum",
 	racesEnd:                   "a race of 300 ends in seconds",
 	agreement:                  "operators agree",
+	wipedOperatorsCatchUpFirst: "an empty disk catches up before it answers",
+	oldOperatorsCatchUpFirst:   "an old disk catches up before it answers",
 	mirrorsCatchUpFirst:        "a mirror catches up before it answers",
 	filesAreKept:               "no key or ledger is overwritten",
 	refusedIsRefused:           "refused is refused",
@@ -93,6 +98,7 @@ var titles = map[promise]string{
 	freshnessNeedsAQuorum:      "nothing is fresh without a quorum",
 	noClockIsTrusted:           "wrong clocks stop nothing",
 	noCrash:                    "nothing crashes or exhausts its memory",
+	wholeHistories:             "a history is whole and fresh",
 	callsEndInTime:             "calls end in time",
 	lookupsPassBadMirrors:      "lookups pass by bad mirrors",
 	writesPassBadRelays:        "writes pass by bad relays",

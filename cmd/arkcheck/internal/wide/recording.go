@@ -26,6 +26,7 @@ type event struct {
 	Wrong string `json:",omitempty"` // why a write must never be certified
 
 	Got     [][]byte `json:",omitempty"` // oldest first
+	Earlier [][]byte `json:",omitempty"` // in the answer of History, the versions before that one, oldest first
 	Proof   []byte   `json:",omitempty"`
 	Known   uint64   `json:",omitempty"` // the roster that the client knew when it began
 	Digest  string   `json:",omitempty"` // in an answer without the record
@@ -64,7 +65,7 @@ const (
 	kindOutage   kind = "outage"    // fewer than 9 keys are at work
 	kindParted   kind = "parted"    // no 9 operators reach each other, though a mirror may reach all
 	kindServed   kind = "served"    // the operators are all well
-	kindOldDisks kind = "old disks" // the mirrors have just been started on those, or on empty ones
+	kindOldDisks kind = "old disks" // mirrors or operators have just been started on those, or on empty ones
 	kindAlone    kind = "alone"     // the same, but they can reach no operator
 	kindRescue   kind = "rescue"    // from the loss of the disks until the plan has been applied
 )
@@ -75,6 +76,7 @@ type via string
 const (
 	viaGo       via = "go"  // a Go client that lives through the whole run
 	viaNew      via = "new" // a Go client that is made for one action
+	viaOne      via = "one" // a new Go client that can reach only one server
 	viaCLI      via = "cli"
 	viaHTTP     via = "http"
 	viaRDAP     via = "rdap"

@@ -31,6 +31,7 @@ var episodes = map[string]func(*script){
 	"mirrors-old-alone": (*script).mirrorsOldAlone,
 	"mirrors-power-cut": (*script).mirrorsPowerCut,
 	"relays-lonely":     (*script).relaysLonely,
+	"primary-old":       (*script).primaryOld,
 	"gateways-paused":   (*script).gatewaysPaused,
 	"gateways-cut-off":  (*script).gatewaysCutOff,
 
@@ -57,6 +58,12 @@ var episodes = map[string]func(*script){
 	"five-old-disks":            (*script).fiveOldDisks,
 	"disks-full":                (*script).disksFull,
 	"damage":                    (*script).damage,
+	"operators-old":             (*script).operatorsOld,
+	"wiped-alone":               (*script).wipedAlone,
+	"disks-fail":                (*script).disksFail,
+	"rot-everywhere":            (*script).rotEverywhere,
+	"wrong-logs":                (*script).wrongLogs,
+	"rescue-in-change":          (*script).rescueInChange,
 	"rescue":                    (*script).rescue,
 
 	"leader-paused":  (*script).leaderPaused,
@@ -78,12 +85,15 @@ var episodes = map[string]func(*script){
 	"amend":            (*script).amend,
 	"many-changes":     (*script).manyChanges,
 	"sleepers":         (*script).sleepers,
+	"long-sleepers":    (*script).longSleepers,
 	"outage-in-change": (*script).outageInChange,
 	"retired-keys":     (*script).retiredKeys,
 
-	"files":           (*script).files,
-	"upgrade-in-turn": (*script).upgradeInTurn,
-	"wrong-clocks":    (*script).wrongClocks,
+	"files":            (*script).files,
+	"second-processes": (*script).secondProcesses,
+	"wrong-requests":   (*script).wrongRequests,
+	"upgrade-in-turn":  (*script).upgradeInTurn,
+	"wrong-clocks":     (*script).wrongClocks,
 }
 
 // play runs the plan's episodes under load, and then audits every name. It stops at an episode from which the registry does not

@@ -55,6 +55,8 @@ func newStory() *story {
 
 		"claim again": at(40, event{Kind: kindWrite, Via: viaGo, Call: "Claim", Token: "token-23", Outcome: lost, Got: raw(s.v[2]), Proof: s.certify(s.v[2])}),
 
+		"history": at(40, event{Kind: kindRead, Via: viaGo, Call: callHistory, Earlier: raw(s.v[1]), Got: raw(s.v[2]), Outcome: answered}),
+
 		"outage":      {Kind: kindOutage, Start: seconds(50), End: seconds(70)},
 		"stale":       at(52, event{Kind: kindStale, Via: viaGo, Got: raw(s.v[1]), Outcome: answered}),
 		"servfail":    at(60, event{Kind: kindRead, Via: viaCached, Outcome: refused}),
