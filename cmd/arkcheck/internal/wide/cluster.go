@@ -75,6 +75,14 @@ type node struct {
 func (n *node) data() string { return "data-" + n.name }
 func (n *node) keep() string { return n.data() + ".keep" }
 
+// ledger returns the directory of an operator's ledger, or of a mirror's for shard 0.
+func (n *node) ledger() string {
+	if n.role == mirror {
+		return n.data() + "/shard-0"
+	}
+	return n.data()
+}
+
 func (n *node) addr() string { return fmt.Sprintf("%s:%d", hostAddr(n.host), n.port) }
 func (n *node) web() string  { return fmt.Sprintf("http://%s:8300", hostAddr(n.host)) }
 
@@ -257,7 +265,7 @@ func (c *cluster) words(n *node) []string {
 }
 
 func (c *cluster) setAside(n *node) []string {
-	return get(filepath.Glob(c.path("%s/damaged-*", n.data())))
+	return get(filepath.Glob(c.path("%s/damaged-*", n.ledger())))
 }
 
 func (c *cluster) log(n *node) string { return c.path("%s.log", n.name) }

@@ -31,7 +31,7 @@ func (s *script) rotEverywhere() {
 	s.stop(victims...)
 	for i, n := range victims {
 		n.tampered, before[n] = true, len(s.setAside(n))
-		flipByte(s.path("%s/ledger-pages", n.data()), func(size int) int { return size * (i + 1) / (len(victims) + 2) })
+		flipByte(s.path("%s/ledger-pages", n.ledger()), func(size int) int { return size * (i + 1) / (len(victims) + 2) })
 	}
 	s.note("every ledger has a bad byte")
 	s.start(victims...)
