@@ -149,6 +149,19 @@ func (l *load) serves(n *node) bool {
 	return true
 }
 
+// demandWebService is because a mirror that refused every write, and every query of RDAP, would break none of the promises about
+// their answers. A claim goes to the mirror's nearest seat alone, so none is demanded if that may lie.
+func (l *load) demandWebService() {
+	all(honest(l.mirrors), func(n *node) bool {
+		update := l.nextVersion(l.ownedName(0))
+		claim := l.sign(get(client.DraftClaim(l.nameIn(0), nil, l.newOwner(record.Owner{}), dataOf(l.token()))), nil)
+		took, ok := l.until(stall, func() bool {
+			return l.httpWrite(n, update, false) == saved && l.rdapLookup(n, update.Name) && (len(l.liars) > 0 || l.httpWrite(n, claim, true) == saved)
+		})
+		return l.rec.check(readersReturn, ok, took, "%s took %.1f s to serve writes and RDAP", n.name, took.Seconds())
+	})
+}
+
 // demandNoFalseAlarm is because an operator that takes a crash for a damaged or restored disk gives up its memory, and five stop the registry.
 func (l *load) demandNoFalseAlarm(when string) {
 	for _, n := range honest(l.allOperators()) {

@@ -130,7 +130,7 @@ func (l *load) verifyAnswer(ask *cert.Ask, r *reply) error {
 	return err
 }
 
-func (l *load) httpWrite(n *node, rec *record.Record, claim bool) {
+func (l *load) httpWrite(n *node, rec *record.Record, claim bool) outcome {
 	e := event{Kind: kindWrite, Via: viaHTTP, Call: "records", Name: rec.Name, Note: n.name, Sent: rec.Bytes(), Start: l.rec.now()}
 	post := map[string]any{"record": rec.Bytes()}
 	if claim {
@@ -169,6 +169,7 @@ func (l *load) httpWrite(n *node, rec *record.Record, claim bool) {
 		e.fail(n, status, body)
 	}
 	l.rec.add(e)
+	return e.Outcome
 }
 
 var rdapDigest = regexp.MustCompile(`Version \d+, digest ([0-9a-f]+)`)

@@ -201,4 +201,7 @@ func (s *script) served(note string, d time.Duration) {
 	s.window(event{Kind: kindServed}, func() { s.sleep(d) })
 }
 
-func (s *script) calm() { s.served("nothing is harmed", 10*time.Second) }
+func (s *script) calm() {
+	s.served("nothing is harmed", 10*time.Second)
+	s.demandWebService()
+}
