@@ -57,6 +57,20 @@ func TestEveryPlanParsesAndNoOtherIsRun(t *testing.T) {
 	}
 }
 
+func TestEveryEpisodeIsInAPlan(t *testing.T) {
+	left := maps.Clone(episodes)
+	delete(left, "upgrade-in-turn") // No older release can take turns with this one.
+	for _, p := range suite {
+		o, _, _ := parse(strings.Fields(p.flags))
+		for _, name := range o.episodes {
+			delete(left, name)
+		}
+	}
+	for name := range left {
+		t.Errorf("no plan has the episode %s", name)
+	}
+}
+
 func TestTheDocumentListsEveryPromise(t *testing.T) {
 	document := string(get(os.ReadFile("../../../../docs/promises.md")))
 	for p := promise(1); p <= floodsStarveNobody; p++ {
