@@ -331,6 +331,7 @@ func TestAClientThatStaysLeavesLyingSeats(t *testing.T) {
 		"dropping":               {[]int{0, 1, 2, 3}, dropping},
 		"slandering the best":    {[]int{1, 3, 5, 7}, dropping},
 		"dragging":               {[]int{0}, func(o *offer) { time.Sleep(1200 * ms); o.bundle(); o.answer(true) }},
+		"keeping outcomes back":  {[]int{0}, func(o *offer) { o.bundle() }},
 		"refusing":               {[]int{0, 1}, refusing(wire.Overloaded)},
 		"finding fault":          {[]int{0, 1}, refusing(wire.BadSignature)},
 		"refusing late":          {[]int{0}, func(o *offer) { time.Sleep(1900 * ms); o.refuse(wire.NotReady) }},

@@ -8,6 +8,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // This file has what writes does with the seats' replies. Each method is called from the goroutine of the seat's connection.
@@ -53,6 +54,10 @@ func (ws *writes) outcome(s *server, m *wire.Outcome) error {
 			if m.Bundled && w.holders.Has(s.seat) {
 				ws.bundledBy(s.seat, w)
 			}
+			if awaited && !w.ended && w.holders.Has(s.seat) {
+				w.overtaken = w.ahead[s.seat] & w.holders
+			}
+			w.overtaken = w.overtaken.Without(s.seat)
 			if awaited { // or else it is not verified, and must not end a write that has begun since
 				ws.settle(w, m.Certified, then)
 			}
@@ -94,9 +99,19 @@ func (ws *writes) verify(s *server, m *wire.Outcome) error {
 	return err
 }
 
-// bundledBy takes a seat's word that it bundled a write. If that puts others under suspicion, what they hold is hedged sooner.
+// bundledBy takes a seat's word that it bundled a write.
 func (ws *writes) bundledBy(seat int, w *write) {
-	suspects := ws.seatsFor(w).bundled(seat, w.ahead[seat], time.Now())
+	ws.hurry(ws.seatsFor(w).bundled(seat, w.ahead[seat], time.Now()))
+}
+
+// blameOvertaken suspects the seats that have kept a write's outcome to themselves for all of witnessWait, since another sent it. A seat
+// that bundles its writes has no witness against it, and could otherwise make each of them take provenHedgeAfter for as long as it liked.
+func (ws *writes) blameOvertaken(w *write, now time.Time) {
+	ws.hurry(ws.seatsFor(w).suspectAll(w.overtaken, now))
+}
+
+// hurry has what some new suspects hold hedged sooner.
+func (ws *writes) hurry(suspects roster.Set) {
 	for suspect := range suspects.Seats() {
 		for _, held := range ws.heldBy(suspect) {
 			held.distrust()

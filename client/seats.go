@@ -129,12 +129,18 @@ func (ss *seats) choose(asked roster.Set, now time.Time) (number int, alone time
 // bundled takes a seat's word that it had to bundle a write, although the seats ahead had been given it earlier. It returns
 // those of them that were not suspected until now.
 func (ss *seats) bundled(number int, ahead roster.Set, now time.Time) (newSuspects roster.Set) {
-	newSuspects = ahead &^ ss.suspects
-	for other := range newSuspects.Seats() {
-		ss.suspect(other, now)
-	}
+	newSuspects = ss.suspectAll(ahead, now)
 	ss.proven, ss.all[number].refusal = ss.proven.With(number), penalty{}
 	ss.all[number].freed++
+	return newSuspects
+}
+
+// suspectAll suspects those of some seats that are not suspected already, and returns them.
+func (ss *seats) suspectAll(some roster.Set, now time.Time) (newSuspects roster.Set) {
+	newSuspects = some &^ ss.suspects
+	for number := range newSuspects.Seats() {
+		ss.suspect(number, now)
+	}
 	return newSuspects
 }
 

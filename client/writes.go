@@ -35,7 +35,8 @@ type write struct {
 	stuckSince time.Time     // since when it has been due with no seat that it may go to, or zero
 	probe      bool          // it is hedged even while the registry seems to have stalled
 	reported   Progress
-	ended      bool // its caller has been answered; it may stay a little longer to hear witnesses
+	overtaken  roster.Set // the seats that had it before the one whose outcome came first, and have yet to send theirs
+	ended      bool       // its caller has been answered; it may stay a little longer to hear witnesses
 }
 
 // writes carries the writes of one shard. A delivery says when each is to go to another seat, and seats says to which.
@@ -243,6 +244,7 @@ func (ws *writes) step(now time.Time, then *callbacks) {
 	ws.rank(now)
 	for len(ws.schedule) > 0 && !ws.schedule[0].wake.After(now) {
 		if w := ws.schedule[0]; w.ended {
+			ws.blameOvertaken(w, now)
 			ws.forget(w)
 		} else {
 			ws.look(w, now, then)
