@@ -42,6 +42,7 @@ type lookup struct {
 	nonce    *[16]byte // if the caller chose it
 	deadline time.Time
 	done     func(*Result, error)
+	isProof  bool // it is made only to prove the roster
 
 	// The rest is guarded by the lock of reads.
 	ended bool
@@ -405,7 +406,9 @@ func (r *reads) dispatch(now time.Time, then *callbacks) {
 	}
 	list, census := candidates(r.sources, now), r.census(now)
 	short := max(0, standby-census.unbanned)
-	defer func() { r.recruit(census, short, now) }()
+	if slices.ContainsFunc(r.waiting, func(q *query) bool { return !r.canWait(q, now) }) {
+		defer func() { r.recruit(census, short, now) }()
+	}
 	if len(list) == 0 {
 		short = standby
 		if !census.canGrow() && slices.ContainsFunc(r.servers, func(s *server) bool { return s.standing.isFull(now) }) {
@@ -452,6 +455,12 @@ func (r *reads) dispatch(now time.Time, then *callbacks) {
 			r.spread(list[i:], share, now)
 		}
 	}
+}
+
+// canWait reports whether a query is only for a proof, and is not yet late enough for more servers to be dialled. In a rush a crowd of
+// new Clients each need a proof. If they all raced for more connections as soon as lookups slowed down, they would slow those down further.
+func (r *reads) canWait(q *query, now time.Time) bool {
+	return q.first.isProof && slices.ContainsFunc(q.asked, func(a *ask) bool { return r.owes(a.to.server, q) }) && now.Sub(q.asked[0].sent) < claimHedgeAfter
 }
 
 // spread divides queries among the stripes of list[0].

@@ -55,7 +55,7 @@ func (sh *shard) nobodysName() (hash record.NameHash) {
 
 // proveRoster looks nobody's name up, which leaves a proof behind if it succeeds.
 func (sh *shard) proveRoster(done func(error)) {
-	sh.reads.begin(&lookup{hash: sh.nobodysName(), done: func(_ *Result, err error) { done(err) }})
+	sh.reads.begin(&lookup{hash: sh.nobodysName(), isProof: true, done: func(_ *Result, err error) { done(err) }})
 }
 
 // proveRosters tries once to prove the roster in every shard.

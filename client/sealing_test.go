@@ -198,3 +198,17 @@ func TestAClaimThatWillNotWaitIsShedWithItsProof(t *testing.T) {
 		must(s.Client().Save(s.ctx, claim(s.Cluster, "a.ark", alice)))
 	})
 }
+
+// In a rush a crowd of new clients each need a proof. If a slow one cost more handshakes, it would make all the others slower.
+func TestASlowProofCostsANewClientNoMoreConnections(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDesks(t, 50*ms)
+		d.proofTakes = time.Second
+		must(d.client().Submit(t.Context(), d.claim("a.ark")))
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.dials != 13 || d.handshakes != 2 {
+			t.Errorf("it made %d dials and %d handshakes", d.dials, d.handshakes)
+		}
+	})
+}
