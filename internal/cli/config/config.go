@@ -142,4 +142,5 @@ func (p *problems) limits(l admit.Limits) {
 	} {
 		p.require(s.value >= 1, "limits.%s must be at least 1; leave it out for the default", s.name)
 	}
+	p.require(l.ReplyBytes == 0 || l.ReplyBytes >= 1<<16, "limits.reply_bytes must be at least 65536; leave it out to follow the roster's rules")
 }

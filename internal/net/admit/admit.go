@@ -26,6 +26,8 @@ type Limits struct {
 	Handshakes float64 `toml:"handshakes_per_core"`
 	// CatchUpBytes is shared by all sources.
 	CatchUpBytes float64 `toml:"catch_up_bytes"`
+	// ReplyBytes is what an operator sends to all strangers together. If it is 0, it follows from the roster's rules.
+	ReplyBytes float64 `toml:"reply_bytes"`
 	// BufferBytes bounds the messages, half received or waiting to be sent, of all clients together.
 	BufferBytes int `toml:"buffer_bytes"`
 	// Trusted networks, such as an operator's own mirrors and gateways, have no limits for each source.
@@ -57,6 +59,7 @@ type Source struct {
 	Turns chan struct{}
 
 	handshakeTurn chan struct{} // holds a token while one of its connections queues for a handshake
+	replyTurn     chan struct{} // and this while one queues for Gate.Replies
 
 	// The rest is guarded by the Gate.
 	placed            []*Conn // oldest first
@@ -73,7 +76,8 @@ const turns = 32
 func NewSource(l Limits) *Source {
 	s := &Source{
 		Claims: NewBudget(l.Claims), Updates: NewBudget(l.Updates),
-		Lookups: NewBudget(l.Lookups), Requests: NewBudget(l.Requests), Turns: make(chan struct{}, turns), handshakeTurn: make(chan struct{}, 1),
+		Lookups: NewBudget(l.Lookups), Requests: NewBudget(l.Requests), Turns: make(chan struct{}, turns),
+		handshakeTurn: make(chan struct{}, 1), replyTurn: make(chan struct{}, 1),
 	}
 	if l.Bytes > 0 {
 		s.Bytes = NewBudget(l.Bytes)
@@ -148,6 +152,12 @@ func (b Budget) owe(n int) (debt time.Duration) {
 	}
 	now := time.Now()
 	return b.limiter.ReserveN(now, min(n, b.limiter.Burst())).DelayFrom(now)
+}
+
+// SetRate makes a budget one of perSecond, of which so much can be saved up. It must not be the zero Budget.
+func (b Budget) SetRate(perSecond, burst float64) {
+	b.limiter.SetLimit(rate.Limit(perSecond))
+	b.limiter.SetBurst(max(1, int(burst)))
 }
 
 // NewBudget returns a budget of perSecond, with a burst of one second.

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,7 @@ type Conn struct {
 	arrived   time.Time
 	oneOfMany bool // its source had manyConnections already
 	favoured  bool // an exempt party had called from its address
+	exempt    atomic.Bool
 	closed    chan struct{}
 
 	// The rest is guarded by the Gate.
@@ -96,6 +98,7 @@ func (c *Conn) closeWhenOver() {
 // address is favoured in the lobby from then on. Only the goroutine that reads may call Exempt.
 func (c *Conn) Exempt(party any, source *Source) {
 	c.Source, c.RetryAfter = source, 0
+	c.exempt.Store(true)
 	if c.from == nil {
 		return
 	}

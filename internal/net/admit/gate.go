@@ -42,6 +42,8 @@ type Gate struct {
 	// Lobby, if set before serving, lets in the connections that have no place too, so that the handler can tell them when to
 	// return, or find that they are operators. Otherwise they are closed without a word.
 	Lobby bool
+	// Replies, if set before serving, pays for all the bytes that are written to strangers.
+	Replies Budget
 
 	limits                        Limits
 	handshakes, furtherHandshakes Budget

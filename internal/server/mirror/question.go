@@ -460,6 +460,7 @@ func (s *Service) surcharge(source *admit.Source, lookups int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.capacity.blame(source, lookups)
+	s.uplink.blame(source, lookups)
 }
 
 // needed returns enough statements for every lookup and no more, since the reader has to verify each. The statements with

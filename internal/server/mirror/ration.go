@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/admit"
 )
 
@@ -48,7 +49,17 @@ func (r *ration) allows(a *ask) bool {
 // Yield tells the mirror inside an operator that writes are short of the processor. It then serves fewer lookups for a while.
 func (s *Service) Yield() { s.capacity.yield() }
 
-// A capacity keeps the mirror inside an operator from taking the processor that writes need. It is guarded by the Service's lock.
+// LimitAnswers has the mirror inside an operator take on only so many lookups as draw about perSecond bytes from its link. To hold
+// the answers back would not do, since each name goes to twelve peers whether or not its reader ever takes the answer.
+func (s *Service) LimitAnswers(perSecond float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// However narrow the link is, there must be room now and then for the largest ask.
+	lookups := perSecond / lookupBytes
+	s.uplink = &capacity{budget: admit.NewBudgetWithBurst(lookups, max(lookups/2, askCost+cert.MaxQuestion)), used: map[*admit.Source]int{}}
+}
+
+// A capacity keeps the mirror inside an operator from taking the processor, or the link, that writes need. It is guarded by the Service's lock.
 //
 // No source may have used more lately than is left in the budget. As that drains, the sources that ask for most are refused first,
 // and at the limit they get equal shares.

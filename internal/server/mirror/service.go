@@ -87,7 +87,7 @@ type Service struct {
 
 	answered, refused, asked atomic.Uint64 // names answered, names refused and questions asked
 	ration                   *ration
-	capacity                 *capacity
+	capacity, uplink         *capacity    // of the processor, and of the link
 	lastWait                 atomic.Int64 // how long the last question waited for its first answer
 	readAhead                atomic.Int64 // bytes of records that questions hold
 
@@ -114,7 +114,7 @@ func NewService(cfg ServiceConfig) *Service {
 	s := &Service{
 		ServiceConfig: cfg, loop: pace.New(), recent: newRecent(), lookout: newLookout(cfg.Verifier, cfg.Ledger, cfg.Shard),
 		pages: newPages(cfg.Ledger, cfg.CatchUpBytes), strangersPages: newPages(cfg.Ledger, cmp.Or(cfg.StrangersCatchUpBytes, cfg.CatchUpBytes)),
-		ration: newRation(cfg.Lookups), capacity: newCapacity(cfg.Capacity),
+		ration: newRation(cfg.Lookups), capacity: newCapacity(cfg.Capacity), uplink: newCapacity(0),
 		questions: map[uint64]*question{}, followers: map[transport.Conn]bool{},
 		reading: make(chan struct{}, maxReading), proving: make(chan struct{}, min(maxReading, 2*runtime.GOMAXPROCS(0))),
 	}
@@ -255,7 +255,7 @@ func (s *Service) admit(a *ask) (wire.Reason, bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	admitted := s.hasRoom(a) && s.ration.allows(a) && s.capacity.take(a) // the last two charge for the ask
+	admitted := s.hasRoom(a) && s.ration.allows(a) && s.capacity.take(a) && s.uplink.take(a) // the last three charge for the ask
 	if !admitted {
 		return wire.Overloaded, false
 	}

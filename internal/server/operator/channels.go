@@ -21,7 +21,7 @@ type channelPlan struct {
 	// still matters is sent again on the next.
 	queue allotment
 	// warm is the bytes a second that each connection is kept ready for, which is about three times what it carries at 20,000
-	// writes a second. The kernel spreads a message over the time that it takes at that rate.
+	// writes a second, under the default rules. The kernel spreads a message over the time that it takes at that rate.
 	warm int
 	// messages and bytes are what one peer may send in a second, on all its connections together, before it is read more slowly.
 	// They are several times what an honest peer needs, even while liars make it pass on all that they may.

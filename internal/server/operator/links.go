@@ -65,7 +65,7 @@ func (o *Operator) keepLink(seat int, id linkID) {
 	dial := func(ctx context.Context) (transport.Conn, error) {
 		current := o.node.Roster()
 		queue := int(min(plan.queue.under(current.Rules), math.MaxInt32))
-		limits := transport.Limits{Message: peerMessageBytes, Queue: queue, Rate: newsRate, Warm: plan.warm}
+		limits := transport.Limits{Message: peerMessageBytes, Queue: queue, Rate: newsRate, Warm: warmUnder(current.Rules, plan.warm)}
 		conn, err := o.dialWith(ctx, current.Operators[seat], limits)
 		if err != nil {
 			health.down(id, err)
@@ -116,6 +116,7 @@ func (o *Operator) followRosters() {
 	}
 	changes := o.verifier.Changes(o.announced)
 	o.announced, o.seated = newest.Version(), seated
+	o.shareUplink(newest)
 	for seat := range int(o.verifier.Size()) {
 		for channel := range wire.Channels {
 			link := &o.links[seat][channel]

@@ -68,6 +68,7 @@ type Operator struct {
 	reads     *mirror.Service
 	questions *questions
 	mirrors   *fleet       // this seat's own
+	replies   admit.Budget // of the bytes that strangers are sent
 	trials    fitness.Host // of links, for peers that run "ark operator check"
 	fetcher   atomic.Pointer[catchup.Fetcher]
 
@@ -163,9 +164,13 @@ func New(cfg Config) (*Operator, error) {
 		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, FS: cfg.FS, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
 		Capacity: o.readCapacity(), StrangersCatchUpBytes: o.strangersCatchUpBytes(),
 		Dial: func(ctx context.Context, seat int) (transport.Conn, error) {
-			return o.dialWith(ctx, o.verifier.Roster().Operators[seat], mirror.Link)
+			newest, limits := o.verifier.Roster(), mirror.Link
+			limits.Warm = warmUnder(newest.Rules, limits.Warm)
+			return o.dialWith(ctx, newest.Operators[seat], limits)
 		},
 	})
+	o.replies = admit.NewBudget(leastReplyBytes)
+	o.shareUplink(o.verifier.Roster())
 	if cfg.Metrics != nil {
 		for _, c := range append(o.reads.Collectors(), collector{o}) {
 			err = errors.Join(err, cfg.Metrics.Register(c))
@@ -248,6 +253,7 @@ func (o *Operator) run(ctx context.Context) error {
 	defer o.workers.Wait()
 	defer stop()
 	o.seated, o.announced = o.node.Roster(), o.verifier.Roster().Version()
+	o.shareUplink(o.verifier.Roster()) // A newcomer has waited for a newer one.
 	o.workers.Go(func() { o.reads.Run(o.ctx) })
 	o.workers.Go(o.repair)
 	o.workers.Go(o.serve)

@@ -34,3 +34,19 @@ func TestEventsGetAsMuchTimeAsTheLastTickTook(t *testing.T) {
 		}
 	})
 }
+
+// The rules and the link are those of the siege on one machine, in docs/benchmark.md.
+func TestNarrowLanesAreNotKeptWarmForMoreThanTheirLinkCarries(t *testing.T) {
+	const peers, link = 12, 7_300_000
+	usual, narrow := roster.DefaultRules(), roster.Rules{ClaimBytes: 120_000, UpdateBytes: 15_000}
+	ready := 0
+	for _, id := range linkIDs {
+		plan := channelPlans[id.channel]
+		if ready += peers * warmUnder(narrow, plan.warm); warmUnder(usual, plan.warm) != plan.warm {
+			t.Errorf("under the default rules, %v is kept ready for %d bytes a second", id.channel, warmUnder(usual, plan.warm))
+		}
+	}
+	if ready > link {
+		t.Errorf("the connections are kept ready for %d bytes a second", ready)
+	}
+}

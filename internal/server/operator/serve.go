@@ -145,7 +145,7 @@ func (o *Operator) serve() {
 	o.workers.Go(func() { o.questions.serve(o.ctx, o.answer) })
 	acceptor := transport.NewAcceptor(o.verifier.ID(), o.cfg.Key, []int{o.cfg.Shard}, d.limits)
 	gate := admit.NewGate(o.cfg.Limits)
-	gate.Lobby = true
+	gate.Lobby, gate.Replies = true, o.replies
 	gate.Serve(o.ctx, o.cfg.Listener, func(gated *admit.Conn) {
 		metered := &meter{Conn: gated}
 		if conn, err := acceptor.Accept(o.ctx, metered); err == nil {

@@ -1,0 +1,55 @@
+package admit
+
+import (
+	"net"
+	"time"
+)
+
+// turnBytes is how much a source is sent in one turn. A small reply waits for one turn of each source that is drawing much.
+const turnBytes = 4 << 10
+
+// Write pauses while strangers together have been sent more than Gate.Replies allows. It counts the bytes as they go to the socket, so
+// it bounds replies of every kind. Sources then take turns, however many connections each has, and so one that draws little hardly waits.
+//
+// Trusted addresses do not wait. Nor do exempt parties, or the addresses that they have called from, where their next handshakes begin.
+func (c *Conn) Write(p []byte) (written int, _ error) {
+	if c.from == nil || c.favoured || c.exempt.Load() {
+		return c.Conn.Write(p)
+	}
+	for written < len(p) {
+		part := p[written:]
+		paid := c.gate.Replies.Take(len(part))
+		if !paid {
+			part = part[:min(len(part), turnBytes)]
+			if err := c.awaitReplyTurn(len(part)); err != nil {
+				return written, err
+			}
+		}
+		n, err := c.Conn.Write(part)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// awaitReplyTurn waits until so many bytes are paid for. A source's turn ends before they are written, since the socket may block.
+func (c *Conn) awaitReplyTurn(bytes int) error {
+	select {
+	case c.from.replyTurn <- struct{}{}:
+	case <-c.closed:
+		return net.ErrClosed
+	}
+	// Hanging up does not end the turn, or a source could put any number of them ahead of the others'.
+	paid := make(chan struct{})
+	time.AfterFunc(c.gate.Replies.owe(bytes), func() {
+		<-c.from.replyTurn
+		close(paid)
+	})
+	select {
+	case <-paid:
+		return nil
+	case <-c.closed:
+		return net.ErrClosed
+	}
+}
