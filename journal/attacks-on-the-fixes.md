@@ -35,8 +35,33 @@ It went at rescues and at the reading of the write-ahead log, and found [handove
 ## The fourth, on both
 
 It ran 1,523 random runs that were biased towards the seams, and about 60 scripted variations, against the fixes that the others had only read, and against theirs. No run broke safety.
-It found [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md), [retired-at-the-wrong-time](bug-retired-at-the-wrong-time.md) and [other-shards-log](bug-other-shards-log.md). Nobody else has attacked their cures.
+It found [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md), [retired-at-the-wrong-time](bug-retired-at-the-wrong-time.md) and [other-shards-log](bug-other-shards-log.md). The first two cures have been attacked since, as below.
 The fixes of revived-mark, last-frame-of-a-term, outgoing-operator and signing-after-a-failure have had only reading and random runs, and no new script.
+
+## Another, on progress
+
+It read all of the core and scripted the simulator. Nothing of it ran on real processes. It won against each of the fixes in the second column, and against two of the cures for its own findings.
+
+| What gave | The fix that it got past |
+|---|---|
+| [scorning-liars](bug-scorning-liars.md): a rush collapsed for good after one operator had paused for 3 s | slow-link |
+| The same beside a mob, whose claims either nobody finds good or only the liars favour | scorning-liars |
+| [trickled-pages](bug-trickled-pages.md), which another reader found too, and then [one-bait-after-another](bug-one-bait-after-another.md) | snapshot-bait, and then trickled-pages |
+| Seed 8008515: every snapshot was newer than the peers' pulses, so a newcomer took none | baited-out-of-every-epoch |
+| [displaced-claims](bug-displaced-claims.md), in two ways | mob-on-a-narrow-window |
+| [lulled-in-a-standstill](bug-lulled-in-a-standstill.md) and [next-version-in-a-standstill](bug-next-version-in-a-standstill.md) | |
+| [pinned-by-a-release](bug-pinned-by-a-release.md), and an operator that only ever resumed: write-ahead logs that were never trimmed | |
+| [endless-confession](bug-endless-confession.md) | |
+
+These did not work, or not for 60 s:
+
+- The attacks on endless-epochs, retired-at-the-wrong-time and recap-floods-the-leader that their pages describe.
+- Liars who led, voted, kept their bundles and blocks from one operator and marked no honest claim good. Claims took 1.5 s at most.
+- The same against two operators, so that they resumed again and again, in the hope that no term would last long enough to complain of the leader. The worst claim took 4.9 s. A real operator takes longer to resume, so this deserves a run on real processes.
+- A leader that slowed the checkpoints while an operator waited for its fourth rejoin in a row. No name could be read for 50 s.
+- A message of evidence before each confession, so that the search for a like case is long. Each such pair cost 15 ms, and the budgets allow 16 a second.
+
+The new rule for the leader's patience had only a reading. Most of the cures above began as this attacker's proposals, so its attack on them is not independent.
 
 ## Outside the core
 
