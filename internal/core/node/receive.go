@@ -149,7 +149,9 @@ func (n *Node) Receive(from int, m wire.Message) {
 	case *wire.Snapshot:
 		if n.believes(m.Checkpoint) {
 			n.showCheckpoint(m.Checkpoint)
-			n.fetch(m)
+			if n.fetch(m); n.asked.Has(from) && n.mayBeHoarded(m.Checkpoint) {
+				n.reply = m
+			}
 		}
 	case *wire.Evidence:
 		w.Accusations = append(w.Accusations, m.Cases...)

@@ -7,6 +7,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A resumption is how an operator gets to where it can begin a term. It needs three things:
@@ -21,9 +22,13 @@ type resumption struct {
 	ledgerless bool            // the ledger had no checkpoint when the state was last looked for
 	step       step
 
+	leapt, leapFrame uint64 // the checkpoint of the last leap, and the frame that holds its state
+
 	newest      *cert.CertifiedCheckpoint // that any peer has shown
 	behindSince time.Duration             // since when the ledger has stood still, short of that one
 	nextAsk     time.Duration
+	asked       roster.Set     // for a snapshot, last time
+	reply       *wire.Snapshot // that peer's, if it is newer than the others' pulses have yet shown
 
 	offer         *offer
 	unserved      uint64 // the last checkpoint whose pages did not come
@@ -148,9 +153,15 @@ func (n *Node) resume() {
 	if n.term == nil && !n.retired && n.step == resting && n.lag() <= uint64(w.Kept) {
 		n.join()
 	}
+	if m := n.reply; m != nil && !n.mayBeHoarded(m.Checkpoint) {
+		if n.reply = nil; n.believes(m.Checkpoint) {
+			n.fetch(m)
+		}
+	}
 	if n.wantsSnapshot() && w.Reached(n.nextAsk) {
-		n.nextAsk = w.Now + w.FetchAfter
-		w.Send(w.Draw(1, n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > n.leastUseful() })), &wire.WantSnapshot{})
+		n.nextAsk, n.reply = w.Now+w.FetchAfter, nil
+		n.asked = w.Draw(1, n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > n.leastUseful() }))
+		w.Send(n.asked, &wire.WantSnapshot{})
 	}
 }
 
@@ -228,6 +239,7 @@ func (n *Node) leap(o *offer) {
 				return
 			}
 			n.snapshot, n.state, n.ledgerless = o.Snapshot, o.state, false
+			n.leapt, n.leapFrame = k.Number, note.Serial
 			n.roster.Store(nil)
 			if n.desk.Survey(); n.signer.Lost || n.signer.Epoch < o.state.Epoch.Number {
 				n.signer.Trim(k.Number, note.Serial)

@@ -37,6 +37,10 @@ type term struct {
 	began      time.Duration
 	gathered   time.Duration // the same, or when a peer was last heard to be in an earlier epoch
 	nextReport time.Duration
+
+	// A term that begins with a leap may end with another, and never land. So it gives up the frames before floor at once, and has them
+	// deleted when it has signed so many batches. That number is 0 if there is nothing to delete.
+	floor, trimAt uint64
 }
 
 // said is one of the operator's own batches, which it keeps for peers that have missed it.
@@ -93,6 +97,10 @@ func (n *Node) begin(state *fold.State, current *roster.Roster) {
 	if !n.unproven {
 		s.Witness.Open(current.Version())
 	}
+	if n.leapt == state.Ended && state.Ended > t.Epoch {
+		t.floor, t.trimAt = t.giveUp(state, n.leapFrame, 0), s.Batches+2
+		s.Trim(state.Ended, t.floor)
+	}
 	n.term = t
 	n.roster.Store(current)
 	n.desk.Begin(&desk.Parts{Term: t.Term, Lanes: t.lanes, Fold: t.fold, Marks: t.marks})
@@ -130,6 +138,10 @@ func (n *Node) abandon() {
 
 // advance lets each part do what is due, and carries its results to the next.
 func (n *Node) advance(t *term) {
+	if t.trimAt != 0 && n.signer.Batches >= t.trimAt && !n.signer.Busy() {
+		t.trimAt = 0
+		n.signer.Trim(n.signer.Checkpoint, t.floor)
+	}
 	_, checkpoints := t.fold.Epoch()
 	n.SeeShard(n.snapshot.Checkpoint)
 	t.marks.TakenUp = n.rosterTakenUp()
@@ -208,25 +220,29 @@ func (n *Node) land(t *term, landing *fold.Landing) {
 	}
 	t.landed = append(t.landed[max(len(t.landed)-t.Kept, 0):], state.Log)
 	horizon := &t.landed[0]
-	t.log.Land(horizon.Height)
-	t.fold.Forget(horizon.Height)
-	counted := func(key wire.BundleKey) bool { return state.Counts(t.Self, key) }
-	floor := min(landing.Frame, t.lanes.Land(state.Log.Next[t.Self], counted, horizon.Height))
-	floor = min(floor, t.marks.Land(t.lanes.Promised))
-	for i := range t.said {
-		t.said[i].weigh(t.log)
-	}
-	t.said = slices.DeleteFunc(t.said, func(s said) bool {
-		if !s.spent(&state.Log) {
-			floor = min(floor, s.since)
-		}
-		return s.spent(horizon)
-	})
-	n.signer.Trim(state.Ended, floor)
+	t.trimAt = 0
+	n.signer.Trim(state.Ended, t.giveUp(state, landing.Frame, horizon.Height))
+	t.said = slices.DeleteFunc(t.said, func(s said) bool { return s.spent(horizon) })
 	for _, b := range world.Take(&t.lanes.Dropped) {
 		n.desk.Dropped(b)
 	}
 	n.desk.Land(landing.Records)
+}
+
+// giveUp has each part forget what a checkpoint has made needless, but for what peers may need of the blocks above the horizon. It takes
+// the frame that holds the checkpoint's state, and returns the oldest that is still needed.
+func (t *term) giveUp(state *fold.State, frame, horizon uint64) (floor uint64) {
+	t.log.Land(horizon)
+	t.fold.Forget(horizon)
+	counted := func(key wire.BundleKey) bool { return state.Counts(t.Self, key) }
+	floor = min(frame, t.lanes.Land(state.Log.Next[t.Self], counted, horizon))
+	floor = min(floor, t.marks.Land(t.lanes.Promised))
+	for i := range t.said {
+		if t.said[i].weigh(t.log); !t.said[i].spent(&state.Log) {
+			floor = min(floor, t.said[i].since)
+		}
+	}
+	return floor
 }
 
 // followRoster learns of a change that the ledger has. Other operators, and other shards, learn of it from each other too.

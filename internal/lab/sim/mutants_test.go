@@ -57,7 +57,7 @@ var safety = []mutation{
 	{"forgetting early endorsements in a restart", earlyGo, theSeeds, []string{"\t\t\tms.rivals[m.Record.Prev].early = m\n", ""}},
 	{"forgetting a good mark that the log still counts", earlyGo, theSeeds, []string{" && !counted[r.Digest()]", ""}},
 	{"trimming the frames that hold marks", termGo, theAttack("OnAnOldEarlyEndorsement"), []string{"floor = min(floor, t.marks.Land(t.lanes.Promised))", "t.marks.Land(t.lanes.Promised)"}},
-	{"trimming the frames that hold votes", termGo, theSeeds, []string{"floor = min(floor, s.since)", "_ = s"}},
+	{"trimming the frames that hold votes", termGo, theSeeds, []string{"floor = min(floor, t.said[i].since)", ""}},
 	{"giving up a bundle that the log still counts", lanesGo, theAttack("ByVouchingLate"), []string{" && !counted(b.key)", ""}},
 
 	// Epochs.
@@ -146,6 +146,8 @@ var progress = []mutation{
 	{"taking the same bait again and again", resumeGo, theAttack("ByBaitingAnOperatorWhosePeersCannotLand"), []string{" || k.Number == n.unserved && w.Now < n.unservedUntil", ""}},
 	{"waiting for hoarded pages while an epoch passes", resumeGo, theAttack("ByBaitingAnOperatorOutOfEveryEpoch"), []string{" || n.mayBeHoarded(k)", ""}},
 	{"leaving a client's update to a peer's bundle until the log has moved", itemsGo, theAttack("ByLullingEverySeatOfAnUpdateWhileTheLogStandsStill"), []string{"it.update != nil && !d.closing()", "false"}},
+	{"dropping a reply that is newer than the pulses", receiveGo, "^TestAnOperatorResumesFromACheckpointThatIsNewerThanThePulses$", []string{"n.reply = m", ""}},
+	{"trimming only at a landing", termGo, "^TestAnOperatorThatOnlyEverResumesTrimsItsLog$", []string{"if t.trimAt != 0 &&", "if false &&"}},
 	{"taking one bait after another", resumeGo, theAttack("ByOneBaitAfterAnother"), []string{"(w.Now < n.unservedUntil ||", "(false ||"}},
 	{"taking nine receipts that mark nothing good for progress", "lanes/reports.go", "^TestRushAfterAPauseBesideLiarsWhoMarkNothingGood$", []string{"b.sent.doubt = b.inDoubt(l.term.Size)", ""}},
 	{"staying in an epoch until a later one has a checkpoint", resumeGo, theAttack("ByBaitingAnOperatorOutOfEveryEpoch"), []string{"n.peersHaveReached(n.term.Epoch+1)", "false"}},

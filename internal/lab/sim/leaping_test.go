@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// An operator is too slow to fold its own way to any checkpoint, and the others do not need it. So it resumes from one after another.
+// It must trim its write-ahead log all the same, since it reads all of that again each time. Here it is never sent any shares.
+func TestAnOperatorThatOnlyEverResumesTrimsItsLog(t *testing.T) {
+	play(t, usual(4, 0), func(w *world) {
+		w.await(w.absent)
+		slow := w.at(1)
+		w.drop(func(_, to *machine, m wire.Message) bool { return to == slow && is[*wire.Shares](m) })
+		keepWriting(w)
+		w.pass(15 * time.Second)
+		before := len(slow.stored())
+		if w.pass(45 * time.Second); len(slow.stored()) > 2*before {
+			w.violate("%d resumptions have grown the write-ahead log from %d to %d frames", slow.node.Stats().Resumptions, before, len(slow.stored()))
+		}
+	})
+}
+
+// Checkpoints come more quickly than an operator asks for them, and each reply is newer than the last pulses. It must not take them all for bait.
+func TestAnOperatorResumesFromACheckpointThatIsNewerThanThePulses(t *testing.T) {
+	s := usual(4, 0)
+	s.limits.TickAfter, s.limits.TallyLife, s.limits.Kept = s.limits.TickAfter/4, s.limits.TallyLife*4, 8
+	play(t, s, func(w *world) {
+		w.await(w.absent)
+		w.at(2).crash(0)
+		w.until(func() bool { return w.at(0).status().Epoch > 0 })
+		var write func()
+		write = func() { // So every checkpoint has a page.
+			w.submit(w.sign(w.coin(0), nil), setOf(0))
+			w.after(50*ms, write)
+		}
+		write()
+		w.pass(time.Second)
+		wiped, replied := w.at(1), uint64(0)
+		w.network.drops = func(from, to *machine, message wire.Message) bool {
+			switch m := message.(type) {
+			case *wire.Snapshot:
+				replied = m.Checkpoint.Number
+			case *wire.Pulse:
+				if to == wiped && m.Checkpoint > replied+1 {
+					m.Checkpoint--
+				}
+			}
+			return false
+		}
+		wiped.replaceDisk(faultfs.NewMemory())
+		if w.pass(5 * time.Second); wiped.node.Stats().Resumptions == 0 {
+			w.violate("%v has fetched no checkpoint", wiped)
+		}
+	})
+}
