@@ -123,9 +123,9 @@ func (h *Header) Code(c *codec.Codec) {
 	c.Fixed(h.Signature[:])
 }
 
-// Message returns the bytes that the operator signs.
-func (h *Header) Message(registry record.Digest) []byte {
-	return codec.Append(record.Tagged("ark/batch", registry, 128), codec.Func(h.signed))
+// Message returns the bytes that the operator signs, given the Scope of its roster.
+func (h *Header) Message(scope record.Digest) []byte {
+	return codec.Append(record.Tagged("ark/batch", scope, 128), codec.Func(h.signed))
 }
 
 // Compare orders the headers of one seat in time.
@@ -147,12 +147,12 @@ type Batch struct {
 	tree  merkle.Tree
 }
 
-// NewBatch completes header with the count and root of entries, and signs it.
-func NewBatch(registry record.Digest, key record.PrivateKey, header Header, entries []Entry) *Batch {
+// NewBatch completes header with the count and root of entries, and signs it for the Scope of its roster.
+func NewBatch(scope record.Digest, key record.PrivateKey, header Header, entries []Entry) *Batch {
 	b := &Batch{Header: &header, Entries: entries}
 	b.build.Do(b.buildTree)
 	header.Count, header.Root = len(entries), b.tree.Root()
-	header.Signature = key.Sign(header.Message(registry))
+	header.Signature = key.Sign(header.Message(scope))
 	return b
 }
 
@@ -217,7 +217,7 @@ func (v *Verifier) headers(headers ...*Header) error {
 		if err := h.complete(); err != nil {
 			return err
 		}
-		messages = append(messages, signedMessage{h.Roster, h.Seat, h.Message(v.ID()), &h.Signature})
+		messages = append(messages, signedMessage{h.Roster, h.Seat, h.Message, &h.Signature})
 	}
 	if err := v.signatures(messages...); err != nil {
 		return err

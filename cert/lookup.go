@@ -156,9 +156,9 @@ func (s *Statement) Code(c *codec.Codec) {
 	c.Fixed(s.Signature[:])
 }
 
-// Message returns the bytes that the operator signs.
-func (s *Statement) Message(registry record.Digest) []byte {
-	return codec.Append(record.Tagged("ark/statement", registry, 64+5*len(s.Exceptions)), codec.Func(s.signed))
+// Message returns the bytes that the operator signs, given the Scope of its roster.
+func (s *Statement) Message(scope record.Digest) []byte {
+	return codec.Append(record.Tagged("ark/statement", scope, 64+5*len(s.Exceptions)), codec.Func(s.signed))
 }
 
 // Exception returns the version that s demands for one name, or 0.
@@ -178,7 +178,7 @@ func (v *Verifier) Statements(statements ...*Statement) error {
 				return fmt.Errorf("%w: exceptions out of order", ErrInvalid)
 			}
 		}
-		messages = append(messages, signedMessage{s.Roster, s.Seat, s.Message(v.ID()), &s.Signature})
+		messages = append(messages, signedMessage{s.Roster, s.Seat, s.Message, &s.Signature})
 	}
 	return v.signatures(messages...)
 }

@@ -1,6 +1,7 @@
 package cert
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/ark-registry/ark/record"
@@ -9,7 +10,7 @@ import (
 
 // retiredKeyVectors are for an attacker who has every key that has left the roster.
 func (w *world) retiredKeyVectors() []vector {
-	return slices.Concat(w.hearsayVectors(), w.staleVectors(), w.framingVectors())
+	return slices.Concat(w.hearsayVectors(), w.staleVectors(), w.framingVectors(), w.scopeVectors())
 }
 
 // resigned returns the first change with another ninth signature, which makes another record of it. Roster 1's keys certify that.
@@ -118,5 +119,33 @@ func (w *world) framingVectors() (vectors vectorList) {
 	}
 	rescue := w.rescue(first, must(first.Rescue(newcomers)).Record)
 	file("evidence under a rescue that replaced five keys", ok, 1, 0, File{Changes: []*Certified{rescue}, Evidence: []*Evidence{against(2)}})
+	return vectors
+}
+
+// scopeVectors are signed as operators now sign. Most other vectors are signed for the registry's id, as in protocol version 2.
+func (w *world) scopeVectors() (vectors vectorList) {
+	scopeOf := func(r *record.Record) record.Digest {
+		id, digest := w.id(), r.Digest()
+		return sha256.Sum256(slices.Concat([]byte("ark/scope\x00"), id[:], digest[:]))
+	}
+	certified := func(version uint64, of *record.Record, members int) *Certified {
+		c := w.certified(w.chain[0], version)
+		for _, m := range c.Certificate.Members[:members] {
+			m.Header.Signature = key(holder(version, m.Header.Seat)).Sign(m.Header.Message(scopeOf(of)))
+		}
+		return c
+	}
+	second := w.changes[0].Record
+	vectors.add("certified", "signed for the scope of its roster", ok, 1, certified(2, second, 9)).Follow = 1
+	vectors.add("certified", "signed by some for the scope, and by some for the id", ok, 1, certified(2, second, 4)).Follow = 1
+	vectors.add("certified", "with a member that was signed on a forged chain", invalid, 0, certified(2, w.forgedBranch()[0].Record, 1)).Follow = 1
+	vectors.add("certified", "signed for a scope of the first roster that is not the id", invalid, 0, certified(1, w.genesis.Roster.Record, 9))
+
+	ask, a := w.lookup(claimed, 2)
+	for _, s := range a.Statements {
+		s.Signature = key(holder(2, s.Seat)).Sign(s.Message(scopeOf(second)))
+	}
+	vec := vectors.add("answer", "statements that are signed for the scope of their roster", ok, 2, a)
+	vec.Follow, vec.Ask = 1, encode(ask)
 	return vectors
 }

@@ -191,12 +191,23 @@ func (v *Verifier) nextRoster(change *Certified) (knownRoster, error) {
 // generation is how many good signatures a Verifier remembers at least: some ten seconds' worth, at full load.
 const generation = 1 << 14
 
+// Scope returns what takes the place of the registry's id in the batches and statements that are signed under a roster. Those
+// name it only by its version, which a forged chain of rosters has too. So the scope covers its record, and what an operator is led to
+// sign on one chain does not verify on another. The first roster has no rivals, and its scope is the id.
+func (v *Verifier) Scope(r *roster.Roster) record.Digest {
+	if r.Version() == 1 {
+		return v.id
+	}
+	digest := r.Record.Digest()
+	return sha256.Sum256(slices.Concat([]byte("ark/scope\x00"), v.id[:], digest[:]))
+}
+
 // A signedMessage is one that an operator is said to have signed. The message must itself name the roster version and the
 // seat.
 type signedMessage struct {
 	roster    uint64
 	seat      int
-	message   []byte
+	message   func(scope record.Digest) []byte
 	signature *record.Signature
 }
 
@@ -208,7 +219,7 @@ func (v *Verifier) signatures(messages ...signedMessage) error {
 	chain := *v.chain.Load()
 	var seals []record.Seal
 	var ids []record.Digest
-	var seats []int
+	var fresh []signedMessage
 	for _, w := range messages {
 		if w.roster > uint64(len(chain)) {
 			return fmt.Errorf("%w: version %d", ErrUnknownRoster, w.roster)
@@ -216,15 +227,21 @@ func (v *Verifier) signatures(messages ...signedMessage) error {
 		if w.roster == 0 || uint(w.seat) >= uint(v.Size()) {
 			return fmt.Errorf("%w: roster %d has no seat %d", ErrInvalid, w.roster, w.seat)
 		}
-		// The key is part of what is remembered, since the roster of a version may come to be another.
-		key := chain[w.roster-1].roster.Operators[w.seat].Key
-		if id := sha256.Sum256(append(append(w.message, w.signature[:]...), key[:]...)); !v.remembers(id) {
-			seals = append(seals, record.Seal{Key: chain[w.roster-1].keys[w.seat], Message: w.message, Signature: w.signature})
-			ids, seats = append(ids, id), append(seats, w.seat)
+		// What is remembered covers the scope, and so the key, since the roster of a version may come to be another.
+		known := &chain[w.roster-1]
+		message := w.message(v.Scope(known.roster))
+		if id := sha256.Sum256(append(message, w.signature[:]...)); !v.remembers(id) {
+			seals = append(seals, record.Seal{Key: known.keys[w.seat], Message: message, Signature: w.signature})
+			ids, fresh = append(ids, id), append(fresh, w)
 		}
 	}
 	if !record.VerifySeals(seals...) {
-		return fmt.Errorf("%w: a bad signature among those of operators %v", ErrInvalid, seats)
+		for i, w := range fresh { // Protocol version 2 signed for the id under every roster, and its certificates stay good.
+			unscoped := record.Seal{Key: seals[i].Key, Message: w.message(v.id), Signature: w.signature}
+			if !record.VerifySeals(unscoped) && !record.VerifySeals(seals[i]) {
+				return fmt.Errorf("%w: a bad signature of operator %d", ErrInvalid, w.seat)
+			}
+		}
 	}
 	for _, id := range ids {
 		v.remember(id)

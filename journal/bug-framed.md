@@ -10,6 +10,6 @@
 
 **The cost.** True evidence lapses too, once the liar has been replaced.
 
-**A second reader** compared the rule for evidence in the three verifiers, by reading, and they agree. It does not protect an operator that is set up afresh without the newest changes and follows [a forged chain](../docs/threat-model.md#forged-branches), since a header names its roster by version alone.
+**A second reader** compared the rule for evidence in the three verifiers, by reading, and they agree. It did not protect an operator that follows [a forged chain](bug-framed-on-a-forged-chain.md).
 
 **What is left.** A verifier that is offline, and knows no later roster than the file shows, cannot tell.

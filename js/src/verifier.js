@@ -376,9 +376,11 @@ export class Verifier {
   #signature(purpose, signed) {
     need(!this.forked, FORKED, 'forked');
     const { key } = this.#signer(signed);
-    const message = tagged(purpose, this.id, signed.raw);
-    const id = hash(message, signed.signature, unhex(key)); // the roster of a version may come to be another
-    need(this.#good.has(id) || verifySignature(key, message, signed.signature), `bad signature of operator ${signed.seat}`);
+    // The scope ties a signature to one chain of rosters. Protocol version 2 signed for the registry's id under every roster.
+    const scope = signed.roster === 1 ? this.id : hash(tag('ark/scope'), unhex(this.id), unhex(this.#rosters[signed.roster - 1].record.digest));
+    const id = hash(tagged(purpose, scope, signed.raw), signed.signature);
+    const signedFor = (digest) => verifySignature(key, tagged(purpose, digest, signed.raw), signed.signature);
+    need(this.#good.has(id) || signedFor(scope) || signedFor(this.id), `bad signature of operator ${signed.seat}`);
     if (this.#good.size >= REMEMBERED_SIGNATURES) this.#good.clear();
     this.#good.add(id);
   }

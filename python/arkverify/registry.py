@@ -174,9 +174,13 @@ class Registry:
     def check_signer(self, signed, purpose):
         """Returns the key that signed a header or a statement."""
         self.check_not_forked()
-        keys = self.roster(signed.roster).keys
+        roster = self.roster(signed.roster)
+        keys = roster.keys
         require(signed.seat < len(keys), "there is no such seat")
-        require(signed_by(self.id, keys[signed.seat], purpose, signed.bytes, signed.signature), f"seat {signed.seat}'s signature is bad")
+        # The scope ties a signature to one chain of rosters. Protocol version 2 signed for the registry's id under every roster.
+        scopes = [self.id] if signed.roster == 1 else [hash_for("ark/scope", self.id + roster.record.digest), self.id]
+        require(any(signed_by(scope, keys[signed.seat], purpose, signed.bytes, signed.signature) for scope in scopes),
+                f"seat {signed.seat}'s signature is bad")
         return keys[signed.seat]
 
     def check_quorum(self, quorum, shard, may_have_left=0):

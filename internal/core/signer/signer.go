@@ -28,6 +28,7 @@ type Signer struct {
 
 	world        *world.World
 	key          record.PrivateKey
+	scope        record.Digest // of the epoch's roster
 	fs           disk.FS
 	log          *wal.Log
 	segmentBytes int64
@@ -98,7 +99,7 @@ func (s *Signer) Enter(roster, epoch uint64) {
 	if s.Lost || epoch != s.Epoch || roster != s.Roster && s.Roster != 0 {
 		s.restand(Standing{Roster: roster, Epoch: epoch, Checkpoint: epoch})
 	}
-	s.Roster = roster
+	s.Roster, s.scope = roster, s.world.Verifier.Scope(s.world.Verifier.RosterAt(roster))
 }
 
 // Forget notes, durably, that the operator has said things which it does not remember.
@@ -157,8 +158,8 @@ func (s *Signer) Write(report *wire.Report, headers []*cert.Header, issue func(*
 	f.Standing, f.Headers, f.Report = s.Standing, headers, report
 	s.next, s.writing = &Frame{Serial: f.Serial + 1}, true
 
-	began := s.world.Now
-	s.world.Background(func() error { return s.store(f, entries) }, func() {
+	began, scope := s.world.Now, s.scope
+	s.world.Background(func() error { return s.store(f, scope, entries) }, func() {
 		s.writing = false
 		s.world.Counters.Storing += s.world.Now - began
 		s.remember(f)
@@ -169,10 +170,10 @@ func (s *Signer) Write(report *wire.Report, headers []*cert.Header, issue func(*
 	})
 }
 
-func (s *Signer) store(f *Frame, entries []cert.Entry) (err error) {
+func (s *Signer) store(f *Frame, scope record.Digest, entries []cert.Entry) (err error) {
 	if len(entries) > 0 {
 		header := cert.Header{Shard: s.world.Shard, Roster: f.Roster, Epoch: f.Epoch, Seat: s.world.Self, Number: f.Batches}
-		f.Batch = cert.NewBatch(s.world.Verifier.ID(), s.key, header, entries)
+		f.Batch = cert.NewBatch(scope, s.key, header, entries)
 	}
 	if f.Report != nil {
 		f.Report.Member = f.Batch.Signed(0).Member
@@ -243,6 +244,6 @@ func (s *Signer) Statement(q *cert.Question) *cert.Statement {
 	if since, open := s.Witness.fill(statement, q); !open || since < w.Verifier.LastRescue() || current.Operators[w.Self].Key != s.key.Public() {
 		return nil
 	}
-	statement.Signature = s.key.Sign(statement.Message(w.Verifier.ID()))
+	statement.Signature = s.key.Sign(statement.Message(w.Verifier.Scope(current)))
 	return statement
 }

@@ -140,8 +140,9 @@ func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 	keys := g.rosters[h.roster-1].signers
 	h.epoch, h.seat, h.number = r.number(), r.int(uint64(len(keys)-1)), r.number()
 	h.count, h.root = r.int(4096), r.digest()
-	fields := r.since(mark)
-	signed := g.verify(g.id, keys[h.seat], "ark/batch", fields, r.take(64))
+	fields, signature := r.since(mark), r.take(64)
+	signedFor := func(scope Digest) bool { return g.verify(scope, keys[h.seat], "ark/batch", fields, signature) }
+	signed := h.roster > 1 && signedFor(hash([]byte("ark/scope\x00"), g.id[:], g.rosters[h.roster-1].Digest[:])) || signedFor(g.id)
 	if !signed || itsShard != shard {
 		return h, errors.New("a header does not verify")
 	}

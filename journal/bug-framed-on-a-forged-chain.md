@@ -1,0 +1,16 @@
+# What an operator signed on a forged chain of rosters convicted it on the true one
+
+**How it showed.** In the simulator, after five changes of key. An operator lost its disk and its keep. Retired offline keys showed it a forged chain as long as the true one, and let it into an epoch with the number of the present one.
+Its second batch there contradicted its true second batch, and all its peers convicted it under the newest roster. By the same means, five such operators in turn could have been led to complete a certificate that every reader accepts.
+
+**The cause.** A header names its roster by version alone, and a forged chain has the same versions.
+
+**The fix.** From the second roster on, operators sign headers and statements for a *scope*, which is a hash of the registry's id and the roster's record. Verifiers in Go, JavaScript and Python also accept the old form, so that saved certificates and changes of roster stay good. No honest operator makes that form any more.
+
+**The tests.** `TestAttackByFramingAnOperatorOnAForgedChain` in the simulator, and the vectors for the scope.
+
+**The cost.** A verifier from before this change takes what is signed after a change of roster for invalid. A signature in the old form takes a second verification, and a bad one up to three. A certificate under a change that a rescue has given up is now *invalid*, where it was *rescued* if the two rosters had the same keys.
+
+**Tried against it.** Only the simulator's seeds, in which retired keys forge branches and rivals of true changes.
+
+**What is left.** What an operator signed on a forged chain under an earlier release still counts. An operator on a forged chain still does not leave it by itself.
