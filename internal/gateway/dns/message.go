@@ -1,6 +1,7 @@
 package dns
 
 import (
+	"bytes"
 	"encoding/binary"
 	"net/netip"
 	"strings"
@@ -197,7 +198,7 @@ func (q *query) pack() []byte {
 		q.clear()
 		q.reply.Truncated = true
 	default:
-		return packet
+		return bytes.Clone(packet) // It may wait long to be read, and the library's buffer has the size from before compression.
 	}
 	packet, _ = q.packOnce()
 	return packet

@@ -93,3 +93,18 @@ func TestTheStreamsOfOneConnectionHoldOnlySoMuch(t *testing.T) {
 		}
 	})
 }
+
+// A connection's backlog is counted in the bytes of its replies, so a reply must not hold on to much more than those.
+func TestACompressedReplyTakesNoMoreMemoryThanIsCounted(t *testing.T) {
+	data := "$ORIGIN " + strings.Repeat("a.", 115) + "long.ark.\n"
+	for i := range 99 {
+		data += fmt.Sprintf("@ MINFO %c %c\n", 'a'+i%10, 'a'+i/10)
+	}
+	s := must(newServer(Config{Client: &fake{more: map[string]string{"long.ark": data}}, Key: newKey(t)}))
+	go s.runWorker(t.Context())
+	packet := must(request(strings.Repeat("a.", 115)+"long.ark.", dns.TypeMINFO).Pack())
+	reply := must(s.exchange(t.Context(), packet, origin{overTCP, addrOf("192.0.2.1:1")}))
+	if len(reply) < 1024 || cap(reply) > 2*len(reply) {
+		t.Errorf("a reply of %d bytes holds %d", len(reply), cap(reply))
+	}
+}
