@@ -65,6 +65,7 @@ func (o *Operator) repair() {
 func (o *Operator) whilePagesCome(fetch func(context.Context) error) error {
 	ctx, giveUp := context.WithCancel(o.ctx)
 	defer giveUp()
+	o.fetcher.Load().Servers() // Those that served an earlier download do not count.
 	o.workers.Go(func() {
 		for held := o.ledger.Held(); ctx.Err() == nil; {
 			select {

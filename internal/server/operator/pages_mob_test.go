@@ -55,12 +55,17 @@ func TestAMobThatAsksForPagesDoesNotKeepAnOperatorFromCatchingUp(t *testing.T) {
 
 // fillLedger claims so many names, of 4 kB each, and returns how many pages hold them.
 func fillLedger(t *testing.T, c *inproc.Cluster, names int) (pages uint64) {
+	return fillLedgerFrom(t, c, 0, names)
+}
+
+// fillLedgerFrom is fillLedger for a ledger that has been given so many names already.
+func fillLedgerFrom(t *testing.T, c *inproc.Cluster, given, names int) (pages uint64) {
 	owner, key := c.Client(), record.GenerateKey()
 	var writers sync.WaitGroup
 	const together = 200
 	for first := range together {
 		writers.Go(func() {
-			for i := first; i < names; i += together {
+			for i := given + first; i < names; i += together {
 				if _, err := owner.Claim(t.Context(), fmt.Sprint("n", i, ".ark"), record.Sole(key.Public()), make([]byte, record.MaxData), key); err != nil {
 					t.Error(err)
 				}

@@ -2,7 +2,9 @@ package operator_test
 
 import (
 	"context"
+	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,6 +76,59 @@ func TestALiarThatTricklesPagesDoesNotKeepAnOperatorFromCatchingUp(t *testing.T)
 		if err := c.AwaitLive(ctx); err != nil {
 			s := c.Client().Status(t.Context())[3]
 			t.Fatalf("after a minute the operator is %s, and has %d of %d pages", s.State, s.PagesHave, s.PagesWant)
+		}
+	})
+}
+
+// An absence is a connection of an operator that hears nothing for a while.
+type absence struct {
+	transport.Conn
+	away *atomic.Bool
+}
+
+func (a absence) Recv() (wire.Message, error) {
+	m, err := a.Conn.Recv()
+	if a.away.Load() {
+		a.Close()
+		return nil, net.ErrClosed
+	}
+	return m, err
+}
+
+func TestPeersThatServedAnEarlierCatchUpDoNotCountForABait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, away := new(hoard), new(atomic.Bool)
+		c := inproc.StartSimulated(t, inproc.Options{Wrap: func(_ *inproc.Cluster, s inproc.Server) func(transport.Conn) transport.Conn {
+			return func(conn transport.Conn) transport.Conn {
+				if s.Seat == 3 {
+					return absence{conn, away}
+				}
+				return hoarding{conn, h, s.Seat == 0}
+			}
+		}})
+		earlier := fillLedger(t, c, 700)
+		c.Wipe(3)
+		c.Restart(3)
+		time.Sleep(10 * time.Second)
+		away.Store(true)
+		pages := fillLedgerFrom(t, c, 700, 1700)
+		h.Lock()
+		h.pages, h.next = pages, earlier
+		h.Unlock()
+		away.Store(false)
+		observer, key := c.Client(), record.GenerateKey()
+		isBaited := func() bool { return observer.Status(t.Context())[3].PagesWant == pages }
+		for back := time.Now(); !isBaited(); time.Sleep(100 * time.Millisecond) {
+			if time.Since(back) > time.Minute {
+				t.Fatal("the operator has not taken the bait")
+			}
+		}
+		limit := time.After(15 * time.Second)
+		if _, err := observer.Claim(t.Context(), "a.ark", record.Sole(key.Public()), nil, key); err != nil {
+			t.Fatal(err)
+		}
+		if <-limit; isBaited() {
+			t.Error("after 15 s the operator still waits for pages that only the liar serves")
 		}
 	})
 }
