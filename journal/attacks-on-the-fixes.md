@@ -78,7 +78,23 @@ One more attacker read the clients, the three verifiers, the page, mirrors, rela
 | A DNS gateway's cache outlasted a suspension | [cached-across-a-suspension](bug-cached-across-a-suspension.md) |
 | A bad address crashed the Python verifier, which also did not follow operators that had moved | [python-addresses](bug-python-addresses.md) |
 
-All were found by reading, and shown in one process. Nobody else has attacked their cures. Its only random runs were 700 lists of true and forged changes of roster, on which Go, JavaScript and Python agreed.
+All were found by reading, and shown in one process. Its only random runs were 700 lists of true and forged changes of roster, on which Go, JavaScript and Python agreed.
+
+## Outside the core, again
+
+Another attacker went at those cures, and at those for damaged checkpoints and slow servers of pages. Each page says what was tried; two of the cures had only reading. It then read the Go and JavaScript clients, the page, relays, mirrors, audits, zone transfers, dynamic updates, RDAP,
+the owner's commands, key files, the import and the ceremony. It found no lost data, no lost key and no false record. These gave, and are fixed.
+
+| What gave | |
+|---|---|
+| The JavaScript client could return a claim's certificate after learning that its keys were retired | [claim-on-retired-keys](bug-claim-on-retired-keys.md) |
+| One server could take a core of a Go client | [stream-of-false-changes](bug-stream-of-false-changes.md) |
+| One network could take two cores of a DNS gateway, by the time that one query took | [compressed-answers](bug-compressed-answers.md) |
+| A small DNS reply held 39 times what it counted for | [oversized-buffers](bug-oversized-buffers.md) |
+| A bait held an operator for 20 s, and not 10 | [earlier-servers-counted](bug-earlier-servers-counted.md) |
+
+On real processes, BIND followed `ark zone serve` through 273 writes and a kill of the primary, and ended with the same records as `ark zone`. Adding a record to 200,000 random zone texts, and removing one, changed no other record.
+None of its real processes lied, or had retired keys. Nobody else has attacked its five cures.
 
 ## New seeds
 

@@ -8,4 +8,6 @@
 
 **The test.** `TestACachedProofDoesNotOutlastASuspension`. It moves one of the clocks, and no real machine has been suspended.
 
-**Tried against it.** Only by its author. The proof of a roster that a claim needs, and a mirror's `as_of`, already read the wall clock.
+**Tried against it.** First by its author. The proof of a roster that a claim needs, and a mirror's `as_of`, already read the wall clock.
+
+A second reader paused a real gateway eight times just after sending it a query, and changed the name meanwhile. No later answer was old. A pause stops neither clock, so that shows only that a proof's age counts from before its lookup.

@@ -14,6 +14,8 @@
 
 **The cost.** An older `ark` reads the new note as none, and so asks for a lookup before `ark set`. A lookup that ends after a write from the same home may note the version before, with the same result.
 
-**Tried against it.** Only by its author: a stale lookup and a resumed write, which may both be out of date, do not lower the note.
+**Tried against it.** First by its author: a stale lookup and a resumed write, which may both be out of date, do not lower the note.
+
+A second reader ran real processes for 70 s, with four users of one home who added, set, reverted, released, claimed and looked up, and killed over a quarter of their commands. `ark watch` reported each of 273 versions once and none as given up, and no saved `add` was lost. That had no forgers either.
 
 **What is left.** A note from an older `ark` has no digest until the next lookup. `--from` names a version by its number alone.

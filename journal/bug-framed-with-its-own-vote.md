@@ -11,6 +11,8 @@ but the operator cast the ninth vote itself, and so ended the epoch in favour of
 
 **The cost.** True evidence lapses one change of key sooner. Among only four operators, no case convicts under a roster that a change of key has made.
 
-**Tried against it.** Only reasoning by its author: an epoch is opened by nine signatures under its roster or the one before, and with three retired keys the attacker and the accused have eight.
+**Tried against it.** First, reasoning by its author: an epoch is opened by nine signatures under its roster or the one before, and with three retired keys the attacker and the accused have eight.
+
+A second reader worked through a seat that changes its key twice, a key that returns, and a rescue, and found no way to a ninth vote. That was reasoning too.
 
 **What is left.** Two deceived operators can take each other one roster further, and so on. The second [counts among the four](../docs/threat-model.md#retired-keys-and-operators). A rule that allowed for any number would end all evidence for good at the fifth change of key.

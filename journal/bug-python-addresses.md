@@ -9,4 +9,6 @@ One that was not UTF-8 ended every lookup. And if a server showed the changes of
 
 **The tests.** `python/tests/test_addresses.py`.
 
-**Tried against it.** Only by its author. By reading, the Go and JavaScript clients have neither fault.
+**Tried against it.** First by its author. By reading, the Go and JavaScript clients have neither fault.
+
+A second reader tried 14 more addresses, with zero bytes, bad ports, zones and empty labels, in fresh and stale lookups. Each was one server that failed.

@@ -9,4 +9,6 @@ The mirror passed that on as 422, "refused by the operators", and fined the call
 
 **The test.** `TestAFailureToRecallAnOutcomeIsNoRefusalOfTheWrite`. It provokes another lasting refusal of the same read. No mob has been run to fill the 256 MiB.
 
-**Tried against it.** Only by its author, who read every other way to a 422. Each is a seat's word, or a fault of the record itself.
+**Tried against it.** First by its author, who read every other way to a 422. Each is a seat's word, or a fault of the record itself.
+
+A second reader posted 49 saved records of a name with 271 versions to a real mirror, releases and new claims among them. Each was called saved or, if over 256 versions old, unknown. With five operators paused, two posts got 503 and 504. None got 422.

@@ -13,4 +13,6 @@ At that rate a ledger of 1 GB takes two hours, and if the liars stop voting, so 
 
 **Tried against it**, by reading. A mirror turns to the fifth newest checkpoint after 3 s, whether pages come or not. An audit begins with that one. A snapshot is one message, and is asked of another peer every 300 ms, so it cannot be trickled.
 
+A second reader doubled the time of a bait: see [earlier-servers-counted](bug-earlier-servers-counted.md).
+
 **What is left.** A checkpoint that liars hold back still costs an operator 10 s, though [they can no longer chain those](bug-one-bait-after-another.md).

@@ -11,6 +11,8 @@ At a network's 5,000 queries a second that is 28 cores. It also worked over UDP 
 
 **The cost.** A truncated answer is paid for twice, over UDP and again over TCP.
 
-**Tried against it.** Only by its author, with eight other costly kinds of data: long chains, many delegations, glue, and names of 115 labels. The worst took 131 µs for each query's worth that it was charged, so a network can still keep two thirds of a core busy.
+**Tried against it.** First by its author, with eight other costly kinds of data: long chains, many delegations, glue, and names of 115 labels. The worst took 131 µs for each query's worth that it was charged, so a network can still keep two thirds of a core busy.
+
+A second reader got three times that with long chains of long names: see [compressed-answers](bug-compressed-answers.md).
 
 **What is left.** Such queries spend the budget that all sources without cookies share, so one network can send other resolvers without cookies to TCP. A forged flood could already do that.

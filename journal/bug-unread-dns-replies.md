@@ -10,6 +10,8 @@
 
 **The cost.** A resolver outside `--clients` that has more than 256 KiB of replies due at once on one connection must ask again.
 
-**Tried against it.** Only by its author, who went on to find [uncharged-answers](bug-uncharged-answers.md).
+**Tried against it.** First by its author, who went on to find [uncharged-answers](bug-uncharged-answers.md).
+
+A second reader sent a real gateway up to 240 such queries on each of 120 connections. Its resident memory peaked at 194 MiB, which is within the 256 MiB of garbage that it lets gather; its live heap was not measured. Small replies did go round the bound: see [oversized-buffers](bug-oversized-buffers.md).
 
 **What is left.** A mob that fills a port's 1,024 connections can still have it hold 256 MiB, besides what the kernel buffers.

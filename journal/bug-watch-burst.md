@@ -17,3 +17,5 @@ Another reader then sent 5,000 copies of an update *after* its certificate, in t
 A third reader went round that in three ways, in the same rig, and had 2,488 to 3,000 outcomes of 3,000 sent in one turn: with unsigned rivals of the update just before its certificate, with such rivals after it, and with copies of an envelope that was settled.
 Each cure had listed what is free. The rule now says what is paid for, which is the first ticket for a write that a bundle has carried, and all else counts
 (`TestOneTurnAnswersOnlySoManyWritesThatNoBundleHasPaidFor`, `TestAWriteThatWasBundledDoesNotWaitBehindWatches`).
+
+A fourth reader sent 3,000 copies of a write that a bundle had carried, in four orders of bundle, certificate and verdict. No turn sent more than 513 outcomes, of which one was paid for.

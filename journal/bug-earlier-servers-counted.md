@@ -1,0 +1,11 @@
+# A bait could hold an operator for 20 s, and not 10
+
+**How it showed.** By reading [the cure for trickled pages](bug-trickled-pages.md), and then with real servers on the simulated clock. An operator that had caught up once before waited 20 s for pages that only a liar served.
+
+**The cause.** The peers that had served were counted every 10 s, and the count was cleared only then. So those of an earlier download passed for servers of the bait.
+
+**The fix.** The count is cleared as each download begins. That costs nothing.
+
+**The test.** `TestPeersThatServedAnEarlierCatchUpDoNotCountForABait`.
+
+**Tried against it.** Only by its author, by reading. A reply to the download before may still arrive after the count is cleared, but an operator gives a download up only when honest peers are not serving it.
