@@ -47,7 +47,9 @@ func (c *Client) Forward(ctx context.Context, shard, seat int, envelope seal.Env
 		}
 		switch m := m.(type) {
 		case *wire.Rosters:
-			s.followCopies(m.Changes)
+			if err := s.followCopies(m.Changes); err != nil {
+				return Forwarded{}, undetermined("the seat's changes of roster do not verify", err)
+			}
 		case *wire.Full:
 			return Forwarded{}, &RefusedError{ErrOverloaded, max(m.RetryAfter(), retrySoon)}
 		case *wire.Refusal:

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
+	"github.com/ark-registry/ark/seal"
 )
 
 // Of four seats, the last lies, and the others have had new keys. The liar puts its own offline key's signature in the place of another
@@ -148,6 +150,21 @@ func TestAServerCannotKeepAClientJudgingFalseChanges(t *testing.T) {
 		defer d.mu.Unlock()
 		if judged := len(d.others); judged == 0 || judged > 25 {
 			t.Errorf("the client has judged %d false lists in a second", judged)
+		}
+	})
+}
+
+// A gateway has a connection for each claim that it forwards, so a pause on each would not hold a seat back.
+func TestAForwardedClaimEndsAtAFalseListOfChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesks(t, 0)
+		unsigned := d.certify(must(must(d.roster.Amend(d.roster.Rules)).With(nil)))
+		d.direct(func(o *offer) { o.conn.Send(&wire.Rosters{Changes: []*cert.Certified{unsigned}}) }, 0)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := d.connected().Forward(ctx, 0, 0, seal.NewSealer(d.genesis.ID(), d.roster).Seal(d.claim("a.ark")))
+		if !errors.Is(err, client.ErrOutcomeUnknown) || ctx.Err() != nil {
+			t.Errorf("the client has gone on listening to the seat, and ends with %v", err)
 		}
 	})
 }

@@ -214,10 +214,7 @@ func (s *server) askForNews(ctx context.Context) error {
 // A follower takes the changes of roster that a server shows on a connection which is not kept.
 type follower struct{ *server }
 
-func (f follower) Follow(changes ...*cert.Certified) error {
-	f.followCopies(changes)
-	return nil
-}
+func (f follower) Follow(changes ...*cert.Certified) error { return f.followCopies(changes) }
 
 func falseFirst(a, b bool) int {
 	switch {

@@ -304,7 +304,7 @@ func (s *server) full(retryAfter time.Duration) {
 }
 
 func (s *server) rosters(m *wire.Rosters) {
-	s.followCopies(m.Changes)
+	_ = s.followCopies(m.Changes) // The changes before a forged one stand.
 	s.reply(m.ID, m)
 	s.mu.Lock()
 	parked := s.parked
@@ -319,17 +319,19 @@ func (s *server) rosters(m *wire.Rosters) {
 
 // followCopies follows a server's list of changes to the roster, as a whole, since a rival is judged by what follows it. The Verifier
 // keeps a change for good, so it is given copies, which do not keep the rest of the message in memory.
-func (s *server) followCopies(changes []*cert.Certified) {
+func (s *server) followCopies(changes []*cert.Certified) error {
 	copies := make([]*cert.Certified, len(changes))
 	for i, change := range changes {
 		copies[i] = new(cert.Certified)
 		if err := codec.Decode(codec.Append(nil, change), copies[i]); err != nil {
-			return
+			return err
 		}
 	}
-	if err := s.shard.follow(copies...); err != nil { // The changes before a forged one stand.
+	err := s.shard.follow(copies...)
+	if err != nil {
 		_ = s.shard.sleep(s.shard.ctx, forgeryPause)
 	}
+	return err
 }
 
 // A parking holds messages that cannot be verified yet. They are kept encoded, because only then is their size known.

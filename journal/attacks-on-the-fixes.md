@@ -82,7 +82,7 @@ All were found by reading, and shown in one process. Its only random runs were 7
 
 ## Outside the core, again
 
-Another attacker went at those cures, and at those for damaged checkpoints and slow servers of pages. Each page says what was tried; two of the cures had only reading. It then read the Go and JavaScript clients, the page, relays, mirrors, audits, zone transfers, dynamic updates, RDAP,
+Another attacker went at those cures, and at those for damaged checkpoints and slow servers of pages. Each page says what was tried; three of the cures had only reading. It then read the Go and JavaScript clients, the page, relays, mirrors, audits, zone transfers, dynamic updates, RDAP,
 the owner's commands, key files, the import and the ceremony. It found no lost data, no lost key and no false record. These gave, and are fixed.
 
 | What gave | |

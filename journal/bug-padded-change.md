@@ -15,4 +15,4 @@ The attacker must be heard first, by a reader that has not been handed those cha
 
 **Tried against it.** First by its author, who read the other things that are kept on a quorum's word. A mirror already refused recent records with later versions, and a checkpoint has none.
 
-A second reader went through what retired keys can still choose in a true change. The longest paths add about 12 KiB, by the layout, and no server or client reads anything from a change's proof. No honest client hands the verifier a change with later versions. That was reading alone.
+A second reader went through what retired keys can still choose in a true change. The longest paths add about 12 KiB, by the layout, and a search found no server or client that acts on the numbers in a change's proof. No honest client hands the verifier a change with later versions. That was reading alone.

@@ -12,6 +12,6 @@ One that remembered the honest peers' times from a full link took 80 s.
 **The cost.** Up to 5 MiB for each such lull. On a link of 1 MB/s, 151 MB take 153 s, where they took 151.
 
 **Tried against it.** In 750 downloads of 4 kB to 16 MB, the liars let one reply through every 0.2 to 4 s, and in half of them every honest peer had just been made to fail. The slowest took 2.3 s.
-Keeping liars out of the median as well was tried, and dropped: it made that narrow link take 180 s.
+Keeping liars out of the median as well was tried, and dropped: it made that narrow link take 180 s. A second reader found no way round it, by reading alone.
 
 **What is left.** The fetcher and the ending of epochs have been attacked apart, and not together.

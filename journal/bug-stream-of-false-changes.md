@@ -5,12 +5,10 @@ It took no key, since a true change with another's proof would do. A client judg
 
 **The cause.** A list that failed cost its sender nothing. Mirrors and operators already charge for one, or hang up.
 
-**The fix.** After such a list the client leaves that connection unread for 50 ms. It does not shun the server, which may be honest while the client is deceived. The JavaScript client and the Python verifier judge only the replies to their own requests.
+**The fix.** After such a list the client leaves that connection unread for 50 ms. A claim that a gateway forwards has a connection of its own, and ends there, as unknown. The client does not shun the server, which may be honest while the client is deceived. The JavaScript client and the Python verifier judge only the replies to their own requests.
 
-**The test.** `TestAServerCannotKeepAClientJudgingFalseChanges`: of 100 lists, all were judged at once, and now no more than 25 may be in a second.
+**The tests.** `TestAForwardedClaimEndsAtAFalseListOfChanges`, and `TestAServerCannotKeepAClientJudgingFalseChanges`: of 100 lists, all were judged at once, and now no more than 25 may be in a second.
 
 **The cost.** An honest server's next reply is 50 ms late, each time that it shows a client a lone rival of the client's own last change.
 
 **Tried against it.** Only by its author. Changes that are already known verify, and cause no pause, but it takes 1,500 Mbit/s of those to fill a core.
-
-**What is left.** The pause is for each connection. A mirror has one to a seat for each claim that it forwards, so 50 of those can still let a lying seat take that core.
