@@ -23,7 +23,7 @@ type writes struct {
 	checking  bool
 	queues    [lanes.Classes][]*item // clients' writes that are to be bundled
 	repairs   []*item                // and this operator's own
-	watched   []*item                // those that a bundle is relied on to get through
+	watched   []*item                // those that a bundle is relied on to get through, and those that wait for room
 	sent      []sent
 
 	room       *[lanes.Classes]pool // in this seat's lanes, which a write holds until nine have stored its bundle
@@ -53,6 +53,7 @@ type item struct {
 	tickets  []*ticket
 	repair   bool
 	ahead    int64 // by how many versions a repair is beyond the fold
+	promised bool  // a client was let wait for it, and a bundle or an epoch has since failed to get it through
 	listed   bool  // in one of the desk's lists
 	room     *holding
 	turn     time.Duration // orders the queue
@@ -166,11 +167,21 @@ func (d *Desk) pursue(it *item) {
 		d.watched = append(d.watched, it)
 	case it.repair || it.changesRoster():
 		d.repairs = append(d.repairs, it)
+	case d.waitsForRoom(it):
+		d.watched = append(d.watched, it)
 	case d.findRoom(it):
 		d.enqueue(it)
 	default:
 		d.unlist(it)
 	}
+}
+
+// waitsForRoom reports whether an update that finds no room is to try again, in place of being refused. When an epoch ends, every seat
+// has to bundle again all that it holds, hedges included. So all would be full at once, and their client would take that for an overload,
+// although the copy that any one of them bundles soon frees the others. The update still has its place, which bounds how many can wait.
+func (d *Desk) waitsForRoom(it *item) bool {
+	hasRoom := func(t *ticket) bool { return d.hasRoom(t.client.Source(), lanes.Updates, it.cost()) }
+	return it.update != nil && it.promised && !slices.ContainsFunc(it.tickets, hasRoom)
 }
 
 // enqueue puts a client's write behind those that are to go sooner. The more room its source holds, the later it goes, so a mob
@@ -243,7 +254,8 @@ func (d *Desk) review() {
 			d.watched = append(d.watched, it)
 			continue
 		}
-		if it.wanted() && len(it.tickets) > 0 {
+		if it.wanted() && len(it.tickets) > 0 && (!it.promised || it.via.Bundle != nil) {
+			it.promised = true
 			w.Counters.Backups++
 		}
 		it.via = lanes.Item{}

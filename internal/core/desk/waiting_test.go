@@ -1,0 +1,72 @@
+package desk
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/core/early"
+	"github.com/ark-registry/ark/internal/core/lanes"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
+)
+
+// vouchFor has the operator take some updates for valid.
+func (r *rig) vouchFor(updates []*record.Record) {
+	frame := new(signer.Frame)
+	for _, u := range updates {
+		frame.Marks = append(frame.Marks, signer.Mark{Record: u})
+	}
+	r.desk.parts.Marks = early.New(r.Term, r.Signer, r.desk.parts.Fold, []*signer.Frame{frame})
+}
+
+// carry has nine operators store the bundles that this seat has sent, and returns how many items it has then bundled in all.
+func (r *rig) carry() uint64 {
+	var receipts []wire.Receipt
+	for _, s := range r.desk.sent {
+		receipts = append(receipts, wire.Receipt{Bundle: s.bundle.Key()})
+	}
+	for seat := range r.Size.Quorum() {
+		r.lanes.Hear(r.Report(seat, wire.Report{Receipts: receipts}))
+	}
+	return r.bundled()
+}
+
+// One source has room for half of these updates at a time.
+func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
+	for name, takeOn := range map[string]func(*rig, *client, []*record.Record){
+		"when a peer's bundle has failed": func(r *rig, c *client, updates []*record.Record) {
+			r.lanes.Receive(5, &wire.Bundle{Seat: 5, Updates: updates})
+			r.desk.Arrived(world.Take(&r.lanes.Arrived)[0])
+			r.desk.Submit(c, nil, updates, true)
+		},
+		"when an epoch has ended": func(r *rig, c *client, updates []*record.Record) {
+			r.desk.Submit(c, nil, updates, true)
+			r.desk.End()
+			r.begin()
+			r.vouchFor(updates)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, c := newRig(t), new(client)
+			r.Room /= 10
+			updates := make([]*record.Record, r.desk.roomFor(lanes.Updates)/seal.SignatureCost)
+			for i := range updates {
+				updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
+			}
+			r.vouchFor(updates)
+			takeOn(r, c, updates)
+			for range 5 {
+				r.bundled()
+			}
+			if r.Counters.Bundled != uint64(len(updates)/2) || len(c.refusals) > 0 {
+				t.Fatalf("of %d updates, %d were bundled and %d refused", len(updates), r.Counters.Bundled, len(c.refusals))
+			}
+			if r.carry(); r.carry() != uint64(len(updates)) {
+				t.Errorf("once there was room, %d of %d had been bundled", r.Counters.Bundled, len(updates))
+			}
+		})
+	}
+}
