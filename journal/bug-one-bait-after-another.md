@@ -4,9 +4,9 @@
 
 **The cause.** When the pages of [a bait](bug-snapshot-bait.md) did not come, the operator passed over only that number. The liars then showed its certificate to the others, who at once signed the next checkpoint. The liars completed that one, and offered it before any honest peer had replied.
 
-**The fix.** For 3 s after it has given up, the operator fetches only what five peers say that they have.
+**The fix.** For 3 s after it has given up, the operator fetches only what five peers say that they have. That replaces the rule for the one number.
 
-**The test.** `TestAttackByOneBaitAfterAnother` in the simulator, with a mutation.
+**The test.** `TestAttackByOneBaitAfterAnother` in the simulator. The mutation that takes the rule out is caught by `TestAttackByBaitingAnOperatorWhosePeersCannotLand`.
 
 **The cost.** If fewer than five peers have the pages, a download that has stopped waits 3 s before it tries any checkpoint.
 

@@ -4,7 +4,7 @@
 
 **The cause.** An operator gave up its term and its state before it fetched the pages, and would try the same checkpoint again at once.
 
-**The fix.** It fetches the pages first, and takes part as before until it has them. If they do not come, it passes over that checkpoint for `ResumeAfter`, so that the one before gets a turn. That made two earlier cures needless, and they are gone: going back to the old state, and passing the certificate on.
+**The fix.** It fetches the pages first, and takes part as before until it has them. If they do not come, it [fetches only what five peers have](bug-one-bait-after-another.md) for `ResumeAfter`, so that the one before gets a turn. That made two earlier cures needless, and they are gone: going back to the old state, and passing the certificate on.
 
 **The tests.** `TestAnOperatorKeepsItsTermUntilItHasThePages`, and the three tests `TestAttackByBaiting…`, in the simulator, with mutations.
 

@@ -30,9 +30,8 @@ type resumption struct {
 	asked       roster.Set     // for a snapshot, last time
 	reply       *wire.Snapshot // that peer's, if it is newer than the others' pulses have yet shown
 
-	offer         *offer
-	unserved      uint64 // the last checkpoint whose pages did not come
-	unservedUntil time.Duration
+	offer     *offer
+	waryUntil time.Duration // the pages of the last have not come
 }
 
 type step uint8
@@ -185,11 +184,10 @@ func (n *Node) leastAhead() uint64 {
 	return n.earliest()
 }
 
-// fetch takes a snapshot whose checkpoint the operator believes, and fetches its pages. If they do not come, that checkpoint is
-// passed over for a while. Five honest operators have the one before, and liars could otherwise keep it from getting a turn.
+// fetch takes a snapshot whose checkpoint the operator believes, and fetches its pages.
 func (n *Node) fetch(m *wire.Snapshot) {
 	w, k := n.world, m.Checkpoint
-	if !n.wantsSnapshot() || k.Number < n.leastUseful() || k.Number == n.unserved && w.Now < n.unservedUntil || n.mayBeHoarded(k) {
+	if !n.wantsSnapshot() || k.Number < n.leastUseful() || n.mayBeHoarded(k) {
 		return
 	}
 	state, err := fold.Restore(&k.Checkpoint, m.Fold, w.Verifier)
@@ -201,14 +199,14 @@ func (n *Node) fetch(m *wire.Snapshot) {
 	n.offer = &offer{Snapshot: m, state: state}
 	w.FetchPages(&k.Checkpoint, func() {
 		if n.offer.fetched = w.Ledger.Held() >= k.Pages; !n.offer.fetched {
-			n.offer, n.unserved, n.unservedUntil = nil, k.Number, w.Now+w.ResumeAfter
+			n.offer, n.waryUntil = nil, w.Now+w.ResumeAfter
 		}
 	})
 }
 
 // mayBeHoarded reports whether liars may be the only ones with the pages of a checkpoint, at a time when the operator cannot afford to
 // find that out. If it has just given up on one such bait, they can have the next ready. And if its peers have gone on to a later epoch,
-// waiting could keep it out until that had ended too, and so out of every one.
+// waiting could keep it out until that had ended too, and so out of every one. Five honest operators have the checkpoint before.
 func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 	w := n.world
 	if k.Certificate == nil || k.Pages <= w.Ledger.Held() {
@@ -216,7 +214,7 @@ func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 	}
 	epoch := k.Certificate.Members[0].Header.Epoch
 	holders := n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > k.Number })
-	return (w.Now < n.unservedUntil || epoch > n.signer.Epoch && n.peersHaveReached(epoch)) && holders.Len() < w.Size.OneHonest()
+	return (w.Now < n.waryUntil || epoch > n.signer.Epoch && n.peersHaveReached(epoch)) && holders.Len() < w.Size.OneHonest()
 }
 
 // leap brings the ledger to an offer whose pages it has, unless the operator has got that far or has learned better meanwhile. The
