@@ -115,10 +115,18 @@ func (b *Bundle) Carried(size roster.Size) bool {
 
 func (b *Bundle) allDue() bool { return b.Due == wire.All(b.key.Count) }
 
-// inDoubt returns the cost of the envelopes that the log's receipts, of which there are nine at least, have neither made due nor ruled out.
-func (b *Bundle) inDoubt(size roster.Size) (cost int) {
-	notDue, ruledOut := wire.Common(b.bads, len(b.bads)-size.Quorum()+1), wire.Common(b.bads, int(size)-size.Quorum()+1)
-	for i := range notDue.Without(ruledOut).Indexes() {
+// inDoubt returns the envelopes that the log's receipts, of which there are nine at least, have neither made due nor ruled out.
+func (b *Bundle) inDoubt(size roster.Size) wire.Selection {
+	return wire.Common(b.bads, len(b.bads)-size.Quorum()+1).Without(b.ruledOut(size))
+}
+
+// ruledOut returns the envelopes that so many of those receipts have found bad that they can never be due.
+func (b *Bundle) ruledOut(size roster.Size) wire.Selection {
+	return wire.Common(b.bads, size.Liars()+1)
+}
+
+func (b *Bundle) costOf(envelopes wire.Selection) (cost int) {
+	for i := range envelopes.Indexes() {
 		cost += b.Envelopes[i].Cost()
 	}
 	return cost

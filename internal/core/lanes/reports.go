@@ -106,7 +106,7 @@ func (l *Lanes) Decide(block *wire.Block) {
 			b.counted, b.bads = b.counted.With(r.Seat()), append(b.bads, wire.All(b.key.Count).Without(receipt.Good))
 			if len(b.bads) >= l.term.Size.Quorum() {
 				b.sent.endAt(block.Height)
-				b.sent.doubt = b.inDoubt(l.term.Size)
+				b.sent.doubt, b.sent.void = b.costOf(b.inDoubt(l.term.Size)), b.costOf(b.ruledOut(l.term.Size))
 			}
 		}
 	}

@@ -31,6 +31,8 @@ type burden struct {
 
 	// The parts of its cost that are in doubt now, and that were when it was finished.
 	doubt, doubted int
+	// The part that can never be due. It needs no slow operator, so its being quick shows nothing.
+	void int
 }
 
 func newWindow(within time.Duration, least, most int) Window {
@@ -64,7 +66,8 @@ func (w *Window) advance(now time.Duration, finished uint64) {
 		}
 		// The second term adds the least size in each round. It keeps the window open while claims are late for some other reason than their number.
 		haste := float64(w.within) / float64(max(now-b.since, w.within/3))
-		w.resize(w.size + int(float64(b.cost-b.doubt)*(haste-1+float64(w.least)/float64(w.size))))
+		gain := haste - 1 + float64(w.least)/float64(w.size)
+		w.resize(w.size + int(float64(b.cost-b.doubt-b.void)*gain+float64(b.void)*min(gain, 0)))
 		if w.held, b.doubted = w.held-b.cost, b.doubt; b.doubt > 0 {
 			w.doubtful = append(w.doubtful, b)
 		}
