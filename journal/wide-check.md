@@ -35,6 +35,10 @@ Both are fixed. With at most four liars, no run lost a saved write that a rescue
 | b0b28f9 | 3811 | `rescues`, `rosters`, `keys`, `backups`, `leaders`, `starved`, `disks`, `short`, `upgrade`, `arkcheck --aimed`, and the workload `spread-wipe` | Passed |
 | 5071c5a | 3812 | All 26 parts of `everything`: the 14 plans, `arkcheck` plain and `--aimed`, and the 10 workloads | Passed |
 | 5071c5a, 05f2209 | 3812 | The workload `thieves` twice more at each, side by side, to compare what they refuse | Passed |
+| d46e4e7 | 4101 | All 26 parts of `everything` | Passed. A first start ran nothing, since Go's build cache was emptied under it |
+| | 4102 | Drafts of `returns`, `mishaps` and `years`, side by side | `returns` passed. `mishaps` stopped, by a fault of the check: it looked for a mirror's ledger in the wrong directory. `years` was interrupted after 300 s, with nothing broken until then |
+| 95eedc0 | 4103 | `returns`, `mishaps`, `years`, `silences`, `rescues`, `relays`, and the episodes `calm`, `amend` and `damage`, up to four clusters at a time | Passed |
+| | | `operators-old` and `mirrors-old`, with servers that were altered to answer before they have caught up | Failed, as it must: P17, P18 and P19 |
 
 `short` also passed with seed 1 three times, once on two cores and without root.
 
@@ -62,6 +66,37 @@ In `ousting`, the three `spread` and the two `swamped` workloads, the load itsel
 
 **`thieves` may have become worse.** With one seed it refused 28%, 24% and 20% at 5071c5a, and 19% and 10% at 05f2209. The worst p99 of a class of claims was 23 to 29 s, against 17 and 18 s.
 That leaves out the claims that had no outcome, of which there were 23 to 27%, against 20% and 39%. The runs are few and differ widely, and no cause was looked for.
+
+## A third run, and a reading of the check
+
+The run with seed 4101 was made by another reader who wrote none of the registry's code. Its parts ran one after another on 8 cores of a machine whose other cores were busy. Only `long-partition` shared them with other clusters, though a compiler or a judge at the lowest priority sometimes did.
+No promise was broken. The longest step that P10 demanded took 5.5 s, and the slowest return of a wiped operator 15.9 s. The workloads refused these shares of all operations:
+
+| Workload | Refused | Workload | Refused |
+|---|--:|---|--:|
+| `honest-nine` | 0.1% | `ousting` | 9.7% |
+| `three-thieves` | 0.3% | `thieves` | 11% |
+| `spread-rollback` | 2.2% | `spread` | 19% |
+| `long-partition` | 4.6% | `swamped-roster` | 35% |
+| `spread-wipe` | 8.1% | `swamped` | 50% |
+
+`spread` and `spread-wipe` refused much more than with seed 3812, and `thieves` much less. That is one run of each, with a load that was short of processors, and no cause was looked for.
+
+That reader also held the check against each promise, and found these gaps, which are now closed:
+
+- **One server that answered from an old disk was hidden by the rest** (P17, P18, P19), since a stale lookup asks them all and keeps the newest answer. Each is now asked by a client that can reach no other.
+- **A zone that went back, or became empty, passed** (P65), and the primary never lost its disk.
+- **No history was read during a fault** (P36).
+- **Six episodes were in no plan**, among them the only pause that outlasts every timer (P32). A test now demands that each is in one.
+- **One exit among 26 servers with full disks was enough** (P49). No write-ahead log was ever damaged or swapped, no key ran twice, and some ledger was always sound.
+- **Any error passed for the refusal of a bad change of roster** (P50), and none was sent that changed two seats, or sent twice. No claim was posted unsealed (P62).
+- **A mirror could have refused every write over HTTP, and all of RDAP** (P48). No server was ever seen to say that it is not ready (P47).
+- **One bad leader had the 15 s that four had** (P41). They now have 4.8 and 10.2 s. `leaders` has not been run since, but its steps with seed 4101 took at most 1.1 and 6.7 s.
+
+None of the new checks has found a bug. [The gaps that are left](../docs/promises.md#where-a-check-is-weaker-than-its-promise) are listed with the promises.
+
+**A new client falls behind while the roster changes every few seconds.** In `years` with seed 4103, on cores that were short, 121 of the 388 lookups by clients with only the genesis file were refused at their deadline, and most of those that came after the 200th change. Old clients had 1.3% refused.
+Once the changes had stopped, a new client's first lookup took 0.4 s. With seed 4102, which got as far as change 146, it was 4 of 204. The cause was not found, and no check has a limit on it.
 
 ## What a restart costs
 
