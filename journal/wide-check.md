@@ -80,7 +80,8 @@ No promise was broken. The longest step that P10 demanded took 5.5 s, and the sl
 | `long-partition` | 4.6% | `swamped-roster` | 35% |
 | `spread-wipe` | 8.1% | `swamped` | 50% |
 
-`spread` and `spread-wipe` refused much more than with seed 3812, and `thieves` much less. That is one run of each, with a load that was short of processors, and no cause was looked for.
+`spread` and `spread-wipe` refused much more than with seed 3812, and `thieves` much less. That is one run of each, with a load that was short of processors.
+In `spread` all operators are killed just after one has been wiped, beside three liars, and five are paused 10 s later. No lookup was answered until that pause had ended, and **half were still refused when the load ended, 26 s after the restart**. With seed 3812 they came back after 7 s. The cause was not found.
 
 That reader also held the check against each promise, and found these gaps, which are now closed:
 
