@@ -99,9 +99,14 @@ func (n *Node) worthless(k *cert.CertifiedCheckpoint) bool {
 
 // couldSign reports whether honest operators of the roster that a checkpoint's signers name could have reached its state. Retired keys
 // could otherwise let an operator into an epoch of any later roster, where what it signs counts for every reader.
+//
+// A restart has no state. Retired offline keys can sign a true rescue's record again with one, and that chain has the true scopes.
 func couldSign(k *cert.CertifiedCheckpoint, state *fold.State) bool {
+	if k.Certificate == nil {
+		return k.Fold.IsZero()
+	}
 	under, e := signedUnder(k), &state.Epoch
-	return k.Certificate == nil || state.Ended == k.Number && e.Number <= k.Number && (e.Roster == under || e.Roster == under+1 && e.Number == k.Number)
+	return state.Ended == k.Number && e.Number <= k.Number && (e.Roster == under || e.Roster == under+1 && e.Number == k.Number)
 }
 
 // reconsider judges again all that the operator holds, if the roster has advanced. Its ledger is set right by the next checkpoint
