@@ -126,6 +126,9 @@ func (r *referee) judgeHearsay(m *machine, message wire.Message) (excused bool) 
 		if m.isMisled() {
 			m.deceived, m.tainted = true, true
 		}
+		if m.onForgery {
+			r.judgeFraming(m, message.Header)
+		}
 	case *wire.Checkpoint:
 		k = message.Certified
 	case *wire.Snapshot:
@@ -137,4 +140,15 @@ func (r *referee) judgeHearsay(m *machine, message wire.Message) (excused bool) 
 		r.violate("%v passes on a checkpoint that retired keys have forged, in a %T, though it has heard of their retirement", m, message)
 	}
 	return m.isMisled()
+}
+
+// judgeFraming takes a header that an operator has signed in a forged epoch. That epoch could have had the number of a true one, so
+// nothing that contradicts the header may convict the operator before a reader who has the true rosters.
+func (r *referee) judgeFraming(m *machine, h *cert.Header) {
+	reader := cert.NewVerifier(r.cast.genesis)
+	must(0, reader.Follow(r.changes()...))
+	other := cert.NewBatch(r.cast.id, m.key, *h, nil).Header
+	if reader.Evidence(&cert.Evidence{A: cert.Signed{Member: cert.Member{Header: h}}, B: cert.Signed{Member: cert.Member{Header: other}}}) == nil {
+		r.violate("what %v signs in a forged epoch of roster %d could convict it", m, h.Roster)
+	}
 }
