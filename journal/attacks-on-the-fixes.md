@@ -36,7 +36,6 @@ It went at rescues and at the reading of the write-ahead log, and found [handove
 
 It ran 1,523 random runs that were biased towards the seams, and about 60 scripted variations, against the fixes that the others had only read, and against theirs. No run broke safety.
 It found [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md), [retired-at-the-wrong-time](bug-retired-at-the-wrong-time.md) and [other-shards-log](bug-other-shards-log.md). The first two cures have been attacked since, as below.
-The fixes of revived-mark, last-frame-of-a-term, outgoing-operator and signing-after-a-failure have had only reading and random runs, and no new script.
 
 ## Another, on progress
 
@@ -62,6 +61,26 @@ These did not work, or not for 60 s:
 - A message of evidence before each confession, so that the search for a like case is long. Each such pair cost 15 ms, and the budgets allow 16 a second.
 
 The new rule for the leader's patience had only a reading. Most of the cures above began as this attacker's proposals, so its attack on them is not independent.
+
+## The fifth, on safety
+
+It read all of the core, the ledger and the Go verifier. It found no way to two certificates, a lost write, a stale read, a stolen name or an early look at a claim. It did get an honest operator convicted, in two ways:
+[with its own vote](bug-framed-with-its-own-vote.md), and [on a forged chain](bug-framed-on-a-forged-chain.md). Both need five changes of key, and an operator that has lost its disk and its keep. The attacker wrote both cures, and nobody else has attacked them.
+
+It wrote a new script, or varied the timing of the old one, against each of revived-mark, last-frame-of-a-term, outgoing-operator, signing-after-a-failure, dead-fork, baited-out-of-every-epoch and retired-at-the-wrong-time. None won, and their pages have the details.
+In 740 random runs, of four or seven seats, one operator was a puppet: the attacker held its messages back, let them go in bursts, withheld certificates, and timed its snapshots, turns and restarts. Those had 4,167 resumptions, and broke nothing.
+They were made before the cures of the round above, and are too slow to keep. With the fix of last-frame-of-a-term taken out, 100 of them noticed nothing.
+
+It also counted what the referee's excuses pass over, in seeds 9,000,001 to 9,002,500. The two of d98578b for rosters in which the adversary holds more than four keys are gone. These remain.
+
+| The referee passes over | Times | Why it stays |
+|---|---|---|
+| a quorum that needs a retired key | 4,962 | Readers refuse it. None was of an epoch in which an honest operator still took part, but for those that had missed or lost the changes |
+| a statement by an operator that knows only a roster of which the adversary has more than four keys | 47 | That case [cannot be closed](../docs/threat-model.md#retired-keys). All were from forged ledgers |
+| a batch by an operator that retired keys may have misled | 1,677 | It counts among the four. **But this excuse would have covered both convictions**, so the referee now demands that no batch of a forged epoch could convict its signer. Random runs try neither attack, and only the scripts do |
+| an old disk that votes | 6, of which 4 were a fifth fault and ended the run | No protocol can [tell it from a restart](../docs/threat-model.md#a-rollback-that-nobody-can-see) |
+| an answer to a peek whose checkpoint has a retired signer | 67 | The ledger has no other proof until its next checkpoint |
+| a rival change of roster that a deceived operator passes on | 1 | Its peers refuse it |
 
 ## Outside the core
 

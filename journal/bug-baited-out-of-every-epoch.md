@@ -13,4 +13,6 @@
 **Tried against it.** A second reader found no way round either half in a later epoch. Within one epoch, where this fix does not apply, liars could [dole out the pages of a bait](bug-trickled-pages.md), and then offer [one bait after another](bug-one-bait-after-another.md).
 A random run showed that asking again need not help. With checkpoints quicker than pulses, every reply could be newer than those, and a newcomer took none (seed 8008515).
 
+Against safety, an operator was shown the certificate that ends its epoch at ten moments of such a resumption: `TestAttackByLandingAnOperatorWhileItLeaps`. Nothing gave.
+
 **What is left.** An operator that is left behind has between 3 and 4 s to get the pages. Liars could use those up [as slow servers of pages](bug-slow-servers-in-turn.md), which the simulator does not model. That is fixed in the fetcher, but the whole attack has not been tried on real processes.

@@ -11,3 +11,5 @@
 **The cost.** One block's write for each checkpoint.
 
 **Tried against it.** A second reader made 200 random runs of the simulator, mostly of four seats, in which the liars forked whenever they led, and flattered, amid one-way partitions. About a quarter of such runs end by demanding that the logs are trimmed, and none failed. Forks that are longer than chance makes were left to the existing scripts.
+
+A later attacker scripted forks of 20, 90 and 200 blocks, after which the operator resumed, and did not restart, while the leader went on. Nothing gave.

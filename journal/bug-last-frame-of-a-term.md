@@ -13,3 +13,5 @@
 **Tried against it.** It was among the aims of the 186 runs [against the revived mark](bug-revived-mark.md), in which the referee also examined 53,088 statements. Nothing gave. The ways in which a term ends were read, and all pass through the fix.
 
 A third reader ran the original script with 120 seeds, which vary the delays of the network and of the disks. It failed as an attack in all of them. Without the fix it worked in all 40 that were tried.
+
+A later attacker varied three delays of that script, in 84 combinations. None won, and 22 did once the fix was taken out.

@@ -10,4 +10,6 @@
 
 **The cost.** That operator gives no statement until a peer's next pulse brings the roster.
 
-**Tried against it.** A second reader made 216 random runs of the simulator, mostly of four seats, with frequent changes of roster (398), isolations and lookups. No stale record passed for fresh. A resumption after the handover, and a restart without the frame of that checkpoint, were only reasoned about.
+**Tried against it.** A second reader made 216 random runs of the simulator, mostly of four seats, with frequent changes of roster (398), isolations and lookups. No stale record passed for fresh.
+
+A later attacker had an operator sign the handover in a shard whose ledger never shows the change, and then reach that checkpoint: `TestAttackByAHandoverInAnotherShard`. In another script the five signers lost their ledgers, restarted, and were offered the checkpoint before. Nothing gave.

@@ -12,3 +12,5 @@
 
 **Tried against it.** An outgoing operator was the only honest one with its roster's last checkpoint when it retired, and then all restarted. It handed that checkpoint on: `TestARetiredOperatorHandsOnTheCheckpointThatOnlyItHas`.
 One that a forgery had retired, and whose seat was then truly taken, did not help to end its last epoch. But it had lost its memory to the forgery, and so was a fifth fault.
+
+In another script a retired operator was seated again, and was offered every checkpoint that there had been, oldest first, by liars who claimed to be level with it. It began no term, and vouched for nothing stale.

@@ -10,4 +10,5 @@
 
 **The cost.** Some frames are kept for one checkpoint longer after a resumption.
 
-**Tried against it.** A second reader made 186 random runs of the simulator, mostly of four seats, with more isolations, restarts, rival updates, releases shown to one operator and snapshots as bait than usual, and each frame in a file of its own. The referee examined 14,780 disks over 879 resumptions, and found nothing missing. No new script aimed at this very point.
+**Tried against it.** A second reader made 186 random runs of the simulator, mostly of four seats, with more isolations, restarts, rival updates, releases shown to one operator and snapshots as bait than usual, and each frame in a file of its own. The referee examined 14,780 disks over 879 resumptions, and found nothing missing.
+A later attacker had a mark come back after its rival had been endorsed early: `TestAttackOnAMarkThatComesBackAfterItsRivalWasEndorsed`. It also made 740 [runs with a puppet](attacks-on-the-fixes.md#the-fifth-on-safety), which found this bug in 2 of 8 runs once the fix was taken out. Nothing gave.

@@ -10,7 +10,9 @@
 
 **The cost.** Nothing.
 
-**Tried against it.** A second reader made 200 random runs of the simulator, mostly of four seats, in which 69 bytes of ledger pages were flipped under running operators. Nobody was convicted, and the referee found nothing. How many of those bytes were read while a block was drawn was not counted. The fold's other reads of the ledger were only read.
+**Tried against it.** A second reader made 200 random runs of the simulator, mostly of four seats, in which 69 bytes of ledger pages were flipped under running operators. Nobody was convicted, and the referee found nothing. How many of those bytes were read while a block was drawn was not counted.
 
 In 400 more runs, 3,050 reads of the ledger were made to fail: in the checks of updates, in proofs for clients, in the opening of claims and in following the roster. The referee found nothing. None came while a block was drawn, so those runs pass without the fix too.
 A client that was put into the script above was told that its claim was refused.
+
+A later attacker spoilt the records that are read beside the core, for an update and for a claim of a released name, and let the operator's work go on after it had failed: `TestAttackOnReadsOfTheLedgerBesideTheCore`. Nothing gave.
