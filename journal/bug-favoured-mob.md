@@ -12,7 +12,7 @@ It needs a load near to what that operator's link carries. The simulator's links
 A third cure had a seat send no claims to a peer that had left an earlier bundle without a receipt for some time, while nine others had given theirs. That kept the queue on the link under 6 s, where it had grown to 34 s.
 But the operator then fetched what it had not been sent, and the copies kept its link full. In six runs, with that time set between 0.3 and 3 s, 64 to 100% of the honest claims still had no answer.
 
-A fourth added that an operator which is two checkpoints behind fetches no copies, and waits to resume from a checkpoint. That left 4% without an answer in one run, and 53% in another with a shorter time. It is not kept either: it did not pass,
+A fourth added that an operator which is two checkpoints behind fetches no copies, and waits to resume from a checkpoint. That left 4% without an answer in one run, 53% in another with a shorter time, and 76% in a third that allowed three checkpoints. It is not kept either: it did not pass,
 and by reading, an operator that merely restarts in a rush might then resume again and again, since it needs copies after each resumption.
 
 **What is left to try.** A window could stop widening while more than a few claims are late and in doubt. But one address could then narrow it with spoilt envelopes, whenever any operator gives no receipts, and that is a far cheaper attack.
