@@ -870,3 +870,51 @@ An eleventh reader, who wrote neither change, ran each mutation against its old 
 Two tests that the tenth reader describes have new names: `TestASeatRejoinsTwiceAtRest` is now `TestASeatRejoinsAgainAndAgainAtRest`, and `TestNoClaimsFollowABundleThatNineAreSlowToStore` is `TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish`. No other test of d98578b has lost its name.
 
 `TestABacklogOfUpdatesDrainsAsFastAsTheRoadAllows` was for a while left out under the race detector, whose runtime had crashed. It was not [the cause](bug-race-detector-crash.md), and it runs there again, unchanged.
+
+## The changes since d46e4e7, checked by a twelfth reader
+
+The reader wrote none of them, and read every line that was removed or changed in a test, a judge or the vectors from d46e4e7 to 093e92c, also in the files that were added in between. No workload, and no seed that a test names, was changed.
+A verdict is by reading unless it says what was run.
+
+### Weaker
+
+| Change | What was lost |
+|---|---|
+| `TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger` is no longer expected to fail, and its rescue restarts where this release would | **The case of a rescue that protocol version 2 planned.** The old script was run at 093e92c, and still fails: the operator keeps its forged ledger. [Its page](bug-deceived-above-a-rescue.md) admits that, but no test showed it any longer. For this release's rescues the test is stricter: it has three forgeries in place of one, allows 1 s in place of 5, and also demands that the signatures are void and that the operator returns |
+| The mutation "trimming a mark that a resumption has brought back" has a second edit, since a mark that is merely good is now stored again | **Any test of the first edit**, which is the rule in `Signer.Reread`. With that alone, the attack and the signer's tests were run, and pass. **Since 57f6d50 the two edits together were not caught either**, as runs of that commit and of its parent showed |
+
+### Changed with a rule
+
+| Change | Verdict |
+|---|---|
+| Vectors: evidence lapses at four retired keys, and no longer at five | Both sides of the new line are tested, under a roster and under the one after it. More evidence is refused, which serves P30 and costs P70. No other old vector changed |
+| `arkcheck` accepts a header that is signed for its roster's scope, as well as one that is signed for the registry's id | It accepts just what the protocol now does, with code of its own. Like the real verifier, it would not notice an operator that went on signing for the id. The simulator's referee looks for that, in forged epochs |
+| Three more lines of the verifier are excused from mutation | No verdict depends on them. `LastRestart` is not used to verify, and the other two only choose the slower path, on which each signature is checked by itself |
+| The mutations "taking the same bait again and again" and "keeping a narrow desk for the mob" have other edits | Each takes out the mechanism that replaced the old one, and has its old judge. Both were run, and are caught |
+| The mutations "forgetting good marks in a restart" and "trimming the frames that hold votes" follow the text of the code | They break it as before. Both were run, and the seeds catch them |
+| The race detector runs through `.ci/race`, which changes two lines of the runtime's timers | Every package and flag is as before, with one package and one test more. Timers of a simulated clock that are due at once are treated as real ones are |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| The tests of `feigned-promptness`, `siege` and `page-in-another-place` are no longer expected to fail | Stricter. Their scripts, seats, rates and limits are the same. `feign` has a further argument, which the old cases leave empty |
+| `TestAnOperatorThatCannotReadItsLedgerSignsNothingMore` has a claimant | Stricter. Its old mutation and its new one were both run, and each is caught for its own reason |
+| `TestAttackByAForgedEpochUnderAChangeThatARescueGaveUp` shares a helper | The same numbers, steps and demand |
+| A rush can have spoilt shares, and liars that are not silent. The test of liars who mark nothing good became `scorn` | The old rushes spoil nothing and draw no further random number. That test keeps its times and its demand |
+| A mutation can edit several files | Each text must still occur exactly once |
+| The referee judges what is signed in a forged epoch | Stricter: one more violation, and no new excuse |
+| In the tests of the commands, a connection settles whether its writes are lost | As strict. The same writes are lost, and one that a server reads late no longer gets through. No assertion changed |
+| The wide check gives a step 4.8 s behind one bad leader and 10.2 s behind four, in place of 15 s | Stricter |
+| A bad change of roster must be absent from a lookup, and not merely draw an error. `damage` demands a file that was not set aside before | Stricter |
+| The wide check's judge holds each transfer against those before it, and each history against the final one | Stricter. Transfers were recorded as stale, so they lose no demand. A falsified fresh answer is still a lookup, and a history has a falsification of its own |
+| `mirrors-old` also asks each mirror by itself, `calm` demands writes and RDAP, and the load reads histories | Stricter. `short` reads none, and so is as it was |
+| `sleepers`, the thief's dialer and `fillLedger` take arguments. `rot-everywhere` finds a mirror's ledger | The old callers give the old values. For a mirror, that episode had looked in a directory that holds no ledger |
+| `arkcheck` refuses a change of roster that has later versions. The models' check of rules covers two more models. A client's test has one more kind of lying seat | Stricter |
+
+### Two earlier changes that had no verdict
+
+| Change | Verdict |
+|---|---|
+| The mutation "staying retired with its seat given back" has a second edit | As strict for the code, but only half of it by a mutation. The second edit has a mutation of its own. The first was run alone, and `TestAttackByAForgedLossOfASeat` fails with it |
+| A simulated operator that is leaving also looks at its shard | It follows the server, as part of the fix that has it retire. No demand changed |
