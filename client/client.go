@@ -39,21 +39,31 @@ type Config struct {
 	// Mirrors are addresses to try for lookups, besides the operators themselves. Those in Genesis are tried if there are none,
 	// or if these do so badly that the Client would otherwise keep reading from an operator. If every address in Genesis has
 	// changed, that of one current mirror or operator here is enough to find the rest.
+	// It is empty by default, since Genesis names servers already. List a mirror that you run nearby. No gain was measured;
+	// journal/bug-all-keys-changed.md discusses finding a registry that has moved.
 	Mirrors []string
 	// HandedChanges are the changes of roster that came with the genesis file, and are trusted as it is. Enough retired keys can
 	// fool a client that knows only the first roster, or stop it: once it has been shown two chains of rosters that part after
 	// these changes, it closes itself, and Verifier().Forked() says why.
+	// There are none by default, since only the caller can vouch for them. Give them whenever the roster has changed. No gain was measured;
+	// see journal/bug-grafted-rescue.md.
 	HandedChanges []*cert.Certified
 	// RosterChanges are those remembered from an earlier Verifier().Heard().
+	// They keep a program that restarts from trusting keys that it knew to have retired. There are none by default, since a Client has no
+	// disk. Give them in any program that has one. No gain was measured; see journal/bug-killed-gateway-forgets-roster.md.
 	RosterChanges []*cert.Certified
 	// Dial makes a TCP connection. If nil, the system's dialer is used.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// MaxPending bounds the lookups, and separately the writes, under way in one shard. The default is 65,536.
 	MaxPending int
 	// Progress, if set, is told of each change in how a write stands. It must not block.
+	// It only reports, so it is nil by default. Set it when a person is waiting for the write. No gain was measured, and no journal entry
+	// discusses it.
 	Progress func(Progress)
 	// BeforeSend, if set, is shown each record that Claim, Set, Transfer, Release or Save is about to send. A program that
 	// stores the record can give it to Save after a crash, and so learn what became of it. An error refuses the write.
+	// It is nil by default, since a Client has no disk. Set it in a program that may repeat a write after a crash. No gain was measured;
+	// journal/cli.md has the reasoning.
 	BeforeSend func(*record.Record) error
 }
 

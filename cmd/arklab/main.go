@@ -64,7 +64,11 @@ type workloadFlags struct {
 
 func (f *workloadFlags) register(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply the rates and the preload")
+	// --floods lets a machine that is too small for a full mob run a siege. It is off because it weakens the attack. Give it beside --scale
+	// and --lanes, as journal/bug-siege.md does. Its gain was not measured.
 	cmd.Flags().Float64Var(&f.floods, "floods", 0, "multiply those of the liars' floods that --lanes does not (default: as in the workload)")
+	// --liar tries other liars without another workload, and "none" makes a control run. It is off so that a workload's name says what was
+	// run. Give it to find what one move achieves, as journal/determined-liars.md does with its controls. It has no gain to measure.
 	cmd.Flags().StringArrayVar(&f.liars, "liar", nil, "`SEAT=BEHAVIOUR,...` in place of the workload's liars, or none; repeat for each; the seat mob is the anonymous addresses alone (behaviours: "+strings.Join(gang.Behaviours(), ", ")+")")
 }
 
@@ -101,21 +105,38 @@ func (f *workloadFlags) read(args []string) (w *workload.Workload, err error) {
 
 func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	flags := cmd.Flags()
+	// --wan, --network packets, --loss and --link each make the network more like a real one, and so gain truth and not speed. Give the
+	// first three for any time that is to be quoted: on the first core the worst p99 of claims was 627 ms with --wan alone, 3,850 ms over
+	// packets, and 6,914 ms with 0.1% loss, in one run each (journal/packets.md). Give --link for an attack that fills links
+	// (journal/bug-siege.md). They are off because --wan needs a file, and the others need root, and a core for each 100,000 packets a
+	// second.
 	flags.StringVar(&cfg.WANPath, "wan", "", "delay every link by the round trips in `FILE`")
 	flags.Var(networkFlag{&cfg.Packets}, "network", "loopback, or packets to carry every link through the kernel's TCP in 1,500-byte packets (needs root)")
 	flags.Float64Var(&cfg.Loss, "loss", 0, "with --network packets, lose this `PERCENT` of the packets between cities")
 	flags.Float64Var(&cfg.Link, "link", 0, "with --network packets, narrow the link of every operator and mirror to so many `MB` a second, each way")
+	// More shards, and standalone mirrors, are off because their processes share this machine's cores. Ask for them to test those parts. On
+	// machines of their own, and with the first core, 4 shards held 4.0 times the claims of one, and 4 mirrors four times the lookups
+	// (journal/separate-machines.md).
 	flags.IntVar(&cfg.Shards, "shards", 1, "split the names over this many groups of 13 processes")
 	flags.IntVar(&cfg.Mirrors, "mirrors", 0, "standalone mirrors, besides the one in each operator")
 	relaysFlag(cmd, &cfg.Relays, func() int { return cfg.Mirrors })
 	lanesFlag(cmd, &cfg.Lanes)
+	// --dir keeps what a run leaves, and --preload-cache spares later runs the signing of the names. They are off because both leave large
+	// files behind. Give the first to look into a run, and the second to repeat one with many names. No gain was measured, and no journal
+	// entry discusses them.
 	flags.StringVar(&cfg.Dir, "dir", "", "keep data and logs in this empty `DIR` (default: a temporary one)")
 	flags.StringVar(&cfg.PreloadCache, "preload-cache", "", "keep signed preloads in `DIR` for later runs")
+	// --trusted keeps the limits for each source from being what a run measures. It is off because real clients have those limits. Give it
+	// when a few clients stand for a crowd: by arithmetic, 13 meet their limit at 26,000 claims a second (journal/crowds.md). No gain was
+	// measured.
 	flags.StringSliceVar(&cfg.Trusted, "trusted", nil, "`NETWORKS` that the servers give no limits for each source, such as 0.0.0.0/0")
 	flags.IntVar(&cfg.Procs, "procs", 0, "GOMAXPROCS of each server (default: a share of the machine)")
 }
 
 func relaysFlag(cmd *cobra.Command, relays *bool, mirrors func() int) {
+	// --relays keeps clients off the operators' links: their packets there went from 116,549 to 3, in one run each
+	// (journal/finding-relays.md). It is off with fewer than 13 mirrors, since some seats would have none. Give it to test a roster in
+	// which only some have relays.
 	cmd.Flags().BoolVar(relays, "relays", false, "list each standalone mirror in the roster as a relay for the seat of its city, so that clients write through it (default: if every city has one)")
 	cmd.PreRun = func(*cobra.Command, []string) {
 		if !cmd.Flags().Changed("relays") {

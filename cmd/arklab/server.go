@@ -50,6 +50,8 @@ Shard k of seat s runs on host number (13k + s) modulo the number of hosts, at p
 	lanesFlag(cmd, &f.lanes)
 	flags.IntVar(&f.port, "port", 7300, "the first port")
 	flags.StringVar(&f.out, "out", "genesis.json", "write to `FILE`")
+	// --preload-cache and --imported spare signing the preload again. They are off because they need what an earlier command has left. Give
+	// them for a large preload on many machines. No gain was measured, and no journal entry discusses them.
 	flags.StringVar(&f.cache, "preload-cache", "", "keep the signed preload in `DIR`, for node and mirror to copy")
 	flags.StringSliceVar(&f.imported, "imported", nil, "the `DIGESTS` that this command printed elsewhere, to spare building the preload")
 	cmd.MarkFlagRequired("hosts")
@@ -138,6 +140,8 @@ func mirrorCommand() *cobra.Command {
 	f := &serverFlags{}
 	cmd := f.command("mirror WORKLOAD.json --genesis FILE --index N --dir DIR", "Run a standalone mirror, which lies if the operator of its city does")
 	cmd.Flags().IntVar(&f.Mirror, "index", 0, "the mirror's place in the genesis file, from 0")
+	// --upstream replaces the lab's tree of mirrors, which journal/cost-of-a-lookup.md measures. It is off so that runs are alike; give it
+	// to try another shape. No gain was measured.
 	cmd.Flags().StringSliceVar(&f.Upstreams, "upstream", nil, "fetch the ledger from the mirrors at `ADDRS`, or with \"\" from the operators (default: a tree in each city)")
 	return cmd
 }
@@ -148,8 +152,13 @@ func (f *serverFlags) command(use, short string) *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&f.genesis, "genesis", "genesis.json", "the genesis `FILE`")
 	flags.StringVar(&f.Dir, "dir", "", "the data `DIR`")
+	// --init and --init-only let an operator vote without rejoining. They are off because an operator that has lost its disk must not pass
+	// for a new one. Give one of them at a seat's first start, and never again. No gain was measured; journal/bug-old-disks.md says how far
+	// such a directory is believed.
 	flags.BoolVar(&f.first, "init", false, "this is the first start; without it, an empty directory means lost memory")
 	flags.BoolVar(&f.only, "init-only", false, "make the data directory as --init does, and exit")
+	// --preload-cache is as for the genesis, above. --wan, --network, --trusted and --profile are as for a whole cluster, where main.go and
+	// bench.go explain them.
 	flags.StringVar(&f.cache, "preload-cache", "", "with --init, copy the preload from `DIR`, building it there if need be (default: fetch it from peers)")
 	flags.StringVar(&f.wan, "wan", "", "delay the links that it dials by the round trips in `FILE`")
 	flags.Var(networkFlag{&f.Links.Packets}, "network", "packets: delay nothing, and dial from the lab's addresses in 10.0.0.0/8")
@@ -158,6 +167,8 @@ func (f *serverFlags) command(use, short string) *cobra.Command {
 	flags.StringSliceVar(&f.trusted, "trusted", nil, "`NETWORKS` with no limits for each source")
 	flags.Float64Var(&f.startAt, "start-at", 0, "a liar's from_s counts from this `UNIXTIME` (default: now)")
 	flags.StringVar(&f.First.Profile, "profile", "", "on exit, leave profiles at `PREFIX`.cpu.pprof and .heap.pprof")
+	// --supervised lets the lab order a server to lie, and ends the server with the lab. It is off because one that is started by hand may
+	// have no standard input. Only the lab gives it. No gain was measured, and no journal entry discusses the flag.
 	flags.BoolVar(&f.supervised, "supervised", false, "take orders on standard input, and exit when it closes")
 	flags.MarkHidden("supervised")
 	cmd.MarkFlagRequired("dir")

@@ -78,6 +78,8 @@ type options struct {
 func parseOptions(workload string, args []string) *options {
 	o := &options{workload: workload, part: part{0, 1}}
 	f := flag.NewFlagSet("cometbft", flag.ExitOnError)
+	// --wan, --network and --loss make the network more like a real one, and --silent adds faults. They gain no speed, and are off so that
+	// a plain run needs no file and no root. Give the same as arklab has, for a comparison such as those of journal/ordered-log.md.
 	f.StringVar(&o.wan, "wan", "", "delay every link by this matrix")
 	f.Func("network", "packets: make the delays of --wan beneath the kernel's own TCP, which needs root", func(network string) error {
 		if o.Packets = network == "packets"; !o.Packets {
@@ -110,10 +112,14 @@ func parseOptions(workload string, args []string) *options {
 	f.BoolVar(&o.Skip, "skip", true, "do not wait for a proposer that has been silent (needs --push)")
 	f.BoolVar(&o.Compact, "compact", true, "push a block with short hashes in place of its records")
 	f.DurationVar(&o.Repair, "repair-after", time.Second, "gossip a block only to a peer that has lacked it for so long (needs --push)")
+	// --big-buffers was meant to speed LevelDB up. It is off because it tripled the memory for no measured gain (journal/ordered-log.md).
+	// Give it only to repeat that trial.
 	f.BoolVar(&o.BigBuffers, "big-buffers", false, "give LevelDB 64 MB buffers and no compression")
 	f.DurationVar(&o.Propose, "timeout-propose", 2*time.Second, "CometBFT's timeout_propose")
 	f.DurationVar(&o.Prevote, "timeout-prevote", 100*time.Millisecond, "CometBFT's timeout_prevote")
 	f.DurationVar(&o.Precommit, "timeout-precommit", time.Millisecond, "CometBFT's timeout_precommit")
+	// A wait after each commit would let late votes and more writes gather. It is off because every write would wait too. Give it only to
+	// see CometBFT as it is usually set up. Its gain was not measured apart from that of the other timeouts (journal/ordered-log.md).
 	f.DurationVar(&o.Commit, "timeout-commit", 0, "CometBFT's timeout_commit")
 	f.DurationVar(&o.Gossip, "gossip", 500*time.Millisecond, "CometBFT's peer_gossip_sleep_duration")
 	f.DurationVar(&o.Flush, "flush", time.Millisecond, "CometBFT's flush_throttle_timeout")

@@ -28,10 +28,16 @@ type baseFlags struct {
 }
 
 func (f *baseFlags) register(cmd *cobra.Command) {
+	// --from keeps a change from being made on top of a version that its author has not seen, even by a retry from another home. It is off
+	// because people would fill in a required version blindly, and "ark set" already compares with the version that this home last saw.
+	// Give it in scripts, whose own lookups renew that memory. No gain was measured; journal/cli.md has the reasoning.
 	cmd.Flags().Uint64Var(&f.version, "from", 0, "fail unless the name is still at this `version`")
 }
 
 func (f *baseFlags) registerForce(cmd *cobra.Command) {
+	// --force spares the lookup that "ark set" otherwise demands first. It is off because it can erase an edit that was made elsewhere.
+	// Give it when the new data is right whatever the name holds now. No gain was measured; journal/cli.md tells of the lost edit that led
+	// to the check.
 	cmd.Flags().BoolVar(&f.force, "force", false, "replace the data even if it has not been seen here")
 	cmd.MarkFlagsMutuallyExclusive("from", "force")
 }

@@ -51,13 +51,29 @@ With --upstream it needs none: make it the machine's only name server.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.Addr, "listen", "127.0.0.1:5300", "`address` for UDP and TCP")
 	flags.StringVar(&f.key, "dnssec-key", "", "the gateway's key `file`, made if need be (default: in --home)")
+	// --anchor writes the files with which a resolver validates the gateway's answers. It is off because only the user knows where a
+	// resolver will look for them. Give it when one does. No gain was measured; journal/dns.md tries the resolvers' recipes, and does not
+	// discuss the flag.
 	flags.StringVar(&f.anchor, "anchor", "", "write the trust anchor to this `file` as a DS record, and to file.bind for BIND and delv")
 	flags.DurationVar(&f.MaxTTL, "max-ttl", dns.DefaultMaxTTL, "the cap on every TTL")
+	// --cache answers a repeated query without a new lookup, which takes about a quarter of a second across real distances. It is off
+	// because an answer is then no longer proven fresh, and a full cache can take 400 MB (journal/bug-dns-unlimited.md). Turn it on, for a
+	// few seconds, where the same names are asked for often and such an age does no harm. Its gain was not measured: the rates in
+	// journal/dns.md are without it.
 	flags.DurationVar(&f.CacheFor, "cache", 0, "use each proof again for this long; answers may then be that much out of date")
 	flags.IntVar(&f.CacheNames, "cache-names", dns.DefaultCacheNames, "how many names --cache may hold")
+	// --upstream lets the gateway be a machine's only name server, with no resolver in front. It is off because the upstream is the user's
+	// choice, and the gateway does not validate an owner's signed zone. Give it on a laptop. In single runs over loopback it passed 79,407
+	// queries a second upstream, and followed a delegation 7,756 times a second (journal/dns.md).
 	flags.StringSliceVar(&f.Upstream, "upstream", nil, "also follow delegations and CNAMEs, and pass other names to this `resolver`: an IP address, or the path of a resolv.conf")
+	// --clients frees networks from the limit on replies, which is 5,000 a second for a /24 that has shown its address
+	// (journal/bug-dns-unlimited.md), and lets them use --upstream. It is off because an open resolver with no limit serves floods. List
+	// your own resolvers and machines. No gain was measured.
 	flags.StringSliceVar(&f.clients, "clients", nil, "`networks` besides loopback that may use --upstream, and have no rate limit")
 	flags.IntVar(&f.RateLimit, "rate-limit", dns.DefaultRateLimit, "replies a second over UDP to any other /24 or /56, without a cookie")
+	// --dot and --doh hide queries, and keep answers from being altered, on the way to a client that does not validate. They are off
+	// because they need a certificate. Turn them on for clients across a network that you do not trust. They gain no speed: one run over
+	// loopback answered 4,032 queries a second over TLS, and there is no figure for HTTPS (journal/dns.md).
 	flags.StringVar(&f.TLSAddr, "dot", "", "`address` for DNS over TLS, such as :853")
 	flags.StringVar(&f.HTTPSAddr, "doh", "", "`address` for DNS over HTTPS, such as :443")
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "the PEM `file` of the certificate for --dot and --doh")

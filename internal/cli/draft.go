@@ -266,7 +266,11 @@ read it first, use --review. Signers may pass one file along, or each sign a cop
 		RunE: func(_ *cobra.Command, args []string) error { return a.signDraft(args[0], f) },
 	}
 	registerKeys(cmd, &f.keyFiles)
+	// --review lets a draft be read with no risk of signing it. It is off because the command is there to sign, and shows the draft first
+	// anyway. Give it for a draft that somebody else has made. No gain was measured, and no journal entry discusses it.
 	cmd.Flags().BoolVar(&f.review, "review", false, "show what would be signed, and sign nothing")
+	// --yes lets a script sign with no terminal. It is off because a name that is given away by a slip never comes back. Give it only for a
+	// draft that has been reviewed. No gain was measured; journal/cli.md says why such writes ask first.
 	cmd.Flags().BoolVarP(&f.yes, "yes", "y", false, "do not ask, even if the draft gives the name away")
 	return cmd
 }

@@ -68,7 +68,12 @@ Under a host name you can add and remove machines as you like. While none answer
 	flags := cmd.Flags()
 	flags.StringVar(&o.Name, "name", "", "a short `name` for the operator")
 	flags.StringVar(&o.Country, "country", "", "its two-letter country `code`")
+	// A second address makes a second shard. With a core for each process, 1, 2 and 4 shards held 14,000, 28,000 and 56,000 claims a second
+	// (journal/separate-machines.md, on the first core). One is the default because every operator must run a process for each. Found a
+	// registry with more if one will not carry its load.
 	flags.StringSliceVar(&o.Addrs, "addr", nil, "its public `host:port`; repeat for each shard, in order")
+	// --relay-addr is off unless it is given. The comment on roster.Operator's Relays says what it gains and when to give it, from
+	// journal/finding-relays.md.
 	flags.StringSliceVar(&o.Relays, "relay-addr", nil, "a `host:port` of the mirrors that it will certify, which clients then try first; may be repeated")
 	flags.StringVar(&key, "key", "", "the `file` with the server's private key")
 	flags.StringVar(&offlineKey, "offline-key", "", "the offline public `key`, or its .pub file")
@@ -252,6 +257,8 @@ func (a *app) genesisShowCommand() *cobra.Command {
 			return nil
 		},
 	}
+	// --seat catches a genesis file in which one's own seat was left out or altered. It is off because only an operator has a seat's file.
+	// Each should give it before agreeing to a genesis. No gain was measured, and no journal entry discusses it.
 	cmd.Flags().StringVar(&seatFile, "seat", "", "check that the seat in this `file` is listed, unaltered")
 	return cmd
 }

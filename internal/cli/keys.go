@@ -45,6 +45,9 @@ docs/owning.md shows both.`,
 			return nil
 		},
 	}
+	// --encrypt makes a stolen copy of the key's file useless without the passphrase. It is off because servers and scripts must read their
+	// keys unattended, and a forgotten passphrase loses the name. Give it for an owner's or an offline key that a person uses. No gain was
+	// measured; journal/cli.md explains the format.
 	cmd.Flags().BoolVar(&encrypt, "encrypt", false, "protect the key with a passphrase, typed or in the file that $"+passphraseFile+" names")
 	return cmd
 }
@@ -72,6 +75,8 @@ still work without the new passphrase. A forgotten passphrase is a lost key.`,
 			return nil
 		},
 	}
+	// --remove lets a program read the key unattended. It is off because whoever copies the file then has the key. Give it when the key
+	// moves to a service, such as "ark updates". No gain was measured, and no journal entry discusses it.
 	cmd.Flags().BoolVar(&remove, "remove", false, "store the key without a passphrase")
 	return cmd
 }

@@ -51,10 +51,22 @@ With a key and a warrant from "ark operator certify", it also takes writes for t
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7300", "`address` for clients")
 	flags.StringVar(&f.http, "http", "127.0.0.1:8300", "`address` for the web page, HTTP API and RDAP; empty for none")
 	flags.StringVar(&f.limits, "limits", "", "a TOML `file` with a [limits] table, as in an operator's configuration")
+	// --shard spares the mirror the disk, memory and traffic of the other shards. It is off because the mirror then cannot answer for every
+	// name. Give it when all shards are too much for one machine. The gain was not measured; journal/separate-machines.md only foresees the
+	// need.
 	flags.IntSliceVar(&f.shards, "shard", nil, "serve only these shards")
+	// --upstream spares the operators a copy of the ledger: with 39 mirrors they sent 16 copies in place of 39, in one run
+	// (journal/cost-of-a-lookup.md). It is off because only whoever runs a mirror knows of another nearby. Give it to every mirror of a
+	// site but the first.
 	flags.StringSliceVar(&f.upstreams, "upstream", nil, "`address` of a nearby mirror to fetch new records from, to spare the operators")
+	// --key and --warrant make this a certified mirror, which takes writes for a seat, from browsers too (journal/mirrors-for-crowds.md).
+	// They are off because only an operator can give a warrant. Give them to an operator's own mirrors. The gain was measured only for
+	// those that the roster lists as relays: see roster.Operator.
 	flags.StringVar(&f.key, "key", "", "the key `file` of a certified mirror")
 	flags.StringVar(&f.warrant, "warrant", "", "its warrant `file`")
+	// --tls-cert and --tls-key keep the web page from being altered on its way to a browser. They are off because they need a certificate.
+	// Give them to a public mirror that has no proxy to do that. No journal entry discusses them, and journal/mirrors-for-crowds.md notes
+	// that HTTPS was not measured.
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "a PEM `file` with a certificate, to serve --http over TLS; it is read again when renewed")
 	flags.StringVar(&f.tlsKey, "tls-key", "", "a PEM `file` with that certificate's key")
 	cmd.MarkFlagsRequiredTogether("key", "warrant")
@@ -64,6 +76,9 @@ With a key and a warrant from "ark operator certify", it also takes writes for t
 }
 
 func registerAdmin(cmd *cobra.Command, addr *string) {
+	// --admin lets a monitor or a load balancer see how the server is doing. It is off because that port asks for no credentials. Give a
+	// private address to any server that others rely on, as the units in deploy do. No gain was measured; journal/bug-blind-mirror.md
+	// discusses a mirror's probes.
 	cmd.Flags().StringVar(addr, "admin", "", "`address` for /metrics, /healthz and /readyz")
 }
 

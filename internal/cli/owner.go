@@ -62,9 +62,13 @@ type dataFlags struct {
 
 func (f *dataFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVarP(&f.file, "file", "f", "", "read the data from a zone `file`, or - for standard input")
+	// --raw lets a name hold any bytes. It is off because a slip in zone-file text would then be saved unnoticed, and not resolve. Give it
+	// for data that is not meant for the DNS. No gain was measured, and no journal entry discusses it.
 	cmd.Flags().BoolVar(&f.raw, "raw", false, "do not check that the data is zone-file text")
 	cmd.Flags().StringVar(&f.imported, "import", "", "move the records of a DNS provider's zone `file` to the name")
 	cmd.Flags().StringVar(&f.origin, "origin", "", "the `domain` that the imported file is for, if it does not say")
+	// --partial imports what it can. It is off because a record that is left out may break mail or a site. Give it after reading which
+	// records those are. No gain was measured, and no journal entry discusses it.
 	cmd.Flags().BoolVar(&f.partial, "partial", false, "go on with an import that has to leave out records")
 	cmd.MarkFlagsMutuallyExclusive("file", "import")
 }
@@ -199,7 +203,13 @@ func (a *app) claimCommand() *cobra.Command {
 		},
 	}
 	f.writeFlags.register(cmd)
+	// --at opens the connections and proves the roster before the stroke. On the simulated clock a new client's claim otherwise left after
+	// 271 to 277 ms (journal/bug-sealed-for-an-old-roster.md); the gain in a real race was not measured. It is off because most claims
+	// should go at once. Give it for a race that starts at a known time.
 	cmd.Flags().StringVar(&at, "at", "", "send the claim at this `time`, as 2030-01-01T12:00:00Z or +90s, on connections that are opened beforehand")
+	// --released makes a draft that can follow a release, which one of version 1 cannot. It is off because its lookup shows the name to
+	// servers before the claim is sealed. Give it only for a name that has had an owner. No gain was measured, and no journal entry
+	// discusses it.
 	cmd.Flags().BoolVar(&f.released, "released", false, "with --propose: the name has been released, so look it up and draft its next version")
 	cmd.MarkFlagsMutuallyExclusive("at", "propose")
 	f.register(cmd)

@@ -41,8 +41,14 @@ lookup began. That a name has no owner is proven in the same way.`,
 			return a.connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.show(ctx, c, name, f) })
 		},
 	}
+	// --allow-stale still shows a record while fewer than 9 operators answer. It is off because that record may name a former owner. Give
+	// it in an outage, when an old answer is better than none. No gain was measured; journal/bug-old-mirror-answers.md says how old such an
+	// answer can be.
 	cmd.Flags().BoolVar(&f.allowStale, "allow-stale", false, "if freshness cannot be proven, accept a certified record that may be out of date")
 	cmd.Flags().StringVarP(&f.out, "out", "o", "", "write the record's certificate to this `file`")
+	// --proof saves a lookup for somebody else to check, and --challenge shows them that it was made after they chose that text. They are
+	// off because the command has checked the lookup itself. Give both to prove to another who owns a name now. No gain was measured, and
+	// no journal entry discusses them.
 	cmd.Flags().StringVar(&f.proof, "proof", "", "write the whole proof, of absence too, to this `file`, for \"ark verify\"")
 	cmd.Flags().StringVar(&f.challenge, "challenge", "", "make the proof show that it was made after this `text` was known")
 	cmd.MarkFlagsMutuallyExclusive("proof", "allow-stale")

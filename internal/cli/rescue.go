@@ -119,7 +119,13 @@ A plan says who owns every name, and only making it shows that it is true.`,
 	cmd.Flags().StringArrayVar(&flags.ledgers, "ledger", nil, "a `directory` with a shard's ledger-* files, from any operator or mirror; the newest of each shard is used")
 	cmd.Flags().StringArrayVar(&flags.certificates, "certificate", nil, "a certificate `file` that an owner has handed in; its record is carried over")
 	cmd.Flags().StringArrayVar(&flags.replacements, "replace", nil, "give a seat new keys or addresses, as `OPERATOR=SEAT-FILE`")
+	// --despite-few-logs allows a rescue when fewer than five operators have a log. It is off because liars could then choose an old
+	// checkpoint, and so undo saved writes. Give it once no further log can be found. No gain was measured; see journal/rescue.md and
+	// journal/bug-mirror-rescue.md.
 	cmd.Flags().BoolVar(&flags.fewLogs, "despite-few-logs", false, "go on although all the operators that still have a log could be liars")
+	// --despite-newer-checkpoint allows a rescue when the newest ledger is gone, or a liar claims a newer one. It is off because the plan
+	// may then give up saved writes. Give it once every operator and mirror has been asked for that ledger. No gain was measured; see
+	// journal/bug-mirror-rescue.md.
 	cmd.Flags().BoolVar(&flags.newerCheckpoint, "despite-newer-checkpoint", false, "go on although a source shows a newer checkpoint than any sound ledger has")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the plan to")
 	return required(cmd, "ledger", "out")
@@ -251,6 +257,9 @@ cannot be taken back, and two rescues would split the registry, so a key signs o
 		RunE:    func(_ *cobra.Command, args []string) error { return a.signPlan(args[0], keyFiles, review) },
 	}
 	registerKeys(cmd, &keyFiles)
+	// --review lets a plan be read with no risk of signing it, which matters since a key signs only one. It is off because the command is
+	// there to sign. Give it while the parties compare fingerprints. No gain was measured; journal/rescue.md says why they should compare
+	// first, and does not discuss the flag.
 	cmd.Flags().BoolVar(&review, "review", false, "show what would be signed, and sign nothing")
 	return cmd
 }

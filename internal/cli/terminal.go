@@ -47,6 +47,8 @@ func (a *app) await(read func() (string, error)) (string, error) {
 }
 
 // passphraseFile is the variable that names a file with the passphrase, for scripts.
+// It lets them use an encrypted key with no terminal. It is unset by default, since a passphrase in a file protects the key no better than
+// that file is protected. No gain was measured, and no journal entry discusses it.
 const passphraseFile = "ARK_PASSPHRASE_FILE"
 
 // askPassphrase is a keyfile.Prompt for a key that exists.

@@ -71,6 +71,8 @@ func (a *app) releaseCommand() *cobra.Command {
 
 func (f *writeFlags) registerIrreversible(cmd *cobra.Command) {
 	f.base.register(cmd)
+	// --yes lets a script transfer or release a name with no terminal. It is off because neither can be undone. Give it only where the name
+	// and the new owner have been checked already. No gain was measured; journal/cli.md says why these two commands ask.
 	cmd.Flags().BoolVarP(&f.yes, "yes", "y", false, "do not ask")
 }
 

@@ -147,6 +147,8 @@ not have foreseen, for their --challenge, and name the same text here.`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    func(_ *cobra.Command, args []string) error { return a.verify(args, challenge) },
 	}
+	// --challenge keeps an old proof from passing for a new one. It is off because certificates, and lookups made without that text, then
+	// fail. Give it when you chose the text for somebody's "ark lookup --proof". No gain was measured, and no journal entry discusses it.
 	cmd.Flags().StringVar(&challenge, "challenge", "", "fail unless the files hold only lookups that were made after this `text` was known")
 	return cmd
 }

@@ -87,7 +87,12 @@ NOTIFY. What they serve is authentic, but nothing proves it fresh. docs/dns.md h
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.Addr, "listen", "127.0.0.1:5301", "`address` for UDP and TCP")
+	// --secondary lets ordinary name servers fetch the zone, and tells them of each change. Nobody is listed by default, since only the
+	// user knows their addresses, so list each of yours. No gain was measured; journal/dns.md discusses the transfers.
 	flags.StringSliceVar(&f.secondaries, "secondary", nil, "IP `addresses`, with a port if it is not 53, that are notified and may transfer")
+	// --tsig-key keeps a secondary's address from being enough to pass for it, and lets the secondary check the zone's source. It is off
+	// because both ends need the secret. Give it whenever transfers cross a network that you do not trust. No gain was measured, and no
+	// journal entry discusses it.
 	flags.StringVar(&f.key, "tsig-key", "", "a `file` with the key that every request must be signed with: hmac-sha256:NAME:SECRET")
 	flags.StringVar(&f.Dir, "dir", "", "the `directory` for the copies of the ledgers (default: in --home)")
 	flags.DurationVar(&f.Interval, "interval", primary.DefaultInterval, "the time between looks at the registry")

@@ -30,6 +30,9 @@ var (
 
 // Tune keeps the headroom at 256 MiB or a quarter of the live heap, whichever is more. It does nothing if GOGC is set.
 func Tune() {
+	// Setting GOGC hands the collector back to the user, who can then trade processor time for memory. It is unset by default for the
+	// reason that heads this package. Set it on a machine that cannot spare the headroom. That gain was not measured; in journal/dns.md,
+	// GOGC=1000 showed no clear gain in speed.
 	if os.Getenv("GOGC") == "" {
 		once.Do(adjust)
 	}

@@ -34,7 +34,13 @@ const PKCS8 = '302e020100300506032b657004220420';
 
 export const isEncrypted = (text) => text.includes('-----BEGIN AGE ENCRYPTED FILE-----');
 
-/** Makes a key, and returns {publicKey, text} with the text of its file. Only reading that file gives a key that can sign. */
+/**
+ * Makes a key, and returns {publicKey, text} with the text of its file. Only reading that file gives a key that can sign.
+ *
+ * A passphrase makes a stolen copy of the file useless. There is none by default, since only the owner can choose one, and forgetting it
+ * loses the name. Give one for a file that others might read. No gain was measured; journal/owning-in-a-browser.md says what it adds to
+ * the page's size.
+ */
 export async function newKeyFile(passphrase = '') {
   const { secretKey, publicKey } = ed25519.keygen();
   let text = `-----BEGIN PRIVATE KEY-----\n${base64.encode(concat(unhex(PKCS8), secretKey))}\n-----END PRIVATE KEY-----\n`;

@@ -16,13 +16,18 @@ import (
 
 // Operator configures one shard of one operator.
 type Operator struct {
-	Genesis    string       `toml:"genesis"`
-	Key        string       `toml:"key"`
-	Data       string       `toml:"data"`
-	Keep       string       `toml:"keep,omitempty"`
-	Shard      int          `toml:"shard"`
-	Listen     string       `toml:"listen"`
-	Admin      string       `toml:"admin"`
+	Genesis string `toml:"genesis"`
+	Key     string `toml:"key"`
+	Data    string `toml:"data"`
+	Keep    string `toml:"keep,omitempty"`
+	Shard   int    `toml:"shard"`
+	Listen  string `toml:"listen"`
+	// Admin lets a monitor read the metrics and probes. It is off because that port asks for no credentials. Give every operator in
+	// production a private address for it. No gain was measured, and no journal entry discusses it.
+	Admin string `toml:"admin"`
+	// ReserveMiB touches memory at the start, so that a rush does not wait for a virtual machine's host to back it. On the first core it
+	// took the p99 from 2,851 to 582 ms and the refused claims from 45,421 to none, in one run each (journal/bottlenecks.md). It is off
+	// because it holds that memory for good, and a gigabyte added 2.5 s to each start. Set it before a landrush.
 	ReserveMiB int          `toml:"reserve_mib"`
 	Log        Log          `toml:"log"`
 	Limits     admit.Limits `toml:"limits"`
@@ -30,6 +35,8 @@ type Operator struct {
 
 // Log says what is logged, and how.
 type Log struct {
+	// Level only chooses how much is logged. Debug is off because it says much; turn it on to follow a fault. No gain was measured, and no
+	// journal entry discusses it.
 	Level  slog.Level `toml:"level"`
 	Format string     `toml:"format"`
 }

@@ -49,6 +49,8 @@ type Config struct {
 	SegmentBytes int64
 	// Heedless is for the lab's liars, whose keys sign more than their nodes know of. While it returns true, a node does not take
 	// that for a sign that it has lost its memory. It may be nil.
+	// An honest operator must leave it so, since one that has forgotten a vote has to stop. No gain was measured, and no journal entry
+	// discusses the switch; journal/bug-old-disks.md has the rule that it lifts.
 	Heedless func() bool
 }
 

@@ -53,6 +53,9 @@ type Registry interface {
 }
 
 // Config describes a gateway.
+//
+// CacheFor, Upstream, Clients, TLSAddr and HTTPSAddr are off by default. Their flags, in internal/cli/dns.go, say what each gains and when
+// to turn it on, with the figures of journal/dns.md.
 type Config struct {
 	Client Registry
 	Addr   string // host:port, for UDP and TCP alike; port 0 picks a free one

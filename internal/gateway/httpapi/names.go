@@ -129,6 +129,9 @@ func number(query url.Values, name string) (uint64, error) {
 
 func rosterKnown(r *http.Request) (version uint64, err error) { return number(r.URL.Query(), "roster") }
 
+// readCallerHas reads the two parameters that leave out of an answer what its caller has. Naming the checkpoint took an answer from 3,700
+// bytes to 1,970 (journal/mirrors-for-crowds.md); the gain of naming the roster was not measured. Both are off because a new caller needs
+// all of it to verify. A caller that keeps what it was sent should give them.
 func readCallerHas(query url.Values) (callerHas, error) {
 	roster, rosterErr := number(query, "roster")
 	checkpoint, checkpointErr := number(query, "checkpoint")
@@ -162,6 +165,8 @@ func (a *api) ask(ctx context.Context, typed string, query url.Values) (*client.
 	}
 	var nonce [16]byte
 	rand.Read(nonce[:])
+	// A caller's own nonce lets it check for itself that the answer is fresh. The mirror draws one by default, so that a plain URL works.
+	// Give it in any program that verifies. No gain was measured; journal/fresh-reads.md explains the proof.
 	if query.Has("nonce") {
 		given, err := hex.DecodeString(query.Get("nonce"))
 		if err != nil || len(given) != len(nonce) {
@@ -169,6 +174,9 @@ func (a *api) ask(ctx context.Context, typed string, query url.Values) (*client.
 		}
 		copy(nonce[:], given)
 	}
+	// With stale=true a caller gets a record even in an outage. It is off because that record may name a former owner. Give it after a
+	// fresh lookup has failed, if an old answer is better than none. No gain was measured; journal/bug-old-mirror-answers.md says how old
+	// such an answer can be.
 	switch stale, err := strconv.ParseBool(cmp.Or(query.Get("stale"), "false")); {
 	case err != nil:
 		return nil, badRequest("stale must be true or false")

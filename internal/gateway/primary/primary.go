@@ -37,6 +37,8 @@ const (
 var serialFormat = disk.Format{Kind: "zone-serial", Version: 1}
 
 // Config describes a primary.
+//
+// Secondaries and Key are off by default. Their flags, in internal/cli/zone.go, say what each gains and when to turn it on.
 type Config struct {
 	Verifier *cert.Verifier
 	Dir      string // for the copies of the ledgers, and the last serial

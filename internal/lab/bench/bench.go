@@ -34,6 +34,9 @@ const (
 )
 
 // Config describes a run.
+//
+// Each of its switches is off by default. Their flags, in cmd/arklab, say what each gains and when to turn it on, and name the journal's
+// entries.
 type Config struct {
 	Cluster cluster.Config // its Workload is already scaled; the rest is for a cluster of the run's own
 	Scale   float64

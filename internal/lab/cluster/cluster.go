@@ -22,6 +22,9 @@ import (
 )
 
 // Config describes a cluster on this machine.
+//
+// Its switches are off by default. Their flags, in cmd/arklab/main.go, say what each gains and when to turn it on, and name the journal's
+// entries.
 type Config struct {
 	Workload        *workload.Workload
 	WANPath         string

@@ -32,6 +32,9 @@ import (
 )
 
 // Options describe a cluster. The zero value is 4 operators, one shard and no mirror. Set ARK_TEST_LOG to see the logs.
+//
+// Each is off by default, so that a test has the plainest registry, and names whatever else it relies on. Turn one on in a test of that
+// mechanism. None has a gain to measure here, and no journal entry discusses them as options.
 type Options struct {
 	Operators, Shards, Mirrors int
 	// Certified has mirror i certified by seat i, or by that modulo the number of seats.
@@ -362,6 +365,8 @@ func launch(runs ...func(context.Context) error) (stop func()) {
 }
 
 func logger(role string, number int) *slog.Logger {
+	// ARK_TEST_LOG prints every server's log. It is off because that buries a test's own output; set it to follow one test that fails. No
+	// gain was measured, and no journal entry discusses it.
 	if os.Getenv("ARK_TEST_LOG") == "" {
 		return slog.New(slog.DiscardHandler)
 	}

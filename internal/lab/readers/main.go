@@ -27,7 +27,10 @@ import (
 )
 
 var (
-	addr        = flag.String("addr", "127.0.0.1:8300", "the server")
+	addr = flag.String("addr", "127.0.0.1:8300", "the server")
+	// -genesis and -query choose cheaper ways to read, and are off so that a plain run measures the dearest. Give them to compare. A native
+	// lookup took 134 to 139 µs of the server against 268 to 298, and naming the checkpoint took an answer from 3,700 bytes to 1,970
+	// (journal/mirrors-for-crowds.md).
 	genesisPath = flag.String("genesis", "", "speak the native protocol to this registry, and not HTTP")
 	query       = flag.String("query", "", "more parameters for HTTP, such as &checkpoint=1")
 	connections = flag.Int("connections", 15_000, "how many to hold")

@@ -15,6 +15,9 @@ import (
 )
 
 var (
+	// -mutate shows that some test notices the loss of each rule; without it a mutation is only checked to fit the code, which once hid two
+	// that nothing caught (journal/changed-tests.md). It is off because it builds the tests again for each. "make test" gives it, and so
+	// should whoever changes the core or a test's judge. See journal/simulator.md.
 	mutate      = flag.Bool("mutate", false, "build the tests with each mutation, and demand that they fail (some minutes)")
 	mutantSeeds = flag.Int("mutant-seeds", 3000, "how many seeds may be needed to catch a mutation")
 )

@@ -43,6 +43,9 @@ type Seconds float64
 func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
 
 // A Workload is the load, the liars and the faults of one run.
+//
+// The mob, the liars and the faults are off unless a file asks for them, so that the file says all that a run was made of. They gain
+// nothing but a harder test. Add them to see a promise kept under attack: journal/third-liars.md has what each move achieves.
 type Workload struct {
 	Name         string `json:"name"`
 	Seed         int64  `json:"seed"`
@@ -65,6 +68,10 @@ type Workload struct {
 }
 
 // A Phase offers load at constant rates.
+//
+// Each rate and share is off unless a file gives it, for the same reason as the liars are. Give the shares of one-shot clients for any time
+// that is to be quoted, since long-lived clients alone hide the cost of handshakes (journal/crowds.md). Give those of double signatures,
+// abandoned writes and garbage to test owners who misbehave; no journal entry discusses those, and they have no gain to measure.
 type Phase struct {
 	Seconds          Seconds `json:"seconds"`
 	Lookups          float64 `json:"lookups_per_s"`

@@ -53,6 +53,8 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 	// Heedless is for the lab, where Wrap signs more with the key than the operator knows of. It would take that for lost memory.
+	// So it keeps the lab's liars lying. Set it for nothing else, since an honest operator that has forgotten a vote must stop. No gain was
+	// measured, and no journal entry discusses the switch; journal/bug-old-disks.md has the rule that it lifts.
 	Heedless bool
 }
 
