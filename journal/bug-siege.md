@@ -1,14 +1,14 @@
 # The siege, on one machine
 
-**It is still open.** With narrow links a few of the victims' updates and lookups are refused, and ten seconds after the attack the waits are not always back to what they were.
-Every claim gets an outcome or a refusal, and the waits do not grow, even in three minutes. But nine claims in ten are refused, which is more than under d98578b.
+**The siege of one minute is now outlasted on one machine**, in two runs of two, though half of its claims are refused. **That of three minutes has no recorded pass**: it failed before the last cure, and refused no update with a draft of that cure.
+Neither has been run again on separate machines.
 
 **How it showed.** On separate machines, under [siege.json](../workloads/siege.json), claims took 18 to 27 s and some got no answer at all. On one machine it now runs by [one command](../docs/benchmark.md#a-siege-on-one-machine), which exits non-zero if a demand fails:
 
     sudo arklab bench workloads/siege.json --wan wan.json --network packets --loss 0.1 \
         --scale 0.03 --lanes 0.03 --floods 0.03 --link 7.3 --start-at $(($(date +%s) + 15)) --outlast
 
-## The runs
+## The runs before the cures
 
 Each ran once, on 19 cores of a shared AMD EPYC machine, with no relays. None had a wrong answer or a theft, and none left a claim unresolved. The shares and times are of the attack, in all cities, the four that thieves delay included.
 
@@ -43,14 +43,30 @@ A seat has room for only nine updates, so chance alone can fill it. And the lane
 
 ## The causes
 
-1. **Strangers fill one operator's uplink. This is open.** With four liars silent, every write waits for operator 12, at which the mob aims. It was offered twice as much to send as the others, and no more than they once `watch` and `ask` were left out.
-   The budgets for strangers are fixed numbers, which let them draw 14 MB/s of proofs alone, whatever the rules say that a link must carry. `TestStrangersCannotFillALinkThatSuitsTheRules` shows it with lookups.
-   We worked out one limit on all replies, shared by source, and did not build it: it would leave an honest reader a sixty-fifth of that limit. Budgets that follow the rules, or a lower priority on the link for strangers, are still to be tried.
-2. **`churn` keeps the epoch closing. This is open.** With wide links it ended an epoch every four or five seconds, and few updates are certified early while one closes. We have not measured its part in the refusals of claims. The runs are older than [the fix](bug-endless-epochs.md) by which updates go on until the very end of an epoch.
+1. **Strangers filled one operator's uplink.** With four liars silent, every write waits for operator 12, at which the mob aims. It was offered twice as much to send as the others, and no more than they once `watch` and `ask` were left out.
+   The budgets for strangers were fixed numbers, which let them draw 14 MB/s of proofs alone, whatever the rules say that a link must carry.
+   Now all strangers together are sent at most `reply_bytes` a second, which by default is 1 MiB and twelve times a seat's lanes. Beyond that, sources take turns of 4 KiB, so one that draws little hardly waits. An operator takes on only as many lookups as draw about half of it.
+   The padding that [keeps links warm](links.md) follows the rules too. A narrow link could never open its windows as far as the default rules need, and the padding with which each connection tried again held the votes up for seconds.
+2. **`churn` kept the epoch closing.** With wide links it ended an epoch every four or five seconds, and few updates are certified early while one closes. We have not measured its part in the refusals of claims. The runs are older than [the fix](bug-endless-epochs.md) by which updates go on until the very end of an epoch.
+   When an epoch ends, every seat has to bundle again all that it holds. So all were full at once, and refused updates that they had taken on. Such an update now waits for room.
 3. **A censored name went to the honest too late. This is fixed,** as far as five seconds allow. In the thieves' cities the liars answer everything but the victims' names in under a second, and the way to any honest seat takes over two.
    A lookup went to [the panel](../client/appeal.go) after 2.5 s, so the answer came at about the time that it was given up. It now goes after a quarter of its time, if its server has gone on to answer other names. A slow registry answers none, and is spared as before.
    Also, an honest server's whole ask was forgotten when a liar was quicker with one name of it. That ask now stands while any of its names is waited for.
 
-**The tests** of the third are `TestACensoredNameIsReadThoughTheHonestAreSlowToReach` and `TestAnAskThatIsOutrunStandsForItsOtherNames`. Each fails without its half of the fix.
+## After the cures
+
+| Workload, with `--outlast` | Result |
+|---|---|
+| `siege.json` | Passed, in two runs of two. 0.3% of the updates and 50% of the claims were refused |
+| `long-siege.json`, before an update waited for room | **Failed.** 65 of 5,400 updates were refused |
+| `long-siege.json`, with a draft of that rule | No update was refused. There is no record of a run with the rule as it was committed |
+
+**The tests** of the first cause are `TestStrangersCannotFillALinkThatSuitsTheRules`, which was expected to fail until then, `TestStrangersCannotFillTheLinkWithOutcomesEither`, `TestAMobsLookupsFollowTheRulesAndLeaveRoomForAModestReader`,
+`TestStrangersShareTheRepliesBySource`, `TestHangingUpWinsASourceNoMoreTurns` and `TestNarrowLanesAreNotKeptWarmForMoreThanTheirLinkCarries`. That of the second is `TestAnUpdateThatWasTakenOnWaitsForRoom`.
+Those of the third are `TestACensoredNameIsReadThoughTheHonestAreSlowToReach` and `TestAnAskThatIsOutrunStandsForItsOtherNames`. Each fails without its half of the fix.
 
 **The cost.** A lookup that waits over 1.25 s for a write may now go to five operators, where it had to wait 2.5 s. That has not been measured in a crowd.
+Beside a mob of 64 addresses, an honest stranger that wants much gets a sixty-fifth of `reply_bytes`. An operator's own mirrors and gateways avoid that if they are certified or trusted.
+
+**What is left.** Liars can still end epochs, which [slows claims](bug-endless-epochs.md). And the default of `reply_bytes` follows the rules, not the link: under the default rules it is 55 MB/s, which is about all that the separate machines' links carried.
+So by arithmetic a mob could still fill such a link, unless its operator lowers the setting. That has not been run.

@@ -847,7 +847,7 @@ A verdict is by reading unless it says what was run.
 | The storm has new faults and settings, so each seed has another history. Tidiness is demanded in 21% of runs, for 20% | Harsher. Its new setting with quick checkpoints was given `Kept` 8 **after a seed made no progress with 2**. That kept a quarter of a second of the log, an eighth of what production does, and nobody can configure it |
 | Scripts that had stopped failing without their rules were sharpened, and mutations followed the code | Each keeps its limits and its verdict. Mutations were dropped only with their mechanisms |
 | Scripted pulses show a checkpoint. Vectors and forgers sign in a rescue's epoch after one | Needed by two new rules, under which the old messages would have been ignored. No verdict of a vector changed, and `arkcheck` accepts less |
-| The lab has `--link` and `--floods` | Neither changes a run that does not give it, and no old workload does. The [small siege](bug-siege.md) is a new test, whose link was widened after a narrower one had failed. It still fails |
+| The lab has `--link` and `--floods` | Neither changes a run that does not give it, and no old workload does. The [small siege](bug-siege.md) is a new test, whose link was widened after a narrower one had failed. It failed until [later cures](bug-siege.md#after-the-cures) |
 | Two mutations have other judges: a window that never narrows, and retiring only on the peers' word | Their edits are the same, and so are the old judges, which later fixes had let pass with them. The script of a forged epoch above a rescue was split for a second test, and keeps its demand |
 | The attack that baits an operator out of every epoch has a second case, and other timing | Harsher, since it now also holds back honest snapshots. Its demand is the same |
 | The wide check was split into files, and its plans gained episodes | Every old episode, rate and limit is there, but for those above. The `short` plan is new, and only it is unhurried |
