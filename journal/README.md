@@ -230,7 +230,7 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [endless-epochs](bug-endless-epochs.md) | Four liars could stop all writes by ending one epoch after another |
 | [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md) | Four liars could stop all claims by keeping one operator out of every epoch |
 | [sector-in-every-ledger](bug-sector-in-every-ledger.md) | A bad sector in each ledger ended the registry |
-| [page-in-another-place](bug-page-in-another-place.md) | A page in another's place, in every ledger, is not mended |
+| [page-in-another-place](bug-page-in-another-place.md) | A page in another's place, in every ledger, was not mended |
 | [slips-in-a-roster](bug-slips-in-a-roster.md) | Other slips in a change of roster could stop the registry |
 | [apply-halts-again](bug-apply-halts-again.md) | A wrong `--ledger` left an operator halted, and `apply` then refused it |
 | [siege](bug-siege.md) | The siege, on one machine |
@@ -258,6 +258,47 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [fat-stick](bug-fat-stick.md) | No new file could be written to a FAT stick |
 | [untrue-lines](bug-untrue-lines.md) | Lines of the operator's guide were untrue |
 | [test-page-by-chance](bug-test-page-by-chance.md) | `TestPage` could fail by chance |
+
+### Found in later rounds
+
+Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some were faults of a cure.
+
+| | |
+|---|---|
+| [past-the-keep](bug-past-the-keep.md) | Four old directories that the machine could have recognised, and did not |
+| [other-registrys-log](bug-other-registrys-log.md) | An operator took another registry's write-ahead log for its own memory |
+| [refusing-after-a-failure](bug-refusing-after-a-failure.md) | After a failed read, an honest operator refused for good a claim that had won |
+| [forgery-counts-as-seen](bug-forgery-counts-as-seen.md) | A version that retired keys had made up went on counting as seen |
+| [recall-refused](bug-recall-refused.md) | The HTTP API could call a saved update refused |
+| [claim-on-retired-keys](bug-claim-on-retired-keys.md) | The JavaScript client could call a claim saved on a certificate that it knew to be retired |
+| [cached-across-a-suspension](bug-cached-across-a-suspension.md) | A DNS gateway answered from its cache after the machine had slept |
+| [framed-on-a-forged-chain](bug-framed-on-a-forged-chain.md) | What an operator signed on a forged chain of rosters convicted it on the true one |
+| [framed-with-its-own-vote](bug-framed-with-its-own-vote.md) | An honest operator was convicted with the help of its own vote |
+| [twin-of-a-rescue](bug-twin-of-a-rescue.md) | A twin of a true rescue got an honest operator convicted |
+| [padded-change](bug-padded-change.md) | Retired keys could pad a true change of roster, for good |
+| [checkpoint-in-every-ledger](bug-checkpoint-in-every-ledger.md) | One bad byte in each operator's checkpoint stopped the registry until a rescue |
+| [favoured-mob](bug-favoured-mob.md) | Liars and a mob can keep honest claims out after one operator has paused. **Open** |
+| [scorning-liars](bug-scorning-liars.md) | A rush collapsed for good beside liars who marked nothing good |
+| [trickled-pages](bug-trickled-pages.md) | Liars could dole out the whole ledger to an operator that was catching up |
+| [one-bait-after-another](bug-one-bait-after-another.md) | Liars could keep an operator behind with one bait after another |
+| [slow-servers-in-turn](bug-slow-servers-in-turn.md) | Four liars could take turns to keep one page, for up to 80 s |
+| [earlier-servers-counted](bug-earlier-servers-counted.md) | A bait could hold an operator for 20 s, and not 10 |
+| [newer-than-the-pulses](bug-newer-than-the-pulses.md) | A newcomer could take every checkpoint for bait |
+| [displaced-claims](bug-displaced-claims.md) | A mob could keep every larger claim out, and one liar could let a mob keep out any |
+| [lulled-in-a-standstill](bug-lulled-in-a-standstill.md) | Liars could hold up a chosen update for as long as the log stood still |
+| [next-version-in-a-standstill](bug-next-version-in-a-standstill.md) | Liars can make a name's next update wait for the log. **Open** |
+| [pinned-by-a-release](bug-pinned-by-a-release.md) | One liar could make the write-ahead logs of others grow without end |
+| [resuming-for-ever](bug-resuming-for-ever.md) | An operator that only ever resumed never trimmed its write-ahead log |
+| [endless-confession](bug-endless-confession.md) | A liar could keep every operator busy with evidence against itself |
+| [uncharged-answers](bug-uncharged-answers.md) | A DNS answer that was too large to send cost its asker nothing |
+| [compressed-answers](bug-compressed-answers.md) | Long names made a DNS answer costly, and compression made it cheap |
+| [unread-dns-replies](bug-unread-dns-replies.md) | Replies that nobody read could take gigabytes of a DNS gateway |
+| [oversized-buffers](bug-oversized-buffers.md) | A small DNS reply that waited to be read held a large buffer |
+| [stream-of-false-changes](bug-stream-of-false-changes.md) | One server could take a core of every Go client that was connected to it |
+| [withheld-outcomes](bug-withheld-outcomes.md) | One seat could make each of a client's writes take two seconds |
+| [dialling-for-a-proof](bug-dialling-for-a-proof.md) | New clients that waited for a proof of the roster made those proofs slower |
+| [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
+| [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 
 ## The second core
 

@@ -1,7 +1,7 @@
 # Attacks on the fixes
 
 Once the bugs of d98578b were fixed, attackers who had written none of the fixes went at them with the source in hand. **Every round on the core found something**, so there is no reason to think that the last one found everything.
-The fixes outside the core were attacked too, and their pages say how.
+Many single fixes also had a second reader, whose attempt is on that bug's page, mostly under "Tried against it".
 
 ## The first, on safety
 
@@ -25,7 +25,7 @@ In one of them, an operator that had been away and knew of no change was led by 
 
 ## The second, on progress
 
-It scripted the simulator against the windows, quick rejoins and the leader's patience. It found [endless-epochs](bug-endless-epochs.md), [mob-on-a-narrow-window](bug-mob-on-a-narrow-window.md) and [recap-floods-the-leader](bug-recap-floods-the-leader.md), which are fixed, and [feigned-promptness](bug-feigned-promptness.md), which is open.
+It scripted the simulator against the windows, quick rejoins and the leader's patience. It found [endless-epochs](bug-endless-epochs.md), [mob-on-a-narrow-window](bug-mob-on-a-narrow-window.md), [recap-floods-the-leader](bug-recap-floods-the-leader.md) and [feigned-promptness](bug-feigned-promptness.md), which are fixed. The last still costs up to 50 s beside an honest operator that is a second away, and can cost more on a slower network.
 It also showed that liars who end epochs take away the doubled patience that a slow network needs. With one honest operator a second away, claims then took 11 to 23 s, and 4 to 11 s otherwise.
 
 ## The third, on safety
@@ -37,6 +37,25 @@ It went at rescues and at the reading of the write-ahead log, and found [handove
 It ran 1,523 random runs that were biased towards the seams, and about 60 scripted variations, against the fixes that the others had only read, and against theirs. No run broke safety.
 It found [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md), [retired-at-the-wrong-time](bug-retired-at-the-wrong-time.md) and [other-shards-log](bug-other-shards-log.md). The first two cures have been attacked since, as below.
 
+## On catching up
+
+A reader went at the fetching of pages, which the simulator does not model, on a simulated clock. Liars could [take turns to keep one page](bug-slow-servers-in-turn.md) for up to 80 s, and [dole out a whole ledger](bug-trickled-pages.md). Both are fixed.
+In 750 downloads beside slow liars, the slowest then took 2.3 s. The fetcher and the ending of epochs have not been attacked together.
+
+## On storage and rescues
+
+A reader went at the fixes for old disks, damaged logs, failed reads and rescues. What gave is fixed.
+
+| The fix | What was tried | What gave |
+|---|---|---|
+| [five-old-disks](bug-five-old-disks.md) | 3,000 random lives of eight starts on real files, and a reading | [past-the-keep](bug-past-the-keep.md), in four ways |
+| [other-shards-log](bug-other-shards-log.md) | 200 random runs, and scripts | [other-registrys-log](bug-other-registrys-log.md) |
+| [signing-after-a-failure](bug-signing-after-a-failure.md) | 400 runs with 3,050 failed reads, and a client in the old script | [refusing-after-a-failure](bug-refusing-after-a-failure.md) |
+| [log-lost-while-running](bug-log-lost-while-running.md) | 400 random runs, and 2,455 deletions of real files | nothing |
+| [last-frame-of-a-term](bug-last-frame-of-a-term.md) | the old script with 120 seeds | nothing |
+| [wrong-operator-replaced](bug-wrong-operator-replaced.md) | 14 more ways to name a seat | nothing |
+| [deceived-above-a-rescue](bug-deceived-above-a-rescue.md) | a reading | nothing |
+
 ## Another, on progress
 
 It read all of the core and scripted the simulator. Nothing of it ran on real processes. It won against each of the fixes in the second column, and against two of the cures for its own findings.
@@ -44,12 +63,12 @@ It read all of the core and scripted the simulator. Nothing of it ran on real pr
 | What gave | The fix that it got past |
 |---|---|
 | [scorning-liars](bug-scorning-liars.md): a rush collapsed for good after one operator had paused for 3 s | slow-link |
-| The same beside a mob, whose claims either nobody finds good or only the liars favour | scorning-liars |
+| The same beside a mob, whose claims either nobody finds good or only the liars favour. The second is [favoured-mob](bug-favoured-mob.md), which is open | scorning-liars |
 | [trickled-pages](bug-trickled-pages.md), which another reader found too, and then [one-bait-after-another](bug-one-bait-after-another.md) | snapshot-bait, and then trickled-pages |
-| Seed 8008515: every snapshot was newer than the peers' pulses, so a newcomer took none | baited-out-of-every-epoch |
+| [newer-than-the-pulses](bug-newer-than-the-pulses.md): in seed 8008515 every snapshot was newer than the peers' pulses, so a newcomer took none | baited-out-of-every-epoch |
 | [displaced-claims](bug-displaced-claims.md), in two ways | mob-on-a-narrow-window |
-| [lulled-in-a-standstill](bug-lulled-in-a-standstill.md) and [next-version-in-a-standstill](bug-next-version-in-a-standstill.md) | |
-| [pinned-by-a-release](bug-pinned-by-a-release.md), and an operator that only ever resumed: write-ahead logs that were never trimmed | |
+| [lulled-in-a-standstill](bug-lulled-in-a-standstill.md) and [next-version-in-a-standstill](bug-next-version-in-a-standstill.md), of which the second is open | |
+| [pinned-by-a-release](bug-pinned-by-a-release.md), and [resuming-for-ever](bug-resuming-for-ever.md): write-ahead logs that were never trimmed | |
 | [endless-confession](bug-endless-confession.md) | |
 
 These did not work, or not for 60 s:
@@ -65,7 +84,8 @@ The new rule for the leader's patience had only a reading. Most of the cures abo
 ## The fifth, on safety
 
 It read all of the core, the ledger and the Go verifier. It found no way to two certificates, a lost write, a stale read, a stolen name or an early look at a claim. It did get an honest operator convicted, in two ways:
-[with its own vote](bug-framed-with-its-own-vote.md), and [on a forged chain](bug-framed-on-a-forged-chain.md). Both need five changes of key, and an operator that has lost its disk and its keep. The attacker wrote both cures, and nobody else has attacked them.
+[with its own vote](bug-framed-with-its-own-vote.md), and [on a forged chain](bug-framed-on-a-forged-chain.md). Both need five changes of key, and an operator that has lost its disk and its keep. The attacker wrote both cures.
+A second reader reasoned through the first, and found no way round it. The second gave way to [a twin of a true rescue](bug-twin-of-a-rescue.md), whose own cure only its author has attacked.
 
 It wrote a new script, or varied the timing of the old one, against each of revived-mark, last-frame-of-a-term, outgoing-operator, signing-after-a-failure, dead-fork, baited-out-of-every-epoch and retired-at-the-wrong-time. None won, and their pages have the details.
 In 740 random runs, of four or seven seats, one operator was a puppet: the attacker held its messages back, let them go in bursts, withheld certificates, and timed its snapshots, turns and restarts. Those had 4,167 resumptions, and broke nothing.
@@ -115,6 +135,10 @@ the owner's commands, key files, the import and the ceremony. It found no lost d
 On real processes, BIND followed `ark zone serve` through 273 writes and a kill of the primary, and ended with the same records as `ark zone`. Adding a record to 200,000 random zone texts, and removing one, changed no other record.
 None of its real processes lied, or had retired keys. Nobody else has attacked its five cures.
 
+## Not yet attacked
+
+No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.
+
 ## New seeds
 
-At a7a92e8, seeds 7,000,001 to 7,012,000 of the simulator broke no promise. The slowest to settle after its storm took 42 s, where 60 are allowed. The core has had two small changes since.
+At a7a92e8, seeds 7,000,001 to 7,012,000 of the simulator broke no promise. The slowest to settle after its storm took 42 s, where 60 are allowed. The core has changed much since. With the cure of [framed-on-a-forged-chain](bug-framed-on-a-forged-chain.md), 2,500 new seeds broke no promise.

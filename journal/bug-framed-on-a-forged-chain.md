@@ -11,7 +11,9 @@ Its second batch there contradicted its true second batch, and all its peers con
 
 **The cost.** A verifier from before this change takes what is signed after a change of roster for invalid. A signature in the old form takes a second verification, and a bad one up to three. A certificate under a change that a rescue has given up is now *invalid*, where it was *rescued* if the two rosters had the same keys.
 
-**Tried against it.** Only by its author. 2,500 new seeds of the simulator broke no promise. A registry of d98578b, of 13 processes and with one change of rules, was upgraded: its names and certificates stayed good, and it took claims and another change.
+**Tried against it.** First by its author. 2,500 new seeds of the simulator broke no promise. A registry of d98578b, of 13 processes and with one change of rules, was upgraded: its names and certificates stayed good, and it took claims and another change.
 An upgrade after a rescue was not tried.
+
+**A later attack** went round the scope with [a twin of a true rescue](bug-twin-of-a-rescue.md).
 
 **What is left.** What an operator signed on a forged chain under an earlier release still counts. An operator on a forged chain still does not leave it by itself.
