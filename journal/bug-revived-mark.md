@@ -6,7 +6,7 @@
 
 **The fix.** Reading the frames again cancels the pending trim. The simulator's referee now checks at every trim and start that all which binds an operator is on its disk.
 
-**The tests.** `TestAttackOnAMarkThatAResumptionBringsBack` in the simulator. A mutation takes the fix out, and must be caught.
+**The tests.** `TestAttackOnAMarkThatAResumptionBringsBack` in the simulator. Two later rules stop that attack too, so its mutation takes out all three. `TestFramesThatAreReadAgainAreGivenUpNoLonger` in the signer fails without this one alone.
 
 **The cost.** Some frames are kept for one checkpoint longer after a resumption.
 

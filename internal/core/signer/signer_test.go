@@ -67,3 +67,40 @@ func TestALogThatHasLostItsEndIsNotReadAgainAsIfItWereWhole(t *testing.T) {
 		}
 	}
 }
+
+// The next term takes back whatever is read again, and may rely on it without storing it anew. So a trim from before must not delete it.
+func TestFramesThatAreReadAgainAreGivenUpNoLonger(t *testing.T) {
+	r := coretest.New(t, 0)
+	s, _, err := signer.Open(r.World, r.Keys[0], faultfs.NewMemory(), 1) // Each frame has a file of its own.
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Signer = s
+	oldest := func() (serial uint64) {
+		t.Helper()
+		if !s.Reread(func(frames []*signer.Frame) { serial = frames[0].Serial }) {
+			t.Fatal("the signer has other work")
+		}
+		r.Work()
+		return serial
+	}
+	trim := func(floor uint64) {
+		s.Trim(s.Checkpoint+1, floor)
+		r.Flush()
+		r.Work()
+	}
+	for range 3 {
+		r.Flush()
+	}
+	trim(2)
+	before := oldest()
+	trim(before)
+	if after := oldest(); before != 0 || after != before {
+		t.Errorf("the frames from %d on were read again and kept, and the oldest is now %d", before, after)
+	}
+	trim(2)
+	trim(2)
+	if serial := oldest(); serial != 2 {
+		t.Errorf("the frames before 2 were given up, and the oldest is %d", serial)
+	}
+}

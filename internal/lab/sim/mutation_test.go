@@ -25,7 +25,7 @@ var (
 // A mutation breaks the production code on purpose. Its edits are pairs: some text in one of the files, and what replaces it.
 type mutation struct {
 	name  string
-	files string // with spaces between them. There are several where two rules each stop the same attack.
+	files string // with spaces between them. There are several where several rules each stop the same attack.
 	by    judge
 	edits []string
 }
