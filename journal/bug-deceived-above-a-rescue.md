@@ -14,4 +14,6 @@ So the forged epoch is below the restart. All that was signed in it is void, and
 
 **Tried against it**, by reading: mirrors and plans, which have no such bound but need five seated signers; a second rescue; and an overflow of the restart's number. Nothing gave.
 
-**What is left.** A rescue that protocol version 2 has made restarted only ten or twenty million on. An operator that has not heard of that one can still be led above it, falls silent when it hears, and needs a new key.
+**A rescue of protocol version 2** restarted only ten or twenty million on, so an operator that has not heard of it can still be led above it. The checker of the promises found that the old script, which has such a rescue, still failed.
+What the operator signs there [does not verify on the true chain](bug-framed-on-a-forged-chain.md), so all that remained was its ledger, which would not go back to a lower number. A ledger is now given up if its checkpoint is at or above the last restart,
+names the rescue's roster, and does not verify under it. Its pages are set aside, and not deleted. The old script is the test's fourth case, and fails without this.

@@ -2,11 +2,11 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -86,10 +86,8 @@ func disproves(known, k *cert.CertifiedCheckpoint) bool {
 	return known != nil && k.Certificate != nil && signedUnder(k) < signedUnder(known) && k.Number > known.Certificate.Members[0].Header.Epoch
 }
 
-// displaced reports whether a checkpoint that once verified was signed under a change whose version a rescue has taken since.
 func (n *Node) displaced(k *cert.CertifiedCheckpoint) bool {
-	v := n.world.Verifier
-	return signedUnder(k) == v.LastRescue() && errors.Is(v.Checkpoint(k, k.Shard), cert.ErrInvalid)
+	return ledger.Displaced(n.world.Verifier, k)
 }
 
 // worthless reports whether the operator's own checkpoint is one that it may not go on from.

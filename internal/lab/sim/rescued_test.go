@@ -88,24 +88,28 @@ func TestAttackByAForgedEpochUnderAChangeThatARescueGaveUp(t *testing.T) {
 // Retired keys lead an operator as far as it will go under a change whose version a rescue then takes. Nothing that it has signed may
 // count after the rescue, and it must return when the new roster grants its request.
 func TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger(t *testing.T) {
-	restart := rescue.RestartAfter(0)
+	planned := rescue.RestartAfter(0)
 	for name, forged := range map[string]struct {
-		epoch, checkpoint uint64
-		believed          bool
+		restart, epoch, checkpoint uint64
+		believed                   bool
 	}{
-		"above the restart":                   {restart + 1000, restart + 1001, false},
-		"in an epoch beyond its checkpoint":   {restart + 1000, 1001, false},
-		"as far as a shard can get by itself": {cert.Lifetime - 2, cert.Lifetime - 1, true},
+		"above the restart":                       {planned, planned + 1000, planned + 1001, false},
+		"in an epoch beyond its checkpoint":       {planned, planned + 1000, 1001, false},
+		"as far as a shard can get by itself":     {planned, cert.Lifetime - 2, cert.Lifetime - 1, true},
+		"above the restart of protocol version 2": {rescuedAt, rescuedAt + 1000, rescuedAt + 1001, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			attack(t, followers, func(w *world) {
-				f, victim := w.retireAtOnce(), w.at(1)
+				f, victim, restart := w.retireAtOnce(), w.at(1), forged.restart
 				f.forgeUnderADroppedChange(victim, forged.epoch, forged.checkpoint)
 				w.assume(!forged.believed || victim.status().State == wire.Live)
-				signedIn := &cert.Header{Roster: 2, Epoch: victim.status().Epoch}
+				v, signedIn := victim.verifier, cert.Header{Roster: 2, Epoch: victim.status().Epoch, Seat: victim.seat, Number: 1}
+				signed := cert.NewBatch(v.Scope(v.RosterAt(2)), w.cast.keys[victim.seat], signedIn, []cert.Entry{{Kind: cert.KindPrepare}})
+				w.assume(v.Header(signed.Header) == nil)
 				f.disregard(victim)
 				requests := w.keepRequests()
-				if must(0, victim.verifier.Follow(w.rescueAt(restart, rescuedSeats))); !victim.verifier.Rescued(signedIn) {
+				must(0, v.Follow(w.rescueAt(restart, rescuedSeats)))
+				if v.Header(signed.Header) == nil || restart == planned && !v.Rescued(&signedIn) {
 					w.violate("what %v has signed in a forged epoch counts under the rescue's roster", victim)
 				}
 

@@ -170,6 +170,9 @@ func (l *Ledger) rewind(target *cert.CertifiedCheckpoint) error {
 		}
 		return l.giveUp(restart.Kept)
 	}
+	if Displaced(l.verifier, now) && now.Number >= l.verifier.LastRestart(now.Shard) { // No true checkpoint of that change got so far.
+		return l.giveUp(0)
+	}
 	// Along the true chain, neither the roster nor the number of pages ever goes back.
 	overtaken := now.Number >= target.Number && RosterOf(l.verifier, now) < RosterOf(l.verifier, target)
 	if (overtaken || now.Number < target.Number && now.Pages > target.Pages) && l.retired(now) {
@@ -233,6 +236,11 @@ func RosterOf(v *cert.Verifier, k *cert.CertifiedCheckpoint) uint64 {
 		}
 	}
 	return 0
+}
+
+// Displaced reports whether a checkpoint that once verified was signed under a change whose version a rescue has taken since.
+func Displaced(v *cert.Verifier, k *cert.CertifiedCheckpoint) bool {
+	return k.Certificate != nil && RosterOf(v, k) == v.LastRescue() && errors.Is(v.Checkpoint(k, k.Shard), cert.ErrInvalid)
 }
 
 // SignedBefore reports whether two checkpoints have certificates, and the first's is under an earlier roster.
