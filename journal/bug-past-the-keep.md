@@ -13,5 +13,6 @@ An attack on [the keep](bug-five-old-disks.md) found these. In each an operator 
 
 **Tried against it.** The 3,000 random lives, of which one had got past the keep, were run again, and none did. `TestAStepThatFailsAtAnyWriteCostsNothingAndExcusesNothing` stops a start and both halves of a move at each of their writes.
 `TestHaltingAnEmptyDirectoryByMistakeCostsTheRightOneNothing` shows why a halt with no log does not count.
+A second reader got a blank frame excused by [a start that wrote nothing](bug-idle-start.md).
 
-**What is left.** A frame that goes blank in the power cut that also loses the keep's note of it is still taken for torn.
+**What is left.** A frame that goes blank in the power cut that also loses the keep's note of it is still taken for torn. [The threat model](../docs/threat-model.md#assumed) says why.

@@ -75,6 +75,7 @@ type Dir struct {
 	key      record.PublicKey
 	records  *records
 	progress *os.File // from Begin on
+	noted    bool     // a note that was written since Begin is durable
 }
 
 // Open takes over a data directory that the caller has locked, and locks its keep. If the directory has been restored, it sets the
@@ -148,14 +149,33 @@ func (d *Dir) MoveIn() error {
 }
 
 // stamp begins the next run. The data directory comes first, so that a crash cannot leave it behind the keep.
+//
+// The run may never write a frame, and the log must not get shorter unnoticed meanwhile. So the keep notes the log as it was found. For
+// a directory that is to be copied, the stamp does that.
 func (d *Dir) stamp(s stamp) error {
 	r := d.records
+	var found position
+	if !s.moving && len(r.segments) > 0 {
+		found = r.end()
+		if err := d.syncSegment(found.segment); err != nil {
+			return err
+		}
+	}
 	s.run = r.nextRun()
 	if err := writeStamp(d.Dir, r.Data, s); err != nil {
 		return err
 	}
-	r.stamp, r.progress = s, progress{run: s.run}
+	r.stamp, r.progress = s, progress{s.run, found}
 	return progressFormat.Write(d.Keep, &r.progress)
+}
+
+// syncSegment makes durable what a copy, or an operator that was killed, may have left only in memory.
+func (d *Dir) syncSegment(first uint64) error {
+	f, err := d.Dir.Open(wal.SegmentName(first))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
 
 func (d *Dir) noteKey(change func(*keyRecord)) error {
@@ -184,7 +204,8 @@ type segment struct {
 }
 
 // Sync writes the note without syncing it, which would make every vote wait for a second disk. So the note outlives the process, but a
-// power cut may put it back by as long as the system takes to write it.
+// power cut may put it back by as long as the system takes to write it. Only a run's first note is synced: the log may have been
+// begun afresh, and the note of the one before would then accuse it.
 func (s *segment) Sync() error {
 	if err := s.File.Sync(); err != nil {
 		return err
@@ -193,6 +214,9 @@ func (s *segment) Sync() error {
 	note, err := progressFormat.Encode(&progress{s.dir.records.stamp.run, s.position})
 	if err == nil {
 		_, err = s.dir.progress.WriteAt(note, 0)
+	}
+	if err == nil && !s.dir.noted {
+		s.dir.noted, err = true, s.dir.progress.Sync()
 	}
 	return err
 }

@@ -274,6 +274,47 @@ func TestALastFrameThatWasSyncedAndHasGoneBlankIsLostMemory(t *testing.T) {
 	m.wantFrames(0)
 }
 
+// An operator may wait long for its peers before it writes anything, and stay stopped for long after a move.
+func TestAStepThatWritesNoFrameDoesNotExcuseABlankOne(t *testing.T) {
+	steps := map[string]func(*machine){
+		"a start":                 func(m *machine) { m.run(0) },
+		"a start with a new keep": func(m *machine) { m.check(os.RemoveAll(m.Keep)); m.run(0) },
+		"a move":                  func(m *machine) { m.check(errors.Join(m.do((*Dir).MoveOut), m.do((*Dir).MoveIn))) },
+		"a start that is cut off between the stamp and the note": func(m *machine) {
+			if birth(m.firstSegment()) == 0 {
+				m.t.Skip("this file system does not show when a file was created")
+			}
+			keep := m.backUp(m.Keep)
+			m.run(0)
+			m.rewind(m.Keep, keep)
+		},
+	}
+	for name, step := range steps {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			m.run(3)
+			step(m)
+			files := m.backUp(m.Data)
+			log := files["wal-0000000000000000"]
+			clear(log[len(log)-512:])
+			m.rewind(m.Data, files)
+			m.wantFrames(0)
+		})
+	}
+}
+
+// A rescue does that, and so does an operator that finds its log damaged.
+func TestALogThatIsBegunAfreshIsNotHeldToTheOneBefore(t *testing.T) {
+	m := newMachine(t)
+	m.run(3)
+	m.check(m.do(func(d *Dir) error {
+		m.check(errors.Join(d.Begin(), wal.Discard(d)))
+		log, _, err := wal.Open(d)
+		return errors.Join(err, log.Append([]byte("nothing has been signed"), 0), log.Close())
+	}))
+	m.wantFrames(1)
+}
+
 // A directory in the place of a new file stops a step just where a full disk or a power cut would.
 func TestAStepThatFailsAtAnyWriteCostsNothingAndExcusesNothing(t *testing.T) {
 	steps := map[string]func(*Dir) error{
@@ -334,6 +375,13 @@ func TestAMovedOperatorRemembersAndItsOldPlaceDoesNotStart(t *testing.T) {
 
 func TestAMoveCanBeCalledOff(t *testing.T) {
 	m, _ := moveOut(t)
+	m.check(m.do((*Dir).MoveIn))
+	m.wantFrames(3)
+}
+
+func TestADirectoryMayBeMovedAndItsKeepStay(t *testing.T) {
+	m, _ := moveOut(t)
+	m.recreate(m.firstSegment())
 	m.check(m.do((*Dir).MoveIn))
 	m.wantFrames(3)
 }

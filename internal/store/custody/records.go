@@ -193,14 +193,15 @@ func (r *records) finding(key record.PublicKey) Finding {
 
 func (r *records) restored() (why string) {
 	differ := func(a, b uint64) bool { return a != b && a != 0 && b != 0 }
-	// The note of an earlier run says nothing of this one's log, which may have been begun afresh.
+	// The note of an earlier run says nothing of this one's log, which may have been begun afresh, unless it is of the very same file.
 	sameRun := r.stamp.run == r.progress.run || r.stampDamaged
+	sameFile := r.progress.born != 0 && r.progress.born == r.segments[r.progress.segment].born
 	switch {
 	case len(r.segments) == 0:
 		return ""
 	case r.stamp.run < r.progress.run && !r.stampDamaged:
 		return "the operator has been started since this directory was last used"
-	case sameRun && !r.reaches(r.progress.position), !r.reaches(r.stamp.end):
+	case (sameRun || sameFile) && !r.reaches(r.progress.position), !r.reaches(r.stamp.end):
 		return "its write-ahead log once went further"
 	case differ(r.stamp.born, birth(filepath.Join(r.Data, stampFormat.Kind))), sameRun && differ(r.progress.born, r.segments[r.progress.segment].born):
 		return "its files are copies"

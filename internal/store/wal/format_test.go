@@ -39,7 +39,7 @@ func TestDamageToTheLastFrameNeverPassesForATornWrite(t *testing.T) {
 	zeros := make([]byte, 2*sector)
 	for _, data := range [][]byte{bytes.Repeat([]byte{7}, 2*sector), zeros, slices.Concat(zeros, []byte{0xff}, zeros)} {
 		fs := holding(t, []byte("first"), slices.Concat([]byte("an endorsement that was sent"), data, []byte("end")))
-		for at, damaged := int64(0), fs.Clone(); damaged.Flip(segmentName(0), at); at, damaged = at+1, fs.Clone() {
+		for at, damaged := int64(0), fs.Clone(); damaged.Flip(SegmentName(0), at); at, damaged = at+1, fs.Clone() {
 			if _, frames, err := Open(damaged); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("data of %d's, byte %d: %d frames of 2 are left: %v", data[0], at, len(frames), err)
 			}
@@ -49,9 +49,9 @@ func TestDamageToTheLastFrameNeverPassesForATornWrite(t *testing.T) {
 
 func TestBlankSectorBeforeALaterFrameIsDamage(t *testing.T) {
 	fs := holding(t, make([]byte, 2*sector), []byte("last"))
-	good := fs.Contents()[segmentName(0)]
+	good := fs.Contents()[SegmentName(0)]
 	for at := 0; at < len(good)-sector; at += sector {
-		fs.Put(segmentName(0), good[:at]+strings.Repeat("\x00", sector)+good[at+sector:])
+		fs.Put(SegmentName(0), good[:at]+strings.Repeat("\x00", sector)+good[at+sector:])
 		if _, _, err := Open(fs); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("the sector at %d: %v", at, err)
 		}
@@ -61,7 +61,7 @@ func TestBlankSectorBeforeALaterFrameIsDamage(t *testing.T) {
 func TestTornPreamble(t *testing.T) {
 	for _, torn := range [][]byte{preamble[:1], preamble[:sector-1], make([]byte, sector), preamble} {
 		fs := filled(t, 3)
-		fs.Put(segmentName(3), string(torn))
+		fs.Put(SegmentName(3), string(torn))
 		l, _, _ := open(t, fs)
 		if err := l.Append(payload(3), 3); err != nil {
 			t.Fatal(err)
@@ -76,9 +76,9 @@ func TestTornPreamble(t *testing.T) {
 func TestUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	newer := disk.Format{Kind: format.Kind, Version: format.Version + 1}
 	for _, start := range []string{string(newer.Line()), "ark/v2\n\n"} {
-		for _, name := range []string{segmentName(9), prefix + "index"} {
+		for _, name := range []string{SegmentName(9), prefix + "index"} {
 			fs := filled(t, 10)
-			fs.Flip(segmentName(0), sector)
+			fs.Flip(SegmentName(0), sector)
 			fs.Put(name, start+fs.Contents()[name])
 			before := fs.Contents()
 			_, _, err := Open(fs)

@@ -1,12 +1,16 @@
 package wal
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 )
 
+// SegmentName returns the name of the file that begins with a frame.
+func SegmentName(first uint64) string { return fmt.Sprintf("%s%016x", prefix, first) }
+
 // Segment reports whether a file is a segment of a log, and returns the number of its first frame.
 func Segment(name string) (first uint64, ok bool) {
 	first, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 16, 64)
-	return first, err == nil && name == segmentName(first)
+	return first, err == nil && name == SegmentName(first)
 }

@@ -75,8 +75,6 @@ type segment struct {
 	mark  uint64 // of its last
 }
 
-func segmentName(first uint64) string { return fmt.Sprintf("%s%016x", prefix, first) }
-
 func list(fs disk.FS) (ours []string, err error) {
 	names, err := fs.List()
 	for _, name := range names {
@@ -111,7 +109,7 @@ func Open(fs disk.FS) (*Log, [][]byte, error) {
 	var frames [][]byte
 	for i, name := range names {
 		first, err := strconv.ParseUint(name[len(prefix):], 16, 64)
-		if err != nil || name != segmentName(first) || i > 0 && first != l.next {
+		if err != nil || name != SegmentName(first) || i > 0 && first != l.next {
 			return nil, nil, fmt.Errorf("%w: %s is out of place", ErrCorrupt, name)
 		}
 		if i == 0 && first > uint64(from) {
@@ -143,7 +141,7 @@ func refuseUnknown(fs disk.FS, name string) error {
 
 // replay reads one segment. The last is left open for appending.
 func (l *Log) replay(first uint64, last bool) (frames [][]byte, err error) {
-	file, err := l.fs.Open(segmentName(first))
+	file, err := l.fs.Open(SegmentName(first))
 	if err != nil {
 		return nil, err
 	}
@@ -265,7 +263,7 @@ func (l *Log) LimitSegments(bytes int64) { l.limit = bytes }
 // prepareSegment makes sure that the last segment has room, and a durable preamble.
 func (l *Log) prepareSegment() error {
 	if l.file == nil || l.file.Size()-sector >= l.limit || l.file.Size() > sector && l.trims.Load() >= segmentTrims {
-		file, err := l.fs.Open(segmentName(l.next))
+		file, err := l.fs.Open(SegmentName(l.next))
 		if err != nil {
 			return err
 		}
@@ -297,7 +295,7 @@ func (l *Log) Trim(floor uint64) error {
 		return err
 	}
 	for _, s := range old {
-		if err := l.fs.Remove(segmentName(s.first)); err != nil {
+		if err := l.fs.Remove(SegmentName(s.first)); err != nil {
 			return err
 		}
 		l.mu.Lock()

@@ -115,11 +115,11 @@ func TestLostOldestSegmentsDoNotPassForTrimmed(t *testing.T) {
 		fs   *faultfs.Memory
 		lost []string
 	}{
-		{"never trimmed", filled(t, 12), []string{segmentName(0)}},
-		{"the oldest that was kept", trimmedOnce(t), []string{segmentName(3)}},
-		{"all but the newest", trimmedOnce(t), []string{segmentName(3), segmentName(6)}},
-		{"the start file too", trimmedOnce(t), []string{startFormat.Kind, segmentName(3)}},
-		{"all but the start file", trimmedOnce(t), []string{segmentName(3), segmentName(6), segmentName(9)}},
+		{"never trimmed", filled(t, 12), []string{SegmentName(0)}},
+		{"the oldest that was kept", trimmedOnce(t), []string{SegmentName(3)}},
+		{"all but the newest", trimmedOnce(t), []string{SegmentName(3), SegmentName(6)}},
+		{"the start file too", trimmedOnce(t), []string{startFormat.Kind, SegmentName(3)}},
+		{"all but the start file", trimmedOnce(t), []string{SegmentName(3), SegmentName(6), SegmentName(9)}},
 	} {
 		for _, name := range c.lost {
 			if err := c.fs.Remove(name); err != nil {
@@ -155,7 +155,7 @@ func TestTornTail(t *testing.T) {
 	headless := slices.Concat(make([]byte, sector), whole[sector:])
 	for _, tail := range [][]byte{whole[:1], whole[:headerSize], whole[:len(whole)-1], holed, headless, make([]byte, len(whole))} {
 		fs := filled(t, 1)
-		f, _ := fs.Open(segmentName(0))
+		f, _ := fs.Open(SegmentName(0))
 		f.Append(tail)
 		if _, _, end := open(t, fs); end != 1 || f.Size() != int64(at) {
 			t.Fatalf("kept %d frames, %d bytes", end, f.Size())
@@ -176,7 +176,7 @@ func TestInterruptedSetAsideLeavesAllOrNothing(t *testing.T) {
 
 func TestTrimKeepsTheNewestFrame(t *testing.T) {
 	fs := filled(t, 8)
-	fs.Open(segmentName(8)) // a crash came between making a segment and writing to it
+	fs.Open(SegmentName(8)) // a crash came between making a segment and writing to it
 	l, _, _ := open(t, fs)
 	if err := l.Trim(1000); err != nil {
 		t.Fatal(err)
