@@ -188,6 +188,46 @@ func TestAClaimIsNotSettledByACertificateThatTurnsOutToBeForged(t *testing.T) {
 	})
 }
 
+// Alice has released a name, claimed it again, and given it away. The ghosts show the release as its newest version, and fall silent.
+// The honest operators then answer her claim with the certificate that it had long ago.
+func TestAReleaseThatRetiredKeysShowedDoesNotMakeAnOldClaimANewOne(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		g := newGhosts(t)
+		honest := g.Client()
+		honest.Reach(g.ctx, 3)
+		first := must(honest.Claim(g.ctx, "b.ark", sole(alice), nil, alice)).Certified.Record
+		release := must(honest.Release(g.ctx, first, alice)).Certified.Record
+		again := must(honest.Claim(g.ctx, "b.ark", sole(alice), nil, alice)).Certified.Record
+		must(honest.Transfer(g.ctx, again, sole(bob), alice))
+
+		var shown, silent atomic.Bool
+		c := g.victim(func(conn transport.Conn, m wire.Message) bool {
+			switch m := m.(type) {
+			case *wire.Submit:
+				if silent.Store(shown.Load()); !silent.Load() {
+					conn.Send(&wire.Outcome{Slot: first.Slot(), Certified: g.certify(first)})
+				}
+			case *wire.Ask:
+				if i := slices.Index(m.Ask.Names, record.HashName("b.ark")); i >= 0 && !silent.Load() {
+					reply := g.answer(m.ID, &m.Ask)
+					reply.Answer.Items[i].Record, reply.Answer.Items[i].Certificate = release, g.certify(release).Certificate
+					shown.Store(true)
+					conn.Send(reply)
+					return true
+				}
+			}
+			return silent.Load()
+		})
+		_, err := c.Claim(g.ctx, "b.ark", sole(alice), nil, alice)
+		if !silent.Load() {
+			t.Fatal("the release was not believed, so this test shows nothing")
+		}
+		if lost, _ := errors.AsType[*client.LostError](err); lost == nil || !lost.Certified.Record.Owner.Equal(sole(bob)) {
+			t.Errorf("a claim of Bob's name ends with the error %v", err)
+		}
+	})
+}
+
 // A retired key finds fault with an update. Then the news comes, and four present operators lie likewise. Five would be believed.
 func TestARetiredKeysRefusalIsNotCounted(t *testing.T) {
 	simulate(t, func(t *testing.T) {

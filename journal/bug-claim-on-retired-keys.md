@@ -11,6 +11,7 @@
 
 **The cost.** A claim that meets a change of roster just then is made twice, even if its first certificate still stands.
 
-**Tried against it.** Only by its author, by reading. `set` and `transfer` ask nothing after their certificate has verified. Each repetition takes another change of roster, so a server cannot cause them at will.
+**Tried against it.** First by its author, by reading. `set` and `transfer` ask nothing after their certificate has verified. Each repetition takes another change of roster, so a server cannot cause them at will.
+A second reader found that both clients still [trusted a release](bug-claim-on-an-old-release.md) from before the change.
 
 **What is left.** After a forged certificate, the lookup shows a name that is still free. That is part of being [deceived by retired keys](../docs/threat-model.md#retired-keys).

@@ -139,18 +139,19 @@ export class Client {
   async claim(typed, owner, data, keys, { progress = () => {} } = {}) {
     const wanted = { name: canonical(typed), owner, data };
     if (!wanted.name) throw new RefusedError(`${typed} is not a name`);
-    for (let release = null; ; ) {
+    for (let release = null, roster = null; ; ) {
       const claim = await this.#sign(wanted, release, keys);
       const shown = await this.#decide(claim, { sealed: true, progress });
+      // Whatever was shown before a change of roster may be the work of retired keys, be it a release or a certificate.
+      const rosterStands = () => this.verifier.roster === roster;
       // The name was free during this call, so whichever record follows the release got it during this call too.
-      if (release && shown.record.version === claim.version) return judged(shown, wanted, release);
+      if (release && rosterStands() && shown.record.version === claim.version) return judged(shown, wanted, release);
 
       // The certificate may be old, even if it is of this very record. Only a lookup says who has the name now.
       progress({ stage: 'confirm' });
-      const { roster } = this.verifier;
+      [release, roster] = [null, this.verifier.roster];
       const now = await this.lookup(wanted.name).catch(() => null);
-      // The keys that signed the certificate may have turned out to be retired, so the claim is put to today's operators.
-      if (this.verifier.roster !== roster) continue;
+      if (!rosterStands()) continue;
       if (!now) throw new UnknownError(`version ${claim.version} is decided, but the name’s newest version could not be read`);
       if (holds(now, wanted)) return now.digest === shown.record.digest ? shown : { record: now, certificate: null };
       if (now.owner.keys.length > 0) throw new LostError(now);

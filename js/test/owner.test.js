@@ -196,6 +196,20 @@ test('a claim is not called saved on a certificate from before the change of ros
   assert.deepEqual(verifiedUnder, [1, 2]);
 });
 
+test('a release that retired keys showed does not make an old claim of one’s own a new one', async (t) => {
+  const givenAway = await sign('coveted.ark', soleOwner(operators[0].publicKey), mineAgain);
+  const replies = [proof(release), proof(release), proof(mineAgain, { roster_changes: ['AA=='] }), proof(givenAway)];
+  const { claim } = simulate(t, (_, { length }) => replies[length - 1]);
+  assert.ok((await claim()) instanceof LostError);
+});
+
+test('a release that retired keys showed is forgotten with them', async (t) => {
+  const replies = [proof(release), proof(release), proof(await sign('coveted.ark', me, mineAgain)), proof(mine, { roster_changes: ['AA=='] })];
+  const { claim, calls } = simulate(t, (_, { length }) => replies[length - 1] ?? proof(mine));
+  assert.equal((await claim()).record.digest, mine.digest);
+  assert.equal(calls.length, 6);
+});
+
 test('the lookup after a claim outlasts a registry that is busy for a while', async (t) => {
   const { claim } = simulate(t, ({ path, at }) => (path === 'names' && at < 10_000 ? refusal(503) : proof(mine)));
   assert.equal((await claim()).record.digest, mine.digest);
