@@ -8,4 +8,4 @@
 
 **The test.** `TestPeersThatServedAnEarlierCatchUpDoNotCountForABait`.
 
-**Tried against it.** Only by its author, by reading. A reply to the download before may still arrive after the count is cleared, but an operator gives a download up only when honest peers are not serving it.
+**Tried against it.** A second reader found that [replies to the download before](bug-late-replies-counted.md) could still arrive after the count was cleared.

@@ -153,6 +153,9 @@ func (d *download) receive(r reply) {
 	}
 	if r.request != nil && r.err == nil {
 		d.accept(r.request.First, r.pages)
+		if r.request.Size >= d.target.Pages { // A late reply to an earlier download does not show that the peer has this target.
+			p.served.Store(true)
+		}
 	}
 	p.note(r, patience(d.peers))
 }

@@ -79,7 +79,6 @@ func (p *peer) note(r reply, patience time.Duration) {
 		p.took = max(p.took, r.at.Sub(r.request.sent))
 		p.fail(r.at, r.retry)
 	default:
-		p.served.Store(true)
 		p.took, p.replied, p.rest, p.window = r.at.Sub(r.request.sent), r.at, 0, min(p.window+1, maxWindow)
 		if p.took > min(patience, congested) {
 			p.window = 1

@@ -92,3 +92,16 @@ func TestSlowLiarsCannotUseThePatienceOfALongDownload(t *testing.T) {
 		}
 	})
 }
+
+// Five peers are asked for a page that is late, and the first reply ends the download. The others come while a bait is being fetched.
+func TestLateRepliesToAnEarlierDownloadDoNotCountForABait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDawdle(t)
+		d.follow(t, 1, time.Minute)
+		d.Servers()
+		d.bait(t)
+		if servers := d.Servers(); servers > 0 {
+			t.Errorf("%d peers count as having served a bait that nobody has", servers)
+		}
+	})
+}
