@@ -11,6 +11,7 @@ An RRset of 99 records with such names took up to 253 µs. At a network's 5,000 
 
 **The cost.** An answer of a few hundred bytes costs one query, as before. A longer one costs more: a chain of eight short CNAMEs with their signatures now counts as two.
 
-**Tried against it.** Only by its author. Of ten kinds of data, with signatures and without, the worst now takes 61 µs for each query's worth. The single pass agreed with the old loop on 200,000 random names.
+**Tried against it.** First by its author. Of ten kinds of data, with signatures and without, the worst now takes 61 µs for each query's worth. The single pass agreed with the old loop on 200,000 random names.
+A second reader spent [the budget that strangers share](bug-shared-dns-budget.md) with a few such queries.
 
 **What is left.** A network can keep about a third of a core busy.

@@ -8,4 +8,4 @@
 
 **The test.** `TestACompressedReplyTakesNoMoreMemoryThanIsCounted`.
 
-**Tried against it.** Only by its author, by reading. A reply that is truncated or has failed is encoded anew with no records, so its buffer is small.
+**Tried against it.** By its author, by reading, and by [a second reader](bug-shared-dns-budget.md), who measured it. A reply that is truncated or has failed is encoded anew with no records, so its buffer is small.

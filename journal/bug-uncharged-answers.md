@@ -15,4 +15,4 @@ At a network's 5,000 queries a second that is 28 cores. It also worked over UDP 
 
 A second reader got three times that with long chains of long names: see [compressed-answers](bug-compressed-answers.md).
 
-**What is left.** Such queries spend the budget that all sources without cookies share, so one network can send other resolvers without cookies to TCP. A forged flood could already do that.
+Such queries also spent the budget that all sources without cookies share: see [shared-dns-budget](bug-shared-dns-budget.md).

@@ -918,3 +918,7 @@ A verdict is by reading unless it says what was run.
 |---|---|
 | The mutation "staying retired with its seat given back" has a second edit | As strict for the code, but only half of it by a mutation. The second edit has a mutation of its own. The first was run alone, and `TestAttackByAForgedLossOfASeat` fails with it |
 | A simulated operator that is leaving also looks at its shard | It follows the server, as part of the fix that has it retire. No demand changed |
+
+## Changed since then
+
+`TestAnAnswerThatDoesNotFitIsPaidFor` allowed its answer to be made one to five times for forged queries over UDP. It now allows that [never](bug-shared-dns-budget.md). Over TCP it is unchanged.

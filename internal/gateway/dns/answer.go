@@ -103,11 +103,15 @@ func (s *server) answerFrom(q *query, records zone.Records, source string) (done
 	if len(types) > 0 && (rrtype == dns.TypeANY || types[0] == dns.TypeCNAME) {
 		rrtype = types[0] // for ANY, one RRset will do (RFC 8482)
 	}
-	set := s.capped(records.Set(source, rrtype))
+	set := records.Set(source, rrtype)
 	if len(set) == 0 {
 		s.deny(q, matching(q.name, types, s.ttl))
 		return true
 	}
+	if !q.affordRecords(set) {
+		return true
+	}
+	set = s.capped(set)
 	for _, rr := range set {
 		rr.Header().Name = q.name
 	}
@@ -164,13 +168,20 @@ func (s *server) deny(q *query, denials ...dns.RR) {
 // refer sends the resolver to the owner's own servers. Glue comes only from the same owner's data.
 func (s *server) refer(q *query, records zone.Records, cut string) {
 	q.reply.Authoritative = false
-	q.reply.Ns = s.capped(records.Set(cut, dns.TypeNS))
-	for _, ns := range q.reply.Ns {
-		q.reply.Extra = append(q.reply.Extra, s.capped(records.Addresses(ns.(*dns.NS).Ns))...)
+	servers := records.Set(cut, dns.TypeNS)
+	var glue, security []dns.RR
+	for _, ns := range servers {
+		glue = append(glue, records.Addresses(ns.(*dns.NS).Ns)...)
 	}
 	if q.wantsDNSSEC() {
-		security := s.capped(records.Set(cut, dns.TypeDS))
-		if len(security) == 0 {
+		security = records.Set(cut, dns.TypeDS)
+	}
+	if !q.affordRecords(slices.Concat(servers, glue, security)) {
+		return
+	}
+	q.reply.Ns, q.reply.Extra = s.capped(servers), s.capped(glue)
+	if q.wantsDNSSEC() {
+		if security = s.capped(security); len(security) == 0 {
 			security = []dns.RR{matching(cut, []uint16{dns.TypeNS}, s.ttl)}
 		}
 		q.reply.Ns = append(q.reply.Ns, s.signed(q, security...)...)

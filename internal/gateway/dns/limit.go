@@ -28,6 +28,8 @@ const (
 	replyBytes, parsedBytes = 1024, 32
 	// unprovenParsing is how much data may be parsed for a query whose source has no budget of its own to pay from.
 	unprovenParsing = 1024
+	// unprovenAnswer is how many bytes of an owner's records, before compression, may be put in the answer to such a query.
+	unprovenAnswer = 4096
 )
 
 // limiterBuckets is how many budgets there are. Networks share them by a keyed hash, so forged addresses take no memory.
@@ -182,6 +184,22 @@ func (s *server) affordParsing(q *query) bool {
 		return false
 	}
 	s.charge(q, len(q.holding.data)/parsedBytes)
+	return true
+}
+
+// affordRecords is asked before an owner's records are copied, signed and encoded. A few queries for large ones would spend the budget
+// that all unproven sources share, so those must show their addresses first. If it returns false, the reply is complete.
+func (q *query) affordRecords(records []dns.RR) bool {
+	if q.standing != unproven {
+		return true
+	}
+	for _, rr := range records {
+		// A wildcard's records are given the name that was asked for.
+		if q.gathered += dns.Len(rr) + max(0, len(q.name)-len(rr.Header().Name)); q.gathered > unprovenAnswer {
+			q.turnAway()
+			return false
+		}
+	}
 	return true
 }
 

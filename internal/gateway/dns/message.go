@@ -59,6 +59,7 @@ type query struct {
 	verdict  verdict
 	standing standing
 	parsed   int // bytes of data that had to be parsed for it
+	gathered int // bytes of owners' records that its answer has needed, if its source is unproven
 	made     int // bytes of its answer before compression, even if that did not fit in the reply
 	padded   bool
 	name     string // in lower case; it moves along a chain of CNAMEs

@@ -57,7 +57,11 @@ func TestAnAnswerThatDoesNotFitIsPaidFor(t *testing.T) {
 					}
 				}
 				// Each is worth 280 queries, of a budget of 500.
-				if queries.Wait(); made.Load() == 0 || made.Load() > 5 {
+				least, most := int64(1), int64(5)
+				if over == overUDP { // A source must show its address to have it made at all.
+					least, most = 0, 0
+				}
+				if queries.Wait(); made.Load() < least || made.Load() > most {
 					t.Errorf("over %s, in a burst: %v, the answer was made %d times", over, burst, made.Load())
 				}
 			})
@@ -87,4 +91,28 @@ func TestAnAnswerIsPaidForAsIfItWereNotCompressed(t *testing.T) {
 			t.Errorf("a budget of 500 queries has paid for %d answers of 10 KiB", answered)
 		}
 	})
+}
+
+// One network needs to forge nothing, if the few queries that it is allowed can spend what all sources without cookies share.
+func TestOneNetworkCannotSpendTheBudgetThatAllShare(t *testing.T) {
+	longOrigin := "$ORIGIN " + strings.Repeat("a.", 119) + "a\n"
+	rrset, referral := longOrigin+"huge.ark. TXT x\n", longOrigin+"sub.huge.ark. NS z\n"
+	for i := range 70 {
+		rrset += fmt.Sprintf(" HIP 2 %02x AwEA %s\n", i, strings.Repeat("a ", 16))
+		referral += fmt.Sprintf(" NS %d\n", i)
+	}
+	for data, asked := range map[string]*dns.Msg{rrset: request("huge.ark.", dns.TypeHIP), referral: request("sub.huge.ark.", dns.TypeA)} {
+		synctest.Test(t, func(t *testing.T) {
+			s := must(newServer(Config{Client: &fake{more: map[string]string{"huge.ark": data}}, Key: newKey(t)}))
+			go s.runWorker(t.Context())
+			packet := must(asked.Pack())
+			must(s.exchange(t.Context(), packet, local)) // The data need not be parsed again.
+			for range s.RateLimit {
+				must(s.exchange(t.Context(), packet, origin{overUDP, netip.MustParseAddr("192.0.2.1")}))
+			}
+			if spent := time.Duration(s.provenLimiter.unknown.paidUntil.Load()); spent > time.Second/20 {
+				t.Errorf("%d queries for %v have spent %v of the budget", s.RateLimit, asked.Question, spent)
+			}
+		})
+	}
 }
