@@ -398,7 +398,7 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, copied []string) error
 	}
 	a.report(map[string]any{"data": s.Data, "roster": p.after.Version(), "has_ledger": reached}, func() {
 		if !reached {
-			a.printf("The ledger is not at the checkpoint that the plan starts from. It will be fetched from the operators that have it.")
+			a.printf("The ledger is damaged, or is not at the checkpoint that the plan starts from. It will be fetched from the operators that have it.")
 			a.printf("If none serves it, stop the operator and apply again with --ledger.")
 		}
 		a.printf("Prepared %s for roster %d. Next: ark operator run", s.Data, p.after.Version())

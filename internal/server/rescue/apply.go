@@ -88,6 +88,8 @@ func restartLedger(fs disk.FS, v *cert.Verifier, restart cert.Restart, carried [
 	}
 	defer l.Close()
 	if len(copied) > 0 {
+		// The operator's own directory may be the only one with the checkpoint, and a ledger cannot be copied over itself.
+		mend(l, copied)
 		if err := copyLedger(l, v, restart, append(copied, fs)); err != nil {
 			return false, err
 		}
@@ -143,11 +145,16 @@ func openWanted(v *cert.Verifier, shard int, dirs []disk.FS, wanted func(*cert.C
 	for _, dir := range dirs {
 		l, err := openCopy(dir, v, shard, dirs...)
 		if err != nil {
-			failure = errors.Join(failure, err)
+			failure = errors.Join(failure, fmt.Errorf("%s: %w", nameOf(dir), err))
 			continue
 		}
-		if wanted(l.Checkpoint()) {
+		switch k := l.Checkpoint(); {
+		case wanted(k):
 			return l, nil
+		case k != nil:
+			failure = errors.Join(failure, fmt.Errorf("%s is at checkpoint %d, which is another", nameOf(dir), k.Number))
+		default:
+			failure = errors.Join(failure, fmt.Errorf("%s: %w", nameOf(dir), cmp.Or(l.Damage(), ledger.ErrNoCheckpoint)))
 		}
 		l.Close()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/codec"
@@ -167,6 +168,48 @@ func TestSupplyingTheLedgerNeverHaltsTheOperatorAgain(t *testing.T) {
 		fs.Crash(nil)
 		if fs = fs.Clone(); members.CheckNotHalted(fs) != nil || !must(p.apply(fs, p.copied)) {
 			t.Fatalf("after a crash at step %d it is halted, or cannot be given the ledger", step)
+		}
+	}
+}
+
+// newDamagedPair returns a signed plan and two damaged copies of its ledger. The first has a page in another's place, and has halted. The second
+// has all the pages, and a bad byte in its checkpoint.
+func newDamagedPair() (p signedPlan, strayPage, badCheckpoint *faultfs.Memory) {
+	s := newScene()
+	own := s.claim(2)
+	dir, _ := s.ledgerOf(own[0], quorum)
+	whole := dir.(*faultfs.Memory)
+	secondPage := len(whole.Contents()["ledger-pages"])
+	l := must(ledger.Open(whole, s.v, 0))
+	update := must(l.Prepare(own[1:]))
+	must(0, errors.Join(l.Commit(update, s.quorum(update.Checkpoint.Entry(), quorum)), l.Close()))
+
+	strayPage, badCheckpoint = whole.Clone(), whole.Clone()
+	pages := whole.Contents()["ledger-pages"]
+	firstPage := strings.Index(pages, "\n") + 1
+	strayPage.Put("ledger-pages", pages[:firstPage]+pages[secondPage:]+pages[secondPage:])
+	must(0, members.Halt(strayPage))
+	badCheckpoint.Flip("ledger-checkpoint", 60)
+
+	s.Ledgers = []disk.FS{strayPage, badCheckpoint}
+	plan := must(s.plan())
+	s.sign(plan)
+	return signedPlan{scene: s, plan: plan}, strayPage, badCheckpoint
+}
+
+func TestApplyMendsItsOwnLedgerFromACopyThatHasNoCheckpoint(t *testing.T) {
+	p, own, copied := newDamagedPair()
+	if reached, err := p.apply(own, copied); !reached || err != nil {
+		t.Errorf("the plan was made from these two, but applying it reaches the restart: %v, %v", reached, err)
+	}
+}
+
+func TestApplySaysWhatIsWrongWithEachLedger(t *testing.T) {
+	p, own, _ := newDamagedPair()
+	_, err := p.apply(own, faultfs.NewMemory())
+	for _, want := range []string{"is at checkpoint 0", "its pages are not those of checkpoint 2"} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q is not in: %v", want, err)
 		}
 	}
 }

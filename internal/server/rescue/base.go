@@ -68,6 +68,12 @@ func openCopy(dir disk.FS, v *cert.Verifier, shard int, others ...disk.FS) (*led
 	if err != nil {
 		return nil, err
 	}
+	mend(l, others)
+	return l, nil
+}
+
+// mend fills a ledger's gaps with the pages in other directories, and changes none of those.
+func mend(l *ledger.Ledger, others []disk.FS) {
 	for _, other := range others {
 		if gaps, _ := l.Gaps(); len(gaps) == 0 && !l.Adrift() {
 			break
@@ -76,7 +82,6 @@ func openCopy(dir disk.FS, v *cert.Verifier, shard int, others ...disk.FS) (*led
 			_ = l.MendFrom(view) // If this has not helped, the ledger has no checkpoint.
 		}
 	}
-	return l, nil
 }
 
 // usable reports whether a rescue may start from a checkpoint. It never undoes an earlier rescue.

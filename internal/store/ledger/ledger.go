@@ -123,8 +123,7 @@ func (l *Ledger) restore(k *cert.CertifiedCheckpoint) error {
 	}
 	if !whole {
 		if k != nil {
-			l.damage = fmt.Errorf("%w: checkpoint %d has %d pages, and the first %d are sound", ErrCorrupt, k.Number, k.Pages, l.log.lacks(0))
-			l.tree, l.milestones = new(tree.Tree), nil
+			l.damage, l.tree, l.milestones = l.describeDamage(k), new(tree.Tree), nil
 		}
 		return nil
 	}
@@ -140,6 +139,14 @@ func (l *Ledger) restore(k *cert.CertifiedCheckpoint) error {
 		return l.log.setAside(pages) // A crash can leave that much nonsense. More is the rest of a long catch-up, behind a gap.
 	}
 	return nil
+}
+
+// describeDamage says why the pages do not make up k. A page that was written to another's place looks sound by itself.
+func (l *Ledger) describeDamage(k *cert.CertifiedCheckpoint) error {
+	if sound := l.log.lacks(0); sound < k.Pages {
+		return fmt.Errorf("%w: checkpoint %d has %d pages, and the first %d are sound", ErrCorrupt, k.Number, k.Pages, sound)
+	}
+	return fmt.Errorf("%w: its pages are not those of checkpoint %d", ErrCorrupt, k.Number)
 }
 
 // rooted is a tree, or a change to one.
