@@ -102,6 +102,7 @@ The worst come first in each part. Those that are still open are among the READM
 | [revived-mark](bug-revived-mark.md) | Four liars could get two certificates for one slot |
 | [old-disks](bug-old-disks.md) | An old disk voted and answered before it had caught up |
 | [five-old-disks](bug-five-old-disks.md) | Five restored disks forked the registry |
+| [idle-start](bug-idle-start.md) | A start that wrote nothing excused a frame that went blank |
 | [last-frame-of-a-term](bug-last-frame-of-a-term.md) | An endorsement was trimmed too soon, and a stale record passed for fresh |
 | [outgoing-operator](bug-outgoing-operator.md) | An honest outgoing operator helped liars to pass off a stale record |
 | [key-seated-again](bug-key-seated-again.md) | A key that got its seat back spoke for what its stand-in had endorsed |
@@ -221,6 +222,7 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [rescue-forged-chain](bug-rescue-forged-chain.md) | Retired keys could deceive a rescue's plan |
 | [survey-emptied](bug-survey-emptied.md) | One damaged frame emptied a survey |
 | [judged-too-soon](bug-judged-too-soon.md) | The Go client kept what retired keys had told it |
+| [claim-on-an-old-release](bug-claim-on-an-old-release.md) | A claim could be called saved on a release that retired keys had shown |
 | [fork-after-a-rescue](bug-fork-after-a-rescue.md) | The Go client kept to a forged branch that began just after a rescue |
 | [cached-across-a-fork](bug-cached-across-a-fork.md) | A DNS gateway answered from its cache after it had seen a fork |
 | [stale-from-relays-only](bug-stale-from-relays-only.md) | A stale lookup never asked an operator that had relays |
@@ -231,6 +233,8 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [baited-out-of-every-epoch](bug-baited-out-of-every-epoch.md) | Four liars could stop all claims by keeping one operator out of every epoch |
 | [sector-in-every-ledger](bug-sector-in-every-ledger.md) | A bad sector in each ledger ended the registry |
 | [page-in-another-place](bug-page-in-another-place.md) | A page in another's place, in every ledger, was not mended |
+| [apply-over-itself](bug-apply-over-itself.md) | `ark rescue apply` gave up its own pages, and then blamed the copy |
+| [late-replies-counted](bug-late-replies-counted.md) | Late replies to one download counted for the next |
 | [slips-in-a-roster](bug-slips-in-a-roster.md) | Other slips in a change of roster could stop the registry |
 | [apply-halts-again](bug-apply-halts-again.md) | A wrong `--ledger` left an operator halted, and `apply` then refused it |
 | [siege](bug-siege.md) | The siege, on one machine |
@@ -245,6 +249,7 @@ Some of these were faults of a first fix, and were never in d98578b.
 | [start-clears-6-gib](bug-start-clears-6-gib.md) | A start could touch 6 GiB of memory |
 | [recap-floods-the-leader](bug-recap-floods-the-leader.md) | A leader that reconnected was sent the whole backlog by everyone |
 | [dns-unlimited](bug-dns-unlimited.md) | A DNS gateway had no limit for a source that showed its address |
+| [shared-dns-budget](bug-shared-dns-budget.md) | One network could spend the DNS budget that all strangers share |
 | [gateway-places](bug-gateway-places.md) | A few callers could hold all of a gateway's places, or draw a whole history |
 | [large-replies](bug-large-replies.md) | Large records and pages cost no more than small ones |
 | [private-glue](bug-private-glue.md) | An owner could aim the resolver at its own network |
