@@ -40,10 +40,8 @@ var excuses = map[string][]string{
 	},
 	"it is about what a Verifier keeps and returns as it follows changes, and not about a verdict: see rivals_test.go and keep_test.go": {
 		"cert.Verifier.adopt: …",
-		"cert.Verifier.extend: ignore v.adopt(…",
-		"cert.Verifier.weigh: ignore …",
+		"cert.Verifier.Follow: ignore v.adopt(draft)",
 		"cert.Verifier.weigh: always v.stopsAtFork",
-		"cert.Verifier.weigh: never v.store != nil",
 		"cert.Verifier.Follow: ignore v.Forked()",
 		"cert.Verifier.Heard: …",
 		"cert.Verifier.Recall: …",

@@ -22,3 +22,16 @@ func TestAChangeTakesEffectOnlyOnceItIsStored(t *testing.T) {
 		t.Fatalf("%d changes of %d are stored: %v", stored, len(w.changes), err)
 	}
 }
+
+// Each store writes the whole chain, and may verify it again. With one for each change, a newcomer to an old registry would be held up for
+// a time that grows with the square of their number.
+func TestAListOfChangesIsStoredOnce(t *testing.T) {
+	w := newWorld()
+	v, stores := w.verifier(0), 0
+	v.Keep(func([]*Certified) error { stores++; return nil })
+	for range 2 {
+		if err := v.Follow(w.changes...); err != nil || stores != 1 {
+			t.Fatalf("%d changes are stored %d times: %v", len(w.changes), stores, err)
+		}
+	}
+}

@@ -89,12 +89,10 @@ func (v *Verifier) weigh(changes []*Certified) error {
 	case !firm(rival[len(common):]):
 		return fmt.Errorf("roster %d: %w", version, ErrRivalRoster)
 	case !firm(chain[len(common):]):
-		return v.adopt(slices.Clip(rival))
+		v.chain.Store(new(slices.Clip(rival)))
+		return nil
 	case v.stopsAtFork:
 		v.disputed.Store(new(other.Changes(version - 1)))
-		if v.store != nil {
-			_ = v.store(v.Heard()) // It stays stopped even if that cannot be stored.
-		}
 	}
 	return fmt.Errorf("roster %d: %w", version, ErrForked)
 }

@@ -11,6 +11,7 @@
 package cert
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -131,12 +132,14 @@ func (v *Verifier) Follow(changes ...*Certified) error {
 			return err
 		}
 	}
-	for i := range changes {
-		if err := v.followFirst(changes[i:]); err != nil {
-			return err
-		}
+	// Each store writes the whole chain, so a long list is verified apart, and takes effect in one step.
+	draft := v.knowing(*v.chain.Load())
+	draft.stopsAtFork = v.stopsAtFork
+	var err error
+	for i := 0; i < len(changes) && err == nil; i++ {
+		err = draft.followFirst(changes[i:])
 	}
-	return nil
+	return cmp.Or(v.adopt(draft), err)
 }
 
 func (v *Verifier) followFirst(changes []*Certified) error {
@@ -156,7 +159,8 @@ func (v *Verifier) extend(change *Certified) error {
 	if err != nil {
 		return fmt.Errorf("roster %d: %w", change.Record.Version, err)
 	}
-	return v.adopt(append(slices.Clip(*v.chain.Load()), next))
+	v.chain.Store(new(append(slices.Clip(*v.chain.Load()), next)))
+	return nil
 }
 
 // News returns what to send to one who knows the rosters up to a version: the later changes, if there are any, after the one that

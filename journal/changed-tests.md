@@ -922,3 +922,5 @@ A verdict is by reading unless it says what was run.
 ## Changed since then
 
 `TestAnAnswerThatDoesNotFitIsPaidFor` allowed its answer to be made one to five times for forged queries over UDP. It now allows that [never](bug-shared-dns-budget.md). Over TCP it is unchanged.
+
+`TestARosterIsRememberedWhileTheCommandStillRuns` allowed five seconds. As `TestARosterIsRememberedBeforeTheCommandActsOnIt` it allows [none](bug-killed-gateway-forgets-roster.md). Three excuses from mutation went with the lines that they were for, and one came, for the call that stores the changes.

@@ -47,7 +47,7 @@ func TestAForgedBranchThatWasRememberedIsNotBelievedOnceAnHonestServerHasSpoken(
 	}
 	deceived := cert.NewVerifier(cluster.Genesis)
 	check(deceived.Follow(&cert.Certified{Record: forged.Record, Rescue: rescue}))
-	a.rememberRoster(deceived)
+	a.remember(deceived.Heard())
 
 	lookUp := func(ctx context.Context, c *client.Client) error {
 		_, err := c.Lookup(ctx, "a.ark")

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
@@ -175,45 +174,29 @@ func (a *app) keepChanges(heard []*cert.Certified) error {
 	return cmp.Or(storeCertFile(a.registryPath(known, "rosters"), cert.File{Changes: known.Heard()}), known.Forked())
 }
 
-func (a *app) rememberRoster(v *cert.Verifier) {
-	if v.Roster().Version() == 1 {
+// remember is keepChanges for a command that goes on without a home to write to. To refuse a change would leave it with retired keys.
+func (a *app) remember(heard []*cert.Certified) {
+	if len(heard) == 0 {
 		return
 	}
-	if err := a.keepChanges(v.Heard()); err != nil && !errors.Is(err, cert.ErrForked) {
-		a.notef("warning: cannot remember roster %d: %v", v.Roster().Version(), err)
+	if err := a.keepChanges(heard); err != nil && !errors.Is(err, cert.ErrForked) {
+		a.notef("warning: cannot remember roster %d: %v", heard[len(heard)-1].Record.Version, err)
 	}
 }
 
-// rememberEvery is how often a command looks whether it has learnt of a change to the roster.
-const rememberEvery = 100 * time.Millisecond
-
-// keepRemembering stores each change to the roster soon after v has followed it, and once more when stop is called. A server
-// runs for months, and may then be killed, or lose its power.
+// keepRemembering stores each change to the roster before v follows it, until stop is called. A server runs for months, and may
+// then be killed, or lose its power.
 func (a *app) keepRemembering(v *cert.Verifier) (stop func()) {
-	stopping, stopped, known := make(chan struct{}), make(chan struct{}), v.Roster()
-	go func() {
-		defer close(stopped)
-		for {
-			select {
-			case <-stopping:
-				return
-			case <-time.After(rememberEvery):
-			}
-			if v.Forked() != nil {
-				a.rememberRoster(v)
-				a.notef("warning: %v", a.explainFork())
-				return
-			}
-			if newest := v.Roster(); newest != known {
-				known = newest
-				a.rememberRoster(v)
-			}
+	v.Keep(func(heard []*cert.Certified) error {
+		a.remember(heard)
+		if v.Forked() != nil {
+			a.notef("warning: %v", a.explainFork())
 		}
-	}()
+		return nil
+	})
 	return func() {
-		close(stopping)
-		<-stopped
-		a.rememberRoster(v)
+		v.Keep(nil)
+		a.remember(v.Heard()) // A disk that was full may have room by now.
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"io"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/files"
@@ -14,8 +13,8 @@ import (
 )
 
 // "ark dns", "ark updates" and "ark watch" run for months, and may end by a kill or a power cut. A roster that they have seen must be
-// on disk while they still run, or they start again with keys that have been retired.
-func TestARosterIsRememberedWhileTheCommandStillRuns(t *testing.T) {
+// on disk before they act on it, or they start again with keys that have been retired.
+func TestARosterIsRememberedBeforeTheCommandActsOnIt(t *testing.T) {
 	cluster := inproc.Start(t, inproc.Options{})
 	a := &app{home: t.TempDir(), stdout: io.Discard, stderr: io.Discard}
 	if err := files.WriteJSON(files.Create, filepath.Join(a.home, "genesis.json"), cluster.Genesis); err != nil {
@@ -32,16 +31,18 @@ func TestARosterIsRememberedWhileTheCommandStillRuns(t *testing.T) {
 		if change, err = next.Sign(cluster.Genesis.ID(), first.Record, cluster.OfflineKeys...); err != nil {
 			return err
 		}
-		if _, err := c.Save(ctx, change); err != nil {
+		certified, err := cluster.Client().ChangeRoster(ctx, change)
+		if err != nil {
 			return err
 		}
-		for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(50 * time.Millisecond) {
-			if afterAKill, err := a.verifier(); err != nil || afterAKill.Roster().Version() == 2 {
-				return err
-			}
+		if err := c.Verifier().Follow(certified.Certified); err != nil {
+			return err
 		}
-		t.Error("the command has known roster 2 for five seconds, and after a kill it would start from roster 1")
-		return nil
+		afterAKill, err := a.verifier()
+		if err == nil && afterAKill.Roster().Version() != 2 {
+			t.Error("the command acts on roster 2, and after a kill it would start from roster 1")
+		}
+		return err
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -189,7 +189,7 @@ func (a *app) verify(paths []string, challenge string) error {
 			return err
 		}
 	}
-	a.rememberRoster(v)
+	a.remember(v.Heard())
 	a.reportVerified(v, found, challenge != "")
 	return nil
 }
