@@ -351,7 +351,7 @@ func (a *app) submitDrafts(ctx context.Context, paths []string, out string) erro
 			return err
 		}
 	}
-	return a.writing(ctx, signed.Name, d.fingerprint(), out, func(w *writer) error {
+	return a.writing(ctx, signed.Name, d.fingerprint(), &writeFlags{out: out}, func(w *writer) error {
 		err := w.conclude(w.save(d.previous, signed))
 		if d.previous == nil && (err == nil || exitCode(err) == exitLost) {
 			w.warnIfReleased()

@@ -27,6 +27,11 @@ type user struct {
 
 func newUser(t *testing.T) *user {
 	t.Parallel()
+	return newLoneUser(t)
+}
+
+// newLoneUser is for a test that sets the environment, and so cannot run beside others.
+func newLoneUser(t *testing.T) *user {
 	u := &user{T: t, home: t.TempDir()}
 	u.cluster = inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
 		return func(conn transport.Conn) transport.Conn { return usersConn{conn, u, u.dropping.Load()} }

@@ -116,7 +116,9 @@ func (a *app) editCommand() *cobra.Command {
 func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 	var path string // of the text, once there is one
 	var emptied bool
-	ch := change{Verb: set, Name: name, Revision: []string{"edit"}, showsData: true}
+	// A script's change is in its editor, so an edit with another is not the same command run again.
+	editor := strings.Fields(cmp.Or(strings.TrimSpace(os.Getenv("VISUAL")), strings.TrimSpace(os.Getenv("EDITOR")), defaultEditor))
+	ch := change{Verb: set, Name: name, Revision: append([]string{"edit"}, editor...), showsData: true}
 	ch.revise = func(from *record.Record) ([]byte, error) {
 		file, err := os.CreateTemp("", fileName(name)+".*.zone")
 		if err != nil {
@@ -127,7 +129,7 @@ func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 		if err := cmp.Or(err, file.Close()); err != nil {
 			return nil, err
 		}
-		data, err := runEditor(path)
+		data, err := runEditor(editor, path)
 		if err != nil {
 			return nil, err
 		}
@@ -146,8 +148,7 @@ func (a *app) edit(ctx context.Context, f *writeFlags, name string) error {
 }
 
 // runEditor returns what a file holds once the user has edited it. The editor's name may be followed by arguments.
-func runEditor(path string) ([]byte, error) {
-	words := strings.Fields(cmp.Or(strings.TrimSpace(os.Getenv("VISUAL")), strings.TrimSpace(os.Getenv("EDITOR")), defaultEditor))
+func runEditor(words []string, path string) ([]byte, error) {
 	editor := exec.Command(words[0], append(words[1:], path)...)
 	editor.Stdin, editor.Stdout, editor.Stderr = os.Stdin, os.Stdout, os.Stderr
 	if err := editor.Run(); err != nil {

@@ -47,7 +47,7 @@ func (a *app) revert(ctx context.Context, f *writeFlags, name string, version ui
 		return err
 	}
 	ch := change{Verb: set, Name: name, Revision: []string{"revert", fmt.Sprint(version)}}
-	return a.writing(ctx, name, ch.intent(), f.out, func(w *writer) error {
+	return a.writing(ctx, name, ch.intent(), f, func(w *writer) error {
 		ch.revise = func(from *record.Record) ([]byte, error) {
 			history, err := w.client.History(w.ctx, name)
 			if err != nil {
@@ -63,7 +63,7 @@ func (a *app) revert(ctx context.Context, f *writeFlags, name string, version ui
 			}
 			return earlier.Data, nil
 		}
-		return w.carryOut(f, ch, keys)
+		return w.carryOut(ch, keys)
 	})
 }
 

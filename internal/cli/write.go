@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,6 +43,12 @@ func (f *writeFlags) registerSigning(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.propose, "propose", "", "only write a draft to this `file`, for \"ark sign\" on other machines")
 }
 
+// mayRepeat reports whether a command with these flags can be another run of one that asked for the same change, and signed it as some
+// version. It cannot if it asks for a draft, or for the change to follow another version.
+func (f *writeFlags) mayRepeat(version uint64) bool {
+	return f.propose == "" && (f.base.version == 0 || f.base.version+1 == version)
+}
+
 // signers returns the keys to sign with. Whoever writes a draft need not hold any.
 func (a *app) signers(f *writeFlags) ([]record.Signer, error) {
 	if f.propose != "" && len(f.keyFiles) == 0 {
@@ -55,7 +62,7 @@ func (a *app) write(ctx context.Context, f *writeFlags, ch change) error {
 	if err != nil {
 		return err
 	}
-	return a.writing(ctx, ch.Name, ch.intent(), f.out, func(w *writer) error { return w.carryOut(f, ch, keys) })
+	return a.writing(ctx, ch.Name, ch.intent(), f, func(w *writer) error { return w.carryOut(ch, keys) })
 }
 
 // maxRedos bounds how often a change is made again because another writer came first. Each time, one of them has succeeded.
@@ -65,11 +72,12 @@ const maxRedos = 100
 var errOvertaken = errors.New("overtaken")
 
 // carryOut makes a change, or drafts it.
-func (w *writer) carryOut(f *writeFlags, ch change, keys []record.Signer) error {
+func (w *writer) carryOut(ch change, keys []record.Signer) error {
 	for redos := 0; ; redos++ {
-		mayRedo := ch.redoable && f.base.version == 0 && redos < maxRedos
-		switch err := w.attempt(f, ch, keys, mayRedo); {
-		case exitCode(err) == exitRefused, exitCode(err) == exitNoOwner: // An earlier run may be what has given the name away.
+		mayRedo := ch.redoable && w.flags.base.version == 0 && redos < maxRedos
+		switch err := w.attempt(ch, keys, mayRedo); {
+		// An earlier run may be what has given the name away, or has removed the record that this one cannot find.
+		case exitCode(err) == exitRefused, exitCode(err) == exitNoOwner, exitCode(err) == exitUsage:
 			return cmp.Or(w.checkNotFinished(ch), err)
 		case err != errOvertaken:
 			return err
@@ -82,21 +90,21 @@ func (w *writer) carryOut(f *writeFlags, ch change, keys []record.Signer) error 
 }
 
 // attempt makes a change to the newest version, once.
-func (w *writer) attempt(f *writeFlags, ch change, keys []record.Signer, mayRedo bool) error {
+func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 	w.claiming, w.redoable = ch.Verb == claim, mayRedo
 	w.replacesData = ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData
-	from, err := w.base(f, ch)
+	from, err := w.base(ch)
 	if err != nil {
 		return err
 	}
 	if from != nil && !from.Owner.IsNobody() && ch.Verb != claim {
-		ch, err = w.prepare(f, ch, from, keys)
+		ch, err = w.prepare(ch, from, keys)
 		if err != nil {
 			return err
 		}
 	}
-	if f.propose != "" {
-		return w.proposeChange(f.propose, ch, from, keys)
+	if w.flags.propose != "" {
+		return w.proposeChange(w.flags.propose, ch, from, keys)
 	}
 	ended, err := ch.apply(w.ctx, w.client, from, keys)
 	if _, overtaken := errors.AsType[*client.LostError](err); overtaken && mayRedo {
@@ -115,8 +123,8 @@ func (w *writer) attempt(f *writeFlags, ch change, keys []record.Signer, mayRedo
 }
 
 // base returns the version that a change is made from, which is nil for a name that was never claimed.
-func (w *writer) base(f *writeFlags, ch change) (*record.Record, error) {
-	if ch.Verb == claim && !f.released {
+func (w *writer) base(ch change) (*record.Record, error) {
+	if ch.Verb == claim && !w.flags.released {
 		return nil, nil // a lookup would tell the operators which name is wanted
 	}
 	current, err := w.client.Lookup(w.ctx, w.target)
@@ -128,10 +136,10 @@ func (w *writer) base(f *writeFlags, ch change) (*record.Record, error) {
 
 // prepare does the owner's part of a change to a name that has an owner: it works out the new data, shows what will
 // happen, and asks if that cannot be undone. It returns the change, complete.
-func (w *writer) prepare(f *writeFlags, ch change, from *record.Record, keys []record.Signer) (_ change, err error) {
+func (w *writer) prepare(ch change, from *record.Record, keys []record.Signer) (_ change, err error) {
 	defer w.restartClock() // --timeout is for the registry, not for a person
 	// Nobody is asked to edit or to confirm what they cannot sign. The client has the last word on that.
-	canSign := f.propose != "" || countHeld(from.Owner, publicHalves(keys)) >= from.Owner.Threshold
+	canSign := w.flags.propose != "" || countHeld(from.Owner, publicHalves(keys)) >= from.Owner.Threshold
 	if ch.revise != nil {
 		if !canSign {
 			return ch, notOwner(ch.Name, from.Owner)
@@ -148,13 +156,13 @@ func (w *writer) prepare(f *writeFlags, ch change, from *record.Record, keys []r
 	if err := w.checkNotFinished(ch); err != nil {
 		return ch, err
 	}
-	if err := w.checkBase(f.base, ch, from); err != nil {
+	if err := w.checkBase(w.flags.base, ch, from); err != nil {
 		return ch, err
 	}
 	switch {
 	case ch.Verb == set:
 		printField(w.stderr, "changes", diff(from.Data, ch.Data))
-	case !f.yes && f.propose == "":
+	case !w.flags.yes && w.flags.propose == "":
 		return ch, w.confirmHandover(ch, from)
 	}
 	return ch, nil
@@ -211,7 +219,7 @@ type writer struct {
 	client       *client.Client
 	target       string // the name
 	intent       record.Digest
-	out          string
+	flags        *writeFlags
 
 	sending      uint64 // the version last sent
 	claiming     bool
@@ -236,12 +244,12 @@ type pending struct {
 
 func (w *writer) path(file string) string { return w.namePath(w.client.Verifier(), w.target, file) }
 
-// writing settles whatever is pending for a name, and then runs write, unless what was pending had the same intent.
-func (a *app) writing(ctx context.Context, name string, intent record.Digest, out string, write func(*writer) error) error {
-	if err := (certFileKind{certificates: true}).check(out); err != nil {
+// writing settles whatever is pending for a name, and then runs write, unless what was pending was an earlier run's of the same command.
+func (a *app) writing(ctx context.Context, name string, intent record.Digest, f *writeFlags, write func(*writer) error) error {
+	if err := (certFileKind{certificates: true}).check(f.out); err != nil {
 		return err
 	}
-	w := &writer{app: a, target: name, intent: intent, out: out}
+	w := &writer{app: a, target: name, intent: intent, flags: f}
 	a.beforeSend, a.onProgress = w.beforeSending, a.showProgress
 	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
 		stopClock := func() {}
@@ -281,7 +289,8 @@ func (w *writer) resume() (done bool, err error) {
 		return false, fmt.Errorf("%s: %w", w.path("pending"), err)
 	}
 	w.notef("finishing an earlier write of %s version %d", signed.Name, signed.Version)
-	if earlier.Intent != w.intent && w.followsNothing(signed) {
+	repeated := earlier.Intent == w.intent && w.flags.mayRepeat(signed.Version)
+	if !repeated && w.followsNothing(signed) {
 		w.notef("that write follows a version which the registry does not have, so it is dropped")
 		return false, w.forget()
 	}
@@ -292,10 +301,10 @@ func (w *writer) resume() (done bool, err error) {
 		return false, err
 	// A claim is made again in any case, since its certificate does not say whether the name is still the claimant's.
 	// So is a change that may be redone, if it has lost.
-	case earlier.Intent == w.intent && !earlier.Claim && !(earlier.Redoable && result == lost):
+	case repeated && !earlier.Claim && !(earlier.Redoable && result == lost):
 		return true, w.finish(result, certified)
 	}
-	w.claimSaved = earlier.Intent == w.intent && result == saved
+	w.claimSaved = repeated && result == saved
 	w.notef("that write was %s", result)
 	_, err = w.keep(result, certified)
 	w.resuming, w.replacesData = false, false
@@ -317,15 +326,19 @@ func (w *writer) finishedPath(intent record.Digest) string {
 // An editor shows the data as it is now, so nothing that comes out of one is a repetition.
 func (w *writer) checkNotFinished(ch change) error {
 	path := w.finishedPath(w.intent)
-	version, err := readNote(path, finishedFormat)
-	if err != nil || version == "" || ch.showsData {
+	note, err := readNote(path, finishedFormat)
+	if err != nil || note == "" || ch.showsData {
 		return err
+	}
+	version, err := strconv.ParseUint(note, 10, 64)
+	if err == nil && !w.flags.mayRepeat(version) {
+		return nil
 	}
 	if err := os.Remove(path); err != nil {
 		return err
 	}
 	return fail(exitLost, "nothing more was written: an earlier run of this command is saved, as version %s of %s, and other commands have written since.\n"+
-		"See \"ark history %[2]s\". To make the change once more, run this again.", version, ch.Name)
+		"See \"ark history %[2]s\". To make the change once more, run this again.", note, ch.Name)
 }
 
 // save sends a record that is already signed. The one before it may be nil; otherwise it spares the client a lookup.
@@ -428,8 +441,8 @@ func (w *writer) forget() error { return files.Remove(w.path("pending")) }
 func (w *writer) finish(result outcome, certified *cert.Certified) error {
 	v := w.client.Verifier()
 	path, err := w.keep(result, certified)
-	if err == nil && w.out != "" && result != lost {
-		path, err = w.out, writeCertificate(v, w.out, certified)
+	if out := w.flags.out; err == nil && out != "" && result != lost {
+		path, err = out, writeCertificate(v, out, certified)
 	}
 	if err != nil {
 		return fmt.Errorf("the write was %s, but the certificate cannot be stored: %w\nMend that, and run the same command again", result, err)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -172,4 +174,76 @@ func TestTheTimeoutOfAClaimAtASetTimeRunsFromTheStroke(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The first command's outcome is unknown. The second asks for the same data, but after a later version, so it is no repetition.
+func TestACommandFromALaterVersionIsNotTakenForAnEarlierOne(t *testing.T) {
+	for name, firstIsSaved := range map[string]bool{"that was saved": true, "that has lost": false} {
+		t.Run(name, func(t *testing.T) {
+			u := newUser(t)
+			u.want(exitOK, "claim", "shop")
+			u.leavePending("set", "shop", "@ A 192.0.2.1", "--from", "1")
+			c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
+			newest := must(c.Lookup(t.Context(), "shop")).Record
+			if firstIsSaved {
+				newest = must(c.Set(t.Context(), newest, []byte("@ A 192.0.2.1\n"), key)).Certified.Record
+			}
+			newest = must(c.Set(t.Context(), newest, []byte("@ A 192.0.2.2\n"), key)).Certified.Record
+			u.want(exitOK, "set", "shop", "@ A 192.0.2.1", "--from", fmt.Sprint(newest.Version))
+			if now := u.want(exitOK, "lookup", "shop"); !strings.Contains(now, "192.0.2.1") {
+				t.Errorf("the change is called saved, and has not been made:\n%s", now)
+			}
+		})
+	}
+}
+
+func TestARepeatedCommandMayNameTheVersionThatItWasMadeFrom(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	u.leavePending("set", "shop", "@ A 192.0.2.1")
+	if output := u.want(exitOK, "set", "shop", "@ A 192.0.2.1", "--from", "1"); !strings.Contains(output, "Saved: shop.ark version 2") {
+		t.Errorf("it does not report the first run's outcome:\n%s", output)
+	}
+}
+
+func TestADraftIsWrittenThoughTheSameChangeWasPending(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	u.leavePending("add", "shop", "www A 192.0.2.1")
+	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
+	added := must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, []byte("www A 192.0.2.1\n"), key))
+	must(c.Set(t.Context(), added.Certified.Record, nil, key))
+	u.want(exitOK, "add", "shop", "www A 192.0.2.1", "--propose", u.file("draft.json"))
+	if _, err := os.Stat(u.file("draft.json")); err != nil {
+		t.Error(err)
+	}
+}
+
+// A script's change is in its editor. The same one must not be run twice, and another must not be passed over.
+func TestAnEditIsARepetitionOnlyWithTheSameEditor(t *testing.T) {
+	u := newLoneUser(t)
+	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+	t.Setenv("VISUAL", "sed -i s/192.0.2.1/192.0.2.11/")
+	u.leavePending("edit", "shop")
+	if output := u.want(exitOK, "edit", "shop"); !strings.Contains(output, "Saved: shop.ark version 2") {
+		t.Errorf("it does not report the first run's outcome:\n%s", output)
+	}
+	u.leavePending("edit", "shop")
+	t.Setenv("VISUAL", "sed -i s/192.0.2/198.51.100/")
+	u.want(exitOK, "edit", "shop")
+	if now := u.want(exitOK, "lookup", "shop"); !strings.Contains(now, "198.51.100.111") {
+		t.Errorf("each of the three edits should have been made once:\n%s", now)
+	}
+}
+
+func TestARemovalThatAnotherCommandHasFinishedIsNotReportedAsUnwritten(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop", "www A 192.0.2.1")
+	u.leavePending("remove", "shop", "www")
+	u.want(exitOK, "add", "shop", "mail A 192.0.2.2")
+	if output := u.want(exitLost, "remove", "shop", "www"); !strings.Contains(output, "as version 2") {
+		t.Errorf("it does not say what became of the first run:\n%s", output)
+	}
+	u.want(exitOK, "add", "shop", "www A 192.0.2.3")
+	u.want(exitOK, "remove", "shop", "www")
 }
