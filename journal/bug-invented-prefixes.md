@@ -4,14 +4,12 @@
 
 **The cause.** Operators see only a prefix of each hash. A hash that shares the prefix of a name which is being written draws an exception whose certificate never comes, and 256 of those used up all that a mirror would fetch on one seat's word.
 
-**The fix.** Names that the ledger lacks, as every made-up one does, have an allowance of their own.
+**Two cures that were taken back.** Names that the ledger lacks, as every made-up one does, first had an allowance of their own. A second reader then had a name that was just claimed refused after 3 s, so each source was given 4 places from a reserve. A mob of over 64 addresses used that up too.
 
-**Tests.** `TestInventedHashesDoNotKeepAnUpdatedNameFromBeingRead`.
+**The fix.** Beside its statement, an operator sends the whole hashes of the names that its exceptions are for. A mirror asks for no certificate of any other hash with their prefixes. The list is not signed, so no verifier changes. A false one can only spare the mirror that liar's own exceptions.
 
-**The cost.** A liar can cause twice as many vain requests as before.
+**The tests.** `TestInventedHashesDoNotKeepAnUpdatedNameFromBeingRead`, and `TestInventedHashesDoNotKeepAClaimedNameFromBeingRead`, whose mob of 200 addresses beat the second cure.
 
-**Tried against it.** By reading: to use up the other allowance takes hundreds of real names whose certificates do not come. One allowance for each prefix was weighed and dropped, since one address can make enough claims to get round it.
+**The cost.** Up to 32 bytes for each exception, from an operator to a mirror, in a new last field of the message.
 
-**A second reader** had a name that was just claimed refused after 3 s, at a mirror whose ledger stood still. Once a seat's allowance is used up, each source now still gets 4 places, from a reserve of 256: `TestInventedHashesDoNotKeepAClaimedNameFromBeingRead`. A liar can therefore cause three times the vain requests that it first could.
-
-**What is left.** A mob of over 64 addresses can use up the reserve too, and such a lookup then waits for the next checkpoint. The vain watches also count against the mirror's share at the operators, so a mob that fills the operators' watches too might delay updated names as well; that was not run. No answer is wrong. The whole cure is to have the rest of the hash in each exception, which changes every verifier.
+**Tried against it.** Only by its author, and by reading. To use up the places now takes hundreds of real names whose certificates do not come, which is [a mob that owns names](../docs/threat-model.md#overload-and-floods).

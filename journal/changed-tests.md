@@ -924,3 +924,6 @@ A verdict is by reading unless it says what was run.
 `TestAnAnswerThatDoesNotFitIsPaidFor` allowed its answer to be made one to five times for forged queries over UDP. It now allows that [never](bug-shared-dns-budget.md). Over TCP it is unchanged.
 
 `TestARosterIsRememberedWhileTheCommandStillRuns` allowed five seconds. As `TestARosterIsRememberedBeforeTheCommandActsOnIt` it allows [none](bug-killed-gateway-forgets-roster.md). Three excuses from mutation went with the lines that they were for, and one came, for the call that stores the changes.
+
+`TestInventedHashesDoNotKeepAClaimedNameFromBeingRead` has its old case, and one with [a mob](bug-invented-prefixes.md). `TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt` had each operator asked once at most for a certificate that does not exist, and now has none asked.
+`TestEveryFieldTravels` lets a Statement end before its new last field, as it does an Answer.

@@ -178,6 +178,11 @@ func (n *Node) Statement(q *cert.Question) *cert.Statement {
 	return s
 }
 
+// NamesBehind returns the names that a statement's exceptions are really for. Like Statement, it takes no turn of the node.
+func (n *Node) NamesBehind(s *cert.Statement, q *cert.Question) []record.NameHash {
+	return n.signer.Witness.NamesBehind(s, q)
+}
+
 // Submit takes a client's writes. The envelopes must have passed their Check.
 func (n *Node) Submit(c desk.Client, envelopes []seal.Envelope, updates []*record.Record) {
 	if n.world.Begin() {

@@ -147,3 +147,19 @@ func (w *Witness) beyond(checkpoint uint64, prefix cert.Prefix) (version uint64)
 	}
 	return version
 }
+
+// NamesBehind returns the endorsed names that have the prefix of one of a statement's exceptions, each once.
+func (w *Witness) NamesBehind(s *cert.Statement, q *cert.Question) (names []record.NameHash) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	listed := map[cert.Prefix]bool{}
+	for _, x := range s.Exceptions {
+		if prefix := q.Asks[x.Ask].Names[x.Position]; !listed[prefix] {
+			listed[prefix] = true
+			for _, e := range w.endorsed[prefix] {
+				names = append(names, e.name)
+			}
+		}
+	}
+	return names[:min(len(names), cert.MaxQuestion)]
+}

@@ -89,9 +89,18 @@ func (m *Question) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Question.Code(c) }
 type Statement struct {
 	ID uint64
 	cert.Statement
+	// Behind is the names that the exceptions are really for, since a question shows only prefixes. It is not signed, and only spares
+	// a mirror from asking for certificates that do not exist.
+	Behind []record.NameHash
 }
 
-func (m *Statement) Code(c *codec.Codec) { c.Uint64(&m.ID); m.Statement.Code(c) }
+func (m *Statement) Code(c *codec.Codec) {
+	c.Uint64(&m.ID)
+	m.Statement.Code(c)
+	if c.Reading() && c.More() || len(m.Behind) > 0 {
+		codec.List(c, &m.Behind, cert.MaxQuestion, (*record.NameHash).Code)
+	}
+}
 
 // MaxHistory bounds the records in a History. One whose records are large ends once it has HistoryBytes.
 const MaxHistory, HistoryBytes = 256, 256 << 10

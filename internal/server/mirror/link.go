@@ -132,7 +132,7 @@ func (l *link) stated(m *wire.Statement) {
 		l.askRosters()
 	}
 	l.newest.Store(m.ID)
-	l.forward(m.ID, reply{seat: l.seat, statement: &m.Statement})
+	l.forward(m.ID, reply{seat: l.seat, statement: &m.Statement, behind: m.Behind})
 }
 
 // forward hands a reply to its question, if that is still open and this operator owes it one.

@@ -151,8 +151,8 @@ func TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt(t *testing.T) {
 			if len(answers) != 1 || len(answers[0].Items) != 1 || answers[0].Items[0].Version() != 1 || refusal == nil || refusal.Reason != wire.NotReady {
 				t.Fatalf("%+v, %+v", answers, refusal)
 			}
-			// Each operator is asked once at most for the certificate that does not exist.
-			if n := watched.Swap(0); n == 0 || n > int64(r.verifier.Size()) {
+			// No operator is asked for the certificate that does not exist.
+			if n := watched.Load(); n > 0 {
 				t.Fatalf("it was watched %d times", n)
 			}
 		}

@@ -37,6 +37,7 @@ const (
 type reply struct {
 	seat      int
 	statement *cert.Statement
+	behind    []record.NameHash // the names that its exceptions are for, by its own word
 	reason    wire.Reason
 }
 
@@ -327,25 +328,31 @@ func (q *question) hear(r reply) {
 	}
 	q.statements = append(q.statements, s)
 	q.overloaded, q.insistent = q.overloaded.Without(s.Seat), q.insistent.Without(s.Seat)
-	var lacking, unknown []record.Slot
+	var lacking []record.Slot
+	isTwin := twinsOf(r.behind)
 	for _, x := range s.Exceptions {
 		e := &q.byAsk[x.Ask][x.Position]
 		if e.demands == nil {
 			e.demands = new([roster.MaxSeats]uint64)
 		}
 		e.demands[s.Seat] = x.Version
-		switch held := q.Ledger.Newest(e.name).Slot.Version; {
-		case x.Version <= max(e.item.Version(), held):
-		case held == 0:
-			unknown = append(unknown, q.recent.requestNew(s.Seat, q.asks[x.Ask].source, record.Slot{Name: e.name, Version: x.Version})...)
-		default:
+		if x.Version > max(e.item.Version(), q.Ledger.Newest(e.name).Slot.Version) && !isTwin(e.name) {
 			lacking = append(lacking, record.Slot{Name: e.name, Version: x.Version})
 		}
 	}
-	q.watch(s.Seat, unknown)
 	if len(lacking) > 0 {
 		q.watch(s.Seat, q.recent.request(s.Seat, lacking))
 	}
+}
+
+// twinsOf returns a test for hashes that only share a prefix with one of some names. A reader can make up any number of those for a
+// name that is being written. Each draws an exception, and no certificate of it would ever come.
+func twinsOf(names []record.NameHash) (isTwin func(record.NameHash) bool) {
+	prefixes, whole := map[cert.Prefix]bool{}, map[record.NameHash]bool{}
+	for _, name := range names {
+		prefixes[cert.PrefixOf(name)], whole[name] = true, true
+	}
+	return func(hash record.NameHash) bool { return prefixes[cert.PrefixOf(hash)] && !whole[hash] }
 }
 
 // fits reports whether s is about this question and nothing else.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -20,13 +19,9 @@ const (
 	// the loop that makes checkpoints, so the later those are, the less they must be asked.
 	maxRecent = 4096
 	// maxWantsPerSeat bounds the wants that rest on one operator's word. A want stops counting when its certificate comes, so
-	// this bounds what a liar's invented exceptions can cost in each wantLife. As many again may be for names that the ledger lacks.
-	// A reader can make up any number of those with the prefix of a name that is being written, and no certificate ever comes.
+	// this bounds what a liar's invented exceptions can cost in each wantLife.
 	maxWantsPerSeat = 256
-	// fewWants is how many of the latter a source may have beyond that bound, up to as many again for all sources. Only who asks tells
-	// a made-up hash from a name that was just claimed.
-	fewWants = 4
-	wantLife = 3 * time.Second
+	wantLife        = 3 * time.Second
 )
 
 // recent holds the certified records that statements have demanded and the ledger does not have yet.
@@ -34,36 +29,20 @@ type recent struct {
 	mu      sync.Mutex
 	records map[record.NameHash]*cert.Certified // the newest of each name
 	wants   map[record.Slot]*want
-	wantsOf map[account]int
-	askedBy map[asker]int
+	wantsOf [roster.MaxSeats]int
 	swept   time.Time
 	arrival chan struct{} // closed when a record is added
 }
 
 // A want is a slot whose certificate has been asked for.
 type want struct {
-	asker
+	seat  int // whose exception it was
 	asked roster.Set
 	since time.Time
 }
 
-// An account is what a want counts against.
-type account struct {
-	seat  int  // whose exception it was
-	known bool // the ledger has an earlier version of the name
-}
-
-// An asker is one source's part in an account. The source is nil for names that the ledger has.
-type asker struct {
-	account
-	source *admit.Source
-}
-
 func newRecent() *recent {
-	return &recent{
-		records: map[record.NameHash]*cert.Certified{}, wants: map[record.Slot]*want{},
-		wantsOf: map[account]int{}, askedBy: map[asker]int{}, arrival: make(chan struct{}),
-	}
+	return &recent{records: map[record.NameHash]*cert.Certified{}, wants: map[record.Slot]*want{}, arrival: make(chan struct{})}
 }
 
 func (r *recent) get(name record.NameHash) *cert.Certified {
@@ -84,23 +63,8 @@ func (r *recent) has(slot record.Slot) bool {
 	return held != nil && held.Record.Version >= slot.Version
 }
 
-// request notes that an operator lists slots as exceptions, and returns those that are news, to be asked of it. It is for names
-// that the ledger has.
+// request notes that an operator lists slots as exceptions, and returns those that are news, to be asked of it.
 func (r *recent) request(seat int, slots []record.Slot) []record.Slot {
-	return r.charge(asker{account{seat, true}, nil}, slots)
-}
-
-// requestNew is request for names that the ledger lacks, and that one source has asked for.
-func (r *recent) requestNew(seat int, source *admit.Source, slots ...record.Slot) []record.Slot {
-	return r.charge(asker{account{seat, false}, source}, slots)
-}
-
-func (r *recent) hasRoom(a asker) bool {
-	held := r.wantsOf[a.account]
-	return held < maxWantsPerSeat || held < 2*maxWantsPerSeat && r.askedBy[a] < fewWants
-}
-
-func (r *recent) charge(to asker, slots []record.Slot) []record.Slot {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -113,12 +77,11 @@ func (r *recent) charge(to asker, slots []record.Slot) []record.Slot {
 		}
 	}
 	return slices.DeleteFunc(slots, func(slot record.Slot) bool {
-		if r.has(slot) || r.wants[slot] != nil || !r.hasRoom(to) || len(r.records) >= maxRecent {
+		if r.has(slot) || r.wants[slot] != nil || r.wantsOf[seat] >= maxWantsPerSeat || len(r.records) >= maxRecent {
 			return true
 		}
-		r.wantsOf[to.account]++
-		r.askedBy[to]++
-		r.wants[slot] = &want{to, roster.Set(0).With(to.seat), now}
+		r.wantsOf[seat]++
+		r.wants[slot] = &want{seat, roster.Set(0).With(seat), now}
 		return false
 	})
 }
@@ -137,10 +100,7 @@ func (r *recent) widen(seat int, slots []record.Slot) (ask []record.Slot) {
 
 func (r *recent) drop(slot record.Slot) {
 	if w := r.wants[slot]; w != nil {
-		r.wantsOf[w.account]--
-		if r.askedBy[w.asker]--; r.askedBy[w.asker] == 0 {
-			delete(r.askedBy, w.asker)
-		}
+		r.wantsOf[w.seat]--
 		delete(r.wants, slot)
 	}
 }

@@ -55,8 +55,13 @@ func TestInventedHashesDoNotKeepAnUpdatedNameFromBeingRead(t *testing.T) {
 	})
 }
 
-// Names that the ledger lacks are all alike to a mirror, so it can tell a name that was just claimed from made-up hashes only by who asks.
+// Names that the ledger lacks are all alike to a mirror, so only an operator can tell it a name that was just claimed from made-up hashes.
 func TestInventedHashesDoNotKeepAClaimedNameFromBeingRead(t *testing.T) {
+	t.Run("from a few addresses", func(t *testing.T) { readAClaimedNameBesideInventedHashes(t, 4, 1000) })
+	t.Run("from a mob", func(t *testing.T) { readAClaimedNameBesideInventedHashes(t, 200, 50) })
+}
+
+func readAClaimedNameBesideInventedHashes(t *testing.T, addresses byte, hashesEach int) {
 	simulate(t, func(t *testing.T) {
 		r := start(t, inproc.Options{Limits: new(admit.Default()), Wrap: filtered(func(_ *inproc.Cluster, s inproc.Server, m wire.Message) wire.Message {
 			if _, ok := m.(*wire.GetPages); ok && s.Mirror == 0 {
@@ -66,11 +71,11 @@ func TestInventedHashesDoNotKeepAClaimedNameFromBeingRead(t *testing.T) {
 		})})
 		r.claim("attacker.ark")
 		r.claim("victim.ark")
-		for host := range byte(4) {
+		for host := range addresses {
 			dialer := transport.Dialer{Registry: r.cluster.Genesis.ID(), TCP: r.cluster.DialFrom(host)}
 			attacker := must(dialer.Dial(t.Context(), r.cluster.Genesis.Mirrors[0], 0, record.PublicKey{}))
 			defer attacker.Close()
-			twins := make([]record.NameHash, 1000)
+			twins := make([]record.NameHash, hashesEach)
 			for i := range twins {
 				twins[i] = record.HashName("attacker.ark")
 				twins[i][29], twins[i][30], twins[i][31] = twins[i][29]+1+host, byte(i>>8), byte(i)

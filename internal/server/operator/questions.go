@@ -39,7 +39,7 @@ func (o *Operator) answer(s *session, q *wire.Question) {
 		return
 	}
 	o.asked.Add(uint64(q.Names()))
-	s.Send(&wire.Statement{ID: q.ID, Statement: *statement})
+	s.Send(&wire.Statement{ID: q.ID, Statement: *statement, Behind: o.node.NamesBehind(statement, &q.Question)})
 }
 
 // questions is those of strangers. Sources take turns by the work that they ask for, so a mob slows down only the mirrors that
