@@ -303,6 +303,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [withheld-outcomes](bug-withheld-outcomes.md) | One seat could make each of a client's writes take two seconds |
 | [dialling-for-a-proof](bug-dialling-for-a-proof.md) | New clients that waited for a proof of the roster made those proofs slower |
 | [other-command-called-saved](bug-other-command-called-saved.md) | A new command was taken for a repetition, and called saved |
+| [rescue-past-unreadable-checkpoints](bug-rescue-past-unreadable-checkpoints.md) | A rescue silently gave up writes that every operator still had |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 

@@ -74,6 +74,9 @@ func (a *app) halt(s *operatorSetup, out string) error {
 	}
 	a.report(map[string]any{"file": out, "shard": s.Shard, "remembers": survey.Remembers, "checkpoint": checkpoint}, func() {
 		a.printf("Halted shard %d, whose ledger is at checkpoint %d. Publish %s, and the files ledger-* and rosters in %s.", s.Shard, checkpoint, out, s.Data)
+		if survey.LacksCheckpoint() {
+			a.printf("That checkpoint is damaged or missing, so the plan needs a sound copy of the ledger. Failing that, it needs these pages.")
+		}
 		if !survey.Remembers {
 			a.printf("It has no complete log. If this is not one of the disks that were lost, check the directory, and halt again.")
 		}
@@ -168,7 +171,8 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	case errors.Is(err, rescue.ErrFewLogs):
 		return fail(exitRefused, "%w.\nWait for more surveys. If your own disk, mirror or metrics show that checkpoint to be the last, add --despite-few-logs.", err)
 	case errors.Is(err, rescue.ErrNewerCheckpoint):
-		return fail(exitRefused, "%w.\nIf that cannot be had, --despite-newer-checkpoint gives up the writes in between, and cannot list them.", err)
+		return fail(exitRefused, "%w.\nIf that cannot be had, give every copy that there is with --ledger, damaged ones too, and add --despite-newer-checkpoint.\n"+
+			"That carries over the writes in their sound pages. It gives up any others in between, and cannot list them.", err)
 	case err != nil:
 		return fail(exitRefused, "%w", err)
 	}

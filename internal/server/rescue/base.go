@@ -118,6 +118,10 @@ func checkBase(v *cert.Verifier, base *cert.CertifiedCheckpoint, from Sources, a
 		}
 		why, advice := "", ""
 		switch verdict := v.Checkpoint(k.CertifiedCheckpoint, base.Shard); {
+		case isBare(k.CertifiedCheckpoint) && k.Number <= base.Number:
+			continue
+		case isBare(k.CertifiedCheckpoint):
+			why, advice = "that operator has lost it, and its log has nothing from before", "get a sound copy of its ledger"
 		case errors.Is(verdict, cert.ErrUnknownRoster):
 			why, advice = "it is of a roster that is not known", `get the file "rosters" that goes with it`
 		case errors.Is(verdict, cert.ErrInvalid) && k.Certificate != nil && len(k.Certificate.Members) == v.Size().Quorum():

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -122,5 +123,36 @@ func TestTheSurveyOfAKeyThatLeftSeveralChangesAgoIsHeard(t *testing.T) {
 	s.Surveys = append(s.Surveys, survey)
 	if p := must(rescue.NewPlan(s.v, s.Sources)); !slices.Contains(p.Carried[0], saved) {
 		t.Errorf("the write is not carried over: %+v", p.Accounts[0])
+	}
+}
+
+// An operator's log is trimmed up to its checkpoint. If that is unreadable or gone, the writes before it are in its pages alone.
+func TestAPlanNeitherOverlooksNorLosesTheWritesOfALedgerWithoutItsCheckpoint(t *testing.T) {
+	for name, spoil := range map[string]func(*faultfs.Memory){
+		"damaged": func(dir *faultfs.Memory) { dir.Flip("ledger-checkpoint", 100) },
+		"missing": func(dir *faultfs.Memory) { must(0, dir.Remove("ledger-checkpoint")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene()
+			saved := s.claim(1)[0]
+			dir, k := s.ledgerOf(saved, quorum)
+			must(0, signer.Restart(dir, 1, k.Number)) // Its log begins there, as if it had been trimmed.
+			whole := dir.(*faultfs.Memory).Clone()
+			spoil(dir.(*faultfs.Memory))
+			s.Surveys[0] = must(rescue.Halt(dir, s.v.Genesis(), 0, s.keys[0]))
+			if _, err := s.plan(); !errors.Is(err, rescue.ErrNewerCheckpoint) {
+				t.Error("a plan from an older ledger is not refused:", err)
+			}
+
+			s.Ledgers, s.Despite.NewerCheckpoint = append(s.Ledgers, dir), true
+			if carried := must(s.plan()).Carried[0]; !slices.ContainsFunc(carried, func(r *record.Record) bool { return r.Digest() == saved.Digest() }) {
+				t.Error("the write in its pages is not carried over")
+			}
+
+			s.Ledgers, s.Despite.NewerCheckpoint = []disk.FS{whole}, false
+			if p, err := s.plan(); err != nil || len(p.Accounts[0].PassedOver) > 0 {
+				t.Errorf("with a sound copy of that ledger the plan is %+v: %v", p, err)
+			}
+		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -96,6 +97,15 @@ func (t *tally) addSurvey(s *Survey) {
 	for _, r := range s.Won {
 		t.addEndorsement(s.Operator, r, won)
 	}
+}
+
+// addPages takes the records that a copy of a ledger has beyond the base. No checkpoint vouches for them, and the copy may be a liar's.
+func (t *tally) addPages(dir disk.FS) error {
+	view, err := disk.Scratch(dir)
+	if err != nil {
+		return err
+	}
+	return ledger.Salvage(view, t.base.Pages, func(r *record.Record) { t.add(r, marked) })
 }
 
 // addEndorsement counts only the keys of the old roster towards a higher rank. A key that the rescue itself seats could be a

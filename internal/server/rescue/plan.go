@@ -171,6 +171,13 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 		return fmt.Errorf("%w: %d do, and %d would include an honest one. Checkpoint %d may be any old one that liars have chosen", ErrFewLogs, have, need, base.Number)
 	}
 	t.addCertificates(from.Certificates)
+	if from.Despite.NewerCheckpoint {
+		for _, dir := range from.Ledgers {
+			if err := t.addPages(dir); err != nil {
+				return fmt.Errorf("%s: %w", nameOf(dir), err)
+			}
+		}
+	}
 	carried, err := t.carry(l, &account)
 	if err != nil {
 		return err

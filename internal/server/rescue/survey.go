@@ -6,6 +6,7 @@
 package rescue
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -25,11 +26,13 @@ import (
 // A Survey is what one operator's disk holds of one shard, but for the ledger's pages. It may be a liar's. Its certificates
 // speak for themselves, and the rest is one operator's word.
 type Survey struct {
-	Operator     record.PublicKey
-	Shard        int
-	Remembers    bool // the log is there, and the operator does not know it to be incomplete
-	Changes      []*cert.Certified
-	Checkpoint   *cert.CertifiedCheckpoint // nil if there is none
+	Operator  record.PublicKey
+	Shard     int
+	Remembers bool // the log is there, and the operator does not know it to be incomplete
+	Changes   []*cert.Certified
+	// Checkpoint is nil if there is none. If the log has been trimmed up to one that the ledger no longer shows, it has only that one's
+	// shard and number.
+	Checkpoint   *cert.CertifiedCheckpoint
 	Certificates []*cert.Certified
 	// These are the records in its log. It has endorsed those that Won in the fold, and the Early ones ahead of the log. The
 	// Marked ones are updates that it has marked good.
@@ -60,6 +63,13 @@ func (s *Survey) message(registry record.Digest) []byte {
 	return append(record.Tagged("ark/survey", registry, len(sum)), sum[:]...)
 }
 
+// LacksCheckpoint reports whether the operator has lost the checkpoint that it had reached, and knows only its number.
+func (s *Survey) LacksCheckpoint() bool { return s.Checkpoint != nil && isBare(s.Checkpoint) }
+
+func isBare(k *cert.CertifiedCheckpoint) bool {
+	return k.Certificate == nil && k.Number > 0 && k.Checkpoint == cert.Checkpoint{Shard: k.Shard, Number: k.Number}
+}
+
 func (s *Survey) name() string { return "the survey of " + s.Operator.Checksummed() }
 
 // Sign makes the survey that of the operator with this key.
@@ -86,7 +96,13 @@ func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey)
 	if err != nil && !errors.Is(err, wal.ErrCorrupt) {
 		return nil, err
 	}
-	s := &Survey{Shard: shard, Changes: v.Changes(0), Checkpoint: k, Remembers: len(frames) > 0 && !frames[len(frames)-1].Lost}
+	s := &Survey{Shard: shard, Changes: v.Changes(0), Checkpoint: k}
+	if len(frames) > 0 {
+		last := frames[len(frames)-1]
+		if s.Remembers = !last.Lost; last.Checkpoint > cmp.Or(k, new(cert.CertifiedCheckpoint)).Number {
+			s.Checkpoint = &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Shard: shard, Number: last.Checkpoint}}
+		}
+	}
 	payloads, err := wal.Salvage(fs)
 	if err != nil {
 		return nil, err
