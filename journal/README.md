@@ -304,6 +304,8 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [dialling-for-a-proof](bug-dialling-for-a-proof.md) | New clients that waited for a proof of the roster made those proofs slower |
 | [other-command-called-saved](bug-other-command-called-saved.md) | A new command was taken for a repetition, and called saved |
 | [rescue-past-unreadable-checkpoints](bug-rescue-past-unreadable-checkpoints.md) | A rescue silently gave up writes that every operator still had |
+| [updates-lost-disk](bug-updates-lost-disk.md) | `ark updates` on an empty or old disk applied an update twice |
+| [comment-lost-with-a-ttl](bug-comment-lost-with-a-ttl.md) | A dynamic update dropped the comment on another record's line |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 

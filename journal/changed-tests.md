@@ -927,3 +927,12 @@ A verdict is by reading unless it says what was run.
 
 `TestInventedHashesDoNotKeepAClaimedNameFromBeingRead` has its old case, and one with [a mob](bug-invented-prefixes.md). `TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt` had each operator asked once at most for a certificate that does not exist, and now has none asked.
 `TestEveryFieldTravels` lets a Statement end before its new last field, as it does an Answer.
+
+### After the testers
+
+| Change | Why |
+|---|---|
+| In `TestAnUpdateIsAppliedOnce`, the tool's clock is 2 s ahead, and not 4 minutes | An update that far ahead is [now refused](bug-updates-lost-disk.md). The 4 minutes were there so that only the file could stop the replay. `TestAnUpdateIsRefusedAfterARestartThoughTheClockHasBeenSetBack` now demands that, and the two updates that must pass afterwards |
+| `TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger` has its old script back, as a fourth case | That case [is fixed](bug-deceived-above-a-rescue.md). Every case now also demands that a batch signed in the forged epoch does not verify |
+| The mutation "trimming a mark that a resumption has brought back" has a third edit | A leap now trims too, which also stops that attack. `TestFramesThatAreReadAgainAreGivenUpNoLonger` fails with the first edit alone |
+| Two cases of `TestNsupdate` expect the comment "; spare" on a line that is written again | They had demanded [its loss](bug-comment-lost-with-a-ttl.md) |

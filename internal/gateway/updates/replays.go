@@ -1,9 +1,11 @@
 package updates
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -15,9 +17,12 @@ var timesFormat = disk.Format{Kind: "update-times", Version: 1}
 // overheard an update could bring back an address that has since been replaced.
 //
 // The guard remembers each secret's latest MACs, and refuses any update that was signed no later than one whose MAC it has
-// forgotten. A restart forgets them all, so the newest time of signing is on disk before an update is let through.
+// forgotten. A restart forgets them all, and may find an empty disk or an old one. So no update is applied before its time of
+// signing has come, and the guard refuses all that were signed before it was opened. The clock may have been set back meanwhile, so
+// the newest time of signing is also on disk before an update is let through.
 type replayGuard struct {
-	dir disk.FS
+	dir    disk.FS
+	opened uint64 // in seconds since 1970
 
 	mu        sync.Mutex
 	newest    signingTimes          // as on disk
@@ -48,8 +53,8 @@ type arrival struct {
 	rcode    int
 }
 
-func openReplayGuard(dir disk.FS) (*replayGuard, error) {
-	g := &replayGuard{dir: dir, newest: signingTimes{}, recent: map[string][]*arrival{}}
+func openReplayGuard(dir disk.FS, now time.Time) (*replayGuard, error) {
+	g := &replayGuard{dir: dir, opened: uint64(now.Unix()), newest: signingTimes{}, recent: map[string][]*arrival{}}
 	_, err := timesFormat.Read(dir, g.newest)
 	g.forgotten = maps.Clone(g.newest)
 	return g, err
@@ -64,7 +69,7 @@ func (g *replayGuard) admit(secret string, a *arrival) (first *arrival, _ error)
 	if i := slices.IndexFunc(recent, func(earlier *arrival) bool { return earlier.mac == a.mac }); i >= 0 {
 		return recent[i], nil
 	}
-	if a.signed <= g.forgotten[secret] {
+	if a.signed <= max(g.opened, g.forgotten[secret]) {
 		return nil, nil
 	}
 	if len(recent) == rememberedUpdates {
@@ -80,4 +85,16 @@ func (g *replayGuard) admit(secret string, a *arrival) (first *arrival, _ error)
 		g.newest = newest
 	}
 	return a, nil
+}
+
+// awaitSecond waits until the clock has reached a time of signing.
+func awaitSecond(ctx context.Context, second uint64) error {
+	for at := time.Unix(int64(second), 0); time.Now().Before(at); {
+		select {
+		case <-time.After(min(time.Until(at), time.Second)): // The clock may be set meanwhile.
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }

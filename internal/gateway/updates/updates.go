@@ -29,6 +29,9 @@ import (
 const (
 	// maxSkew is how many seconds a request's time of signing may be from ours, whatever the request itself allows.
 	maxSkew = 300
+	// maxLead is how far an update's time of signing may be ahead of ours. The update waits for that long, which is about all that a
+	// tool will. See replayGuard.
+	maxLead = 10 * time.Second
 	// maxWaiting bounds the requests that wait for the registry. Each secret has that many, and unsigned queries have as
 	// many between them, so that a stranger's flood takes no places from a secret.
 	maxWaiting = 64
@@ -72,7 +75,7 @@ type Server struct {
 
 // New returns a server that has yet to be run.
 func New(cfg Config) (*Server, error) {
-	replays, err := openReplayGuard(cfg.Dir)
+	replays, err := openReplayGuard(cfg.Dir, time.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +110,9 @@ func (s *Server) Check(ctx context.Context) error {
 
 // Serve answers over UDP and TCP until ctx ends. It calls listening with the address, once both are open.
 func (s *Server) Serve(ctx context.Context, addr string, listening func(addr string)) error {
+	if awaitSecond(ctx, s.replays.opened+1) != nil { // Until then, every update would be taken for a replay.
+		return nil
+	}
 	udp, tcp, err := gateway.Listen(addr)
 	if err != nil {
 		return err
@@ -232,6 +238,9 @@ func (s *Server) updateOnce(ctx context.Context, signer *secret, m *dns.Msg, sen
 	first, err := s.replays.admit(signer.name, this)
 	if first == this {
 		if err == nil {
+			err = awaitSigning(ctx, t.TimeSigned)
+		}
+		if err == nil {
 			err = s.update(ctx, signer, m)
 		}
 		this.rcode = rcodeOf(err)
@@ -254,6 +263,14 @@ func (s *Server) updateOnce(ctx context.Context, signer *secret, m *dns.Msg, sen
 	default:
 		return errAnswerComing
 	}
+}
+
+// awaitSigning holds an update back until its time of signing has come, or refuses it if that is far off.
+func awaitSigning(ctx context.Context, signed uint64) error {
+	if time.Until(time.Unix(int64(signed), 0)) > maxLead {
+		return errBadTime
+	}
+	return awaitSecond(ctx, signed)
 }
 
 // update returns nil once the update is saved, or has been found to change nothing.

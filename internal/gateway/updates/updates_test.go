@@ -168,8 +168,8 @@ func TestNsupdate(t *testing.T) {
 		{"all", `add x.a.ark 5 TXT "a;\"(\010$" b`, base + `x 5 TXT "a;\"(\010$" "b"` + "\n"},
 		{"all", `add *.a.ark 5 TYPE4000 \# 2 beef`, base + `* 5 TYPE4000 \# 2 beef` + "\n"},
 		{"all", "add www.a.ark 60 A 192.0.2.2", base},
-		{"all", "add www.a.ark 9 A 192.0.2.3", top + alias + "www 9 A 192.0.2.1\nwww 9 A 192.0.2.2\nwww 9 A 192.0.2.3\n"},
-		{"all", "del www.a.ark A 192.0.2.1", top + alias + "www 60 A 192.0.2.2\n"},
+		{"all", "add www.a.ark 9 A 192.0.2.3", top + alias + "www 9 A 192.0.2.1\nwww 9 A 192.0.2.2 ; spare\nwww 9 A 192.0.2.3\n"},
+		{"all", "del www.a.ark A 192.0.2.1", top + alias + "www 60 A 192.0.2.2 ; spare\n"},
 		{"all", "del www.a.ark A", top + alias},
 		{"all", "del www.a.ark TXT|del a.ark SOA|del nothing.a.ark", base},
 		{"all", "del a.ark", "; mine\n" + www + alias},
@@ -293,9 +293,7 @@ func (h hooked) Set(ctx context.Context, from *record.Record, data []byte, keys 
 func TestAnUpdateIsAppliedOnce(t *testing.T) {
 	w, dir, writing, proceed := newWorld(t), faultfs.NewMemory(), make(chan struct{}), make(chan struct{})
 	addr, stop := w.serve(Config{Dir: dir, Registry: hooked{w.client, sync.OnceFunc(func() { close(writing); <-proceed })}})
-	// The tool's clock is ahead, so the time at which the server restarts is no guide to what it has seen.
-	ahead := time.Now().Add(4 * time.Minute)
-	wire, tool := signedAt(adding("x.a.ark. 5 TXT hi"), "all", ahead), dial(t, "udp", addr)
+	wire, tool := signedAt(adding("x.a.ark. 5 TXT hi"), "all", time.Now().Add(2*time.Second)), dial(t, "udp", addr)
 	must(tool.Write(wire))
 	<-writing
 	must(tool.Write(wire)) // as if it had grown impatient
@@ -322,12 +320,63 @@ func TestAnUpdateIsAppliedOnce(t *testing.T) {
 	w.expect(dial(t, "tcp", addr), wire, "NOTAUTH BADTIME")
 	w.expect(tool, wire, "SERVFAIL") // its sender may still be waiting, and must not think that nothing was saved
 	w.expectData("y TXT hi\n")
-	w.expect(tool, signedAt(adding("x.a.ark. 5 TXT hi"), "all", ahead.Add(time.Second)), "NOERROR")
+	w.expect(tool, signed(adding("x.a.ark. 5 TXT hi"), "all"), "NOERROR")
 	w.expect(tool, signed(adding("lan.a.ark. 5 A 192.0.2.1"), "acme"), "NOERROR")
 }
 
+func TestAnUpdateIsNotAppliedAgainByAServerThatHasLostItsDirectory(t *testing.T) {
+	w := newWorld(t)
+	for _, lead := range []time.Duration{0, 3 * time.Second, 4 * time.Minute} { // of the tool's clock
+		addr, stop := w.serve(Config{})
+		wire := signedAt(adding("x.a.ark. 5 TXT hi"), "all", time.Now().Add(lead))
+		first := exchange(dial(t, "udp", addr), wire)
+		if (first == "NOERROR") != (lead < time.Minute) {
+			t.Errorf("an update that is %v ahead gets %s", lead, first)
+		}
+		w.set("; since replaced\n")
+		stop()
+
+		addr, _ = w.serve(Config{})
+		if again := exchange(dial(t, "udp", addr), wire); first == "NOERROR" && again != "SERVFAIL" {
+			t.Errorf("the copy of an update that was %v ahead, and was saved, gets %s", lead, again)
+		}
+		w.expectData("; since replaced\n")
+	}
+}
+
+// The time at which the server restarts is then no guide to what it has seen.
+func TestAnUpdateIsRefusedAfterARestartThoughTheClockHasBeenSetBack(t *testing.T) {
+	dir, began := faultfs.NewMemory(), time.Now()
+	isNew := func(g *replayGuard, secret string, after time.Duration) bool {
+		a := &arrival{mac: fmt.Sprint(after), signed: uint64(began.Add(after).Unix())}
+		return must(g.admit(secret, a)) == a
+	}
+	if !isNew(must(openReplayGuard(dir, began)), "all.", 4*time.Minute) {
+		t.Fatal("the update is refused the first time")
+	}
+	g := must(openReplayGuard(dir, began))
+	if isNew(g, "all.", 4*time.Minute) {
+		t.Error("the update is let through again")
+	}
+	if !isNew(g, "all.", 4*time.Minute+time.Second) || !isNew(g, "acme.", time.Second) {
+		t.Error("a later update is refused, or another secret's")
+	}
+}
+
+func TestAnUpdateKeepsTheCommentOfALineWhoseTTLItChanges(t *testing.T) {
+	w := newWorld(t)
+	w.set("www A 192.0.2.1 ; the primary\nwww TXT ( \"a;b\" ; one\n \"c\" ) ; two\n")
+	addr, _ := w.serve(Config{})
+	w.expect(dial(t, "tcp", addr), signed(adding("www.a.ark. 60 A 192.0.2.2", "www.a.ark. 60 TXT d"), "all"), "NOERROR")
+	for _, line := range []string{"www 60 A 192.0.2.1 ; the primary\n", "www 60 TXT \"a;b\" \"c\" ; one ; two\n"} {
+		if data := string(w.newest().Data); !strings.Contains(data, line) {
+			t.Errorf("the data lacks %q:\n%s", line, data)
+		}
+	}
+}
+
 func TestAForgottenUpdateIsStillRefused(t *testing.T) {
-	g := must(openReplayGuard(faultfs.NewMemory()))
+	g := must(openReplayGuard(faultfs.NewMemory(), time.Unix(0, 0)))
 	isNew := func(n uint64) bool {
 		a := &arrival{mac: fmt.Sprint(n), signed: 1 + n/100}
 		return must(g.admit("all.", a)) == a

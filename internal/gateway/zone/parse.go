@@ -52,20 +52,24 @@ func Parse(name string, data []byte) (Records, error) {
 }
 
 // A span is the indexes of an entry's first line, and of the line after its last.
-type span struct{ first, end int }
+type span struct {
+	first, end int
+	comments   [][]byte // on those lines, each from its semicolon on
+}
 
 // entries yields each record or directive as one line, without comments or parentheses, and the lines that it came from.
 // Splitting here lets one bad entry fail alone, and leaves no way to disguise a directive.
 func entries(data []byte) iter.Seq2[span, string] {
 	return func(yield func(span, string) bool) {
 		var text []byte
+		var comments [][]byte
 		var quoted, escaped, comment bool
 		start, line, depth := 0, 0, 0 // line counts those that have ended
 		flush := func() bool {
 			entry := strings.TrimRight(string(text), " ")
-			return entry == "" || yield(span{start, line}, entry)
+			return entry == "" || yield(span{start, line, comments}, entry)
 		}
-		for _, b := range data {
+		for at, b := range data {
 			switch {
 			case b == '\n':
 				line, quoted, escaped, comment = line+1, false, false, false
@@ -77,7 +81,7 @@ func entries(data []byte) iter.Seq2[span, string] {
 				if !more {
 					return
 				}
-				text, start = text[:0], line
+				text, start, comments = text[:0], line, nil
 				continue
 			case comment:
 				continue
@@ -89,7 +93,8 @@ func entries(data []byte) iter.Seq2[span, string] {
 				quoted = !quoted
 			case quoted:
 			case b == ';':
-				comment = true
+				rest, _, _ := bytes.Cut(data[at:], []byte("\n"))
+				comment, comments = true, append(comments, bytes.TrimSpace(rest))
 				continue
 			case b == '(':
 				depth, b = depth+1, ' '

@@ -1,9 +1,11 @@
 package zone
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -16,6 +18,7 @@ import (
 func Rewrite(name string, data []byte, want Records) ([]byte, error) {
 	had, _ := Parse(name, data)
 	gone, added := had.missingFrom(want), want.missingFrom(had)
+	_, before := findEntries(name, data, math.MaxInt)
 	data, _ = without(name, data, func(rr dns.RR) bool {
 		h := rr.Header()
 		if len(gone.Set(h.Name, h.Rrtype)) == 0 || !had.Has(rr) {
@@ -32,6 +35,9 @@ func Rewrite(name string, data []byte, want Records) ([]byte, error) {
 		line, err := lineOf(name, rr)
 		if err != nil {
 			return nil, err
+		}
+		if i := slices.IndexFunc(before, func(e dataEntry) bool { return e.rr != nil && SameRecord(e.rr, rr) }); i >= 0 {
+			line = fmt.Sprintf("%s %s", line, bytes.Join(before[i].comments, []byte(" ")))
 		}
 		data, err = Add(name, data, line)
 		if err != nil {
