@@ -306,6 +306,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [rescue-past-unreadable-checkpoints](bug-rescue-past-unreadable-checkpoints.md) | A rescue silently gave up writes that every operator still had |
 | [updates-lost-disk](bug-updates-lost-disk.md) | `ark updates` on an empty or old disk applied an update twice |
 | [comment-lost-with-a-ttl](bug-comment-lost-with-a-ttl.md) | A dynamic update dropped the comment on another record's line |
+| [retired-too-soon](bug-retired-too-soon.md) | The runbook's change of key could halt a shard |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 

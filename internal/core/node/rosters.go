@@ -161,7 +161,7 @@ func (n *Node) retireIfUnseated(version uint64) {
 	if n.retired || version <= n.seatedBy || n.seatedIn(version) {
 		return
 	}
-	n.world.Log.Info("this operator's seat has gone to another key, and its last epoch has ended")
+	n.world.Log.Info("this operator's seat has gone to another key, and it votes no more; its peers may still need its last checkpoint")
 	if n.retired = true; n.term != nil {
 		n.abandon()
 	}

@@ -85,6 +85,9 @@ type Operator struct {
 	seated    *roster.Roster // whose keys the connections were last checked against
 	announced uint64         // the newest roster of which everyone connected has been told
 
+	// shown holds the checkpoint that each seat has last shown, while this operator was leaving.
+	shown [roster.MaxSeats]atomic.Pointer[cert.CertifiedCheckpoint]
+
 	health    [roster.MaxSeats]health
 	accepted  sync.Map // every *session
 	snapshot  atomic.Pointer[snapshot]
@@ -325,7 +328,7 @@ func (o *Operator) loop() error {
 		o.followRosters()
 		if o.now >= published+publishEvery {
 			published = o.now
-			o.snapshot.Store(&snapshot{o.node.Status(), o.node.Stats(), o.node.Evidence(), o.seated.Version()})
+			o.snapshot.Store(&snapshot{o.nodeStatus(), o.node.Stats(), o.node.Evidence(), o.seated.Version()})
 		}
 		o.busy.Add(int64(o.clock() - began))
 		if anyone || wake <= o.now {

@@ -2,10 +2,14 @@ package operator
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -23,7 +27,7 @@ func (o *Operator) watchRoster() {
 	}
 	for shard := range o.verifier.Shards() {
 		if shard != decides {
-			o.workers.Go(func() { o.goRound(shard, func(conn transport.Conn) { o.followShard(conn, shard) }) })
+			o.workers.Go(func() { o.goRound(shard, func(conn transport.Conn) { o.followShard(conn, shard, nil) }) })
 		}
 	}
 }
@@ -38,9 +42,15 @@ func (o *Operator) goRound(shard int, listen func(transport.Conn)) {
 // watchHandover listens to the other seats of the operator's own shard while it is leaving. Those that have entered the next epoch
 // are no longer its peers, and may have hung up before it had their signatures for the last checkpoint.
 func (o *Operator) watchHandover() {
-	for seat := o.node.Seat(); o.ctx.Err() == nil; seat = (seat + 1) % int(o.verifier.Size()) {
-		if o.isLeaving() && seat != o.node.Seat() {
-			o.visit(seat, o.cfg.Shard, func(conn transport.Conn) { o.followShard(conn, o.cfg.Shard) })
+	for o.ctx.Err() == nil {
+		if o.isLeaving() {
+			var visits sync.WaitGroup
+			for seat := range o.verifier.Size().All().Without(o.node.Seat()).Seats() {
+				visits.Go(func() {
+					o.visit(seat, o.cfg.Shard, func(conn transport.Conn) { o.followShard(conn, o.cfg.Shard, &o.shown[seat]) })
+				})
+			}
+			visits.Wait()
 		}
 		select {
 		case <-o.ctx.Done():
@@ -49,7 +59,29 @@ func (o *Operator) watchHandover() {
 	}
 }
 
-// isLeaving reports whether the operator's key has left the roster, and it has yet to see its last epoch end.
+// nodeStatus returns the node's account of itself, but calls it retired only once it may be stopped. It can be the only one to have the
+// certificate of its last checkpoint, and peers that are still in that epoch take it from no other key. Of five seats that have shown
+// that checkpoint or a later one, one is honest, and will hand it on.
+func (o *Operator) nodeStatus() wire.Status {
+	status := o.node.Status()
+	if status.State != wire.Retired {
+		return status
+	}
+	var holders int
+	for seat := range o.shown {
+		if k := o.shown[seat].Load(); k != nil && (status.Checkpoint == nil || !ledger.Precedes(k, status.Checkpoint)) {
+			holders++
+		}
+	}
+	if holders < o.verifier.Size().OneHonest() {
+		status.State = wire.Starting
+	} else if o.snapshot.Load().status.State != wire.Retired {
+		o.cfg.Log.Info("this operator may be stopped: its last epoch has ended, and its peers have all that it has")
+	}
+	return status
+}
+
+// isLeaving reports whether the operator's key has left the roster, and it is not yet retired.
 func (o *Operator) isLeaving() bool {
 	_, seated := o.verifier.Roster().Seat(o.cfg.Key.Public())
 	return !seated && o.snapshot.Load().status.State != wire.Retired
@@ -63,11 +95,15 @@ func (o *Operator) visit(seat, shard int, listen func(transport.Conn)) {
 }
 
 // followShard shows the node a shard's checkpoints, until the connection ends. The node puts off a change of roster until those
-// prove that the shard has taken up the last, and retires when they prove that its own has gone on without its key.
-func (o *Operator) followShard(conn transport.Conn, shard int) {
+// prove that the shard has taken up the last, and retires when they prove that its own has gone on without its key. The newest
+// goes into shown too, unverified, unless that is nil.
+func (o *Operator) followShard(conn transport.Conn, shard int, shown *atomic.Pointer[cert.CertifiedCheckpoint]) {
 	conn.Send(&wire.Follow{})
 	for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
 		k, ok := m.(*wire.Checkpoint)
+		if ok && shown != nil {
+			shown.Store(k.Certified)
+		}
 		if ok && (o.Stats().TakenUp < o.verifier.Roster().Version() || o.isLeaving()) && o.verifier.Checkpoint(k.Certified, shard) == nil {
 			o.post(func() { o.node.SeeShard(k.Certified) })
 		}
