@@ -307,6 +307,8 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [updates-lost-disk](bug-updates-lost-disk.md) | `ark updates` on an empty or old disk applied an update twice |
 | [comment-lost-with-a-ttl](bug-comment-lost-with-a-ttl.md) | A dynamic update dropped the comment on another record's line |
 | [retired-too-soon](bug-retired-too-soon.md) | The runbook's change of key could halt a shard |
+| [edit-applied-twice](bug-edit-applied-twice.md) | A scripted `ark edit` that was run again made its change twice |
+| [going-back](bug-going-back.md) | Going back to d98578b could stop the registry, then or at the next upgrade |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 

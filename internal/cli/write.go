@@ -144,6 +144,11 @@ func (w *writer) prepare(ch change, from *record.Record, keys []record.Signer) (
 		if !canSign {
 			return ch, notOwner(ch.Name, from.Owner)
 		}
+		if ch.showsData { // A person should hear of it before typing anything.
+			if err := w.checkNotFinished(ch); err != nil {
+				return ch, err
+			}
+		}
 		ch.Data, err = ch.revise(from)
 		if err != nil {
 			return ch, err
@@ -323,11 +328,10 @@ func (w *writer) finishedPath(intent record.Digest) string {
 
 // checkNotFinished stops a command that is run again after another has finished its write. It would otherwise make the change a
 // second time, and undo what the other wrote. It stops the command only once, since the owner may mean to do just that.
-// An editor shows the data as it is now, so nothing that comes out of one is a repetition.
 func (w *writer) checkNotFinished(ch change) error {
 	path := w.finishedPath(w.intent)
 	note, err := readNote(path, finishedFormat)
-	if err != nil || note == "" || ch.showsData {
+	if err != nil || note == "" {
 		return err
 	}
 	version, err := strconv.ParseUint(note, 10, 64)

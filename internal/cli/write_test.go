@@ -236,6 +236,18 @@ func TestAnEditIsARepetitionOnlyWithTheSameEditor(t *testing.T) {
 	}
 }
 
+func TestAnEditThatAnotherCommandHasFinishedIsNotMadeAgain(t *testing.T) {
+	u := newLoneUser(t)
+	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+	t.Setenv("VISUAL", "sed -i s/192.0.2.1/192.0.2.11/")
+	u.leavePending("edit", "shop")
+	u.want(exitOK, "add", "shop", "www CNAME @")
+	if output := u.want(exitLost, "edit", "shop"); !strings.Contains(output, "as version 2") || strings.Contains(output, "Your text") {
+		t.Errorf("it should say what became of the first run, and open no editor:\n%s", output)
+	}
+	u.want(exitOK, "edit", "shop") // The owner has been told, and means it.
+}
+
 func TestARemovalThatAnotherCommandHasFinishedIsNotReportedAsUnwritten(t *testing.T) {
 	u := newUser(t)
 	u.want(exitOK, "claim", "shop", "www A 192.0.2.1")

@@ -9,9 +9,12 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/admit"
@@ -56,6 +59,19 @@ func TestServerRefusesNewerFilesAndLeavesThemAlone(t *testing.T) {
 	}
 	refuses(asOperator, "wal-0000000000000000")
 	refuses(asOperator, "evidence")
+}
+
+// A build that speaks protocol version 2 would call its peers liars for their scoped signatures, and would leave the keep to go out of date.
+// It reads the file of rosters at every start, in version 2.
+func TestADirectoryThatHasRunUnderThisBuildIsRefusedByAnEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := inproc.StartSimulated(t, inproc.Options{})
+		c.Stop(0)
+		earlier := disk.Format{Kind: "rosters", Version: 2}
+		if _, err := earlier.Read(c.Disks[0][0], codec.Func(func(*codec.Codec) {})); !errors.Is(err, disk.ErrUnknownFormat) || !strings.Contains(err.Error(), "version 3") {
+			t.Error("an earlier build would start on it:", err)
+		}
+	})
 }
 
 // A newer client sends a type of message that this release lacks, and then a GetRosters with one more field.

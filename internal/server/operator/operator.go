@@ -250,6 +250,10 @@ func (o *Operator) run(ctx context.Context) error {
 	if err := o.ledger.KeepSpare(); err != nil {
 		return err
 	}
+	// This is written even if there is no change, since its format keeps an earlier build from starting on what this one signs.
+	if err := members.SaveRosters(o.cfg.FS, o.verifier.Changes(0)); err != nil {
+		return err
+	}
 	disk.WarnOfAside(o.cfg.FS, o.cfg.Log)
 
 	fetcher := catchup.New(o.ledger, o.dialPeer, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)

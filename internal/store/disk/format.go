@@ -37,6 +37,8 @@ func Unreadable(err error) bool { return errors.Is(err, syscall.EIO) }
 type Format struct {
 	Kind    string
 	Version int
+	// Alike, unless it is zero, is an earlier version with the same layout, which is read too.
+	Alike int
 	// Protocol1 is the last version that was written under version 1 of the protocol, if the layout has changed since. Such a
 	// file is of another registry than any that this program can serve, and the error for it says so.
 	Protocol1 int
@@ -64,6 +66,11 @@ func (f Format) Check(name string, start []byte) error {
 	line := f.Line()
 	if bytes.HasPrefix(start, line) {
 		return nil
+	}
+	if f.Alike != 0 {
+		if err := (Format{Kind: f.Kind, Version: f.Alike}).Check(name, start); !errors.Is(err, ErrUnknownFormat) {
+			return err
+		}
 	}
 	start = start[:min(len(start), maxLine)]
 	var named Format

@@ -47,6 +47,19 @@ func TestWhatIsSavedIsLoaded(t *testing.T) {
 	}
 }
 
+func TestTheRostersOfAnEarlierBuildAreLoadedOrElseSetAside(t *testing.T) {
+	g, fs := stored(t)
+	earlier := disk.Format{Kind: "rosters", Version: 2}.Line()
+	fs.Put("rosters", string(earlier)+fs.Contents()["rosters"][len(earlier):])
+	if roster, _, err := load(g, fs); roster != 2 || err != nil {
+		t.Error(roster, err)
+	}
+	fs.Flip("rosters", 1)
+	if roster, _, err := load(g, fs); roster != 1 || err != nil {
+		t.Error("with a bad byte in the first line:", roster, err)
+	}
+}
+
 func TestUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	for _, name := range []string{"rosters", "evidence"} {
 		g, fs := stored(t)
