@@ -11,5 +11,3 @@
 **The cost.** The changes that the client knows already are copied too, once for each list.
 
 **Tried against it.** Every other caller of `Follow` was read for a list that is cut up. Those that give one change at a time read a ledger, or a plan for a rescue, which is refused if it has any rival.
-
-**What is left.** Nothing that is known.

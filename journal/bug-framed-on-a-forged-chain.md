@@ -16,4 +16,4 @@ An upgrade after a rescue was not tried.
 
 **A later attack** went round the scope with [a twin of a true rescue](bug-twin-of-a-rescue.md).
 
-**What is left.** What an operator signed on a forged chain under an earlier release still counts. An operator on a forged chain still does not leave it by itself.
+**What is left.** What an operator signed on a forged chain under an earlier release still counts, since old signatures must stay good. An operator on a forged chain does not leave it by itself, and [no rule could let it](../docs/threat-model.md#forged-branches).

@@ -8,8 +8,6 @@ version, it began to vote and to vouch for lookups from the forged ledger. So di
 **The fix.** A checkpoint from before a rescue is outdated. An operator has missed a rescue if its epoch is below the restart, whatever version its roster has. The fix costs nothing.
 
 **Tried against it.** Retired keys certified a change that had been signed and dropped, with the rescue's version, and forged an epoch under it above the restart. That got past the fix. So a checkpoint with the
-rescue's version must now also verify under the rescue's keys.
+rescue's version must now also verify under the rescue's keys. The operator then stayed out, which was [another bug](bug-deceived-above-a-rescue.md).
 
 **Tests.** The three in `rescued_test.go` of the simulator.
-
-**What is left.** In that last case the operator stayed out. [That is another bug](bug-deceived-above-a-rescue.md), and is fixed.

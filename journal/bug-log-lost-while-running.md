@@ -12,5 +12,3 @@
 
 The next start has been run since. In 400 random runs of the simulator, 25 logs lost files just as they were read again. In 20 cases the operator stopped, and all the runs settled with no violation.
 On real files, segments were deleted 2,455 times under a log that was being written, and no later start believed a log that lacked its last frame.
-
-**What is left.** Nothing that is known.

@@ -11,6 +11,4 @@ A certificate from under the lost change verified for a reader that knew of the 
 
 **The cost.** Verifiers accept less. No format changes, but the vectors from after a rescue now sign in its epoch.
 
-**Tried against it.** The vectors stand on either side of the restart's number, and the test that takes out each rule notices this one.
-
-**What is left.** An operator that had not heard of the rescue could be led by retired keys to sign under the lost change in an epoch of any number. [That is fixed too](bug-deceived-above-a-rescue.md).
+**Tried against it.** The vectors stand on either side of the restart's number, and the test that takes out each rule notices this one. A later attack went round the rule, with [an epoch above the rescue's](bug-deceived-above-a-rescue.md).

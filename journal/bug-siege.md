@@ -69,4 +69,4 @@ Those of the third are `TestACensoredNameIsReadThoughTheHonestAreSlowToReach` an
 Beside a mob of 64 addresses, an honest stranger that wants much gets a sixty-fifth of `reply_bytes`. An operator's own mirrors and gateways avoid that if they are certified or trusted.
 
 **What is left.** Liars can still end epochs, which [slows claims](bug-endless-epochs.md). And the default of `reply_bytes` follows the rules, not the link: under the default rules it is 55 MB/s, which is about all that the separate machines' links carried.
-So by arithmetic a mob could still fill such a link, unless its operator lowers the setting. That has not been run.
+So by arithmetic a mob could still fill such a link, unless its operator lowers the setting. That has not been run. It is [a limit](../docs/threat-model.md#overload-and-floods): no default suits every link, and a lower one would refuse lookups that a wide link can carry.

@@ -13,5 +13,3 @@
 **Tried against it.** Every other number and length that a caller can give was followed to the wire, by reading. Seats and shards are checked, records and envelopes are parsed first, and the rest is never sent.
 
 **A second reader** followed the numbers in lookups, updates and claims to the wire again, by reading, and found no other.
-
-**What is left.** Nothing that is known.

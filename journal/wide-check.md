@@ -81,7 +81,7 @@ No promise was broken. The longest step that P10 demanded took 5.5 s, and the sl
 | `spread-wipe` | 8.1% | `swamped` | 50% |
 
 `spread` and `spread-wipe` refused much more than with seed 3812, and `thieves` much less. That is one run of each, with a load that was short of processors.
-In `spread` all operators are killed just after one has been wiped, beside three liars, and five are paused 10 s later. No lookup was answered until that pause had ended, and **half were still refused when the load ended, 26 s after the restart**. With seed 3812 they came back after 7 s. The cause was not found.
+In `spread` all operators are killed just after one has been wiped, beside three liars, and five are paused 10 s later. No lookup was answered until that pause had ended, and **half were still refused when the load ended, 26 s after the restart**. With seed 3812 they came back after 7 s. [Later runs](#two-stalls-explained) suggest why.
 
 That reader also held the check against each promise, and found these gaps, which are now closed:
 
@@ -97,7 +97,26 @@ That reader also held the check against each promise, and found these gaps, whic
 None of the new checks has found a bug. [The gaps that are left](../docs/promises.md#where-a-check-is-weaker-than-its-promise) are listed with the promises.
 
 **A new client falls behind while the roster changes every few seconds.** In `years` with seed 4103, on cores that were short, 121 of the 388 lookups by clients with only the genesis file were refused at their deadline, and most of those that came after the 200th change. Old clients had 1.3% refused.
-Once the changes had stopped, a new client's first lookup took 0.4 s. With seed 4102, which got as far as change 146, it was 4 of 204. The cause was not found, and no check has a limit on it.
+Once the changes had stopped, a new client's first lookup took 0.4 s. With seed 4102, which got as far as change 146, it was 4 of 204. No check has a limit on it.
+
+## Two stalls, explained
+
+The logs of both runs were gone, so another reader made new ones with the same seeds, on two cores of an AMD EPYC machine. Both stalls came back, and neither showed a rule that was stuck.
+
+**After a power cut, fresh lookups wait for the log.** A restarted operator vouches for nothing until an epoch has ended, so each leader that is deposed on the way delays lookups too. In `spread` the nine honest operators that remember are all needed for that.
+If processors are short, honest leaders fall as well as lying ones, and the patience grows. The rolled-back operator may also still be out when another is wiped, which makes five faults.
+
+| Scale, shards | The rolled-back operator at the wipe | Fresh lookups after the restart |
+|---|---|---|
+| 0.03, one | Back | Returned after about 13 s, which held the start, four changes of leader, and the pause of five |
+| 0.03, two | Still out | None until the load ended. The epochs ended after 25 and 27 s, each with four changes of leader. One of those leaders had 10 s |
+| 0.05, two, with mirrors | Still out | None until the load ended. Both lost operators were back 44 s after the restart. Its logs were not kept |
+
+The load was short of processors in all three. None had a wrong answer, and each answered all of its final lookups.
+
+**A new client verifies every change since the genesis**, which takes 1.1 ms each, nearly half of it to check the sealing keys. All of the check's clients live in one process, which also verifies the whole chain for each proof that it gets by HTTP.
+By change 90 half of that process's time went on chains. A new client that came alone was mostly answered within a second, and six that came together took 5 s. Between changes 2 and 94, 15 of about 220 were refused, and the run was then interrupted. The process had a raised priority for its last three minutes.
+On the simulated clock, where work takes no time, twelve new clients among 230 changes were each answered within 3 ms. So the cause is work, which `genesis.rosters` does not spare, since that is verified too.
 
 ## What a restart costs
 

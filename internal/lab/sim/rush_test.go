@@ -32,6 +32,7 @@ type rush struct {
 	began    time.Duration
 	claims   []*claimant
 	rests    [roster.MaxSeats][roster.MaxSeats]rest // by city and seat
+	avoided  roster.Set                             // the seats that claimants keep away from
 	spoilt   roster.Set                             // the seats that find no share of a claim good
 }
 
@@ -137,7 +138,7 @@ func (c *claimant) isNew() bool { return c.number%4 == 0 }
 
 func (c *claimant) ask() {
 	at := slices.IndexFunc(c.seats, func(m *machine) bool {
-		return !c.asked.Has(m.seat) && (c.rests[m.seat].until <= c.now || c.rests[m.seat].freed > 0)
+		return !(c.asked | c.avoided).Has(m.seat) && (c.rests[m.seat].until <= c.now || c.rests[m.seat].freed > 0)
 	})
 	if c.failed = !c.done && c.holders == 0 && (at < 0 || c.now >= c.givesUp); c.done || c.failed || at < 0 {
 		return
@@ -257,6 +258,24 @@ func (r *rush) slowDown() {
 }
 
 func TestRushBesideASlowOperator(t *testing.T) { playRush(t, followers, (*rush).slowDown) }
+
+// Nobody can hold back what clients send to a link, and here that alone would fill it, so they keep away. What the peers send must then
+// shrink to fit, and claims must be saved all along.
+func TestRushBesideALinkThatFallsToATenth(t *testing.T) {
+	playRush(t, followers, func(r *rush) {
+		r.pass(4 * time.Second)
+		r.link[8], r.avoided = linkBytes/10, roster.Set(0).With(8)
+		for range 4 {
+			before := r.saved()
+			if r.pass(5 * time.Second); r.saved() == before {
+				r.violate("no claim has been saved for 5 s")
+			}
+		}
+		r.link[8], r.avoided = linkBytes, 0
+		r.pass(10 * time.Second)
+		r.mustBeWell()
+	})
+}
 
 // The liars give their receipts at once, and nothing else. So nine receipts come without the slow operator's.
 func TestRushBesideASlowOperatorAndFlatterers(t *testing.T) {
