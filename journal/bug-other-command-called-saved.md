@@ -10,7 +10,7 @@ A repeated `ark remove` that another command had finished said that nothing was 
 A command that finds no record to remove now looks for the note that its first run was finished.
 
 **The tests.** `TestACommandFromALaterVersionIsNotTakenForAnEarlierOne`, `TestADraftIsWrittenThoughTheSameChangeWasPending`, `TestAnEditIsARepetitionOnlyWithTheSameEditor` and `TestARemovalThatAnotherCommandHasFinishedIsNotReportedAsUnwritten`
-each fail without it. `TestARepeatedCommandMayNameTheVersionThatItWasMadeFrom` keeps what must stay.
+each fail without it. `TestARepeatedCommandMayNameTheVersionThatItWasMadeFrom` keeps what must stay. The tester's script now gives the right outcome in each case, three times in three.
 
 **The cost.** An edit that an earlier build has left pending is finished, and then the editor is opened.
 

@@ -7,7 +7,7 @@ The tool's repeated datagram was applied again, and undid the second update. Wit
 
 **The fix.** A server refuses all that was signed before it started. That alone would leave tools whose clocks are ahead, so it applies no update before the time of signing has come by its own clock. The file stays, for a clock that is set back.
 
-**The tests.** `TestAnUpdateIsNotAppliedAgainByAServerThatHasLostItsDirectory`, and `TestAnUpdateIsRefusedAfterARestartThoughTheClockHasBeenSetBack` for the file.
+**The tests.** `TestAnUpdateIsNotAppliedAgainByAServerThatHasLostItsDirectory`, and `TestAnUpdateIsRefusedAfterARestartThoughTheClockHasBeenSetBack` for the file. In the tester's script the repeated datagram now gets SERVFAIL, with an empty disk and with an old one, and the second update stands.
 
 **The cost.** An update from a tool whose clock is ahead waits for as long, and beyond ten seconds is refused with BADTIME, where five minutes were allowed. A tool whose clock is behind is refused for as long after each start. A start takes up to a second longer.
 The other whole cure was to refuse every update for five minutes after each start.

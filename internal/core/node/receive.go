@@ -29,12 +29,7 @@ func (n *Node) verify(m wire.Message) error {
 	case *wire.Batch:
 		return inEpoch(v.Batch(m.Batch))
 	case *wire.Pulse:
-		return each(m.Headers, func(h *cert.Header) error {
-			if err := v.Header(h); !errors.Is(err, cert.ErrRetired) {
-				return err
-			}
-			return nil
-		})
+		return each(m.Headers, func(h *cert.Header) error { return n.verifyHearsay(h, m.Roster) })
 	case *wire.Reports:
 		return each(m.Reports, n.verifyReport)
 	case *wire.Proposal:
@@ -81,6 +76,21 @@ func inEpoch(err error) error {
 		return nil
 	}
 	return err
+}
+
+// verifyHearsay takes a header from the pulse of a peer that knows the rosters up to some version. The operator's newest roster may be a
+// rival of the true one, which only a later change can show. So a peer that has one is no liar for a header that does not verify under it.
+func (n *Node) verifyHearsay(h *cert.Header, known uint64) error {
+	v := n.world.Verifier
+	newest := v.Roster().Version()
+	switch err := v.Header(h); {
+	case errors.Is(err, cert.ErrRetired):
+		return nil
+	case errors.Is(err, cert.ErrInvalid) && newest > 1 && h.Roster == newest && known > newest:
+		return cert.ErrUnknownRoster
+	default:
+		return err
+	}
 }
 
 func (n *Node) verifyReport(r *wire.Report) error {

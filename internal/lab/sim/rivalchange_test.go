@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -65,6 +67,28 @@ func TestAttackWithAHeaderUnderAForgedRoster(t *testing.T) {
 			}
 		}
 		w.pass(5 * time.Second)
+	})
+}
+
+// An operator holds a rival of the second roster, so no true header of that roster verifies there. Its peers show it such a header in
+// every pulse, if it has signed nothing since. It must not hang up on them, since the true changes come by the same connection.
+func TestAnOperatorWithARivalChangeDoesNotTakePeersThatKnowMoreForLiars(t *testing.T) {
+	play(t, usual(13, followers), func(w *world) {
+		w.await(w.absent)
+		claim := w.claimed("a.ark")
+		f, victim, honest := w.retire(setOf(4, 5, 7, 8, 10), w.forge(claim.Name, claim)), w.at(1), w.at(0).verifier
+		f.showRivalChange(victim, 6)
+		own := cert.NewBatch(honest.Scope(honest.RosterAt(2)), w.cast.keys[1], cert.Header{Roster: 2, Seat: 1, Number: 1}, []cert.Entry{{}}).Header
+		w.assume(honest.Header(own) == nil && victim.verifier.Header(own) != nil)
+		verdict := func(knows uint64) error {
+			return victim.node.Verify(&wire.Pulse{Run: 1, Serial: 1, Roster: knows, Headers: []*cert.Header{own}})
+		}
+		if err := verdict(honest.Roster().Version()); !errors.Is(err, node.ErrStale) {
+			w.violate("%v should pass over the pulse of an honest peer, and its verdict is: %v", victim, err)
+		}
+		if err := verdict(2); !errors.Is(err, cert.ErrInvalid) {
+			w.violate("%v lets a bad signature pass, though its sender knows no later roster: %v", victim, err)
+		}
 	})
 }
 

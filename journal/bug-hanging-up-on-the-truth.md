@@ -1,0 +1,12 @@
+# An operator with a rival change hung up on the peers that could correct it
+
+**How it showed.** Seed 10012420 of the simulator found it. An operator that had missed changes of roster was shown a rival of the next one, by retired keys. It then took an honest peer for a liar, because of a header in that peer's pulse.
+A server closes such a connection, and the true changes come by the same one. It has not been shown on real processes.
+
+**The cause.** Since [signatures cover their roster's record](bug-framed-on-a-forged-chain.md), no true header of a version verifies under a rival of it. Before, that was so only for the seat whose key differed.
+
+**The fix.** A header that fails under the operator's newest roster is no lie, if the pulse names a later roster. The pulse is passed over, as one is that has a header of an unknown roster, so it counts as no answer.
+
+**The test.** `TestAnOperatorWithARivalChangeDoesNotTakePeersThatKnowMoreForLiars` in the simulator. The seed passes too, and the referee has no new excuse.
+
+**The cost.** After a change of roster, a liar can put a bad signature into a pulse and keep its connection. It is charged for the signature as before.
