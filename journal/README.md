@@ -310,6 +310,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [edit-applied-twice](bug-edit-applied-twice.md) | A scripted `ark edit` that was run again made its change twice |
 | [going-back](bug-going-back.md) | Going back to d98578b could stop the registry, then or at the next upgrade |
 | [hanging-up-on-the-truth](bug-hanging-up-on-the-truth.md) | An operator with a rival change hung up on the peers that could correct it |
+| [apply-crash-called-restore](bug-apply-crash-called-restore.md) | A crash in `ark rescue apply` was taken for a restore |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 

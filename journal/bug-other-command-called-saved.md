@@ -12,6 +12,9 @@ A command that finds no record to remove now looks for the note that its first r
 **The tests.** `TestACommandFromALaterVersionIsNotTakenForAnEarlierOne`, `TestADraftIsWrittenThoughTheSameChangeWasPending`, `TestAnEditIsARepetitionOnlyWithTheSameEditor` and `TestARemovalThatAnotherCommandHasFinishedIsNotReportedAsUnwritten`
 each fail without it. `TestARepeatedCommandMayNameTheVersionThatItWasMadeFrom` keeps what must stay. The tester's script now gives the right outcome in each case, three times in three.
 
+**Tried against it.** A second tester found [the edit that was made twice](bug-edit-applied-twice.md), and that a command which added `--force` was still called saved while the name held a later writer's data.
+The pending file now says whether it was forced. A command that adds the flag finishes that write, and then finds its data in place, or stops once with exit code 3: `TestACommandThatAddsForceIsNeitherCalledSavedNorMadeTwice`.
+
 **The cost.** An edit that an earlier build has left pending is finished, and then the editor is opened.
 
 **What cannot be told apart.** An editor whose command line is the same, but which would do something else the second time, looks like a repetition. Running it again would make a true repetition's change twice.

@@ -245,6 +245,7 @@ type pending struct {
 	Claim        bool `json:"claim,omitempty"`
 	ReplacesData bool `json:"replaces_data,omitempty"`
 	Redoable     bool `json:"redoable,omitempty"`
+	Forced       bool `json:"forced,omitempty"`
 }
 
 func (w *writer) path(file string) string { return w.namePath(w.client.Verifier(), w.target, file) }
@@ -294,7 +295,8 @@ func (w *writer) resume() (done bool, err error) {
 		return false, fmt.Errorf("%s: %w", w.path("pending"), err)
 	}
 	w.notef("finishing an earlier write of %s version %d", signed.Name, signed.Version)
-	repeated := earlier.Intent == w.intent && w.flags.mayRepeat(signed.Version)
+	// Whoever adds --force may have seen what has come of the earlier run, and mean to replace that.
+	repeated := earlier.Intent == w.intent && w.flags.mayRepeat(signed.Version) && (earlier.Forced || !w.flags.base.force)
 	if !repeated && w.followsNothing(signed) {
 		w.notef("that write follows a version which the registry does not have, so it is dropped")
 		return false, w.forget()
@@ -372,7 +374,7 @@ func (w *writer) remember(signed *record.Record) error {
 	if w.resuming {
 		return nil
 	}
-	err := files.WriteJSON(files.Replace, w.path("pending"), pending{pendingFormat, w.intent, signed.Bytes(), w.claiming, w.replacesData, w.redoable})
+	err := files.WriteJSON(files.Replace, w.path("pending"), pending{pendingFormat, w.intent, signed.Bytes(), w.claiming, w.replacesData, w.redoable, w.flags.base.force})
 	if err != nil {
 		return fail(exitError, "nothing was sent, since the signed record cannot be stored: %w", err)
 	}

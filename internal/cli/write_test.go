@@ -206,6 +206,23 @@ func TestARepeatedCommandMayNameTheVersionThatItWasMadeFrom(t *testing.T) {
 	}
 }
 
+// The command may be a repetition, so its change is not made again. It may also be a new one, so it must not be called saved.
+func TestACommandThatAddsForceIsNeitherCalledSavedNorMadeTwice(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	u.leavePending("set", "shop", "@ A 192.0.2.1", "--from", "1")
+	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
+	first := must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, []byte("@ A 192.0.2.1\n"), key))
+	must(c.Set(t.Context(), first.Certified.Record, []byte("@ A 192.0.2.2\n"), key))
+	if output := u.want(exitLost, "set", "shop", "@ A 192.0.2.1", "--force"); !strings.Contains(output, "as version 2") {
+		t.Errorf("it does not say what became of the first run:\n%s", output)
+	}
+	u.leavePending("set", "shop", "@ A 192.0.2.1", "--force")
+	if output := u.want(exitOK, "set", "shop", "@ A 192.0.2.1", "--force"); !strings.Contains(output, "Saved: shop.ark version 4") {
+		t.Errorf("a true repetition does not report its first run's outcome:\n%s", output)
+	}
+}
+
 func TestADraftIsWrittenThoughTheSameChangeWasPending(t *testing.T) {
 	u := newUser(t)
 	u.want(exitOK, "claim", "shop")

@@ -75,7 +75,6 @@ type Dir struct {
 	key      record.PublicKey
 	records  *records
 	progress *os.File // from Begin on
-	noted    bool     // a note that was written since Begin is durable
 }
 
 // Open takes over a data directory that the caller has locked, and locks its keep. If the directory has been restored, it sets the
@@ -189,12 +188,36 @@ func (d *Dir) noteKey(change func(*keyRecord)) error {
 
 // Open opens a file of the data directory. Whenever a segment of the log is synced, the keep is told.
 func (d *Dir) Open(name string) (disk.File, error) {
-	f, err := d.Dir.Open(name)
 	first, ok := wal.Segment(name)
-	if err != nil || !ok || d.progress == nil {
-		return f, err
+	if !ok || d.progress == nil {
+		return d.Dir.Open(name)
+	}
+	if err := d.forgetLogIfGone(); err != nil {
+		return nil, err
+	}
+	f, err := d.Dir.Open(name)
+	if err != nil {
+		return nil, err
 	}
 	return &segment{f, d, position{segment: first, born: birth(filepath.Join(d.records.Data, name))}}, nil
+}
+
+// forgetLogIfGone must come before a log is begun afresh. After a crash, the keep's note of the one before would otherwise accuse it.
+func (d *Dir) forgetLogIfGone() error {
+	names, err := d.List()
+	if err != nil || slices.ContainsFunc(names, func(name string) bool { _, ok := wal.Segment(name); return ok }) {
+		return err
+	}
+	return errors.Join(d.note(position{}), d.progress.Sync())
+}
+
+// note tells the keep how far the log has got. It is not synced.
+func (d *Dir) note(reached position) error {
+	note, err := progressFormat.Encode(&progress{d.records.stamp.run, reached})
+	if err == nil {
+		_, err = d.progress.WriteAt(note, 0)
+	}
+	return err
 }
 
 type segment struct {
@@ -204,19 +227,11 @@ type segment struct {
 }
 
 // Sync writes the note without syncing it, which would make every vote wait for a second disk. So the note outlives the process, but a
-// power cut may put it back by as long as the system takes to write it. Only a run's first note is synced: the log may have been
-// begun afresh, and the note of the one before would then accuse it.
+// power cut may put it back by as long as the system takes to write it.
 func (s *segment) Sync() error {
 	if err := s.File.Sync(); err != nil {
 		return err
 	}
 	s.size = uint64(s.Size())
-	note, err := progressFormat.Encode(&progress{s.dir.records.stamp.run, s.position})
-	if err == nil {
-		_, err = s.dir.progress.WriteAt(note, 0)
-	}
-	if err == nil && !s.dir.noted {
-		s.dir.noted, err = true, s.dir.progress.Sync()
-	}
-	return err
+	return s.dir.note(s.position)
 }

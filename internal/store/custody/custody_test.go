@@ -315,6 +315,19 @@ func TestALogThatIsBegunAfreshIsNotHeldToTheOneBefore(t *testing.T) {
 	m.wantFrames(1)
 }
 
+func TestALogThatIsBegunAfreshAndCutOffIsNotTakenForARestore(t *testing.T) {
+	m := newMachine(t)
+	m.run(3)
+	m.check(m.do(func(d *Dir) error {
+		m.check(errors.Join(d.Begin(), wal.Discard(d)))
+		created, err := d.Open(wal.SegmentName(0))
+		return errors.Join(err, created.Close())
+	}))
+	if found, err := Inspect(m.Paths, m.key); err != nil || found.Restored != "" {
+		t.Errorf("the directory is taken for restored, since %q: %v", found.Restored, err)
+	}
+}
+
 // A directory in the place of a new file stops a step just where a full disk or a power cut would.
 func TestAStepThatFailsAtAnyWriteCostsNothingAndExcusesNothing(t *testing.T) {
 	steps := map[string]func(*Dir) error{
