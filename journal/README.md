@@ -311,6 +311,11 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [going-back](bug-going-back.md) | Going back to d98578b could stop the registry, then or at the next upgrade |
 | [hanging-up-on-the-truth](bug-hanging-up-on-the-truth.md) | An operator with a rival change hung up on the peers that could correct it |
 | [apply-crash-called-restore](bug-apply-crash-called-restore.md) | A crash in `ark rescue apply` was taken for a restore |
+| [serial-reused](bug-serial-reused.md) | Two zones had one serial, and a secondary stayed wrong |
+| [claim-repeated](bug-claim-repeated.md) | A repeated claim took back a released name, or was called lost |
+| [capital-sharp-s](bug-capital-sharp-s.md) | The page and the command took one spelling for two names |
+| [partial-zone-file](bug-partial-zone-file.md) | A killed `ark zone --out` left part of a zone |
+| [watch-skipped-versions](bug-watch-skipped-versions.md) | `ark watch` never went back for the versions that it had skipped |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 

@@ -7,7 +7,7 @@
 **The fix.** It leaves a note of the other's intent. If the repeated command would change anything, it writes nothing, says which version it was saved as, and exits with 3. It does so once, since the owner may mean to make the change again.
 
 **Tried against it.** The first cure covered only `set`, `edit` and `revert`. A repeated `remove` still erased a later record, a repeated `add` brought back a removed one, and a repeated `release` gave up a name that had been claimed again.
-The rule now holds for every change but a claim. [An `edit`](bug-edit-applied-twice.md) was the last to be covered.
+The rule now holds for every change. [An `edit`](bug-edit-applied-twice.md) and [a claim](bug-claim-repeated.md) were the last to be covered.
 
 **The tests.** `TestACommandThatAnotherHasFinishedIsNotAppliedAgain` and `TestACommandThatAnotherHasFinishedSucceedsIfItsChangeStillStands`.
 

@@ -936,3 +936,4 @@ A verdict is by reading unless it says what was run.
 | `TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger` has its old script back, as a fourth case | That case [is fixed](bug-deceived-above-a-rescue.md). Every case now also demands that a batch signed in the forged epoch does not verify |
 | The mutation "trimming a mark that a resumption has brought back" has a third edit | A leap now trims too, which also stops that attack. `TestFramesThatAreReadAgainAreGivenUpNoLonger` fails with the first edit alone |
 | Two cases of `TestNsupdate` expect the comment "; spare" on a line that is written again | They had demanded [its loss](bug-comment-lost-with-a-ttl.md) |
+| The tests of `internal/gateway/primary` leave out the TXT record at the apex when they compare zones, as they do the SOA. One write's increment may have 6 other records, where it was 10 with its four SOA records | That record is [the edition's tag](bug-serial-reused.md), and differs each time |

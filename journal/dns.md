@@ -91,6 +91,14 @@ already; so `resolve` only walks down from an owner's delegation, and passes the
 own names, which is what keeps an upstream or an owner's server from speaking for the registry. It does not validate an owner's signed
 zone. That is the largest thing missing.
 
+## Answers that did not come through Unbound
+
+A tester of the clients put random records through Unbound 1.17.1, and 27 of 9,093 answers differed from the gateway's. None of those that were looked into was a bad signature or denial. For a control, Knot signed the same zone for a second Unbound.
+
+- **DS queries with no reply.** Unbound looks for the parent with about 15 queries in turn, each a fresh lookup. With eight clients on its ten places for TCP it hangs up after 200 ms. That lost 12 of 4,737 answers from the gateway, and none of those from Knot, which is quicker.
+  With `incoming-num-tcp: 200` it lost none of 4,641. Asked one at a time, such queries validate.
+- **CNAME and DNAME queries under a DNAME** give SERVFAIL, and a CNAME query for a dangling alias gives NXDOMAIN. Unbound does the same with Knot's zone, and delv validates the gateway's answers.
+
 ## Zone transfers
 
 The usual primary keeps the zone and a journal of changes in memory. The ledger is already such a journal, so an edition of the zone is just

@@ -39,6 +39,10 @@ func Canonical(name string) (string, error) {
 	if CheckName(name) == nil {
 		return name, nil
 	}
+	// UTS #46 mapped this letter to "ss" until Unicode 15.0, and to "ß" since, so two clients could take it for different names.
+	if strings.ContainsRune(name, 'ẞ') {
+		return "", fmt.Errorf(`%w %q: write "ß" or "ss" in place of "ẞ", which may mean either`, ErrBadName, name)
+	}
 	ascii, err := idna.Lookup.ToASCII(strings.TrimSuffix(name, "."))
 	if err != nil {
 		return "", fmt.Errorf("%w %q: use letters, digits and inner hyphens, or a valid international name", ErrBadName, name)

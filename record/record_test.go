@@ -30,6 +30,7 @@ func TestCanonical(t *testing.T) {
 		// UTS #46 allows these, and IDNA2008 does not: symbols, an ignorable mark, old Hangul, and signs out of their context.
 		"😀": "", "xn--e28h.ark": "", "☃": "", "a€": "", "a\u20d0": "", "\u1100": "", "ب\u0640ب": "", "a·b": "", "a・b": "",
 		"col·legi": "xn--collegi-xma.ark", "〇": "xn--w6j.ark",
+		"STRAẞE": "", // Versions of Unicode disagree about what that maps to.
 	} {
 		got, err := Canonical(typed)
 		if want == "" && !errors.Is(err, ErrBadName) || want != "" && (err != nil || got != want) {

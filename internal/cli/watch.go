@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -52,6 +53,7 @@ type watched struct {
 	digest     record.Digest  // of that version, if it has not been read and the home has noted one
 	rescue     uint64         // the last rescue before that version was seen, if it has not been read
 	unreadable bool
+	beforeGap  *watched // what had been reported when the history could first not be read, until it can
 }
 
 // isLast reports whether nothing tells r from the version that was last reported.
@@ -135,23 +137,38 @@ func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, 
 	}
 	if !w.started || newest.Version <= w.version {
 		w.started, w.version, w.last = true, newest.Version, newest
+	}
+	if w.beforeGap == nil && (newest.Version == w.version || newest.Follows(w.last) == nil) {
+		a.reportLater(w, newest)
 		return nil
 	}
-	versions := []*record.Record{newest}
-	var historyErr error
-	if newest.Follows(w.last) != nil {
-		ctx, cancel := context.WithTimeout(ctx, a.timeout)
-		defer cancel()
-		var history []*record.Record
-		history, historyErr = c.History(ctx, w.name)
-		// A thief could make the history too long to read, so the newest version is reported without it if need be.
-		if historyErr == nil {
-			versions = history
-		}
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	history, err := c.History(ctx, w.name)
+	if err != nil {
+		// A thief could make the history too long to read, so the newest version is reported without it for now.
+		w.beforeGap = cmp.Or(w.beforeGap, new(*w))
+		a.reportLater(w, newest)
+		return err
 	}
-	if w.version > 0 && historyErr == nil && newest.Follows(w.last) != nil && !slices.ContainsFunc(versions, w.isLast) {
+	a.reportIfAbsent(w, history)
+	if before := w.beforeGap; before != nil { // The versions since then are all reported, so that the last event is the newest.
+		w.version, w.last, w.digest, w.beforeGap = before.version, before.last, before.digest, nil
+		a.reportIfAbsent(w, history)
+	}
+	a.reportLater(w, history...)
+	return nil
+}
+
+// reportIfAbsent reports the last version as given up, unless the name's history has it.
+func (a *app) reportIfAbsent(w *watched, history []*record.Record) {
+	if w.version > 0 && !slices.ContainsFunc(history, w.isLast) {
 		a.reportGivenUp(w, givenUp)
 	}
+}
+
+// reportLater reports those of some versions, which are in order, that come after the last.
+func (a *app) reportLater(w *watched, versions ...*record.Record) {
 	for _, r := range versions {
 		if r.Version > w.version {
 			a.reportVersion(w.last, r)
@@ -159,7 +176,6 @@ func (a *app) reportVersions(ctx context.Context, c *client.Client, w *watched, 
 		}
 		w.last = r
 	}
-	return historyErr
 }
 
 const givenUp = "given up in a rescue, or forged by retired keys"
@@ -171,7 +187,7 @@ func (a *app) reportGivenUp(w *watched, event string) {
 		s.Record = viewRecord(w.last)
 	}
 	a.report(s, func() { a.printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, w.version, s.Event) })
-	w.version, w.last = 0, nil
+	w.version, w.last, w.beforeGap = 0, nil, nil
 }
 
 // reportVersion reports r, given the newest earlier version that is known, or nil.

@@ -72,3 +72,31 @@ func TestWatchReportsARescueAfterWhichTheNameHasMovedOn(t *testing.T) {
 func TestANameThatTheTablesRejectCanBeWatched(t *testing.T) {
 	newUser(t).watchOnce("xn--a.ark")
 }
+
+// The name is given away and comes back between two looks, and at the second its history cannot be read.
+func TestWatchGoesBackForVersionsThatItCouldNotRead(t *testing.T) {
+	u := newUser(t)
+	c, mine, thief := u.cluster.Client(), record.GenerateKey(), record.GenerateKey()
+	first := must(c.Claim(t.Context(), "shop", record.Sole(mine.Public()), nil, mine)).Certified.Record
+	stolen := must(c.Transfer(t.Context(), first, record.Sole(thief.Public()), mine)).Certified.Record
+	newest := must(c.Transfer(t.Context(), stolen, first.Owner, thief)).Certified.Record
+
+	var output strings.Builder
+	a, w := &app{stdout: &output}, &watched{name: "shop.ark", started: true, version: 1, last: first}
+	for _, look := range []struct {
+		timeout  time.Duration
+		versions string
+		readable bool
+	}{{0, "3", false}, {0, "", false}, {time.Minute, "23", true}, {0, "", true}} {
+		output.Reset()
+		a.timeout = look.timeout
+		err := a.reportVersions(t.Context(), c, w, newest)
+		var versions string
+		for _, after := range strings.Split(output.String(), "shop.ark version ")[1:] {
+			versions += after[:1]
+		}
+		if versions != look.versions || (err == nil) != look.readable {
+			t.Fatalf("%+v: %v\n%s", look, err, &output)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -93,6 +94,11 @@ func (w *writer) carryOut(ch change, keys []record.Signer) error {
 func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 	w.claiming, w.redoable = ch.Verb == claim, mayRedo
 	w.replacesData = ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData
+	if ch.Verb == claim {
+		if done, err := w.concludeFinishedClaim(ch, keys); done || err != nil {
+			return err
+		}
+	}
 	from, err := w.base(ch)
 	if err != nil {
 		return err
@@ -231,7 +237,6 @@ type writer struct {
 	replacesData bool // the write's data owes nothing to the version before
 	redoable     bool // the change is made again if another write comes first
 	resuming     bool // the record being sent is an earlier command's, so it may have left already
-	claimSaved   bool // this command has finished an earlier run of the same claim, which is saved
 }
 
 const pendingFormat = "ark/pending/1"
@@ -246,6 +251,8 @@ type pending struct {
 	ReplacesData bool `json:"replaces_data,omitempty"`
 	Redoable     bool `json:"redoable,omitempty"`
 	Forced       bool `json:"forced,omitempty"`
+	// A claim always starts with version 1. If the home had that version's certificate beforehand, a match is an older claim's doing.
+	AlreadyKept bool `json:"already_kept,omitempty"`
 }
 
 func (w *writer) path(file string) string { return w.namePath(w.client.Verifier(), w.target, file) }
@@ -306,16 +313,15 @@ func (w *writer) resume() (done bool, err error) {
 	switch {
 	case err != nil:
 		return false, err
-	// A claim is made again in any case, since its certificate does not say whether the name is still the claimant's.
-	// So is a change that may be redone, if it has lost.
+	// A claim goes on in any case, since its certificate does not say whether the name is still the claimant's.
+	// So does a change that may be redone, if it has lost.
 	case repeated && !earlier.Claim && !(earlier.Redoable && result == lost):
 		return true, w.finish(result, certified)
 	}
-	w.claimSaved = repeated && result == saved
 	w.notef("that write was %s", result)
 	_, err = w.keep(result, certified)
 	w.resuming, w.replacesData = false, false
-	if err == nil && result == saved && !earlier.Claim {
+	if err == nil && result == saved && !earlier.AlreadyKept {
 		err = writeNote(w.finishedPath(earlier.Intent), finishedFormat, fmt.Append(nil, signed.Version))
 	}
 	return false, errors.Join(err, w.forget())
@@ -324,6 +330,7 @@ func (w *writer) resume() (done bool, err error) {
 const finishedFormat = "ark/finished/1"
 
 // finishedPath names the note that a command's pending write has been finished by another command, and as which version.
+// A claim that finishes its own earlier run leaves one too, until it has found out who has the name now.
 func (w *writer) finishedPath(intent record.Digest) string {
 	return w.path(fmt.Sprintf("finished-%.16s", intent))
 }
@@ -331,20 +338,54 @@ func (w *writer) finishedPath(intent record.Digest) string {
 // checkNotFinished stops a command that is run again after another has finished its write. It would otherwise make the change a
 // second time, and undo what the other wrote. It stops the command only once, since the owner may mean to do just that.
 func (w *writer) checkNotFinished(ch change) error {
+	version, err := w.finishedAs()
+	if err != nil || version == 0 {
+		return err
+	}
+	if err := os.Remove(w.finishedPath(w.intent)); err != nil {
+		return err
+	}
+	return fail(exitLost, "nothing more was written: an earlier run of this command is saved, as version %d of %s, and other commands have written since.\n"+
+		"See \"ark history %[2]s\". To make the change once more, run this again.", version, ch.Name)
+}
+
+// finishedAs returns the version that an earlier run of this command is noted to have been saved as, or else 0.
+func (w *writer) finishedAs() (uint64, error) {
 	path := w.finishedPath(w.intent)
 	note, err := readNote(path, finishedFormat)
 	if err != nil || note == "" {
-		return err
+		return 0, err
 	}
 	version, err := strconv.ParseUint(note, 10, 64)
-	if err == nil && !w.flags.mayRepeat(version) {
-		return nil
+	if err != nil {
+		return 0, fmt.Errorf("%s is damaged. See \"ark history %s\" for what is saved, and then remove that file", path, w.target)
 	}
-	if err := os.Remove(path); err != nil {
-		return err
+	if !w.flags.mayRepeat(version) {
+		return 0, nil
 	}
-	return fail(exitLost, "nothing more was written: an earlier run of this command is saved, as version %s of %s, and other commands have written since.\n"+
-		"See \"ark history %[2]s\". To make the change once more, run this again.", note, ch.Name)
+	return version, nil
+}
+
+// concludeFinishedClaim reports on a claim of which an earlier run is saved. Claiming again would take back a name that has been
+// released since, and call the claim lost if the name has been given away. The lookup reveals nothing, for that run is certified.
+func (w *writer) concludeFinishedClaim(ch change, keys []record.Signer) (done bool, err error) {
+	version, err := w.finishedAs()
+	if err != nil || version == 0 {
+		return false, err
+	}
+	current, err := w.client.Lookup(w.ctx, w.target)
+	if err != nil {
+		return true, fail(exitUnknown, "outcome unknown: the claim is saved as version %d, but who has %s now cannot be read.\n(%v)\n"+
+			"Run the same command again. That is safe.", version, w.target, err)
+	}
+	switch now := current.Record; {
+	case now == nil || now.Version < version: // A rescue has given that run up.
+		return false, files.Remove(w.finishedPath(w.intent))
+	case now.Owner.Equal(ch.Owner) && bytes.Equal(now.Data, ch.Data):
+		w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
+		return true, w.conclude(&client.Outcome{Certified: current.Certified(), Unchanged: now.Version > version}, nil)
+	}
+	return true, w.checkNotFinished(ch)
 }
 
 // save sends a record that is already signed. The one before it may be nil; otherwise it spares the client a lookup.
@@ -374,7 +415,11 @@ func (w *writer) remember(signed *record.Record) error {
 	if w.resuming {
 		return nil
 	}
-	err := files.WriteJSON(files.Replace, w.path("pending"), pending{pendingFormat, w.intent, signed.Bytes(), w.claiming, w.replacesData, w.redoable, w.flags.base.force})
+	_, err := os.Stat(w.certificatePath(signed.Version))
+	alreadyKept := w.claiming && signed.Version == 1 && err == nil
+	err = files.WriteJSON(files.Replace, w.path("pending"), pending{
+		pendingFormat, w.intent, signed.Bytes(), w.claiming, w.replacesData, w.redoable, w.flags.base.force, alreadyKept,
+	})
 	if err != nil {
 		return fail(exitError, "nothing was sent, since the signed record cannot be stored: %w", err)
 	}
@@ -404,7 +449,7 @@ func (w *writer) interpret(ended *client.Outcome, err error) (outcome, *cert.Cer
 		return lost, rival.Certified, nil
 	case refused != nil && !refused.Temporary():
 		return "", nil, errors.Join(refusal(refused), w.forget())
-	case refused != nil && !w.resuming && !w.claimSaved:
+	case refused != nil && !w.resuming:
 		return "", nil, errors.Join(fail(exitUnavailable, "nothing was written: %w\nSee \"ark status\", and try again.", err), w.forget())
 	}
 	return "", nil, fail(exitUnknown, "outcome unknown: %s version %d may be saved, or may be yet.\n(%v)\n"+
@@ -436,8 +481,12 @@ func (w *writer) keep(result outcome, certified *cert.Certified) (path string, e
 		w.noteSeen(v, r)
 	}
 	w.noteIfMine(v, r)
-	path = w.path(fmt.Sprintf("%d.cert", r.Version))
+	path = w.certificatePath(r.Version)
 	return path, writeCertificate(v, path, certified)
+}
+
+func (w *writer) certificatePath(version uint64) string {
+	return w.path(fmt.Sprintf("%d.cert", version))
 }
 
 // forget must outlast a power cut, or the next command would send a record of which the owner was told that nothing was written.

@@ -276,3 +276,46 @@ func TestARemovalThatAnotherCommandHasFinishedIsNotReportedAsUnwritten(t *testin
 	u.want(exitOK, "add", "shop", "www A 192.0.2.3")
 	u.want(exitOK, "remove", "shop", "www")
 }
+
+func TestAClaimThatAnotherCommandHasFinishedIsNeitherMadeAgainNorCalledLost(t *testing.T) {
+	for other, next := range map[string]exit{
+		"release shop --yes": exitOK,
+		"transfer shop --yes --to " + record.GenerateKey().Public().Checksummed(): exitLost,
+	} {
+		t.Run(strings.Fields(other)[0], func(t *testing.T) {
+			u := newUser(t)
+			u.leavePending("claim", "shop")
+			u.want(exitOK, strings.Fields(other)...)
+			u.want(exitUnknown, "claim", "shop", "--timeout", "1ns") // A run that gets nowhere must not use up the warning.
+			if output := u.want(exitLost, "claim", "shop"); !strings.Contains(output, "is saved, as version 1") {
+				t.Errorf("it does not say what became of the first run:\n%s", output)
+			}
+			if now := must(u.cluster.Client().Lookup(t.Context(), "shop")).Record; now.Version != 2 {
+				t.Errorf("the name is at version %d", now.Version)
+			}
+			u.want(next, "claim", "shop") // The owner has been told, and means it.
+		})
+	}
+}
+
+func TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine(t *testing.T) {
+	u := newUser(t)
+	u.leavePending("claim", "shop")
+	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
+	claimed := must(c.Claim(t.Context(), "shop", record.Sole(key.Public()), nil, key)).Certified.Record
+	must(c.Release(t.Context(), claimed, key))
+	if output := u.want(exitLost, "claim", "shop"); !strings.Contains(output, "is saved, as version 1") {
+		t.Errorf("it does not say what became of the first run:\n%s", output)
+	}
+}
+
+// The second claim starts by sending the first one's very record, whose certificate must not pass for its own.
+func TestARepeatedClaimOfAReleasedNameIsNotTakenForTheClaimBefore(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	u.want(exitOK, "release", "shop", "--yes")
+	u.leavePending("claim", "shop")
+	if output := u.want(exitOK, "claim", "shop"); !strings.Contains(output, "Saved: shop.ark version 3") {
+		t.Error(output)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/internal/cli/config"
+	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/gateway/primary"
 	"github.com/ark-registry/ark/internal/gateway/resolve"
 	"github.com/ark-registry/ark/internal/gateway/zone"
@@ -104,7 +105,7 @@ NOTIFY. What they serve is authentic, but nothing proves it fresh. docs/dns.md h
 
 func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 	if f.Interval < time.Second {
-		return errors.New("--interval must be at least 1s, or the serial would outrun the clock")
+		return errors.New("--interval must be at least 1s, since the serial counts seconds")
 	}
 	f.Top, err = f.top.parse()
 	if err != nil {
@@ -146,12 +147,9 @@ func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 }
 
 func (a *app) zoneFile(ctx context.Context, path string, top zone.Top) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	if err != nil {
+	// Part of a zone would load, and deny the rest of the names, so the file gets its name only when it is whole.
+	if err := files.CreateFrom(path, func(to io.Writer) error { return a.exportZone(ctx, to, top) }, 0o644); err != nil {
 		return explainExists(err)
-	}
-	if err := errors.Join(a.exportZone(ctx, f, top), f.Close()); err != nil {
-		return errors.Join(err, os.Remove(path)) // part of a zone would deny the rest of the names
 	}
 	a.report(map[string]any{"file": path}, func() { a.printf("Wrote %s.", path) })
 	return nil

@@ -29,6 +29,8 @@ export const soundKeys = (keys) => new Set(keys).size === keys.length && !keys.s
 /** Turns what a person typed into the form that records carry, or null if it is not a name. */
 export function canonical(typed) {
   const label = typed.replace(/\.$/, '').replace(/\.ark$/i, '');
+  // UTS #46 mapped the capital sharp s to "ss" until Unicode 15.0, and to the small one since, so clients could take it for different names.
+  if (label.includes('\u1e9e')) return null;
   // The URL parser applies UTS #46. It would also find a host inside other text, so ASCII punctuation is kept from it.
   const url = `http://${label}.ark`;
   if (!/^(?:[a-zA-Z0-9-]|\P{ASCII})+$/u.test(label) || !URL.canParse(url)) return null;

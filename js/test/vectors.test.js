@@ -28,5 +28,5 @@ for (const name of ['signed by 2 of 3', 'the second of 3 winners', 'an old versi
 test('what people type', () => {
   const names = { example: 'example.ark', 'Example.ARK.': 'example.ark', ark: 'ark.ark', 123: '123.ark', Bücher: 'xn--bcher-kva.ark', faß: 'xn--fa-hia.ark' };
   for (const [typed, name] of Object.entries(names)) assert.equal(canonical(typed), name);
-  for (const typed of ['', '.ark', 'a.b', 'a。b', 'a b', '-a', 'a_b', 'ab--c', 'a@b', 'a.ark/b', '%61', 'a'.repeat(64)]) assert.equal(canonical(typed), null, typed);
+  for (const typed of ['', '.ark', 'a.b', 'a。b', 'a b', '-a', 'a_b', 'ab--c', 'a@b', 'a.ark/b', '%61', 'STRAẞE', 'a'.repeat(64)]) assert.equal(canonical(typed), null, typed);
 });

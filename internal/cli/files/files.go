@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/ark-registry/ark/internal/store/disk"
 )
@@ -14,6 +16,14 @@ import (
 // Create durably writes a new file. If there is one already, the error is fs.ErrExist and the file is untouched.
 func Create(path string, data []byte, perm os.FileMode) error {
 	return write(path, data, perm, placeNew(os.Link))
+}
+
+// CreateFrom is Create for contents that take long to make. It does not call fill if the path is taken already.
+func CreateFrom(path string, fill func(io.Writer) error, perm os.FileMode) error {
+	if _, err := os.Lstat(path); err == nil {
+		return &os.PathError{Op: "write", Path: path, Err: syscall.EEXIST}
+	}
+	return writeFrom(path, fill, perm, placeNew(os.Link))
 }
 
 // placeNew returns a way to give a file a name that is not taken. A hard link does that in one step, but the FAT of a USB stick has
@@ -70,6 +80,14 @@ func CheckUpdate(path string, recognise func(old []byte) bool) error {
 }
 
 func write(path string, data []byte, perm os.FileMode, place func(from, to string) error) error {
+	fill := func(to io.Writer) error {
+		_, err := to.Write(data)
+		return err
+	}
+	return writeFrom(path, fill, perm, place)
+}
+
+func writeFrom(path string, fill func(io.Writer) error, perm os.FileMode, place func(from, to string) error) error {
 	dir := filepath.Dir(path)
 	if err := MakeDir(dir); err != nil {
 		return err
@@ -79,7 +97,7 @@ func write(path string, data []byte, perm os.FileMode, place func(from, to strin
 		return err
 	}
 	defer os.Remove(temp.Name())
-	_, err = temp.Write(data)
+	err = fill(temp)
 	_ = temp.Chmod(perm) // FAT has no permissions either. Anywhere else, a failure leaves the file to its owner alone.
 	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
 		return err

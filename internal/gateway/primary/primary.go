@@ -7,6 +7,7 @@ package primary
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -54,6 +55,7 @@ type Config struct {
 // An edition is the zone under one serial.
 type edition struct {
 	serial      serial
+	tag         string                      // random, and so unlike that of any other zone which has had this serial
 	checkpoints []*cert.CertifiedCheckpoint // by shard
 }
 
@@ -73,7 +75,7 @@ func (s *serial) Code(c *codec.Codec) { c.Uint64((*uint64)(s)) }
 type Primary struct {
 	cfg       Config
 	dir       disk.FS
-	last      serial // the newest ever given out from this directory
+	last      serial // the next serial must be above this
 	followers []*audit.Follower
 	editions  atomic.Pointer[[]edition] // since the start, oldest first; nil before the first
 	trouble   atomic.Pointer[error]     // from the last look at the registry
@@ -115,8 +117,7 @@ func (p *Primary) Run(ctx context.Context) error {
 		return err
 	}
 	defer dir.Close()
-	p.dir = dir
-	if err := serialFormat.ReadOrSetAside(dir, &p.last); err != nil {
+	if err := p.resumeSerials(dir); err != nil {
 		return err
 	}
 	for shard := range p.cfg.Verifier.Shards() {
@@ -187,17 +188,29 @@ func (p *Primary) advance(ctx context.Context) error {
 	return unreachable
 }
 
-// publish adds an edition, under a serial that has never been used.
+// resumeSerials passes over the serials that an earlier run may have used: up to the stored one, and, in case the directory is
+// empty or old, up to the present second.
+func (p *Primary) resumeSerials(dir disk.FS) error {
+	err := serialFormat.ReadOrSetAside(dir, &p.last)
+	p.dir, p.last = dir, max(p.last, serial(time.Now().Unix()))
+	return err
+}
+
+// publish adds an edition, under a new serial.
 //
 // The serial is not worked out from the checkpoints. If it were, a restart with another apex, or with other rules for
-// owners' data, would give a different zone the same serial, and a secondary would apply changes to the wrong zone. The
-// serial is stored before it is used, in case of a crash, and follows the clock, in case the directory is lost.
+// owners' data, would give a different zone the same serial, and no secondary would fetch it. The serial is stored before it
+// is used, in case of a crash. It follows the clock, in case the directory is lost, so there is one edition a second at most.
+// If the directory is lost and the clock set back, a serial may be used again after all. The edition's tag is for that.
 func (p *Primary) publish(editions []edition, checkpoints []*cert.CertifiedCheckpoint) error {
+	if now := time.Now(); serial(now.Unix()) <= p.last {
+		time.Sleep(time.Second - time.Duration(now.Nanosecond()))
+	}
 	p.last = max(p.last+1, serial(time.Now().Unix()))
 	if err := serialFormat.Write(p.dir, &p.last); err != nil {
 		return err
 	}
-	editions = append(slices.Clone(editions[max(0, len(editions)+1-maxEditions):]), edition{p.last, checkpoints})
+	editions = append(slices.Clone(editions[max(0, len(editions)+1-maxEditions):]), edition{p.last, rand.Text(), checkpoints})
 	p.editions.Store(&editions)
 	for _, changed := range p.changed {
 		select {

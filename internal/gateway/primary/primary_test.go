@@ -52,10 +52,10 @@ func run(t *testing.T, cfg Config) (p *Primary, stop func()) {
 	return p, stop
 }
 
-// lines returns records in order, without the SOA.
+// lines returns records in order, without the SOA and the tag, which differ from one edition to the next.
 func lines(records []dns.RR) (all []string) {
 	for _, rr := range records {
-		if rr.Header().Rrtype != dns.TypeSOA {
+		if h := rr.Header(); h.Rrtype != dns.TypeSOA && (h.Rrtype != dns.TypeTXT || h.Name != zone.Apex) {
 			all = append(all, rr.String())
 		}
 	}
@@ -136,7 +136,7 @@ func TestRealSecondariesFollowTheRegistry(t *testing.T) {
 		before := p.published()[len(p.published())-1].serial
 		write(1)
 		agree("after one write")
-		if got := ixfr(before); len(got) > 10 || got[1].(*dns.SOA).Serial != uint32(before) {
+		if got := ixfr(before); len(lines(got)) > 6 || got[1].(*dns.SOA).Serial != uint32(before) {
 			t.Errorf("one write took a transfer of %d records", len(got))
 		}
 		unchanged := slices.IndexFunc(saved[1:], func(r *record.Record) bool { return len(r.Data) > 0 }) + 1

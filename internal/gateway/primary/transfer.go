@@ -86,14 +86,15 @@ func (p *Primary) fill(out *stream, editions []edition) (rcode int) {
 		out.add(p.soa(now))
 	case held >= 0:
 		p.incremental.Add(1)
-		out.add(p.soa(now), p.soa(editions[held]))
+		out.add(p.soa(now), p.soa(editions[held]), editions[held].tagRecord())
 		p.addNames(out, (*audit.Follower).Replaced, editions[held], now)
-		out.add(p.soa(now))
+		out.add(p.soa(now), now.tagRecord())
 		p.addNames(out, (*audit.Follower).Newest, editions[held], now)
 		out.add(p.soa(now))
 	case (qtype == dns.TypeAXFR || qtype == dns.TypeIXFR) && !overUDP:
 		p.full.Add(1)
 		out.add(p.cfg.Top.Records(uint32(now.serial), zone.DefaultTTL)...)
+		out.add(now.tagRecord())
 		p.addNames(out, (*audit.Follower).Newest, edition{}, now)
 		out.add(p.soa(now))
 	default:
@@ -104,6 +105,14 @@ func (p *Primary) fill(out *stream, editions []edition) (rcode int) {
 
 func (p *Primary) soa(e edition) dns.RR {
 	return p.cfg.Top.Records(uint32(e.serial), zone.DefaultTTL)[0]
+}
+
+// tagRecord returns the record at the apex that only this edition has. A secondary names its zone by the serial alone, which may
+// be that of an earlier run's zone. Every increment therefore begins by deleting the tag of the edition that it starts from. A
+// secondary that does not have that record rejects the increment, and asks for the whole zone.
+func (e edition) tagRecord() dns.RR {
+	header := dns.RR_Header{Name: zone.Apex, Rrtype: dns.TypeTXT, Class: dns.ClassINET, Ttl: zone.DefaultTTL}
+	return &dns.TXT{Hdr: header, Txt: []string{"edition " + e.tag}}
 }
 
 // addNames adds the DNS records of those registry records that choose finds between two editions.
