@@ -937,3 +937,20 @@ A verdict is by reading unless it says what was run.
 | The mutation "trimming a mark that a resumption has brought back" has a third edit | A leap now trims too, which also stops that attack. `TestFramesThatAreReadAgainAreGivenUpNoLonger` fails with the first edit alone |
 | Two cases of `TestNsupdate` expect the comment "; spare" on a line that is written again | They had demanded [its loss](bug-comment-lost-with-a-ttl.md) |
 | The tests of `internal/gateway/primary` leave out the TXT record at the apex when they compare zones, as they do the SOA. One write's increment may have 6 other records, where it was 10 with its four SOA records | That record is [the edition's tag](bug-serial-reused.md), and differs each time |
+
+### The twelfth reader on those
+
+The same reader went through every line that was removed or changed from 093e92c to adc6d2e. Many are only comments on switches, or follow the renaming of `wal.SegmentName`. No workload and no seed was changed.
+
+| Change | Verdict |
+|---|---|
+| `TestAnUpdateIsAppliedOnce`, with 2 s in place of 4 minutes | **Slightly weaker.** The new test keeps every demand on the guard, but opens it directly. A server that gave its guard an empty directory, in place of its own, was run against the four tests of replays, and passed |
+| The fourth case of `TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger` | It has the old script's numbers, and was run and passes. With it the test is stricter than it ever was |
+| The third edit of the mutation of the revived mark, and the signer's new test | As strict as at d46e4e7, through the new test, which was run with the first edit alone and fails. The mutation itself now shows only that one of three rules is needed |
+| `TestAnAnswerThatDoesNotFitIsPaidFor` over UDP; `TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt` | Stricter in their limits. Each has lost its control that the count can be more than 0, which the new rule forbids. The first still has it over TCP, and the second still demands the true name's answer |
+| `TestARosterIsRememberedBeforeTheCommandActsOnIt` | Stricter. The change is handed to the command's verifier, where the command used to save it, and must be on disk when that call returns |
+| The excuses from mutation in `cert` | Fewer. The new one is for the error of a store that fails, which `TestAChangeTakesEffectOnlyOnceItIsStored` demands |
+| The primary's tests leave out the tag | As strict. No owner has a record at the apex, and six other records are the old ten without their four SOA records |
+| `TestEveryFieldTravels` | As strict for every old field. A Statement that ends just before its new field is lawful, as an Answer is |
+| `TestNsupdate` keeps a comment; the test of invented hashes has a mob too; one more spelling is refused, in Go and in JavaScript | Stricter |
+| A rush can have seats that claimants avoid; `newLoneUser`; `remember` takes the changes | The old callers do as they did |
