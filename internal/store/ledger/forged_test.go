@@ -101,6 +101,29 @@ func TestALedgerThatRetiredKeysForgedIsGivenUp(t *testing.T) {
 	}
 }
 
+// A checkpoint that was signed under a rival of the second roster has that rival's scope. On the true chain it is not retired, but invalid.
+func TestALedgerThatWasForgedUnderARivalChangeIsGivenUp(t *testing.T) {
+	for _, number := range []uint64{50, 100, 1000} {
+		t.Run(fmt.Sprint("checkpoint ", number), func(t *testing.T) {
+			g, rivalScope := ledgertest.New(t, 1), record.Digest{1}
+			forged, genuine, records := g.Open(faultfs.NewMemory()), g.Open(faultfs.NewMemory()), g.Unsigned(0, 3, 5)
+			u := sure(forged.Prepare(g.Unsigned(0, 1, 6)))
+			u.Checkpoint.Number = number
+			q := &cert.Quorum{Entry: u.Checkpoint.Entry()}
+			for seat, key := range g.Keys[:g.Size().Quorum()] {
+				q.Members = append(q.Members, cert.NewBatch(rivalScope, key, cert.Header{Roster: 2, Seat: seat}, []cert.Entry{q.Entry}).Signed(0).Member)
+			}
+			g.Must(forged.Commit(u, q))
+
+			g.Commit(genuine, records...)
+			retirements["a change of key"](g, genuine)
+			target := retirements["a change of key"](g, genuine)
+			g.Must(reach(forged, genuine, target))
+			wantState(t, g, forged, target, records)
+		})
+	}
+}
+
 // Pages beyond the checkpoint may be a forger's, or ones that a rescue gave up. They say nothing against the rest.
 func TestATrueLedgerOutlivesItsSignersAndFalsePagesBeyondIt(t *testing.T) {
 	for how, retire := range retirements {

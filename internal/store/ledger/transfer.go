@@ -196,8 +196,11 @@ func (l *Ledger) refetch(target *cert.CertifiedCheckpoint) error {
 	return cmp.Or(l.setAside(l.indexed), ErrIncomplete)
 }
 
+// retired reports whether retired keys may have forged the ledger's own checkpoint, which once verified. It has such a signer, or was
+// signed under a rival of a change of roster, and so no longer verifies at all.
 func (l *Ledger) retired(k *cert.CertifiedCheckpoint) bool {
-	return errors.Is(l.verifier.Checkpoint(k, k.Shard), cert.ErrRetired)
+	verdict := l.verifier.Checkpoint(k, k.Shard)
+	return errors.Is(verdict, cert.ErrRetired) || k.Certificate != nil && errors.Is(verdict, cert.ErrInvalid)
 }
 
 // GiveUp sets aside all but the first pages, and leaves the ledger without a checkpoint. A crash leaves it so too.
