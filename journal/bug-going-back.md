@@ -7,9 +7,12 @@
 
 **The cause.** This build stores [scoped signatures](bug-framed-on-a-forged-chain.md) and relies on [a keep](bug-five-old-disks.md). The old one knows of neither, and no file's format told it so.
 
-**The fix.** An operator writes the file `rosters` at each start, before it signs anything, in a new version. The old build refuses that, leaves the directory alone and exits with 2. The layout is the same, and the earlier version is still read.
+**The fix.** An operator writes the file `evidence` at each start, before it signs anything, in a new version. The old build refuses that, leaves the directory alone and exits with 2. The layout is the same, and the earlier version is still read.
 
-**The tests.** `TestADirectoryThatHasRunUnderThisBuildIsRefusedByAnEarlierOne` and `TestTheRostersOfAnEarlierBuildAreLoadedOrElseSetAside`. In the tester's script, all 13 old operators now exit with 2, and the registry goes on under this build with nothing lost.
+**The tests.** `TestADirectoryThatHasRunUnderThisBuildIsRefusedByAnEarlierOne` and `TestTheEvidenceOfAnEarlierBuildAreLoadedOrElseSetAside`. In the tester's script, all 13 old operators now exit with 2, and the registry goes on under this build with nothing lost.
+
+**The first cure was wrong.** It used the file `rosters`. But a damaged one of those is taken to show that there has been a change, so one bad byte would have kept an operator of the first roster from starting.
+`TestAnOperatorOfTheFirstRosterStartsThoughItsSmallFilesAreDamaged` shows that.
 
 **The cost.** A change of format, and one more small file that is synced at each start. An upgrade from d98578b can no longer be undone, where that used to work until the first change of roster.
 To allow it, the keep would have had to believe a directory without its stamp, and a backup from before the upgrade is just that.

@@ -79,10 +79,10 @@ func (a *app) serve(ctx context.Context, settings config.Log, start func(*servic
 	s.metrics.MustRegister(prometheus.NewCounterFunc(dropped, a.droppedLines))
 	s.tasks, s.ctx = errgroup.WithContext(ctx)
 	s.tasks.Go(func() error { return start(s) })
-	if err := s.tasks.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+	if err := s.tasks.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}
-	s.log.Info("stopped")
+	s.log.Info("stopped", "why", context.Cause(ctx))
 	return nil
 }
 

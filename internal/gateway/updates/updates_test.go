@@ -354,7 +354,8 @@ func TestAnUpdateIsRefusedAfterARestartThoughTheClockHasBeenSetBack(t *testing.T
 	if !isNew(must(openReplayGuard(dir, began)), "all.", 4*time.Minute) {
 		t.Fatal("the update is refused the first time")
 	}
-	g := must(openReplayGuard(dir, began))
+	g := must(New(Config{Dir: dir, Metrics: prometheus.NewRegistry()})).replays
+	g.opened = uint64(began.Unix())
 	if isNew(g, "all.", 4*time.Minute) {
 		t.Error("the update is let through again")
 	}

@@ -62,14 +62,33 @@ func TestServerRefusesNewerFilesAndLeavesThemAlone(t *testing.T) {
 }
 
 // A build that speaks protocol version 2 would call its peers liars for their scoped signatures, and would leave the keep to go out of date.
-// It reads the file of rosters at every start, in version 2.
+// It reads the file of evidence at every start, in version 2.
 func TestADirectoryThatHasRunUnderThisBuildIsRefusedByAnEarlierOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := inproc.StartSimulated(t, inproc.Options{})
 		c.Stop(0)
-		earlier := disk.Format{Kind: "rosters", Version: 2}
+		earlier := disk.Format{Kind: "evidence", Version: 2}
 		if _, err := earlier.Read(c.Disks[0][0], codec.Func(func(*codec.Codec) {})); !errors.Is(err, disk.ErrUnknownFormat) || !strings.Contains(err.Error(), "version 3") {
 			t.Error("an earlier build would start on it:", err)
+		}
+	})
+}
+
+// A damaged file of rosters shows that there has been a change, and stops the operator. So there must be no such file before the first.
+func TestAnOperatorOfTheFirstRosterStartsThoughItsSmallFilesAreDamaged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := inproc.StartSimulated(t, inproc.Options{Keeps: true})
+		c.Stop(0)
+		for name := range c.Disks[0][0].Contents() {
+			if name == "rosters" || name == "evidence" {
+				c.Disks[0][0].Flip(name, 30)
+			}
+		}
+		c.Restart(0)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := c.AwaitLive(ctx); err != nil {
+			t.Error(err)
 		}
 	})
 }

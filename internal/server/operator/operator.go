@@ -250,8 +250,8 @@ func (o *Operator) run(ctx context.Context) error {
 	if err := o.ledger.KeepSpare(); err != nil {
 		return err
 	}
-	// This is written even if there is no change, since its format keeps an earlier build from starting on what this one signs.
-	if err := members.SaveRosters(o.cfg.FS, o.verifier.Changes(0)); err != nil {
+	// This is written even if it is empty, since its format keeps an earlier build from starting on what this one signs.
+	if err := members.SaveEvidence(o.cfg.FS, o.node.Evidence()); err != nil {
 		return err
 	}
 	disk.WarnOfAside(o.cfg.FS, o.cfg.Log)

@@ -17,9 +17,9 @@ import (
 )
 
 var (
+	rostersFormat = disk.Format{Kind: "rosters", Version: 2, Protocol1: 1, MaxSize: 256 << 20}
 	// Version 3 is there to be refused by the builds that speak version 2 of the protocol. See journal/bug-going-back.md.
-	rostersFormat  = disk.Format{Kind: "rosters", Version: 3, Alike: 2, Protocol1: 1, MaxSize: 256 << 20}
-	evidenceFormat = disk.Format{Kind: "evidence", Version: 2, Protocol1: 1}
+	evidenceFormat = disk.Format{Kind: "evidence", Version: 3, Alike: 2, Protocol1: 1}
 )
 
 type certifiedList []*cert.Certified

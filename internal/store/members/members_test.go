@@ -47,16 +47,16 @@ func TestWhatIsSavedIsLoaded(t *testing.T) {
 	}
 }
 
-func TestTheRostersOfAnEarlierBuildAreLoadedOrElseSetAside(t *testing.T) {
+func TestTheEvidenceOfAnEarlierBuildIsLoadedOrElseSetAside(t *testing.T) {
 	g, fs := stored(t)
-	earlier := disk.Format{Kind: "rosters", Version: 2}.Line()
-	fs.Put("rosters", string(earlier)+fs.Contents()["rosters"][len(earlier):])
-	if roster, _, err := load(g, fs); roster != 2 || err != nil {
-		t.Error(roster, err)
+	earlier := disk.Format{Kind: "evidence", Version: 2}.Line()
+	fs.Put("evidence", string(earlier)+fs.Contents()["evidence"][len(earlier):])
+	if _, cases, err := load(g, fs); cases != 1 || err != nil {
+		t.Error(cases, err)
 	}
-	fs.Flip("rosters", 1)
-	if roster, _, err := load(g, fs); roster != 1 || err != nil {
-		t.Error("with a bad byte in the first line:", roster, err)
+	fs.Flip("evidence", 1)
+	if _, cases, err := load(g, fs); cases != 0 || err != nil {
+		t.Error("with a bad byte in the first line:", cases, err)
 	}
 }
 
