@@ -318,6 +318,9 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [watch-skipped-versions](bug-watch-skipped-versions.md) | `ark watch` never went back for the versions that it had skipped |
 | [forged-under-a-rival](bug-forged-under-a-rival.md) | An operator that was deceived under a rival change never returned |
 | [failure-taken-for-a-stop](bug-failure-taken-for-a-stop.md) | A server that failed could exit as if it had been told to stop |
+| [shortened-wait](bug-shortened-wait.md) | Shortening the wait to rejoin made it longer |
+| [second-import](bug-second-import.md) | A second import silently took the place of the first |
+| [apply-under-another-change](bug-apply-under-another-change.md) | `ark rescue apply` called an operator's rosters those of another registry |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 

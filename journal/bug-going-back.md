@@ -11,7 +11,7 @@
 
 **The tests.** `TestADirectoryThatHasRunUnderThisBuildIsRefusedByAnEarlierOne` and `TestTheEvidenceOfAnEarlierBuildAreLoadedOrElseSetAside`. In the tester's script, all 13 old operators now exit with 2, and the registry goes on under this build with nothing lost.
 
-**The first cure was wrong.** It used the file `rosters`. But a damaged one of those is taken to show that there has been a change, so one bad byte would have kept an operator of the first roster from starting.
+**The first cure was wrong.** It used the file `rosters`. But a damaged one of those is taken to show that there has been a change, so one bad byte would have kept an operator of the first roster from starting. Its author and a tester of that cure each found this.
 `TestAnOperatorOfTheFirstRosterStartsThoughItsSmallFilesAreDamaged` shows that.
 
 **The cost.** A change of format, and one more small file that is synced at each start. An upgrade from d98578b can no longer be undone, where that used to work until the first change of roster.

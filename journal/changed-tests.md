@@ -954,3 +954,5 @@ The same reader went through every line that was removed or changed from 093e92c
 | `TestEveryFieldTravels` | As strict for every old field. A Statement that ends just before its new field is lawful, as an Answer is |
 | `TestNsupdate` keeps a comment; the test of invented hashes has a mob too; one more spelling is refused, in Go and in JavaScript | Stricter |
 | A rush can have seats that claimants avoid; `newLoneUser`; `remember` takes the changes | The old callers do as they did |
+| The mutation "resting while a seat may not rejoin" has a second edit | [A new rule](bug-shortened-wait.md) also stops its script. Each of the two edits now has a mutation and a test of its own as well |
+| `TestAnUpdateIsRefusedAfterARestartThoughTheClockHasBeenSetBack` takes its second guard from a server | The checker of the promises found that no test still showed the server to use its directory, and proposed this |

@@ -94,6 +94,9 @@ Give the --ledger directory to "ark operator init --import".`,
 			if err := checkNoOperatorIn(dir, genesis.Roster.Shards()); err != nil {
 				return err
 			}
+			if len(genesis.Imported) > 0 {
+				return fail(exitUsage, "this genesis file has an import already, whose names would be left out. Import all the files at once, with the genesis file from before that.")
+			}
 			im := importer{genesis: genesis}
 			genesis.Imported, err = im.run(cmd.Context(), dir, args)
 			if err != nil {

@@ -392,6 +392,8 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, copied []string) error
 		a.notef("%v, so only its ledger has been brought up", err)
 	case errors.Is(err, rescue.ErrApplied):
 		return fail(exitRefused, "%w. Use \"ark operator run\".", err)
+	case errors.Is(err, rescue.ErrOtherChange):
+		return fail(exitRefused, "%w, so it cannot be one of those that restart.\nOnce they are live, delete the file \"halted\" in %s, and start it: it will rejoin.", err, s.Data)
 	case errors.Is(err, rescue.ErrNotHalted):
 		return fail(exitRefused, "%w.\nIf it has run since the rescue, even on another disk, just start it. If not, use \"ark rescue halt\" first.", err)
 	case err != nil:

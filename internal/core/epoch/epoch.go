@@ -71,8 +71,21 @@ const rejoinsAtOnce = 3
 // Admits reports whether a request to rejoin would be accepted after so many checkpoints, if its signature is good. A seat that
 // has rejoined often of late must wait, or liars could end one epoch after another.
 func (e *Epoch) Admits(r *wire.Rejoin, checkpoints uint64, current *roster.Roster) bool {
-	return r.Epoch == e.Number && r.Seat < int(current.Size()) && !e.Rejoining.Has(r.Seat) &&
-		e.turn(r.Seat, checkpoints, current) <= checkpoints+(rejoinsAtOnce-1)*uint64(current.Rules.RejoinCheckpoints)
+	return r.Epoch == e.Number && r.Seat < int(current.Size()) && !e.Rejoining.Has(r.Seat) && !e.mustWait(r.Seat, checkpoints, current)
+}
+
+// KeepsWaiting reports whether any seat would have to wait for more checkpoints before it could rejoin.
+func (e *Epoch) KeepsWaiting(checkpoints uint64, current *roster.Roster) bool {
+	for seat := range int(current.Size()) {
+		if e.mustWait(seat, checkpoints, current) {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *Epoch) mustWait(seat int, checkpoints uint64, current *roster.Roster) bool {
+	return e.turn(seat, checkpoints, current) > checkpoints+(rejoinsAtOnce-1)*uint64(current.Rules.RejoinCheckpoints)
 }
 
 // turn returns the checkpoint at which the rules' pace lets a seat rejoin again, or 0 if that has come.

@@ -142,9 +142,11 @@ func (f *Fold) Apply(b *wire.Block, bundles *lanes.Lanes) {
 }
 
 // Resting reports whether nothing waits for a checkpoint. Whatever is due has a tally until a checkpoint has it. A seat that has
-// rejoined must wait for some checkpoints before it may do so again, so those are not slowed either.
+// rejoined must wait for some checkpoints before it may do so again, so those are not slowed either. It may have run up that wait
+// under earlier rules, which made it longer.
 func (f *Fold) Resting() bool {
-	return len(f.state.tallies) == 0 && f.state.Ended >= f.term.Epoch+uint64(f.term.Roster.Rules.RejoinCheckpoints)
+	return len(f.state.tallies) == 0 && f.state.Ended >= f.term.Epoch+uint64(f.term.Roster.Rules.RejoinCheckpoints) &&
+		!f.state.Epoch.KeepsWaiting(f.state.Ended, f.term.Roster)
 }
 
 // NextTick returns the number of the next checkpoint, once, when it is time to ask for its end. Otherwise it returns 0. It waits

@@ -21,6 +21,8 @@ var (
 	ErrApplied = errors.New("this operator has already run since that rescue")
 	// ErrHaltedAgain is ErrApplied for an operator that cannot just be started. Only a person knows whether its new survey is part of another rescue.
 	ErrHaltedAgain = fmt.Errorf("%w, and has then halted again", ErrApplied)
+	// ErrOtherChange means that the operator may have voted under the rescue's version, and so cannot start afresh under it.
+	ErrOtherChange = errors.New("this operator has followed a change of roster that the rescue gives up")
 	// ErrNotHalted means that nothing shows the operator not to have run since: its log may have been lost after the rescue.
 	ErrNotHalted = errors.New("this operator has not halted for a rescue")
 )
@@ -44,7 +46,9 @@ func Apply(fs disk.FS, v *cert.Verifier, shard int, carried []*record.Record, co
 	if len(frames) > 0 {
 		last = frames[len(frames)-1]
 	}
-	if err := members.LoadRosters(fs, v); err != nil {
+	if err := members.LoadRosters(fs, v); errors.Is(err, cert.ErrRivalRoster) {
+		return false, ErrOtherChange
+	} else if err != nil {
 		return false, err
 	}
 	halted, applied := errors.Is(members.CheckNotHalted(fs), members.ErrHalted), ErrApplied

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
@@ -231,5 +232,19 @@ func TestApplySurvivesACrashAtEveryStep(t *testing.T) {
 				t.Fatalf("after a crash at step %d: checkpoint %d, and the log %+v", step, l.Checkpoint().Number, frames)
 			}
 		}
+	}
+}
+
+// The operator has followed a change that no survey showed, and the rescue has taken that change's version.
+func TestAnOperatorUnderAChangeThatTheRescueGivesUpIsToldSo(t *testing.T) {
+	s := newScene()
+	first, fs := s.v.Roster(), halted()
+	change := must(must(first.Amend(first.Rules)).Sign(s.v.ID(), first.Record, s.offline...))
+	must(0, members.SaveRosters(fs, []*cert.Certified{s.certified(change, quorum)}))
+	p := must(s.plan())
+	s.sign(p)
+	before := fs.Contents()
+	if _, err := rescue.Apply(fs, s.v, 0, p.Carried[0]); !errors.Is(err, rescue.ErrOtherChange) || !maps.Equal(fs.Contents(), before) {
+		t.Error("it should be refused for that, and left alone:", err)
 	}
 }
