@@ -84,6 +84,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [final-check](final-check.md) † | that check again, on the first protocol, with power cuts |
 | [wide-check](wide-check.md) | every promise, checked on real processes while the bugs of d98578b were being fixed |
 | [attacks-on-the-fixes](attacks-on-the-fixes.md) | what independent attackers found in those fixes, round by round |
+| [testers](testers.md) | what testers found on the real system, and what they ran |
 | [bugs](bugs.md) | what was wrong in the earlier builds, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |
 | [read-through](read-through.md) | reading the code as a newcomer would: what that found, and what it left |
@@ -282,6 +283,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [twin-of-a-rescue](bug-twin-of-a-rescue.md) | A twin of a true rescue got an honest operator convicted |
 | [padded-change](bug-padded-change.md) | Retired keys could pad a true change of roster, for good |
 | [checkpoint-in-every-ledger](bug-checkpoint-in-every-ledger.md) | One bad byte in each operator's checkpoint stopped the registry until a rescue |
+| [five-snapshots](bug-five-snapshots.md) | Five machines that go back to snapshots at once still fork the registry. **Open** |
 | [favoured-mob](bug-favoured-mob.md) | Liars and a mob can keep honest claims out after one operator has paused. **Open** |
 | [scorning-liars](bug-scorning-liars.md) | A rush collapsed for good beside liars who marked nothing good |
 | [trickled-pages](bug-trickled-pages.md) | Liars could dole out the whole ledger to an operator that was catching up |
