@@ -93,7 +93,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 
 ## The bugs of d98578b
 
-An independent review of d98578b reproduced 86 bugs, and more were found while those were being fixed. Each page says how its bug showed, what caused it, how it is fixed, what that cost, and what is left.
+An independent review of d98578b reproduced 86 bugs, and more were found while those were being fixed. Each page says who found its bug, if that is recorded, how it showed, what caused it, how it is fixed, what that cost, and what is left.
 The worst come first in each part. Those that are still open are among the README's [known issues](../README.md#known-issues).
 
 ### Lost writes and wrong answers

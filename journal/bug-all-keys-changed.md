@@ -1,5 +1,7 @@
 # Once every operator had a new key, the genesis file led nowhere
 
+**Found by** the review of d98578b, in its check of the promises on real processes, and also in its part on storage and rescues.
+
 **How it showed.** After 13 changes of key, no new client, mirror or wiped operator could connect. With new addresses as well, there was nobody to ask.
 
 **The cause.** A dialler hung up on a key that was not in its roster, before it had asked for the changes that would explain the key. And changes could be had only from servers.

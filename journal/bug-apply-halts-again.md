@@ -1,5 +1,7 @@
 # A wrong `--ledger` left an operator halted, and `apply` then refused it
 
+**Found by** an attacker of the fix for [mirror-rescue](bug-mirror-rescue.md).
+
 **How it showed.** The operators had applied a rescue and started, and none had the ledger. One stopped and applied again, as the guide says, but named a wrong directory.
 With the right one it was then told that it had already run since that rescue, and should just be started. The registry stayed without its ledger.
 

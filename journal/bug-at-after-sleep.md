@@ -1,5 +1,7 @@
 # `ark claim --at` was late by as long as the machine was suspended
 
+**Found by** the review of d98578b, in its part on writing, as a lead.
+
 **How it showed.** It was read from the code. The guide promises the stroke by the machine's clock.
 
 **The cause.** The command set one timer, and on Linux that stands still during a suspension.

@@ -1,5 +1,7 @@
 # `ark claim --at` gave up before the stroke if the clock was set back
 
+**Found by** a second reader of the fix for [at-after-sleep](bug-at-after-sleep.md).
+
 **How it showed.** It was read from the code, and shown on a simulated clock. If the clock went back by more than `--timeout` during the wait, the command's time ran out before the claim was sent. After a suspension the time was too long by as much.
 
 **The cause.** [The stroke follows the wall clock](bug-at-after-sleep.md), but the command's deadline was one timer that was set at its start.

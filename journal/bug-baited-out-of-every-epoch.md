@@ -1,5 +1,7 @@
 # Four liars could stop all claims by keeping one operator out of every epoch
 
+**Found by** [the fourth attacker of the fixes](attacks-on-the-fixes.md#the-fourth-on-both).
+
 **How it showed.** In the simulator, with the default rules, a claim had no outcome after 15 epochs and 64 s, when the script gave up.
 
 **The cause.** The liars led, left one operator behind at the end of an epoch, and kept it out of the next for longer than [an epoch waits for it](bug-endless-epochs.md). Then they ended that epoch too. They had two ways. They could complete the new epoch's first checkpoint for themselves alone, and [offer it](bug-snapshot-bait.md), so that the operator waited for its pages. Or they could offer the old epoch's last checkpoint but one, after which it stood still for another 3 s.

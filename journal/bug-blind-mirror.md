@@ -1,5 +1,7 @@
 # A mirror that could prove nothing said that it was ready
 
+**Found by** the review of d98578b, in its part on the runbook.
+
 **How it showed.** With five operators paused for minutes, a mirror refused every lookup. `/readyz` said "ready" throughout, and no alert fired. Nor did one for a warrant that was about to end.
 
 **The cause.** Readiness was set once and never cleared, and the only alert counted open connections.

@@ -1,5 +1,7 @@
 # A DNS gateway answered from its cache after it had seen a fork
 
+**Found by** a second reader of the fix for [grafted-rescue](bug-grafted-rescue.md).
+
 **How it showed.** By reading. With its cache on, a gateway that an honest server had shown a second chain of rosters went on using the proofs that it held, for up to an hour.
 
 **The cause.** A cached proof lasted as long as the newest roster, and a fork does not change that.

@@ -1,5 +1,7 @@
 # A DNS gateway answered from its cache after the machine had slept
 
+**Found by** [the first attacker outside the core](attacks-on-the-fixes.md#outside-the-core).
+
 **How it showed.** By reading. With `--cache`, a laptop that was suspended for hours went on answering from the proofs that it held, and signing them anew, for the rest of their time. The guide says that `--cache` adds only that much to an answer's age.
 
 **The cause.** A proof expired by the monotonic clock, which stands still during a suspension.

@@ -1,5 +1,7 @@
 # One bad byte in each operator's checkpoint stopped the registry until a rescue
 
+**Who found it** is not recorded.
+
 **How it showed.** Every operator had one bad byte in `ledger-checkpoint`, and all restarted. All the pages were sound, but the operators stayed `starting` for good. A rescue needed a mirror's ledger.
 
 **The cause.** That file was the only place in which an operator had the newest checkpoint and its certificate. The pages do not show where a checkpoint ends, and the write-ahead log has only its digest and the operator's own signature.

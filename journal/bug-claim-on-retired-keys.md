@@ -1,5 +1,7 @@
 # The JavaScript client could call a claim saved on a certificate that it knew to be retired
 
+**Found by** [the second attacker outside the core](attacks-on-the-fixes.md#outside-the-core-again).
+
 **How it showed.** By reading, and then in a test. A claim's certificate verified under the roster that the client had. The lookup that follows every claim then brought a change of roster, after which that certificate might no longer verify.
 `claim` returned it all the same, and the page offered it as the proof. The record itself was true, since the fresh lookup showed it. If retired keys had made the certificate up, and the name was still free, the claim ended as unknown.
 

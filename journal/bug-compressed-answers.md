@@ -1,5 +1,7 @@
 # Long names made a DNS answer costly, and compression made it cheap
 
+**Found by** [the second attacker outside the core](attacks-on-the-fixes.md#outside-the-core-again).
+
 **How it showed.** In one process, in an attack on [the cure before](bug-uncharged-answers.md). A chain of eight wildcard CNAMEs with names of 115 labels, beside 90 other records, took up to 405 µs for each query's worth that it was charged.
 An RRset of 99 records with such names took up to 253 µs. At a network's 5,000 queries a second, the worse of those is two cores.
 

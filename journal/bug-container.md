@@ -1,5 +1,7 @@
 # The image had no version, and no temporary directory
 
+**Found by** the review of d98578b, in its part on the runbook.
+
 **How it showed.** Every image said "(devel)", so `ark status` could not show who had upgraded. `ark audit` and `ark zone` failed in it with "stat /tmp: no such file or directory".
 
 **The cause.** The Containerfile set a variable that does not exist, which the linker passes over in silence. And an image from scratch has no `/tmp`.

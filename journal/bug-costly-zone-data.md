@@ -1,5 +1,7 @@
 # Four kilobytes of zone data took 70 ms to parse
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion.
+
 **How it showed.** One address could take all of a mirror's processor with `/v1/advice`, and one error had 1.5 MB.
 
 **The cause.** Records were encoded again for each of 5,000 comparisons, names were compared label by label in nested loops, and each error quoted a whole origin. Parsing was not charged.

@@ -1,5 +1,7 @@
 # Votes for an abandoned chain kept the write-ahead log from being trimmed
 
+**Found by** the review of d98578b, in its part on the safety of the core.
+
 **How it showed.** About one seed in 2,800 failed with "does not trim its write-ahead log", so any change to the core could fail the tests.
 
 **The cause.** A batch was kept until the log was as high as its votes, even if they were for a chain that could never be decided. At rest that took minutes.

@@ -1,5 +1,7 @@
 # A partition went on for half a minute after it had healed
 
+**Found by** the review of d98578b, in its check of the promises on real processes, and also in its part on progress.
+
 **How it showed.** After a partition of 240 s, claims waited 18 s more, and 261 of the next 300 lookups were refused.
 
 **The cause.** Nothing closed a connection on which nothing was acknowledged. TCP's retries had come to be up to 120 s apart, while a new connection would have worked at once.

@@ -1,5 +1,7 @@
 # An operator that was deceived above a rescue did not return
 
+**Found by** an attacker of the fix for [same-version-as-a-rescue](bug-same-version-as-a-rescue.md).
+
 **How it showed.** In the simulator, retired keys certified a change of roster that had been signed and dropped, and let an operator that had lost both its directories into an epoch under it. A rescue had the same version, and restarted the shard at a lower number than that epoch's.
 When the operator heard of the rescue it [fell silent](bug-handover-to-a-rescue.md), as it must. But it kept the forged ledger, and what it had signed verified under the rescue's roster.
 

@@ -1,5 +1,7 @@
 # What wiped operators signed, one after another, added up to a certificate for a theft
 
+**Found by** the review of d98578b, in its third look at safety.
+
 **How it showed.** Six operators lost their disks in turn, and each was led by retired keys into a true epoch of a late roster, with a forged state. Their endorsements and three liars' certified a transfer that the owner had never signed.
 
 **The cause.** A state was not compared with the certificate of its checkpoint, so the first roster's keys could open an epoch of any later one.

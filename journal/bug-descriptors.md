@@ -1,5 +1,7 @@
 # A mirror's two listeners took all of its files
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion.
+
 **How it showed.** With a limit of 4,096 files, a dozen addresses made a mirror exit with "too many open files".
 
 **The cause.** Each gate kept a reserve for the disk, but counted only its own connections.

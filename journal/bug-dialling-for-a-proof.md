@@ -1,6 +1,8 @@
 # New clients that waited for a proof of the roster made those proofs slower
 
-**How it showed.** A new client's first claim [waits for a lookup](bug-sealed-for-an-old-roster.md). When that was slow, the Go client dialled more seats, as it does for any slow lookup. In a rush a crowd of new clients all did so, and slowed lookups further. Who found it was not recorded.
+**Who found it** is not recorded.
+
+**How it showed.** A new client's first claim [waits for a lookup](bug-sealed-for-an-old-roster.md). When that was slow, the Go client dialled more seats, as it does for any slow lookup. In a rush a crowd of new clients all did so, and slowed lookups further.
 
 **The cause.** The lookup that only proves the roster was hurried like one that a caller has asked for.
 

@@ -1,5 +1,7 @@
 # A DNS gateway had no limit for a source that showed its address
 
+**Who found it** is not recorded.
+
 **How it showed.** By reading, and then in tests: over TCP or with a cookie, one address could take every worker, and all the lookups that the gateway is allowed. One query can need 8 lookups and 8 parses. And 4 KiB of data can stand for 300 KiB of records, of which the gateway remembered 8,192 sets.
 
 **The cause.** The only limit was the one against forged addresses, and the memo counted names and not bytes.

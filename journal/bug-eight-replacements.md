@@ -1,5 +1,7 @@
 # An operator that was away through eight replacements waited for ever
 
+**Found by** the review of d98578b, which reproduced it from a weakness that the project had already admitted.
+
 **How it showed.** It went on listening only to the roster of its own epoch, in which its four remaining peers were silent. The registry stopped, though nine honest operators were running.
 
 **The cause.** An operator could not tell whether an old roster's epoch had ended, so it had to keep to the outgoing keys for as long as five were seated.

@@ -1,5 +1,7 @@
 # A server with an empty disk said that no name had ever been claimed
 
+**Found by** the review of d98578b, in its part on storage and rescues.
+
 **How it showed.** While a new mirror or a wiped operator caught up, a reader who allowed stale answers was told that a saved name had never been claimed.
 
 **The cause.** An empty ledger is at checkpoint 0, which verifies as well as any.

@@ -1,5 +1,7 @@
 # Four liars could stop all writes by ending one epoch after another
 
+**Found by** [the second attacker of the fixes](attacks-on-the-fixes.md#the-second-on-progress).
+
 **How it showed.** In the simulator, on a timely network with the default rules and no honest fault, a claim and an update had no outcome for 7 minutes.
 
 **The cause.** An epoch's first leader is the last one's, and no report is waiting in a new epoch. So a lying leader left one honest seat's reports out, while the liars gave no receipts, and let the epoch end just before it would have been deposed. A liar had asked to rejoin at the start, which stopped early endorsements. The checkpoints of those epochs earned the next rejoins. The liars also kept each last block from one operator, so that only eight could complain until it had resumed.

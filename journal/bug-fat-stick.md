@@ -1,5 +1,7 @@
 # No new file could be written to a FAT stick
 
+**Found by** the review of d98578b, as a lead.
+
 **How it showed.** It was read from the code. Drafts, seat files and surveys travel on USB sticks, and `files.Create` failed wherever there are no hard links.
 
 **The cause.** It gave the finished file its name by a hard link, which never overwrites.

@@ -2,6 +2,8 @@
 
 **It is open.** Nothing is lost, and no answer is wrong.
 
+**Found by** [a later attacker of progress](attacks-on-the-fixes.md#another-on-progress).
+
 **How it showed.** In the simulator's landrush, half of the claims were a mob's. Four liars voted, and marked only those good. One honest operator paused for 3 s. Next to no honest claim was saved in the 23 s that were watched.
 It needs a load near to what that operator's link carries. The simulator's links have queues with no bound, and it has not been tried on real processes.
 

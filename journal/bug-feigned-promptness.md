@@ -1,5 +1,7 @@
 # Liars could feign a quick network, and so stall a slow one
 
+**Found by** [the second attacker of the fixes](attacks-on-the-fixes.md#the-second-on-progress).
+
 **How it showed.** In the simulator one honest operator was a second away from the rest. Four liars entered each view at once, and did nothing else. A claim took 106 s.
 
 **The cause.** A view that nine enter promptly had the plain patience, which is too short for that network. Only every fifth view had the long one, which had meanwhile grown to its most, and the liars led four of those.

@@ -1,5 +1,7 @@
 # Five restored disks forked the registry
 
+**Found by** the review of d98578b, in its check of the promises on real processes.
+
 **How it showed.** Four operators were down for 5 s while nine saved writes. Five of the nine then returned on copies of their directories that were 5 s old, beside the first four.
 They certified the same slots again for other records: `arkcheck wide --seed 114 --rate 60 --mirrors 2 --episodes five-old-disks` found 833 saved writes gone. No operator lied.
 

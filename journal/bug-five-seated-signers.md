@@ -1,5 +1,7 @@
 # Retired keys and one lost disk made every operator take a forged ledger
 
+**Found by** the review of d98578b, in its second look at safety.
+
 **How it showed.** An operator that had lost its disk knew only the first roster, in which four liars and five retired keys were a quorum. They had it sign a checkpoint of a ledger with a stolen name. Every other honest operator then took that ledger, and a reader with the newest roster took the theft for fresh.
 
 **The cause.** Operators believed any checkpoint with five signers who were still seated, of whatever roster, and went by its number. And an operator forgot the changes of roster with its disk.

@@ -1,5 +1,7 @@
 # Eight forgers kept an honest claim from any outcome
 
+**Found by** the review of d98578b, which saw the test fail, and left that as a lead.
+
 **How it showed.** `TestBadSignatures` failed now and then on a busy machine. On one core with `GOMAXPROCS=8`, none of three runs had ended after 50 s: up to 77,000 claims waited for the fold, an honest one took 30 s, and the heap reached 800 MiB.
 
 **The cause.** An operator fined forged updates, and only until their slot was taken. It never fined a forged claim, which is found out only after every operator has opened it. The test passed when its honest calls were over before the first fines had run out. Besides, a forger could escape any fine: a relay dropped the replies to a caller that had hung up, and the gate forgot a source after 2 s, debts and all.

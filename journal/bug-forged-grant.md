@@ -1,5 +1,7 @@
 # Retired keys could forge the grant by which an operator rejoins
 
+**Found by** the review of d98578b, in its second look at safety.
+
 **How it showed.** An operator endorsed version 2, lost its disk, and was let into a forged epoch. Once it had been shown the changes of roster, it vouched for version 1 under the newest.
 
 **The cause.** A grant was judged once, by the rosters that were known at that moment.

@@ -1,5 +1,7 @@
 # A mirror kept a ledger that retired keys had forged
 
+**Found by** the review of d98578b, in its third look at safety.
+
 **How it showed.** A liar with a quorum of the first roster's keys was the first to answer a new mirror. The mirror then showed the thief's record for good, or fetched the true pages and set them aside without end.
 
 **The cause.** Checkpoints were compared by number alone, and nothing was judged again when the roster advanced.

@@ -1,5 +1,7 @@
 # A zone was made from a ledger that retired keys had forged
 
+**Found by** the review of d98578b, in its third look at safety.
+
 **How it showed.** A liar with a quorum of the first roster's keys was the first to answer. `ark zone` and the primary gave a name to a thief, although honest operators answered too, and the primary kept that ledger for good.
 
 **The cause.** Each reply was judged by the rosters known when it came, and nothing was judged again.

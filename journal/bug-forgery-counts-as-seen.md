@@ -1,5 +1,7 @@
 # A version that retired keys had made up went on counting as seen
 
+**Found by** [the first attacker outside the core](attacks-on-the-fixes.md#outside-the-core).
+
 **How it showed.** By reading, and then in a test. Retired keys answer one `ark lookup` of a user who has only the genesis file, with a version that they have made up. An honest server then brings the changes of roster. From then on:
 
 - if the forgery had the number of the true version, `ark set` overwrote data that nobody had seen, and `ark list` had no comment;

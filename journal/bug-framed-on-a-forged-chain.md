@@ -1,5 +1,7 @@
 # What an operator signed on a forged chain of rosters convicted it on the true one
 
+**Found by** [the fifth attacker of the fixes](attacks-on-the-fixes.md#the-fifth-on-safety).
+
 **How it showed.** In the simulator, after five changes of key. An operator lost its disk and its keep. Retired offline keys showed it a forged chain as long as the true one, and let it into an epoch with the number of the present one.
 Its second batch there contradicted its true second batch, and all its peers convicted it under the newest roster. By the same means, five such operators in turn could have been led to complete a certificate that every reader accepts.
 

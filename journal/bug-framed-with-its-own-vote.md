@@ -1,5 +1,7 @@
 # An honest operator was convicted with the help of its own vote
 
+**Found by** [the fifth attacker of the fixes](attacks-on-the-fixes.md#the-fifth-on-safety).
+
 **How it showed.** In the simulator, after five changes of key. An operator lost its disk and its keep, and the nine leaked keys of the first roster let it into a forged epoch of the second. The attacker had only eight keys of that roster,
 but the operator cast the ninth vote itself, and so ended the epoch in favour of the third roster, under the number of the true one. There it signed a batch under a number that it had used before, and all its peers convicted it.
 

@@ -1,5 +1,7 @@
 # An honest operator was convicted after losing its disk
 
+**Found by** the review of d98578b, in its third look at safety.
+
 **How it showed.** Retired keys let a wiped operator into the registry's first epoch, where it signed a batch under a number that it had used long ago. Its peers took the two for evidence. Besides, whoever found an honest operator's retired key could sign both sides of a case.
 
 **The cause.** Evidence was accepted from any roster, however many of its keys had been retired.

@@ -1,5 +1,7 @@
 # Repair needed room for a second ledger
 
+**Found by** the review of d98578b, in its part on storage and rescues.
+
 **How it showed.** After one bad byte near the start of `ledger-pages`, a server on a disk that was more than half full did not start. The half of a copy also stayed, and kept the disk full for the operator's other shards.
 
 **The cause.** Everything from the first bad page on was copied aside before it was dropped.

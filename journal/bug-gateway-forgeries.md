@@ -1,5 +1,7 @@
 # One stranger's forgeries shut a gateway out of every seat
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion.
+
 **How it showed.** Claims and updates through a gateway failed as overloaded, while one caller posted forged updates and hung up at once.
 
 **The cause.** A seat fines the address that an invalid write comes from, and the gateway passed writes on unchecked.

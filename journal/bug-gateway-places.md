@@ -1,5 +1,7 @@
 # A few callers could hold all of a gateway's places, or draw a whole history
 
+**Found by** the review of d98578b, which had the places as a lead. Who found the rest is not recorded.
+
 **How it showed.** In the simulated cluster, eight addresses with 32 requests each held all 256 places for claims, with envelopes that cannot be opened, or for histories, with a version that does not exist. Callers had the gateway make 681 connections to one seat in 2 s, which is nearly all of its budget there. And an old update drew every later version of its name.
 
 **The cause.** A source could have an eighth of each queue, however full it was. A forwarded claim, a stale lookup, a large reply and the proof of an old outcome all cost the caller what a lookup does.

@@ -9,7 +9,7 @@
 
 **The fix.** An operator writes the file `evidence` at each start, before it signs anything, in a new version. The old build refuses that, leaves the directory alone and exits with 2. The layout is the same, and the earlier version is still read.
 
-**The tests.** `TestADirectoryThatHasRunUnderThisBuildIsRefusedByAnEarlierOne` and `TestTheEvidenceOfAnEarlierBuildAreLoadedOrElseSetAside`. In the tester's script, all 13 old operators now exit with 2, and the registry goes on under this build with nothing lost.
+**The tests.** `TestADirectoryThatHasRunUnderThisBuildIsRefusedByAnEarlierOne` and `TestTheEvidenceOfAnEarlierBuildIsLoadedOrElseSetAside`. In the tester's script, all 13 old operators now exit with 2, and the registry goes on under this build with nothing lost.
 
 **The first cure was wrong.** It used the file `rosters`. But a damaged one of those is taken to show that there has been a change, so one bad byte would have kept an operator of the first roster from starting. Its author and a tester of that cure each found this.
 `TestAnOperatorOfTheFirstRosterStartsThoughItsSmallFilesAreDamaged` shows that.

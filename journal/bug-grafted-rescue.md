@@ -1,5 +1,7 @@
 # A forged rescue fitted into the true chain of rosters
 
+**Found by** the review of d98578b, in its third look at safety.
+
 **How it showed.** Nine offline keys of an old roster gave a new reader a rescue with a restart of their own. The true changes followed it. From then on the attacker could show any record as fresh, under nine honest statements.
 
 **The cause.** A restart needs no certificate, and neither later changes nor statements say which restart they follow. A verifier kept the first that it saw, and nothing ever made it look again.

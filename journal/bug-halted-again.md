@@ -1,5 +1,7 @@
 # After a repeated halt, `apply` and `run` each pointed to the other
 
+**Found by** the review of d98578b, in its part on the runbook.
+
 **How it showed.** An operator that had run since a rescue was halted again by mistake. `ark rescue apply` said to use `ark operator run`, which said to use `ark rescue apply`.
 
 **The cause.** `Apply` did not look for the halt once it had found that the operator had run.

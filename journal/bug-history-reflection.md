@@ -1,5 +1,7 @@
 # One request to a gateway drew 85 MB from the operators
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion.
+
 **How it showed.** A caller asked a gateway for a page of a history under a false digest, and the operators' links filled.
 
 **The cause.** A page that did not match was taken to come from a server that was behind, and was asked for again every 200 ms, from everyone.

@@ -1,5 +1,7 @@
 # One address could take ten cores of every operator with requests for history
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion.
+
 **How it showed.** A request of 40 bytes for version 1 of a name with 256 versions took 3.5 ms, and one address could make 3,000 a second.
 
 **The cause.** The ledger walks back from a milestone, and the source paid only for the records that were returned. Histories also bypassed the capacity that keeps readers from an operator's processor.

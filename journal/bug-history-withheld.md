@@ -1,5 +1,7 @@
 # Three mirrors kept a history unreadable
 
+**Found by** the review of d98578b, in its part on reading.
+
 **How it showed.** The nearest servers answered every lookup, and sent no earlier versions, or one at a time and slowly. `History` failed every time.
 
 **The cause.** Pages were asked only of servers that were connected, and a reader whose lookups go well connects to no others.

@@ -1,5 +1,7 @@
 # Four bad leaders could stop claims for 45 s
 
+**Found by** the review of d98578b, in its part on progress, and also in its check of the promises on real processes.
+
 **How it showed.** After some earlier changes of leader, on a network that was timely throughout, four bad leaders each got a patience of 9.6 s or more.
 
 **The cause.** Every change of view counted as a sign of a slow network, and only time took one back.

@@ -1,5 +1,7 @@
 # An operator that was killed as it rejoined waited for up to a minute
 
+**Found by** the review of d98578b, which reproduced it from a weakness that the project had already admitted.
+
 **How it showed.** A wiped operator lost its power just after asking to rejoin. It took 19 s to return in the simulator, and 57 s on real processes whose checkpoints were slow. Once every restart was a rejoin, a second blackout stopped fresh lookups for 20 s.
 
 **The cause.** The log granted the dead run's nonce, and a seat could rejoin only once in `rejoin_checkpoints`. Storing the nonce would have let an old disk use its grant again.

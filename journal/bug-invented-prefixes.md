@@ -1,5 +1,7 @@
 # Made-up hashes kept a mirror from showing updated names
 
+**Found by** the review of d98578b, which reproduced it from a weakness that the project had already admitted.
+
 **How it showed.** After one ask of an ordinary reader, lookups of names that had just been updated waited for the next checkpoint, and were refused if the log stood still.
 
 **The cause.** Operators see only a prefix of each hash. A hash that shares the prefix of a name which is being written draws an exception whose certificate never comes, and 256 of those used up all that a mirror would fetch on one seat's word.

@@ -1,5 +1,7 @@
 # The Go client kept what retired keys had told it
 
+**Who found it** is not recorded.
+
 **How it showed.** Three of four operators had been replaced, and had kept their keys and addresses. They answered a new client first, and the honest operator was heard before the call ended. `LookupStale` still returned a thief's record.
 `Claim` returned a forged certificate, `Save` walked a forged history for ever, and a retired key's refusal counted towards the five that make a write "refused". A reader that those keys served well never spoke to an honest server at all.
 

@@ -1,5 +1,7 @@
 # A key that got its seat back spoke for what its stand-in had endorsed
 
+**Found by** the review of d98578b, in its part on the safety of the core.
+
 **How it showed.** A seat went to a stand-in and back. The first operator, still in its old epoch, vouched under the newest roster for a record that had been replaced. Besides, one that had seen itself retired stayed so until it was restarted.
 
 **The cause.** A statement needed only that the key be in the newest roster. And nothing ever cleared the state `retired`.

@@ -1,5 +1,7 @@
 # A gateway that was killed forgot the changes of roster
 
+**Found by** the review of d98578b, in its part on reading, and also in that on writing.
+
 **How it showed.** `ark dns`, `ark updates`, `ark watch` and `ark zone serve` came back from a kill with the roster of their last orderly exit, and trusted every key that had retired since.
 
 **The cause.** The roster was stored only as a command ended.

@@ -1,5 +1,7 @@
 # Large records and pages cost no more than small ones
 
+**Who found it** is not recorded.
+
 **How it showed.** One budget bought as many lookups of a record of 4 KiB as of 8 bytes. And a stranger who asked for pages could draw 48 MiB/s from an operator whose link is meant for writes.
 
 **The cause.** Lookups were counted and not weighed, and strangers had the whole budget for pages even at a seat with relays.

@@ -1,5 +1,7 @@
 # An endorsement was trimmed too soon, and a stale record passed for fresh
 
+**Found by** the review of d98578b, in its part on the safety of the core.
+
 **How it showed.** A lookup that began after version 2 was certified took version 1 for fresh. It took four liars, exact timing and one restart.
 
 **The cause.** A frame that was written just after a term had ended carried the log's old height. It was deleted two checkpoints later, although its endorsement was not in the ledger.

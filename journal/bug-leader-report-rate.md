@@ -1,5 +1,7 @@
 # A lying leader could make each operator hold 400 MiB
 
+**Found by** the review of d98578b, which reproduced it from a weakness that the project had already admitted.
+
 **How it showed.** A leader filled its blocks with its own receipts for nothing, and kept checkpoints slow. Nobody complained.
 
 **The cause.** Blocks were prepared at any rate, and whatever is decided is heard at once.

@@ -1,5 +1,7 @@
 # `ark list` gave away the name of a claim that had no place yet
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** After a claim with an unknown outcome, or a drafted one, `ark list` and `ark watch` looked the name up, which shows the operators that it is wanted.
 
 **The cause.** The name was noted as the user's before it had been claimed.

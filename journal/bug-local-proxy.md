@@ -1,5 +1,7 @@
 # Behind a proxy on its own machine, a mirror limited no HTTP caller
 
+**Found by** the review of d98578b, in its part on the runbook.
+
 **How it showed.** With a budget of 50 requests, 200 from 127.0.0.2 got 197 refusals, and 200 from 127.0.0.1 got none.
 
 **The cause.** A mirror trusts its own address, for the sake of its API's client, and gave the HTTP server the same limits.

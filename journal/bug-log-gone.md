@@ -1,5 +1,7 @@
 # A server died when the reader of its log went away
 
+**Found by** the review of d98578b, in its part on the runbook.
+
 **How it showed.** Once the pipe of standard error had broken, an operator ended by SIGPIPE at its next line. systemd takes that for a clean exit, and would not start it again.
 
 **The cause.** Go ends a process that writes to a broken descriptor 1 or 2, unless the program has asked for the signal.

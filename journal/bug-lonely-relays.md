@@ -1,5 +1,7 @@
 # Relays that could prove nothing kept a client from the operators
 
+**Found by** the review of d98578b, in its check of the promises on real processes.
+
 **How it showed.** Relays that reached their own operators and no others took writes and answered pings. Their clients' lookups were refused for 15 s, while every operator was well.
 
 **The cause.** A seat had one connection, and a relay that answered pings counted as its operator. With five of those the client thought that it had asked enough.

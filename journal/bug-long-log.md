@@ -1,5 +1,7 @@
 # After a long time without checkpoints, the registry stayed halted
 
+**Found by** the review of d98578b, in its part on progress.
+
 **How it showed.** An operator came back after six minutes in which liars had withheld checkpoints. It settled one name a second, with 7,000 to go, and no claim was certified meanwhile.
 
 **The cause.** Shares and endorsements for later blocks had one allowance, which only a checkpoint freed. Endorsements filled it, so each block needed a recap of its own.

@@ -1,5 +1,7 @@
 # With no liar, a dead leader was never replaced
 
+**Found by** the review of d98578b, in its part on progress.
+
 **How it showed.** Two operators went unheard for three seconds each, and then the leader and three others died. Nine healthy operators certified no claim again.
 
 **The cause.** A complaint was said once for each view and era, and a recap holds nothing from before a checkpoint. So one that was lost was never heard, and nine could not be had.

@@ -1,5 +1,7 @@
 # Liars could hold up a chosen update for as long as the log stood still
 
+**Found by** [a later attacker of progress](attacks-on-the-fixes.md#another-on-progress).
+
 **How it showed.** In the simulator, with the log stopped, an owner sent an update to a liar first. It had no outcome in 60 s, although it went to every honest seat too.
 
 **The cause.** The liars showed it in two bundles, and marked both good but not first. A seat that had heard nine good bits relied on that bundle until the log had taken its own receipt. But an early endorsement needs nine firsts.

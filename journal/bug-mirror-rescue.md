@@ -1,5 +1,7 @@
 # A rescue was planned from checkpoint 0, and said that it gave up nothing
 
+**Found by** the review of d98578b, in its part on the runbook.
+
 **How it showed.** All operators had lost their disks after a change of roster. The plan passed over a mirror's sound ledger without a word, and would have given up every name.
 
 **The cause.** The plan did not read the changes of roster beside a ledger, and skipped any ledger that it could not use. It noticed a newer checkpoint only in a survey, and only if that verified.

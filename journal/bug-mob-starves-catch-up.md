@@ -1,5 +1,7 @@
 # A mob that asked for pages kept an operator from coming back
 
+**Found by** the review of d98578b, in its part on storage and rescues.
+
 **How it showed.** Beside 250 addresses that kept within all their budgets, a restarted operator had none of its 69 missing pages after a minute.
 
 **The cause.** Peers waited for pages in the same round of turns as strangers, and a request that had waited 2 s was refused.

@@ -1,5 +1,7 @@
 # A change was accepted that left too few operators
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** With four operators down, `ark roster submit` saved a change of a fifth's address or sealing key. A slip in it would have stopped the registry.
 
 **The cause.** A seat was counted among those that stay if its signing key stayed.

@@ -1,5 +1,7 @@
 # Older tables of Unicode denied names that exist
 
+**Found by** the review of d98578b, in its part on reading.
+
 **How it showed.** After a move to a newer Unicode, a gateway that had not been upgraded signed NXDOMAIN for a name that only the newer tables allow. The Go client would not look it up, and an audit failed on it.
 
 **The cause.** Readers checked names as the operators do, by their own tables.

@@ -2,6 +2,8 @@
 
 **It is open.** Nothing is lost, and no answer is wrong.
 
+**Found by** [a later attacker of progress](attacks-on-the-fixes.md#another-on-progress).
+
 **How it showed.** In the simulator, with the log stopped, liars certified an update with only five honest operators. The owner's next update of that name had no outcome for as long as the log stood still. Four bad leaders can stop it for 7 s, or 27 s after a spell of trouble.
 By reading, a fresh lookup of that name waits too, if the liars keep the certificate to themselves.
 

@@ -1,5 +1,7 @@
 # systemd would not restart a service that had panicked
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion.
+
 **How it showed.** The units do not start a service again after exit status 2, which `ark` gives for a bad configuration. Go gives the same status after a panic, or when it runs out of memory.
 
 **The fix.** The units set `GOTRACEBACK=crash`, so a panic ends in SIGABRT, after which systemd starts the service again.

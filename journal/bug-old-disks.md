@@ -1,5 +1,7 @@
 # An old disk voted and answered before it had caught up
 
+**Found by** the review of d98578b, in its part on the safety of the core.
+
 **How it showed.** Five operators were rolled back one after another, with no liar, and a reader took an old version for fresh. With three liars, two rollbacks gave two certificates for one slot.
 
 **The cause.** An operator trusted its disk once eight peers had shown no batch that it lacked. Nothing then ended the epoch, so it stayed a liar without knowing, and such faults added up. Peers noted headers only from batches and pulses, and an operator that had outrun its forgotten batches no longer recognised them.

@@ -1,5 +1,7 @@
 # A server on an old disk answered before it had caught up
 
+**Found by** the review of d98578b, in its check of the promises on real processes.
+
 **How it showed.** A mirror that had been restarted on an old disk gave version 3 of a name that was at version 94, and called a saved name absent. The answers were marked as not fresh.
 An operator that had been away did the same.
 

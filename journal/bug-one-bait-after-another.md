@@ -1,5 +1,7 @@
 # Liars could keep an operator behind with one bait after another
 
+**Found by** [a later attacker of progress](attacks-on-the-fixes.md#another-on-progress).
+
 **How it showed.** In the simulator, an operator that had been cut off for 7 s was still at its old checkpoint after 60 s.
 
 **The cause.** When the pages of [a bait](bug-snapshot-bait.md) did not come, the operator passed over only that number. The liars then showed its certificate to the others, who at once signed the next checkpoint. The liars completed that one, and offered it before any honest peer had replied.

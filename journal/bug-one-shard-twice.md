@@ -1,5 +1,7 @@
 # A copied file ran one shard twice, and another not at all
 
+**Found by** the review of d98578b, in its part on the runbook.
+
 **How it showed.** `1.toml` was a copy of `0.toml` with another `data` and other ports, but the same `shard`. `init` and `check` accepted both, and the key ran twice for shard 0.
 
 **The fix.** `ark operator check` refuses two files with one registry, key and shard.

@@ -1,5 +1,7 @@
 # `ark roster propose` accepted a newcomer with another seat's name
 
+**Found by** the review of d98578b, in its part on writing, as a lead.
+
 **How it showed.** The draft was written, although `ark genesis create` refuses the same. `--replace NAME` would then pick the first of the two, and `ark evidence` prints only the name.
 
 **The cause and the fix.** The check was missing. The command now refuses, unless the name is that of the seat which is being replaced. It costs nothing.

@@ -1,5 +1,7 @@
 # An operator took another shard's write-ahead log for its own memory
 
+**Found by** [the fourth attacker of the fixes](attacks-on-the-fixes.md#the-fourth-on-both).
+
 **How it showed.** In the simulator, an operator was started on the log of another of its own shards, without that shard's ledger, which would have been refused. It did not count its memory as lost.
 
 **The cause.** The check for [a peer's disk](bug-peers-disk.md) looked at the seat and the key, and both were its own. The other shard had signed more batches, in an epoch of the same number.

@@ -1,5 +1,7 @@
 # An outgoing operator could wait for ever to be told that it was done
 
+**Who found it** is not recorded.
+
 **How it showed.** In the simulator, with four silent liars, an operator whose key had been replaced stayed `live`. The handbook has its owner wait for `retired` before the directory goes to the new key.
 
 **The cause.** The eight others needed its signature for the epoch's last checkpoint. Once they had it, they entered the next epoch, in which that key is no peer, and hung up. If their own signatures had not reached it by then, it never saw the epoch end.

@@ -1,5 +1,7 @@
 # An honest outgoing operator helped liars to pass off a stale record
 
+**Found by** the review of d98578b, in its part on the safety of the core, and also in that on reading.
+
 **How it showed.** After one change of roster, a reader with only the genesis file took an old record for fresh for as long as a partition lasted. No key had leaked.
 
 **The cause.** An operator could sign the checkpoint that hands over to a roster which it had not heard of, and go on signing statements under the old one. The old roster and the new then each had a quorum, with no honest operator in common.

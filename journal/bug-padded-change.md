@@ -1,5 +1,7 @@
 # Retired keys could pad a true change of roster, for good
 
+**Found by** [the first attacker outside the core](attacks-on-the-fixes.md#outside-the-core).
+
 **How it showed.** By reading, and then in a test. A `Certified` may vouch for its record through later versions, which need no signatures. So a quorum of an old roster's keys can give a *true* change a proof of any size.
 A reader keeps the first proof of each change that it is shown, stores it, and passes it on. In the test it passed on 184,954 bytes for a change of 3,514, after an honest server had shown it the true list.
 By reading, 3 MB of that would make every reply of a mirror's HTTP API too long for the JavaScript client, and padding several changes would make the list too long for any message.

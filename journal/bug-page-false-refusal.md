@@ -1,5 +1,7 @@
 # The page said "Nothing was written" of a transfer that was then certified
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** Four liars called a record bad and kept it. The network held back the body of the request to an honest mirror, whose status 400 was counted as the fifth refusal.
 
 **The cause.** The client took 400 for a word about the record.

@@ -1,5 +1,7 @@
 # One liar froze the page for half a minute
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** A lying seat's mirror listed 19,000 forged warrants, and the page checked the signature of each.
 
 **The cause.** Nothing bounded the checks of one list.

@@ -1,5 +1,7 @@
 # An edit in the page changed lines that were not touched
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** Data that was not UTF-8 came back with replacement characters, and the review showed no difference.
 
 **The cause.** The page edits text, and the review compared the decoded text with itself.

@@ -1,5 +1,7 @@
 # The page called imported histories forged, and could be made to forget changes of roster
 
+**Found by** the review of d98578b, in its part on reading.
+
 **How it showed.** The history of a name that was imported at genesis was shown as forged. A mirror could keep the page from storing a change, by sending rubbish after it, or take it back through a tab that had been open for longer.
 
 **The cause.** The page checked version 1 for the registry's id alone. It stored changes only after a whole list had passed, and each tab wrote over what the others had stored.

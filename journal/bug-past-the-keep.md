@@ -1,5 +1,7 @@
 # Four old directories that the machine could have recognised, and did not
 
+**Found by** [a reader who attacked storage and rescues](attacks-on-the-fixes.md#on-storage-and-rescues).
+
 An attack on [the keep](bug-five-old-disks.md) found these. In each an operator took an old directory for its memory, or vouched for one, so that only its peers could have told. Each test fails without its fix.
 
 | How it showed | The cause | The fix | The test |

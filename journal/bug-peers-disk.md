@@ -1,5 +1,7 @@
 # An operator on a copy of a peer's directory voted at once
 
+**Found by** the review of d98578b, in its second look at safety, and also in its part on the runbook.
+
 **How it showed.** An administrator copied a peer's directory to save the download. The operator was live at once in an epoch in which it had forgotten what it said, although all twelve peers answered.
 
 **The cause.** The check for an old disk compared counts of batches, and the peer had signed more. Nothing looked at whose batches the log held.

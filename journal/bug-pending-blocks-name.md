@@ -1,5 +1,7 @@
 # One pending record blocked every later write to a name
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** After `ark submit` of a draft whose previous version does not exist, every write to that name from that home exited with 7, for ever. A stranger can invent such a draft, and a rescue can make one.
 
 **The cause.** Nothing is signed while a record is pending, and such a record never gets an outcome.

@@ -1,5 +1,7 @@
 # One operator's checkpoint 0 made an empty zone, and a clean audit
 
+**Found by** the review of d98578b, in its part on reading.
+
 **How it showed.** `ark zone serve` on an empty disk reached one operator, which had lost its disk too. It published a zone with no names under a higher serial, which every secondary would take. `ark zone` and `ark audit` succeeded likewise.
 
 **The cause.** All three were content with one operator's checkpoint.

@@ -1,5 +1,7 @@
 # An owner could aim the resolver at its own network
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion, as a lead.
+
 **How it showed.** The DNS gateway's resolver took glue such as `192.168.1.1` for a server to ask.
 
 **The cause.** Only loopback and link-local addresses were passed over.

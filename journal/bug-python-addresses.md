@@ -1,5 +1,7 @@
 # One bad address crashed the Python verifier, and it did not follow operators that had moved
 
+**Found by** [the first attacker outside the core](attacks-on-the-fixes.md#outside-the-core).
+
 **How it showed.** By reading, and then in tests. An address in the roster such as `a..example:7000`, which the checks for slips let pass, ended `lookup --stale` with a traceback, and any other lookup that came to that seat.
 One that was not UTF-8 ended every lookup. And if a server showed the changes of roster and then gave no answer, the lookup went on with the addresses that it had begun with.
 

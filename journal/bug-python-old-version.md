@@ -1,5 +1,7 @@
 # The Python verifier could talk to no server
 
+**Who found it** is not recorded.
+
 **How it showed.** By reading. It offered version 2 of the protocol after the servers had moved to 3, so no lookup could succeed. No release had the fault.
 
 **The fix.** It offers version 3, which changes nothing that a reader sees. That costs nothing.

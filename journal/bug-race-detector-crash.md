@@ -1,5 +1,7 @@
 # The race detector crashed by chance in tests on a simulated clock
 
+**Who found it** is not recorded.
+
 **How it showed.** In two of four full runs, `go test -race -short ./client/...` died inside the detector: once with `ThreadSanitizer: CHECK failed: tsan_rtl.cpp:346`, and once with a dump of registers.
 No test had failed, and no race was reported. Leaving out the newest test did not help.
 

@@ -1,5 +1,7 @@
 # The HTTP API could call a saved update refused
 
+**Found by** [the first attacker outside the core](attacks-on-the-fixes.md#outside-the-core).
+
 **How it showed.** By reading. For an update whose name has moved on, a mirror reads the versions between. Its client refuses that read while other callers' histories hold 256 MiB, which the mirror's 256 places can just reach with the largest records.
 The mirror passed that on as 422, "refused by the operators", and fined the caller. With four liars' mirrors saying the same, the JavaScript client would report that nothing was written.
 

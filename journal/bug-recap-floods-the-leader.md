@@ -1,5 +1,7 @@
 # A leader that reconnected was sent the whole backlog by everyone
 
+**Found by** [the second attacker of the fixes](attacks-on-the-fixes.md#the-second-on-progress). [An earlier review](review-of-the-road.md) had suspected it.
+
 **How it showed.** After the log had stood still for 7 s, with liars reporting at their full rate, a leader whose connections came back was sent 56 MB at once in the simulator.
 
 **The cause.** A recap to the leader held every seat's undecided reports, whether or not it had heard them.

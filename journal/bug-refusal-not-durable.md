@@ -1,5 +1,7 @@
 # A power cut could bring back a write that was reported as unwritten
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** A trace of a refused command showed the file `pending` removed with no sync. After a power cut, the next command would have sent that record without a question.
 
 **The cause.** Writing the file was durable, and removing it was not.

@@ -1,5 +1,7 @@
 # Mirrors kept one name unreadable by refusing it in turn
 
+**Found by** the review of d98578b, in its part on reading.
+
 **How it showed.** Mirrors answered every name but one, which each held for a while and then refused. Every lookup of it ran out before an honest operator was asked.
 
 **The cause.** A refusal moved the lookup on to the next server, with the operators last. Nobody answered, so nobody was outrun or banned, and the next lookup fared the same.

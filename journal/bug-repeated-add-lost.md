@@ -1,5 +1,7 @@
 # A repeated `ark add` whose record had lost was not made again
 
+**Found by** the review of d98578b, in its part on writing, as a lead.
+
 **How it showed.** `ark add` ended with an unknown outcome, and another writer took that version. Run again, the command exited with 3, although the guide says that `add` and `remove` make their change again.
 
 **The cause.** Finishing a pending write did not know that the change may be redone.

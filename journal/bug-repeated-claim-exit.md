@@ -1,5 +1,7 @@
 # A repeated claim that was saved exited with "nothing was changed"
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** `ark claim` was run again after an unknown outcome. It saved the pending claim, and exited with 6.
 
 **The cause.** The command then makes the claim once more, to learn whether the name is still the claimant's. A refusal of that second step was reported as the whole command's.

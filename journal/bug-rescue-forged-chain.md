@@ -1,5 +1,7 @@
 # Retired keys could deceive a rescue's plan
 
+**Who found it** is not recorded.
+
 **How it showed.** In tests written for the rule that retired keys can do nothing, four ways were open, each beside an honest survey.
 
 - The plan followed whichever chain of rosters it read first, and called the other false.

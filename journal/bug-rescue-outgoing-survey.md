@@ -1,5 +1,7 @@
 # A rescue refused the survey of an outgoing operator
 
+**Found by** the review of d98578b, in its part on storage and rescues.
+
 **How it showed.** The disks were lost between a change of seat and the end of its epoch. The plan failed until the outgoing operator's survey was left out, and a write that only it held was then lost, unlisted.
 
 **The cause.** Only the keys of the newest roster, and of the rescue's, could sign a survey. But an outgoing key votes until its epoch has ended.

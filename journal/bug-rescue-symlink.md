@@ -1,5 +1,7 @@
 # A liar's copy of a ledger overwrote the planner's files
 
+**Found by** the review of d98578b, in its part on storage and rescues.
+
 **How it showed.** `ark rescue plan` printed a normal plan, and the planner's operator key then held a line that a liar's archive had chosen.
 
 **The cause.** Opening a ledger repairs it, and copies a bad tail to a file whose name can be foreseen. The archive had a symbolic link of that name.

@@ -1,5 +1,7 @@
 # A rescue gave up a saved change of roster that a survivor could prove
 
+**Found by** the review of d98578b, in its part on storage and rescues.
+
 **How it showed.** The disks were lost within a second of a change of roster. The plan became a rival of that change, so every client that held it refused the rescue. If the newest ledger had the change, no plan could be made from it.
 
 **The cause.** The plan knew only the changes in the file `rosters`, which an operator writes a little after its ledger.

@@ -1,5 +1,7 @@
 # An operator that only ever resumed never trimmed its write-ahead log
 
+**Found by** [a later attacker of progress](attacks-on-the-fixes.md#another-on-progress).
+
 **How it showed.** In the simulator, an operator that was too slow to fold its own way to a checkpoint resumed from a later one every 3 s. Its log grew from 556 to 2,335 frames in 45 s, and it read all of that into memory each time. Liars could bring that about by keeping full lanes from it.
 
 **The cause.** Within an epoch, only a checkpoint that the operator had folded its way to trimmed the log.

@@ -1,5 +1,7 @@
 # An operator could come out of retirement, or stay in it while it was needed
 
+**Found by** [the fourth attacker of the fixes](attacks-on-the-fixes.md#the-fourth-on-both).
+
 **How it showed.** In the simulator, in two ways. An outgoing operator retired while it was fetching a checkpoint of its last epoch, began a term from that, and was `live` for good. And a retired one heard at once that its seat had been given back and taken away again. It stayed retired, although the epoch in between could not end without it, since four liars had fallen silent.
 
 **The cause.** Beginning a term did not ask whether the operator had retired. And only a seat in the newest roster ended a retirement.

@@ -1,5 +1,7 @@
 # A retry applied a change twice, and erased another write
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** `ark revert` ended with an unknown outcome. An ACME client's `ark add` finished that write and saved its own. Run again, as advised, the first command undid the wrong change.
 
 **The cause.** A command that finished another's pending write kept no trace of it.

@@ -1,5 +1,7 @@
 # Four liars could get two certificates for one slot
 
+**Found by** the review of d98578b, in its part on the safety of the core.
+
 **How it showed.** An owner signed a transfer and a release of one version. The recipient held a valid early certificate, and the ledger had the release. It took four liars and the network, and no crash or disk fault.
 
 **The cause.** The signer gives frames up at one trim, and deletes them at the next. A resumption between the two read them again, and took back a mark that had been forgotten. The operator gave a receipt on the strength of that mark, and stored nothing, and then the next trim deleted its only copy.

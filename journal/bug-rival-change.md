@@ -1,5 +1,7 @@
 # One message pinned a new reader to an old roster for good
 
+**Found by** the review of d98578b, in its third look at safety.
+
 **How it showed.** A reader that heard first from a liar refused every true change afterwards, and believed retired keys.
 
 **The cause.** A verifier kept whichever change it was shown first. A record's digest covers its signatures, so one offline key can make a rival of any change, and retired operators' keys can certify it.

@@ -1,5 +1,7 @@
 # One bad byte in each ledger ended the registry
 
+**Found by** the review of d98578b, in its part on storage and rescues.
+
 **How it showed.** Each operator had one bad byte, each in another page, and all restarted. Every page still had good copies, but all stayed `starting` for good.
 A page that went bad while an operator served stopped that operator when it needed the record, and made a mirror refuse that name until it was restarted.
 

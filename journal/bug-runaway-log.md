@@ -1,5 +1,7 @@
 # While one operator was down, liars could fill every other's disk and memory
 
+**Found by** the review of d98578b, in its part on progress.
+
 **How it showed.** Liars helped with everything but checkpoints. Each honest operator's write-ahead log then grew by 4 MB a second for each liar, without end.
 
 **The cause.** Nothing lapses or is trimmed while no checkpoint is certified, and nothing stopped the log.

@@ -1,5 +1,7 @@
 # One lying seat could try a whole dictionary on a sealed claim
 
+**Found by** the review of d98578b, which reproduced it from a weakness that the project had already admitted.
+
 **How it showed.** A seat ignored 300 writes. Half a minute later it sent a false outcome for each of 300 names, and learnt which was being claimed from where the client hung up.
 
 **The cause.** The client verified only the outcomes that it awaited, and a seat stayed owed one outcome for each write that it had ignored.

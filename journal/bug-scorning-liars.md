@@ -1,5 +1,7 @@
 # A rush collapsed for good beside liars who marked nothing good
 
+**Found by** [a later attacker of progress](attacks-on-the-fixes.md#another-on-progress).
+
 **How it showed.** In the simulator's landrush, four liars voted and gave prompt receipts that marked no claim good. One honest operator paused for 3 s. No claim was saved from then until the run ended, 20 to 40 s later, and the queue on that operator's link grew by 4 s each second.
 
 **The cause.** A bundle counted as finished with its ninth receipt, so that a spoilt envelope could not make it late. The liars' receipts thus kept the windows wide, while every claim needed the slow operator. Once that one was 5 s behind, its receipts came after the tallies had lapsed.

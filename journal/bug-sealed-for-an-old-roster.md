@@ -1,5 +1,7 @@
 # A new client sealed its claim for a roster that had been replaced
 
+**Found by** the review of d98578b, in its second look at safety.
+
 **How it showed.** After one liar had been replaced, it and four others held five keys of the first roster. A client with only the genesis file sealed for that roster, and if its nearest seat lied, the liars read the name before it had a place. Nothing had to be cut off.
 
 **The cause.** The envelope was the first thing that a client sent. It heard of a change only by the refusal of an honest seat.

@@ -1,5 +1,7 @@
 # Following the guide made one key run twice
 
+**Found by** the review of d98578b, in its part on the runbook.
+
 **How it showed.** To change its address, an operator followed "Replacing an operator" with the same key: start the new machine, and keep the old one running until it retires. With the same key it never retires.
 When some peers dialled again, they reached the new process, which rejoined. Both voted, and an honest operator was convicted.
 

@@ -1,5 +1,7 @@
 # A bad sector in each ledger ended the registry
 
+**Who found it** is not recorded.
+
 **How it showed.** Each operator had lost a sector, each at another place, and all restarted. Every page had sound copies, but none was mended, and a rescue could not join the copies either.
 
 **The cause.** A sector holds small pages along with their lengths and hashes. Without those a ledger cannot number its later pages, nor prove any page, and a page was taken only with a proof.

@@ -1,5 +1,7 @@
 # A name that a stranger could take alone was called yours
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** A seller transferred a name to "any 1 of" the buyer's key and its own. The buyer's `ark list` said `yours`, and so did the page.
 
 **The cause.** Both asked only whether the user's keys reach the threshold, and not whether the other keys do too.

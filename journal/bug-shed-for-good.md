@@ -1,5 +1,7 @@
 # Four liars and one full seat had every write shed
 
+**Found by** [an earlier review](review-of-the-road.md), by reading. The review of d98578b kept it as a lead.
+
 **How it showed.** With four liars and one honest seat refusing, 30 tries of `Update` in 30 s all failed as overloaded, though eight seats had room.
 
 **The cause.** A caller that will not wait is refused once five seats are full, and no further seat was dialled while they were.

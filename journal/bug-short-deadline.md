@@ -2,6 +2,8 @@
 
 This entry has the one rule that also ends [refusing-in-turn](bug-refusing-in-turn.md), [lonely-relays](bug-lonely-relays.md) and [history-withheld](bug-history-withheld.md).
 
+**Found by** the review of d98578b, which reproduced it from a weakness that the project had already admitted.
+
 **How it showed.** With a deadline of 400 ms, silent mirrors failed 20 lookups of 20. After a first cure, 13 mirrors that each refused after 90 ms still kept one name from such a reader in 10 lookups of 10.
 
 **The cause.** The way to the operators led through the same races, counts and rankings that bad servers could sway, and did not open before 500 ms had passed. Each earlier cure had closed one way to sway them.

@@ -1,5 +1,7 @@
 # Four liars within their lanes made claims slower without bound
 
+**Found by** the review of d98578b, in its part on progress.
+
 **How it showed.** Liars showed their bundles to only five operators. A claim took 26 s after 14 s of that, and 84 s after 43 s.
 
 **The cause.** The other four asked one more holder after each pause, even while the first was delivering, so each bundle came up to five times. They could await too few copies at once. And a large bundle with one item due counted as one item.

@@ -3,6 +3,8 @@
 **The siege of one minute is now outlasted on one machine**, in two runs of two, though half of its claims are refused. **That of three minutes has no recorded pass**: it failed before the last cure, and refused no update with a draft of that cure.
 Neither has been run again on separate machines.
 
+**Found by** the lab's own attack on separate machines, before the review of d98578b.
+
 **How it showed.** On separate machines, under [siege.json](../workloads/siege.json), claims took 18 to 27 s and some got no answer at all. On one machine it now runs by [one command](../docs/benchmark.md#a-siege-on-one-machine), which exits non-zero if a demand fails:
 
     sudo arklab bench workloads/siege.json --wan wan.json --network packets --loss 0.1 \

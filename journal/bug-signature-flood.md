@@ -1,5 +1,7 @@
 # One liar could spend six cores of every operator on signatures
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion.
+
 **How it showed.** A report with a batch to itself has 112 bytes and takes 47 µs to verify, and a peer could send 16 MiB/s of them. An unsigned roster took a mirror 0.8 ms, and was never fined.
 
 **The cause.** A peer's budgets counted messages and bytes, and not signatures. A mirror forgave any error that mentioned an unknown roster.

@@ -1,5 +1,7 @@
 # After a failed read, an honest operator signed a false list of winners
 
+**Found by** the review of d98578b, in its part on the safety of the core.
+
 **How it showed.** One read of the ledger failed while a block was drawn. The operator stored a signed list of winners that differed from its peers'.
 
 **The cause.** The fold noted the failure and went on as if the name had an owner, and the node wrote that turn's frame.

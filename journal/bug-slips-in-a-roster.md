@@ -1,5 +1,7 @@
 # Other slips in a change of roster could stop the registry
 
+**Who found it** is not recorded.
+
 **How it showed.** It was found by going through every field after `unicode-slip`. Operators certified a wait of 30 million checkpoints before a rejoin, new addresses for all seats at once, and offline keys that were no keys.
 
 **The cause.** A roster was checked only for what a reader needs.

@@ -1,5 +1,7 @@
 # One slow link deposed honest leaders, and an overload was slow to clear
 
+**Found by** the review of d98578b, in its part on progress.
+
 **How it showed.** In the simulator's landrush, halving one honest operator's link beside four liars cost two changes of view. If the liars gave receipts and no votes, whole seconds passed with no claim. Five seconds after a pause or an overload, 9 to 16% of claims still had no answer.
 
 **The cause.** Seats took in claims by what nine operators had received. Liars can give receipts, so nothing held the load to what the ninth operator that really votes could carry, and its votes waited behind the bundles.

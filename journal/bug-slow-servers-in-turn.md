@@ -1,5 +1,7 @@
 # Four liars could take turns to keep one page, for up to 80 s
 
+**Found by** [a reader who attacked catching up](attacks-on-the-fixes.md#on-catching-up).
+
 **How it showed.** On the simulated clock, four liars in the nearest seats served true pages late. A fetcher that had just started took up to 6.6 s for one page, which is longer than [an epoch waits](bug-baited-out-of-every-epoch.md) for an operator.
 One that remembered the honest peers' times from a full link took 80 s.
 

@@ -1,5 +1,7 @@
 # Four liars could halt all claims with one repeated message
 
+**Found by** the review of d98578b, in its part on progress.
+
 **How it showed.** Liars completed a checkpoint's certificate for themselves alone, offered it to an operator that was needed, and served none of its pages. The operator left its term each time, so nothing more was certified.
 
 **The cause.** An operator gave up its term and its state before it fetched the pages, and would try the same checkpoint again at once.

@@ -1,5 +1,7 @@
 # Nothing could be read in an outage that followed a change of key
 
+**Found by** the review of d98578b, in its check of the promises on real processes.
+
 **How it showed.** With four operators down, and a seat between its old key and its new one, every stale lookup was refused. Beside liars, their checkpoint 0 was the only answer that verified.
 
 **The cause.** A reader refused a checkpoint with even one retired signer, and the old key had signed all that there were.

@@ -1,5 +1,7 @@
 # One liar could cut a stale lookup short
 
+**Found by** a second reader of the fix for [stale-from-relays-only](bug-stale-from-relays-only.md).
+
 **How it showed.** A near liar answered from checkpoint 0, and the honest operators took 700 ms to dial. A new client's `LookupStale` said that a saved name had never been claimed. That was marked as not fresh, but the call promises the newest that any reachable server has.
 
 **The cause.** The other servers had only half a second more once one answer said that it was recent, which is its server's own word. A handshake and a request across the world take longer than that.

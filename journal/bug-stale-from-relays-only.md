@@ -1,5 +1,7 @@
 # A stale lookup never asked an operator that had relays
 
+**Found by** the checker who wrote and ran [the wide check](wide-check.md#what-it-found).
+
 **How it showed.** In `arkcheck wide`, all relays were on old disks and cut off, and the operators were well. A new client's `LookupStale` gave version 5 of a name whose version 53 had been saved 12 s before. It was marked as not fresh, but the call promises the newest that any reachable server has.
 
 **The cause.** It asked every seat, and a seat that has relays is reached through one of them.

@@ -1,5 +1,7 @@
 # Four near liars kept a client from every honest seat
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** Every write ended with an unknown outcome, and every lookup was refused. The client never completed a connection to an honest seat.
 
 **The cause.** A race for connections ends when enough servers have taken TCP. The liars took turns to win it, say nothing, and hang up. An honest seat was only ever outrun.

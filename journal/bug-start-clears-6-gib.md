@@ -1,5 +1,7 @@
 # A start could touch 6 GiB of memory
 
+**Found by** the checker who wrote and ran [the wide check](wide-check.md#what-it-found).
+
 **How it showed.** In `arkcheck wide --seed 2703 --only leaks`, an operator that had merely been killed took 14.5 s to log its first line, and had touched 6,170 MiB. Under a limit on memory it would have been killed again.
 
 **The cause.** To give the heap huge pages, every server allocated up to 6 GiB that it never meant to touch. But the runtime clears the whole of an allocation if any page of it has been used before, as happens once a collection has run.

@@ -1,5 +1,7 @@
 # One operator that was short of processor stopped all claims
 
+**Found by** the review of d98578b, in its check of the promises on real processes.
+
 **How it showed.** With four operators down, one that ran a tenth of the time, and 2,000 claims a second, no claim was saved for 75 s.
 
 **The cause.** Receipts stopped only when 100,000 items were due, which is minutes of work for a slow operator. It spent what it had on receipts, and its fold, which every certificate needed, stood still.

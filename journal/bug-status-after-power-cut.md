@@ -1,5 +1,7 @@
 # The first call after a power cut failed at every operator
 
+**Found by** the review of d98578b, in its check of the promises on real processes.
+
 **How it showed.** `Status` said "the connection was lost" of operators that were live, and `LookupStale` was refused.
 
 **The cause.** A machine that loses its power tells nobody, and resets the connection only when something is next sent on it. The call was not made again.

@@ -1,5 +1,7 @@
 # One stall made a healthy registry look dead
 
+**Found by** the review of d98578b, as a lead.
+
 **How it showed.** With all processes frozen for 3.5 s in every five, the script `outage` failed at a plain `ark status`: "shard 0 has 0 operators live".
 
 **The cause.** Each operator was asked once, and given 3 s. A stall of the asker's own machine used those up.

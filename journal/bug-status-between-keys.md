@@ -1,5 +1,7 @@
 # `ark status` called live operators unreachable during a change of key
 
+**Found by** the review of d98578b, in its check of the promises on real processes.
+
 **How it showed.** Every live operator had the error "signed by a key that has left the roster", just when the guide says to watch the status.
 
 **The cause.** The whole account was thrown away if its checkpoint had a retired signer. Until the new key has signed, an honest operator may have no other.

@@ -1,5 +1,7 @@
 # Changes of roster could stop a shard for good
 
+**Found by** the review of d98578b, which reproduced it from a weakness that the project had already admitted.
+
 **How it showed.** Five seats changed hands while one shard's log stood still. Its newcomers could believe none of its checkpoints, and only a rescue would have restarted it. The simulator excused such runs.
 
 **The cause.** The roster's shard certified changes with no regard to the others.

@@ -1,5 +1,7 @@
 # One server could take a core of every Go client that was connected to it
 
+**Found by** [the second attacker outside the core](attacks-on-the-fixes.md#outside-the-core-again).
+
 **How it showed.** By reading, and then in one process. A server may send changes of roster unasked, and the client judged every list. A false change of 3,514 bytes took 0.7 to 1.2 ms, so 23 to 37 Mbit/s kept a core busy.
 It took no key, since a true change with another's proof would do. A client judges one list at a time, so more servers could take little more.
 

@@ -1,5 +1,7 @@
 # One damaged frame emptied a survey
 
+**Found by** the review of d98578b, in its part on storage and rescues, as a lead.
+
 **How it showed.** `ark rescue halt` took nothing from a write-ahead log with one bad byte, so a saved write that only that log held was lost, unlisted.
 
 **The cause.** The survey read the log as an operator does, which must have all of it or none.

@@ -1,5 +1,7 @@
 # `TestPage` could fail by chance
 
+**Found by** the review of d98578b, as a lead.
+
 **How it showed.** It was found by reading: the test demanded that every liar who had sent two batches under one number be convicted. In the simulator, one such batch that is followed at once by an honest one goes unnoticed.
 
 **The cause.** Operators pass on only the newest header of each seat, so whether two of them compare a given batch is a matter of timing. No promise says that they do: [lies may leave no trace](../docs/threat-model.md#lies-that-leave-no-trace).

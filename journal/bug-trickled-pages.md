@@ -1,5 +1,7 @@
 # Liars could dole out the whole ledger to an operator that was catching up
 
+**Found by** [a reader who attacked catching up](attacks-on-the-fixes.md#on-catching-up), and also by [a later attacker of progress](attacks-on-the-fixes.md#another-on-progress).
+
 **How it showed.** With real servers on the simulated clock, a wiped operator was offered a checkpoint whose pages only a liar served, one range every 7 s. After a minute it had 28 of 43 pages, although its honest peers had long had a later checkpoint.
 At that rate a ledger of 1 GB takes two hours, and if the liars stop voting, so does the registry.
 

@@ -1,5 +1,7 @@
 # A twin of a true rescue got an honest operator convicted
 
+**Found by** an attacker of the fix for [framed-on-a-forged-chain](bug-framed-on-a-forged-chain.md).
+
 **How it showed.** In the simulator, after a rescue that retired five keys. An operator lost its disk and its keep. The retired offline keys and the liars' signed the rescue's own record again, with a restart whose state granted that operator's request to rejoin.
 It spoke in an epoch of the true roster in which it had spoken before, and its two first batches convicted it on the true chain.
 

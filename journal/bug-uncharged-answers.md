@@ -1,5 +1,7 @@
 # A DNS answer that was too large to send cost its asker nothing
 
+**Found by** [the first attacker outside the core](attacks-on-the-fixes.md#outside-the-core).
+
 **How it showed.** By reading, and then in one process. 3,624 bytes of data can stand for one RRset of 280 KiB. A query for it took 5.7 ms to copy, sign and encode. The answer then fitted in no message, and the short reply in its place was charged as one plain query.
 At a network's 5,000 queries a second that is 28 cores. It also worked over UDP from forged addresses, once one query over TCP had got the data parsed.
 

@@ -1,5 +1,7 @@
 # One URL closed all of a gateway's connections
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion.
+
 **How it showed.** Five requests a second for the history of version 2^53 failed every other caller's lookup.
 
 **The cause.** The API took any 64-bit version, and the codec stops at 2^53−1. A connection that cannot send a message is closed, and the gateway has one client for all of its callers.

@@ -1,5 +1,7 @@
 # After a change of Unicode, an operator with an older disk exited at every start
 
+**Found by** the review of d98578b, in its part on storage and rescues.
+
 **How it showed.** With the very release that the roster demanded, an operator whose disk was empty, or had missed the change, exited at once.
 
 **The cause.** It compared its tables with the roster of the epoch at which its disk stood, before it had heard any peer.

@@ -1,5 +1,7 @@
 # A typo in a change of rules stopped every operator for good
 
+**Found by** the review of d98578b, in its part on writing.
+
 **How it showed.** Nine keys signed `--unicode 15.0`. Every operator exited, and did so again at every start. Neither another change nor a rescue could put it right.
 
 **The cause.** An operator whose tables were not the roster's stopped altogether, though the tables bear only on claims.

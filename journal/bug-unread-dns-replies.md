@@ -1,5 +1,7 @@
 # Replies that nobody read could take gigabytes of a DNS gateway
 
+**Found by** [the first attacker outside the core](attacks-on-the-fixes.md#outside-the-core).
+
 **How it showed.** By reading, and then in one process over pipes. One address sent 32 queries on each of its 128 connections, for a name of its own with a reply of 60 KiB, and read nothing. The gateway's heap grew to 261 MiB. Eight addresses can fill the connections of a port, and there are up to three ports.
 
 **The cause.** [Charging a reply by its size](bug-unread-replies.md) comes after the reply has been made, and a whole burst is let in before that. Nothing bounded the bytes that waited.

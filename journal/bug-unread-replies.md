@@ -1,5 +1,7 @@
 # Replies that nobody read took a gigabyte of a mirror
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion.
+
 **How it showed.** 500 connections from one address, which asked for a page of history or for advice and read nothing, took a mirror from 33 MiB to as much as 1,273.
 
 **The cause.** The HTTP server ignored `buffer_bytes`. Each handler encoded its whole reply, and then waited to write it.

@@ -1,5 +1,7 @@
 # One unreadable sector stopped every start
 
+**Found by** the review of d98578b, in its part on storage and rescues.
+
 **How it showed.** An operator exited with "input/output error" at every start. That is how disks usually report damage, and how btrfs and ZFS report all of it.
 
 **The cause.** Only a wrong checksum counted as damage. A failed read was passed on as a failure of the disk.

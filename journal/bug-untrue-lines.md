@@ -1,6 +1,8 @@
 # Lines of the operator's guide were untrue
 
-**How it showed.** An independent review followed [the guide](../docs/operating.md) by hand. A new key could not be read where the guide put it, and the command that certifies a mirror failed with the sample file.
+**Found by** the review of d98578b, in its part on the runbook.
+
+**How it showed.** That review followed [the guide](../docs/operating.md) by hand. A new key could not be read where the guide put it, and the command that certifies a mirror failed with the sample file.
 Peers are probed every four seconds and not every second, clocks do matter for warrants, and an address for relays limits the operator's own lookups at once.
 
 **The fix.** The guide says what the software does. Two of the findings were faults of the software too:

@@ -1,5 +1,7 @@
 # Updates stopped 9 s after the log did
 
+**Found by** the review of d98578b, in its part on progress.
+
 **How it showed.** With no block getting through, an update that was sent 9.4 s later had no certificate. The documents promised updates whatever the leader does.
 
 **The cause.** An operator may have 480 undecided reports, and made one every 16 ms however few updates there were.

@@ -1,5 +1,7 @@
 # A lying seat could aim owners' browsers at any address
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion.
+
 **How it showed.** The page fetched, and posted to, whatever URL a seat's warrant named, the visitor's own machine included.
 
 **The cause.** A seat signs its warrants alone. The Go client dials only what the roster gives, and the JavaScript client had no such rule.

@@ -1,5 +1,7 @@
 # `ark watch` was silent across a rescue
 
+**Found by** the review of d98578b, in its part on reading, as a lead.
+
 **How it showed.** A rescue gave up a claim, and a stranger claimed the name. A watch that began afterwards said nothing. One that was running reported the stranger's next version as "data set", with no word of the new owner.
 
 **The cause.** The home remembers only the number of the version that was seen, and forgets that at a rescue. A running watch compared records only if the number had not grown.

@@ -1,5 +1,7 @@
 # A stranger could stop an operator's loop for 300 ms at will
 
+**Found by** the review of d98578b, in its part on crashes and exhaustion.
+
 **How it showed.** One address set 32,768 watches on one slot, and then updated it.
 
 **The cause.** Every outcome that fell due was encoded in one turn.

@@ -1,5 +1,7 @@
 # `--replace` could pick another operator than the one that was named
 
+**Found by** a second reader of the fix for [operator-name-taken](bug-operator-name-taken.md).
+
 **How it showed.** It was read from the code, and shown by tests. An operator chooses its own name. If it was called `3`, then `--replace 3` drafted the replacement of seat 3, and left it seated.
 And `ark rescue plan` still [accepted a newcomer with another seat's name](bug-operator-name-taken.md), after which that name meant the first of the two.
 
