@@ -135,6 +135,29 @@ the owner's commands, key files, the import and the ceremony. It found no lost d
 On real processes, BIND followed `ark zone serve` through 273 writes and a kill of the primary, and ended with the same records as `ark zone`. Adding a record to 200,000 random zone texts, and removing one, changed no other record.
 None of its real processes lied, or had retired keys. Nobody else has attacked its five cures.
 
+## The sixth, on safety
+
+It read the newest fixes and all that they touch, and scripted the simulator. Nothing of it ran on real processes. Earlier attacks had given the adversary five retired keys and a lost disk. This one won with **one retired key, and four honest
+operators that had been cut off since before it was retired**. With the liars those are a quorum of the old roster, so they can end its last epoch a second time.
+
+Random runs cannot find that, since the simulator hands a key to the adversary only when every honest operator has left its epochs. So each script plays the two sides of the partition as two worlds with one genesis, and then carries a
+certificate or a disk from one to the other.
+
+| The second end | What gave, at 9259876 |
+|---|---|
+| had the true change of roster, and was shown to the newcomer, or to an operator that had signed the true end and not seen its certificate | The new roster certified a second claim of a saved name, with no retired signer. A reader that had been handed that roster accepted it. In both scripts the key leaked before the new roster had certified a checkpoint |
+| had a rival change: the true one with a liar's share in it, or a draft that had been dropped | Neither lone change yielded to the other, so readers and the four refused the true one. With the draft, a reader that had been shown the true change still took a stale answer for fresh |
+| had the number of a true epoch that was yet to come | The four rejoined in that epoch, and so signed its batches twice. The evidence convicted the one that was watched |
+| had a higher number than the true end | The four gave up their memory when they heard the truth, and beside silent liars the shard halted |
+
+It also found that [the cure of hanging up](bug-hanging-up-on-the-truth.md) missed a rescue that has the same version as the change which it gives up.
+
+These did not give:
+
+- A second end with a number at or below the true one's. In 30 variations, beside silent and helpful liars, the four gave up [the forged ledger](bug-forged-under-a-rival.md) and returned. `TestLaggardsReturnFromASecondEndOfTheirEpoch` keeps two.
+- By reading alone: the draft in `Verifier.Follow`, [the trim at a leap](bug-resuming-for-ever.md), [twins of a rescue](bug-twin-of-a-rescue.md), also with a directory that has been prepared again, and a ledger that was [forged above a restart](bug-deceived-above-a-rescue.md).
+- By reading alone too: what mirrors, audits, the zone's primary, rescue plans and the Go, JavaScript and Python clients keep when a change gives way to a firm rival.
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/roster"
+)
+
+// side plays one side of a partition as a world of its own, in which some seats are absent. All such worlds have the same genesis and
+// keys, so a seat that is present in two of them equivocates, although it runs the ordinary code in each.
+func side(t *testing.T, absent roster.Set, script func(w *world)) (played *world) {
+	perform(t, usual(13, 0), func(w *world) {
+		for seat := range absent.Seats() {
+			w.at(seat).switchOff()
+		}
+		w.await(w.absent)
+		script(w)
+		played = w
+	})
+	return played
+}
+
+// bringOver starts an absent operator on the disk that it has on another side. This side's referee knows nothing of what it has said
+// there, and so counts it as a liar, though one with no vice.
+func (w *world) bringOver(from *machine) *machine {
+	m := w.machines[from.seat]
+	w.adversary.corrupt(m.public)
+	m.off, m.disk, m.kept = false, from.disk.Clone(), from.kept
+	m.checkpoint = must(ledger.Stored(m.disk, from.verifier)).Number
+	m.crash(0)
+	return m
+}
+
+// Four operators are cut off while the other nine replace a key and take up the new roster. With the retired key, the liars end the old
+// epoch a second time for those four, on another ledger, and then fall silent. The four must give that ledger up and take part again.
+func TestLaggardsReturnFromASecondEndOfTheirEpoch(t *testing.T) {
+	t.Run("before the true end", func(t *testing.T) { returnFromASecondEnd(t, 1, -1) })
+	t.Run("at the same number", func(t *testing.T) { returnFromASecondEnd(t, 4, 0) })
+}
+
+// returnFromASecondEnd has the second end follow so many claims. Its number must then compare with the true end's as order says.
+func returnFromASecondEnd(t *testing.T, claims, order int) {
+	const outgoing = 1
+	informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
+	t.Parallel()
+	forged := side(t, informed, func(w *world) {
+		for range claims {
+			w.claimed(w.coin(0))
+		}
+		w.submitChange(must(w.referee.roster().Replace(outgoing, w.cast.operator(13))))
+		w.until(func() bool { return w.machines[outgoing].status().State == wire.Retired })
+		w.pass(time.Second)
+	})
+	side(t, cutOff, func(w *world) {
+		w.claimed("a.ark")
+		saved := w.claimed("b.ark")
+		w.changeRoster(outgoing, true)
+		w.await(w.unanswered)
+		w.await(w.absent)
+		trueEnd := w.at(0).status().Epoch
+		w.until(func() bool { return w.at(0).checkpoint > trueEnd && w.at(outgoing).checkpoint > trueEnd })
+		w.assume(cmp.Compare(forged.at(7).status().Epoch, trueEnd) == order)
+
+		for seat := range followers.With(outgoing).Seats() {
+			w.machines[seat].switchOff()
+		}
+		var laggards []*machine
+		for seat := range cutOff.Seats() {
+			laggards = append(laggards, w.bringOver(forged.at(seat)))
+		}
+		w.await(func() string {
+			for _, m := range laggards {
+				if m.status().State != wire.Live || !m.holds(saved.Slot()) {
+					return m.String() + " has not returned"
+				}
+			}
+			return ""
+		})
+		w.claimed("c.ark")
+	})
+}
