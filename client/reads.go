@@ -289,7 +289,7 @@ func (r *reads) supervise(now time.Time) {
 		switch {
 		case !a.beaten && (a.race || a.backedUp || a.appealed) && a.outrun(now):
 			a.to.standing.strike(now, firstBan)
-			a.to.closeStripes() // one may be dead without knowing it
+			a.to.closeStripes(r.neededConns()...) // one may be dead without knowing it
 			r.turnFrom(a.to.server)
 			a.beaten = true
 			if !a.isNeeded() {
@@ -345,7 +345,17 @@ func (a *ask) outrun(now time.Time) bool {
 // isNeeded reports whether a name that is open here is still waited for. The server may be the only honest one that was asked for it,
 // so its answer must count however many liars are quicker with other names.
 func (a *ask) isNeeded() bool {
-	return slices.ContainsFunc(a.queries, func(q *query) bool { return q != nil && q.waiting() })
+	return slices.ContainsFunc(a.queries, func(q *query) bool { return q != nil && q.answeredBy == nil && q.waiting() })
+}
+
+// neededConns returns the connections that carry an ask which is needed.
+func (r *reads) neededConns() (conns []transport.Conn) {
+	for _, a := range r.asks {
+		if !slices.Contains(conns, a.on) && a.isNeeded() {
+			conns = append(conns, a.on)
+		}
+	}
+	return conns
 }
 
 // backUp queues what is open in a to be asked of another server, and returns how much that is.

@@ -223,6 +223,26 @@ func TestWhatWasAskedOnALostStripeIsAskedAgainAtOnce(t *testing.T) {
 	r.step(0, 0, 0, 5, 0)
 }
 
+// A liar is quick with one name, and censors another. To close the stripe on which an honest server was asked for both would throw
+// away the only answer that is coming.
+func TestAStripeStaysOpenWhileOneOfItsNamesIsWaitedFor(t *testing.T) {
+	r, needed, idle := newRig(t, 2), new(sink), new(sink)
+	r.servers[0].stripes.conns = []transport.Conn{needed}
+	r.step(0, 2)
+	r.servers[0].stripes.conns = []transport.Conn{needed, idle}
+	slow := r.asks[1]
+	r.backUp(slow)
+	r.step(0, 0)
+	q := slow.queries[0]
+	quick := q.asked[1]
+	q.answeredAt, q.answeredBy, q.first.ended, quick.queries[0] = r.now, quick, true, nil
+	r.speak(0, 1)
+	r.step(time.Second, 0)
+	if needed.closed || !idle.closed {
+		t.Fatalf("the stripe that is needed is closed: %v, and the idle one: %v", needed.closed, idle.closed)
+	}
+}
+
 func TestAStripeThatOthersHaveOutrunIsClosed(t *testing.T) {
 	r, stripe := newRig(t, 3), new(sink)
 	r.servers[0].stripes.conns = []transport.Conn{stripe}

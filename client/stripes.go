@@ -82,11 +82,13 @@ func (s *server) carrier() transport.Conn {
 	return st.conns[st.turn%len(st.conns)]
 }
 
-func (s *server) closeStripes() {
+func (s *server) closeStripes(except ...transport.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, conn := range s.stripes.conns {
-		conn.Close()
+		if !slices.Contains(except, conn) {
+			conn.Close()
+		}
 	}
 }
 
