@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -254,5 +255,18 @@ func TestAStripeThatOthersHaveOutrunIsClosed(t *testing.T) {
 	r.supervise(r.now)
 	if !stripe.closed {
 		t.Fatal("it would be used again")
+	}
+}
+
+// Thieves delay the way to the nearest server for three minutes, so it is outrun whenever it is tried. See journal/bug-siege.md.
+func TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege(t *testing.T) {
+	knownbug.Expect(t, "long-siege", "the nearest server is still passed over")
+	r := newRig(t, 3)
+	nearest, end := r.servers[0], r.now.Add(3*time.Minute)
+	for now := r.now; now.Before(end); now = nearest.standing.bannedUntil.Add(raceEvery) {
+		nearest.standing.strike(now, firstBan)
+	}
+	if candidates(r.servers, end.Add(10*time.Second))[0].server != nearest {
+		t.Fatalf("the nearest server is still passed over, until %v after the siege", nearest.standing.bannedUntil.Sub(end))
 	}
 }

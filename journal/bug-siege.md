@@ -1,6 +1,6 @@
 # The siege, on one machine
 
-**The siege of one minute is now outlasted on one machine**, in two runs of two, though half of its claims are refused. **That of three minutes has no recorded pass**: it failed before the last cure, and refused no update with a draft of that cure.
+**The siege of one minute is now outlasted on one machine**, in two runs of two, though half of its claims are refused. **That of three minutes still fails**, and is [a known issue](../README.md#known-issues): a few updates are refused, and lookups can stay slow afterwards.
 Neither has been run again on separate machines.
 
 **Found by** the lab's own attack on separate machines, before the review of d98578b.
@@ -54,21 +54,60 @@ A seat has room for only nine updates, so chance alone can fill it. And the lane
 3. **A censored name went to the honest too late. This is fixed,** as far as five seconds allow. In the thieves' cities the liars answer everything but the victims' names in under a second, and the way to any honest seat takes over two.
    A lookup went to [the panel](../client/appeal.go) after 2.5 s, so the answer came at about the time that it was given up. It now goes after a quarter of its time, if its server has gone on to answer other names. A slow registry answers none, and is spared as before.
    Also, an honest server's whole ask was forgotten when a liar was quicker with one name of it. That ask now stands while any of its names is waited for.
+4. **A busy reader hung up on the honest answer. This is fixed.** Such a reader asks over further connections, called stripes, and closed all of a server's stripes when another server outran it. That threw away the very asks that the third cure had let stand.
+   A developer who was measuring the siege found it, by tracing the lookups that timed out. A stripe now stays open while a name that was asked on it is waited for. If that stripe is really dead, it is closed only when a later ask is outrun.
+   Before this, victims' lookups failed in four runs of nine, and since then in none of six. Nobody else has tried to break this fix yet.
 
 ## After the cures
+
+These came first, with drafts of the first two cures.
 
 | Workload, with `--outlast` | Result |
 |---|---|
 | `siege.json` | Passed, in two runs of two. 0.3% of the updates and 50% of the claims were refused |
 | `long-siege.json`, before an update waited for room | **Failed.** 65 of 5,400 updates were refused |
-| `long-siege.json`, with a draft of that rule | No update was refused. There is no record of a run with the rule as it was committed |
+| `long-siege.json`, with a draft of that rule | No update was refused |
+
+The rest ran on one AMD EPYC machine of 32 cores, whose host has other tenants. None had a wrong answer, a theft or an unresolved claim. *Traced* means with a scratch log of refusals and timeouts.
+*Stripes* is ab62467 with the fourth cure. *Recaps* and *waiting* are the two attempts [below](#what-is-still-open), which were not kept. The victims' counts are of the whole run, and the other figures of the attack.
+
+| Code | Attack | Result | Victims' updates, lookups that failed | Claims refused | Updates refused | p99 of claims, updates | Views | Other demands that failed |
+|---|--:|---|--:|--:|--:|--:|--:|---|
+| 093e92c | 60 s | passed | 0, 0 | 51% | 2 of 1,800 | 13.5 s, 4.4 s | 2 | |
+| 093e92c | 60 s | **failed** | 0, **1** | 51% | 0 | 13.4 s, 4.5 s | 2 | |
+| 093e92c | 60 s | **failed** | **2**, 0 | 57% | 28 | 14.3 s, 9.4 s | 8 | Updates' p99 grew from 5.2 to 10.3 s |
+| ded0d25 | 180 s | **failed** | 0, **9** | 65% | 1 of 5,400 | 13.3 s, 4.8 s | 18 | Afterwards lookups took 0.54 s, against 0.30 |
+| 093e92c, traced | 180 s | **failed** | **1**, 0 | 67% | 19 | 14.4 s, 7.8 s | 26 | |
+| 093e92c, traced | 180 s | **failed** | **2**, **1** | 69% | 10 | 14.3 s, 7.8 s | 26 | |
+| c4b9bfc, traced; recaps | 180 s | passed | 0, 0 | 65% | 2 | 13.6 s, 5.4 s | 22 | |
+| c4b9bfc, traced; recaps, waiting | 180 s | passed | 0, 0 | 60% | 0 | 13.9 s, 6.8 s | 21 | |
+| c4b9bfc, traced; recaps, waiting | 180 s | **failed** | 0, **1** | 61% | 0 | 14.0 s, 6.8 s | 16 | Afterwards lookups took 0.54 s, against 0.28 |
+| Stripes, waiting | 180 s | **failed** | 0, 0 | 65% | 0 | 14.5 s, 9.7 s | 25 | Updates' p99 grew from 5.3 to 10.8 s. Afterwards lookups took 0.50 s, against 0.29 |
+| Stripes, waiting | 180 s | **failed** | 0, 0 | 67% | 0 | 13.5 s, 4.9 s | 25 | Afterwards lookups took 0.50 s, against 0.28, and updates 0.53, against 0.34 |
+| Stripes, waiting | 60 s | passed | 0, 0 | 49% | 0 | 13.2 s, 5.8 s | 4 | |
+| **Stripes** | 60 s | passed | 0, 0 | 54% | 1 of 1,800 | 14.3 s, 4.8 s | 4 | |
+| **Stripes** | 60 s | passed | 0, 0 | 53% | 0 | 13.6 s, 4.3 s | 3 | |
+| **Stripes** | 180 s | **failed** | **1**, 0 | 64% | 3 of 5,400 | 14.6 s, 6.0 s | 22 | |
+
+The last three rows are the code that was kept. Its two passes do not show that the short siege always passes, since the fourth cure does nothing for the updates that failed in the third row.
 
 **The tests** of the first cause are `TestStrangersCannotFillALinkThatSuitsTheRules`, which was expected to fail until then, `TestStrangersCannotFillTheLinkWithOutcomesEither`, `TestAMobsLookupsFollowTheRulesAndLeaveRoomForAModestReader`,
 `TestStrangersShareTheRepliesBySource`, `TestHangingUpWinsASourceNoMoreTurns` and `TestNarrowLanesAreNotKeptWarmForMoreThanTheirLinkCarries`. That of the second is `TestAnUpdateThatWasTakenOnWaitsForRoom`.
 Those of the third are `TestACensoredNameIsReadThoughTheHonestAreSlowToReach` and `TestAnAskThatIsOutrunStandsForItsOtherNames`. Each fails without its half of the fix.
+That of the fourth is `TestAStripeStaysOpenWhileOneOfItsNamesIsWaitedFor`.
 
 **The cost.** A lookup that waits over 1.25 s for a write may now go to five operators, where it had to wait 2.5 s. That has not been measured in a crowd.
 Beside a mob of 64 addresses, an honest stranger that wants much gets a sixty-fifth of `reply_bytes`. An operator's own mirrors and gateways avoid that if they are certified or trusted.
 
-**What is left.** Liars can still end epochs, which [slows claims](bug-endless-epochs.md). And the default of `reply_bytes` follows the rules, not the link: under the default rules it is 55 MB/s, which is about all that the separate machines' links carried.
+## What is still open
+
+- **Updates are refused when many seats are out of room at once.** In the traced runs, every refusal of an update that was then given up was for want of room. Those seats mostly had repairs to make, which take half of a lane, and at this scale a seat has room for nine updates.
+  `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` shows it, and is expected to fail. We tried *waiting*: every valid update keeps its place until there is room. No update was refused in five runs, but in one the waits doubled during the attack.
+  It would also end the prompt refusal of updates in a true overload, which we have not measured.
+- **Honest leaders are deposed, often several in a row**, and the honest operators' uplinks overflow. The recaps that `nag` draws are part of the overflow. We tried *recaps*: a peer is sent them no faster than a seat's lanes carry.
+  That halved the packets that overflowed, but left 16 to 22 changes of view. It changes little under the default rules, and under narrow ones it would hold up an honest peer that needs a recap.
+- **Lookups can stay slow after the attack.** Where we looked, the slowest cities were mostly the thieves'. A server that keeps being outrun is banned for up to five minutes, and thieves can have that done to honest ones.
+  `TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege` shows such a ban, and is expected to fail. We have not shown that it is the only cause, and have tried no cure. Shorter bans would let a censor delay lookups more often.
+
+**What is left besides.** Liars can still end epochs, which [slows claims](bug-endless-epochs.md). And the default of `reply_bytes` follows the rules, not the link: under the default rules it is 55 MB/s, which is about all that the separate machines' links carried.
 So by arithmetic a mob could still fill such a link, unless its operator lowers the setting. That has not been run. It is [a limit](../docs/threat-model.md#overload-and-floods): no default suits every link, and a lower one would refuse lookups that a wide link can carry.

@@ -8,6 +8,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -68,5 +69,41 @@ func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 				t.Errorf("once there was room, %d of %d had been bundled", r.Counters.Bundled, len(updates))
 			}
 		})
+	}
+}
+
+// Liars who show updates to only a few seats leave those seats repairs to make, which take half of their lanes. Here owners ask for three
+// quarters of a lane, one update each, and the repairs last for three seconds. See journal/bug-siege.md.
+func TestOwnersAreNotRefusedForTheRepairsThatLiarsCause(t *testing.T) {
+	knownbug.Expect(t, "long-siege", "owners were refused beside the repairs")
+	const turns = 40
+	refusedBeside := func(repairs int) (refused int) {
+		r := newRig(t)
+		perTurn := r.lanes.Full(lanes.Updates) / seal.SignatureCost * 3 / 4
+		updates := make([]*record.Record, repairs+turns*perTurn)
+		for i := range updates {
+			updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
+		}
+		r.vouchFor(updates)
+		for _, u := range updates[:repairs] {
+			r.desk.Repair(early.Repair{Record: u})
+		}
+		owners := make([]client, turns*perTurn)
+		for i := range owners {
+			r.desk.Submit(&owners[i], nil, []*record.Record{updates[repairs+i]}, true)
+			if (i+1)%perTurn == 0 {
+				r.carry()
+			}
+		}
+		for _, owner := range owners {
+			refused += len(owner.refusals)
+		}
+		return refused
+	}
+	if refused := refusedBeside(0); refused > 0 {
+		t.Fatalf("the load is too high even without repairs, and %d are refused", refused)
+	}
+	if refused := refusedBeside(800); refused > 0 {
+		t.Fatalf("%d owners were refused beside the repairs", refused)
 	}
 }
