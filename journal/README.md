@@ -324,6 +324,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [second-import](bug-second-import.md) | A second import silently took the place of the first |
 | [apply-under-another-change](bug-apply-under-another-change.md) | `ark rescue apply` called an operator's rosters those of another registry |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
+| [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 
 ## The second core

@@ -32,8 +32,8 @@ const (
 	// maxLead is how far an update's time of signing may be ahead of ours. The update waits for that long, which is about all that a
 	// tool will. See replayGuard.
 	maxLead = 10 * time.Second
-	// maxWaiting bounds the requests that wait for the registry. Each secret has that many, and unsigned queries have as
-	// many between them, so that a stranger's flood takes no places from a secret.
+	// maxWaiting bounds the requests that wait, for the registry or for their time of signing. Each secret has that many, and unsigned
+	// queries have as many between them, so that a stranger's flood takes no places from a secret.
 	maxWaiting = 64
 	// rememberedUpdates is how many of a secret's updates are known again by their MAC. See replayGuard.
 	rememberedUpdates = 4096
@@ -238,9 +238,6 @@ func (s *Server) updateOnce(ctx context.Context, signer *secret, m *dns.Msg, sen
 	first, err := s.replays.admit(signer.name, this)
 	if first == this {
 		if err == nil {
-			err = awaitSigning(ctx, t.TimeSigned)
-		}
-		if err == nil {
 			err = s.update(ctx, signer, m)
 		}
 		this.rcode = rcodeOf(err)
@@ -287,6 +284,10 @@ func (s *Server) update(ctx context.Context, signer *secret, m *dns.Msg) error {
 		return errBusy
 	}
 	defer s.waiting[signer].Release(1)
+	// An update that is held back takes up memory, so it needs a place. It must not have the name's turn, which other secrets need.
+	if err := awaitSigning(ctx, m.IsTsig().TimeSigned); err != nil {
+		return err
+	}
 	if err := turn.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("waiting behind other updates of %s: %w", u.name, err)
 	}
@@ -312,7 +313,7 @@ func (s *Server) update(ctx context.Context, signer *secret, m *dns.Msg) error {
 	return ctx.Err()
 }
 
-var errBusy = errors.New("too many requests are waiting for the registry")
+var errBusy = errors.New("too many requests are waiting")
 
 // newest returns a name's newest version, if the server's keys can sign the next.
 func (s *Server) newest(ctx context.Context, name string) (*record.Record, error) {
