@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -25,7 +26,8 @@ import (
 //	genesis.rosters       the changes of roster that were handed out with it, if any
 //	owner.key, owner.pub  the key to sign with when none is named
 //	dev/                  the registry of "ark dev"
-//	ID/rosters            the certified changes to that registry's roster, as far as they have been seen
+//	ID/heard/X.rosters    the certified changes to that registry's roster, as far as they have been seen; see storeHeard
+//	ID/rosters            a copy, which is all that earlier builds read and write
 //	ID/rescue-N-KEY       the fingerprint of the one plan for the registry's Nth rescue that an offline key has signed here
 //	ID/NAME/N.cert        the certificate of version N of a name
 //	ID/NAME/seen          the version and digest of the record last shown or written here; seen-N after a rescue to roster N
@@ -110,30 +112,73 @@ func readRegistry(genesisPath string) (*cert.Verifier, error) {
 
 // verifier starts from the newest roster that was handed out or has ever been seen, so that retired keys cannot fool it.
 func (a *app) verifier() (*cert.Verifier, error) {
+	v, _, err := a.recall()
+	return v, err
+}
+
+// recall is verifier, and also returns the files of heardFiles that it has read.
+func (a *app) recall() (_ *cert.Verifier, read []string, _ error) {
 	path, err := a.genesisFile()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	handed, err := readRegistry(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	v, err := cert.NewReader(handed.Genesis(), handed.Changes(0)...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	remembered := a.registryPath(v, "rosters")
-	file, err := parseCertFile(remembered)
+	// Another command may store a new file and remove these before they are read, so the list is taken until it stays the same.
+	for {
+		listed, err := a.heardFiles(v)
+		if err != nil {
+			return nil, nil, err
+		}
+		if slices.Equal(listed, read) {
+			break
+		}
+		if err := a.recallFiles(v, listed...); err != nil {
+			return nil, nil, err
+		}
+		read = listed
+	}
+	if err := a.recallFiles(v, a.registryPath(v, "rosters")); err != nil {
+		return nil, nil, err
+	}
+	return v, read, nil
+}
+
+// heardFiles returns the files in which the changes to a registry's roster are remembered. There is one, unless commands have raced.
+func (a *app) heardFiles(v *cert.Verifier) (paths []string, _ error) {
+	entries, err := os.ReadDir(a.registryPath(v, "heard"))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	switch err := v.Recall(file.Changes...); {
-	case errors.Is(err, cert.ErrForked):
-		return nil, a.explainFork()
-	case err != nil:
-		return nil, fail(exitInvalid, "%s is not valid in registry %.16s: %w", remembered, v.ID(), err)
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".rosters" {
+			paths = append(paths, a.registryPath(v, "heard", entry.Name()))
+		}
 	}
-	return v, nil
+	return paths, nil
+}
+
+// recallFiles moves v on through the changes in those of some files that exist.
+func (a *app) recallFiles(v *cert.Verifier, paths ...string) error {
+	for _, path := range paths {
+		file, err := parseCertFile(path)
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		switch err := v.Recall(file.Changes...); {
+		case errors.Is(err, cert.ErrForked):
+			return a.explainFork()
+		case err != nil:
+			return fail(exitInvalid, "%s is not valid in registry %.16s: %w", path, v.ID(), err)
+		}
+	}
+	return nil
 }
 
 // locate is verifier for a command that talks to the operators alone. Every address that it has for them may be gone, so it first asks any
@@ -160,7 +205,7 @@ func handedChanges(v *cert.Verifier) []*cert.Certified { return v.Changes(0)[:v.
 // keepChanges stores what has been heard of the roster in the home directory. Another command may have stored a newer roster
 // meanwhile, or another branch, so the two are weighed as two servers' lists would be.
 func (a *app) keepChanges(heard []*cert.Certified) error {
-	known, err := a.verifier()
+	known, read, err := a.recall()
 	if err != nil {
 		return err
 	}
@@ -171,7 +216,22 @@ func (a *app) keepChanges(heard []*cert.Certified) error {
 	if rescues := viewRescues(known); rescue < known.LastRescue() {
 		a.notef("the registry has been rescued, %v.\nThe last writes before that may have been given up. \"ark renew\" checks yours.", rescues[len(rescues)-1])
 	}
-	return cmp.Or(storeCertFile(a.registryPath(known, "rosters"), cert.File{Changes: known.Heard()}), known.Forked())
+	return cmp.Or(a.storeHeard(known, read), known.Forked())
+}
+
+// storeHeard stores all that v has heard, in place of the files that it has read.
+//
+// A command can be paused at any point. If it then replaced a file, it could erase a newer roster that another command had stored
+// meanwhile, and if it held a lock, no gateway could follow a change. So it writes a file of a new name, and removes only what that includes.
+func (a *app) storeHeard(v *cert.Verifier, read []string) error {
+	file := cert.File{Changes: v.Heard()}
+	if err := storeCertFile(a.registryPath(v, "heard", rand.Text()+".rosters"), file); err != nil {
+		return err
+	}
+	for _, path := range read {
+		_ = os.Remove(path) // A file that stays is only read in vain.
+	}
+	return storeCertFile(a.registryPath(v, "rosters"), file)
 }
 
 // remember is keepChanges for a command that goes on without a home to write to. To refuse a change would leave it with retired keys.

@@ -2,13 +2,16 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"path/filepath"
 	"testing"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -46,5 +49,45 @@ func TestARosterIsRememberedBeforeTheCommandActsOnIt(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// The paused command has read the home, and has yet to store roster 2. The other must neither wait for it nor be undone by it.
+func TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster(t *testing.T) {
+	g := ledgertest.New(t, 1)
+	rescued := func(checkpoint uint64, before ...*cert.Certified) []*cert.Certified {
+		v := cert.NewVerifier(g.Genesis())
+		g.Must(v.Follow(before...))
+		next := must(v.Roster().Rescue(v.Roster().Operators))
+		rescue := &cert.Rescue{Restarts: []cert.Restart{{Checkpoint: cert.Checkpoint{Number: checkpoint}}}}
+		for key := range next.Size().Quorum() {
+			rescue.Shares = append(rescue.Shares, record.Share{Key: key, Signature: g.OfflineKeys[key].Sign(rescue.Message(v.ID(), next.Record))})
+		}
+		return append(v.Changes(0), &cert.Certified{Record: next.Record, Rescue: rescue})
+	}
+	second := rescued(1)
+	race := func(meanwhile ...[]*cert.Certified) *app {
+		other := &app{home: t.TempDir(), stderr: io.Discard}
+		g.Must(files.WriteJSON(files.Create, filepath.Join(other.home, "genesis.json"), g.Genesis()))
+		paused := &app{home: other.home, stderr: &triggeredOutput{text: "has been rescued", act: func() {
+			for _, heard := range meanwhile {
+				other.remember(heard)
+			}
+		}}}
+		g.Must(paused.keepChanges(second))
+		return other
+	}
+
+	third := rescued(2, second...)
+	a := race(third)
+	if version := must(a.verifier()).Roster().Version(); version != 3 {
+		t.Errorf("the home has gone back from roster 3 to roster %d", version)
+	}
+	g.Must(a.keepChanges(rescued(3, third...)))
+	if left := must(filepath.Glob(filepath.Join(a.home, "*", "heard", "*"))); len(left) != 1 {
+		t.Errorf("the next change should leave one file, and leaves %v", left)
+	}
+	if _, err := race(second, rescued(2)).verifier(); !errors.Is(err, cert.ErrForked) {
+		t.Errorf("the home has forgotten a fork: %v", err)
 	}
 }

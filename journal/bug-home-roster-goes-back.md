@@ -1,0 +1,15 @@
+# A paused command took its home back to an older roster
+
+**How it showed.** A tester of the fixes found it on real processes, twice in two. `ark verify` was held up as it stored roster 2. Meanwhile `ark dns`, in the same home, stored roster 3 and answered under it.
+The first command went on and replaced the file, and after a kill the gateway would have started from roster 2. A remembered fork could be erased in the same way.
+
+**The cause.** A command read the file `rosters`, weighed its own news against it and replaced it, and nothing kept another from writing in between.
+
+**The fix.** A command writes a file of a new name in the directory `heard`, and then removes only the files that it had read, all of which the new one includes. A reader weighs every file there.
+A lock would have closed the race too, but a paused holder would then have kept a gateway from following a change for as long as it was paused.
+
+**The test.** `TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster`.
+
+**The cost.** The home has a new directory. `rosters` is still read and written, for earlier builds, so each change is stored twice and each command reads it twice. What an earlier build remembers can still go back in this way.
+
+**What is left.** The web page also reads, weighs and replaces its list, in `localStorage`. It does so without yielding, but a browser does not lock that against its other processes. Nobody has tried to show a loss there.
