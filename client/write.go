@@ -14,6 +14,10 @@ import (
 // moment during the call, so an interrupted Claim can be made again. If the name is held otherwise, the error is a
 // *LostError with the record that holds it.
 //
+// A released name is claimed again even if its version 1 is this very claim, since Claim cannot tell whether that is years old or
+// has just been saved. So a release that is made while the call is under way can be undone. A caller that keeps a record of its
+// claims can refuse the second one in Config.BeforeSend, as the ark command does.
+//
 // The claim is sealed, and the name is not looked up until the claim has an outcome, because a lookup tells the operators what is wanted.
 func (c *Client) Claim(ctx context.Context, name string, owner record.Owner, data []byte, keys ...record.Signer) (*Outcome, error) {
 	first, err := DraftClaim(name, nil, owner, data)

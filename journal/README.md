@@ -326,6 +326,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |
+| [slow-claim](bug-slow-claim.md) | A slow claim undid a release, or was called lost. **Open** in the libraries |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 
 ## The second core

@@ -113,8 +113,13 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 		return w.proposeChange(w.flags.propose, ch, from, keys)
 	}
 	ended, err := ch.apply(w.ctx, w.client, from, keys)
-	if _, overtaken := errors.AsType[*client.LostError](err); overtaken && mayRedo {
-		return errOvertaken
+	if lost, overtaken := errors.AsType[*client.LostError](err); overtaken {
+		if mayRedo {
+			return errOvertaken
+		}
+		if err := w.checkClaimNotSaved(lost.Certified.Record.Version); err != nil {
+			return errors.Join(err, w.forget())
+		}
 	}
 	if explained := ch.explain(from, err); explained != nil {
 		return errors.Join(explained, w.forget())
@@ -232,7 +237,8 @@ type writer struct {
 	intent       record.Digest
 	flags        *writeFlags
 
-	sending      uint64 // the version last sent
+	sending      uint64         // the version last sent
+	sentClaim    *record.Record // the claim that this run has last sent, unless its version is known to have been decided before
 	claiming     bool
 	replacesData bool // the write's data owes nothing to the version before
 	redoable     bool // the change is made again if another write comes first
@@ -251,7 +257,7 @@ type pending struct {
 	ReplacesData bool `json:"replaces_data,omitempty"`
 	Redoable     bool `json:"redoable,omitempty"`
 	Forced       bool `json:"forced,omitempty"`
-	// A claim always starts with version 1. If the home had that version's certificate beforehand, a match is an older claim's doing.
+	// A claim always starts with version 1. If the home had a certificate of the name beforehand, a match is an older claim's doing.
 	AlreadyKept bool `json:"already_kept,omitempty"`
 }
 
@@ -388,6 +394,32 @@ func (w *writer) concludeFinishedClaim(ch change, keys []record.Signer) (done bo
 	return true, w.checkNotFinished(ch)
 }
 
+// maxVersionsSinceClaim is how far back a claim looks for its own record. Without a bound, an owner could keep others from a released
+// name by giving it a long history first.
+const maxVersionsSinceClaim = 64
+
+// checkClaimNotSaved stops a claim that finds the name at a later version, newest, if the record that it has sent is saved. It would
+// otherwise undo a release, or be called lost. An identical claim from another home looks just the same, so it stops the command
+// only once: the certificate that it stores tells the next run that the record is old.
+func (w *writer) checkClaimNotSaved(newest uint64) error {
+	sent := w.sentClaim
+	if sent == nil || newest <= sent.Version || newest > sent.Version+maxVersionsSinceClaim {
+		return nil
+	}
+	certified, err := w.client.Renew(w.ctx, sent)
+	if errors.Is(err, client.ErrLost) {
+		return nil
+	} else if err != nil {
+		return fail(exitUnknown, "outcome unknown: %s has moved on, and whether version %d was this claim cannot be read.\n(%v)\n"+
+			"Run the same command again. That is safe.", w.target, sent.Version, err)
+	}
+	if err := writeCertificate(w.client.Verifier(), w.certificatePath(sent.Version), certified); err != nil {
+		return fail(exitError, "the claim was saved, but the certificate cannot be stored: %w\nMend that, and run the same command again", err)
+	}
+	return fail(exitLost, "nothing more was written: this claim, or an identical one, is saved, as version %d of %s, and other commands have written since.\n"+
+		"See \"ark history %[2]s\". To claim the name once more, run this again.", sent.Version, w.target)
+}
+
 // save sends a record that is already signed. The one before it may be nil; otherwise it spares the client a lookup.
 func (w *writer) save(prev, signed *record.Record) (*client.Outcome, error) {
 	if w.handover && signed.Name == record.RosterName {
@@ -415,9 +447,14 @@ func (w *writer) remember(signed *record.Record) error {
 	if w.resuming {
 		return nil
 	}
-	_, err := os.Stat(w.certificatePath(signed.Version))
-	alreadyKept := w.claiming && signed.Version == 1 && err == nil
-	err = files.WriteJSON(files.Replace, w.path("pending"), pending{
+	if err := w.checkClaimNotSaved(signed.Version - 1); err != nil {
+		return err
+	}
+	alreadyKept := w.claiming && signed.Version == 1 && len(w.filesOf(w.client.Verifier(), w.target, "*.cert")) > 0
+	if w.claiming && !alreadyKept {
+		w.sentClaim = signed
+	}
+	err := files.WriteJSON(files.Replace, w.path("pending"), pending{
 		pendingFormat, w.intent, signed.Bytes(), w.claiming, w.replacesData, w.redoable, w.flags.base.force, alreadyKept,
 	})
 	if err != nil {

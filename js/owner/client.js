@@ -134,7 +134,10 @@ export class Client {
   /**
    * Registers a name. The claim leaves sealed, and the name is not looked up until the claim has an outcome, so after an UnknownError
    * call this again and not lookup. It succeeds if the name had this owner and data at some moment during the call. The certificate is
-   * null if that was so at another version than the one claimed.
+   * null if that was so at another version than the one claimed, or if only a later version's was shown.
+   *
+   * A released name is claimed again even if its version 1 is this very claim, which may be years old. So do not release a name while its
+   * claim is under way: see journal/bug-slow-claim.md.
    */
   async claim(typed, owner, data, keys, { progress = () => {} } = {}) {
     const wanted = { name: canonical(typed), owner, data };
@@ -145,7 +148,8 @@ export class Client {
       // Whatever was shown before a change of roster may be the work of retired keys, be it a release or a certificate.
       const rosterStands = () => this.verifier.roster === roster;
       // The name was free during this call, so whichever record follows the release got it during this call too.
-      if (release && rosterStands() && shown.record.version === claim.version) return judged(shown, wanted, release);
+      const wasFree = release && rosterStands();
+      if (wasFree && shown.record.version === claim.version) return judged(shown, wanted, release);
 
       // The certificate may be old, even if it is of this very record. Only a lookup says who has the name now.
       progress({ stage: 'confirm' });
@@ -154,6 +158,9 @@ export class Client {
       if (!rosterStands()) continue;
       if (!now) throw new UnknownError(`version ${claim.version} is decided, but the name’s newest version could not be read`);
       if (holds(now, wanted)) return now.digest === shown.record.digest ? shown : { record: now, certificate: null };
+      // If this claim was saved and has been overtaken since, it has not lost, and another would undo a release.
+      if (wasFree && shown.record.prev === claim.digest) return { record: claim, certificate: null };
+      if (wasFree && shown.record.version > claim.version + 1) throw new UnknownError(`the name has moved on, and version ${claim.version} may have been this claim`);
       if (now.owner.keys.length > 0) throw new LostError(now);
       release = now;
     }

@@ -180,6 +180,21 @@ test('a released name is claimed again in an envelope, and never as an update', 
   assert.deepEqual(calls.map(({ path }) => path), ['claims', 'names', 'claims']);
 });
 
+const releasedAgain = await sign('coveted.ark', release.owner, mineAgain);
+const releasedThrice = await sign('coveted.ark', release.owner, await sign('coveted.ark', me, releasedAgain));
+
+test('a claim of a released name does not undo the release that has followed it', async (t) => {
+  const { claim, calls } = simulate(t, (_, { length }) => (length < 5 ? proof(length < 3 ? release : releasedAgain) : silence()));
+  assert.equal((await claim()).record?.digest, mineAgain.digest);
+  assert.equal(to('claims', calls).length, 2);
+});
+
+test('a claim of a released name is not made again if it may have been saved', async (t) => {
+  const { claim, calls } = simulate(t, (_, { length }) => (length < 5 ? proof(length < 3 ? release : releasedThrice) : silence()));
+  assert.ok((await claim()) instanceof UnknownError);
+  assert.equal(to('claims', calls).length, 2);
+});
+
 test('an old certificate of one’s own claim does not hide that the name has gone', async (t) => {
   const { claim } = simulate(t, ({ path }) => proof(path === 'claims' ? mine : theirs));
   assert.ok((await claim()) instanceof LostError);
