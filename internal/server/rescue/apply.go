@@ -23,6 +23,8 @@ var (
 	ErrHaltedAgain = fmt.Errorf("%w, and has then halted again", ErrApplied)
 	// ErrOtherChange means that the operator may have voted under the rescue's version, and so cannot start afresh under it.
 	ErrOtherChange = errors.New("this operator has followed a change of roster that the rescue gives up")
+	// ErrOtherChain is for an operator whose rosters are as firm as the rescue. If it ran, it would show a fork to every client that reached it.
+	ErrOtherChain = errors.New("this operator has followed two or more changes of roster, or another rescue, that this rescue gives up")
 	// ErrNotHalted means that nothing shows the operator not to have run since: its log may have been lost after the rescue.
 	ErrNotHalted = errors.New("this operator has not halted for a rescue")
 )
@@ -46,9 +48,12 @@ func Apply(fs disk.FS, v *cert.Verifier, shard int, carried []*record.Record, co
 	if len(frames) > 0 {
 		last = frames[len(frames)-1]
 	}
-	if err := members.LoadRosters(fs, v); errors.Is(err, cert.ErrRivalRoster) {
+	switch err := members.LoadRosters(fs, v); {
+	case errors.Is(err, cert.ErrRivalRoster):
 		return false, ErrOtherChange
-	} else if err != nil {
+	case errors.Is(err, cert.ErrForked):
+		return false, ErrOtherChain
+	case err != nil:
 		return false, err
 	}
 	halted, applied := errors.Is(members.CheckNotHalted(fs), members.ErrHalted), ErrApplied

@@ -248,3 +248,22 @@ func TestAnOperatorUnderAChangeThatTheRescueGivesUpIsToldSo(t *testing.T) {
 		t.Error("it should be refused for that, and left alone:", err)
 	}
 }
+
+// The advice for one change, which is to start the operator, would stop every client that reached it.
+func TestAnOperatorUnderTwoChangesThatTheRescueGivesUpIsToldApart(t *testing.T) {
+	s := newScene()
+	own, fs := cert.NewVerifier(s.v.Genesis()), halted()
+	for range 2 {
+		present, elsewhere := own.Roster(), *s
+		elsewhere.v = own
+		change := must(must(present.Amend(present.Rules)).Sign(own.ID(), present.Record, s.offline...))
+		must(0, own.Follow(elsewhere.certified(change, quorum)))
+	}
+	must(0, members.SaveRosters(fs, own.Changes(0)))
+	p := must(s.plan())
+	s.sign(p)
+	before := fs.Contents()
+	if _, err := rescue.Apply(fs, s.v, 0, p.Carried[0]); !errors.Is(err, rescue.ErrOtherChain) || !maps.Equal(fs.Contents(), before) {
+		t.Error("it should be refused for that, and left alone:", err)
+	}
+}
