@@ -97,9 +97,7 @@ type Statement struct {
 func (m *Statement) Code(c *codec.Codec) {
 	c.Uint64(&m.ID)
 	m.Statement.Code(c)
-	if c.Reading() && c.More() || len(m.Behind) > 0 {
-		codec.List(c, &m.Behind, cert.MaxQuestion, (*record.NameHash).Code)
-	}
+	codec.List(c, &m.Behind, cert.MaxQuestion, (*record.NameHash).Code)
 }
 
 // MaxHistory bounds the records in a History. One whose records are large ends once it has HistoryBytes.

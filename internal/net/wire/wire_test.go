@@ -98,13 +98,10 @@ func TestEveryFieldTravels(t *testing.T) {
 		if got, err := Decode(raw); err != nil || !reflect.DeepEqual(got, m) {
 			t.Errorf("%T came back changed: %v", m, err)
 		}
-		switch m := m.(type) { // The last field of these is one that older releases leave out.
-		case *Answer:
-			older := *m
+		if answer, ok := m.(*Answer); ok { // Its last field is one that older releases leave out.
+			older := *answer
 			older.Age = 0
 			raw = encode(&older)
-		case *Statement:
-			raw = encode(&Statement{ID: m.ID, Statement: m.Statement})
 		}
 		for n := range raw {
 			if _, err := Decode(raw[:n]); err == nil {
