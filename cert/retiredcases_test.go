@@ -55,6 +55,29 @@ func (w *world) hearsayVectors() (vectors vectorList) {
 	add("a rescue, and then a lone rival", rescued, 0, under(1), rescue, dropped)
 	add("a rival of the first roster", ok, 1, under(1), []*Certified{w.certified(must(roster.NewWithRules("other", vectorRules, first.Operators)).Record, 1), truth[0]})
 
+	replacing := func(seat int) []*Certified {
+		return []*Certified{w.certified(w.signRoster(first, must(first.Replace(seat, operator("a stranger")))), 1)}
+	}
+	listed := &Certified{Record: replacing(8)[0].Record}
+	names := tree{leafOf(listed.Record)}
+	listed.Checkpoint, listed.Path = w.checkpoint(5, names, 1), names.path(listed.Record.Slot().Name)
+	add("a draft that was dropped, the one true change, and then the key that it retires", retired, 0, under(1), dropped, truth[:1])
+	add("a draft that retires no key of the true change's certificate, and then that change", ok, 2, under(2), replacing(12), truth[:1])
+	add("the one true change, and then a draft that retires no key of its certificate", ok, 2, under(2), truth[:1], replacing(12))
+	add("two lone changes of which neither retires a key of the other's certificate", ok, 2, under(1), dropped, replacing(12))
+	add("two lone changes of which each retires a key of the other's certificate", forked, 0, under(1), replacing(8), truth[:1])
+	add("the same, if one of them is proven by a checkpoint", forked, 0, under(1), []*Certified{listed}, truth[:1])
+	restarted := must(roster.Parse(rescue[0].Record))
+	amended := &Certified{Record: w.signRoster(restarted, must(restarted.Amend(first.Rules)))}
+	names = tree{leafOf(amended.Record)}
+	holding := w.rescue(first, restarted.Record, func(r *Rescue) { r.Restarts[0].Checkpoint.Root = names.hash(0) })
+	amended.Checkpoint, amended.Path = &CertifiedCheckpoint{Checkpoint: holding.Rescue.Restarts[0].Checkpoint}, names.path(amended.Record.Slot().Name)
+	rival := &Certified{Record: w.signRoster(restarted, must(restarted.Replace(0, operator("a stranger"))))}
+	rival.Certificate = w.quorum(1, EarlyEntry(rival.Record), func(h *Header) { h.Roster, h.Epoch = 2, amended.Checkpoint.Number })
+	add("a lone change that no key has certified, and a rival", ok, 3, amended, []*Certified{holding, amended}, []*Certified{holding, rival})
+	add("a lone change, the same with another signature, and then the next", ok, 3, under(3), resigned, truth[:1], truth)
+	vectors.add("roster", "the newest change with another signature", ok, 2, resigned[0]).Follow = 1
+
 	add("a forged branch, and then the true changes", forked, 0, under(1), branch, truth)
 	add("the true changes, and then a forged branch", forked, 0, under(3), truth, branch)
 	add("a forged rescue, and then the true changes", forked, 0, under(1), rescue, truth)
@@ -125,7 +148,7 @@ func (w *world) framingVectors() (vectors vectorList) {
 // scopeVectors are signed as operators now sign. Most other vectors are signed for the registry's id, as in protocol version 2.
 func (w *world) scopeVectors() (vectors vectorList) {
 	scopeOf := func(r *record.Record) record.Digest {
-		id, digest := w.id(), r.Digest()
+		id, digest := w.id(), sha256.Sum256(append(encode(&r.Content), byte(len(r.Shares))))
 		return sha256.Sum256(slices.Concat([]byte("ark/scope\x00"), id[:], digest[:]))
 	}
 	certified := func(version uint64, of *record.Record, members int) *Certified {
@@ -137,6 +160,8 @@ func (w *world) scopeVectors() (vectors vectorList) {
 	}
 	second := w.changes[0].Record
 	vectors.add("certified", "signed for the scope of its roster", ok, 1, certified(2, second, 9)).Follow = 1
+	vectors.add("certified", "signed for the scope of its roster, as known with another signature", ok, 1, certified(2, w.resigned().Record, 9)).Follow = 1
+	vectors.add("certified", "signed for the scope of a rescue with the same content", invalid, 0, certified(2, must(second.With(nil)), 1)).Follow = 1
 	vectors.add("certified", "signed by some for the scope, and by some for the id", ok, 1, certified(2, second, 4)).Follow = 1
 	vectors.add("certified", "with a member that was signed on a forged chain", invalid, 0, certified(2, w.forgedBranch()[0].Record, 1)).Follow = 1
 	vectors.add("certified", "signed for a scope of the first roster that is not the id", invalid, 0, certified(1, w.genesis.Roster.Record, 9))

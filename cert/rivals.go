@@ -70,8 +70,22 @@ func firm(branch []knownRoster) bool {
 	return len(branch) > 1 || len(branch) == 1 && branch[0].change.Rescue != nil
 }
 
+// accountsFor reports whether a change retires a key that has certified a rival of it. Both follow the roster before.
+//
+// It takes five keys to certify two changes of one version. While the true change is the newest, those are the four liars' and the one
+// that it retires, beside honest operators that have not heard of it. So the true change then accounts for every rival.
+func (l *knownRoster) accountsFor(rival *knownRoster, before *roster.Roster) bool {
+	q := rival.change.Certificate
+	if q == nil {
+		q = rival.change.Checkpoint.Certificate
+	}
+	return q != nil && slices.ContainsFunc(q.Members, func(m Member) bool {
+		return l.roster.Operators[m.Header.Seat].Key != before.Operators[m.Header.Seat].Key
+	})
+}
+
 // weigh deals with some changes of which the first is not the one known for its version. It returns nil if the Verifier has gone
-// over to them.
+// over to them, or if they come to the same.
 func (v *Verifier) weigh(changes []*Certified) error {
 	chain, version := *v.chain.Load(), changes[0].Record.Version
 	if version <= v.handed {
@@ -85,10 +99,19 @@ func (v *Verifier) weigh(changes []*Certified) error {
 		}
 	}
 	rival := *other.chain.Load()
+	ours, theirs := chain[len(common):], rival[len(common):]
+	oursMayBeTrue, theirsMayBeTrue := firm(ours), firm(theirs)
+	if len(theirs) == 1 && !oursMayBeTrue && !theirsMayBeTrue {
+		if ours[0].roster.Terms == theirs[0].roster.Terms {
+			return nil
+		}
+		before := common[len(common)-1].roster
+		oursMayBeTrue, theirsMayBeTrue = ours[0].accountsFor(&theirs[0], before), v.stopsAtFork && theirs[0].accountsFor(&ours[0], before)
+	}
 	switch {
-	case !firm(rival[len(common):]):
+	case !theirsMayBeTrue:
 		return fmt.Errorf("roster %d: %w", version, ErrRivalRoster)
-	case !firm(chain[len(common):]):
+	case !oursMayBeTrue:
 		v.chain.Store(new(slices.Clip(rival)))
 		return nil
 	case v.stopsAtFork:

@@ -61,3 +61,13 @@ func TestASignatureIsNotRememberedForARosterThatHasBeenGivenUp(t *testing.T) {
 		t.Errorf("a retired key passes for the newcomer's: %v", err)
 	}
 }
+
+// An operator that has voted under one lone change cannot go on under another, so only readers choose between them.
+func TestAnOperatorKeepsItsLoneChange(t *testing.T) {
+	w := newWorld()
+	v, dropped := NewVerifier(w.genesis), w.forgedBranch()[0]
+	must(0, v.Follow(dropped))
+	if err := v.Follow(w.changes[0]); !errors.Is(err, ErrRivalRoster) || v.Roster().Record != dropped.Record {
+		t.Error("it has gone over to the other:", err)
+	}
+}

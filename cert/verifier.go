@@ -196,14 +196,13 @@ func (v *Verifier) nextRoster(change *Certified) (knownRoster, error) {
 const generation = 1 << 14
 
 // Scope returns what takes the place of the registry's id in the batches and statements that are signed under a roster. Those
-// name it only by its version, which a forged chain of rosters has too. So the scope covers its record, and what an operator is led to
+// name it only by its version, which a forged chain of rosters has too. So the scope covers its terms, and what an operator is led to
 // sign on one chain does not verify on another. The first roster has no rivals, and its scope is the id.
 func (v *Verifier) Scope(r *roster.Roster) record.Digest {
 	if r.Version() == 1 {
 		return v.id
 	}
-	digest := r.Record.Digest()
-	return sha256.Sum256(slices.Concat([]byte("ark/scope\x00"), v.id[:], digest[:]))
+	return sha256.Sum256(slices.Concat([]byte("ark/scope\x00"), v.id[:], r.Terms[:]))
 }
 
 // A signedMessage is one that an operator is said to have signed. The message must itself name the roster version and the

@@ -323,6 +323,12 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [shortened-wait](bug-shortened-wait.md) | Shortening the wait to rejoin made it longer |
 | [second-import](bug-second-import.md) | A second import silently took the place of the first |
 | [apply-under-another-change](bug-apply-under-another-change.md) | `ark rescue apply` called an operator's rosters those of another registry |
+| [two-ends](bug-two-ends.md) | An outgoing key can end its epoch a second time, and the new roster then certify a theft. **Half of it is open** |
+| [lone-rival](bug-lone-rival.md) | One retired key could pin a reader to a rival of the newest change of roster |
+| [framed-laggards](bug-framed-laggards.md) | One retired key could get operators convicted that had only been cut off |
+| [misled-laggards](bug-misled-laggards.md) | Four operators that one retired key has misled may not return. **Open** |
+| [trimmed-between-leaps](bug-trimmed-between-leaps.md) | A log that lost its end after two leaps passed for a whole memory |
+| [statement-hid-new-fields](bug-statement-hid-new-fields.md) | An optional field in a statement broke the rehearsal of a rolling upgrade |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

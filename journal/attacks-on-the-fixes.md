@@ -145,10 +145,10 @@ certificate or a disk from one to the other.
 
 | The second end | What gave, at 9259876 |
 |---|---|
-| had the true change of roster, and was shown to the newcomer, or to an operator that had signed the true end and not seen its certificate | The new roster certified a second claim of a saved name, with no retired signer. A reader that had been handed that roster accepted it. In both scripts the key leaked before the new roster had certified a checkpoint |
-| had a rival change: the true one with a liar's share in it, or a draft that had been dropped | Neither lone change yielded to the other, so readers and the four refused the true one. With the draft, a reader that had been shown the true change still took a stale answer for fresh |
-| had the number of a true epoch that was yet to come | The four rejoined in that epoch, and so signed its batches twice. The evidence convicted the one that was watched |
-| had a higher number than the true end | The four gave up their memory when they heard the truth, and beside silent liars the shard halted |
+| had the true change of roster, and was shown to the newcomer, or to an operator that had signed the true end and not seen its certificate | [two-ends](bug-two-ends.md). The new roster certified a second claim of a saved name, with no retired signer. A reader that had been handed that roster accepted it. In both scripts the key leaked before the new roster had certified a checkpoint |
+| had a rival change: the true one with a liar's share in it, or a draft that had been dropped | [lone-rival](bug-lone-rival.md). Neither lone change yielded to the other, so readers and the four refused the true one. With the draft, a reader that had been shown the true change still took a stale answer for fresh |
+| had the number of a true epoch that was yet to come | [framed-laggards](bug-framed-laggards.md). The four rejoined in that epoch, and so signed its batches twice. The evidence convicted the one that was watched |
+| had a higher number than the true end | [misled-laggards](bug-misled-laggards.md). The four gave up their memory when they heard the truth, and beside silent liars the shard halted |
 
 It also found that [the cure of hanging up](bug-hanging-up-on-the-truth.md) missed a rescue that has the same version as the change which it gives up.
 

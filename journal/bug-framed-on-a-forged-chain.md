@@ -7,7 +7,7 @@ Its second batch there contradicted its true second batch, and all its peers con
 
 **The cause.** A header names its roster by version alone, and a forged chain has the same versions.
 
-**The fix.** From the second roster on, operators sign headers and statements for a *scope*, which is a hash of the registry's id and the roster's record. Verifiers in Go, JavaScript and Python also accept the old form, so that saved certificates and changes of roster stay good. No honest operator makes that form any more.
+**The fix.** From the second roster on, operators sign headers and statements for a *scope*, which is a hash of the registry's id and [what the roster's record says](bug-lone-rival.md). Verifiers in Go, JavaScript and Python also accept the old form, so that saved certificates and changes of roster stay good. No honest operator makes that form any more.
 
 **The tests.** `TestAttackByFramingAnOperatorOnAForgedChain` in the simulator, and the vectors for the scope.
 

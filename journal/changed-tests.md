@@ -956,3 +956,12 @@ The same reader went through every line that was removed or changed from 093e92c
 | A rush can have seats that claimants avoid; `newLoneUser`; `remember` takes the changes | The old callers do as they did |
 | The mutation "resting while a seat may not rejoin" has a second edit | [A new rule](bug-shortened-wait.md) also stops its script. Each of the two edits now has a mutation and a test of its own as well |
 | `TestAnUpdateIsRefusedAfterARestartThoughTheClockHasBeenSetBack` takes its second guard from a server | The checker of the promises found that no test still showed the server to use its directory, and proposed this |
+
+### After the sixth attack on safety
+
+| Change | Why |
+|---|---|
+| `TestEveryFieldTravels` no longer lets a Statement end early | [That field is always there now](bug-statement-hid-new-fields.md), so the test is as it was |
+| The vectors for the scope sign for the new one | [It has changed](bug-lone-rival.md). Each keeps its verdict, and there are two more |
+| One more mutant of `weigh` is excused from the vectors | It concerns operators, and the vectors are for readers. `TestAnOperatorKeepsItsLoneChange` has it |
+| `arkcheck`'s own verifier passes over one new vector | It is never shown a change twice, as with the vectors of a rescue that is known |

@@ -5,6 +5,7 @@
 package roster
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,6 +56,9 @@ type Roster struct {
 	Rules     Rules
 	Operators []Operator // by seat
 	Record    *record.Record
+	// Terms is the digest of the record's content and the number of its signatures. So it is the same whichever offline keys have
+	// signed, and a rescue's, which has none, is never an ordinary change's.
+	Terms record.Digest
 }
 
 func (r *Roster) layout(c *codec.Codec) {
@@ -109,7 +113,7 @@ func NewWithRules(label string, rules Rules, operators []Operator) (*Roster, err
 
 // Parse reads the roster in a record, and checks its form.
 func Parse(rec *record.Record) (*Roster, error) {
-	r := &Roster{Record: rec}
+	r := &Roster{Record: rec, Terms: sha256.Sum256(append(codec.Append(nil, &rec.Content), byte(len(rec.Shares))))}
 	if err := codec.Decode(rec.Data, codec.Func(r.layout)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadRoster, err)
 	}

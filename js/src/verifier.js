@@ -68,6 +68,16 @@ const matches = ({ record, rescue }, roster) => record.digest === roster.record.
 /** One ordinary change can be forged with no retired offline key. Anything more takes a quorum of them. */
 const isFirm = (branch) => branch.length > 1 || branch.some((roster) => roster.rescue);
 
+/** The digest of all that a roster's record says, whoever has signed it. */
+const termsOf = ({ record }) => hash(record.raw, Uint8Array.of(record.shares.length));
+
+/** Whether a change retires a key that has certified a rival of it. While the true change is the newest, it does so for every rival. */
+function accountsFor(roster, rival, before) {
+  const { certificate, checkpoint } = decode(rival.change, layout.certified);
+  const members = (certificate ?? checkpoint.certificate)?.members ?? [];
+  return members.some(({ header: { seat } }) => roster.operators[seat].key !== before.operators[seat].key);
+}
+
 const FORKED =
   'the registry’s offline keys have signed two chains of rosters, so retired ones have leaked; get the changes of roster from whoever gave you the genesis file';
 
@@ -168,8 +178,14 @@ export class Verifier {
     }
     const rival = this.#rosters.slice(common.length);
     this.#rosters = held;
-    need(isFirm(rival), notKnown);
-    if (isFirm(held.slice(common.length))) this.#disputed = rival;
+    const ours = held.slice(common.length);
+    let [oursMayBeTrue, rivalMayBeTrue] = [isFirm(ours), isFirm(rival)];
+    if (rival.length === 1 && !oursMayBeTrue && !rivalMayBeTrue) {
+      if (termsOf(ours[0]) === termsOf(rival[0])) return;
+      [oursMayBeTrue, rivalMayBeTrue] = [accountsFor(ours[0], rival[0], common.at(-1)), accountsFor(rival[0], ours[0], common.at(-1))];
+    }
+    need(rivalMayBeTrue, notKnown);
+    if (oursMayBeTrue) this.#disputed = rival;
     need(!this.forked, FORKED, 'forked');
     this.#rosters = [...common, ...rival];
   }
@@ -380,7 +396,7 @@ export class Verifier {
     need(!this.forked, FORKED, 'forked');
     const { key } = this.#signer(signed);
     // The scope ties a signature to one chain of rosters. Protocol version 2 signed for the registry's id under every roster.
-    const scope = signed.roster === 1 ? this.id : hash(tag('ark/scope'), unhex(this.id), unhex(this.#rosters[signed.roster - 1].record.digest));
+    const scope = signed.roster === 1 ? this.id : hash(tag('ark/scope'), unhex(this.id), unhex(termsOf(this.#rosters[signed.roster - 1])));
     const id = hash(tagged(purpose, scope, signed.raw), signed.signature);
     const signedFor = (digest) => verifySignature(key, tagged(purpose, digest, signed.raw), signed.signature);
     need(this.#good.has(id) || signedFor(scope) || signedFor(this.id), `bad signature of operator ${signed.seat}`);

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from . import ed25519
-from .hashes import find_leaf, hash_for, list_root
+from .hashes import find_leaf, hash_for, list_root, sha256
 from .verdicts import Rejected, as_invalid, require
 from .wire import CHECKPOINT, EARLY, ROSTER, WINNERS, Entry, Reader, are_usable, ascends, decode, put_entry, put_int, put_short_ask, put_slot
 
@@ -78,6 +78,16 @@ def is_firm(branch):
     return len(branch) > 1 or any(roster.rescue for roster in branch)
 
 
+def terms_of(roster):
+    """Returns the digest of all that a roster's record says, whoever has signed it."""
+    return sha256(roster.record.bytes + bytes([len(roster.record.shares)]))
+
+
+def accounts_for(roster, rival, before):
+    """Reports whether a change retires a key that has certified a rival of it. While the true change is the newest, it does so for every rival."""
+    return any(roster.keys[seat] != before.keys[seat] for seat in rival.certified_by)
+
+
 @dataclass
 class Registry:
     id: bytes
@@ -143,8 +153,15 @@ class Registry:
         with suppress(Rejected):  # What does not verify is no part of the branch.
             for change in changes:
                 other.extend(change)
-        require(is_firm(other.rosters[common:]), "a change rivals a known roster")
-        self.forked = is_firm(self.rosters[common:])
+        ours, theirs = self.rosters[common:], other.rosters[common:]
+        ours_may_be_true, theirs_may_be_true = is_firm(ours), is_firm(theirs)
+        if len(theirs) == 1 and not ours_may_be_true and not theirs_may_be_true:
+            if terms_of(ours[0]) == terms_of(theirs[0]):
+                return
+            before = self.rosters[common - 1]
+            ours_may_be_true, theirs_may_be_true = accounts_for(ours[0], theirs[0], before), accounts_for(theirs[0], ours[0], before)
+        require(theirs_may_be_true, "a change rivals a known roster")
+        self.forked = ours_may_be_true
         self.check_not_forked()
         self.rosters = other.rosters
 
@@ -167,6 +184,8 @@ class Registry:
             self.check_record(record, current.record)
             require(sum(new != old for new, old in zip(roster.holders, current.holders)) <= 1, "more than one seat changes hands")
             self.check_certified(change)
+            quorum = change.certificate or change.checkpoint.certificate
+            roster.certified_by = [member.header.seat for member in quorum.members] if quorum else []
         self.rosters.append(roster)
 
     # Section 4.
@@ -178,7 +197,7 @@ class Registry:
         keys = roster.keys
         require(signed.seat < len(keys), "there is no such seat")
         # The scope ties a signature to one chain of rosters. Protocol version 2 signed for the registry's id under every roster.
-        scopes = [self.id] if signed.roster == 1 else [hash_for("ark/scope", self.id + roster.record.digest), self.id]
+        scopes = [self.id] if signed.roster == 1 else [hash_for("ark/scope", self.id + terms_of(roster)), self.id]
         require(any(signed_by(scope, keys[signed.seat], purpose, signed.bytes, signed.signature) for scope in scopes),
                 f"seat {signed.seat}'s signature is bad")
         return keys[signed.seat]

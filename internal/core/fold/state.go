@@ -82,12 +82,17 @@ func Hash(encoded []byte) (hash record.Digest) {
 }
 
 // RosterOf returns the roster that is in force in an encoded State, or 0 if there are no bytes.
-func RosterOf(encoded []byte) uint64 {
-	var s State
-	if len(encoded) == 0 || codec.Decode(encoded, &s) != nil {
-		return 0
+func RosterOf(encoded []byte) uint64 { return peek(encoded).Epoch.Roster }
+
+// NumberOf returns the checkpoint that an encoded State is at, or 0 if there are no bytes.
+func NumberOf(encoded []byte) uint64 { return peek(encoded).Ended }
+
+func peek(encoded []byte) *State {
+	s := new(State)
+	if len(encoded) == 0 || codec.Decode(encoded, s) != nil {
+		return new(State)
 	}
-	return s.Epoch.Roster
+	return s
 }
 
 // Restore returns the state at a verified checkpoint.

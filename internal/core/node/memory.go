@@ -6,6 +6,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
@@ -92,6 +93,13 @@ func (n *Node) admitted(e *epoch.Epoch) bool {
 		n.distrustMemory()
 		n.contested = true
 	}
+	if n.signer.Forgotten == (signer.EpochID{Roster: e.Roster, Number: e.Number}) {
+		if !n.unproven || e.Grants(w.Self, n.nonce) {
+			n.distrustMemory()
+		}
+		n.askToRejoin(e)
+		return false
+	}
 	if n.unused {
 		if n.atOutset |= n.peersAtOutset(e); !n.confirm() {
 			return false
@@ -109,11 +117,16 @@ func (n *Node) admitted(e *epoch.Epoch) bool {
 		}
 		n.prove(e)
 		return true
-	case n.rejoin == nil || n.rejoin.Epoch != e.Number:
+	}
+	n.askToRejoin(e)
+	return n.mustVote(e)
+}
+
+func (n *Node) askToRejoin(e *epoch.Epoch) {
+	if n.rejoin == nil || n.rejoin.Epoch != e.Number {
 		n.rejoin = n.signer.Rejoin(e.Number, n.nonce)
 		n.peers.Interrupt(0)
 	}
-	return n.mustVote(e)
 }
 
 func (n *Node) prove(e *epoch.Epoch) {

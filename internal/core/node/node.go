@@ -109,6 +109,9 @@ func Open(cfg Config, env world.Env) (*Node, error) {
 	}
 	n.peers = peers.New(w, headers, evidence)
 	n.rosters = rosters{saved: cfg.Verifier.RosterAt(1), takenUp: make([]uint64, cfg.Verifier.Shards()), seatedBy: seatedBy.Version()}
+	for _, f := range n.frames {
+		n.noteHandover(f)
+	}
 	n.distrustMemory()
 	if n.unused = !n.signer.Lost && n.frames[len(n.frames)-1].Serial == 0; n.signer.Lost {
 		w.Log.Warn("this operator has lost its memory, and will rejoin once it has caught up")
@@ -265,7 +268,7 @@ func (n *Node) write() {
 	}
 	n.nextBatch = w.Now + w.BatchEvery
 	n.signer.Write(report, n.peers.Headers(), func(f *signer.Frame) {
-		if f.Batch != nil {
+		if n.noteHandover(f); f.Batch != nil {
 			w.Counters.Batches++
 		}
 		if f.Batch != nil && t != nil && !t.Over {

@@ -80,13 +80,14 @@ func inEpoch(err error) error {
 
 // verifyHearsay takes a header from the pulse of a peer that knows the rosters up to some version. The operator's newest roster may be a
 // rival of the true one, which only a later change can show. So a peer that has one is no liar for a header that does not verify under it.
+// Nor is it if the header's epoch is out of the shard's reach, since a rescue may have taken that roster's version.
 func (n *Node) verifyHearsay(h *cert.Header, known uint64) error {
 	v := n.world.Verifier
 	newest := v.Roster().Version()
 	switch err := v.Header(h); {
 	case errors.Is(err, cert.ErrRetired):
 		return nil
-	case errors.Is(err, cert.ErrInvalid) && newest > 1 && h.Roster == newest && known > newest:
+	case errors.Is(err, cert.ErrInvalid) && newest > 1 && h.Roster == newest && (known > newest || h.Epoch >= v.LastRestart(n.world.Shard)+cert.Lifetime):
 		return cert.ErrUnknownRoster
 	default:
 		return err

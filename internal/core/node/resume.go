@@ -23,6 +23,7 @@ type resumption struct {
 	step       step
 
 	leapt, leapFrame uint64 // the checkpoint of the last leap, and the frame that holds its state
+	outrun           bool   // that leap was beyond the end of the signer's epoch, and no term has begun since
 
 	newest      *cert.CertifiedCheckpoint // that any peer has shown
 	behindSince time.Duration             // since when the ledger has stood still, short of that one
@@ -239,11 +240,25 @@ func (n *Node) leap(o *offer) {
 			n.snapshot, n.state, n.ledgerless = o.Snapshot, o.state, false
 			n.leapt, n.leapFrame = k.Number, note.Serial
 			n.roster.Store(nil)
-			if n.desk.Survey(); n.signer.Lost || n.signer.Epoch < o.state.Epoch.Number {
-				n.signer.Trim(k.Number, note.Serial)
-			}
+			n.desk.Survey()
+			n.trimAfterLeap(o.state)
 		})
 	})
+}
+
+// trimAfterLeap gives up the frames before a leap's, if the operator will say no more in their epoch. A log that has lost its end must
+// not look as if the operator could go on there, so the oldest frame that is kept has to be from after an earlier such leap.
+func (n *Node) trimAfterLeap(state *fold.State) {
+	switch s := n.signer; {
+	case s.Lost:
+		s.Trim(n.leapt, n.leapFrame)
+	case s.Epoch >= state.Epoch.Number:
+	case n.outrun:
+		s.Trim(n.leapt, n.leapFrame)
+	default:
+		s.Trim(n.leapt, 0)
+		n.outrun = true
+	}
 }
 
 // join begins a term from the state at the ledger's checkpoint, if the operator may.

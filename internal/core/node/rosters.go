@@ -6,7 +6,9 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -24,6 +26,28 @@ type rosters struct {
 
 	seatedBy uint64 // a roster in which the operator's key has a seat. It has not lost and regained it since.
 	retired  bool
+
+	handover handover
+}
+
+// A handover is the last checkpoint of a roster, which the operator has signed. It may never be shown the certificate.
+type handover struct {
+	roster, number uint64
+	state          record.Digest
+}
+
+// noteHandover takes a frame that is durable.
+func (n *Node) noteHandover(f *signer.Frame) {
+	if f.Snapshot != nil && !f.Lost && fold.RosterOf(f.Snapshot) == f.Roster+1 {
+		n.handover = handover{f.Roster, fold.NumberOf(f.Snapshot), fold.Hash(f.Snapshot)}
+	}
+}
+
+// contradictsHandover reports whether a checkpoint ends the operator's roster in another way than the operator has, or goes beyond that.
+// The outgoing key and the liars can make one, with four operators that have been cut off.
+func (n *Node) contradictsHandover(k *cert.CertifiedCheckpoint) bool {
+	h := n.handover
+	return !n.signer.Lost && n.signer.Roster == h.roster && signedUnder(k) == h.roster && k.Number >= h.number && k.Fold != h.state
 }
 
 // outdated reports whether every epoch of a roster is known to have ended. It is safe for concurrent use.
@@ -60,7 +84,7 @@ func (n *Node) believes(k *cert.CertifiedCheckpoint) bool {
 		return !n.outdatedCheckpoint(k)
 	}
 	retired := func(m cert.Member) bool { return n.world.Verifier.Retired(m.Header) }
-	return n.inReach(k) && !n.outdatedCheckpoint(k) && !n.displaced(k) && !n.superseded(k) &&
+	return n.inReach(k) && !n.outdatedCheckpoint(k) && !n.displaced(k) && !n.superseded(k) && !n.contradictsHandover(k) &&
 		!(n.signer.Lost && slices.ContainsFunc(k.Certificate.Members, retired))
 }
 

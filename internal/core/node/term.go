@@ -101,7 +101,7 @@ func (n *Node) begin(state *fold.State, current *roster.Roster) {
 		t.floor, t.trimAt = t.giveUp(state, n.leapFrame, 0), s.Batches+2
 		s.Trim(state.Ended, t.floor)
 	}
-	n.term = t
+	n.term, n.outrun = t, false
 	n.roster.Store(current)
 	n.desk.Begin(&desk.Parts{Term: t.Term, Lanes: t.lanes, Fold: t.fold, Marks: t.marks})
 

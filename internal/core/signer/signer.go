@@ -103,9 +103,15 @@ func (s *Signer) Enter(roster, epoch uint64) {
 }
 
 // Forget notes, durably, that the operator has said things which it does not remember.
-func (s *Signer) Forget() { s.restand(Standing{Lost: true}) }
+func (s *Signer) Forget() {
+	if present := (EpochID{s.Roster, s.Epoch}); s.Forgotten.before(present) {
+		s.Forgotten = present
+	}
+	s.restand(Standing{Lost: true})
+}
 
 func (s *Signer) restand(standing Standing) {
+	standing.Forgotten = s.Forgotten
 	s.Standing, s.entries, s.next = standing, nil, &Frame{Serial: s.next.Serial, Snapshot: s.next.Snapshot}
 	s.signed = nil
 	s.Sync(func() {})

@@ -57,3 +57,29 @@ func TestAnOperatorResumesFromACheckpointThatIsNewerThanThePulses(t *testing.T) 
 		}
 	})
 }
+
+// An operator's epoch ends while it is down. Its request to rejoin is lost, so it resumes again and again, and signs nothing. If its log
+// then lost its newest files, no peer could tell. So whatever is left must not pass for its whole memory of the old epoch.
+func TestALogThatIsTrimmedBetweenLeapsShowsFromItsFirstFrameThatTheEpochHasEnded(t *testing.T) {
+	play(t, usual(7, 0), func(w *world) {
+		w.claimed("a.ark")
+		victim := w.at(1)
+		victim.crash(5 * time.Second)
+		w.at(2).crash(0)
+		w.drop(func(from, _ *machine, m wire.Message) bool { return from == victim && is[*wire.Pulse](m) })
+		keepWriting(w)
+		w.until(func() bool { return victim.node != nil })
+		ended, before := w.at(0).status().Epoch, victim.stored()
+		w.assume(ended > 0)
+		w.drop(func(from, _ *machine, m wire.Message) bool {
+			if p, ok := m.(*wire.Pulse); ok && from == victim {
+				p.Rejoin = nil
+			}
+			return false
+		})
+		w.until(func() bool { return victim.stored()[0].Serial > before[0].Serial })
+		if first := victim.stored()[0]; first.Checkpoint < ended {
+			w.violate("its oldest frame has it go on from checkpoint %d, in an epoch of which it has deleted frames", first.Checkpoint)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -174,6 +175,20 @@ func TestAnOperatorLeavesTheEpochOfAChangeThatARescueGaveUp(t *testing.T) {
 		}
 		if victim.tick(); !victim.node.Stats().Lost {
 			w.violate("%v does not notice that the registry has been rescued without it", victim)
+		}
+	})
+}
+
+// An operator holds a change whose version a rescue has taken, so its honest peers know no later version than it does.
+func TestAnOperatorWithAGivenUpChangeDoesNotTakeRescuedPeersForLiars(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		victim, honest := w.at(1), cert.NewVerifier(w.cast.genesis)
+		w.retireAtOnce().showRivalChange(victim, 2)
+		restart := rescue.RestartAfter(0)
+		must(0, honest.Follow(w.rescueAt(restart, rescuedSeats)))
+		h := cert.NewBatch(honest.Scope(honest.Roster()), w.cast.keys[0], cert.Header{Roster: 2, Epoch: restart, Number: 1}, []cert.Entry{{}}).Header
+		if err := victim.node.Verify(&wire.Pulse{Run: 1, Serial: 1, Roster: 2, Headers: []*cert.Header{h}}); errors.Is(err, cert.ErrInvalid) {
+			w.violate("%v hangs up on an honest peer: %v", victim, err)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/roster"
@@ -40,6 +41,12 @@ func (w *world) bringOver(from *machine) *machine {
 func TestLaggardsReturnFromASecondEndOfTheirEpoch(t *testing.T) {
 	t.Run("before the true end", func(t *testing.T) { returnFromASecondEnd(t, 1, -1) })
 	t.Run("at the same number", func(t *testing.T) { returnFromASecondEnd(t, 4, 0) })
+}
+
+// The four give up their memory on hearing the truth, although their disks are intact, and the five others cannot let them back in.
+func TestLaggardsReturnFromASecondEndBeyondTheTrueOne(t *testing.T) {
+	knownbug.Expect(t, "misled-laggards", "has not returned")
+	returnFromASecondEnd(t, 12, +1)
 }
 
 // returnFromASecondEnd has the second end follow so many claims. Its number must then compare with the true end's as order says.

@@ -142,7 +142,9 @@ func (g *Registry) header(r *reader, shard uint64) (h header, err error) {
 	h.count, h.root = r.int(4096), r.digest()
 	fields, signature := r.since(mark), r.take(64)
 	signedFor := func(scope Digest) bool { return g.verify(scope, keys[h.seat], "ark/batch", fields, signature) }
-	signed := h.roster > 1 && signedFor(hash([]byte("ark/scope\x00"), g.id[:], g.rosters[h.roster-1].Digest[:])) || signedFor(g.id)
+	made := g.rosters[h.roster-1]
+	terms := hash(made.content, []byte{byte(len(made.shares))})
+	signed := h.roster > 1 && signedFor(hash([]byte("ark/scope\x00"), g.id[:], terms[:])) || signedFor(g.id)
 	if !signed || itsShard != shard {
 		return h, errors.New("a header does not verify")
 	}

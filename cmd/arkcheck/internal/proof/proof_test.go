@@ -28,7 +28,7 @@ func TestCertifiedVectors(t *testing.T) {
 	verdicts := map[bool]int{}
 	for _, v := range file.Vectors {
 		// This package knows nothing of keys of small order, and it is never shown a change twice.
-		if v.Type != "certified" && v.Type != "roster" || v.Name == "a key of small order" ||
+		if v.Type != "certified" && v.Type != "roster" || v.Name == "a key of small order" || v.Name == "the newest change with another signature" ||
 			strings.HasPrefix(v.Name, "a rescue that is known,") {
 			continue
 		}
