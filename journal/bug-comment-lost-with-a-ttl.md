@@ -8,4 +8,6 @@
 
 **The test.** `TestAnUpdateKeepsTheCommentOfALineWhoseTTLItChanges`.
 
+**Tried against it.** A tester of the fixes found that a record which was written on two lines kept only one line's comment, in 5 of 350 random zones. The new line now takes the comments of all: `TestAnUpdateKeepsTheCommentsOfARecordThatIsWrittenTwice`.
+
 **The cost.** The comments count towards the size of the data, as they did before the update.

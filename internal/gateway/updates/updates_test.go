@@ -376,6 +376,18 @@ func TestAnUpdateKeepsTheCommentOfALineWhoseTTLItChanges(t *testing.T) {
 	}
 }
 
+func TestAnUpdateKeepsTheCommentsOfARecordThatIsWrittenTwice(t *testing.T) {
+	w := newWorld(t)
+	addr, _ := w.serve(Config{})
+	for i, ttl := range []string{"9", "60"} {
+		w.set("www 9 A 192.0.2.1 ; one\nwww " + ttl + " A 192.0.2.1 ; two\n")
+		w.expect(dial(t, "tcp", addr), signed(adding(fmt.Sprint("www.a.ark. 60 A 192.0.2.", 2+i)), "all"), "NOERROR")
+		if data := string(w.newest().Data); strings.Count(data, "; one") != 1 || strings.Count(data, "; two") != 1 {
+			t.Errorf("each comment should be there once:\n%s", data)
+		}
+	}
+}
+
 func TestAForgottenUpdateIsStillRefused(t *testing.T) {
 	g := must(openReplayGuard(faultfs.NewMemory(), time.Unix(0, 0)))
 	isNew := func(n uint64) bool {

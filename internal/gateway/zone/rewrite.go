@@ -1,7 +1,6 @@
 package zone
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -19,6 +18,9 @@ func Rewrite(name string, data []byte, want Records) ([]byte, error) {
 	had, _ := Parse(name, data)
 	gone, added := had.missingFrom(want), want.missingFrom(had)
 	_, before := findEntries(name, data, math.MaxInt)
+	entriesOf := func(rr dns.RR) []dataEntry { // A record may be written more than once.
+		return slices.DeleteFunc(slices.Clone(before), func(e dataEntry) bool { return e.rr == nil || !SameRecord(e.rr, rr) })
+	}
 	data, _ = without(name, data, func(rr dns.RR) bool {
 		h := rr.Header()
 		if len(gone.Set(h.Name, h.Rrtype)) == 0 || !had.Has(rr) {
@@ -26,18 +28,24 @@ func Rewrite(name string, data []byte, want Records) ([]byte, error) {
 		}
 		// An RRset has the TTL of its first line, which may be going. So a line that stays must give the right TTL itself.
 		i := slices.IndexFunc(want, func(kept dns.RR) bool { return SameRecord(rr, kept) })
-		if i >= 0 && want[i].Header().Ttl != h.Ttl {
+		if i < 0 {
+			return true
+		}
+		outdated := slices.ContainsFunc(entriesOf(rr), func(e dataEntry) bool { return e.rr.Header().Ttl != want[i].Header().Ttl })
+		if outdated {
 			added = append(added, want[i])
 		}
-		return i < 0 || want[i].Header().Ttl != h.Ttl
+		return outdated
 	})
 	for _, rr := range added {
 		line, err := lineOf(name, rr)
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(before, func(e dataEntry) bool { return e.rr != nil && SameRecord(e.rr, rr) }); i >= 0 {
-			line = fmt.Sprintf("%s %s", line, bytes.Join(before[i].comments, []byte(" ")))
+		for _, e := range entriesOf(rr) {
+			for _, comment := range e.comments {
+				line = fmt.Sprintf("%s %s", line, comment)
+			}
 		}
 		data, err = Add(name, data, line)
 		if err != nil {
