@@ -8,4 +8,6 @@
 
 **The test.** `TestAnEditThatAnotherCommandHasFinishedIsNotMadeAgain`.
 
+**Tried against it.** Another tester of the fixes found that an edit which d98578b had left pending was still made twice, since that build does not note the editor. Such an edit now counts as a run of any edit: `TestAnEditThatAnEarlierBuildLeftPendingIsNotMadeAgain`.
+
 **The cost.** After such an edit, the next one with that editor stops once, with exit code 3, and says which version the first was saved as.

@@ -15,6 +15,6 @@ each fail without it. `TestARepeatedCommandMayNameTheVersionThatItWasMadeFrom` k
 **Tried against it.** A second tester found [the edit that was made twice](bug-edit-applied-twice.md), and that a command which added `--force` was still called saved while the name held a later writer's data.
 The pending file now says whether it was forced. A command that adds the flag finishes that write, and then finds its data in place, or stops once with exit code 3: `TestACommandThatAddsForceIsNeitherCalledSavedNorMadeTwice`.
 
-**The cost.** An edit that an earlier build has left pending is finished, and then the editor is opened.
+**The cost.** An edit that an earlier build has left pending is finished, and then the next edit stops once, [whatever its editor](bug-edit-applied-twice.md).
 
 **What cannot be told apart.** An editor whose command line is the same, but which would do something else the second time, looks like a repetition. Running it again would make a true repetition's change twice.

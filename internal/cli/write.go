@@ -156,7 +156,7 @@ func (w *writer) prepare(ch change, from *record.Record, keys []record.Signer) (
 			return ch, notOwner(ch.Name, from.Owner)
 		}
 		if ch.showsData { // A person should hear of it before typing anything.
-			if err := w.checkNotFinished(ch); err != nil {
+			if err := w.checkEditNotFinished(ch); err != nil {
 				return ch, err
 			}
 		}
@@ -353,6 +353,16 @@ func (w *writer) checkNotFinished(ch change) error {
 	}
 	return fail(exitLost, "nothing more was written: an earlier run of this command is saved, as version %d of %s, and other commands have written since.\n"+
 		"See \"ark history %[2]s\". To make the change once more, run this again.", version, ch.Name)
+}
+
+// checkEditNotFinished is checkNotFinished for an edit. Earlier builds left the editor out of its intent, so one that they have left
+// pending may be this very edit.
+func (w *writer) checkEditNotFinished(ch change) error {
+	withAnyEditor := change{Verb: set, Name: ch.Name, Revision: []string{"edit"}}
+	if err := os.Rename(w.finishedPath(withAnyEditor.intent()), w.finishedPath(w.intent)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return w.checkNotFinished(ch)
 }
 
 // finishedAs returns the version that an earlier run of this command is noted to have been saved as, or else 0.

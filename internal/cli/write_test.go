@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/record"
 )
@@ -261,6 +263,24 @@ func TestAnEditThatAnotherCommandHasFinishedIsNotMadeAgain(t *testing.T) {
 	u.want(exitOK, "add", "shop", "www CNAME @")
 	if output := u.want(exitLost, "edit", "shop"); !strings.Contains(output, "as version 2") || strings.Contains(output, "Your text") {
 		t.Errorf("it should say what became of the first run, and open no editor:\n%s", output)
+	}
+	u.want(exitOK, "edit", "shop") // The owner has been told, and means it.
+}
+
+// An earlier build did not note the editor, so its pending edit may be this very one.
+func TestAnEditThatAnEarlierBuildLeftPendingIsNotMadeAgain(t *testing.T) {
+	u := newLoneUser(t)
+	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+	t.Setenv("VISUAL", "sed -i s/192.0.2.1/192.0.2.11/")
+	u.leavePending("edit", "shop")
+	var left pending
+	path := must(filepath.Glob(u.file("*/shop.ark/pending")))[0]
+	must(0, files.ReadJSON(path, &left))
+	left.Intent = change{Verb: set, Name: "shop.ark", Revision: []string{"edit"}}.intent()
+	must(0, files.WriteJSON(files.Replace, path, left))
+
+	if output := u.want(exitLost, "edit", "shop"); !strings.Contains(output, "as version 2") {
+		t.Errorf("it does not say what became of the first run:\n%s", output)
 	}
 	u.want(exitOK, "edit", "shop") // The owner has been told, and means it.
 }
