@@ -334,6 +334,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |
 | [slow-claim](bug-slow-claim.md) | A slow claim undid a release, or was called lost. **Open** in the libraries |
 | [apply-under-two-changes](bug-apply-under-two-changes.md) | `ark rescue apply` gave no way out to an operator under two changes that were given up |
+| [upgrade-called-off](bug-upgrade-called-off.md) | An upgrade that was called off stopped the registry at the next one |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 
 ## The second core

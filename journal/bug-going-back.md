@@ -7,7 +7,7 @@
 
 **The cause.** This build stores [scoped signatures](bug-framed-on-a-forged-chain.md) and relies on [a keep](bug-five-old-disks.md). The old one knows of neither, and no file's format told it so.
 
-**The fix.** An operator writes the file `evidence` at each start, before it signs anything, in a new version. The old build refuses that, leaves the directory alone and exits with 2. The layout is the same, and the earlier version is still read.
+**The fix.** An operator writes the file `evidence` at each start, before it signs anything, in a new version. The old build refuses that, leaves the directory alone and exits with 2, or with 8 if it first trips over the changes of roster. [Two ways round this](bug-upgrade-called-off.md) were found later. The layout is the same, and the earlier version is still read.
 
 **The tests.** `TestADirectoryThatHasRunUnderThisBuildIsRefusedByAnEarlierOne` and `TestTheEvidenceOfAnEarlierBuildIsLoadedOrElseSetAside`. In the tester's script, all 13 old operators now exit with 2, and the registry goes on under this build with nothing lost.
 

@@ -19,6 +19,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 )
@@ -43,7 +44,9 @@ var (
 type Finding struct {
 	// Restored says what shows that the write-ahead log is not the one that was last written, or is empty if nothing does.
 	Restored string
-	HasLog   bool
+	// Unstamped means that only a build which knows no keep has run on the directory.
+	Unstamped bool
+	HasLog    bool
 	// Left is set from MoveOut until MoveIn.
 	Left bool
 	// RanUnder is the newest roster that the key knew when it last started with this keep, or 0 if it never has.
@@ -152,6 +155,10 @@ func (d *Dir) MoveIn() error {
 // The run may never write a frame, and the log must not get shorter unnoticed meanwhile. So the keep notes the log as it was found. For
 // a directory that is to be copied, the stamp does that.
 func (d *Dir) stamp(s stamp) error {
+	// A build that knows no keep would leave the note to go out of date, and the note would then accuse a sound directory.
+	if err := members.BarEarlierBuilds(d.Dir); err != nil {
+		return err
+	}
 	r := d.records
 	var found position
 	if !s.moving && len(r.segments) > 0 {

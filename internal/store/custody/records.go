@@ -188,7 +188,10 @@ func (r *records) reaches(p position) bool {
 
 func (r *records) finding(key record.PublicKey) Finding {
 	k := r.keys.find(key)
-	return Finding{Restored: r.restored(), HasLog: len(r.segments) > 0, Left: k.left || r.stamp.moving, RanUnder: k.ranUnder}
+	return Finding{
+		Restored: r.restored(), Unstamped: r.stamp.run == 0 && !r.stampDamaged, HasLog: len(r.segments) > 0,
+		Left: k.left || r.stamp.moving, RanUnder: k.ranUnder,
+	}
 }
 
 func (r *records) restored() (why string) {

@@ -54,6 +54,15 @@ func SaveEvidence(fs disk.FS, cases []*cert.Evidence) error {
 	return evidenceFormat.Write(fs, (*caseList)(&cases))
 }
 
+// BarEarlierBuilds durably puts the file of evidence into the version that builds without a keep refuse, and keeps all its cases.
+func BarEarlierBuilds(fs disk.FS) error {
+	var cases caseList
+	if err := evidenceFormat.ReadOrSetAside(fs, &cases); err != nil {
+		return err
+	}
+	return SaveEvidence(fs, cases)
+}
+
 // LoadEvidence returns the stored cases that v can verify. It may be unable to verify a case whose roster has been lost. A
 // copy of the file is then set aside, since the next save would destroy that case.
 func LoadEvidence(fs disk.FS, v *cert.Verifier) ([]*cert.Evidence, error) {
