@@ -965,3 +965,4 @@ The same reader went through every line that was removed or changed from 093e92c
 | The vectors for the scope sign for the new one | [It has changed](bug-lone-rival.md). Each keeps its verdict, and there are two more |
 | One more mutant of `weigh` is excused from the vectors | It concerns operators, and the vectors are for readers. `TestAnOperatorKeepsItsLoneChange` has it |
 | `arkcheck`'s own verifier passes over one new vector | It is never shown a change twice, as with the vectors of a rescue that is known |
+| `TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt` has its old bounds back, in a second case whose operators name the twin | A tester of the fixes found that no test still showed a certificate that does not come to be asked for only once |

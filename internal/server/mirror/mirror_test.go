@@ -127,6 +127,11 @@ func TestAMirrorThatIsBehindFetchesWhatStatementsDemand(t *testing.T) {
 
 // Nobody has two names whose hashes share a prefix, but a reader may ask for any hash.
 func TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt(t *testing.T) {
+	t.Run("if operators say which name is behind it", func(t *testing.T) { askForATwin(t, false) })
+	t.Run("if they name the twin too", func(t *testing.T) { askForATwin(t, true) })
+}
+
+func askForATwin(t *testing.T, twinIsNamed bool) {
 	simulate(t, func(t *testing.T) {
 		var behind atomic.Bool
 		var watched atomic.Int64
@@ -140,6 +145,12 @@ func TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt(t *testing.T) {
 				if s.Mirror == 0 && behind.Load() {
 					return nil
 				}
+			case *wire.Statement:
+				if twinIsNamed && slices.Contains(m.Behind, name) {
+					misleading := *m
+					misleading.Behind = append(slices.Clone(m.Behind), twin)
+					return &misleading
+				}
 			case *wire.Watch:
 				watched.Add(int64(len(slices.DeleteFunc(slices.Clone(m.Slots), func(s record.Slot) bool { return s.Name != twin }))))
 			}
@@ -151,8 +162,8 @@ func TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt(t *testing.T) {
 			if len(answers) != 1 || len(answers[0].Items) != 1 || answers[0].Items[0].Version() != 1 || refusal == nil || refusal.Reason != wire.NotReady {
 				t.Fatalf("%+v, %+v", answers, refusal)
 			}
-			// No operator is asked for the certificate that does not exist.
-			if n := watched.Load(); n > 0 {
+			// No operator is asked for the certificate that does not exist, or each once at most if the mirror is misled.
+			if n := watched.Swap(0); (n > 0) != twinIsNamed || n > int64(r.verifier.Size()) {
 				t.Fatalf("it was watched %d times", n)
 			}
 		}
