@@ -35,3 +35,21 @@ func TestAListOfChangesIsStoredOnce(t *testing.T) {
 		}
 	}
 }
+
+// A change that verifies retires a key, whatever follows it.
+func TestTheTrueStartOfAListCountsThoughItsEndIsFalse(t *testing.T) {
+	w := newWorld()
+	v := w.verifier(0)
+	if err := v.Follow(w.changes[0], w.changes[2]); err == nil || v.Roster().Version() != 2 {
+		t.Errorf("it is at roster %d: %v", v.Roster().Version(), err)
+	}
+}
+
+func TestAReaderRemembersBothBranchesOfAForkThatOneListShows(t *testing.T) {
+	w := newWorld()
+	v := must(NewReader(w.genesis))
+	_ = v.Follow(append(w.forgedBranch(), w.changes[:2]...)...)
+	if err := must(NewReader(w.genesis)).Recall(v.Heard()...); !errors.Is(err, ErrForked) {
+		t.Errorf("the next run gives %v", err)
+	}
+}

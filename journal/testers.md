@@ -18,8 +18,25 @@ The same script was then run three times on twelve cores. No lookup was refused,
 **Runs that proved less.** Two of the core's runs missed the 60 s for a recovery, with some 60 traced operators on four cores. A repeat of one passed. The other had 16 seats, and was not repeated. One write ended 3.27 s after its deadline, where 3 are allowed, while two registries shared the cores.
 Five operators [stopped with no known signal](bug-failure-taken-for-a-stop.md).
 
+## The testers of the fixes
+
+Each had about half an hour with some related fixes, on real processes. Every one of the first four found something.
+
+| The fixes | What it tried | What gave |
+|---|---|---|
+| idle-start, apply-over-itself, rescue-past-unreadable-checkpoints, claim-on-an-old-release, other-command-called-saved, shared-dns-budget, late-replies-counted | 595 kills and power cuts, call by call; 100 pairs of damaged ledgers; 4 rescues and 117 surveys; 645 racing claims across 50 changes of roster; 5 floods; 9 wipes. No retired key lied, and no bait was offered | [apply-crash-called-restore](bug-apply-crash-called-restore.md), [edit-applied-twice](bug-edit-applied-twice.md), `--force`, and [a misleading message](bug-apply-under-another-change.md) |
+| invented-prefixes, killed-gateway-forgets-roster, retired-too-soon, hanging-up-on-the-truth | 417 lookups beside mobs and four liars of its own; 25 kills of gateways; the moment of the handover, 10 times, after which the old key retired within 2.3 s of its link's return; a forged rival, 3 times | A paused command took the home's roster back. One test had become weaker. An operator under a change that a rescue had given up was called a liar |
+| updates-lost-disk, comment-lost-with-a-ttl, going-back, apply-crash-called-restore, edit-applied-twice | 648 updates with wrong clocks, replays and lost directories; 350 random zones; 8 returns to d98578b; 391 kills and power cuts | Held updates had no bound. A damaged `rosters` stopped an operator. An upgrade that was called off, an edit from the old build, and a line that was written twice |
+| serial-reused, claim-repeated, capital-sharp-s, partial-zone-file, watch-skipped-versions, failure-taken-for-a-stop, shortened-wait, second-import, apply-under-another-change, going-back | Five kinds of secondary through 20 wipes; 210 interrupted claims; 1,049 watched versions; 1,442 signals to every kind of server; 6 returns to d98578b | A start that failed let d98578b run. A paused claim was made twice. `apply` under two changes that were given up |
+
+All of those are fixed, but for the last of the second row. Its peers still log that such an operator has sent what no honest one would, and hang up on it. In three runs it was live again within 2 s.
+
 ## Leads that were left
 
+- While the log stands still, one address with over 256 real names and rival updates may fill the places in which a mirror waits for a seat's certificates.
+- `rescue halt` and `rescue apply` of d98578b were not tried on an upgraded directory.
+- A command deletes its note of a finished write just before it prints it. A kill in between could let the next run make the change again.
+- Every server's handler for signals is installed a moment after its start. A signal before that ends it in the usual way, before it has done anything.
 - A retired process whose key is later given *another* seat seems to stay retired until it is restarted. The runbook has that key destroyed.
 - An operator whose every sync takes about 200 ms might never get near enough to a busy shard to ask to rejoin.
 - With `--despite-newer-checkpoint`, a copy of a ledger from before an earlier rescue can offer records which that rescue gave up. One of those could tie with a true write, and both would then be listed as given up.
