@@ -12,4 +12,7 @@ A server closes such a connection, and the true changes come by the same one. It
 **Tried against it.** [The sixth attack](attacks-on-the-fixes.md#the-sixth-on-safety) found that it missed a rescue with the version of the change that it gives up. A header whose epoch is out of the shard's reach is now excused too:
 `TestAnOperatorWithAGivenUpChangeDoesNotTakeRescuedPeersForLiars`. A rescue of protocol version 2 restarts within reach, so there the operator still hangs up. By reading, it hears of the rescue by the links on which it asks for statements.
 
+A tester of the fixes found the same on real processes, and the other way round too: the rescued operators hung up on the one that had yet to hear. A header from before the restart is now excused as well, which
+`TestARescuedOperatorDoesNotTakeAPeerWithAGivenUpChangeForALiar` shows.
+
 **The cost.** After a change of roster, a liar can put a bad signature into a pulse and keep its connection. It is charged for the signature as before.

@@ -29,7 +29,7 @@ Each had about half an hour with some related fixes, on real processes. Every on
 | updates-lost-disk, comment-lost-with-a-ttl, going-back, apply-crash-called-restore, edit-applied-twice | 648 updates with wrong clocks, replays and lost directories; 350 random zones; 8 returns to d98578b; 391 kills and power cuts | Held updates had no bound. A damaged `rosters` stopped an operator. An upgrade that was called off, an edit from the old build, and a line that was written twice |
 | serial-reused, claim-repeated, capital-sharp-s, partial-zone-file, watch-skipped-versions, failure-taken-for-a-stop, shortened-wait, second-import, apply-under-another-change, going-back | Five kinds of secondary through 20 wipes; 210 interrupted claims; 1,049 watched versions; 1,442 signals to every kind of server; 6 returns to d98578b | A start that failed let d98578b run. A paused claim was made twice. `apply` under two changes that were given up |
 
-All of those are fixed, but for the last of the second row. Its peers still log that such an operator has sent what no honest one would, and hang up on it. In three runs it was live again within 2 s.
+All of those are fixed, but for [a slow claim in the libraries](bug-slow-claim.md). After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
 
 ## Leads that were left
 

@@ -89,6 +89,8 @@ func (n *Node) verifyHearsay(h *cert.Header, known uint64) error {
 		return nil
 	case errors.Is(err, cert.ErrInvalid) && newest > 1 && h.Roster == newest && (known > newest || h.Epoch >= v.LastRestart(n.world.Shard)+cert.Lifetime):
 		return cert.ErrUnknownRoster
+	case errors.Is(err, cert.ErrInvalid) && h.Roster == v.LastRescue() && v.Rescued(h): // It is the peer that has a change which was given up.
+		return cert.ErrRescued
 	default:
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/ballot"
 	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/rescue"
@@ -189,6 +190,26 @@ func TestAnOperatorWithAGivenUpChangeDoesNotTakeRescuedPeersForLiars(t *testing.
 		h := cert.NewBatch(honest.Scope(honest.Roster()), w.cast.keys[0], cert.Header{Roster: 2, Epoch: restart, Number: 1}, []cert.Entry{{}}).Header
 		if err := victim.node.Verify(&wire.Pulse{Run: 1, Serial: 1, Roster: 2, Headers: []*cert.Header{h}}); errors.Is(err, cert.ErrInvalid) {
 			w.violate("%v hangs up on an honest peer: %v", victim, err)
+		}
+	})
+}
+
+// The same the other way round: the peer's header was signed under the change that the rescue has given up.
+func TestARescuedOperatorDoesNotTakeAPeerWithAGivenUpChangeForALiar(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		behind, rescued := w.at(1), w.at(0)
+		w.retireAtOnce().showRivalChange(behind, 2)
+		scope := behind.verifier.Scope(behind.verifier.Roster())
+		must(0, rescued.verifier.Follow(w.rescue(rescuedSeats)))
+		verdict := func(epoch uint64) error {
+			h := cert.NewBatch(scope, w.cast.keys[0], cert.Header{Roster: 2, Epoch: epoch, Number: 1}, []cert.Entry{{}}).Header
+			return rescued.node.Verify(&wire.Pulse{Run: 1, Serial: 1, Roster: 2, Headers: []*cert.Header{h}})
+		}
+		if err := verdict(rescuedAt - 1); !errors.Is(err, node.ErrStale) {
+			w.violate("%v should pass over the pulse of an honest peer, and its verdict is: %v", rescued, err)
+		}
+		if err := verdict(rescuedAt); !errors.Is(err, cert.ErrInvalid) {
+			w.violate("%v lets a bad signature from after the rescue pass: %v", rescued, err)
 		}
 	})
 }
