@@ -966,3 +966,16 @@ The same reader went through every line that was removed or changed from 093e92c
 | One more mutant of `weigh` is excused from the vectors | It concerns operators, and the vectors are for readers. `TestAnOperatorKeepsItsLoneChange` has it |
 | `arkcheck`'s own verifier passes over one new vector | It is never shown a change twice, as with the vectors of a rescue that is known |
 | `TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt` has its old bounds back, in a second case whose operators name the twin | A tester of the fixes found that no test still showed a certificate that does not come to be asked for only once |
+
+### The twelfth reader, from adc6d2e to 5719c64
+
+No workload and no seed was changed, and nothing is weaker.
+
+| Change | Verdict |
+|---|---|
+| The test of a clock that has been set back takes its guard from a server | As strict as the old test again. It was run with a server that ignores its directory, and fails. This reader proposed the change, though another made it |
+| The mutation "resting while a seat may not rejoin" has a second edit | Stricter, with the two that each have one of its edits. All three were run, and are caught |
+| The scope in the vectors, and in `arkcheck`'s verifier | Both follow the protocol. Five vectors have other bytes and the same verdicts. `arkcheck` no longer accepts the earlier scope |
+| One more excuse for `weigh`, and one vector that `arkcheck` passes over | Both concern only the new rule. No old vector is passed over |
+| `TestEveryFieldTravels` | Stricter: it is as it was at d46e4e7 |
+| The two tests of an earlier build's directory use the file of evidence, and not that of rosters | As strict: the same demands, of the file whose version now differs. That of rosters has one version again |

@@ -39,6 +39,8 @@ Both are fixed. With at most four liars, no run lost a saved write that a rescue
 | | 4102 | Drafts of `returns`, `mishaps` and `years`, side by side | `returns` passed. `mishaps` stopped, by a fault of the check: it looked for a mirror's ledger in the wrong directory. `years` was interrupted after 300 s, with nothing broken until then |
 | 95eedc0 | 4103 | `returns`, `mishaps`, `years`, `silences`, `rescues`, `relays`, and the episodes `calm`, `amend` and `damage`, up to four clusters at a time | Passed |
 | | | `operators-old` and `mirrors-old`, with servers that were altered to answer before they have caught up | Failed, as it must: P17, P18 and P19 |
+| 50ec5e3 | 5101 | All 30 parts of `everything`: the 18 plans, `arkcheck` plain and `--aimed`, and the 10 workloads | Passed |
+| 5719c64 | 5102 | `upgrade`, `leaks` and `rescues` | Passed |
 
 `short` also passed with seed 1 three times, once on two cores and without root.
 
@@ -98,6 +100,21 @@ None of the new checks has found a bug. [The gaps that are left](../docs/promise
 
 **A new client falls behind while the roster changes every few seconds.** In `years` with seed 4103, on cores that were short, 121 of the 388 lookups by clients with only the genesis file were refused at their deadline, and most of those that came after the 200th change. Old clients had 1.3% refused.
 Once the changes had stopped, a new client's first lookup took 0.4 s. With seed 4102, which got as far as change 146, it was 4 of 204. No check has a limit on it.
+
+## A fourth run
+
+The run with seed 5101 was made by another reader who wrote none of the registry's code. Its parts ran one after another on 8 cores of a machine whose other cores were very busy. For about two minutes, a compiler and some tests at the lowest priority shared them.
+No promise was broken. The plans recorded 127,045 writes, 254,648 fresh reads and 55,548 stale ones. The longest step that P10 demanded took 6.0 s, and the slowest return of a wiped operator 15.6 s. The workloads refused these shares of all operations:
+
+| Workload | Refused | Workload | Refused |
+|---|--:|---|--:|
+| `honest-nine` | none | `spread-rollback` | 6.5% |
+| `three-thieves` | 0.1% | `spread` | 24% |
+| `spread-wipe` | 0.6% | `ousting` | 26% |
+| `long-partition` | 4.4% | `swamped-roster` | 34% |
+| `thieves` | 6.0% | `swamped` | 43% |
+
+`ousting`, `spread` and `spread-rollback` refused more than with seed 4101. In those the load was short of processors, and sent 27%, 18% and 15% of its requests late. That is one run of each, and no other cause was looked for.
 
 ## Two stalls, explained
 
