@@ -979,3 +979,5 @@ No workload and no seed was changed, and nothing is weaker.
 | One more excuse for `weigh`, and one vector that `arkcheck` passes over | Both concern only the new rule. No old vector is passed over |
 | `TestEveryFieldTravels` | Stricter: it is as it was at d46e4e7 |
 | The two tests of an earlier build's directory use the file of evidence, and not that of rosters | As strict: the same demands, of the file whose version now differs. That of rosters has one version again |
+
+This reader's earlier verdict on `TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt` missed that the test no longer showed a certificate to be asked for only once. Its second case, of d60c90d, has the old bounds and the old control, so by reading the two cases together are stricter than the old test.
