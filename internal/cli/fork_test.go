@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"slices"
 	"testing"
 	"time"
@@ -85,5 +86,26 @@ func TestNoRosterStandsAfterAFork(t *testing.T) {
 		if got := standingRoster(v)(); (got != nil) != stands {
 			t.Errorf("after rescue %d, which gives %v, the roster that stands is %v", number, err, got)
 		}
+	}
+}
+
+// Retired keys can certify the newest change again with another offline key's signature in it. That verifies all that the true one does,
+// but the next change does not follow it. So whoever was handed it would hear of no further retirement.
+func TestATwinOfTheNewestChangeIsNotHandedOut(t *testing.T) {
+	u := newUser(t)
+	id, first := u.cluster.Genesis.ID(), u.cluster.Genesis.Roster
+	next := must(first.Amend(first.Rules))
+	must(u.cluster.Client().ChangeRoster(t.Context(), must(next.Sign(id, first.Record, u.cluster.OfflineKeys[:3]...))))
+	twin := &cert.Certified{Record: must(next.Sign(id, first.Record, u.cluster.OfflineKeys[1:]...))}
+	twin.Certificate = &cert.Quorum{Entry: cert.EarlyEntry(twin.Record)}
+	for seat, key := range u.cluster.Keys[:3] {
+		batch := cert.NewBatch(id, key, cert.Header{Roster: 1, Seat: seat}, []cert.Entry{twin.Certificate.Entry})
+		twin.Certificate.Members = append(twin.Certificate.Members, batch.Signed(0).Member)
+	}
+	(&app{home: u.home, stdout: io.Discard, stderr: io.Discard}).remember([]*cert.Certified{twin})
+
+	u.want(exitOK, "claim", "shop")
+	if output := u.want(exitInvalid, "roster", "show", "--out", u.file("handed.rosters")); !strings.Contains(output, "nothing was saved") {
+		t.Errorf("it does not say why:\n%s", output)
 	}
 }

@@ -56,7 +56,7 @@ Without them a newcomer trusts keys that have been retired, until an honest serv
 					return err
 				}
 				if out != "" {
-					if err := writeCertFile(c.Verifier(), out, cert.File{}); err != nil {
+					if err := handOut(c.Verifier(), newest, out); err != nil {
 						return err
 					}
 				}
@@ -71,6 +71,16 @@ Without them a newcomer trusts keys that have been retired, until an honest serv
 	}
 	cmd.Flags().StringVarP(&out, "out", "o", "", "save the changes of roster to this `file`")
 	return cmd
+}
+
+// handOut saves the changes of roster, unless the one that is held for a roster which has been proven is not that very record. Retired
+// keys can certify a change again with other signatures, and the next change would not follow that.
+func handOut(v *cert.Verifier, proven *roster.Roster, path string) error {
+	if held := v.RosterAt(proven.Version()); held != nil && held.Record.Digest() != proven.Record.Digest() {
+		return fail(exitInvalid, "nothing was saved: the change to roster %d that is known here has other signatures than the registry's, so a retired key has leaked.\n"+
+			"Get the changes from an operator's own genesis.rosters, or try again with an empty --home.", proven.Version())
+	}
+	return writeCertFile(v, path, cert.File{})
 }
 
 func (a *app) rosterProposeCommand() *cobra.Command {
