@@ -9,6 +9,8 @@ They then heard the truth, gave up their memory, and rejoined in a true epoch th
 
 **The fix.** It notes the latest epoch that it has forgotten, in every frame from then on. It never speaks in an epoch with that roster and number, and asks to rejoin once more if it is granted there.
 
-**The test.** `TestAttackByFramingLaggardsWithOneRetiredKey` in the simulator, with a mutation.
+**The test.** `TestAttackByFramingLaggardsWithOneRetiredKey` in the simulator, with a mutation, and `TestTheLatestEpochThatWasForgottenOutlivesRestartsAndEarlierEpochs` in the signer.
+
+**Tried against it.** A tester rolled four real operators back 31 times, among crashes, rescues and changes of rules. They gave up their memory 108 times, and none was kept out.
 
 **The cost.** A frame has a new last field, of a few bytes, once its operator has lost its memory of an epoch. An operator that then loses its disk loses that note too, and counts among the 4, as any does that has been let into a forged epoch.

@@ -10,7 +10,7 @@ One more honest signer made nine under the new roster, which then certified anot
 **The cause.** The outgoing key votes in its last epoch, and nothing stops it from voting there again after the true end. That does harm until five honest operators have taken the new roster up.
 
 **What is fixed.** The ninth signer could be an operator that had itself signed the true last checkpoint, and had not seen the certificate. Such an operator now believes no other checkpoint of that roster with the same number or a higher one.
-`TestAttackByEndingAnEpochAgainForOneWhoSignedItsTrueEnd` shows it, with a mutation. It costs one more decoding of the fold's state at each checkpoint.
+`TestAttackByEndingAnEpochAgainForOneWhoSignedItsTrueEnd` shows it, with three mutations. It costs one more decoding of the fold's state at each checkpoint.
 It also costs availability, as a tester showed in the simulator. An operator that has signed the *false* end, and has not seen its certificate, now refuses the true one. It returns with the new roster's first checkpoint, but if the liars fall silent before that, the shard stands still.
 The operator cannot tell the two cases apart, and a halt is better than a theft.
 

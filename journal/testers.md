@@ -20,7 +20,7 @@ Five operators [stopped with no known signal](bug-failure-taken-for-a-stop.md).
 
 ## The testers of the fixes
 
-Each had about half an hour with some related fixes, on real processes. Every one of the first four found something.
+Each had about half an hour with some related fixes, on real processes. Every one found something.
 
 | The fixes | What it tried | What gave |
 |---|---|---|
@@ -28,8 +28,9 @@ Each had about half an hour with some related fixes, on real processes. Every on
 | invented-prefixes, killed-gateway-forgets-roster, retired-too-soon, hanging-up-on-the-truth | 417 lookups beside mobs and four liars of its own; 25 kills of gateways; the moment of the handover, 10 times, after which the old key retired within 2.3 s of its link's return; a forged rival, 3 times | A paused command took the home's roster back. One test had become weaker. An operator under a change that a rescue had given up was called a liar |
 | updates-lost-disk, comment-lost-with-a-ttl, going-back, apply-crash-called-restore, edit-applied-twice | 648 updates with wrong clocks, replays and lost directories; 350 random zones; 8 returns to d98578b; 391 kills and power cuts | Held updates had no bound. A damaged `rosters` stopped an operator. An upgrade that was called off, an edit from the old build, and a line that was written twice |
 | serial-reused, claim-repeated, capital-sharp-s, partial-zone-file, watch-skipped-versions, failure-taken-for-a-stop, shortened-wait, second-import, apply-under-another-change, going-back | Five kinds of secondary through 20 wipes; 210 interrupted claims; 1,049 watched versions; 1,442 signals to every kind of server; 6 returns to d98578b | A start that failed let d98578b run. A paused claim was made twice. `apply` under two changes that were given up |
+| lone-rival, framed-laggards, half of two-ends, the client's stripes, statement-hid-new-fields | 8,407 random lists in three verifiers; the attack itself, staged on real processes; 2 upgrades; 50 mixed faults with 9,797 saves; 31 rollbacks; 20,448 lookups, with no censor. It only read trimmed-between-leaps | A twin of a change was handed out. Operators that keep such a twin refuse the next change. A cost of two-ends that had not been recorded. Two rules had no test |
 
-All of those are fixed, but for [a slow claim in the libraries](bug-slow-claim.md). After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
+All of those are fixed, but for [the operators that keep a twin](bug-misled-laggards.md) and [a slow claim in the libraries](bug-slow-claim.md). After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
 
 ## Leads that were left
 

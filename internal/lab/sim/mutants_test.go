@@ -108,6 +108,8 @@ var safety = []mutation{
 	{"believing an earlier roster beside a checkpoint of a later", rostersGo, theAttack("ByAForgedCheckpointJustBehindTheNewest"), []string{" && k.Digest() != known.Prev", " && k.Number > known.Number"}},
 	{"believing a retired signer after losing its memory", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_one_that_has_lost_its_disk", []string{"n.signer.Lost && slices", "false && slices"}},
 	{"believing a second end of the roster that it has ended", rostersGo, theAttack("ByEndingAnEpochAgainForOneWhoSignedItsTrueEnd"), []string{" && !n.contradictsHandover(k)", ""}},
+	{"noting the end that it has signed only at a restart", nodeGo, theAttack("ByEndingAnEpochAgainForOneWhoSignedItsTrueEnd"), []string{"if n.noteHandover(f); f.Batch", "if f.Batch"}},
+	{"noting the end that it has signed only until a restart", nodeGo, theAttack("ByEndingAnEpochAgainForOneWhoSignedItsTrueEnd"), []string{"range n.frames {\n\t\tn.noteHandover", "range n.frames[:0] {\n\t\tn.noteHandover"}},
 	{"speaking again in an epoch that it has forgotten", memoryGo, theAttack("ByFramingLaggardsWithOneRetiredKey"), []string{"if n.signer.Forgotten == (", "if false && n.signer.Forgotten == ("}},
 	{"trimming up to the first leap beyond its epoch", resumeGo, "^TestALogThatIsTrimmedBetweenLeapsShowsFromItsFirstFrameThatTheEpochHasEnded$", []string{"s.Trim(n.leapt, 0)", "s.Trim(n.leapt, n.leapFrame)"}},
 	{"believing a checkpoint that is above the next restart", rostersGo, "^TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger$/above", []string{"n.inReach(k) && ", ""}},

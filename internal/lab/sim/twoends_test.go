@@ -57,6 +57,15 @@ func TestAttackByEndingAnEpochAgainWithItsOutgoingKey(t *testing.T) {
 func TestAttackByEndingAnEpochAgainForOneWhoSignedItsTrueEnd(t *testing.T) {
 	const outgoing, turned = 1, 5
 	informed, cutOff := setOf(0, 2, 4, turned), setOf(7, 8, 10, 11)
+	endAgain := func(w *world) {
+		for range 10 {
+			w.claimed(w.coin(0))
+		}
+		w.submitChange(must(w.referee.roster().Replace(outgoing, w.cast.operator(13))))
+		w.until(func() bool { return w.machines[outgoing].status().State == wire.Retired })
+		w.machines[outgoing].switchOff()
+	}
+	secondEnd := side(t, informed, endAgain).machines[outgoing].snapshot()
 	var saved *record.Record
 	genuine := side(t, cutOff, func(w *world) {
 		saved = w.claimed("a.ark")
@@ -68,18 +77,18 @@ func TestAttackByEndingAnEpochAgainForOneWhoSignedItsTrueEnd(t *testing.T) {
 		})
 		w.changeRoster(outgoing, true)
 		w.until(func() bool { return w.machines[outgoing].status().State == wire.Retired })
-		w.assume(w.at(turned).status().Epoch == 0 && w.at(turned).ledger.Newest(record.HashName("a.ark")).Slot.Version == 1)
+		m := w.at(turned)
+		w.assume(m.status().Epoch == 0 && m.holds(saved.Slot()) && secondEnd.Checkpoint.Number > m.checkpoint+uint64(w.limits.Kept))
+		before := m.node.Stats().Resumptions
+		if must(0, m.receive(3, secondEnd, true)); m.node.Stats().Resumptions > before {
+			w.violate("%v has signed the true end of the epoch, and fetches another", m)
+		}
 	})
 	side(t, informed, func(w *world) {
-		for range 10 {
-			w.claimed(w.coin(0))
-		}
-		w.submitChange(must(w.referee.roster().Replace(outgoing, w.cast.operator(13))))
-		w.until(func() bool { return w.machines[outgoing].status().State == wire.Retired })
-		w.machines[outgoing].switchOff()
+		endAgain(w)
 		m := w.bringOver(genuine.at(turned))
 		if w.pass(20_000 * ms); !m.holds(saved.Slot()) || m.inForce == 2 {
-			w.violate("%v has signed the true end of the epoch, and goes on from another", m)
+			w.violate("%v has signed the true end of the epoch, and after a restart it goes on from another", m)
 		}
 	})
 }
