@@ -6,6 +6,7 @@ One that was then started, as is advised [for one such change](bug-apply-under-a
 **The cause.** Two changes are as firm as a rescue, so the verifier reports a fork and not a rival. That error had no case of its own.
 
 **The fix.** The command says not to start the operator as it is, and how to let it rejoin with an empty directory and keep. A forged plan looks the same, so it first says to ask the other operators.
+It names the keep by its path. Another tester found that "the keep" could be taken for the directory that holds every shard's.
 
 **The test.** `TestAnOperatorUnderTwoChangesThatTheRescueGivesUpIsToldApart`.
 

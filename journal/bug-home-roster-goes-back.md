@@ -5,11 +5,12 @@ The first command went on and replaced the file, and after a kill the gateway wo
 
 **The cause.** A command read the file `rosters`, weighed its own news against it and replaced it, and nothing kept another from writing in between.
 
-**The fix.** A command writes a file of a new name in the directory `heard`, and then removes only the files that it had read, all of which the new one includes. A reader weighs every file there.
+**The fix.** A command writes a file of a new name, `heard-X.rosters`, and then removes only the files that it had read, all of which the new one includes. A reader weighs every such file.
+They were first given a directory of their own. Another tester showed that a gateway which ran as root then made one that locked the home's owner out.
 A lock would have closed the race too, but a paused holder would then have kept a gateway from following a change for as long as it was paused.
 
 **The test.** `TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster`.
 
-**The cost.** The home has a new directory. `rosters` is still read and written, for earlier builds, so each change is stored twice and each command reads it twice. What an earlier build remembers can still go back in this way.
+**The cost.** The home has a new kind of file. `rosters` is still read and written, for earlier builds, so each change is stored twice and each command reads it twice. What an earlier build remembers can still go back in this way.
 
 **What is left.** The web page also reads, weighs and replaces its list, in `localStorage`. It does so without yielding, but a browser does not lock that against its other processes. Nobody has tried to show a loss there.

@@ -26,7 +26,7 @@ import (
 //	genesis.rosters       the changes of roster that were handed out with it, if any
 //	owner.key, owner.pub  the key to sign with when none is named
 //	dev/                  the registry of "ark dev"
-//	ID/heard/X.rosters    the certified changes to that registry's roster, as far as they have been seen; see storeHeard
+//	ID/heard-X.rosters    the certified changes to that registry's roster, as far as they have been seen; see storeHeard
 //	ID/rosters            a copy, which is all that earlier builds read and write
 //	ID/rescue-N-KEY       the fingerprint of the one plan for the registry's Nth rescue that an offline key has signed here
 //	ID/NAME/N.cert        the certificate of version N of a name
@@ -152,13 +152,13 @@ func (a *app) recall() (_ *cert.Verifier, read []string, _ error) {
 
 // heardFiles returns the files in which the changes to a registry's roster are remembered. There is one, unless commands have raced.
 func (a *app) heardFiles(v *cert.Verifier) (paths []string, _ error) {
-	entries, err := os.ReadDir(a.registryPath(v, "heard"))
+	entries, err := os.ReadDir(a.registryPath(v))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == ".rosters" {
-			paths = append(paths, a.registryPath(v, "heard", entry.Name()))
+		if heard, _ := filepath.Match("heard-*.rosters", entry.Name()); heard {
+			paths = append(paths, a.registryPath(v, entry.Name()))
 		}
 	}
 	return paths, nil
@@ -223,9 +223,10 @@ func (a *app) keepChanges(heard []*cert.Certified) error {
 //
 // A command can be paused at any point. If it then replaced a file, it could erase a newer roster that another command had stored
 // meanwhile, and if it held a lock, no gateway could follow a change. So it writes a file of a new name, and removes only what that includes.
+// Those files have no directory of their own, since a gateway that runs as root would make one that the home's owner cannot read.
 func (a *app) storeHeard(v *cert.Verifier, read []string) error {
 	file := cert.File{Changes: v.Heard()}
-	if err := storeCertFile(a.registryPath(v, "heard", rand.Text()+".rosters"), file); err != nil {
+	if err := storeCertFile(a.registryPath(v, "heard-"+rand.Text()+".rosters"), file); err != nil {
 		return err
 	}
 	for _, path := range read {

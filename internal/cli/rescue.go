@@ -398,7 +398,7 @@ func (a *app) applyPlan(s *operatorSetup, paths []string, copied []string) error
 		return fail(exitRefused, "%w.\nDo not start it as it is: clients that reached it would see two chains of rosters, and stop.\n"+
 			"Ask the other operators whether they have signed this plan, since retired offline keys could have forged it.\n"+
 			"If they have, wait until they are live, and get their changes of roster (\"ark roster show --out\") for the file genesis.rosters.\n"+
-			"Then move away all that is in %s and in the keep, and start it without \"init\": it will rejoin.", err, s.Data)
+			"Then move away all that is in %s and in %s, and start it without \"init\": it will rejoin.", err, s.Data, s.paths().Keep)
 	case errors.Is(err, rescue.ErrNotHalted):
 		return fail(exitRefused, "%w.\nIf it has run since the rescue, even on another disk, just start it. If not, use \"ark rescue halt\" first.", err)
 	case err != nil:

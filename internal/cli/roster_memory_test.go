@@ -84,7 +84,7 @@ func TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster(t *testing.T)
 		t.Errorf("the home has gone back from roster 3 to roster %d", version)
 	}
 	g.Must(a.keepChanges(rescued(3, third...)))
-	if left := must(filepath.Glob(filepath.Join(a.home, "*", "heard", "*"))); len(left) != 1 {
+	if left := must(filepath.Glob(filepath.Join(a.home, "*", "heard-*"))); len(left) != 1 {
 		t.Errorf("the next change should leave one file, and leaves %v", left)
 	}
 	if _, err := race(second, rescued(2)).verifier(); !errors.Is(err, cert.ErrForked) {

@@ -117,8 +117,10 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 		if mayRedo {
 			return errOvertaken
 		}
-		if err := w.checkClaimNotSaved(lost.Certified.Record.Version); err != nil {
-			return errors.Join(err, w.forget())
+		if winner := lost.Certified.Record; !winner.Owner.Equal(ch.Owner) { // A name that is still the claimant's is not called lost.
+			if err := w.checkClaimNotSaved(winner.Version); err != nil {
+				return errors.Join(err, w.forget())
+			}
 		}
 	}
 	if explained := ch.explain(from, err); explained != nil {
@@ -427,7 +429,7 @@ func (w *writer) checkClaimNotSaved(newest uint64) error {
 		return fail(exitError, "the claim was saved, but the certificate cannot be stored: %w\nMend that, and run the same command again", err)
 	}
 	return fail(exitLost, "nothing more was written: this claim, or an identical one, is saved, as version %d of %s, and other commands have written since.\n"+
-		"See \"ark history %[2]s\". To claim the name once more, run this again.", sent.Version, w.target)
+		"See \"ark history %[2]s\". To claim the name once more, run this again with the same --home.", sent.Version, w.target)
 }
 
 // save sends a record that is already signed. The one before it may be nil; otherwise it spares the client a lookup.
