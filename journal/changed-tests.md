@@ -967,6 +967,7 @@ The same reader went through every line that was removed or changed from 093e92c
 | `arkcheck`'s own verifier passes over one new vector | It is never shown a change twice, as with the vectors of a rescue that is known |
 | `TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt` has its old bounds back, in a second case whose operators name the twin | A tester of the fixes found that no test still showed a certificate that does not come to be asked for only once |
 | `TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster` counts the files under their new names | [They have no directory of their own](bug-home-roster-goes-back.md) |
+| The mutation that leaves no room for the next block's shares leaves none for those of any block that is due | [The rule is wider now](bug-one-block-for-each-recap.md). The same attack must catch it |
 
 ### The twelfth reader, from adc6d2e to 5719c64
 

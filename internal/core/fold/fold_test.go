@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/seal"
 )
 
 func TestABacklogIsDrawnOverSeveralTurnsWithNoPause(t *testing.T) {
@@ -19,6 +21,30 @@ func TestABacklogIsDrawnOverSeveralTurnsWithNoPause(t *testing.T) {
 		wake := l.Wake()
 		if f.drawn != want || want < blocks && wake != l.Now+1 || want == blocks && wake != world.Never {
 			t.Fatalf("%d blocks are drawn, want %d, and the next turn is in %v", f.drawn, want, wake-l.Now)
+		}
+	}
+}
+
+// Recaps are rationed, so an operator whose room is full of the shares of later blocks must not need one for each earlier block.
+func TestTheSharesOfEveryBlockThatIsDueHaveRoom(t *testing.T) {
+	const blocks = 5
+	l := newLog(t)
+	f, peer := New(l.Term, l.Signer, nil, l.State), (l.Self+1)%int(l.Size)
+	for height := range uint64(blocks) {
+		f.jobs = append(f.jobs, &job{height: 1 + height, items: 1})
+	}
+	isKept := func(height uint64, bytes int) bool {
+		f.Shares(peer, &wire.Shares{Epoch: l.Term.Epoch, Height: height, Column: make([]byte, bytes)})
+		return len(f.columns[height]) > 0
+	}
+	if !isKept(100, l.AheadBytes) || isKept(101, seal.ShareSize) {
+		t.Fatal("one large column should have filled the peer's room")
+	}
+	for height := uint64(blocks); height > 0; height-- {
+		if isKept(height, 2*seal.ShareSize) {
+			t.Errorf("block %d has one item, and a column of two shares is kept", height)
+		} else if !isKept(height, seal.ShareSize) {
+			t.Errorf("the shares of block %d are dropped", height)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package fold
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -63,10 +64,16 @@ func (f *Fold) Shares(from int, m *wire.Shares) {
 	if m.Epoch != f.term.Epoch || m.Height <= f.drawn || slices.ContainsFunc(f.columns[m.Height], sameSeat) {
 		return
 	}
-	// The block that is next to be drawn always has room. What is held for later ones is not freed until it has been.
-	if len(f.jobs) > 0 && f.jobs[0].height == m.Height || f.hasRoom(from) {
+	if f.isDue(m) || f.hasRoom(from) {
 		f.columns[m.Height], f.ahead[from] = append(f.columns[m.Height], c), f.ahead[from]+c.size()
 	}
+}
+
+// isDue reports whether a column could be one that a decided block needs. Those always have room, since they are smaller than the
+// envelopes, which must be held anyway. What is held for later blocks is not freed until the earlier have been drawn.
+func (f *Fold) isDue(m *wire.Shares) bool {
+	at, found := slices.BinarySearchFunc(f.jobs, m.Height, func(j *job, height uint64) int { return cmp.Compare(j.height, height) })
+	return found && len(m.Column) <= f.jobs[at].items*seal.ShareSize
 }
 
 // spend frees the room of a drawn block's columns. The next checkpoint may be thousands of blocks away, and if the room were freed

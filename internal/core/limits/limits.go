@@ -97,6 +97,7 @@ type Limits struct {
 	// bundles that four liars keep from the rest.
 	HelpBytes int
 	// AheadBytes is how much an operator holds of one peer's shares and endorsements for blocks that it has yet to fold.
+	// Shares that a decided block needs are held even beyond it.
 	AheadBytes int
 }
 

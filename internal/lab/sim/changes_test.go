@@ -11,6 +11,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -114,6 +115,31 @@ func deceiveWhileCutOff(t *testing.T, losesLedger bool) {
 			disk.Remove("ledger-checkpoint")
 			victim.replaceDisk(disk)
 		}
+
+		f.disregard(victim)
+		w.network.heal()
+		w.await(w.absent)
+		w.settle()
+	})
+}
+
+// Until it hears that their signers have retired, an operator cannot tell which of two checkpoints that contradict each other is forged.
+func TestADeceivedOperatorOutlivesALaterCheckpointWithFewerPages(t *testing.T) {
+	play(t, usual(13, setOf(3, 6, 9)), func(w *world) {
+		w.await(w.absent)
+		claim, victim := w.claimed("a.ark"), w.at(1)
+		(&forger{world: w}).isolate(victim)
+		victim.off = true // so that nobody waits for it
+		f := w.retire(setOf(4, 5, 7, 8, 10, 12), w.forge(claim.Name, claim))
+		victim.off = false
+		f.show(f.snapshot(forgedEpoch, epoch.Epoch{Number: forgedEpoch, Roster: 1}), 3, victim)
+		w.assume(victim.status().Epoch == forgedEpoch)
+
+		const later = forgedEpoch + 100
+		f.ledger = must(ledger.Open(w.at(0).disk.Clone(), w.at(0).verifier, 0))
+		shorter, resumptions := f.snapshot(later, epoch.Epoch{Number: later, Roster: 1}), victim.node.Stats().Resumptions
+		f.show(shorter, 3, victim)
+		w.assume(shorter.Checkpoint.Pages < victim.ledger.Checkpoint().Pages && victim.node.Stats().Resumptions > resumptions)
 
 		f.disregard(victim)
 		w.network.heal()

@@ -159,7 +159,7 @@ var progress = []mutation{
 	{"waiting for peers that have all been replaced", nodeGo, "^TestAnOperatorOutlastsAllItsPeers$", []string{" && !n.outdated(r.Version())", ""}},
 	{"dropping its own reports", inboxGo, theAttack("ByRestartingWithManyReports"), []string{" && from != t.Self:", ":"}},
 	{"not offering its own reports until they are heard", inboxGo, theAttack("ByRestartingWithManyReports"), []string{"own.reports[number] != nil; number++", "number < own.next; number++"}},
-	{"no room for the next block's shares", openGo, theAttack("ByLosingTheOldestShares"), []string{"len(f.jobs) > 0 && f.jobs[0].height == m.Height || ", ""}},
+	{"no room for the shares of blocks that are due", openGo, theAttack("ByLosingTheOldestShares"), []string{"f.isDue(m) || ", ""}},
 	{"resting while a tally is open", foldGo, "^TestARestDelaysNothing$", []string{"len(f.state.tallies) == 0 && ", ""}},
 	{"resting while a seat may not rejoin", foldGo, "^TestASeatRejoinsAgainAndAgainAtRest$", []string{" && f.state.Ended >= f.term.Epoch+uint64(f.term.Roster.Rules.RejoinCheckpoints)", "",
 		"!f.state.Epoch.KeepsWaiting(f.state.Ended, f.term.Roster)", "true"}},

@@ -138,7 +138,7 @@ func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
 	case now != nil && now.Number >= target.Number:
 		return nil
 	case target.Pages < l.indexed:
-		return ErrStale
+		return ErrLonger
 	case target.Pages > l.Held():
 		return ErrIncomplete
 	}
