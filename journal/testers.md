@@ -30,6 +30,7 @@ Each had about half an hour with some related fixes, on real processes. Every on
 | serial-reused, claim-repeated, capital-sharp-s, partial-zone-file, watch-skipped-versions, failure-taken-for-a-stop, shortened-wait, second-import, apply-under-another-change, going-back | Five kinds of secondary through 20 wipes; 210 interrupted claims; 1,049 watched versions; 1,442 signals to every kind of server; 6 returns to d98578b | A start that failed let d98578b run. A paused claim was made twice. `apply` under two changes that were given up |
 | lone-rival, framed-laggards, half of two-ends, the client's stripes, statement-hid-new-fields | 8,407 random lists in three verifiers; the attack itself, staged on real processes; 2 upgrades; 50 mixed faults with 9,797 saves; 31 rollbacks; 20,448 lookups, with no censor. It only read trimmed-between-leaps | A twin of a change was handed out. Operators that keep such a twin refuse the next change. A cost of two-ends that had not been recorded. Two rules had no test |
 | held-updates-unbounded, home-roster-goes-back, slow-claim, apply-under-two-changes, going-back | 80 held updates; 377 commands through 12 changes of roster; 300 claims that were paused or killed; 350 zones; 26 first starts that were killed; 1,478 saves, of which none was lost | A gateway that ran as root locked the home's owner out. A claim from a new home gave a misleading message. The advice on the keep was unclear |
+| one-block-for-each-recap, shorter-checkpoint, and the three mendings above | 96 scripted leaps in the simulator; 108 paused claims; 5 gateways that ran as root. It only read one-block-for-each-recap | The first cure for shorter-checkpoint let a liar fill the log, and missed a case. It was replaced. The new message for a claim could be false, and was taken back |
 
 All of those are fixed, but for [the operators that keep a twin](bug-misled-laggards.md) and [a slow claim in the libraries](bug-slow-claim.md). After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
 

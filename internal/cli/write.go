@@ -117,10 +117,8 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 		if mayRedo {
 			return errOvertaken
 		}
-		if winner := lost.Certified.Record; !winner.Owner.Equal(ch.Owner) { // A name that is still the claimant's is not called lost.
-			if err := w.checkClaimNotSaved(winner.Version); err != nil {
-				return errors.Join(err, w.forget())
-			}
+		if err := w.checkClaimNotSaved(lost.Certified.Record.Version); err != nil {
+			return errors.Join(err, w.forget())
 		}
 	}
 	if explained := ch.explain(from, err); explained != nil {

@@ -339,13 +339,3 @@ func TestARepeatedClaimOfAReleasedNameIsNotTakenForTheClaimBefore(t *testing.T) 
 		t.Error(output)
 	}
 }
-
-func TestAClaimFromANewHomeOfANameThatIsStillOnesOwnSaysSo(t *testing.T) {
-	u := newUser(t)
-	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
-	first := must(c.Claim(t.Context(), "shop", record.Sole(key.Public()), nil, key))
-	must(c.Set(t.Context(), first.Certified.Record, []byte("@ A 192.0.2.1\n"), key))
-	if output := u.want(exitRefused, "claim", "shop"); !strings.Contains(output, "already yours") {
-		t.Errorf("it does not say whose the name is:\n%s", output)
-	}
-}

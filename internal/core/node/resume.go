@@ -188,7 +188,7 @@ func (n *Node) leastAhead() uint64 {
 // fetch takes a snapshot whose checkpoint the operator believes, and fetches its pages.
 func (n *Node) fetch(m *wire.Snapshot) {
 	w, k := n.world, m.Checkpoint
-	if !n.wantsSnapshot() || k.Number < n.leastUseful() || n.mayBeHoarded(k) {
+	if !n.wantsSnapshot() || k.Number < n.leastUseful() || n.mayBeHoarded(k) || w.Ledger.Excludes(k) {
 		return
 	}
 	state, err := fold.Restore(&k.Checkpoint, m.Fold, w.Verifier)
@@ -222,7 +222,7 @@ func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 // state is stored first, so that the ledger is never at a checkpoint from which the operator cannot go on.
 func (n *Node) leap(o *offer) {
 	w, k := n.world, o.Checkpoint
-	if k.Number < n.leastAhead() || !n.believes(k) {
+	if k.Number < n.leastAhead() || !n.believes(k) || w.Ledger.Excludes(k) {
 		return
 	}
 	after, note := resting, n.signer.Note()

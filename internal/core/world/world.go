@@ -3,7 +3,6 @@
 package world
 
 import (
-	"errors"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -185,16 +184,9 @@ func (w *World) FetchPages(target *cert.Checkpoint, then func()) {
 	w.env.FetchPages(target, func(err error) { w.resume(err, then) })
 }
 
-// CatchUp is Env.CatchUp, with its error taken as Background takes one. But a target that has fewer pages than the ledger is only not
-// reached. Retired keys have forged one of the two, and the changes of roster that show which may have yet to come.
+// CatchUp is Env.CatchUp, with its error taken as Background takes one.
 func (w *World) CatchUp(target *cert.CertifiedCheckpoint, then func()) {
-	w.env.CatchUp(target, func(err error) {
-		if errors.Is(err, ledger.ErrLonger) {
-			w.Log.Warn("either this checkpoint or the ledger's own is forged", "checkpoint", target.Number, "err", err)
-			err = nil
-		}
-		w.resume(err, then)
-	})
+	w.env.CatchUp(target, func(err error) { w.resume(err, then) })
 }
 
 func (w *World) resume(err error, then func()) {

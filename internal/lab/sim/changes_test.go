@@ -124,28 +124,38 @@ func deceiveWhileCutOff(t *testing.T, losesLedger bool) {
 }
 
 // Until it hears that their signers have retired, an operator cannot tell which of two checkpoints that contradict each other is forged.
-func TestADeceivedOperatorOutlivesALaterCheckpointWithFewerPages(t *testing.T) {
-	play(t, usual(13, setOf(3, 6, 9)), func(w *world) {
-		w.await(w.absent)
-		claim, victim := w.claimed("a.ark"), w.at(1)
-		(&forger{world: w}).isolate(victim)
-		victim.off = true // so that nobody waits for it
-		f := w.retire(setOf(4, 5, 7, 8, 10, 12), w.forge(claim.Name, claim))
-		victim.off = false
-		f.show(f.snapshot(forgedEpoch, epoch.Epoch{Number: forgedEpoch, Roster: 1}), 3, victim)
-		w.assume(victim.status().Epoch == forgedEpoch)
+func TestADeceivedOperatorIgnoresALaterCheckpointThatItsLedgerExcludes(t *testing.T) {
+	for name, added := range map[string]uint64{"with fewer pages": 0, "with as many, but others": 1} {
+		t.Run(name, func(t *testing.T) {
+			play(t, usual(13, setOf(3, 6, 9)), func(w *world) {
+				w.await(w.absent)
+				claim, victim := w.claimed("a.ark"), w.at(1)
+				(&forger{world: w}).isolate(victim)
+				victim.off = true // so that nobody waits for it
+				f := w.retire(setOf(4, 5, 7, 8, 10, 12), w.forge(claim.Name, claim))
+				victim.off = false
+				f.show(f.snapshot(forgedEpoch, epoch.Epoch{Number: forgedEpoch, Roster: 1}), 3, victim)
+				w.assume(victim.status().Epoch == forgedEpoch)
 
-		const later = forgedEpoch + 100
-		f.ledger = must(ledger.Open(w.at(0).disk.Clone(), w.at(0).verifier, 0))
-		shorter, resumptions := f.snapshot(later, epoch.Epoch{Number: later, Roster: 1}), victim.node.Stats().Resumptions
-		f.show(shorter, 3, victim)
-		w.assume(shorter.Checkpoint.Pages < victim.ledger.Checkpoint().Pages && victim.node.Stats().Resumptions > resumptions)
+				f.ledger = must(ledger.Open(w.at(0).disk.Clone(), w.at(0).verifier, 0))
+				for range added {
+					must(0, f.ledger.Commit(must(f.ledger.Prepare([]*record.Record{w.sign("b.ark", nil)})), nil))
+				}
+				const later = forgedEpoch + 100
+				m, resumptions := f.snapshot(later, epoch.Epoch{Number: later, Roster: 1}), victim.node.Stats().Resumptions
+				w.assume(m.Checkpoint.Pages+1-added == victim.ledger.Checkpoint().Pages)
+				f.show(m, 3, victim)
+				if victim.node.Stats().Resumptions > resumptions {
+					w.violate("the operator has taken up a checkpoint that it cannot reach, as it could be made to without end")
+				}
 
-		f.disregard(victim)
-		w.network.heal()
-		w.await(w.absent)
-		w.settle()
-	})
+				f.disregard(victim)
+				w.network.heal()
+				w.await(w.absent)
+				w.settle()
+			})
+		})
+	}
 }
 
 // Operators that have heard of none of the last changes can be led to sign anything. With four of them, the liars and the outgoing key

@@ -26,7 +26,7 @@ func Compare(a, b *cert.CertifiedCheckpoint) int {
 
 // Contradicts reports whether Advance has failed because its target and the pages cannot both be true. The disk is then sound.
 func Contradicts(err error) bool {
-	return errors.Is(err, ErrStale) || errors.Is(err, ErrLonger) || errors.Is(err, ErrCorrupt) || errors.Is(err, cert.ErrInvalid)
+	return errors.Is(err, ErrStale) || errors.Is(err, ErrCorrupt) || errors.Is(err, cert.ErrInvalid)
 }
 
 // Disown is for a ledger whose verifier has followed a change of roster. It gives up the checkpoint if that is no longer Credible, or if

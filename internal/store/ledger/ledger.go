@@ -28,8 +28,6 @@ const FormatVersion = 2
 var (
 	// ErrStale means that the ledger has moved on from the checkpoint that an update builds on, or is doing so.
 	ErrStale = errors.New("the ledger has moved on")
-	// ErrLonger means that the ledger has more pages than a later checkpoint, so that one of the two is forged. Nothing has changed.
-	ErrLonger = errors.New("the ledger has more pages than a later checkpoint")
 	// ErrNotReady means that the ledger has no certified state to read from until it has caught up.
 	ErrNotReady = errors.New("the ledger is catching up")
 	// ErrIncomplete means that the ledger lacks some of a checkpoint's pages.

@@ -138,7 +138,7 @@ func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
 	case now != nil && now.Number >= target.Number:
 		return nil
 	case target.Pages < l.indexed:
-		return ErrLonger
+		return ErrStale
 	case target.Pages > l.Held():
 		return ErrIncomplete
 	}
@@ -155,6 +155,16 @@ func (l *Ledger) Advance(target *cert.CertifiedCheckpoint) error {
 		l.failed = err
 	}
 	return err
+}
+
+// Excludes reports whether a later checkpoint adds no pages and yet has others, while nothing shows that the ledger's own is the false one.
+// Advance would fail on it. The changes of roster that tell which of the two is forged may have yet to come.
+func (l *Ledger) Excludes(target *cert.CertifiedCheckpoint) bool {
+	now := l.Checkpoint()
+	if now == nil || target.Number <= now.Number || target.Pages > now.Pages || target.Pages == now.Pages && target.LogRoot == now.LogRoot {
+		return false
+	}
+	return l.verifier.RestartBetween(target.Shard, now.Number, target.Number) == nil && !Displaced(l.verifier, now) && !l.retired(now)
 }
 
 // rewind gives up the pages that a rescue on the way to target has given up, or all of them if the numbers alone show that retired
