@@ -165,3 +165,14 @@ No independent attack is recorded on the cures of [the siege](bug-siege.md), [wi
 ## New seeds
 
 At a7a92e8, seeds 7,000,001 to 7,012,000 of the simulator broke no promise. The slowest to settle after its storm took 42 s, where 60 are allowed. The core has changed much since. With the cure of [framed-on-a-forged-chain](bug-framed-on-a-forged-chain.md), 2,500 new seeds broke no promise.
+
+Another 86,000 were run while the last fixes were made, each batch on the core of its moment. Nine failed, and all nine pass now. The slowest of the others settled in 29 s.
+
+| Seeds | Failed | What they showed |
+|---|---|---|
+| 10,000,001 to 10,020,000 | 1 | [hanging-up-on-the-truth](bug-hanging-up-on-the-truth.md) |
+| 11,000,001 to 11,018,000 | 5 | Three showed [forged-under-a-rival](bug-forged-under-a-rival.md). Two stopped an operator with the error of [shorter-checkpoint](bug-shorter-checkpoint.md) |
+| 12,000,001 to 12,016,000 | 1 | [trimmed-between-leaps](bug-trimmed-between-leaps.md) |
+| 13,000,001 to 13,032,000, at 334185c | 2 | [one-block-for-each-recap](bug-one-block-for-each-recap.md) and [shorter-checkpoint](bug-shorter-checkpoint.md) |
+
+Every batch found something, so more seeds probably would. The aim of 200,000 on the final core has not been reached.
