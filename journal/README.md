@@ -331,6 +331,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [statement-hid-new-fields](bug-statement-hid-new-fields.md) | An optional field in a statement broke the rehearsal of a rolling upgrade |
 | [one-block-for-each-recap](bug-one-block-for-each-recap.md) | An operator that had fallen behind drew one block for each recap |
 | [shorter-checkpoint](bug-shorter-checkpoint.md) | A deceived operator stopped when it was shown a later checkpoint with fewer pages |
+| [repeated-leaps](bug-repeated-leaps.md) | Retired keys can fill a deceived operator's disk. **Open** |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

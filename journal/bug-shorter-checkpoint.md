@@ -12,3 +12,5 @@ The first cure let the leap fail without stopping the operator. A tester showed 
 **The test.** `TestADeceivedOperatorIgnoresALaterCheckpointThatItsLedgerExcludes` in the simulator. The seed passes too.
 
 **The cost.** Such an operator stays on the forged ledger until it hears of the changes, as it would if it had been shown nothing more.
+
+**What is left.** A contradicting checkpoint with more pages does not stop it, but [can fill its disk](bug-repeated-leaps.md).

@@ -20,7 +20,7 @@ Five operators [stopped with no known signal](bug-failure-taken-for-a-stop.md).
 
 ## The testers of the fixes
 
-Each had about half an hour with some related fixes, on real processes. Every one found something.
+Each had about half an hour with some related fixes, on real processes. The last two had under ten minutes, and worked mostly in the simulator. Every one found something.
 
 | The fixes | What it tried | What gave |
 |---|---|---|
@@ -31,8 +31,9 @@ Each had about half an hour with some related fixes, on real processes. Every on
 | lone-rival, framed-laggards, half of two-ends, the client's stripes, statement-hid-new-fields | 8,407 random lists in three verifiers; the attack itself, staged on real processes; 2 upgrades; 50 mixed faults with 9,797 saves; 31 rollbacks; 20,448 lookups, with no censor. It only read trimmed-between-leaps | A twin of a change was handed out. Operators that keep such a twin refuse the next change. A cost of two-ends that had not been recorded. Two rules had no test |
 | held-updates-unbounded, home-roster-goes-back, slow-claim, apply-under-two-changes, going-back | 80 held updates; 377 commands through 12 changes of roster; 300 claims that were paused or killed; 350 zones; 26 first starts that were killed; 1,478 saves, of which none was lost | A gateway that ran as root locked the home's owner out. A claim from a new home gave a misleading message. The advice on the keep was unclear |
 | one-block-for-each-recap, shorter-checkpoint, and the three mendings above | 96 scripted leaps in the simulator; 108 paused claims; 5 gateways that ran as root. It only read one-block-for-each-recap | The first cure for shorter-checkpoint let a liar fill the log, and missed a case. It was replaced. The new message for a claim could be false, and was taken back |
+| The second cure for shorter-checkpoint | 104 scripts in the simulator, and 108 paused claims on real processes, of which none was told that nothing had changed | [repeated-leaps](bug-repeated-leaps.md), which is older |
 
-All of those are fixed, but for [the operators that keep a twin](bug-misled-laggards.md) and [a slow claim in the libraries](bug-slow-claim.md). After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
+All of those are fixed, but for [the operators that keep a twin](bug-misled-laggards.md), [repeated-leaps](bug-repeated-leaps.md) and [a slow claim in the libraries](bug-slow-claim.md). After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
 
 ## Leads that were left
 

@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/ballot"
 	"github.com/ark-registry/ark/internal/core/epoch"
 	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -123,27 +124,35 @@ func deceiveWhileCutOff(t *testing.T, losesLedger bool) {
 	})
 }
 
-// Until it hears that their signers have retired, an operator cannot tell which of two checkpoints that contradict each other is forged.
+// contradict leads a cut-off operator onto a forged ledger, and forges a later checkpoint that does not follow from that. Until the
+// operator hears that their signers have retired, it cannot tell which is false. The later has one page fewer, and then so many added.
+func (w *world) contradict(victim *machine, added int) (*forger, *wire.Snapshot) {
+	w.await(w.absent)
+	claim := w.claimed("a.ark")
+	(&forger{world: w}).isolate(victim)
+	victim.off = true // so that nobody waits for it
+	f := w.retire(setOf(4, 5, 7, 8, 10, 12), w.forge(claim.Name, claim))
+	victim.off = false
+	f.show(f.snapshot(forgedEpoch, epoch.Epoch{Number: forgedEpoch, Roster: 1}), 3, victim)
+	w.assume(victim.status().Epoch == forgedEpoch)
+
+	f.ledger = must(ledger.Open(w.at(0).disk.Clone(), w.at(0).verifier, 0))
+	for range added {
+		must(0, f.ledger.Commit(must(f.ledger.Prepare([]*record.Record{w.sign(w.coin(0), nil)})), nil))
+	}
+	const later = forgedEpoch + 100
+	m := f.snapshot(later, epoch.Epoch{Number: later, Roster: 1})
+	w.assume(m.Checkpoint.Pages == victim.ledger.Checkpoint().Pages-1+uint64(added))
+	return f, m
+}
+
 func TestADeceivedOperatorIgnoresALaterCheckpointThatItsLedgerExcludes(t *testing.T) {
-	for name, added := range map[string]uint64{"with fewer pages": 0, "with as many, but others": 1} {
+	for name, added := range map[string]int{"with fewer pages": 0, "with as many, but others": 1} {
 		t.Run(name, func(t *testing.T) {
 			play(t, usual(13, setOf(3, 6, 9)), func(w *world) {
-				w.await(w.absent)
-				claim, victim := w.claimed("a.ark"), w.at(1)
-				(&forger{world: w}).isolate(victim)
-				victim.off = true // so that nobody waits for it
-				f := w.retire(setOf(4, 5, 7, 8, 10, 12), w.forge(claim.Name, claim))
-				victim.off = false
-				f.show(f.snapshot(forgedEpoch, epoch.Epoch{Number: forgedEpoch, Roster: 1}), 3, victim)
-				w.assume(victim.status().Epoch == forgedEpoch)
-
-				f.ledger = must(ledger.Open(w.at(0).disk.Clone(), w.at(0).verifier, 0))
-				for range added {
-					must(0, f.ledger.Commit(must(f.ledger.Prepare([]*record.Record{w.sign("b.ark", nil)})), nil))
-				}
-				const later = forgedEpoch + 100
-				m, resumptions := f.snapshot(later, epoch.Epoch{Number: later, Roster: 1}), victim.node.Stats().Resumptions
-				w.assume(m.Checkpoint.Pages+1-added == victim.ledger.Checkpoint().Pages)
+				victim := w.at(1)
+				f, m := w.contradict(victim, added)
+				resumptions := victim.node.Stats().Resumptions
 				f.show(m, 3, victim)
 				if victim.node.Stats().Resumptions > resumptions {
 					w.violate("the operator has taken up a checkpoint that it cannot reach, as it could be made to without end")
@@ -156,6 +165,23 @@ func TestADeceivedOperatorIgnoresALaterCheckpointThatItsLedgerExcludes(t *testin
 			})
 		})
 	}
+}
+
+// A checkpoint with more pages is not known to be out of reach until they have come. The liars serve them whenever they are missing.
+func TestALongerForgeryDoesNotFillADeceivedOperatorsDisk(t *testing.T) {
+	knownbug.Expect(t, "repeated-leaps", "sets the same page aside again and again")
+	play(t, usual(13, setOf(3, 6, 9)), func(w *world) {
+		victim := w.at(1)
+		f, m := w.contradict(victim, 2)
+		files := func() int { return len(must(victim.disk.List())) }
+		before := files()
+		for range 20 {
+			f.show(m, 3, victim)
+		}
+		if added := files() - before; added > 10 {
+			w.violate("the operator sets the same page aside again and again: it has %d more files", added)
+		}
+	})
 }
 
 // Operators that have heard of none of the last changes can be led to sign anything. With four of them, the liars and the outgoing key
