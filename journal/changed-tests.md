@@ -984,7 +984,7 @@ No workload and no seed was changed, and nothing is weaker.
 
 This reader's earlier verdict on `TestASharedPrefixHoldsUpOnlyTheNameThatSharesIt` missed that the test no longer showed a certificate to be asked for only once. Its second case, of d60c90d, has the old bounds and the old control, so by reading the two cases together are stricter than the old test.
 
-### The thirteenth reader, from 5719c64 to 52165f2
+### The thirteenth reader, from 5719c64 to c8345fa
 
 Another reader, who wrote none of the code, went through every line of a test that was removed or changed. These verdicts come from reading. No workload, seed or limit was changed, and every test that 5719c64 had is at least as strict as it was.
 
@@ -996,3 +996,4 @@ Another reader, who wrote none of the code, went through every line of a test th
 | `TestAttackByEndingAnEpochAgainForOneWhoSignedItsTrueEnd` shows the second end before the restart too | Stricter. The stage after the restart has its old script and its old demand. Its assumption is now that the operator holds version 1 or a later one, where it was exactly 1, but the script makes no later one. Each stage has a new mutation |
 | `TestAClaimFromANewHomeOfANameThatIsStillOnesOwnSaysSo` came with 8b3d5b8, and was removed in 52165f2 | Rightly removed: it demanded a message that [could be false](bug-slow-claim.md), and the code is back as it was. **But no test took its place.** The code that told a saved claim that nothing had changed passed the tests of its time, and could return unnoticed |
 | `TestADeceivedOperatorOutlivesALaterCheckpointWithFewerPages`, of 8b07759, became `TestADeceivedOperatorIgnoresALaterCheckpointThatItsLedgerExcludes` | Stricter. It had assumed that the operator begins the leap, and [now forbids that](bug-shorter-checkpoint.md). It still demands that the operator survives and returns, and has a second case |
+| That test shares its first steps with the new test of [repeated-leaps](bug-repeated-leaps.md) | As strict. Its cases, assumptions and demands are the same, and only the name on the added page differs |

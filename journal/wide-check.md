@@ -8,7 +8,8 @@ Every run is here, and all ran on 8 cores of a machine that was busy. Before b0b
 - **[A start could clear 6 GiB of memory](bug-start-clears-6-gib.md)**, and take 14 s over it. It showed in the first run after the check began to look at memory.
 - **[A stale lookup asked only the relays](bug-stale-from-relays-only.md)**, so a new client got an old disk's answer though every operator could be reached.
 
-Both are fixed. With at most four liars, no run lost a saved write that a rescue had not listed, certified two records for a slot, or gave an old answer as fresh.
+Both are fixed. A later run found that [a paused claim which was saved can exit with the code for "lost"](#a-fifth-run-which-broke-p67).
+With at most four liars, no run lost a saved write that a rescue had not listed, certified two records for a slot, or gave an old answer as fresh.
 
 ## The runs
 
@@ -41,6 +42,8 @@ Both are fixed. With at most four liars, no run lost a saved write that a rescue
 | | | `operators-old` and `mirrors-old`, with servers that were altered to answer before they have caught up | Failed, as it must: P17, P18 and P19 |
 | 50ec5e3 | 5101 | All 30 parts of `everything`: the 18 plans, `arkcheck` plain and `--aimed`, and the 10 workloads | Passed |
 | 5719c64 | 5102 | `upgrade`, `leaks` and `rescues` | Passed |
+| 47084c3 | 6101 | All 30 parts of `everything` but `leaders` | Passed |
+| | | `leaders` | **P67**: [a claim that was saved exited with 3](#a-fifth-run-which-broke-p67) |
 
 `short` also passed with seed 1 three times, once on two cores and without root.
 
@@ -115,6 +118,29 @@ No promise was broken. The plans recorded 127,045 writes, 254,648 fresh reads an
 | `thieves` | 6.0% | `swamped` | 43% |
 
 `ousting`, `spread` and `spread-rollback` refused more than with seed 4101. In those the load was short of processors, and sent 27%, 18% and 15% of its requests late. That is one run of each, and no other cause was looked for.
+
+## A fifth run, which broke P67
+
+The run with seed 6101 was made from a new clone of 47084c3, by another reader who wrote none of the registry's code. Four parts ran at a time, each on 8 cores of its own, and the upgrade started from d98578b. Other tests shared the machine for about the first minute. No part was run twice.
+
+**In `leaders`, one command's exit code was false**, of 2,817 in all the plans. An `ark claim` sent its record, and was paused. That record won version 1, and the owner saved version 2 through the library 8 s later. When the command went on, it exited with 3, which means "lost".
+Its message was true: it said that this claim, or an identical one, is saved as version 1. The record is in the final history, and the name was still the claimant's. But a script that goes by the code would take it for somebody else's.
+
+The fault is the command's, and not the judge's. [The fix for a slow claim](bug-slow-claim.md) gives that code on purpose, since the command cannot tell its own record from an identical one of long ago, and its test demands it. That fix is newer than the run with seed 5101. The load meets this case only by chance, and met it once.
+
+No other promise was broken. The plans recorded 126,373 writes, 250,475 fresh reads and 54,379 stale ones. The longest step that P10 demanded took 6.1 s, and the slowest return of a wiped operator 15.6 s. Beside a starved operator a step took 7.4 s, against 2.8 s with seed 5101. The workloads had no wrong answer, and refused these shares of all operations:
+
+| Workload | Refused | Workload | Refused |
+|---|--:|---|--:|
+| `honest-nine` | 1 of 81,600 | `ousting` | 4.1% |
+| `three-thieves` | 0.05% | `long-partition` | 4.5% |
+| `spread-wipe` | 0.9% | `thieves` | 21% |
+| `spread` | 1.6% | `swamped-roster` | 33% |
+| `spread-rollback` | 1.6% | `swamped` | 42% |
+
+**`thieves` refused much more than with seed 5101**, when it was 6.0%, though its load sent only 0.5% of its requests late. Earlier runs had up to 28%. That is one run, and no cause was looked for. Three operations in `long-partition` had no outcome when it ended, as with seed 5101.
+
+The run could not judge P15, which needs many machines, or P37, since the workloads have no limit on refusals. It has no browser for P66. For P55 it shows only an upgrade in which all stop at once, and nobody is taken back. No plan stages the attacks in the README's known issues.
 
 ## Two stalls, explained
 
