@@ -18,6 +18,6 @@ Success still means that the name had this owner and data during the call. A cur
 
 **The tests.** `TestASlowClaimIsNeitherMadeTwiceNorCalledLost` and two in `js/test/owner.test.js` fail without the fix. `TestAReleasedNameIsClaimedInOneRunIfItsFirstVersionCannotBeThatRuns` keeps what must stay. `TestASlowClaimDoesNotUndoARelease` shows what is open.
 
-**The cost.** If the identical claim was once made from another home, the command must be run twice in one home. So a job that has a new home each time cannot take a released name back with the very same claim, as a tester found. A name that is still the claimant's, with other data, is reported in the same way, with exit code 3.
+**The cost.** If the identical claim was once made from another home, the command must be run twice in one home. So a job that has a new home each time cannot take a released name back with the very same claim, as a tester found. A name that is still the claimant's, with other data, is reported in the same way, [with exit code 7](bug-saved-claim-called-lost.md).
 Saying "already yours" with code 5 was tried, and undone: another tester showed that a paused claim which had been saved was then told that nothing had changed, in 8 runs of 36. A command that claims a released name, or loses to a version after the first, makes one more lookup and reads the history, unless its home has a certificate of the name. In a race for a released name, that is time lost.
 It looks back 64 versions at most, so that a long history keeps nobody from a name. A claim that is overtaken by more than that during one run is still made again.

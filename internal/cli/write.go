@@ -117,7 +117,7 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 		if mayRedo {
 			return errOvertaken
 		}
-		if err := w.checkClaimNotSaved(lost.Certified.Record.Version); err != nil {
+		if err := w.checkClaimNotSaved(lost.Certified.Record.Version, exitUnknown); err != nil {
 			return errors.Join(err, w.forget())
 		}
 	}
@@ -411,7 +411,7 @@ const maxVersionsSinceClaim = 64
 // checkClaimNotSaved stops a claim that finds the name at a later version, newest, if the record that it has sent is saved. It would
 // otherwise undo a release, or be called lost. An identical claim from another home looks just the same, so it stops the command
 // only once: the certificate that it stores tells the next run that the record is old.
-func (w *writer) checkClaimNotSaved(newest uint64) error {
+func (w *writer) checkClaimNotSaved(newest uint64, ifSaved exit) error {
 	sent := w.sentClaim
 	if sent == nil || newest <= sent.Version || newest > sent.Version+maxVersionsSinceClaim {
 		return nil
@@ -426,7 +426,7 @@ func (w *writer) checkClaimNotSaved(newest uint64) error {
 	if err := writeCertificate(w.client.Verifier(), w.certificatePath(sent.Version), certified); err != nil {
 		return fail(exitError, "the claim was saved, but the certificate cannot be stored: %w\nMend that, and run the same command again", err)
 	}
-	return fail(exitLost, "nothing more was written: this claim, or an identical one, is saved, as version %d of %s, and other commands have written since.\n"+
+	return fail(ifSaved, "nothing more was written: this claim, or an identical one, is saved, as version %d of %s, and other commands have written since.\n"+
 		"See \"ark history %[2]s\". To claim the name once more, run this again with the same --home.", sent.Version, w.target)
 }
 
@@ -457,7 +457,7 @@ func (w *writer) remember(signed *record.Record) error {
 	if w.resuming {
 		return nil
 	}
-	if err := w.checkClaimNotSaved(signed.Version - 1); err != nil {
+	if err := w.checkClaimNotSaved(signed.Version-1, exitLost); err != nil { // A script would repeat an unknown outcome, and undo the release.
 		return err
 	}
 	alreadyKept := w.claiming && signed.Version == 1 && len(w.filesOf(w.client.Verifier(), w.target, "*.cert")) > 0
