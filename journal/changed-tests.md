@@ -997,3 +997,13 @@ Another reader, who wrote none of the code, went through every line of a test th
 | `TestAClaimFromANewHomeOfANameThatIsStillOnesOwnSaysSo` came with 8b3d5b8, and was removed in 52165f2 | Rightly removed: it demanded a message that [could be false](bug-slow-claim.md), and the code is back as it was. **But no test took its place.** The code that told a saved claim that nothing had changed passed the tests of its time, and could return unnoticed |
 | `TestADeceivedOperatorOutlivesALaterCheckpointWithFewerPages`, of 8b07759, became `TestADeceivedOperatorIgnoresALaterCheckpointThatItsLedgerExcludes` | Stricter. It had assumed that the operator begins the leap, and [now forbids that](bug-shorter-checkpoint.md). It still demands that the operator survives and returns, and has a second case |
 | That test shares its first steps with the new test of [repeated-leaps](bug-repeated-leaps.md) | As strict. Its cases, assumptions and demands are the same, and only the name on the added page differs |
+
+### The fourteenth reader, of 20c268c
+
+A reader who wrote none of the code read this commit's change of `TestASlowClaimIsNeitherMadeTwiceNorCalledLost`, and ran it. It is as strict as it was, and has one more case.
+
+| Change | Verdict |
+|---|---|
+| The case "transferred" demands exit code 7 of the first run, and not 3 | As strict. It still demands one exact code, and the old one [broke P67](bug-saved-claim-called-lost.md). The staging and the other demands are the same. It fails without the fix |
+| The case "released" | Unchanged. It still demands 3, which breaks P67. The new `TestASlowClaimOfANameThatIsThenReleasedDoesNotExitAsLost` demands 7 and is expected to fail, so a cure must change this case |
+| The new case "edited" | Stricter, and it fails without the fix. It is also the test that 52165f2 lacked: with the condition that 52165f2 removed put back, this case alone fails, on exit code 5 |

@@ -32,6 +32,7 @@ Each had about half an hour with some related fixes, on real processes. The last
 | held-updates-unbounded, home-roster-goes-back, slow-claim, apply-under-two-changes, going-back | 80 held updates; 377 commands through 12 changes of roster; 300 claims that were paused or killed; 350 zones; 26 first starts that were killed; 1,478 saves, of which none was lost | A gateway that ran as root locked the home's owner out. A claim from a new home gave a misleading message. The advice on the keep was unclear |
 | one-block-for-each-recap, shorter-checkpoint, and the three mendings above | 96 scripted leaps in the simulator; 108 paused claims; 5 gateways that ran as root. It only read one-block-for-each-recap | The first cure for shorter-checkpoint let a liar fill the log, and missed a case. It was replaced. The new message for a claim could be false, and was taken back |
 | The second cure for shorter-checkpoint | 104 scripts in the simulator, and 108 paused claims on real processes, of which none was told that nothing had changed | [repeated-leaps](bug-repeated-leaps.md), which is older |
+| saved-claim-called-lost | 216 paused claims on real processes, of which 127 were saved and then edited by the owner. Of those, 37 exited with 7, and all the other claims with 0. 14 of the 37 were run again: each exited with 5, and wrote nothing. It tried no transfer or release | Nothing |
 
 All of those are fixed, but for [the operators that keep a twin](bug-misled-laggards.md), [repeated-leaps](bug-repeated-leaps.md) and [a slow claim in the libraries](bug-slow-claim.md). After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
 
