@@ -20,7 +20,7 @@ Five operators [stopped with no known signal](bug-failure-taken-for-a-stop.md).
 
 ## The testers of the fixes
 
-Each had about half an hour with some related fixes, on real processes. The last two had under ten minutes, and worked mostly in the simulator. Every one found something.
+Each had about half an hour with some related fixes, on real processes. The last three had under ten minutes, and two of them worked mostly in the simulator. All but the last found something.
 
 | The fixes | What it tried | What gave |
 |---|---|---|
