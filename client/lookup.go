@@ -53,15 +53,24 @@ func (c *Client) Lookup(ctx context.Context, name string) (*Result, error) {
 }
 
 // LookupWithNonce is Lookup in an ask of its own, with a nonce that somebody else drew, so that the Proof convinces them.
-// The Result is only as fresh as the nonce.
+// The Result is only as fresh as the nonce, whatever its field Fresh says. See Prove.
 func (c *Client) LookupWithNonce(ctx context.Context, name string, nonce [16]byte) (*Result, error) {
 	return c.lookup(ctx, &lookup{name: name, nonce: &nonce})
 }
 
 // Prove is LookupWithNonce for a result that is to be saved, in a cert.File for example. Whoever has the genesis file can
 // check it later with cert.Verifier.Lookup, also if it shows that the name was never claimed.
+//
+// A server that has seen the nonce before may hold an old answer to it. So Prove begins with a Lookup, and takes no answer that is
+// older than that. Its Result is therefore fresh whatever the nonce is.
 func (c *Client) Prove(ctx context.Context, name string, nonce [16]byte) (*Result, *cert.Lookup, error) {
-	result, err := c.LookupWithNonce(ctx, name, nonce)
+	result, err := underOneRoster(ctx, c, func(ctx context.Context) (*Result, error) {
+		now, err := c.Lookup(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		return c.lookup(ctx, &lookup{name: name, nonce: &nonce, atLeast: now.item.Version()})
+	})
 	if err != nil {
 		return nil, nil, err
 	}

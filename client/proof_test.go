@@ -2,11 +2,15 @@ package client_test
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 )
 
 func TestASavedLookupVerifiesOnlyAsItWasMade(t *testing.T) {
@@ -36,6 +40,44 @@ func TestASavedLookupVerifiesOnlyAsItWasMade(t *testing.T) {
 			alter(file.Lookups[0])
 			if v.File(file) == nil {
 				t.Errorf("a lookup with %s verifies", what)
+			}
+		}
+	})
+}
+
+// Whoever chose a nonce may have used it before, or shown it to a server. That server can then hold an old answer to it.
+func TestAProofIsFreshEvenIfItsNonceIsOld(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		nonce := [16]byte{1}
+		var old atomic.Pointer[cert.Answer]
+		var replayed atomic.Bool
+		// Whichever server is asked first replays the old answer.
+		replay := func(conn transport.Conn, m wire.Message) wire.Message {
+			if ask, ok := m.(*wire.Ask); ok && ask.Nonce == nonce && old.Load() != nil && !replayed.Swap(true) {
+				conn.Send(&wire.Answer{ID: ask.ID, Answer: *old.Load()})
+				return nil
+			}
+			return m
+		}
+		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap { return tap{in: replay} })})
+		_, proof, err := c.Prove(ctx, "a.ark", nonce)
+		check(t, err)
+		var newest *record.Record
+		for _, write := range []func() (*client.Outcome, error){
+			func() (*client.Outcome, error) { return c.Claim(ctx, "a.ark", sole(alice), nil, alice) },
+			func() (*client.Outcome, error) { return c.Transfer(ctx, newest, sole(bob), alice) },
+		} {
+			newest = must(write()).Certified.Record
+			old.Store(proof.Answer)
+			replayed.Store(false)
+			var result *client.Result
+			result, proof, err = cluster.Client().Prove(ctx, "a.ark", nonce)
+			check(t, err)
+			if shown := proof.Answer.Items[0].Version(); shown != newest.Version || result.Record.Digest() != newest.Digest() {
+				t.Fatalf("version %d is saved, and the proof shows version %d", newest.Version, shown)
+			}
+			if !replayed.Load() {
+				t.Fatal("no answer was replayed")
 			}
 		}
 	})

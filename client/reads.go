@@ -40,6 +40,7 @@ type lookup struct {
 	name     string
 	hash     record.NameHash
 	nonce    *[16]byte // if the caller chose it
+	atLeast  uint64    // with such a nonce, the version below which an answer is a replay
 	deadline time.Time
 	done     func(*Result, error)
 	isProof  bool // it is made only to prove the roster
@@ -668,7 +669,7 @@ func (r *reads) deliver(a *ask, m *wire.Answer, vouchers []roster.Set, under *ro
 	for i := range m.Items {
 		item := &m.Items[i]
 		q := a.queries[item.Position]
-		if q == nil {
+		if q == nil || item.Version() < q.first.atLeast { // A replay leaves the name open, so that other servers are asked for it.
 			continue
 		}
 		a.queries[item.Position] = nil
