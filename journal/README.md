@@ -334,6 +334,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [repeated-leaps](bug-repeated-leaps.md) | Retired keys can fill a deceived operator's disk. **Open** |
 | [saved-claim-called-lost](bug-saved-claim-called-lost.md) | A paused claim that was saved exited with the code for "lost" |
 | [challenge-replayed](bug-challenge-replayed.md) | A lookup with a challenge called a replayed answer fresh |
+| [import-origin-twice](bug-import-origin-twice.md) | An import applied an `$ORIGIN` with no final dot twice |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

@@ -117,6 +117,23 @@ shop CNAME shops.example.net.`,
 	}
 }
 
+func TestAnOriginWithNoFinalDotIsAppliedOnce(t *testing.T) {
+	const soa, top = " SOA ns hostmaster 1 2 3 4 5\n", "@ 300 A 192.0.2.1\n"
+	for about, c := range map[string]struct{ file, origin, data string }{
+		"it names the domain":       {"$TTL 300\n$ORIGIN example.com\n@" + soa + "@ A 192.0.2.1\nwww CNAME example.com.", "", top + "www 300 CNAME @\n"},
+		"the SOA names it too":      {"$origin Example.com\nexample.com." + soa + "@ A 192.0.2.1", "", top},
+		"the caller names it too":   {"$ORIGIN example.com\n@ A 192.0.2.1", "example.com", top},
+		"it names a part of it":     {"$ORIGIN example.com.\n@ A 192.0.2.1\n$ORIGIN eu.example.com\nwww A 192.0.2.2", "", top + "www.eu 300 A 192.0.2.2\n"},
+		"it is relative":            {"$ORIGIN example.com\n@ A 192.0.2.1\n$ORIGIN eu\nwww A 192.0.2.2", "", top + "www.eu 300 A 192.0.2.2\n"},
+		"it is one label":           {"$ORIGIN eu\nwww A 192.0.2.2", "", "www.eu 300 A 192.0.2.2\n"},
+		"it follows a first record": {"@ A 192.0.2.1\n$ORIGIN west.eu\nwww A 192.0.2.2", "", top + "www.west.eu 300 A 192.0.2.2\n"},
+	} {
+		if got, err := zone.Import("a.ark", []byte(c.file), c.origin); err != nil || string(got.Data) != c.data || len(got.Omissions) > 0 {
+			t.Errorf("%s: %v, %q", about, err, got)
+		}
+	}
+}
+
 // A mirror runs Slips on whatever a stranger posts. Allocations stand in for the work, since they do not depend on the machine.
 func TestSlipsDoesLittleWorkForHostileData(t *testing.T) {
 	for shape, data := range map[string]string{

@@ -46,7 +46,7 @@ func Import(name string, file []byte, origin string) (*Imported, error) {
 	reader := zoneReader{origin: im.origin, owner: im.origin, ttl: DefaultTTL}
 	for lines, text := range entries(file) {
 		from := Omission{Line: lines.first + 1, Entry: strings.Join(strings.Fields(text), " ")}
-		records, err := reader.read(text)
+		records, err := reader.read(im.withFinalDot(from.Line, text))
 		if errors.Is(err, errUnreadable) {
 			return nil, fmt.Errorf("line %d: %w", from.Line, err)
 		} else if err != nil {
@@ -88,6 +88,17 @@ type movedRecord struct {
 func (im *importer) omit(from Omission, why error) {
 	from.Why = why
 	im.Omissions = append(im.Omissions, from)
+}
+
+// withFinalDot mends an entry such as "$ORIGIN example.com", which spells out the file's domain and lacks the final dot. By the letter it
+// is relative, and would put every record after it under example.com.example.com. Any other entry is returned as it is.
+func (im *importer) withFinalDot(line int, text string) string {
+	words := strings.Fields(text)
+	if len(words) != 2 || !strings.EqualFold(words[0], "$ORIGIN") || dns.IsFqdn(words[1]) || !Within(dns.CanonicalName(words[1]), im.origin) {
+		return text
+	}
+	im.Notes = append(im.Notes, fmt.Sprintf("line %d: took %s for a whole domain, although it has no final dot", line, words[1]))
+	return "$ORIGIN " + words[1] + "."
 }
 
 func (im *importer) take(from Omission, rr dns.RR) {
@@ -230,19 +241,23 @@ func typeWord(text string) string {
 	return ""
 }
 
-// originOf returns the domain of a file's SOA record, or else of its first $ORIGIN, or else fallback.
+// originOf returns the domain of a file's SOA record, or else of its first $ORIGIN that names a domain, or else fallback.
+// One with no final dot does so only if it has several labels, and comes before every record.
 func originOf(file []byte, fallback string) string {
-	origin := ""
+	origin, hadRecord := "", false
 	for _, text := range entries(file) {
 		words := strings.Fields(text)
 		switch {
 		case len(words) < 2 || strings.HasPrefix(text, " "):
 		case strings.EqualFold(words[0], "$ORIGIN") && origin == "" && words[1] != ".":
-			origin = words[1]
+			if dns.IsFqdn(words[1]) || !hadRecord && dns.CountLabel(words[1]) > 1 {
+				origin = words[1]
+			}
 		// Some providers leave out the final dot here, and only here.
 		case words[0] != "@" && slices.ContainsFunc(words[1:min(4, len(words))], func(w string) bool { return w == "SOA" }):
 			return words[0]
 		}
+		hadRecord = hadRecord || len(words) > 0 && !strings.HasPrefix(text, "$")
 	}
 	if origin == "" {
 		return fallback
