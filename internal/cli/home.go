@@ -52,6 +52,15 @@ func (a *app) registryPath(v *cert.Verifier, parts ...string) string {
 	return filepath.Join(a.home, v.ID().String()[:16], filepath.Join(parts...))
 }
 
+// serverDir returns the directory for a server's data: the one that was chosen, or else one that belongs to the registry. A server
+// that runs as root must not make the registry's directory as it makes its own, or the home's owner would be locked out.
+func (a *app) serverDir(v *cert.Verifier, chosen, name string) (string, error) {
+	if chosen != "" {
+		return chosen, nil
+	}
+	return a.registryPath(v, name), files.MakeDir(a.registryPath(v))
+}
+
 // deviceName matches the names that Windows takes for devices, whatever follows the dot.
 var deviceName = regexp.MustCompile(`^(con|prn|aux|nul|com[0-9]|lpt[0-9])\.`)
 
@@ -223,7 +232,6 @@ func (a *app) keepChanges(heard []*cert.Certified) error {
 //
 // A command can be paused at any point. If it then replaced a file, it could erase a newer roster that another command had stored
 // meanwhile, and if it held a lock, no gateway could follow a change. So it writes a file of a new name, and removes only what that includes.
-// Those files have no directory of their own, since a gateway that runs as root would make one that the home's owner cannot read.
 func (a *app) storeHeard(v *cert.Verifier, read []string) error {
 	file := cert.File{Changes: v.Heard()}
 	if err := storeCertFile(a.registryPath(v, "heard-"+rand.Text()+".rosters"), file); err != nil {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -65,7 +64,11 @@ func (a *app) updates(ctx context.Context, f updatesFlags, names []string) (err 
 		return err
 	}
 	return a.connected(ctx, func(ctx context.Context, c *client.Client) error {
-		dir, err := disk.OpenDir(cmp.Or(f.dir, a.registryPath(c.Verifier(), "updates")))
+		path, err := a.serverDir(c.Verifier(), f.dir, "updates")
+		if err != nil {
+			return err
+		}
+		dir, err := disk.OpenDir(path)
 		if err != nil {
 			return err
 		}

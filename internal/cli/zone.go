@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,7 +132,10 @@ func (a *app) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 		return err
 	}
 	defer a.keepRemembering(f.Verifier)()
-	f.Dir = cmp.Or(f.Dir, a.registryPath(f.Verifier, "zone"))
+	f.Dir, err = a.serverDir(f.Verifier, f.Dir, "zone")
+	if err != nil {
+		return err
+	}
 	if err := checkNoOperatorIn(f.Dir, f.Verifier.Shards()); err != nil {
 		return err
 	}

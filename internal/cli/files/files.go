@@ -118,7 +118,8 @@ func Remove(path string) error {
 	return syncDir(filepath.Dir(path))
 }
 
-// MakeDir durably creates a private directory and its parents, if need be.
+// MakeDir durably creates a private directory and its parents, if need be. One that root creates belongs to the owner of its parent,
+// or a gateway that runs as root in a user's home would lock that user out.
 func MakeDir(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -127,7 +128,7 @@ func MakeDir(dir string) error {
 	if err := MakeDir(parent); err != nil {
 		return err
 	}
-	return errors.Join(os.MkdirAll(dir, 0o700), syncDir(parent))
+	return errors.Join(makeDir(dir), syncDir(parent))
 }
 
 func syncDir(path string) error {
