@@ -18,6 +18,8 @@ var excuses = map[string][]string{
 		"record.Content.SignWith: …",
 		"record.NewSigner: …",
 		"record.externalSigner.…",
+		"record.Uniquely: …",
+		"record.uniqueSigner.…",
 		"record.SlotOf: …",
 		"roster.Genesis.layout: raise …",
 		"roster.Genesis.MarshalJSON: never g.Roster == nil",

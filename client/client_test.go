@@ -128,7 +128,7 @@ func TestEveryStepOfANamesLifeCanBeRunTwice(t *testing.T) {
 				func() (*client.Outcome, error) { return c.Set(ctx, newest(), []byte("b"), alice) },
 				func() (*client.Outcome, error) { return c.Transfer(ctx, newest(), sole(bob), alice) },
 				func() (*client.Outcome, error) { return c.Release(ctx, newest(), bob) },
-				// The same bytes as version 1, whose old certificate must not pass for this claim's.
+				// The same content as version 1, whose old certificate must not pass for this claim's.
 				func() (*client.Outcome, error) { return c.Claim(ctx, name, sole(alice), []byte("a"), alice) },
 			} {
 				expect(t, cluster, true, uint64(i+1))(step())

@@ -20,6 +20,9 @@ var (
 	ErrNotCertified = errors.New("that version of the name is not certified")
 	// ErrTaken means that a claim cannot be drafted, because the name has an owner.
 	ErrTaken = errors.New("the name has an owner")
+	// ErrClaimedBefore matches the *UnknownError for a claim whose very record is saved, and is no longer the newest version, when its
+	// keys cannot tell whether this call saved it or an earlier one. To claim again might undo a release. See Client.Reclaim.
+	ErrClaimedBefore = errors.New("this claim, or an identical one, is saved")
 	// ErrLost matches the error for a write whose place another record has taken. See LostError.
 	ErrLost = errors.New("another record holds that version")
 	// ErrClosed means that the Client has been closed.

@@ -1,47 +1,152 @@
 package client_test
 
 import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 )
 
+// A slowClaim is a call of Claim for Alice whose record is saved, and which hears nothing of that until it is let go on.
+type slowClaim struct {
+	ctx     context.Context
+	cluster *inproc.Cluster
+	other   *client.Client // the owner's other machine
+	goOn    func() (*client.Outcome, error)
+}
+
+func startSlowClaim(t *testing.T, key record.Signer) slowClaim {
+	var slow atomic.Bool
+	ctx, cluster, other := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+		return tap{out: func(_ transport.Conn, m wire.Message) wire.Message {
+			if _, isOutcome := m.(*wire.Outcome); isOutcome && slow.Load() {
+				return nil
+			}
+			return m
+		}}
+	})})
+	slow.Store(true)
+	var outcome *client.Outcome
+	ended := make(chan error)
+	go func() {
+		var err error
+		outcome, err = cluster.Client().Claim(ctx, "a.ark", sole(alice), nil, key)
+		ended <- err
+	}()
+	s := slowClaim{ctx, cluster, other, func() (*client.Outcome, error) {
+		slow.Store(false)
+		err := <-ended
+		return outcome, err
+	}}
+	s.await(1)
+	return s
+}
+
+func (s slowClaim) newest() *record.Record { return must(s.other.Lookup(s.ctx, "a.ark")).Record }
+
+func (s slowClaim) await(version uint64) {
+	for now := s.newest(); now == nil || now.Version < version; now = s.newest() {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// overtake saves the name's next version from the other machine.
+func (s slowClaim) overtake(owner record.Owner, data string) {
+	from := s.newest()
+	next := from.Next()
+	next.Owner, next.Data = owner, []byte(data)
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	go s.other.SaveAfter(ctx, from, must(next.Sign(s.cluster.Genesis.ID(), from, alice, bob)))
+	s.await(next.Version)
+}
+
 // The claim is saved, but its outcome is slow to come, and the owner releases the name from another machine meanwhile.
-// To the call, that looks just like the second claim in TestEveryStepOfANamesLifeCanBeRunTwice, which must go on.
+// But for its signature, that looks just like the second claim in TestEveryStepOfANamesLifeCanBeRunTwice, which must go on.
 func TestASlowClaimDoesNotUndoARelease(t *testing.T) {
-	knownbug.Expect(t, "slow-claim", "one call has written two versions")
 	simulate(t, func(t *testing.T) {
-		var slow atomic.Bool
-		ctx, cluster, other := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
-			return tap{out: func(_ transport.Conn, m wire.Message) wire.Message {
-				if _, isOutcome := m.(*wire.Outcome); isOutcome && slow.Load() {
-					return nil
+		s := startSlowClaim(t, alice)
+		s.overtake(record.Owner{}, "")
+		outcome, err := s.goOn()
+		if s.newest().Version != 2 {
+			t.Fatal("one call has written two versions")
+		}
+		expect(t, s.cluster, true, 1)(outcome, err)
+	})
+}
+
+func TestASlowClaimIsNotCalledLost(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := startSlowClaim(t, alice)
+		s.overtake(sole(alice), "edited")
+		s.overtake(sole(bob), "edited")
+		expect(t, s.cluster, true, 1)(s.goOn())
+	})
+}
+
+func TestASlowClaimIsNotSaidToHaveChangedNothing(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := startSlowClaim(t, alice)
+		s.overtake(sole(alice), "edited")
+		s.overtake(sole(alice), "")
+		if must(s.goOn()).Unchanged {
+			t.Error("the call has saved version 1, and says that no new version was needed")
+		}
+	})
+}
+
+func TestASlowClaimWithAKeyThatAlwaysSignsAlikeSaysThatItCannotTell(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		seed := alice.Seed()
+		token := must(record.NewSigner(ed25519.NewKeyFromSeed(seed[:])))
+		s := startSlowClaim(t, token)
+		s.overtake(record.Owner{}, "")
+		if _, err := s.goOn(); !errors.Is(err, client.ErrClaimedBefore) || !errors.Is(err, client.ErrOutcomeUnknown) || s.newest().Version != 2 {
+			t.Fatalf("the name is at version %d: %v", s.newest().Version, err)
+		}
+		expect(t, s.cluster, true, 3)(s.other.Reclaim(s.ctx, "a.ark", sole(alice), nil, token))
+		expect(t, s.cluster, false, 3)(s.other.Reclaim(s.ctx, "a.ark", sole(bob), nil, bob))
+		_, err := s.other.Reclaim(s.ctx, "unclaimed.ark", sole(alice), nil, token)
+		wantRefused(t, err, client.ErrNotCertified)
+	})
+}
+
+func TestALongHistoryNeitherKeepsAClaimFromANameNorHidesItsOwnRecord(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var walked atomic.Bool
+		cluster := inproc.StartSimulated(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+			return tap{in: func(_ transport.Conn, m wire.Message) wire.Message {
+				if get, ok := m.(*wire.GetHistory); ok && get.Slot.Version > 1 {
+					walked.Store(true)
 				}
 				return m
 			}}
 		})})
-		slow.Store(true)
-		ended := make(chan struct{})
-		go func() {
-			defer close(ended)
-			cluster.Client().Claim(ctx, "a.ark", sole(alice), nil, alice)
-		}()
-		newest := func() uint64 { return uint64(len(must(other.History(ctx, "a.ark")))) }
-		for newest() == 0 {
-			time.Sleep(10 * time.Millisecond)
-		}
-		go other.Release(ctx, must(other.Lookup(ctx, "a.ark")).Record, alice)
-		for newest() == 1 {
-			time.Sleep(10 * time.Millisecond)
-		}
-		slow.Store(false)
-		if <-ended; newest() != 2 {
-			t.Error("one call has written two versions")
+		ctx, other := t.Context(), cluster.Client()
+		var released *record.Record
+		overtaken := cluster.ClientWith(client.Config{BeforeSend: func(claim *record.Record) error {
+			newest := must(other.Save(ctx, claim)).Certified.Record
+			for i := range wire.MaxHistory {
+				newest = must(other.Set(ctx, newest, fmt.Append(nil, i), alice)).Certified.Record
+			}
+			released = must(other.Release(ctx, newest, alice)).Certified.Record
+			return nil
+		}})
+		expect(t, cluster, true, 1)(overtaken.Claim(ctx, "a.ark", sole(alice), nil, alice))
+
+		walked.Store(false)
+		expect(t, cluster, true, released.Version+1)(other.Claim(ctx, "a.ark", sole(bob), nil, bob))
+		if walked.Load() {
+			t.Error("a stranger has had to read the history")
 		}
 	})
 }

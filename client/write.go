@@ -2,95 +2,11 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/record"
 )
-
-// Claim registers a name for owner, whose keys sign. A nil error means that the name had this owner and this data at some
-// moment during the call, so an interrupted Claim can be made again. If the name is held otherwise, the error is a
-// *LostError with the record that holds it.
-//
-// A released name is claimed again even if its version 1 is this very claim, since Claim cannot tell whether that is years old or
-// has just been saved. So a release that is made while the call is under way can be undone. A caller that keeps a record of its
-// claims can refuse the second one in Config.BeforeSend, as the ark command does.
-//
-// The claim is sealed, and the name is not looked up until the claim has an outcome, because a lookup tells the operators what is wanted.
-func (c *Client) Claim(ctx context.Context, name string, owner record.Owner, data []byte, keys ...record.Signer) (*Outcome, error) {
-	first, err := DraftClaim(name, nil, owner, data)
-	if err != nil {
-		return nil, err
-	}
-	signed, err := c.sign(first, nil, keys)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.permit(signed); err != nil {
-		return nil, err
-	}
-	shown, err := c.decide(ctx, nil, signed, true)
-	if err != nil {
-		return nil, err
-	}
-
-	var again *record.Record // the last claim that it has made after a release
-	for {
-		// The certificate may be old, even if it is of this very record. Only a lookup says who has the name now.
-		began := c.reconsider()
-		current, err := c.newestSince(ctx, signed, shown)
-		if err != nil {
-			return nil, err
-		}
-		switch now := current.Record; {
-		case holds(now, owner, data):
-			isOurs := now.Version == 1 || again != nil && now.Prev == again.Prev
-			return &Outcome{Certified: current, Unchanged: !isOurs}, nil
-		case !now.Owner.IsNobody():
-			return nil, &LostError{Certified: current}
-		}
-
-		next, err := DraftClaim(name, current.Record, owner, data)
-		if err != nil {
-			return nil, err
-		}
-		if again, err = c.sign(next, current.Record, keys); err != nil {
-			return nil, err
-		}
-		// The name was free during this call, so whichever record has the next version got it during this call too. That does not
-		// follow if the roster has changed since the lookup, for retired keys may have passed an old release off as the newest version.
-		outcome, err := c.SaveAfter(ctx, current.Record, again)
-		if _, unknown := errors.AsType[*UnknownError](err); unknown || c.reconsider() == began {
-			return outcome, err
-		}
-	}
-}
-
-// newestSince returns the newest record of a name, for whose first claim a certificate has been shown.
-func (c *Client) newestSince(ctx context.Context, claim *record.Record, shown *cert.Certified) (*cert.Certified, error) {
-	now, err := c.lookupPatiently(ctx, claim.Name)
-	for err == nil && !c.stands(shown) { // The lookup has brought news of the roster, and the certificate may be a forgery.
-		if now.Record != nil && c.stands(now.Certified()) {
-			return now.Certified(), nil
-		}
-		if shown, err = c.decideAgain(ctx, nil, claim); err != nil {
-			return nil, err
-		}
-		now, err = c.lookupPatiently(ctx, claim.Name)
-	}
-	if err == nil && (now.Record == nil || now.Record.Version < shown.Record.Version) {
-		err = errStaleAnswer
-	}
-	switch {
-	case err != nil:
-		return nil, undetermined("version 1 is decided, but the name's newest version could not be read", err)
-	case now.Record.Version == shown.Record.Version:
-		return shown, nil
-	}
-	return now.Certified(), nil
-}
 
 // Set replaces a name's data. From is the version that the new data was made from, as a Lookup or an Outcome gave it.
 //

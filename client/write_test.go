@@ -27,7 +27,7 @@ func TestAClaimReportsWhoHasTheNameNow(t *testing.T) {
 			claimed := expect(t, cluster, true, 1)(first.Claim(ctx, name, sole(alice), nil, alice))
 			expect(t, cluster, true, 2)(first.Release(ctx, claimed, alice))
 			expect(t, cluster, true, 3)(other.Claim(ctx, name, sole(bob), nil, bob))
-			// Alice's claim has the same bytes as version 1, but the name is Bob's.
+			// Alice's claim has the same content as version 1, but the name is Bob's.
 			if holder := expect(t, cluster, false, 3)(again.Claim(ctx, name, sole(alice), nil, alice)); !holder.Owner.Equal(sole(bob)) {
 				t.Fatalf("Alice is shown %v as the owner", holder.Owner)
 			}

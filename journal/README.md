@@ -338,7 +338,10 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |
-| [slow-claim](bug-slow-claim.md) | A slow claim undid a release, or was called lost. **Open** in the libraries |
+| [slow-claim](bug-slow-claim.md) | A slow claim undid a release, or was called lost |
+| [root-locks-owner-out](bug-root-locks-owner-out.md) | A gateway that ran as root locked a home's owner out |
+| [note-gone-before-told](bug-note-gone-before-told.md) | A command that was killed as it told of its earlier run let the next make the change again |
+| [tabs-roster-goes-back](bug-tabs-roster-goes-back.md) | One tab of the page could erase the roster that another had stored |
 | [apply-under-two-changes](bug-apply-under-two-changes.md) | `ark rescue apply` gave no way out to an operator under two changes that were given up |
 | [upgrade-called-off](bug-upgrade-called-off.md) | An upgrade that was called off stopped the registry at the next one |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |

@@ -12,3 +12,5 @@ Otherwise it writes nothing, says which version it was saved as, and exits with 
 **The tests.** `TestAClaimThatAnotherCommandHasFinishedIsNeitherMadeAgainNorCalledLost` and `TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine` fail without it. `TestARepeatedClaimOfAReleasedNameIsNotTakenForTheClaimBefore` keeps what must stay.
 
 **The cost.** If the very same claim was once made from another home and the name released, an interrupted claim is taken for that one, and must be run once more. The pending file has a new field, `already_kept`.
+
+**Since then.** [Each claim has a signature of its own](bug-slow-claim.md), so that cost is left only to a key in an SSH agent. A claim that finishes its own earlier run exits with 0, since it may be the run that saved the record.

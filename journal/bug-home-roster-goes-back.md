@@ -13,5 +13,4 @@ A lock would have closed the race too, but a paused holder would then have kept 
 
 **The cost.** The home has a new kind of file. `rosters` is still read and written, for earlier builds, so each change is stored twice and each command reads it twice. What an earlier build remembers can still go back in this way.
 
-**What is left.** A gateway that runs as root in a user's home, and is the first to store anything about a registry there, still makes a directory that the user cannot read. The user's commands then say "permission denied", as they always have.
-The web page also reads, weighs and replaces its list, in `localStorage`. It does so without yielding, but a browser does not lock that against its other processes. Nobody has tried to show a loss there.
+**Since then.** Two more faults of this kind have been fixed: [a gateway that ran as root](bug-root-locks-owner-out.md) could still lock a home's owner out, and [the web page](bug-tabs-roster-goes-back.md) had the same race.

@@ -12,4 +12,4 @@
 
 **The cost.** A claim from a new home that is identical to an old one takes two runs to be refused.
 
-**What is left.** If the name has been released, the code is still 3. A script repeats a command that exits with 7, and that would undo the release. `TestASlowClaimOfANameThatIsThenReleasedDoesNotExitAsLost` is expected to fail, as part of slow-claim.
+**Since then.** That left the code at 3 if the name had been released. [The cure of slow-claim](bug-slow-claim.md) has replaced this fix: such a claim now exits with 0, and with 7 only if its key is in an SSH agent.

@@ -1007,3 +1007,17 @@ A reader who wrote none of the code read this commit's change of `TestASlowClaim
 | The case "transferred" demands exit code 7 of the first run, and not 3 | As strict. It still demands one exact code, and the old one [broke P67](bug-saved-claim-called-lost.md). The staging and the other demands are the same. It fails without the fix |
 | The case "released" | Unchanged. It still demands 3, which breaks P67. The new `TestASlowClaimOfANameThatIsThenReleasedDoesNotExitAsLost` demands 7 and is expected to fail, so a cure must change this case |
 | The new case "edited" | Stricter, and it fails without the fix. It is also the test that 52165f2 lacked: with the condition that 52165f2 removed put back, this case alone fails, on exit code 5 |
+
+## The cure of slow-claim
+
+These came with [the cure](bug-slow-claim.md), and are listed by their author.
+
+| Change | Why |
+|---|---|
+| `TestASlowClaimDoesNotUndoARelease` is no longer expected to fail | It has the same staging and demand, and also demands that the call succeeds as version 1 |
+| `TestASlowClaimIsNeitherMadeTwiceNorCalledLost` demands exit code 0, where it demanded 3 or 7, and also tries a repeated run | The command now knows that it has saved the record. The staging saves the command's own record. It had saved an identical one, which is now another claim |
+| `TestASlowClaimOfANameThatIsThenReleasedDoesNotExitAsLost`, which was expected to fail, is merged into the case "released" of that test | Its demand for 7 is kept in `TestASlowClaimWithAKeyInAnAgentIsUnknownAndIsNotMadeTwice`, for the keys that still cannot tell |
+| `TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine` demands 0, and not 3, and saves the pending record itself | That run sends the record, and so may be the one that saves it, which 3 would deny. It now also demands that no version is added |
+| `TestAReleasedNameIsClaimedInOneRunIfItsFirstVersionCannotBeThatRuns` also runs with a key in an agent | Stricter |
+| Two tests of released names in js/test/owner.test.js give their gateway a history to serve, and the storage in js/test/remember.test.js can list and remove keys | The client now reads that history, and the page uses those calls. The demands are the same |
+| `record.Uniquely` and its signer are excused from the vectors' mutations | They sign, and check nothing that was received |

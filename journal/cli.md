@@ -32,7 +32,7 @@ version or a later one, of any age. All rules stand on that (`client/write.go`, 
 - A lost write is an error, so the careless call is the safe one.
 - A claim is always followed by a fresh lookup, which costs it one more round of messages. A random nonce in the signature would
   prove a certificate new without that, but an SSH agent or a hardware key cannot be asked for one, and a claim that is made again
-  would compete with itself.
+  would compete with itself. Claims [have such a nonce now](bug-slow-claim.md), where the key allows, and still make the lookup.
 - An edit takes the record that it was made from, and is signed as the version after it. The slot then does the comparing.
 - `ark set` is a different process from the `ark lookup` before it, so the home directory remembers the version shown. We
   considered a `--from` that is required, which people would fill in blindly, and one that is optional, which protects only those
@@ -44,7 +44,7 @@ bounded by count. They are now kept encoded, up to 1 MiB for each server. Lookin
 kept its whole receipt alive, a change of roster its whole message, and a result an answer that could be padded; and that a history
 had no bound. In `TestOneLiarCannotFillAClientsMemory`, 24 lies of 4 MiB left 95 or 102 MiB held before the change; the test allows 16. What remains for each
 connection is the one message being read (32 MiB, and several times that while it is decoded) and 64 MiB waiting to be sent.
-Histories share 256 MiB, so a longer one cannot be read; a claim does not need the history.
+Histories share 256 MiB, so a longer one cannot be read; a claim needs so long a history only if a server says that its own record is at the start of it.
 
 # The README's liars won
 

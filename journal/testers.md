@@ -34,13 +34,12 @@ Each had about half an hour with some related fixes, on real processes. The last
 | The second cure for shorter-checkpoint | 104 scripts in the simulator, and 108 paused claims on real processes, of which none was told that nothing had changed | [repeated-leaps](bug-repeated-leaps.md), which is older |
 | saved-claim-called-lost | 216 paused claims on real processes, of which 127 were saved and then edited by the owner. Of those, 37 exited with 7, and all the other claims with 0. 14 of the 37 were run again: each exited with 5, and wrote nothing. It tried no transfer or release | Nothing |
 
-All of those are fixed, but for [the operators that keep a twin](bug-misled-laggards.md), [repeated-leaps](bug-repeated-leaps.md) and [a slow claim in the libraries](bug-slow-claim.md). After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
+All of those are fixed, but for [the operators that keep a twin](bug-misled-laggards.md) and [repeated-leaps](bug-repeated-leaps.md). After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
 
 ## Leads that were left
 
 - While the log stands still, one address with over 256 real names and rival updates may fill the places in which a mirror waits for a seat's certificates.
 - `rescue halt` and `rescue apply` of d98578b were not tried on an upgraded directory.
-- A command deletes its note of a finished write just before it prints it. A kill in between could let the next run make the change again.
 - Every server's handler for signals is installed a moment after its start. A signal before that ends it in the usual way, before it has done anything.
 - A retired process whose key is later given *another* seat seems to stay retired until it is restarted. The runbook has that key destroyed.
 - An operator whose every sync takes about 200 ms might never get near enough to a busy shard to ask to rejoin.

@@ -8,7 +8,7 @@ Every run is here, and all ran on 8 cores of a machine that was busy. Before b0b
 - **[A start could clear 6 GiB of memory](bug-start-clears-6-gib.md)**, and take 14 s over it. It showed in the first run after the check began to look at memory.
 - **[A stale lookup asked only the relays](bug-stale-from-relays-only.md)**, so a new client got an old disk's answer though every operator could be reached.
 
-Both are fixed. A later run found that [a paused claim which was saved exited with the code for "lost"](#a-fifth-run-which-broke-p67). That is fixed too, except after a release, which is [a known issue](bug-slow-claim.md).
+Both are fixed. A later run found that [a paused claim which was saved exited with the code for "lost"](#a-fifth-run-which-broke-p67). That is fixed too, and so, later, is [the case of a release](bug-slow-claim.md).
 With at most four liars, no run lost a saved write that a rescue had not listed, certified two records for a slot, or gave an old answer as fresh.
 
 ## The runs
@@ -129,7 +129,7 @@ Its message was true: it said that this claim, or an identical one, is saved as 
 The fault was the command's, and not the judge's. [The fix for a slow claim](bug-slow-claim.md) gave that code on purpose, since the command cannot tell its own record from an identical one of long ago, and its test demanded it. That fix is newer than the run with seed 5101. The load meets this case only by chance, and met it once.
 
 **[The fix](bug-saved-claim-called-lost.md) is 20c268c.** A reader who did not write it ran `leaders` from a new clone of that commit, once with seed 6101 and once with 6102. Both passed, with 253 and 246 exit codes judged. No other part was run again.
-A seed does not fix the timing, and neither of those runs met the case. [Claims that were paused on purpose](testers.md) did: of 127 that were saved and then edited by the owner, 90 exited with 0, 37 with 7, and none with 3. After a release the code is still 3, which is the known issue [slow-claim](bug-slow-claim.md).
+A seed does not fix the timing, and neither of those runs met the case. [Claims that were paused on purpose](testers.md) did: of 127 that were saved and then edited by the owner, 90 exited with 0, 37 with 7, and none with 3. After a release the code was still 3, until [slow-claim](bug-slow-claim.md) was cured.
 
 At 47084c3 no other promise was broken. The plans recorded 126,373 writes, 250,475 fresh reads and 54,379 stale ones. The longest step that P10 demanded took 6.1 s, and the slowest return of a wiped operator 15.6 s. Beside a starved operator a step took 7.4 s, against 2.8 s with seed 5101. The workloads had no wrong answer, and refused these shares of all operations:
 

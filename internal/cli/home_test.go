@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"io"
+	"maps"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -21,6 +22,7 @@ type user struct {
 	*testing.T
 	cluster  *inproc.Cluster
 	home     string
+	opened   map[string]record.Signer    // keys that stand in for their files
 	dropping atomic.Pointer[func() bool] // a connection that is made while this is set asks it, of each write, whether that is lost
 	asked    sync.Map                    // the hashes of the names that any server has been asked for
 }
@@ -44,7 +46,9 @@ func newLoneUser(t *testing.T) *user {
 func (u *user) file(name string) string { return filepath.Join(u.home, name) }
 
 func (u *user) run(ctx context.Context, output io.Writer, args ...string) error {
-	root := (&app{stdout: output, stderr: output, opened: map[string]record.Signer{}}).root()
+	a := &app{stdout: output, stderr: output, opened: map[string]record.Signer{}}
+	maps.Copy(a.opened, u.opened)
+	root := a.root()
 	root.SetArgs(append(args, "--home", u.home, "--genesis", u.file("genesis.json")))
 	return root.ExecuteContext(ctx)
 }

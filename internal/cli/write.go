@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -94,10 +93,15 @@ func (w *writer) carryOut(ch change, keys []record.Signer) error {
 func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 	w.claiming, w.redoable = ch.Verb == claim, mayRedo
 	w.replacesData = ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData
+	if w.resumedClaim != nil {
+		return w.concludeResumedClaim(ch, keys)
+	}
 	if ch.Verb == claim {
 		if done, err := w.concludeFinishedClaim(ch, keys); done || err != nil {
 			return err
 		}
+		_, w.unique = record.Uniquely(keys...)
+		w.alreadyKept = !w.unique && len(w.filesOf(w.client.Verifier(), w.target, "*.cert")) > 0
 	}
 	from, err := w.base(ch)
 	if err != nil {
@@ -113,13 +117,14 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 		return w.proposeChange(w.flags.propose, ch, from, keys)
 	}
 	ended, err := ch.apply(w.ctx, w.client, from, keys)
-	if lost, overtaken := errors.AsType[*client.LostError](err); overtaken {
-		if mayRedo {
-			return errOvertaken
-		}
-		if err := w.checkClaimNotSaved(lost.Certified.Record.Version, exitUnknown); err != nil {
-			return errors.Join(err, w.forget())
-		}
+	if errors.Is(err, client.ErrClaimedBefore) && w.alreadyKept && w.sending == 1 {
+		ended, err = w.client.Reclaim(w.ctx, ch.Name, ch.Owner, ch.Data, keys...)
+	}
+	switch {
+	case mayRedo && errors.Is(err, client.ErrLost):
+		return errOvertaken
+	case errors.Is(err, client.ErrClaimedBefore):
+		return w.concludeClaimedBefore()
 	}
 	if explained := ch.explain(from, err); explained != nil {
 		return errors.Join(explained, w.forget())
@@ -129,6 +134,9 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 	}
 	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
 		w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
+	}
+	if ch.Verb == claim && err == nil && len(ended.Certified.Later) > 0 {
+		w.noteOvertaken()
 	}
 	return w.conclude(ended, err)
 }
@@ -237,12 +245,14 @@ type writer struct {
 	intent       record.Digest
 	flags        *writeFlags
 
-	sending      uint64         // the version last sent
-	sentClaim    *record.Record // the claim that this run has last sent, unless its version is known to have been decided before
+	sending      uint64 // the version last sent
 	claiming     bool
 	replacesData bool // the write's data owes nothing to the version before
 	redoable     bool // the change is made again if another write comes first
 	resuming     bool // the record being sent is an earlier command's, so it may have left already
+
+	unique, alreadyKept bool          // as in pending
+	resumedClaim        *resumedClaim // nil unless this run has sent an earlier run's claim, and found it saved
 }
 
 const pendingFormat = "ark/pending/1"
@@ -257,7 +267,9 @@ type pending struct {
 	ReplacesData bool `json:"replaces_data,omitempty"`
 	Redoable     bool `json:"redoable,omitempty"`
 	Forced       bool `json:"forced,omitempty"`
-	// A claim always starts with version 1. If the home had a certificate of the name beforehand, a match is an older claim's doing.
+	// No other claim has this very record. That is so unless a key is in an SSH agent, or an earlier build has signed it.
+	Unique bool `json:"unique,omitempty"`
+	// The record is a version 1 that is not unique, and the home had a certificate of the name beforehand. So a match is an older claim's doing.
 	AlreadyKept bool `json:"already_kept,omitempty"`
 }
 
@@ -324,11 +336,20 @@ func (w *writer) resume() (done bool, err error) {
 	case repeated && !earlier.Claim && !(earlier.Redoable && result == lost):
 		return true, w.finish(result, certified)
 	}
+	// A claim always starts with version 1, whose content may be that of an older claim.
+	isFirstClaim := earlier.Claim && signed.Version == 1
+	if result == saved && isFirstClaim && (earlier.AlreadyKept || certified.Record.Digest() != signed.Digest()) {
+		result = lost
+	}
 	w.notef("that write was %s", result)
+	if repeated && result == saved { // It stays pending until it has been reported.
+		w.resumedClaim = &resumedClaim{certified, isFirstClaim && !earlier.Unique}
+		return false, nil
+	}
 	_, err = w.keep(result, certified)
 	w.resuming, w.replacesData = false, false
-	if err == nil && result == saved && !earlier.AlreadyKept {
-		err = writeNote(w.finishedPath(earlier.Intent), finishedFormat, fmt.Append(nil, signed.Version))
+	if err == nil && result == saved {
+		err = w.noteFinished(earlier.Intent, signed.Version)
 	}
 	return false, errors.Join(err, w.forget())
 }
@@ -336,9 +357,13 @@ func (w *writer) resume() (done bool, err error) {
 const finishedFormat = "ark/finished/1"
 
 // finishedPath names the note that a command's pending write has been finished by another command, and as which version.
-// A claim that finishes its own earlier run leaves one too, until it has found out who has the name now.
+// A claim that cannot tell its own record from an older one leaves one too.
 func (w *writer) finishedPath(intent record.Digest) string {
 	return w.path(fmt.Sprintf("finished-%.16s", intent))
+}
+
+func (w *writer) noteFinished(intent record.Digest, version uint64) error {
+	return writeNote(w.finishedPath(intent), finishedFormat, fmt.Append(nil, version))
 }
 
 // checkNotFinished stops a command that is run again after another has finished its write. It would otherwise make the change a
@@ -348,11 +373,13 @@ func (w *writer) checkNotFinished(ch change) error {
 	if err != nil || version == 0 {
 		return err
 	}
+	// The owner is told first. A command that was killed with the note gone and nothing said would be run again, and make the change.
+	w.notef("an earlier run of this command is saved, as version %d of %s, and other commands have written since", version, ch.Name)
 	if err := os.Remove(w.finishedPath(w.intent)); err != nil {
 		return err
 	}
-	return fail(exitLost, "nothing more was written: an earlier run of this command is saved, as version %d of %s, and other commands have written since.\n"+
-		"See \"ark history %[2]s\". To make the change once more, run this again.", version, ch.Name)
+	return fail(exitLost, "nothing more was written, since this change is saved, as version %d.\n"+
+		"See \"ark history %s\". To make the change once more, run this again.", version, ch.Name)
 }
 
 // checkEditNotFinished is checkNotFinished for an edit. Earlier builds left the editor out of its intent, so one that they have left
@@ -382,54 +409,6 @@ func (w *writer) finishedAs() (uint64, error) {
 	return version, nil
 }
 
-// concludeFinishedClaim reports on a claim of which an earlier run is saved. Claiming again would take back a name that has been
-// released since, and call the claim lost if the name has been given away. The lookup reveals nothing, for that run is certified.
-func (w *writer) concludeFinishedClaim(ch change, keys []record.Signer) (done bool, err error) {
-	version, err := w.finishedAs()
-	if err != nil || version == 0 {
-		return false, err
-	}
-	current, err := w.client.Lookup(w.ctx, w.target)
-	if err != nil {
-		return true, fail(exitUnknown, "outcome unknown: the claim is saved as version %d, but who has %s now cannot be read.\n(%v)\n"+
-			"Run the same command again. That is safe.", version, w.target, err)
-	}
-	switch now := current.Record; {
-	case now == nil || now.Version < version: // A rescue has given that run up.
-		return false, files.Remove(w.finishedPath(w.intent))
-	case now.Owner.Equal(ch.Owner) && bytes.Equal(now.Data, ch.Data):
-		w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
-		return true, w.conclude(&client.Outcome{Certified: current.Certified(), Unchanged: now.Version > version}, nil)
-	}
-	return true, w.checkNotFinished(ch)
-}
-
-// maxVersionsSinceClaim is how far back a claim looks for its own record. Without a bound, an owner could keep others from a released
-// name by giving it a long history first.
-const maxVersionsSinceClaim = 64
-
-// checkClaimNotSaved stops a claim that finds the name at a later version, newest, if the record that it has sent is saved. It would
-// otherwise undo a release, or be called lost. An identical claim from another home looks just the same, so it stops the command
-// only once: the certificate that it stores tells the next run that the record is old.
-func (w *writer) checkClaimNotSaved(newest uint64, ifSaved exit) error {
-	sent := w.sentClaim
-	if sent == nil || newest <= sent.Version || newest > sent.Version+maxVersionsSinceClaim {
-		return nil
-	}
-	certified, err := w.client.Renew(w.ctx, sent)
-	if errors.Is(err, client.ErrLost) {
-		return nil
-	} else if err != nil {
-		return fail(exitUnknown, "outcome unknown: %s has moved on, and whether version %d was this claim cannot be read.\n(%v)\n"+
-			"Run the same command again. That is safe.", w.target, sent.Version, err)
-	}
-	if err := writeCertificate(w.client.Verifier(), w.certificatePath(sent.Version), certified); err != nil {
-		return fail(exitError, "the claim was saved, but the certificate cannot be stored: %w\nMend that, and run the same command again", err)
-	}
-	return fail(ifSaved, "nothing more was written: this claim, or an identical one, is saved, as version %d of %s, and other commands have written since.\n"+
-		"See \"ark history %[2]s\". To claim the name once more, run this again with the same --home.", sent.Version, w.target)
-}
-
 // save sends a record that is already signed. The one before it may be nil; otherwise it spares the client a lookup.
 func (w *writer) save(prev, signed *record.Record) (*client.Outcome, error) {
 	if w.handover && signed.Name == record.RosterName {
@@ -457,15 +436,8 @@ func (w *writer) remember(signed *record.Record) error {
 	if w.resuming {
 		return nil
 	}
-	if err := w.checkClaimNotSaved(signed.Version-1, exitLost); err != nil { // A script would repeat an unknown outcome, and undo the release.
-		return err
-	}
-	alreadyKept := w.claiming && signed.Version == 1 && len(w.filesOf(w.client.Verifier(), w.target, "*.cert")) > 0
-	if w.claiming && !alreadyKept {
-		w.sentClaim = signed
-	}
 	err := files.WriteJSON(files.Replace, w.path("pending"), pending{
-		pendingFormat, w.intent, signed.Bytes(), w.claiming, w.replacesData, w.redoable, w.flags.base.force, alreadyKept,
+		pendingFormat, w.intent, signed.Bytes(), w.claiming, w.replacesData, w.redoable, w.flags.base.force, w.unique, w.alreadyKept && signed.Version == 1,
 	})
 	if err != nil {
 		return fail(exitError, "nothing was sent, since the signed record cannot be stored: %w", err)

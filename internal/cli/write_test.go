@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -44,6 +46,22 @@ func TestACommandThatAnotherHasFinishedIsNotAppliedAgain(t *testing.T) {
 			u.want(exitOK, first...) // The owner has been told, and means it.
 		})
 	}
+}
+
+// The command is killed when it would first tell the owner, as it may be while it waits to write to a full pipe.
+func TestACommandThatIsKilledBeforeItTellsOfAnEarlierRunIsStillNotAppliedAgain(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	u.leavePending("add", "shop", "mail A 192.0.2.3")
+	u.want(exitOK, "remove", "shop", "mail")
+
+	var killed sync.WaitGroup
+	killed.Go(func() {
+		output := &triggeredOutput{text: "is saved, as version 2", act: runtime.Goexit}
+		fmt.Fprintln(output, u.run(t.Context(), output, "add", "shop", "mail A 192.0.2.3"))
+	})
+	killed.Wait()
+	u.want(exitLost, "add", "shop", "mail A 192.0.2.3")
 }
 
 func TestACommandThatAnotherHasFinishedSucceedsIfItsChangeStillStands(t *testing.T) {
@@ -322,14 +340,14 @@ func TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine(t *testing.T) {
 	u := newUser(t)
 	u.leavePending("claim", "shop")
 	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
-	claimed := must(c.Claim(t.Context(), "shop", record.Sole(key.Public()), nil, key)).Certified.Record
-	must(c.Release(t.Context(), claimed, key))
-	if output := u.want(exitLost, "claim", "shop"); !strings.Contains(output, "is saved, as version 1") {
+	must(c.Release(t.Context(), must(c.Save(t.Context(), u.pendingRecord())).Certified.Record, key))
+	if output := u.want(exitOK, "claim", "shop"); !strings.Contains(output, "Saved: shop.ark version 1") || !strings.Contains(output, "have written") {
 		t.Errorf("it does not say what became of the first run:\n%s", output)
 	}
+	u.wantVersion(c, 2)
 }
 
-// The second claim starts by sending the first one's very record, whose certificate must not pass for its own.
+// The second claim starts by sending the first one's content, whose certificate must not pass for its own.
 func TestARepeatedClaimOfAReleasedNameIsNotTakenForTheClaimBefore(t *testing.T) {
 	u := newUser(t)
 	u.want(exitOK, "claim", "shop")

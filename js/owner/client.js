@@ -4,7 +4,7 @@ import { base64 } from '@scure/base';
 
 import { concat, hex, ProofError } from '../src/codec.js';
 import { canonical, encodeFile, newAsk } from '../src/index.js';
-import { hashName, shardOf } from '../src/record.js';
+import { hashName, parseRecord, shardOf } from '../src/record.js';
 import { hedge, NoResult } from './hedge.js';
 import { canSign } from './keys.js';
 import { seal } from './seal.js';
@@ -31,6 +31,15 @@ export class RefusedError extends Error {}
 
 /** The record has left, and may yet be saved. It is safe to make the same call again. */
 export class UnknownError extends Error {}
+
+/** The claim's very record is saved and overtaken, and its keys cannot tell whether this call saved it or an earlier one. See reclaim. */
+export class ClaimedBeforeError extends UnknownError {}
+
+function wantedOf(typed, owner, data) {
+  const name = canonical(typed);
+  if (!name) throw new RefusedError(`${typed} is not a name`);
+  return { name, owner, data };
+}
 
 const holds = (record, { owner, data }) =>
   record.owner.threshold === owner.threshold && record.owner.keys.join() === owner.keys.join() && hex(record.data) === hex(data);
@@ -136,14 +145,36 @@ export class Client {
    * call this again and not lookup. It succeeds if the name had this owner and data at some moment during the call. The certificate is
    * null if that was so at another version than the one claimed, or if only a later version's was shown.
    *
-   * A released name is claimed again even if its version 1 is this very claim, which may be years old. So do not release a name while its
-   * claim is under way: see journal/bug-slow-claim.md.
+   * A call whose record is saved succeeds, even if the name is edited, transferred or released before the call ends. It knows that record
+   * from an identical claim of long ago by its signature, for which each key needs `signUniquely`. With other keys, a claim that is saved
+   * and has been overtaken throws a ClaimedBeforeError.
    */
   async claim(typed, owner, data, keys, { progress = () => {} } = {}) {
-    const wanted = { name: canonical(typed), owner, data };
-    if (!wanted.name) throw new RefusedError(`${typed} is not a name`);
-    for (let release = null, roster = null; ; ) {
-      const claim = await this.#sign(wanted, release, keys);
+    return this.#claim(wantedOf(typed, owner, data), null, keys, progress);
+  }
+
+  /**
+   * Is claim for a name that has had an owner, and goes by what the name is now. It begins with a lookup, which would give away a name
+   * that was never claimed. It is the way on from a ClaimedBeforeError, for a caller who knows that the earlier claim is old.
+   */
+  async reclaim(typed, owner, data, keys, { progress = () => {} } = {}) {
+    const wanted = wantedOf(typed, owner, data);
+    const now = await this.#freshAnswer(wanted.name).catch((cause) => {
+      throw new UnknownError(cause.message, { cause }); // This call may be the repeat of one that has sent its claim.
+    });
+    if (!now.record) throw new RefusedError(`${wanted.name} has never been claimed`);
+    if (holds(now.record, wanted)) return { record: now.record, certificate: null };
+    if (now.record.owner.keys.length > 0) throw new LostError(now.record);
+    return this.#claim(wanted, now, keys, progress);
+  }
+
+  /** `free` is {record, roster}, with a release that has been looked up during this call. If it is null, version 1 is claimed first. */
+  async #claim(wanted, free, keys, progress) {
+    const signers = keys.map((key) => (key.signUniquely ? { publicKey: key.publicKey, sign: (message) => key.signUniquely(message) } : key));
+    const signed = [];
+    for (let { record: release = null, roster = null } = free ?? {}; ; ) {
+      const claim = await this.#sign(wanted, release, signers);
+      signed.push(claim);
       const shown = await this.#decide(claim, { sealed: true, progress });
       // Whatever was shown before a change of roster may be the work of retired keys, be it a release or a certificate.
       const rosterStands = () => this.verifier.roster === roster;
@@ -151,19 +182,50 @@ export class Client {
       const wasFree = release && rosterStands();
       if (wasFree && shown.record.version === claim.version) return judged(shown, wanted, release);
 
-      // The certificate may be old, even if it is of this very record. Only a lookup says who has the name now.
+      // The certificate may be old. Only a lookup says who has the name now.
       progress({ stage: 'confirm' });
       [release, roster] = [null, this.verifier.roster];
       const now = await this.lookup(wanted.name).catch(() => null);
       if (!rosterStands()) continue;
       if (!now) throw new UnknownError(`version ${claim.version} is decided, but the name’s newest version could not be read`);
-      if (holds(now, wanted)) return now.digest === shown.record.digest ? shown : { record: now, certificate: null };
+      const outcomeOf = (record) => (record.digest === shown.record.digest ? shown : { record, certificate: null });
+      if (holds(now, wanted)) return outcomeOf(now);
+
       // If this claim was saved and has been overtaken since, it has not lost, and another would undo a release.
-      if (wasFree && shown.record.prev === claim.digest) return { record: claim, certificate: null };
-      if (wasFree && shown.record.version > claim.version + 1) throw new UnknownError(`the name has moved on, and version ${claim.version} may have been this claim`);
+      const overtaken = await (wasFree ? this.#linkBack(now, claim.version) : this.#savedBefore(now, signed));
+      if (!rosterStands()) continue;
+      if (wasFree) return judged(outcomeOf(overtaken), wanted, { digest: claim.prev });
+      if (overtaken && keys.every((key) => key.signUniquely)) return outcomeOf(overtaken);
+      if (overtaken) throw new ClaimedBeforeError(`this claim, or an identical one, is saved as version ${overtaken.version}, and the name has moved on`);
       if (now.owner.keys.length > 0) throw new LostError(now);
       release = now;
     }
+  }
+
+  /** Returns the one of some records that is an earlier version than the verified record `newest`, if any is. */
+  async #savedBefore(newest, records) {
+    for (const record of records.filter(({ version }) => version < newest.version)) {
+      if ((await this.#linkBack(newest, record.version + 1)).prev === record.digest) return record;
+    }
+  }
+
+  /** Follows the hash links from a verified record back to a version of its name, on whose record the outcome of a claim depends. */
+  async #linkBack(later, version) {
+    while (later.version > version) {
+      const from = later;
+      later = await this.#hedge({ routes: () => this.#routes(), patienceMS: PATIENCE_MS }, async ({ url }, signal) => {
+        const { records } = await this.#call(url, `names/${from.name}/history/${from.version - 1}/${from.prev}`, { signal, limitMS: READ_MS });
+        if (!(records?.length > 0)) throw new Error('a page of the history is empty');
+        return records.slice(0, from.version - version).reduce((next, { encoded }) => {
+          const record = parseRecord(base64.decode(encoded));
+          if (record.digest !== next.prev) throw new ProofError('invalid', 'a hash link of the history is broken');
+          return record;
+        }, from);
+      }).catch((cause) => {
+        throw new UnknownError(`the name has moved on, and whether this claim had it first could not be read (${cause.message})`, { cause });
+      });
+    }
+    return later;
   }
 
   /** Replaces the data that a name has in the record `from`. If another record follows that one, this throws a LostError. */

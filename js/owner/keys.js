@@ -1,6 +1,8 @@
 // Keys, in the files and in the checksummed form that the command line uses. A public key is otherwise hexadecimal, as in src/.
 
 import { ed25519 } from '@noble/curves/ed25519.js';
+import { bytesToNumberLE } from '@noble/curves/utils.js';
+import { sha512 } from '@noble/hashes/sha2.js';
 import { base32nopad, base64 } from '@scure/base';
 import { armor, Decrypter, Encrypter } from 'age-encryption';
 
@@ -52,14 +54,30 @@ export async function newKeyFile(passphrase = '') {
   return { publicKey: hex(publicKey), text };
 }
 
-/** Returns {publicKey, sign} for the text of a key file. Any object with those two will do for a key, and sign may be async. */
+/**
+ * Returns {publicKey, sign, signUniquely} for the text of a key file. Any object with the first two will do for a key, and sign may be
+ * async. Client.claim says what the third is for.
+ */
 export async function readKeyFile(text, passphrase = '') {
   const plain = isEncrypted(text) ? await decrypt(text, passphrase) : text;
   const body = plain.match(/-----BEGIN PRIVATE KEY-----\s+([A-Za-z0-9+/]{64})\s+-----END/)?.[1];
   const der = body ? hex(base64.decode(body)) : '';
   if (!der.startsWith(PKCS8)) throw new Error('that is not a private key such as this page or “ark keygen” makes');
   const seed = unhex(der.slice(PKCS8.length));
-  return { publicKey: hex(ed25519.getPublicKey(seed)), sign: (message) => ed25519.sign(message, seed) };
+  return { publicKey: hex(ed25519.getPublicKey(seed)), sign: (message) => ed25519.sign(message, seed), signUniquely: (message) => signUniquely(message, seed) };
+}
+
+/**
+ * Signs as RFC 8032 does, but never makes the same signature twice. The random bytes go into the nonce beside the secret and the
+ * message, so bad randomness cannot leak the key.
+ */
+function signUniquely(message, seed) {
+  const { BASE, Fn } = ed25519.Point;
+  const hashToScalar = (...parts) => Fn.create(bytesToNumberLE(sha512(concat(...parts))));
+  const { prefix, scalar, pointBytes } = ed25519.utils.getExtendedPublicKey(seed);
+  const nonce = hashToScalar(crypto.getRandomValues(new Uint8Array(32)), prefix, message);
+  const commitment = BASE.multiply(nonce).toBytes();
+  return concat(commitment, Fn.toBytes(Fn.create(nonce + hashToScalar(commitment, pointBytes, message) * scalar)));
 }
 
 async function decrypt(text, passphrase) {

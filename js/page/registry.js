@@ -4,7 +4,7 @@ import { base64 } from '@scure/base';
 
 import { Client } from '../owner/index.js';
 import { encodeFile, Verifier } from '../src/index.js';
-import { store, stored } from './storage.js';
+import { merge, stored } from './storage.js';
 
 const PINNED = 'ark/genesis';
 const PINNED_ROSTERS = 'ark/genesis.rosters';
@@ -57,18 +57,19 @@ export async function openRegistry() {
   const verifier = new Verifier(pinned ?? served, handed ?? '');
 
   // Changes to the roster are remembered, so that a mirror cannot take this browser back to keys that have been retired.
-  const key = `ark/rosters/${verifier.id}`;
-  function remember() {
-    // Another tab may have heard more, or something else.
-    for (const changes of [JSON.parse(stored(key)), saved?.roster_changes]) {
-      try {
-        verifier.recall(...(changes ?? []).map(unbase64));
-      } catch {
-        // The verifier has stopped at a fork, and says so whenever it is asked. That is remembered too.
-      }
+  function recall(changes) {
+    try {
+      verifier.recall(...(changes ?? []).map(unbase64));
+    } catch {
+      // The verifier has stopped at a fork, and says so whenever it is asked. That is remembered too.
     }
-    store(key, JSON.stringify(verifier.heard.map((change) => base64.encode(change))));
   }
+  function heard() {
+    recall(saved?.roster_changes);
+    return JSON.stringify(verifier.heard.map((change) => base64.encode(change)));
+  }
+  // Another tab may have heard more, or something else.
+  const remember = () => merge(`ark/rosters/${verifier.id}`, (text) => recall(JSON.parse(text)), heard);
   remember();
   const client = new Client({ verifier, gateway: gateway.href, onChanges: remember });
   return Object.assign(client, { pinned: pinned !== null, differs: pinned !== null && idOf(served) !== verifier.id });

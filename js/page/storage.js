@@ -11,11 +11,43 @@ export function stored(key) {
   }
 }
 
+/** Returns whether the text will outlast the page. */
 export function store(key, text) {
   try {
     localStorage.setItem(key, text);
     unsaved.delete(key);
+    return true;
   } catch {
     unsaved.set(key, text);
+    return false;
   }
+}
+
+/**
+ * Gives `weigh` each text that is stored under a prefix, and then stores summary(), which includes them all, in their place.
+ *
+ * Tabs may run in separate processes, and a browser does not lock its storage. A tab that replaced a text could erase what another had
+ * stored since it last looked. So each text has a new key, and a tab removes only those that it has read.
+ */
+export function merge(prefix, weigh, summary) {
+  const read = new Set();
+  // Another tab may store a new text and remove these before they are read, so the list is taken until it has nothing new.
+  for (let unread; (unread = keysUnder(prefix).filter((key) => !read.has(key))).length > 0; ) {
+    for (const key of unread) {
+      weigh(stored(key));
+      read.add(key);
+    }
+  }
+  const outlastsPage = store(`${prefix}/${crypto.getRandomValues(new Uint32Array(4)).join('-')}`, summary());
+  for (const key of read) if (!unsaved.delete(key) && outlastsPage) localStorage.removeItem(key);
+}
+
+function keysUnder(prefix) {
+  const keys = [...unsaved.keys()];
+  try {
+    keys.push(...Object.keys(localStorage));
+  } catch {
+    // Storage is blocked.
+  }
+  return keys.filter((key) => key.startsWith(prefix));
 }

@@ -1,11 +1,12 @@
 // The rules that need a clock or a server that misbehaves on cue. internal/gateway/web tests the rest against real operators.
 
 import assert from 'node:assert/strict';
+import { createPublicKey, verify } from 'node:crypto';
 import { test } from 'node:test';
 import { x25519 } from '@noble/curves/ed25519.js';
 import { base64 } from '@scure/base';
 
-import { Client, LostError, newKeyFile, readKeyFile, RefusedError, soleOwner, UnknownError } from '../owner/index.js';
+import { ClaimedBeforeError, Client, LostError, newKeyFile, readKeyFile, RefusedError, soleOwner, UnknownError } from '../owner/index.js';
 import { seatMirrors } from '../owner/seats.js';
 import { signRecord } from '../owner/sign.js';
 import { concat, encodeBytes, encodeInt, hex, tagged, unhex, utf8, ZERO } from '../src/codec.js';
@@ -51,20 +52,23 @@ const theirs = await sign('coveted.ark', soleOwner(operators[0].publicKey), null
 
 const proof = (record, more) => Response.json({ certified: base64.encode(record.bytes), answer: base64.encode(record.bytes), ...more });
 const refusal = (status, more) => Response.json({ detail: 'no', ...more }, { status });
+const pageOf = (record) => (record ? Response.json({ records: [{ encoded: base64.encode(record.bytes) }] }) : refusal(503));
 const silence = () => new Promise(() => {});
 const after = (ms, reply) => new Promise((wake) => setTimeout(wake, ms, reply));
 
 /**
  * Returns a Client on a simulated clock, of which serve(call, calls) answers every request but those for mirrors, and the lookups of
- * other names than coveted.ark, which prove(url) answers. A call is {at, host, path, body}. The gateway shows the mirrors of the first `shown` seats, and those show the first `known`.
+ * other names than coveted.ark, which prove(url) answers, and those for history, which show the first of `history` that has the digest.
+ * A call is {at, host, path, body}. The gateway shows the mirrors of the first `shown` seats, and those show the first `known`.
  */
-function simulate(t, serve, { shown = 0, known = shown, prove = () => proof(mine) } = {}) {
+function simulate(t, serve, { shown = 0, known = shown, prove = () => proof(mine), history = [] } = {}) {
   const calls = [];
   t.mock.timers.enable({ apis: ['setTimeout', 'Date'] });
   t.mock.method(globalThis, 'fetch', async (url, { body = '{}', signal }) => {
     const [, host, path] = url.match(/https:..(\w+).v1.(\w+)/);
     if (path === 'mirrors') return Response.json({ mirrors: warrants.slice(0, host === 'gateway' ? shown : known) });
     if (path === 'names' && !url.includes('coveted')) return prove(url);
+    if (url.includes('/history/')) return pageOf(history.find(({ digest }) => url.endsWith(digest)));
     calls.push({ at: Date.now(), host, path, body: JSON.parse(body) });
     return Promise.race([serve(calls.at(-1), calls), new Promise((_, fail) => signal.addEventListener('abort', () => fail(signal.reason)))]);
   });
@@ -76,7 +80,7 @@ function simulate(t, serve, { shown = 0, known = shown, prove = () => proof(mine
     return ended;
   }
   const client = new Client({ verifier: newVerifier(), gateway: 'https://gateway' });
-  return { client, calls, finish, claim: () => finish(client.claim('coveted', me, utf8(''), [owner])) };
+  return { client, calls, finish, claim: (key = owner) => finish(client.claim('coveted', me, utf8(''), [key])) };
 }
 
 const warrants = operators.map((key, seat) => warrant(key, `https://seat${seat}`));
@@ -184,7 +188,7 @@ const releasedAgain = await sign('coveted.ark', release.owner, mineAgain);
 const releasedThrice = await sign('coveted.ark', release.owner, await sign('coveted.ark', me, releasedAgain));
 
 test('a claim of a released name does not undo the release that has followed it', async (t) => {
-  const { claim, calls } = simulate(t, (_, { length }) => (length < 5 ? proof(length < 3 ? release : releasedAgain) : silence()));
+  const { claim, calls } = simulate(t, (_, { length }) => (length < 5 ? proof(length < 3 ? release : releasedAgain) : silence()), { history: [mineAgain] });
   assert.equal((await claim()).record?.digest, mineAgain.digest);
   assert.equal(to('claims', calls).length, 2);
 });
@@ -193,6 +197,58 @@ test('a claim of a released name is not made again if it may have been saved', a
   const { claim, calls } = simulate(t, (_, { length }) => (length < 5 ? proof(length < 3 ? release : releasedThrice) : silence()));
   assert.ok((await claim()) instanceof UnknownError);
   assert.equal(to('claims', calls).length, 2);
+});
+
+const nobody = release.owner;
+
+/** Makes a claim whose record is saved, and is followed by a version for each of the owners before the call hears anything. */
+async function claimSlowly(t, key, owners, { lie = (versions) => versions } = {}) {
+  const [versions, history] = [[], []];
+  const spying = (method) => async (message) => {
+    const signature = await key[method](message);
+    if (versions.length > 0) return signature;
+    versions.push(await sign('coveted.ark', me, null, { publicKey: key.publicKey, sign: () => signature }));
+    for (const next of owners) versions.push(await sign('coveted.ark', next, versions.at(-1)));
+    history.push(...lie(versions));
+    return signature;
+  };
+  const { claim, calls } = simulate(t, (_, { length }) => (length < 3 ? proof(versions.at(-1)) : silence()), { history });
+  const ended = await claim({ publicKey: key.publicKey, sign: spying('sign'), signUniquely: key.signUniquely && spying('signUniquely') });
+  assert.equal(to('claims', calls).length, 1);
+  return { ended, saved: versions[0] };
+}
+
+for (const [what, owners] of Object.entries({ released: [nobody], transferred: [theirs.owner], 'edited twice and released': [me, me, nobody] })) {
+  test(`a slow claim of a name that is ${what} meanwhile is saved, and is not made again`, async (t) => {
+    const { ended, saved } = await claimSlowly(t, owner, owners);
+    assert.ok(!(ended instanceof Error), ended);
+    assert.equal(ended.record.digest, saved.digest);
+  });
+}
+
+test('a forged history does not make a slow claim look like an old one', async (t) => {
+  const { ended } = await claimSlowly(t, owner, [me, nobody], { lie: (versions) => [{ ...release, digest: versions[1].digest }] });
+  assert.ok(ended instanceof UnknownError);
+});
+
+const token = { publicKey: owner.publicKey, sign: owner.sign };
+
+test('a slow claim with a key that always signs alike says that it cannot tell', async (t) => {
+  assert.ok((await claimSlowly(t, token, [nobody])).ended instanceof ClaimedBeforeError);
+});
+
+test('such a key takes a released name back with reclaim, which sends no version 1', async (t) => {
+  const { client, calls, finish } = simulate(t, ({ path }) => proof(path === 'names' ? release : mineAgain));
+  assert.equal((await finish(client.reclaim('coveted', me, utf8(''), [token]))).record.digest, mineAgain.digest);
+  assert.deepEqual(calls.map(({ path }) => path), ['names', 'claims']);
+});
+
+test('unique signatures differ, and another library accepts them', () => {
+  const message = utf8('message');
+  const signatures = [owner.sign(message), owner.signUniquely(message), owner.signUniquely(message)];
+  assert.equal(new Set(signatures.map(hex)).size, 3);
+  const key = createPublicKey({ format: 'jwk', key: { kty: 'OKP', crv: 'Ed25519', x: Buffer.from(owner.publicKey, 'hex').toString('base64url') } });
+  assert.ok(signatures.every((signature) => verify(null, message, key, signature)));
 });
 
 test('an old certificate of one’s own claim does not hide that the name has gone', async (t) => {
@@ -214,7 +270,7 @@ test('a claim is not called saved on a certificate from before the change of ros
 test('a release that retired keys showed does not make an old claim of one’s own a new one', async (t) => {
   const givenAway = await sign('coveted.ark', soleOwner(operators[0].publicKey), mineAgain);
   const replies = [proof(release), proof(release), proof(mineAgain, { roster_changes: ['AA=='] }), proof(givenAway)];
-  const { claim } = simulate(t, (_, { length }) => replies[length - 1]);
+  const { claim } = simulate(t, (_, { length }) => replies[length - 1], { history: [release, mineAgain] });
   assert.ok((await claim()) instanceof LostError);
 });
 

@@ -15,7 +15,19 @@ const storage = new Map();
 const element = () => ({ classList: { add() {} }, children: [], append(...more) { this.children.push(...more); }, replaceChildren(...all) { this.children = all; } });
 const textOf = (node) => (typeof node === 'string' ? node : node.children.map(textOf).join(' '));
 Object.assign(globalThis, { document: { getElementById: () => null, createElement: element }, location: new URL('http://mirror/'), fetch: async () => new Response(genesis) });
-Object.defineProperty(globalThis, 'localStorage', { value: { getItem: (key) => storage.get(key) ?? null, setItem: (key, text) => storage.set(key, text) } });
+let beforeStoring = null; // runs once, as another tab may between this one's reading and its writing
+const methods = {
+  getItem: (key) => storage.get(key) ?? null,
+  removeItem: (key) => storage.delete(key),
+  setItem(key, text) {
+    const meanwhile = beforeStoring;
+    beforeStoring = null;
+    meanwhile?.();
+    storage.set(key, text);
+  },
+};
+const listing = { ownKeys: () => [...storage.keys()], getOwnPropertyDescriptor: () => ({ enumerable: true, configurable: true }) };
+Object.defineProperty(globalThis, 'localStorage', { value: new Proxy(methods, listing) });
 
 const { openRegistry, pin } = await import('../page/registry.js');
 const { showHistory } = await import('../page/record.js');
@@ -43,6 +55,24 @@ test('a mirror cannot take the page back to an older roster, through a tab that 
   newer.follow(changes.slice(0, 6));
   older.follow(changes.slice(0, 1));
   assert.equal(await remembered(), 7);
+});
+
+test('a tab that is held up as it stores a roster erases nothing that another has stored meanwhile', async () => {
+  storage.clear();
+  const [heldUp, other] = [await openRegistry(), await openRegistry()];
+  beforeStoring = () => other.follow(changes.slice(0, 6));
+  heldUp.follow(changes.slice(0, 1));
+  assert.equal(await remembered(), 7);
+  assert.equal(storage.size, 1);
+});
+
+test('the roster that an earlier build has stored is remembered, even if storage is too full for another copy', async () => {
+  storage.clear();
+  storage.set(`ark/rosters/${published.genesis.id}`, JSON.stringify(changes.slice(0, 1)));
+  beforeStoring = () => assert.fail('the quota is used up');
+  assert.equal(await remembered(), 2);
+  assert.equal(storage.size, 1);
+  assert.equal(await remembered(), 2);
 });
 
 /** Returns the lists of changes, in base64, that the servers send in one of the vectors. */

@@ -89,6 +89,9 @@ paths:
         for another `seat`: a second after 250 ms, others at pauses that double, and five at most before you pause and go on.
         A refusal is one seat's word, and any seat that has had the envelope can still have it certified.
 
+        A later version does not mean that you have lost. Follow its history back, and compare digests, before you say so or
+        claim a released name. "What a client does" in docs/protocol.md says how to know your record from an older one.
+
         In a browser, send the JSON as `text/plain`, which spares a preflight.
       parameters:
         - $ref: "#/components/parameters/Roster"

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/files"
+	"github.com/ark-registry/ark/record"
+)
+
+// A claim whose record is saved may find that the name has moved on. To claim again would then undo a release, and to call the claim
+// lost would be false. Within one run the client sees to that, and this file does so for a command that is run again.
+
+// A resumedClaim is an earlier run's claim that this run has sent again, and that is saved. Either run may have saved it.
+type resumedClaim struct {
+	certified  *cert.Certified
+	mayBeOlder bool // an identical claim from another home may have had the very same record
+}
+
+// concludeResumedClaim reports the outcome of the earlier run, as any repeated command does.
+func (w *writer) concludeResumedClaim(ch change, keys []record.Signer) error {
+	current, err := w.lookupAfterClaim(w.sending)
+	if err != nil {
+		return err
+	}
+	// The lookup may have brought news of a rescue, or of retired keys.
+	if err := w.client.Verifier().Certified(w.resumedClaim.certified); err != nil {
+		return fail(exitUnknown, "outcome unknown: the claim's certificate no longer verifies.\n(%v)\nRun the same command again. That is safe.", err)
+	}
+	if !ch.isClaimedIn(current.Record) {
+		if w.resumedClaim.mayBeOlder {
+			return w.concludeClaimedBefore()
+		}
+		w.noteOvertaken()
+	}
+	w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
+	return w.finish(saved, w.resumedClaim.certified)
+}
+
+// concludeFinishedClaim reports on a claim that is noted to have been saved before this run began.
+func (w *writer) concludeFinishedClaim(ch change, keys []record.Signer) (done bool, err error) {
+	version, err := w.finishedAs()
+	if err != nil || version == 0 {
+		return false, err
+	}
+	current, err := w.lookupAfterClaim(version)
+	if err != nil {
+		return true, err
+	}
+	switch now := current.Record; {
+	case now == nil || now.Version < version: // A rescue has given that run up.
+		return false, files.Remove(w.finishedPath(w.intent))
+	case ch.isClaimedIn(now):
+		w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
+		return true, w.conclude(&client.Outcome{Certified: current.Certified(), Unchanged: now.Version > version}, nil)
+	}
+	// The certificate tells the next run, whose keys may sign the very same record, that version 1 is old.
+	if _, err := w.keep(lost, current.Certified()); err != nil {
+		return true, err
+	}
+	return true, w.checkNotFinished(ch)
+}
+
+// concludeClaimedBefore ends a claim whose record is saved and overtaken, if that may have been long ago. Such a claim has neither
+// surely succeeded nor surely lost. It leaves a note, so that a script which runs it again does not undo a release.
+func (w *writer) concludeClaimedBefore() error {
+	if err := w.noteFinished(w.intent, w.sending); err != nil {
+		return fail(exitUnknown, "outcome unknown: %w\nMend that, and run the same command again.", err)
+	}
+	return cmp.Or(w.forget(), fail(exitUnknown, "outcome unknown: this claim, or an identical one, is saved, as version %d of %s, "+
+		"and other commands have written since.\nBoth have the same signature, so nothing shows which. See \"ark history %[2]s\".", w.sending, w.target))
+}
+
+// lookupAfterClaim reveals nothing, since the claim is certified.
+func (w *writer) lookupAfterClaim(version uint64) (*client.Result, error) {
+	current, err := w.client.Lookup(w.ctx, w.target)
+	if err != nil {
+		return nil, fail(exitUnknown, "outcome unknown: the claim is saved as version %d, but who has %s now cannot be read.\n(%v)\n"+
+			"Run the same command again. That is safe.", version, w.target, err)
+	}
+	return current, nil
+}
+
+// noteOvertaken keeps an owner from taking a claim that is saved for the name's present state.
+func (w *writer) noteOvertaken() {
+	w.notef("the claim is saved, but other commands have written to %s since; see \"ark history %[1]s\"", w.target)
+}
+
+// isClaimedIn reports whether a record, which may be nil, has the owner and the data that a claim asks for.
+func (ch change) isClaimedIn(r *record.Record) bool {
+	return r != nil && r.Owner.Equal(ch.Owner) && bytes.Equal(r.Data, ch.Data)
+}
