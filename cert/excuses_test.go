@@ -44,7 +44,6 @@ var excuses = map[string][]string{
 		"cert.Verifier.adopt: …",
 		"cert.Verifier.Follow: ignore v.adopt(draft)",
 		"cert.Verifier.weigh: always v.stopsAtFork",
-		"cert.Verifier.weigh: drop v.stopsAtFork",
 		"cert.Verifier.Follow: ignore v.Forked()",
 		"cert.Verifier.Heard: …",
 		"cert.Verifier.Recall: …",

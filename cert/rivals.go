@@ -106,7 +106,7 @@ func (v *Verifier) weigh(changes []*Certified) error {
 			return nil
 		}
 		before := common[len(common)-1].roster
-		oursMayBeTrue, theirsMayBeTrue = ours[0].accountsFor(&theirs[0], before), v.stopsAtFork && theirs[0].accountsFor(&ours[0], before)
+		oursMayBeTrue, theirsMayBeTrue = ours[0].accountsFor(&theirs[0], before), theirs[0].accountsFor(&ours[0], before)
 	}
 	switch {
 	case !theirsMayBeTrue:

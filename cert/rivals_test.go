@@ -62,12 +62,15 @@ func TestASignatureIsNotRememberedForARosterThatHasBeenGivenUp(t *testing.T) {
 	}
 }
 
-// An operator that has voted under one lone change cannot go on under another, so only readers choose between them.
-func TestAnOperatorKeepsItsLoneChange(t *testing.T) {
+func TestAnOperatorEndsWithTheLoneChangeThatAccountsForTheOther(t *testing.T) {
 	w := newWorld()
-	v, dropped := NewVerifier(w.genesis), w.forgedBranch()[0]
-	must(0, v.Follow(dropped))
-	if err := v.Follow(w.changes[0]); !errors.Is(err, ErrRivalRoster) || v.Roster().Record != dropped.Record {
-		t.Error("it has gone over to the other:", err)
+	genuine, dropped := w.changes[0], w.forgedBranch()[0]
+	misled, informed := NewVerifier(w.genesis), NewVerifier(w.genesis)
+	must(0, errors.Join(misled.Follow(dropped), informed.Follow(genuine)))
+	if err := misled.Follow(genuine); err != nil || misled.Roster().Record != genuine.Record {
+		t.Error("it keeps the rival:", err)
+	}
+	if err := informed.Follow(dropped); !errors.Is(err, ErrRivalRoster) || informed.Roster().Record != genuine.Record {
+		t.Error("it has gone over to the rival:", err)
 	}
 }

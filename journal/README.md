@@ -326,15 +326,19 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [two-ends](bug-two-ends.md) | An outgoing key can end its epoch a second time, and the new roster then certify a theft. **Half of it is open** |
 | [lone-rival](bug-lone-rival.md) | One retired key could pin a reader to a rival of the newest change of roster |
 | [framed-laggards](bug-framed-laggards.md) | One retired key could get operators convicted that had only been cut off |
-| [misled-laggards](bug-misled-laggards.md) | Four operators that one retired key has misled may not return. **Open** |
+| [misled-laggards](bug-misled-laggards.md) | Four operators that one retired key had misled did not return |
+| [dropped-replacement](bug-dropped-replacement.md) | They still do not, if they have certified a replacement that was signed and dropped. **Open** |
 | [trimmed-between-leaps](bug-trimmed-between-leaps.md) | A log that lost its end after two leaps passed for a whole memory |
 | [statement-hid-new-fields](bug-statement-hid-new-fields.md) | An optional field in a statement broke the rehearsal of a rolling upgrade |
 | [one-block-for-each-recap](bug-one-block-for-each-recap.md) | An operator that had fallen behind drew one block for each recap |
 | [shorter-checkpoint](bug-shorter-checkpoint.md) | A deceived operator stopped when it was shown a later checkpoint with fewer pages |
-| [repeated-leaps](bug-repeated-leaps.md) | Retired keys can fill a deceived operator's disk. **Open** |
+| [repeated-leaps](bug-repeated-leaps.md) | A deceived operator stored the same false pages again and again |
+| [asked-once](bug-asked-once.md) | Four liars could stop a shard for good with one bundle |
+| [fifth-holder](bug-fifth-holder.md) | Around a change of key, laggards took the only checkpoint that there was for bait |
 | [saved-claim-called-lost](bug-saved-claim-called-lost.md) | A paused claim that was saved exited with the code for "lost" |
 | [challenge-replayed](bug-challenge-replayed.md) | A lookup with a challenge called a replayed answer fresh |
 | [import-origin-twice](bug-import-origin-twice.md) | An import applied an `$ORIGIN` with no final dot twice |
+| [old-peers](bug-old-peers.md) | An operator that was waiting to vote kept the old keys for its peers after a rescue |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

@@ -7,10 +7,10 @@ They then heard the truth, gave up their memory, and rejoined in a true epoch th
 
 **The cause.** An operator that gave up its memory relied on a grant to put it in an epoch where it had never spoken. That holds only if it has never been ahead of the true shard.
 
-**The fix.** It notes the latest epoch that it has forgotten, in every frame from then on. It never speaks in an epoch with that roster and number, and asks to rejoin once more if it is granted there.
+**The fix.** It [no longer speaks in such an epoch, nor gives up its memory](bug-misled-laggards.md). The first fix had it note the forgotten epoch in every frame, and stay out of a true one with that number. That note is gone.
 
-**The test.** `TestAttackByFramingLaggardsWithOneRetiredKey` in the simulator, with a mutation, and `TestTheLatestEpochThatWasForgottenOutlivesRestartsAndEarlierEpochs` in the signer.
+**The test.** `TestAttackByFramingLaggardsWithOneRetiredKey` in the simulator.
 
-**Tried against it.** A tester rolled four real operators back 31 times, among crashes, rescues and changes of rules. They gave up their memory 108 times, and none was kept out.
+**Tried against the first fix.** A tester rolled four real operators back 31 times, among crashes, rescues and changes of rules. They gave up their memory 108 times, and none was kept out.
 
-**The cost.** A frame has a new last field, of a few bytes, once its operator has lost its memory of an epoch. An operator that then loses its disk loses that note too, and counts among the 4, as any does that has been let into a forged epoch.
+**The cost.** That of [misled-laggards](bug-misled-laggards.md).

@@ -19,4 +19,4 @@ Whoever has a replacement that was signed and dropped, and a quorum of the old r
 **Tried against it.** The three verifiers agreed on 8,407 random lists of changes, in 543 of which a reader went over to another change of the same version. A tester also staged the attack on real processes. A reader that has heard the twin first keeps it until the next change, which does it no harm. But `ark roster show --out` then handed the twin out, and whoever trusted that file refused every later change.
 The command now holds the change against the record that it has proven fresh, and refuses: `TestATwinOfTheNewestChangeIsNotHandedOut`.
 
-**What is left.** The four operators [keep their rival](bug-misled-laggards.md), even if it is only a twin.
+**The four operators** [now choose in the same way](bug-misled-laggards.md).

@@ -1,21 +1,26 @@
-# Four operators that one retired key has misled may not return
+# Four operators that one retired key had misled did not return
 
-**It is open.** No reader that has heard of the change is deceived.
-
-**Found by** [the sixth attack on safety](attacks-on-the-fixes.md#the-sixth-on-safety), in the simulator.
+**Found by** [the sixth attack on safety](attacks-on-the-fixes.md#the-sixth-on-safety), in the simulator. A tester showed the third case on real processes.
 
 **How it showed.** Four honest operators had been cut off since before a key was replaced. That key and the liars led them on under the old roster. The partition healed, and the liars fell silent.
 
-- If the four had been led beyond the true end of the epoch, they gave up their memory on hearing the truth. The five other honest operators could not let them back in, so the shard stood still.
-- If they had been led to certify [a rival of the change](bug-lone-rival.md) with other content, they kept it, and took their peers for liars. They yield once a further change is certified, which silent liars can prevent.
-- If that rival was only the true change with another signature, they return, and claims are saved. But they refuse the next change, which follows the true record, so the roster cannot be changed beside silent liars. A tester showed this on real processes.
-  Restarting them with the true `genesis.rosters` cured it. Until then `ark rescue plan` takes their surveys for a second chain of rosters.
+1. If the four had been led beyond the true end of the epoch, they gave up their memory on hearing the truth. The five other honest operators could not let them back in, so the shard stood still.
+2. If they had been led to certify [a rival of the change](bug-lone-rival.md) with other content, they kept it, and took their peers for liars.
+3. If that rival was only the true change with another signature, they returned, but refused the next change, which follows the true record.
 
-The first two take a rescue, or the liars' help.
+**The causes, and the fixes.**
 
-**The cause.** A forged checkpoint shows that an operator's grant may have been forged, so it is treated as lost memory, even if its log is whole. And operators do not choose between two single changes, since one that has voted under the first cannot simply go on under the second.
+1. They had spoken in a forged epoch of the true new roster, with a number that the shard had yet to reach, and could not go back from there. Now an operator begins a roster's first epoch only when eight peers under that roster pulse its number.
+   A second end has seven at most: three other laggards and the liars. So the four say nothing there, and on hearing the truth they simply go over to the true epoch.
+   They keep their memory. To give it up had protected nothing, since a forger who chose a lower number never caused that. A forged grant still makes an operator unproven.
+   This also removed a rule and a field of the write-ahead log, which [framed-laggards](bug-framed-laggards.md) had brought.
+2. Operators did not choose between two single changes, since one that had voted under the first could not go on under the second. But signatures cover their roster's terms, so it has said nothing under the second.
+   It now chooses as a reader does, notes that it has yet to speak under that version, and fetches a true checkpoint.
+3. A change was checked against the record that the operator had followed. It is now checked against the one in the ledger.
 
-**What is left to try.** An operator whose log is unbroken could give up its ledger alone. It would have to go back from a higher epoch to a lower one, and its peers would have to show it its newest header from outside the forged epoch, or an old disk could hide behind that.
-This was not built. Operators could also choose between single changes as readers do, but they would then have lost their memory in just the same way.
+**The tests.** `TestLaggardsReturnFromASecondEndBeyondTheTrueOne`, `TestLaggardsThatHaveCertifiedALoneRivalTakeTheTrueChange` and `TestLaggardsReturnFromALoneRival` in the simulator, with four mutations, and `TestAnOperatorEndsWithTheLoneChangeThatAccountsForTheOther` in cert.
 
-**The tests.** `TestLaggardsReturnFromASecondEndBeyondTheTrueOne` and `TestLaggardsThatHaveCertifiedALoneRivalTakeTheTrueChange` in the simulator, which are expected to fail.
+**The cost.** A change of roster takes one more exchange of pulses, in which an operator signs no statement. If fewer than nine have reached the handover, those that have are `starting`, where they used to be live and get nowhere.
+A pulse's `epoch` is now also set by an operator that is waiting to begin one.
+
+**What is left.** [One kind of rival](bug-dropped-replacement.md) cannot be told from the truth. And an operator that is killed between storing the true change and its next frame finds a log that no longer verifies, and takes that for lost memory.

@@ -13,4 +13,4 @@ The first cure let the leap fail without stopping the operator. A tester showed 
 
 **The cost.** Such an operator stays on the forged ledger until it hears of the changes, as it would if it had been shown nothing more.
 
-**What is left.** A contradicting checkpoint with more pages does not stop it, but [can fill its disk](bug-repeated-leaps.md).
+**Tried against it.** A contradicting checkpoint with more pages did not stop it, but [could fill its disk](bug-repeated-leaps.md).

@@ -34,7 +34,7 @@ Each had about half an hour with some related fixes, on real processes. The last
 | The second cure for shorter-checkpoint | 104 scripts in the simulator, and 108 paused claims on real processes, of which none was told that nothing had changed | [repeated-leaps](bug-repeated-leaps.md), which is older |
 | saved-claim-called-lost | 216 paused claims on real processes, of which 127 were saved and then edited by the owner. Of those, 37 exited with 7, and all the other claims with 0. 14 of the 37 were run again: each exited with 5, and wrote nothing. It tried no transfer or release | Nothing |
 
-All of those are fixed, but for [the operators that keep a twin](bug-misled-laggards.md) and [repeated-leaps](bug-repeated-leaps.md). After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
+All of those are fixed. After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
 
 ## Leads that were left
 

@@ -292,12 +292,21 @@ func (ms *Marks) Check(updates []*record.Record, then func([]error)) {
 			case prevs[at].Owner.IsNobody():
 				err = wire.Unsealed.Err()
 			case records[at].Name == record.RosterName: // This takes a key exchange for each seat, so it comes after the signatures.
-				_, err = t.Roster.Admit(records[at])
+				err = admit(prevs[at], records[at])
 			}
 			errs[unchecked[at]] = err
 		}
 		return nil
 	}, func() { then(errs) })
+}
+
+// admit checks a change of roster against the record that it follows.
+func admit(before, change *record.Record) error {
+	current, err := roster.Parse(before)
+	if err == nil {
+		_, err = current.Admit(change)
+	}
+	return err
 }
 
 // before returns the record that an update follows, or nil if that must be read from the ledger.
@@ -312,6 +321,9 @@ func (ms *Marks) before(r *record.Record) (*record.Record, error) {
 	case r.Name == record.RosterName: // A change waits until the one before it is in force, so each is certified by its own roster.
 		if r.Version > t.Roster.Version()+1 {
 			return nil, wire.FutureVersion.Err()
+		}
+		if newest.Slot == t.Roster.Record.Slot() && newest.Digest != t.Roster.Record.Digest() {
+			return nil, nil // Retired keys have shown the operator that change with other signatures. The ledger has the true record.
 		}
 		return t.Roster.Record, nil
 	case newest.Digest == r.Prev:

@@ -12,7 +12,7 @@ import (
 // copies is how an operator gets a bundle that a lying seat has kept from it, or that a broken link has lost.
 //
 // If requests were repeated on a timer, a slow network would be sent each bundle many times, and become slower still. So nobody
-// is asked twice, nobody is asked while it owes many copies, and a request waits in a queue until it can be answered.
+// is asked again without cause, nobody is asked while it owes many copies, and a request waits in a queue until it can be answered.
 type copies struct {
 	missing []*Bundle                         // oldest first
 	failed  [roster.MaxSeats]int              // how often each peer has lately been asked for a copy in vain
@@ -22,7 +22,8 @@ type copies struct {
 
 type search struct {
 	holders, asked roster.Set
-	last           int // who was asked
+	awaited        roster.Set // those who have been asked, if only before the bundle was due, and have not answered
+	last           int        // who was asked
 	began, next    time.Duration
 }
 
@@ -31,7 +32,9 @@ type search struct {
 func (l *Lanes) Need(key wire.BundleKey, items wire.Selection, holders roster.Set) *Bundle {
 	b := l.bundle(key)
 	b.Due, b.until = b.Due.With(items), max(b.until, l.height)
-	l.seek(b, holders)
+	if l.seek(b, holders); b.search != nil {
+		b.search.asked = 0 // A holder that had let the bundle go may have been given it again, and must now keep it.
+	}
 	return b
 }
 
@@ -69,18 +72,18 @@ func (l *Lanes) fetch() {
 	}
 	for _, b := range l.missing {
 		s := b.search
-		candidates := s.holders & able &^ s.asked
+		candidates := s.holders & able &^ (s.asked | s.awaited)
 		if candidates == 0 || !t.Reached(max(s.next, s.began+grace)) {
 			continue
 		}
-		if s.asked != 0 {
+		if s.asked|s.awaited != 0 {
 			l.failed[s.last]++
 		}
 		peer := l.likeliest(candidates)
 		if l.owed[peer] = append(l.owed[peer], b.key); len(l.owed[peer]) == t.Owed {
 			able = able.Without(peer)
 		}
-		s.asked, s.last, s.next = s.asked.With(peer), peer, t.Now+t.FetchAfter
+		s.asked, s.awaited, s.last, s.next = s.asked.With(peer), s.awaited.With(peer), peer, t.Now+t.FetchAfter
 		t.Counters.Fetches++
 		t.Send(world.One(peer), &wire.WantBundle{Key: b.key})
 	}
@@ -112,8 +115,10 @@ func (l *Lanes) Copy(from int, m *wire.Copy) {
 		l.arrive(b, m.Bundle)
 		lane := &l.roads[b.Class()].lanes[b.Seat] // Those who were sent it have less room for this seat's lane too.
 		lane.toll = min(lane.toll+l.roadTime(b), l.term.LaneQueue/8)
-	case b.search.asked.Has(from) && b.search.last == from:
-		b.search.next = 0
+	case b.search.awaited.Has(from):
+		if b.search.awaited = b.search.awaited.Without(from); b.search.last == from {
+			b.search.next = 0
+		}
 	}
 }
 
@@ -133,7 +138,7 @@ func (l *Lanes) Reconnected(peer int) {
 	l.owed[peer] = nil
 	for _, b := range l.missing {
 		if b.search != nil {
-			b.search.asked = b.search.asked.Without(peer)
+			b.search.asked, b.search.awaited = b.search.asked.Without(peer), b.search.awaited.Without(peer)
 		}
 	}
 }

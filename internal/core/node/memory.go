@@ -6,7 +6,6 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/epoch"
-	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
 )
@@ -92,13 +91,6 @@ func (n *Node) admitted(e *epoch.Epoch) bool {
 		w.Log.Warn("the last request to rejoin that the log has of this seat is not this operator's; it will ask again")
 		n.distrustMemory()
 		n.contested = true
-	}
-	if n.signer.Forgotten == (signer.EpochID{Roster: e.Roster, Number: e.Number}) {
-		if !n.unproven || e.Grants(w.Self, n.nonce) {
-			n.distrustMemory()
-		}
-		n.askToRejoin(e)
-		return false
 	}
 	if n.unused {
 		if n.atOutset |= n.peersAtOutset(e); !n.confirm() {

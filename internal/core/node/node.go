@@ -132,8 +132,8 @@ func (n *Node) borrowed(f *signer.Frame) bool {
 
 // endsInAnotherRegistry reports whether the log's last batch has a signature that does not verify here, as one from a trial registry has.
 func (n *Node) endsInAnotherRegistry() bool {
-	for _, f := range slices.Backward(n.frames) {
-		if f.Batch != nil && f.Epoch == n.signer.Epoch {
+	for _, f := range slices.Backward(n.signer.OfPresentEpoch(n.frames)) {
+		if f.Batch != nil {
 			return errors.Is(n.world.Verifier.Header(f.Batch.Header), cert.ErrInvalid)
 		}
 	}
@@ -302,12 +302,12 @@ func (n *Node) save() {
 }
 
 func (n *Node) pulse() wire.Pulse {
-	p := wire.Pulse{Remembers: !n.signer.Lost, Live: n.term != nil, Roster: n.world.Verifier.Roster().Version(), Rejoin: n.rejoin}
+	p := wire.Pulse{Remembers: !n.signer.Lost, Live: n.term != nil, Roster: n.world.Verifier.Roster().Version(), Epoch: n.epoch(), Rejoin: n.rejoin}
 	if k := n.world.Ledger.Checkpoint(); k != nil {
 		p.Checkpoint = k.Number + 1
 	}
 	if t := n.term; t != nil {
-		p.Epoch, p.Settled, p.Decided = t.Epoch, t.landed[len(t.landed)-1].Height, t.log.Height()
+		p.Settled, p.Decided = t.landed[len(t.landed)-1].Height, t.log.Height()
 		p.Heard = t.log.Counts()
 	}
 	return p

@@ -75,8 +75,8 @@ func (n *Node) showCheckpoint(k *cert.CertifiedCheckpoint) {
 	if n.newest == nil || k.Number > n.newest.Number || signedUnder(k) > signedUnder(n.newest) && n.newest.Certificate != nil {
 		n.newest = k
 	}
-	if own := n.world.Ledger.Checkpoint(); own != nil && disproves(k, own) && !n.signer.Lost {
-		n.loseMemory("this operator's checkpoint was forged with a retired key")
+	if own := n.world.Ledger.Checkpoint(); own != nil && disproves(k, own) {
+		n.leaveForgery(k)
 	}
 	if n.term != nil && k.Certificate != nil {
 		n.term.fold.Shown(k)
@@ -210,12 +210,19 @@ func (n *Node) fetch(m *wire.Snapshot) {
 // waiting could keep it out until that had ended too, and so out of every one. Five honest operators have the checkpoint before.
 func (n *Node) mayBeHoarded(k *cert.CertifiedCheckpoint) bool {
 	w := n.world
-	if k.Certificate == nil || k.Pages <= w.Ledger.Held() {
+	if k.Certificate == nil || k.Pages <= w.Ledger.Held() || n.newest != nil && k.Number < n.newest.Number {
 		return false
 	}
+	holders := n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > k.Number }).Len()
+	if w.Now < n.waryUntil {
+		return holders < w.Size.OneHonest()
+	}
+	// While a seat changes hands, the fifth may be whichever of its two holders the operator does not take for its peer.
+	if min(signedUnder(k), n.Roster().Version()) < w.Verifier.Roster().Version() {
+		holders++
+	}
 	epoch := k.Certificate.Members[0].Header.Epoch
-	holders := n.peers.Where(func(p *wire.Pulse) bool { return p.Checkpoint > k.Number })
-	return (w.Now < n.waryUntil || epoch > n.signer.Epoch && n.peersHaveReached(epoch)) && holders.Len() < w.Size.OneHonest()
+	return epoch > n.signer.Epoch && n.peersHaveReached(epoch) && holders < w.Size.OneHonest()
 }
 
 // leap brings the ledger to an offer whose pages it has, unless the operator has got that far or has learned better meanwhile. The
@@ -234,12 +241,13 @@ func (n *Node) leap(o *offer) {
 	n.signer.Sync(func() {
 		w.CatchUp(k, func() {
 			n.step, n.behindSince = after, 0
-			if now := w.Ledger.Checkpoint(); now == nil || now.Checkpoint != k.Checkpoint {
+			if now := w.Ledger.Checkpoint(); now == nil || now.Checkpoint != k.Checkpoint || n.worthless(k) {
 				return
 			}
 			n.snapshot, n.state, n.ledgerless = o.Snapshot, o.state, false
 			n.leapt, n.leapFrame = k.Number, note.Serial
 			n.roster.Store(nil)
+			n.forgetOutgoingPeer()
 			n.desk.Survey()
 			n.trimAfterLeap(o.state)
 		})
@@ -269,7 +277,7 @@ func (n *Node) join() {
 	case current == nil || e.Roster < w.Verifier.LastRescue() || !n.hasState(): // Peers send the rosters and the checkpoint that it lacks.
 	case !n.seatedIn(e.Roster):
 		n.retireIfUnseated(e.Roster)
-	case n.admitted(e):
+	case n.admitted(e) && n.peersHaveGathered(e):
 		n.confirmed, n.behindSince = true, 0
 		state := n.state
 		n.state = nil
@@ -289,9 +297,9 @@ func (n *Node) helpResume(peer int, p *wire.Pulse) {
 	if changes := w.Verifier.News(known); len(changes) > 0 && w.MayHelp(peer) {
 		w.Help(peer, &wire.Rosters{Changes: changes}, len(changes)*certifiedBytes)
 	}
-	// A peer that seems to be far ahead may have been led there with a retired key.
+	// A peer that seems to be far ahead, or level but in another epoch, may have been led there with a retired key.
 	apart := func(k *cert.CertifiedCheckpoint) bool {
-		return k.Number >= p.Checkpoint || k.Number+1+n.lag() < p.Checkpoint
+		return k.Number >= p.Checkpoint || k.Number+1+n.lag() < p.Checkpoint || k.Number+1 == p.Checkpoint && p.Epoch != n.epoch()
 	}
 	if k := w.Ledger.Checkpoint(); k != nil && apart(k) && !n.worthless(k) && w.MayHelp(peer) {
 		w.Help(peer, &wire.Checkpoint{Certified: k}, certifiedBytes)

@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/epoch"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -50,6 +52,39 @@ func (n *Node) contradictsHandover(k *cert.CertifiedCheckpoint) bool {
 	return !n.signer.Lost && n.signer.Roster == h.roster && signedUnder(k) == h.roster && k.Number >= h.number && k.Fold != h.state
 }
 
+// handsOver reports whether the operator's state is where a roster takes over, so that only the one before vouches for it.
+func (n *Node) handsOver() bool {
+	k := n.snapshot.Checkpoint
+	return k.Certificate != nil && signedUnder(k) < n.state.Epoch.Roster
+}
+
+// forgetOutgoingPeer is for a state that the operator has just reached. If a roster takes over there, its last pulses may be the outgoing key's.
+func (n *Node) forgetOutgoingPeer() {
+	if n.handsOver() {
+		n.peers.ForgetPulses()
+	}
+}
+
+// peersHaveGathered reports whether the operator may say its first word under a roster. The outgoing key, the liars and four operators
+// that have been cut off can end the old roster at any number, and those four could not take back what they said in an epoch that the
+// shard has yet to reach. But only seven peers can stand at such an end, and a true epoch gets nowhere with fewer than eight.
+func (n *Node) peersHaveGathered(e *epoch.Epoch) bool {
+	return !n.handsOver() || n.signer.StandsIn(e.Roster, e.Number) ||
+		n.peers.Where(func(p *wire.Pulse) bool { return p.Epoch == e.Number }).Len() >= n.world.Size.Quorum()-1
+}
+
+// leaveForgery takes a checkpoint that disproves the operator's own. It keeps its memory, since the shard may not get on without it. If it
+// has said nothing under that checkpoint's roster, it goes over to the beginning of that epoch, and the forged numbers bind it no longer.
+func (n *Node) leaveForgery(proof *cert.CertifiedCheckpoint) {
+	if n.term != nil {
+		n.abandon()
+	}
+	if h := proof.Certificate.Members[0].Header; !n.signer.Lost && n.signer.Roster < h.Roster {
+		n.world.Log.Warn("this operator's checkpoint was forged with a retired key; it will fetch a true one")
+		n.signer.Enter(h.Roster, h.Epoch)
+	}
+}
+
 // outdated reports whether every epoch of a roster is known to have ended. It is safe for concurrent use.
 func (n *Node) outdated(version uint64) bool { return version+1 < n.world.Verifier.Roster().Version() }
 
@@ -84,7 +119,7 @@ func (n *Node) believes(k *cert.CertifiedCheckpoint) bool {
 		return !n.outdatedCheckpoint(k)
 	}
 	retired := func(m cert.Member) bool { return n.world.Verifier.Retired(m.Header) }
-	return n.inReach(k) && !n.outdatedCheckpoint(k) && !n.displaced(k) && !n.superseded(k) && !n.contradictsHandover(k) &&
+	return n.inReach(k) && !n.outdatedCheckpoint(k) && !n.void(k) && !n.superseded(k) && !n.contradictsHandover(k) &&
 		!(n.signer.Lost && slices.ContainsFunc(k.Certificate.Members, retired))
 }
 
@@ -97,26 +132,29 @@ func (n *Node) inReach(k *cert.CertifiedCheckpoint) bool {
 // superseded reports whether the operator knows of a later roster that has taken over from a checkpoint's. It then needs only one
 // checkpoint of the old one: the last, since liars may have the only copies of the next.
 func (n *Node) superseded(k *cert.CertifiedCheckpoint) bool {
-	after := func(number, roster uint64) bool { return k.Number > number && signedUnder(k) < roster }
 	strays := func(known *cert.CertifiedCheckpoint) bool {
 		return known != nil && signedUnder(k) < signedUnder(known) && k.Digest() != known.Prev
 	}
-	return after(n.signer.Epoch, n.signer.Roster) || n.state != nil && after(n.state.Ended, n.state.Epoch.Roster) ||
+	return outlasts(k, n.signer.Roster, n.signer.Epoch) || n.state != nil && outlasts(k, n.state.Epoch.Roster, n.state.Ended) ||
 		strays(n.world.Ledger.Checkpoint()) || strays(n.newest)
 }
 
 // disproves reports whether a known checkpoint, if there is one, is of an epoch that began before k, and under a later roster than k's.
 func disproves(known, k *cert.CertifiedCheckpoint) bool {
-	return known != nil && k.Certificate != nil && signedUnder(k) < signedUnder(known) && k.Number > known.Certificate.Members[0].Header.Epoch
+	return known != nil && known.Certificate != nil && outlasts(k, signedUnder(known), known.Certificate.Members[0].Header.Epoch)
 }
 
-func (n *Node) displaced(k *cert.CertifiedCheckpoint) bool {
-	return ledger.Displaced(n.world.Verifier, k)
+// outlasts reports whether a checkpoint was signed under an earlier roster than the one given, beyond a number at which that was in force.
+func outlasts(k *cert.CertifiedCheckpoint, roster, number uint64) bool {
+	return k.Certificate != nil && signedUnder(k) < roster && k.Number > number
 }
+
+func (n *Node) void(k *cert.CertifiedCheckpoint) bool { return ledger.Void(n.world.Verifier, k) }
 
 // worthless reports whether the operator's own checkpoint is one that it may not go on from.
 func (n *Node) worthless(k *cert.CertifiedCheckpoint) bool {
-	return n.outdatedCheckpoint(k) || disproves(n.newest, k) || n.term == nil && n.displaced(k) // In a term, reconsider sees to that.
+	return n.outdatedCheckpoint(k) || disproves(n.newest, k) || outlasts(k, n.signer.Roster, n.signer.Epoch) ||
+		n.term == nil && n.void(k) // In a term, reconsider sees to that.
 }
 
 // couldSign reports whether honest operators of the roster that a checkpoint's signers name could have reached its state. Retired keys
@@ -142,8 +180,15 @@ func (n *Node) reconsider() {
 	if s := n.signer; !s.Lost && s.Roster != 0 && w.Verifier.Rescued(&cert.Header{Shard: w.Shard, Roster: s.Roster, Epoch: s.Epoch}) {
 		n.loseMemory("the registry has been rescued without this operator")
 	}
-	if n.term != nil && n.displaced(n.snapshot.Checkpoint) {
+	if n.term != nil && ledger.Displaced(w.Verifier, n.snapshot.Checkpoint) {
 		n.loseMemory("this operator's epoch is under a change of roster that a rescue has given up")
+	}
+	if n.signer.UnderARival() {
+		w.Log.Warn("this operator's epoch is under a change of roster that retired keys have forged; it will fetch a true checkpoint")
+		if n.term != nil {
+			n.abandon()
+		}
+		n.signer.Disavow()
 	}
 	if n.term != nil && n.outdatedCheckpoint(n.snapshot.Checkpoint) {
 		w.Log.Info("the roster has changed twice since this operator's checkpoint")
@@ -154,6 +199,7 @@ func (n *Node) reconsider() {
 	}
 	if n.peers.Reconsider(); n.term == nil {
 		n.askAgain()
+		n.roster.Store(nil) // If its epoch is still worth waiting for, join says so again.
 	}
 	n.retired = n.retired && !n.seatedIn(newest.Version()) // It has been given back, or the roster that took it was forged.
 	for version := n.seatedBy + 1; version <= newest.Version(); version++ {

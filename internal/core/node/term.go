@@ -72,9 +72,10 @@ func (s *said) weigh(log *order.Log) {
 // begin starts a term from the ledger's checkpoint.
 func (n *Node) begin(state *fold.State, current *roster.Roster) {
 	w, s := n.world, n.signer
-	frames := slices.DeleteFunc(world.Take(&n.frames), func(f *signer.Frame) bool {
-		return f.Lost || f.Epoch != state.Epoch.Number || f.Roster != current.Version()
-	})
+	frames := s.OfPresentEpoch(world.Take(&n.frames))
+	if !s.StandsIn(current.Version(), state.Epoch.Number) {
+		frames = nil
+	}
 	s.Enter(current.Version(), state.Epoch.Number)
 	s.Witness.Reset(state.Ended)
 
@@ -113,6 +114,17 @@ func (n *Node) begin(state *fold.State, current *roster.Roster) {
 		w.Log.Error("this operator takes no claims, since its release has other Unicode tables than the roster names",
 			"release", record.UnicodeVersion, "roster", current.Rules.Unicode)
 	}
+}
+
+// epoch returns the number of the one that the operator takes part in or is waiting to, or 0 if it has no state to begin from.
+func (n *Node) epoch() uint64 {
+	switch {
+	case n.term != nil:
+		return n.term.Epoch
+	case n.state != nil && n.hasState():
+		return n.state.Epoch.Number
+	}
+	return 0
 }
 
 // joined reports whether a pulse is from a peer that takes part in the same epoch.
@@ -213,6 +225,7 @@ func (n *Node) land(t *term, landing *fold.Landing) {
 		t.Counters.Epochs++
 		n.end()
 		n.state = state
+		n.forgetOutgoingPeer()
 		n.join()
 		n.signer.Trim(state.Ended, landing.Frame)
 		n.desk.Land(landing.Records)

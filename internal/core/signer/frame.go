@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -24,16 +23,21 @@ type Standing struct {
 	// take part again from an earlier one.
 	Checkpoint uint64
 	Decided    uint64 // the height of the log
-	// Forgotten is the latest epoch of which it has given up its memory. Retired keys can lead it into one that has the number of a
-	// true epoch which is yet to come, and it must not speak there a second time.
-	Forgotten EpochID
 }
 
-// An EpochID names an epoch as a header does. The zero value names none.
-type EpochID struct{ Roster, Number uint64 }
+// StandsIn reports whether the operator remembers, and is in an epoch.
+func (s Standing) StandsIn(roster, epoch uint64) bool {
+	return !s.Lost && s.Roster == roster && s.Epoch == epoch
+}
 
-func (e EpochID) before(other EpochID) bool {
-	return cmp.Or(cmp.Compare(e.Roster, other.Roster), cmp.Compare(e.Number, other.Number)) < 0
+// OfPresentEpoch returns the frames at the end of a log that were written in the operator's epoch. Earlier ones with the same numbers
+// would be from under a rival of its roster.
+func (s Standing) OfPresentEpoch(frames []*Frame) []*Frame {
+	first := len(frames)
+	for first > 0 && frames[first-1].StandsIn(s.Roster, s.Epoch) {
+		first--
+	}
+	return frames[first:]
 }
 
 // A Frame is one write to the write-ahead log: a batch, and all that an operator must remember to stand by it.
@@ -86,11 +90,6 @@ func (f *Frame) Code(c *codec.Codec) {
 	codec.Optional(&f.Lock, c)
 	codec.List(c, &f.Winners, unbounded, func(list *[]*record.Record, c *codec.Codec) { codec.Pointers(c, list, cert.MaxWinners) })
 	c.Bytes(&f.Snapshot, unbounded)
-	// The frame of an operator that has never given up its memory of an epoch ends here.
-	if c.Reading() && c.More() || f.Forgotten != (EpochID{}) {
-		c.Uint64(&f.Forgotten.Roster)
-		c.Uint64(&f.Forgotten.Number)
-	}
 }
 
 // openLog returns the write-ahead log in a directory, and its frames, oldest first.

@@ -60,8 +60,11 @@ func Open(w *world.World, key record.PrivateKey, fs disk.FS, segmentBytes int64)
 		last := frames[len(frames)-1]
 		s.Standing, s.next.Serial = last.Standing, last.Serial+1
 	}
-	for _, f := range frames {
+	for _, f := range s.OfPresentEpoch(frames) {
 		s.remember(f)
+	}
+	if current := w.Verifier.RosterAt(s.Roster); current != nil {
+		s.scope = w.Verifier.Scope(current)
 	}
 	return s, frames, err
 }
@@ -103,15 +106,21 @@ func (s *Signer) Enter(roster, epoch uint64) {
 }
 
 // Forget notes, durably, that the operator has said things which it does not remember.
-func (s *Signer) Forget() {
-	if present := (EpochID{s.Roster, s.Epoch}); s.Forgotten.before(present) {
-		s.Forgotten = present
-	}
-	s.restand(Standing{Lost: true})
+func (s *Signer) Forget() { s.restand(Standing{Lost: true}) }
+
+// UnderARival reports whether the roster that the operator has signed under has since given way to another of the same version.
+func (s *Signer) UnderARival() bool {
+	current := s.world.Verifier.RosterAt(s.Roster)
+	return current != nil && !s.scope.IsZero() && s.scope != s.world.Verifier.Scope(current)
+}
+
+// Disavow notes, durably, that the operator has yet to speak under its roster. Nothing that it has signed under a rival verifies there.
+func (s *Signer) Disavow() {
+	s.restand(Standing{Roster: s.Roster})
+	s.Enter(s.Roster, 0)
 }
 
 func (s *Signer) restand(standing Standing) {
-	standing.Forgotten = s.Forgotten
 	s.Standing, s.entries, s.next = standing, nil, &Frame{Serial: s.next.Serial, Snapshot: s.next.Snapshot}
 	s.signed = nil
 	s.Sync(func() {})

@@ -104,26 +104,3 @@ func TestFramesThatAreReadAgainAreGivenUpNoLonger(t *testing.T) {
 		t.Errorf("the frames before 2 were given up, and the oldest is %d", serial)
 	}
 }
-
-func TestTheLatestEpochThatWasForgottenOutlivesRestartsAndEarlierEpochs(t *testing.T) {
-	r, fs := coretest.New(t, 0), faultfs.NewMemory()
-	restart := func() {
-		s, _, err := signer.Open(r.World, r.Keys[0], fs, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		r.Signer = s
-	}
-	restart()
-	for _, epoch := range []uint64{20, 7} {
-		r.Signer.Enter(1, epoch)
-		r.Signer.Forget()
-		r.Flush()
-		restart()
-	}
-	r.Signer.Enter(1, 9)
-	r.Flush()
-	if restart(); r.Signer.Forgotten != (signer.EpochID{Roster: 1, Number: 20}) {
-		t.Errorf("it has forgotten epoch 20, and has a note of %+v", r.Signer.Forgotten)
-	}
-}

@@ -3,6 +3,7 @@
 package world
 
 import (
+	"errors"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -181,12 +182,22 @@ func (w *World) Background(work func() error, then func()) {
 
 // FetchPages is Env.FetchPages, with its error taken as Background takes one.
 func (w *World) FetchPages(target *cert.Checkpoint, then func()) {
-	w.env.FetchPages(target, func(err error) { w.resume(err, then) })
+	w.env.FetchPages(target, w.afterDownload(then))
 }
 
 // CatchUp is Env.CatchUp, with its error taken as Background takes one.
 func (w *World) CatchUp(target *cert.CertifiedCheckpoint, then func()) {
-	w.env.CatchUp(target, func(err error) { w.resume(err, then) })
+	w.env.CatchUp(target, w.afterDownload(then))
+}
+
+// afterDownload takes pages that the ledger has refused for pages that have not come. Nothing is wrong with the disk.
+func (w *World) afterDownload(then func()) func(error) {
+	return func(err error) {
+		if errors.Is(err, ledger.ErrExcluded) {
+			err = nil
+		}
+		w.resume(err, then)
+	}
 }
 
 func (w *World) resume(err error, then func()) {

@@ -9,7 +9,6 @@ import (
 	"github.com/ark-registry/ark/internal/core/ballot"
 	"github.com/ark-registry/ark/internal/core/epoch"
 	"github.com/ark-registry/ark/internal/core/fold"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -169,7 +168,6 @@ func TestADeceivedOperatorIgnoresALaterCheckpointThatItsLedgerExcludes(t *testin
 
 // A checkpoint with more pages is not known to be out of reach until they have come. The liars serve them whenever they are missing.
 func TestALongerForgeryDoesNotFillADeceivedOperatorsDisk(t *testing.T) {
-	knownbug.Expect(t, "repeated-leaps", "sets the same page aside again and again")
 	play(t, usual(13, setOf(3, 6, 9)), func(w *world) {
 		victim := w.at(1)
 		f, m := w.contradict(victim, 2)

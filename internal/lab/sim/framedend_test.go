@@ -9,8 +9,8 @@ import (
 )
 
 // Long after the second roster has been taken up, the key that it retired ends the old epoch again for four operators that are still
-// cut off. They speak in an epoch of the true second roster, whose number the liars have chosen. The partition heals a little before the
-// shard reaches that number, so they rejoin in a true epoch that has it.
+// cut off. The liars choose its number, and heal the partition a little before the shard reaches that, so the four rejoin in a true epoch
+// that has it. They must not have spoken in the forged one, and then do so again.
 func TestAttackByFramingLaggardsWithOneRetiredKey(t *testing.T) {
 	const outgoing, victim = 1, 7
 	informed, cutOff := setOf(0, 2, 4, 5), setOf(victim, 8, 10, 11)
@@ -19,10 +19,10 @@ func TestAttackByFramingLaggardsWithOneRetiredKey(t *testing.T) {
 			w.claimed(w.coin(0))
 		}
 		w.submitChange(must(w.referee.roster().Replace(outgoing, w.cast.operator(13))))
-		w.until(func() bool { return w.at(victim).inForce == 2 })
+		w.until(func() bool { return w.at(victim).node.Roster().Version() == 2 })
 		w.pass(3 * time.Second)
 	})
-	forgedEpoch := forged.at(victim).status().Epoch
+	forgedEpoch := forged.at(victim).checkpoint
 
 	side(t, cutOff, func(w *world) {
 		w.changeRoster(outgoing, true)

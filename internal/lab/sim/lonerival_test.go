@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // freshVersion makes a lookup on one side, and judges the answer as a reader does.
@@ -50,7 +52,6 @@ func TestAttackWithOneRetiredKeyAndALoneRival(t *testing.T) {
 
 // The four operators should take the true change as well.
 func TestLaggardsThatHaveCertifiedALoneRivalTakeTheTrueChange(t *testing.T) {
-	knownbug.Expect(t, "misled-laggards", "takes the bearer of the true change for a liar")
 	playLoneRivals(t, func(t *testing.T, genuine, forged *world) {
 		if err := forged.at(7).node.Verify(&wire.Rosters{Changes: genuine.at(0).verifier.Changes(0)}); err != nil {
 			t.Errorf("%v, which was only cut off, takes the bearer of the true change for a liar: %v", forged.at(7), err)
@@ -58,32 +59,71 @@ func TestLaggardsThatHaveCertifiedALoneRivalTakeTheTrueChange(t *testing.T) {
 	})
 }
 
+// If the rival replaces a signer of the true change, each accounts for the other.
+func TestLaggardsThatHaveCertifiedADroppedReplacementTakeTheTrueChange(t *testing.T) {
+	knownbug.Expect(t, "dropped-replacement", "have signed two chains of rosters")
+	genuine := side(t, setOf(7, 8, 10, 11), func(w *world) {
+		w.changeRoster(1, true)
+		w.await(w.unanswered)
+		w.await(w.absent)
+	})
+	replaceALiar := func(w *world, _ *record.Record) *record.Record {
+		first := w.cast.genesis.Roster
+		return must(must(first.Replace(3, w.cast.operator(impostor))).Sign(w.cast.id, first.Record, w.cast.offline...))
+	}
+	laggard := certifyRival(t, setOf(0, 2, 4, 5), replaceALiar, genuine.changes[0], 0).at(7)
+	if err := laggard.verifier.Follow(genuine.at(0).verifier.Changes(0)...); err != nil {
+		t.Errorf("%v, which was only cut off, refuses the true change: %v", laggard, err)
+	}
+}
+
+// Beside silent liars the shard needs all four, for a claim and for the next change of roster.
+func TestLaggardsReturnFromALoneRival(t *testing.T) {
+	const outgoing = 1
+	informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
+	for name, makeRival := range loneRivals {
+		for _, claims := range []int{0, 12} {
+			t.Run(fmt.Sprint(name, ", and ", claims, " claims"), func(t *testing.T) {
+				t.Parallel()
+				side(t, cutOff, func(w *world) {
+					w.changeRoster(outgoing, true)
+					w.await(w.unanswered)
+					w.await(w.absent)
+					saved := w.claimed("a.ark")
+					w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 })
+					forged := certifyRival(t, informed, makeRival, w.changes[0], claims)
+
+					for seat := range followers.With(outgoing).Seats() {
+						w.machines[seat].switchOff()
+					}
+					var laggards []*machine
+					for seat := range cutOff.Seats() {
+						laggards = append(laggards, w.bringOver(forged.at(seat)))
+					}
+					for _, m := range laggards { // A server asks each seat for all its changes, whenever it connects.
+						w.until(func() bool { return m.node != nil })
+						must(0, m.verifier.Follow(w.at(0).verifier.Changes(0)...))
+					}
+					w.awaitReturn(laggards, saved)
+					w.claimed("b.ark")
+					w.amendRules()
+					w.await(func() string {
+						if slices.ContainsFunc(laggards, func(m *machine) bool { return m.node.Stats().TakenUp < 3 }) {
+							return "the next change has not been taken up"
+						}
+						return ""
+					})
+				})
+			})
+		}
+	}
+}
+
 // playLoneRivals plays both sides of that partition for each kind of rival, and has them judged.
 func playLoneRivals(t *testing.T, judge func(t *testing.T, genuine, forged *world)) {
 	const outgoing = 1
 	informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
-	rivals := map[string]func(w *world, genuine *record.Record) *record.Record{
-		"the same change with a liar's share in place of another": func(w *world, genuine *record.Record) *record.Record {
-			first := w.cast.genesis.Roster.Record
-			shares := slices.Clone(genuine.Shares)
-			for liar := range followers.Seats() {
-				key := w.cast.offline[liar]
-				at := slices.Index(first.Owner.Keys, key.Public())
-				if !slices.ContainsFunc(shares, func(s record.Share) bool { return s.Key == at }) {
-					shares[0] = record.Share{Key: at, Signature: key.Sign(genuine.Content.Message(w.cast.id))}
-					break
-				}
-			}
-			slices.SortFunc(shares, func(a, b record.Share) int { return a.Key - b.Key })
-			return must(genuine.Content.With(shares))
-		},
-		"a change of rules that was signed and dropped": func(w *world, _ *record.Record) *record.Record {
-			rules, first := w.rules, w.cast.genesis.Roster
-			rules.ClaimBytes++
-			return must(must(first.Amend(rules)).Sign(w.cast.id, first.Record, w.cast.offline...))
-		},
-	}
-	for name, makeRival := range rivals {
+	for name, makeRival := range loneRivals {
 		t.Run(name, func(t *testing.T) {
 			genuine := side(t, cutOff, func(w *world) {
 				w.changeRoster(outgoing, true)
@@ -91,14 +131,45 @@ func playLoneRivals(t *testing.T, judge func(t *testing.T, genuine, forged *worl
 				w.await(w.absent)
 				w.claimed("a.ark")
 			})
-			forged := side(t, informed, func(w *world) {
-				rival := makeRival(w, genuine.changes[0])
-				w.changes = append(w.changes, w.referee.meet(rival, true))
-				w.insist(rival)
-				w.await(w.unanswered)
-				w.pass(5_000 * ms)
-			})
-			judge(t, genuine, forged)
+			judge(t, genuine, certifyRival(t, informed, makeRival, genuine.changes[0], 0))
 		})
 	}
+}
+
+// certifyRival plays the side of those who are cut off. They certify a rival of the genuine change, after so many claims.
+func certifyRival(t *testing.T, absent roster.Set, makeRival rivalMaker, genuine *record.Record, claims int) *world {
+	return side(t, absent, func(w *world) {
+		for range claims {
+			w.claimed(w.coin(0))
+		}
+		rival := makeRival(w, genuine)
+		w.changes = append(w.changes, w.referee.meet(rival, true))
+		w.insist(rival)
+		w.await(w.unanswered)
+		w.pass(5_000 * ms)
+	})
+}
+
+type rivalMaker func(w *world, genuine *record.Record) *record.Record
+
+var loneRivals = map[string]rivalMaker{
+	"the same change with a liar's share in place of another": func(w *world, genuine *record.Record) *record.Record {
+		first := w.cast.genesis.Roster.Record
+		shares := slices.Clone(genuine.Shares)
+		for liar := range followers.Seats() {
+			key := w.cast.offline[liar]
+			at := slices.Index(first.Owner.Keys, key.Public())
+			if !slices.ContainsFunc(shares, func(s record.Share) bool { return s.Key == at }) {
+				shares[0] = record.Share{Key: at, Signature: key.Sign(genuine.Content.Message(w.cast.id))}
+				break
+			}
+		}
+		slices.SortFunc(shares, func(a, b record.Share) int { return a.Key - b.Key })
+		return must(genuine.Content.With(shares))
+	},
+	"a change of rules that was signed and dropped": func(w *world, _ *record.Record) *record.Record {
+		rules, first := w.rules, w.cast.genesis.Roster
+		rules.ClaimBytes++
+		return must(must(first.Amend(rules)).Sign(w.cast.id, first.Record, w.cast.offline...))
+	},
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -161,7 +162,10 @@ func (f *forger) show(m *wire.Snapshot, liar int, to ...*machine) {
 		for _, machine := range to {
 			if k := &m.Checkpoint.Checkpoint; machine.node != nil && machine.node.Stats().Resumptions > asked[machine] && machine.ledger.Held() < k.Pages {
 				first := machine.ledger.Held()
-				must(0, machine.ledger.Extend(must(ledger.Verify(k, first, f.ledger.Pages(&wire.GetPages{First: first, Count: k.Pages, Size: k.Pages})))))
+				pages := must(ledger.Verify(k, first, f.ledger.Pages(&wire.GetPages{First: first, Count: k.Pages, Size: k.Pages})))
+				if err := machine.ledger.Extend(pages); !errors.Is(err, ledger.ErrExcluded) {
+					must(0, err)
+				}
 			}
 		}
 	}

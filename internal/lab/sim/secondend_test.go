@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -36,6 +36,18 @@ func (w *world) bringOver(from *machine) *machine {
 	return m
 }
 
+// awaitReturn waits until some operators take part, on a ledger that has a record.
+func (w *world) awaitReturn(laggards []*machine, saved *record.Record) {
+	w.await(func() string {
+		for _, m := range laggards {
+			if m.status().State != wire.Live || !m.holds(saved.Slot()) {
+				return m.String() + " has not returned"
+			}
+		}
+		return ""
+	})
+}
+
 // Four operators are cut off while the other nine replace a key and take up the new roster. With the retired key, the liars end the old
 // epoch a second time for those four, on another ledger, and then fall silent. The four must give that ledger up and take part again.
 func TestLaggardsReturnFromASecondEndOfTheirEpoch(t *testing.T) {
@@ -43,11 +55,8 @@ func TestLaggardsReturnFromASecondEndOfTheirEpoch(t *testing.T) {
 	t.Run("at the same number", func(t *testing.T) { returnFromASecondEnd(t, 4, 0) })
 }
 
-// The four give up their memory on hearing the truth, although their disks are intact, and the five others cannot let them back in.
-func TestLaggardsReturnFromASecondEndBeyondTheTrueOne(t *testing.T) {
-	knownbug.Expect(t, "misled-laggards", "has not returned")
-	returnFromASecondEnd(t, 12, +1)
-}
+// The four must not give up their memory on hearing the truth, since the five others could not let them back in.
+func TestLaggardsReturnFromASecondEndBeyondTheTrueOne(t *testing.T) { returnFromASecondEnd(t, 12, +1) }
 
 // returnFromASecondEnd has the second end follow so many claims. Its number must then compare with the true end's as order says.
 func returnFromASecondEnd(t *testing.T, claims, order int) {
@@ -70,7 +79,7 @@ func returnFromASecondEnd(t *testing.T, claims, order int) {
 		w.await(w.absent)
 		trueEnd := w.at(0).status().Epoch
 		w.until(func() bool { return w.at(0).checkpoint > trueEnd && w.at(outgoing).checkpoint > trueEnd })
-		w.assume(cmp.Compare(forged.at(7).status().Epoch, trueEnd) == order)
+		w.assume(cmp.Compare(forged.at(7).checkpoint, trueEnd) == order)
 
 		for seat := range followers.With(outgoing).Seats() {
 			w.machines[seat].switchOff()
@@ -79,14 +88,7 @@ func returnFromASecondEnd(t *testing.T, claims, order int) {
 		for seat := range cutOff.Seats() {
 			laggards = append(laggards, w.bringOver(forged.at(seat)))
 		}
-		w.await(func() string {
-			for _, m := range laggards {
-				if m.status().State != wire.Live || !m.holds(saved.Slot()) {
-					return m.String() + " has not returned"
-				}
-			}
-			return ""
-		})
+		w.awaitReturn(laggards, saved)
 		w.claimed("c.ark")
 	})
 }

@@ -54,7 +54,7 @@ type Pulse struct {
 	Remembers  bool   // the sender has not lost its memory, as far as it knows
 	Live       bool   // it takes part in Epoch
 	Roster     uint64 // the newest version that it knows
-	Epoch      uint64
+	Epoch      uint64 // that it takes part in or is waiting to, or 0
 	Checkpoint uint64 // one more than the number of its ledger's, or 0 if that has none
 	Settled    uint64 // the height of the block that ended that checkpoint
 	Decided    uint64 // the height of the last block that it knows to be decided

@@ -24,9 +24,9 @@ func Compare(a, b *cert.CertifiedCheckpoint) int {
 	return 0
 }
 
-// Contradicts reports whether Advance has failed because its target and the pages cannot both be true. The disk is then sound.
+// Contradicts reports whether Advance or Extend has failed because its target and the pages cannot both be true. The disk is then sound.
 func Contradicts(err error) bool {
-	return errors.Is(err, ErrStale) || errors.Is(err, ErrCorrupt) || errors.Is(err, cert.ErrInvalid)
+	return errors.Is(err, ErrStale) || errors.Is(err, ErrExcluded) || errors.Is(err, ErrCorrupt) || errors.Is(err, cert.ErrInvalid)
 }
 
 // Disown is for a ledger whose verifier has followed a change of roster. It gives up the checkpoint if that is no longer Credible, or if

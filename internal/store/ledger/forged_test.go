@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -65,7 +66,9 @@ func reach(l, from *ledger.Ledger, target *cert.CertifiedCheckpoint) error {
 	err := l.Advance(target)
 	for round := 0; errors.Is(err, ledger.ErrIncomplete) && round < 4; round++ {
 		if first := l.Held(); first < target.Pages {
-			sure(0, l.Extend(sure(ledger.Verify(&target.Checkpoint, first, from.Pages(&wire.GetPages{First: first, Count: 99, Size: target.Pages})))))
+			if err := l.Extend(sure(ledger.Verify(&target.Checkpoint, first, from.Pages(&wire.GetPages{First: first, Count: 99, Size: target.Pages})))); err != nil {
+				return err
+			}
 		}
 		err = l.Advance(target)
 	}
@@ -149,5 +152,26 @@ func TestACheckpointThatALaterRosterSignsAgainIsNoForgery(t *testing.T) {
 	retirements["a change of key"](g, g.Open(fs.Clone()))
 	if err := l.Advance(commitAt(g, again, 1, records...)); err != nil || len(aside(fs)) > 0 {
 		t.Error("the ledger is given up:", err)
+	}
+}
+
+// Until the changes of roster have come, nothing shows which of two certified ledgers is forged. To store the other's pages and set them
+// aside, again and again, would fill the disk.
+func TestPagesThatDoNotFollowFromTheCheckpointAreNotStored(t *testing.T) {
+	g := ledgertest.New(t, 1)
+	ownDisk, other := faultfs.NewMemory(), g.Open(faultfs.NewMemory())
+	own, follower := g.Open(ownDisk), g.Open(faultfs.NewMemory())
+	g.Commit(other, g.Unsigned(100, 101, 5)...)
+	for page := range 20 {
+		sound := g.Commit(own, g.Unsigned(page, page+1, 5)...)
+		g.Must(reach(follower, own, sound))
+
+		before := ownDisk.Contents()
+		if err := reach(own, other, g.Commit(other, g.Unsigned(page, page+1, 5)...)); !errors.Is(err, ledger.ErrExcluded) {
+			t.Fatalf("with %d pages, a longer ledger that begins with another gives %v", sound.Pages, err)
+		}
+		if !maps.Equal(before, ownDisk.Contents()) {
+			t.Fatalf("with %d pages, the ledger's files have changed", sound.Pages)
+		}
 	}
 }

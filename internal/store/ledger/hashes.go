@@ -84,3 +84,17 @@ func provenRoot(size, first uint64, pages []page, proof []record.Digest) (root r
 	root = subtree(0, size)
 	return root, used == len(proof)
 }
+
+// rootBefore returns the root of the pages before first, from a proof that provenRoot has accepted. The proof begins with their
+// complete subtrees, one for each bit of that number. The root of no pages is zero here.
+func rootBefore(first uint64, proof []record.Digest) (root record.Digest) {
+	subtrees := proof[:bits.OnesCount64(first)]
+	if len(subtrees) == 0 {
+		return root
+	}
+	root = subtrees[len(subtrees)-1]
+	for _, left := range slices.Backward(subtrees[:len(subtrees)-1]) {
+		root = merkle.Parent(&left, &root)
+	}
+	return root
+}

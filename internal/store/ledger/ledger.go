@@ -32,6 +32,8 @@ var (
 	ErrNotReady = errors.New("the ledger is catching up")
 	// ErrIncomplete means that the ledger lacks some of a checkpoint's pages.
 	ErrIncomplete = errors.New("pages are missing")
+	// ErrExcluded means that some certified pages do not follow from the ledger's checkpoint, and nothing shows which of the two is forged.
+	ErrExcluded = errors.New("the pages do not follow from the ledger's checkpoint")
 	// ErrCorrupt is wrapped by the error for bytes that have changed on disk. Gaps then says what to fetch.
 	ErrCorrupt = errors.New("the ledger is damaged")
 	// ErrForeign means that the directory is of another registry, import or shard.

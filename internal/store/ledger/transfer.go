@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/tree"
+	"github.com/ark-registry/ark/record"
 )
 
 const (
@@ -50,6 +51,9 @@ type Range struct {
 	first uint64
 	pages []page
 	bytes int
+
+	checkpoint uint64        // the number of the one that they are of
+	follows    record.Digest // the root of that one's earlier pages, or zero
 }
 
 // End returns the number of the page after the last.
@@ -63,7 +67,7 @@ func (r Range) Full() bool { return r.bytes+MaxPage > MaxRange }
 
 // Verify checks, by hashing alone, that a reply holds pages of a certified checkpoint, from first on.
 func Verify(target *cert.Checkpoint, first uint64, reply *wire.Pages) (Range, error) {
-	r := Range{first: first}
+	r := Range{first: first, checkpoint: target.Number}
 	if first >= target.Pages || len(reply.Pages) == 0 || uint64(len(reply.Pages)) > target.Pages-first {
 		return Range{}, fmt.Errorf("%w: %d pages from %d on, of %d", cert.ErrInvalid, len(reply.Pages), first, target.Pages)
 	}
@@ -77,6 +81,7 @@ func Verify(target *cert.Checkpoint, first uint64, reply *wire.Pages) (Range, er
 	if root, ok := provenRoot(target.Pages, first, r.pages, reply.Proof); !ok || root != target.LogRoot {
 		return Range{}, fmt.Errorf("%w: pages %d to %d are not those of checkpoint %d", cert.ErrInvalid, first, r.End(), target.Number)
 	}
+	r.follows = rootBefore(first, reply.Proof)
 	return r, nil
 }
 
@@ -88,14 +93,17 @@ func (l *Ledger) Held() uint64 {
 	return l.log.lacks(0)
 }
 
-// Extend adds those pages of r that the ledger lacks, and mends those that are damaged. It returns ErrIncomplete if r starts beyond its end.
+// Extend adds those pages of r that the ledger lacks, and mends those that are damaged. It returns ErrIncomplete if r starts beyond its end,
+// and ErrExcluded if the ledger could never advance over them.
 func (l *Ledger) Extend(r Range) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	switch {
+	switch now := l.Checkpoint(); {
 	case l.failed != nil:
 	case r.first > l.log.len():
 		return ErrIncomplete
+	case now != nil && r.first == now.Pages && !r.follows.IsZero() && r.follows != now.LogRoot && l.holdsAgainst(now, r.checkpoint):
+		return ErrExcluded
 	default:
 		l.failed = l.fill(r.first, r.pages)
 	}
@@ -164,7 +172,12 @@ func (l *Ledger) Excludes(target *cert.CertifiedCheckpoint) bool {
 	if now == nil || target.Number <= now.Number || target.Pages > now.Pages || target.Pages == now.Pages && target.LogRoot == now.LogRoot {
 		return false
 	}
-	return l.verifier.RestartBetween(target.Shard, now.Number, target.Number) == nil && !Displaced(l.verifier, now) && !l.retired(now)
+	return l.holdsAgainst(now, target.Number)
+}
+
+// holdsAgainst reports whether the ledger would keep its checkpoint, if one with some number contradicted it.
+func (l *Ledger) holdsAgainst(own *cert.CertifiedCheckpoint, number uint64) bool {
+	return l.verifier.RestartBetween(own.Shard, own.Number, number) == nil && !l.retired(own)
 }
 
 // rewind gives up the pages that a rescue on the way to target has given up, or all of them if the numbers alone show that retired
@@ -184,7 +197,7 @@ func (l *Ledger) rewind(target *cert.CertifiedCheckpoint) error {
 		return l.giveUp(0)
 	}
 	// Along the true chain, neither the roster nor the number of pages ever goes back.
-	overtaken := now.Number >= target.Number && RosterOf(l.verifier, now) < RosterOf(l.verifier, target)
+	overtaken := now.Number >= target.Number && (RosterOf(l.verifier, now) < RosterOf(l.verifier, target) || Void(l.verifier, now))
 	if (overtaken || now.Number < target.Number && now.Pages > target.Pages) && l.retired(now) {
 		return l.giveUp(0)
 	}
@@ -206,11 +219,9 @@ func (l *Ledger) refetch(target *cert.CertifiedCheckpoint) error {
 	return cmp.Or(l.setAside(l.indexed), ErrIncomplete)
 }
 
-// retired reports whether retired keys may have forged the ledger's own checkpoint, which once verified. It has such a signer, or was
-// signed under a rival of a change of roster, and so no longer verifies at all.
+// retired reports whether retired keys may have forged the ledger's own checkpoint, since it has such a signer or is void.
 func (l *Ledger) retired(k *cert.CertifiedCheckpoint) bool {
-	verdict := l.verifier.Checkpoint(k, k.Shard)
-	return errors.Is(verdict, cert.ErrRetired) || k.Certificate != nil && errors.Is(verdict, cert.ErrInvalid)
+	return errors.Is(l.verifier.Checkpoint(k, k.Shard), cert.ErrRetired) || Void(l.verifier, k)
 }
 
 // GiveUp sets aside all but the first pages, and leaves the ledger without a checkpoint. A crash leaves it so too.
@@ -251,9 +262,14 @@ func RosterOf(v *cert.Verifier, k *cert.CertifiedCheckpoint) uint64 {
 	return 0
 }
 
-// Displaced reports whether a checkpoint that once verified was signed under a change whose version a rescue has taken since.
+// Void reports whether a checkpoint that once verified no longer does, because its roster has given way to another of that version.
+func Void(v *cert.Verifier, k *cert.CertifiedCheckpoint) bool {
+	return k.Certificate != nil && RosterOf(v, k) > 1 && errors.Is(v.Checkpoint(k, k.Shard), cert.ErrInvalid)
+}
+
+// Displaced reports whether a checkpoint is void because a rescue has taken the version of its roster.
 func Displaced(v *cert.Verifier, k *cert.CertifiedCheckpoint) bool {
-	return k.Certificate != nil && RosterOf(v, k) == v.LastRescue() && errors.Is(v.Checkpoint(k, k.Shard), cert.ErrInvalid)
+	return RosterOf(v, k) == v.LastRescue() && Void(v, k)
 }
 
 // SignedBefore reports whether two checkpoints have certificates, and the first's is under an earlier roster.
