@@ -284,7 +284,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [padded-change](bug-padded-change.md) | Retired keys could pad a true change of roster, for good |
 | [checkpoint-in-every-ledger](bug-checkpoint-in-every-ledger.md) | One bad byte in each operator's checkpoint stopped the registry until a rescue |
 | [five-snapshots](bug-five-snapshots.md) | Five machines that go back to snapshots at once still fork the registry. **Open** |
-| [favoured-mob](bug-favoured-mob.md) | Liars and a mob can keep honest claims out after one operator has paused. **Open** |
+| [favoured-mob](bug-favoured-mob.md) | Liars and a mob can keep honest claims out after one operator has paused. **Open** for a mob that makes most of a rush |
 | [scorning-liars](bug-scorning-liars.md) | A rush collapsed for good beside liars who marked nothing good |
 | [trickled-pages](bug-trickled-pages.md) | Liars could dole out the whole ledger to an operator that was catching up |
 | [one-bait-after-another](bug-one-bait-after-another.md) | Liars could keep an operator behind with one bait after another |

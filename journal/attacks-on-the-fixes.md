@@ -63,7 +63,7 @@ It read all of the core and scripted the simulator. Nothing of it ran on real pr
 | What gave | The fix that it got past |
 |---|---|
 | [scorning-liars](bug-scorning-liars.md): a rush collapsed for good after one operator had paused for 3 s | slow-link |
-| The same beside a mob, whose claims either nobody finds good or only the liars favour. The second is [favoured-mob](bug-favoured-mob.md), which is open | scorning-liars |
+| The same beside a mob, whose claims either nobody finds good or only the liars favour. The second is [favoured-mob](bug-favoured-mob.md), which is partly open | scorning-liars |
 | [trickled-pages](bug-trickled-pages.md), which another reader found too, and then [one-bait-after-another](bug-one-bait-after-another.md) | snapshot-bait, and then trickled-pages |
 | [newer-than-the-pulses](bug-newer-than-the-pulses.md): in seed 8008515 every snapshot was newer than the peers' pulses, so a newcomer took none | baited-out-of-every-epoch |
 | [displaced-claims](bug-displaced-claims.md), in two ways | mob-on-a-narrow-window |

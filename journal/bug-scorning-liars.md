@@ -12,7 +12,7 @@
 
 **Other runs,** one each, beside the same liars. With one operator at a tenth of its processor, 0 to 1,720 claims a second were saved in each 2 s, and the slowest took 18 s. With one at half of its link it was 0 to 12,700. Neither had two empty stretches in a row, and both were at the full rate within 8 s afterwards.
 
-**Tried against it.** A mob whose envelopes nobody finds good brought the collapse back, since those were finished quickly. They now never widen a window (`TestRushAfterAPauseBesideLiarsWhoMarkNothingGoodAndAMob`, with a mutation). A mob whose claims the liars do mark good [still wins](bug-favoured-mob.md).
+**Tried against it.** A mob whose envelopes nobody finds good brought the collapse back, since those were finished quickly. They now never widen a window (`TestRushAfterAPauseBesideLiarsWhoMarkNothingGoodAndAMob`, and `TestRushAfterASlowSpellBesideLiarsWhoMarkNothingGoodAndALargeMob` with a mutation). A mob whose claims the liars do mark good is [another bug](bug-favoured-mob.md).
 
 **Two cures that failed.** Holding the window until the doubt has ended let one client with spoilt envelopes stop all claims for 8 s. Widening at once and taking that back later did not keep up.
 

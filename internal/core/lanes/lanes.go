@@ -303,25 +303,29 @@ func (l *Lanes) Tick(behind int) {
 	t := l.term
 	// Receipts stop while the log or the fold is behind. That takes away the seats' room, and so they refuse new writes.
 	undecided := int(l.made - l.reports.decided)
-	open := [Classes]bool{
-		Claims:  undecided < t.UndecidedReports && behind < t.Behind,
-		Updates: undecided < t.UpdateGrace*t.UndecidedReports && behind < t.UpdateGrace*t.Behind,
-	}
-	for class := range Classes {
-		l.serve(class, open[class] && len(l.receipts) < wire.MaxReceipts)
-	}
+	keepsUp := undecided < t.UndecidedReports && behind < t.Behind
+	hasGrace := undecided < t.UpdateGrace*t.UndecidedReports && behind < t.UpdateGrace*t.Behind && len(l.receipts) < wire.MaxReceipts
+	l.serve(Claims, func(b *Bundle) bool { return hasGrace && (keepsUp && l.accepted.Free() > 0 || l.admittedElsewhere(b)) })
+	l.serve(Updates, func(*Bundle) bool { return hasGrace })
 	l.fetch()
 	l.serveCopies()
 }
 
-// serve checks the next bundle of each lane, as far as the road has room.
-func (l *Lanes) serve(class Class, open bool) {
+// admittedElsewhere reports whether nine have stored a bundle of claims. Five honest operators have then found room for it, so this
+// operator's receipt lets no more claims in than theirs have.
+//
+// An operator whose link is behind hears late of all that the registry has finished, and so takes the registry to be behind. While nine
+// others give receipts, it would hold no seat back by keeping its own. It would only leave in doubt the claims that need them, and let
+// its lanes overflow, so that the same bundles had to cross its link again and it never caught up.
+func (l *Lanes) admittedElsewhere(b *Bundle) bool { return b.heard.Len() >= l.term.Size.Quorum() }
+
+// serve checks the next bundle of each lane, if that is admitted, as far as the road has room.
+func (l *Lanes) serve(class Class, admits func(*Bundle) bool) {
 	t, road := l.term, &l.roads[class]
 	for {
 		var next *lane
-		open = open && (class == Updates || l.accepted.Free() > 0)
 		for seat := range int(t.Size) {
-			if lane := &road.lanes[seat]; l.ready(lane, class, open) && (next == nil || lane.mark < next.mark) {
+			if lane := &road.lanes[seat]; l.ready(lane, class, admits) && (next == nil || lane.mark < next.mark) {
 				next = lane
 			}
 		}
@@ -361,11 +365,11 @@ func (l *Lanes) roadTime(b *Bundle) time.Duration {
 
 // ready reports whether a lane has a toll to pay, or a bundle that may be checked. One that the log has taken whole meanwhile needs
 // no receipt, so an operator that is slower than the rest does not fall ever further behind.
-func (l *Lanes) ready(lane *lane, class Class, open bool) bool {
+func (l *Lanes) ready(lane *lane, class Class, admits func(*Bundle) bool) bool {
 	for len(lane.queue) > 0 && lane.queue[0].allDue() {
 		l.pop(lane, class).queued = false
 	}
-	return lane.toll > 0 || open && len(lane.queue) > 0 && !lane.busy && l.term.Reached(lane.pace.Next(l.term.LaneQueue/2))
+	return lane.toll > 0 || len(lane.queue) > 0 && !lane.busy && admits(lane.queue[0]) && l.term.Reached(lane.pace.Next(l.term.LaneQueue/2))
 }
 
 func (l *Lanes) pop(lane *lane, class Class) *Bundle {

@@ -71,6 +71,20 @@ func TestNoReceiptsWhileTheFoldIsBehind(t *testing.T) {
 	}
 }
 
+func TestABundleThatNineHaveStoredGetsItsReceiptWithinTheGrace(t *testing.T) {
+	r := newRig(t)
+	stored := wire.Report{Receipts: []wire.Receipt{{Bundle: r.send(1).Key()}}}
+	for peer := range r.Size.Quorum() {
+		if len(r.report(r.Behind).Receipts) != 0 {
+			t.Fatalf("the receipt was given when only %d had stored the bundle", peer)
+		}
+		r.Hear(r.Report(1+peer, stored))
+	}
+	if len(r.report(r.UpdateGrace*r.Behind).Receipts) != 0 || len(r.report(r.Behind).Receipts) != 1 {
+		t.Fatal("the receipt should have waited while the fold was beyond the grace, and then been given")
+	}
+}
+
 func TestABundleIsKeptThroughARestartWhileTheLogCountsItsReceipt(t *testing.T) {
 	r := newRig(t)
 	b, report := r.send(1), r.report(0)

@@ -44,6 +44,30 @@ func TestRushAfterAPauseBesideLiarsWhoMarkNothingGoodAndAMob(t *testing.T) {
 
 // The mob's claims are due at once, and that must not either.
 func TestRushAfterAPauseBesideLiarsWhoMarkOnlyAMobsClaimsGood(t *testing.T) {
-	knownbug.Expect(t, "favoured-mob", "% had no answer")
 	scorn(t, func(r *rush) { r.shareWithAMob(0) })
+}
+
+// scornBesideALargeMob leaves honest claimants only a fifth of the rush, and one honest operator only half of its link for a while.
+func scornBesideALargeMob(t *testing.T, spoilt roster.Set) {
+	playRushAmong(t, followers, func(*adversary) {}, func(r *rush) {
+		for range 4 {
+			r.shareWithAMob(spoilt)
+		}
+		r.spoilt, r.rate = followers, landrush/5
+		r.link[8] = linkBytes / 2
+		r.pass(10 * time.Second)
+		r.link[8] = linkBytes
+		r.pass(10 * time.Second)
+		r.mustBeWell()
+	})
+}
+
+func TestRushAfterASlowSpellBesideLiarsWhoMarkNothingGoodAndALargeMob(t *testing.T) {
+	scornBesideALargeMob(t, roster.Size(13).All())
+}
+
+// So many of the claims are due at once that the windows stay wide, and the slow operator catches up with only what its link has to spare.
+func TestRushAfterASlowSpellBesideLiarsWhoMarkOnlyALargeMobsClaimsGood(t *testing.T) {
+	knownbug.Expect(t, "favoured-mob", "% had no answer")
+	scornBesideALargeMob(t, 0)
 }
