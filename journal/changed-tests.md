@@ -1030,3 +1030,4 @@ No reader has checked these yet.
 |---|---|
 | `TestRushAfterAPauseBesideLiarsWhoMarkOnlyAMobsClaimsGood` is no longer expected to fail | It [passes](bug-favoured-mob.md), and is otherwise unchanged |
 | The mutation "taking claims that are ruled out for progress" is judged by the new `TestRushAfterASlowSpellBesideLiarsWhoMarkNothingGoodAndALargeMob` | Since that fix its old judge recovers with the mutation too. That test stays as it was |
+| `TestTheNextVersionOfANameDoesNotWaitForALogThatStandsStill` is no longer expected to fail | It [passes](bug-next-version-in-a-standstill.md), and is otherwise unchanged |
