@@ -33,7 +33,10 @@ const (
 	// answer.
 	quietLimit = 60 * time.Millisecond
 
-	firstBan, longestBan = 2 * time.Second, 5 * time.Minute
+	// firstBan is how long a server is passed over when it has first been outrun.
+	firstBan = 2 * time.Second
+	// grudge is how long a server's fault is held against it.
+	grudge = 5 * time.Minute
 )
 
 // A standing is what the Client thinks of a server as a source of lookups.
@@ -68,15 +71,17 @@ func (st *standing) observe(took time.Duration, race bool) {
 	}
 }
 
-// strike bans the server. A ban lasts four times as long as the one before, unless that one ended long ago.
-func (st *standing) strike(now time.Time, atLeast time.Duration) {
-	if now.After(st.bannedUntil) {
-		if now.Sub(st.bannedUntil) > longestBan {
-			st.ban = 0
-		}
-		st.ban *= 4
+// strike bans the server for some time, or for four times as long if an earlier ban has ended lately. Bans grow no further, since whoever can
+// delay the way to an honest server can have it outrun again and again, and the reader must return to it soon after that has stopped.
+func (st *standing) strike(now time.Time, length time.Duration) {
+	switch since := now.Sub(st.bannedUntil); {
+	case since > grudge:
+		st.ban = length
+	case since > 0:
+		st.ban = 4 * length
+	default:
+		st.ban = max(st.ban, length)
 	}
-	st.ban = min(max(st.ban, atLeast), longestBan)
 	st.raced, st.usual, st.bannedUntil = 0, 0, now.Add(st.ban)
 }
 

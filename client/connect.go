@@ -302,7 +302,7 @@ func (c *connector) run(race context.Context, s *server, delay time.Duration) {
 		s.failed(err)
 	}
 	if s.seat == noSeat && errors.Is(err, transport.ErrOtherRegistry) { // it follows other shards
-		a.notBefore = now.Add(longestBan)
+		a.notBefore = now.Add(grudge)
 	}
 	c.tidy(now)
 	c.mu.Unlock()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -260,7 +259,6 @@ func TestAStripeThatOthersHaveOutrunIsClosed(t *testing.T) {
 
 // Thieves delay the way to the nearest server for three minutes, so it is outrun whenever it is tried. See journal/bug-siege.md.
 func TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege(t *testing.T) {
-	knownbug.Expect(t, "long-siege", "the nearest server is still passed over")
 	r := newRig(t, 3)
 	nearest, end := r.servers[0], r.now.Add(3*time.Minute)
 	for now := r.now; now.Before(end); now = nearest.standing.bannedUntil.Add(raceEvery) {

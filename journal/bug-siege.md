@@ -1,6 +1,6 @@
 # The siege, on one machine
 
-**The siege of one minute is now outlasted on one machine**, in two runs of two, though half of its claims are refused. **That of three minutes still fails**, and is [a known issue](../README.md#known-issues): a few updates are refused, and lookups can stay slow afterwards.
+**The siege of one minute is now outlasted on one machine**, in two runs of two, though half of its claims are refused. **That of three minutes failed when it was last run**, as [the README says](../README.md#known-issues): a few updates were refused, and lookups could stay slow afterwards. It has not been run since [two later cures](#two-later-cures).
 Neither has been run again on separate machines.
 
 **Found by** the lab's own attack on separate machines, before the review of d98578b.
@@ -69,7 +69,7 @@ These came first, with drafts of the first two cures.
 | `long-siege.json`, with a draft of that rule | No update was refused |
 
 The rest ran on one AMD EPYC machine of 32 cores, whose host has other tenants. None had a wrong answer, a theft or an unresolved claim. *Traced* means with a scratch log of refusals and timeouts.
-*Stripes* is ab62467 with the fourth cure. *Recaps* and *waiting* are the two attempts [below](#what-is-still-open), which were not kept. The victims' counts are of the whole run, and the other figures of the attack.
+*Stripes* is ab62467 with the fourth cure. *Recaps* and *waiting* are the two attempts [below](#what-those-runs-left-open), which were not kept. The victims' counts are of the whole run, and the other figures of the attack.
 
 | Code | Attack | Result | Victims' updates, lookups that failed | Claims refused | Updates refused | p99 of claims, updates | Views | Other demands that failed |
 |---|--:|---|--:|--:|--:|--:|--:|---|
@@ -99,15 +99,27 @@ That of the fourth is `TestAStripeStaysOpenWhileOneOfItsNamesIsWaitedFor`.
 **The cost.** A lookup that waits over 1.25 s for a write may now go to five operators, where it had to wait 2.5 s. That has not been measured in a crowd.
 Beside a mob of 64 addresses, an honest stranger that wants much gets a sixty-fifth of `reply_bytes`. An operator's own mirrors and gateways avoid that if they are certified or trusted.
 
-## What is still open
+## What those runs left open
 
-- **Updates are refused when many seats are out of room at once.** In the traced runs, every refusal of an update that was then given up was for want of room. Those seats mostly had repairs to make, which take half of a lane, and at this scale a seat has room for nine updates.
-  `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` shows it, and is expected to fail. We tried *waiting*: every valid update keeps its place until there is room. No update was refused in five runs, but in one the waits doubled during the attack.
+- **Updates are refused when many seats are out of room at once.** In the traced runs, every refusal of an update that was then given up was for want of room. Those seats mostly had repairs to make, which took half of a lane, and at this scale a seat has room for nine updates.
+  `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` showed it. We tried *waiting*: every valid update keeps its place until there is room. No update was refused in five runs, but in one the waits doubled during the attack.
   It would also end the prompt refusal of updates in a true overload, which we have not measured.
 - **Honest leaders are deposed, often several in a row**, and the honest operators' uplinks overflow. The recaps that `nag` draws are part of the overflow. We tried *recaps*: a peer is sent them no faster than a seat's lanes carry.
   That halved the packets that overflowed, but left 16 to 22 changes of view. It changes little under the default rules, and under narrow ones it would hold up an honest peer that needs a recap.
-- **Lookups can stay slow after the attack.** Where we looked, the slowest cities were mostly the thieves'. A server that keeps being outrun is banned for up to five minutes, and thieves can have that done to honest ones.
-  `TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege` shows such a ban, and is expected to fail. We have not shown that it is the only cause, and have tried no cure. Shorter bans would let a censor delay lookups more often.
+- **Lookups can stay slow after the attack.** Where we looked, the slowest cities were mostly the thieves'. A server that keeps being outrun was banned for up to five minutes, and thieves can have that done to honest ones.
+  `TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege` showed such a ban. We have not shown that it is the only cause.
 
 **What is left besides.** Liars can still end epochs, which [slows claims](bug-endless-epochs.md). And the default of `reply_bytes` follows the rules, not the link: under the default rules it is 55 MB/s, which is about all that the separate machines' links carried.
 So by arithmetic a mob could still fill such a link, unless its operator lowers the setting. That has not been run. It is [a limit](../docs/threat-model.md#overload-and-floods): no default suits every link, and a lower one would refuse lookups that a wide link can carry.
+
+## Two later cures
+
+Each makes one of the two tests above pass, unchanged. **No siege has been run with them**, so they are not known to be enough, and nothing was done about the leaders that are deposed.
+
+**Repairs give way to owners.** Those for which no client waits go first only within a quarter of the lane, and otherwise take what owners leave. The quarter is counted in time. A bundle of the small siege holds two updates, so any share of each bundle came to half.
+Repairs for which a client waits, and all of them while an epoch is closing, have half as before. `TestRepairsGetThroughAFullLaneAndSoonerIfAClientWaits` holds both shares.
+The cost is that, in a full lane, an update which liars have kept from the log takes up to twice as long to reach the ledger. Liars who also wait for their own repairs as clients can still take half of a lane.
+
+**A ban grows only once.** A server that is outrun is passed over for 2 s, and for 8 s if that happens again within five minutes. One whose answer does not verify gets 32 s and 128 s.
+A reader cannot tell a server that is slow on purpose from one whose way is being delayed, so no rule can keep the first out for long and take the second back within ten seconds.
+The cost is that a censor which wins a race can delay a lookup again every 9 s or so, until another server is asked, where it came to once in five minutes. That has not been measured.

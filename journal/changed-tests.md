@@ -1022,7 +1022,7 @@ These came with [the cure](bug-slow-claim.md), and are listed by their author.
 | Two tests of released names in js/test/owner.test.js give their gateway a history to serve, and the storage in js/test/remember.test.js can list and remove keys | The client now reads that history, and the page uses those calls. The demands are the same |
 | `record.Uniquely` and its signer are excused from the vectors' mutations | They sign, and check nothing that was received |
 
-### With the cures of progress
+## The cures of progress
 
 No reader has checked these yet.
 
@@ -1031,3 +1031,4 @@ No reader has checked these yet.
 | `TestRushAfterAPauseBesideLiarsWhoMarkOnlyAMobsClaimsGood` is no longer expected to fail | It [passes](bug-favoured-mob.md), and is otherwise unchanged |
 | The mutation "taking claims that are ruled out for progress" is judged by the new `TestRushAfterASlowSpellBesideLiarsWhoMarkNothingGoodAndALargeMob` | Since that fix its old judge recovers with the mutation too. That test stays as it was |
 | `TestTheNextVersionOfANameDoesNotWaitForALogThatStandsStill` is no longer expected to fail | It [passes](bug-next-version-in-a-standstill.md), and is otherwise unchanged |
+| `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` and `TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege` are no longer expected to fail | They [pass](bug-siege.md#two-later-cures), and are otherwise unchanged |

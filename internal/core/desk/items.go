@@ -29,6 +29,7 @@ type writes struct {
 	room       *[lanes.Classes]pool // in this seat's lanes, which a write holds until nine have stored its bundle
 	spare      *pool                // for small claims, once that room is full
 	pace       [lanes.Classes]world.Pace
+	repairPace world.Pace // of the repairs that go before clients' updates although nobody waits for them
 	nextReview time.Duration
 }
 
@@ -53,6 +54,7 @@ type item struct {
 	tickets  []*ticket
 	repair   bool
 	errand   bool  // it is to be bundled once, for the sake of a later version
+	awaited  bool  // a client has been held up by it since this seat last bundled it
 	ahead    int64 // by how many versions a repair is beyond the fold
 	promised bool  // a client was let wait for it, and a bundle or an epoch has since failed to get it through
 	listed   bool  // in one of the desk's lists
@@ -253,6 +255,7 @@ func (d *Desk) review() {
 	for _, it := range world.Take(&d.watched) {
 		if it.wanted() && it.via.Bundle != nil {
 			if t := d.leftToTheLog(it); t != nil {
+				it.awaited = true
 				d.bundleEarlierVersions(it, t.client.Source())
 			} else if d.reliable(it) {
 				d.watched = append(d.watched, it)
@@ -295,7 +298,7 @@ func (d *Desk) reliable(it *item) bool {
 	return b.ReceiptDecided == 0 || w.Now < b.ReceiptDecided+wait
 }
 
-// bundle sends the next bundle of a class, if the lane is free. Repairs get half of it first, and then whatever the clients leave.
+// bundle sends the next bundle of a class, if the lane is free. Some repairs go first, and the rest get whatever the clients leave.
 func (d *Desk) bundle(class lanes.Class) {
 	w := d.world
 	if len(d.queues[class]) == 0 && (class == lanes.Claims || len(d.repairs) == 0) || !w.Reached(d.pace[class].Next(0)) {
@@ -306,8 +309,7 @@ func (d *Desk) bundle(class lanes.Class) {
 	}
 	p := packing{room: d.parts.Lanes.Full(class)}
 	if class == lanes.Updates {
-		d.orderRepairs()
-		d.pack(&p, &d.repairs, p.room/2)
+		d.packFirstRepairs(&p)
 	} else {
 		p.room = min(p.room, d.parts.Lanes.Window.Free())
 	}
@@ -328,11 +330,40 @@ func (d *Desk) bundle(class lanes.Class) {
 		}
 		// That this seat has bundled an update after a peer did shows nothing against that peer, so the client is not told.
 		it.bundled = it.bundled || it.update == nil || it.bundles == 0
-		it.via, it.room = lanes.Item{Bundle: s.bundle, Index: i}, nil
+		it.via, it.room, it.awaited = lanes.Item{Bundle: s.bundle, Index: i}, nil, false
 	}
 	d.sent = append(d.sent, s)
 	d.pace[class].Spend(w.Now, d.parts.Lanes.Time(class, p.cost))
 	w.Reached(d.pace[class].Next(0))
+}
+
+// packFirstRepairs gives repairs up to half of an empty bundle.
+//
+// Liars can leave a seat any number of repairs, and if those always went first, owners would be refused for them. So a repair that no client
+// and no end of an epoch waits for goes first only within a quarter of the lane. That is counted in time, since a narrow lane's bundles hold
+// too few updates to be divided.
+func (d *Desk) packFirstRepairs(p *packing) {
+	const share = 4
+	w := d.world
+	d.orderRepairs()
+	switch {
+	case d.closing():
+		d.pack(p, &d.repairs, p.room/2)
+	case w.Now >= d.repairPace.Next(0):
+		d.pack(p, &d.repairs, p.room/2)
+		d.repairPace.Spend(w.Now, world.TimeFor(share*p.cost, d.rules().UpdateBytes))
+	default:
+		var urgent []*item
+		for _, it := range world.Take(&d.repairs) {
+			if it.awaited || len(it.tickets) > 0 {
+				urgent = append(urgent, it)
+			} else {
+				d.repairs = append(d.repairs, it)
+			}
+		}
+		d.pack(p, &urgent, p.room/2)
+		d.repairs = append(urgent, d.repairs...)
+	}
 }
 
 // orderRepairs puts first those that are next for their names, since the fold passes over any other. Equals go in a random order.

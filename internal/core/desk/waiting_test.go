@@ -2,13 +2,13 @@ package desk
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/core/early"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/core/world"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
@@ -72,10 +72,9 @@ func TestAnUpdateThatWasTakenOnWaitsForRoom(t *testing.T) {
 	}
 }
 
-// Liars who show updates to only a few seats leave those seats repairs to make, which take half of their lanes. Here owners ask for three
+// Liars who show updates to only a few seats leave those seats repairs to make, which could take half of their lanes. Here owners ask for three
 // quarters of a lane, one update each, and the repairs last for three seconds. See journal/bug-siege.md.
 func TestOwnersAreNotRefusedForTheRepairsThatLiarsCause(t *testing.T) {
-	knownbug.Expect(t, "long-siege", "owners were refused beside the repairs")
 	const turns = 40
 	refusedBeside := func(repairs int) (refused int) {
 		r := newRig(t)
@@ -105,5 +104,35 @@ func TestOwnersAreNotRefusedForTheRepairsThatLiarsCause(t *testing.T) {
 	}
 	if refused := refusedBeside(800); refused > 0 {
 		t.Fatalf("%d owners were refused beside the repairs", refused)
+	}
+}
+
+// Here owners ask for more than the whole lane, so repairs get nothing that is left over.
+func TestRepairsGetThroughAFullLaneAndSoonerIfAClientWaits(t *testing.T) {
+	const turns, repairs = 8, 400
+	r := newRig(t)
+	perTurn := r.lanes.Full(lanes.Updates) / seal.SignatureCost
+	updates := make([]*record.Record, repairs+turns*perTurn)
+	for i := range updates {
+		updates[i] = r.Update(r.Claim(fmt.Sprint("name", i)), "a")
+	}
+	r.vouchFor(updates)
+	for _, u := range updates[:repairs] {
+		r.desk.Repair(early.Repair{Record: u})
+	}
+	for some := range slices.Chunk(updates[repairs:], perTurn) {
+		for i := range some {
+			r.desk.Submit(new(client), nil, some[i:i+1], true)
+		}
+		r.carry()
+	}
+	if quarter := uint64(turns * perTurn / 4); r.Counters.Repairs < quarter {
+		t.Errorf("%d repairs were bundled, and a quarter of the lane is %d", r.Counters.Repairs, quarter)
+	}
+	awaited := r.desk.repairs[len(r.desk.repairs)-1]
+	r.desk.Submit(new(client), nil, []*record.Record{awaited.update}, true)
+	r.carry()
+	if r.carry(); awaited.via.Bundle == nil {
+		t.Error("a repair that a client waits for has not been bundled in two turns")
 	}
 }
