@@ -100,12 +100,12 @@ func (t *tally) addSurvey(s *Survey) {
 }
 
 // addPages takes the records that a copy of a ledger has beyond the base. No checkpoint vouches for them, and the copy may be a liar's.
-func (t *tally) addPages(dir disk.FS) error {
+func (t *tally) addPages(base *ledger.Ledger, dir disk.FS) error {
 	view, err := disk.Scratch(dir)
 	if err != nil {
 		return err
 	}
-	return ledger.Salvage(view, t.base.Pages, func(r *record.Record) { t.add(r, marked) })
+	return base.Salvage(view, func(r *record.Record) { t.add(r, marked) })
 }
 
 // addEndorsement counts only the keys of the old roster towards a higher rank. A key that the rescue itself seats could be a

@@ -173,7 +173,7 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	t.addCertificates(from.Certificates)
 	if from.Despite.NewerCheckpoint {
 		for _, dir := range from.Ledgers {
-			if err := t.addPages(dir); err != nil {
+			if err := t.addPages(l, dir); err != nil {
 				return fmt.Errorf("%s: %w", nameOf(dir), err)
 			}
 		}

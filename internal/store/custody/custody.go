@@ -44,8 +44,8 @@ var (
 type Finding struct {
 	// Restored says what shows that the write-ahead log is not the one that was last written, or is empty if nothing does.
 	Restored string
-	// Unstamped means that only a build which knows no keep has run on the directory.
-	Unstamped bool
+	// Downgraded means that only a build which knows no keep has run on the directory, although this one has run with the keep.
+	Downgraded bool
 	HasLog    bool
 	// Left is set from MoveOut until MoveIn.
 	Left bool
@@ -65,7 +65,11 @@ func Inspect(p Paths, key record.PublicKey) (Finding, error) {
 // Excuse removes the signs by which a stopped operator's directory would be found restored. That is sound only if every operator of the
 // registry has gone back to the same moment, and nobody relies on what was saved since.
 func Excuse(p Paths) error {
-	return errors.Join(os.RemoveAll(filepath.Join(p.Data, stampFormat.Kind)), os.RemoveAll(filepath.Join(p.Keep, progressFormat.Kind)))
+	data, err := disk.OpenDir(p.Data)
+	if err != nil {
+		return err
+	}
+	return errors.Join(stampFormat.Write(data, &stamp{run: 1}), data.Close(), os.RemoveAll(filepath.Join(p.Keep, progressFormat.Kind)))
 }
 
 // A Dir is a data directory and its keep, both locked. As a disk.FS it is the data directory.
@@ -108,13 +112,13 @@ func (d *Dir) Close() (err error) {
 	return errors.Join(err, d.Keep.Close(), d.Dir.Close())
 }
 
-// Prepare readies an empty directory for a key's first start, or returns ErrHasRun. Until that start it may be copied, since it holds
-// nothing that could be forgotten.
+// Prepare readies an empty directory for a key's first start, or returns ErrHasRun. A copy will count as restored, since
+// nothing in it could show whether the key has run meanwhile.
 func (d *Dir) Prepare() error {
 	if d.RanUnder > 0 || d.Left || d.records.keysDamaged {
 		return ErrHasRun
 	}
-	return stampFormat.Write(d.Dir, &stamp{run: d.records.nextRun()})
+	return writeStamp(d.Dir, d.records.Data, stamp{run: d.records.nextRun()})
 }
 
 // Begin must come before the operator writes to its log. Every copy that was made of the directory until now is then an old one.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 )
@@ -440,14 +441,43 @@ func TestTheKeepKnowsWhichKeysHaveRun(t *testing.T) {
 	m.check(m.do((*Dir).Prepare))
 }
 
-func TestAPreparedDirectoryMayBeCopiedUntilTheKeyHasRun(t *testing.T) {
-	staging, m := newMachine(t), newMachine(t)
-	staging.check(staging.do(func(d *Dir) error {
+// withOneFrame returns a machine whose log has a frame, and on which no operator of this build has started.
+func withOneFrame(t *testing.T, prepare func(*Dir) error) *machine {
+	m := newMachine(t)
+	m.check(m.do(func(d *Dir) error {
 		log, _, err := wal.Open(d)
-		return errors.Join(err, d.Prepare(), log.Append([]byte("nothing has been signed"), 0), log.Close())
+		return errors.Join(err, prepare(d), log.Append([]byte("a frame"), 0), log.Close())
 	}))
-	for _, want := range []int{1, 0} {
-		m.rewind(m.Data, staging.backUp(staging.Data))
-		m.wantFrames(want)
+	return m
+}
+
+// The key may have run since the copy was made, on a machine that has been lost with its keep.
+func TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut(t *testing.T) {
+	m := withOneFrame(t, (*Dir).Prepare)
+	prepared := m.backUp(m.Data)
+	m.wantFrames(1)
+	m.rewind(m.Data, prepared)
+	m.wantFrames(0)
+
+	copied := withOneFrame(t, (*Dir).Prepare)
+	copied.recreate(filepath.Join(copied.Data, stampFormat.Kind))
+	copied.wantFrames(0)
+
+	staging, moved := withOneFrame(t, (*Dir).Prepare), newMachine(t)
+	staging.check(staging.do((*Dir).MoveOut))
+	moved.rewind(moved.Data, staging.backUp(staging.Data))
+	moved.check(moved.do((*Dir).MoveIn))
+	moved.wantFrames(1)
+}
+
+func TestABackupFromBeforeTheUpgradeIsRecognisedOnANewMachine(t *testing.T) {
+	for frames, age := range []time.Duration{time.Minute, 0} {
+		m := withOneFrame(t, func(*Dir) error { return nil })
+		head := filepath.Join(m.Data, ledger.HeadFile)
+		m.check(os.WriteFile(head, []byte("a checkpoint"), 0o600))
+		if m.recreate(head); age > 0 {
+			m.check(os.Chtimes(head, time.Time{}, time.Now().Add(-age)))
+		}
+		m.wantFrames(frames)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 )
@@ -189,9 +190,18 @@ func (r *records) reaches(p position) bool {
 func (r *records) finding(key record.PublicKey) Finding {
 	k := r.keys.find(key)
 	return Finding{
-		Restored: r.restored(), Unstamped: r.stamp.run == 0 && !r.stampDamaged, HasLog: len(r.segments) > 0,
+		Restored: r.restored(), Downgraded: r.unstamped() && r.progress.run > 0, HasLog: len(r.segments) > 0,
 		Left: k.left || r.stamp.moving, RanUnder: k.ranUnder,
 	}
+}
+
+// unstamped reports whether only a build which knows no keep has run on the directory.
+func (r *records) unstamped() bool { return r.stamp.run == 0 && !r.stampDamaged }
+
+// copiedWithItsTimes reports whether a file was created after it was last written, as those are that tar or rsync -a has put back.
+func copiedWithItsTimes(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && int64(birth(path)) > info.ModTime().UnixNano()
 }
 
 func (r *records) restored() (why string) {
@@ -207,6 +217,8 @@ func (r *records) restored() (why string) {
 	case (sameRun || sameFile) && !r.reaches(r.progress.position), !r.reaches(r.stamp.end):
 		return "its write-ahead log once went further"
 	case differ(r.stamp.born, birth(filepath.Join(r.Data, stampFormat.Kind))), sameRun && differ(r.progress.born, r.segments[r.progress.segment].born):
+		return "its files are copies"
+	case r.unstamped() && copiedWithItsTimes(filepath.Join(r.Data, ledger.HeadFile)): // It is replaced whenever the operator has got further.
 		return "its files are copies"
 	}
 	return ""

@@ -41,29 +41,6 @@ func Replay(fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, visit fun
 	return (&Replayer{log: g, firstRoster: v.Genesis().Roster.Record}).To(k, visit)
 }
 
-// Salvage gives visit the records in the sound pages of fs, from some page on. Nothing shows that any checkpoint holds them.
-func Salvage(fs disk.FS, first uint64, visit func(*record.Record)) error {
-	g, err := openLog(fs)
-	if err != nil {
-		return err
-	}
-	defer g.file.Close()
-	for i := first; i < g.len(); i++ {
-		rows, err := g.readPage(nil, i)
-		if err != nil && !errors.Is(err, ErrCorrupt) {
-			return err
-		}
-		_ = eachRow(rows, g.start(i), func(row row, _ place) error { // A page can match its own header, and yet be nonsense.
-			r, err := record.Parse(row.raw)
-			if err == nil {
-				visit(r)
-			}
-			return err
-		})
-	}
-	return nil
-}
-
 // A Replayer does what Replay does, from one checkpoint on to the next. It has a tree of names of its own.
 type Replayer struct {
 	log            *log

@@ -24,7 +24,7 @@ var ErrRostersLost = errors.New("the stored changes of roster are damaged or mis
 func RecallRosters(keep, data disk.FS, v *cert.Verifier) error {
 	var reached uint64
 	if _, err := reachedFormat.Read(keep, version(&reached)); errors.Is(err, disk.ErrDamaged) {
-		reached = 2 // None of these files exists before the first change.
+		reached = 2 // It does not exist before the first change.
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -32,7 +32,9 @@ func RecallRosters(keep, data disk.FS, v *cert.Verifier) error {
 	for _, fs := range []disk.FS{keep, data} {
 		var changes certifiedList
 		if _, err := rostersFormat.Read(fs, &changes); errors.Is(err, disk.ErrDamaged) {
-			reached = max(reached, 2)
+			if !wasEmpty(fs) {
+				reached = max(reached, 2)
+			}
 		} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
@@ -48,6 +50,17 @@ func RecallRosters(keep, data disk.FS, v *cert.Verifier) error {
 		return fmt.Errorf("%w: this operator had reached roster %d at least, and can now read only as far as roster %d", ErrRostersLost, reached, known)
 	}
 	return nil
+}
+
+// wasEmpty reports whether a damaged file of rosters is just as long as one with no change, which an operator stores beside its evidence.
+func wasEmpty(fs disk.FS) bool {
+	file, err := fs.Open(rostersFormat.Kind)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	empty, err := rostersFormat.Encode(new(certifiedList))
+	return err == nil && file.Size() == int64(len(empty))
 }
 
 // KeepRosters durably stores all the changes of roster since the genesis in the keep.

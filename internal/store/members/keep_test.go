@@ -60,6 +60,18 @@ func TestLosingBothCopiesIsNotAReturnToTheFirstRoster(t *testing.T) {
 	}
 }
 
+func TestDamageToAFileWithNoChangesStopsNoOperator(t *testing.T) {
+	g, sound := ledgertest.New(t, 1), faultfs.NewMemory()
+	g.Must(SaveRosters(sound, nil))
+	for at := len(rostersFormat.Line()); at < len(sound.Contents()["rosters"]); at++ {
+		data := sound.Clone()
+		data.Flip("rosters", int64(at))
+		if err := OpenRosters(faultfs.NewMemory(), data, cert.NewVerifier(g.Genesis())); err != nil {
+			t.Fatalf("with byte %d spoiled: %v", at, err)
+		}
+	}
+}
+
 func TestAServerThatCannotStoreAChangeStops(t *testing.T) {
 	g, _, _, informed := kept(t)
 	v, full := cert.NewVerifier(g.Genesis()), errors.New("the disk is full")

@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+
+	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/record"
+)
+
+// Salvage gives visit the records in the sound pages that another copy of the ledger has beyond this one's checkpoint. Nothing shows
+// that any checkpoint holds them. Damage may have spoiled the lengths that lead from page to page, so it then tries each byte in turn.
+func (l *Ledger) Salvage(other disk.FS, visit func(*record.Record)) error {
+	file, err := other.Open(logFile)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	from := min(position(l.log.start(l.indexed), l.indexed)-headerSize, file.Size())
+	ahead := bufio.NewReaderSize(disk.Salvage(file, from, file.Size()), 4*MaxPage)
+	for {
+		header, err := ahead.Peek(headerSize)
+		if err != nil {
+			return unlessEOF(err)
+		}
+		length := int(min(binary.BigEndian.Uint32(header), MaxPage))
+		whole, err := ahead.Peek(headerSize + length)
+		if unlessEOF(err) != nil {
+			return err
+		}
+		step := 1
+		if records := soundRecords(record.Digest(whole[4:]), whole[headerSize:]); len(records) > 0 {
+			for _, r := range records {
+				visit(r)
+			}
+			step = len(whole)
+		}
+		if _, err := ahead.Discard(step); err != nil {
+			return err
+		}
+	}
+}
+
+func unlessEOF(err error) error {
+	if err == io.EOF {
+		return nil
+	}
+	return err
+}
+
+// soundRecords returns the records in some rows, or none unless those are a page with this hash. Parsing comes first, since it rules
+// out nearly every false start at once.
+func soundRecords(hash record.Digest, rows []byte) (records []*record.Record) {
+	err := eachRow(rows, 0, func(row row, _ place) error {
+		r, err := record.Parse(bytes.Clone(row.raw))
+		records = append(records, r)
+		return err
+	})
+	if err != nil || newPage(rows).hash != hash {
+		return nil
+	}
+	return records
+}

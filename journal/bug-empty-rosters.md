@@ -1,0 +1,13 @@
+# One bad bit in a file of no rosters stopped an operator at every start
+
+**Found by** a tester of the core, on real processes, six starts in six.
+
+**How it showed.** The roster had never changed, and a liar had been convicted. One bit of an operator's `rosters` went bad. Every start then said that it had reached roster 2, and asked for changes that did not exist.
+
+**The cause.** A damaged file of rosters was taken to show that there had been a change. But an operator also writes that file, with no change in it, whenever it stores evidence.
+
+**The fix.** A damaged file that is exactly as long as an empty one counts as empty. One change takes kilobytes. The keep's note of the newest roster still counts, as before.
+
+**The test.** `TestDamageToAFileWithNoChangesStopsNoOperator` in members.
+
+**The cost.** Nothing.

@@ -1,0 +1,17 @@
+# Backups from before the first start of this build could fork the registry
+
+**Found by** a tester of the operator's tools, on real processes, four times in four.
+
+**How it showed.** Five operators took a `tar` of their data directory just before the upgrade from d98578b, or just after `init`. They later put it on new machines, and started beside four that had missed a claim.
+A fresh lookup said that the name had never been claimed, and a second claim of it was saved. The runbook forbids such a restore, but it also says that one is recognised.
+
+**The cause.** On a new machine the only sign of a copy is that the stamp was born at another time than it says. A directory of d98578b has no stamp, and `init` left the birth out on purpose, so that a prepared directory could be copied.
+But nothing in a copy shows whether the key has run since it was made.
+
+**The fix.** `init` stamps the birth, as a start does. A directory with no stamp is a copy if its file of the checkpoint was created after it was last written. The operator replaces that file at each checkpoint, so a directory that was moved under d98578b, and has run since, is not accused.
+
+**The tests.** `TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut` and `TestABackupFromBeforeTheUpgradeIsRecognisedOnANewMachine` in custody.
+
+**The cost.** A prepared directory has to be moved with `ark operator move`. Five parties that copy their directories as a step of the upgrade need a rescue, and `ark operator check` tells each beforehand.
+
+**What no sign shows.** A directory of d98578b that was put back by a plain `cp`, which gives each file a new time of writing too. That is [a rollback that nobody can see](bug-five-snapshots.md).
