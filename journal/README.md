@@ -342,6 +342,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [unstamped-backups](bug-unstamped-backups.md) | Backups from before the first start of this build could fork the registry |
 | [salvage-stops-at-a-header](bug-salvage-stops-at-a-header.md) | A rescue lost the writes beyond one bad bit in a page's length |
 | [empty-rosters](bug-empty-rosters.md) | One bad bit in a file of no rosters stopped an operator at every start |
+| [false-tree](bug-false-tree.md) | A forged checkpoint with a false tree of names stopped a deceived operator |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

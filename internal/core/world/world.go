@@ -180,24 +180,30 @@ func (w *World) Background(work func() error, then func()) {
 	})
 }
 
-// FetchPages is Env.FetchPages, with its error taken as Background takes one.
+// FetchPages is Env.FetchPages, with its error taken as Background takes one. Pages that the ledger refuses have simply not come.
 func (w *World) FetchPages(target *cert.Checkpoint, then func()) {
-	w.env.FetchPages(target, w.afterDownload(then))
-}
-
-// CatchUp is Env.CatchUp, with its error taken as Background takes one.
-func (w *World) CatchUp(target *cert.CertifiedCheckpoint, then func()) {
-	w.env.CatchUp(target, w.afterDownload(then))
-}
-
-// afterDownload takes pages that the ledger has refused for pages that have not come. Nothing is wrong with the disk.
-func (w *World) afterDownload(then func()) func(error) {
-	return func(err error) {
+	w.env.FetchPages(target, func(err error) {
 		if errors.Is(err, ledger.ErrExcluded) {
 			err = nil
 		}
 		w.resume(err, then)
-	}
+	})
+}
+
+// CatchUp is Env.CatchUp, with its error taken as Background takes one. A target that contradicts the ledger, or its own pages, has simply
+// not been reached. Nothing is wrong with the disk, and an operator that stopped would not hear that the signers have retired.
+func (w *World) CatchUp(target *cert.CertifiedCheckpoint, then func()) {
+	w.env.CatchUp(target, func(err error) {
+		if !ledger.Contradicts(err) {
+			w.resume(err, then)
+			return
+		}
+		w.Log.Error("a certified checkpoint contradicts the ledger; retired keys may have signed it", "err", err)
+		w.Background(func() error {
+			_, err := w.Ledger.Disown()
+			return err
+		}, then)
+	})
 }
 
 func (w *World) resume(err error, then func()) {
