@@ -343,6 +343,11 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [salvage-stops-at-a-header](bug-salvage-stops-at-a-header.md) | A rescue lost the writes beyond one bad bit in a page's length |
 | [empty-rosters](bug-empty-rosters.md) | One bad bit in a file of no rosters stopped an operator at every start |
 | [false-tree](bug-false-tree.md) | A forged checkpoint with a false tree of names stopped a deceived operator |
+| [nine-empty-disks](bug-nine-empty-disks.md) | Nine operators with empty disks vouched that no name had ever been claimed |
+| [old-copy-in-a-rescue](bug-old-copy-in-a-rescue.md) | A ledger from before an earlier rescue made a plan give up a saved claim |
+| [retired-with-a-seat](bug-retired-with-a-seat.md) | A retired operator whose key was given another seat stayed retired |
+| [slow-disk-never-returns](bug-slow-disk-never-returns.md) | A wiped operator with a very slow disk never asked to be let back in |
+| [unread-after-a-restart](bug-unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds. **Open** |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

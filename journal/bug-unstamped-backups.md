@@ -9,8 +9,9 @@ A fresh lookup said that the name had never been claimed, and a second claim of 
 But nothing in a copy shows whether the key has run since it was made.
 
 **The fix.** `init` stamps the birth, as a start does. A directory with no stamp is a copy if its file of the checkpoint was created after it was last written. The operator replaces that file at each checkpoint, so a directory that was moved under d98578b, and has run since, is not accused.
+The same sign now shows a log that `rsync` has put over a newer one after the keep was lost, which the tester had found by reading.
 
-**The tests.** `TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut` and `TestABackupFromBeforeTheUpgradeIsRecognisedOnANewMachine` in custody.
+**The tests.** `TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut`, `TestALogThatIsCopiedOverTheLastIsRecognisedWithoutTheKeep` and `TestABackupFromBeforeTheUpgradeIsRecognisedOnANewMachine` in custody.
 
 **The cost.** A prepared directory has to be moved with `ark operator move`. Five parties that copy their directories as a step of the upgrade need a rescue, and `ark operator check` tells each beforehand.
 

@@ -57,6 +57,9 @@ type Config struct {
 // ErrNoSeat means that no roster which the operator knows has its key.
 var ErrNoSeat = errors.New("this key is not in the roster")
 
+// ErrOtherSeat stops an operator whose key has been given another seat than the one that it was started for.
+var ErrOtherSeat = errors.New("this key has been given another seat, which the operator takes up at its next start")
+
 // A Node is one operator of one shard. Its methods must be called one at a time, except those that say otherwise.
 type Node struct {
 	cfg    Config

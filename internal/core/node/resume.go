@@ -150,7 +150,7 @@ func (n *Node) resume() {
 		n.offer = nil
 		n.leap(o)
 	}
-	if n.term == nil && !n.retired && n.step == resting && n.lag() <= uint64(w.Kept) {
+	if n.term == nil && !n.retired && n.step == resting && (n.lag() <= uint64(w.Kept) || n.signer.Lost && n.hasState()) {
 		n.join()
 	}
 	if m := n.reply; m != nil && !n.mayBeHoarded(m.Checkpoint) {
@@ -277,6 +277,8 @@ func (n *Node) join() {
 	case current == nil || e.Roster < w.Verifier.LastRescue() || !n.hasState(): // Peers send the rosters and the checkpoint that it lacks.
 	case !n.seatedIn(e.Roster):
 		n.retireIfUnseated(e.Roster)
+	case n.signer.Lost && n.lag() > uint64(w.Kept): // It may never get nearer to a busy shard, and must have its grant before it is needed.
+		n.admitted(e)
 	case n.admitted(e) && n.peersHaveGathered(e):
 		n.confirmed, n.behindSince = true, 0
 		state := n.state

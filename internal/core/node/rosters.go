@@ -177,6 +177,9 @@ func (n *Node) reconsider() {
 		return
 	}
 	n.judgedBy = newest
+	if seat, seated := newest.Seat(n.cfg.Key.Public()); seated && seat != w.Self {
+		w.Fail(ErrOtherSeat)
+	}
 	if s := n.signer; !s.Lost && s.Roster != 0 && w.Verifier.Rescued(&cert.Header{Shard: w.Shard, Roster: s.Roster, Epoch: s.Epoch}) {
 		n.loseMemory("the registry has been rescued without this operator")
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/ballot"
 	"github.com/ark-registry/ark/internal/core/epoch"
 	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
@@ -214,4 +216,21 @@ func TestAttackByAForgedEndOfTheLastRoster(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its seat is fixed when it starts, and a server that fails is started again.
+func TestARetiredOperatorWhoseKeyIsGivenAnotherSeatStopsForARestart(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		first := w.at(1)
+		w.changeRoster(1, true)
+		w.await(w.unanswered)
+		w.await(w.absent)
+		w.until(func() bool { return first.status().State == wire.Retired })
+		first.poked, first.wakeAt = true, 0 // The script gives it its turns.
+		w.submitChange(must(w.referee.roster().Replace(2, w.cast.operator(1))))
+		w.until(func() bool { return first.verifier.Roster().Version() == 3 })
+		if first.node.Tick(); !errors.Is(first.node.Err(), node.ErrOtherSeat) {
+			w.violate("%v has a seat, and is %v", first, first.status().State)
+		}
+	})
 }

@@ -44,7 +44,8 @@ type machine struct {
 	poked               bool
 	// A scenario can starve the machine of processor. Each piece of background work then takes toil, and waits for the one before.
 	toil, busyTill time.Duration
-	trimmed        bool // its latest work has removed a file
+	leapTakes      time.Duration // A scenario can give it a disk that is slow to advance the ledger.
+	trimmed        bool          // its latest work has removed a file
 
 	conduct
 	belief
@@ -338,6 +339,9 @@ func (m *machine) FetchPages(target *cert.Checkpoint, then func(error)) {
 // CatchUp implements core.Env.
 func (m *machine) CatchUp(target *cert.CertifiedCheckpoint, then func(error)) {
 	m.questioned = false
+	if finish := then; m.leapTakes > 0 {
+		then = func(err error) { m.turn(m.leapTakes, func() { finish(err) }) }
+	}
 	m.download(&target.Checkpoint, m.now, then, func() error { return m.ledger.Advance(target) })
 }
 

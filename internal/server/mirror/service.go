@@ -66,7 +66,9 @@ type ServiceConfig struct {
 	Lookups float64
 	// Capacity is how many lookups a second it serves at most, to all untrusted sources together. Zero means no limit.
 	Capacity float64
-	Log      *slog.Logger
+	// Forgetful reports whether an operator may have had a later checkpoint than its ledger's. It is nil for a mirror, whose word counts for nothing.
+	Forgetful func() bool
+	Log       *slog.Logger
 }
 
 // A Service serves one shard's reads.
@@ -386,8 +388,10 @@ func (s *Service) recentToPeekAt(name record.NameHash) *cert.Certified {
 	return newer
 }
 
+// announce shows a follower the ledger's checkpoint. Number 0 has no certificate, and is believed on the word of nine operators that
+// nothing has happened since. One that has lost its disk cannot say that.
 func (s *Service) announce(conn transport.Conn) {
-	if checkpoint := s.Ledger.Checkpoint(); checkpoint != nil {
+	if checkpoint := s.Ledger.Checkpoint(); checkpoint != nil && (checkpoint.Number > 0 || s.Forgetful == nil || !s.Forgetful()) {
 		conn.Send(&wire.Checkpoint{Certified: checkpoint})
 	}
 }

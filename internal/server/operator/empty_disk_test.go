@@ -80,3 +80,37 @@ func TestAServerWithAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestOperatorsThatHaveLostTheirLedgersDoNotVouchThatNothingHasHappened(t *testing.T) {
+	for name, lose := range map[string]func(c *inproc.Cluster, seat int){
+		"with their logs": (*inproc.Cluster).Wipe,
+		"and kept their logs": func(c *inproc.Cluster, seat int) {
+			for _, file := range []string{"ledger-checkpoint", "ledger-spare"} {
+				if err := c.Disks[seat][0].Remove(file); err != nil {
+					panic(err)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, key := inproc.StartSimulated(t, inproc.Options{Operators: 4}), record.GenerateKey()
+				if _, err := c.Client().Claim(t.Context(), "a.ark", record.Sole(key.Public()), nil, key); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(10 * time.Second)
+				c.Stop(0, 1, 2, 3)
+				for seat := range 3 {
+					lose(c, seat)
+					c.Restart(seat)
+				}
+				time.Sleep(30 * time.Second)
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				if found, err := c.Client().LookupStale(ctx, "a.ark"); err == nil && found.Record == nil {
+					t.Error("they say that the name has never been claimed")
+				}
+			})
+		})
+	}
+}

@@ -167,7 +167,8 @@ func New(cfg Config) (*Operator, error) {
 	o.snapshot.Store(&snapshot{status: wire.Status{Checkpoint: o.ledger.Checkpoint()}})
 	o.reads = mirror.NewService(mirror.ServiceConfig{
 		Verifier: o.verifier, Shard: cfg.Shard, Ledger: o.ledger, FS: cfg.FS, CatchUpBytes: cfg.Limits.CatchUpBytes, Log: cfg.Log,
-		Capacity: o.readCapacity(), StrangersCatchUpBytes: o.strangersCatchUpBytes(),
+		Forgetful: func() bool { return !o.Stats().Whole },
+		Capacity:  o.readCapacity(), StrangersCatchUpBytes: o.strangersCatchUpBytes(),
 		Dial: func(ctx context.Context, seat int) (transport.Conn, error) {
 			newest, limits := o.verifier.Roster(), mirror.Link
 			limits.Warm = warmUnder(newest.Rules, limits.Warm)
@@ -203,6 +204,11 @@ func (o *Operator) Status() wire.Status {
 		status.Links = append(status.Links, int(min(roundTrip, time.Minute).Microseconds()))
 	}
 	return status
+}
+
+// publish lets other goroutines see how the node stands. Only the loop may call it, once that runs.
+func (o *Operator) publish() {
+	o.snapshot.Store(&snapshot{o.nodeStatus(), o.node.Stats(), o.node.Evidence(), o.seated.Version()})
 }
 
 // Stats returns what the operator has done since it started, and how its parts stand.
@@ -263,6 +269,7 @@ func (o *Operator) run(ctx context.Context) error {
 	defer stop()
 	o.seated, o.announced = o.node.Roster(), o.verifier.Roster().Version()
 	o.shareUplink(o.verifier.Roster()) // A newcomer has waited for a newer one.
+	o.publish()
 	o.workers.Go(func() { o.reads.Run(o.ctx) })
 	o.workers.Go(o.repair)
 	o.workers.Go(o.serve)
@@ -332,7 +339,7 @@ func (o *Operator) loop() error {
 		o.followRosters()
 		if o.now >= published+publishEvery {
 			published = o.now
-			o.snapshot.Store(&snapshot{o.nodeStatus(), o.node.Stats(), o.node.Evidence(), o.seated.Version()})
+			o.publish()
 		}
 		o.busy.Add(int64(o.clock() - began))
 		if anyone || wake <= o.now {

@@ -2,6 +2,7 @@ package rescue_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -154,5 +155,24 @@ func TestAPlanNeitherOverlooksNorLosesTheWritesOfALedgerWithoutItsCheckpoint(t *
 				t.Errorf("with a sound copy of that ledger the plan is %+v: %v", p, err)
 			}
 		})
+	}
+}
+
+func TestACopyFromBeforeAnEarlierRescueOffersNothingThatItGaveUp(t *testing.T) {
+	p := newSignedPlan()
+	old := p.copied.(*faultfs.Memory).Clone()
+	l := must(ledger.Open(old, p.v, 0))
+	for i := range 100 {
+		key := record.GenerateKey()
+		givenUp := must(record.Content{Name: fmt.Sprint("n", i, ".ark"), Version: 1, Owner: record.Sole(key.Public())}.Sign(p.v.ID(), nil, key))
+		update := must(l.Prepare([]*record.Record{givenUp}))
+		must(0, l.Commit(update, p.quorum(update.Checkpoint.Entry(), quorum)))
+	}
+	rescued := halted()
+	must(p.apply(rescued, p.copied))
+
+	p.Ledgers, p.Certificates, p.Despite.NewerCheckpoint = []disk.FS{rescued, old}, nil, true
+	if carried := must(p.scene.plan()).Carried[0]; len(carried) > 1 {
+		t.Errorf("%d records are carried over, beside the roster", len(carried)-1)
 	}
 }

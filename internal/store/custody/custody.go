@@ -46,7 +46,7 @@ type Finding struct {
 	Restored string
 	// Downgraded means that only a build which knows no keep has run on the directory, although this one has run with the keep.
 	Downgraded bool
-	HasLog    bool
+	HasLog     bool
 	// Left is set from MoveOut until MoveIn.
 	Left bool
 	// RanUnder is the newest roster that the key knew when it last started with this keep, or 0 if it never has.

@@ -481,3 +481,11 @@ func TestABackupFromBeforeTheUpgradeIsRecognisedOnANewMachine(t *testing.T) {
 		m.wantFrames(frames)
 	}
 }
+
+func TestALogThatIsCopiedOverTheLastIsRecognisedWithoutTheKeep(t *testing.T) {
+	m := newMachine(t)
+	m.run(1)
+	m.recreate(m.firstSegment())
+	m.check(errors.Join(os.Chtimes(m.firstSegment(), time.Time{}, time.Now().Add(-time.Minute)), os.RemoveAll(m.Keep)))
+	m.wantFrames(0)
+}

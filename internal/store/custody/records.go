@@ -220,6 +220,8 @@ func (r *records) restored() (why string) {
 		return "its files are copies"
 	case r.unstamped() && copiedWithItsTimes(filepath.Join(r.Data, ledger.HeadFile)): // It is replaced whenever the operator has got further.
 		return "its files are copies"
+	case r.stamp.born != 0 && r.end().born > r.stamp.born && copiedWithItsTimes(filepath.Join(r.Data, wal.SegmentName(r.end().segment))):
+		return "its write-ahead log is a copy" // rsync leaves the stamp alone, since that has not changed.
 	}
 	return ""
 }

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// Liars who give no statement for a name make its readers need all nine honest operators. One of those restarts. The liars pulse as if
+// they could end the epoch without it, and do nothing more. A lookup is refused after five seconds.
+func TestARestartedOperatorVouchesWithinALookupsTimeBesideLiars(t *testing.T) {
+	knownbug.Expect(t, "unread-after-a-restart", "still gives no statement")
+	attack(t, followers, func(w *world) {
+		w.claimed("a.ark")
+		victim, epoch := w.at(1), w.at(0).status().Epoch
+		victim.crash(0)
+		w.until(func() bool { return victim.node != nil })
+		for serial := range uint64(25) {
+			for liar := range followers.Seats() {
+				w.tell(w.honest(), liar, &wire.Pulse{Run: 1, Serial: serial + 1, Remembers: true, Live: true, Roster: 1, Epoch: epoch})
+			}
+			w.pass(200 * ms)
+		}
+		if !victim.answers() {
+			w.violate("%v still gives no statement, %v after its start", victim, 5*time.Second)
+		}
+	})
+}
+
+// Each of its leaps takes so long that a busy shard is far ahead again. Once the shard cannot go on without it, nobody can let it in.
+func TestAWipedOperatorWithASlowDiskIsLetBackInBeforeItIsNeeded(t *testing.T) {
+	play(t, usual(13, followers), func(w *world) {
+		w.await(w.absent)
+		slow, stop := w.at(1), keepWriting(w)
+		w.at(2).crash(0) // In the first epoch, an empty ledger is enough to ask from.
+		w.until(func() bool { return slow.status().Epoch > 0 })
+		slow.leapTakes = 5 * time.Second
+		slow.replaceDisk(faultfs.NewMemory())
+		w.pass(time.Minute)
+		stop()
+		w.adversary.silence()
+		w.await(w.absent)
+		w.claimed("a.ark")
+	})
+}
