@@ -4,6 +4,8 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -42,6 +44,7 @@ type app struct {
 	spools         []*spool.Writer // the same two, once the command has turned out to be a server
 	began          bool            // the command line was understood
 	reported       bool
+	unprinted      error // why a result could not be written
 }
 
 // Main runs the command, and returns its exit code.
@@ -113,12 +116,14 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	return root
 }
 
-// markBeginnings lets Main tell cobra's complaints about the command line from a command's own errors.
+// markBeginnings lets Main tell cobra's complaints about the command line from a command's own errors. It also makes a command
+// fail whose result could not be printed.
 func (a *app) markBeginnings(cmd *cobra.Command) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			a.began = true
-			return run(cmd, args)
+			err := run(cmd, args)
+			return cmp.Or(err, a.unprinted)
 		}
 	}
 	for _, child := range cmd.Commands() {
@@ -147,16 +152,26 @@ func required(cmd *cobra.Command, flags ...string) *cobra.Command {
 }
 
 // report writes a command's result: value under --json, or else whatever text prints.
+//
+// The result leaves in one write. A reader such as "head -1" goes away after the first line, and a second write would then end the
+// command by SIGPIPE, with its result known and its pending record not yet forgotten.
 func (a *app) report(value any, text func()) {
 	a.reported = true
-	if !a.json {
+	var whole bytes.Buffer
+	if a.json {
+		encoder := json.NewEncoder(&whole)
+		encoder.SetIndent("", "  ")
+		encoder.SetEscapeHTML(false)
+		encoder.Encode(value)
+	} else {
+		stdout := a.stdout
+		a.stdout = &whole
 		text()
-		return
+		a.stdout = stdout
 	}
-	encoder := json.NewEncoder(a.stdout)
-	encoder.SetIndent("", "  ")
-	encoder.SetEscapeHTML(false)
-	encoder.Encode(value)
+	if _, err := whole.WriteTo(a.stdout); err != nil {
+		a.unprinted = fmt.Errorf("the result cannot be printed: %w", err)
+	}
 }
 
 func (a *app) printf(format string, args ...any) { fmt.Fprintf(a.stdout, format+"\n", args...) }

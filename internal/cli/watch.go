@@ -112,6 +112,9 @@ func (a *app) watch(ctx context.Context, c *client.Client, names []string, every
 			}
 			a.reportReadability(&list[i], err)
 		}
+		if a.unprinted != nil { // A watch that went on in silence would pass for one that has nothing to report.
+			return a.unprinted
+		}
 		if first {
 			a.notef("watching %d of the registry's names, every %v", len(names), every)
 		}

@@ -533,6 +533,9 @@ func (w *writer) finish(result outcome, certified *cert.Certified) error {
 		}[result], w.target, view.Record.Version)
 		w.printCertificate(view)
 	})
+	if w.unprinted != nil {
+		return fmt.Errorf("the write was %s, but %w\nMend that, and run the same command again", result, w.unprinted)
+	}
 	if err := errors.Join(files.Remove(w.finishedPath(w.intent)), w.forget()); err != nil || result != lost {
 		return err
 	}
