@@ -163,7 +163,7 @@ func (n *Node) Seat() int { return n.world.Self }
 // again, and otherwise the newest. After a change of roster, the old holder of a seat is needed until the epoch has ended.
 // It is safe for concurrent use.
 func (n *Node) Roster() *roster.Roster {
-	if r := n.roster.Load(); r != nil && !n.outdated(r.Version()) {
+	if r := n.roster.Load(); r != nil {
 		return r
 	}
 	return n.world.Verifier.Roster()

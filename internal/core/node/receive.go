@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/world"
@@ -141,7 +142,12 @@ func (n *Node) Receive(from int, m wire.Message) {
 	if !w.Begin() || from == w.Self {
 		return
 	}
-	for _, h := range headersIn(m) {
+	headers := headersIn(m)
+	void := func(h *cert.Header) bool { return errors.Is(w.Verifier.Header(h), cert.ErrInvalid) }
+	if n.misled && slices.ContainsFunc(headers, void) { // It was verified under the rival, and has waited for its turn since.
+		return
+	}
+	for _, h := range headers {
 		n.sight(h)
 	}
 	switch m := m.(type) {

@@ -23,6 +23,7 @@ import (
 // It may have done so before it heard of the changes, and reconsider is where it thinks again.
 type rosters struct {
 	judgedBy *roster.Roster // the newest roster, when the operator last reconsidered
+	misled   bool           // since its start, a roster that it knew has given way to a rival
 	saved    *roster.Roster // the newest that is on disk
 	takenUp  []uint64       // by shard: the newest roster that it is known to have taken up
 
@@ -176,6 +177,7 @@ func (n *Node) reconsider() {
 	if newest == n.judgedBy {
 		return
 	}
+	n.misled = n.misled || n.judgedBy != nil && w.Verifier.RosterAt(n.judgedBy.Version()) != n.judgedBy
 	n.judgedBy = newest
 	if seat, seated := newest.Seat(n.cfg.Key.Public()); seated && seat != w.Self {
 		w.Fail(ErrOtherSeat)

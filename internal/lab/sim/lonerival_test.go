@@ -59,6 +59,20 @@ func TestLaggardsThatHaveCertifiedALoneRivalTakeTheTrueChange(t *testing.T) {
 	})
 }
 
+// A server verifies a message beside the core, which may have gone over to the true change by the time that it receives it.
+func TestAPulseThatWasVerifiedUnderARivalCostsALaggardNothing(t *testing.T) {
+	playLoneRivals(t, func(t *testing.T, genuine, forged *world) {
+		laggard := forged.at(7)
+		queued := &wire.Pulse{Run: 1, Serial: 1, Roster: 2, Headers: []*cert.Header{laggard.last}}
+		must(0, laggard.node.Verify(queued))
+		must(0, laggard.verifier.Follow(genuine.at(0).verifier.Changes(0)...))
+		laggard.node.Tick()
+		if laggard.node.Receive(8, queued); laggard.node.Stats().Lost {
+			t.Errorf("%v has given up its memory", laggard)
+		}
+	})
+}
+
 // If the rival replaces a signer of the true change, each accounts for the other.
 func TestLaggardsThatHaveCertifiedADroppedReplacementTakeTheTrueChange(t *testing.T) {
 	knownbug.Expect(t, "dropped-replacement", "have signed two chains of rosters")

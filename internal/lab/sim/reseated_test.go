@@ -17,20 +17,18 @@ func TestAttackWithAKeyThatIsSeatedAgain(t *testing.T) {
 		w.await(w.absent)
 		claim, returning := w.claimed("a.ark"), w.at(1)
 		away := func(m *machine) bool { return m == returning || setOf(7, 8, 10, 11).Has(m.seat) }
-		cutOff := func(who func(*machine) bool) {
-			w.drop(func(from, to *machine, _ wire.Message) bool { return who(from) != who(to) })
-		}
 		change := func(member int) {
 			content := must(w.referee.roster().Replace(1, w.cast.operator(member)))
 			signed := must(content.Sign(w.cast.id, w.referee.roster().Record, w.cast.offline...))
 			w.mustWin(w.insistAt(w.referee.meet(signed, true), setOf(0)))
 		}
 
-		// Seat 7 helps to end the epoch, and is then cut off too.
-		cutOff(func(m *machine) bool { return away(m) && m.seat != 7 })
+		// Seat 7 helps to end the epoch, and is then cut off too. It must not show that end to the others, who would leave their epoch for it.
+		awayFirst := func(m *machine) bool { return away(m) && m.seat != 7 }
+		w.drop(func(from, to *machine, _ wire.Message) bool { return awayFirst(from) != awayFirst(to) })
 		change(13)
 		w.until(func() bool { return w.at(0).status().Epoch > 0 && w.at(7).status().Epoch > 0 })
-		cutOff(away)
+		w.drop(func(from, to *machine, _ wire.Message) bool { return away(from) || away(to) })
 		w.install(1, w.cast.keys[13], true)
 		w.until(func() bool { return w.at(1).status().State == wire.Live })
 		w.pass(time.Second)
