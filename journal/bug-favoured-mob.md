@@ -29,7 +29,9 @@ The mob's claims are finished quickly, and widen the seats' windows faster than 
 With four fifths of the rush a mob's, and that link halved for 10 s, 29% of the honest claims that were sent 10 to 15 s afterwards had no answer when the test ended, and the rest took up to 7 s. The queue on the link was shrinking by a second in about 17.
 By reading, a link that stays too narrow for the mob's claims alone keeps honest ones out for as long as that lasts.
 
-A seat could narrow its window for any claim that is late and in doubt, however many others are quick. But four operators that mark a claim bad and one that is late look the same whether the four lie, or the one does and the envelope is spoilt.
-So one liar with a few spoilt envelopes could then throttle all claims, with no honest operator slow at all, and that is a far cheaper attack.
+**A cure that passes that test is not kept.** In it, a window does not widen for 1.2 s after a claim has been found late and in doubt, however many others are quick. The link had then caught up within 2 s of the slow spell.
+But four operators that mark a claim bad and one that is late look the same whether the four lie, or the one does and the envelope is spoilt. Beside one silent operator, a mob sent each seat two envelopes a second that were spoilt for four others.
+In one run each, that cure let the rush fall to between 11,000 and 18,000 claims a second, the slowest taking 3 s. Without it the rush stayed at 20,000, and 0.7 s.
+By arithmetic, a mob that took care not to be refused would hold the windows at their least, which is about 3,000 claims a second. That needs no honest operator to be slow, and so is a far cheaper attack than the one that it cures.
 
 `TestRushAfterASlowSpellBesideLiarsWhoMarkOnlyALargeMobsClaimsGood` shows what is open, and is expected to fail.
