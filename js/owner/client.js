@@ -35,18 +35,23 @@ export class UnknownError extends Error {}
 /** The claim's very record is saved and overtaken, and its keys cannot tell whether this call saved it or an earlier one. See reclaim. */
 export class ClaimedBeforeError extends UnknownError {}
 
+/** Returns a copy of what a claim asks for, spelled as in a parsed record. Otherwise the claim might not know its own record. */
 function wantedOf(typed, owner, data) {
   const name = canonical(typed);
   if (!name) throw new RefusedError(`${typed} is not a name`);
-  return { name, owner, data };
+  try {
+    return { name, owner: { threshold: Number(owner.threshold), keys: owner.keys.map((key) => key.toLowerCase()) }, data: concat(data) };
+  } catch (cause) {
+    throw new RefusedError(`the owner or the data is malformed (${cause.message})`, { cause });
+  }
 }
 
 const holds = (record, { owner, data }) =>
   record.owner.threshold === owner.threshold && record.owner.keys.join() === owner.keys.join() && hex(record.data) === hex(data);
 
-/** Returns the outcome of the version after `from`, if that holds what was wanted. */
-function judged(outcome, wanted, from) {
-  if (outcome.record.prev !== from.digest || !holds(outcome.record, wanted)) throw new LostError(outcome.record);
+/** Returns the outcome of a signed record's version, if that follows the same record and has the same owner and data. */
+function judged(outcome, signed) {
+  if (outcome.record.prev !== signed.prev || !holds(outcome.record, signed)) throw new LostError(outcome.record);
   return outcome;
 }
 
@@ -180,7 +185,7 @@ export class Client {
       const rosterStands = () => this.verifier.roster === roster;
       // The name was free during this call, so whichever record follows the release got it during this call too.
       const wasFree = release && rosterStands();
-      if (wasFree && shown.record.version === claim.version) return judged(shown, wanted, release);
+      if (wasFree && shown.record.version === claim.version) return judged(shown, claim);
 
       // The certificate may be old. Only a lookup says who has the name now.
       progress({ stage: 'confirm' });
@@ -194,7 +199,7 @@ export class Client {
       // If this claim was saved and has been overtaken since, it has not lost, and another would undo a release.
       const overtaken = await (wasFree ? this.#linkBack(now, claim.version) : this.#savedBefore(now, signed));
       if (!rosterStands()) continue;
-      if (wasFree) return judged(outcomeOf(overtaken), wanted, { digest: claim.prev });
+      if (wasFree) return judged(outcomeOf(overtaken), claim);
       if (overtaken && keys.every((key) => key.signUniquely)) return outcomeOf(overtaken);
       if (overtaken) throw new ClaimedBeforeError(`this claim, or an identical one, is saved as version ${overtaken.version}, and the name has moved on`);
       if (now.owner.keys.length > 0) throw new LostError(now);
@@ -251,7 +256,8 @@ export class Client {
   async #save(wanted, from, keys, { progress = () => {} }) {
     // What follows a release is a claim, and must not leave unsealed.
     if (from.owner.keys.length === 0) throw new RefusedError(`${from.name} has no owner, so it can only be claimed`);
-    return judged(await this.#decide(await this.#sign(wanted, from, keys), { sealed: false, progress }), wanted, from);
+    const signed = await this.#sign(wanted, from, keys);
+    return judged(await this.#decide(signed, { sealed: false, progress }), signed);
   }
 
   /** Sends a record, and returns the verified outcome of its slot, whoever has won that. For a claim it may be of a later version. */

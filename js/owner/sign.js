@@ -10,6 +10,7 @@ export const soleOwner = (key) => ({ threshold: 1, keys: [key] });
 
 /** Returns the signed version after prev, which is null for version 1. Its `bytes` are its encoding. */
 export async function signRecord(registry, { name, owner, data }, prev, keys) {
+  if (!/^\d+$/.test(owner.threshold)) throw new Error(`a threshold must be a whole number, and not ${owner.threshold}`);
   const content = concat(
     FORMAT,
     encodeBytes(utf8(name)),

@@ -300,6 +300,40 @@ test('a gateway cannot keep an update to the few mirrors that it shows', async (
   assert.ok(calls.every(({ host, body }) => host === (body.seat === undefined ? 'gateway' : `seat${body.seat}`)));
 });
 
+const dotted = await signRecord(ZERO, { name: 'coveted.ark', owner: me, data: utf8('.') }, null, [owner]);
+const echo = ({ body }) => proof({ bytes: base64.decode(body.record) });
+const spellings = { 'a key in upper case': (key) => soleOwner(key.toUpperCase()), 'a threshold as text': (key) => ({ threshold: '1', keys: [key] }) };
+
+for (const [how, spell] of Object.entries(spellings)) {
+  test(`a transfer that is saved is not called lost for ${how}`, async (t) => {
+    const { client, finish } = simulate(t, echo);
+    assert.ifError((await finish(client.transfer(mine, spell(operators[0].publicKey), [owner]))).message);
+  });
+
+  for (const method of ['claim', 'reclaim']) {
+    test(`a ${method} that is saved is not called lost for ${how}`, async (t) => {
+      const { client, finish } = simulate(t, () => proof(mine));
+      assert.ifError((await finish(client[method]('coveted', spell(owner.publicKey), utf8(''), [owner]))).message);
+    });
+  }
+}
+
+test('a write that is saved is not called lost because its caller has used the buffer again', async (t) => {
+  const { client, finish } = simulate(t, (call) => (call.path === 'records' ? echo(call) : proof(dotted)));
+  for (const write of [(data) => client.set(mine, data, [owner]), (data) => client.claim('coveted', me, data, [owner])]) {
+    const data = Buffer.from('.');
+    const writing = write(data);
+    data.fill(0);
+    assert.ifError((await finish(writing)).message);
+  }
+});
+
+test('a threshold that is no whole number is refused, and not rounded', async (t) => {
+  const { client, calls, finish } = simulate(t, echo);
+  for (const threshold of [1.5, -255]) assert.ok((await finish(client.transfer(mine, { ...me, threshold }, [owner]))) instanceof RefusedError);
+  assert.equal(calls.length, 0);
+});
+
 test('two keys of three sign, and one does not', async () => {
   const [a, b, c] = operators;
   const content = { name: 'a.ark', owner: { threshold: 2, keys: [a, b, c].map((key) => key.publicKey) }, data: utf8('') };
