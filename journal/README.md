@@ -351,6 +351,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [saved-into-a-closed-pipe](bug-saved-into-a-closed-pipe.md) | After `ark add | head -1`, the same command said "Saved" and wrote nothing |
 | [stale-rival-pulse](bug-stale-rival-pulse.md) | A laggard that left a rival roster lost its memory to a pulse in its queue |
 | [js-saved-called-lost](bug-js-saved-called-lost.md) | The JavaScript library called a write lost that it had saved |
+| [same-number-end](bug-same-number-end.md) | A second end with the number of the true one got four honest operators convicted |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

@@ -10,7 +10,7 @@
 
 **The causes, and the fixes.**
 
-1. They had spoken in a forged epoch of the true new roster, with a number that the shard had yet to reach, and could not go back from there. Now an operator begins a roster's first epoch only when eight peers under that roster pulse its number.
+1. They had spoken in a forged epoch of the true new roster, with a number that the shard had yet to reach, and could not go back from there. Now an operator begins a roster's first epoch only when eight peers under that roster pulse [the digest](bug-same-number-end.md) of its first checkpoint.
    A second end has seven at most: three other laggards and the liars. So the four say nothing there, and on hearing the truth they simply go over to the true epoch.
    They keep their memory. To give it up had protected nothing, since a forger who chose a lower number never caused that. A forged grant still makes an operator unproven.
    This also removed a rule and a field of the write-ahead log, which [framed-laggards](bug-framed-laggards.md) had brought.
@@ -21,6 +21,6 @@
 **The tests.** `TestLaggardsReturnFromASecondEndBeyondTheTrueOne`, `TestLaggardsThatHaveCertifiedALoneRivalTakeTheTrueChange` and `TestLaggardsReturnFromALoneRival` in the simulator, with four mutations, and `TestAnOperatorEndsWithTheLoneChangeThatAccountsForTheOther` in cert.
 
 **The cost.** A change of roster takes one more exchange of pulses, in which an operator signs no statement. If fewer than nine have reached the handover, those that have are `starting`, where they used to be live and get nowhere.
-A pulse's `epoch` is now also set by an operator that is waiting to begin one.
+A pulse has 32 more bytes, and its `epoch` is now also set by an operator that is waiting to begin one.
 
 **What is left.** [One kind of rival](bug-dropped-replacement.md) cannot be told from the truth. And an operator that is killed between storing the true change and its next frame finds a log that no longer verifies, and takes that for lost memory.

@@ -8,7 +8,8 @@ A fresh lookup said that the name had never been claimed, and a second claim of 
 **The cause.** On a new machine the only sign of a copy is that the stamp was born at another time than it says. A directory of d98578b has no stamp, and `init` left the birth out on purpose, so that a prepared directory could be copied.
 But nothing in a copy shows whether the key has run since it was made.
 
-**The fix.** `init` stamps the birth, as a start does. A directory with no stamp is a copy if its file of the checkpoint was created after it was last written. The operator replaces that file at each checkpoint, so a directory that was moved under d98578b, and has run since, is not accused.
+**The fix.** `init` stamps the birth, as a start does. A directory with no stamp is a copy if the last file of its log was created after it was last written. So one that was moved under d98578b, and has run since, is not accused.
+The first cure looked at the file of the checkpoint, and another tester showed that a directory which d98578b had only prepared has none.
 The same sign now shows a log that `rsync` has put over a newer one after the keep was lost, which the tester had found by reading.
 
 **The tests.** `TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut`, `TestALogThatIsCopiedOverTheLastIsRecognisedWithoutTheKeep` and `TestABackupFromBeforeTheUpgradeIsRecognisedOnANewMachine` in custody.

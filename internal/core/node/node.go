@@ -306,6 +306,7 @@ func (n *Node) save() {
 
 func (n *Node) pulse() wire.Pulse {
 	p := wire.Pulse{Remembers: !n.signer.Lost, Live: n.term != nil, Roster: n.world.Verifier.Roster().Version(), Epoch: n.epoch(), Rejoin: n.rejoin}
+	p.Outset = n.outset()
 	if k := n.world.Ledger.Checkpoint(); k != nil {
 		p.Checkpoint = k.Number + 1
 	}

@@ -67,11 +67,15 @@ func (n *Node) forgetOutgoingPeer() {
 }
 
 // peersHaveGathered reports whether the operator may say its first word under a roster. The outgoing key, the liars and four operators
-// that have been cut off can end the old roster at any number, and those four could not take back what they said in an epoch that the
-// shard has yet to reach. But only seven peers can stand at such an end, and a true epoch gets nowhere with fewer than eight.
+// that have been cut off can end the old roster a second time, and those four could not take back what they said on that ledger. But only
+// seven peers can stand at such an end, and a true epoch gets nowhere with fewer than eight. Once a peer is two checkpoints further, five
+// honest operators have one from which this operator can begin without asking.
 func (n *Node) peersHaveGathered(e *epoch.Epoch) bool {
-	return !n.handsOver() || n.signer.StandsIn(e.Roster, e.Number) ||
-		n.peers.Where(func(p *wire.Pulse) bool { return p.Epoch == e.Number }).Len() >= n.world.Size.Quorum()-1
+	if !n.handsOver() || n.signer.StandsIn(e.Roster, e.Number) && n.signer.Batches > 0 {
+		return true
+	}
+	outset := n.outset()
+	return n.peers.Where(func(p *wire.Pulse) bool { return p.Outset == outset }).Len() >= n.world.Size.Quorum()-1
 }
 
 // leaveForgery takes a checkpoint that disproves the operator's own. It keeps its memory, since the shard may not get on without it. If it

@@ -127,6 +127,19 @@ func (n *Node) epoch() uint64 {
 	return 0
 }
 
+// outset returns the digest of the checkpoint at which that epoch began, if the operator's own is that one or the next.
+func (n *Node) outset() (digest record.Digest) {
+	if epoch := n.epoch(); epoch != 0 {
+		switch k := n.snapshot.Checkpoint; k.Number {
+		case epoch:
+			return k.Digest()
+		case epoch + 1:
+			return k.Prev
+		}
+	}
+	return digest
+}
+
 // joined reports whether a pulse is from a peer that takes part in the same epoch.
 func (t *term) joined(p *wire.Pulse) bool { return p.Live && p.Epoch == t.Epoch }
 

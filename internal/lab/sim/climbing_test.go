@@ -49,7 +49,7 @@ func TestAttackByFramingAnOperatorWithItsOwnVote(t *testing.T) {
 		w.adversary.tell(victim, 3, &wire.Rosters{Changes: changes[:1]})
 		w.pass(100 * ms)
 		for seat := range w.adversary.seatsIn(w.referee.rosters[1]).Seats() {
-			w.adversary.tell(victim, seat, &wire.Pulse{Run: 2, Serial: 1, Roster: 2, Epoch: second.Epoch})
+			w.adversary.tell(victim, seat, &wire.Pulse{Run: 2, Serial: 1, Roster: 2, Epoch: second.Epoch, Outset: s.Checkpoint.Digest()})
 		}
 		w.until(func() bool { return victim.status().State == wire.Live })
 
@@ -78,10 +78,9 @@ func TestAttackByFramingAnOperatorWithItsOwnVote(t *testing.T) {
 		w.adversary.tell(victim, 3, &wire.Rosters{Changes: changes[:2]})
 		w.until(func() bool { return victim.node.Roster().Version() == 3 })
 		w.pass(100 * ms)
-		for seat := range w.size.All().Without(victim.seat).Seats() { // Honest peers have sent such pulses, which may have been held up.
-			victim.turn(0, func() {
-				victim.node.Receive(seat, &wire.Pulse{Run: 1, Serial: 2, Live: true, Roster: 3, Epoch: genuine.Epoch})
-			})
+		gathered := &wire.Pulse{Run: 1, Serial: 2, Live: true, Roster: 3, Epoch: genuine.Epoch, Outset: victim.ledger.Checkpoint().Digest()}
+		for seat := range w.size.All().Without(victim.seat).Seats() { // The adversary has only seven of these, and is given the rest.
+			victim.turn(0, func() { victim.node.Receive(seat, gathered) })
 		}
 		w.until(func() bool { return framed != nil })
 		w.adversary.eavesdrop = nil

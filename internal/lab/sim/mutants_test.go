@@ -189,7 +189,7 @@ var progress = []mutation{
 	{"speaking under a new roster before its peers have gathered", resumeGo, "^TestLaggardsReturnFromASecondEndBeyondTheTrueOne$", []string{" && n.peersHaveGathered(e)", ""}},
 	{"holding to the numbers of a second end", rostersGo, "^TestLaggardsReturnFromASecondEndBeyondTheTrueOne$", []string{"n.signer.Enter(h.Roster, h.Epoch)", ""}},
 	{"standing by what it has signed under a rival change", rostersGo, "^TestLaggardsReturnFromALoneRival$", []string{"n.signer.Disavow()", ""}},
-	{"receiving what was verified under a rival change", receiveGo, "^TestAPulseThatWasVerifiedUnderARivalCostsALaggardNothing$", []string{"n.misled && ", "false && "}},
+	{"gathering by the epoch's number alone", rostersGo, theAttack("ByASecondEndWithTheNumberOfTheTrueOne"), []string{"p.Outset == outset", "p.Outset == outset || p.Epoch == e.Number"}},
 	{"judging a change by the twin of the one before", earlyGo, "^TestLaggardsReturnFromALoneRival$", []string{"newest.Slot == t.Roster.Record.Slot()", "false"}},
 	{"counting only peers as holders while a seat changes hands", resumeGo, "^TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator$", []string{"holders++", ""}},
 	{"never asking a holder again", "lanes/copies.go", theAttack("ByABundleThatIsDueAfterItsHoldersWereAskedInVain"), []string{"b.search.asked = 0", ""}},

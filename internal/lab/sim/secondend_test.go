@@ -58,8 +58,31 @@ func TestLaggardsReturnFromASecondEndOfTheirEpoch(t *testing.T) {
 // The four must not give up their memory on hearing the truth, since the five others could not let them back in.
 func TestLaggardsReturnFromASecondEndBeyondTheTrueOne(t *testing.T) { returnFromASecondEnd(t, 12, +1) }
 
-// returnFromASecondEnd has the second end follow so many claims. Its number must then compare with the true end's as order says.
+// The log starts afresh in both epochs, so the four would draw the true blocks against forged names, and later against the true ones.
+func TestAttackByASecondEndWithTheNumberOfTheTrueOne(t *testing.T) {
+	playSecondEnd(t, 4, 0, func(w *world, laggards []*machine, saved *record.Record) {
+		w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Checkpoint](m) || is[*wire.Snapshot](m) })
+		for range 100 {
+			w.pass(100 * ms)
+			for _, m := range laggards {
+				if m.status().State == wire.Live && !m.holds(saved.Slot()) {
+					w.violate("%v takes part in the true epoch, on a forged ledger", m)
+				}
+			}
+		}
+	})
+}
+
 func returnFromASecondEnd(t *testing.T, claims, order int) {
+	playSecondEnd(t, claims, order, func(w *world, laggards []*machine, saved *record.Record) {
+		w.awaitReturn(laggards, saved)
+		w.claimed("c.ark")
+	})
+}
+
+// playSecondEnd has the second end follow so many claims. Its number must then compare with the true end's as order says. It heals the
+// partition, and goes on with a record that only the true side has saved.
+func playSecondEnd(t *testing.T, claims, order int, goOn func(w *world, laggards []*machine, saved *record.Record)) {
 	const outgoing = 1
 	informed, cutOff := setOf(0, 2, 4, 5), setOf(7, 8, 10, 11)
 	t.Parallel()
@@ -88,7 +111,6 @@ func returnFromASecondEnd(t *testing.T, claims, order int) {
 		for seat := range cutOff.Seats() {
 			laggards = append(laggards, w.bringOver(forged.at(seat)))
 		}
-		w.awaitReturn(laggards, saved)
-		w.claimed("c.ark")
+		goOn(w, laggards, saved)
 	})
 }

@@ -69,6 +69,8 @@ type Pulse struct {
 	// of one other seat, which exposes an operator that shows different batches to different peers.
 	Headers []*cert.Header
 	Rejoin  *Rejoin // while the sender is unproven
+	// Outset is the digest of the checkpoint at which Epoch began, while the sender is at that one or the next. Otherwise it is zero.
+	Outset record.Digest
 }
 
 func (m *Pulse) Code(c *codec.Codec) {
@@ -84,6 +86,7 @@ func (m *Pulse) Code(c *codec.Codec) {
 	}
 	codec.Pointers(c, &m.Headers, 2)
 	codec.Optional(&m.Rejoin, c)
+	m.Outset.Code(c)
 }
 
 // A Rejoin asks for the end of an epoch, so that an operator that has forgotten what it said in it can take part in the next.

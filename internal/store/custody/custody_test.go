@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/store/disk"
-	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 )
@@ -473,10 +472,8 @@ func TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut(t *testing.T) 
 func TestABackupFromBeforeTheUpgradeIsRecognisedOnANewMachine(t *testing.T) {
 	for frames, age := range []time.Duration{time.Minute, 0} {
 		m := withOneFrame(t, func(*Dir) error { return nil })
-		head := filepath.Join(m.Data, ledger.HeadFile)
-		m.check(os.WriteFile(head, []byte("a checkpoint"), 0o600))
-		if m.recreate(head); age > 0 {
-			m.check(os.Chtimes(head, time.Time{}, time.Now().Add(-age)))
+		if m.recreate(m.firstSegment()); age > 0 {
+			m.check(os.Chtimes(m.firstSegment(), time.Time{}, time.Now().Add(-age)))
 		}
 		m.wantFrames(frames)
 	}

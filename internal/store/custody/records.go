@@ -10,7 +10,6 @@ import (
 
 	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
-	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 )
@@ -218,10 +217,9 @@ func (r *records) restored() (why string) {
 		return "its write-ahead log once went further"
 	case differ(r.stamp.born, birth(filepath.Join(r.Data, stampFormat.Kind))), sameRun && differ(r.progress.born, r.segments[r.progress.segment].born):
 		return "its files are copies"
-	case r.unstamped() && copiedWithItsTimes(filepath.Join(r.Data, ledger.HeadFile)): // It is replaced whenever the operator has got further.
-		return "its files are copies"
-	case r.stamp.born != 0 && r.end().born > r.stamp.born && copiedWithItsTimes(filepath.Join(r.Data, wal.SegmentName(r.end().segment))):
-		return "its write-ahead log is a copy" // rsync leaves the stamp alone, since that has not changed.
+	// An earlier build has no stamp, and rsync leaves one alone that has not changed. A log that is older than its stamp was moved in.
+	case (r.unstamped() || r.stamp.born != 0 && r.end().born > r.stamp.born) && copiedWithItsTimes(filepath.Join(r.Data, wal.SegmentName(r.end().segment))):
+		return "its write-ahead log is a copy"
 	}
 	return ""
 }

@@ -10,11 +10,10 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// HeadFile holds the checkpoint, and is replaced by a new file at each.
-const HeadFile = "ledger-checkpoint"
+const headFile = "ledger-checkpoint"
 
 var (
-	headFormat  = disk.Format{Kind: HeadFile, Version: FormatVersion, Protocol1: 1, MaxSize: 1 << 20}
+	headFormat  = disk.Format{Kind: headFile, Version: FormatVersion, Protocol1: 1, MaxSize: 1 << 20}
 	spareFormat = disk.Format{Kind: "ledger-spare", Version: 1, MaxSize: headFormat.MaxSize}
 )
 

@@ -24,7 +24,7 @@ type Import struct {
 // NewImport starts an import into fs, which must not hold a ledger. What an unfinished import left is discarded.
 func NewImport(fs disk.FS, shard int) *Import {
 	im := &Import{fs: fs, shard: shard}
-	switch head, err := disk.ReadFile(fs, HeadFile); {
+	switch head, err := disk.ReadFile(fs, headFile); {
 	case err != nil:
 		im.err = err
 	case head != nil:
