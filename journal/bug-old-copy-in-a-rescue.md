@@ -10,4 +10,6 @@
 
 **The test.** `TestACopyFromBeforeAnEarlierRescueOffersNothingThatItGaveUp` in rescue.
 
+**Tried against it.** The first cure took the shard's number from the copy, so a liar's could crash the plan: `TestACopyThatNamesNoShardOfTheRegistryStopsNoPlan`.
+
 **The cost.** Nothing.

@@ -176,3 +176,17 @@ func TestACopyFromBeforeAnEarlierRescueOffersNothingThatItGaveUp(t *testing.T) {
 		t.Errorf("%d records are carried over, beside the roster", len(carried)-1)
 	}
 }
+
+func TestACopyThatNamesNoShardOfTheRegistryStopsNoPlan(t *testing.T) {
+	p, rescued, liars := newSignedPlan(), halted(), faultfs.NewMemory()
+	must(p.apply(rescued, p.copied))
+	l := must(ledger.Open(liars, p.v, 0))
+	update := must(l.Prepare(nil))
+	update.Checkpoint.Shard = 1
+	must(0, l.Commit(update, p.quorum(update.Checkpoint.Entry(), quorum)))
+
+	p.Ledgers, p.Certificates, p.Despite.NewerCheckpoint = []disk.FS{rescued, liars}, nil, true
+	if _, err := p.scene.plan(); err != nil {
+		t.Error(err)
+	}
+}

@@ -101,7 +101,7 @@ func (t *tally) addSurvey(s *Survey) {
 
 // addPages takes the records that a copy of a ledger has beyond the base. No checkpoint vouches for them, and the copy may be a liar's.
 func (t *tally) addPages(base *ledger.Ledger, dir disk.FS) error {
-	if k, err := ledger.Stored(dir, t.verifier); err == nil && k.Number < t.verifier.LastRestart(k.Shard) {
+	if k, err := ledger.Stored(dir, t.verifier); err == nil && k.Number < t.verifier.LastRestart(t.base.Shard) {
 		return nil // An earlier rescue has settled what became of its records.
 	}
 	view, err := disk.Scratch(dir)

@@ -486,3 +486,14 @@ func TestALogThatIsCopiedOverTheLastIsRecognisedWithoutTheKeep(t *testing.T) {
 	m.check(errors.Join(os.Chtimes(m.firstSegment(), time.Time{}, time.Now().Add(-time.Minute)), os.RemoveAll(m.Keep)))
 	m.wantFrames(0)
 }
+
+func TestAClockThatIsSetBackAccusesNoLogThatTheKeepKnows(t *testing.T) {
+	m := newMachine(t)
+	m.run(1)
+	for born := birth(m.firstSegment()); born != 0 && born <= birth(filepath.Join(m.Data, stampFormat.Kind)); born = birth(m.firstSegment()) {
+		m = newMachine(t) // The clock by which files are born did not tick between the two.
+		m.run(1)
+	}
+	m.check(os.Chtimes(m.firstSegment(), time.Time{}, time.Now().Add(-time.Hour)))
+	m.wantFrames(1)
+}

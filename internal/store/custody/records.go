@@ -197,10 +197,13 @@ func (r *records) finding(key record.PublicKey) Finding {
 // unstamped reports whether only a build which knows no keep has run on the directory.
 func (r *records) unstamped() bool { return r.stamp.run == 0 && !r.stampDamaged }
 
-// copiedWithItsTimes reports whether a file was created after it was last written, as those are that tar or rsync -a has put back.
-func copiedWithItsTimes(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && int64(birth(path)) > info.ModTime().UnixNano()
+// logIsACopy reports whether the log's last file was created after it was last written, as one is that tar or rsync -a has put back. The stamp
+// may not show that, since an earlier build has none, and rsync leaves one alone that has not changed. A log that is older than its stamp, or
+// whose stamp has no birth, was moved on purpose.
+func (r *records) logIsACopy() bool {
+	last := r.end()
+	info, err := os.Stat(filepath.Join(r.Data, wal.SegmentName(last.segment)))
+	return err == nil && int64(last.born) > info.ModTime().UnixNano() && (r.unstamped() || r.stamp.born != 0 && last.born > r.stamp.born)
 }
 
 func (r *records) restored() (why string) {
@@ -217,8 +220,7 @@ func (r *records) restored() (why string) {
 		return "its write-ahead log once went further"
 	case differ(r.stamp.born, birth(filepath.Join(r.Data, stampFormat.Kind))), sameRun && differ(r.progress.born, r.segments[r.progress.segment].born):
 		return "its files are copies"
-	// An earlier build has no stamp, and rsync leaves one alone that has not changed. A log that is older than its stamp was moved in.
-	case (r.unstamped() || r.stamp.born != 0 && r.end().born > r.stamp.born) && copiedWithItsTimes(filepath.Join(r.Data, wal.SegmentName(r.end().segment))):
+	case r.progress.run == 0 && r.logIsACopy(): // A clock that has been set back gives that sign too, so it counts only if the keep knows nothing.
 		return "its write-ahead log is a copy"
 	}
 	return ""
