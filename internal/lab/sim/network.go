@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -110,9 +111,16 @@ func (r *route) send(m wire.Message) {
 func (r *route) mustVerify(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Batch, *wire.Reports, *wire.Proposal, *wire.Pulse, *wire.Checkpoint, *wire.NewView, *wire.Leave, *wire.Blocks:
-		return r.to.node == nil || r.from.verifier.Roster().Version() != r.to.verifier.Roster().Version() || r.from.chance(0.02)
+		return r.to.node == nil || r.from.verifier.Roster().Version() != r.to.verifier.Roster().Version() || r.from.chance(0.02) || r.to.lacksRosterOf(m)
 	}
 	return true
+}
+
+// lacksRosterOf reports whether a message is a checkpoint under a roster that the machine does not know. Its sender may not either, if it
+// has lost its changes of roster and kept its ledger.
+func (m *machine) lacksRosterOf(message wire.Message) bool {
+	k, ok := message.(*wire.Checkpoint)
+	return ok && ledger.RosterOf(m.verifier, k.Certified) > m.verifier.Roster().Version()
 }
 
 func (r *route) carry(channel wire.Channel, m wire.Message, late time.Duration, verify bool) {
