@@ -6,7 +6,8 @@
 
 **The cause.** A damaged file of rosters was taken to show that there had been a change. But an operator also writes that file, with no change in it, whenever it stores evidence.
 
-**The fix.** A damaged file that is exactly as long as an empty one counts as empty. One change takes kilobytes. The keep's note of the newest roster still counts, as before.
+**The fix.** No such file is written any more, and a start removes an old one. The first cure had left it, and a tester showed that it could still be cut short.
+If it is damaged before that start, and is exactly as long as an empty one, it counts as empty. One change takes kilobytes. The keep's note of the newest roster still counts, as before.
 
 **The test.** `TestDamageToAFileWithNoChangesStopsNoOperator` in members.
 

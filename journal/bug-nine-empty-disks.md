@@ -6,8 +6,8 @@
 
 **The cause.** [Checkpoint 0 is believed on the word of nine operators](bug-empty-disk-answers.md). An operator gave that word even if it knew that it had lost its memory, or that its log had got further.
 
-**The fix.** Such an operator shows no checkpoint until it has a certified one. A founder that has been prepared with `init` still does.
+**The fix.** Such an operator does not show a checkpoint until it has a certified one. Nor does a newcomer, as the fix's tester pointed out. A founder that has been prepared with `init` still does.
 
-**The test.** `TestOperatorsThatHaveLostTheirLedgersDoNotVouchThatNothingHasHappened` in the operator.
+**The test.** `TestOperatorsThatHaveLostTheirLedgersDoNotVouchThatNothingHasHappened` in the operator, and `TestANewcomerDoesNotVouchForTheEmptyLedgerThatItStartsWith` in the simulator.
 
 **The cost.** Nothing.

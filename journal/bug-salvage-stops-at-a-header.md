@@ -10,4 +10,7 @@
 
 **The test.** `TestOneBadByteCostsTheSalvageOfOnePageAtMost` in the ledger, which spoils every byte in turn.
 
+**Tried against it.** A tester put a well-formed page into a record's data. Behind one bad header it was found, and its claim tied with a saved one, which was given up.
+What lies within a sound page of any copy now ranks below all else: `TestAPageInAStrangersDataIsNoRivalOfASavedClaim`. If the page around it is damaged in every copy, the two still tie, and the plan lists the name.
+
 **The cost.** Damaged stretches are read more slowly.

@@ -36,7 +36,7 @@ type Stats struct {
 	Behind   int           // items that are due, and not yet under a certified checkpoint
 	Closing  bool          // the epoch is about to end
 	Lost     bool          // the operator has lost its memory, and has yet to rejoin
-	Whole    bool          // nothing shows that it has ever had a later checkpoint than its ledger's
+	Whole    bool          // nothing shows that its seat has had a later checkpoint than its ledger's
 	TakenUp  uint64        // the newest roster that every shard is known to have taken up
 }
 
@@ -44,7 +44,7 @@ type Stats struct {
 func (n *Node) Stats() Stats {
 	s := Stats{Counters: n.world.Counters, Patience: n.world.Patience, Lost: n.signer.Lost, TakenUp: n.rosterTakenUp()}
 	if k := n.world.Ledger.Checkpoint(); k != nil {
-		s.Whole = !s.Lost && k.Number >= n.signer.Checkpoint
+		s.Whole = !s.Lost && k.Number >= n.signer.Checkpoint && (k.Number > 0 || n.seatedIn(1))
 	}
 	if t := n.term; t != nil {
 		standing, _ := t.fold.Epoch()

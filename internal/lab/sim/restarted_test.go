@@ -46,3 +46,15 @@ func TestAWipedOperatorWithASlowDiskIsLetBackInBeforeItIsNeeded(t *testing.T) {
 		w.claimed("a.ark")
 	})
 }
+
+func TestANewcomerDoesNotVouchForTheEmptyLedgerThatItStartsWith(t *testing.T) {
+	attack(t, followers, func(w *world) {
+		w.changeRoster(1, true)
+		newcomer := w.machines[len(w.machines)-1]
+		w.until(func() bool { return newcomer.node != nil })
+		w.assume(newcomer.ledger.Checkpoint().Number == 0 && !newcomer.node.Stats().Lost)
+		if newcomer.node.Stats().Whole {
+			w.violate("%v would say that nothing has happened", newcomer)
+		}
+	})
+}

@@ -190,3 +190,25 @@ func TestACopyThatNamesNoShardOfTheRegistryStopsNoPlan(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPageInAStrangersDataIsNoRivalOfASavedClaim(t *testing.T) {
+	s, stranger := newScene(), record.GenerateKey()
+	saved, rival := s.claim(1)[0], s.claim(1)[0]
+	rivals, _ := s.ledgerOf(rival, quorum)
+	lookalike := []byte(rivals.(*faultfs.Memory).Contents()["ledger-pages"])
+	carrier := must(record.Content{Name: "b.ark", Version: 1, Owner: record.Sole(stranger.Public()), Data: lookalike}.Sign(s.v.ID(), nil, stranger))
+
+	dir, _ := s.ledgerOf(saved, quorum)
+	sound := dir.(*faultfs.Memory)
+	header := len(sound.Contents()["ledger-pages"])
+	l := must(ledger.Open(sound, s.v, 0))
+	update := must(l.Prepare([]*record.Record{carrier}))
+	must(0, errors.Join(l.Commit(update, s.quorum(update.Checkpoint.Entry(), quorum)), l.Close(), sound.Remove("ledger-checkpoint")))
+	damaged := sound.Clone()
+	damaged.Flip("ledger-pages", int64(header)+10)
+
+	s.Ledgers, s.Despite.NewerCheckpoint = append(s.Ledgers, damaged, sound), true
+	if !slices.ContainsFunc(must(s.plan()).Carried[0], func(r *record.Record) bool { return r.Digest() == saved.Digest() }) {
+		t.Error("the saved claim is not carried over")
+	}
+}

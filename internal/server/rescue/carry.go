@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -19,7 +20,8 @@ import (
 type rank int
 
 const (
-	marked   rank = iota // good, by some operator
+	quoted   rank = iota // in what seems a page, but lies within another
+	marked               // good, by some operator
 	endorsed             // by so few that they may all be liars
 	// early means that an honest operator endorsed it ahead of the log. No rival was then certified ahead of the log in that
 	// epoch, but the fold may have taken one.
@@ -99,16 +101,37 @@ func (t *tally) addSurvey(s *Survey) {
 	}
 }
 
-// addPages takes the records that a copy of a ledger has beyond the base. No checkpoint vouches for them, and the copy may be a liar's.
-func (t *tally) addPages(base *ledger.Ledger, dir disk.FS) error {
-	if k, err := ledger.Stored(dir, t.verifier); err == nil && k.Number < t.verifier.LastRestart(t.base.Shard) {
-		return nil // An earlier rescue has settled what became of its records.
+// addPages takes the records that some copies of a ledger have beyond the base. No checkpoint vouches for them, and a copy may be a liar's.
+func (t *tally) addPages(base *ledger.Ledger, dirs []disk.FS) error {
+	pages := map[ledger.Span][]record.Digest{}
+	for _, dir := range dirs {
+		if k, err := ledger.Stored(dir, t.verifier); err == nil && k.Number < t.verifier.LastRestart(t.base.Shard) {
+			continue // An earlier rescue has settled what became of its records.
+		}
+		view, err := disk.Scratch(dir)
+		if err == nil {
+			err = base.Salvage(view, func(at ledger.Span, records []*record.Record) {
+				for _, r := range records {
+					t.add(r, quoted)
+					pages[at] = append(pages[at], r.Digest())
+				}
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", nameOf(dir), err)
+		}
 	}
-	view, err := disk.Scratch(dir)
-	if err != nil {
-		return err
+	var reached int64
+	inOrder := func(a, b ledger.Span) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) }
+	for _, at := range slices.SortedFunc(maps.Keys(pages), inOrder) {
+		if at.To > reached {
+			for _, digest := range pages[at] {
+				t.raise(digest, marked)
+			}
+		}
+		reached = max(reached, at.To)
 	}
-	return base.Salvage(view, func(r *record.Record) { t.add(r, marked) })
+	return nil
 }
 
 // addEndorsement counts only the keys of the old roster towards a higher rank. A key that the rescue itself seats could be a

@@ -172,10 +172,8 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	}
 	t.addCertificates(from.Certificates)
 	if from.Despite.NewerCheckpoint {
-		for _, dir := range from.Ledgers {
-			if err := t.addPages(l, dir); err != nil {
-				return fmt.Errorf("%s: %w", nameOf(dir), err)
-			}
+		if err := t.addPages(l, from.Ledgers); err != nil {
+			return err
 		}
 	}
 	carried, err := t.carry(l, &account)

@@ -10,9 +10,13 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Salvage gives visit the records in the sound pages that another copy of the ledger has beyond this one's checkpoint. Nothing shows
-// that any checkpoint holds them. Damage may have spoiled the lengths that lead from page to page, so it then tries each byte in turn.
-func (l *Ledger) Salvage(other disk.FS, visit func(*record.Record)) error {
+// A Span is where a page lies in the file, which is the same in every copy.
+type Span struct{ From, To int64 }
+
+// Salvage gives visit the sound pages that another copy of the ledger has beyond this one's checkpoint. Nothing shows that any checkpoint
+// holds them. Damage may have spoiled the lengths that lead from page to page, so it then tries each byte in turn. What it finds there may
+// be a record's data, which its owner has made to look like a page.
+func (l *Ledger) Salvage(other disk.FS, visit func(Span, []*record.Record)) error {
 	file, err := other.Open(logFile)
 	if err != nil {
 		return err
@@ -32,14 +36,13 @@ func (l *Ledger) Salvage(other disk.FS, visit func(*record.Record)) error {
 		}
 		step := 1
 		if records := soundRecords(record.Digest(whole[4:]), whole[headerSize:]); len(records) > 0 {
-			for _, r := range records {
-				visit(r)
-			}
 			step = len(whole)
+			visit(Span{from, from + int64(step)}, records)
 		}
 		if _, err := ahead.Discard(step); err != nil {
 			return err
 		}
+		from += int64(step)
 	}
 }
 

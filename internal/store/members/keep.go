@@ -52,7 +52,7 @@ func RecallRosters(keep, data disk.FS, v *cert.Verifier) error {
 	return nil
 }
 
-// wasEmpty reports whether a damaged file of rosters is just as long as one with no change, which an operator stores beside its evidence.
+// wasEmpty reports whether a damaged file of rosters is just as long as one with no change, which earlier builds stored beside their evidence.
 func wasEmpty(fs disk.FS) bool {
 	file, err := fs.Open(rostersFormat.Kind)
 	if err != nil {
@@ -101,8 +101,11 @@ func OpenRosters(keep, data disk.FS, v *cert.Verifier) error {
 		rostersFormat.ReadOrSetAside(keep, &kept), reachedFormat.ReadOrSetAside(keep, version(&reached)), rostersFormat.ReadOrSetAside(data, &stored),
 	)
 	changes := v.Changes(0)
-	if err != nil || len(changes) == 0 {
+	if err != nil {
 		return err
+	}
+	if len(changes) == 0 {
+		return SaveRosters(data, nil)
 	}
 	if !kept.endsLike(changes) || reached != v.Roster().Version() {
 		err = KeepRosters(keep, changes)

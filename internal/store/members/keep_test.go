@@ -62,13 +62,18 @@ func TestLosingBothCopiesIsNotAReturnToTheFirstRoster(t *testing.T) {
 
 func TestDamageToAFileWithNoChangesStopsNoOperator(t *testing.T) {
 	g, sound := ledgertest.New(t, 1), faultfs.NewMemory()
-	g.Must(SaveRosters(sound, nil))
+	g.Must(rostersFormat.Write(sound, new(certifiedList)))
 	for at := len(rostersFormat.Line()); at < len(sound.Contents()["rosters"]); at++ {
 		data := sound.Clone()
 		data.Flip("rosters", int64(at))
 		if err := OpenRosters(faultfs.NewMemory(), data, cert.NewVerifier(g.Genesis())); err != nil {
 			t.Fatalf("with byte %d spoiled: %v", at, err)
 		}
+	}
+
+	g.Must(errors.Join(OpenRosters(faultfs.NewMemory(), sound, cert.NewVerifier(g.Genesis())), SaveRosters(sound, nil)))
+	if _, left := sound.Contents()["rosters"]; left {
+		t.Error("the file is left to go bad")
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
@@ -32,8 +33,15 @@ type caseList []*cert.Evidence
 
 func (l *caseList) Code(c *codec.Codec) { codec.Pointers(c, (*[]*cert.Evidence)(l), math.MaxInt32) }
 
-// SaveRosters durably stores all the changes of roster since the genesis, oldest first.
+// SaveRosters durably stores all the changes of roster since the genesis, oldest first. There is no file while there are none, since
+// a damaged one is taken for a sign of some.
 func SaveRosters(fs disk.FS, changes []*cert.Certified) error {
+	if len(changes) == 0 {
+		if err := fs.Remove(rostersFormat.Kind); !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
 	return rostersFormat.Write(fs, (*certifiedList)(&changes))
 }
 
