@@ -352,6 +352,9 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [stale-rival-pulse](bug-stale-rival-pulse.md) | A laggard that left a rival roster lost its memory to a pulse in its queue |
 | [js-saved-called-lost](bug-js-saved-called-lost.md) | The JavaScript library called a write lost that it had saved |
 | [same-number-end](bug-same-number-end.md) | A second end with the number of the true one got four honest operators convicted |
+| [drafted-twin](bug-drafted-twin.md) | `ark submit` called a claim saved on the strength of an old one |
+| [page-forgets-the-unknown](bug-page-forgets-the-unknown.md) | The page forgot two writes whose outcome was not known |
+| [add-passed-over](bug-add-passed-over.md) | `ark add` passed over a TTL, and a part of a text, in silence |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

@@ -86,10 +86,17 @@ func (d *draft) message() []byte      { return d.next.Message(d.Registry) }
 // fingerprint is for signers to compare by another channel.
 func (d *draft) fingerprint() record.Digest { return sha256.Sum256(d.message()) }
 
+// sign adds the signatures that the draft lacks. Those of a first claim are unique: see submitFirstClaim.
 func (d *draft) sign(keys []record.Signer) error {
+	if d.previous == nil {
+		keys, _ = record.Uniquely(keys...)
+	}
 	for _, key := range keys {
 		if signer := d.signer(); !slices.Contains(signer.Keys, key.Public()) {
 			return fail(exitRefused, "%v has no say in %s, which needs the signature of %s", key.Public().Checksummed(), d.next.Name, describeOwner(&signer))
+		}
+		if d.Signatures[key.Public()] != nil {
+			continue
 		}
 		signature, err := key.SignMessage(d.message())
 		if err != nil {
@@ -352,18 +359,35 @@ func (a *app) submitDrafts(ctx context.Context, paths []string, out string) erro
 		}
 	}
 	return a.writing(ctx, signed.Name, d.fingerprint(), &writeFlags{out: out}, func(w *writer) error {
-		err := w.conclude(w.save(d.previous, signed))
-		if d.previous == nil && (err == nil || exitCode(err) == exitLost) {
-			w.warnIfReleased()
+		if d.previous == nil {
+			return w.submitFirstClaim(signed)
 		}
-		return err
+		return w.conclude(w.save(d.previous, signed))
 	})
 }
 
-// warnIfReleased is for a drafted claim that has had its outcome. A draft is made without a lookup, so it claims the name as new.
-// If the name has been released, the draft has lost to its first owner, or is the very record with which that owner began.
-func (w *writer) warnIfReleased() {
-	if now, err := w.client.Lookup(w.ctx, w.target); err == nil && now.Record != nil && now.Record.Owner.IsNobody() {
-		w.notef("warning: %s has been released since version 1, and has no owner now. To claim it, make the draft again with --released", w.target)
+// submitFirstClaim sends a drafted version 1. A draft is made without a lookup, so the name may have been claimed long ago with the
+// same owner and data, and have left that owner since. Only the signatures tell such a record from the draft's own.
+func (w *writer) submitFirstClaim(signed *record.Record) error {
+	w.claiming = true
+	result, certified, err := w.interpret(w.save(nil, signed))
+	if err != nil {
+		return err
 	}
+	mayBeOlder := result != lost && certified.Record.Digest() != signed.Digest()
+	current, err := w.lookupAfterClaim(signed.Version)
+	if err != nil && mayBeOlder {
+		return err
+	}
+	if err == nil && current.Record != nil && !current.Record.Owner.Equal(signed.Owner) {
+		if current.Record.Owner.IsNobody() {
+			w.notef("warning: %s has been released since version 1, and has no owner now. To claim it, make the draft again with --released", w.target)
+		} else if result != lost {
+			w.notef("warning: %s has been transferred since version 1, and has another owner now", w.target)
+		}
+		if mayBeOlder {
+			result = lost
+		}
+	}
+	return w.finish(result, certified)
 }

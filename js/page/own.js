@@ -20,6 +20,7 @@ const CONFIRM = ['Check who holds the name now', 'A certificate alone could be a
 let client;
 let holdings;
 let base = null; // the verified record that the next edit or transfer follows
+const undecided = new Set(); // the digests of the records after which a write has been sent, with no known outcome
 
 const textOf = ({ data }) => new TextDecoder().decode(data);
 const keysHeld = ({ owner }) => keys.filter((key) => owner.keys.includes(key.publicKey)).length;
@@ -140,11 +141,14 @@ async function write(steps, send) {
 
 async function claim(name, owner) {
   if (!(await close())) return;
+  // The claim is listed before it leaves, since the page may be closed before its outcome. A lookup could then give the name away.
+  const isNew = !holdings.of(keys).some((held) => held.name === name);
+  if (isNew) holdings.remember({ name, version: 0, owner });
   try {
     open(await write([SEAL, CONFIRM], (progress) => client.claim(name, owner, new Uint8Array(), keys, { progress })));
     $('wanted').value = $('wanted-note').textContent = '';
   } catch (error) {
-    if (error instanceof UnknownError && !isKnown(name)) holdings.remember({ name, version: 0, owner });
+    if (isNew && !(error instanceof UnknownError)) holdings.forget(name);
     if (error instanceof LostError) showHolder(name, error.record);
     else throw error;
   }
@@ -200,6 +204,7 @@ async function change(send, text) {
   try {
     open(await write([SEND], send));
   } catch (error) {
+    if (error instanceof UnknownError) undecided.add(base.digest);
     if (!(error instanceof LostError)) throw error;
     const newest = await client.lookup(base.name).catch(() => error.record);
     open(newest, text);
@@ -215,11 +220,13 @@ async function edit() {
   if (!isKept) throw new Error('these records hold bytes that this page cannot keep as they are; change them with “ark edit”');
   const data = new TextEncoder().encode(text);
   if (data.length > MAX_DATA) throw new Error(`a name holds ${count(MAX_DATA, 'byte')}, and this is ${data.length}`);
-  if (!isEdited()) throw new Error('the records are as they were');
+  // The old records are a change too, if another may have replaced them. Signing them takes that one's place, or shows that it is saved.
+  if (!isEdited() && !undecided.has(base.digest)) throw new Error('the records are as they were');
+  const undoes = !isEdited() && h('p', 'Your last change may be saved, or may be yet. This saves the records as they were before it.');
   const advice = await post('advice', { name: base.name, data: text }).catch(() => ({ warnings: ['it could not check these records'] }));
   const warnings = [advice?.error, advice?.warnings].flat().filter(Boolean).map((warning) => h('p.warn', `The mirror warns: ${visible(String(warning))}`));
   const changes = h('pre', diff(textOf(base), text).map(([sign, line]) => h({ '+': 'div.good', '-': 'div.bad', ' ': 'div' }[sign], `${sign} ${visible(line)}`)));
-  const agreed = await ask(`Change ${unicode(base.name)}?`, [changes, ...warnings], warnings.length > 0 ? 'Sign anyway' : `Sign and save as version ${base.version + 1}`, warnings.length > 0 ? 'warn' : 'good');
+  const agreed = await ask(`Change ${unicode(base.name)}?`, [undoes, changes, ...warnings], warnings.length > 0 ? 'Sign anyway' : `Sign and save as version ${base.version + 1}`, warnings.length > 0 ? 'warn' : 'good');
   if (agreed) await change((progress) => client.set(base, data, keys, { progress }), text);
 }
 

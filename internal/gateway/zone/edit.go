@@ -73,7 +73,7 @@ func SameRecord(a, b dns.RR) bool {
 }
 
 // Add returns a name's data with one more record, whose host is relative to the name. If the record is there already,
-// whatever its TTL, the data is returned as it is.
+// the data is returned as it is, but it is an error if the line asks for another TTL than the record has.
 func Add(name string, data []byte, line string) ([]byte, error) {
 	line = strings.TrimSpace(line)
 	rr, err := parseOne(name, line)
@@ -81,7 +81,10 @@ func Add(name string, data []byte, line string) ([]byte, error) {
 		return nil, err
 	}
 	_, found := findEntries(name, data, math.MaxInt)
-	if slices.ContainsFunc(found, func(e dataEntry) bool { return e.rr != nil && SameRecord(e.rr, rr) }) {
+	if i := slices.IndexFunc(found, func(e dataEntry) bool { return e.rr != nil && SameRecord(e.rr, rr) }); i >= 0 {
+		if has := found[i].rr.Header().Ttl; has != rr.Header().Ttl && givesTTL(name, line, rr) {
+			return nil, fmt.Errorf("%q is there already, with a TTL of %d; change that with \"ark edit\"", line, has)
+		}
 		return data, nil
 	}
 	data = bytes.Clone(data)
@@ -92,6 +95,12 @@ func Add(name string, data []byte, line string) ([]byte, error) {
 		data = fmt.Appendf(data, "$ORIGIN %s.\n", name)
 	}
 	return fmt.Appendln(data, line), nil
+}
+
+// givesTTL reports whether the line that rr was parsed from has a TTL of its own. If so, it reads the same under another default.
+func givesTTL(name, line string, rr dns.RR) bool {
+	_, found := findEntries(name, fmt.Appendf(nil, "$TTL %d\n%s", DefaultTTL+1, line), 2)
+	return found[1].rr.Header().Ttl == rr.Header().Ttl
 }
 
 // Remove returns a name's data without the records that match pattern, which is a host, or a host and a type, or a whole

@@ -26,7 +26,7 @@ func TestAddAndRemoveLeaveTheRestAsItWas(t *testing.T) {
 		old, becomes string
 	}{
 		{zone.Add, "ftp CNAME www", "192.0.2.25", "192.0.2.25\n$ORIGIN a.ark.\nftp CNAME www\n"},
-		{zone.Add, " WWW 60 IN A 192.0.2.3", "", ""},
+		{zone.Add, " WWW 300 IN A 192.0.2.3", "", ""},
 		{zone.Remove, "@", "@    A    192.0.2.1 ; the shop\n", ""},
 		{zone.Remove, "www A 192.0.2.3", "     A    192.0.2.3\n", ""},
 		{zone.Remove, "www A 192.0.2.2", "www  A    192.0.2.2\n", "www"},
@@ -51,6 +51,17 @@ func TestAddAndRemoveLeaveTheRestAsItWas(t *testing.T) {
 	}
 }
 
+func TestAddDoesNotPassOverAnotherTTL(t *testing.T) {
+	const data = "www 60 A 192.0.2.1\n"
+	for line, refused := range map[string]bool{
+		"www A 192.0.2.1": false, "www 1m A 192.0.2.1": false, "www 300 A 192.0.2.1": true, "www IN 1 A 192.0.2.1": true,
+	} {
+		if got, err := zone.Add("a.ark", []byte(data), line); (err != nil) != refused || err == nil && string(got) != data {
+			t.Errorf("%q: %v, got %q", line, err, got)
+		}
+	}
+}
+
 func TestSlips(t *testing.T) {
 	for data, want := range map[string]string{
 		"www CNAME pages.example.com":             "means pages.example.com.a.ark.",
@@ -60,6 +71,9 @@ func TestSlips(t *testing.T) {
 		"@ MX 10 192.0.2.1.":                      "not an address",
 		"@ TXT v=spf1 mx -all":                    `"v=spf1mx-all"`,
 		"_dmarc TXT v=DMARC1; p=none":             "starts a comment",
+		`t TXT say "hi"; there`:                   "starts a comment",
+		`t TXT say "hi"`:                          `"sayhi"`,
+		`t TXT "a \" b" "c"; a comment`:           "",
 		"www CNAME pages.example.com.":            "",
 		"www CNAME web.de\nweb.de A 192.0.2.1":    "",
 		"www CNAME one.internal-farm":             "",

@@ -66,14 +66,23 @@ func looksWhole(name string) bool {
 	return known || last+"." == Apex
 }
 
-var semicolonInAWord = regexp.MustCompile(`^[^;]*[^;\s];`)
+var (
+	semicolonInAWord = regexp.MustCompile(`^[^;]*[^;\s];`)
+	quotedString     = regexp.MustCompile(`"(\\.|[^"\\])*"`)
+)
+
+// isAllQuoted reports whether a TXT entry has nothing after its type but quoted strings.
+func isAllQuoted(text string) bool {
+	bare := strings.ToUpper(strings.TrimSpace(quotedString.ReplaceAllString(text, "")))
+	return strings.Contains(text, `"`) && (strings.HasSuffix(bare, "TXT") || strings.HasSuffix(bare, "TYPE16"))
+}
 
 func textSlip(e dataEntry, source []byte) string {
 	txt, ok := e.rr.(*dns.TXT)
 	switch {
-	case !ok || strings.Contains(e.text, `"`):
+	case !ok || isAllQuoted(e.text):
 		return ""
-	case semicolonInAWord.Match(source):
+	case semicolonInAWord.Match(quotedString.ReplaceAll(source, []byte(`""`))):
 		return `without quotes, the ";" starts a comment and the rest is lost. Put the whole text in double quotes.`
 	case len(txt.Txt) > 1:
 		return fmt.Sprintf("without quotes this is %d strings, which most programs read as %q. Put the whole text in double quotes.", len(txt.Txt), strings.Join(txt.Txt, ""))

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/record"
+)
+
+func TestADraftedClaimIsNotCalledSavedForAnOldTwinOfANameThatHasGone(t *testing.T) {
+	u := newUser(t)
+	draft := func(name, file string) string {
+		u.want(exitOK, "claim", name, "--key", u.file("owner.key"), "--propose", u.file(file))
+		return u.file(file)
+	}
+	for name, c := range map[string]struct {
+		giveUp  []string
+		warning string
+	}{
+		"released":    {[]string{"release"}, "has no owner now"},
+		"transferred": {[]string{"transfer", "--to", record.GenerateKey().Public().Checksummed()}, "has another owner now"},
+	} {
+		first, twin := draft(name, name+"-first.json"), draft(name, name+"-twin.json")
+		u.want(exitOK, "submit", first)
+		u.want(exitOK, "submit", twin) // The name is as it asks.
+		u.want(exitOK, append(c.giveUp, name, "--yes")...)
+		for path, code := range map[string]exit{first: exitOK, twin: exitLost} {
+			if output := u.want(code, "submit", path); !strings.Contains(output, c.warning) {
+				t.Errorf("%s does not say %q:\n%s", path, c.warning, output)
+			}
+		}
+		u.leavePending("submit", twin)
+		u.want(exitLost, "submit", twin)
+	}
+}

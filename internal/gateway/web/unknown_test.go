@@ -1,0 +1,85 @@
+package web_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/gateway/httpapi"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+)
+
+// A pageOwner has opened a key in the page.
+type pageOwner struct {
+	*browser
+	keyPath, publicKey string
+	elsewhere          *client.Client
+}
+
+// newPageOwner serves the page through a gateway that gives each request for one path to meddle.
+func newPageOwner(t *testing.T, path string, meddle func(api http.Handler, w http.ResponseWriter, r *http.Request)) *pageOwner {
+	b, cluster := openBrowser(t), inproc.Start(t, inproc.Options{})
+	b.patience = 3 * time.Minute
+	api, gateway := httpapi.New(cluster.Client(), nil), http.NewServeMux()
+	gateway.Handle("/", api)
+	gateway.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) { meddle(api, w, r) })
+	server := httptest.NewServer(gateway)
+	t.Cleanup(server.Close)
+
+	o := &pageOwner{browser: b, keyPath: filepath.Join(t.TempDir(), "owner"), elsewhere: cluster.Client()}
+	o.publicKey = must(keyfile.Generate(o.keyPath)).Public().Checksummed()
+	b.run(chromedp.Navigate(server.URL + "/#own"))
+	b.openKey(o.keyPath, "#keys", o.publicKey)
+	return o
+}
+
+func TestAClaimIsListedThoughThePageIsReloadedBeforeItsOutcome(t *testing.T) {
+	sent, markSent := context.WithCancel(t.Context())
+	o := newPageOwner(t, "/v1/claims", func(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
+		markSent()
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
+	o.fill("wanted", "shop")
+	o.click("#claim")
+	<-sent.Done()
+	o.run(chromedp.Reload())
+	o.openKey(o.keyPath, "#keys", o.publicKey)
+	o.holds(`names.textContent.includes('shop.arkclaim not confirmed')`)
+}
+
+func TestAnEditWhoseOutcomeIsNotKnownCanBeUndone(t *testing.T) {
+	var repliesAreLost atomic.Bool
+	o := newPageOwner(t, "/v1/records", func(api http.Handler, w http.ResponseWriter, r *http.Request) {
+		if repliesAreLost.Load() {
+			w = httptest.NewRecorder()
+		}
+		api.ServeHTTP(w, r)
+	})
+	o.fill("wanted", "shop")
+	o.click("#claim")
+	o.outcome("Saved.*version 1")
+	o.click("#switch-view")
+
+	repliesAreLost.Store(true)
+	o.fill("data", "www A 192.0.2.1\n")
+	o.agree("#review-edit", "www")
+	o.outcome("Not known")
+
+	repliesAreLost.Store(false)
+	o.fill("data", "")
+	o.agree("#review-edit", "may be saved")
+	o.outcome("moved on to version 2")
+	o.agree("#review-edit", "- www")
+	o.outcome("Saved.*version 3")
+	if data := must(o.elsewhere.Lookup(t.Context(), "shop")).Record.Data; len(data) > 0 {
+		t.Errorf("the data is %q", data)
+	}
+}

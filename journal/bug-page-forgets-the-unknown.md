@@ -1,0 +1,15 @@
+# The page forgot two writes whose outcome was not known
+
+**Found by** a tester of the clients.
+
+**How it showed.** An owner who took an edit back after *Not known* was told "the records are as they were", although the edit was saved. And a page that was reloaded during a claim did not list the name as not confirmed, so nothing led the owner to send the claim again instead of looking the name up.
+
+**The cause.** The page compared the text with the version that it had opened, whatever it had sent since. It listed a claim only once the library had given up on it.
+
+**The fix.** After an unknown outcome the old records can be signed as the next version. That either takes the place of the earlier write, or shows that it is saved, and the owner then reviews the change against it. A claim is listed before it leaves.
+
+**The tests.** `TestAnEditWhoseOutcomeIsNotKnownCanBeUndone` and `TestAClaimIsListedThoughThePageIsReloadedBeforeItsOutcome`.
+
+**The cost.** None.
+
+**What is left.** The page remembers an edit with no outcome only until it is closed. It looks the name up afresh when it is opened again.
