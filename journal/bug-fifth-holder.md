@@ -9,6 +9,6 @@ But a seat that is changing hands has two holders, and the operator takes only o
 
 **The fix.** A checkpoint below the newest that it has seen is never bait, so it needs no count. Around a change of roster four holders will do for the newest, unless a bait has just failed.
 
-**The tests.** `TestLaggardsTakeAHandoverWhoseFifthHolderIsTheNewcomer` and `TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator` in the simulator, with a mutation.
+**The tests.** `TestLaggardsTakeAHandoverWhoseFifthHolderIsTheNewcomer`, `TestLaggardsTakeACheckpointOfARosterThatTheyHaveYetToTakeUp` and `TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator` in the simulator, with a mutation.
 
 **The cost.** Around a change of roster, four liars can have a laggard wait 10 to 20 s for pages that they hold back. It then takes the checkpoint before.

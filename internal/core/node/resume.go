@@ -21,6 +21,7 @@ type resumption struct {
 	frames     []*signer.Frame // as they were found, until then
 	ledgerless bool            // the ledger had no checkpoint when the state was last looked for
 	step       step
+	gathering  bool // it has entered the first epoch of a roster, and only waits for its peers
 
 	leapt, leapFrame uint64 // the checkpoint of the last leap, and the frame that holds its state
 	outrun           bool   // that leap was beyond the end of the signer's epoch, and no term has begun since
@@ -76,7 +77,7 @@ func (n *Node) showCheckpoint(k *cert.CertifiedCheckpoint) {
 		n.newest = k
 	}
 	if own := n.world.Ledger.Checkpoint(); own != nil && disproves(k, own) {
-		n.leaveForgery(k)
+		n.leaveForgery(own, k)
 	}
 	if n.term != nil && k.Certificate != nil {
 		n.term.fold.Shown(k)
@@ -140,6 +141,7 @@ func (n *Node) peersHaveReached(epoch uint64) bool {
 // resume takes the operator a step towards a term, or out of one in which it has fallen too far behind.
 func (n *Node) resume() {
 	w := n.world
+	n.gathering = false
 	if n.step == stale && n.signer.Reread(func(frames []*signer.Frame) { n.frames, n.step = frames, resting }) {
 		n.step = rereading
 	}
@@ -279,7 +281,15 @@ func (n *Node) join() {
 		n.retireIfUnseated(e.Roster)
 	case n.signer.Lost && n.lag() > uint64(w.Kept): // It may never get nearer to a busy shard, and must have its grant before it is needed.
 		n.admitted(e)
-	case n.admitted(e) && n.peersHaveGathered(e):
+	case n.admitted(e):
+		if !n.signer.StandsIn(e.Roster, e.Number) {
+			n.frames = nil
+		}
+		n.signer.Enter(e.Roster, e.Number)
+		if n.gathering = !n.peersHaveGathered(); n.gathering {
+			n.roster.Store(current)
+			return
+		}
 		n.confirmed, n.behindSince = true, 0
 		state := n.state
 		n.state = nil

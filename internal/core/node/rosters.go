@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/internal/core/epoch"
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -70,8 +69,8 @@ func (n *Node) forgetOutgoingPeer() {
 // that have been cut off can end the old roster a second time, and those four could not take back what they said on that ledger. But only
 // seven peers can stand at such an end, and a true epoch gets nowhere with fewer than eight. Once a peer is two checkpoints further, five
 // honest operators have one from which this operator can begin without asking.
-func (n *Node) peersHaveGathered(e *epoch.Epoch) bool {
-	if !n.handsOver() || n.signer.StandsIn(e.Roster, e.Number) && n.signer.Batches > 0 {
+func (n *Node) peersHaveGathered() bool {
+	if !n.handsOver() || n.signer.Batches > 0 {
 		return true
 	}
 	outset := n.outset()
@@ -80,13 +79,14 @@ func (n *Node) peersHaveGathered(e *epoch.Epoch) bool {
 
 // leaveForgery takes a checkpoint that disproves the operator's own. It keeps its memory, since the shard may not get on without it. If it
 // has said nothing under that checkpoint's roster, it goes over to the beginning of that epoch, and the forged numbers bind it no longer.
-func (n *Node) leaveForgery(proof *cert.CertifiedCheckpoint) {
+func (n *Node) leaveForgery(own, proof *cert.CertifiedCheckpoint) {
 	if n.term != nil {
 		n.abandon()
 	}
-	if h := proof.Certificate.Members[0].Header; !n.signer.Lost && n.signer.Roster < h.Roster {
+	s, h := n.signer, proof.Certificate.Members[0].Header
+	if !s.Lost && s.Roster < h.Roster || s.StandsIn(h.Roster, own.Number) && s.Batches == 0 {
 		n.world.Log.Warn("this operator's checkpoint was forged with a retired key; it will fetch a true one")
-		n.signer.Enter(h.Roster, h.Epoch)
+		s.Enter(h.Roster, h.Epoch)
 	}
 }
 

@@ -21,6 +21,8 @@ func (n *Node) Status() wire.Status {
 		for seat := range int(w.Size) {
 			s.Lanes = append(s.Lanes, t.lanes.Waiting(seat))
 		}
+	case n.gathering:
+		s.State, s.Leader = wire.Live, n.state.Epoch.FirstLeader
 	case n.retired:
 		s.State = wire.Retired
 	case n.signer.Lost || n.step != resting || n.offer != nil:

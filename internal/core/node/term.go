@@ -69,14 +69,10 @@ func (s *said) weigh(log *order.Log) {
 	s.height = height
 }
 
-// begin starts a term from the ledger's checkpoint.
+// begin starts a term from the ledger's checkpoint, in the epoch that the signer has entered.
 func (n *Node) begin(state *fold.State, current *roster.Roster) {
 	w, s := n.world, n.signer
 	frames := s.OfPresentEpoch(world.Take(&n.frames))
-	if !s.StandsIn(current.Version(), state.Epoch.Number) {
-		frames = nil
-	}
-	s.Enter(current.Version(), state.Epoch.Number)
 	s.Witness.Reset(state.Ended)
 
 	t := &term{Term: &world.Term{World: w, Epoch: state.Epoch.Number, Roster: current}, landed: []order.Position{state.Log}, began: w.Now, gathered: w.Now}

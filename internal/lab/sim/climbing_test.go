@@ -51,7 +51,7 @@ func TestAttackByFramingAnOperatorWithItsOwnVote(t *testing.T) {
 		for seat := range w.adversary.seatsIn(w.referee.rosters[1]).Seats() {
 			w.adversary.tell(victim, seat, &wire.Pulse{Run: 2, Serial: 1, Roster: 2, Epoch: second.Epoch, Outset: s.Checkpoint.Digest()})
 		}
-		w.until(func() bool { return victim.status().State == wire.Live })
+		w.until(victim.answers)
 
 		// The eight say whatever it says.
 		var framed *cert.Header

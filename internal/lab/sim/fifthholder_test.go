@@ -7,17 +7,24 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 // Four operators are cut off while an epoch ends, and then while an honest operator hands its seat over. Liars keep the new roster's first
 // checkpoint to themselves, show it to the four, and fall silent. The four need the handover. Five honest operators have it, but one is the
 // newcomer, whom they do not take for a peer yet. They must not take it for bait for ever. No retired key signs anything.
 func TestLaggardsTakeAHandoverWhoseFifthHolderIsTheNewcomer(t *testing.T) {
-	for name, shown := range map[string]bool{"shown the next checkpoint": true, "not shown it": false} {
+	for name, c := range map[string]struct{ shown, restarted, pulsing bool }{
+		"shown the next checkpoint": {shown: true},
+		"not shown it":              {},
+		// They can then reach the checkpoint before the handover, but may not vote there, since four peers are in a later epoch.
+		"restarted, and the liars pulse":     {restarted: true, pulsing: true},
+		"not restarted, and the liars pulse": {pulsing: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, usual(13, followers), func(w *world) {
 				w.await(w.absent)
-				laggards, outgoing := setOf(7, 8, 10, 11), w.at(5)
+				laggards, outgoing, busy := setOf(7, 8, 10, 11), w.at(5), w.claimed("busy.ark")
 				liar := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.lies })]
 				for seat := range laggards.Seats() {
 					w.network.isolate(seat)
@@ -34,6 +41,14 @@ func TestLaggardsTakeAHandoverWhoseFifthHolderIsTheNewcomer(t *testing.T) {
 					return is[*wire.Checkpoint](message) || is[*wire.Snapshot](message) ||
 						says(message, cert.KindCheckpoint) && (b.Header.Roster == 2 || to == outgoing && to.node.Stats().Closing)
 				}
+				var write func()
+				write = func() { // So the handover has a page of its own.
+					if w.at(0).inForce == 1 {
+						w.submit(w.sign(busy.Name, w.referee.newest[busy.Slot().Name]), setOf(0))
+						w.after(150*ms, write)
+					}
+				}
+				write()
 				w.changeRoster(outgoing.seat, true)
 				w.until(func() bool {
 					k := liar.ledger.Checkpoint()
@@ -42,11 +57,18 @@ func TestLaggardsTakeAHandoverWhoseFifthHolderIsTheNewcomer(t *testing.T) {
 				next, changes := liar.ledger.Checkpoint(), liar.verifier.Changes(0)
 				w.assume(w.at(0).checkpoint == next.Number-1 && outgoing.checkpoint == next.Number-2)
 				w.adversary.silence()
-				if w.tell(laggards, liar.seat, &wire.Rosters{Changes: changes}); shown {
+				if w.tell(laggards, liar.seat, &wire.Rosters{Changes: changes}); c.shown {
 					w.pass(10 * ms)
 					w.tell(laggards, liar.seat, &wire.Checkpoint{Certified: next})
 				}
-				w.pass(time.Second)
+				for seat := range laggards.Seats() {
+					if c.restarted {
+						w.at(seat).crash(0)
+					}
+				}
+				if w.pass(time.Second); c.pulsing {
+					w.pulseAsIfAhead(laggards, 1)
+				}
 
 				w.network.heal()
 				w.await(w.absent)
@@ -57,9 +79,9 @@ func TestLaggardsTakeAHandoverWhoseFifthHolderIsTheNewcomer(t *testing.T) {
 }
 
 // The other way round. Four operators have missed two changes, so they take the second newcomer for their peer, and the fifth holder is
-// the outgoing operator. The liars stop helping before that one's last epoch has ended, but one of them goes on pulsing.
+// the outgoing operator. The liars stop helping before that one's last epoch has ended, but go on pulsing.
 func TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator(t *testing.T) {
-	for name, pulsing := range map[string]bool{"a liar pulses": true, "all liars are silent": false} {
+	for name, pulsing := range map[string]bool{"the liars pulse": true, "they are silent": false} {
 		t.Run(name, func(t *testing.T) {
 			play(t, usual(13, followers), func(w *world) {
 				w.await(w.absent)
@@ -75,13 +97,8 @@ func TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator(t *testing
 				w.pass(time.Second)
 				w.assume(w.at(0).inForce == 2)
 
-				var pulse func(serial uint64)
-				pulse = func(serial uint64) {
-					w.tell(laggards, 3, &wire.Pulse{Run: 1, Serial: serial, Live: true, Roster: 3, Epoch: w.at(0).status().Epoch})
-					w.after(200*ms, func() { pulse(serial + 1) })
-				}
 				if pulsing {
-					pulse(1)
+					w.pulseAsIfAhead(laggards, 1)
 				}
 				w.network.heal()
 				w.await(w.absent)
@@ -89,4 +106,38 @@ func TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator(t *testing
 			})
 		})
 	}
+}
+
+// The plainest case. Four operators are cut off while an honest one is replaced. The liars then stop helping, but go on pulsing.
+func TestLaggardsTakeACheckpointOfARosterThatTheyHaveYetToTakeUp(t *testing.T) {
+	for name, pulsing := range map[string]bool{"the liars pulse": true, "they are silent": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, usual(13, followers), func(w *world) {
+				w.await(w.absent)
+				laggards := setOf(7, 8, 10, 11)
+				for seat := range laggards.Seats() {
+					w.network.isolate(seat)
+				}
+				outgoing := w.at(5)
+				w.changeRoster(outgoing.seat, true)
+				w.until(func() bool { return w.at(0).node.Stats().TakenUp == 2 && outgoing.status().State == wire.Retired })
+				outgoing.switchOff()
+				w.adversary.silence()
+				if w.pass(time.Second); pulsing {
+					w.pulseAsIfAhead(laggards, 1)
+				}
+				w.network.heal()
+				w.await(w.absent)
+				w.claimed("a.ark")
+			})
+		})
+	}
+}
+
+// pulseAsIfAhead has the liars say, from now on, that they take part in the newest epoch and have no checkpoint.
+func (w *world) pulseAsIfAhead(to roster.Set, serial uint64) {
+	for liar := range w.liars.Seats() {
+		w.tell(to, liar, &wire.Pulse{Run: 1, Serial: serial, Live: true, Roster: w.referee.roster().Version(), Epoch: w.at(0).status().Epoch})
+	}
+	w.after(200*ms, func() { w.pulseAsIfAhead(to, serial+1) })
 }

@@ -19,10 +19,10 @@ func TestAttackByFramingLaggardsWithOneRetiredKey(t *testing.T) {
 			w.claimed(w.coin(0))
 		}
 		w.submitChange(must(w.referee.roster().Replace(outgoing, w.cast.operator(13))))
-		w.until(func() bool { return w.at(victim).node.Roster().Version() == 2 })
+		w.until(func() bool { return w.at(victim).status().Epoch > 0 })
 		w.pass(3 * time.Second)
 	})
-	forgedEpoch := forged.at(victim).checkpoint
+	forgedEpoch := forged.at(victim).status().Epoch
 
 	side(t, cutOff, func(w *world) {
 		w.changeRoster(outgoing, true)

@@ -36,7 +36,7 @@ func askTheOutgoing(t *testing.T, restart bool) {
 		change := must(must(w.referee.roster().Replace(1, w.cast.operator(13))).Sign(w.cast.id, w.referee.roster().Record, w.cast.offline...))
 		courier := &courier{w, func(m *machine) bool { return !unaware(m) }}
 		w.at(0).turn(0, func() { w.at(0).node.Submit(courier, nil, []*record.Record{w.referee.meet(change, true)}) })
-		w.until(func() bool { return w.at(0).node.Roster().Version() == 2 })
+		w.until(func() bool { return w.at(0).status().Epoch > 0 })
 		if restart { // It needs eight peers that do not know of the change, and four liars will say so.
 			outgoing.crash(0)
 			for serial := range uint64(30) {

@@ -27,7 +27,7 @@ func TestAttackWithAKeyThatIsSeatedAgain(t *testing.T) {
 		awayFirst := func(m *machine) bool { return away(m) && m.seat != 7 }
 		w.drop(func(from, to *machine, _ wire.Message) bool { return awayFirst(from) != awayFirst(to) })
 		change(13)
-		w.until(func() bool { return w.at(0).status().Epoch > 0 && w.at(7).status().Epoch > 0 })
+		w.until(func() bool { return w.at(0).status().Epoch > 0 && w.at(7).status().Epoch > 0 && w.at(7).answers() })
 		w.drop(func(from, to *machine, _ wire.Message) bool { return away(from) || away(to) })
 		w.install(1, w.cast.keys[13], true)
 		w.until(func() bool { return w.at(1).status().State == wire.Live })

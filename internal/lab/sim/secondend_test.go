@@ -65,7 +65,7 @@ func TestAttackByASecondEndWithTheNumberOfTheTrueOne(t *testing.T) {
 		for range 100 {
 			w.pass(100 * ms)
 			for _, m := range laggards {
-				if m.status().State == wire.Live && !m.holds(saved.Slot()) {
+				if m.node != nil && m.status().Present.Has(m.seat) && !m.holds(saved.Slot()) {
 					w.violate("%v takes part in the true epoch, on a forged ledger", m)
 				}
 			}
@@ -102,7 +102,7 @@ func playSecondEnd(t *testing.T, claims, order int, goOn func(w *world, laggards
 		w.await(w.absent)
 		trueEnd := w.at(0).status().Epoch
 		w.until(func() bool { return w.at(0).checkpoint > trueEnd && w.at(outgoing).checkpoint > trueEnd })
-		w.assume(cmp.Compare(forged.at(7).checkpoint, trueEnd) == order)
+		w.assume(cmp.Compare(forged.at(7).status().Epoch, trueEnd) == order)
 
 		for seat := range followers.With(outgoing).Seats() {
 			w.machines[seat].switchOff()

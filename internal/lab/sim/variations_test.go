@@ -59,7 +59,7 @@ func TestAttackByAHandoverInAnotherShard(t *testing.T) {
 		change := must(must(w.referee.roster().Replace(1, w.cast.operator(4))).Sign(w.cast.id, w.referee.roster().Record, w.cast.offline...))
 		courier, decider := &courier{w, func(m *machine) bool { return m != leaving && m != away }}, w.machines[1-shard]
 		decider.turn(0, func() { decider.node.Submit(courier, nil, []*record.Record{w.referee.meet(change, true)}) })
-		w.until(func() bool { return informed.node.Roster().Version() == 2 })
+		w.until(func() bool { return informed.status().Epoch > 0 })
 		last := informed.ledger.Checkpoint()
 		w.install(1, w.cast.keys[4], true)
 		w.mustWin(w.insistAt(w.sign(claim.Name, claim), setOf(0)))
