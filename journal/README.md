@@ -293,7 +293,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [newer-than-the-pulses](bug-newer-than-the-pulses.md) | A newcomer could take every checkpoint for bait |
 | [displaced-claims](bug-displaced-claims.md) | A mob could keep every larger claim out, and one liar could let a mob keep out any |
 | [lulled-in-a-standstill](bug-lulled-in-a-standstill.md) | Liars could hold up a chosen update for as long as the log stood still |
-| [next-version-in-a-standstill](bug-next-version-in-a-standstill.md) | Liars could make a name's next update wait for the log |
+| [next-version-in-a-standstill](bug-next-version-in-a-standstill.md) | Liars can make a name's next update wait for the log. **Open** |
 | [pinned-by-a-release](bug-pinned-by-a-release.md) | One liar could make the write-ahead logs of others grow without end |
 | [resuming-for-ever](bug-resuming-for-ever.md) | An operator that only ever resumed never trimmed its write-ahead log |
 | [endless-confession](bug-endless-confession.md) | A liar could keep every operator busy with evidence against itself |

@@ -67,7 +67,7 @@ It read all of the core and scripted the simulator. Nothing of it ran on real pr
 | [trickled-pages](bug-trickled-pages.md), which another reader found too, and then [one-bait-after-another](bug-one-bait-after-another.md) | snapshot-bait, and then trickled-pages |
 | [newer-than-the-pulses](bug-newer-than-the-pulses.md): in seed 8008515 every snapshot was newer than the peers' pulses, so a newcomer took none | baited-out-of-every-epoch |
 | [displaced-claims](bug-displaced-claims.md), in two ways | mob-on-a-narrow-window |
-| [lulled-in-a-standstill](bug-lulled-in-a-standstill.md) and [next-version-in-a-standstill](bug-next-version-in-a-standstill.md) | |
+| [lulled-in-a-standstill](bug-lulled-in-a-standstill.md) and [next-version-in-a-standstill](bug-next-version-in-a-standstill.md), of which the second is open | |
 | [pinned-by-a-release](bug-pinned-by-a-release.md), and [resuming-for-ever](bug-resuming-for-ever.md): write-ahead logs that were never trimmed | |
 | [endless-confession](bug-endless-confession.md) | |
 

@@ -1,25 +1,23 @@
-# Liars could make a name's next update wait for the log
+# Liars can make a name's next update wait for the log
+
+**It is open.** Nothing is lost, and no answer is wrong.
 
 **Found by** [a later attacker of progress](attacks-on-the-fixes.md#another-on-progress).
 
 **How it showed.** In the simulator, with the log stopped, liars certified an update with only five honest operators. The owner's next update of that name had no outcome for as long as the log stood still. Four bad leaders can stop it for 7 s, or 27 s after a spell of trouble.
-A mirror that watched an operator for the certificate, as it does for a fresh lookup, waited as long if the liars kept that to themselves.
+By reading, a fresh lookup of that name waits too, if the liars keep the certificate to themselves.
 
-**The cause.** An operator marks an update first only if it holds the certificate of the one before. The other four never saw that record, and the five repaired it only once the log had taken their receipts.
-Even a repair would not have given the four a certificate, since they had dropped the endorsements that came before the record, and nobody endorsed twice.
+**The cause.** An operator marks an update first only if it holds the certificate of the one before. The other four never saw that record, and the five repair it only once the log has taken their receipts.
 
-**The fix** is driven by demand, so that nothing is multiplied in an ordinary stop of the log. It is in [standstill.go](../internal/core/desk/standstill.go).
+**What a fix would need.** The five could repair without waiting for the log. But they cannot tell this from any other update beside four silent liars, so in every stop of the log each update would be bundled nine times, just when updates must go on.
 
-- A seat whose client's update follows an unsettled record, and has no outcome 700 ms after its bundle, bundles it again together with the unsettled records before it. Those take that client's room.
-- So does an operator that has endorsed an update and still has no certificate 1.9 s after its receipt, if a mirror is watching the name.
-- An operator repeats its endorsement when nine mark the update first in another bundle.
+**What was tried, and undone.** A seat bundled an update again with its unsettled predecessors, but only while a client or a mirror was held up, and operators repeated their endorsements. The test passed.
+A tester then showed three things in the simulator, each in one run:
 
-No rule for marking or endorsing is relaxed: the bundles are like any others, and the repeated entry is one that the operator has already signed.
+- With 600 updates that liars had kept from ever being certified, one Watch at each of five seats filled their lanes for as long as the log stood still. An honest update had no outcome in 8 s, where it had taken 120 ms.
+- With no liar, a client's releases were bundled again and again in its own room, and 4 of its 200 updates were refused.
+- The buyer of a name whose seller had signed twice still waited for the log.
 
-**The tests.** `TestTheNextVersionOfANameDoesNotWaitForALogThatStandsStill`, unchanged, `TestAttackByHidingVersionsFromFourOperatorsWhileTheLogStandsStill` and `TestAttackByHidingACertificateFromReadersWhileTheLogStandsStill` in the simulator. Each fails without the fix.
-`TestNoUpdateIsBundledAgainInAnOrdinaryStopOfTheLog` counts the bundles where nothing is hidden. Four mutations go with them.
+The first is worse than the bug, and the third shows that a cure would have to pass the certificate itself on, which takes a new message.
 
-**The cost.** An update that comes in several bundles before it is settled is endorsed once for each. In an overload, an update that follows an unsettled one may be bundled several times, with those before it. Neither has been measured on real processes.
-
-**What is left.** Each hidden version takes one more round of 700 ms and a bundle's way, since an operator marks a record first only once it has certified the one before. A lookup has 5 s, so by arithmetic it can still time out once if about four versions in a row were hidden.
-A run of hidden versions that is longer than the client's room, which is 150 small updates under the default rules, waits for the log.
+**The test.** `TestTheNextVersionOfANameDoesNotWaitForALogThatStandsStill` in the simulator, which is expected to fail.

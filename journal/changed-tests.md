@@ -1030,7 +1030,6 @@ No reader has checked these yet.
 |---|---|
 | `TestRushAfterAPauseBesideLiarsWhoMarkOnlyAMobsClaimsGood` is no longer expected to fail | It [passes](bug-favoured-mob.md), and is otherwise unchanged |
 | The mutation "taking claims that are ruled out for progress" is judged by the new `TestRushAfterASlowSpellBesideLiarsWhoMarkNothingGoodAndALargeMob` | Since that fix its old judge recovers with the mutation too. That test stays as it was |
-| `TestTheNextVersionOfANameDoesNotWaitForALogThatStandsStill` is no longer expected to fail | It [passes](bug-next-version-in-a-standstill.md), and is otherwise unchanged |
 | `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` and `TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege` are no longer expected to fail | They [pass](bug-siege.md#two-later-cures), and are otherwise unchanged |
 | `owner.txtar` expects exit code 3, and not 0, from submitting a new draft of a claim whose name has been released | The 0 was [a bug](bug-drafted-twin.md). The warning is still expected |
 | `TestAddAndRemoveLeaveTheRestAsItWas` adds a record that is there already with its own TTL, and not with another | Another TTL is [now refused](bug-add-passed-over.md), which `TestAddDoesNotPassOverAnotherTTL` checks |

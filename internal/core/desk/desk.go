@@ -1,7 +1,7 @@
 // Package desk is the side of an operator that faces its clients. It takes or refuses their writes, decides which of them this
 // seat bundles, and tells each client its outcome. All of it serves progress only.
 //
-// tickets.go has the clients, items.go the writes, and standstill.go what is done for updates that would otherwise wait for the log.
+// tickets.go has the clients, and items.go the writes.
 package desk
 
 import (

@@ -53,8 +53,6 @@ type item struct {
 	update   *record.Record
 	tickets  []*ticket
 	repair   bool
-	errand   bool  // it is to be bundled once, for the sake of a later version
-	awaited  bool  // a client has been held up by it since this seat last bundled it
 	ahead    int64 // by how many versions a repair is beyond the fold
 	promised bool  // a client was let wait for it, and a bundle or an epoch has since failed to get it through
 	listed   bool  // in one of the desk's lists
@@ -86,7 +84,7 @@ func (it *item) cost() int {
 func (it *item) changesRoster() bool { return it.update != nil && it.update.Name == record.RosterName }
 
 // wanted reports whether there is still a reason to get the item into the log.
-func (it *item) wanted() bool { return !it.settled && (it.repair || it.errand || len(it.tickets) > 0) }
+func (it *item) wanted() bool { return !it.settled && (it.repair || len(it.tickets) > 0) }
 
 func (d *Desk) item(digest record.Digest) *item {
 	it := d.items[digest]
@@ -253,14 +251,9 @@ func (d *Desk) review() {
 	}
 	d.nextReview = w.Now + w.BundleEvery
 	for _, it := range world.Take(&d.watched) {
-		if it.wanted() && it.via.Bundle != nil {
-			if t := d.leftToTheLog(it); t != nil {
-				it.awaited = true
-				d.bundleEarlierVersions(it, t.client.Source())
-			} else if d.reliable(it) {
-				d.watched = append(d.watched, it)
-				continue
-			}
+		if it.wanted() && it.via.Bundle != nil && d.reliable(it) {
+			d.watched = append(d.watched, it)
+			continue
 		}
 		if it.wanted() && len(it.tickets) > 0 && (!it.promised || it.via.Bundle != nil) {
 			it.promised = true
@@ -324,13 +317,13 @@ func (d *Desk) bundle(class lanes.Class) {
 		if len(it.tickets) == 0 {
 			w.Counters.Repairs++
 		}
-		// Most clients' writes need no more looking after, and a mob can leave tens of thousands that never become due.
-		if s.room, it.listed = append(s.room, it.room), it.repair || it.changesRoster() || d.outrunsTheFold(it); it.listed {
+		// A client's write needs no more looking after, and a mob can leave tens of thousands that never become due.
+		if s.room, it.listed = append(s.room, it.room), it.repair || it.changesRoster(); it.listed {
 			d.watched = append(d.watched, it)
 		}
 		// That this seat has bundled an update after a peer did shows nothing against that peer, so the client is not told.
 		it.bundled = it.bundled || it.update == nil || it.bundles == 0
-		it.via, it.room, it.awaited = lanes.Item{Bundle: s.bundle, Index: i}, nil, false
+		it.via, it.room = lanes.Item{Bundle: s.bundle, Index: i}, nil
 	}
 	d.sent = append(d.sent, s)
 	d.pace[class].Spend(w.Now, d.parts.Lanes.Time(class, p.cost))
@@ -355,7 +348,7 @@ func (d *Desk) packFirstRepairs(p *packing) {
 	default:
 		var urgent []*item
 		for _, it := range world.Take(&d.repairs) {
-			if it.awaited || len(it.tickets) > 0 {
+			if len(it.tickets) > 0 {
 				urgent = append(urgent, it)
 			} else {
 				d.repairs = append(d.repairs, it)

@@ -168,16 +168,11 @@ func (ms *Marks) mayMarkFirst(r *record.Record, lane int) bool {
 		(before != nil && before.box.Quorum != nil || ms.names.Newest(r.Slot().Name).Digest == r.Prev)
 }
 
-// Endorse takes an update that nine have marked first, by the last row of the table. If a later bundle brings that update again, the
-// operator repeats its endorsement, since a peer that did not have the record has dropped the first.
+// Endorse takes an update that nine have marked first, by the last row of the table.
 func (ms *Marks) Endorse(it lanes.Item) {
 	r := it.Bundle.Updates[it.Index]
 	m := ms.marks[r.Digest()]
-	if m == nil || ms.rivals[r.Prev].good > 1 || ms.names.Settled(r.Slot()) {
-		return
-	}
-	if m.Early {
-		ms.signer.Say(cert.EarlyEntry(r))
+	if m == nil || m.Early || ms.rivals[r.Prev].good > 1 || ms.names.Settled(r.Slot()) {
 		return
 	}
 	if !m.First {
@@ -226,15 +221,6 @@ func (ms *Marks) Certificates() (all []*cert.Certified) {
 // Endorsed reports whether the operator has endorsed an update early.
 func (ms *Marks) Endorsed(update record.Digest) bool {
 	return ms.marks[update] != nil && ms.marks[update].Early
-}
-
-// UnsettledBefore returns the record that an update follows, if the operator has marked that and its slot is not settled. Otherwise it
-// returns nil.
-func (ms *Marks) UnsettledBefore(update *record.Record) *record.Record {
-	if m := ms.marks[update.Prev]; m != nil && !ms.names.Settled(m.Record.Slot()) {
-		return m.Record
-	}
-	return nil
 }
 
 // AllSettled reports whether everything that the operator has endorsed early is settled.

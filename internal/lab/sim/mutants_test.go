@@ -10,7 +10,6 @@ const (
 	termGo, resumeGo         = "node/term.go", "node/resume.go"
 	signerGo, witnessGo      = "signer/signer.go", "signer/witness.go"
 	worldGo, itemsGo         = "world/world.go", "desk/items.go"
-	standstillGo             = "desk/standstill.go"
 	memoryGo, rostersGo      = "node/memory.go", "node/rosters.go"
 	receiveGo                = "node/receive.go"
 	nodeGo, walGo            = "node/node.go", "../store/wal/wal.go"
@@ -151,10 +150,6 @@ var progress = []mutation{
 	{"taking the same bait again and again", resumeGo, theAttack("ByBaitingAnOperatorWhosePeersCannotLand"), []string{"if w.Now < n.waryUntil {", "if false {"}},
 	{"waiting for hoarded pages while an epoch passes", resumeGo, theAttack("ByBaitingAnOperatorOutOfEveryEpoch"), []string{" || n.mayBeHoarded(k)", ""}},
 	{"leaving a client's update to a peer's bundle until the log has moved", itemsGo, theAttack("ByLullingEverySeatOfAnUpdateWhileTheLogStandsStill"), []string{"it.update != nil && !d.closing()", "false"}},
-	{"leaving the earlier versions of a client's update to the log", standstillGo, theAttack("ByHidingVersionsFromFourOperatorsWhileTheLogStandsStill"), []string{"r != nil; r =", "false; r ="}},
-	{"endorsing an update only once", earlyGo, theAttack("ByHidingVersionsFromFourOperatorsWhileTheLogStandsStill"), []string{"m == nil || ms.rivals", "m == nil || m.Early || ms.rivals"}},
-	{"leaving a certificate that a mirror waits for to the log", standstillGo, theAttack("ByHidingACertificateFromReadersWhileTheLogStandsStill"), []string{"at >= 0", "false"}},
-	{"bundling a watched update again although it is certified", standstillGo, "^TestNoUpdateIsBundledAgainInAnOrdinaryStopOfTheLog$", []string{" && d.parts.Marks.Certificate(it.update.Slot()) == nil", ""}},
 	{"dropping a reply that is newer than the pulses", receiveGo, "^TestAnOperatorResumesFromACheckpointThatIsNewerThanThePulses$", []string{"n.reply = m", ""}},
 	{"trimming only at a landing", termGo, "^TestAnOperatorThatOnlyEverResumesTrimsItsLog$", []string{"if t.trimAt != 0 &&", "if false &&"}},
 	{"taking nine receipts that mark nothing good for progress", "lanes/reports.go", "^TestRushAfterAPauseBesideLiarsWhoMarkNothingGood$", []string{"b.costOf(b.inDoubt(l.term.Size))", "0"}},
