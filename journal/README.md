@@ -355,6 +355,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [drafted-twin](bug-drafted-twin.md) | `ark submit` called a claim saved on the strength of an old one |
 | [page-forgets-the-unknown](bug-page-forgets-the-unknown.md) | The page forgot two writes whose outcome was not known |
 | [add-passed-over](bug-add-passed-over.md) | `ark add` passed over a TTL, and a part of a text, in silence |
+| [never-shown](bug-never-shown.md) | Misled laggards whose numbers looked ordinary were never shown the truth |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

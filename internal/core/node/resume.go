@@ -309,9 +309,11 @@ func (n *Node) helpResume(peer int, p *wire.Pulse) {
 	if changes := w.Verifier.News(known); len(changes) > 0 && w.MayHelp(peer) {
 		w.Help(peer, &wire.Rosters{Changes: changes}, len(changes)*certifiedBytes)
 	}
-	// A peer that seems to be far ahead, or level but in another epoch, may have been led there with a retired key.
+	// A peer that seems to be far ahead may have been led there with a retired key. So may one that seems level, and nothing in its pulses
+	// would show that, so it is sent the checkpoint now and then.
+	const everyPulses = 16
 	apart := func(k *cert.CertifiedCheckpoint) bool {
-		return k.Number >= p.Checkpoint || k.Number+1+n.lag() < p.Checkpoint || k.Number+1 == p.Checkpoint && p.Epoch != n.epoch()
+		return k.Number >= p.Checkpoint || k.Number+1+n.lag() < p.Checkpoint || signedUnder(k) > 1 && p.Serial%everyPulses == 0
 	}
 	if k := w.Ledger.Checkpoint(); k != nil && apart(k) && !n.worthless(k) && w.MayHelp(peer) {
 		w.Help(peer, &wire.Checkpoint{Certified: k}, certifiedBytes)

@@ -185,6 +185,7 @@ var progress = []mutation{
 	{"holding to the numbers of a second end", rostersGo, "^TestLaggardsReturnFromASecondEndBeyondTheTrueOne$", []string{"s.Enter(h.Roster, h.Epoch)", ""}},
 	{"standing by what it has signed under a rival change", rostersGo, "^TestLaggardsReturnFromALoneRival$", []string{"n.signer.Disavow()", ""}},
 	{"gathering by the epoch's number alone", rostersGo, theAttack("ByASecondEndWithTheNumberOfTheTrueOne"), []string{"p.Outset == outset", "p.Outset == outset || p.Epoch == n.epoch()"}},
+	{"showing no checkpoint to a peer that seems level", resumeGo, "^TestLaggardsAreShownTheTruthWhateverNumberTheyWereLedTo$", []string{"signedUnder(k) > 1 &&", "false &&"}},
 	{"judging a change by the twin of the one before", earlyGo, "^TestLaggardsReturnFromALoneRival$", []string{"newest.Slot == t.Roster.Record.Slot()", "false"}},
 	{"counting only peers as holders while a seat changes hands", resumeGo, "^TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator$", []string{"holders++", ""}},
 	{"never asking a holder again", "lanes/copies.go", theAttack("ByABundleThatIsDueAfterItsHoldersWereAskedInVain"), []string{"b.search.asked = 0", ""}},
