@@ -356,6 +356,9 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [page-forgets-the-unknown](bug-page-forgets-the-unknown.md) | The page forgot two writes whose outcome was not known |
 | [add-passed-over](bug-add-passed-over.md) | `ark add` passed over a TTL, and a part of a text, in silence |
 | [never-shown](bug-never-shown.md) | Misled laggards whose numbers looked ordinary were never shown the truth |
+| [import-later-origin](bug-import-later-origin.md) | An import took a later `$ORIGIN` for the domain of the whole file |
+| [page-resend-undoes-release](bug-page-resend-undoes-release.md) | The page's "Send it again" undid a release |
+| [root-replaces-a-lock](bug-root-replaces-a-lock.md) | A command that ran as root could replace a directory that another had locked |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

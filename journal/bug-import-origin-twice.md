@@ -6,7 +6,7 @@
 
 **The cause.** The importer took that word for the file's domain, and then followed the same directive as relative to that domain.
 
-**The fix.** An `$ORIGIN` that spells out the file's domain, or a part of it, is read as a whole domain, and a note says so. One with no final dot names the file's domain only if it has several labels and comes before every record. Any other is relative, as before.
+**The fix.** An `$ORIGIN` that spells out the file's domain, or a part of it, is read as a whole domain, and a note says so. Any other is relative, as before. Which one names the file's domain was settled in [import-later-origin](bug-import-later-origin.md).
 
 **The test.** `TestAnOriginWithNoFinalDotIsAppliedOnce`.
 

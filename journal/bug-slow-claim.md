@@ -22,7 +22,7 @@ With such a key the two stories send the same bytes and may be shown the same, s
 Such a call therefore writes nothing more, and says that its outcome is unknown, which is true in both stories. A caller who knows that the first claim is old goes on with `Reclaim`.
 `ark claim` does that by itself if its home had a certificate of the name. Otherwise it exits with 7, then with 3 in a run that sends nothing, so that a script stops, and claims in the third run. A pending claim of an earlier build is treated likewise.
 
-A library also remembers nothing between calls. So a call that is repeated after an unknown outcome is a new claim, and takes back a name that has been released meanwhile. A Go program that must not do that keeps the record from `BeforeSend`, and gives it to `Save`.
+A library also remembers nothing between calls. So a call that is repeated after an unknown outcome is a new claim, and takes back a name that has been released meanwhile. A Go program that must not do that keeps the record from `BeforeSend`, and gives it to `Save`. A JavaScript program keeps those from `beforeSend`, as [the page does](bug-page-resend-undoes-release.md).
 
 **The tests.** `TestASlowClaimDoesNotUndoARelease`, which was expected to fail, and the others in client/slow_claim_test.go; `TestASlowClaimIsNeitherMadeTwiceNorCalledLost` and the others in internal/cli/overtaken_claim_test.go;
 `TestASlowClaimInThePageDoesNotUndoARelease`; and those of slow claims in js/test/owner.test.js.

@@ -1033,3 +1033,4 @@ No reader has checked these yet.
 | `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` and `TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege` are no longer expected to fail | They [pass](bug-siege.md#two-later-cures), and are otherwise unchanged |
 | `owner.txtar` expects exit code 3, and not 0, from submitting a new draft of a claim whose name has been released | The 0 was [a bug](bug-drafted-twin.md). The warning is still expected |
 | `TestAddAndRemoveLeaveTheRestAsItWas` adds a record that is there already with its own TTL, and not with another | Another TTL is [now refused](bug-add-passed-over.md), which `TestAddDoesNotPassOverAnotherTTL` checks |
+| One case of `TestAnOriginWithNoFinalDotIsAppliedOnce` now names the origin | Without one such a file is [now refused](bug-import-later-origin.md). It expects the same data |

@@ -107,7 +107,7 @@ func (a *app) importZone(name string, f *dataFlags) ([]byte, error) {
 	}
 	imported, err := zone.Import(name, file, origin)
 	if errors.Is(err, zone.ErrNoOrigin) {
-		return nil, fail(exitUsage, "%s has no record for %s, and %w. Name that with --origin.", path, cmp.Or(origin, name), err)
+		return nil, fail(exitUsage, "%s cannot be read as the records of %s: %w. Name that with --origin.", path, cmp.Or(origin, name), err)
 	} else if err != nil {
 		return nil, fail(exitUsage, "%s: %w", path, err)
 	}

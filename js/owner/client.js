@@ -67,8 +67,8 @@ function nameIn(shard, shards) {
  * A Client asks one gateway, which may lie, and any seats' mirrors that it finds through that. None of them can read a claim, so the
  * gateway alone is enough. The mirrors are other ways to the seats, for when the gateway fails.
  *
- * Each write returns {record, certificate}, with the text of a file for `ark verify`, or throws one of the errors above. Its one
- * option is `progress`, which is called with {stage: 'sent' | 'forged' | 'confirm'}.
+ * Each write returns {record, certificate}, with the text of a file for `ark verify`, or throws one of the errors above. Each has
+ * the option `progress`, which is called with {stage: 'sent' | 'forged' | 'confirm'}.
  */
 export class Client {
   #mirrors = null; // until the gateway has been asked
@@ -152,17 +152,20 @@ export class Client {
    *
    * A call whose record is saved succeeds, even if the name is edited, transferred or released before the call ends. It knows that record
    * from an identical claim of long ago by its signature, for which each key needs `signUniquely`. With other keys, a claim that is saved
-   * and has been overtaken throws a ClaimedBeforeError.
+   * and has been overtaken throws a ClaimedBeforeError. If the name has moved on from a saved claim, the outcome has its `newest` record too.
+   *
+   * The Client remembers nothing between calls, so a call that is repeated would take back a name that has been released meanwhile. To
+   * prevent that, store the bytes of each record that `beforeSend` is called with, and give them all to the next call as `earlier`.
    */
-  async claim(typed, owner, data, keys, { progress = () => {} } = {}) {
-    return this.#claim(wantedOf(typed, owner, data), null, keys, progress);
+  async claim(typed, owner, data, keys, options = {}) {
+    return this.#claim(wantedOf(typed, owner, data), null, keys, options);
   }
 
   /**
    * Is claim for a name that has had an owner, and goes by what the name is now. It begins with a lookup, which would give away a name
    * that was never claimed. It is the way on from a ClaimedBeforeError, for a caller who knows that the earlier claim is old.
    */
-  async reclaim(typed, owner, data, keys, { progress = () => {} } = {}) {
+  async reclaim(typed, owner, data, keys, options = {}) {
     const wanted = wantedOf(typed, owner, data);
     const now = await this.#freshAnswer(wanted.name).catch((cause) => {
       throw new UnknownError(cause.message, { cause }); // This call may be the repeat of one that has sent its claim.
@@ -170,16 +173,17 @@ export class Client {
     if (!now.record) throw new RefusedError(`${wanted.name} has never been claimed`);
     if (holds(now.record, wanted)) return { record: now.record, certificate: null };
     if (now.record.owner.keys.length > 0) throw new LostError(now.record);
-    return this.#claim(wanted, now, keys, progress);
+    return this.#claim(wanted, now, keys, options);
   }
 
   /** `free` is {record, roster}, with a release that has been looked up during this call. If it is null, version 1 is claimed first. */
-  async #claim(wanted, free, keys, progress) {
+  async #claim(wanted, free, keys, { progress = () => {}, beforeSend = () => {}, earlier = [] }) {
     const signers = keys.map((key) => (key.signUniquely ? { publicKey: key.publicKey, sign: (message) => key.signUniquely(message) } : key));
-    const signed = [];
+    const signed = earlier.map((bytes) => ({ ...parseRecord(bytes), bytes })).filter((record) => record.name === wanted.name && holds(record, wanted));
     for (let { record: release = null, roster = null } = free ?? {}; ; ) {
       const claim = await this.#sign(wanted, release, signers);
       signed.push(claim);
+      await beforeSend(claim.bytes);
       const shown = await this.#decide(claim, { sealed: true, progress });
       // Whatever was shown before a change of roster may be the work of retired keys, be it a release or a certificate.
       const rosterStands = () => this.verifier.roster === roster;
@@ -199,8 +203,8 @@ export class Client {
       // If this claim was saved and has been overtaken since, it has not lost, and another would undo a release.
       const overtaken = await (wasFree ? this.#linkBack(now, claim.version) : this.#savedBefore(now, signed));
       if (!rosterStands()) continue;
-      if (wasFree) return judged(outcomeOf(overtaken), claim);
-      if (overtaken && keys.every((key) => key.signUniquely)) return outcomeOf(overtaken);
+      if (wasFree) return judged({ ...outcomeOf(overtaken), newest: now }, claim);
+      if (overtaken && keys.every((key) => key.signUniquely)) return { ...outcomeOf(overtaken), newest: now };
       if (overtaken) throw new ClaimedBeforeError(`this claim, or an identical one, is saved as version ${overtaken.version}, and the name has moved on`);
       if (now.owner.keys.length > 0) throw new LostError(now);
       release = now;

@@ -10,13 +10,16 @@ export class Holdings {
     this.#place = `ark/names/${registryID}`;
   }
 
-  /** Returns {name, version, owner} for each name in which one of the keys has a share. A claim with no known outcome has version 0. */
+  /**
+   * Returns {name, version, owner, claims} for each name in which one of the keys has a share. `claims` has the records, in base64, that
+   * were sent for it and have no known outcome. A name that is known only by those has version 0.
+   */
   of(keys) {
     return this.#all().filter(({ owner }) => keys.some((key) => owner.keys.includes(key.publicKey)));
   }
 
-  remember({ name, version, owner }) {
-    this.#keep([...this.#without(name), { name, version, owner }].sort((a, b) => a.name.localeCompare(b.name)));
+  remember({ name, version, owner, claims }) {
+    this.#keep([...this.#without(name), { name, version, owner, claims }].sort((a, b) => a.name.localeCompare(b.name)));
   }
 
   forget(name) {

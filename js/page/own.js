@@ -1,5 +1,7 @@
 // Claiming, editing and transferring. The rules are the library's; this shows what is about to happen, and how it went.
 
+import { base64 } from '@scure/base';
+
 import { LostError, parsePublicKey, soleOwner, UnknownError } from '../owner/index.js';
 import { canonical } from '../src/index.js';
 import { $, button, download, h, mark, verdict } from './dom.js';
@@ -116,7 +118,7 @@ function wantedName() {
   return name;
 }
 
-/** Calls send with a function that shows its progress through the steps, and returns the record once it is saved. */
+/** Calls send with a function that shows its progress through the steps, and returns the name's newest known record once the write is saved. */
 async function write(steps, send) {
   let forged = 0;
   function show(current) {
@@ -131,21 +133,27 @@ async function write(steps, send) {
     if (stage === 'confirm') show(CONFIRM);
   }
   show(steps[0]);
-  const { record, certificate } = await send(progress);
+  const { record, certificate, newest = record } = await send(progress);
   const { quorum, seats } = client.verifier;
   const proof = `${unicode(record.name)} version ${record.version} is certified by ${quorum} of ${seats} operators. Your browser checked their signatures`;
   const save = certificate && download('Save the certificate', `${record.name}.${record.version}.cert`, certificate);
-  say(verdict('good', 'Saved', `${proof}${forged > 0 ? `, and threw away ${count(forged, 'forged certificate')}` : ''}.`, save));
-  return record;
+  const forgeries = forged > 0 ? `, and threw away ${count(forged, 'forged certificate')}` : '';
+  const overtaken = newest.version > record.version ? ` The name has moved on to version ${newest.version} since${canChange(newest) ? '' : ', and your key no longer holds it'}.` : '';
+  say(verdict('good', 'Saved', `${proof}${forgeries}.${overtaken}`, save));
+  return newest;
 }
 
 async function claim(name, owner) {
   if (!(await close())) return;
-  // The claim is listed before it leaves, since the page may be closed before its outcome. A lookup could then give the name away.
-  const isNew = !holdings.of(keys).some((held) => held.name === name);
-  if (isNew) holdings.remember({ name, version: 0, owner });
+  const holding = () => holdings.of(keys).find((held) => held.name === name);
+  const [isNew, earlier] = [!holding(), holding()?.claims?.map(base64.decode)];
+  // The page may be closed before the outcome. Without this note a lookup could give the name away, and another claim could undo a release.
+  function beforeSend(bytes) {
+    const held = holding() ?? { name, version: 0, owner };
+    holdings.remember({ ...held, claims: [...(held.claims ?? []), base64.encode(bytes)] });
+  }
   try {
-    open(await write([SEAL, CONFIRM], (progress) => client.claim(name, owner, new Uint8Array(), keys, { progress })));
+    open(await write([SEAL, CONFIRM], (progress) => client.claim(name, owner, new Uint8Array(), keys, { progress, beforeSend, earlier })));
     $('wanted').value = $('wanted-note').textContent = '';
   } catch (error) {
     if (isNew && !(error instanceof UnknownError)) holdings.forget(name);

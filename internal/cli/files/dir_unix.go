@@ -53,7 +53,7 @@ func makeDirFor(owner *syscall.Stat_t, parent *os.Root, name string) error {
 		return fmt.Errorf("%s has been replaced", temp)
 	}
 	_ = made.Chown(int(owner.Uid), int(owner.Gid)) // FAT has no owners, and a confined root may give nothing away. It still needs the directory.
-	err = parent.Rename(temp, name)
+	err = renameUnlessTaken(parent, temp, name)
 	if _, missing := parent.Stat(name); missing != nil { // Another command may have made it first.
 		return err
 	}

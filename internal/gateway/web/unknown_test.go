@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,11 +16,13 @@ import (
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/gateway/httpapi"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
 )
 
 // A pageOwner has opened a key in the page.
 type pageOwner struct {
 	*browser
+	key                record.Signer
 	keyPath, publicKey string
 	elsewhere          *client.Client
 }
@@ -35,7 +38,8 @@ func newPageOwner(t *testing.T, path string, meddle func(api http.Handler, w htt
 	t.Cleanup(server.Close)
 
 	o := &pageOwner{browser: b, keyPath: filepath.Join(t.TempDir(), "owner"), elsewhere: cluster.Client()}
-	o.publicKey = must(keyfile.Generate(o.keyPath)).Public().Checksummed()
+	o.key = must(keyfile.Generate(o.keyPath))
+	o.publicKey = o.key.Public().Checksummed()
 	b.run(chromedp.Navigate(server.URL + "/#own"))
 	b.openKey(o.keyPath, "#keys", o.publicKey)
 	return o
@@ -53,6 +57,37 @@ func TestAClaimIsListedThoughThePageIsReloadedBeforeItsOutcome(t *testing.T) {
 	o.run(chromedp.Reload())
 	o.openKey(o.keyPath, "#keys", o.publicKey)
 	o.holds(`names.textContent.includes('shop.arkclaim not confirmed')`)
+}
+
+func TestAClaimThatThePageSendsAgainDoesNotUndoARelease(t *testing.T) {
+	var repliesAreLost atomic.Bool
+	repliesAreLost.Store(true)
+	saved, markSaved := context.WithCancel(t.Context())
+	o := newPageOwner(t, "/v1/claims", func(api http.Handler, w http.ResponseWriter, r *http.Request) {
+		if !repliesAreLost.Load() {
+			api.ServeHTTP(w, r)
+			return
+		}
+		lost := httptest.NewRecorder()
+		if api.ServeHTTP(lost, r); strings.Contains(lost.Body.String(), `"certified"`) {
+			markSaved()
+		}
+	})
+	o.fill("wanted", "shop")
+	o.click("#claim")
+	<-saved.Done()
+	o.run(chromedp.Reload())
+	repliesAreLost.Store(false)
+	must(o.elsewhere.Release(t.Context(), must(o.elsewhere.Lookup(t.Context(), "shop")).Record, o.key))
+
+	o.openKey(o.keyPath, "#keys", o.publicKey)
+	o.agree("#names .choose", "Send the claim of shop.ark again")
+	o.outcome("Saved")
+	if now := must(o.elsewhere.Lookup(t.Context(), "shop")).Record; now.Version != 2 {
+		t.Fatalf("the release was version 2, and the name is at version %d", now.Version)
+	}
+	o.outcome("Saved.*version 1 is certified.*moved on to version 2 since, and your key no longer holds it")
+	o.holds(`mine.hidden && names.textContent === ''`)
 }
 
 func TestAnEditWhoseOutcomeIsNotKnownCanBeUndone(t *testing.T) {

@@ -134,17 +134,35 @@ shop CNAME shops.example.net.`,
 func TestAnOriginWithNoFinalDotIsAppliedOnce(t *testing.T) {
 	const soa, top = " SOA ns hostmaster 1 2 3 4 5\n", "@ 300 A 192.0.2.1\n"
 	for about, c := range map[string]struct{ file, origin, data string }{
-		"it names the domain":       {"$TTL 300\n$ORIGIN example.com\n@" + soa + "@ A 192.0.2.1\nwww CNAME example.com.", "", top + "www 300 CNAME @\n"},
-		"the SOA names it too":      {"$origin Example.com\nexample.com." + soa + "@ A 192.0.2.1", "", top},
-		"the caller names it too":   {"$ORIGIN example.com\n@ A 192.0.2.1", "example.com", top},
-		"it names a part of it":     {"$ORIGIN example.com.\n@ A 192.0.2.1\n$ORIGIN eu.example.com\nwww A 192.0.2.2", "", top + "www.eu 300 A 192.0.2.2\n"},
-		"it is relative":            {"$ORIGIN example.com\n@ A 192.0.2.1\n$ORIGIN eu\nwww A 192.0.2.2", "", top + "www.eu 300 A 192.0.2.2\n"},
-		"it is one label":           {"$ORIGIN eu\nwww A 192.0.2.2", "", "www.eu 300 A 192.0.2.2\n"},
-		"it follows a first record": {"@ A 192.0.2.1\n$ORIGIN west.eu\nwww A 192.0.2.2", "", top + "www.west.eu 300 A 192.0.2.2\n"},
+		"it names the domain":        {"$TTL 300\n$ORIGIN example.com\n@" + soa + "@ A 192.0.2.1\nwww CNAME example.com.", "", top + "www 300 CNAME @\n"},
+		"the SOA names it too":       {"$origin Example.com\nexample.com." + soa + "@ A 192.0.2.1", "", top},
+		"the caller names it too":    {"$ORIGIN example.com\n@ A 192.0.2.1", "example.com", top},
+		"it names a part of it":      {"$ORIGIN example.com.\n@ A 192.0.2.1\n$ORIGIN eu.example.com\nwww A 192.0.2.2", "", top + "www.eu 300 A 192.0.2.2\n"},
+		"it is relative":             {"$ORIGIN example.com\n@ A 192.0.2.1\n$ORIGIN eu\nwww A 192.0.2.2", "", top + "www.eu 300 A 192.0.2.2\n"},
+		"it is one label":            {"$ORIGIN eu\nwww A 192.0.2.2", "", "www.eu 300 A 192.0.2.2\n"},
+		"it follows a first record":  {"@ A 192.0.2.1\n$ORIGIN west.eu\nwww A 192.0.2.2", "example.com", top + "www.west.eu 300 A 192.0.2.2\n"},
+		"it is one label at the SOA": {"$ORIGIN corp\n@" + soa + "@ A 192.0.2.1", "", top},
 	} {
 		if got, err := zone.Import("a.ark", []byte(c.file), c.origin); err != nil || string(got.Data) != c.data || len(got.Omissions) > 0 {
 			t.Errorf("%s: %v, %q", about, err, got)
 		}
+	}
+}
+
+func TestALaterOriginIsNotTakenForTheFilesDomain(t *testing.T) {
+	for file, want := range map[string]error{
+		"@ SOA ns h 1 2 3 4 5\n@ A 192.0.2.1\n$ORIGIN dev.example.com.\n@ A 192.0.2.2": zone.ErrNoOrigin,
+		"@ SOA ns h 1 2 3 4 5\n$ORIGIN example.com\n@ A 192.0.2.2":                     zone.ErrNoOrigin,
+		"example.com. A 192.0.2.1\n TXT a\n$ORIGIN example.com.\nwww A 192.0.2.2":      nil,
+		"$ORIGIN .\nexample.com A 192.0.2.1\n$ORIGIN example.com.\nwww A 192.0.2.2":    nil,
+	} {
+		if got, err := zone.Import("a.ark", []byte(file), ""); !errors.Is(err, want) {
+			t.Errorf("%q: %v, %q", file, err, got)
+		}
+	}
+	const own = "@ A 192.0.2.1\n$ORIGIN dev.a.ark.\n@ A 192.0.2.2"
+	if got, err := zone.Import("a.ark", []byte(own), ""); err != nil || string(got.Data) != "@ 300 A 192.0.2.1\ndev 300 A 192.0.2.2\n" {
+		t.Errorf("the name's own data: %v, %q", err, got)
 	}
 }
 

@@ -40,7 +40,9 @@ func (o Omission) String() string {
 // that is empty, the one that the file names. Hosts and targets in that domain move to the name.
 func Import(name string, file []byte, origin string) (*Imported, error) {
 	if origin == "" {
-		origin = originOf(file, name+".")
+		if origin = originOf(file, name+"."); origin == "" {
+			return nil, ErrNoOrigin
+		}
 	}
 	im := &importer{name: name, origin: dns.CanonicalName(origin)}
 	reader := zoneReader{origin: im.origin, owner: im.origin, ttl: DefaultTTL}
@@ -241,28 +243,37 @@ func typeWord(text string) string {
 	return ""
 }
 
-// originOf returns the domain of a file's SOA record, or else of its first $ORIGIN that names a domain, or else fallback.
-// One with no final dot does so only if it has several labels, and comes before every record.
+// originOf returns the domain of a file's SOA record, or else of its first $ORIGIN that looks like a whole domain, or else fallback.
+//
+// If a record with a relative host comes before that $ORIGIN, the file was written for a domain that it does not name, and the $ORIGIN may
+// be for a mere part of that. The result is then "", unless that part is under fallback.
 func originOf(file []byte, fallback string) string {
-	origin, hadRecord := "", false
+	var current, firstWhole string // arguments of $ORIGIN
+	var hadRelativeHost bool       // before firstWhole
 	for _, text := range entries(file) {
-		words := strings.Fields(text)
+		first, rest, _ := strings.Cut(text, " ")
 		switch {
-		case len(words) < 2 || strings.HasPrefix(text, " "):
-		case strings.EqualFold(words[0], "$ORIGIN") && origin == "" && words[1] != ".":
-			if dns.IsFqdn(words[1]) || !hadRecord && dns.CountLabel(words[1]) > 1 {
-				origin = words[1]
+		case strings.EqualFold(first, "$ORIGIN"):
+			current = strings.TrimSpace(rest)
+			if firstWhole == "" && current != "." && strings.Contains(current, ".") {
+				firstWhole = current
 			}
-		// Some providers leave out the final dot here, and only here.
-		case words[0] != "@" && slices.ContainsFunc(words[1:min(4, len(words))], func(w string) bool { return w == "SOA" }):
-			return words[0]
+		case first == "" || strings.HasPrefix(first, "$") && !strings.EqualFold(first, "$GENERATE"):
+		case typeWord(rest) == "SOA" && first != "@": // Some providers leave out the final dot here.
+			return first
+		case typeWord(rest) == "SOA" && current != "" && !hadRelativeHost:
+			return cmp.Or(firstWhole, current)
+		case firstWhole == "" && current != "." && !dns.IsFqdn(first):
+			hadRelativeHost = true
 		}
-		hadRecord = hadRecord || len(words) > 0 && !strings.HasPrefix(text, "$")
 	}
-	if origin == "" {
+	switch {
+	case firstWhole == "" || hadRelativeHost && Within(dns.CanonicalName(firstWhole), fallback):
 		return fallback
+	case hadRelativeHost:
+		return ""
 	}
-	return origin
+	return firstWhole
 }
 
 // relativeLine writes a record so that its host and its target, if that is under origin, follow it to another origin.
