@@ -261,12 +261,18 @@ func (sh *shard) hasTakenUpRoster(ctx context.Context) bool {
 	return len(shown) > 0
 }
 
-// announce hands the roster's changes to the shard's operators, until an honest one has this version to pass on.
+// maxAnnounced is how many changes of roster are announced. The whole chain would in time be too large for one message. No change is
+// made until every shard has taken up the last, so a quorum lacks only the newest, and those who lack more have them from their peers.
+const maxAnnounced = 8
+
+// announce hands the roster's last changes to the shard's operators, until an honest one has this version to pass on.
 func (sh *shard) announce(ctx context.Context, version uint64) error {
 	enough := sh.verifier.Size().OneHonest()
 	for {
+		changes := sh.verifier.Changes(0)
+		changes = changes[max(0, len(changes)-maxAnnounced):]
 		told, _ := poll(ctx, sh.operators, enough, 0, func(ctx context.Context, s *server) (*server, error) {
-			s.send(&wire.Rosters{Changes: sh.verifier.Changes(0)})
+			s.send(&wire.Rosters{Changes: changes})
 			m, err := call[*wire.Status](ctx, s, func(id uint64) wire.Message { return &wire.GetStatus{ID: id} })
 			if err == nil && m.Roster < version {
 				err = ErrUnavailable

@@ -359,6 +359,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [import-later-origin](bug-import-later-origin.md) | An import took a later `$ORIGIN` for the domain of the whole file |
 | [page-resend-undoes-release](bug-page-resend-undoes-release.md) | The page's "Send it again" undid a release |
 | [root-replaces-a-lock](bug-root-replaces-a-lock.md) | A command that ran as root could replace a directory that another had locked |
+| [whole-chain-announced](bug-whole-chain-announced.md) | A client announced a change of roster with the whole chain |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

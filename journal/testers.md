@@ -45,3 +45,8 @@ All of those are fixed. After an upgrade that was called off, the runbook has a 
 - An operator whose every sync takes about 200 ms might never get near enough to a busy shard to ask to rejoin.
 - With `--despite-newer-checkpoint`, a copy of a ledger from before an earlier rescue can offer records which that rescue gave up. One of those could tie with a true write, and both would then be listed as given up.
 - A page's header that is damaged in every copy may hide the later pages from such a plan.
+
+## A lead that was no bug
+
+A damaged `rosters` or `heard-*.rosters` in a home stops every command with exit code 8, and so stops a mirror whose data directory has a sound copy. That is on purpose: the file may be all that tells the home of a retired key,
+and nothing shows whether the other copy is as new. The message now says how to go on (`TestADamagedMemoryOfRostersSaysHowToGoOn`).

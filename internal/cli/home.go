@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -177,14 +178,16 @@ func (a *app) heardFiles(v *cert.Verifier) (paths []string, _ error) {
 func (a *app) recallFiles(v *cert.Verifier, paths ...string) error {
 	for _, path := range paths {
 		file, err := parseCertFile(path)
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
+		if exitCode(err) == exitInvalid {
+			return a.explainDamagedMemory(err)
+		} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 		switch err := v.Recall(file.Changes...); {
 		case errors.Is(err, cert.ErrForked):
 			return a.explainFork()
 		case err != nil:
-			return fail(exitInvalid, "%s is not valid in registry %.16s: %w", path, v.ID(), err)
+			return a.explainDamagedMemory(fmt.Errorf("%s is not valid in registry %.16s: %w", path, v.ID(), err))
 		}
 	}
 	return nil
@@ -201,6 +204,14 @@ func (a *app) locate(ctx context.Context) (*cert.Verifier, error) {
 		c.LookupStale(ctx, record.RosterName) // Only the changes that it brings are wanted, and they prove themselves.
 		return v.Recall(c.Verifier().Heard()...)
 	})
+}
+
+// explainDamagedMemory says how to go on without a file of the changes that this home has heard. The file is not simply passed over, since
+// it may be all that tells the home of a retired key.
+func (a *app) explainDamagedMemory(err error) error {
+	path, _ := a.genesisFile() // it has been read
+	return fail(exitInvalid, "%w\nThat file remembers the changes of roster, without which keys that have left could be believed. Save the changes with\n"+
+		"\"ark roster show --out\" in a home that you trust, put them in %s, and then remove the damaged file.", err, handedOutWith(path))
 }
 
 func (a *app) explainFork() error {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
@@ -89,5 +91,20 @@ func TestAPausedCommandErasesNothingThatAnotherHasHeardOfTheRoster(t *testing.T)
 	}
 	if _, err := race(second, rescued(2)).verifier(); !errors.Is(err, cert.ErrForked) {
 		t.Errorf("the home has forgotten a fork: %v", err)
+	}
+}
+
+func TestADamagedMemoryOfRostersSaysHowToGoOn(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	a := &app{home: u.home}
+	for _, file := range []string{"rosters", "heard-X.rosters"} {
+		path := a.registryPath(must(a.verifier()), file)
+		must(0, os.WriteFile(path, []byte("rot"), 0o644))
+		if output := u.want(exitInvalid, "lookup", "shop"); !strings.Contains(output, path) || !strings.Contains(output, "ark roster show --out") {
+			t.Errorf("a damaged %s is not explained:\n%s", file, output)
+		}
+		must(0, os.Remove(path))
+		u.want(exitOK, "lookup", "shop")
 	}
 }

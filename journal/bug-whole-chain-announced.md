@@ -1,0 +1,13 @@
+# A client announced a change of roster with the whole chain
+
+**Found by** reading the code. It was not staged at its full size.
+
+**How it would show.** An operator takes no message of more than 1 MiB from a client, which is about 315 changes. From then on every change would be certified, and yet end with an unknown outcome, since the client could not hand it to the shards.
+
+**The fix.** The client announces the last eight changes. A shard's quorum lacks only the newest, and an operator that lacks more has them from its peers.
+
+**The test.** `TestAnnouncingAChangeOfRosterDoesNotSendTheWholeChain`, with twelve changes.
+
+**The cost.** None.
+
+**What is left.** Servers still send all the changes that a reader or a peer lacks in one message. Nobody has tried that with hundreds.
