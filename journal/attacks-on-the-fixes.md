@@ -158,6 +158,26 @@ These did not give:
 - By reading alone: the draft in `Verifier.Follow`, [the trim at a leap](bug-resuming-for-ever.md), [twins of a rescue](bug-twin-of-a-rescue.md), also with a directory that has been prepared again, and a ledger that was [forged above a restart](bug-deceived-above-a-rescue.md).
 - By reading alone too: what mirrors, audits, the zone's primary, rescue plans and the Go, JavaScript and Python clients keep when a change gives way to a firm rival.
 
+## The seventh, on safety and progress
+
+It read the core at 29e3698, and scripted the simulator. It found no lost write, second owner, stale answer or false conviction, and nothing of it ran on real processes. These gave, and are fixed.
+
+| What gave | |
+|---|---|
+| Four liars stopped a shard for good, with no other fault | [asked-once](bug-asked-once.md) |
+| Around a change of key, laggards fetched no checkpoint | [fifth-holder](bug-fifth-holder.md) |
+| An operator that was waiting to vote missed a rescue's new keys | [old-peers](bug-old-peers.md) |
+| A forged checkpoint stopped a deceived operator | [false-tree](bug-false-tree.md) |
+
+These held, mostly with its own trial cures applied:
+
+- [shorter-checkpoint](bug-shorter-checkpoint.md), in 45 combinations of a forged length, a damaged ledger, and changes of roster or a rescue.
+- 1,200 random rescues with damage and crashes, judged on progress alone.
+- About 9,000 random runs among 4 or 7 seats, with hoarded certificates, changes of roster and blackouts. Six failed, all by fifth-holder. A fifth of them left 200 bytes of room for shares, and none stalled for [that](bug-one-block-for-each-recap.md).
+
+It left two leads. In 8 of 370 runs, an operator that reached the end of an epoch and did not join the next had [its log trimmed](bug-trimmed-between-leaps.md) at its first leap. No promise broke, and on a real machine the keep notices a log that has lost its end.
+And by its arithmetic, the fold's state could outgrow a message between peers with 16 seats, though not with 13.
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.

@@ -36,15 +36,35 @@ Each had about half an hour with some related fixes, on real processes. The last
 
 All of those are fixed. After an upgrade that was called off, the runbook has a person delete a file, and `ark operator check` fails if that was forgotten.
 
+## Four more, at 29e3698
+
+Four new testers each had about an hour, on the same terms.
+
+| Part | What it ran | What it found |
+|---|---|---|
+| The core | 9 runs of 4 to 13 seats and 1 to 3 shards, two of them with liars, with 3,108 starts, 106 changes of roster and 354 damaged files. 32,786 writes were saved, and 63,233 lookups fresh. Also 284 cases of damage, file by file | [empty-rosters](bug-empty-rosters.md) and [slow-disk-never-returns](bug-slow-disk-never-returns.md) |
+| The operator's tools | 21 upgrades in the middle of a procedure, 221 surveys under faults, 201 rival changes of roster and three random walks. No liars | [unstamped-backups](bug-unstamped-backups.md), [nine-empty-disks](bug-nine-empty-disks.md), [salvage-stops-at-a-header](bug-salvage-stops-at-a-header.md), [old-copy-in-a-rescue](bug-old-copy-in-a-rescue.md) and [retired-with-a-seat](bug-retired-with-a-seat.md) |
+| Clients and connectors | Three tabs of a real browser behind a gateway that told 421 lies. 964 dynamic updates, 753 drafts and 1,667 reads by five ways, under 21 faults | [challenge-replayed](bug-challenge-replayed.md), [saved-into-a-closed-pipe](bug-saved-into-a-closed-pipe.md), [js-saved-called-lost](bug-js-saved-called-lost.md) and [import-origin-twice](bug-import-origin-twice.md) |
+| A record against every promise | Ten runs with 56,892 writes and 97,621 reads, whose checker caught all 20 falsified records. P66 held in a real browser, against 513 forged replies. P55 held through 119 steps between builds of protocol version 3. P15 needs more than one machine | [unread-after-a-restart](bug-unread-after-a-restart.md), and [refused updates](bug-siege.md) under `thieves.json`. The known five-snapshots and slow-claim showed too |
+
+The tester of the tools also showed that d98578b's `ark rescue apply` runs on an upgraded directory, which then counts as restored. Nothing was lost, but it took a second rescue. That program cannot be changed, so the runbook says to delete it.
+
+| The fixes | What it tried | What gave |
+|---|---|---|
+| misled-laggards, and what it touches | The attack on real processes, 13 times; 33 changes of roster with a bare quorum; 63 random actions; an upgrade. It did not aim at asked-once, fifth-holder, old-peers or repeated-leaps | [same-number-end](bug-same-number-end.md) and [stale-rival-pulse](bug-stale-rival-pulse.md) |
+| slow-claim, and the other fixes of the clients | 402 claims by command, 337 of them under faults; 39 cases in JavaScript; 3,000 of its signatures, half with no randomness | The page's "Send it again" undid a release. A later `$ORIGIN` was taken for the file's domain. A root command could replace a locked directory |
+| The fixes of the store and the rescue | The first scripts again; 13 backups laid over a directory; ceremonies, moves and upgrades. It only read false-tree | A copy of what d98578b had prepared, a clock that was set back, a page in a record's data, a liar's copy that crashed a plan, and a file of rosters that was cut short |
+
+Each page says what came of those.
+
 ## Leads that were left
 
 - While the log stands still, one address with over 256 real names and rival updates may fill the places in which a mirror waits for a seat's certificates.
-- `rescue halt` and `rescue apply` of d98578b were not tried on an upgraded directory.
 - Every server's handler for signals is installed a moment after its start. A signal before that ends it in the usual way, before it has done anything.
-- A retired process whose key is later given *another* seat seems to stay retired until it is restarted. The runbook has that key destroyed.
-- An operator whose every sync takes about 200 ms might never get near enough to a busy shard to ask to rejoin.
-- With `--despite-newer-checkpoint`, a copy of a ledger from before an earlier rescue can offer records which that rescue gave up. One of those could tie with a true write, and both would then be listed as given up.
-- A page's header that is damaged in every copy may hide the later pages from such a plan.
+- `ark status` says that operators which have lost their ledgers are up to date at checkpoint 0, if no other answers.
+- A mirror whose file of pages is cut short while it runs exits with a bare "unexpected EOF". It recovers at its next start.
+- A new client's first lookup took 2.9 s after 380 changes of roster, so a longer chain may reach the limit of 5 s.
+- `ark genesis import --ledger` seems to overwrite the pages in a mirror's directory that has lost its checkpoint.
 
 ## A lead that was no bug
 
