@@ -279,6 +279,7 @@ func (n *Node) join() {
 	case current == nil || e.Roster < w.Verifier.LastRescue() || !n.hasState(): // Peers send the rosters and the checkpoint that it lacks.
 	case !n.seatedIn(e.Roster):
 		n.retireIfUnseated(e.Roster)
+	case n.signer.MayHaveDisavowed(e.Roster): // Only a later change has brought it back, and it waits for that one's epoch.
 	case n.signer.Lost && n.lag() > uint64(w.Kept): // It may never get nearer to a busy shard, and must have its grant before it is needed.
 		n.admitted(e)
 	case n.admitted(e):

@@ -23,6 +23,13 @@ type Standing struct {
 	// take part again from an earlier one.
 	Checkpoint uint64
 	Decided    uint64 // the height of the log
+	Switch     Switch
+}
+
+// A Switch is the last time that an operator left a roster for a rival of the same version, and so forgot what it had said under the first.
+type Switch struct {
+	Roster uint64
+	Scope  record.Digest // the only one under which it may speak in that version; zero if it has switched again
 }
 
 // StandsIn reports whether the operator remembers, and is in an epoch.
@@ -90,6 +97,11 @@ func (f *Frame) Code(c *codec.Codec) {
 	codec.Optional(&f.Lock, c)
 	codec.List(c, &f.Winners, unbounded, func(list *[]*record.Record, c *codec.Codec) { codec.Pointers(c, list, cert.MaxWinners) })
 	c.Bytes(&f.Snapshot, unbounded)
+	// The frame of an operator that has never switched ends here.
+	if c.Reading() && c.More() || f.Switch != (Switch{}) {
+		c.Uint64(&f.Switch.Roster)
+		c.Fixed(f.Switch.Scope[:])
+	}
 }
 
 // openLog returns the write-ahead log in a directory, and its frames, oldest first.

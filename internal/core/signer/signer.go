@@ -115,12 +115,25 @@ func (s *Signer) UnderARival() bool {
 }
 
 // Disavow notes, durably, that the operator has yet to speak under its roster. Nothing that it has signed under a rival verifies there.
+// It also notes the switch, since the one that it leaves may turn out to be the true one.
 func (s *Signer) Disavow() {
 	s.restand(Standing{Roster: s.Roster})
 	s.Enter(s.Roster, 0)
+	if s.Switch.Roster == s.Roster {
+		s.Switch.Scope = record.Digest{}
+	} else {
+		s.Switch = Switch{s.Roster, s.scope}
+	}
+}
+
+// MayHaveDisavowed reports whether a known roster may be one that the operator has left for a rival. It must not speak there again.
+func (s *Signer) MayHaveDisavowed(version uint64) bool {
+	v := s.world.Verifier
+	return s.Switch.Roster == version && s.Switch.Scope != v.Scope(v.RosterAt(version))
 }
 
 func (s *Signer) restand(standing Standing) {
+	standing.Switch = s.Switch
 	s.Standing, s.entries, s.next = standing, nil, &Frame{Serial: s.next.Serial, Snapshot: s.next.Snapshot}
 	s.signed = nil
 	s.Sync(func() {})

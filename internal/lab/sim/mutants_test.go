@@ -186,6 +186,7 @@ var progress = []mutation{
 	{"standing by what it has signed under a rival change", rostersGo, "^TestLaggardsReturnFromALoneRival$", []string{"n.signer.Disavow()", ""}},
 	{"gathering by the epoch's number alone", rostersGo, theAttack("ByASecondEndWithTheNumberOfTheTrueOne"), []string{"p.Outset == outset", "p.Outset == outset || p.Epoch == n.epoch()"}},
 	{"showing no checkpoint to a peer that seems level", resumeGo, "^TestLaggardsAreShownTheTruthWhateverNumberTheyWereLedTo$", []string{"signedUnder(k) > 1 &&", "false &&"}},
+	{"speaking under a roster that it has left for a rival", resumeGo, theAttack("ByLeadingAnOperatorToARivalAndBack"), []string{"case n.signer.MayHaveDisavowed(e.Roster):", "case false:"}},
 	{"judging a change by the twin of the one before", earlyGo, "^TestLaggardsReturnFromALoneRival$", []string{"newest.Slot == t.Roster.Record.Slot()", "false"}},
 	{"counting only peers as holders while a seat changes hands", resumeGo, "^TestLaggardsTakeACheckpointWhoseFifthHolderIsTheOutgoingOperator$", []string{"holders++", ""}},
 	{"never asking a holder again", "lanes/copies.go", theAttack("ByABundleThatIsDueAfterItsHoldersWereAskedInVain"), []string{"b.search.asked = 0", ""}},
