@@ -66,7 +66,10 @@ Each page says what came of those.
 - A new client's first lookup took 2.9 s after 380 changes of roster, so a longer chain may reach the limit of 5 s.
 - `ark genesis import --ledger` seems to overwrite the pages in a mirror's directory that has lost its checkpoint.
 
-## A lead that was no bug
+## Leads that were no bugs
 
 A damaged `rosters` or `heard-*.rosters` in a home stops every command with exit code 8, and so stops a mirror whose data directory has a sound copy. That is on purpose: the file may be all that tells the home of a retired key,
 and nothing shows whether the other copy is as new. The message now says how to go on (`TestADamagedMemoryOfRostersSaysHowToGoOn`).
+
+A claim that is signed with one key in a file and one in an agent may have a record of its own, and is still treated as if it had none. If it is overtaken it exits with 7, which is more cautious than it need be, but not false.
+Its message no longer says that the two claims have the same signature.

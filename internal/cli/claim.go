@@ -70,7 +70,7 @@ func (w *writer) concludeClaimedBefore() error {
 		return fail(exitUnknown, "outcome unknown: %w\nMend that, and run the same command again.", err)
 	}
 	return cmp.Or(w.forget(), fail(exitUnknown, "outcome unknown: this claim, or an identical one, is saved, as version %d of %s, "+
-		"and other commands have written since.\nBoth have the same signature, so nothing shows which. See \"ark history %[2]s\".", w.sending, w.target))
+		"and other commands have written since.\nA key in an agent signs both alike, so this command cannot tell which. See \"ark history %[2]s\".", w.sending, w.target))
 }
 
 // lookupAfterClaim reveals nothing, since the claim is certified.

@@ -181,7 +181,9 @@ export class Client {
     const signers = keys.map((key) => (key.signUniquely ? { publicKey: key.publicKey, sign: (message) => key.signUniquely(message) } : key));
     const signed = earlier.map((bytes) => ({ ...parseRecord(bytes), bytes })).filter((record) => record.name === wanted.name && holds(record, wanted));
     for (let { record: release = null, roster = null } = free ?? {}; ; ) {
-      const claim = await this.#sign(wanted, release, signers);
+      const claim = await this.#sign(wanted, release, signers).catch((cause) => {
+        throw signed.length === 0 ? cause : new UnknownError(`a claim has left, and the next cannot be signed (${cause.message})`, { cause });
+      });
       signed.push(claim);
       await beforeSend(claim.bytes);
       const shown = await this.#decide(claim, { sealed: true, progress });

@@ -267,6 +267,13 @@ test('a claim is not called saved on a certificate from before the change of ros
   assert.deepEqual(verifiedUnder, [1, 2]);
 });
 
+test('a claim that has left is not called refused because its key then fails to sign again', async (t) => {
+  const { client, finish } = simulate(t, ({ path }) => proof(mine, path === 'names' && { roster_changes: ['AA=='] }));
+  const sign = t.mock.fn(() => assert.fail('the token is unplugged'));
+  sign.mock.mockImplementationOnce((message) => owner.sign(message));
+  assert.ok((await finish(client.claim('coveted', me, utf8(''), [{ publicKey: owner.publicKey, sign }]))) instanceof UnknownError);
+});
+
 test('a release that retired keys showed does not make an old claim of one’s own a new one', async (t) => {
   const givenAway = await sign('coveted.ark', soleOwner(operators[0].publicKey), mineAgain);
   const replies = [proof(release), proof(release), proof(mineAgain, { roster_changes: ['AA=='] }), proof(givenAway)];

@@ -75,6 +75,14 @@ test('the roster that an earlier build has stored is remembered, even if storage
   assert.equal(await remembered(), 2);
 });
 
+test('a saved page of an earlier build still finds the roster that it has stored', async () => {
+  storage.clear();
+  const [key, text] = [`ark/rosters/${published.genesis.id}`, JSON.stringify(changes.slice(0, 1))];
+  storage.set(key, text);
+  assert.equal(await remembered(), 2);
+  assert.equal(storage.get(key), text);
+});
+
 /** Returns the lists of changes, in base64, that the servers send in one of the vectors. */
 function hearsay(name) {
   const { bytes } = published.vectors.find((vector) => vector.name === name);
