@@ -348,7 +348,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [retired-with-a-seat](bug-retired-with-a-seat.md) | A retired operator whose key was given another seat stayed retired |
 | [slow-disk-never-returns](bug-slow-disk-never-returns.md) | A wiped operator with a very slow disk never asked to be let back in |
 | [unread-after-a-restart](bug-unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds. **Open** |
-| [saved-into-a-closed-pipe](bug-saved-into-a-closed-pipe.md) | After `ark add | head -1`, the same command said "Saved" and wrote nothing |
+| [saved-into-a-closed-pipe](bug-saved-into-a-closed-pipe.md) | After `ark add \| head -1`, the same command said "Saved" and wrote nothing |
 | [stale-rival-pulse](bug-stale-rival-pulse.md) | A laggard that left a rival roster lost its memory to a pulse in its queue |
 | [js-saved-called-lost](bug-js-saved-called-lost.md) | The JavaScript library called a write lost that it had saved |
 | [same-number-end](bug-same-number-end.md) | A second end with the number of the true one got four honest operators convicted |

@@ -178,6 +178,15 @@ These held, mostly with its own trial cures applied:
 It left two leads. In 8 of 370 runs, an operator that reached the end of an epoch and did not join the next had [its log trimmed](bug-trimmed-between-leaps.md) at its first leap. No promise broke, and on a real machine the keep notices a log that has lost its end.
 And by its arithmetic, the fold's state could outgrow a message between peers with 16 seats, though not with 13.
 
+## The eighth, on the newest seams
+
+It attacked the cure of [misled-laggards](bug-misled-laggards.md) at d55e238, in the simulator. Neither of its finds gave a wrong answer, and both are fixed.
+
+| What gave | |
+|---|---|
+| Four misled laggards were never shown a true checkpoint, and the shard stood still. It showed that on real processes too | [never-shown](bug-never-shown.md) |
+| An operator that was led to a rival roster and back was convicted | [there-and-back](bug-there-and-back.md) |
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.

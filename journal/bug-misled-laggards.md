@@ -11,7 +11,7 @@
 **The causes, and the fixes.**
 
 1. They had spoken in a forged epoch of the true new roster, with a number that the shard had yet to reach, and could not go back from there. Now an operator begins a roster's first epoch only when eight peers under that roster pulse [the digest](bug-same-number-end.md) of its first checkpoint.
-   A second end has seven at most: three other laggards and the liars. So the four say nothing there, and on hearing the truth they simply go over to the true epoch.
+   Without [the newcomer](bug-two-ends.md), a second end has seven at most: three other laggards and the liars. So the four say nothing there, and on hearing the truth they simply go over to the true epoch.
    They keep their memory. To give it up had protected nothing, since a forger who chose a lower number never caused that. A forged grant still makes an operator unproven.
    This also removed a rule and a field of the write-ahead log, which [framed-laggards](bug-framed-laggards.md) had brought.
 2. Operators did not choose between two single changes, since one that had voted under the first could not go on under the second. But signatures cover their roster's terms, so it has said nothing under the second.

@@ -7,7 +7,7 @@ They then fetched the true ledger, drew the same blocks again, and signed other 
 
 **The cause.** An epoch is known by its roster and its number. The first fix had an operator wait for eight peers with that number, which true peers have too.
 
-**The fix.** A pulse names the digest of the checkpoint at which its epoch began, and only peers with the operator's own count. So no operator ever speaks on the ledger of a second end.
+**The fix.** A pulse names the digest of the checkpoint at which its epoch began, and only peers with the operator's own count. So no operator speaks on the ledger of a second end, unless [the newcomer is led there too](bug-two-ends.md).
 
 **The test.** `TestAttackByASecondEndWithTheNumberOfTheTrueOne` in the simulator, with a mutation.
 
