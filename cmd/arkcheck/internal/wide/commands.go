@@ -95,15 +95,16 @@ func (l *load) cliLookup(name string) {
 
 // cliWrite runs the command again if it was killed or its outcome is unknown, as its help says to.
 func (l *load) cliWrite(verb, name, token string, args ...string) {
-	home := l.newHome()
+	home, printed := l.newHome(), false
 	defer os.RemoveAll(home)
 	for range 3 {
-		e := event{Kind: kindWrite, Call: verb, Name: name, Token: token}
-		code, _ := l.cli(&e, home, append([]string{verb, name, lineOf(token)}, args...)...)
+		e := event{Kind: kindWrite, Call: verb, Name: name, Token: token, AfterResult: printed}
+		code, out := l.cli(&e, home, append([]string{verb, name, lineOf(token)}, args...)...)
 		e.Outcome = cmp.Or(outcomeOfExit[code], undocumented)
 		if l.rec.add(e); e.Outcome != unknown {
 			return
 		}
+		printed = printed || code == killed && len(out) > 0
 	}
 }
 

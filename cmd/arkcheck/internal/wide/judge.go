@@ -160,14 +160,15 @@ func (j *judge) onlyWhatWasSent(h *history) {
 			continue
 		}
 		again := slices.ContainsFunc(h.versions[:n], func(earlier version) bool { return earlier.token == v.token })
-		// Claim signs anew when it finds the name released, and cannot know that it was its own claim that was released.
-		reclaimed := before.unowned() && slices.ContainsFunc(h.events, func(e *event) bool { return e.Token == v.token && e.signsItsOwnClaim() })
+		reclaimed := before.unowned() && slices.ContainsFunc(h.events, func(e *event) bool { return e.Token == v.token && e.isNewClaim() })
 		j.require(appliedOnce, !again || reclaimed, "%s version %d repeats the change %s", v.Name, n, v.token)
 	}
 }
 
-// signsItsOwnClaim reports whether a write is one of the calls that are given a name, and find out for themselves which version to claim.
-func (e *event) signsItsOwnClaim() bool { return e.Sent == nil && strings.EqualFold(e.Call, "claim") }
+// isNewClaim reports whether a write is a run of "ark claim" that need not know of an earlier run with the same token. It may then take
+// back a name that has been released since, or lose one that has moved on. A second call of the library's Claim would be a new claim
+// too, but the load never repeats one.
+func (e *event) isNewClaim() bool { return e.AfterResult && strings.HasPrefix(e.Call, "claim") }
 
 // answer checks that a lookup shows something that the name was, and nothing older than it has to.
 func (j *judge) answer(h *history, e *event) {
@@ -228,8 +229,8 @@ func (j *judge) write(h *history, e *event) {
 	switch e.Outcome {
 	case saved:
 		j.require(cmp.Or(gateway, nothingIsLost), landed > 0, "%v is not in the final history", e)
-	case lost: // A claim that wins, and loses the name before it has looked, is rightly told so.
-		j.require(cmp.Or(gateway, lostIsLost), landed == 0 || e.signsItsOwnClaim(), "%v is version %d all the same", e, landed)
+	case lost:
+		j.require(cmp.Or(gateway, lostIsLost), landed == 0 || e.isNewClaim(), "%v is version %d all the same", e, landed)
 	case refused:
 		j.require(cmp.Or(gateway, refusedIsRefused), landed == 0 || h.versions[landed].mayLand, "%v is version %d all the same", e, landed)
 	}
@@ -254,7 +255,7 @@ func (j *judge) certificate(e *event) error {
 		sent := get(record.Parse(e.Sent))
 		mine, inPlace = sameContent(sent, got), sent.Slot() == got.Slot()
 	}
-	if certified.Digest != proof.Digest(got.Digest()) || !inPlace || e.Outcome == saved && !mine || e.Outcome == lost && mine && !e.signsItsOwnClaim() {
+	if certified.Digest != proof.Digest(got.Digest()) || !inPlace || e.Outcome == saved && !mine || e.Outcome == lost && mine {
 		return fmt.Errorf("it came with the certificate of %v", got.Slot())
 	}
 	return nil

@@ -16,6 +16,9 @@ func TestTheJudgeAcceptsWhatIsAllowed(t *testing.T) {
 		"a refused write is sent again":             func(s *story) { s.events["refused"].Sent = s.v[2].Bytes() },
 		"a mirror that is alone says how old it is": aloneOnAnOldDisk(seconds(70)),
 		"a rescue lists the write that it loses":    func(s *story) { s.loseTheEnd(map[string]uint64{storyName: 4}) },
+
+		"a claim that has printed its result is run again, and takes the name back": undoesARelease(claimAfterResult),
+		"a claim that has printed its result is run again, and loses":               savedAndCalledLost(claimAfterResult),
 	} {
 		s := newStory()
 		change(s)
@@ -60,6 +63,34 @@ func aloneOnAnOldDisk(asOf time.Duration) func(*story) {
 	}
 }
 
+// These are the ways in which the load has a claim made for it. Only the last may be a new claim with an old token.
+var (
+	claimByLibrary   = event{Via: viaGo, Call: "Claim"}
+	claimByCommand   = event{Via: viaCLI, Call: "claim"}
+	claimAfterResult = event{Via: viaCLI, Call: "claim, paused", AfterResult: true}
+)
+
+// undoesARelease has Bob's claim take the name a second time, after he has released it.
+func undoesARelease(claim event) func(*story) {
+	return func(s *story) {
+		s.v = append(s.v, s.next(5, nil, ""))
+		s.v = append(s.v, s.next(6, &bob, "token-5"))
+		claim.Kind, claim.Token, claim.Outcome = kindWrite, "token-5", unknown
+		s.events["bob's release"], s.events["second run"], s.events["final"].Got = s.write(120, s.v[6], s.v[6]), at(130, claim), raw(s.v[1:]...)
+	}
+}
+
+// savedAndCalledLost has the claim that made version 1 be told that it has lost to version 2.
+func savedAndCalledLost(claim event) func(*story) {
+	return func(s *story) {
+		claim.Kind, claim.Token, claim.Outcome = kindWrite, "token-1", lost
+		if claim.Via != viaCLI {
+			claim.Got, claim.Proof = raw(s.v[2]), s.certify(s.v[2])
+		}
+		s.events["slow claim"] = at(35, claim)
+	}
+}
+
 var lies = []lie{
 	{"a certificate has a bit flipped", promises(certifiedOutcomes), func(s *story) { s.events["set"].Proof = flipped(s.events["set"].Proof) }},
 	{"a certificate has eight signers", promises(certifiedOutcomes), func(s *story) { s.events["set"].Proof = s.certifyBy(s.v[2], 0, 1, 2, 3, 4, 5, 6, 7) }},
@@ -83,6 +114,8 @@ var lies = []lie{
 		again := s.next(5, &bob, "token-3")
 		s.events["final"].Got, s.events["offer"] = raw(append(s.v[1:], again)...), at(150, event{Kind: kindOffer, Sent: again.Bytes()})
 	}},
+	{"one call of Claim undoes a release", promises(appliedOnce), undoesARelease(claimByLibrary)},
+	{"a command's claim undoes a release", promises(appliedOnce), undoesARelease(claimByCommand)},
 
 	{"a lookup is old", promises(freshLookups), outdated(viaGo)},
 	{"the command's lookup is old", promises(trueExitCodes), outdated(viaCLI)},
@@ -122,6 +155,10 @@ var lies = []lie{
 	{"an update that HTTP refused lands", promises(trueHTTPUpdates), calledRefused(viaHTTP, "records")},
 	{"a claim that HTTP refused lands", promises(trueHTTPClaims), calledRefused(viaHTTP, "claims")},
 	{"the winner is told that it lost", promises(certifiedOutcomes, lostIsLost), func(s *story) { s.events["set"].Outcome = lost }},
+	{"a call of Claim is saved, and called lost", promises(lostIsLost), savedAndCalledLost(claimByLibrary)},
+	{"a command's claim is saved, and called lost", promises(trueExitCodes), savedAndCalledLost(claimByCommand)},
+	{"an edit that has printed its result is called lost", promises(trueExitCodes), savedAndCalledLost(event{Via: viaCLI, Call: "set", AfterResult: true})},
+	{"Claim loses to its own record", promises(certifiedOutcomes, lostIsLost), func(s *story) { s.events["claim again"].Token = "token-2" }},
 	{"a command exits with 0 to no effect", promises(trueExitCodes), withoutEffect(viaCLI)},
 	{"a dynamic update is saved to no effect", promises(trueDynamicUpdates), withoutEffect(viaUpdate)},
 	{"a dynamic update goes beyond its grant", promises(trueDynamicUpdates), func(s *story) { s.events["update"].Wrong = "beyond its grant" }},
