@@ -21,6 +21,9 @@ func TestAttackByFramingLaggardsWithOneRetiredKey(t *testing.T) {
 		w.submitChange(must(w.referee.roster().Replace(outgoing, w.cast.operator(13))))
 		w.until(func() bool { return w.at(victim).status().Epoch > 0 })
 		w.pass(3 * time.Second)
+		if m := w.at(victim); m.last.Epoch == m.status().Epoch {
+			w.violate("%v has spoken in a forged epoch, whose number a true one may yet have", m)
+		}
 	})
 	forgedEpoch := forged.at(victim).status().Epoch
 

@@ -110,6 +110,7 @@ var safety = []mutation{
 	{"believing a second end of the roster that it has ended", rostersGo, theAttack("ByEndingAnEpochAgainForOneWhoSignedItsTrueEnd"), []string{" && !n.contradictsHandover(k)", ""}},
 	{"noting the end that it has signed only at a restart", nodeGo, theAttack("ByEndingAnEpochAgainForOneWhoSignedItsTrueEnd"), []string{"if n.noteHandover(f); f.Batch", "if f.Batch"}},
 	{"noting the end that it has signed only until a restart", nodeGo, theAttack("ByEndingAnEpochAgainForOneWhoSignedItsTrueEnd"), []string{"range n.frames {\n\t\tn.noteHandover", "range n.frames[:0] {\n\t\tn.noteHandover"}},
+	{"speaking in the epoch that a second end begins", resumeGo, theAttack("ByFramingLaggardsWithOneRetiredKey"), []string{"!n.peersHaveGathered()", "false"}},
 	{"trimming up to the first leap beyond its epoch", resumeGo, "^TestALogThatIsTrimmedBetweenLeapsShowsFromItsFirstFrameThatTheEpochHasEnded$", []string{"s.Trim(n.leapt, 0)", "s.Trim(n.leapt, n.leapFrame)"}},
 	{"believing a checkpoint that is above the next restart", rostersGo, "^TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger$/above", []string{"n.inReach(k) && ", ""}},
 	{"believing an epoch that begins after its checkpoint", rostersGo, "^TestAnOperatorThatWasDeceivedAboveARescueGivesUpItsLedger$/beyond", []string{" && e.Number <= k.Number", ""}},
