@@ -1008,29 +1008,39 @@ A reader who wrote none of the code read this commit's change of `TestASlowClaim
 | The case "released" | Unchanged. It still demands 3, which breaks P67. The new `TestASlowClaimOfANameThatIsThenReleasedDoesNotExitAsLost` demands 7 and is expected to fail, so a cure must change this case |
 | The new case "edited" | Stricter, and it fails without the fix. It is also the test that 52165f2 lacked: with the condition that 52165f2 removed put back, this case alone fails, on exit code 5 |
 
-## The cure of slow-claim
+### The fifteenth reader, from 29e3698 to 425f73b
 
-These came with [the cure](bug-slow-claim.md), and are listed by their author.
+A reader who wrote none of the code went through every line of a test, of the simulator, of a mutation or of an excuse that was removed or changed, and glanced at the new tests. The authors' own lists are folded in here. They had left out the changes in `cert`, `custody`, `ledger` and `signer`, and most of those in the simulator.
+A verdict comes from reading unless it says that something was run. No seed and no limit was changed. One test had become weaker, and is strict again.
 
-| Change | Why |
+| Change | Verdict |
 |---|---|
-| `TestASlowClaimDoesNotUndoARelease` is no longer expected to fail | It has the same staging and demand, and also demands that the call succeeds as version 1 |
-| `TestASlowClaimIsNeitherMadeTwiceNorCalledLost` demands exit code 0, where it demanded 3 or 7, and also tries a repeated run | The command now knows that it has saved the record. The staging saves the command's own record. It had saved an identical one, which is now another claim |
-| `TestASlowClaimOfANameThatIsThenReleasedDoesNotExitAsLost`, which was expected to fail, is merged into the case "released" of that test | Its demand for 7 is kept in `TestASlowClaimWithAKeyInAnAgentIsUnknownAndIsNotMadeTwice`, for the keys that still cannot tell |
-| `TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine` demands 0, and not 3, and saves the pending record itself | That run sends the record, and so may be the one that saves it, which 3 would deny. It now also demands that no version is added |
-| `TestAReleasedNameIsClaimedInOneRunIfItsFirstVersionCannotBeThatRuns` also runs with a key in an agent | Stricter |
-| Two tests of released names in js/test/owner.test.js give their gateway a history to serve, and the storage in js/test/remember.test.js can list and remove keys | The client now reads that history, and the page uses those calls. The demands are the same |
-| `record.Uniquely` and its signer are excused from the vectors' mutations | They sign, and check nothing that was received |
+| `TestAttackByFramingLaggardsWithOneRetiredKey` waits for the forged epoch in another way, and its mutation went with [the rule that was replaced](bug-framed-laggards.md) | **Weaker, and mended.** It was run without the new rule, and passed. It also passed when the laggards then gave up their memory, as they had in the bug. It now demands that the victim signs nothing in the forged epoch, and has a mutation again, which was run and is caught. The reader made this change, and nobody else has checked it |
+| `TestTheLatestEpochThatWasForgottenOutlivesRestartsAndEarlierEpochs` is removed | Rightly: the field that it tested is gone |
+| `TestAttackWithAKeyThatIsSeatedAgain` also cuts the absent operators off from each other | As strict. Its mutation was run, and a reader takes an old version for fresh |
+| `TestAttackByFramingAnOperatorWithItsOwnVote` gives its victim the pulses that [it now waits for](bug-misled-laggards.md) | As strict. The attacker is given more than it had. It was run with [the fix](bug-framed-with-its-own-vote.md) undone, and fails |
+| The mutations "taking the same bait again and again" and "waiting for peers that have all been replaced" have other edits | As strict. They follow the code and keep their judges. Both were run, and are caught |
+| The mutation "taking claims that are ruled out for progress" is judged by the new `TestRushAfterASlowSpellBesideLiarsWhoMarkNothingGoodAndALargeMob` | As strict. It was run, and is caught. Its author found that the old judge, which is unchanged, recovers even with the mutation since [that fix](bug-favoured-mob.md) |
+| `TestAnOperatorKeepsItsLoneChange` became `TestAnOperatorEndsWithTheLoneChangeThatAccountsForTheOther` | It demands the opposite, since the old demand was [a bug](bug-misled-laggards.md). It is as exact, tries both orders, and one excuse for `weigh` has gone |
+| Eight tests are no longer expected to fail: one of a slow claim, two of [the siege](bug-siege.md#two-later-cures), two of misled laggards, one of repeated leaps, one of a favoured mob, and the one in the next row | Stricter. The first seven keep their staging and their demands. `TestASlowClaimDoesNotUndoARelease` also demands that the call succeeds as version 1 |
+| `TestASlowClaimOfANameThatIsThenReleasedDoesNotExitAsLost` is merged into `TestASlowClaimIsNeitherMadeTwiceNorCalledLost`, which demands exit code 0 where it demanded 3 or 7 | Stricter. The command [now knows its own record](bug-slow-claim.md), so the staging saves that record, and no longer an identical one. A repeated run is tried too. The demand for 7 is kept for a key in an agent, and `TestANewHomeTakesAReleasedNameBackWithTheIdenticalClaim` has the identical claim |
+| `TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine` demands 0, and not 3 | Stricter. The 3 denied a record that was saved, and the test now also demands that no version is added |
+| `TestAReleasedNameIsClaimedInOneRunIfItsFirstVersionCannotBeThatRuns` also runs with a key in an agent | Stricter. That case is the old one, in which both claims have the same bytes |
+| `owner.txtar` expects exit code 3, and not 0, from submitting a new draft of a claim whose name has been released | As strict. The 0 was [a bug](bug-drafted-twin.md), and the warning is still demanded |
+| `TestAPreparedDirectoryMayBeCopiedUntilTheKeyHasRun` became `TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut` | Stricter. The copy that it had allowed [could fork the registry](bug-unstamped-backups.md). A copy that is put back after the key has run must still be recognised, and one that is moved must keep its frame |
+| The ledger's helper `reach` returns an error of `Extend`, and the simulator's forger lets `Extend` refuse with `ErrExcluded` | As strict. That refusal is [the fix](bug-repeated-leaps.md), and any other error still reaches the test |
+| The simulator always verifies a checkpoint under a roster that its receiver lacks, and a scenario can make a leap slow | The first is what a server does. The second changes nothing unless it is asked for |
+| The tests of a second end and of a lone rival share their steps with new tests | As strict. The scripts and the demands are the same |
+| `TestAddAndRemoveLeaveTheRestAsItWas` adds a record that is there already with its own TTL, and not with another | As strict, with `TestAddDoesNotPassOverAnotherTTL`. The old case demanded [a bug](bug-add-passed-over.md) |
+| One case of the new `TestAnOriginWithNoFinalDotIsAppliedOnce` came to name the origin | Without one such a file is [now refused](bug-import-later-origin.md), which another test demands. It expects the same data |
+| Two tests of released names in js/test/owner.test.js give their gateway a history to serve, and the storage in js/test/remember.test.js can list and remove keys | As strict. The client now reads that history, and the page uses those calls |
+| `record.Uniquely` and its signer are excused from the vectors' mutations | Rightly: they sign, and check nothing that was received. `TestUniqueSignaturesDifferAndVerifyAnywhere` tests them |
 
-## The cures of progress
+#### The wide check no longer excuses a slow claim
 
-No reader has checked these yet.
+The same reader made this change, and nobody else has checked it. The judge had let any `Claim` or `ark claim` take a released name a second time (P24), and any but a paused command be called lost though its record was saved (P22, P67). That was [the bug](bug-slow-claim.md).
+Now no call of the library is excused, since the load never repeats one. A command is excused only if an earlier run of it printed its result and was then killed: that run may have removed its pending record, so the next is a new claim.
+Such a run is now excused if it is paused too, which it was not before. The judge's tests have six new lies, of which the old judge misses five, and two new stories that it must accept.
 
-| Change | Why |
-|---|---|
-| `TestRushAfterAPauseBesideLiarsWhoMarkOnlyAMobsClaimsGood` is no longer expected to fail | It [passes](bug-favoured-mob.md), and is otherwise unchanged |
-| The mutation "taking claims that are ruled out for progress" is judged by the new `TestRushAfterASlowSpellBesideLiarsWhoMarkNothingGoodAndALargeMob` | Since that fix its old judge recovers with the mutation too. That test stays as it was |
-| `TestOwnersAreNotRefusedForTheRepairsThatLiarsCause` and `TestAReaderReturnsToItsNearestServerTenSecondsAfterALongSiege` are no longer expected to fail | They [pass](bug-siege.md#two-later-cures), and are otherwise unchanged |
-| `owner.txtar` expects exit code 3, and not 0, from submitting a new draft of a claim whose name has been released | The 0 was [a bug](bug-drafted-twin.md). The warning is still expected |
-| `TestAddAndRemoveLeaveTheRestAsItWas` adds a record that is there already with its own TTL, and not with another | Another TTL is [now refused](bug-add-passed-over.md), which `TestAddDoesNotPassOverAnotherTTL` checks |
-| One case of `TestAnOriginWithNoFinalDotIsAppliedOnce` now names the origin | Without one such a file is [now refused](bug-import-later-origin.md). It expects the same data |
+Two short runs on real processes were judged so, on two cores of a busy machine and with `--unhurried`. The second had twelve times the usual share of `ark claim`, and twice that of releases. It broke none of P22, P24 and P67, with 772 runs of that command and 1,220 calls of `Claim`, though 14 calls ended late (P38).
+No run was killed after its result, so only the judge's tests have met the excuse that is left.
