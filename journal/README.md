@@ -362,6 +362,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [whole-chain-announced](bug-whole-chain-announced.md) | A client announced a change of roster with the whole chain |
 | [there-and-back](bug-there-and-back.md) | An operator that was led to a rival roster and back forgot its votes |
 | [js-claim-called-refused](bug-js-claim-called-refused.md) | A JavaScript claim that had left could be called refused |
+| [old-pulse](bug-old-pulse.md) | Two new fields kept this build from taking turns with the one before |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

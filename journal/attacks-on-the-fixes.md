@@ -187,6 +187,8 @@ It attacked the cure of [misled-laggards](bug-misled-laggards.md) at d55e238, in
 | Four misled laggards were never shown a true checkpoint, and the shard stood still. It showed that on real processes too | [never-shown](bug-never-shown.md) |
 | An operator that was led to a rival roster and back was convicted | [there-and-back](bug-there-and-back.md) |
 
+With its own trial cures, 2,000 random runs of both sides of a partition, among 4 or 7 seats, broke nothing. They had second ends, rivals, two changes in a row and forged snapshots. By reading, it found no way to make the wait at a handover endless, outside [two-ends](bug-two-ends.md).
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.

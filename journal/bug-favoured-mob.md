@@ -29,6 +29,9 @@ The mob's claims are finished quickly, and widen the seats' windows faster than 
 With four fifths of the rush a mob's, and that link halved for 10 s, 29% of the honest claims that were sent 10 to 15 s afterwards had no answer when the test ended, and the rest took up to 7 s. The queue on the link was shrinking by a second in about 17.
 By reading, a link that stays too narrow for the mob's claims alone keeps honest ones out for as long as that lasts.
 
+A tester then showed that the liars need no mob. They can fill their own lanes, and give no receipts for honest bundles. After one operator had paused for 8 s, 75 to 97% of the honest claims of those and the next 8 s had no answer, and beside a starved operator 43 to 100% had none throughout.
+That is one simulated run of each, and was about the same before the fix.
+
 **A cure that passes that test is not kept.** In it, a window does not widen for 1.2 s after a claim has been found late and in doubt, however many others are quick. The link had then caught up within 2 s of the slow spell.
 But four operators that mark a claim bad and one that is late look the same whether the four lie, or the one does and the envelope is spoilt. Beside one silent operator, a mob sent each seat two envelopes a second that were spoilt for four others.
 In one run each, that cure let the rush fall to between 11,000 and 18,000 claims a second, the slowest taking 3 s. Without it the rush stayed at 20,000, and 0.7 s.

@@ -21,6 +21,6 @@
 **The tests.** `TestLaggardsReturnFromASecondEndBeyondTheTrueOne`, `TestLaggardsThatHaveCertifiedALoneRivalTakeTheTrueChange` and `TestLaggardsReturnFromALoneRival` in the simulator, with four mutations, and `TestAnOperatorEndsWithTheLoneChangeThatAccountsForTheOther` in cert.
 
 **The cost.** A change of roster takes one more exchange of pulses, in which an operator signs no statement. If fewer than nine have reached the handover, those that have sign none until more do. Their status is `live`, as it was when they got nowhere in that epoch.
-A pulse has 32 more bytes, and its `epoch` is now also set by an operator that is waiting to begin one.
+A pulse has a new field, and its `epoch` is now also set by an operator that is waiting to begin one.
 
 **What is left.** [One kind of rival](bug-dropped-replacement.md) cannot be told from the truth. And an operator that is killed between storing the true change and its next frame finds a log that no longer verifies, and takes that for lost memory.

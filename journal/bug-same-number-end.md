@@ -11,4 +11,4 @@ They then fetched the true ledger, drew the same blocks again, and signed other 
 
 **The test.** `TestAttackByASecondEndWithTheNumberOfTheTrueOne` in the simulator, with a mutation.
 
-**The cost.** 32 bytes in each pulse.
+**The cost.** 32 bytes in each pulse, for an epoch's first two checkpoints.

@@ -11,4 +11,4 @@ It then entered its old epoch as if it had said nothing there, signed its first 
 
 **The test.** `TestAttackByLeadingAnOperatorToARivalAndBack` in the simulator, with a mutation.
 
-**The cost.** Such an operator's frames have a last field of 33 bytes. One that is led through two false rivals before it hears the true change stays out until the next, which takes [a dropped replacement](bug-dropped-replacement.md).
+**The cost.** Such an operator's frames have a last field of 35 bytes. One that is led through two false rivals before it hears the true change stays out until the next, which takes [a dropped replacement](bug-dropped-replacement.md).

@@ -1,6 +1,6 @@
 # A client announced a change of roster with the whole chain
 
-**Found by** reading the code. It was not staged at its full size.
+**Found by** a tester of the core, by reading the code. It was not staged at its full size.
 
 **How it would show.** An operator takes no message of more than 1 MiB from a client, which is about 315 changes. From then on every change would be certified, and yet end with an unknown outcome, since the client could not hand it to the shards.
 

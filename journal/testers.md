@@ -54,6 +54,7 @@ The tester of the tools also showed that d98578b's `ark rescue apply` runs on an
 | misled-laggards, and what it touches | The attack on real processes, 13 times; 33 changes of roster with a bare quorum; 63 random actions; an upgrade. It did not aim at asked-once, fifth-holder, old-peers or repeated-leaps | [same-number-end](bug-same-number-end.md) and [stale-rival-pulse](bug-stale-rival-pulse.md) |
 | slow-claim, and the other fixes of the clients | 402 claims by command, 337 of them under faults; 39 cases in JavaScript; 3,000 of its signatures, half with no randomness | The page's "Send it again" undid a release. A later `$ORIGIN` was taken for the file's domain. A root command could replace a locked directory |
 | The fixes of the store and the rescue | The first scripts again; 13 backups laid over a directory; ceremonies, moves and upgrades. It only read false-tree | A copy of what d98578b had prepared, a clock that was set back, a page in a record's data, a liar's copy that crashed a plan, and a file of rosters that was cut short |
+| The three cures of progress | 18,000 lookups beside four censors, of which the slowest took 1.2 s; 51,766 operations among pauses of leaders; scripts in the simulator | Two new bugs in the cure of [next-version-in-a-standstill](bug-next-version-in-a-standstill.md), which was undone. [favoured-mob](bug-favoured-mob.md) needs no mob |
 
 Each page says what came of those.
 

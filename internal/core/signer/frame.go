@@ -97,8 +97,13 @@ func (f *Frame) Code(c *codec.Codec) {
 	codec.Optional(&f.Lock, c)
 	codec.List(c, &f.Winners, unbounded, func(list *[]*record.Record, c *codec.Codec) { codec.Pointers(c, list, cert.MaxWinners) })
 	c.Bytes(&f.Snapshot, unbounded)
-	// The frame of an operator that has never switched ends here.
-	if c.Reading() && c.More() || f.Switch != (Switch{}) {
+	// The frame of an operator that has never switched ends here, or after two numbers that only earlier builds had a use for.
+	more := func() bool { return c.Reading() && c.More() || f.Switch != (Switch{}) }
+	if more() {
+		c.Uint64(new(uint64))
+		c.Uint64(new(uint64))
+	}
+	if more() {
 		c.Uint64(&f.Switch.Roster)
 		c.Fixed(f.Switch.Scope[:])
 	}

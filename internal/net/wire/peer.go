@@ -86,7 +86,9 @@ func (m *Pulse) Code(c *codec.Codec) {
 	}
 	codec.Pointers(c, &m.Headers, 2)
 	codec.Optional(&m.Rejoin, c)
-	m.Outset.Code(c)
+	if c.Reading() && c.More() || !m.Outset.IsZero() {
+		m.Outset.Code(c)
+	}
 }
 
 // A Rejoin asks for the end of an epoch, so that an operator that has forgotten what it said in it can take part in the next.

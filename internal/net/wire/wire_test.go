@@ -98,9 +98,14 @@ func TestEveryFieldTravels(t *testing.T) {
 		if got, err := Decode(raw); err != nil || !reflect.DeepEqual(got, m) {
 			t.Errorf("%T came back changed: %v", m, err)
 		}
-		if answer, ok := m.(*Answer); ok { // Its last field is one that older releases leave out.
-			older := *answer
+		switch m := m.(type) { // The last field of these is one that older releases leave out.
+		case *Answer:
+			older := *m
 			older.Age = 0
+			raw = encode(&older)
+		case *Pulse:
+			older := *m
+			older.Outset = record.Digest{}
 			raw = encode(&older)
 		}
 		for n := range raw {
