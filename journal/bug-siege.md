@@ -1,6 +1,6 @@
 # The siege, on one machine
 
-**The siege of one minute is now outlasted on one machine**, in two runs of two, though half of its claims are refused. **That of three minutes failed when it was last run**, as [the README says](../README.md#known-issues): a few updates were refused, and lookups could stay slow afterwards. It has not been run since [two later cures](#two-later-cures).
+**The siege of one minute is now outlasted on one machine**, in two runs of two, though half of its claims are refused. So is that of three minutes, in two runs of two since [two later cures](#two-later-cures).
 Neither has been run again on separate machines.
 
 **Found by** the lab's own attack on separate machines, before the review of d98578b.
@@ -114,7 +114,8 @@ So by arithmetic a mob could still fill such a link, unless its operator lowers 
 
 ## Two later cures
 
-Each makes one of the two tests above pass, unchanged. **No siege has been run with them**, so they are not known to be enough, and nothing was done about the leaders that are deposed.
+Each makes one of the two tests above pass, unchanged. With them `long-siege.json` passed twice, at 425f73b on 20 cores, and was run no more. Nothing was done about the leaders that are deposed: each run had 18 views.
+In the attack, 52 and 53% of all claims were refused, and the p99 of the rest was 13.5 and 14.0 s. Each run also refused 2 of 5,400 updates, neither of them a victim's, and no lookup.
 
 **Repairs give way to owners.** Those for which no client waits go first only within a quarter of the lane, and otherwise take what owners leave. The quarter is counted in time. A bundle of the small siege holds two updates, so any share of each bundle came to half.
 Repairs for which a client waits, and all of them while an epoch is closing, have half as before. `TestRepairsGetThroughAFullLaneAndSoonerIfAClientWaits` holds both shares.

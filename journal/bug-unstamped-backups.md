@@ -14,7 +14,10 @@ The same sign now shows a log that `rsync` has put over a newer one after the ke
 
 **The tests.** `TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut`, `TestALogThatIsCopiedOverTheLastIsRecognisedWithoutTheKeep` and `TestABackupFromBeforeTheUpgradeIsRecognisedOnANewMachine` in custody.
 
-**The cost.** A prepared directory has to be moved with `ark operator move`. If the clock was set back in an operator's last seconds before the upgrade, or before its keep was lost, it may count as restored. A tester showed that the first cure did so even beside a sound keep: `TestAClockThatIsSetBackAccusesNoLogThatTheKeepKnows`.
+**The cost.** A prepared directory has to be moved with `ark operator move`. If the clock was set back in an operator's last seconds before the upgrade, a crash or the loss of its keep, it may count as restored. A tester showed that the first cure did so even beside a sound keep: `TestAClockThatIsSetBackAccusesNoLogThatTheKeepKnows`.
 Five parties that copy their directories as a step of the upgrade need a rescue, and `ark operator check` tells each beforehand.
+
+**Tried against it.** The mending for the clock had turned the sign off once the keep had seen any start. A third tester started five new machines empty, unpacked the backups over that, and forked the registry four times in four.
+The sign is now off only if the log ends just where the keep has noted: `TestABackupFromBeforeTheUpgradeIsRecognisedAfterAnEmptyStart`.
 
 **What no sign shows.** A directory of d98578b that was put back by a plain `cp`, which gives each file a new time of writing too. That is [a rollback that nobody can see](bug-five-snapshots.md).

@@ -497,3 +497,14 @@ func TestAClockThatIsSetBackAccusesNoLogThatTheKeepKnows(t *testing.T) {
 	m.check(os.Chtimes(m.firstSegment(), time.Time{}, time.Now().Add(-time.Hour)))
 	m.wantFrames(1)
 }
+
+// The backup has no stamp, so the one of the empty start stays, and the keep has no note of any log.
+func TestABackupFromBeforeTheUpgradeIsRecognisedAfterAnEmptyStart(t *testing.T) {
+	old, m := withOneFrame(t, func(*Dir) error { return nil }), newMachine(t)
+	m.check(m.do((*Dir).Begin))
+	frames, err := os.ReadFile(old.firstSegment())
+	m.check(errors.Join(err, os.WriteFile(m.firstSegment(), frames, 0o600)))
+	m.recreate(m.firstSegment())
+	m.check(os.Chtimes(m.firstSegment(), time.Time{}, time.Now().Add(-time.Minute)))
+	m.wantFrames(0)
+}

@@ -220,7 +220,7 @@ func (r *records) restored() (why string) {
 		return "its write-ahead log once went further"
 	case differ(r.stamp.born, birth(filepath.Join(r.Data, stampFormat.Kind))), sameRun && differ(r.progress.born, r.segments[r.progress.segment].born):
 		return "its files are copies"
-	case r.progress.run == 0 && r.logIsACopy(): // A clock that has been set back gives that sign too, so it counts only if the keep knows nothing.
+	case r.progress.position != r.end() && r.logIsACopy(): // A clock that has been set back gives that sign too, so the keep's word goes first.
 		return "its write-ahead log is a copy"
 	}
 	return ""
