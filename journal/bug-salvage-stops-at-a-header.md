@@ -12,5 +12,6 @@
 
 **Tried against it.** A tester put a well-formed page into a record's data. Behind one bad header it was found, and its claim tied with a saved one, which was given up.
 What lies within a sound page of any copy now ranks below all else: `TestAPageInAStrangersDataIsNoRivalOfASavedClaim`. If the page around it is damaged in every copy, the two still tie, and the plan lists the name.
+Another tester then had a liar's copy cover a true page with a longer one, and its claim won. So a page that any copy reaches by the lengths alone keeps its rank: `TestALiarsPageThatCoversATrueOneDoesNotOutrankIt`. A liar can still win if every honest copy is damaged before that page, and the plan then lists the name too.
 
 **The cost.** Damaged stretches are read more slowly.

@@ -1044,3 +1044,21 @@ Such a run is now excused if it is paused too, which it was not before. The judg
 
 Two short runs on real processes were judged so, on two cores of a busy machine and with `--unhurried`. The second had twelve times the usual share of `ark claim`, and twice that of releases. It broke none of P22, P24 and P67, with 772 runs of that command and 1,220 calls of `Claim`, though 14 calls ended late (P38).
 No run was killed after its result, so only the judge's tests have met the excuse that is left.
+
+### The sixteenth reader, from 425f73b to 8b75345
+
+A tester who wrote none of it read these, and ran the new mutation.
+
+| Change | Verdict |
+|---|---|
+| The judge's rules on repeated and lost claims, and the recording of `AfterResult` | Stricter. It newly excuses a paused run that follows a printed result, which is right |
+| The fifteenth reader's mending of `TestAttackByFramingLaggardsWithOneRetiredKey` | Stricter, and its mutation is caught |
+| `TestEveryFieldTravels` lets a pulse end before `outset` | Necessary, but it no longer tried the 31 cuts within that field. `TestAPulseOfABuildThatNamesNoOutsetIsRead` now does, as the reader asked |
+
+### The wide check's rollback
+
+Its rollback is meant to leave no trace, but since [unstamped-backups](bug-unstamped-backups.md) the copied log gave it away. So `leaks` could not stage its attack, and the other plans staged an easier one. The checker made the change, and that fix's author read it.
+
+| Change | Verdict |
+|---|---|
+| A log that is rolled back is given a new time of writing | Stricter than it had become, and as strict as it was. The operator again takes the old disk for a good one |

@@ -55,6 +55,8 @@ The tester of the tools also showed that d98578b's `ark rescue apply` runs on an
 | slow-claim, and the other fixes of the clients | 402 claims by command, 337 of them under faults; 39 cases in JavaScript; 3,000 of its signatures, half with no randomness | The page's "Send it again" undid a release. A later `$ORIGIN` was taken for the file's domain. A root command could replace a locked directory |
 | The fixes of the store and the rescue | The first scripts again; 13 backups laid over a directory; ceremonies, moves and upgrades. It only read false-tree | A copy of what d98578b had prepared, a clock that was set back, a page in a record's data, a liar's copy that crashed a plan, and a file of rosters that was cut short |
 | The three cures of progress | 18,000 lookups beside four censors, of which the slowest took 1.2 s; 51,766 operations among pauses of leaders; scripts in the simulator | Two new bugs in the cure of [next-version-in-a-standstill](bug-next-version-in-a-standstill.md), which was undone. [favoured-mob](bug-favoured-mob.md) needs no mob |
+| The second fixes of the clients | The command, the JavaScript library, the page in a real browser, and imports, case by case | A new draft of an old claim with other data was called saved. `reclaim` undid a release. The page forgot two unknown outcomes. Three odd zone files were misread |
+| never-shown, there-and-back, old-pulse, and the second cures of the store | The first case twice; a rolling upgrade from 29e3698; five operators that had lost their memory under that; four laggards leaving a rival, twice. It staged one switch of roster, and not two | Two more ways to restore a backup of d98578b unnoticed. A liar's page could outrank a true one in a salvage. An empty file of rosters that is cut short before this build's first start still stops it, until a person deletes it |
 
 Each page says what came of those.
 
@@ -62,6 +64,7 @@ Each page says what came of those.
 
 - While the log stands still, one address with over 256 real names and rival updates may fill the places in which a mirror waits for a seat's certificates.
 - Every server's handler for signals is installed a moment after its start. A signal before that ends it in the usual way, before it has done anything.
+- An operator that is killed just as it leaves a roster for a rival may not [note the switch](bug-there-and-back.md), if it has signed nothing in its present epoch.
 - `ark status` says that operators which have lost their ledgers are up to date at checkpoint 0, if no other answers.
 - A mirror whose file of pages is cut short while it runs exits with a bare "unexpected EOF". It recovers at its next start.
 - A new client's first lookup took 2.9 s after 380 changes of roster, so a longer chain may reach the limit of 5 s.

@@ -15,4 +15,9 @@ func TestAPulseOfABuildThatNamesNoOutsetIsRead(t *testing.T) {
 	if p, ok := m.(*Pulse); !ok || p.Serial != 7 || !p.Outset.IsZero() {
 		t.Errorf("it gives %+v: %v", m, err)
 	}
+	for cut := 1; cut < len(record.Digest{}); cut++ {
+		if _, err := Decode(encoded[:len(encoded)-cut]); err == nil {
+			t.Errorf("it decodes without the last %d bytes of its outset", cut)
+		}
+	}
 }

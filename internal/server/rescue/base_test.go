@@ -212,3 +212,20 @@ func TestAPageInAStrangersDataIsNoRivalOfASavedClaim(t *testing.T) {
 		t.Error("the saved claim is not carried over")
 	}
 }
+
+func TestALiarsPageThatCoversATrueOneDoesNotOutrankIt(t *testing.T) {
+	s, thief := newScene(), record.GenerateKey()
+	first := must(record.Content{Name: "b.ark", Version: 1, Owner: record.Sole(thief.Public())}.Sign(s.v.ID(), nil, thief))
+	theft := must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(thief.Public()), Data: make([]byte, 800)}.Sign(s.v.ID(), nil, thief))
+	honest, _ := s.ledgerOf(first, quorum)
+	liars, _ := s.ledgerOf(theft, quorum)
+	l := must(ledger.Open(honest, s.v, 0))
+	update := must(l.Prepare(s.claim(1)))
+	must(0, errors.Join(l.Commit(update, s.quorum(update.Checkpoint.Entry(), quorum)), l.Close()))
+	must(0, errors.Join(honest.Remove("ledger-checkpoint"), liars.Remove("ledger-checkpoint")))
+
+	s.Ledgers, s.Despite.NewerCheckpoint = append(s.Ledgers, honest, liars), true
+	if slices.ContainsFunc(must(s.plan()).Carried[0], func(r *record.Record) bool { return r.Digest() == theft.Digest() }) {
+		t.Error("the thief's claim is carried over")
+	}
+}

@@ -20,7 +20,7 @@ import (
 type rank int
 
 const (
-	quoted   rank = iota // in what seems a page, but lies within another
+	quoted   rank = iota // in what seems a page beyond some damage, but lies within another
 	marked               // good, by some operator
 	endorsed             // by so few that they may all be liars
 	// early means that an honest operator endorsed it ahead of the log. No rival was then certified ahead of the log in that
@@ -124,7 +124,7 @@ func (t *tally) addPages(base *ledger.Ledger, dirs []disk.FS) error {
 	var reached int64
 	inOrder := func(a, b ledger.Span) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) }
 	for _, at := range slices.SortedFunc(maps.Keys(pages), inOrder) {
-		if at.To > reached {
+		if !at.Sought || at.To > reached {
 			for _, digest := range pages[at] {
 				t.raise(digest, marked)
 			}

@@ -508,3 +508,16 @@ func TestABackupFromBeforeTheUpgradeIsRecognisedAfterAnEmptyStart(t *testing.T) 
 	m.check(os.Chtimes(m.firstSegment(), time.Time{}, time.Now().Add(-time.Minute)))
 	m.wantFrames(0)
 }
+
+func TestABackupThatIsWrittenIntoTheLogOfAnEarlierStartIsRecognised(t *testing.T) {
+	m, longer := newMachine(t), newMachine(t)
+	m.run(1)
+	m.run(0)
+	longer.run(3)
+	frames, err := os.ReadFile(longer.firstSegment())
+	m.check(errors.Join(err, os.WriteFile(m.firstSegment(), frames, 0o600), os.Chtimes(m.firstSegment(), time.Time{}, time.Now().Add(-time.Minute))))
+	if birth(m.firstSegment()) == 0 {
+		t.Skip("this file system does not show when a file was created")
+	}
+	m.wantFrames(0)
+}

@@ -198,12 +198,12 @@ func (r *records) finding(key record.PublicKey) Finding {
 func (r *records) unstamped() bool { return r.stamp.run == 0 && !r.stampDamaged }
 
 // logIsACopy reports whether the log's last file was created after it was last written, as one is that tar or rsync -a has put back. The stamp
-// may not show that, since an earlier build has none, and rsync leaves one alone that has not changed. A log that is older than its stamp, or
-// whose stamp has no birth, was moved on purpose.
+// may not show that, since an earlier build has none, and rsync leaves one alone that has not changed. A log whose stamp has no birth may have
+// been moved on purpose. So may one that is older than its stamp, unless the keep knows of that stamp, and so would have noted the log.
 func (r *records) logIsACopy() bool {
 	last := r.end()
 	info, err := os.Stat(filepath.Join(r.Data, wal.SegmentName(last.segment)))
-	return err == nil && int64(last.born) > info.ModTime().UnixNano() && (r.unstamped() || r.stamp.born != 0 && last.born > r.stamp.born)
+	return err == nil && int64(last.born) > info.ModTime().UnixNano() && (r.unstamped() || r.stamp.born != 0 && (last.born > r.stamp.born || r.progress.run == r.stamp.run))
 }
 
 func (r *records) restored() (why string) {

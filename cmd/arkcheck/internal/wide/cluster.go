@@ -358,6 +358,10 @@ func (c *cluster) rollBack(nodes ...*node) {
 	for _, n := range nodes {
 		must(os.RemoveAll(c.path("%s", n.keep())))
 		must(os.RemoveAll(c.path("%s/stamp", n.data())))
+		// A log that was created after it was last written would show that it is a copy.
+		for _, segment := range get(filepath.Glob(c.path("%s/wal-*", n.data()))) {
+			must(os.Chtimes(segment, time.Time{}, time.Now()))
+		}
 	}
 }
 
