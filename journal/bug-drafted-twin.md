@@ -13,3 +13,5 @@
 **The cost.** The command's lookup now comes before its report. A copy of a saved draft that has other signatures is called lost once the name's owner has changed.
 
 **What is left.** A key in an SSH agent signs the same content in the same way each time. Its draft can be the old record itself, byte for byte. That record is saved, so the command exits with 0, and warns.
+
+**Tried against it.** A tester of the fix found that an old twin was still called saved, with no warning, if the name had kept its owner and had other data. The command compared only the owner. It now compares the data too, as `ark claim` does: the twin exits with 3, and the draft's very record exits with 0 and warns. The cost is that a copy of a saved draft that has other signatures is called lost after an edit too. The test is `TestADraftedClaimIsNotCalledSavedForAnOldTwinOfANameThatHasOtherData`.

@@ -11,3 +11,5 @@
 **The tests.** `TestALaterOriginIsNotTakenForTheFilesDomain`, and a new case of `TestAnOriginWithNoFinalDotIsAppliedOnce`.
 
 **The cost.** Some files that were read rightly by luck now need `--origin`.
+
+**Tried against it.** A tester of the fix found three more files whose records went to the wrong place, with exit code 0. A first record with a blank host did not count as relative, and now does. Of two different `$ORIGIN`s before `@ SOA` the first was taken, and such a file now needs `--origin`. And records that inherited the host of an SOA record with no final dot went under the domain twice, and are now at the top. Any other host with no final dot is still relative, as the standard has it. The tests are `TestAFileThatLeavesItsDomainInDoubtIsImportedOnlyWithAnOrigin` and `TestRecordsThatInheritTheHostOfAnSOAWithNoFinalDotAreAtTheTop`.

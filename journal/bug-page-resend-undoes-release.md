@@ -11,3 +11,5 @@
 **The test.** `TestAClaimThatThePageSendsAgainDoesNotUndoARelease`.
 
 **The cost.** The browser's storage holds the signed claim until its outcome is known. *Forget* drops it, and a claim after that is a new one. So is one from a browser that blocks storage, once the page has been closed.
+
+**Tried against it.** A tester of the fix found that the library's `reclaim` took `earlier` and did not look for those records in the name's history. Repeated after a lost reply, it undid a release, or threw a `LostError` for a claim that was saved. It now looks for them first, as `claim` does. It passes over a version 1 of keys that always sign alike, since it is the way on from that record. The tests are "a reclaim that is repeated after a release" and its variants, in `js/test/owner.test.js`.

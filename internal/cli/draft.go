@@ -367,7 +367,7 @@ func (a *app) submitDrafts(ctx context.Context, paths []string, out string) erro
 }
 
 // submitFirstClaim sends a drafted version 1. A draft is made without a lookup, so the name may have been claimed long ago with the
-// same owner and data, and have left that owner since. Only the signatures tell such a record from the draft's own.
+// same owner and data, and have changed since. Only the signatures tell such a record from the draft's own.
 func (w *writer) submitFirstClaim(signed *record.Record) error {
 	w.claiming = true
 	result, certified, err := w.interpret(w.save(nil, signed))
@@ -379,10 +379,15 @@ func (w *writer) submitFirstClaim(signed *record.Record) error {
 	if err != nil && mayBeOlder {
 		return err
 	}
-	if err == nil && current.Record != nil && !current.Record.Owner.Equal(signed.Owner) {
-		if current.Record.Owner.IsNobody() {
+	asked := change{Owner: signed.Owner, Data: signed.Data}
+	if err == nil && current.Record != nil && !asked.isClaimedIn(current.Record) {
+		switch owner := current.Record.Owner; {
+		case owner.IsNobody():
 			w.notef("warning: %s has been released since version 1, and has no owner now. To claim it, make the draft again with --released", w.target)
-		} else if result != lost {
+		case result == lost:
+		case owner.Equal(signed.Owner):
+			w.notef("warning: %s has been changed since version 1, and has other data now", w.target)
+		default:
 			w.notef("warning: %s has been transferred since version 1, and has another owner now", w.target)
 		}
 		if mayBeOlder {

@@ -33,3 +33,18 @@ func TestADraftedClaimIsNotCalledSavedForAnOldTwinOfANameThatHasGone(t *testing.
 		u.want(exitLost, "submit", twin)
 	}
 }
+
+func TestADraftedClaimIsNotCalledSavedForAnOldTwinOfANameThatHasOtherData(t *testing.T) {
+	u := newUser(t)
+	first, twin := u.file("first.json"), u.file("twin.json")
+	for _, path := range []string{first, twin} {
+		u.want(exitOK, "claim", "shop", "@ A 192.0.2.1", "--key", u.file("owner.key"), "--propose", path)
+	}
+	u.want(exitOK, "submit", first)
+	u.want(exitOK, "set", "shop", "@ A 192.0.2.2")
+	for path, code := range map[string]exit{first: exitOK, twin: exitLost} {
+		if output := u.want(code, "submit", path); !strings.Contains(output, "has other data now") {
+			t.Errorf("%s does not warn of the other data:\n%s", path, output)
+		}
+	}
+}

@@ -49,6 +49,18 @@ function wantedOf(typed, owner, data) {
 const holds = (record, { owner, data }) =>
   record.owner.threshold === owner.threshold && record.owner.keys.join() === owner.keys.join() && hex(record.data) === hex(data);
 
+/** Returns those of a caller's earlier records that are claims of what is wanted. */
+const claimsOf = (wanted, earlier) =>
+  earlier.map((bytes) => ({ ...parseRecord(bytes), bytes })).filter((record) => record.name === wanted.name && holds(record, wanted));
+
+const signUniquely = (keys) => keys.every((key) => key.signUniquely);
+
+/** Returns the outcome of a claim whose record is saved and overtaken, unless the keys may have signed that very record long ago. */
+function overtakenOutcome(outcome, newest, keys) {
+  if (signUniquely(keys)) return { ...outcome, newest };
+  throw new ClaimedBeforeError(`this claim, or an identical one, is saved as version ${outcome.record.version}, and the name has moved on`);
+}
+
 /** Returns the outcome of a signed record's version, if that follows the same record and has the same owner and data. */
 function judged(outcome, signed) {
   if (outcome.record.prev !== signed.prev || !holds(outcome.record, signed)) throw new LostError(outcome.record);
@@ -164,6 +176,8 @@ export class Client {
   /**
    * Is claim for a name that has had an owner, and goes by what the name is now. It begins with a lookup, which would give away a name
    * that was never claimed. It is the way on from a ClaimedBeforeError, for a caller who knows that the earlier claim is old.
+   *
+   * It minds `earlier` as claim does, but takes a version 1 of keys that always sign alike for that old claim.
    */
   async reclaim(typed, owner, data, keys, options = {}) {
     const wanted = wantedOf(typed, owner, data);
@@ -172,6 +186,11 @@ export class Client {
     });
     if (!now.record) throw new RefusedError(`${wanted.name} has never been claimed`);
     if (holds(now.record, wanted)) return { record: now.record, certificate: null };
+    const sent = claimsOf(wanted, options.earlier ?? []).filter(({ version }) => version > 1 || signUniquely(keys));
+    const overtaken = await this.#savedBefore(now.record, sent);
+    // If the history has brought a change of roster, the lookup may have been the work of retired keys.
+    if (this.verifier.roster !== now.roster) return this.reclaim(wanted.name, wanted.owner, wanted.data, keys, options);
+    if (overtaken) return overtakenOutcome({ record: overtaken, certificate: null }, now.record, keys);
     if (now.record.owner.keys.length > 0) throw new LostError(now.record);
     return this.#claim(wanted, now, keys, options);
   }
@@ -179,7 +198,7 @@ export class Client {
   /** `free` is {record, roster}, with a release that has been looked up during this call. If it is null, version 1 is claimed first. */
   async #claim(wanted, free, keys, { progress = () => {}, beforeSend = () => {}, earlier = [] }) {
     const signers = keys.map((key) => (key.signUniquely ? { publicKey: key.publicKey, sign: (message) => key.signUniquely(message) } : key));
-    const signed = earlier.map((bytes) => ({ ...parseRecord(bytes), bytes })).filter((record) => record.name === wanted.name && holds(record, wanted));
+    const signed = claimsOf(wanted, earlier);
     for (let { record: release = null, roster = null } = free ?? {}; ; ) {
       const claim = await this.#sign(wanted, release, signers).catch((cause) => {
         throw signed.length === 0 ? cause : new UnknownError(`a claim has left, and the next cannot be signed (${cause.message})`, { cause });
@@ -206,8 +225,7 @@ export class Client {
       const overtaken = await (wasFree ? this.#linkBack(now, claim.version) : this.#savedBefore(now, signed));
       if (!rosterStands()) continue;
       if (wasFree) return judged({ ...outcomeOf(overtaken), newest: now }, claim);
-      if (overtaken && keys.every((key) => key.signUniquely)) return { ...outcomeOf(overtaken), newest: now };
-      if (overtaken) throw new ClaimedBeforeError(`this claim, or an identical one, is saved as version ${overtaken.version}, and the name has moved on`);
+      if (overtaken) return overtakenOutcome(outcomeOf(overtaken), now, keys);
       if (now.owner.keys.length > 0) throw new LostError(now);
       release = now;
     }

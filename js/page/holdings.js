@@ -12,7 +12,7 @@ export class Holdings {
 
   /**
    * Returns {name, version, owner, claims} for each name in which one of the keys has a share. `claims` has the records, in base64, that
-   * were sent for it and have no known outcome. A name that is known only by those has version 0.
+   * were sent for it and have no known outcome. A name that has any has version 0, and their owner.
    */
   of(keys) {
     return this.#all().filter(({ owner }) => keys.some((key) => owner.keys.includes(key.publicKey)));

@@ -107,9 +107,14 @@ function open(record, text) {
 
 /** Puts the open name away, and returns true, unless its owner wants to keep changes that are not saved. */
 async function close() {
-  if (base && isEdited() && !(await ask(`Drop your changes to ${unicode(base.name)}?`, [h('p', 'They have not been saved.')], 'Drop them', 'warn'))) return false;
+  if (base && isEdited() && !(await askToDrop())) return false;
   open(null);
   return true;
+}
+
+function askToDrop() {
+  const unknown = 'Your last change may be saved, or may be yet. This drops what you have typed, but does not take that change back.';
+  return ask(`Drop your changes to ${unicode(base.name)}?`, [h('p', undecided.has(base.digest) ? unknown : 'They have not been saved.')], 'Drop them', 'warn');
 }
 
 function wantedName() {
@@ -146,17 +151,19 @@ async function write(steps, send) {
 async function claim(name, owner) {
   if (!(await close())) return;
   const holding = () => holdings.of(keys).find((held) => held.name === name);
-  const [isNew, earlier] = [!holding(), holding()?.claims?.map(base64.decode)];
+  const listed = holding();
+  const earlier = listed?.claims?.map(base64.decode);
   // The page may be closed before the outcome. Without this note a lookup could give the name away, and another claim could undo a release.
   function beforeSend(bytes) {
-    const held = holding() ?? { name, version: 0, owner };
-    holdings.remember({ ...held, claims: [...(held.claims ?? []), base64.encode(bytes)] });
+    holdings.remember({ name, version: 0, owner, claims: [...(holding()?.claims ?? []), base64.encode(bytes)] });
   }
   try {
     open(await write([SEAL, CONFIRM], (progress) => client.claim(name, owner, new Uint8Array(), keys, { progress, beforeSend, earlier })));
     $('wanted').value = $('wanted-note').textContent = '';
   } catch (error) {
-    if (isNew && !(error instanceof UnknownError)) holdings.forget(name);
+    if (error instanceof UnknownError) throw error;
+    if (listed) holdings.remember(listed);
+    else holdings.forget(name);
     if (error instanceof LostError) showHolder(name, error.record);
     else throw error;
   }

@@ -243,6 +243,25 @@ test('such a key takes a released name back with reclaim, which sends no version
   assert.deepEqual(calls.map(({ path }) => path), ['names', 'claims']);
 });
 
+const givenAway = await sign('coveted.ark', theirs.owner, mineAgain);
+
+for (const [what, newest] of Object.entries({ release: releasedAgain, transfer: givenAway })) {
+  for (const [who, key] of Object.entries({ 'is saved': owner, 'cannot tell, with a key that always signs alike,': token })) {
+    test(`a reclaim that is repeated after a ${what} ${who} and sends nothing`, async (t) => {
+      const { client, calls, finish } = simulate(t, ({ path }) => (path === 'names' ? proof(newest) : silence()));
+      const ended = await finish(client.reclaim('coveted', me, utf8(''), [key], { earlier: [mineAgain.bytes] }));
+      if (key === token) assert.ok(ended instanceof ClaimedBeforeError, ended);
+      else assert.deepEqual([ended.record?.digest, ended.newest?.digest], [mineAgain.digest, newest.digest]);
+      assert.equal(to('claims', calls).length, 0);
+    });
+  }
+}
+
+test('reclaim is the way on from an old version 1, even if that is among the earlier records', async (t) => {
+  const { client, finish } = simulate(t, ({ path }) => proof(path === 'names' ? release : mineAgain));
+  assert.equal((await finish(client.reclaim('coveted', me, utf8(''), [token], { earlier: [mine.bytes] }))).record?.digest, mineAgain.digest);
+});
+
 test('unique signatures differ, and another library accepts them', () => {
   const message = utf8('message');
   const signatures = [owner.sign(message), owner.signUniquely(message), owner.signUniquely(message)];
@@ -275,7 +294,6 @@ test('a claim that has left is not called refused because its key then fails to 
 });
 
 test('a release that retired keys showed does not make an old claim of one’s own a new one', async (t) => {
-  const givenAway = await sign('coveted.ark', soleOwner(operators[0].publicKey), mineAgain);
   const replies = [proof(release), proof(release), proof(mineAgain, { roster_changes: ['AA=='] }), proof(givenAway)];
   const { claim } = simulate(t, (_, { length }) => replies[length - 1], { history: [release, mineAgain] });
   assert.ok((await claim()) instanceof LostError);

@@ -118,3 +118,47 @@ func TestAnEditWhoseOutcomeIsNotKnownCanBeUndone(t *testing.T) {
 		t.Errorf("the data is %q", data)
 	}
 }
+
+func TestAnEditWhoseOutcomeIsNotKnownIsNotCalledUnsaved(t *testing.T) {
+	o := newPageOwner(t, "/v1/records", func(api http.Handler, _ http.ResponseWriter, r *http.Request) {
+		api.ServeHTTP(httptest.NewRecorder(), r)
+	})
+	o.fill("wanted", "shop")
+	o.click("#claim")
+	o.outcome("Saved.*version 1")
+	o.click("#switch-view")
+	o.fill("data", "www A 192.0.2.1\n")
+	o.agree("#review-edit", "www")
+	o.outcome("Not known")
+
+	o.agree("#names .choose", "may be saved")
+	o.outcome("Yours.*version 2")
+}
+
+func TestAClaimOfANameThatIsListedAlreadyIsListedAsNotConfirmed(t *testing.T) {
+	var isCutOff atomic.Bool
+	sent, markSent := context.WithCancel(t.Context())
+	o := newPageOwner(t, "/v1/claims", func(api http.Handler, w http.ResponseWriter, r *http.Request) {
+		if !isCutOff.Load() {
+			api.ServeHTTP(w, r)
+			return
+		}
+		markSent()
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
+	o.fill("wanted", "shop")
+	o.click("#claim")
+	o.outcome("Saved.*version 1")
+	must(o.elsewhere.Release(t.Context(), must(o.elsewhere.Lookup(t.Context(), "shop")).Record, o.key))
+
+	isCutOff.Store(true)
+	o.fill("wanted", "shop")
+	o.click("#claim")
+	<-sent.Done()
+	o.run(chromedp.Reload())
+	isCutOff.Store(false)
+	o.openKey(o.keyPath, "#keys", o.publicKey)
+	o.holds(`names.textContent.includes('shop.arkclaim not confirmed')`)
+	o.agree("#names .choose", "Send the claim of shop.ark again")
+	o.outcome("Saved.*version 3")
+}

@@ -166,6 +166,31 @@ func TestALaterOriginIsNotTakenForTheFilesDomain(t *testing.T) {
 	}
 }
 
+func TestAFileThatLeavesItsDomainInDoubtIsImportedOnlyWithAnOrigin(t *testing.T) {
+	const soa, top = " SOA ns h 1 2 3 4 5\n", "@ 300 A 192.0.2.1\n"
+	for _, c := range []struct{ file, origin, data string }{
+		{soa + " A 192.0.2.1\n$ORIGIN dev.example.com.\n@ A 192.0.2.2", "example.com", top + "dev 300 A 192.0.2.2\n"},
+		{"$ORIGIN com.\n$ORIGIN example.com.\n@" + soa + "@ A 192.0.2.1", "example.com", top},
+		{"$ORIGIN example.com.\n$ORIGIN dev\n@" + soa + "@ A 192.0.2.1", "dev.example.com", top},
+	} {
+		if got, err := zone.Import("a.ark", []byte(c.file), ""); !errors.Is(err, zone.ErrNoOrigin) {
+			t.Errorf("%q: %v, %q", c.file, err, got)
+		}
+		if got, err := zone.Import("a.ark", []byte(c.file), c.origin); err != nil || string(got.Data) != c.data || len(got.Omissions) > 0 {
+			t.Errorf("%q with its origin: %v, %q", c.file, err, got)
+		}
+	}
+}
+
+func TestRecordsThatInheritTheHostOfAnSOAWithNoFinalDotAreAtTheTop(t *testing.T) {
+	for _, start := range []string{"", "$ORIGIN example.com.\n", "$ORIGIN .\n"} {
+		file := start + "Example.com IN SOA ns h 1 2 3 4 5\n IN A 192.0.2.1"
+		if got, err := zone.Import("a.ark", []byte(file), ""); err != nil || string(got.Data) != "@ 300 A 192.0.2.1\n" {
+			t.Errorf("%q: %v, %q", file, err, got)
+		}
+	}
+}
+
 // A mirror runs Slips on whatever a stranger posts. Allocations stand in for the work, since they do not depend on the machine.
 func TestSlipsDoesLittleWorkForHostileData(t *testing.T) {
 	for shape, data := range map[string]string{

@@ -203,6 +203,8 @@ func (z *zoneReader) read(text string) ([]dns.RR, error) {
 		}
 		z.origin, z.ttl, z.ttlIsSet = probe[0].Header().Name, probe[0].Header().Ttl, z.ttlIsSet || directive == "$TTL"
 		return nil, nil
+	case first != "" && dns.CanonicalName(first) == dns.CanonicalName(z.origin) && typeWord(rest) == "SOA":
+		z.owner = z.origin // Some providers leave out the final dot here, and the records that follow may inherit the host.
 	case first != "":
 		z.owner = first // A bad name then fails each entry that inherits it.
 		if probe, err := z.scan(first + " A 0.0.0.0"); err == nil && len(probe) == 1 {
@@ -246,12 +248,17 @@ func typeWord(text string) string {
 // originOf returns the domain of a file's SOA record, or else of its first $ORIGIN that looks like a whole domain, or else fallback.
 //
 // If a record with a relative host comes before that $ORIGIN, the file was written for a domain that it does not name, and the $ORIGIN may
-// be for a mere part of that. The result is then "", unless that part is under fallback.
+// be for a mere part of that. The result is then "", unless that part is under fallback. It is also "" if "@ SOA" stands under
+// another $ORIGIN than that first one, since either could be meant.
 func originOf(file []byte, fallback string) string {
 	var current, firstWhole string // arguments of $ORIGIN
 	var hadRelativeHost bool       // before firstWhole
+	var hadHost bool
 	for _, text := range entries(file) {
 		first, rest, _ := strings.Cut(text, " ")
+		if !hadHost && !strings.HasPrefix(first, "$") {
+			first, hadHost = cmp.Or(first, "@"), true // The first record has no host to inherit but the domain.
+		}
 		switch {
 		case strings.EqualFold(first, "$ORIGIN"):
 			current = strings.TrimSpace(rest)
@@ -262,7 +269,10 @@ func originOf(file []byte, fallback string) string {
 		case typeWord(rest) == "SOA" && first != "@": // Some providers leave out the final dot here.
 			return first
 		case typeWord(rest) == "SOA" && current != "" && !hadRelativeHost:
-			return cmp.Or(firstWhole, current)
+			if firstWhole != "" && dns.CanonicalName(firstWhole) != dns.CanonicalName(current) {
+				return ""
+			}
+			return current
 		case firstWhole == "" && current != "." && !dns.IsFqdn(first):
 			hadRelativeHost = true
 		}
