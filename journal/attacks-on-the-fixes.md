@@ -205,5 +205,9 @@ Another 86,000 were run while the last fixes were made, each batch on the core o
 | 11,000,001 to 11,018,000 | 5 | Three showed [forged-under-a-rival](bug-forged-under-a-rival.md). Two stopped an operator with the error of [shorter-checkpoint](bug-shorter-checkpoint.md) |
 | 12,000,001 to 12,016,000 | 1 | [trimmed-between-leaps](bug-trimmed-between-leaps.md) |
 | 13,000,001 to 13,032,000, at 334185c | 2 | [one-block-for-each-recap](bug-one-block-for-each-recap.md) and [shorter-checkpoint](bug-shorter-checkpoint.md) |
+| 14,000,001 to 14,022,000, at 29e3698 | 0 | |
+| 15,000,001 to 15,003,000 | 0 | |
+| 16,000,001 to 16,008,000, at 1d98b10 | 2 | A shortcut in the simulator's own checking of signatures, which made it panic |
+| About 14,000 from 17,000,001 | 0 | |
 
-Every batch found something, so more seeds probably would. The aim of 200,000 on the final core has not been reached.
+The aim of 200,000 on the final core has not been reached.

@@ -9,6 +9,9 @@ It then entered its old epoch as if it had said nothing there, signed its first 
 
 **The fix.** Every frame from then on notes the version, and the one scope under which it may speak there. After a second switch there is none. Only a later change can bring it back, so it waits for that roster's epoch, and keeps its memory.
 
-**The test.** `TestAttackByLeadingAnOperatorToARivalAndBack` in the simulator, with a mutation.
+A tester then pointed out that the rival is stored before that frame is. After a kill between the two, only the signature of its last batch told an operator that it had stood under another roster. It has no such batch if its term ended before its first frame.
+So every frame now has the scope of its roster too. That gap was shown only in the signer, and not as a whole attack.
 
-**The cost.** Such an operator's frames have a last field of 35 bytes. One that is led through two false rivals before it hears the true change stays out until the next, which takes [a dropped replacement](bug-dropped-replacement.md).
+**The tests.** `TestAttackByLeadingAnOperatorToARivalAndBack` in the simulator, with a mutation, and `TestASwitchToARivalRosterIsNoticedAfterAKill` in internal/core/signer.
+
+**The cost.** A frame is 67 bytes longer. An operator that is led through two false rivals before it hears the true change stays out until the next, which takes [a dropped replacement](bug-dropped-replacement.md).

@@ -64,7 +64,6 @@ Each page says what came of those.
 
 - While the log stands still, one address with over 256 real names and rival updates may fill the places in which a mirror waits for a seat's certificates.
 - Every server's handler for signals is installed a moment after its start. A signal before that ends it in the usual way, before it has done anything.
-- An operator that is killed just as it leaves a roster for a rival may not [note the switch](bug-there-and-back.md), if it has signed nothing in its present epoch.
 - `ark status` says that operators which have lost their ledgers are up to date at checkpoint 0, if no other answers.
 - A mirror whose file of pages is cut short while it runs exits with a bare "unexpected EOF". It recovers at its next start.
 - A new client's first lookup took 2.9 s after 380 changes of roster, so a longer chain may reach the limit of 5 s.

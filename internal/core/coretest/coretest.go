@@ -27,10 +27,11 @@ const Seats = 13
 // A Rig is one operator's world, and the keys of all.
 type Rig struct {
 	*world.Term
-	Signer *signer.Signer
-	Keys   []record.PrivateKey
-	Owner  record.PrivateKey
-	Sent   []Sent
+	Signer      *signer.Signer
+	Keys        []record.PrivateKey
+	OfflineKeys []record.PrivateKey
+	Owner       record.PrivateKey
+	Sent        []Sent
 
 	t       *testing.T
 	clock   time.Duration
@@ -49,9 +50,10 @@ func New(t *testing.T, seat int) *Rig {
 	r := &Rig{t: t, clock: time.Second, Owner: record.KeyFromSeed([32]byte{1})}
 	var operators []roster.Operator
 	for i := range byte(Seats) {
-		key := record.KeyFromSeed([32]byte{2, i})
+		key, offline := record.KeyFromSeed([32]byte{2, i}), record.KeyFromSeed([32]byte{3, i})
+		r.OfflineKeys = append(r.OfflineKeys, offline)
 		r.Keys, operators = append(r.Keys, key), append(operators, roster.Operator{
-			Key: key.Public(), SealingKey: roster.SealingKeyOf(key), OfflineKey: record.KeyFromSeed([32]byte{3, i}).Public(), Addrs: []string{"host:1"},
+			Key: key.Public(), SealingKey: roster.SealingKeyOf(key), OfflineKey: offline.Public(), Addrs: []string{"host:1"},
 		})
 	}
 	first, err := roster.New("test", operators)

@@ -18,7 +18,8 @@ import (
 type Standing struct {
 	Lost          bool // it knows that it has forgotten something that it said, and has not rejoined since
 	Roster, Epoch uint64
-	Batches       uint64 // how many it has signed in that epoch
+	Scope         record.Digest // of that roster, or zero if whoever wrote the frame did not note it
+	Batches       uint64        // how many it has signed in that epoch
 	// Checkpoint is one that its ledger had reached. The frames that this made needless may be gone, so the operator may not
 	// take part again from an earlier one.
 	Checkpoint uint64
@@ -97,15 +98,19 @@ func (f *Frame) Code(c *codec.Codec) {
 	codec.Optional(&f.Lock, c)
 	codec.List(c, &f.Winners, unbounded, func(list *[]*record.Record, c *codec.Codec) { codec.Pointers(c, list, cert.MaxWinners) })
 	c.Bytes(&f.Snapshot, unbounded)
-	// The frame of an operator that has never switched ends here, or after two numbers that only earlier builds had a use for.
-	more := func() bool { return c.Reading() && c.More() || f.Switch != (Switch{}) }
-	if more() {
+	// A frame may end before each of these parts. Only earlier builds had a use for the two numbers.
+	more := func(needed bool) bool { return needed || c.Reading() && c.More() }
+	scoped, switched := !f.Scope.IsZero(), f.Switch != (Switch{})
+	if more(scoped || switched) {
 		c.Uint64(new(uint64))
 		c.Uint64(new(uint64))
 	}
-	if more() {
+	if more(scoped || switched) {
 		c.Uint64(&f.Switch.Roster)
 		c.Fixed(f.Switch.Scope[:])
+	}
+	if more(scoped) {
+		c.Fixed(f.Scope[:])
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 func TestAFrameIsReadWithEachEndingThatABuildHasWritten(t *testing.T) {
 	plain, switched := signer.Standing{Roster: 2}, signer.Standing{Roster: 2, Switch: signer.Switch{Roster: 2, Scope: record.Digest{1}}}
+	scoped := signer.Standing{Roster: 2, Scope: record.Digest{2}}
 	encode := func(s signer.Standing) []byte { return codec.Append(nil, &signer.Frame{Standing: s}) }
 	for name, c := range map[string]struct {
 		stored []byte
@@ -17,6 +18,7 @@ func TestAFrameIsReadWithEachEndingThatABuildHasWritten(t *testing.T) {
 	}{
 		"none":                     {encode(plain), plain},
 		"an epoch that it forgot":  {append(encode(plain), 2, 20), plain},
+		"the scope of its roster":  {encode(scoped), scoped},
 		"a switch between rosters": {encode(switched), switched},
 	} {
 		var f signer.Frame

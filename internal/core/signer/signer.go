@@ -28,7 +28,6 @@ type Signer struct {
 
 	world        *world.World
 	key          record.PrivateKey
-	scope        record.Digest // of the epoch's roster
 	fs           disk.FS
 	log          *wal.Log
 	segmentBytes int64
@@ -63,8 +62,8 @@ func Open(w *world.World, key record.PrivateKey, fs disk.FS, segmentBytes int64)
 	for _, f := range s.OfPresentEpoch(frames) {
 		s.remember(f)
 	}
-	if current := w.Verifier.RosterAt(s.Roster); current != nil {
-		s.scope = w.Verifier.Scope(current)
+	if current := w.Verifier.RosterAt(s.Roster); current != nil && s.Scope.IsZero() {
+		s.Scope = w.Verifier.Scope(current)
 	}
 	return s, frames, err
 }
@@ -102,7 +101,7 @@ func (s *Signer) Enter(roster, epoch uint64) {
 	if s.Lost || epoch != s.Epoch || roster != s.Roster && s.Roster != 0 {
 		s.restand(Standing{Roster: roster, Epoch: epoch, Checkpoint: epoch})
 	}
-	s.Roster, s.scope = roster, s.world.Verifier.Scope(s.world.Verifier.RosterAt(roster))
+	s.Roster, s.Scope = roster, s.world.Verifier.Scope(s.world.Verifier.RosterAt(roster))
 }
 
 // Forget notes, durably, that the operator has said things which it does not remember.
@@ -111,7 +110,7 @@ func (s *Signer) Forget() { s.restand(Standing{Lost: true}) }
 // UnderARival reports whether the roster that the operator has signed under has since given way to another of the same version.
 func (s *Signer) UnderARival() bool {
 	current := s.world.Verifier.RosterAt(s.Roster)
-	return current != nil && !s.scope.IsZero() && s.scope != s.world.Verifier.Scope(current)
+	return current != nil && !s.Scope.IsZero() && s.Scope != s.world.Verifier.Scope(current)
 }
 
 // Disavow notes, durably, that the operator has yet to speak under its roster. Nothing that it has signed under a rival verifies there.
@@ -122,7 +121,7 @@ func (s *Signer) Disavow() {
 	if s.Switch.Roster == s.Roster {
 		s.Switch.Scope = record.Digest{}
 	} else {
-		s.Switch = Switch{s.Roster, s.scope}
+		s.Switch = Switch{s.Roster, s.Scope}
 	}
 }
 
@@ -186,8 +185,8 @@ func (s *Signer) Write(report *wire.Report, headers []*cert.Header, issue func(*
 	f.Standing, f.Headers, f.Report = s.Standing, headers, report
 	s.next, s.writing = &Frame{Serial: f.Serial + 1}, true
 
-	began, scope := s.world.Now, s.scope
-	s.world.Background(func() error { return s.store(f, scope, entries) }, func() {
+	began := s.world.Now
+	s.world.Background(func() error { return s.store(f, entries) }, func() {
 		s.writing = false
 		s.world.Counters.Storing += s.world.Now - began
 		s.remember(f)
@@ -198,10 +197,10 @@ func (s *Signer) Write(report *wire.Report, headers []*cert.Header, issue func(*
 	})
 }
 
-func (s *Signer) store(f *Frame, scope record.Digest, entries []cert.Entry) (err error) {
+func (s *Signer) store(f *Frame, entries []cert.Entry) (err error) {
 	if len(entries) > 0 {
 		header := cert.Header{Shard: s.world.Shard, Roster: f.Roster, Epoch: f.Epoch, Seat: s.world.Self, Number: f.Batches}
-		f.Batch = cert.NewBatch(scope, s.key, header, entries)
+		f.Batch = cert.NewBatch(f.Scope, s.key, header, entries)
 	}
 	if f.Report != nil {
 		f.Report.Member = f.Batch.Signed(0).Member

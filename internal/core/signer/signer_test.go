@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/wal"
+	"github.com/ark-registry/ark/roster"
 )
 
 func TestABatchSaysNoMoreThanAPeerWillRead(t *testing.T) {
@@ -102,5 +103,36 @@ func TestFramesThatAreReadAgainAreGivenUpNoLonger(t *testing.T) {
 	trim(2)
 	if serial := oldest(); serial != 2 {
 		t.Errorf("the frames before 2 were given up, and the oldest is %d", serial)
+	}
+}
+
+// The rosters are stored before the frame that notes the switch, and a frame with no batch has no signature that would show it.
+func TestASwitchToARivalRosterIsNoticedAfterAKill(t *testing.T) {
+	r, fs := coretest.New(t, 0), faultfs.NewMemory()
+	startUnder := func(rejoinCheckpoints int) {
+		t.Helper()
+		rules := r.Roster.Rules
+		rules.RejoinCheckpoints = rejoinCheckpoints
+		content, _ := r.Roster.Amend(rules)
+		r.Verifier = cert.NewVerifier(&roster.Genesis{Roster: r.Roster})
+		change, err := content.Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...)
+		if err == nil {
+			err = r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.EarlyEntry(change))})
+		}
+		if err == nil {
+			r.Signer, _, err = signer.Open(r.World, r.Keys[0], fs, 0)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	startUnder(2)
+	r.Signer.Enter(2, 9)
+	r.Flush()
+	if startUnder(2); r.Signer.UnderARival() {
+		t.Error("it takes its own roster for a rival")
+	}
+	if startUnder(3); !r.Signer.UnderARival() {
+		t.Error("it has forgotten under which roster it stood")
 	}
 }
