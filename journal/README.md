@@ -1,7 +1,7 @@
 # Journal
 
 One page for each decision: the problem, what was tried, the numbers, and what we got wrong. A page tells of the commits that it
-names. For how things stand now, read [the protocol](../docs/protocol.md) and [the performance](../docs/performance.md).
+names, and every figure from separate machines is older than [the fixes](#the-bugs-of-d98578b). For how things stand now, read [the protocol](../docs/protocol.md) and [the performance](../docs/performance.md).
 
 ## Where to start
 
@@ -25,7 +25,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [prior-art](prior-art.md) | the work that we build on, and where we depart from it |
 | [ordered-log](ordered-log.md) | the rival: the same registry on one BFT log |
 | [sealing](sealing.md) | hiding a claim with a cipher that any five operators open together |
-| [split-votes](split-votes.md) † | the panel, which those rounds replaced |
+| [split-votes](split-votes.md) † | the panel, which settled races in the first core |
 | [batching](batching.md) | one signature and one fsync for many votes |
 | [fresh-reads](fresh-reads.md) | proving that an answer is the newest |
 | [owning-in-a-browser](owning-in-a-browser.md) | a page that claims through five seats, keeps no key, and can be kept as a file |
@@ -82,6 +82,8 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [determined-liars](determined-liars.md) | liars that mean to win, and a mob: the baseline under attack |
 | [independent-check](independent-check.md) † | the promises, checked from the outside |
 | [final-check](final-check.md) † | that check again, on the first protocol, with power cuts |
+| [fault-check-third-core](fault-check-third-core.md) | the same on the third core, with faults that aim at the leader, and three slow recoveries |
+| [fault-check-of-the-road](fault-check-of-the-road.md) | the same with relays, rest and overload: two broken promises of progress, and a fault of the lab |
 | [wide-check](wide-check.md) | every promise, checked on real processes while the bugs of d98578b were being fixed |
 | [attacks-on-the-fixes](attacks-on-the-fixes.md) | what independent attackers found in those fixes, round by round |
 | [testers](testers.md) | what testers found on the real system, and what they ran |
@@ -391,9 +393,7 @@ It protected a claim with a head start, settled each race in rounds of its own, 
 | [old-against-new](old-against-new.md) | the old protocol and the redesign, timed in turn: what each wins and loses |
 | [recovery](recovery.md) | coming back from lost memory |
 | [changing-the-roster](changing-the-roster.md) | when an old roster stops counting, and handing a seat over |
-| [cost-of-a-write](cost-of-a-write.md) | the same after the redesign: a loop that waits for memory, and what is still missed |
-| [redesign-check](redesign-check.md) | the same after the redesign, with power cuts, and what a fifth fault costs |
+| [cost-of-a-write](cost-of-a-write.md) | what a write cost after the redesign: a loop that waits for memory, and what is still missed |
+| [redesign-check](redesign-check.md) | the promises, checked after the redesign, with power cuts, and what a fifth fault costs |
 | [check-after-the-siege](check-after-the-siege.md) | the same with shards, mirrors, changes of roster and overload, and checkpoints that stop on starved machines |
-| [fault-check-third-core](fault-check-third-core.md) | the same on the third core, with faults that aim at the leader, and three slow recoveries |
-| [fault-check-of-the-road](fault-check-of-the-road.md) | the same with relays, rest and overload: two broken promises of progress, and a fault of the lab |
 | [writing-through-seats](writing-through-seats.md) | finding the nearest seats with few handshakes, and how a client wrote to the second core |

@@ -55,7 +55,7 @@ A seat has room for only nine updates, so chance alone can fill it. And the lane
    A lookup went to [the panel](../client/appeal.go) after 2.5 s, so the answer came at about the time that it was given up. It now goes after a quarter of its time, if its server has gone on to answer other names. A slow registry answers none, and is spared as before.
    Also, an honest server's whole ask was forgotten when a liar was quicker with one name of it. That ask now stands while any of its names is waited for.
 4. **A busy reader hung up on the honest answer. This is fixed.** Such a reader asks over further connections, called stripes, and closed all of a server's stripes when another server outran it. That threw away the very asks that the third cure had let stand.
-   A developer who was measuring the siege found it, by tracing the lookups that timed out. A stripe now stays open while a name that was asked on it is waited for. If that stripe is really dead, it is closed only when a later ask is outrun.
+   It was found by tracing the lookups that timed out. A stripe now stays open while a name that was asked on it is waited for. If that stripe is really dead, it is closed only when a later ask is outrun.
    Before this, victims' lookups failed in four runs of nine, and since then in none of six. Nobody else has tried to break this fix yet.
 
 ## After the cures

@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**What is left.** Servers still send all the changes that a reader or a peer lacks in one message. Nobody has tried that with hundreds.
+**What is left.** Servers still send all the changes that a reader or a peer lacks in one message. After 380 changes, a tester's new client took 2.9 s over its first lookup.
