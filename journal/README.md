@@ -373,6 +373,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [note-gone-before-told](bug-note-gone-before-told.md) | A command that was killed as it told of its earlier run let the next make the change again |
 | [tabs-roster-goes-back](bug-tabs-roster-goes-back.md) | One tab of the page could erase the roster that another had stored |
 | [apply-under-two-changes](bug-apply-under-two-changes.md) | `ark rescue apply` gave no way out to an operator under two changes that were given up |
+| [random-plan](bug-random-plan.md) | The same files gave different plans of a rescue, and a liar's page could outrank a true one |
 | [upgrade-called-off](bug-upgrade-called-off.md) | An upgrade that was called off stopped the registry at the next one |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 

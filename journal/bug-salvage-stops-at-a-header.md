@@ -11,7 +11,7 @@
 **The test.** `TestOneBadByteCostsTheSalvageOfOnePageAtMost` in the ledger, which spoils every byte in turn.
 
 **Tried against it.** A tester put a well-formed page into a record's data. Behind one bad header it was found, and its claim tied with a saved one, which was given up.
-What lies within a sound page of any copy now ranks below all else: `TestAPageInAStrangersDataIsNoRivalOfASavedClaim`. If the page around it is damaged in every copy, the two still tie, and the plan lists the name.
-Another tester then had a liar's copy cover a true page with a longer one, and its claim won. So a page that any copy reaches by the lengths alone keeps its rank: `TestALiarsPageThatCoversATrueOneDoesNotOutrankIt`. A liar can still win if every honest copy is damaged before that page, and the plan then lists the name too.
+Two cures ranked a page that lies within another below the rest, and each let a liar's copy outrank a true page. [Both were undone](bug-random-plan.md).
+So such a claim ties with the saved one, and the plan lists the name, unless the owner hands in its certificate: `TestAPageInAStrangersDataTakesNoSavedName`.
 
 **The cost.** Damaged stretches are read more slowly.

@@ -1062,3 +1062,12 @@ Its rollback is meant to leave no trace, but since [unstamped-backups](bug-unsta
 | Change | Verdict |
 |---|---|
 | A log that is rolled back is given a new time of writing | Stricter than it had become, and as strict as it was. The operator again takes the old disk for a good one |
+
+### The salvage of pages in a rescue
+
+These came with [random-plan](bug-random-plan.md).
+
+| Change | Verdict |
+|---|---|
+| `TestAPageInAStrangersDataIsNoRivalOfASavedClaim` is now `TestAPageInAStrangersDataTakesNoSavedName`. It demanded that the saved claim be carried over. It now demands that the rival is not, that the slot is listed, and that the owner's certificate saves the claim | |
+| `TestALiarsPageThatCoversATrueOneDoesNotOutrankIt` also damages the honest copy, and demands that the slot is listed | |

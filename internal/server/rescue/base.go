@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 )
@@ -18,6 +20,11 @@ import (
 // its disk to sign any number.
 func compareAge(v *cert.Verifier, a, b *cert.CertifiedCheckpoint) int {
 	return cmp.Or(cmp.Compare(ledger.RosterOf(v, a), ledger.RosterOf(v, b)), cmp.Compare(a.Number, b.Number))
+}
+
+// compareEncodings gives an order that owes nothing to that of the sources.
+func compareEncodings[T codec.Value](a, b T) int {
+	return bytes.Compare(codec.Append(nil, a), codec.Append(nil, b))
 }
 
 // A sighting is a checkpoint that one of the sources shows. It has not been verified.
@@ -45,7 +52,11 @@ func newestLedger(v *cert.Verifier, shard int, dirs []disk.FS) (*ledger.Ledger, 
 	for _, dir := range dirs {
 		heads[dir], _ = head(v, dir)
 	}
-	for _, dir := range slices.SortedFunc(slices.Values(dirs), func(a, b disk.FS) int { return compareAge(v, heads[b], heads[a]) }) {
+	// Retired keys can sign a second checkpoint of the same age. All parties must choose alike, in whatever order they name the directories.
+	newestFirst := func(a, b disk.FS) int {
+		return cmp.Or(compareAge(v, heads[b], heads[a]), compareEncodings(heads[a], heads[b]))
+	}
+	for _, dir := range slices.SortedFunc(slices.Values(dirs), newestFirst) {
 		l, err := openCopy(dir, v, shard, dirs...)
 		if err != nil {
 			continue

@@ -191,7 +191,7 @@ func TestACopyThatNamesNoShardOfTheRegistryStopsNoPlan(t *testing.T) {
 	}
 }
 
-func TestAPageInAStrangersDataIsNoRivalOfASavedClaim(t *testing.T) {
+func TestAPageInAStrangersDataTakesNoSavedName(t *testing.T) {
 	s, stranger := newScene(), record.GenerateKey()
 	saved, rival := s.claim(1)[0], s.claim(1)[0]
 	rivals, _ := s.ledgerOf(rival, quorum)
@@ -208,24 +208,34 @@ func TestAPageInAStrangersDataIsNoRivalOfASavedClaim(t *testing.T) {
 	damaged.Flip("ledger-pages", int64(header)+10)
 
 	s.Ledgers, s.Despite.NewerCheckpoint = append(s.Ledgers, damaged, sound), true
-	if !slices.ContainsFunc(must(s.plan()).Carried[0], func(r *record.Record) bool { return r.Digest() == saved.Digest() }) {
-		t.Error("the saved claim is not carried over")
+	p := must(s.plan())
+	if carries(p, rival) || !lists(p, saved) {
+		t.Errorf("the rival is carried over: %v; %+v", carries(p, rival), p.Accounts[0])
+	}
+	s.handIn(saved, quorum)
+	if !carries(must(s.plan()), saved) {
+		t.Error("the saved claim is not carried over, though its owner has handed in the certificate")
 	}
 }
 
 func TestALiarsPageThatCoversATrueOneDoesNotOutrankIt(t *testing.T) {
-	s, thief := newScene(), record.GenerateKey()
-	first := must(record.Content{Name: "b.ark", Version: 1, Owner: record.Sole(thief.Public())}.Sign(s.v.ID(), nil, thief))
-	theft := must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(thief.Public()), Data: make([]byte, 800)}.Sign(s.v.ID(), nil, thief))
-	honest, _ := s.ledgerOf(first, quorum)
-	liars, _ := s.ledgerOf(theft, quorum)
-	l := must(ledger.Open(honest, s.v, 0))
-	update := must(l.Prepare(s.claim(1)))
-	must(0, errors.Join(l.Commit(update, s.quorum(update.Checkpoint.Entry(), quorum)), l.Close()))
-	must(0, errors.Join(honest.Remove("ledger-checkpoint"), liars.Remove("ledger-checkpoint")))
+	for _, damaged := range []bool{false, true} {
+		s, thief := newScene(), record.GenerateKey()
+		first := must(record.Content{Name: "b.ark", Version: 1, Owner: record.Sole(thief.Public())}.Sign(s.v.ID(), nil, thief))
+		theft := must(record.Content{Name: "a.ark", Version: 1, Owner: record.Sole(thief.Public()), Data: make([]byte, 800)}.Sign(s.v.ID(), nil, thief))
+		honest, _ := s.ledgerOf(first, quorum)
+		liars, _ := s.ledgerOf(theft, quorum)
+		l := must(ledger.Open(honest, s.v, 0))
+		update := must(l.Prepare(s.claim(1)))
+		must(0, errors.Join(l.Commit(update, s.quorum(update.Checkpoint.Entry(), quorum)), l.Close()))
+		must(0, errors.Join(honest.Remove("ledger-checkpoint"), liars.Remove("ledger-checkpoint")))
+		if damaged { // in the page before the true one
+			honest.(*faultfs.Memory).Flip("ledger-pages", 100)
+		}
 
-	s.Ledgers, s.Despite.NewerCheckpoint = append(s.Ledgers, honest, liars), true
-	if slices.ContainsFunc(must(s.plan()).Carried[0], func(r *record.Record) bool { return r.Digest() == theft.Digest() }) {
-		t.Error("the thief's claim is carried over")
+		s.Ledgers, s.Despite.NewerCheckpoint = append(s.Ledgers, honest, liars), true
+		if p := must(s.plan()); carries(p, theft) || !lists(p, theft) {
+			t.Errorf("with damage: %v, the thief's claim is carried over: %v; %+v", damaged, carries(p, theft), p.Accounts[0])
+		}
 	}
 }

@@ -20,8 +20,7 @@ import (
 type rank int
 
 const (
-	quoted   rank = iota // in what seems a page beyond some damage, but lies within another
-	marked               // good, by some operator
+	marked   rank = iota // good, by some operator
 	endorsed             // by so few that they may all be liars
 	// early means that an honest operator endorsed it ahead of the log. No rival was then certified ahead of the log in that
 	// epoch, but the fold may have taken one.
@@ -102,34 +101,23 @@ func (t *tally) addSurvey(s *Survey) {
 }
 
 // addPages takes the records that some copies of a ledger have beyond the base. No checkpoint vouches for them, and a copy may be a liar's.
+// What seems a page may also be a stranger's data. Nothing tells those from a true page, so all rank alike, and rivals among them tie.
 func (t *tally) addPages(base *ledger.Ledger, dirs []disk.FS) error {
-	pages := map[ledger.Span][]record.Digest{}
 	for _, dir := range dirs {
 		if k, err := ledger.Stored(dir, t.verifier); err == nil && k.Number < t.verifier.LastRestart(t.base.Shard) {
 			continue // An earlier rescue has settled what became of its records.
 		}
 		view, err := disk.Scratch(dir)
 		if err == nil {
-			err = base.Salvage(view, func(at ledger.Span, records []*record.Record) {
+			err = base.Salvage(view, func(records []*record.Record) {
 				for _, r := range records {
-					t.add(r, quoted)
-					pages[at] = append(pages[at], r.Digest())
+					t.add(r, marked)
 				}
 			})
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", nameOf(dir), err)
 		}
-	}
-	var reached int64
-	inOrder := func(a, b ledger.Span) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) }
-	for _, at := range slices.SortedFunc(maps.Keys(pages), inOrder) {
-		if !at.Sought || at.To > reached {
-			for _, digest := range pages[at] {
-				t.raise(digest, marked)
-			}
-		}
-		reached = max(reached, at.To)
 	}
 	return nil
 }

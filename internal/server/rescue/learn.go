@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/members"
-	"github.com/ark-registry/ark/record"
 )
 
 // A Chain is the changes of roster that one source shows, oldest first.
@@ -33,6 +33,8 @@ func Learn(v *cert.Verifier, from Sources) (warnings []string, _ error) {
 		}
 		chains = append(chains, Chain{nameOf(dir), changes})
 	}
+	// Of two proofs of one change, v keeps the first that it is shown.
+	slices.SortStableFunc(chains, func(a, b Chain) int { return slices.CompareFunc(a.Changes, b.Changes, compareEncodings) })
 	for _, chain := range chains {
 		_ = v.Follow(chain.Changes...) // What it refuses is looked at below, when all else is known.
 	}
@@ -52,8 +54,7 @@ func Learn(v *cert.Verifier, from Sources) (warnings []string, _ error) {
 		return warnings, fmt.Errorf("%w: one is in %q, and another in %q. Retired keys have signed one of them. Ask the other parties for the "+
 			"true changes, and leave out the sources that contradict those", ErrTwoChains, agree, differ)
 	}
-	followCertificates(v, from)
-	return warnings, v.Forked()
+	return warnings, cmp.Or(followCertificates(v, from), v.Forked())
 }
 
 // ErrTwoChains means that the sources of a plan disagree about the changes of roster, and nothing in them shows which are true.
@@ -90,16 +91,28 @@ func storedChanges(dir disk.FS, v *cert.Verifier) ([]*cert.Certified, error) {
 	return alone.Changes(0), err
 }
 
-// followCertificates has v follow the next changes of roster, if a survivor or an owner holds their certificates.
-func followCertificates(v *cert.Verifier, from Sources) {
-	for known := uint64(0); known < v.Roster().Version(); {
-		known = v.Roster().Version()
-		for _, c := range from.certificates() {
-			if c.Record.Name == record.RosterName && c.Record.Version > v.Roster().Version() && c.Rescue == nil {
-				_ = v.Follow(c) // A liar must not be able to stop a plan.
-			}
+// followCertificates has v follow the next changes of roster, if a survivor or an owner holds their certificates. It fails if two
+// that verify are rivals.
+func followCertificates(v *cert.Verifier, from Sources) error {
+	for {
+		// A liar must not be able to stop a plan with one that is false.
+		next := slices.DeleteFunc(from.certificates(), func(c *cert.Certified) bool { return !isNextChange(v, c) })
+		if len(next) == 0 {
+			return nil
+		}
+		if slices.ContainsFunc(next, func(c *cert.Certified) bool { return !sameChange(c, next[0]) }) {
+			return fmt.Errorf("%w: two changes to roster %d have certificates. Retired keys have signed one of them. Ask the other parties "+
+				"for the true change, and leave out the certificate of the other, or the survey that has it", ErrTwoChains, next[0].Record.Version)
+		}
+		if err := v.Follow(slices.MinFunc(next, compareEncodings)); err != nil {
+			return err
 		}
 	}
+}
+
+// isNextChange reports whether a certificate proves an ordinary change to v's newest roster.
+func isNextChange(v *cert.Verifier, c *cert.Certified) bool {
+	return c.Rescue == nil && len(c.Later) == 0 && c.Record.Verify(v.ID(), v.Roster().Record) == nil && v.Certified(c) == nil
 }
 
 func nameOf(dir disk.FS) string {

@@ -124,6 +124,15 @@ func (s *scene) plan() (*rescue.Plan, error) {
 	return rescue.NewPlan(s.v, s.Sources)
 }
 
+func carries(p *rescue.Plan, r *record.Record) bool {
+	return slices.ContainsFunc(p.Carried[0], func(carried *record.Record) bool { return carried.Digest() == r.Digest() })
+}
+
+// lists reports whether a plan tells its signers of r's slot.
+func lists(p *rescue.Plan, r *record.Record) bool {
+	return slices.ContainsFunc(p.Accounts[0].GivenUp, func(l rescue.Loss) bool { return l.Name == r.Name && l.Version == r.Version })
+}
+
 func TestWhatIsCarriedOver(t *testing.T) {
 	for _, test := range []struct {
 		name             string

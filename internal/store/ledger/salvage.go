@@ -10,16 +10,10 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A Span is where a page lies in the file, which is the same in every copy.
-type Span struct {
-	From, To int64
-	Sought   bool // the lengths of the pages before it did not lead there
-}
-
 // Salvage gives visit the sound pages that another copy of the ledger has beyond this one's checkpoint. Nothing shows that any checkpoint
 // holds them. Damage may have spoiled the lengths that lead from page to page, so it then tries each byte in turn. What it finds there may
 // be a record's data, which its owner has made to look like a page.
-func (l *Ledger) Salvage(other disk.FS, visit func(Span, []*record.Record)) error {
+func (l *Ledger) Salvage(other disk.FS, visit func([]*record.Record)) error {
 	file, err := other.Open(logFile)
 	if err != nil {
 		return err
@@ -27,7 +21,7 @@ func (l *Ledger) Salvage(other disk.FS, visit func(Span, []*record.Record)) erro
 	defer file.Close()
 	from := min(position(l.log.start(l.indexed), l.indexed)-headerSize, file.Size())
 	ahead := bufio.NewReaderSize(disk.Salvage(file, from, file.Size()), 4*MaxPage)
-	for sought := false; ; {
+	for {
 		header, err := ahead.Peek(headerSize)
 		if err != nil {
 			return unlessEOF(err)
@@ -40,14 +34,11 @@ func (l *Ledger) Salvage(other disk.FS, visit func(Span, []*record.Record)) erro
 		step := 1
 		if records := soundRecords(record.Digest(whole[4:]), whole[headerSize:]); len(records) > 0 {
 			step = len(whole)
-			visit(Span{from, from + int64(step), sought}, records)
-		} else {
-			sought = true
+			visit(records)
 		}
 		if _, err := ahead.Discard(step); err != nil {
 			return err
 		}
-		from += int64(step)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/internal/lab/faultfs"
-	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 	"github.com/ark-registry/ark/record"
 )
@@ -26,7 +25,7 @@ func TestOneBadByteCostsTheSalvageOfOnePageAtMost(t *testing.T) {
 		damaged := whole.Clone()
 		damaged.Flip(pagesFile, int64(at))
 		var salvaged []record.Digest
-		g.Must(base.Salvage(damaged, func(_ ledger.Span, page []*record.Record) { salvaged = append(salvaged, page[0].Digest()) }))
+		g.Must(base.Salvage(damaged, func(page []*record.Record) { salvaged = append(salvaged, page[0].Digest()) }))
 		var sound []record.Digest
 		for i, r := range later {
 			if at < ends[i] || at >= ends[i+1] {
