@@ -8,6 +8,8 @@
 
 **The fix.** A pulse may end before `outset`, and a frame's new field comes after the old one.
 
+The first fix also left out an outset of zero when it wrote a pulse. A field that a later release adds was then read as a short outset, and `TestARollingUpgradeUnderLoad` failed. It is now always written.
+
 **The tests.** `TestAPulseOfABuildThatNamesNoOutsetIsRead` in wire, and `TestAFrameIsReadWithEachEndingThatABuildHasWritten` in the signer.
 
 **The cost.** A peer of the earlier build never counts as gathered, so a change of roster must wait until the upgrade is over.

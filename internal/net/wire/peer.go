@@ -86,7 +86,7 @@ func (m *Pulse) Code(c *codec.Codec) {
 	}
 	codec.Pointers(c, &m.Headers, 2)
 	codec.Optional(&m.Rejoin, c)
-	if c.Reading() && c.More() || !m.Outset.IsZero() {
+	if !c.Reading() || c.More() { // An earlier build's pulse ends here. This one's must not, or a later field would be taken for this.
 		m.Outset.Code(c)
 	}
 }
