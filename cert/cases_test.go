@@ -746,7 +746,7 @@ func (w *world) evidenceVectors() (vectors []vector) {
 	add := func(name, verdict string, entries bool, a, b Signed) {
 		vec := vector{Type: "evidence", Name: name, Verdict: verdict, Follow: 1, Bytes: encode(&Evidence{a, b, entries})}
 		if verdict == ok {
-			vec.Value = uint64(a.Header.Seat)
+			vec.Value, vec.Follow = uint64(a.Header.Seat), 0
 		}
 		vectors = append(vectors, vec)
 	}

@@ -49,7 +49,7 @@ func (e *Evidence) String() string {
 
 // ErrEvidenceRetired means that all is in order with some evidence, but that retired keys could have made or provoked it. It
 // matches ErrRetired.
-var ErrEvidenceRetired = fmt.Errorf("%w, or under a roster that has lost too many keys", ErrRetired)
+var ErrEvidenceRetired = fmt.Errorf("%w, or under a roster that has since lost a key", ErrRetired)
 
 // Evidence checks that e proves a lie by an operator that is still seated.
 func (v *Verifier) Evidence(e *Evidence) error {
@@ -72,28 +72,19 @@ func (v *Verifier) Evidence(e *Evidence) error {
 	if !clash || a.Seat != b.Seat || a.Roster != b.Roster || a.Shard != b.Shard || a.Epoch != b.Epoch {
 		return fmt.Errorf("%w: an honest operator could have signed both", ErrInvalid)
 	}
-	if v.Unseated(a) || v.couldMislead(a.Roster) {
+	if v.hasLostAKey(a.Roster) {
 		return ErrEvidenceRetired
 	}
 	return nil
 }
 
-// couldMislead reports whether retired keys could lead an honest operator, that has lost its disk and knows no later roster, back
-// into an epoch of this one, and so have it contradict itself. An epoch is opened by a checkpoint under its own roster or, unless
-// a rescue came between, under the one before. Four retired keys of either are enough: with the liars they lack one vote, and the
-// operator gives them that itself, once the keys of an earlier roster have deceived it.
-func (v *Verifier) couldMislead(version uint64) bool {
-	known := (*v.chain.Load())[version-1]
-	return v.outworn(version) || version > 1 && known.rescued != version && v.outworn(version-1)
-}
-
-// outworn reports whether so many keys of a roster have left that they make a quorum with the liars and the accused.
-func (v *Verifier) outworn(version uint64) bool {
-	left := 0
+// hasLostAKey reports whether any key of a roster has left its seat. With the liars, one such key can show operators that have been cut off
+// two logs of one epoch. They then endorse what each log decides, and so contradict themselves.
+func (v *Verifier) hasLostAKey(version uint64) bool {
 	for seat := range int(v.Size()) {
 		if v.Unseated(&Header{Roster: version, Seat: seat}) {
-			left++
+			return true
 		}
 	}
-	return left+v.Size().Liars()+1 >= v.Size().Quorum()
+	return false
 }

@@ -49,6 +49,16 @@ var excuses = map[string][]string{
 		"cert.Verifier.Recall: …",
 		"cert.NewReader: …",
 	},
+	"it is about what a Verifier remembers of handovers, or what a server keeps, and not about a verdict: see handover_test.go": {
+		"cert.Verifier.NoteTakenUp: never watch != nil",
+		"cert.handovers.raise: always h.takenUp == nil",
+		"cert.handovers.raise: drop …",
+		"cert.Verifier.Outlived: drop k.Certificate == nil",
+		"cert.Verifier.Outlived: drop !v.HasRetiredSigner(k.Certificate)",
+		"cert.Verifier.Credible: …",
+		"cert.Verifier.seatedSigners: never …",
+		"cert.Verifier.Retired: drop v.Rescued(h)",
+	},
 	"it judges a roster that has yet to be certified, which no reader sees: see roster/slips_test.go": {
 		"roster.Roster.Admit: …",
 		"roster.Rules.checkAfter: …",

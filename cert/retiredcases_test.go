@@ -89,12 +89,13 @@ func (w *world) hearsayVectors() (vectors vectorList) {
 
 // staleVectors are of answers whose checkpoint is signed by seats 0 to 8 of the first roster. Each change retires the next of those.
 func (w *world) staleVectors() (vectors vectorList) {
-	add := func(name, verdict string, follow int, edit func(*Answer)) {
+	add := func(name, verdict string, follow int, edit func(*Answer)) *vector {
 		ask, a := w.lookup(claimed, uint64(follow+1))
 		a.Checkpoint = w.checkpoint(5, w.names, 1)
 		edit(a)
 		vec := vectors.add("answer", name, verdict, 0, a)
 		vec.Follow, vec.Ask = follow, encode(ask)
+		return vec
 	}
 	stale := func(edit func(*Answer)) func(*Answer) {
 		return func(a *Answer) { a.Statements = nil; edit(a) }
@@ -102,7 +103,16 @@ func (w *world) staleVectors() (vectors vectorList) {
 	asItIs := func(*Answer) {}
 	add("statements, and one retired signer of the checkpoint", retired, 1, asItIs)
 	add("no statements, and one retired signer of the checkpoint", notFresh, 1, stale(asItIs))
-	add("no statements, and five signers that are still seated", notFresh, 4, stale(asItIs))
+	add("no statements, one retired signer, and a change that was handed over", retired, 1, stale(asItIs)).Handed = true
+	add("no statements, one retired signer, and a checkpoint of the new roster before", retired, 1, stale(asItIs)).Previous = encode(w.checkpoint(2, w.names, 2))
+	add("no statements, no retired signer, and a checkpoint of the new roster before", notFresh, 1, stale(func(a *Answer) {
+		for i := range a.Checkpoint.Certificate.Members {
+			a.Checkpoint.Certificate.Members[i] = w.say(1, i+1, a.Checkpoint.Entry()).Member
+		}
+	})).Previous = encode(w.checkpoint(2, w.names, 2))
+	add("no statements, and a retired signer under the last roster but two", retired, 2, stale(asItIs))
+	add("no statements, and a retired signer under the last roster but one", notFresh, 2, stale(func(a *Answer) { a.Checkpoint = w.checkpoint(5, w.names, 2) }))
+	add("no statements, and five signers that are still seated", retired, 4, stale(asItIs))
 	add("no statements, and four signers that are still seated", retired, 5, stale(asItIs))
 	add("no statements, a retired signer, and a bad signature", invalid, 1, stale(func(a *Answer) { a.Checkpoint.Certificate.Members[8].Header.Signature[0]++ }))
 	add("no statements, a retired signer, and another record", invalid, 1, stale(func(a *Answer) { a.Items[0].Record = w.chain[0] }))
@@ -121,10 +131,10 @@ func (w *world) framingVectors() (vectors vectorList) {
 	against := func(version uint64) *Evidence {
 		return &Evidence{A: w.say(version, 12, EarlyEntry(w.chain[1])), B: w.say(version, 12, EarlyEntry(w.chain[2]))}
 	}
-	vectors.add("evidence", "under a roster that has lost three keys", ok, 12, against(1)).Follow = 3
+	vectors.add("evidence", "under a roster that has lost one key", retired, 0, against(1)).Follow = 1
 	vectors.add("evidence", "under a roster that has lost four keys", retired, 0, against(1)).Follow = 4
 	vectors.add("evidence", "under the roster after one that has lost four keys", retired, 0, against(3)).Follow = 5
-	vectors.add("evidence", "under the roster after one that has lost three keys", ok, 12, against(4)).Follow = 5
+	vectors.add("evidence", "under the roster after one that has lost one key", ok, 12, against(2)).Follow = 1
 
 	file := func(name, verdict string, value uint64, changes int, f File) {
 		f.Changes = slices.Concat(w.changes[:changes], f.Changes)

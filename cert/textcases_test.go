@@ -193,6 +193,7 @@ func (w *world) fileVectors() (vectors []vector) {
 	one, change := certified(claim), text(File{Changes: w.changes[:1]})
 	lie := &Evidence{w.say(1, 4, EarlyEntry(w.chain[1])), w.say(1, 4, EarlyEntry(theft)), true}
 	evidence := text(File{Evidence: []*Evidence{lie}})
+	laterEvidence := text(File{Evidence: []*Evidence{{w.say(2, 4, EarlyEntry(w.chain[1])), w.say(2, 4, EarlyEntry(theft)), true}}})
 	linked := w.certified(theft, 1)
 	linked.Record, linked.Later = claim, []*record.Record{theft}
 	other := w.claim(elsewhere, "bob")
@@ -203,10 +204,10 @@ func (w *world) fileVectors() (vectors []vector) {
 	add("no blocks", ok, "\n")
 	add("a certificate", ok, one)
 	add("evidence", ok, evidence)
-	add("a change, a certificate under it, and evidence", ok, change+of(w.certified(claim, 2))+evidence)
+	add("a change, a certificate under it, and evidence", ok, change+of(w.certified(claim, 2))+laterEvidence)
 	add("line ends of CR LF, and space around", ok, "\r\n"+strings.ReplaceAll(evidence, "\n", "\r\n")+" ")
 	add("two versions, the newer first", ok, certified(w.chain[1], claim))
-	add("one change, twice", ok, change+change+evidence)
+	add("one change, twice", ok, change+change+laterEvidence)
 	add("one record, twice", ok, one+one)
 	add("an imported claim", ok, of(byPath(w.imported, 0, w.start)))
 	add("checkpoints of one number, in two shards", ok, of(byPath(w.chain[1], 5, w.names), otherShard))

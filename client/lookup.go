@@ -168,6 +168,10 @@ func (c *Client) lookupStale(ctx context.Context, name string) (*Result, error) 
 			return nil, unavailable(err)
 		}
 	}
+	// One server's answer may have shown that the handover is over, after another's was taken.
+	if results = slices.DeleteFunc(results, func(r *Result) bool { return c.verifier.Outlived(r.answer.Checkpoint) }); len(results) == 0 {
+		return nil, unavailable(cert.ErrRetired)
+	}
 	return slices.MaxFunc(results, func(a, b *Result) int {
 		return cmp.Or(cmp.Compare(a.item.Version(), b.item.Version()), cmp.Compare(a.answer.Checkpoint.Number, b.answer.Checkpoint.Number))
 	}), nil

@@ -102,6 +102,9 @@ The worst come first in each part. Those that are still open are among the READM
 
 | | |
 |---|---|
+| [second-end-on-a-bad-page](bug-second-end-on-a-bad-page.md) | One retired key and one rotten page gave a name two certificates |
+| [laggards-ledger](bug-laggards-ledger.md) | Five seated signers passed for proof that a checkpoint is true |
+| [two-logs](bug-two-logs.md) | One retired key had four honest operators contradict themselves, and give up their memory |
 | [revived-mark](bug-revived-mark.md) | Four liars could get two certificates for one slot |
 | [old-disks](bug-old-disks.md) | An old disk voted and answered before it had caught up |
 | [five-old-disks](bug-five-old-disks.md) | Five restored disks forked the registry |

@@ -189,6 +189,17 @@ It attacked the cure of [misled-laggards](bug-misled-laggards.md) at d55e238, in
 
 With its own trial cures, 2,000 random runs of both sides of a partition, among 4 or 7 seats, broke nothing. They had second ends, rivals, two changes in a row and forged snapshots. By reading, it found no way to make the wait at a handover endless, outside [two-ends](bug-two-ends.md).
 
+## The ninth, on laggards
+
+It attacked 4d8fb00, in the simulator. All that gave has one root: four honest operators that have been cut off will sign whatever one retired key and the liars lead them to.
+
+| What gave | |
+|---|---|
+| An operator with one rotten page took a second end for the true one, and a name got two certificates | [second-end-on-a-bad-page](bug-second-end-on-a-bad-page.md) |
+| A stale lookup showed a thief, and audits and zone primaries stopped | [laggards-ledger](bug-laggards-ledger.md) |
+| A rescue carried a thief's claim over, and did not list it | [laggards-in-a-rescue](bug-laggards-in-a-rescue.md) |
+| The four were convicted, and gave up their memory | [two-logs](bug-two-logs.md) |
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.

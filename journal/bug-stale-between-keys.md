@@ -17,4 +17,6 @@ A server shows its checkpoint's record in place of a newer one whose own certifi
 
 **A second reader** traced such an answer into saved lookups, certificates, renewals and the page, and compared the three verifiers, by reading. It passes for fresh in none. A gateway that has only such an answer can reply to a repeated update with its retired certificate: the record is the true one, but the caller's verifier refuses the proof.
 
+**That fix had a bug.** The honest signer may have been misled, so the exception now [lasts only as long as the handover](bug-laggards-ledger.md).
+
 **What is left.** If the outage comes before the old key's epoch has ended, the writes since the last checkpoint cannot be read until it is over.

@@ -1071,3 +1071,13 @@ These came with [random-plan](bug-random-plan.md).
 |---|---|
 | `TestAPageInAStrangersDataIsNoRivalOfASavedClaim` is now `TestAPageInAStrangersDataTakesNoSavedName`. It demanded that the saved claim be carried over. It now demands that the rival is not, that the slot is listed, and that the owner's certificate saves the claim | |
 | `TestALiarsPageThatCoversATrueOneDoesNotOutrankIt` also damages the honest copy, and demands that the slot is listed | |
+
+### With the cures of the ninth attack
+
+| Change | Verdict |
+|---|---|
+| Vectors of evidence that must pass follow no change of key after their roster, or are under the new one. Those for three and four lost keys are now for one | |
+| The vector "no statements, and five signers that are still seated" is now *retired*, and five vectors are new. The count of five is checked by `TestACheckpointIsCredibleWhileFiveSignersAreSeated` | |
+| The lists of mutants that no vector need notice, in Go and JavaScript, have entries for what is remembered of handovers | |
+| `TestEveryFieldTravels` cuts a pulse's outset off, where it used to zero it | |
+| The mutation "believing a retired signer after losing its memory" has another pattern | |

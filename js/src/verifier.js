@@ -88,6 +88,11 @@ export class Verifier {
   #disputed = []; // the start of the other branch, once a fork has stopped it
   #good = new Set();
 
+  /** By shard, the newest roster under which it has been shown a checkpoint. Keep it between runs, and give it to noteTakenUp. */
+  takenUp = [];
+  /** Is called when a checkpoint has changed takenUp. */
+  onTakenUp = () => {};
+
   /**
    * genesisText is the text of the genesis file, and rostersText that of any file of changes to the roster that came with it. They
    * are all that is taken on trust.
@@ -138,6 +143,13 @@ export class Verifier {
       if (!known) this.#extend(bytes);
       else if (!matches(change, known)) this.#weigh(known.version, changes.slice(i, i + 2));
     });
+  }
+
+  /** Takes the version of a roster that a shard is known to have taken up, and reports whether that is news. */
+  noteTakenUp(shard, version) {
+    const news = version > (this.takenUp[shard] ?? 1);
+    if (news) this.takenUp[shard] = version;
+    return news;
   }
 
   /** Follows what an earlier Verifier had heard, as far as that agrees with the changes that this one was handed. */
@@ -228,8 +240,8 @@ export class Verifier {
     const nameHash = ask.names[item.position];
 
     need(shardOf(nameHash, this.shards) === checkpoint.shard, 'the name is in another shard');
-    // In an outage that follows a change of key, the old key has signed every checkpoint. One of five seated signers is honest.
-    passed('checkpoint', this.#checkpoint(checkpoint, statements.length > 0 ? this.quorum : this.liars + 1));
+    // In an outage that follows a change of key, the old key has signed every checkpoint.
+    passed('checkpoint', this.#checkpoint(checkpoint, statements.length > 0 ? Infinity : this.#oldestInForce(checkpoint.shard)));
 
     for (const statement of statements) this.#statement(statement, ask, answer);
     passed('statements', statements);
@@ -263,10 +275,8 @@ export class Verifier {
       ? x.kind === y.kind && x.nameHash === y.nameHash && x.number === y.number && x.round === y.round && x.digest !== y.digest
       : a.number === b.number && hex(a.raw) !== hex(b.raw);
     need(oneVoice && clash, 'an honest operator could have signed both');
-    need(this.#isSeated(a), 'signed by a key that has left the roster', 'retired');
-    // Retired keys can lead an operator that has lost its disk into an epoch of their own roster, or of the next unless that is a rescue.
-    const opening = this.#rosters[a.roster - 1].rescue ? [a.roster] : [a.roster, Math.max(a.roster - 1, 1)];
-    need(!opening.some((version) => this.#isOutworn(version)), 'signed under a roster that has lost too many keys', 'retired');
+    // One retired key can show an operator that has been cut off two logs of one epoch.
+    need(this.roster.operators.every((_, seat) => this.#isSeated({ roster: a.roster, seat })), 'signed under a roster that has since lost a key', 'retired');
     return {
       seat: a.seat,
       operator: this.#signer(a),
@@ -381,9 +391,9 @@ export class Verifier {
     return this.#signer(signed).key === this.roster.operators[signed.seat].key;
   }
 
-  // Reports whether so many keys of a roster have left that they make a quorum with the liars and the accused, who may have been deceived.
-  #isOutworn(roster) {
-    return this.roster.operators.filter((_, seat) => !this.#isSeated({ roster, seat })).length + this.liars + 1 >= this.quorum;
+  // The oldest roster under which a shard may still be. A change is certified only once every shard has taken up the one before.
+  #oldestInForce(shard) {
+    return Math.max(this.#handed, this.roster.version - 1, this.takenUp[shard] ?? 0);
   }
 
   #signer({ roster, seat }) {
@@ -409,7 +419,8 @@ export class Verifier {
     this.#quorum(quorum, shard);
   }
 
-  #quorum(quorum, shard, seated = this.quorum) {
+  // Retired signers pass under the rosters from lenientFrom on.
+  #quorum(quorum, shard, lenientFrom = Infinity) {
     need(quorum.members.length === this.quorum, `a certificate needs ${this.quorum} operators, and this has ${quorum.members.length}`);
     const headers = quorum.members.map((member) => {
       need(member.header.shard === shard && holds(member, quorum.entry), `operator ${member.header.seat} did not say that, in this shard`);
@@ -423,10 +434,10 @@ export class Verifier {
     this.#standing(headers[0].roster);
     // A rescue may have given up changes, and taken the version of one. But all their epochs are below the restart.
     need(headers[0].epoch >= (this.rescues.at(-1)?.restarts[shard].checkpoint.number ?? 0), 'signed before the registry was rescued', 'rescued');
-    need(headers.filter((h) => this.#isSeated(h)).length >= seated, 'signed by a key that has left the roster', 'retired');
+    need(headers[0].roster >= lenientFrom || headers.every((h) => this.#isSeated(h)), 'signed by a key that has left the roster', 'retired');
   }
 
-  #checkpoint(k, seated) {
+  #checkpoint(k, lenientFrom) {
     need(k.shard < this.shards, `there is no shard ${k.shard}`);
     if (k.number > 0 && !k.certificate) {
       need(!this.forked, FORKED, 'forked');
@@ -435,7 +446,8 @@ export class Verifier {
       this.#standing(rescue.version);
     } else if (k.number > 0) {
       need(isEntry(k.certificate.entry, layout.CHECKPOINT, k.number, k.digest), 'the certificate is for something else');
-      this.#quorum(k.certificate, k.shard, seated);
+      this.#quorum(k.certificate, k.shard, lenientFrom);
+      if (this.noteTakenUp(k.shard, k.certificate.members[0].header.roster)) this.onTakenUp();
     } else {
       const expected = this.imported.length > 0 ? k.digest === this.imported[k.shard] : k.raw.subarray(1).every((byte) => byte === 0);
       need(expected && !k.certificate, 'checkpoint 0 is not the one in the genesis file');

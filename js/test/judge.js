@@ -16,7 +16,9 @@ export function newJudge({ decode, encodeFile, need, parseRecord, ProofError, un
     return verifier;
   }
 
-  // Vectors that cannot move a verifier on share one, to spare the checks of signatures.
+  const handedOver = ({ follow = 0 }) => new Verifier(JSON.stringify(published.genesis), encodeFile({ changes: published.changes.slice(0, follow).map(unhex) }));
+
+  // Vectors that cannot move a verifier on to another roster share one, to spare the checks of signatures.
   const verifiers = [];
   const shared = (vector) => (vector.genesis ? following(vector) : (verifiers[vector.follow ?? 0] ??= following(vector)));
 
@@ -36,9 +38,9 @@ export function newJudge({ decode, encodeFile, need, parseRecord, ProofError, un
       verifier.follow(bytes);
       return verifier.roster.version;
     },
-    hearsay(bytes, { follow = 0 }) {
+    hearsay(bytes, vector) {
       const { lists, then } = decode(bytes, (r) => ({ lists: r.list(16, () => r.list(4096, () => r.bytes(2 ** 20))), then: r.bytes(2 ** 20) }));
-      const verifier = new Verifier(JSON.stringify(published.genesis), encodeFile({ changes: published.changes.slice(0, follow).map(unhex) }));
+      const verifier = handedOver(vector);
       for (const changes of lists) {
         try {
           verifier.follow(...changes);
@@ -49,7 +51,12 @@ export function newJudge({ decode, encodeFile, need, parseRecord, ProofError, un
       verifier.certified(then);
       return verifier.roster.version;
     },
-    answer: (bytes, vector) => shared(vector).answer(unhex(vector.ask), bytes).record?.version,
+    answer(bytes, vector) {
+      const verifier = vector.handed ? handedOver(vector) : shared(vector);
+      verifier.takenUp = [];
+      if (vector.previous) verifier.checkpoint(unhex(vector.previous));
+      return verifier.answer(unhex(vector.ask), bytes).record?.version;
+    },
     history(bytes, vector) {
       const records = decode(bytes, (r) => r.list(2 ** 20, () => parseRecord(r.bytes(65536))));
       shared(vector).history(records);

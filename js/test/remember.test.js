@@ -57,6 +57,18 @@ test('a mirror cannot take the page back to an older roster, through a tab that 
   assert.equal(await remembered(), 7);
 });
 
+test('the end of a handover that one tab has seen is known to the others', async () => {
+  storage.clear();
+  const { ask, bytes, previous } = published.vectors.find(({ name }) => name === 'no statements, one retired signer, and a checkpoint of the new roster before');
+  const [informed, other] = [await openRegistry(), await openRegistry()];
+  for (const tab of [informed, other]) tab.follow(changes.slice(0, 1));
+  const stale = () => other.verifier.answer(unhex(ask), unhex(bytes));
+  assert.throws(stale, { verdict: 'not-fresh' });
+  informed.verifier.checkpoint(unhex(previous));
+  other.rememberTakenUp();
+  assert.throws(stale, { verdict: 'retired' });
+});
+
 test('a tab that is held up as it stores a roster erases nothing that another has stored meanwhile', async () => {
   storage.clear();
   const [heldUp, other] = [await openRegistry(), await openRegistry()];

@@ -10,7 +10,14 @@ import { buildMutants, live } from './mutate.js';
 // The mutants that no vector can notice, and why. An entry covers every mutant whose name starts with it.
 const EXCUSES = {
   'it is no part of checking what was received': ['record.js canonical:', 'verifier.js answer: skip passed(', 'verifier.js evidence: never x'],
-  'it is about what a verifier keeps, and not about a verdict: see remember.test.js': ['verifier.js recall:', 'verifier.js follow: drop !this.forked'],
+  'it is about what a verifier keeps, and not about a verdict: see remember.test.js': [
+    'verifier.js recall:',
+    'verifier.js follow: drop !this.forked',
+    'verifier.js noteTakenUp: always news',
+    'verifier.js checkpoint: never this.noteTakenUp(',
+    'verifier.js checkpoint: always this.noteTakenUp(',
+    'verifier.js checkpoint: skip this.onTakenUp()',
+  ],
   'it changes the work done, and never the verdict': [
     'verifier.js signature: drop this.#good.has(id)',
     'verifier.js signature: never this.#good.size',

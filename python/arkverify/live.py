@@ -98,7 +98,10 @@ def look_up_stale(registry, name, patience=5):
         with suppress(Rejected, OSError):
             answers.append(request_answer(registry, address, name, patience, PEEK, name_hash(name)))
     registry.check_not_forked()
-    # They are judged only now, by the rosters that all the servers together have shown.
+    # They are judged only now, by the rosters and checkpoints that all the servers together have shown.
+    for answer in answers:
+        with suppress(Rejected):
+            registry.check_checkpoint(answer.checkpoint, answer.checkpoint.shard)
     for answer in answers:
         with suppress(Rejected):
             records.append(registry.check_authentic(ask_for(name, bytes(16)), answer))

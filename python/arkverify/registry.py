@@ -1,7 +1,8 @@
 """What a reader trusts, and every check that rests on it (sections 2 to 7)."""
 
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
+from math import inf
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
@@ -97,6 +98,7 @@ class Registry:
     rosters: list
     handed: int = 1  # The rosters up to this version are taken on trust.
     forked: bool = False
+    taken_up: dict = field(default_factory=dict)  # By shard, the newest roster under which it has been shown a checkpoint.
 
     @property
     def newest(self):
@@ -109,6 +111,10 @@ class Registry:
 
     def rescues_after(self, version):
         return [roster.rescue for roster in self.rosters[version:] if roster.rescue]
+
+    def oldest_in_force(self, shard):
+        """Returns the oldest roster under which a shard may still be. A change is certified only once every shard has taken up the one before."""
+        return max(self.handed, len(self.rosters) - 1, self.taken_up.get(shard, 0))
 
     def shard_of(self, name):
         return int.from_bytes(name[-4:], "big") % self.newest.shards
@@ -202,7 +208,8 @@ class Registry:
                 f"seat {signed.seat}'s signature is bad")
         return keys[signed.seat]
 
-    def check_quorum(self, quorum, shard, may_have_left=0):
+    def check_quorum(self, quorum, shard, lenient_from=inf):
+        """Retired signers pass under the rosters from lenient_from on."""
         headers = [member.header for member in quorum.members]
         require(len(headers) == self.newest.quorum and ascends([header.seat for header in headers]), "the members are not a quorum in order")
         require(all((header.shard, header.roster, header.epoch) == (shard, headers[0].roster, headers[0].epoch) for header in headers),
@@ -214,8 +221,8 @@ class Registry:
         # A rescue may have given up changes, and taken the version of one. But all their epochs are below the restart.
         for rescue in self.rescues_after(0)[-1:]:
             require(headers[0].epoch >= rescue.restarts[shard].checkpoint.number, "a certificate is under a change that a rescue gave up", "rescued")
-        left = sum(key != self.newest.keys[header.seat] for key, header in zip(keys, headers))
-        require(left <= may_have_left, "a member's key has left the roster", "retired")
+        seated = all(key == self.newest.keys[header.seat] for key, header in zip(keys, headers))
+        require(seated or headers[0].roster >= lenient_from, "a member's key has left the roster", "retired")
 
     def check_certificate(self, quorum, record):
         require(endorses(quorum, record), "a certificate is for something else")
@@ -223,7 +230,7 @@ class Registry:
 
     # Section 5.
 
-    def check_checkpoint(self, checkpoint, shard, may_have_left=0):
+    def check_checkpoint(self, checkpoint, shard, lenient_from=inf):
         require(checkpoint.shard == shard < self.newest.shards, "a checkpoint is of another shard")
         if checkpoint.number == 0:
             is_first = checkpoint.digest == self.imported[shard] if self.imported else not any(checkpoint.bytes[1:])
@@ -231,7 +238,8 @@ class Registry:
         elif checkpoint.certificate:
             endorsement = Entry(CHECKPOINT, b"", checkpoint.number, 0, checkpoint.digest)
             require(checkpoint.certificate.entry == endorsement, "a certificate is for something else")
-            self.check_quorum(checkpoint.certificate, shard, may_have_left)
+            self.check_quorum(checkpoint.certificate, shard, lenient_from)
+            self.taken_up[shard] = max(self.taken_up.get(shard, 0), checkpoint.certificate.members[0].header.roster)
         else:
             self.check_not_forked()
             restarts = [rescue.restarts[shard].checkpoint.bytes for rescue in self.rescues_after(0)]
@@ -256,8 +264,8 @@ class Registry:
         """Checks an answer with one item, but not that it is fresh. Returns the record, or None if the name was absent."""
         require(len(answer.items) == 1, "expected one item")
         checkpoint, statements, item = answer.checkpoint, answer.statements, answer.items[0]
-        # In an outage that follows a change of key, the old key has signed every checkpoint. One of five seated signers is honest.
-        self.check_checkpoint(checkpoint, checkpoint.shard, 0 if statements else self.newest.quorum - self.newest.liars - 1)
+        # In an outage that follows a change of key, the old key has signed every checkpoint.
+        self.check_checkpoint(checkpoint, checkpoint.shard, inf if statements else self.oldest_in_force(checkpoint.shard))
         for statement in statements:
             require((statement.shard, statement.roster) == (checkpoint.shard, statements[0].roster), "a statement is of another shard or roster")
             require(list_root(put_short_ask(ask), answer.index, statement.asks, answer.path) == statement.question, "a statement answers another ask")
@@ -303,11 +311,6 @@ class Registry:
             require(x != y and x._replace(digest=y.digest) == y, "the entries do not conflict")
         else:
             require(a.number == b.number and (a.count, a.root) != (b.count, b.root), "the headers do not conflict")
-        its_roster = self.roster(a.roster)
-        require(its_roster.keys[a.seat] == self.newest.keys[a.seat], "the key has left the roster", "retired")
-        # Retired keys can lead an operator that has lost its disk into an epoch of their own roster, or of the next unless that is a rescue.
-        for roster in [its_roster] if its_roster.rescue else self.rosters[max(a.roster - 2, 0):a.roster]:
-            left = sum(then != now for then, now in zip(roster.keys, self.newest.keys))
-            # The accused counts too, since the keys of an earlier roster may have deceived it.
-            require(left + roster.liars + 1 < roster.quorum, "the roster has lost too many keys", "retired")
+        # One retired key can show an operator that has been cut off two logs of one epoch.
+        require(self.roster(a.roster).keys == self.newest.keys, "the roster has since lost a key", "retired")
         return a.seat

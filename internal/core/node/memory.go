@@ -72,9 +72,13 @@ func (n *Node) hearOwnHeader(h *cert.Header) {
 	}
 }
 
-// hearOwnCase takes verified evidence. An honest operator contradicts itself only by forgetting, so a case against it in its
-// present epoch shows that it has. One from an earlier epoch must not count, or liars could use it again and again.
+// hearOwnCase takes verified evidence. A case against the operator in its present epoch shows that it has forgotten something, unless it
+// remembers both batches: a retired key has then shown it two logs. One from an earlier epoch must not count, or liars could use it again
+// and again.
 func (n *Node) hearOwnCase(e *cert.Evidence) {
+	if e.Entries && !n.signer.Forgot(e.A.Header) && !n.signer.Forgot(e.B.Header) {
+		return
+	}
 	if h := e.A.Header; n.isOwn(h) && h.Roster == n.signer.Roster && h.Epoch == n.signer.Epoch && !n.heedless() {
 		n.loseMemory("there is evidence that this operator has contradicted itself in this epoch")
 	}

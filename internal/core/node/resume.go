@@ -7,6 +7,7 @@ import (
 	"github.com/ark-registry/ark/internal/core/fold"
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
 
@@ -287,6 +288,9 @@ func (n *Node) join() {
 			n.frames = nil
 		}
 		n.signer.Enter(e.Roster, e.Number)
+		if n.signer.Outset = (record.Digest{}); n.handsOver() {
+			n.signer.Outset = n.snapshot.Checkpoint.Digest()
+		}
 		if n.gathering = !n.peersHaveGathered(); n.gathering {
 			n.roster.Store(current)
 			return

@@ -36,12 +36,22 @@ type rosters struct {
 type handover struct {
 	roster, number uint64
 	state          record.Digest
+	digest         record.Digest // zero until it is signed. The state says nothing of the names, so two ends can have the same.
 }
 
 // noteHandover takes a frame that is durable.
 func (n *Node) noteHandover(f *signer.Frame) {
-	if f.Snapshot != nil && !f.Lost && fold.RosterOf(f.Snapshot) == f.Roster+1 {
-		n.handover = handover{f.Roster, fold.NumberOf(f.Snapshot), fold.Hash(f.Snapshot)}
+	h := &n.handover
+	if f.Snapshot != nil && !f.Lost && fold.RosterOf(f.Snapshot) == f.Roster+1 && fold.Hash(f.Snapshot) != h.state {
+		*h = handover{roster: f.Roster, number: fold.NumberOf(f.Snapshot), state: fold.Hash(f.Snapshot)}
+	}
+	if f.Batch == nil || f.Roster != h.roster {
+		return
+	}
+	for _, e := range f.Batch.Entries {
+		if e.Kind == cert.KindCheckpoint && e.Number == h.number {
+			h.digest = e.Digest
+		}
 	}
 }
 
@@ -49,7 +59,15 @@ func (n *Node) noteHandover(f *signer.Frame) {
 // The outgoing key and the liars can make one, with four operators that have been cut off.
 func (n *Node) contradictsHandover(k *cert.CertifiedCheckpoint) bool {
 	h := n.handover
-	return !n.signer.Lost && n.signer.Roster == h.roster && signedUnder(k) == h.roster && k.Number >= h.number && k.Fold != h.state
+	return !n.signer.Lost && n.signer.Roster == h.roster && signedUnder(k) == h.roster && k.Number >= h.number &&
+		(k.Fold != h.state || !h.digest.IsZero() && k.Digest() != h.digest)
+}
+
+// mayBeASecondEnd reports whether a checkpoint is of a roster that the operator has left, and nothing shows it to be the true last one. The
+// numbers do not, since a second end can have that of any epoch, and the operator's ledger may be damaged or gone.
+func (n *Node) mayBeASecondEnd(k *cert.CertifiedCheckpoint) bool {
+	followed := n.newest != nil && signedUnder(n.newest) > signedUnder(k) && n.newest.Prev == k.Digest()
+	return signedUnder(k) < n.signer.Roster && k.Digest() != n.signer.Outset && !followed
 }
 
 // handsOver reports whether the operator's state is where a roster takes over, so that only the one before vouches for it.
@@ -123,9 +141,8 @@ func (n *Node) believes(k *cert.CertifiedCheckpoint) bool {
 	if k.Certificate == nil {
 		return !n.outdatedCheckpoint(k)
 	}
-	retired := func(m cert.Member) bool { return n.world.Verifier.Retired(m.Header) }
 	return n.inReach(k) && !n.outdatedCheckpoint(k) && !n.void(k) && !n.superseded(k) && !n.contradictsHandover(k) &&
-		!(n.signer.Lost && slices.ContainsFunc(k.Certificate.Members, retired))
+		!((n.signer.Lost || n.mayBeASecondEnd(k)) && n.world.Verifier.HasRetiredSigner(k.Certificate))
 }
 
 // inReach reports whether the shard can have got as far as a checkpoint, but for a rescue of which the operator has yet to hear. Wherever

@@ -19,6 +19,7 @@ type Standing struct {
 	Lost          bool // it knows that it has forgotten something that it said, and has not rejoined since
 	Roster, Epoch uint64
 	Scope         record.Digest // of that roster, or zero if whoever wrote the frame did not note it
+	Outset        record.Digest // the last checkpoint of the roster before, if the operator's latest term began there
 	Batches       uint64        // how many it has signed in that epoch
 	// Checkpoint is one that its ledger had reached. The frames that this made needless may be gone, so the operator may not
 	// take part again from an earlier one.
@@ -111,6 +112,7 @@ func (f *Frame) Code(c *codec.Codec) {
 	}
 	if more(scoped) {
 		c.Fixed(f.Scope[:])
+		c.Fixed(f.Outset[:])
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 func TestAFrameIsReadWithEachEndingThatABuildHasWritten(t *testing.T) {
 	plain, switched := signer.Standing{Roster: 2}, signer.Standing{Roster: 2, Switch: signer.Switch{Roster: 2, Scope: record.Digest{1}}}
-	scoped := signer.Standing{Roster: 2, Scope: record.Digest{2}}
+	scoped := signer.Standing{Roster: 2, Scope: record.Digest{2}, Outset: record.Digest{3}}
 	encode := func(s signer.Standing) []byte { return codec.Append(nil, &signer.Frame{Standing: s}) }
 	for name, c := range map[string]struct {
 		stored []byte

@@ -221,7 +221,7 @@ func (p *Primary) publish(editions []edition, checkpoints []*cert.CertifiedCheck
 	return nil
 }
 
-// published returns the editions, or none if the newest is no longer credible. A rescue may have given up its pages, or retired keys may have
+// published returns the editions, or none if the newest no longer stands. A rescue may have given up its pages, or retired keys may have
 // made them up. No increment would undo that, so the next edition is a first one, and every secondary gets a full transfer.
 func (p *Primary) published() []edition {
 	editions := p.editions.Load()
@@ -229,7 +229,7 @@ func (p *Primary) published() []edition {
 		return nil
 	}
 	for shard, k := range (*editions)[len(*editions)-1].checkpoints {
-		if p.cfg.Verifier.Credible(k, shard) != nil {
+		if !p.followers[shard].Stands(k) {
 			return nil
 		}
 	}

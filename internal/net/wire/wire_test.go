@@ -104,9 +104,7 @@ func TestEveryFieldTravels(t *testing.T) {
 			older.Age = 0
 			raw = encode(&older)
 		case *Pulse:
-			older := *m
-			older.Outset = record.Digest{}
-			raw = encode(&older)
+			raw = raw[:len(raw)-len(m.Outset)]
 		}
 		for n := range raw {
 			if _, err := Decode(raw[:n]); err == nil {

@@ -13,7 +13,7 @@ import (
 
 // A Follower keeps an audited copy of one shard, for a caller that wants the records too. Each page is audited once.
 //
-// For as long as its checkpoints are credible, the log of pages only grows, so a count of pages stands for the shard as it once was. Newest and
+// For as long as its checkpoints stand, the log of pages only grows, so a count of pages stands for the shard as it once was. Newest and
 // Replaced can therefore run in any goroutine while Advance goes on, over pages that it has already audited.
 type Follower struct {
 	verifier *cert.Verifier
@@ -36,14 +36,14 @@ func Follow(dir disk.FS, v *cert.Verifier, shard int) (*Follower, error) {
 func (f *Follower) Close() error { return f.ledger.Close() }
 
 // Advance downloads and audits the newest checkpoint that an operator serves. It goes back to an older one only if a rescue or a change of
-// roster has shown that its own is not credible, and then audits every page again. After any error but ErrUnreachable, it must not be
+// roster has shown that its own does not stand, and then audits every page again. After any error but ErrUnreachable, it must not be
 // called again.
 //
 // A copy that has not been audited may be old or empty. So a quorum must answer at first, of whom one has signed the newest checkpoint.
 func (f *Follower) Advance(ctx context.Context, progress Progress) (*cert.CertifiedCheckpoint, error) {
 	v, dial := f.verifier, dialer(f.verifier, f.shard, nil)
 	least := func() int {
-		if f.trusted() {
+		if f.Stands(f.audited) {
 			return 1
 		}
 		return v.Size().Quorum()
@@ -51,7 +51,7 @@ func (f *Follower) Advance(ctx context.Context, progress Progress) (*cert.Certif
 	if _, err := fetch(ctx, f.ledger, v, f.shard, dial, least, progress); err != nil {
 		return nil, err
 	}
-	if !f.trusted() {
+	if !f.Stands(f.audited) {
 		f.replayer = f.ledger.Replayer(v)
 	}
 	f.audited = f.ledger.Checkpoint()
@@ -59,8 +59,11 @@ func (f *Follower) Advance(ctx context.Context, progress Progress) (*cert.Certif
 	return f.audited, err
 }
 
-// trusted reports whether what has been audited so far still stands.
-func (f *Follower) trusted() bool { return f.verifier.Credible(f.audited, f.shard) == nil }
+// Stands reports whether a checkpoint that Advance has returned is still credible, and a later roster's has not replaced its pages. It is
+// safe for concurrent use.
+func (f *Follower) Stands(k *cert.CertifiedCheckpoint) bool {
+	return f.verifier.Credible(k, f.shard) == nil && f.ledger.Holds(&k.Checkpoint)
+}
 
 // Newest yields each name's last record in the pages from first up to end.
 func (f *Follower) Newest(first, end uint64) iter.Seq2[*record.Record, error] {

@@ -122,7 +122,8 @@ func fetch(ctx context.Context, l *ledger.Ledger, v *cert.Verifier, shard int, d
 }
 
 // survey asks every operator for its checkpoint, and checks that no two certified ones clash. At least so many must show one. It returns
-// the newest few, oldest first: so many that an honest operator has one of them, and will serve it.
+// the newest few, oldest first: so many that an honest operator has one of them, and will serve it. Those that are outlived may be
+// false, and are no fault of the seated operators.
 //
 // Checkpoint 0 says that no name has ever been claimed, and anyone can show it. It is left out, unless a quorum has shown nothing else.
 func survey(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, least int) ([]*cert.CertifiedCheckpoint, error) {
@@ -138,13 +139,19 @@ func survey(ctx context.Context, v *cert.Verifier, shard int, dial dialFunc, lea
 	}
 	for i, k := range shown {
 		for _, other := range shown[:i] {
-			if clash(v, &other.Checkpoint, &k.Checkpoint) {
+			if !v.Outlived(k) && !v.Outlived(other) && clash(v, &other.Checkpoint, &k.Checkpoint) {
 				return nil, fmt.Errorf("%w: checkpoints %d and %d are both certified, and contradict each other", cert.ErrInvalid, other.Number, k.Number)
 			}
 		}
 	}
 	slices.SortFunc(shown, ledger.Compare)
 	goals := shown[max(0, len(shown)-v.Size().OneHonest()):]
+	for slices.ContainsFunc(goals, v.Outlived) { // One that is older still may be any that a liar has chosen.
+		goals = goals[1:]
+	}
+	if len(goals) == 0 {
+		return nil, fmt.Errorf("%w: the newest checkpoint that any shows is %v", ErrUnreachable, cert.ErrRetired)
+	}
 	for len(goals) > 1 && goals[0].Number == 0 {
 		goals = goals[1:]
 	}

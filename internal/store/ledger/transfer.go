@@ -46,6 +46,13 @@ func (l *Ledger) Pages(request *wire.GetPages) *wire.Pages {
 	return reply
 }
 
+// Holds reports whether the ledger's pages begin with those of a checkpoint.
+func (l *Ledger) Holds(k *cert.Checkpoint) bool {
+	l.paging.RLock()
+	defer l.paging.RUnlock()
+	return l.log.holds(k)
+}
+
 // A Range is some consecutive pages that have been verified.
 type Range struct {
 	first uint64
