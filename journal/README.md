@@ -104,6 +104,7 @@ The worst come first in each part. Those that are still open are among the READM
 |---|---|
 | [second-end-on-a-bad-page](bug-second-end-on-a-bad-page.md) | One retired key and one rotten page gave a name two certificates |
 | [laggards-ledger](bug-laggards-ledger.md) | Five seated signers passed for proof that a checkpoint is true |
+| [js-name-unchecked](bug-js-name-unchecked.md) | A lying gateway could prove to the JavaScript client that a misspelt name was free |
 | [two-logs](bug-two-logs.md) | One retired key had four honest operators contradict themselves, and give up their memory |
 | [revived-mark](bug-revived-mark.md) | Four liars could get two certificates for one slot |
 | [old-disks](bug-old-disks.md) | An old disk voted and answered before it had caught up |
@@ -368,6 +369,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [there-and-back](bug-there-and-back.md) | An operator that was led to a rival roster and back forgot its votes |
 | [js-claim-called-refused](bug-js-claim-called-refused.md) | A JavaScript claim that had left could be called refused |
 | [old-pulse](bug-old-pulse.md) | Two new fields kept this build from taking turns with the one before |
+| [rotten-forgery](bug-rotten-forgery.md) | A misled operator with a damaged ledger did not return |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

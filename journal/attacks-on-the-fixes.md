@@ -198,6 +198,7 @@ It attacked 4d8fb00, in the simulator. All that gave has one root: four honest o
 | An operator with one rotten page took a second end for the true one, and a name got two certificates | [second-end-on-a-bad-page](bug-second-end-on-a-bad-page.md) |
 | A stale lookup showed a thief, and audits and zone primaries stopped | [laggards-ledger](bug-laggards-ledger.md) |
 | A rescue carried a thief's claim over, and did not list it | [laggards-in-a-rescue](bug-laggards-in-a-rescue.md) |
+| One of the four did not return if its ledger was damaged | [rotten-forgery](bug-rotten-forgery.md) |
 | The four were convicted, and gave up their memory | [two-logs](bug-two-logs.md) |
 
 ## Not yet attacked

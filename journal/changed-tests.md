@@ -1078,6 +1078,6 @@ These came with [random-plan](bug-random-plan.md).
 |---|---|
 | Vectors of evidence that must pass follow no change of key after their roster, or are under the new one. Those for three and four lost keys are now for one | |
 | The vector "no statements, and five signers that are still seated" is now *retired*, and five vectors are new. The count of five is checked by `TestACheckpointIsCredibleWhileFiveSignersAreSeated` | |
-| The lists of mutants that no vector need notice, in Go and JavaScript, have entries for what is remembered of handovers | |
+| The lists of mutants that no vector need notice, in Go and JavaScript, have entries for what is remembered of handovers, and for `newAsk` | |
 | `TestEveryFieldTravels` cuts a pulse's outset off, where it used to zero it | |
 | The mutation "believing a retired signer after losing its memory" has another pattern | |

@@ -118,9 +118,9 @@ export class Client {
     return this.verifier.roster.operators[seat].key === operator;
   }
 
-  /** Returns the newest record of a canonical name, proven fresh, or null if it was never claimed. This shows the name. */
+  /** Returns the newest record of a name, proven fresh, or null if it was never claimed. This shows the name. */
   async lookup(name) {
-    return (await this.#freshAnswer(name)).record;
+    return (await this.#freshAnswer(canonical(name) ?? name)).record;
   }
 
   /** Returns {record, roster}, with the roster whose operators vouch for it. */

@@ -18,6 +18,8 @@ const encodeShortAsk = ({ nonce, names }) => concat(nonce, encodeInt(names.lengt
 
 /** Makes the ask for one canonical name, with a new nonce. Send `nonce` to the mirror, and keep `bytes` for Verifier.answer. */
 export function newAsk(name) {
+  // Any other spelling has another hash, so a name that exists could be shown to be absent.
+  if (!isName(name)) throw new Error(`${name} is not a canonical name`);
   const nonce = crypto.getRandomValues(new Uint8Array(16));
   return { nonce: hex(nonce), bytes: encodeAsk(nonce, name) };
 }

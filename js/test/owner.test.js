@@ -366,3 +366,16 @@ test('two keys of three sign, and one does not', async () => {
   assert.deepEqual(first.shares.map((share) => share.key), [0, 2]);
   await assert.rejects(signRecord(ZERO, content, first, [b]), /2 of the owner’s keys must sign/);
 });
+
+test('a lookup asks for the canonical name, however it is spelt', async (t) => {
+  const asked = [];
+  t.mock.method(globalThis, 'fetch', async (url) => {
+    if (url.includes('/mirrors')) return Response.json({ mirrors: [] });
+    asked.push(url.match(/names.([^?]*)/)[1]);
+    return proof(mine);
+  });
+  const client = new Client({ verifier: newVerifier(), gateway: 'https://gateway/' });
+  for (const typed of ['coveted', 'Coveted.ark', 'coveted.ark.']) await client.lookup(typed);
+  await assert.rejects(client.lookup('not a name'), /not a canonical name/);
+  assert.deepEqual(asked, Array(3).fill('coveted.ark'));
+});

@@ -78,7 +78,9 @@ func (n *Node) showCheckpoint(k *cert.CertifiedCheckpoint) {
 		n.newest = k
 	}
 	if own := n.world.Ledger.Checkpoint(); own != nil && disproves(k, own) {
-		n.leaveForgery(own, k)
+		n.leaveForgery(own.Number, k)
+	} else if (own == nil || own.Number < n.signer.Checkpoint) && n.disprovesLog(k) {
+		n.leaveForgery(n.signer.Epoch, k)
 	}
 	if n.term != nil && k.Certificate != nil {
 		n.term.fold.Shown(k)

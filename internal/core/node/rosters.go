@@ -95,14 +95,25 @@ func (n *Node) peersHaveGathered() bool {
 	return n.peers.Where(func(p *wire.Pulse) bool { return p.Outset == outset }).Len() >= n.world.Size.Quorum()-1
 }
 
-// leaveForgery takes a checkpoint that disproves the operator's own. It keeps its memory, since the shard may not get on without it. If it
-// has said nothing under that checkpoint's roster, it goes over to the beginning of that epoch, and the forged numbers bind it no longer.
-func (n *Node) leaveForgery(own, proof *cert.CertifiedCheckpoint) {
+// disprovesLog reports whether a checkpoint shows that the operator's log is of a forged ledger, which it may no longer be able to read. The
+// log has then gone on under an earlier roster, or begun the checkpoint's own, at a later number than the checkpoint's epoch began at.
+func (n *Node) disprovesLog(k *cert.CertifiedCheckpoint) bool {
+	if k.Certificate == nil || n.signer.Lost {
+		return false
+	}
+	s, h := n.signer, k.Certificate.Members[0].Header
+	return s.Roster < h.Roster && s.Checkpoint > h.Epoch || s.Roster == h.Roster && !s.Outset.IsZero() && s.Epoch > h.Epoch
+}
+
+// leaveForgery takes the number that the operator has reached, and a checkpoint that disproves it. It keeps its memory, since the shard may
+// not get on without it. If it has said nothing under that checkpoint's roster, it goes over to the beginning of that epoch, and the forged
+// numbers bind it no longer.
+func (n *Node) leaveForgery(reached uint64, proof *cert.CertifiedCheckpoint) {
 	if n.term != nil {
 		n.abandon()
 	}
 	s, h := n.signer, proof.Certificate.Members[0].Header
-	if !s.Lost && s.Roster < h.Roster || s.StandsIn(h.Roster, own.Number) && s.Batches == 0 {
+	if !s.Lost && s.Roster < h.Roster || s.StandsIn(h.Roster, reached) && s.Batches == 0 {
 		n.world.Log.Warn("this operator's checkpoint was forged with a retired key; it will fetch a true one")
 		s.Enter(h.Roster, h.Epoch)
 	}

@@ -12,6 +12,16 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
+func (m *machine) rotAPage() { m.disk.Flip("ledger-pages", 100) }
+
+func (m *machine) loseLedger() {
+	for _, file := range must(m.disk.List()) {
+		if strings.HasPrefix(file, "ledger") {
+			must(0, m.disk.Remove(file))
+		}
+	}
+}
+
 // stealWith ends the first epoch again, with a number that is given, and starts one operator of the true side there. No retired key signs
 // under the second roster. It fails if a reader that was handed that roster takes another claim of a.ark.
 func stealWith(t *testing.T, genuine *world, victim *machine, end uint64, prepare func(*world, *machine)) {
@@ -71,7 +81,7 @@ func TestAttackByASecondEndInPlaceOfADamagedLedger(t *testing.T) {
 			})
 			stealWith(t, genuine, victim, end, func(_ *world, m *machine) {
 				if rotten {
-					m.disk.Flip("ledger-pages", 100)
+					m.rotAPage()
 				}
 			})
 		})
@@ -81,15 +91,9 @@ func TestAttackByASecondEndInPlaceOfADamagedLedger(t *testing.T) {
 // The same long after the handover, at the beginning of any later epoch. Liars can end one when they like, and choose the second end's number.
 func TestAttackByASecondEndAtTheNumberOfALaterEpoch(t *testing.T) {
 	for name, spoil := range map[string]func(*machine){
-		"a rotten page": func(m *machine) { m.disk.Flip("ledger-pages", 100) },
-		"no ledger": func(m *machine) {
-			for _, file := range must(m.disk.List()) {
-				if strings.HasPrefix(file, "ledger") {
-					must(0, m.disk.Remove(file))
-				}
-			}
-		},
-		"control": func(*machine) {},
+		"a rotten page": (*machine).rotAPage,
+		"no ledger":     (*machine).loseLedger,
+		"control":       func(*machine) {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var victim *machine

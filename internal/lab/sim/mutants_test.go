@@ -108,6 +108,7 @@ var safety = []mutation{
 	{"believing an earlier roster beside a checkpoint of a later", rostersGo, theAttack("ByAForgedCheckpointJustBehindTheNewest"), []string{" && k.Digest() != known.Prev", " && k.Number > known.Number"}},
 	{"believing a retired signer after losing its memory", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_one_that_has_lost_its_disk", []string{"n.signer.Lost || n.mayBe", "n.mayBe"}},
 	{"taking any end of the last roster once its ledger is damaged", rostersGo, theAttack("ByASecondEndAtTheNumberOfALaterEpoch"), []string{" || n.mayBeASecondEnd(k)", ""}},
+	{"leaving a forgery only if its ledger can be read", resumeGo, "^TestAMisledLaggardReturnsThoughItsLedgerIsDamaged$", []string{"n.disprovesLog(k)", "false"}},
 	{"knowing the end that it has signed only by its state", rostersGo, theAttack("ByASecondEndWithTheStateOfTheTrueOne"), []string{"h.digest = e.Digest", ""}},
 	{"giving up its memory to evidence that it remembers", memoryGo, theAttack("ByShowingLaggardsTwoChainsOfOneEpoch"), []string{"if e.Entries && !n.signer", "if false && !n.signer"}},
 	{"believing a second end of the roster that it has ended", rostersGo, theAttack("ByEndingAnEpochAgainForOneWhoSignedItsTrueEnd"), []string{" && !n.contradictsHandover(k)", ""}},
