@@ -97,7 +97,12 @@ func mend(l *ledger.Ledger, others []disk.FS) {
 
 // usable reports whether a rescue may start from a checkpoint. It never undoes an earlier rescue.
 func usable(v *cert.Verifier, k *cert.CertifiedCheckpoint, shard int) bool {
-	return hasHonestSigner(v, v.Checkpoint(k, shard), k.Certificate) && v.RestartBetween(shard, k.Number, math.MaxUint64) == nil
+	return isCredible(v, v.Checkpoint(k, shard), k.Certificate) && v.RestartBetween(shard, k.Number, math.MaxUint64) == nil
+}
+
+// hasRetiredSigner reports whether a usable checkpoint could be the work of misled operators.
+func hasRetiredSigner(v *cert.Verifier, k *cert.CertifiedCheckpoint) bool {
+	return v.Checkpoint(k, k.Shard) != nil
 }
 
 // sightings returns all the checkpoints that the sources show, and notes in a the ledgers whose checkpoints cannot be read.
@@ -117,12 +122,13 @@ func sightings(v *cert.Verifier, from Sources, a *Account) (seen []sighting) {
 	return slices.DeleteFunc(seen, func(s sighting) bool { return s.CertifiedCheckpoint == nil || s.Number == 0 })
 }
 
-// ErrNewerCheckpoint means that a source shows a checkpoint which may be true, and is newer than that of any sound ledger.
+// ErrNewerCheckpoint means that a source shows a checkpoint which may be true, and is newer than that of any sound ledger, or contradicts it.
 var ErrNewerCheckpoint = errors.New("the plan would give up a newer checkpoint")
 
 // checkBase lists in a every checkpoint that is not known to be older than the one which the plan keeps. Unless the plan has been told to go on,
 // it fails if one of them could be true.
-func checkBase(v *cert.Verifier, base *cert.CertifiedCheckpoint, from Sources, a *Account) error {
+func checkBase(v *cert.Verifier, l *ledger.Ledger, from Sources, a *Account) error {
+	base := l.Checkpoint()
 	for _, k := range sightings(v, from, a) {
 		if k.Shard != base.Shard {
 			continue
@@ -141,6 +147,8 @@ func checkBase(v *cert.Verifier, base *cert.CertifiedCheckpoint, from Sources, a
 			why = "it has no quorum"
 		case compareAge(v, k.CertifiedCheckpoint, base) > 0:
 			why, advice = "no sound ledger here has it", "get a copy of its ledger"
+		case authentic(verdict) && hasRetiredSigner(v, base) && (k.Pages > base.Pages || !l.Holds(&k.Checkpoint)):
+			why, advice = "that ledger contradicts it, and retired keys may have forged either", "ask the other parties which is true, and leave out the ledger of the other"
 		case k.Number > base.Number:
 			why = "retired keys have forged it"
 		default:

@@ -17,11 +17,16 @@ import (
 //
 // Endorsements are not simply counted. With four survivors and four liars, a count would award names to thieves. What matters is
 // whether the endorsers are too many to all be liars.
+//
+// An honest endorser is not always right. With a retired key, the liars can lead operators that have not heard of its retirement to
+// endorse and certify anything under the old roster. What may have come about in that way is in doubt, and never settles a slot.
 type rank int
 
 const (
 	marked   rank = iota // good, by some operator
 	endorsed             // by so few that they may all be liars
+	earlyInDoubt
+	wonInDoubt
 	// early means that an honest operator endorsed it ahead of the log. No rival was then certified ahead of the log in that
 	// epoch, but the fold may have taken one.
 	early
@@ -30,7 +35,15 @@ const (
 	certified
 )
 
-// An endorsement is one record, endorsed in one of the two ways. Its rank is what it has once an honest operator is behind it.
+// inDoubt returns what is left of a rank if those behind it may have been misled.
+func (r rank) inDoubt() rank {
+	if r == early {
+		return earlyInDoubt
+	}
+	return wonInDoubt
+}
+
+// An endorsement is one record, endorsed in one of the two ways. Its rank is what it has once five operators are behind it.
 type endorsement struct {
 	record record.Digest
 	rank   rank
@@ -38,16 +51,21 @@ type endorsement struct {
 
 // A tally gathers what the surveys show of one shard's slots.
 type tally struct {
-	verifier  *cert.Verifier
-	base      *cert.CertifiedCheckpoint
-	records   map[record.Digest]*record.Record
-	ranks     map[record.Digest]rank
-	endorsers map[endorsement]roster.Set
-	succeeded map[record.Slot]bool // the next version shows which record was certified, which may itself be missing
+	verifier    *cert.Verifier
+	base        *cert.CertifiedCheckpoint
+	baseInDoubt bool
+	records     map[record.Digest]*record.Record
+	ranks       map[record.Digest]rank
+	endorsers   map[endorsement]roster.Set
+	succeeded   map[record.Slot]rank // what the next version shows of the record that it follows, which may itself be missing
 }
 
 func newTally(v *cert.Verifier, base *cert.CertifiedCheckpoint) *tally {
-	return &tally{v, base, map[record.Digest]*record.Record{}, map[record.Digest]rank{}, map[endorsement]roster.Set{}, map[record.Slot]bool{}}
+	return &tally{
+		verifier: v, base: base, baseInDoubt: hasRetiredSigner(v, base),
+		records: map[record.Digest]*record.Record{}, ranks: map[record.Digest]rank{},
+		endorsers: map[endorsement]roster.Set{}, succeeded: map[record.Slot]rank{},
+	}
 }
 
 func (t *tally) raise(digest record.Digest, to rank) { t.ranks[digest] = max(t.ranks[digest], to) }
@@ -65,25 +83,31 @@ func (t *tally) addCertificates(certificates []*cert.Certified) {
 	for _, c := range certificates {
 		verdict, q, shown := t.verifier.Certified(c), c.Certificate, certified
 		if c.Checkpoint != nil {
-			if compareAge(t.verifier, c.Checkpoint, t.base) <= 0 {
-				continue // The ledger has the record, unless retired keys have forged that checkpoint.
-			}
-			if verdict != nil {
-				shown = won
-			}
 			q = c.Checkpoint.Certificate
-		} else if verdict != nil && q != nil { // Retired keys could have completed it.
-			if shown = won; q.Kind == cert.KindEarly {
-				shown = early
-			}
 		}
-		if !hasHonestSigner(t.verifier, verdict, q) {
+		if !isCredible(t.verifier, verdict, q) || t.supersedes(c) {
 			continue
+		}
+		if verdict != nil {
+			if shown = wonInDoubt; q.Kind == cert.KindEarly {
+				shown = earlyInDoubt
+			}
 		}
 		for _, r := range append([]*record.Record{c.Record}, c.Later...) {
 			t.add(r, shown)
 		}
 	}
+}
+
+// supersedes reports whether the base has the record of a credible certificate, unless retired keys have forged that certificate.
+func (t *tally) supersedes(c *cert.Certified) bool {
+	switch {
+	case t.baseInDoubt:
+		return false
+	case c.Checkpoint != nil:
+		return compareAge(t.verifier, c.Checkpoint, t.base) <= 0
+	}
+	return c.Certificate != nil && c.Certificate.Members[0].Header.Roster < ledger.RosterOf(t.verifier, t.base)
 }
 
 // addSurvey takes one whose signature has been checked.
@@ -92,12 +116,8 @@ func (t *tally) addSurvey(s *Survey) {
 	for _, r := range s.Marked {
 		t.add(r, marked)
 	}
-	for _, r := range s.Early {
-		t.addEndorsement(s.Operator, r, early)
-	}
-	for _, r := range s.Won {
-		t.addEndorsement(s.Operator, r, won)
-	}
+	t.addEndorsements(s, s.Early, early)
+	t.addEndorsements(s, s.Won, won)
 }
 
 // addPages takes the records that some copies of a ledger have beyond the base. No checkpoint vouches for them, and a copy may be a liar's.
@@ -122,16 +142,49 @@ func (t *tally) addPages(base *ledger.Ledger, dirs []disk.FS) error {
 	return nil
 }
 
-// addEndorsement counts only the keys of the old roster towards a higher rank. A key that the rescue itself seats could be a
-// fifth liar's.
-func (t *tally) addEndorsement(by record.PublicKey, r *record.Record, kind rank) {
-	t.add(r, endorsed)
-	if seat, seated := t.verifier.Roster().Seat(by); seated {
-		e := endorsement{r.Digest(), kind}
-		if t.endorsers[e] = t.endorsers[e].With(seat); t.endorsers[e].Len() >= t.verifier.Size().OneHonest() {
-			t.add(r, kind)
+// addEndorsements hears every survey, but counts only some towards a higher rank. A key that the rescue itself seats could be a
+// fifth liar's. An operator that has yet to leave a roster with a retired key, though the base has, is likely to have been misled.
+func (t *tally) addEndorsements(s *Survey, records []*record.Record, kind rank) {
+	seat, seated := t.verifier.Roster().Seat(s.Operator)
+	informed := s.isInformed(t.verifier)
+	lags := !informed && s.Checkpoint != nil && ledger.SignedBefore(s.Checkpoint, t.base)
+	for _, r := range records {
+		if t.add(r, endorsed); !seated || lags {
+			continue
+		}
+		if t.count(seat, r, kind.inDoubt()); informed {
+			t.count(seat, r, kind)
 		}
 	}
+}
+
+// count gives a record a rank once the seats that support that cannot all be liars.
+func (t *tally) count(seat int, r *record.Record, towards rank) {
+	e := endorsement{r.Digest(), towards}
+	if t.endorsers[e] = t.endorsers[e].With(seat); t.endorsers[e].Len() >= t.verifier.Size().OneHonest() {
+		t.add(r, towards)
+	}
+}
+
+// noteContradictions lists each slot in which a source shows another record than the ledger does. Misled operators may have certified
+// that ledger, and the other record may be the one that was saved.
+func (t *tally) noteContradictions(l *ledger.Ledger, a *Account) error {
+	var listed record.Slot
+	for _, r := range slices.SortedFunc(maps.Values(t.records), bySlot) {
+		kept, err := l.History(r.Slot(), 1)
+		if err != nil {
+			return err
+		}
+		if len(kept) > 0 && kept[0].Digest() != r.Digest() && r.Slot() != listed {
+			a.giveUp(r, "the checkpoint that is kept has another record, but a retired key has signed that checkpoint")
+			listed = r.Slot()
+		}
+	}
+	return nil
+}
+
+func bySlot(a, b *record.Record) int {
+	return cmp.Or(a.Slot().Compare(b.Slot()), slices.Compare(a.Bytes(), b.Bytes()))
 }
 
 // beyond returns, in the order of their slots, the records that a ledger lacks.
@@ -139,21 +192,30 @@ func (t *tally) beyond(l *ledger.Ledger) []*record.Record {
 	records := slices.DeleteFunc(slices.Collect(maps.Values(t.records)), func(r *record.Record) bool {
 		return r.Version <= l.Newest(r.Slot().Name).Slot.Version
 	})
-	slices.SortFunc(records, func(a, b *record.Record) int {
-		return cmp.Or(a.Slot().Compare(b.Slot()), slices.Compare(a.Bytes(), b.Bytes()))
-	})
-	// An honest operator endorses a record only once the version before it has won for good.
+	slices.SortFunc(records, bySlot)
+	// An honest operator endorses a record only once the version before it has won for good, or so it has been led to believe.
 	for _, r := range slices.Backward(records) {
-		if t.ranks[r.Digest()] >= early {
-			t.raise(r.Prev, certified)
-			t.succeeded[record.Slot{Name: r.Slot().Name, Version: r.Version - 1}] = true
+		own, implied := t.ranks[r.Digest()], certified
+		if own < earlyInDoubt {
+			continue
 		}
+		if own < early {
+			implied = wonInDoubt
+		}
+		before := record.Slot{Name: r.Slot().Name, Version: r.Version - 1}
+		t.raise(r.Prev, implied)
+		t.succeeded[before] = max(t.succeeded[before], implied)
 	}
 	return records
 }
 
 // carry chooses, for each slot after a ledger's checkpoint, the valid record that outranks all others. It notes the rest in a.
 func (t *tally) carry(l *ledger.Ledger, a *Account) (carried []*record.Record, _ error) {
+	if t.baseInDoubt {
+		if err := t.noteContradictions(l, a); err != nil {
+			return nil, err
+		}
+	}
 	for records := t.beyond(l); len(records) > 0; {
 		slot, count := records[0].Slot(), 1
 		for count < len(records) && records[count].Slot() == slot {
@@ -199,7 +261,7 @@ func (t *tally) choose(prev *record.Record, rivals []*record.Record, a *Account)
 	case best == certified:
 		a.Certified++
 		return rivals[0]
-	case t.succeeded[first.Slot()]:
+	case t.succeeded[first.Slot()] > best:
 		a.giveUp(first, "the record that won is in no survey")
 		return nil
 	case len(rivals) > 1 || orphans:

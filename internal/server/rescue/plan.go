@@ -160,7 +160,7 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 			account.Remembered = account.Remembered.With(seat)
 		}
 	}
-	if err := checkBase(v, base, from, &account); err != nil {
+	if err := checkBase(v, l, from, &account); err != nil {
 		return err
 	}
 	// Five of these are honest and have halted, so the old roster can certify nothing more, and vouch for no lookup.
@@ -238,8 +238,9 @@ func authentic(verdict error) bool {
 	return verdict == nil || errors.Is(verdict, cert.ErrRetired) && !errors.Is(verdict, cert.ErrRescued)
 }
 
-// hasHonestSigner reports whether a quorum verifies, or else has more signers that are still seated than can be liars.
-func hasHonestSigner(v *cert.Verifier, verdict error, q *cert.Quorum) bool {
+// isCredible reports whether a quorum verifies, or else has more signers that are still seated than can be liars. In that case it may
+// be true, but the honest ones among them may also have been misled with a retired key.
+func isCredible(v *cert.Verifier, verdict error, q *cert.Quorum) bool {
 	if verdict == nil || !authentic(verdict) {
 		return verdict == nil
 	}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/codec"
@@ -35,7 +36,7 @@ type Survey struct {
 	Checkpoint   *cert.CertifiedCheckpoint
 	Certificates []*cert.Certified
 	// These are the records in its log. It has endorsed those that Won in the fold, and the Early ones ahead of the log. The
-	// Marked ones are updates that it has marked good.
+	// Marked ones are updates that it has marked good, and all that it endorsed under an earlier roster than its checkpoint's.
 	Won, Early, Marked []*record.Record
 	Signature          record.Signature
 }
@@ -68,6 +69,44 @@ func (s *Survey) LacksCheckpoint() bool { return s.Checkpoint != nil && isBare(s
 
 func isBare(k *cert.CertifiedCheckpoint) bool {
 	return k.Certificate == nil && k.Number > 0 && k.Checkpoint == cert.Checkpoint{Shard: k.Shard, Number: k.Number}
+}
+
+// isInformed reports whether no retired key can have misled the operator into its endorsements. Those are all from the roster of its
+// checkpoint or a later one, so it is enough that every key since then has kept its seat.
+func (s *Survey) isInformed(v *cert.Verifier) bool {
+	since := max(s.checkpointsRoster(v), 1)
+	sameKey := func(a, b roster.Operator) bool { return a.Key == b.Key }
+	for version := since; version < v.Roster().Version(); version++ {
+		if !slices.EqualFunc(v.RosterAt(version).Operators, v.Roster().Operators, sameKey) {
+			return false
+		}
+	}
+	return since >= v.LastRescue()
+}
+
+// checkpointsRoster returns the version of the roster that has signed the survey's checkpoint, or 0 if the survey does not show that.
+func (s *Survey) checkpointsRoster(v *cert.Verifier) uint64 {
+	if s.Checkpoint == nil {
+		return 0
+	}
+	return ledger.RosterOf(v, s.Checkpoint)
+}
+
+// addFrame notes the records in one frame of the log. The ledger has all that truly won under an earlier roster than its own, so the
+// operator stands by no endorsement from then: retired keys may have misled it, before it caught up.
+func (s *Survey) addFrame(v *cert.Verifier, f *signer.Frame) {
+	won, early := &s.Won, &s.Early
+	if f.Roster < s.checkpointsRoster(v) {
+		won, early = &s.Marked, &s.Marked
+	}
+	*won = append(*won, slices.Concat(f.Winners...)...)
+	for _, m := range f.Marks {
+		if m.Early {
+			*early = append(*early, m.Record)
+		} else {
+			s.Marked = append(s.Marked, m.Record)
+		}
+	}
 }
 
 func (s *Survey) name() string { return "the survey of " + s.Operator.Checksummed() }
@@ -110,18 +149,8 @@ func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey)
 	for _, payload := range payloads {
 		f := new(signer.Frame)
 		// A log that was set aside may be from before an earlier rescue, which has settled what became of its records.
-		if codec.Decode(payload, f) != nil || f.Roster < v.LastRescue() {
-			continue
-		}
-		for _, list := range f.Winners {
-			s.Won = append(s.Won, list...)
-		}
-		for _, m := range f.Marks {
-			if m.Early {
-				s.Early = append(s.Early, m.Record)
-			} else {
-				s.Marked = append(s.Marked, m.Record)
-			}
+		if codec.Decode(payload, f) == nil && f.Roster >= v.LastRescue() {
+			s.addFrame(v, f)
 		}
 	}
 	s.Certificates, err = members.LoadOutcomes(fs)
