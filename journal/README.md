@@ -105,6 +105,7 @@ The worst come first in each part. Those that are still open are among the READM
 | [second-end-on-a-bad-page](bug-second-end-on-a-bad-page.md) | One retired key and one rotten page gave a name two certificates |
 | [laggards-ledger](bug-laggards-ledger.md) | Five seated signers passed for proof that a checkpoint is true |
 | [js-name-unchecked](bug-js-name-unchecked.md) | A lying gateway could prove to the JavaScript client that a misspelt name was free |
+| [newcomers-log](bug-newcomers-log.md) | A rescue counted a newcomer among the five logs, and went back to an old checkpoint |
 | [two-logs](bug-two-logs.md) | One retired key had four honest operators contradict themselves, and give up their memory |
 | [revived-mark](bug-revived-mark.md) | Four liars could get two certificates for one slot |
 | [old-disks](bug-old-disks.md) | An old disk voted and answered before it had caught up |

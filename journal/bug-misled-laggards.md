@@ -20,6 +20,8 @@
 
 **The tests.** `TestLaggardsReturnFromASecondEndBeyondTheTrueOne`, `TestLaggardsThatHaveCertifiedALoneRivalTakeTheTrueChange` and `TestLaggardsReturnFromALoneRival` in the simulator, with four mutations, and `TestAnOperatorEndsWithTheLoneChangeThatAccountsForTheOther` in cert.
 
+The ninth attacker saw, by reading, that a change which arrived in the middle of a turn could let the outgoing key count among the eight. An operator now joins nothing until it has reconsidered (`TestAnOperatorJoinsNoRosterBeforeItHasReconsidered`).
+
 **The cost.** A change of roster takes one more exchange of pulses, in which an operator signs no statement. If fewer than nine have reached the handover, those that have sign none until more do. Their status is `live`, as it was when they got nowhere in that epoch.
 A pulse has a new field, and its `epoch` is now also set by an operator that is waiting to begin one.
 

@@ -279,6 +279,7 @@ func (n *Node) join() {
 	w, e := n.world, &n.state.Epoch
 	current := w.Verifier.RosterAt(e.Roster)
 	switch {
+	case w.Verifier.Roster() != n.judgedBy: // It has advanced within this turn, and the pulses may be a retired key's. The next turn reconsiders.
 	case current == nil || e.Roster < w.Verifier.LastRescue() || !n.hasState(): // Peers send the rosters and the checkpoint that it lacks.
 	case !n.seatedIn(e.Roster):
 		n.retireIfUnseated(e.Roster)

@@ -239,3 +239,21 @@ func TestALiarsPageThatCoversATrueOneDoesNotOutrankIt(t *testing.T) {
 		}
 	}
 }
+
+// Any five who could have signed include a signer of the newest checkpoint. A newcomer's seat was another key's, whose log it does not have.
+func TestANewcomersLogIsNotAmongTheFive(t *testing.T) {
+	s := newScene()
+	s.Despite.FewLogs = false
+	old, head := s.ledgerOf(s.claim(1)[0], quorum)
+	s.Ledgers = append(s.Ledgers, old)
+	for seat := range 4 {
+		s.Surveys[seat].Checkpoint, s.Surveys[seat].Remembers = head, true
+	}
+	s.rekey(4)
+	s.Surveys[4].Remembers = true
+	if _, err := s.plan(); !errors.Is(err, rescue.ErrFewLogs) {
+		t.Error("with four logs from before the change, and the newcomer's:", err)
+	}
+	s.Surveys[5].Remembers = true
+	must(s.plan())
+}

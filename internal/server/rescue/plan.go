@@ -155,8 +155,7 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 		if t.addSurvey(s); seat >= 0 {
 			account.Surveyed = account.Surveyed.With(seat)
 		}
-		// A key that the rescue itself seats has no log under the old roster, whatever it says.
-		if _, seated := v.Roster().Seat(s.Operator); seated && s.Remembers {
+		if s.Remembers && seatedSince(v, s.Operator, base) {
 			account.Remembered = account.Remembered.With(seat)
 		}
 	}
@@ -190,6 +189,17 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	p.Restarts = append(p.Restarts, cert.Restart{From: base.Number, Kept: base.Pages, Checkpoint: update.Checkpoint})
 	p.Carried, p.Accounts = append(p.Carried, carried), append(p.Accounts, account)
 	return nil
+}
+
+// seatedSince reports whether a key has had a seat in every roster from a checkpoint's on. Any five such keys include a signer of each later
+// checkpoint. One that has come in since, or that the rescue itself seats, has no log of what its seat signed before, whatever it says.
+func seatedSince(v *cert.Verifier, key record.PublicKey, k *cert.CertifiedCheckpoint) bool {
+	for version := max(ledger.RosterOf(v, k), 1); version <= v.Roster().Version(); version++ {
+		if _, seated := v.RosterAt(version).Seat(key); !seated {
+			return false
+		}
+	}
+	return true
 }
 
 // seatOf checks a survey's signature, and returns the seat of its key in the old roster or the new.

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/core/coretest"
+	"github.com/ark-registry/ark/internal/core/epoch"
+	"github.com/ark-registry/ark/internal/core/fold"
+	"github.com/ark-registry/ark/internal/core/signer"
+	"github.com/ark-registry/ark/internal/core/world"
+	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// stillEnv is an Env in which nothing happens.
+type stillEnv struct{ world.Env }
+
+func (stillEnv) Now() time.Duration { return time.Second }
+
+// Another goroutine may follow a change in the middle of a turn. The pulses that the operator holds may then be the outgoing key's, and
+// must not count towards the eight peers for which it waits.
+func TestAnOperatorJoinsNoRosterBeforeItHasReconsidered(t *testing.T) {
+	r, fs := coretest.New(t, 0), faultfs.NewMemory()
+	must(0, signer.Init(fs))
+	n := must(Open(Config{Verifier: r.Verifier, Key: r.Keys[0], FS: fs, Ledger: r.Ledger, Log: r.Log, Limits: r.Limits}, stillEnv{}))
+	end := &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: 5}}
+	end.Certificate = r.Quorum(end.Entry())
+	n.snapshot, n.state = &wire.Snapshot{Checkpoint: end}, &fold.State{Epoch: epoch.Epoch{Number: 5, Roster: 2}}
+	n.unproven, n.unused = false, false
+	n.reconsider()
+
+	change := must(must(r.Roster.Amend(r.Roster.Rules)).Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...))
+	must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.EarlyEntry(change))}))
+	if n.join(); n.gathering {
+		t.Error("it counts its peers by what it heard under the old roster")
+	}
+	n.reconsider()
+	if n.join(); !n.gathering {
+		t.Error("it never enters the new roster")
+	}
+}
