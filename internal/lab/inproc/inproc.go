@@ -162,20 +162,26 @@ func newOn(network *wan.Memory, options Options) (*Cluster, error) {
 // place, for Restart to run once the roster lists them.
 func (c *Cluster) Newcomer(seat int) roster.Operator {
 	c.Stop(seat)
-	c.Keys[seat], c.OfflineKeys[seat], c.ports[seat] = record.GenerateKey(), record.GenerateKey(), nil
+	c.Keys[seat], c.OfflineKeys[seat] = record.GenerateKey(), record.GenerateKey()
 	o := roster.Operator{
-		Name: fmt.Sprint("operator-", seat), Country: "ZZ",
+		Name: fmt.Sprint("operator-", seat), Country: "ZZ", Addrs: c.NewAddresses(seat),
 		Key: c.Keys[seat].Public(), SealingKey: roster.SealingKeyOf(c.Keys[seat]), OfflineKey: c.OfflineKeys[seat].Public(),
-	}
-	for range c.options.Shards {
-		p := c.newPort()
-		c.ports[seat], o.Addrs = append(c.ports[seat], p), append(o.Addrs, p.Addr().String())
 	}
 	c.Wipe(seat)
 	for _, fs := range c.Disks[seat] {
 		check(operator.Init(fs))
 	}
 	return o
+}
+
+// NewAddresses returns the addresses, by shard, at which a seat will listen from its next Restart on.
+func (c *Cluster) NewAddresses(seat int) (addrs []string) {
+	c.ports[seat] = nil
+	for range c.options.Shards {
+		p := c.newPort()
+		c.ports[seat], addrs = append(c.ports[seat], p), append(addrs, p.Addr().String())
+	}
+	return addrs
 }
 
 // Stop cuts the power of operators.

@@ -20,7 +20,25 @@ func (o *Operator) dial(ctx context.Context, seat int) (transport.Conn, error) {
 
 // dialPeer is dial for the holder of a seat in the node's epoch, which after a change of roster may be the one on its way out.
 func (o *Operator) dialPeer(ctx context.Context, seat int) (transport.Conn, error) {
-	return o.dialWith(ctx, o.node.Roster().Operators[seat], transport.Generous)
+	return o.dialPeerWith(ctx, seat, transport.Generous)
+}
+
+// dialPeerWith tries both addresses of a peer that is moving. The epoch of the roster with its old address may be unable to end without
+// it, and it may move before then or after. The key is pinned, so either address is safe.
+func (o *Operator) dialPeerWith(ctx context.Context, seat int, limits transport.Limits) (transport.Conn, error) {
+	peer, newest := o.node.Roster().Operators[seat], o.verifier.Roster().Operators[seat]
+	if newest.Key != peer.Key || newest.Addrs[o.cfg.Shard] == peer.Addrs[o.cfg.Shard] {
+		return o.dialWith(ctx, peer, limits)
+	}
+	conn, atNew := o.dialWith(ctx, newest, limits)
+	if atNew == nil {
+		return conn, nil
+	}
+	conn, atOld := o.dialWith(ctx, peer, limits)
+	if atOld != nil {
+		return nil, fmt.Errorf("%w; and at its new address: %w", atOld, atNew)
+	}
+	return conn, nil
 }
 
 func (o *Operator) dialWith(ctx context.Context, peer roster.Operator, limits transport.Limits) (transport.Conn, error) {
@@ -66,7 +84,7 @@ func (o *Operator) keepLink(seat int, id linkID) {
 		current := o.node.Roster()
 		queue := int(min(plan.queue.under(current.Rules), math.MaxInt32))
 		limits := transport.Limits{Message: peerMessageBytes, Queue: queue, Rate: newsRate, Warm: warmUnder(current.Rules, plan.warm)}
-		conn, err := o.dialWith(ctx, current.Operators[seat], limits)
+		conn, err := o.dialPeerWith(ctx, seat, limits)
 		if err != nil {
 			health.down(id, err)
 		}
