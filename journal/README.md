@@ -382,6 +382,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [random-plan](bug-random-plan.md) | The same files gave different plans of a rescue, and a liar's page could outrank a true one |
 | [laggards-in-a-rescue](bug-laggards-in-a-rescue.md) | A rescue gave a saved name to a thief, unlisted, on the word of a retired key and misled laggards |
 | [moved-too-soon](bug-moved-too-soon.md) | A change of address halted the registry with nine honest operators up |
+| [resumed-update-overtaken](bug-resumed-update-overtaken.md) | A resumed update said "Saved", and not that others had written since |
 | [upgrade-called-off](bug-upgrade-called-off.md) | An upgrade that was called off stopped the registry at the next one |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 

@@ -15,3 +15,4 @@
 **The cost.** None was measured.
 
 **What is left.** A command that is killed between printing its result and forgetting its record leaves that pending. The other order would be worse: a second run could then make the change twice.
+The next such command then [says so if others have written since](bug-resumed-update-overtaken.md).

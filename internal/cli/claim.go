@@ -33,7 +33,7 @@ func (w *writer) concludeResumedClaim(ch change, keys []record.Signer) error {
 		if w.resumedClaim.mayBeOlder {
 			return w.concludeClaimedBefore()
 		}
-		w.noteOvertaken()
+		w.noteOvertaken("claim")
 	}
 	w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
 	return w.finish(saved, w.resumedClaim.certified)
@@ -83,9 +83,9 @@ func (w *writer) lookupAfterClaim(version uint64) (*client.Result, error) {
 	return current, nil
 }
 
-// noteOvertaken keeps an owner from taking a claim that is saved for the name's present state.
-func (w *writer) noteOvertaken() {
-	w.notef("the claim is saved, but other commands have written to %s since; see \"ark history %[1]s\"", w.target)
+// noteOvertaken keeps an owner from taking a claim or another write that is saved for the name's present state.
+func (w *writer) noteOvertaken(what string) {
+	w.notef("the %s is saved, but other commands have written to %s since; see \"ark history %[2]s\"", what, w.target)
 }
 
 // isClaimedIn reports whether a record, which may be nil, has the owner and the data that a claim asks for.

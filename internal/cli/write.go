@@ -136,7 +136,7 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 		w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
 	}
 	if ch.Verb == claim && err == nil && len(ended.Certified.Later) > 0 {
-		w.noteOvertaken()
+		w.noteOvertaken("claim")
 	}
 	return w.conclude(ended, err)
 }
@@ -334,7 +334,7 @@ func (w *writer) resume() (done bool, err error) {
 	// A claim goes on in any case, since its certificate does not say whether the name is still the claimant's.
 	// So does a change that may be redone, if it has lost.
 	case repeated && !earlier.Claim && !(earlier.Redoable && result == lost):
-		return true, w.finish(result, certified)
+		return true, w.concludeResumedUpdate(result, certified)
 	}
 	// A claim always starts with version 1, whose content may be that of an older claim.
 	isFirstClaim := earlier.Claim && signed.Version == 1
@@ -352,6 +352,23 @@ func (w *writer) resume() (done bool, err error) {
 		err = w.noteFinished(earlier.Intent, signed.Version)
 	}
 	return false, errors.Join(err, w.forget())
+}
+
+// concludeResumedUpdate reports the outcome of an earlier run. That run may be long past, so the owner is told if its version is no longer
+// the newest. A change of roster is not looked up, since the registry may answer nothing until the handover is over.
+func (w *writer) concludeResumedUpdate(result outcome, certified *cert.Certified) error {
+	if result == lost || w.target == record.RosterName {
+		return w.finish(result, certified)
+	}
+	switch current, err := w.client.Lookup(w.ctx, w.target); {
+	case w.client.Verifier().Certified(certified) != nil: // The lookup has brought news of a rescue, or of retired keys.
+		return fail(exitUnknown, "outcome unknown: the write's certificate no longer verifies.\nRun the same command again. That is safe.")
+	case err != nil:
+		w.notef("the write is saved, but whether others have written to %s since cannot be read: %v", w.target, err)
+	case current.Record != nil && current.Record.Version > certified.Record.Version:
+		w.noteOvertaken("write")
+	}
+	return w.finish(result, certified)
 }
 
 const finishedFormat = "ark/finished/1"

@@ -347,6 +347,25 @@ func TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine(t *testing.T) {
 	u.wantVersion(c, 2)
 }
 
+// The first run was killed before it could forget its record, which another machine has since undone.
+func TestARepeatedUpdateSaysIfOthersHaveWrittenSince(t *testing.T) {
+	for _, overtaken := range []bool{false, true} {
+		t.Run(fmt.Sprint("overtaken=", overtaken), func(t *testing.T) {
+			u := newUser(t)
+			u.want(exitOK, "claim", "shop")
+			u.leavePending("add", "shop", "www A 192.0.2.1")
+			c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
+			if added := must(c.Save(t.Context(), u.pendingRecord())).Certified.Record; overtaken {
+				must(c.Set(t.Context(), added, nil, key))
+			}
+			output := u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+			if !strings.Contains(output, "Saved: shop.ark version 2") || strings.Contains(output, "have written") != overtaken {
+				t.Errorf("it says:\n%s", output)
+			}
+		})
+	}
+}
+
 // The second claim starts by sending the first one's content, whose certificate must not pass for its own.
 func TestARepeatedClaimOfAReleasedNameIsNotTakenForTheClaimBefore(t *testing.T) {
 	u := newUser(t)
