@@ -384,6 +384,13 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [moved-too-soon](bug-moved-too-soon.md) | A change of address halted the registry with nine honest operators up |
 | [resumed-update-overtaken](bug-resumed-update-overtaken.md) | A resumed update said "Saved", and not that others had written since |
 | [upgrade-called-off](bug-upgrade-called-off.md) | An upgrade that was called off stopped the registry at the next one |
+| [import-over-pages](bug-import-over-pages.md) | An import overwrote pages that had lost their checkpoint |
+| [empty-called-up-to-date](bug-empty-called-up-to-date.md) | `ark status` called operators without ledgers up to date |
+| [pages-cut-while-open](bug-pages-cut-while-open.md) | A server exited when its file of pages was cut short while it ran |
+| [one-owner-fills-the-wants](bug-one-owner-fills-the-wants.md) | One owner could keep a mirror from showing names that had just been updated |
+| [ttl-not-served](bug-ttl-not-served.md) | `ark add` saved a TTL that was not served |
+| [draft-saved-after-a-rescue](bug-draft-saved-after-a-rescue.md) | `ark submit` called a claim saved that it knew a rescue to have given up |
+| [chain-too-long-to-send](bug-chain-too-long-to-send.md) | A chain of over 4,096 changes of roster could not be sent |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 
 ## The second core

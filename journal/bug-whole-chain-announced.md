@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**What is left.** Servers still send all the changes that a reader or a peer lacks in one message. After 380 changes, a tester's new client took 2.9 s over its first lookup.
+**What is left.** Servers had [a limit of the same kind](bug-chain-too-long-to-send.md), at 4,096 changes. After 380 changes, a tester's new client took 2.9 s over its first lookup.

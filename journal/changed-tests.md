@@ -1081,3 +1081,11 @@ These came with [random-plan](bug-random-plan.md).
 | The lists of mutants that no vector need notice, in Go and JavaScript, have entries for what is remembered of handovers, and for `newAsk` | |
 | `TestEveryFieldTravels` cuts a pulse's outset off, where it used to zero it | |
 | The mutation "believing a retired signer after losing its memory" has another pattern | |
+
+### The mirror's requests for certificates
+
+Since [one-owner-fills-the-wants](bug-one-owner-fills-the-wants.md), `request` takes a source with each slot.
+
+| Change | Verdict |
+|---|---|
+| `TestNoCertificateIsAskedForWhileTheLedgerIsFarBehind` and `TestRecentCertificatesAreDroppedAtAChangeOfRoster` pass their slots in that form | |

@@ -60,14 +60,10 @@ The tester of the tools also showed that d98578b's `ark rescue apply` runs on an
 
 Each page says what came of those.
 
-## Leads that were left
+## Leads that were followed up later
 
-- While the log stands still, one address with over 256 real names and rival updates may fill the places in which a mirror waits for a seat's certificates.
-- Every server's handler for signals is installed a moment after its start. A signal before that ends it in the usual way, before it has done anything.
-- `ark status` says that operators which have lost their ledgers are up to date at checkpoint 0, if no other answers.
-- A mirror whose file of pages is cut short while it runs exits with a bare "unexpected EOF". It recovers at its next start.
-- A new client's first lookup took 2.9 s after 380 changes of roster, so a longer chain may reach the limit of 5 s.
-- `ark genesis import --ledger` seems to overwrite the pages in a mirror's directory that has lost its checkpoint.
+Seven leads turned out to be bugs: [import-over-pages](bug-import-over-pages.md), [empty-called-up-to-date](bug-empty-called-up-to-date.md), [pages-cut-while-open](bug-pages-cut-while-open.md), [one-owner-fills-the-wants](bug-one-owner-fills-the-wants.md),
+[ttl-not-served](bug-ttl-not-served.md), [draft-saved-after-a-rescue](bug-draft-saved-after-a-rescue.md) and [chain-too-long-to-send](bug-chain-too-long-to-send.md). The file of rosters that is cut short is on [its own page](bug-empty-rosters.md).
 
 ## Leads that were no bugs
 
@@ -76,3 +72,8 @@ and nothing shows whether the other copy is as new. The message now says how to 
 
 A claim that is signed with one key in a file and one in an agent may have a record of its own, and is still treated as if it had none. If it is overtaken it exits with 7, which is more cautious than it need be, but not false.
 Its message no longer says that the two claims have the same signature.
+
+A signal that comes before a server has installed its handler ends it in the usual way. To install that is the first thing that the program does, so nothing has been done by then. Of 60 mirrors that were signalled in their first 30 ms, 22 ended so, and none of those had made a file or logged a line. The other 38 stopped cleanly.
+
+A new client's first lookup may run out of time after very many changes of roster, but the command stores the changes that it has received before it exits. After 329 changes on real processes, first lookups that were given 1, 0.5 and 0.1 s all exited with 6, and each home then had all 329.
+The next lookups were answered. Each command took 1.7 to 3.7 s on two busy cores, with or without a current `genesis.rosters`, since it verifies the chain as it starts. A client that cannot even receive the changes in time is [another matter](bug-chain-too-long-to-send.md).

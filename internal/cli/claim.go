@@ -25,9 +25,8 @@ func (w *writer) concludeResumedClaim(ch change, keys []record.Signer) error {
 	if err != nil {
 		return err
 	}
-	// The lookup may have brought news of a rescue, or of retired keys.
-	if err := w.client.Verifier().Certified(w.resumedClaim.certified); err != nil {
-		return fail(exitUnknown, "outcome unknown: the claim's certificate no longer verifies.\n(%v)\nRun the same command again. That is safe.", err)
+	if err := w.checkStillCertified(w.resumedClaim.certified); err != nil {
+		return err
 	}
 	if !ch.isClaimedIn(current.Record) {
 		if w.resumedClaim.mayBeOlder {
@@ -81,6 +80,14 @@ func (w *writer) lookupAfterClaim(version uint64) (*client.Result, error) {
 			"Run the same command again. That is safe.", version, w.target, err)
 	}
 	return current, nil
+}
+
+// checkStillCertified verifies a claim's outcome again after a lookup, which may have brought news of a rescue, or of retired keys.
+func (w *writer) checkStillCertified(outcome *cert.Certified) error {
+	if err := w.client.Verifier().Certified(outcome); err != nil {
+		return fail(exitUnknown, "outcome unknown: the claim's certificate no longer verifies.\n(%v)\nRun the same command again. That is safe.", err)
+	}
+	return nil
 }
 
 // noteOvertaken keeps an owner from taking a claim or another write that is saved for the name's present state.

@@ -72,7 +72,8 @@ func (s *operatorSetup) explainCustody(err error) error {
 	case errors.Is(err, custody.ErrHasRun):
 		return fail(exitUsage, "%w, as %s shows. After losing a disk, just use \"ark operator run\".", err, s.Keep)
 	case errors.Is(err, members.ErrRostersLost):
-		return fail(exitUsage, "%w.\n%s", err, s.adviseOnRosters())
+		return fail(exitUsage, "%w.\n%s\nOnly if the other operators confirm that the roster has never changed, move the damaged file \"rosters\" out of %s.",
+			err, s.adviseOnRosters(), s.Data)
 	case errors.Is(err, disk.ErrInUse):
 		return fmt.Errorf("%w\nShard %d is running already, from another data directory. Correct \"shard\", or stop the other first", err, s.Shard)
 	case isAny(err, os.ErrPermission, syscall.EROFS):

@@ -374,9 +374,17 @@ func (w *writer) submitFirstClaim(signed *record.Record) error {
 	if err != nil {
 		return err
 	}
+	return w.concludeFirstClaim(signed, result, certified)
+}
+
+// concludeFirstClaim reports the outcome of a drafted version 1, in the light of the name's present state.
+func (w *writer) concludeFirstClaim(signed *record.Record, result outcome, certified *cert.Certified) error {
 	mayBeOlder := result != lost && certified.Record.Digest() != signed.Digest()
 	current, err := w.lookupAfterClaim(signed.Version)
 	if err != nil && mayBeOlder {
+		return err
+	}
+	if err := w.checkStillCertified(certified); err != nil {
 		return err
 	}
 	asked := change{Owner: signed.Owner, Data: signed.Data}

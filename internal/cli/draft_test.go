@@ -3,6 +3,7 @@ package cli
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/record"
 )
@@ -47,4 +48,29 @@ func TestADraftedClaimIsNotCalledSavedForAnOldTwinOfANameThatHasOtherData(t *tes
 			t.Errorf("%s does not warn of the other data:\n%s", path, output)
 		}
 	}
+}
+
+// The command is held up between the claim's certificate and its lookup, and meanwhile a rescue gives the claim up.
+func TestADraftedClaimThatItsLookupShowsToBeGivenUpIsNotCalledSaved(t *testing.T) {
+	u := newUser(t)
+	path := u.file("draft.json")
+	u.want(exitOK, "claim", "shop", "--key", u.file("owner.key"), "--propose", path)
+	d := must(readDrafts(u.cluster.Genesis.ID(), path))
+	signed := must(d.signed())
+	u.cluster.Stop(0)
+
+	var output strings.Builder
+	a := &app{home: u.home, timeout: time.Minute, stdout: &output, stderr: &output}
+	err := a.writing(t.Context(), signed.Name, d.fingerprint(), &writeFlags{}, func(w *writer) error {
+		w.claiming = true
+		certified := must(w.save(nil, signed)).Certified
+		u.rescued("another")
+		w.restartClock()
+		return w.concludeFirstClaim(signed, saved, certified)
+	})
+	if exitCode(err) != exitUnknown || strings.Contains(output.String(), "Saved") {
+		t.Fatalf("the name has no owner, and the command ends with %v:\n%s", err, &output)
+	}
+	u.want(exitOK, "submit", path)
+	u.want(exitOK, "lookup", "shop")
 }

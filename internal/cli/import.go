@@ -94,6 +94,9 @@ Give the --ledger directory to "ark operator init --import".`,
 			if err := checkNoOperatorIn(dir, genesis.Roster.Shards()); err != nil {
 				return err
 			}
+			if err := checkNoDataIn(dir, genesis.Roster.Shards()); err != nil {
+				return err
+			}
 			if len(genesis.Imported) > 0 {
 				return fail(exitUsage, "this genesis file has an import already, whose names would be left out. Import all the files at once, with the genesis file from before that.")
 			}
@@ -112,6 +115,24 @@ Give the --ledger directory to "ark operator init --import".`,
 }
 
 func shardDir(dir string, shard int) string { return filepath.Join(dir, "shard-"+strconv.Itoa(shard)) }
+
+// checkNoDataIn keeps an import from writing over a ledger that has lost its checkpoint. That looks just like what a killed import
+// leaves, and a rescue may need its pages.
+func checkNoDataIn(dir string, shards int) error {
+	for shard := range shards {
+		entries, err := os.ReadDir(shardDir(dir, shard))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		for _, entry := range entries {
+			if info, err := entry.Info(); err != nil || info.Size() > 0 {
+				return fail(exitUsage, "%s holds data, and is never overwritten. Choose another directory, or remove %s if an earlier import left it.",
+					filepath.Join(shardDir(dir, shard), entry.Name()), dir)
+			}
+		}
+	}
+	return nil
+}
 
 // An importer verifies claims in bulk and sorts them into shards.
 type importer struct {
@@ -134,7 +155,9 @@ func (im *importer) run(ctx context.Context, dir string, paths []string) (digest
 			return nil, err
 		}
 		defer fs.Close()
-		im.shards = append(im.shards, ledger.NewImport(fs, shard))
+		building := ledger.NewImport(fs, shard)
+		defer func() { err = errors.Join(err, building.Abandon()) }()
+		im.shards = append(im.shards, building)
 	}
 	for _, path := range paths {
 		if err := im.read(ctx, path); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -51,7 +52,7 @@ type shardView struct {
 	Live       int    `json:"live"`
 	Unproven   int    `json:"unproven"`   // how many of those vote, and have yet to be granted
 	Checkpoint uint64 `json:"checkpoint"` // the newest
-	Current    int    `json:"current"`    // how many operators have it, or are a moment behind
+	Current    int    `json:"current"`    // how many live operators have it, or are a moment behind
 	// RootsAgree is false if two operators hold different certified checkpoints under one number.
 	RootsAgree bool           `json:"roots_agree"`
 	Log        *logView       `json:"log"` // nil unless more operators agree on it than can lie
@@ -116,7 +117,8 @@ func viewShard(r *roster.Roster, shard int, all []client.Status) shardView {
 	}
 	backers, most := map[logView]int{}, r.Size().Liars()
 	for _, o := range view.Operators {
-		if o.Checkpoint != nil && *o.Checkpoint+momentBehind >= view.Checkpoint {
+		// An operator that is not live may have any old checkpoint, or have lost its ledger, and be the only one that answers.
+		if o.State == "live" && o.Checkpoint != nil && *o.Checkpoint+momentBehind >= view.Checkpoint {
 			view.Current++
 		}
 		if o.State == "live" && o.Leader < len(view.Operators) {
@@ -209,8 +211,12 @@ func (a *app) printShard(s shardView) {
 	if !s.RootsAgree {
 		verdict = "ROOTS CONFLICT"
 	}
-	if s.Current == 0 {
+	switch {
+	case !slices.ContainsFunc(s.Operators, func(o operatorView) bool { return o.Checkpoint != nil }):
 		a.printf("Shard %d: no operator shows a checkpoint.", s.Shard)
+		return
+	case s.Live == 0:
+		a.printf("Shard %d: 0 of %d live, so none is known to be up to date; the newest checkpoint shown is %d; %s.", s.Shard, len(s.Operators), s.Checkpoint, verdict)
 		return
 	}
 	a.printf("Shard %d: %d of %d live; %d up to date, at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)

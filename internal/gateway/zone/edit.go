@@ -69,11 +69,16 @@ func parseOne(name, line string) (dns.RR, error) {
 
 // SameRecord reports whether two records have the same host, type and data, whatever their TTLs.
 func SameRecord(a, b dns.RR) bool {
-	return a.Header().Name == b.Header().Name && a.Header().Rrtype == b.Header().Rrtype && bytes.Equal(Rdata(a), Rdata(b))
+	return sameSet(a, b) && bytes.Equal(Rdata(a), Rdata(b))
+}
+
+func sameSet(a, b dns.RR) bool {
+	return a.Header().Name == b.Header().Name && a.Header().Rrtype == b.Header().Rrtype
 }
 
 // Add returns a name's data with one more record, whose host is relative to the name. If the record is there already,
-// the data is returned as it is, but it is an error if the line asks for another TTL than the record has.
+// the data is returned as it is. All the records of one host and type are served with the TTL of their first line, so it is an error
+// if the line asks for another.
 func Add(name string, data []byte, line string) ([]byte, error) {
 	line = strings.TrimSpace(line)
 	rr, err := parseOne(name, line)
@@ -81,10 +86,13 @@ func Add(name string, data []byte, line string) ([]byte, error) {
 		return nil, err
 	}
 	_, found := findEntries(name, data, math.MaxInt)
-	if i := slices.IndexFunc(found, func(e dataEntry) bool { return e.rr != nil && SameRecord(e.rr, rr) }); i >= 0 {
-		if has := found[i].rr.Header().Ttl; has != rr.Header().Ttl && givesTTL(name, line, rr) {
-			return nil, fmt.Errorf("%q is there already, with a TTL of %d; change that with \"ark edit\"", line, has)
+	if first := slices.IndexFunc(found, func(e dataEntry) bool { return e.rr != nil && sameSet(e.rr, rr) }); first >= 0 {
+		if set := found[first].rr.Header(); set.Ttl != rr.Header().Ttl && givesTTL(name, line, rr) {
+			return nil, fmt.Errorf("%q: the %v records of %s share a TTL of %d; leave the TTL out, or change theirs with \"ark edit\"",
+				line, dns.Type(set.Rrtype), set.Name, set.Ttl)
 		}
+	}
+	if slices.ContainsFunc(found, func(e dataEntry) bool { return e.rr != nil && SameRecord(e.rr, rr) }) {
 		return data, nil
 	}
 	data = bytes.Clone(data)

@@ -233,3 +233,17 @@ func TestImportSaysWhatItLeavesOut(t *testing.T) {
 		}
 	}
 }
+
+// All the records of one host and type are served with the TTL of their first line.
+func TestAddTakesNoTTLThatWouldNotBeServed(t *testing.T) {
+	const data = "www 60 A 192.0.2.1\nwww 5 A 192.0.2.2\n"
+	for line, refused := range map[string]bool{
+		"www 5 A 192.0.2.3": true, "www 300 A 192.0.2.3": true, "www 5 A 192.0.2.2": true,
+		"www 60 A 192.0.2.3": false, "www A 192.0.2.3": false, "www 60 A 192.0.2.2": false,
+		"www 5 AAAA 2001:db8::1": false, "mail 5 A 192.0.2.3": false,
+	} {
+		if _, err := zone.Add("a.ark", []byte(data), line); (err != nil) != refused {
+			t.Errorf("%q: %v", line, err)
+		}
+	}
+}

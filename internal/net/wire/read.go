@@ -211,7 +211,16 @@ type Rosters struct {
 	Changes []*cert.Certified
 }
 
-func (m *Rosters) Code(c *codec.Codec) { c.Uint64(&m.ID); codec.Pointers(c, &m.Changes, 4096) }
+// MaxChanges bounds the changes in one Rosters.
+const MaxChanges = 4096
+
+// FirstRosters returns a message with as many of the changes as fit. One with more could not be sent, and would end its connection.
+// The receiver asks for the rest when it meets a roster that it does not know.
+func FirstRosters(id uint64, changes []*cert.Certified) *Rosters {
+	return &Rosters{ID: id, Changes: changes[:min(len(changes), MaxChanges)]}
+}
+
+func (m *Rosters) Code(c *codec.Codec) { c.Uint64(&m.ID); codec.Pointers(c, &m.Changes, MaxChanges) }
 
 // GetEvidence requests what an operator holds against the others.
 type GetEvidence struct{ ID uint64 }

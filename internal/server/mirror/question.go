@@ -328,7 +328,7 @@ func (q *question) hear(r reply) {
 	}
 	q.statements = append(q.statements, s)
 	q.overloaded, q.insistent = q.overloaded.Without(s.Seat), q.insistent.Without(s.Seat)
-	var lacking []record.Slot
+	var lacking []lack
 	isTwin := twinsOf(r.behind)
 	for _, x := range s.Exceptions {
 		e := &q.byAsk[x.Ask][x.Position]
@@ -337,7 +337,7 @@ func (q *question) hear(r reply) {
 		}
 		e.demands[s.Seat] = x.Version
 		if x.Version > max(e.item.Version(), q.Ledger.Newest(e.name).Slot.Version) && !isTwin(e.name) {
-			lacking = append(lacking, record.Slot{Name: e.name, Version: x.Version})
+			lacking = append(lacking, lack{record.Slot{Name: e.name, Version: x.Version}, q.asks[x.Ask].source})
 		}
 	}
 	if len(lacking) > 0 {

@@ -2,11 +2,11 @@ package mirror
 
 import (
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
@@ -22,6 +22,9 @@ const (
 	// this bounds what a liar's invented exceptions can cost in each wantLife.
 	maxWantsPerSeat = 256
 	wantLife        = 3 * time.Second
+	// One owner can use all of those up, with updates that only the log can decide. So a source that has caused fewer than fewWants
+	// of a seat's wants is served beyond that bound, up to twice it.
+	fewWants = 4
 )
 
 // recent holds the certified records that statements have demanded and the ledger does not have yet.
@@ -30,19 +33,34 @@ type recent struct {
 	records map[record.NameHash]*cert.Certified // the newest of each name
 	wants   map[record.Slot]*want
 	wantsOf [roster.MaxSeats]int
+	caused  map[cause]int // how many wants have each
 	swept   time.Time
 	arrival chan struct{} // closed when a record is added
 }
 
 // A want is a slot whose certificate has been asked for.
 type want struct {
-	seat  int // whose exception it was
+	cause
 	asked roster.Set
 	since time.Time
 }
 
+// A cause is whose exception a want rests on, and whose ask drew that.
+type cause struct {
+	seat   int
+	source *admit.Source
+}
+
+// A lack is a slot that an exception demands, and the source that has asked for its name.
+type lack struct {
+	slot   record.Slot
+	source *admit.Source
+}
+
 func newRecent() *recent {
-	return &recent{records: map[record.NameHash]*cert.Certified{}, wants: map[record.Slot]*want{}, arrival: make(chan struct{})}
+	return &recent{
+		records: map[record.NameHash]*cert.Certified{}, wants: map[record.Slot]*want{}, caused: map[cause]int{}, arrival: make(chan struct{}),
+	}
 }
 
 func (r *recent) get(name record.NameHash) *cert.Certified {
@@ -64,7 +82,7 @@ func (r *recent) has(slot record.Slot) bool {
 }
 
 // request notes that an operator lists slots as exceptions, and returns those that are news, to be asked of it.
-func (r *recent) request(seat int, slots []record.Slot) []record.Slot {
+func (r *recent) request(seat int, lacks []lack) (news []record.Slot) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -76,14 +94,22 @@ func (r *recent) request(seat int, slots []record.Slot) []record.Slot {
 			}
 		}
 	}
-	return slices.DeleteFunc(slots, func(slot record.Slot) bool {
-		if r.has(slot) || r.wants[slot] != nil || r.wantsOf[seat] >= maxWantsPerSeat || len(r.records) >= maxRecent {
-			return true
+	for _, l := range lacks {
+		if c := (cause{seat, l.source}); !r.has(l.slot) && r.wants[l.slot] == nil && r.hasRoom(c) {
+			r.wantsOf[seat]++
+			r.caused[c]++
+			r.wants[l.slot], news = &want{c, roster.Set(0).With(seat), now}, append(news, l.slot)
 		}
-		r.wantsOf[seat]++
-		r.wants[slot] = &want{seat, roster.Set(0).With(seat), now}
-		return false
-	})
+	}
+	return news
+}
+
+func (r *recent) hasRoom(c cause) bool {
+	room := maxWantsPerSeat
+	if r.caused[c] < fewWants {
+		room *= 2
+	}
+	return r.wantsOf[c.seat] < room && len(r.records) < maxRecent
 }
 
 // widen returns those of slots that are wanted and have not been asked of seat yet.
@@ -101,6 +127,9 @@ func (r *recent) widen(seat int, slots []record.Slot) (ask []record.Slot) {
 func (r *recent) drop(slot record.Slot) {
 	if w := r.wants[slot]; w != nil {
 		r.wantsOf[w.seat]--
+		if r.caused[w.cause]--; r.caused[w.cause] == 0 {
+			delete(r.caused, w.cause)
+		}
 		delete(r.wants, slot)
 	}
 }

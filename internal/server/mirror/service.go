@@ -170,9 +170,9 @@ func (s *Service) Handle(conn transport.Conn, source *admit.Source, m wire.Messa
 	case *wire.GetHistory:
 		s.handleHistory(conn, source, m)
 	case *wire.GetRosters:
-		changes := s.Verifier.News(m.After)
-		source.Requests.Charge(len(changes))
-		conn.Send(&wire.Rosters{ID: m.ID, Changes: changes})
+		news := wire.FirstRosters(m.ID, s.Verifier.News(m.After))
+		source.Requests.Charge(len(news.Changes))
+		conn.Send(news)
 	case *wire.Follow:
 		s.mu.Lock()
 		s.followers[conn] = true

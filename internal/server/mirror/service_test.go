@@ -46,11 +46,11 @@ func TestNoCertificateIsAskedForWhileTheLedgerIsFarBehind(t *testing.T) {
 	for i := range maxRecent {
 		r.records[record.NameHash{byte(i), byte(i >> 8)}] = &cert.Certified{}
 	}
-	if len(r.request(0, []record.Slot{slot})) != 0 {
+	if len(r.request(0, []lack{{slot: slot}})) != 0 {
 		t.Fatal("asked for one more")
 	}
 	clear(r.records)
-	if len(r.request(0, []record.Slot{slot})) != 1 {
+	if len(r.request(0, []lack{{slot: slot}})) != 1 {
 		t.Fatal("did not ask once the ledger had caught up")
 	}
 }
@@ -69,7 +69,7 @@ func TestRecentCertificatesAreDroppedAtAChangeOfRoster(t *testing.T) {
 	k, items, err := l.Prove([]record.NameHash{change.Slot().Name})
 	g.Must(err)
 	g.Must(g.Verifier.Follow(&cert.Certified{Record: change, Checkpoint: k, Path: items[0].Path}))
-	if s.followRoster(); len(s.recent.request(0, []record.Slot{forged.Slot()})) == 0 {
+	if s.followRoster(); len(s.recent.request(0, []lack{{slot: forged.Slot()}})) == 0 {
 		t.Error("the mirror still holds what it was told under the roster before")
 	}
 }
@@ -192,5 +192,33 @@ func TestAQuestionIsSmallUnlessOneAskIsLarge(t *testing.T) {
 	}
 	if !slices.Equal(sizes, []int{usualQuestion, 1, cert.MaxQuestion, 1}) {
 		t.Errorf("the questions have %v names", sizes)
+	}
+}
+
+func TestAChainOfRostersThatIsTooLongForOneMessageIsServedInParts(t *testing.T) {
+	g, fs := ledgertest.New(t, 1), faultfs.NewMemory()
+	for range wire.MaxChanges + 1 {
+		present := g.Roster()
+		change, err := present.Record.Next().Sign(g.ID(), present.Record, g.OfflineKeys[:3]...)
+		g.Must(err)
+		q := &cert.Quorum{Entry: cert.EarlyEntry(change)}
+		for seat, key := range g.Keys[:3] {
+			header := cert.Header{Roster: present.Version(), Seat: seat, Number: 1}
+			q.Members = append(q.Members, cert.NewBatch(g.Scope(present), key, header, []cert.Entry{q.Entry}).Signed(0).Member)
+		}
+		g.Must(g.Follow(&cert.Certified{Record: change, Certificate: q}))
+	}
+	s, reader := NewService(ServiceConfig{Verifier: g.Verifier, Ledger: g.Open(fs), FS: fs}), new(inbox)
+	known := uint64(1)
+	for i := range 2 {
+		s.Handle(reader, admit.Unlimited(), &wire.GetRosters{After: known})
+		_, err := wire.Append(nil, reader.got[i])
+		g.Must(err)
+		if changes := reader.got[i].(*wire.Rosters).Changes; len(changes) > 0 {
+			known = changes[len(changes)-1].Record.Version
+		}
+	}
+	if known != g.Roster().Version() {
+		t.Errorf("two replies bring a new reader to roster %d of %d", known, g.Roster().Version())
 	}
 }

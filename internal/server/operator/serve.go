@@ -187,9 +187,9 @@ func (d *door) converse(metered *meter, conn transport.Conn) {
 	case patron >= 0:
 		defer d.seatMirror(s, patron, gated)()
 	case conn.Remote().Key != record.PublicKey{} && d.verifier.Roster().Version() > 1: // a retired operator may not know yet
-		changes := d.verifier.Changes(1)
-		s.Requests.Charge(len(changes))
-		s.Send(&wire.Rosters{Changes: changes})
+		news := wire.FirstRosters(0, d.verifier.Changes(1))
+		s.Requests.Charge(len(news.Changes))
+		s.Send(news)
 	}
 	if s.stranger() {
 		s.watches = d.watches

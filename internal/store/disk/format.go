@@ -231,7 +231,8 @@ func Mend(dir FS, name string, file File, data []byte, at int64) error {
 	return err
 }
 
-// Salvage reads a part of a file, with zeros in place of the sectors that cannot be read.
+// Salvage reads a part of a file, with zeros in place of the sectors that cannot be read, and of an end that has been cut off since
+// the file was opened.
 func Salvage(file File, from, to int64) io.Reader {
 	return io.NewSectionReader(salvaged{file}, from, to-from)
 }
@@ -241,6 +242,10 @@ type salvaged struct{ File }
 func (s salvaged) ReadAt(p []byte, off int64) (int, error) {
 	const sector = 512
 	n, err := s.File.ReadAt(p, off)
+	if errors.Is(err, io.EOF) && off+int64(len(p)) <= s.Size() {
+		clear(p[n:])
+		return len(p), nil
+	}
 	if !Unreadable(err) {
 		return n, err
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
+var errImportEnded = errors.New("the import has ended")
+
 // An Import builds a shard's checkpoint 0 from records that exist before the registry does. The same records in the same
 // order give the same files. It is for one goroutine, and its first error sticks.
 type Import struct {
@@ -21,7 +23,8 @@ type Import struct {
 	err    error
 }
 
-// NewImport starts an import into fs, which must not hold a ledger. What an unfinished import left is discarded.
+// NewImport starts an import into fs, which must not hold a ledger. Pages without a checkpoint are taken for what an unfinished import
+// left, and are discarded. So the caller must know that they are not those of a ledger that has lost its checkpoint.
 func NewImport(fs disk.FS, shard int) *Import {
 	im := &Import{fs: fs, shard: shard}
 	switch head, err := disk.ReadFile(fs, headFile); {
@@ -74,8 +77,18 @@ func (im *Import) Finish() (cert.Checkpoint, error) {
 	}
 	k, err := im.finish()
 	err = errors.Join(err, im.log.file.Close())
-	*im = Import{err: errors.New("the import has ended")}
+	*im = Import{err: errImportEnded}
 	return k, err
+}
+
+// Abandon ends an import and removes its pages. It does nothing after Finish.
+func (im *Import) Abandon() error {
+	if im.log == nil {
+		return nil
+	}
+	err := errors.Join(im.log.truncate(0), im.log.file.Close())
+	*im = Import{err: errImportEnded}
+	return err
 }
 
 func (im *Import) finish() (cert.Checkpoint, error) {

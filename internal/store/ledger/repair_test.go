@@ -7,6 +7,8 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/merkle"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 	"github.com/ark-registry/ark/record"
@@ -83,6 +86,28 @@ func (d *damageable) wantWhole(t *testing.T, fs *faultfs.Memory) {
 		t.Fatal("the file of pages is not as it was")
 	}
 	wantState(t, d.Registry, d.Open(fs.Clone()), d.peer.Checkpoint(), d.records)
+}
+
+// A real file remembers the size that it had, which one in memory does not.
+func TestAFileOfPagesThatIsCutShortWhileItIsOpenIsMended(t *testing.T) {
+	d := newDamageable(t, 4)
+	for _, size := range []int64{0, d.ends[0], d.ends[1] + 50} {
+		path := t.TempDir()
+		dir, err := disk.OpenDir(path)
+		d.Must(err)
+		defer dir.Close()
+		l, file := d.Open(dir), filepath.Join(path, pagesFile)
+		d.Must(ledgertest.Copy(l, d.peer, d.peer.Checkpoint()))
+		d.Must(os.Truncate(file, size))
+		for _, r := range d.records {
+			if _, err := l.Record(r.Slot().Name); err != nil {
+				d.mend(l, d.peer)
+			}
+		}
+		if mended, err := os.ReadFile(file); err != nil || string(mended) != d.disk.Contents()[pagesFile] {
+			t.Errorf("cut to %d bytes, the file of pages is not as it was: %v", size, err)
+		}
+	}
 }
 
 // The bad byte may be in the first line, or in a page's length, hash or rows. The only peer has a bad byte too, in the last page.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/ark-registry/ark/cert"
@@ -52,7 +53,8 @@ func RecallRosters(keep, data disk.FS, v *cert.Verifier) error {
 	return nil
 }
 
-// wasEmpty reports whether a damaged file of rosters is just as long as one with no change, which earlier builds stored beside their evidence.
+// wasEmpty reports whether a damaged file of rosters is recognisably one with no change, which earlier builds stored beside their
+// evidence. A file that is cut off before its checksum could have been either kind, and so does not count.
 func wasEmpty(fs disk.FS) bool {
 	file, err := fs.Open(rostersFormat.Kind)
 	if err != nil {
@@ -60,8 +62,25 @@ func wasEmpty(fs disk.FS) bool {
 	}
 	defer file.Close()
 	empty, err := rostersFormat.Encode(new(certifiedList))
-	return err == nil && file.Size() == int64(len(empty))
+	if err != nil || file.Size() > int64(len(empty)) {
+		return false
+	}
+	left, err := io.ReadAll(disk.Salvage(file, 0, file.Size()))
+	if err != nil {
+		return false
+	}
+	agreeing := 0
+	for i := len(rostersFormat.Line()); i < len(left); i++ {
+		if left[i] == empty[i] {
+			agreeing++
+		}
+	}
+	countsNone := len(left) == len(empty) && left[len(left)-1] == 0 // The last byte is the number of changes.
+	return countsNone || agreeing >= tellingBytes
 }
+
+// tellingBytes is in how many bytes two checksums never agree by chance.
+const tellingBytes = 8
 
 // KeepRosters durably stores all the changes of roster since the genesis in the keep.
 func KeepRosters(keep disk.FS, changes []*cert.Certified) error {

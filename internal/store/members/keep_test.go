@@ -77,6 +77,27 @@ func TestDamageToAFileWithNoChangesStopsNoOperator(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsCutShortCountsAsEmptyOnlyIfWhatIsLeftShowsThat(t *testing.T) {
+	g, changed := stored(t)
+	empty, err := rostersFormat.Encode(new(certifiedList))
+	g.Must(err)
+	open := func(contents string) error {
+		data := faultfs.NewMemory()
+		data.Put("rosters", contents)
+		return OpenRosters(faultfs.NewMemory(), data, cert.NewVerifier(g.Genesis()))
+	}
+	for size := range len(empty) {
+		if err := open(string(empty[:size])); (err == nil) != (size >= len(rostersFormat.Line())+tellingBytes) {
+			t.Errorf("%d bytes of a file with no changes: %v", size, err)
+		}
+	}
+	for size := range 2 * len(empty) {
+		if err := open(changed.Contents()["rosters"][:size]); !errors.Is(err, ErrRostersLost) {
+			t.Errorf("%d bytes of a file with a change: %v", size, err)
+		}
+	}
+}
+
 func TestAServerThatCannotStoreAChangeStops(t *testing.T) {
 	g, _, _, informed := kept(t)
 	v, full := cert.NewVerifier(g.Genesis()), errors.New("the disk is full")

@@ -1,0 +1,68 @@
+package mirror_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/internal/net/transport"
+	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+)
+
+// Operators may have endorsed an update that only the log can decide, as when its owner has signed a rival. Here the certificates of
+// one owner's updates are simply kept from the mirror. That owner asks for all of its names while the leader decides nothing.
+func TestOneOwnersUndecidedUpdatesDoNotKeepAnotherNameFromBeingRead(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var stalled, withheld atomic.Bool
+		r := start(t, inproc.Options{Wrap: filtered(func(_ *inproc.Cluster, _ inproc.Server, m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.Proposal:
+				if stalled.Load() {
+					return nil
+				}
+			case *wire.Outcome:
+				if withheld.Load() && strings.HasPrefix(m.Certified.Record.Name, "attacker") {
+					return nil
+				}
+			}
+			return m
+		})})
+		writer, key := r.cluster.Client(), record.GenerateKey()
+		names := []string{"victim.ark"}
+		for i := range 4*256 + 50 { // Each of the four seats has 256 places.
+			names = append(names, fmt.Sprintf("attacker-%d.ark", i))
+		}
+		claims, hashes := make([]*record.Record, len(names)), make([]record.NameHash, len(names))
+		var writes sync.WaitGroup
+		for i, name := range names {
+			hashes[i] = record.HashName(name)
+			writes.Go(func() {
+				claims[i] = must(writer.Claim(t.Context(), name, record.Sole(key.Public()), nil, key)).Certified.Record
+			})
+		}
+		writes.Wait()
+		time.Sleep(2 * time.Second)
+		stalled.Store(true)
+		for _, claim := range claims {
+			writes.Go(func() { must(writer.Set(t.Context(), claim, []byte("new"), key)) })
+		}
+		writes.Wait()
+		withheld.Store(true)
+
+		dialer := transport.Dialer{Registry: r.cluster.Genesis.ID(), TCP: r.cluster.DialFrom(1)}
+		attacker := must(dialer.Dial(t.Context(), r.cluster.Genesis.Mirrors[0], 0, record.PublicKey{}))
+		defer attacker.Close()
+		attacker.Send(&wire.Ask{ID: 1, Ask: cert.Ask{Names: hashes[1:]}})
+		time.Sleep(200 * time.Millisecond)
+
+		if answers, refusal := r.ask("victim.ark"); refusal != nil || answers[0].Items[0].Version() != 2 {
+			t.Fatalf("after one ask of the attacker's: %+v, %+v", answers, refusal)
+		}
+	})
+}
