@@ -50,9 +50,9 @@ var excuses = map[string][]string{
 		"cert.NewReader: …",
 	},
 	"it is about what a Verifier remembers of handovers, or what a server keeps, and not about a verdict: see handover_test.go": {
-		"cert.Verifier.NoteTakenUp: never watch != nil",
-		"cert.handovers.raise: always h.takenUp == nil",
-		"cert.handovers.raise: drop …",
+		"cert.Verifier.NoteTakenUp: never h.watch != nil",
+		"cert.Verifier.NoteTakenUp: always h.takenUp == nil",
+		"cert.Verifier.NoteTakenUp: drop …",
 		"cert.Verifier.Outlived: drop k.Certificate == nil",
 		"cert.Verifier.Outlived: drop !v.HasRetiredSigner(k.Certificate)",
 		"cert.Verifier.Credible: …",

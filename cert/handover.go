@@ -33,26 +33,24 @@ func (v *Verifier) TakenUp() []uint64 {
 
 // NoteTakenUp takes the version of a roster that a shard is known to have taken up. It passes over a shard that the registry does not have.
 func (v *Verifier) NoteTakenUp(shard int, version uint64) {
-	if watch := v.handovers.raise(v.Shards(), shard, version); watch != nil {
-		watch(shard, version)
-	}
-}
-
-// raise returns the function that must be told, if there is news.
-func (h *handovers) raise(shards, shard int, version uint64) func(int, uint64) {
+	h := &v.handovers
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.takenUp == nil {
-		h.takenUp = make([]uint64, shards)
+		h.takenUp = make([]uint64, v.Shards())
 	}
-	if uint(shard) >= uint(shards) || version <= max(h.takenUp[shard], 1) {
-		return nil
+	if uint(shard) >= uint(v.Shards()) || version <= max(h.takenUp[shard], 1) {
+		return
+	}
+	// The lock is held meanwhile, or another goroutine could act on the news, and end the program, before it has been stored.
+	if h.watch != nil {
+		h.watch(shard, version)
 	}
 	h.takenUp[shard] = version
-	return h.watch
 }
 
-// WatchTakenUp has the Verifier call watch, unless that is nil, whenever TakenUp changes. A program that may be killed stores it there.
+// WatchTakenUp has the Verifier call watch, unless that is nil, just before TakenUp changes. A program that may be killed stores it there.
+// The function must not call the Verifier, except for its ID.
 func (v *Verifier) WatchTakenUp(watch func(shard int, version uint64)) {
 	v.handovers.mu.Lock()
 	defer v.handovers.mu.Unlock()

@@ -23,6 +23,15 @@ func TestAHandoverEndsShardByShardAndNeverBeginsAgain(t *testing.T) {
 	}
 }
 
+func TestTheEndOfAHandoverIsStoredBeforeAnyoneCanActOnIt(t *testing.T) {
+	v := newWorld().verifier(1)
+	var known []uint64
+	v.WatchTakenUp(func(shard int, _ uint64) { known = append(known, v.handovers.takenUp[shard]) })
+	if v.NoteTakenUp(1, 2); !slices.Equal(known, []uint64{0}) || v.TakenUp()[1] != 2 {
+		t.Errorf("while it was stored, the Verifier knew of %v, and afterwards of %v", known, v.TakenUp())
+	}
+}
+
 func TestOnlyARetiredSignerMakesACheckpointOutlived(t *testing.T) {
 	w := newWorld()
 	v, seated := must(NewReader(w.genesis, w.changes[0])), w.checkpoint(5, w.names, 1)

@@ -28,3 +28,6 @@ To take neither would bring back stale-between-keys, which needs no liar. To tak
 [passed the same ledger off as fresh](../docs/threat-model.md#retired-keys).
 
 `TestAReaderThatHasOnlyHeardOfAChangeRefusesTheLaggardsLedger` in the simulator shows it, and is expected to fail.
+
+**A race in the fix.** The end of a handover was made known first and stored afterwards, so a command could act on it, and exit, with nothing stored. That made `TestTheEndOfAHandoverIsRememberedAsSoonAsItIsSeen` fail once on busy cores. It is now stored first,
+and other checkpoints wait for that write, once for each shard and roster. The test is `TestTheEndOfAHandoverIsStoredBeforeAnyoneCanActOnIt`.

@@ -1082,10 +1082,11 @@ These came with [random-plan](bug-random-plan.md).
 | `TestEveryFieldTravels` cuts a pulse's outset off, where it used to zero it | |
 | The mutation "believing a retired signer after losing its memory" has another pattern | |
 
-### The mirror's requests for certificates
+### The mirror's requests for certificates, and three excuses
 
 Since [one-owner-fills-the-wants](bug-one-owner-fills-the-wants.md), `request` takes a source with each slot.
 
 | Change | Verdict |
 |---|---|
 | `TestNoCertificateIsAskedForWhileTheLedgerIsFarBehind` and `TestRecentCertificatesAreDroppedAtAChangeOfRoster` pass their slots in that form | |
+| Three excuses of `TestVectorsCatchTheLossOfAnyRule` name the same conditions in `NoteTakenUp`, where [they have moved](bug-laggards-ledger.md) | |
