@@ -383,6 +383,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [laggards-in-a-rescue](bug-laggards-in-a-rescue.md) | A rescue gave a saved name to a thief, unlisted, on the word of a retired key and misled laggards |
 | [moved-too-soon](bug-moved-too-soon.md) | A change of address halted the registry with nine honest operators up |
 | [resumed-update-overtaken](bug-resumed-update-overtaken.md) | A resumed update said "Saved", and not that others had written since |
+| [another-log-in-place](bug-another-log-in-place.md) | A backup that was copied into the log of an empty start could fork the registry |
 | [upgrade-called-off](bug-upgrade-called-off.md) | An upgrade that was called off stopped the registry at the next one |
 | [import-over-pages](bug-import-over-pages.md) | An import overwrote pages that had lost their checkpoint |
 | [empty-called-up-to-date](bug-empty-called-up-to-date.md) | `ark status` called operators without ledgers up to date |

@@ -20,5 +20,6 @@ Five parties that copy their directories as a step of the upgrade need a rescue,
 **Tried against it.** The mending for the clock had turned the sign off once the keep had seen any start. A third tester started five new machines empty, unpacked the backups over that, and forked the registry four times in four.
 The sign is now off only if the log ends just where the keep has noted: `TestABackupFromBeforeTheUpgradeIsRecognisedAfterAnEmptyStart`.
 After two empty starts, a backup that was written into the first one's file still passed for a log that had been moved in. The keep now decides that too: `TestABackupThatIsWrittenIntoTheLogOfAnEarlierStartIsRecognised`.
+Two more ways to write a backup into that file [needed its contents](bug-another-log-in-place.md).
 
-**What no sign shows.** A directory of d98578b that was put back by a plain `cp`, which gives each file a new time of writing too. That is [a rollback that nobody can see](bug-five-snapshots.md).
+**What no sign shows.** A directory of d98578b that a plain `cp` has put where this build has left no log, since that gives each file a new time of writing too. That is [a rollback that nobody can see](bug-five-snapshots.md).

@@ -6,7 +6,7 @@
 //   - The keep, a second directory, notes how far the write-ahead log has got, each time that the log has been synced. The note is
 //     never ahead of the log, so no crash or power cut makes it accuse a sound directory.
 //   - The file system notes when each file was created, and a copy cannot keep that time. This shows a restore even if the keep
-//     was restored too, or is new.
+//     was restored too, or is new. If a copy is written into the log's own file, a note of that file's first frame shows it.
 //
 // Neither shows a snapshot of a whole machine, or of a file system that holds both directories.
 package custody
@@ -69,7 +69,14 @@ func Excuse(p Paths) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(stampFormat.Write(data, &stamp{run: 1}), data.Close(), os.RemoveAll(filepath.Join(p.Keep, progressFormat.Kind)))
+	return errors.Join(stampFormat.Write(data, &stamp{run: 1}), forgetOpening(data), data.Close(), os.RemoveAll(filepath.Join(p.Keep, progressFormat.Kind)))
+}
+
+func forgetOpening(data disk.FS) error {
+	if err := data.Remove(openingFormat.Kind); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // A Dir is a data directory and its keep, both locked. As a disk.FS it is the data directory.
@@ -210,16 +217,16 @@ func (d *Dir) Open(name string) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &segment{f, d, position{segment: first, born: birth(filepath.Join(d.records.Data, name))}}, nil
+	return &segment{File: f, dir: d, position: position{segment: first, born: birth(filepath.Join(d.records.Data, name))}}, nil
 }
 
-// forgetLogIfGone must come before a log is begun afresh. After a crash, the keep's note of the one before would otherwise accuse it.
+// forgetLogIfGone must come before a log is begun afresh. After a crash, the notes of the one before would otherwise accuse it.
 func (d *Dir) forgetLogIfGone() error {
 	names, err := d.List()
 	if err != nil || slices.ContainsFunc(names, func(name string) bool { _, ok := wal.Segment(name); return ok }) {
 		return err
 	}
-	return errors.Join(d.note(position{}), d.progress.Sync())
+	return errors.Join(d.note(position{}), d.progress.Sync(), forgetOpening(d.Dir))
 }
 
 // note tells the keep how far the log has got. It is not synced.
@@ -235,6 +242,7 @@ type segment struct {
 	disk.File
 	dir *Dir
 	position
+	openingNoted bool
 }
 
 // Sync writes the note without syncing it, which would make every vote wait for a second disk. So the note outlives the process, but a
@@ -244,5 +252,17 @@ func (s *segment) Sync() error {
 		return err
 	}
 	s.size = uint64(s.Size())
-	return s.dir.note(s.position)
+	return errors.Join(s.dir.note(s.position), s.noteOpening())
+}
+
+// noteOpening writes down how the segment begins, as soon as its first frame is durable.
+func (s *segment) noteOpening() error {
+	if s.openingNoted {
+		return nil
+	}
+	found, sound := readOpening(s.dir.records.Data, s.segment)
+	if s.openingNoted = sound; !sound {
+		return nil
+	}
+	return openingFormat.Write(s.dir.Dir, &found)
 }

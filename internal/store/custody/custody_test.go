@@ -521,3 +521,44 @@ func TestABackupThatIsWrittenIntoTheLogOfAnEarlierStartIsRecognised(t *testing.T
 	}
 	m.wantFrames(0)
 }
+
+// The backup has no stamp, and is written into the file that an empty start has left. That keeps its birth, and only grows.
+func TestAnotherLogInTheSameFileIsRecognised(t *testing.T) {
+	for name, restore := range map[string]func(m *machine, copyIn func()){
+		"by a plain cp":               func(_ *machine, copyIn func()) { copyIn() },
+		"by a plain cp, with no keep": func(m *machine, copyIn func()) { copyIn(); m.check(os.RemoveAll(m.Keep)) },
+		"by cp -a after a second start, with no keep": func(m *machine, copyIn func()) {
+			m.run(0)
+			copyIn()
+			m.check(errors.Join(os.Chtimes(m.firstSegment(), time.Time{}, time.Now().Add(-time.Minute)), os.RemoveAll(m.Keep)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			m.run(1)
+			restore(m, m.writeAnotherLogInPlace)
+			m.wantFrames(0)
+			m.run(2)
+			m.wantFrames(2)
+		})
+	}
+}
+
+func TestAnotherLogInTheSameFileCanBeExcused(t *testing.T) {
+	m := newMachine(t)
+	m.run(1)
+	m.writeAnotherLogInPlace()
+	m.check(Excuse(m.Paths))
+	m.wantFrames(2)
+}
+
+// writeAnotherLogInPlace overwrites the first segment with one of two frames, which begins otherwise.
+func (m *machine) writeAnotherLogInPlace() {
+	if birth(m.firstSegment()) == 0 {
+		m.t.Skip("this file system does not show when a file was created")
+	}
+	other := withOneFrame(m.t, func(*Dir) error { return nil })
+	other.run(1)
+	frames, err := os.ReadFile(other.firstSegment())
+	m.check(errors.Join(err, os.WriteFile(m.firstSegment(), frames, 0o600)))
+}

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -16,6 +17,7 @@ import (
 
 var (
 	stampFormat    = disk.Format{Kind: "stamp", Version: 1}    // in the data directory
+	openingFormat  = disk.Format{Kind: "opening", Version: 1}  // in the data directory
 	progressFormat = disk.Format{Kind: "progress", Version: 1} // in the keep
 	keysFormat     = disk.Format{Kind: "keys", Version: 1}     // in the keep
 )
@@ -71,6 +73,26 @@ func writeStamp(data disk.FS, path string, s stamp) error {
 	return data.Rename(next, stampFormat.Kind)
 }
 
+// An opening says how the log's newest file begins. A backup from a build without stamps replaces neither this nor the stamp, and cp writes
+// it into the file that is there. That file keeps its birth and may well grow, so only its contents show that it is another log.
+type opening struct {
+	segment, born uint64
+	firstFrame    record.Digest
+}
+
+func (o *opening) Code(c *codec.Codec) {
+	codeFixed(c, &o.segment, &o.born)
+	c.Fixed(o.firstFrame[:])
+}
+
+// readOpening reports false if a segment has no sound first frame. The log itself deals with one that is damaged or cannot be read.
+func readOpening(dir string, segment uint64) (opening, bool) {
+	path := filepath.Join(dir, wal.SegmentName(segment))
+	contents, err := os.ReadFile(path)
+	frame, sound := wal.FirstFrame(contents)
+	return opening{segment, birth(path), sha256.Sum256(frame)}, err == nil && sound
+}
+
 // progress is the keep's note of the newest run, and of how far the log has got in it.
 type progress struct {
 	run uint64
@@ -113,6 +135,7 @@ func (l keyList) find(key record.PublicKey) *keyRecord {
 type records struct {
 	Paths
 	stamp    stamp
+	opening  opening
 	progress progress
 	keys     keyList
 
@@ -122,11 +145,12 @@ type records struct {
 
 func read(p Paths) (*records, error) {
 	r := &records{Paths: p}
-	var problems [4]error // The keep is read first, or the note of an operator that is running could seem ahead of its log.
+	var problems [5]error // The keep is read first, or the note of an operator that is running could seem ahead of its log.
 	_, problems[0] = readFile(p.Keep, progressFormat, &r.progress)
 	r.keysDamaged, problems[1] = readFile(p.Keep, keysFormat, &r.keys)
 	r.stampDamaged, problems[2] = readFile(p.Data, stampFormat, &r.stamp)
-	r.segments, problems[3] = readSegments(p.Data)
+	_, problems[3] = readFile(p.Data, openingFormat, &r.opening)
+	r.segments, problems[4] = readSegments(p.Data)
 	return r, errors.Join(problems[:]...)
 }
 
@@ -206,6 +230,12 @@ func (r *records) logIsACopy() bool {
 	return err == nil && int64(last.born) > info.ModTime().UnixNano() && (r.unstamped() || r.stamp.born != 0 && (last.born > r.stamp.born || r.progress.run == r.stamp.run))
 }
 
+// logIsAnother reports whether the very file whose opening was noted now begins with another frame.
+func (r *records) logIsAnother() bool {
+	found, sound := readOpening(r.Data, r.opening.segment)
+	return sound && found.born != 0 && found.born == r.opening.born && found.firstFrame != r.opening.firstFrame
+}
+
 func (r *records) restored() (why string) {
 	differ := func(a, b uint64) bool { return a != b && a != 0 && b != 0 }
 	// The note of an earlier run says nothing of this one's log, which may have been begun afresh, unless it is of the very same file.
@@ -222,6 +252,8 @@ func (r *records) restored() (why string) {
 		return "its files are copies"
 	case r.progress.position != r.end() && r.logIsACopy(): // A clock that has been set back gives that sign too, so the keep's word goes first.
 		return "its write-ahead log is a copy"
+	case r.logIsAnother():
+		return "another write-ahead log has been copied over its own"
 	}
 	return ""
 }

@@ -199,6 +199,14 @@ func Untorn(segment []byte) int {
 	return len(segment)
 }
 
+// FirstFrame returns the payload with which a segment begins, if that is sound.
+func FirstFrame(segment []byte) (payload []byte, sound bool) {
+	if len(segment) > sector && bytes.HasPrefix(segment, preamble) {
+		_, payload, sound = parseFrame(segment, sector)
+	}
+	return payload, sound
+}
+
 // tornPreamble reports whether a crash explains a segment without a sound preamble, which is synced before the first frame.
 func tornPreamble(segment []byte) bool {
 	return len(segment) <= sector && (bytes.HasPrefix(preamble, segment) || disk.Blank(segment))
