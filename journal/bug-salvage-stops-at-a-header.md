@@ -12,6 +12,6 @@
 
 **Tried against it.** A tester put a well-formed page into a record's data. Behind one bad header it was found, and its claim tied with a saved one, which was given up.
 Two cures ranked a page that lies within another below the rest, and each let a liar's copy outrank a true page. [Both were undone](bug-random-plan.md).
-So such a claim ties with the saved one, and the plan lists the name, unless the owner hands in its certificate: `TestAPageInAStrangersDataTakesNoSavedName`.
+The copies that have each record are now counted: `TestAPageInAStrangersDataIsNoRivalOfASavedClaim`.
 
 **The cost.** Damaged stretches are read more slowly.

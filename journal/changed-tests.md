@@ -1069,7 +1069,7 @@ These came with [random-plan](bug-random-plan.md).
 
 | Change | Verdict |
 |---|---|
-| `TestAPageInAStrangersDataIsNoRivalOfASavedClaim` is now `TestAPageInAStrangersDataTakesNoSavedName`. It demanded that the saved claim be carried over. It now demands that the rival is not, that the slot is listed, and that the owner's certificate saves the claim | |
+| `TestAPageInAStrangersDataIsNoRivalOfASavedClaim` was made weaker for two commits, and makes its old demand again | |
 | `TestALiarsPageThatCoversATrueOneDoesNotOutrankIt` also damages the honest copy, and demands that the slot is listed | |
 
 ### With the cures of the ninth attack

@@ -191,7 +191,7 @@ func TestACopyThatNamesNoShardOfTheRegistryStopsNoPlan(t *testing.T) {
 	}
 }
 
-func TestAPageInAStrangersDataTakesNoSavedName(t *testing.T) {
+func TestAPageInAStrangersDataIsNoRivalOfASavedClaim(t *testing.T) {
 	s, stranger := newScene(), record.GenerateKey()
 	saved, rival := s.claim(1)[0], s.claim(1)[0]
 	rivals, _ := s.ledgerOf(rival, quorum)
@@ -208,13 +208,8 @@ func TestAPageInAStrangersDataTakesNoSavedName(t *testing.T) {
 	damaged.Flip("ledger-pages", int64(header)+10)
 
 	s.Ledgers, s.Despite.NewerCheckpoint = append(s.Ledgers, damaged, sound), true
-	p := must(s.plan())
-	if carries(p, rival) || !lists(p, saved) {
-		t.Errorf("the rival is carried over: %v; %+v", carries(p, rival), p.Accounts[0])
-	}
-	s.handIn(saved, quorum)
 	if !carries(must(s.plan()), saved) {
-		t.Error("the saved claim is not carried over, though its owner has handed in the certificate")
+		t.Error("the saved claim is not carried over")
 	}
 }
 

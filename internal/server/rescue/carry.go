@@ -57,7 +57,8 @@ type tally struct {
 	records     map[record.Digest]*record.Record
 	ranks       map[record.Digest]rank
 	endorsers   map[endorsement]roster.Set
-	succeeded   map[record.Slot]rank // what the next version shows of the record that it follows, which may itself be missing
+	copies      map[record.Digest]int // of the ledger, that have it in a page beyond the base
+	succeeded   map[record.Slot]rank  // what the next version shows of the record that it follows, which may itself be missing
 }
 
 func newTally(v *cert.Verifier, base *cert.CertifiedCheckpoint) *tally {
@@ -121,25 +122,41 @@ func (t *tally) addSurvey(s *Survey) {
 }
 
 // addPages takes the records that some copies of a ledger have beyond the base. No checkpoint vouches for them, and a copy may be a liar's.
-// What seems a page may also be a stranger's data. Nothing tells those from a true page, so all rank alike, and rivals among them tie.
+// What seems a page may also be a stranger's data. That shows only in a copy which is damaged just there, so among rivals of the lowest rank
+// the one in most copies wins. Liars gain nothing by that, since their endorsement would outrank either.
 func (t *tally) addPages(base *ledger.Ledger, dirs []disk.FS) error {
+	t.copies = map[record.Digest]int{}
 	for _, dir := range dirs {
 		if k, err := ledger.Stored(dir, t.verifier); err == nil && k.Number < t.verifier.LastRestart(t.base.Shard) {
 			continue // An earlier rescue has settled what became of its records.
 		}
+		held := map[record.Digest]bool{}
 		view, err := disk.Scratch(dir)
 		if err == nil {
 			err = base.Salvage(view, func(records []*record.Record) {
 				for _, r := range records {
 					t.add(r, marked)
+					held[r.Digest()] = true
 				}
 			})
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", nameOf(dir), err)
 		}
+		for digest := range held {
+			t.copies[digest]++
+		}
 	}
 	return nil
+}
+
+// likelierFirst orders two rivals.
+func (t *tally) likelierFirst(a, b *record.Record) int {
+	x, y := a.Digest(), b.Digest()
+	if t.ranks[x] == marked && t.ranks[y] == marked {
+		return cmp.Compare(t.copies[y], t.copies[x])
+	}
+	return cmp.Compare(t.ranks[y], t.ranks[x])
 }
 
 // addEndorsements hears every survey, but counts only some towards a higher rank. A key that the rescue itself seats could be a
@@ -253,9 +270,9 @@ func (t *tally) choose(prev *record.Record, rivals []*record.Record, a *Account)
 		}
 		return nil
 	}
-	slices.SortStableFunc(rivals, func(a, b *record.Record) int { return cmp.Compare(t.ranks[b.Digest()], t.ranks[a.Digest()]) })
+	slices.SortStableFunc(rivals, t.likelierFirst)
 	switch best := t.ranks[rivals[0].Digest()]; {
-	case len(rivals) > 1 && t.ranks[rivals[1].Digest()] == best:
+	case len(rivals) > 1 && t.likelierFirst(rivals[0], rivals[1]) == 0:
 		a.giveUp(first, "it has rivals, and nothing shows which one won")
 		return nil
 	case best == certified:
