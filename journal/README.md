@@ -392,6 +392,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [ttl-not-served](bug-ttl-not-served.md) | `ark add` saved a TTL that was not served |
 | [draft-saved-after-a-rescue](bug-draft-saved-after-a-rescue.md) | `ark submit` called a claim saved that it knew a rescue to have given up |
 | [chain-too-long-to-send](bug-chain-too-long-to-send.md) | A chain of over 4,096 changes of roster could not be sent |
+| [told-by-nobody](bug-told-by-nobody.md) | An operator whose peers had all moved was told of it by nobody |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 
 ## The second core

@@ -8,7 +8,9 @@
 
 **The fix.** Since [changes cannot outrun a shard](bug-stranded-shard.md), it can tell: two changes end its epoch, and it turns to the newest roster. A first cure, which had it turn from one roster to the other and back, is gone.
 
-**The tests.** `TestAnOperatorReturnsAfterEightReplacements` in the simulator.
+That was only half of the cure, though this page first called it the whole. A real operator whose peers had new addresses never heard of the changes, and so went on waiting: see [told-by-nobody](bug-told-by-nobody.md).
+
+**The tests.** `TestAnOperatorReturnsAfterEightReplacements` in the simulator, which has no addresses. The other page has the tests with real servers.
 
 **The cost.** Nothing.
 

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// reviewEvery is how often a peer's link is reviewed, and probeEvery how often the peer is asked for its status.
+	// reviewEvery is how often a peer's link is reviewed, and probeEvery how often the peer is asked for its status. That also shows
+	// whether it lacks changes of roster.
 	reviewEvery, probeEvery = time.Second, 4 * time.Second
 	// probePatience is how long it has to answer. TCP takes many minutes to give up on a path that only drops packets.
 	probePatience = 5 * time.Second

@@ -8,6 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/roster"
@@ -90,6 +94,8 @@ func (o *Operator) keepLink(seat int, id linkID) {
 		}
 		return conn, err
 	}
+	// A liar can send its status unasked, or hang up to be probed again, and must not draw the changes each time.
+	telling := &rate.Sometimes{Interval: probeEvery / 2}
 	transport.Redial(o.ctx, dial, func(conn transport.Conn) {
 		o.post(func() {
 			if conn.Remote().Key != o.node.Roster().Operators[seat].Key { // The seat changed hands during the handshake.
@@ -100,19 +106,23 @@ func (o *Operator) keepLink(seat int, id linkID) {
 			o.node.Connected(seat)
 		})
 		health.up(time.Now(), id, conn)
-		err := o.listen(conn, health)
+		err := o.listen(conn, health, telling)
 		health.down(id, fmt.Errorf("the connection ended: %w", err))
 		o.post(func() { link.remove(conn) })
 	})
 }
 
 // listen takes the little that comes back on a link, and returns why the link has ended.
-func (o *Operator) listen(conn transport.Conn, health *health) error {
+func (o *Operator) listen(conn transport.Conn, health *health, telling *rate.Sometimes) error {
 	for {
 		m, err := conn.Recv()
 		switch m := m.(type) {
 		case *wire.Status:
 			health.answered(time.Now(), m)
+			// A peer that has missed changes of roster may know no address that still answers, and so have nobody to ask.
+			if m.Roster < o.verifier.Roster().Version() {
+				telling.Do(func() { conn.Send(newsForAStranger(o.verifier.News(m.Roster))) })
+			}
 		case *wire.Rosters: // The peer has taken this operator for a stranger, under a newer roster.
 			err = o.verifier.Follow(m.Changes...)
 		}
@@ -120,6 +130,20 @@ func (o *Operator) listen(conn transport.Conn, health *health) error {
 			return err
 		}
 	}
+}
+
+// newsForAStranger returns a message with as many of the changes as a peer takes from a key that it does not know yet. Its next
+// status draws the rest.
+func newsForAStranger(changes []*cert.Certified) *wire.Rosters {
+	const header = 32 // more than the message's type, id and count take
+	news, size := wire.FirstRosters(0, changes), header
+	for i, change := range news.Changes {
+		if size += len(codec.Append(nil, change)); size > strangerMessageBytes {
+			news.Changes = news.Changes[:i]
+			break
+		}
+	}
+	return news
 }
 
 // farewell is how long a connection stays open once its key has left the roster, so that what was sent on it can still arrive.

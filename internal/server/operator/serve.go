@@ -30,6 +30,9 @@ var peerConnections = 2 * (len(linkIDs) + 4)
 
 const peerBufferBytes = 128 << 20
 
+// strangerMessageBytes bounds a message from anyone who has no seat in the roster of the operator's epoch.
+const strangerMessageBytes = 1 << 20
+
 // A session is an accepted connection.
 type session struct {
 	transport.Conn
@@ -137,7 +140,7 @@ type door struct {
 func (o *Operator) serve() {
 	d := &door{
 		Operator: o, watches: admit.NewBudget(strangersWatches),
-		clients: transport.Limits{Message: 1 << 20, Queue: mirror.ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(o.cfg.Limits.BufferBytes)},
+		clients: transport.Limits{Message: strangerMessageBytes, Queue: mirror.ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(o.cfg.Limits.BufferBytes)},
 	}
 	for range int(o.verifier.Size()) {
 		d.peers = append(d.peers, newPeer(o.cfg.Limits))
