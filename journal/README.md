@@ -393,6 +393,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [draft-saved-after-a-rescue](bug-draft-saved-after-a-rescue.md) | `ark submit` called a claim saved that it knew a rescue to have given up |
 | [chain-too-long-to-send](bug-chain-too-long-to-send.md) | A chain of over 4,096 changes of roster could not be sent |
 | [told-by-nobody](bug-told-by-nobody.md) | An operator whose peers had all moved was told of it by nobody |
+| [genesis-mirrors-ignored](bug-genesis-mirrors-ignored.md) | Audits, zones and mirrors ignored the mirrors of the genesis file |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 
 ## The second core

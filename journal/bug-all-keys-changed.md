@@ -17,6 +17,6 @@ Or give one current address with `--mirror`: a client whose seats fail it, or ke
 
 **An independent attack.** `ark audit`, `ark zone` and `ark zone serve` ignored `--mirror`, so one current address was of no use to them. They now ask it for the changes first. The test is `TestOneCurrentAddressIsEnoughForAnAudit`.
 
-**A later attack** found that Python went on with the addresses that it had begun with: [python-addresses](bug-python-addresses.md).
+**A later attack** found that Python went on with the addresses that it had begun with: [python-addresses](bug-python-addresses.md). Another found that audits, zones and mirrors [ignored the mirrors of the genesis file](bug-genesis-mirrors-ignored.md).
 
 **What is left.** Whoever has neither the file nor any address that still answers cannot find the registry.

@@ -2,11 +2,14 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 )
 
 // A Follower knows the rosters up to some version, and verifies the changes that it is shown. A cert.Verifier is one.
@@ -41,4 +44,26 @@ func AskForNews(ctx context.Context, c Conn, f Follower) {
 			return
 		}
 	}
+}
+
+// AskGenesisMirrors takes v through the changes of roster that the mirrors in its genesis file know of. Once every operator has moved,
+// theirs may be the only known addresses that still answer. tcp may be nil.
+func AskGenesisMirrors(ctx context.Context, v *cert.Verifier, tcp DialFunc) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout+newsTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, addr := range v.Genesis().Mirrors {
+		asking.Go(func() {
+			for shard := range v.Shards() { // It may serve only one, and any will do.
+				c, err := Dialer{Registry: v.ID(), TCP: tcp}.Dial(ctx, addr, shard, record.PublicKey{})
+				if err == nil {
+					AskForNews(ctx, c, v)
+				}
+				if !errors.Is(err, ErrOtherRegistry) {
+					return
+				}
+			}
+		})
+	}
+	asking.Wait()
 }

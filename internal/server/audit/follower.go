@@ -48,7 +48,10 @@ func (f *Follower) Advance(ctx context.Context, progress Progress) (*cert.Certif
 		}
 		return v.Size().Quorum()
 	}
-	if _, err := fetch(ctx, f.ledger, v, f.shard, dial, least, progress); err != nil {
+	attempt := func() (*cert.CertifiedCheckpoint, error) {
+		return fetch(ctx, f.ledger, v, f.shard, dial, least, progress)
+	}
+	if _, err := seeking(ctx, v, nil, attempt); err != nil {
 		return nil, err
 	}
 	if !f.Stands(f.audited) {

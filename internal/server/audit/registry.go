@@ -54,7 +54,22 @@ func Registry(ctx context.Context, v *cert.Verifier, shard int, tcp transport.Di
 	if shard < 0 || shard >= v.Shards() {
 		return Report{}, fmt.Errorf("there is no shard %d", shard)
 	}
-	return running(ctx, v, shard, progress, dialer(v, shard, tcp))
+	return seeking(ctx, v, tcp, func() (Report, error) { return running(ctx, v, shard, progress, dialer(v, shard, tcp)) })
+}
+
+// seeking makes an attempt that needs the operators. If it reaches too few, they may all have moved, so it asks the mirrors of the genesis
+// file for changes of roster, and tries again if there are any.
+func seeking[T any](ctx context.Context, v *cert.Verifier, tcp transport.DialFunc, attempt func() (T, error)) (T, error) {
+	for {
+		known := v.Roster()
+		result, err := attempt()
+		if !errors.Is(err, ErrUnreachable) {
+			return result, err
+		}
+		if transport.AskGenesisMirrors(ctx, v, tcp); v.Roster() == known {
+			return result, err
+		}
+	}
 }
 
 func dialer(v *cert.Verifier, shard int, tcp transport.DialFunc) dialFunc {

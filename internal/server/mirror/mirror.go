@@ -132,6 +132,7 @@ func (m *standalone) run(ctx context.Context) error {
 	for upstream := range m.Upstreams {
 		group.Go(func() error { m.askUpstream(ctx, upstream); return nil })
 	}
+	group.Go(func() error { m.seekOperators(ctx); return nil })
 	group.Go(func() error { m.awaitReady(ctx); return nil })
 	// A message has room for the largest ask.
 	readerLimits := transport.Limits{Message: 256 << 10, Queue: ReaderQueue, Idle: time.Minute, Pool: transport.NewPool(m.Limits.BufferBytes)}
@@ -265,6 +266,20 @@ func (m *standalone) askUpstream(ctx context.Context, upstream int) {
 			}
 		}
 	})
+}
+
+// seekOperators asks the mirrors of the genesis file for changes of roster whenever a shard is without a quorum, since its operators may
+// all have moved. At other times they bring the news themselves.
+func (m *standalone) seekOperators(ctx context.Context) {
+	lost := func(shard int) bool {
+		_, reachable := m.followers[shard].lookout.view()
+		return reachable < m.verifier.Size().Quorum()
+	}
+	for pause(ctx, keepAlive); ctx.Err() == nil; pause(ctx, keepAlive) {
+		if slices.ContainsFunc(m.Shards, lost) {
+			transport.AskGenesisMirrors(ctx, m.verifier, m.Dial)
+		}
+	}
 }
 
 var errUnseated = errors.New("the key that signed the mirror's warrant has no seat")
