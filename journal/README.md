@@ -394,6 +394,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [chain-too-long-to-send](bug-chain-too-long-to-send.md) | A chain of over 4,096 changes of roster could not be sent |
 | [told-by-nobody](bug-told-by-nobody.md) | An operator whose peers had all moved was told of it by nobody |
 | [genesis-mirrors-ignored](bug-genesis-mirrors-ignored.md) | Audits, zones and mirrors ignored the mirrors of the genesis file |
+| [python-asks-once](bug-python-asks-once.md) | The Python verifier stopped at 4,096 changes of roster |
 | [race-detector-crash](bug-race-detector-crash.md) | The race detector crashed by chance in tests on a simulated clock |
 
 ## The second core

@@ -13,4 +13,4 @@
 **The cost.** Nothing. No format changes.
 
 **What is left.** A change takes over 3 kB, and a client verifies none of a message until it has all of it. So one that lacks thousands, or hundreds on a slow link, may run out of time at every try, and needs a newer `genesis.rosters`.
-So does the Python verifier beyond 4,096, since it asks only once, and any client that lacks so many and finds that every seat has a new key. At one change a week, 4,096 take 78 years.
+So does one that lacks over 4,096 and finds that every seat has a new key, or has to ask the mirrors where the seats have gone. At one change a week, 4,096 take 78 years. The Python verifier [now asks for the rest](bug-python-asks-once.md).

@@ -13,6 +13,7 @@ from .wire import Reader, ask_for, expect, put_int
 
 VERSION = 3
 REFUSAL, ASK, PEEK, ANSWER, GET_ROSTERS, ROSTERS, FULL = 5, 6, 7, 8, 15, 16, 32
+MAX_CHANGES = 4096  # In one message.
 
 
 class Connection:
@@ -63,16 +64,29 @@ class Connection:
         return bytes(data)
 
 
+def follow_changes(registry, connection, after):
+    """Accepts one message of the changes after a version of the roster, and returns the version with which that ends."""
+    reply = connection.request(GET_ROSTERS, put_int(after), ROSTERS)
+    began = time.monotonic()
+    changes = reply.list(MAX_CHANGES, reply.certified)
+    registry.accept(*changes)
+    connection.deadline += time.monotonic() - began  # The server is not to blame for the time that they take to verify.
+    return changes[-1].record.version if changes else after
+
+
 def request_answer(registry, address, name, patience, kind, fields):
     """Follows the changes of roster that one server knows, and returns its answer, unverified."""
-    connection = Connection(registry, address, registry.shard_of(name_hash(name)), patience)
-    with connection.socket:
-        # What an earlier server has said is asked for again, since that may have been a forged branch.
-        reply = connection.request(GET_ROSTERS, put_int(registry.handed), ROSTERS)
-        registry.accept(*reply.list(4096, reply.certified))
-        reply = connection.request(kind, fields, ANSWER)
-        require(not reply.int(1), "an answer lacks its checkpoint")
-        return reply.answer()
+    after = registry.handed  # What an earlier server has said is asked for again, since that may have been a forged branch.
+    while True:
+        # Each full message of changes has a connection of its own, since the server may hang up while that is verified.
+        connection = Connection(registry, address, registry.shard_of(name_hash(name)), patience)
+        with connection.socket:
+            reached = follow_changes(registry, connection, after)
+            if reached - after < MAX_CHANGES - 1:  # A full message begins with the change that the others follow.
+                reply = connection.request(kind, fields, ANSWER)
+                require(not reply.int(1), "an answer lacks its checkpoint")
+                return reply.answer()
+        after = reached
 
 
 def ask_server(registry, address, name, patience):
