@@ -371,6 +371,8 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [js-claim-called-refused](bug-js-claim-called-refused.md) | A JavaScript claim that had left could be called refused |
 | [old-pulse](bug-old-pulse.md) | Two new fields kept this build from taking turns with the one before |
 | [rotten-forgery](bug-rotten-forgery.md) | A misled operator with a damaged ledger did not return |
+| [silent-gathering](bug-silent-gathering.md) | An operator that waited for its peers at a handover logged nothing |
+| [python-not-ready](bug-python-not-ready.md) | The Python verifier gave up on servers that were not yet ready |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

@@ -201,6 +201,13 @@ It attacked 4d8fb00, in the simulator. All that gave has one root: four honest o
 | One of the four did not return if its ledger was damaged | [rotten-forgery](bug-rotten-forgery.md) |
 | The four were convicted, and gave up their memory | [two-logs](bug-two-logs.md) |
 
+## The tenth, on those cures
+
+It attacked f5225de, and found no wrong answer, lost write or new stall. It had one retired key [convict an operator](bug-two-logs.md) that had been started afresh without the last change.
+
+In the simulator, 460 random handovers with a bare quorum had one stall, which took a fault more than is tolerated. Of 510 random runs in which one or two retired keys misled operators, 508 passed, and two scripts went wrong.
+On real processes, four registries went through 19 changes of key under load, with outages during and after the handover. Its checker passed 6,124 saved writes and 3,247 reads, and 703 probes had no wrong answer. Those found [python-not-ready](bug-python-not-ready.md).
+
 ## Not yet attacked
 
 No independent attack is recorded on the cures of [the siege](bug-siege.md), [withheld-outcomes](bug-withheld-outcomes.md) or [dialling-for-a-proof](bug-dialling-for-a-proof.md). Other cures that only their authors have tried say so on their pages.

@@ -7,7 +7,7 @@ but the operator cast the ninth vote itself, and so ended the epoch in favour of
 
 **The cause.** [The rule that lets evidence lapse](bug-framed.md) counted the retired keys and the liars, and not the accused.
 
-**The fix.** Evidence lapses once four keys of its roster, or of the one before, have left. That holds in the Go, JavaScript and Python verifiers.
+**The fix.** Evidence lapses once four keys of its roster, or of the one before, have left. That held in the Go, JavaScript and Python verifiers, until [a later rule](bug-two-logs.md) took its place.
 
 **The tests.** `TestAttackByFramingAnOperatorWithItsOwnVote` in the simulator, and the vectors for framing.
 

@@ -6,7 +6,7 @@
 
 **The cause.** Evidence was accepted from any roster, however many of its keys had been retired.
 
-**The fix.** A case convicts nobody if the accused key has left the roster, or if its roster or the one before has lost [four keys](bug-framed-with-its-own-vote.md). That holds in the Go, JavaScript and Python verifiers, `ark verify`, `ark evidence` and the page. Operators drop such cases when the roster advances, and [a wiped one keeps its rosters](bug-five-seated-signers.md).
+**The fix.** A case convicts nobody if the accused key has left the roster, or if its roster or the one before has lost [four keys](bug-framed-with-its-own-vote.md). ([One key of its own roster](bug-two-logs.md) is now enough.) That holds in the Go, JavaScript and Python verifiers, `ark verify`, `ark evidence` and the page. Operators drop such cases when the roster advances, and [a wiped one keeps its rosters](bug-five-seated-signers.md).
 
 **The tests.** `TestAttackByFramingAnOperatorThatHasLostItsDisk` in the simulator, the vectors for framing, and `TestVerifyJudgesEveryPublishedFile`.
 

@@ -15,7 +15,7 @@ A home and the web page remember that, and the Go and Python lookups judge each 
 **The tests.** `TestAttackByAnAnswerFromTheLaggardsLedger` in the simulator, `TestALedgerThatALaggardOnceSignedDeceivesNobody` in internal/server/audit, `TestTheEndOfAHandoverIsRememberedAsSoonAsItIsSeen` in internal/cli, the vectors whose names begin "no statements",
 and a test each of the page and of the Python lookup.
 
-**The cost.** A reader that knows better gets no stale answer from a server that has no checkpoint since the change. That includes one that is handed the change during the handover. A home has an empty file for each shard and roster.
+**The cost.** A reader that knows better gets no stale answer from a server that has no checkpoint since the change. That includes one that is handed the change during the handover. A home has an empty file for each shard and roster. One that has followed a forged chain keeps those too, and so may refuse stale answers in later handovers.
 
 ## What is open
 

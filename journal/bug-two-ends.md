@@ -12,7 +12,7 @@ One more honest signer made nine under the new roster, which then certified anot
 **What is fixed.** The ninth signer could be an operator that had itself signed the true last checkpoint, and had not seen the certificate. Such an operator now believes no other checkpoint of that roster with the same number or a higher one.
 `TestAttackByEndingAnEpochAgainForOneWhoSignedItsTrueEnd` shows it, with three mutations. It costs one more decoding of the fold's state at each checkpoint.
 At first it knew that checkpoint only by its state, which [a second end can share](bug-second-end-on-a-bad-page.md).
-It also costs availability, as a tester showed in the simulator. An operator that has signed the *false* end, and has not seen its certificate, now refuses the true one. It returns with the new roster's first checkpoint, but if the liars fall silent before that, the shard stands still.
+It also costs availability, as a tester showed in the simulator. An operator that has signed the *false* end, and has not seen its certificate, now refuses the true one. It returns once an honest operator has the new roster's first checkpoint, but if the liars fall silent before that, the shard stands still.
 The operator cannot tell the two cases apart, and a halt is better than a theft.
 
 **What is open.** The ninth signer can be the newcomer. It is shown a certified end of the epoch, and eight peers that stand there. That is all that it sees in a true handover beside four silent operators, where the registry cannot go on without it.

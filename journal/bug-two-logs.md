@@ -13,3 +13,6 @@ A signer that refused to contradict itself would not have been enough, since it 
 **The tests.** `TestAttackByShowingLaggardsTwoChainsOfOneEpoch` in the simulator, with a mutation, and the vectors of evidence "under a roster that has lost one key".
 
 **The cost.** The replacement of one liar voids the evidence against the others, until they lie again. A reader that knows only the roster of its time still takes it, and so can still be shown such evidence against an honest operator.
+
+**Tried against it.** [The tenth attack](attacks-on-the-fixes.md#the-tenth-on-those-cures) had one retired key convict an operator that had lost both its directories, and was started without the last change. The threat model counts such an operator among the liars.
+Among 13 seats that was possible before, and a true liar signs the same two headers. Among 4, the rule that has gone had prevented it, by voiding all evidence under any roster that a change of key had made. We did not bring it back.

@@ -1074,13 +1074,17 @@ These came with [random-plan](bug-random-plan.md).
 
 ### With the cures of the ninth attack
 
+The tenth attacker, who wrote none of it, read these, and tried the excused mutants by hand.
+
 | Change | Verdict |
 |---|---|
-| Vectors of evidence that must pass follow no change of key after their roster, or are under the new one. Those for three and four lost keys are now for one | |
-| The vector "no statements, and five signers that are still seated" is now *retired*, and five vectors are new. The count of five is checked by `TestACheckpointIsCredibleWhileFiveSignersAreSeated` | |
-| The lists of mutants that no vector need notice, in Go and JavaScript, have entries for what is remembered of handovers, and for `newAsk` | |
-| `TestEveryFieldTravels` cuts a pulse's outset off, where it used to zero it | |
-| The mutation "believing a retired signer after losing its memory" has another pattern | |
+| Eleven vectors of evidence that must pass follow no change of key, and two files have theirs under the new roster. The two vectors for three lost keys are now for one | As strict for the new rule, which is itself weaker for P70. No vector had four seats, so none noticed [what that rule costs there](bug-two-logs.md) |
+| The vector "no statements, and five signers that are still seated" is now *retired*, and five vectors are new | As strict. `TestACheckpointIsCredibleWhileFiveSignersAreSeated` fails if the count is moved either way |
+| The lists of mutants that no vector need notice have entries for what is remembered of handovers, and for `newAsk` | As strict, but for one mutant in JavaScript that no test noticed. The two lines that the reader asked for now do |
+| The judges of the vectors take `handed` and `previous`, and forget what earlier vectors have shown | As strict |
+| `TestEveryFieldTravels` cuts a pulse's outset off, where it used to zero it | As strict: the bytes are the same |
+| The mutation "believing a retired signer after losing its memory" has another pattern | As strict |
+| `TestAFrameIsReadWithEachEndingThatABuildHasWritten` has a case with a scope and an outset | Stricter |
 
 ### The mirror's requests for certificates, and three excuses
 

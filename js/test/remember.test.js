@@ -67,6 +67,8 @@ test('the end of a handover that one tab has seen is known to the others', async
   informed.verifier.checkpoint(unhex(previous));
   other.rememberTakenUp();
   assert.throws(stale, { verdict: 'retired' });
+  other.verifier.noteTakenUp(0, 1);
+  assert.throws(stale, { verdict: 'retired' });
 });
 
 test('a tab that is held up as it stores a roster erases nothing that another has stored meanwhile', async () => {

@@ -15,6 +15,13 @@ VERSION = 3
 REFUSAL, ASK, PEEK, ANSWER, GET_ROSTERS, ROSTERS, FULL = 5, 6, 7, 8, 15, 16, 32
 MAX_CHANGES = 4096  # In one message.
 
+NOT_READY = 1
+RETRY_SOON = 0.25
+
+
+class NotReady(ConnectionError):
+    """The server has just started, or is catching up, and may soon answer."""
+
 
 class Connection:
     """A reader trusts no server, so it has no use for the server's key. One deadline covers all that it sends and reads."""
@@ -45,8 +52,11 @@ class Connection:
             reader = Reader(self.receive(size))
             kind = reader.take(1)[0]
             expect(kind != 0, "a message has type 0")
-            if kind == FULL or kind == REFUSAL and reader.int() == self.last_id:
+            if kind == FULL:
                 raise ConnectionError("the server refused")
+            if kind == REFUSAL and reader.int() == self.last_id:
+                _record, reason = reader.take(32), reader.int()
+                raise (NotReady if reason == NOT_READY else ConnectionError)("the server refused")
             if kind == reply_kind and reader.int() == self.last_id:
                 return reader
 
@@ -105,12 +115,14 @@ def addresses(registry, name):
         yield address.decode(errors="replace")
 
 
-def look_up_stale(registry, name, patience=5):
-    """Returns the newest authentic record that any server has, or None if the name was absent. It is not proven fresh."""
-    answers, records = [], []
+def peek_all(registry, name, patience):
+    """Asks each server once. Returns the authentic records, and whether any server is catching up."""
+    answers, records, catching_up = [], [], False
     for address in addresses(registry, name):
-        with suppress(Rejected, OSError):
+        try:
             answers.append(request_answer(registry, address, name, patience, PEEK, name_hash(name)))
+        except (Rejected, OSError) as error:
+            catching_up |= isinstance(error, NotReady)
     registry.check_not_forked()
     # They are judged only now, by the rosters and checkpoints that all the servers together have shown.
     for answer in answers:
@@ -119,9 +131,19 @@ def look_up_stale(registry, name, patience=5):
     for answer in answers:
         with suppress(Rejected):
             records.append(registry.check_authentic(ask_for(name, bytes(16)), answer))
-    if not records:
-        raise ConnectionError("no server has an authentic answer")
-    return max(records, key=lambda record: record.version if record else 0)
+    return records, catching_up
+
+
+def look_up_stale(registry, name, patience=5):
+    """Returns the newest authentic record that any server has, or None if the name was absent. It is not proven fresh."""
+    deadline = time.monotonic() + patience
+    while True:
+        records, catching_up = peek_all(registry, name, patience)
+        if records:
+            return max(records, key=lambda record: record.version if record else 0)
+        if not catching_up or time.monotonic() > deadline:
+            raise ConnectionError("no server has an authentic answer")
+        time.sleep(RETRY_SOON)
 
 
 def look_up(registry, name, patience=5):

@@ -1,4 +1,4 @@
-"""A stale lookup bears with a retired signer only until some server has shown that the handover is over."""
+"""Stale lookups in an outage that follows a change of key."""
 
 import json
 import unittest
@@ -15,11 +15,13 @@ def answer(name):
 
 
 class Handover(unittest.TestCase):
+    def setUp(self):
+        self.registry = read_genesis(json.dumps(FILE["genesis"]).encode())
+        self.registry.accept(decode(bytes.fromhex(FILE["changes"][0]), Reader.certified))
+
     def look_up(self, *answers):
-        registry = read_genesis(json.dumps(FILE["genesis"]).encode())
-        registry.accept(decode(bytes.fromhex(FILE["changes"][0]), Reader.certified))
         with patch.object(live, "addresses", lambda *_: answers), patch.object(live, "request_answer", lambda _, shown, *__: shown):
-            return live.look_up_stale(registry, answers[0].items[0].record.name)
+            return live.look_up_stale(self.registry, answers[0].items[0].record.name)
 
     def test_a_later_server_can_show_that_an_earlier_answer_rests_on_a_retired_key(self):
         outgoing, current = answer("no statements, and one retired signer of the checkpoint"), answer("statements that are signed for the scope of their roster")
@@ -27,3 +29,8 @@ class Handover(unittest.TestCase):
         current.items.clear()  # It shows a checkpoint of the new roster, and no record.
         with self.assertRaises(ConnectionError):
             self.look_up(outgoing, current)
+
+    def test_a_server_that_is_not_ready_is_asked_again(self):
+        outgoing = answer("no statements, and one retired signer of the checkpoint")
+        with patch.object(live, "addresses", lambda *_: ["a:1"]), patch.object(live, "request_answer", side_effect=[live.NotReady(), outgoing]):
+            self.assertEqual(live.look_up_stale(self.registry, outgoing.items[0].record.name, patience=3600).version, 2)

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,25 +28,45 @@ type stillEnv struct{ world.Env }
 
 func (stillEnv) Now() time.Duration { return time.Second }
 
-// Another goroutine may follow a change in the middle of a turn. The pulses that the operator holds may then be the outgoing key's, and
-// must not count towards the eight peers for which it waits.
-func TestAnOperatorJoinsNoRosterBeforeItHasReconsidered(t *testing.T) {
+// atAHandover returns an operator at the last checkpoint of the first roster, and a function that shows its verifier the second.
+func atAHandover(t *testing.T, log *slog.Logger) (_ *Node, follow func()) {
 	r, fs := coretest.New(t, 0), faultfs.NewMemory()
 	must(0, signer.Init(fs))
-	n := must(Open(Config{Verifier: r.Verifier, Key: r.Keys[0], FS: fs, Ledger: r.Ledger, Log: r.Log, Limits: r.Limits}, stillEnv{}))
+	n := must(Open(Config{Verifier: r.Verifier, Key: r.Keys[0], FS: fs, Ledger: r.Ledger, Log: log, Limits: r.Limits}, stillEnv{}))
 	end := &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: 5}}
 	end.Certificate = r.Quorum(end.Entry())
 	n.snapshot, n.state = &wire.Snapshot{Checkpoint: end}, &fold.State{Epoch: epoch.Epoch{Number: 5, Roster: 2}}
 	n.unproven, n.unused = false, false
 	n.reconsider()
+	return n, func() {
+		change := must(must(r.Roster.Amend(r.Roster.Rules)).Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...))
+		must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.EarlyEntry(change))}))
+	}
+}
 
-	change := must(must(r.Roster.Amend(r.Roster.Rules)).Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...))
-	must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.EarlyEntry(change))}))
+// Another goroutine may follow a change in the middle of a turn. The pulses that the operator holds may then be the outgoing key's, and
+// must not count towards the eight peers for which it waits.
+func TestAnOperatorJoinsNoRosterBeforeItHasReconsidered(t *testing.T) {
+	n, follow := atAHandover(t, slog.New(slog.DiscardHandler))
+	follow()
 	if n.join(); n.gathering {
 		t.Error("it counts its peers by what it heard under the old roster")
 	}
 	n.reconsider()
 	if n.join(); !n.gathering {
 		t.Error("it never enters the new roster")
+	}
+}
+
+func TestAnOperatorSaysOnceThatItWaitsForItsPeersInANewEpoch(t *testing.T) {
+	var log strings.Builder
+	n, follow := atAHandover(t, slog.New(slog.NewTextHandler(&log, nil)))
+	follow()
+	for range 3 {
+		n.reconsider()
+		n.resume()
+	}
+	if strings.Count(log.String(), "epoch=5 roster=2 waiting=") != 1 {
+		t.Errorf("its log has:\n%s", &log)
 	}
 }

@@ -144,6 +144,7 @@ func (n *Node) peersHaveReached(epoch uint64) bool {
 // resume takes the operator a step towards a term, or out of one in which it has fallen too far behind.
 func (n *Node) resume() {
 	w := n.world
+	wasGathering := n.gathering
 	n.gathering = false
 	if n.step == stale && n.signer.Reread(func(frames []*signer.Frame) { n.frames, n.step = frames, resting }) {
 		n.step = rereading
@@ -157,6 +158,10 @@ func (n *Node) resume() {
 	}
 	if n.term == nil && !n.retired && n.step == resting && (n.lag() <= uint64(w.Kept) || n.signer.Lost && n.hasState()) {
 		n.join()
+	}
+	if n.gathering && !wasGathering { // Its status is live too.
+		e := n.state.Epoch
+		w.Log.Info("live", "checkpoint", n.state.Ended, "epoch", e.Number, "roster", e.Roster, "waiting", "for its peers to reach this roster")
 	}
 	if m := n.reply; m != nil && !n.mayBeHoarded(m.Checkpoint) {
 		if n.reply = nil; n.believes(m.Checkpoint) {
