@@ -373,6 +373,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [rotten-forgery](bug-rotten-forgery.md) | A misled operator with a damaged ledger did not return |
 | [silent-gathering](bug-silent-gathering.md) | An operator that waited for its peers at a handover logged nothing |
 | [python-not-ready](bug-python-not-ready.md) | The Python verifier gave up on servers that were not yet ready |
+| [crash-in-a-handover](bug-crash-in-a-handover.md) | One crash kept an outgoing key from retiring, while the shard waited for its successor |
 | [python-addresses](bug-python-addresses.md) | One bad address crashed the Python verifier, and it did not follow operators that had moved |
 | [held-updates-unbounded](bug-held-updates-unbounded.md) | One narrow secret made `ark updates` take gigabytes |
 | [home-roster-goes-back](bug-home-roster-goes-back.md) | A paused command took its home back to an older roster |

@@ -1094,3 +1094,10 @@ Since [one-owner-fills-the-wants](bug-one-owner-fills-the-wants.md), `request` t
 |---|---|
 | `TestNoCertificateIsAskedForWhileTheLedgerIsFarBehind` and `TestRecentCertificatesAreDroppedAtAChangeOfRoster` pass their slots in that form | |
 | Three excuses of `TestVectorsCatchTheLossOfAnyRule` name the same conditions in `NoteTakenUp`, where [they have moved](bug-laggards-ledger.md) | |
+
+### With crash-in-a-handover
+
+| Change | Verdict |
+|---|---|
+| `TestAnOperatorIsNotRetiredWhileOnlyItHasItsLastCheckpoint` shares its way of asking for a status | |
+| The simulator shows a leaving operator checkpoints that are only credible, as its server now does | |

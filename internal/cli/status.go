@@ -213,13 +213,13 @@ func (a *app) printShard(s shardView) {
 	}
 	switch {
 	case !slices.ContainsFunc(s.Operators, func(o operatorView) bool { return o.Checkpoint != nil }):
-		a.printf("Shard %d: no operator shows a checkpoint.", s.Shard)
-		return
+		a.printf("Shard %d: %d of %d live; none shows a checkpoint whose signers are all seated.", s.Shard, s.Live, len(s.Operators))
 	case s.Live == 0:
 		a.printf("Shard %d: 0 of %d live, so none is known to be up to date; the newest checkpoint shown is %d; %s.", s.Shard, len(s.Operators), s.Checkpoint, verdict)
 		return
+	default:
+		a.printf("Shard %d: %d of %d live; %d up to date, at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
 	}
-	a.printf("Shard %d: %d of %d live; %d up to date, at checkpoint %d; %s.", s.Shard, s.Live, len(s.Operators), s.Current, s.Checkpoint, verdict)
 	if s.Unproven > 0 {
 		a.printf("%d of the live have yet to be granted, and vouch for no lookup. Restart no other operator until then.", s.Unproven)
 	}

@@ -16,3 +16,12 @@ func TestAnOperatorThatHasLostItsLedgerIsNotCalledUpToDate(t *testing.T) {
 		t.Error(output)
 	}
 }
+
+// The runbook has an outgoing operator look for the new epoch. Its own key has then signed every checkpoint, so none is shown.
+func TestTheEpochIsShownThoughNoCheckpointIs(t *testing.T) {
+	var output strings.Builder
+	(&app{stdout: &output}).printShard(shardView{Live: 1, Log: &logView{Epoch: 20}, Operators: []operatorView{{State: "live", Epoch: 20}}})
+	if !strings.Contains(output.String(), "of epoch 20") {
+		t.Error(&output)
+	}
+}

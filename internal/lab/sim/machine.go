@@ -379,7 +379,7 @@ func (m *machine) seeShard() {
 	if peer.node == nil || peer.lies || m.network.blocked[peer.seat].Has(m.seat) {
 		return
 	}
-	if k := peer.ledger.Checkpoint(); k != nil && m.verifier.Checkpoint(k, peer.shard) == nil {
+	if k := peer.ledger.Checkpoint(); k != nil && m.verifier.Credible(k, peer.shard) == nil {
 		m.turn(m.network.delay(), func() { m.node.SeeShard(k) })
 	}
 }

@@ -104,7 +104,7 @@ func (o *Operator) followShard(conn transport.Conn, shard int, shown *atomic.Poi
 		if ok && shown != nil {
 			shown.Store(k.Certified)
 		}
-		if ok && (o.Stats().TakenUp < o.verifier.Roster().Version() || o.isLeaving()) && o.verifier.Checkpoint(k.Certified, shard) == nil {
+		if ok && (o.Stats().TakenUp < o.verifier.Roster().Version() || o.isLeaving()) && o.verifier.Credible(k.Certified, shard) == nil {
 			o.post(func() { o.node.SeeShard(k.Certified) })
 		}
 	}
