@@ -213,7 +213,7 @@ func (a *app) printShard(s shardView) {
 	}
 	switch {
 	case !slices.ContainsFunc(s.Operators, func(o operatorView) bool { return o.Checkpoint != nil }):
-		a.printf("Shard %d: %d of %d live; none shows a checkpoint whose signers are all seated.", s.Shard, s.Live, len(s.Operators))
+		a.printf("Shard %d: no operator shows a checkpoint.", s.Shard)
 	case s.Live == 0:
 		a.printf("Shard %d: 0 of %d live, so none is known to be up to date; the newest checkpoint shown is %d; %s.", s.Shard, len(s.Operators), s.Checkpoint, verdict)
 		return
