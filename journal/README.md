@@ -121,6 +121,7 @@ The worst come first in each part. Those that are still open are among the READM
 | [mirror-rescue](bug-mirror-rescue.md) | A rescue was planned from checkpoint 0, and said that it gave up nothing |
 | [rescue-unsurveyed-change](bug-rescue-unsurveyed-change.md) | A rescue gave up a saved change of roster that a survivor could prove |
 | [rescue-outgoing-survey](bug-rescue-outgoing-survey.md) | A rescue refused the survey of an outgoing operator |
+| [survey-from-before-a-rescue](bug-survey-from-before-a-rescue.md) | A second rescue brought back what the first had given up, and could lose a later write for it |
 | [primary-empty-zone](bug-primary-empty-zone.md) | One operator's checkpoint 0 made an empty zone, and a clean audit |
 | [empty-disk-answers](bug-empty-disk-answers.md) | A server with an empty disk said that no name had ever been claimed |
 | [old-mirror-answers](bug-old-mirror-answers.md) | A server on an old disk answered before it had caught up |

@@ -79,7 +79,7 @@ func (t *tally) add(r *record.Record, least rank) {
 	}
 }
 
-// addCertificates passes over those that do not verify: a liar must not be able to stop a plan.
+// addCertificates passes over those that do not verify: a liar must not be able to stop a plan. Plan.Omissions tells of them.
 func (t *tally) addCertificates(certificates []*cert.Certified) {
 	for _, c := range certificates {
 		verdict, q, shown := t.verifier.Certified(c), c.Certificate, certified
@@ -114,6 +114,9 @@ func (t *tally) supersedes(c *cert.Certified) bool {
 // addSurvey takes one whose signature has been checked.
 func (t *tally) addSurvey(s *Survey) {
 	t.addCertificates(s.Certificates)
+	if s.missedRescue(t.verifier) {
+		return
+	}
 	for _, r := range s.Marked {
 		t.add(r, marked)
 	}

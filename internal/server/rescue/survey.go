@@ -84,6 +84,16 @@ func (s *Survey) isInformed(v *cert.Verifier) bool {
 	return since >= v.LastRescue()
 }
 
+// missedRescue reports whether the operator has never heard of the newest rescue. It could then not leave out of its survey the records
+// which that rescue has settled, and it has no others. One that has only lost its rosters still shows a checkpoint from since.
+func (s *Survey) missedRescue(v *cert.Verifier) bool {
+	rescues := v.Rescues()
+	if len(rescues) == 0 || s.Checkpoint != nil && s.Checkpoint.Number >= v.LastRestart(s.Shard) {
+		return false
+	}
+	return !slices.ContainsFunc(s.Changes, func(c *cert.Certified) bool { return sameChange(c, rescues[len(rescues)-1]) })
+}
+
 // checkpointsRoster returns the version of the roster that has signed the survey's checkpoint, or 0 if the survey does not show that.
 func (s *Survey) checkpointsRoster(v *cert.Verifier) uint64 {
 	if s.Checkpoint == nil {
@@ -148,8 +158,8 @@ func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey)
 	}
 	for _, payload := range payloads {
 		f := new(signer.Frame)
-		// A log that was set aside may be from before an earlier rescue, which has settled what became of its records.
-		if codec.Decode(payload, f) == nil && f.Roster >= v.LastRescue() {
+		// A log may be from before an earlier rescue, which has settled what became of its records.
+		if codec.Decode(payload, f) == nil && !v.Rescued(&cert.Header{Roster: f.Roster, Shard: shard, Epoch: f.Epoch}) {
 			s.addFrame(v, f)
 		}
 	}
