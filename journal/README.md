@@ -321,6 +321,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [going-back](bug-going-back.md) | Going back to d98578b could stop the registry, then or at the next upgrade |
 | [hanging-up-on-the-truth](bug-hanging-up-on-the-truth.md) | An operator with a rival change hung up on the peers that could correct it |
 | [apply-crash-called-restore](bug-apply-crash-called-restore.md) | A crash in `ark rescue apply` was taken for a restore |
+| [prepared-called-restored](bug-prepared-called-restored.md) | A directory that was prepared for a new key was called a restored copy, and a handover halted the shard |
 | [serial-reused](bug-serial-reused.md) | Two zones had one serial, and a secondary stayed wrong |
 | [claim-repeated](bug-claim-repeated.md) | A repeated claim took back a released name, or was called lost |
 | [capital-sharp-s](bug-capital-sharp-s.md) | The page and the command took one spelling for two names |

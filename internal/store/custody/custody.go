@@ -69,11 +69,12 @@ func Excuse(p Paths) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(stampFormat.Write(data, &stamp{run: 1}), forgetOpening(data), data.Close(), os.RemoveAll(filepath.Join(p.Keep, progressFormat.Kind)))
+	return errors.Join(stampFormat.Write(data, &stamp{run: 1}), forget(data, openingFormat), data.Close(), os.RemoveAll(filepath.Join(p.Keep, progressFormat.Kind)))
 }
 
-func forgetOpening(data disk.FS) error {
-	if err := data.Remove(openingFormat.Kind); !errors.Is(err, os.ErrNotExist) {
+// forget removes a note, if it is there.
+func forget(dir disk.FS, note disk.Format) error {
+	if err := dir.Remove(note.Kind); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -125,7 +126,13 @@ func (d *Dir) Prepare() error {
 	if d.RanUnder > 0 || d.Left || d.records.keysDamaged {
 		return ErrHasRun
 	}
-	return writeStamp(d.Dir, d.records.Data, stamp{run: d.records.nextRun()})
+	r := d.records
+	run, unused := r.nextRun(), len(r.segments) == 0 || r.awaitsFirstStart(d.key)
+	if err := writeStamp(d.Dir, r.Data, stamp{run: run}); err != nil || !unused {
+		return err
+	}
+	r.prepared = preparation{d.key, run}
+	return preparedFormat.Write(d.Keep, &r.prepared)
 }
 
 // Begin must come before the operator writes to its log. Every copy that was made of the directory until now is then an old one.
@@ -182,6 +189,11 @@ func (d *Dir) stamp(s stamp) error {
 	if err := writeStamp(d.Dir, r.Data, s); err != nil {
 		return err
 	}
+	if r.prepared.key == d.key {
+		if err := forget(d.Keep, preparedFormat); err != nil {
+			return err
+		}
+	}
 	r.stamp, r.progress = s, progress{s.run, found}
 	return progressFormat.Write(d.Keep, &r.progress)
 }
@@ -226,7 +238,7 @@ func (d *Dir) forgetLogIfGone() error {
 	if err != nil || slices.ContainsFunc(names, func(name string) bool { _, ok := wal.Segment(name); return ok }) {
 		return err
 	}
-	return errors.Join(d.note(position{}), d.progress.Sync(), forgetOpening(d.Dir))
+	return errors.Join(d.note(position{}), d.progress.Sync(), forget(d.Dir, openingFormat))
 }
 
 // note tells the keep how far the log has got. It is not synced.

@@ -19,6 +19,7 @@ var (
 	stampFormat    = disk.Format{Kind: "stamp", Version: 1}    // in the data directory
 	openingFormat  = disk.Format{Kind: "opening", Version: 1}  // in the data directory
 	progressFormat = disk.Format{Kind: "progress", Version: 1} // in the keep
+	preparedFormat = disk.Format{Kind: "prepared", Version: 1} // in the keep
 	keysFormat     = disk.Format{Kind: "keys", Version: 1}     // in the keep
 )
 
@@ -104,6 +105,18 @@ func (p *progress) Code(c *codec.Codec) {
 	p.position.code(c)
 }
 
+// A preparation is the keep's note of a directory that awaits a key's first start, by the run in its stamp. The outgoing key may be
+// started many times meanwhile, and its starts say nothing against that directory. The note goes as soon as the new key uses any directory.
+type preparation struct {
+	key record.PublicKey
+	run uint64
+}
+
+func (p *preparation) Code(c *codec.Codec) {
+	p.key.Code(c)
+	codeFixed(c, &p.run)
+}
+
 // A keyRecord is what the keep knows of one key.
 type keyRecord struct {
 	key      record.PublicKey
@@ -137,6 +150,7 @@ type records struct {
 	stamp    stamp
 	opening  opening
 	progress progress
+	prepared preparation
 	keys     keyList
 
 	stampDamaged, keysDamaged bool
@@ -145,12 +159,13 @@ type records struct {
 
 func read(p Paths) (*records, error) {
 	r := &records{Paths: p}
-	var problems [5]error // The keep is read first, or the note of an operator that is running could seem ahead of its log.
+	var problems [6]error // The keep is read first, or the note of an operator that is running could seem ahead of its log.
 	_, problems[0] = readFile(p.Keep, progressFormat, &r.progress)
 	r.keysDamaged, problems[1] = readFile(p.Keep, keysFormat, &r.keys)
-	r.stampDamaged, problems[2] = readFile(p.Data, stampFormat, &r.stamp)
-	_, problems[3] = readFile(p.Data, openingFormat, &r.opening)
-	r.segments, problems[4] = readSegments(p.Data)
+	_, problems[2] = readFile(p.Keep, preparedFormat, &r.prepared)
+	r.stampDamaged, problems[3] = readFile(p.Data, stampFormat, &r.stamp)
+	_, problems[4] = readFile(p.Data, openingFormat, &r.opening)
+	r.segments, problems[5] = readSegments(p.Data)
 	return r, errors.Join(problems[:]...)
 }
 
@@ -213,7 +228,7 @@ func (r *records) reaches(p position) bool {
 func (r *records) finding(key record.PublicKey) Finding {
 	k := r.keys.find(key)
 	return Finding{
-		Restored: r.restored(), Downgraded: r.unstamped() && r.progress.run > 0, HasLog: len(r.segments) > 0,
+		Restored: r.restored(key), Downgraded: r.unstamped() && r.progress.run > 0, HasLog: len(r.segments) > 0,
 		Left: k.left || r.stamp.moving, RanUnder: k.ranUnder,
 	}
 }
@@ -236,7 +251,12 @@ func (r *records) logIsAnother() bool {
 	return sound && found.born != 0 && found.born == r.opening.born && found.firstFrame != r.opening.firstFrame
 }
 
-func (r *records) restored() (why string) {
+// awaitsFirstStart reports whether this very directory was prepared for a key, which has used none since.
+func (r *records) awaitsFirstStart(key record.PublicKey) bool {
+	return !r.unstamped() && r.prepared == preparation{key, r.stamp.run} && r.keys.find(key).ranUnder == 0
+}
+
+func (r *records) restored(key record.PublicKey) (why string) {
 	differ := func(a, b uint64) bool { return a != b && a != 0 && b != 0 }
 	// The note of an earlier run says nothing of this one's log, which may have been begun afresh, unless it is of the very same file.
 	sameRun := r.stamp.run == r.progress.run || r.stampDamaged
@@ -244,7 +264,7 @@ func (r *records) restored() (why string) {
 	switch {
 	case len(r.segments) == 0:
 		return ""
-	case r.stamp.run < r.progress.run && !r.stampDamaged:
+	case r.stamp.run < r.progress.run && !r.stampDamaged && !r.awaitsFirstStart(key):
 		return "the operator has been started since this directory was last used"
 	case (sameRun || sameFile) && !r.reaches(r.progress.position), !r.reaches(r.stamp.end):
 		return "its write-ahead log once went further"
