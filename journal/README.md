@@ -122,6 +122,7 @@ The worst come first in each part. Those that are still open are among the READM
 | [rescue-unsurveyed-change](bug-rescue-unsurveyed-change.md) | A rescue gave up a saved change of roster that a survivor could prove |
 | [rescue-outgoing-survey](bug-rescue-outgoing-survey.md) | A rescue refused the survey of an outgoing operator |
 | [survey-from-before-a-rescue](bug-survey-from-before-a-rescue.md) | A second rescue brought back what the first had given up, and could lose a later write for it |
+| [handed-in-and-ignored](bug-handed-in-and-ignored.md) | A rescue ignored saved lookups, and certificates that did not verify, in silence |
 | [primary-empty-zone](bug-primary-empty-zone.md) | One operator's checkpoint 0 made an empty zone, and a clean audit |
 | [empty-disk-answers](bug-empty-disk-answers.md) | A server with an empty disk said that no name had ever been claimed |
 | [old-mirror-answers](bug-old-mirror-answers.md) | A server on an old disk answered before it had caught up |
@@ -332,6 +333,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [shortened-wait](bug-shortened-wait.md) | Shortening the wait to rejoin made it longer |
 | [second-import](bug-second-import.md) | A second import silently took the place of the first |
 | [apply-under-another-change](bug-apply-under-another-change.md) | `ark rescue apply` called an operator's rosters those of another registry |
+| [audit-ignores-rosters](bug-audit-ignores-rosters.md) | `ark audit` could not audit a directory of a later roster while the registry was down |
 | [two-ends](bug-two-ends.md) | An outgoing key can end its epoch a second time, and the new roster then certify a theft. **Half of it is open** |
 | [lone-rival](bug-lone-rival.md) | One retired key could pin a reader to a rival of the newest change of roster |
 | [framed-laggards](bug-framed-laggards.md) | One retired key could get operators convicted that had only been cut off |

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/members"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -25,7 +27,8 @@ and the checkpoint's certificate.
 
 Without an argument, it downloads every shard of the running registry, and 5 operators must answer.
 With one, it reads the data directory of a stopped operator, or one shard's directory of a
-mirror or an import.`,
+mirror or an import. If that is of a later roster and the registry is down, it follows the
+changes of roster in the directory.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			v, err := a.locate(cmd.Context())
@@ -61,13 +64,7 @@ func (a *app) auditDirectory(ctx context.Context, v *cert.Verifier, path string)
 	defer dir.Close()
 	report, err := audit.Directory(ctx, dir, v, a.progress())
 	if errors.Is(err, cert.ErrUnknownRoster) {
-		a.notef("the roster has changed; asking the operators for it")
-		err = a.briefly(ctx, func(ctx context.Context, c *client.Client) error {
-			v = c.Verifier()
-			_, err := newestRoster(ctx, c)
-			return err
-		})
-		if err != nil {
+		if v, err = a.learnRosters(ctx, dir); err != nil {
 			return err
 		}
 		report, err = audit.Directory(ctx, dir, v, a.progress())
@@ -77,6 +74,30 @@ func (a *app) auditDirectory(ctx context.Context, v *cert.Verifier, path string)
 	}
 	a.reportAudit(report)
 	return nil
+}
+
+// learnRosters returns a Verifier for a directory that is of a later roster than is known here. It asks the operators first, since retired
+// keys could have forged the rosters in the directory. If none answers it follows those, but does not remember them.
+func (a *app) learnRosters(ctx context.Context, dir disk.FS) (*cert.Verifier, error) {
+	a.notef("the roster has changed; asking the operators for it")
+	var v *cert.Verifier
+	unanswered := a.briefly(ctx, func(ctx context.Context, c *client.Client) error {
+		v = c.Verifier()
+		_, err := newestRoster(ctx, c)
+		return err
+	})
+	if v == nil || exitCode(unanswered) != exitUnavailable {
+		return v, unanswered
+	}
+	stored, err := members.StoredChanges(dir, v.Genesis())
+	if err := cmp.Or(err, v.Follow(stored...)); err != nil {
+		return nil, auditError(err)
+	}
+	if len(stored) == 0 {
+		return nil, unanswered
+	}
+	a.notef("warning: too few operators answer, so roster %d is taken from the directory itself. Retired keys could have forged it", len(stored)+1)
+	return v, nil
 }
 
 func auditError(err error) error {

@@ -120,7 +120,7 @@ A plan says who owns every name, and only making it shows that it is true.`,
 		RunE:    func(_ *cobra.Command, args []string) error { return a.planRescue(args, flags, out) },
 	}
 	cmd.Flags().StringArrayVar(&flags.ledgers, "ledger", nil, "a `directory` with a shard's ledger-* files, from any operator or mirror; the newest of each shard is used")
-	cmd.Flags().StringArrayVar(&flags.certificates, "certificate", nil, "a certificate `file` that an owner has handed in; its record is carried over")
+	cmd.Flags().StringArrayVar(&flags.certificates, "certificate", nil, "a `file` with a certificate or a saved lookup that an owner has handed in; its record is carried over, or a warning says why not")
 	cmd.Flags().StringArrayVar(&flags.replacements, "replace", nil, "give a seat new keys or addresses, as `OPERATOR=SEAT-FILE`")
 	// --despite-few-logs allows a rescue when fewer than five operators have a log. It is off because liars could then choose an old
 	// checkpoint, and so undo saved writes. Give it once no further log can be found. No gain was measured; see journal/rescue.md and
@@ -142,7 +142,15 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	if err != nil {
 		return err
 	}
-	sources, err := readSources(surveys, flags.certificates)
+	var sources rescue.Sources
+	for _, path := range surveys {
+		survey, err := readSurvey(path)
+		if err != nil {
+			return err
+		}
+		sources.Surveys = append(sources.Surveys, survey)
+	}
+	origins, err := a.handIn(&sources, flags.certificates)
 	if err != nil {
 		return err
 	}
@@ -176,6 +184,10 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	case err != nil:
 		return fail(exitRefused, "%w", err)
 	}
+	for _, o := range made.Omissions {
+		a.notef("warning: %s", oneLine(fmt.Sprintf("%s is passed over, and the plan does not have that %s version %d: %s",
+			origins[o.Certified], o.Record.Name, o.Record.Version, o.Why)))
+	}
 	p := newPlan(v, made)
 	if err := files.WriteJSON(files.Create, out, p); err != nil {
 		return explainExists(err)
@@ -184,24 +196,37 @@ func (a *app) planRescue(surveys []string, flags planFlags, out string) error {
 	return nil
 }
 
-// readSources reads surveys and certificate files.
-func readSources(surveys, certificates []string) (sources rescue.Sources, _ error) {
-	for _, path := range surveys {
-		survey, err := readSurvey(path)
-		if err != nil {
-			return sources, err
-		}
-		sources.Surveys = append(sources.Surveys, survey)
-	}
-	for _, path := range certificates {
+// handIn adds the certificates in some files to a plan's sources, those in saved lookups too. It returns the file from which each has come.
+func (a *app) handIn(sources *rescue.Sources, paths []string) (map[*cert.Certified]string, error) {
+	origins := map[*cert.Certified]string{}
+	for _, path := range paths {
 		file, err := parseCertFile(path)
 		if err != nil {
-			return sources, err
+			return nil, err
+		}
+		certificates := append(file.Certificates, certificatesIn(file.Lookups)...)
+		if len(certificates) == 0 {
+			a.notef("warning: %s has no name's record, so nothing but its changes of roster can be used", path)
+		}
+		for _, c := range certificates {
+			origins[c] = path
 		}
 		sources.Chains = append(sources.Chains, rescue.Chain{Source: path, Changes: file.Changes})
-		sources.Certificates = append(sources.Certificates, file.Certificates...)
+		sources.Certificates = append(sources.Certificates, certificates...)
 	}
-	return sources, nil
+	return origins, nil
+}
+
+// certificatesIn returns the records in some lookups, each with what certifies it. The lookups need not have been verified.
+func certificatesIn(lookups []*cert.Lookup) (certificates []*cert.Certified) {
+	for _, l := range lookups {
+		for _, item := range l.Answer.Items {
+			if c := l.Answer.Certified(&item); c != nil {
+				certificates = append(certificates, c)
+			}
+		}
+	}
+	return certificates
 }
 
 func replaceSeats(current *roster.Roster, replacements []string) ([]roster.Operator, error) {

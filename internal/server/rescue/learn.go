@@ -27,7 +27,7 @@ func Learn(v *cert.Verifier, from Sources) (warnings []string, _ error) {
 		chains = append(chains, Chain{s.name(), s.Changes})
 	}
 	for _, dir := range from.Ledgers {
-		changes, err := storedChanges(dir, v)
+		changes, err := members.StoredChanges(dir, v.Genesis())
 		if err != nil {
 			warnings = append(warnings, fmt.Sprintf("the changes to the roster beside %s cannot be used: %v", nameOf(dir), err))
 		}
@@ -79,16 +79,6 @@ func sameChange(a, b *cert.Certified) bool {
 		return false
 	}
 	return a.Record.Digest() == b.Record.Digest()
-}
-
-// storedChanges returns the changes of roster that lie beside a ledger. The operators may have lost theirs with their disks.
-func storedChanges(dir disk.FS, v *cert.Verifier) ([]*cert.Certified, error) {
-	alone := cert.NewVerifier(v.Genesis())
-	view, err := disk.Scratch(dir)
-	if err == nil {
-		err = members.LoadRosters(view, alone)
-	}
-	return alone.Changes(0), err
 }
 
 // followCertificates has v follow the next changes of roster, if a survivor or an owner holds their certificates. It fails if two

@@ -20,6 +20,14 @@ type Plan struct {
 	Restarts []cert.Restart     // by shard, as are the rest
 	Carried  [][]*record.Record // what each restart adds to the checkpoint that is kept
 	Accounts []Account
+	// Omissions are only for whoever makes the plan. They are no part of it, since the parties may have been handed different forgeries.
+	Omissions []Omission
+}
+
+// An Omission is a certificate that was handed in, and whose record is neither in the checkpoint that is kept nor carried over.
+type Omission struct {
+	*cert.Certified
+	Why string
 }
 
 // An Account tells the signers what a plan rests on in one shard, and what it gives up.
@@ -181,6 +189,9 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	}
 	carried = append(carried, p.missingRosters(v, l)...)
 	slices.SortFunc(carried, func(a, b *record.Record) int { return a.Slot().Compare(b.Slot()) })
+	if err := p.noteOmissions(v, l, carried, from.Certificates); err != nil {
+		return err
+	}
 	update, err := l.Prepare(carried)
 	if err != nil {
 		return err
@@ -188,6 +199,32 @@ func (p *Plan) addShard(v *cert.Verifier, shard int, from Sources) error {
 	update.Checkpoint.Number = RestartAfter(max(base.Number, v.LastRestart(base.Shard)))
 	p.Restarts = append(p.Restarts, cert.Restart{From: base.Number, Kept: base.Pages, Checkpoint: update.Checkpoint})
 	p.Carried, p.Accounts = append(p.Carried, carried), append(p.Accounts, account)
+	return nil
+}
+
+// noteOmissions accounts for the certificates that were handed in for a ledger's shard. Their owners expect to keep those writes.
+func (p *Plan) noteOmissions(v *cert.Verifier, l *ledger.Ledger, carried []*record.Record, handedIn []*cert.Certified) error {
+	isCarried := map[record.Digest]bool{}
+	for _, r := range carried {
+		isCarried[r.Digest()] = true
+	}
+	for _, c := range handedIn {
+		if c.Record.Slot().Name.Shard(v.Shards()) != l.Checkpoint().Shard || isCarried[c.Record.Digest()] {
+			continue
+		}
+		kept, err := l.History(c.Record.Slot(), 1)
+		if err != nil {
+			return err
+		}
+		if len(kept) > 0 && kept[0].Digest() == c.Record.Digest() {
+			continue
+		}
+		why := "its signatures are in order, but the other sources contradict it, or lack the version before it"
+		if verdict := v.Certified(c); verdict != nil {
+			why = verdict.Error()
+		}
+		p.Omissions = append(p.Omissions, Omission{c, why})
+	}
 	return nil
 }
 

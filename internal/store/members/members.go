@@ -15,6 +15,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/codec"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/roster"
 )
 
 var (
@@ -55,6 +56,16 @@ func LoadRosters(fs disk.FS, v *cert.Verifier) error {
 		return fmt.Errorf("the stored rosters are intact, but are not of this registry: %w", err)
 	}
 	return nil
+}
+
+// StoredChanges returns the changes of roster in a directory that may be anyone's, as far as they verify. It changes no file.
+func StoredChanges(dir disk.FS, genesis *roster.Genesis) ([]*cert.Certified, error) {
+	alone := cert.NewVerifier(genesis)
+	view, err := disk.Scratch(dir)
+	if err == nil {
+		err = LoadRosters(view, alone)
+	}
+	return alone.Changes(0), err
 }
 
 // SaveEvidence durably stores all the evidence that is held.
