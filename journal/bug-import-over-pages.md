@@ -6,7 +6,7 @@
 
 **The cause.** Pages without a checkpoint were taken for what an unfinished import had left.
 
-**The fix.** The command refuses a shard's directory that holds any data, with exit code 2. An import that fails or is interrupted removes its own pages, so it can still be repeated in the same place.
+**The fix.** The command refuses a shard's directory that holds any data, with exit code 2. An import that fails or is interrupted removes its own pages, so it can mostly be repeated in the same place. After 17 of 25 failures on a full disk, a tester had to remove the directory first, as the message says.
 
 **The tests.** `TestAnImportLeavesPagesThatHaveLostTheirCheckpointAlone` and `TestAnImportThatHasFailedCanBeRepeatedInItsDirectory`.
 

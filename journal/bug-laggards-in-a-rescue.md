@@ -21,3 +21,6 @@ So the forged update had the rank of a true winner, and raised the claim before 
 A laggard that has caught up since, and makes its survey with an earlier build, still counts as informed.
 
 **The cost.** After a key has been replaced, a plan may call fewer writes certified, and list more. An operator whose ledger is just behind the new roster does not count among five, so liars can contest a little more. No format has changed.
+
+**Tried against it.** In three rescues during a handover, a tester's plans listed 2, 8 and 2 ordinary lost races in the words that a theft would get. A record that nobody has endorsed now gets other words, and one that its owner has not signed is not listed:
+`TestTheLoserOfARaceIsToldFromARecordThatMayHaveBeenSaved`.

@@ -1065,12 +1065,13 @@ Its rollback is meant to leave no trace, but since [unstamped-backups](bug-unsta
 
 ### The salvage of pages in a rescue
 
-These came with [random-plan](bug-random-plan.md).
+These came with [random-plan](bug-random-plan.md). A tester who wrote none of it read them, and those of the mirror below, and ran them with their rules removed.
 
 | Change | Verdict |
 |---|---|
-| `TestAPageInAStrangersDataIsNoRivalOfASavedClaim` was made weaker for two commits, and makes its old demand again | |
-| `TestALiarsPageThatCoversATrueOneDoesNotOutrankIt` also damages the honest copy, and demands that the slot is listed | |
+| `TestAPageInAStrangersDataIsNoRivalOfASavedClaim` was made weaker for two commits, and makes its old demand again | As strict as it was. No test demanded that the slot is listed, and this one now does, as the reader asked |
+| `TestALiarsPageThatCoversATrueOneDoesNotOutrankIt` also damages the honest copy, and demands that the slot is listed | Stricter |
+| `TestOneBadByteCostsTheSalvageOfOnePageAtMost` no longer takes a `Span` | As strict: it had ignored that argument |
 
 ### With the cures of the ninth attack
 
@@ -1092,8 +1093,8 @@ Since [one-owner-fills-the-wants](bug-one-owner-fills-the-wants.md), `request` t
 
 | Change | Verdict |
 |---|---|
-| `TestNoCertificateIsAskedForWhileTheLedgerIsFarBehind` and `TestRecentCertificatesAreDroppedAtAChangeOfRoster` pass their slots in that form | |
-| Three excuses of `TestVectorsCatchTheLossOfAnyRule` name the same conditions in `NoteTakenUp`, where [they have moved](bug-laggards-ledger.md) | |
+| `TestNoCertificateIsAskedForWhileTheLedgerIsFarBehind` and `TestRecentCertificatesAreDroppedAtAChangeOfRoster` pass their slots in that form | As strict |
+| Three excuses of `TestVectorsCatchTheLossOfAnyRule` name the same conditions in `NoteTakenUp`, where [they have moved](bug-laggards-ledger.md) | As strict, by reading |
 
 ### With crash-in-a-handover
 

@@ -320,7 +320,8 @@ func (n *Node) helpResume(peer int, p *wire.Pulse) {
 		known--
 	}
 	if changes := w.Verifier.News(known); len(changes) > 0 && w.MayHelp(peer) {
-		w.Help(peer, &wire.Rosters{Changes: changes}, len(changes)*certifiedBytes)
+		first := wire.FirstRosters(0, changes)
+		w.Help(peer, first, len(first.Changes)*certifiedBytes)
 	}
 	// A peer that seems to be far ahead may have been led there with a retired key. So may one that seems level, and nothing in its pulses
 	// would show that, so it is sent the checkpoint now and then.

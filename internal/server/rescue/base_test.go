@@ -208,8 +208,8 @@ func TestAPageInAStrangersDataIsNoRivalOfASavedClaim(t *testing.T) {
 	damaged.Flip("ledger-pages", int64(header)+10)
 
 	s.Ledgers, s.Despite.NewerCheckpoint = append(s.Ledgers, damaged, sound), true
-	if !carries(must(s.plan()), saved) {
-		t.Error("the saved claim is not carried over")
+	if p := must(s.plan()); !carries(p, saved) || !lists(p, saved) {
+		t.Errorf("the saved claim is not both carried over and listed: %+v", p.Accounts[0])
 	}
 }
 

@@ -190,17 +190,43 @@ func (t *tally) count(seat int, r *record.Record, towards rank) {
 // that ledger, and the other record may be the one that was saved.
 func (t *tally) noteContradictions(l *ledger.Ledger, a *Account) error {
 	var listed record.Slot
-	for _, r := range slices.SortedFunc(maps.Values(t.records), bySlot) {
-		kept, err := l.History(r.Slot(), 1)
-		if err != nil {
+	bestFirst := func(a, b *record.Record) int {
+		return cmp.Or(a.Slot().Compare(b.Slot()), t.likelierFirst(a, b), bySlot(a, b))
+	}
+	for _, r := range slices.SortedFunc(maps.Values(t.records), bestFirst) {
+		if r.Slot() == listed {
+			continue
+		}
+		switch rivals, err := t.rivalsAKeptRecord(l, r); {
+		case err != nil:
 			return err
-		}
-		if len(kept) > 0 && kept[0].Digest() != r.Digest() && r.Slot() != listed {
+		case !rivals:
+			continue
+		case t.ranks[r.Digest()] == marked:
+			a.giveUp(r, "it has most likely lost a race to the record that is kept, since nobody is known to have endorsed it")
+		default:
 			a.giveUp(r, "the checkpoint that is kept has another record, but a retired key has signed that checkpoint")
-			listed = r.Slot()
 		}
+		listed = r.Slot()
 	}
 	return nil
+}
+
+// rivalsAKeptRecord reports whether a ledger has another record in r's slot, unless it also shows that r is forged.
+func (t *tally) rivalsAKeptRecord(l *ledger.Ledger, r *record.Record) (bool, error) {
+	kept, err := l.History(r.Slot(), 1)
+	if err != nil || len(kept) == 0 || kept[0].Digest() == r.Digest() {
+		return false, err
+	}
+	var prev *record.Record
+	if r.Version > 1 {
+		before, err := l.History(record.Slot{Name: r.Slot().Name, Version: r.Version - 1}, 1)
+		if err != nil {
+			return false, err
+		}
+		prev = before[0]
+	}
+	return r.Follows(prev) != nil || r.Verify(t.verifier.ID(), prev) == nil, nil
 }
 
 func bySlot(a, b *record.Record) int {

@@ -2,7 +2,9 @@ package rescue_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/codec"
@@ -179,4 +181,32 @@ func TestATrueLedgerWithARetiredSignerContradictsNothingThatItHolds(t *testing.T
 	if a := must(s.plan()).Accounts[0]; len(a.GivenUp) > 0 || len(a.PassedOver) > 0 {
 		t.Errorf("the plan has doubts: %+v", a)
 	}
+}
+
+// A theft must not hide among the lost races of the last seconds, nor among whatever a liar makes up.
+func TestTheLoserOfARaceIsToldFromARecordThatMayHaveBeenSaved(t *testing.T) {
+	s := newScene()
+	own := s.claim(2)
+	dir, _ := s.ledgerOf(own[0], quorum)
+	l := must(ledger.Open(dir, s.v, 0))
+	update := must(l.Prepare(own[1:]))
+	must(0, errors.Join(l.Commit(update, s.quorum(update.Checkpoint.Entry(), quorum)), l.Close()))
+	s.Ledgers = append(s.Ledgers, dir)
+	s.rekey(4)
+	wantListed := func(what string, count int, asALoser bool) {
+		t.Helper()
+		listed := must(s.plan()).Accounts[0].GivenUp
+		if len(listed) != count || count > 0 && strings.Contains(fmt.Sprint(listed), "lost a race") != asALoser {
+			t.Errorf("with %s the plan lists %v", what, listed)
+		}
+	}
+	rival := own[0].Next()
+	rival.Data = []byte("another")
+	s.say(won, must(rival.With(own[1].Shares)), 0)
+	wantListed("a record that its owner has not signed", 0, false)
+	signed := must(rival.Sign(s.v.ID(), own[0], s.owners[own[0].Digest()]))
+	s.say(marked, signed, 1)
+	wantListed("one that was only marked good", 1, true)
+	s.say(won, signed, 1)
+	wantListed("one that a fold has taken", 1, false)
 }
