@@ -9,6 +9,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/ark-registry/ark/internal/gateway/pointers"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
@@ -135,7 +136,7 @@ func unpack(m *dns.Msg, packet []byte) bool {
 		m.Unpack(packet[:headerSize])
 		return false
 	}
-	if err := m.Unpack(packet); err != nil || len(m.Question) != count(0) || len(m.Ns) != count(2) || len(m.Extra) != count(3) {
+	if err := pointers.Unpack(m, packet); err != nil || len(m.Question) != count(0) || len(m.Ns) != count(2) || len(m.Extra) != count(3) {
 		return false
 	}
 	opts := 0

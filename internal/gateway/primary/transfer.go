@@ -12,6 +12,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ark-registry/ark/internal/gateway/pointers"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/server/audit"
@@ -42,7 +43,7 @@ func (p *Primary) serve(ctx context.Context, listening func()) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	gated := admit.NewGate(admit.Limits{Connections: 256, ConnectionsPerSource: 16, Requests: 10_000}).Listen(ctx, tcp)
 	for _, server := range []*dns.Server{{PacketConn: udp}, {Listener: gated}} {
-		server.Handler, server.TsigSecret = dns.HandlerFunc(p.answer), p.cfg.Key.secrets()
+		server.DecorateReader, server.Handler, server.TsigSecret = pointers.Guard, dns.HandlerFunc(p.answer), p.cfg.Key.secrets()
 		server.NotifyStartedFunc = func() { context.AfterFunc(ctx, func() { server.Shutdown() }) }
 		servers.Go(server.ActivateAndServe)
 	}

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/pointers"
 )
 
 const (
@@ -83,6 +86,7 @@ func exchangeWith(ctx context.Context, m *dns.Msg, addr netip.AddrPort) (*dns.Ms
 	return reply, nil
 }
 
+// exchangeOver may return a reply's header beside an error, since a truncated reply can end in the middle of a record.
 func exchangeOver(ctx context.Context, network string, m *dns.Msg, addr netip.AddrPort) (*dns.Msg, error) {
 	client := dns.Client{Net: network, Timeout: exchangeTimeout}
 	conn, err := client.DialContext(ctx, addr.String())
@@ -91,8 +95,34 @@ func exchangeOver(ctx context.Context, network string, m *dns.Msg, addr netip.Ad
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	reply, _, err := client.ExchangeWithConnContext(ctx, m, conn)
-	return reply, err
+	conn.UDPSize = maxUDP
+	conn.SetDeadline(time.Now().Add(exchangeTimeout))
+	if err := conn.WriteMsg(m); err != nil {
+		return nil, err
+	}
+	for {
+		packet, err := conn.ReadMsgHeader(nil)
+		if err != nil {
+			return nil, err
+		}
+		switch reply, err := unpack(packet); {
+		case reply.Id == m.Id:
+			return reply, err
+		case network == "tcp": // Over UDP it may be a forger's guess, and the true reply is still to come.
+			return nil, dns.ErrId
+		}
+	}
+}
+
+// unpacking has a place for each processor. A large reply grows tenfold when it is unpacked, so while the processors are busy, replies
+// wait in their raw form.
+var unpacking = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+func unpack(packet []byte) (*dns.Msg, error) {
+	unpacking <- struct{}{}
+	defer func() { <-unpacking }()
+	reply := new(dns.Msg)
+	return reply, pointers.Unpack(reply, packet)
 }
 
 // An Upstream is the resolvers that answer for names outside .ark.

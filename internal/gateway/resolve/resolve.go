@@ -23,6 +23,14 @@ import (
 // CNAMEs and name servers, so without it one query could start any amount of work.
 const maxSteps = 40
 
+const (
+	// maxServers is how many of a zone's name servers are considered, and how many addresses of each. A referral could otherwise name one
+	// server a thousand times, and give it a thousand addresses.
+	maxServers = 16
+	// maxChain bounds the records that lead to an answer, with their signatures and proofs. Each link costs a pass over a whole reply.
+	maxChain = 128
+)
+
 var errTooLong = errors.New("it takes too many steps to resolve")
 
 // A Resolver is safe for concurrent use.
@@ -82,6 +90,9 @@ func (t *task) resolve(q Question, first *dns.Msg) (*dns.Msg, error) {
 			whole.Rcode = reply.Rcode
 			return whole, nil
 		}
+		if len(whole.Answer)+len(whole.Ns) > maxChain {
+			return nil, errTooLong
+		}
 		q.Name, first = end, nil
 	}
 }
@@ -121,7 +132,9 @@ func follow(reply *dns.Msg, q Question, speaksFor func(string) bool) (chain []dn
 				if alias, ok := rr.(*dns.CNAME); ok {
 					next = strings.ToLower(alias.Target)
 				}
-			case kind != dns.TypeDNAME || name == end || !zone.Within(end, name) || !speaksFor(name) || slices.Contains(chain, rr):
+			case kind != dns.TypeDNAME || name == end || !zone.Within(end, name) || !speaksFor(name):
+				continue
+			case len(chain) > maxChain || slices.Contains(chain, rr):
 				continue
 			}
 			chain = append(chain, rr)
@@ -132,7 +145,7 @@ func follow(reply *dns.Msg, q Question, speaksFor func(string) bool) (chain []dn
 		case next == "":
 			// After a CNAME, a reply with no SOA denies nothing: the name may belong to another server.
 			return chain, end, end == q.Name || slices.ContainsFunc(reply.Ns, func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeSOA })
-		case !speaksFor(next) || slices.Contains(passed, next):
+		case !speaksFor(next) || slices.Contains(passed, next) || len(chain) > maxChain:
 			return chain, next, false
 		}
 		end = next
@@ -152,19 +165,7 @@ func referral(reply *dns.Msg, cut, name string) string {
 // askOwner puts q to the servers of the zone cut, to which a server of the zone parent has referred it.
 func (t *task) askOwner(q Question, referring *dns.Msg, parent, cut string) (*dns.Msg, error) {
 	useful := func(reply *dns.Msg) bool { return reply.Authoritative || referral(reply, cut, q.Name) != "" }
-	var glue []netip.AddrPort
-	var unglued []string
-	for _, rr := range referring.Ns {
-		if ns, ok := rr.(*dns.NS); ok && owner(rr) == cut {
-			host := strings.ToLower(ns.Ns)
-			known := slices.DeleteFunc(slices.Clone(referring.Extra), func(rr dns.RR) bool { return owner(rr) != host })
-			if len(known) > 0 && zone.Within(host, parent) {
-				glue = append(glue, servers(known)...)
-			} else if !zone.Within(host, cut) {
-				unglued = append(unglued, host)
-			}
-		}
-	}
+	glue, unglued := serversOf(referring, parent, cut)
 	reply, err := t.exchange(q.message(false), glue, useful)
 	for _, host := range unglued {
 		for _, family := range []uint16{dns.TypeA, dns.TypeAAAA} {
@@ -180,6 +181,30 @@ func (t *task) askOwner(q Question, referring *dns.Msg, parent, cut string) (*dn
 		return nil, fmt.Errorf("the servers of %s: %w", cut, err)
 	}
 	return reply, nil
+}
+
+// serversOf returns the addresses that a referral gives for the servers of the zone cut, and the servers that must be looked up.
+func serversOf(referring *dns.Msg, parent, cut string) (glue []netip.AddrPort, unglued []string) {
+	var hosts []string
+	for _, rr := range referring.Ns {
+		if ns, ok := rr.(*dns.NS); ok && len(hosts) < maxServers && owner(rr) == cut {
+			hosts = append(hosts, strings.ToLower(ns.Ns))
+		}
+	}
+	known := map[string][]dns.RR{}
+	for _, rr := range referring.Extra {
+		if host := owner(rr); slices.Contains(hosts, host) {
+			known[host] = append(known[host], rr)
+		}
+	}
+	for _, host := range hosts {
+		if len(known[host]) > 0 && zone.Within(host, parent) {
+			glue = append(glue, servers(known[host])...)
+		} else if !zone.Within(host, cut) {
+			unglued = append(unglued, host)
+		}
+	}
+	return glue, unglued
 }
 
 // unrouted are the addresses that the Internet does not carry and that networks use inside, besides those that are called private.
@@ -198,7 +223,7 @@ func isPublic(addr netip.Addr) bool {
 	return addr.IsGlobalUnicast() && !addr.IsPrivate() && !slices.ContainsFunc(unrouted, func(p netip.Prefix) bool { return p.Contains(addr) })
 }
 
-// servers returns the addresses in records, but for those that would let an owner aim queries at this machine or its own network.
+// servers returns the first addresses in records, but for those that would let an owner aim queries at this machine or its own network.
 func servers(records []dns.RR) (addrs []netip.AddrPort) {
 	for _, rr := range records {
 		var addr netip.Addr
@@ -211,6 +236,9 @@ func servers(records []dns.RR) (addrs []netip.AddrPort) {
 		addr = addr.Unmap()
 		if isPublic(addr) {
 			addrs = append(addrs, netip.AddrPortFrom(addr, port))
+		}
+		if len(addrs) == maxServers {
+			break
 		}
 	}
 	return addrs

@@ -20,6 +20,7 @@ import (
 
 	"github.com/ark-registry/ark/client"
 	gateway "github.com/ark-registry/ark/internal/gateway/dns"
+	"github.com/ark-registry/ark/internal/gateway/pointers"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -123,7 +124,7 @@ func (s *Server) Serve(ctx context.Context, addr string, listening func(addr str
 	servers, ctx := errgroup.WithContext(ctx)
 	gated := admit.NewGate(admit.Limits{Connections: 1024, ConnectionsPerSource: 2 * maxWaiting, Requests: 10_000}).Listen(ctx, tcp)
 	for _, server := range []*dns.Server{{PacketConn: udp, UDPSize: maxDatagram}, {Listener: gated, MaxTCPQueries: -1}} {
-		server.TsigProvider, server.MsgAcceptFunc = s.cfg.Secrets, acceptRequests
+		server.DecorateReader, server.MsgAcceptFunc, server.TsigProvider = pointers.Guard, acceptRequests, s.cfg.Secrets
 		server.Handler = dns.HandlerFunc(func(w dns.ResponseWriter, m *dns.Msg) { s.handle(ctx, w, m) })
 		server.NotifyStartedFunc = func() { context.AfterFunc(ctx, func() { server.Shutdown() }) }
 		servers.Go(server.ActivateAndServe)
