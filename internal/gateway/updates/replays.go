@@ -30,7 +30,7 @@ type replayGuard struct {
 	recent    map[string][]*arrival // by secret, oldest first, and at most rememberedUpdates
 }
 
-// signingTimes are seconds since 1970, by the name of a secret.
+// signingTimes are seconds since 1970, by the name of a secret or by the MAC of an update.
 type signingTimes map[string]uint64
 
 func (ts signingTimes) Code(c *codec.Codec) {

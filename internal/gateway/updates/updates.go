@@ -5,6 +5,7 @@ package updates
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ const (
 	maxWaiting = 64
 	// rememberedUpdates is how many of a secret's updates are known again by their MAC. See replayGuard.
 	rememberedUpdates = 4096
+	// maxEarly is how many updates that were signed too far ahead are remembered at once. See earlyUpdates.
+	maxEarly = 1024
 	// maxRecords bounds the work of one update. It is enough to check, delete and add each of a name's 100 records.
 	maxRecords = 300
 	// maxDatagram is the largest request over UDP. Tools use TCP long before that.
@@ -66,6 +69,7 @@ type Config struct {
 type Server struct {
 	cfg     Config
 	replays *replayGuard
+	early   *earlyUpdates
 	waiting map[*secret]*semaphore.Weighted // under nil for unsigned queries
 	// turns has the updates of one name go one at a time, since all but one of them would lose anyway.
 	turns    map[string]*semaphore.Weighted
@@ -80,8 +84,12 @@ func New(cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	early, err := openEarlyUpdates(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
 	s := &Server{
-		cfg: cfg, replays: replays, strangers: rate.NewLimiter(1, 20),
+		cfg: cfg, replays: replays, early: early, strangers: rate.NewLimiter(1, 20),
 		waiting: map[*secret]*semaphore.Weighted{nil: semaphore.NewWeighted(maxWaiting)},
 		turns:   map[string]*semaphore.Weighted{},
 		answered: prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -213,7 +221,12 @@ func (s *Server) authenticate(m *dns.Msg, verified error) (*secret, error) {
 	case verified != nil && verified != dns.ErrTime:
 		return nil, errBadSig
 	case verified != nil || max(now, t.TimeSigned)-min(now, t.TimeSigned) > maxSkew:
+		if t.TimeSigned > now && m.Opcode == dns.OpcodeUpdate {
+			return nil, cmp.Or(s.early.add(t.MAC, t.TimeSigned), errBadTime)
+		}
 		return nil, errBadTime
+	case s.early.has(t.MAC):
+		return nil, errReplayed
 	}
 	return s.cfg.Secrets[dns.CanonicalName(t.Hdr.Name)], nil
 }

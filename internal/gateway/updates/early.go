@@ -1,0 +1,58 @@
+package updates
+
+import (
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/ark-registry/ark/internal/store/disk"
+)
+
+var earlyFormat = disk.Format{Kind: "early-updates", Version: 1}
+
+// earlyUpdates are the well-signed updates that were refused because their time of signing was too far ahead, as when a tool has the wrong
+// time zone. Their senders have been told that nothing changed, so whoever overheard one must not get it applied when its time comes.
+//
+// The replayGuard cannot be given them. After a restart it refuses all that was signed before the newest update that it has seen, which
+// would lock the secret out for hours.
+type earlyUpdates struct {
+	dir disk.FS
+
+	mu     sync.Mutex
+	signed signingTimes // by MAC, as on disk, and at most maxEarly
+}
+
+func openEarlyUpdates(dir disk.FS) (*earlyUpdates, error) {
+	e := &earlyUpdates{dir: dir, signed: signingTimes{}}
+	_, err := earlyFormat.Read(dir, e.signed)
+	return e, err
+}
+
+func (e *earlyUpdates) has(mac string) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	_, known := e.signed[mac]
+	return known
+}
+
+// add remembers an update until it is too old to be accepted anyway. After an error a copy may yet be applied, so its sender must not be
+// told that it is refused.
+func (e *earlyUpdates) add(mac string, signed uint64) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if _, known := e.signed[mac]; known {
+		return nil
+	}
+	kept, now := maps.Clone(e.signed), uint64(time.Now().Unix())
+	maps.DeleteFunc(kept, func(_ string, signed uint64) bool { return signed+maxSkew < now })
+	if len(kept) >= maxEarly {
+		return errors.New("the time of signing is far ahead of this machine's, as it was in too many updates before")
+	}
+	kept[mac] = signed
+	if err := earlyFormat.Write(e.dir, kept); err != nil {
+		return err
+	}
+	e.signed = kept
+	return nil
+}
