@@ -54,12 +54,29 @@ func (w *writer) concludeFinishedClaim(ch change, keys []record.Signer) (done bo
 	case ch.isClaimedIn(now):
 		w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
 		return true, w.conclude(&client.Outcome{Certified: current.Certified(), Unchanged: now.Version > version}, nil)
+	case now.Owner.Equal(ch.Owner): // The name has only been edited, so the claim has done all that it was for.
+		if certified := w.keptClaim(ch, version); certified != nil {
+			w.noteOvertaken("claim")
+			w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
+			w.replacesData = false // The edit may be the version last seen, and must stay so.
+			return true, w.finish(saved, certified)
+		}
 	}
 	// The certificate tells the next run, whose keys may sign the very same record, that version 1 is old.
 	if _, err := w.keep(lost, current.Certified()); err != nil {
 		return true, err
 	}
 	return true, w.checkNotFinished(ch)
+}
+
+// keptClaim returns the certificate that was stored by the command which finished a claim, if it still verifies. There is none after
+// concludeClaimedBefore.
+func (w *writer) keptClaim(ch change, version uint64) *cert.Certified {
+	file, err := readCertFiles(w.client.Verifier(), w.certificatePath(version))
+	if err != nil || len(file.Certificates) != 1 || !ch.isClaimedIn(file.Certificates[0].Record) {
+		return nil
+	}
+	return file.Certificates[0]
 }
 
 // concludeClaimedBefore ends a claim whose record is saved and overtaken, if that may have been long ago. Such a claim has neither

@@ -336,6 +336,17 @@ func TestAClaimThatAnotherCommandHasFinishedIsNeitherMadeAgainNorCalledLost(t *t
 	}
 }
 
+func TestARepeatedClaimSucceedsThoughAnEditFromTheSameHomeHasFinishedIt(t *testing.T) {
+	u := newUser(t)
+	u.leavePending("claim", "shop")
+	u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+	if output := u.want(exitOK, "claim", "shop"); !strings.Contains(output, "Saved: shop.ark version 1") || !strings.Contains(output, "have written") {
+		t.Errorf("it does not say what became of the first run:\n%s", output)
+	}
+	u.want(exitRefused, "claim", "shop") // That is a new claim, of a name that has other data.
+	u.wantVersion(u.cluster.Client(), 2)
+}
+
 func TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine(t *testing.T) {
 	u := newUser(t)
 	u.leavePending("claim", "shop")
