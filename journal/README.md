@@ -395,6 +395,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [costly-replies](bug-costly-replies.md) | One reply from an owner's server cost the resolver 14 s of processor, or hundreds of megabytes |
 | [early-update-copied](bug-early-update-copied.md) | An update that was refused as far too early was applied when somebody sent a copy |
 | [edited-claim-called-lost](bug-edited-claim-called-lost.md) | A saved claim exited with 3 when it was run again after an edit from the same home |
+| [records-served-altered](bug-records-served-altered.md) | Three rare kinds of record were saved, and served otherwise than they were written |
 | [upgrade-called-off](bug-upgrade-called-off.md) | An upgrade that was called off stopped the registry at the next one |
 | [import-over-pages](bug-import-over-pages.md) | An import overwrote pages that had lost their checkpoint |
 | [empty-called-up-to-date](bug-empty-called-up-to-date.md) | `ark status` called operators without ledgers up to date |

@@ -211,7 +211,7 @@ func (z *zoneReader) read(text string) ([]dns.RR, error) {
 			z.owner = probe[0].Header().Name
 		}
 	}
-	records, err := z.scan(z.owner + " " + rest)
+	records, err := z.scan(z.owner + " " + withExactSeconds(rest))
 	switch word := typeWord(rest); {
 	case err != nil && word != "" && dns.StringToType[word] == 0 && !strings.HasPrefix(word, "TYPE"):
 		return nil, fmt.Errorf("%s is not a type of the DNS, but may be the provider's own. %s", word, useAddresses)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"regexp"
 	"strings"
 
 	"github.com/miekg/dns"
@@ -134,7 +135,7 @@ func (p *parser) entry(text string) error {
 	if !plain(p.owner) || !Within(p.owner, p.top) {
 		return fmt.Errorf("%.255q is not %s or a name under it, spelled in ASCII", p.owner, p.top)
 	}
-	rr, err := p.scan(rest)
+	rr, err := p.scan(withExactSeconds(rest))
 	if err != nil {
 		return fmt.Errorf(`%w (write records like "www A 192.0.2.1", and start free text with ";")`, err)
 	}
@@ -183,6 +184,20 @@ func (p *parser) scan(text string) (dns.RR, error) {
 		return nil, withoutPosition(err)
 	}
 	return nil, errors.New("not a record")
+}
+
+var fractionOfASecond = regexp.MustCompile(`(?i)\.\d{1,3} +[NSEW] `)
+
+// withExactSeconds takes all of a record but its owner, and adds half a thousandth to the seconds of a LOC record. The library rounds them
+// down from floating point, and would read 8.001 as 8.000.
+func withExactSeconds(text string) string {
+	if rrtype := typeWord(text); rrtype != "LOC" && rrtype != "TYPE29" {
+		return text
+	}
+	return fractionOfASecond.ReplaceAllStringFunc(text, func(found string) string {
+		fraction, direction, _ := strings.Cut(found, " ")
+		return (fraction + "00")[:len(".000")] + "5 " + direction
+	})
 }
 
 // withoutPosition takes the line and column out of the library's error. They are wrong, since it was given a single entry.

@@ -59,6 +59,29 @@ func TestRefused(t *testing.T) {
 	}
 }
 
+func TestARecordIsServedAsItIsWrittenOrElseRefused(t *testing.T) {
+	for line, want := range map[string]string{
+		"@ AMTRELAY 10 0 1 203.0.113.15":       "0a01cb00710f",
+		"@ AMTRELAY 10 1 0 .":                  "0a80",
+		"@ AMTRELAY 10 1 1 203.0.113.15":       "",
+		"@ AMTRELAY 10 1 3 relay.example.":     "",
+		`@ TYPE256 \# 7 00010001612f62`:        "00010001612f62",
+		`@ TYPE256 \# 7 00010001615c62`:        "",
+		"@ LOC 0 0 8.001 N 0 0 16.06 W 0.5 1m": "0012161380001f417fffc144009896b2",
+		"@ loc 0 0 59.999 n 0 0 1 e 0":         "001216138000ea5f800003e800989680",
+		`@ TXT " LOC 0 0 8.001 N 0 0 1 E 0"`:   fmt.Sprintf("1a%x", " LOC 0 0 8.001 N 0 0 1 E 0"),
+	} {
+		records, err := Parse("a.ark", []byte(line))
+		got := ""
+		if len(records) > 0 {
+			got = fmt.Sprintf("%x", Rdata(records[0]))
+		}
+		if got != want || (err != nil) != (want == "") {
+			t.Errorf("%s is served as %q, want %q (%v)", line, got, want, err)
+		}
+	}
+}
+
 func TestDelegationHidesWhatIsUnderIt(t *testing.T) {
 	records, err := Parse("a.ark", []byte("b TXT hidden\nc.b NS n2.b\nn2.b A 192.0.2.2\nb NS n1.b\nn1.b A 192.0.2.1"))
 	if err == nil || text(records) != "b.a.ark. 300 NS n1.b.a.ark.\nn1.b.a.ark. 300 A 192.0.2.1" {

@@ -20,6 +20,9 @@ import (
 // request for a transfer with empty messages, for ever.
 const maxRdata = 4096
 
+// discoveryOptional is the D bit of an AMTRELAY record, which shares a byte with the type of its relay (RFC 8777).
+const discoveryOptional = 0x80
+
 var (
 	caaTag   = regexp.MustCompile(`^[a-z0-9]{1,15}$`)
 	caaValue = regexp.MustCompile(`^[ !#-\[\]-~]{0,255}$`) // printable, with nothing to escape
@@ -66,6 +69,13 @@ func Normalize(rr dns.RR) error {
 		ok = lawfulParameters(&rr.SVCB)
 	case *dns.SVCB:
 		ok = lawfulParameters(rr)
+	case *dns.URI: // In one that came as bytes, the library takes a backslash for an escape, and drops it.
+		given := int(h.Rdlength)
+		ok = given == 0 || given == len(Rdata(rr))
+	case *dns.AMTRELAY: // The library takes the D bit for a part of the relay's type, and then leaves the relay out.
+		if rr.GatewayType > discoveryOptional {
+			return errors.New("an AMTRELAY record that names a relay can be served only with a D bit of 0")
+		}
 	}
 	switch {
 	case h.Class != dns.ClassINET:
