@@ -400,6 +400,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [import-over-pages](bug-import-over-pages.md) | An import overwrote pages that had lost their checkpoint |
 | [empty-called-up-to-date](bug-empty-called-up-to-date.md) | `ark status` called operators without ledgers up to date |
 | [pages-cut-while-open](bug-pages-cut-while-open.md) | A server exited when its file of pages was cut short while it ran |
+| [spoiled-opening](bug-spoiled-opening.md) | Stray bytes in the file `opening` kept an operator from starting |
 | [one-owner-fills-the-wants](bug-one-owner-fills-the-wants.md) | One owner could keep a mirror from showing names that had just been updated |
 | [ttl-not-served](bug-ttl-not-served.md) | `ark add` saved a TTL that was not served |
 | [draft-saved-after-a-rescue](bug-draft-saved-after-a-rescue.md) | `ark submit` called a claim saved that it knew a rescue to have given up |

@@ -140,6 +140,9 @@ func (d *Dir) Begin() (err error) {
 	if d.Left {
 		return ErrLeft
 	}
+	if err := openingFormat.ReadOrSetAside(d.Dir, new(opening)); err != nil {
+		return err
+	}
 	if err := d.stamp(stamp{}); err != nil {
 		return err
 	}

@@ -562,3 +562,23 @@ func (m *machine) writeAnotherLogInPlace() {
 	frames, err := os.ReadFile(other.firstSegment())
 	m.check(errors.Join(err, os.WriteFile(m.firstSegment(), frames, 0o600)))
 }
+
+func TestAnOpeningThatIsSpoiledBeyondRecognitionIsSetAside(t *testing.T) {
+	const noise = "\x9c\x03 stray bytes, which no release has written"
+	m := newMachine(t)
+	m.run(3)
+	m.check(os.WriteFile(filepath.Join(m.Data, "opening"), []byte(noise), 0o600))
+	m.wantFrames(3)
+	if kept := m.backUp(m.Data)["damaged-1-opening"]; string(kept) != noise {
+		t.Errorf("what has been set aside is %q", kept)
+	}
+}
+
+func TestAnOpeningOfALaterReleaseIsLeftAlone(t *testing.T) {
+	m := newMachine(t)
+	m.run(3)
+	m.check(os.WriteFile(filepath.Join(m.Data, "opening"), disk.Format{Kind: "opening", Version: 2}.Line(), 0o600))
+	if _, err := Inspect(m.Paths, m.key); !errors.Is(err, disk.ErrUnknownFormat) {
+		t.Error("it is not refused:", err)
+	}
+}

@@ -16,11 +16,11 @@ import (
 )
 
 var (
-	stampFormat    = disk.Format{Kind: "stamp", Version: 1}    // in the data directory
-	openingFormat  = disk.Format{Kind: "opening", Version: 1}  // in the data directory
-	progressFormat = disk.Format{Kind: "progress", Version: 1} // in the keep
-	preparedFormat = disk.Format{Kind: "prepared", Version: 1} // in the keep
-	keysFormat     = disk.Format{Kind: "keys", Version: 1}     // in the keep
+	stampFormat    = disk.Format{Kind: "stamp", Version: 1}                      // in the data directory
+	openingFormat  = disk.Format{Kind: "opening", Version: 1, Dispensable: true} // in the data directory
+	progressFormat = disk.Format{Kind: "progress", Version: 1}                   // in the keep
+	preparedFormat = disk.Format{Kind: "prepared", Version: 1}                   // in the keep
+	keysFormat     = disk.Format{Kind: "keys", Version: 1}                       // in the keep
 )
 
 // A position is a place that the write-ahead log has reached. The zero position is before its start.

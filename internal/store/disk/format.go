@@ -44,6 +44,9 @@ type Format struct {
 	Protocol1 int
 	// MaxSize, unless it is zero, is far more than a true file holds. Read takes a larger one for damaged, and spends no memory on it.
 	MaxSize int64
+	// Dispensable marks a file that a server can do without, and so should not stop for. It counts as damaged unless it begins
+	// with "ark", as that of every release does.
+	Dispensable bool
 }
 
 const (
@@ -61,7 +64,8 @@ func (f Format) Line() []byte {
 }
 
 // Check returns nil if the named file, which begins with start, is in this format. It returns ErrDamaged only if the first
-// line is recognisably this format's, or is blank. Anything else may be another program's work, and is ErrUnknownFormat.
+// line is recognisably this format's, or is blank, or the file is dispensable. Anything else may be another program's work, and is
+// ErrUnknownFormat.
 func (f Format) Check(name string, start []byte) error {
 	line := f.Line()
 	if bytes.HasPrefix(start, line) {
@@ -82,7 +86,7 @@ func (f Format) Check(name string, start []byte) error {
 		}
 		return f.unknown(name, fmt.Sprintf("is in version %d of the format %q", named.Version, named.Kind))
 	}
-	if Blank(start) || spoiled(start, line) <= maxSpoiled {
+	if Blank(start) || spoiled(start, line) <= maxSpoiled || f.Dispensable && !bytes.HasPrefix(start, []byte("ark")) {
 		return fmt.Errorf("the first line of %s is %w", name, ErrDamaged)
 	}
 	return f.unknown(name, fmt.Sprintf("begins with %.24q", start))
