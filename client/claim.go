@@ -14,7 +14,8 @@ import (
 
 // Claim registers a name for owner, whose keys sign. A nil error means that the name had this owner and this data at some
 // moment during the call, so an interrupted Claim can be made again. If the name is held otherwise, the error is a
-// *LostError with the record that holds it.
+// *LostError with the record that holds it. Each call is a new claim, so one that is made again takes back a name that has been
+// released meanwhile. To prevent that, keep the record that BeforeSend is shown, and give it to Save.
 //
 // The claim is sealed, and the name is not looked up until the claim has an outcome, because a lookup tells the operators what is wanted.
 //

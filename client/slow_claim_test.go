@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -24,16 +25,20 @@ type slowClaim struct {
 	goOn    func() (*client.Outcome, error)
 }
 
-func startSlowClaim(t *testing.T, key record.Signer) slowClaim {
-	var slow atomic.Bool
-	ctx, cluster, other := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
+func withoutOutcomesWhile(slow *atomic.Bool) inproc.Options {
+	return inproc.Options{Wrap: tapped(func(inproc.Server) tap {
 		return tap{out: func(_ transport.Conn, m wire.Message) wire.Message {
 			if _, isOutcome := m.(*wire.Outcome); isOutcome && slow.Load() {
 				return nil
 			}
 			return m
 		}}
-	})})
+	})}
+}
+
+func startSlowClaim(t *testing.T, key record.Signer) slowClaim {
+	var slow atomic.Bool
+	ctx, cluster, other := start(t, withoutOutcomesWhile(&slow))
 	slow.Store(true)
 	var outcome *client.Outcome
 	ended := make(chan error)
@@ -81,6 +86,27 @@ func TestASlowClaimDoesNotUndoARelease(t *testing.T) {
 			t.Fatal("one call has written two versions")
 		}
 		expect(t, s.cluster, true, 1)(outcome, err)
+	})
+}
+
+func TestAClaimThatIsCalledAgainAfterAnUnknownOutcomeDoesNotUndoARelease(t *testing.T) {
+	knownbug.Expect(t, "repeated-or-new", "has taken the released name back")
+	simulate(t, func(t *testing.T) {
+		var deaf atomic.Bool
+		ctx, cluster, c := start(t, withoutOutcomesWhile(&deaf))
+		deaf.Store(true)
+		brief, cancel := context.WithTimeout(ctx, 3*time.Second)
+		defer cancel()
+		if _, err := c.Claim(brief, "a.ark", sole(alice), nil, alice); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatal("the first call should have had no outcome:", err)
+		}
+		deaf.Store(false)
+		other := cluster.Client()
+		must(other.Release(ctx, must(other.Lookup(ctx, "a.ark")).Record, alice))
+
+		if outcome := must(c.Claim(ctx, "a.ark", sole(alice), nil, alice)); outcome.Certified.Record.Version > 1 {
+			t.Error("the second call has taken the released name back")
+		}
 	})
 }
 

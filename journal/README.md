@@ -339,6 +339,7 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [framed-laggards](bug-framed-laggards.md) | One retired key could get operators convicted that had only been cut off |
 | [misled-laggards](bug-misled-laggards.md) | Four operators that one retired key had misled did not return |
 | [dropped-replacement](bug-dropped-replacement.md) | They still do not, if they have certified a replacement that was signed and dropped. **Open** |
+| [leaving-a-rival](bug-leaving-a-rival.md) | An operator that is killed as it gives up a rival roster loses its memory, and after two rivals it stays out. **Open** |
 | [trimmed-between-leaps](bug-trimmed-between-leaps.md) | A log that lost its end after two leaps passed for a whole memory |
 | [statement-hid-new-fields](bug-statement-hid-new-fields.md) | An optional field in a statement broke the rehearsal of a rolling upgrade |
 | [one-block-for-each-recap](bug-one-block-for-each-recap.md) | An operator that had fallen behind drew one block for each recap |
@@ -358,8 +359,10 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [old-copy-in-a-rescue](bug-old-copy-in-a-rescue.md) | A ledger from before an earlier rescue made a plan give up a saved claim |
 | [retired-with-a-seat](bug-retired-with-a-seat.md) | A retired operator whose key was given another seat stayed retired |
 | [slow-disk-never-returns](bug-slow-disk-never-returns.md) | A wiped operator with a very slow disk never asked to be let back in |
+| [slow-disk-stays-behind](bug-slow-disk-stays-behind.md) | It still does not catch up with a busy shard that has no need of it. **Open** |
 | [unread-after-a-restart](bug-unread-after-a-restart.md) | After one restart, liars can keep a name from being read for some seconds. **Open** |
 | [saved-into-a-closed-pipe](bug-saved-into-a-closed-pipe.md) | After `ark add \| head -1`, the same command said "Saved" and wrote nothing |
+| [repeated-or-new](bug-repeated-or-new.md) | A client cannot always tell a repeated write from a new one. **Open** |
 | [stale-rival-pulse](bug-stale-rival-pulse.md) | A laggard that left a rival roster lost its memory to a pulse in its queue |
 | [js-saved-called-lost](bug-js-saved-called-lost.md) | The JavaScript library called a write lost that it had saved |
 | [same-number-end](bug-same-number-end.md) | A second end with the number of the true one got four honest operators convicted |

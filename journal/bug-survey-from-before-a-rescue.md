@@ -16,4 +16,4 @@ A survey tells the frames apart as verifiers tell signatures apart, by the epoch
 
 **The cost.** A write that the first rescue gave up gets no second chance, even if its slot is still free. Its owner can submit it again.
 
-**Left alone.** With `--despite-newer-checkpoint`, the pages of a copy whose checkpoint cannot be read are salvaged, and nothing shows whether that copy is from before the last rescue. The plan names such a copy, and the parties can leave it out.
+**Left alone.** With `--despite-newer-checkpoint`, the pages of a copy whose checkpoint cannot be read are salvaged, and nothing shows whether that copy is from before the last rescue. The plan names such a copy, and the guide has the parties give only copies from since. To pass over a copy whose pages differ from the kept ledger's would miss one of a shard that has had no write since, and could give up the saved writes of a recent copy that is damaged.

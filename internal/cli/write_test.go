@@ -16,6 +16,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/files"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -374,6 +375,26 @@ func TestARepeatedUpdateSaysIfOthersHaveWrittenSince(t *testing.T) {
 				t.Errorf("it says:\n%s", output)
 			}
 		})
+	}
+}
+
+// The owner has read "Saved", so the next such command is a new one, though the first was killed before it could forget its record.
+func TestACommandThatWasKilledAsItSaidSavedIsOver(t *testing.T) {
+	knownbug.Expect(t, "repeated-or-new", "exits with 0, and has written nothing")
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop")
+	var killed sync.WaitGroup
+	killed.Go(func() {
+		output := &triggeredOutput{text: "Saved: shop.ark version 2", act: runtime.Goexit}
+		fmt.Fprintln(output, u.run(t.Context(), output, "add", "shop", "www A 192.0.2.1"))
+	})
+	killed.Wait()
+	c, key := u.cluster.Client(), must(keyfile.Read(u.file("owner.key")))
+	removed := must(c.Set(t.Context(), must(c.Lookup(t.Context(), "shop")).Record, nil, key)).Certified.Record
+
+	output := u.want(exitOK, "add", "shop", "www A 192.0.2.1")
+	if must(c.Lookup(t.Context(), "shop")).Record.Version == removed.Version {
+		t.Errorf("the next command exits with 0, and has written nothing:\n%s", output)
 	}
 }
 

@@ -47,6 +47,20 @@ func TestAWipedOperatorWithASlowDiskIsLetBackInBeforeItIsNeeded(t *testing.T) {
 	})
 }
 
+// Here the shard does not need the operator, and so does not wait for it.
+func TestAWipedOperatorWithASlowDiskReturnsToABusyShard(t *testing.T) {
+	knownbug.Expect(t, "slow-disk-stays-behind", "takes no part")
+	play(t, usual(13, 0), func(w *world) {
+		w.until(func() bool { return w.absent() == "" })
+		slow := w.at(1)
+		keepWriting(w)
+		w.pass(2 * time.Second)
+		slow.leapTakes = 5 * time.Second
+		slow.replaceDisk(faultfs.NewMemory())
+		w.await(w.absent)
+	})
+}
+
 func TestANewcomerDoesNotVouchForTheEmptyLedgerThatItStartsWith(t *testing.T) {
 	attack(t, followers, func(w *world) {
 		w.changeRoster(1, true)
