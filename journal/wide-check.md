@@ -9,6 +9,7 @@ Every run is here, and all ran on 8 cores of a machine that was busy. Before b0b
 - **[A stale lookup asked only the relays](bug-stale-from-relays-only.md)**, so a new client got an old disk's answer though every operator could be reached.
 
 Both are fixed. A later run found that [a paused claim which was saved exited with the code for "lost"](#a-fifth-run-which-broke-p67). That is fixed too, and so, later, is [the case of a release](bug-slow-claim.md).
+Another found that [an operator which waited at a handover logged nothing](#a-run-in-which-keys-failed).
 With at most four liars, no run lost a saved write that a rescue had not listed, certified two records for a slot, or gave an old answer as fresh.
 
 ## The runs
@@ -44,6 +45,15 @@ With at most four liars, no run lost a saved write that a rescue had not listed,
 | 5719c64 | 5102 | `upgrade`, `leaks` and `rescues` | Passed |
 | 47084c3 | 6101 | All 30 parts of `everything` but `leaders` | Passed |
 | | | `leaders` | **P67**: [a claim that was saved exited with 3](#a-fifth-run-which-broke-p67) |
+| 29e3698 | 7101 | All 30 parts of `everything` but `long-partition`, which was not run | Passed, [as reported](#two-runs-whose-logs-were-not-kept). Its logs were not kept |
+| ec7381e | 8101 | 15 of the plans | Passed, [as reported](#two-runs-whose-logs-were-not-kept). Its logs were not kept |
+| | | `leaks` | **Failed**, by a fault of the check |
+| | | The other 14 parts | No result, since the machine was shut down |
+| 4d8fb00 | 9101 | All 30 parts of `everything` but `keys` | Passed |
+| | | `keys` | **P51** and **P43**: [an epoch ended, and no log said so](#a-run-in-which-keys-failed) |
+| | | The episode `rekey-all`, which `keys` had left out, and `thieves` without its faults | Passed |
+| 8f5536f | 9101 | `keys`, with the first fix | **P51** and **P43**, as before |
+| 27d03ee | 9101 | `keys`, with a draft of the second fix | Passed |
 
 `short` also passed with seed 1 three times, once on two cores and without root.
 
@@ -144,6 +154,52 @@ At 47084c3 no other promise was broken. The plans recorded 126,373 writes, 250,4
 **`thieves` refused much more than with seed 5101**, when it was 6.0%, though its load sent only 0.5% of its requests late. Earlier runs had up to 28%. That is one run, and no cause was looked for. Three operations in `long-partition` had no outcome when it ended, as with seed 5101.
 
 The run could not judge P15, which needs many machines, or P37, since the workloads have no limit on refusals. It has no browser for P66. For P55 it shows only an upgrade in which all stop at once, and nobody is taken back. No plan stages the attacks in the README's known issues.
+
+## Two runs whose logs were not kept
+
+Other independent readers made these. They are given here as those readers reported them, and could not be checked.
+
+**At 29e3698, with seed 7101,** 29 parts passed, with 3,672,495 comparisons. `long-partition` was not run. `silences` and most of `years` had only 4 cores.
+`thieves` refused 6.9% with that seed, 27% and 13% with seed 6101, and 33% and 23% with seed 5101. That reader traced the differences to [unread-after-a-restart](bug-unread-after-a-restart.md).
+
+**At ec7381e, with seed 8101,** the run was cut short when the machine was shut down. These plans had passed: `rosters`, `readers`, `silences`, `years`, `rescues`, `disks`, `liars`, `leaders`, `machines`, `starved`, `mishaps`, `relays`, `returns`, `backups` and `short`.
+`leaks` failed by a fault of the check, whose own rollback of a disk was now recognised as a restore. So the other plans' rollbacks were weaker in that run too. That is mended in 7eb0779. The other parts have no result.
+
+## A run in which `keys` failed
+
+The run with seed 9101 was made from a new clone of 4d8fb00, by another reader who wrote none of the registry's code. Two parts ran at a time, each on 8 cores, and the machine's other cores were very busy. The upgrade started from d98578b.
+The plans recorded 132,432 writes, 266,237 fresh reads and 55,205 stale ones, of which the judge made 2,424,096 comparisons. No answer was wrong. The longest step that P10 demanded took 6.4 s. The slowest return of an operator that had lost its memory took 24.1 s, against 15.6 s with seed 6101.
+
+**In `keys`, the check waited in vain for an epoch to end.** Four operators were down, and a seat was given a new key. The outgoing operator logged about a second later that its last epoch had ended. The other eight then waited for their peers, and [logged nothing](bug-silent-gathering.md) until the four came back.
+The check goes by those logs, so it reported P51. It then never started the new key, and reported P43 of the retired one. It also left out the episode `rekey-all`, which was run by itself afterwards, and passed.
+
+The first fix, d28375c, passed its own test, but `keys` failed in the same way at 8f5536f. That fix missed an operator that reaches the handover without a restart, which is the usual way. With a draft that logs in either case, `keys` passed. The check was not changed.
+
+The workloads had no wrong answer, and refused these shares of all operations:
+
+| Workload | Refused | Workload | Refused |
+|---|--:|---|--:|
+| `three-thieves` | 0.3% | `ousting` | 11% |
+| `honest-nine` | 1.7% | `spread` | 13% |
+| `spread-wipe` | 2.4% | `thieves` | 22% |
+| `spread-rollback` | 2.9% | `swamped-roster` | 35% |
+| `long-partition` | 4.4% | `swamped` | 47% |
+
+In seven of them the load was short of processors, and sent 2 to 10% of its requests late. When they ended, 106 operations in `ousting` had no outcome, and two in `long-partition`.
+`honest-nine` refused 1,426 operations, against one with seed 6101. But 47084c3 refused 3,331 on this busy machine, in one run, so that is no sign of a change in the code.
+
+**Without its faults, `thieves` still refused a few updates of the victims' names** (P37). The liars and the mob were kept, and the other 16 cores of the machine were very busy. The last two runs had a scratch log of refusals.
+
+| Cores | Victims' updates refused | Victims' lookups refused | All updates refused | Claims refused |
+|--:|--:|--:|--:|--:|
+| 8 | 4 of 301 | 0 of 21,023 | 104 of 6,838 | 291 of 11,411 |
+| 8 | 2 of 279 | 0 of 20,863 | 71 of 6,813 | 0 |
+| 16 | 0 of 379 | 0 of 20,812 | 3 of 6,826 | 0 |
+
+The victims fared no worse than other names. In the second run, each time that a seat refused an update as overloaded, it was for want of room in its lane. That was commonest just after a new epoch, and the liars brought one about every 5 or 6 s.
+The lab's owner gives up on an overloaded registry after 2 s, so 70 of those 71 updates had only one call. Whether another would have got through was not measured.
+
+The run could not judge P15 or P37, and has no browser for P66. For P55 it shows only an upgrade in which all stop at once.
 
 ## Two stalls, explained
 
