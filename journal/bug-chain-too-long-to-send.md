@@ -6,7 +6,7 @@
 
 **The cause.** A server put all the changes that a reader lacked into one message.
 
-**The fix.** A server sends the first 4,096, and the reader asks for the rest when it meets a roster that it does not know. The same client then had 4,096 changes after its second lookup, and all of them after its third. Those took 29 and 37 s on two busy cores, and the first ran out of time with nothing.
+**The fix.** A server sends the first 4,096, to a reader or, though no test shows that, to a peer, and the reader asks for the rest when it meets a roster that it does not know. The same client then had 4,096 changes after its second lookup, and all of them after its third. Those took 29 and 37 s on two busy cores, and the first ran out of time with nothing.
 
 **The test.** `TestAChainOfRostersThatIsTooLongForOneMessageIsServedInParts`.
 

@@ -6,7 +6,7 @@
 
 **The cause.** Since [misled-laggards](bug-misled-laggards.md), an operator begins a new roster's first epoch only once eight peers stand there, and only that beginning was logged.
 
-**The fix.** It logs the new epoch as soon as it stands there, and says that it is waiting. The check is unchanged.
+**The fix.** It logs the new epoch as soon as it stands there, and says that it is waiting. The check is unchanged. The first fix logged that only after a restart or a leap, and `keys` still failed. It passed with the second, which is the checker's.
 
 **The test.** `TestAnOperatorSaysOnceThatItWaitsForItsPeersInANewEpoch` in internal/core/node.
 

@@ -14,6 +14,8 @@ import (
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 func must[T any](v T, err error) T {
@@ -62,11 +64,38 @@ func TestAnOperatorSaysOnceThatItWaitsForItsPeersInANewEpoch(t *testing.T) {
 	var log strings.Builder
 	n, follow := atAHandover(t, slog.New(slog.NewTextHandler(&log, nil)))
 	follow()
+	n.reconsider()
+	n.join() // as it does when its term ends
 	for range 3 {
 		n.reconsider()
 		n.resume()
 	}
 	if strings.Count(log.String(), "epoch=5 roster=2 waiting=") != 1 {
 		t.Errorf("its log has:\n%s", &log)
+	}
+}
+
+// A liar, or a peer that cannot be heard, may be the only one with the certificate. The rest then still need the outgoing key's signature.
+func TestAnOutgoingKeyVotesUntilFiveSeatsHaveItsLastCheckpoint(t *testing.T) {
+	r, fs := coretest.New(t, 0), faultfs.NewMemory()
+	must(0, signer.Init(fs))
+	n := must(Open(Config{Verifier: r.Verifier, Key: r.Keys[0], FS: fs, Ledger: r.Ledger, Log: r.Log, Limits: r.Limits}, stillEnv{}))
+	key, successor := record.GenerateKey(), r.Roster.Operators[0]
+	successor.Key, successor.SealingKey = key.Public(), roster.SealingKeyOf(key)
+	change := must(must(r.Roster.Replace(0, successor)).Sign(r.Verifier.ID(), r.Roster.Record, r.OfflineKeys...))
+	must(0, r.Verifier.Follow(&cert.Certified{Record: change, Certificate: r.Quorum(cert.EarlyEntry(change))}))
+	end := &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: 5}}
+	end.Certificate, n.handover = r.Quorum(end.Entry()), handover{roster: 1, number: 5, digest: end.Digest()}
+
+	n.SeeShard(end)
+	n.SeeHeld(5, &cert.CertifiedCheckpoint{Checkpoint: cert.Checkpoint{Number: 4}})
+	for _, seat := range []int{1, 1, 2, 3, 4} {
+		n.SeeHeld(seat, end)
+	}
+	if n.retired {
+		t.Error("it retires on the word of four seats")
+	}
+	if n.SeeHeld(5, end); !n.retired {
+		t.Error("it does not retire on the word of five")
 	}
 }

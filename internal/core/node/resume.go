@@ -22,7 +22,8 @@ type resumption struct {
 	frames     []*signer.Frame // as they were found, until then
 	ledgerless bool            // the ledger had no checkpoint when the state was last looked for
 	step       step
-	gathering  bool // it has entered the first epoch of a roster, and only waits for its peers
+	gathering  bool   // it has entered the first epoch of a roster, and only waits for its peers
+	waitedIn   uint64 // the last epoch of which it has logged that
 
 	leapt, leapFrame uint64 // the checkpoint of the last leap, and the frame that holds its state
 	outrun           bool   // that leap was beyond the end of the signer's epoch, and no term has begun since
@@ -144,7 +145,6 @@ func (n *Node) peersHaveReached(epoch uint64) bool {
 // resume takes the operator a step towards a term, or out of one in which it has fallen too far behind.
 func (n *Node) resume() {
 	w := n.world
-	wasGathering := n.gathering
 	n.gathering = false
 	if n.step == stale && n.signer.Reread(func(frames []*signer.Frame) { n.frames, n.step = frames, resting }) {
 		n.step = rereading
@@ -158,10 +158,6 @@ func (n *Node) resume() {
 	}
 	if n.term == nil && !n.retired && n.step == resting && (n.lag() <= uint64(w.Kept) || n.signer.Lost && n.hasState()) {
 		n.join()
-	}
-	if n.gathering && !wasGathering { // Its status is live too.
-		e := n.state.Epoch
-		w.Log.Info("live", "checkpoint", n.state.Ended, "epoch", e.Number, "roster", e.Roster, "waiting", "for its peers to reach this roster")
 	}
 	if m := n.reply; m != nil && !n.mayBeHoarded(m.Checkpoint) {
 		if n.reply = nil; n.believes(m.Checkpoint) {
@@ -300,6 +296,10 @@ func (n *Node) join() {
 			n.signer.Outset = n.snapshot.Checkpoint.Digest()
 		}
 		if n.gathering = !n.peersHaveGathered(); n.gathering {
+			if n.waitedIn != e.Number { // Its status is live too.
+				n.waitedIn = e.Number
+				w.Log.Info("live", "checkpoint", n.state.Ended, "epoch", e.Number, "roster", e.Roster, "waiting", "for its peers to reach this roster")
+			}
 			n.roster.Store(current)
 			return
 		}

@@ -37,6 +37,7 @@ type handover struct {
 	roster, number uint64
 	state          record.Digest
 	digest         record.Digest // zero until it is signed. The state says nothing of the names, so two ends can have the same.
+	holders        roster.Set    // the seats that have shown its certificate
 }
 
 // noteHandover takes a frame that is durable.
@@ -248,24 +249,31 @@ func (n *Node) reconsider() {
 	}
 }
 
-// SeeShard takes a credible checkpoint of any shard. The operators of the roster's own shard must be shown those of the others,
+// SeeShard takes a verified checkpoint of any shard. The operators of the roster's own shard must be shown those of the others,
 // while Stats.TakenUp is less than the newest roster, or no further change is certified. An operator whose key has left the roster
 // must be shown those of its own shard until it is retired, since its peers may hang up before it has seen its last epoch end.
 //
 // The first checkpoint under a roster is not enough, since liars may be the only ones to have its certificate. Five honest operators
 // have signed the next, and so they have that first one in their ledgers, for any operator that is behind.
 func (n *Node) SeeShard(k *cert.CertifiedCheckpoint) {
-	if k.Shard == n.world.Shard && k.Digest() == n.handover.digest { // There may be no later one until its successor has started.
-		n.retireIfUnseated(n.handover.roster + 1)
-	}
-	if k.Certificate != nil && n.world.Verifier.HasRetiredSigner(k.Certificate) {
-		return
-	}
 	if k.Certificate != nil && k.Number > k.Certificate.Members[0].Header.Epoch+1 {
 		n.takenUp[k.Shard] = max(n.takenUp[k.Shard], signedUnder(k))
 	}
 	if k.Shard == n.world.Shard {
 		n.retireIfUnseated(signedUnder(k))
+	}
+}
+
+// SeeHeld takes a credible checkpoint of the operator's own shard, which a seat has shown it while it is leaving. If that is the last of its
+// roster, there may be no later one until its successor has started. But its peers may still need its signature, unless five of them have
+// the certificate. One of those is honest, and hands it on.
+func (n *Node) SeeHeld(seat int, k *cert.CertifiedCheckpoint) {
+	h := &n.handover
+	if k.Digest() != h.digest {
+		return
+	}
+	if h.holders = h.holders.With(seat); h.holders.Len() >= n.world.Size.OneHonest() {
+		n.retireIfUnseated(h.roster + 1)
 	}
 }
 

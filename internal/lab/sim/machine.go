@@ -379,9 +379,19 @@ func (m *machine) seeShard() {
 	if peer.node == nil || peer.lies || m.network.blocked[peer.seat].Has(m.seat) {
 		return
 	}
-	if k := peer.ledger.Checkpoint(); k != nil && m.verifier.Credible(k, peer.shard) == nil {
-		m.turn(m.network.delay(), func() { m.node.SeeShard(k) })
+	k := peer.ledger.Checkpoint()
+	if k == nil || m.verifier.Credible(k, peer.shard) != nil {
+		return
 	}
+	verified := m.verifier.Checkpoint(k, peer.shard) == nil
+	m.turn(m.network.delay(), func() {
+		if verified {
+			m.node.SeeShard(k)
+		}
+		if peer.shard == m.shard && peer.seat != m.seat {
+			m.node.SeeHeld(peer.seat, k)
+		}
+	})
 }
 
 // fetchPages asks one peer. Liars serve no pages of a true checkpoint, which is the worst that they can do, since pages are proven by

@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
@@ -27,7 +26,9 @@ func (o *Operator) watchRoster() {
 	}
 	for shard := range o.verifier.Shards() {
 		if shard != decides {
-			o.workers.Go(func() { o.goRound(shard, func(conn transport.Conn) { o.followShard(conn, shard, nil) }) })
+			o.workers.Go(func() {
+				o.goRound(shard, func(conn transport.Conn) { o.followShard(conn, shard, func(*cert.CertifiedCheckpoint) {}) })
+			})
 		}
 	}
 }
@@ -47,7 +48,9 @@ func (o *Operator) watchHandover() {
 			var visits sync.WaitGroup
 			for seat := range o.verifier.Size().All().Without(o.node.Seat()).Seats() {
 				visits.Go(func() {
-					o.visit(seat, o.cfg.Shard, func(conn transport.Conn) { o.followShard(conn, o.cfg.Shard, &o.shown[seat]) })
+					o.visit(seat, o.cfg.Shard, func(conn transport.Conn) {
+						o.followShard(conn, o.cfg.Shard, func(k *cert.CertifiedCheckpoint) { o.noteHeld(seat, k) })
+					})
 				})
 			}
 			visits.Wait()
@@ -56,6 +59,13 @@ func (o *Operator) watchHandover() {
 		case <-o.ctx.Done():
 		case <-time.After(time.Second):
 		}
+	}
+}
+
+// noteHeld takes an unverified checkpoint that a seat of the operator's own shard has shown.
+func (o *Operator) noteHeld(seat int, k *cert.CertifiedCheckpoint) {
+	if o.shown[seat].Store(k); o.verifier.Credible(k, o.cfg.Shard) == nil {
+		o.post(func() { o.node.SeeHeld(seat, k) })
 	}
 }
 
@@ -95,16 +105,16 @@ func (o *Operator) visit(seat, shard int, listen func(transport.Conn)) {
 }
 
 // followShard shows the node a shard's checkpoints, until the connection ends. The node puts off a change of roster until those
-// prove that the shard has taken up the last, and retires when they prove that its own has gone on without its key. The newest
-// goes into shown too, unverified, unless that is nil.
-func (o *Operator) followShard(conn transport.Conn, shard int, shown *atomic.Pointer[cert.CertifiedCheckpoint]) {
+// prove that the shard has taken up the last, and retires when they prove that its own has gone on without its key. Each
+// goes to shown too, unverified.
+func (o *Operator) followShard(conn transport.Conn, shard int, shown func(*cert.CertifiedCheckpoint)) {
 	conn.Send(&wire.Follow{})
 	for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
 		k, ok := m.(*wire.Checkpoint)
-		if ok && shown != nil {
-			shown.Store(k.Certified)
+		if ok {
+			shown(k.Certified)
 		}
-		if ok && (o.Stats().TakenUp < o.verifier.Roster().Version() || o.isLeaving()) && o.verifier.Credible(k.Certified, shard) == nil {
+		if ok && (o.Stats().TakenUp < o.verifier.Roster().Version() || o.isLeaving()) && o.verifier.Checkpoint(k.Certified, shard) == nil {
 			o.post(func() { o.node.SeeShard(k.Certified) })
 		}
 	}
