@@ -87,8 +87,8 @@ func wellFormed(rr dns.RR, isChange bool) bool {
 		if !isData || h.Rdlength == 0 || h.Ttl != 0 && (!isChange || h.Class == dns.ClassNONE) {
 			return false
 		}
-		// The library reads some data that stops short, and then cannot write it again.
-		_, err := dns.PackRR(rr, make([]byte, dns.Len(rr)+1), 0, nil, false)
+		// The library reads some data that stops short, and then cannot write it again. Packing would change the length that was given.
+		_, err := dns.PackRR(dns.Copy(rr), make([]byte, dns.Len(rr)+1), 0, nil, false)
 		return err == nil
 	}
 	return false

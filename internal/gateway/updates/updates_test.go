@@ -567,3 +567,13 @@ func TestSecretsFilesWithSlips(t *testing.T) {
 		t.Errorf("%+v", slashes)
 	}
 }
+
+// The library drops a backslash from a URI that it has unpacked.
+func TestARecordThatWouldBeSavedAlteredIsRefused(t *testing.T) {
+	w := newWorld(t)
+	addr, _ := w.serve(Config{})
+	m := adding("x.a.ark. 5 TXT hi")
+	m.Ns[0] = &dns.RFC3597{Hdr: dns.RR_Header{Name: "x.a.ark.", Rrtype: dns.TypeURI, Class: dns.ClassINET, Ttl: 5}, Rdata: "00010001615c62"}
+	w.expect(dial(t, "udp", addr), signed(m, "all"), "REFUSED")
+	w.expectData("")
+}

@@ -119,10 +119,13 @@ func Remove(name string, data []byte, pattern string) ([]byte, error) {
 		return nil, err
 	}
 	data, removed := without(name, data, matches)
-	if removed == 0 {
-		return nil, fmt.Errorf("%s has no record that matches %q", name, pattern)
+	if removed > 0 {
+		return data, nil
 	}
-	return data, nil
+	if _, err := Parse(name, data); err != nil {
+		return nil, fmt.Errorf("%s has no record that matches %q. Some of its lines cannot be read, and \"ark edit\" can remove those", name, pattern)
+	}
+	return nil, fmt.Errorf("%s has no record that matches %q", name, pattern)
 }
 
 // without returns a name's data less the records that match, and how many those were.
