@@ -1098,7 +1098,21 @@ Since [one-owner-fills-the-wants](bug-one-owner-fills-the-wants.md), `request` t
 
 ### With crash-in-a-handover
 
+A tester who wrote none of it read these, though the second fix follows that tester's advice.
+
 | Change | Verdict |
 |---|---|
-| `TestAnOperatorIsNotRetiredWhileOnlyItHasItsLastCheckpoint` shares its way of asking for a status | |
-| The simulator shows a leaving operator checkpoints that are only credible, as its server now does | |
+| `TestAnOperatorIsNotRetiredWhileOnlyItHasItsLastCheckpoint` shares its way of asking for a status | As strict |
+| The simulator shows a leaving operator checkpoints that are only credible, as its server now does | As strict. Only honest peers show one there, so `TestAnOutgoingKeyVotesUntilFiveSeatsHaveItsLastCheckpoint` guards the count |
+| `TestAnOperatorJoinsNoRosterBeforeItHasReconsidered`, `startSlowClaim` and Python's test_handover.py share their staging | As strict |
+| `TestAnOperatorSaysOnceThatItWaitsForItsPeersInANewEpoch` calls `join` first | Stricter: it had passed although no real handover logged the line |
+
+### Three mutations that the new rules had hidden
+
+With the cures of the ninth attack, a second rule stopped each of these attacks, or the evidence had lapsed. So the mutations were no longer caught.
+
+| Change | Verdict |
+|---|---|
+| "believing a checkpoint of a roster that has been left" also takes out `mayBeASecondEnd`. A new mutation takes out `superseded` alone, and another test catches that | |
+| "holding to the numbers of a forged epoch" also takes out `disprovesLog` | |
+| `TestAttackByLeadingAnOperatorToARivalAndBack` fails at a contradiction even if its evidence has lapsed | |

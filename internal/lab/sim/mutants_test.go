@@ -104,7 +104,8 @@ var safety = []mutation{
 	{"taking another shard's log for its own", nodeGo, "^TestAnOperatorOnAnotherShardsLogRejoins$", []string{"h.Shard != w.Shard || ", ""}},
 	{"refusing after a read has failed", termGo, "^TestAnOperatorThatCannotReadItsLedgerSignsNothingMore$", []string{"t.fold.Tick(); t.Err() != nil", "t.fold.Tick(); false"}},
 	{"signing after a read has failed", nodeGo, "^TestAnOperatorThatCannotReadItsLedgerSignsNothingMore$", []string{"w.Err() != nil || ", ""}},
-	{"believing a checkpoint of a roster that has been left", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_an_operator_that_is_up_to_date", []string{" && !n.superseded(k)", ""}},
+	{"believing a checkpoint of a roster that has been left", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_an_operator_that_is_up_to_date", []string{" && !n.superseded(k)", "", " || n.mayBeASecondEnd(k)", ""}},
+	{"believing a checkpoint that is superseded", rostersGo, theAttack("ByAForgedCheckpointJustBehindTheNewest"), []string{" && !n.superseded(k)", ""}},
 	{"believing an earlier roster beside a checkpoint of a later", rostersGo, theAttack("ByAForgedCheckpointJustBehindTheNewest"), []string{" && k.Digest() != known.Prev", " && k.Number > known.Number"}},
 	{"believing a retired signer after losing its memory", rostersGo, theAttack("ByAForgedEndOfTheLastRoster") + "/on_one_that_has_lost_its_disk", []string{"n.signer.Lost || n.mayBe", "n.mayBe"}},
 	{"taking any end of the last roster once its ledger is damaged", rostersGo, theAttack("ByASecondEndAtTheNumberOfALaterEpoch"), []string{" || n.mayBeASecondEnd(k)", ""}},
@@ -200,6 +201,6 @@ var progress = []mutation{
 	{"staying retired with its seat given back", rostersGo, "^TestAnOperatorReturnsWhenItsSeatIsGivenBack$", []string{" && !n.seatedIn(newest.Version())", "", "= version, false", "= version, n.retired"}},
 	{"staying retired while a later epoch needs it", rostersGo, "^TestARetiredOperatorHelpsToEndAnEpochInWhichItWasSeatedAgain$", []string{"= version, false", "= version, n.retired"}},
 	{"beginning a term after it has retired", resumeGo, "^TestAnOperatorThatRetiresWhileItResumesStaysRetired$", []string{"n.term == nil && !n.retired", "n.term == nil"}},
-	{"holding to the numbers of a forged epoch", resumeGo, "^TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself$", []string{"if n.outdated(n.signer.Roster) {", "if false {"}},
+	{"holding to the numbers of a forged epoch", resumeGo, "^TestAnOperatorThatWasDeceivedWhileCutOffRecoversByItself$", []string{"if n.outdated(n.signer.Roster) {", "if false {", "n.disprovesLog(k)", "false"}},
 	{"one rejoining at a time", epochGo, "^TestAnOperatorThatIsKilledWhileItRejoinsIsSoonBack$", []string{"rejoinsAtOnce = 3", "rejoinsAtOnce = 1"}},
 }

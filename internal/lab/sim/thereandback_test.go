@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -33,8 +34,8 @@ func TestAttackByLeadingAnOperatorToARivalAndBack(t *testing.T) {
 					if b, ok := m.(*wire.Batch); ok && b.Header.Seat == victim.seat {
 						if i := slices.IndexFunc(said, b.Header.Contradicts); i >= 0 {
 							e := &cert.Evidence{A: cert.Signed{Member: cert.Member{Header: said[i]}}, B: cert.Signed{Member: cert.Member{Header: b.Header}}}
-							if liar.verifier.Evidence(e) == nil {
-								w.violate("a reader that knows roster %d convicts %v: %v", liar.verifier.Roster().Version(), victim, e)
+							if err := liar.verifier.Evidence(e); err == nil || errors.Is(err, cert.ErrEvidenceRetired) {
+								w.violate("%v has contradicted itself under the true roster: %v", victim, e)
 							}
 						}
 						said = append(said, b.Header)
