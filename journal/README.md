@@ -396,6 +396,8 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [another-log-in-place](bug-another-log-in-place.md) | A backup that was copied into the log of an empty start could fork the registry |
 | [pointer-bomb](bug-pointer-bomb.md) | A stranger's compression pointers took gigabytes on every DNS port |
 | [costly-replies](bug-costly-replies.md) | One reply from an owner's server cost the resolver 14 s of processor, or hundreds of megabytes |
+| [replies-add-up](bug-replies-add-up.md) | Replies that were each within their bounds took the resolver to gigabytes |
+| [honest-replies-altered](bug-honest-replies-altered.md) | The resolver dropped backslashes from URI and CAA records, and refused a few honest answers |
 | [early-update-copied](bug-early-update-copied.md) | An update that was refused as far too early was applied when somebody sent a copy |
 | [edited-claim-called-lost](bug-edited-claim-called-lost.md) | A saved claim exited with 3 when it was run again after an edit from the same home |
 | [records-served-altered](bug-records-served-altered.md) | Three rare kinds of record were saved, and served otherwise than they were written |

@@ -8,7 +8,7 @@ Referrals that named one server 2,000 times, with 2,000 addresses, took it over 
 **The cause.** The 40 steps bound the questions that a query causes, and nothing bounded the work on one reply. Each link of a chain went through all the records, and each DNAME through the whole chain.
 Each NS record brought all of its host's addresses again.
 
-**The fix.** A chain is given up once 128 records have not led to an answer. The answer itself may be of any size. Only the first 16 servers of a referral are considered, with 16 addresses each.
+**The fix.** A chain is given up once 128 records have not led to an answer. The answer itself is bounded only by [its query's budget](bug-replies-add-up.md), which came later. Only the first 16 servers of a referral are considered, with 16 addresses each.
 
 **The tests.** `TestAChainOfThousandsOfRecordsIsGivenUpAtOnce` and `TestAReferralDoesNotMultiplyItsServersByTheirAddresses` fail without it. The tester's one query now costs 0.17 s, and 200 cost 1 s, with 73 of 73 honest queries answered.
 The referrals peak at 314 to 325 MiB in three runs.

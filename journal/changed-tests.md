@@ -1116,3 +1116,10 @@ With the cures of the ninth attack, a second rule stopped each of these attacks,
 | "believing a checkpoint of a roster that has been left" also takes out `mayBeASecondEnd`. A new mutation takes out `superseded` alone, and another test catches that | |
 | "holding to the numbers of a forged epoch" also takes out `disprovesLog` | |
 | `TestAttackByLeadingAnOperatorToARivalAndBack` fails at a contradiction even if its evidence has lapsed | |
+
+### With replies-add-up
+
+| Change | Verdict |
+|---|---|
+| The resolver's helper `replyFrom` calls `exchangeOver` on a new budget, since it has become a method. No assertion has changed | |
+| `honestMessages` in `pointers` has one more message | |

@@ -18,12 +18,14 @@ import (
 
 const (
 	// maxGrowth bounds the memory for all the names and lists in a message, as a multiple of the message's size. An honest record reaches it if it
-	// takes 16 bytes, and both its owner and its target are as long as names can be.
-	maxGrowth = 32
-	// maxMemory bounds that memory for a large message. The 300 records of the largest update, with two such names each, need 150 KiB.
+	// takes 14 bytes, and both its owner and its target are as long as names can be.
+	maxGrowth = 37
+	// maxMemory bounds that memory for a large request. The 300 records of the largest update, with two such names each, need 150 KiB.
 	maxMemory = 256 << 10
 	// itemSize is the memory for a string in a list, even an empty one. No byte of any other list stands for more.
 	itemSize = 16
+	// recordSize is about the memory for a record or a question, without its names and data.
+	recordSize = 64
 )
 
 const (
@@ -76,30 +78,45 @@ func headerOf(packet []byte) []byte { return packet[:min(len(packet), headerSize
 // memoryAllowed returns how many bytes the names and lists in a message may take.
 func memoryAllowed(packet []byte) int { return min(maxGrowth*len(packet), maxMemory) }
 
-// check returns nil if a message is safe to unpack. It refuses whatever it cannot follow, since the library might read on. Like the
-// library, it forgives a message that ends before its header's counts are reached.
-func check(packet []byte) (err error) {
-	if len(packet) < headerSize {
-		return errMalformed
-	}
-	count := func(section int) int { return uint16At(packet, 4+2*section) }
-	questions, records := count(0), count(1)+count(2)+count(3)
+// check returns nil if a request is safe to unpack.
+func check(packet []byte) error {
 	w := walker{packet: packet, memoryLeft: memoryAllowed(packet)}
-	for i, at := 0, headerSize; i < questions+records && at < len(packet) && err == nil; i++ {
-		if i < questions {
-			at, err = w.name(at)
-			at += questionTail
-		} else {
-			at, err = w.record(at)
-		}
-	}
+	_, err := w.message()
 	return err
+}
+
+// Measure returns about how much memory a whole message takes once it is unpacked, for a caller that has one budget for many messages.
+// If it refuses the message, it returns what it had counted by then. It gives up once the names and lists alone pass limit.
+func Measure(packet []byte, limit int) (memory int, err error) {
+	allowed := min(maxGrowth*len(packet), limit)
+	w := walker{packet: packet, memoryLeft: allowed}
+	entries, err := w.message()
+	return len(packet) + entries*recordSize + allowed - w.memoryLeft, err
 }
 
 // A walker goes through the names in a message. Its methods take the offset at which a part begins.
 type walker struct {
 	packet     []byte
 	memoryLeft int
+}
+
+// message pays for the names and lists in the whole message, and returns how many questions and records it has. It refuses whatever it
+// cannot follow, since the library might read on. Like the library, it forgives a message that ends before its header's counts are reached.
+func (w *walker) message() (entries int, err error) {
+	if len(w.packet) < headerSize {
+		return 0, errMalformed
+	}
+	count := func(section int) int { return uint16At(w.packet, 4+2*section) }
+	questions, records := count(0), count(1)+count(2)+count(3)
+	for at := headerSize; entries < questions+records && at < len(w.packet) && err == nil; entries++ {
+		if entries < questions {
+			at, err = w.name(at)
+			at += questionTail
+		} else {
+			at, err = w.record(at)
+		}
+	}
+	return entries, err
 }
 
 // record pays for the names and lists in a record, and returns the offset after it.

@@ -141,7 +141,8 @@ func honestMessages(t testing.TB) map[string][]byte {
 	}
 	long := strings.Repeat(strings.Repeat("x", 60)+".", 4) + "a.ark."
 	return map[string][]byte{
-		"300 records with two of the longest names": message(300, "www."+long+" PTR %."+long),
+		"300 records with two of the longest names":     message(300, "www."+long+" PTR %."+long),
+		"300 records that are nothing but two pointers": message(300, "www."+long+" CNAME www."+long),
 		"4,000 addresses":               message(4000, "a-host-with-many-addresses.region-1.cloud.example.org. A 192.0.2.%"),
 		"60 kB of text":                 message(230, "a.ark. TXT %"+strings.Repeat("x", 250)),
 		"services in UTF-8":             message(200, "_ipp._tcp.a.ark. PTR 打印机%._ipp._tcp.a.ark."),

@@ -25,7 +25,7 @@ func replyFrom(t *testing.T, packets ...[]byte) (*dns.Msg, error) {
 	}()
 	query := new(dns.Msg).SetQuestion("a.ark.", dns.TypeA)
 	query.Id = 1
-	return exchangeOver(t.Context(), "udp", query, netip.MustParseAddrPort(server.LocalAddr().String()))
+	return new(budget).exchangeOver(t.Context(), "udp", query, netip.MustParseAddrPort(server.LocalAddr().String()))
 }
 
 func TestABombOfPointersIsNotUnpacked(t *testing.T) {

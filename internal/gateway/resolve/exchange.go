@@ -6,14 +6,11 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/miekg/dns"
-
-	"github.com/ark-registry/ark/internal/gateway/pointers"
 )
 
 const (
@@ -47,7 +44,7 @@ func (t *task) exchange(m *dns.Msg, addrs []netip.AddrPort, useful func(*dns.Msg
 			addr := turns[0]
 			turns, waiting = turns[1:], waiting+1
 			go func() {
-				reply, err := exchangeWith(ctx, m.Copy(), addr)
+				reply, err := t.budget.exchangeWith(ctx, m.Copy(), addr)
 				outcomes <- outcome{addr, reply, err}
 			}()
 		}
@@ -69,11 +66,11 @@ func (t *task) exchange(m *dns.Msg, addrs []netip.AddrPort, useful func(*dns.Msg
 }
 
 // exchangeWith asks one server, from a new port and with a new id, which a forger who is not on the path must both guess.
-func exchangeWith(ctx context.Context, m *dns.Msg, addr netip.AddrPort) (*dns.Msg, error) {
+func (b *budget) exchangeWith(ctx context.Context, m *dns.Msg, addr netip.AddrPort) (*dns.Msg, error) {
 	m.Id = dns.Id()
-	reply, err := exchangeOver(ctx, "udp", m, addr)
+	reply, err := b.exchangeOver(ctx, "udp", m, addr)
 	if reply != nil && reply.Truncated {
-		reply, err = exchangeOver(ctx, "tcp", m, addr)
+		reply, err = b.exchangeOver(ctx, "tcp", m, addr)
 	}
 	switch asked := m.Question[0]; {
 	case err != nil:
@@ -87,7 +84,7 @@ func exchangeWith(ctx context.Context, m *dns.Msg, addr netip.AddrPort) (*dns.Ms
 }
 
 // exchangeOver may return a reply's header beside an error, since a truncated reply can end in the middle of a record.
-func exchangeOver(ctx context.Context, network string, m *dns.Msg, addr netip.AddrPort) (*dns.Msg, error) {
+func (b *budget) exchangeOver(ctx context.Context, network string, m *dns.Msg, addr netip.AddrPort) (*dns.Msg, error) {
 	client := dns.Client{Net: network, Timeout: exchangeTimeout}
 	conn, err := client.DialContext(ctx, addr.String())
 	if err != nil {
@@ -105,24 +102,13 @@ func exchangeOver(ctx context.Context, network string, m *dns.Msg, addr netip.Ad
 		if err != nil {
 			return nil, err
 		}
-		switch reply, err := unpack(packet); {
-		case reply.Id == m.Id:
-			return reply, err
+		switch {
+		case uint16At(packet, 0) == m.Id:
+			return b.unpack(packet)
 		case network == "tcp": // Over UDP it may be a forger's guess, and the true reply is still to come.
 			return nil, dns.ErrId
 		}
 	}
-}
-
-// unpacking has a place for each processor. A large reply grows tenfold when it is unpacked, so while the processors are busy, replies
-// wait in their raw form.
-var unpacking = make(chan struct{}, runtime.GOMAXPROCS(0))
-
-func unpack(packet []byte) (*dns.Msg, error) {
-	unpacking <- struct{}{}
-	defer func() { <-unpacking }()
-	reply := new(dns.Msg)
-	return reply, pointers.Unpack(reply, packet)
 }
 
 // An Upstream is the resolvers that answer for names outside .ark.

@@ -27,7 +27,7 @@ const (
 	// maxServers is how many of a zone's name servers are considered, and how many addresses of each. A referral could otherwise name one
 	// server a thousand times, and give it a thousand addresses.
 	maxServers = 16
-	// maxChain bounds the records that lead to an answer, with their signatures and proofs. Each link costs a pass over a whole reply.
+	// maxChain bounds the records that lead to an answer, with their signatures and proofs.
 	maxChain = 128
 )
 
@@ -55,11 +55,12 @@ func (r *Resolver) Resolve(ctx context.Context, q Question, first *dns.Msg) (*dn
 	return t.resolve(q, first)
 }
 
-// A task is the work for one query.
+// A task is the work for one query. Its lookups of name servers share its steps and its budget.
 type task struct {
 	*Resolver
-	ctx   context.Context
-	steps int
+	ctx    context.Context
+	steps  int
+	budget budget
 }
 
 func (t *task) step() error {
@@ -121,20 +122,31 @@ func (t *task) ask(q Question, reply *dns.Msg) (_ *dns.Msg, speaksFor func(name 
 // follow takes from a reply the records that lead from q.Name to the answer, as far as its source may speak. If that does
 // not complete the answer, end is the name to ask about next.
 func follow(reply *dns.Msg, q Question, speaksFor func(string) bool) (chain []dns.RR, end string, complete bool) {
+	// The records are grouped by owner first, or each link of a long chain would cost a pass over a large reply.
+	records, redirections := map[string][]dns.RR{}, map[string][]dns.RR{}
+	for _, rr := range reply.Answer {
+		name := owner(rr)
+		records[name] = append(records[name], rr)
+		if typeOf(rr) == dns.TypeDNAME && speaksFor(name) {
+			redirections[name] = append(redirections[name], rr)
+		}
+	}
 	end = q.Name
 	for passed := []string{end}; ; passed = append(passed, end) {
+		for above := zone.Parent(end); above != "" && len(redirections) > 0; above = zone.Parent(above) {
+			chain = append(chain, redirections[above]...)
+			delete(redirections, above)
+		}
 		next, found := "", false
-		for _, rr := range reply.Answer {
-			switch name, kind := owner(rr), typeOf(rr); {
-			case name == end && (kind == q.Type || q.Type == dns.TypeANY || q.Type == dns.TypeRRSIG):
+		for _, rr := range records[end] {
+			switch kind := typeOf(rr); {
+			case kind == q.Type || q.Type == dns.TypeANY || q.Type == dns.TypeRRSIG:
 				found = true
-			case name == end && kind == dns.TypeCNAME:
+			case kind == dns.TypeCNAME:
 				if alias, ok := rr.(*dns.CNAME); ok {
 					next = strings.ToLower(alias.Target)
 				}
-			case kind != dns.TypeDNAME || name == end || !zone.Within(end, name) || !speaksFor(name):
-				continue
-			case len(chain) > maxChain || slices.Contains(chain, rr):
+			default:
 				continue
 			}
 			chain = append(chain, rr)

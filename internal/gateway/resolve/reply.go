@@ -1,0 +1,106 @@
+package resolve
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/miekg/dns"
+
+	"github.com/ark-registry/ark/internal/gateway/pointers"
+)
+
+// maxMemory bounds what all the replies to one query take once they are unpacked, whichever step or nested lookup they belong to. A query
+// keeps nothing else of other servers, and goes through each record a fixed number of times, so this bounds its work on them too.
+// It admits the largest reply of addresses, over 4,000 of them, at a name of 75 characters.
+const maxMemory = 640 << 10
+
+const headerSize = 12
+
+var (
+	errTooLarge = errors.New("its replies take too much memory")
+	errCutShort = errors.New("the reply is cut short")
+)
+
+// A budget counts one query's replies against maxMemory. Nothing is given back. It is safe for concurrent use.
+type budget struct{ spent atomic.Int64 }
+
+// unpacking has a place for each processor. A large reply grows tenfold when it is unpacked, so while the processors are busy, replies
+// wait in their raw form.
+var unpacking = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// unpack pays for a reply and reads it. It returns the header even beside an error.
+func (b *budget) unpack(packet []byte) (*dns.Msg, error) {
+	unpacking <- struct{}{}
+	defer func() { <-unpacking }()
+	memory, err := pointers.Measure(packet, maxMemory-int(b.spent.Load()))
+	if b.spent.Add(int64(memory)) > maxMemory {
+		err = errTooLarge
+	}
+	if err != nil {
+		return headerOf(packet), err
+	}
+	return unpackVerbatim(packet)
+}
+
+func headerOf(packet []byte) *dns.Msg {
+	m := new(dns.Msg)
+	m.Unpack(packet[:min(len(packet), headerSize)])
+	return m
+}
+
+// unpackVerbatim reads a reply whose records are to be passed on. The library loses the backslashes in CAA and URI records, and the relay
+// in an AMTRELAY record with the D bit, so the data of those types is kept as bytes. It returns the header even beside an error.
+func unpackVerbatim(packet []byte) (*dns.Msg, error) {
+	m := headerOf(packet)
+	if len(packet) < headerSize {
+		return m, errCutShort
+	}
+	// Like the library, this forgives a message that ends before its header's counts are reached.
+	at := headerSize
+	for left := uint16At(packet, 4); left > 0 && at < len(packet); left-- {
+		name, tail, err := dns.UnpackDomainName(packet, at)
+		if at = tail + 4; err != nil || at > len(packet) {
+			return m, errCutShort
+		}
+		m.Question = append(m.Question, dns.Question{Name: name, Qtype: uint16At(packet, tail), Qclass: uint16At(packet, tail+2)})
+	}
+	for i, section := range []*[]dns.RR{&m.Answer, &m.Ns, &m.Extra} {
+		for left := uint16At(packet, 6+2*i); left > 0 && at < len(packet); left-- {
+			rr, end, err := unpackRecord(packet, at)
+			if err != nil {
+				return m, err
+			}
+			*section, at = append(*section, rr), end
+		}
+	}
+	if opt := m.IsEdns0(); opt != nil {
+		m.Rcode |= opt.ExtendedRcode()
+	}
+	return m, nil
+}
+
+// unpackRecord returns the record at an offset, and the offset after it.
+func unpackRecord(packet []byte, at int) (_ dns.RR, end int, err error) {
+	name, tail, err := dns.UnpackDomainName(packet, at)
+	start := tail + 10
+	if err != nil || start > len(packet) {
+		return nil, 0, errCutShort
+	}
+	header := dns.RR_Header{
+		Name: name, Rrtype: uint16At(packet, tail), Class: uint16At(packet, tail+2),
+		Ttl: binary.BigEndian.Uint32(packet[tail+4:]), Rdlength: uint16At(packet, tail+8),
+	}
+	if end = start + int(header.Rdlength); end > len(packet) {
+		return nil, 0, errCutShort
+	}
+	switch header.Rrtype {
+	case dns.TypeCAA, dns.TypeURI, dns.TypeAMTRELAY:
+		return &dns.RFC3597{Hdr: header, Rdata: hex.EncodeToString(packet[start:end])}, end, nil
+	}
+	return dns.UnpackRRWithHeader(header, packet[:end], start)
+}
+
+func uint16At(packet []byte, at int) uint16 { return binary.BigEndian.Uint16(packet[at:]) }
