@@ -408,6 +408,9 @@ Most of these came of [attacks on the fixes](attacks-on-the-fixes.md), and some 
 | [spoiled-opening](bug-spoiled-opening.md) | Stray bytes in the file `opening` kept an operator from starting |
 | [one-owner-fills-the-wants](bug-one-owner-fills-the-wants.md) | One owner could keep a mirror from showing names that had just been updated |
 | [ttl-not-served](bug-ttl-not-served.md) | `ark add` saved a TTL that was not served |
+| [pending-forgotten-on-a-full-disk](bug-pending-forgotten-on-a-full-disk.md) | On a full disk a command forgot another's pending write, which was then made twice |
+| [given-up-write-hidden](bug-given-up-write-hidden.md) | After a rescue the owner's commands hid a write that was given up, or called it saved |
+| [new-epoch-is-no-sign](bug-new-epoch-is-no-sign.md) | The runbook had an outgoing key stopped too soon, which halted the shard |
 | [draft-saved-after-a-rescue](bug-draft-saved-after-a-rescue.md) | `ark submit` called a claim saved that it knew a rescue to have given up |
 | [chain-too-long-to-send](bug-chain-too-long-to-send.md) | A chain of over 4,096 changes of roster could not be sent |
 | [told-by-nobody](bug-told-by-nobody.md) | An operator whose peers had all moved was told of it by nobody |

@@ -13,4 +13,4 @@ The first fix took one seat's word. A tester showed on real processes that the k
 
 **The tests.** `TestAnOutgoingKeyVotesUntilFiveSeatsHaveItsLastCheckpoint` in internal/core/node, `TestAnOperatorRetiresOnTheLastCheckpointThatItHasSigned` in internal/server/operator, and `TestTheEpochIsShownThoughNoCheckpointIs` in internal/cli.
 
-**The cost.** None. An outgoing key that did not sign that checkpoint still waits for a later one, and its owner then goes by `ark status`.
+**The cost.** None. An outgoing key that did not sign that checkpoint still waits for a later one, and its owner then goes by [the roster of its peers' epoch](bug-new-epoch-is-no-sign.md).

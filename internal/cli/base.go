@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -50,6 +51,8 @@ func (w *writer) checkBase(f baseFlags, ch change, current *record.Record) error
 			return nil
 		}
 		base = w.lastSeen(w.client.Verifier(), ch.Name)
+	} else if seen, _ := w.lastSeenEver(w.client.Verifier(), ch.Name); seen.version == base.version {
+		base = seen // After a rescue, that number may belong to another record than the one that was read.
 	}
 	switch {
 	case base.is(current.Version, current.Digest()):
@@ -81,6 +84,16 @@ func (s sighting) is(version uint64, digest record.Digest) bool {
 
 func (a *app) lastSeen(v *cert.Verifier, name string) sighting {
 	return a.seenSince(v, name, v.LastRescue())
+}
+
+// lastSeenEver is lastSeen, be it before a rescue. It also returns the rescue that came last before that sighting.
+func (a *app) lastSeenEver(v *cert.Verifier, name string) (seen sighting, rescue uint64) {
+	for _, change := range slices.Backward(v.Rescues()) {
+		if seen := a.seenSince(v, name, change.Record.Version); seen.version > 0 {
+			return seen, change.Record.Version
+		}
+	}
+	return a.seenSince(v, name, 0), 0
 }
 
 // seenSince is lastSeen for the time from one rescue to the next. That is named by the version of its roster, or 0 for the genesis.

@@ -21,7 +21,7 @@ type resumedClaim struct {
 
 // concludeResumedClaim reports the outcome of the earlier run, as any repeated command does.
 func (w *writer) concludeResumedClaim(ch change, keys []record.Signer) error {
-	current, err := w.lookupAfterClaim(w.sending)
+	current, err := w.lookupAfterClaim(w.sending.Version)
 	if err != nil {
 		return err
 	}
@@ -40,22 +40,26 @@ func (w *writer) concludeResumedClaim(ch change, keys []record.Signer) error {
 
 // concludeFinishedClaim reports on a claim that is noted to have been saved before this run began.
 func (w *writer) concludeFinishedClaim(ch change, keys []record.Signer) (done bool, err error) {
-	version, err := w.finishedAs()
-	if err != nil || version == 0 {
+	run, err := w.finishedAs()
+	if err != nil || run.version == 0 {
 		return false, err
 	}
-	current, err := w.lookupAfterClaim(version)
+	current, err := w.lookupAfterClaim(run.version)
+	if err != nil {
+		return true, err
+	}
+	givenUp, err := w.wasGivenUp(run)
 	if err != nil {
 		return true, err
 	}
 	switch now := current.Record; {
-	case now == nil || now.Version < version: // A rescue has given that run up.
+	case givenUp || now == nil || now.Version < run.version: // A rescue has given that run up.
 		return false, files.Remove(w.finishedPath(w.intent))
 	case ch.isClaimedIn(now):
 		w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
-		return true, w.conclude(&client.Outcome{Certified: current.Certified(), Unchanged: now.Version > version}, nil)
+		return true, w.conclude(&client.Outcome{Certified: current.Certified(), Unchanged: now.Version > run.version}, nil)
 	case now.Owner.Equal(ch.Owner): // The name has only been edited, so the claim has done all that it was for.
-		if certified := w.keptClaim(ch, version); certified != nil {
+		if certified := w.keptClaim(ch, run.version); certified != nil {
 			w.noteOvertaken("claim")
 			w.noteMine(w.client.Verifier(), ch.Name, publicHalves(keys))
 			w.replacesData = false // The edit may be the version last seen, and must stay so.
@@ -82,11 +86,11 @@ func (w *writer) keptClaim(ch change, version uint64) *cert.Certified {
 // concludeClaimedBefore ends a claim whose record is saved and overtaken, if that may have been long ago. Such a claim has neither
 // surely succeeded nor surely lost. It leaves a note, so that a script which runs it again does not undo a release.
 func (w *writer) concludeClaimedBefore() error {
-	if err := w.noteFinished(w.intent, w.sending); err != nil {
+	if err := w.noteFinished(w.intent, &w.sending); err != nil {
 		return fail(exitUnknown, "outcome unknown: %w\nMend that, and run the same command again.", err)
 	}
 	return cmp.Or(w.forget(), fail(exitUnknown, "outcome unknown: this claim, or an identical one, is saved, as version %d of %s, "+
-		"and other commands have written since.\nA key in an agent signs both alike, so this command cannot tell which. See \"ark history %[2]s\".", w.sending, w.target))
+		"and other commands have written since.\nA key in an agent signs both alike, so this command cannot tell which. See \"ark history %[2]s\".", w.sending.Version, w.target))
 }
 
 // lookupAfterClaim reveals nothing, since the claim is certified.

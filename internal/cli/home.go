@@ -30,11 +30,11 @@ import (
 //	ID/heard-X.rosters    the certified changes to that registry's roster, as far as they have been seen; see storeHeard
 //	ID/rosters            a copy, which is all that earlier builds read and write
 //	ID/rescue-N-KEY       the fingerprint of the one plan for the registry's Nth rescue that an offline key has signed here
-//	ID/NAME/N.cert        the certificate of version N of a name
+//	ID/NAME/N.cert        the certificate of version N of a name; N.X.cert is that of a record X which had that version before a rescue
 //	ID/NAME/seen          the version and digest of the record last shown or written here; seen-N after a rescue to roster N
 //	ID/NAME/wanted        a claim has been drafted or sent here, so the name is not looked up unasked until it is known to be claimed
 //	ID/NAME/keys          the public keys that have been used here for a name, which is then one of "ark list"
-//	ID/NAME/finished-X    the version as which another command has saved the pending write of the command X
+//	ID/NAME/finished-X    the version and record as which another command has saved the pending write of the command X
 //	ID/NAME/pending       a signed record whose outcome is not known yet
 
 func defaultHome() string {

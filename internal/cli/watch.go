@@ -67,16 +67,8 @@ func (w *watched) isLast(r *record.Record) bool {
 
 // beginWatch starts from the version of a name that was last seen here, be it before a rescue.
 func (a *app) beginWatch(v *cert.Verifier, name string) watched {
-	rescues := []uint64{0}
-	for _, change := range v.Rescues() {
-		rescues = append(rescues, change.Record.Version)
-	}
-	for _, rescue := range slices.Backward(rescues) {
-		if seen := a.seenSince(v, name, rescue); seen.version > 0 {
-			return watched{name: name, started: true, version: seen.version, digest: seen.digest, rescue: rescue}
-		}
-	}
-	return watched{name: name}
+	seen, rescue := a.lastSeenEver(v, name)
+	return watched{name: name, started: seen.version > 0, version: seen.version, digest: seen.digest, rescue: rescue}
 }
 
 // A watchEvent is one thing that "ark watch" reports.

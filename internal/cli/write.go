@@ -3,11 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -117,7 +119,7 @@ func (w *writer) attempt(ch change, keys []record.Signer, mayRedo bool) error {
 		return w.proposeChange(w.flags.propose, ch, from, keys)
 	}
 	ended, err := ch.apply(w.ctx, w.client, from, keys)
-	if errors.Is(err, client.ErrClaimedBefore) && w.alreadyKept && w.sending == 1 {
+	if errors.Is(err, client.ErrClaimedBefore) && w.alreadyKept && w.sending.Version == 1 {
 		ended, err = w.client.Reclaim(w.ctx, ch.Name, ch.Owner, ch.Data, keys...)
 	}
 	switch {
@@ -245,7 +247,7 @@ type writer struct {
 	intent       record.Digest
 	flags        *writeFlags
 
-	sending      uint64 // the version last sent
+	sending      record.Record // the record last sent
 	claiming     bool
 	replacesData bool // the write's data owes nothing to the version before
 	redoable     bool // the change is made again if another write comes first
@@ -349,9 +351,13 @@ func (w *writer) resume() (done bool, err error) {
 	_, err = w.keep(result, certified)
 	w.resuming, w.replacesData = false, false
 	if err == nil && result == saved {
-		err = w.noteFinished(earlier.Intent, signed.Version)
+		err = w.noteFinished(earlier.Intent, certified.Record)
 	}
-	return false, errors.Join(err, w.forget())
+	if err != nil { // The write stays pending, or else its command would make the change a second time when it is run again.
+		return false, fmt.Errorf("an earlier write was %s, but that cannot be stored, so nothing more was written: %w\n"+
+			"Mend that, and run the same command again", result, err)
+	}
+	return false, w.forget()
 }
 
 // concludeResumedUpdate reports the outcome of an earlier run. That run may be long past, so the owner is told if its version is no longer
@@ -379,24 +385,52 @@ func (w *writer) finishedPath(intent record.Digest) string {
 	return w.path(fmt.Sprintf("finished-%.16s", intent))
 }
 
-func (w *writer) noteFinished(intent record.Digest, version uint64) error {
-	return writeNote(w.finishedPath(intent), finishedFormat, fmt.Append(nil, version))
+// A finishedRun is what such a note says.
+type finishedRun struct {
+	version uint64         // 0 if there is no note
+	record  *record.Record // nil if an earlier build has noted only the version
+}
+
+func (w *writer) noteFinished(intent record.Digest, r *record.Record) error {
+	return writeNote(w.finishedPath(intent), finishedFormat, fmt.Appendf(nil, "%d %x", r.Version, r.Bytes()))
 }
 
 // checkNotFinished stops a command that is run again after another has finished its write. It would otherwise make the change a
 // second time, and undo what the other wrote. It stops the command only once, since the owner may mean to do just that.
 func (w *writer) checkNotFinished(ch change) error {
-	version, err := w.finishedAs()
-	if err != nil || version == 0 {
+	run, err := w.finishedAs()
+	if err != nil || run.version == 0 {
 		return err
 	}
+	givenUp, err := w.wasGivenUp(run)
+	if err != nil {
+		return err
+	}
+	if givenUp { // The versions that the change was meant for may be gone too, so the owner decides whether to make it again.
+		w.notef("an earlier run of this command made version %d of %s, which was given up when the registry was rescued", run.version, ch.Name)
+		return cmp.Or(files.Remove(w.finishedPath(w.intent)),
+			fail(exitLost, "nothing was written. See \"ark lookup %s\". To make the change to what is there now, run this again.", ch.Name))
+	}
 	// The owner is told first. A command that was killed with the note gone and nothing said would be run again, and make the change.
-	w.notef("an earlier run of this command is saved, as version %d of %s, and other commands have written since", version, ch.Name)
+	w.notef("an earlier run of this command is saved, as version %d of %s, and other commands have written since", run.version, ch.Name)
 	if err := os.Remove(w.finishedPath(w.intent)); err != nil {
 		return err
 	}
 	return fail(exitLost, "nothing more was written, since this change is saved, as version %d.\n"+
-		"See \"ark history %s\". To make the change once more, run this again.", version, ch.Name)
+		"See \"ark history %s\". To make the change once more, run this again.", run.version, ch.Name)
+}
+
+// wasGivenUp reports whether a rescue has given up the record of an earlier run. It must follow a lookup, which brings news of any rescue.
+func (w *writer) wasGivenUp(run finishedRun) (bool, error) {
+	if run.record == nil || w.client.Verifier().LastRescue() == 0 {
+		return false, nil
+	}
+	_, err := w.client.Renew(w.ctx, run.record)
+	if err == nil || isAny(err, client.ErrLost, client.ErrNotCertified) {
+		return err != nil, nil
+	}
+	return false, fail(exitUnknown, "outcome unknown: an earlier run of this command made version %d of %s, but whether the rescue has kept that "+
+		"cannot be read.\n(%v)\nRun the same command again. That is safe.", run.version, w.target, err)
 }
 
 // checkEditNotFinished is checkNotFinished for an edit. Earlier builds left the editor out of its intent, so one that they have left
@@ -409,21 +443,35 @@ func (w *writer) checkEditNotFinished(ch change) error {
 	return w.checkNotFinished(ch)
 }
 
-// finishedAs returns the version that an earlier run of this command is noted to have been saved as, or else 0.
-func (w *writer) finishedAs() (uint64, error) {
+// finishedAs returns what an earlier run of this command is noted to have been saved as.
+func (w *writer) finishedAs() (finishedRun, error) {
 	path := w.finishedPath(w.intent)
 	note, err := readNote(path, finishedFormat)
 	if err != nil || note == "" {
-		return 0, err
+		return finishedRun{}, err
 	}
-	version, err := strconv.ParseUint(note, 10, 64)
+	run, err := parseFinishedRun(note)
 	if err != nil {
-		return 0, fmt.Errorf("%s is damaged. See \"ark history %s\" for what is saved, and then remove that file", path, w.target)
+		return finishedRun{}, fmt.Errorf("%s is damaged. See \"ark history %s\" for what is saved, and then remove that file", path, w.target)
 	}
-	if !w.flags.mayRepeat(version) {
-		return 0, nil
+	if !w.flags.mayRepeat(run.version) {
+		return finishedRun{}, nil
 	}
-	return version, nil
+	return run, nil
+}
+
+func parseFinishedRun(note string) (run finishedRun, err error) {
+	version, inHex, hasRecord := strings.Cut(note, " ")
+	run.version, err = strconv.ParseUint(version, 10, 64)
+	if err != nil || !hasRecord {
+		return run, err
+	}
+	encoded, err := hex.DecodeString(inHex)
+	if err != nil {
+		return run, err
+	}
+	run.record, err = record.Parse(encoded)
+	return run, err
 }
 
 // save sends a record that is already signed. The one before it may be nil; otherwise it spares the client a lookup.
@@ -449,7 +497,7 @@ func (w *writer) followsNothing(signed *record.Record) bool {
 
 // remember puts a record on disk before the client sends it.
 func (w *writer) remember(signed *record.Record) error {
-	w.sending = signed.Version
+	w.sending = *signed
 	if w.resuming {
 		return nil
 	}
@@ -489,7 +537,7 @@ func (w *writer) interpret(ended *client.Outcome, err error) (outcome, *cert.Cer
 		return "", nil, errors.Join(fail(exitUnavailable, "nothing was written: %w\nSee \"ark status\", and try again.", err), w.forget())
 	}
 	return "", nil, fail(exitUnknown, "outcome unknown: %s version %d may be saved, or may be yet.\n(%v)\n"+
-		"Run the same command again. That is safe: it sends the same signed record.", w.target, w.sending, err)
+		"Run the same command again. That is safe: it sends the same signed record.", w.target, w.sending.Version, err)
 }
 
 // refusal gives an exit code to a refusal that is permanent.
@@ -518,7 +566,24 @@ func (w *writer) keep(result outcome, certified *cert.Certified) (path string, e
 	}
 	w.noteIfMine(v, r)
 	path = w.certificatePath(r.Version)
+	if err := w.setAsideRival(r); err != nil {
+		return path, err
+	}
 	return path, writeCertificate(v, path, certified)
+}
+
+// setAsideRival makes room for a record's certificate, if the home has one of another record for that version. A rescue has then
+// given the other up. Its certificate may be the only copy of that write, and "ark renew" needs it to tell the owner.
+func (w *writer) setAsideRival(r *record.Record) error {
+	path := w.certificatePath(r.Version)
+	kept, err := parseCertFile(path)
+	if err != nil || len(kept.Certificates) == 0 {
+		return nil // If there is such a file, writeCertificate refuses to replace it.
+	}
+	if rival := kept.Certificates[0].Record.Digest(); rival != r.Digest() {
+		return os.Rename(path, w.path(fmt.Sprintf("%d.%.16s.cert", r.Version, rival)))
+	}
+	return nil
 }
 
 func (w *writer) certificatePath(version uint64) string {

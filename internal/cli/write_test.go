@@ -65,6 +65,23 @@ func TestACommandThatIsKilledBeforeItTellsOfAnEarlierRunIsStillNotAppliedAgain(t
 	u.want(exitLost, "add", "shop", "mail A 192.0.2.3")
 }
 
+// A directory in the certificate's place stands for a full disk, on which files can still be removed.
+func TestAWriteStaysPendingIfTheCommandThatFinishesItCannotStoreTheOutcome(t *testing.T) {
+	u := newUser(t)
+	u.want(exitOK, "claim", "shop", "@ A 192.0.2.1")
+	u.want(exitOK, "set", "shop", "@ A 192.0.2.66")
+	u.leavePending("revert", "shop")
+	obstacle := filepath.Join(must(filepath.Glob(u.file("*/shop.ark")))[0], "3.cert")
+	must(0, os.Mkdir(obstacle, 0o700))
+	u.want(exitUsage, "add", "shop", "www CNAME @")
+	must(0, os.Remove(obstacle))
+
+	if output := u.want(exitOK, "revert", "shop"); !strings.Contains(output, "Saved: shop.ark version 3") {
+		t.Errorf("it does not report the first run's outcome:\n%s", output)
+	}
+	u.wantVersion(u.cluster.Client(), 3)
+}
+
 func TestACommandThatAnotherHasFinishedSucceedsIfItsChangeStillStands(t *testing.T) {
 	u := newUser(t)
 	u.want(exitOK, "claim", "shop")

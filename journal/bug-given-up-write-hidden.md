@@ -1,0 +1,20 @@
+# After a rescue the owner's commands hid a write that was given up, or called it saved
+
+**Found by** a tester of the clients, with 13 operators and a rescue that gave up writes.
+
+**How it showed.** In three ways.
+
+- The owner's next write took the same version, and replaced the certificate of the one that was given up. `ark renew` then said that all was well, and the only copy of that write was gone.
+- A command whose write another had finished was run again, and said that its change was saved.
+- `ark set --from 2`, by an owner who had read the version 2 that was given up, replaced another machine's version 2 unseen.
+
+**The cause.** All three knew a record only by its version, which a rescue may give to another record.
+
+**The fix.** The certificate of another record is set aside as `N.DIGEST.cert`, where `ark renew` finds it. The note of a finished write holds its record, and in a registry that has been rescued the command asks whether that still stands.
+If it does not, a claim is made anew. Any other command says so and exits with 3, once, since the version that it was meant for may be gone too. `--from` goes by the digest, if it names the version that was last seen in that home.
+
+**The tests.** Those of internal/cli/given_up_test.go. `TestARepeatedCommandIsNotAppliedAgainIfARescueHasKeptItsWrite` is the control, and the others fail without the fix.
+
+**The cost.** In a registry that has been rescued, such a repeated command reads the name's history back to its own version. An earlier build takes the longer note for a damaged one, and asks the owner to remove it.
+
+**What is left.** `--from` is only a number, so it cannot tell two records apart unless the home last saw that very version. A note that an earlier build has left has no record, and is believed as before.
